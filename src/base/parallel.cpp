@@ -35,6 +35,10 @@ void in_parallel(size_t count, size_t threads, const std::function<void(size_t i
   }
 }
 
+void side_by_side(const std::vector<std::function<void()>>& tasks) {
+  in_parallel(tasks.size(), tasks.size(), [&](size_t task, size_t) { tasks[task](); });
+}
+
 void compute_in_parallel(size_t count, size_t threads, const std::function<void(size_t item)>& work) {
   in_parallel(count, std::min(threads, core_count()), [&](size_t item, size_t) { work(item); });
 }

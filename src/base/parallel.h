@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <functional>
+#include <vector>
 
 namespace simclock {
 
@@ -11,7 +12,11 @@ size_t core_count();
 // the first failure, after which no more calls begin.
 void in_parallel(size_t count, size_t threads, const std::function<void(size_t item, size_t thread)>& work);
 
-// The same for work that only computes, and so gains nothing from more threads than cores.
+// Gives each task a thread, and rethrows the first failure. With tbb::parallel_invoke, a failure would instead make the
+// TBB loops inside the other tasks return with their work undone and no sign of it.
+void side_by_side(const std::vector<std::function<void()>>& tasks);
+
+// As in_parallel, for work that only computes, and so gains nothing from more threads than cores.
 void compute_in_parallel(size_t count, size_t threads, const std::function<void(size_t item)>& work);
 
 }  // namespace simclock

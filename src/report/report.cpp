@@ -1,11 +1,9 @@
 #include "report/report.h"
 
-#include <tbb/parallel_invoke.h>
-#include "base/file_descriptor.h"
-
 #include <nlohmann/json.hpp>
 
 #include "base/file_descriptor.h"
+#include "base/parallel.h"
 #include "records/analysis/audit/audit.h"
 #include "report/events.h"
 #include "report/links.h"
@@ -65,15 +63,15 @@ void add_figures(const SavedRun& run, Json& data) {
   Json links;
   Json map;
   Json output;
-  tbb::parallel_invoke([&] { traffic = traced ? traffic_figures(run) : Json(); }, [&] { output = output_tails(run); },
-                       [&] {
-                         const std::vector<PortTotals> ports = port_totals(run);
-                         map = topology_map(run.scenario, ports);
-                         if (traced) {
-                           links = link_figures(run, ports);
-                           write_file_durably(run.folder / "links.csv", as_view(ports_csv(run, ports)));
-                         }
-                       });
+  side_by_side({[&] { traffic = traced ? traffic_figures(run) : Json(); }, [&] { output = output_tails(run); },
+                [&] {
+                  const std::vector<PortTotals> ports = port_totals(run);
+                  map = topology_map(run.scenario, ports);
+                  if (traced) {
+                    links = link_figures(run, ports);
+                    write_file_durably(run.folder / "links.csv", as_view(ports_csv(run, ports)));
+                  }
+                }});
   data.update({{"traffic", traffic}, {"links", links}, {"map", map}, {"output", output}, {"events", event_list(run)}});
 }
 

@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 #include <tbb/enumerable_thread_specific.h>
 #include <tbb/parallel_for_each.h>
-#include <tbb/parallel_invoke.h>
 
 #include <algorithm>
 #include <atomic>
 
+#include "base/parallel.h"
 #include "records/analysis/audit/folder_audit.h"
 #include "records/analysis/audit/repeat_audit.h"
 #include "records/analysis/past_events.h"
@@ -27,13 +27,13 @@ class Auditor {
         streams_([&] { return StreamAudit(run_, picks_, guests_, findings_); }) {}
 
   Audit run() {
-    tbb::parallel_invoke([&] { noting_damage([&] { run_.load_network(); }); },
-                         [&] {
-                           noting_damage([&] {
-                             picks_ = picks_of(run_);
-                             read_tapes();
-                           });
-                         });
+    side_by_side({[&] { noting_damage([&] { run_.load_network(); }); },
+                  [&] {
+                    noting_damage([&] {
+                      picks_ = picks_of(run_);
+                      read_tapes();
+                    });
+                  }});
     Tally tally(guests_.size());
     uint64_t packets_read = 0;
     for (const StreamAudit& stream : streams_) {
