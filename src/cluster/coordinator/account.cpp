@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 #include "records/analysis/metrics.h"
 #include "records/analysis/past_events.h"
@@ -134,10 +135,23 @@ void describe_metrics(Summary& summary, const scenario::Scenario& scenario, cons
     return;
   }
   const records::Measurements measurements = records::measure(scenario.metrics, results, *summary.finished_guests);
-  records::keep_metrics(results, measurements.figures);
+  // A release up to 0.3.0 took its figures by other rules, and kept them nowhere else.
+  const bool is_only_copy = !records::has_kept_metrics(results);
+  bool has_other_figure = false;
   for (const auto& [name, value] : measurements.figures) {
-    summary.metrics[name] = {value};
+    double& figure = summary.metrics.try_emplace(name, Summary::Figure{value}).first->second.value;
+    if (is_only_copy && std::isfinite(figure) && figure != value) {
+      has_other_figure = true;
+      add_warning(summary, fmt::format("the metric {} stays as it was first taken; this release would give {}", name,
+                                       std::isfinite(value) ? fmt::to_string(value) : "null"));
+    } else {
+      figure = value;
+    }
   }
+  if (has_other_figure) {
+    return;
+  }
+  records::keep_metrics(results, measurements.figures);
   for (const std::string& warning : measurements.warnings) {
     add_warning(summary, warning);
   }

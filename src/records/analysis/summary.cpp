@@ -55,8 +55,10 @@ void keep_metrics(const std::filesystem::path& results, const std::map<std::stri
   }
 }
 
+bool has_kept_metrics(const std::filesystem::path& results) { return std::filesystem::exists(metrics_path(results)); }
+
 std::optional<std::string> kept_metrics(const std::filesystem::path& results) {
-  if (!std::filesystem::exists(metrics_path(results))) {
+  if (!has_kept_metrics(results)) {
     return std::nullopt;
   }
   return read_json_file(metrics_path(results), std::nullopt,

@@ -25,6 +25,7 @@ RecordsSummary read_summary(const std::filesystem::path& results);
 
 // records/metrics.json: the figures as they were taken, so that the summary can be held against them. NaN is null.
 void keep_metrics(const std::filesystem::path& results, const std::map<std::string, double>& figures);
+bool has_kept_metrics(const std::filesystem::path& results);
 // As in RecordsSummary. Nothing if none were kept, as by releases up to 0.3.0. Throws DamagedRecords.
 std::optional<std::string> kept_metrics(const std::filesystem::path& results);
 
