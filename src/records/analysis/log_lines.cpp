@@ -51,6 +51,7 @@ class LogMerger::BreakFinder final : public RecordVisitor {
     }
     Stream& stream = streams_[index_of(guest, output)];
     auto& breaks = merger_.open_[index_of(guest, output)].breaks;
+    undecided_.erase(&stream);
     if (output.text.empty()) {
       breaks[stream.bytes] = Ending::kCut;
       stream.next_kill = output.at;
@@ -64,8 +65,14 @@ class LogMerger::BreakFinder final : public RecordVisitor {
     if (!as_text(output.text).ends_with('\n')) {
       const bool is_cut = stream.next_kill != kNever || output.text.size() % kLeastBuffer == 0;
       breaks[stream.bytes] = is_cut ? Ending::kCut : Ending::kEndOfOutput;
+      if (output.at < merger_.filter_.until) {
+        undecided_.insert(&stream);
+      }
     }
   }
+
+  // Whether a line that the filter may show could still go on.
+  [[nodiscard]] bool needs_more() const { return !undecided_.empty(); }
 
  private:
   struct Stream {
@@ -75,6 +82,7 @@ class LogMerger::BreakFinder final : public RecordVisitor {
 
   LogMerger& merger_;
   std::vector<Stream> streams_;
+  std::set<const Stream*> undecided_;
   std::vector<std::set<Instant>> kills_;  // By guest.
 };
 
@@ -88,11 +96,19 @@ LogMerger::LogMerger(const SavedRun& run, Filter filter, bool with_strace, Take 
       open_(run.guest_count() * kStreams) {}
 
 void LogMerger::read_all() {
-  // Past the filter too, since a line may go on there.
   BreakFinder finder(*this);
   const TapeDeck ahead = run_.open_tapes({.outputs = true});
-  for (TapeReader* tape : ahead.tapes()) {
-    tape->read(0, run_.manifest.end_interval(), finder);
+  const auto read = [&](int64_t first, int64_t end) {
+    std::ranges::for_each(ahead.tapes(), [&](TapeReader* tape) { tape->read(first, end, finder); });
+  };
+  read(0, std::min(run_.manifest.end_interval(), filter_.end_interval()));
+  // No further past the filter than it takes, since what follows may be damaged.
+  while (finder.needs_more()) {
+    const int64_t interval = next_interval(ahead);
+    if (interval >= run_.manifest.end_interval()) {
+      break;
+    }
+    read(interval, interval + 1);
   }
   advance(run_.manifest);
 }
