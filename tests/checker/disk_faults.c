@@ -85,6 +85,10 @@ int stat(const char* path, struct stat* status) {
 
 int link(const char* from, const char* to) { return fails("link", to, -1) ? -1 : (int)syscall(SYS_link, from, to); }
 
+int linkat(int from_folder, const char* from, int to_folder, const char* to, int flags) {
+  return fails("linkat", NULL, to_folder) ? -1 : (int)syscall(SYS_linkat, from_folder, from, to_folder, to, flags);
+}
+
 int mkdir(const char* path, mode_t mode) { return fails("mkdir", path, -1) ? -1 : (int)syscall(SYS_mkdir, path, mode); }
 
 // Unless `folder` is AT_FDCWD, it is the folder's path that must match.

@@ -16,15 +16,37 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Makes room for a file. A folder there is the guest's or the user's, so it is kept.
+void vacate(const EntryAt& place) {
+  if (unlinkat(place.folder, place.name.c_str(), 0) != 0 && errno == EISDIR) {
+    move_out_of_the_way(place);
+  }
+}
+
+// The run cannot end without its layout, and some file systems have no hard links.
+void link_or_copy(const EntryAt& from, const EntryAt& to) {
+  vacate(to);
+  if (linkat(from.folder, from.name.c_str(), to.folder, to.name.c_str(), 0) == 0) {
+    return;
+  }
+  if (errno != EPERM && errno != EOPNOTSUPP && errno != EMLINK && errno != EXDEV) {
+    throw_errno("cannot link " + to.name);
+  }
+  // A whole path may be too long.
+  const auto path_of = [](const EntryAt& entry) {
+    return fmt::format("/proc/self/fd/{}/{}", entry.folder, entry.name);
+  };
+  fs::copy(path_of(from), path_of(to), fs::copy_options::copy_symlinks);
+}
+
 // Whatever else is in `theirs` stays, since the user may have put it there.
 void link_files(const fs::path& ours, const fs::path& theirs) {
   FolderCursor cursor(theirs);
   walk_tree(ours, [&](const std::string& path, const EntryAt& from, const struct stat& status) {
     const EntryAt to = cursor.locate(path);
-    const bool is_folder = unlinkat(to.folder, to.name.c_str(), 0) != 0 && errno == EISDIR;
     if (!S_ISDIR(status.st_mode)) {
-      check_call(linkat(from.folder, from.name.c_str(), to.folder, to.name.c_str(), 0), "cannot link " + to.name);
-    } else if (!is_folder) {
+      link_or_copy(from, to);
+    } else if (unlinkat(to.folder, to.name.c_str(), 0) == 0 || errno != EISDIR) {
       check_call(mkdirat(to.folder, to.name.c_str(), status.st_mode & ACCESSPERMS), "cannot make " + to.name);
     }
   });
@@ -37,17 +59,16 @@ void link_guest(const scenario::Guest& guest, const fs::path& ours, const fs::pa
   }
   for (const char* stream : {"stdout", "stderr"}) {
     if (!guest.processes.empty() && fs::exists(ours / stream)) {
-      const fs::path name = theirs / (scenario::shadow_output_stem(guest.processes.front(), 0) + "." + stream);
-      fs::remove(name);
-      fs::create_hard_link(ours / stream, name);
+      const std::string name = scenario::shadow_output_stem(guest.processes.front(), 0) + "." + stream;
+      link_or_copy(FolderCursor(ours).locate(stream), FolderCursor(theirs).locate(name));
     }
   }
 }
 
-void write_capture(const SavedRun& run, GuestId guest, const fs::path& file) {
+void write_capture(const SavedRun& run, GuestId guest, const EntryAt& file) {
   // It may be a link to a file of the guest's own.
-  fs::remove(file);
-  DescriptorSink out(FileDescriptor::open(file, O_WRONLY | O_CREAT | O_EXCL));
+  vacate(file);
+  DescriptorSink out(file.open(O_WRONLY | O_CREAT | O_EXCL, 0644));
   Filter filter{.guests = std::vector<bool>(run.guest_count())};
   filter.guests[guest] = true;
   write_pcap(run, filter, out);
@@ -72,7 +93,8 @@ void add_shadow_layout(const scenario::Scenario& scenario, const fs::path& resul
     const fs::path theirs = results / "hosts" / guest.name;
     link_guest(guest, results / "guests" / guest.name, theirs);
     if (guest.captured) {
-      write_capture(run ? *run : run.emplace(results), &guest - scenario.guests.data(), theirs / "eth0.pcap");
+      write_capture(run ? *run : run.emplace(results), &guest - scenario.guests.data(),
+                    FolderCursor(theirs).locate("eth0.pcap"));
     }
   }
   sync_trees({results / "hosts"});

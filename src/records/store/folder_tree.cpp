@@ -55,15 +55,6 @@ void move_entry(const EntryAt& from, const EntryAt& to) {
   check_call(renameat(from.folder, from.name.c_str(), to.folder, to.name.c_str()), "cannot put in place " + to.name);
 }
 
-void move_out_of_the_way(const EntryAt& entry) {
-  EntryAt aside = entry;
-  for (size_t number = 2; aside.status(); ++number) {
-    const std::string mark = "~" + std::to_string(number);
-    aside.name = entry.name.substr(0, NAME_MAX - mark.size()) + mark;
-  }
-  move_entry(entry, aside);
-}
-
 }  // namespace
 
 std::optional<struct stat> EntryAt::status() const {
@@ -141,6 +132,15 @@ void remove_tree(const fs::path& path) {
     });
   }
   fs::remove(path);
+}
+
+void move_out_of_the_way(const EntryAt& entry) {
+  EntryAt aside = entry;
+  for (size_t number = 2; aside.status(); ++number) {
+    const std::string mark = "~" + std::to_string(number);
+    aside.name = entry.name.substr(0, NAME_MAX - mark.size()) + mark;
+  }
+  move_entry(entry, aside);
 }
 
 void merge_tree(const fs::path& from, const fs::path& into) {

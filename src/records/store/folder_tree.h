@@ -51,6 +51,9 @@ void walk_tree(const std::filesystem::path& root, const VisitEntry& before, cons
 // Removes a file, a link or a whole folder, if it is there.
 void remove_tree(const std::filesystem::path& path);
 
+// Renames it to the first free NAME~N.
+void move_out_of_the_way(const EntryAt& entry);
+
 // Moves into `into` each entry of `from` that it lacks or has otherwise. What it has besides stays, since the user may
 // have put it there: a folder that is in a file's way becomes NAME~N.
 void merge_tree(const std::filesystem::path& from, const std::filesystem::path& into);
