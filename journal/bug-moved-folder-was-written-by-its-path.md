@@ -16,3 +16,8 @@ leads there. Otherwise the command fails and writes nothing, not even a summary.
 
 **Cost.** Two more system calls for each file that is written. A command that is stopped between a check and its write, while its folder is
 replaced, still makes that one change.
+
+**Tries at breaking:** by a review of the fix, model-run. A run on two hosts was moved at seven moments, and a study at one. Each failed at once, and all that had stored
+their setup resumed to the right digest. Local agents that were just starting made the old path again, which then barred the next run. They now make nothing above
+`agents/`: `test_local_hosts_do_not_make_a_moved_folder_again`. One that is already making a run's folders may still do so. Relative paths, links, `.` and a user
+other than root gave no trouble. The write that is held up has a test that is expected to fail, `test_a_write_that_was_held_up`.

@@ -92,8 +92,12 @@ void check_way_to(const fs::path& folder) {
 // Returns the folder of its runs. With that in it, no other command can remove it.
 fs::path make_data_folder(const fs::path& path, FolderUse use) {
   const bool is_new = !fs::exists(path);
-  make_folders(path, use == FolderUse::kOwn ? 0755 : 0777);
-  if (use == FolderUse::kOwn) {
+  if (use == FolderUse::kInResults) {
+    // The results folder itself is the coordinator's to make. If it has been moved, nothing may take its place.
+    fs::create_directory(path.parent_path());
+    fs::create_directory(path);
+  } else {
+    make_folders(path, 0755);
     if (is_new) {
       check_owner(path);
       fs::permissions(path, fs::perms::owner_all);
