@@ -12,4 +12,8 @@ reads the study after it has the lock, so it cannot miss an addition.
 
 **Tests.** `test_a_refused_command_leaves_a_study_as_it_was`.
 
-**Cost.** A refused addition leaves the hashes of its own inputs in `inputs.json`.
+**Cost.** None.
+
+**Tries at breaking:** by a review of the fix, model-run. One broke it. A refused addition left the hashes of its own files in `inputs.json`, so `resume` was refused once
+one of those had changed. That file is now put back too: `test_a_refused_addition_leaves_no_inputs`. An addition that only its runs refuse keeps its rows, and
+[no longer passes its hosts on](bug-addition-changed-the-hosts-of-waiting-runs.md).

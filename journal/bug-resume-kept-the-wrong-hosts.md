@@ -14,3 +14,6 @@ the cluster's hosts which of them have the run, and rewrites the run's file if t
 **Tests.** `test_a_resume_on_the_wrong_cluster`, and the last two of tests/e2e/test_study_hosts.py.
 
 **Cost.** One more call to each host for each run that a study resumes.
+
+**Tries at breaking:** by a review of the fix, model-run. All three hosts got new addresses, and one was down at the first `resume`. The run went on with two, and took the third back
+at the next. Runs that had not begun [still took an addition's hosts](bug-addition-changed-the-hosts-of-waiting-runs.md).

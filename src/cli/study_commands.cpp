@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 #include <map>
+#include <span>
 
 #include "base/error.h"
 #include "base/folders.h"
@@ -67,9 +68,14 @@ void note_arguments(Study& study, const CLI::App& command) {
       continue;
     }
     for (const std::string& value : option->results()) {
-      study.arguments.push_back(option->get_positional() ? value : fmt::format("{}={}", option->get_name(), value));
-      if (is_one_of({"seed", "duration", "window", "set", "template-directory"})) {
-        study.scenario_arguments.push_back(study.arguments.back());
+      const std::string flag = fmt::format("{}={}", option->get_name(), value);
+      if (option->get_positional()) {
+        study.arguments.push_back(value);
+      } else if (is_one_of({"seed", "duration", "window", "set", "template-directory"})) {
+        study.arguments.push_back(flag);
+        study.scenario_arguments.push_back(flag);
+      } else {
+        study.host_arguments.push_back(flag);
       }
     }
   }
@@ -116,21 +122,36 @@ bool is_kept_by_study(const fs::path& results) try {
   return false;  // A scenario may be called study.json too.
 }
 
-// Undoes a command that was refused, unless one of the runs that it added has begun.
-void take_back(Study study, const std::optional<Study>& earlier, const fs::path& folder) {
-  study.points.erase(study.points.begin(), study.points.begin() + (earlier ? std::ssize(earlier->points) : 0));
-  if (study.has_begun_in(folder)) {
+// What a study's folder held before a command joined it.
+struct Earlier {
+  std::optional<Study> study;
+  std::string inputs;  // Empty if it had no such file.
+};
+
+// Undoes a command that was refused, unless one of the runs that it asked for has begun.
+void take_back(const Study& study, const std::vector<Point>& asked, const Earlier& earlier, const fs::path& folder) {
+  if (std::ranges::any_of(asked, [&](const Point& point) {
+        const fs::path run = folder / study.name_of(point);
+        return fs::exists(run) && !fs::is_empty(run);
+      })) {
     return;
   }
-  for (const Point& point : study.points) {
+  for (const Point& point : std::span(study.points).subspan(earlier.study ? earlier.study->points.size() : 0)) {
     fs::remove(study::log_of(folder / study.name_of(point)));
     fs::remove(study::cluster_file_of(folder / study.name_of(point)));
   }
-  if (earlier) {
-    return earlier->write(folder);
+  // In this order, no crash leaves a study with runs whose inputs it does not know.
+  if (earlier.study) {
+    earlier.study->write(folder);
   }
-  fs::remove(folder / study::kInputsFile);
-  fs::remove(folder / study::kStudyFile);
+  if (earlier.inputs.empty()) {
+    fs::remove(folder / study::kInputsFile);
+  } else {
+    write_file_durably(folder / study::kInputsFile, as_view(earlier.inputs));
+  }
+  if (!earlier.study) {
+    fs::remove(folder / study::kStudyFile);
+  }
 }
 
 void run_and_tabulate(const Study& study, const std::vector<Point>& points, const fs::path& folder,
@@ -256,8 +277,9 @@ void start_study(PlannedStudy planned, const fs::path& folder, const std::functi
   }
   const std::vector<Point> points = study.points;
   const HeldFolder held(folder);
-  const std::optional<Study> earlier = Study::read(folder);
+  Earlier earlier{Study::read(folder)};
   study.join(folder);
+  earlier.inputs = cluster::read_if_there(folder / study::kInputsFile);
   refuse_linked_runs(study, folder);
   require_known_inputs(study, folder);
   if (!fs::exists(folder / study::kStudyFile)) {
@@ -274,7 +296,7 @@ void start_study(PlannedStudy planned, const fs::path& folder, const std::functi
   try {
     run_and_tabulate(study, points, folder, interrupts);
   } catch (const InputError&) {
-    take_back(study, earlier, held.path());
+    take_back(study, points, earlier, held.path());
     throw;
   }
 }

@@ -186,6 +186,7 @@ class StudyRunner {
     }
     std::vector<std::string> command{fs::read_symlink("/proc/self/exe"), "run", "--out=" + results, "--of-study"};
     command.insert(command.end(), study_.arguments.begin(), study_.arguments.end());
+    command.insert(command.end(), study_.host_arguments.begin(), study_.host_arguments.end());
     command.insert(command.end(), lane.arguments.begin(), lane.arguments.end());
     for (size_t axis = 0; axis < point.size(); ++axis) {
       const std::string& key = study_.keys[axis];
@@ -346,7 +347,24 @@ class StudyRunner {
 
 void run_points(const Study& study, const std::vector<Point>& points, const fs::path& folder,
                 const std::function<int()>& interrupts) {
-  StudyRunner(study, points, folder).run(interrupts);
+  const HeldFolder held(folder);
+  std::vector<Study> parts = study.by_command(points);
+  for (Study& part : parts) {
+    const std::vector<Point> own = std::exchange(part.points, study.points);
+    try {
+      StudyRunner(part, own, held.path()).run(interrupts);
+    } catch (const InputError& refusal) {
+      if (parts.size() == 1) {
+        throw;
+      }
+      // One command's hosts must not hold up another's runs.
+      fmt::print(stderr, "simclock: no run from {} on is started with its flags:\n{}\n", study.describe(own.front()),
+                 refusal.what());
+    }
+    if (interrupts() > 0) {
+      return;
+    }
+  }
 }
 
 }  // namespace simclock::study

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -13,9 +14,11 @@
 namespace simclock::study {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WarmUp, until_ns, points)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Study, build, working_folder, arguments, scenario_arguments, scenario_file, keys,
-                                   metrics, points, warm_ups, names_may_clash, guests, local_hosts, cores, cluster_file,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Batch, points, host_arguments, guests, local_hosts, cores, cluster_file,
                                    needs_whole_cluster)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Study, build, working_folder, arguments, scenario_arguments, scenario_file, keys,
+                                   metrics, points, warm_ups, names_may_clash, earlier_batches, host_arguments, guests,
+                                   local_hosts, cores, cluster_file, needs_whole_cluster)
 
 namespace {
 
@@ -42,6 +45,34 @@ std::string difference_between(const Study& earlier, const Study& later) {
   return "";
 }
 
+auto hosting_of(auto& batch) {
+  return std::tie(batch.host_arguments, batch.guests, batch.local_hosts, batch.cores, batch.cluster_file,
+                  batch.needs_whole_cluster);
+}
+
+// Removes and returns those that are among `others`.
+std::vector<Point> take_common(std::vector<Point>& points, const std::vector<Point>& others) {
+  const std::set<Point> known(others.begin(), others.end());
+  const auto common =
+      std::stable_partition(points.begin(), points.end(), [&](const Point& point) { return !known.contains(point); });
+  std::vector<Point> taken(common, points.end());
+  points.erase(common, points.end());
+  return taken;
+}
+
+// A run that is asked for again takes the later flags.
+std::vector<Batch> batches_left_by(const Study& earlier, const Study& later) {
+  std::vector<Point> left = earlier.points;
+  take_common(left, later.points);
+  std::vector<Batch> batches;
+  for (Study& part : earlier.by_command(std::move(left))) {
+    if (!part.points.empty() && hosting_of(part) != hosting_of(later)) {
+      hosting_of(batches.emplace_back(Batch{.points = std::move(part.points)})) = hosting_of(part);
+    }
+  }
+  return batches;
+}
+
 }  // namespace
 
 std::optional<Study> Study::read(const fs::path& folder) {
@@ -52,6 +83,8 @@ std::optional<Study> Study::read(const fs::path& folder) {
     auto json = nlohmann::json::parse(read_file(folder / kStudyFile));
     json.emplace("warm_ups", nlohmann::json::array());
     json.emplace("scenario_file", "");
+    json.emplace("earlier_batches", nlohmann::json::array());
+    json.emplace("host_arguments", nlohmann::json::array());
     json.emplace("names_may_clash", true);
     auto study = json.get<Study>();
     const auto misfits = [&](const Point& point) { return point.size() != study.keys.size(); };
@@ -106,6 +139,9 @@ void Study::join(const fs::path& folder) {
       require_free(folder / name_of(warm_up));
     }
   }
+  if (earlier) {
+    earlier_batches = batches_left_by(*earlier, *this);
+  }
   std::erase_if(points, [&](const Point& point) { return known.contains(point); });
   for (const Point& point : points) {
     require_free(log_of(folder / name_of(point)));
@@ -115,6 +151,20 @@ void Study::join(const fs::path& folder) {
     warm_ups.insert(warm_ups.begin(), earlier->warm_ups.begin(), earlier->warm_ups.end());
     points.insert(points.begin(), earlier->points.begin(), earlier->points.end());
   }
+}
+
+std::vector<Study> Study::by_command(std::vector<Point> wanted) const {
+  std::vector<Study> parts;
+  for (const Batch& batch : earlier_batches) {
+    if (std::vector<Point> own = take_common(wanted, batch.points); !own.empty()) {
+      parts.emplace_back(*this).points = std::move(own);
+      hosting_of(parts.back()) = hosting_of(batch);
+    }
+  }
+  if (!wanted.empty() || parts.empty()) {
+    parts.emplace_back(*this).points = std::move(wanted);
+  }
+  return parts;
 }
 
 std::string Study::name_of(const WarmUp& warm_up) const {

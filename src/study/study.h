@@ -20,6 +20,17 @@ struct WarmUp {
   std::vector<Point> points;
 };
 
+// Where and how one command wanted its runs to go. None of it changes a result.
+struct Batch {
+  std::vector<Point> points;
+  std::vector<std::string> host_arguments;
+  uint64_t guests = 0;
+  uint32_t local_hosts = 1;
+  uint32_t cores = 0;
+  std::string cluster_file;
+  bool needs_whole_cluster = false;
+};
+
 // study.json: all that is needed to go on with the study, or to add to it.
 struct Study {
   // Nothing if the folder holds no study. Throws InputError if its file is damaged.
@@ -30,6 +41,10 @@ struct Study {
   // if one of them is asked for again, or if the study would replace a file that is not its own.
   void join(const std::filesystem::path& folder);
 
+  // A study for each command that some of `wanted` were last asked for by, with just those points and its flags. There
+  // is at least one.
+  [[nodiscard]] std::vector<Study> by_command(std::vector<Point> wanted) const;
+
   [[nodiscard]] std::string name_of(const Point& point) const { return folder_name(keys, point, names_may_clash); }
   [[nodiscard]] std::string name_of(const WarmUp& warm_up) const;
   [[nodiscard]] bool has_begun_in(const std::filesystem::path& folder) const;
@@ -39,8 +54,8 @@ struct Study {
 
   std::string build;
   std::string working_folder;
-  std::vector<std::string> arguments;           // Of `run`, for every run.
-  std::vector<std::string> scenario_arguments;  // Those of them that change a result, but for the file's name.
+  std::vector<std::string> arguments;           // Of `run`, for every run: the scenario's file, and the next.
+  std::vector<std::string> scenario_arguments;  // Those that change a result.
   std::string scenario_file;
   std::vector<std::string> keys;
   std::vector<std::string> metrics;
@@ -48,7 +63,10 @@ struct Study {
   std::vector<WarmUp> warm_ups;
   bool names_may_clash = false;  // It is from a release up to 0.3.0.
 
-  // What a run needs.
+  std::vector<Batch> earlier_batches;
+
+  // For the runs that are in none of those.
+  std::vector<std::string> host_arguments;  // The other flags of `run`.
   uint64_t guests = 0;
   uint32_t local_hosts = 1;
   uint32_t cores = 0;                // Of each host; 0 if not given.
