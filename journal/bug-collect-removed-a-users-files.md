@@ -13,3 +13,6 @@ renamed. A file that cannot be made again needs no special care any more, since 
 fail on. It now mounts over a file that must be replaced, and asks the same of the result.
 
 **Cost.** `collect` reads the files that are there, where it used to remove them.
+
+**Tries at breaking:** by a review of the fix, model-run. None broke it: closed and read-only files and folders of a guest, large files that share their contents, and links,
+all as a user other than root. If that user has closed a folder in which something must be mended, `collect` fails and says so.

@@ -22,3 +22,5 @@ root looks the same there. An agent below another user's folder, as root's in a 
 
 **Tries at breaking:** by a review of the check of the folders above, model-run. A folder whose access list lets another user write shows only
 as writable by its group, and passed. The list is now read: `test_an_agent_refuses_a_folder_whose_access_list`.
+
+A second review put results below a folder whose access list lets a group write. `run` and `collect` with local agents still work there.

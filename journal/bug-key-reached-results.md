@@ -42,3 +42,5 @@ holds `No such file or directory` and the alphabet, so to search for such a key 
 `test_a_key_that_the_c_library_holds` shows that this does not happen. Nor can a search know every encoding: any bytes are the key's under some
 pad, and a guest that has the pad can turn them back. Trying gzip and base64 would only move that line. Both cases have a test that is expected
 to fail. Use `keygen`, and keep archives of the key where the agent's user cannot read them.
+
+A second review tried four keys, from `openssl rand`, a UUID and one typed with digits. Each was known in the middle of a file, and closed no other.

@@ -11,3 +11,5 @@
 **Tests.** `test_a_shadow_host_may_have_the_name_of_a_group`. No input is known that still reaches the second guard, so it has no test.
 
 **Cost.** None.
+
+**Tries at breaking:** by a review of the fix, model-run. The script that showed it passes, and no other way to a late refusal was found.

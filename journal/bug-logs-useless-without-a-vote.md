@@ -40,3 +40,6 @@ Ctrl-C nothing was lost. Two things broke it.
 **Still open,** the first two with a test that is expected to fail. A copy of a growing log gets a ledger only with the records that follow it. Logs from before
 0.4.0 have none. The last one is not synced, and `resume --as-new-run` has none under its new id until it records. Closing these needs a round of
 copies and syncs before each announcement. One more file of ledgers beside `vote` and `ledger` was not taken, since it would be lost with them.
+
+A second review killed a coordinator after a backup by hard links, killed its `resume`, resumed again and removed every `vote` and `ledger`. `collect` gave the whole
+run, and the backup had not changed. `test_so_does_a_new_run_that_has_recorded_nothing` is expected to fail, for `--as-new-run`.

@@ -15,3 +15,6 @@ is written again. A failed `keygen` removes what it made. The figures are also k
 **Tests.** One each, in tests/e2e/test_folders_in_use.py.
 
 **Not taken.** Having `verify` take the metrics again. A later release that reads a line differently would then fail a sound folder.
+
+**Tries at breaking:** by a review of the fix, model-run. `verify` passed sound metrics that were null, -0, huge, tiny or had overflowed, and the folders of earlier releases,
+before and after `collect`. `report` on a read-only folder [hung](bug-report-hung-when-it-could-not-write.md), but had done so before.

@@ -12,7 +12,7 @@ import subprocess
 import pytest
 
 from checker.evidence import read_progress
-from disk_faults import DiskFault
+from disk_faults import DiskFault, rot
 from harness import Run, signal_family, wait_for
 from test_cluster_guards import killed
 from test_disk_errors import await_saved, talkers
@@ -246,3 +246,95 @@ def test_verify_fails_a_summary_whose_metric_was_changed(simclock):
     simclock("verify", run.dir, status=1)
     simclock("collect", run.dir)
     run.verify()
+
+
+def test_collect_keeps_a_figure_that_an_earlier_release_took(simclock):
+    metrics = {"v": {"match": "v=(.*)"}, "w": {"match": "w=(.*)"}}
+    guest = shell("echo w=1; printf v=5; exec sleep 9", expect="running")
+    run = simclock.run({"duration": "1s", "guests": {"g": guest}, "metrics": metrics})
+    # As 0.3.0 left it.
+    (run.dir / "records/metrics.json").unlink()
+    (run.dir / "summary.json").write_text(json.dumps({**run.summary, "metrics": {"v": 5, "w": 1}, "warnings": []}))
+    for _ in range(2):
+        simclock("collect", run.dir)
+        assert run.summary["metrics"] == {"v": 5, "w": 1} and "this release would give null" in run.warnings[0]
+        run.verify()
+
+
+def test_a_report_that_cannot_be_written_fails(simclock):
+    """The failure used to stop the reading of the trace beside it, in most tries, and so to hang."""
+    pinger = {"run": "ping -q -i 0.1 -c 3000 b"}
+    run = simclock.run({"duration": "400s", "guests": {"a": pinger, "b": {"run": "sleep 399"}}})
+    (run.dir / "links.csv").mkdir()
+    for _ in range(20):
+        assert "links.csv" in simclock("report", run.dir, status=1).stderr
+
+
+def test_the_start_of_a_log_is_read_before_later_damage(simclock):
+    script = "printf half; sleep 0.5; echo ' a line'; for i in $(seq 300); do echo $i; sleep 0.1; done"
+    with simclock.held_at(2):
+        run = simclock.start({"duration": "40s", "guests": {"g": shell("echo first; " + script)}}, hosts=2)
+        wait_for(lambda: any(line["saved_until_ns"] == 2e9 for line in run.progress), "the gate")
+    tape = max(run.wait().dir.glob("records/*.tape"), key=lambda file: file.stat().st_size)
+    rot(tape, tape.stat().st_size * 3 // 4)
+    simclock("logs", run.dir, status=1)
+    assert simclock("logs", run.dir, until="300ms").stdout.split()[3:] == ["first"]
+
+
+def test_a_folder_in_the_way_of_shadows_layout_is_kept_beside_it(simclock):
+    script = "mkdir eth0.pcap sh.1000.stdout; touch eth0.pcap/x sh.1000.stdout/y file"
+    scenario = SHADOW.replace("/bin/echo, args: hello", f"/bin/sh, args: [-c, '{script}']")
+    run = simclock.run(scenario + "    host_option_defaults: {pcap_enabled: true}\n")
+    host = run.dir / "hosts/server"
+    (host / "file").unlink()
+    (host / "file/mine").mkdir(parents=True)
+    simclock("collect", run.dir)
+    assert all((host / name).is_file() for name in ["eth0.pcap", "sh.1000.stdout", "file", "eth0.pcap~2/x"])
+    assert (host / "file~2/mine").exists()
+
+
+def test_a_shadow_run_ends_on_a_file_system_without_hard_links(simclock):
+    scenario = SHADOW.replace("/bin/echo, args: hello", "/bin/sh, args: [-c, 'echo hello | tee file; ln -s file link']")
+    fault = DiskFault(simclock).begin("linkat", "*/hosts/*", errno.EPERM)
+    words = ["run", simclock.scenario_file(scenario), "--cores", "1", "--out", "out"]
+    host = Run(simclock, simclock.folder / "out", words, fault.wrapper).wait().dir / "hosts/server"
+    assert [(host / name).read_text() for name in ["file", "link", "sh.1000.stdout"]] == ["hello\n"] * 3
+    assert fault.has_struck and (host / "link").is_symlink()
+
+
+def test_local_hosts_do_not_make_a_moved_folder_again(simclock):
+    out = simclock.folder / "out"
+    fault = DiskFault(simclock).begin("mkdir", out / "agents")
+    run = Run(simclock, out, ["run", simclock.scenario_file(HELLO), "--cores", "1", "--out", out], fault.wrapper)
+    wait_for(lambda: fault.has_struck, "the agent to start")
+    out.rename(simclock.folder / "moved")
+    fault.end()
+    assert "was moved or removed" in run.wait(1).said and not out.exists()
+
+
+def test_a_refused_addition_leaves_no_inputs_in_a_study(simclock, make_rig):
+    rig = make_rig(1)
+    rig.kill_agent(0)
+    for name in "ab":
+        (simclock.folder / name).write_text(name)
+    guest = {"run": "cat file", "files": {"file": "{{f}}"}}
+    scenario = simclock.scenario_file({"duration": "1s", "vars": {"f": "a"}, "guests": {"g": guest}})
+    out = simclock.run(scenario, vary="vars.f=a").dir
+    before = contents_of(out)
+    rig.command("run", scenario, out, out=out, placement=None, vary="vars.f=b").wait(2)
+    assert contents_of(out) == before
+    (simclock.folder / "b").unlink()
+    simclock("resume", out)
+
+
+@pytest.mark.xfail(strict=True, reason="a write goes by path, a moment after the path was checked")
+def test_a_write_that_was_held_up_stays_out_of_the_next_folder_at_its_path(simclock):
+    run, other = simclock.run(HELLO), simclock.run(HELLO)
+    fault = DiskFault(simclock).begin("open", run.dir / "summary.json.partial")
+    collect = Run(simclock, run.dir, ["collect", run.dir], fault.wrapper)
+    wait_for(lambda: fault.has_struck, "the summary")
+    run.dir.rename(simclock.folder / "moved")
+    before = contents_of(other.dir.rename(run.dir))
+    fault.end()
+    collect.wait(None)
+    assert contents_of(run.dir) == before

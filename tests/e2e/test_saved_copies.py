@@ -134,6 +134,20 @@ def test_a_resume_that_has_recorded_nothing_leaves_the_last_ledger_in_the_logs(s
     assert collected_from_logs_alone(rig, run, rig.hosts)["saved_until_ns"] == 1e9
 
 
+@pytest.mark.xfail(strict=True, reason="the logs that it adopts hold only the old run's ledgers")
+def test_so_does_a_new_run_that_has_recorded_nothing(simclock, make_rig):
+    rig = make_rig(2)
+    with simclock.held_at(1) as gate:
+        run = killed_at_the_gate(rig, talkers())
+        old = run.summary["run"]
+        gate.move_to(0)
+        resumed = rig.resume(run.dir, as_new_run=True)
+        wait_for(lambda: run.summary["run"] != old, "the new id")
+        resumed.process.kill()
+        resumed.wait(None)
+    assert collected_from_logs_alone(rig, run, rig.hosts)["saved_until_ns"] == 1e9
+
+
 @pytest.mark.xfail(strict=True, reason="a log's copy gets a ledger only with the records that follow it")
 def test_the_copy_of_a_log_alone_gives_all_that_was_saved(simclock, make_rig):
     rig = make_rig(2)

@@ -232,3 +232,33 @@ def test_a_study_finds_its_runs_at_their_hosts_new_addresses(simclock, make_rig)
         shutil.copytree(rig.data(host) / "runs", rig.data(host + 3) / "runs", dirs_exist_ok=True)
     file.write_text(rig.cluster_file([3, 4, 5]).read_text())
     assert_all_have(rig.resume(study.dir, cluster=None).wait(), [1], hosts=3)
+
+
+def study_with_waiting_runs(simclock):
+    """Seed 1 has begun on two hosts, and seeds 2 and 3 have not."""
+    with simclock.held_at(0.5):
+        study = simclock.start(SLEEPER, cores=os.cpu_count(), seeds="1..3", hosts=2)
+        await_saving(study, 1)
+        study.process.send_signal(signal.SIGINT)
+        return study.wait(1)
+
+
+def test_waiting_runs_keep_their_hosts_unless_an_addition_names_them(simclock):
+    study = study_with_waiting_runs(simclock)
+    simclock.run(SLEEPER, seeds="3,4", out=study.dir)
+    simclock.run(SLEEPER, seeds="5", hosts=3, out=study.dir)
+    simclock("resume", study.dir)
+    assert [summary_of(study, seed)["hosts"] for seed in range(1, 6)] == [2, 2, 1, 1, 3]
+
+
+def test_an_addition_whose_hosts_are_gone_holds_up_no_other_runs(simclock, make_rig):
+    study = study_with_waiting_runs(simclock)
+    rig = make_rig(1)
+    with simclock.held_at(0.5):
+        added = start_study(rig, "4", out=study.dir)
+        wait_for(lambda: summary_of(study, 4).get("virtual_seconds"), "seed 4 to begin")
+        added.process.send_signal(signal.SIGINT)
+        added.wait(1)
+    rig.kill_agent(0)
+    assert "no run from seed 4 on is started" in simclock("resume", study.dir, status=1).stderr
+    assert [row["status"] for row in rows_of(study)] == ["completed"] * 3 + ["interrupted"]
