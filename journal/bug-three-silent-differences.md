@@ -21,3 +21,8 @@ connection with unread bytes stays.
 **Cost.** Populated pages now take the host's memory, as they take Linux's. Until its bytes have been read, such a socket gives
 `EINVAL` to any `bind`, where Linux may allow one. `test_a_socket_whose_connection_has_ended_can_be_bound_before_it_is_read` is an expected
 failure; no fix was tried.
+
+**Tries at breaking.** A review (model-run) found that the contents of a given folder had been overlooked. An entry below a plain file in one silently replaced
+that file in a process guest, and failed a VM as it booted; it is now refused. An entry with the name of a folder in one replaced that folder in a process guest, but
+went into it in a VM; it now replaces it in both. The tests are `test_a_given_file_cannot_go_into_a_plain_file_of_a_given_folder` and
+`test_an_entry_replaces_what_a_given_folder_has_by_its_name`. The flags of populating [also differed](bug-calls-read-holes-that-had-no-room.md).

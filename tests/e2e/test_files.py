@@ -138,6 +138,33 @@ def test_a_given_file_goes_into_a_given_folder_in_either_order(simclock, order):
     assert run.stdout("a").split() == ["conf/a", "mine", "mine"]
 
 
+@pytest.fixture
+def given_folders(simclock):
+    for name in "conf/plain", "conf/folder/old", "other/new":
+        (simclock.folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (simclock.folder / name).write_text("text")
+
+
+@pytest.mark.parametrize("kind", ["process", "vm"])
+@pytest.mark.parametrize(
+    "more, found",
+    [
+        ({"conf/folder": "other/new"}, "conf/folder conf/plain"),
+        ({"conf/folder": "other"}, "conf/folder/new conf/plain"),
+        ({"conf/plain/a": "other/new", "conf/plain": "other"}, "conf/folder/old conf/plain/a conf/plain/new"),
+    ],
+)
+def test_an_entry_replaces_what_a_given_folder_has_by_its_name(simclock, vm_kernel, given_folders, kind, more, found):
+    guest = {"kind": kind, "files": {"conf": "conf", **more}, "run": "find conf -type f"}
+    assert sorted(simclock.run({"duration": "1s", "guests": {"a": guest}}).stdout("a").split()) == found.split()
+
+
+def test_a_given_file_cannot_go_into_a_plain_file_of_a_given_folder(simclock, given_folders):
+    files = {"conf/plain/a/b": "other/new", "conf": "conf"}
+    run = simclock.run({"duration": "1s", "guests": {"a": {"files": files, "run": "ls"}}}, status=2)
+    assert "'conf/plain/a/b' cannot go into 'conf/plain', which is not a folder" in run.said
+
+
 @pytest.mark.parametrize("order", [1, -1])
 def test_a_given_file_cannot_go_into_another(simclock, order):
     (simclock.folder / "mine").touch()

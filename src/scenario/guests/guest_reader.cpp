@@ -42,6 +42,24 @@ bool is_inside(const GuestFile& file, const GuestFile& folder) {
   return file.name.starts_with(folder.name) && file.name[folder.name.size()] == '/';
 }
 
+// Only the innermost of the entries that hold it counts, since that replaces what the others have there.
+void refuse_plain_file_above(const GuestFile& file, std::span<const GuestFile> files, const Bundle& bundle,
+                             const Field& entry) {
+  const auto outer = std::find_if(files.rbegin(), files.rend(), std::bind_front(is_inside, file));
+  if (outer == files.rend()) {
+    return;
+  }
+  fs::path name = outer->name;
+  fs::path source = bundle.source_of_bundled(outer->bundled);
+  for (const fs::path& step : fs::path(file.name).lexically_relative(outer->name)) {
+    if (std::error_code missing; fs::exists(source, missing) && !fs::is_directory(source)) {
+      entry.fail(fmt::format("'{}' cannot go into '{}', which is not a folder", file.name, name.string()));
+    }
+    name /= step;
+    source /= step;
+  }
+}
+
 // A map from names to sources, or a list of sources that keep their own names.
 std::vector<GuestFile> read_files(const Field& guest, Bundle& bundle) {
   const auto field = guest.find("files");
@@ -49,6 +67,7 @@ std::vector<GuestFile> read_files(const Field& guest, Bundle& bundle) {
     return {};
   }
   std::vector<GuestFile> files;
+  std::map<std::string, Field> entries;
   for (const Field& entry : field->is_map() ? field->entries() : field->items()) {
     const std::string source = entry.text();
     const fs::path given =
@@ -60,19 +79,17 @@ std::vector<GuestFile> read_files(const Field& guest, Bundle& bundle) {
     if (std::any_of(name.begin(), name.end(), [](const fs::path& step) { return step.native().size() > NAME_MAX; })) {
       entry.fail(fmt::format("a file's name may have at most {} bytes", NAME_MAX));
     }
-    if (std::ranges::find(files, name.string(), &GuestFile::name) != files.end()) {
+    if (entries.contains(name.string())) {
       entry.fail(fmt::format("duplicate name: two files would be called '{}'", name.string()));
     }
     files.push_back({name.string(), entry.blame([&] { return bundle.add(source); })});
     const GuestFile added = files.back();
-    for (const GuestFile& other : files) {
-      const auto& [outer, inner] = is_inside(added, other) ? std::tie(other, added) : std::tie(added, other);
-      if (is_inside(inner, outer) && !fs::is_directory(bundle.source_of_bundled(outer.bundled))) {
-        entry.fail(fmt::format("'{}' cannot go into '{}', which is not a folder", inner.name, outer.name));
-      }
-    }
+    entries.emplace(added.name, entry);
     // A folder must be in place before what goes into it.
     std::stable_partition(files.begin(), files.end(), [&](const GuestFile& file) { return !is_inside(file, added); });
+  }
+  for (const GuestFile& file : files) {
+    refuse_plain_file_above(file, files, bundle, entries.at(file.name));
   }
   return files;
 }

@@ -109,10 +109,10 @@ void copy_scenario_files(const scenario::Guest& guest, unsigned owner) {
   for (const scenario::GuestFile& file : guest.files) {
     const fs::path target = fs::path(scenario::kWorkingFolder) / file.name;
     fs::create_directories(target.parent_path());
+    fs::remove_all(target);  // An earlier folder may have had something by this name.
     std::error_code error;
     fs::copy(fs::path(scenario::kBundleMount) / file.bundled, target,
-             fs::copy_options::recursive | fs::copy_options::overwrite_existing | fs::copy_options::copy_symlinks,
-             error);
+             fs::copy_options::recursive | fs::copy_options::copy_symlinks, error);
     // The library calls a write that was cut short an input/output error.
     if (error && fs::space(".").available < kNearlyFullBytes) {
       throw std::runtime_error("its `files` do not fit in its `disk.size`");
