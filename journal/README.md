@@ -109,6 +109,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 
 - [The host's timer cleared a guest's ID flag](bug-a-tick-cleared-the-id-flag.md)
 - [Records that were never saved bound the epochs after them](bug-abandoned-ending-becomes-the-result.md)
+- [An addition to a study changed the hosts of its waiting runs](bug-addition-changed-the-hosts-of-waiting-runs.md)
 - [An agent aborted when a real-time signal killed its worker](bug-agent-aborts-on-a-real-time-signal.md)
 - [`resume` made two hosts of an agent that was listed twice](bug-agent-listed-twice.md)
 - [Gigabytes of messages of one size, and then of another, failed the run](bug-arena-kept-freed-blocks-for-one-size.md)
@@ -119,14 +120,18 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A backup by hard links failed a live run's host, and then changed](bug-backup-failed-a-live-host.md)
 - [sendmmsg repeated bytes after a signal](bug-batch-repeats-bytes.md)
 - [Both copies stayed on one machine after another machine's host was back](bug-both-copies-on-one-machine.md)
+- [A busy worker was taken for a cut link](bug-busy-worker-looked-like-a-cut.md)
 - [Cache misses were free at first, and a few scattered lines were priced as memory](bug-cache-model-misprices-new-and-scattered-data.md)
+- [A call read mapped holes for which `/dev/shm` had no room](bug-calls-read-holes-that-had-no-room.md)
 - [The carry flag in a fault's frame depended on the neighbours](bug-carry-flag-depended-on-neighbours.md)
 - [A checkpoint took the room that guests' files needed](bug-checkpoint-takes-the-room-of-files.md)
 - [With standard output closed, progress went into a TLS connection](bug-closed-standard-streams.md)
 - [A window that was closed for lack of memory stayed closed when there was memory again](bug-closed-window-outlasted-the-lack-of-memory.md)
 - [Code that patched its own block ran the old bytes](bug-code-ran-its-old-bytes.md)
+- [`collect` changed a metric that an earlier release had saved](bug-collect-changed-an-earlier-releases-metric.md)
 - [`collect` counted copies that had rotted](bug-collect-counted-rotten-copies.md)
 - [A `collect` that failed midway left a guest with part of its files](bug-collect-leaves-half-the-files.md)
+- [`collect` removed what a user had put beside a guest's files](bug-collect-removed-a-users-files.md)
 - [`collect` called a ledger saved that only one host had](bug-collect-shows-an-uncommitted-ledger.md)
 - [`collect` waited for a silent host once for each large file](bug-collect-waits-for-each-file.md)
 - [The peer of a collected Unix socket was reset](bug-collected-socket-reset-its-peer.md)
@@ -139,11 +144,14 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A blocked Unix datagram sender missed its wake-up](bug-datagram-sender-not-woken.md)
 - [With a kill to come, deleted files filled the host's disk](bug-deleted-files-filled-the-host.md)
 - [Descriptors in flight outlived a kill](bug-descriptors-in-flight-never-close.md)
+- [What root did in `/dev` outlived a `kill`](bug-dev-outlived-a-kill.md)
 - [`/dev/shm` had no size](bug-dev-shm-had-no-size.md)
 - [A disk that failed as the first workers started refused the run](bug-disk-fault-at-the-start-refused-the-run.md)
 - [A host that was told twice to hold wrote its checkpoint twice](bug-doubled-hold-rewrote-a-checkpoint.md)
 - [Code that could not be rewritten got the host's answers](bug-doubtful-code-saw-the-host.md)
+- [A change of `clock.drift` bent the waits for the disk and the uplink](bug-drift-bent-the-disk.md)
 - [Early write-back flooded the disk, and waiting for it returned at once](bug-early-write-back-flooded-the-disk.md)
+- [A run was `ended` before its results were whole](bug-ended-before-the-results-were-whole.md)
 - [The example of a cut-off etcd leader, and its test, assumed one round of election](bug-etcd-test-assumes-one-round.md)
 - [An even split failed a run whose coordinator reached every host](bug-even-split-runs-out-of-cuts.md)
 - [Every waiter paid for one wake-up](bug-every-waiter-pays-for-a-wake-up.md)
@@ -158,6 +166,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Deleting or truncating a large cached file took no time](bug-freeing-cached-pages-was-free.md)
 - [A VM that was killed with a full disk came back read-only](bug-full-vm-disk-came-back-read-only.md)
 - [A futex that was unmapped during a wait aborted the worker](bug-futex-unmapped-during-wait.md)
+- [Waiters for a priority-inheritance condition were woken, not moved](bug-futex-waiters-were-woken-not-moved.md)
 - [Generated code under `cpu: free` got the host's random numbers](bug-generated-code-saw-the-host.md)
 - [`resume` and `collect` changed files that were hard links of results](bug-hard-links-changed-with-results.md)
 - [A hole made by `MADV_REMOVE` kept its room, and a `kill` undid it](bug-hole-through-a-mapping-kept-its-room.md)
@@ -181,6 +190,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [The cluster's key reached the results](bug-key-reached-results.md)
 - [A kill undid truncations that were saved, and kept attributes and room that were not](bug-kill-mishandled-sizes-attributes-and-room.md)
 - [Going through memory paid for no bandwidth](bug-large-copies-were-cheaper-than-small-ones.md)
+- [`run` removed a run that had completed](bug-late-input-error-removed-a-run.md)
 - [An order that arrived late on an old connection deafened hosts, or ended the next coordinator](bug-late-orders-from-old-connections.md)
 - [After a restore, packets for a worker's own guests were handled late](bug-late-packets-after-a-restore.md)
 - [Whether a link had a row could depend on the plan, if an event made it faster](bug-link-rows-depended-on-the-plan.md)
@@ -195,6 +205,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A lost manifest hid all saved logs, and `resume` then deleted them](bug-logs-lost-with-the-manifest.md)
 - [Sound logs could not be collected without a vote](bug-logs-useless-without-a-vote.md)
 - [A host that went on alone called saved what the other had never heard of](bug-lone-host-saves-an-uncommitted-ledger.md)
+- [A very long host timeout overflowed](bug-long-host-timeout-overflowed.md)
 - [Work on much memory froze every other thread of its core](bug-long-kernel-work-freezes-a-core.md)
 - [A loop of stubs or of returns was never stopped](bug-loops-with-no-stopping-point.md)
 - [Losses that a host reported itself counted against no limit](bug-losses-without-limit.md)
@@ -207,12 +218,15 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [`cpu: measured` charged twice for a first touch](bug-measured-charged-first-touches-twice.md)
 - [`cpu: measured` charged for the simulator's own traps](bug-measured-charged-for-traps.md)
 - [A metric read a number that a signal had cut short](bug-metric-cut-by-a-signal.md)
+- [Misses in a short loop with a call were never charged](bug-misses-beside-a-call-were-free.md)
 - [A host that lacked a file which guests had used ended a recovery](bug-missing-program-ended-a-recovery.md)
 - [A modelled host said that it had finished pruning when it had not](bug-model-answered-before-it-had-pruned.md)
+- [A command whose folder was moved wrote into the next one at that path](bug-moved-folder-was-written-by-its-path.md)
 - [Over 2 GiB of output between two cuts aborted the worker](bug-much-output-in-one-round.md)
 - [A guest lost its nested task flag at instants of real time](bug-nested-task-flag-was-lost.md)
 - [`resume --as-new-run` did not find the old run's large files](bug-new-run-lost-the-sent-files.md)
 - [nice starved threads on several cores](bug-nice-starves-on-several-cores.md)
+- [One host whose workers kept dying used up the run's tries](bug-one-bad-host-used-up-the-tries.md)
 - [One entry that could not be unpacked lost every guest's files](bug-one-entry-loses-all-files.md)
 - [One lost host filled the survivors' disks in turn, and the run failed for good](bug-one-lost-host-fills-the-other-disks.md)
 - [A host with another version of a program could end a recovery](bug-one-other-program-ended-a-recovery.md)
@@ -227,16 +241,20 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [PostgreSQL's scan seemed more than 1.7 times too quick](bug-postgresql-scan-is-too-quick.md)
 - [A thread paid for other work's cache misses](bug-prices-did-not-add-up.md)
 - [/proc/self/exe named another file after an upgrade](bug-proc-exe-is-only-a-path.md)
+- [A profiler's signals all went to the main thread](bug-profiler-sampled-the-main-thread.md)
 - [A program behind a link was run as changed, if it changed before its first start](bug-program-behind-a-link-run-as-changed.md)
 - [A quiet UDP socket was refused beside a TCP upload](bug-quiet-socket-refused-beside-bulk.md)
 - [`no majority` hid why the hosts could not join](bug-reason-hid-why-hosts-were-refused.md)
 - [A recovery named hosts twice, and members as lost](bug-recovery-named-members-as-lost.md)
+- [A refused command changed a study](bug-refused-command-changed-a-study.md)
 - [A refused command removed a folder that another was about to use](bug-refused-command-took-anothers-folder.md)
 - [Stalled connections timed out once a guest's TCP buffers held 3 GiB](bug-refused-data-ended-stalled-connections.md)
 - [A run failed as `does not fit` while an old file was being removed](bug-removed-file-still-took-its-room.md)
 - [A replaced host took its successor's number](bug-replaced-host-took-its-successors-seat.md)
+- [`report` hung when it could not write](bug-report-hung-when-it-could-not-write.md)
 - [A reset during a blocked write read as an orderly end](bug-reset-read-as-a-clean-end.md)
 - [The results' own files were not synced, and a `collect` that was cut short barred the next](bug-results-not-synced.md)
+- [`resume` kept to the wrong hosts](bug-resume-kept-the-wrong-hosts.md)
 - [A retired block led back to itself](bug-retired-block-led-to-itself.md)
 - [A host that returned to a lone one gave up its checkpoint before it had the newer one](bug-returning-host-pruned-before-copying.md)
 - [After a rollback of the disks, a summary showed more than it called saved](bug-rolled-back-disks-lowered-the-saved-point.md)
@@ -248,6 +266,8 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Python and Java aborted the worker before Linux 6.7](bug-sealed-copy-on-older-linux.md)
 - [A second link to a given file undid its synced changes](bug-second-link-undid-a-write.md)
 - [Hosts on one node of a Shadow graph got another edge's latency and loss](bug-shadow-hosts-left-their-self-loop.md)
+- [Of two equally short paths in a Shadow graph, half of the flows took the lossy one](bug-shadow-ties-ignored-loss.md)
+- [Code in a shared mapping of a file got the host's answers](bug-shared-code-of-a-file-saw-the-host.md)
 - [Shared memory did not count against a control group's limit](bug-shared-memory-escaped-the-groups-limit.md)
 - [Short spells of misses were charged in part or not at all](bug-short-spells-of-misses-were-free.md)
 - [A short transfer through a shallow queue was 15% quicker or 17% slower than Linux's](bug-short-transfers-through-shallow-queues.md)
@@ -255,6 +275,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Alarms that were slow to arrive overflowed the worker's signal stack](bug-slow-alarms-overflowed-the-signal-stack.md)
 - [A slow packet between workers stopped the skipping of time](bug-slow-packets-stop-the-skipping-of-time.md)
 - [`mincore`, `madvise`, `mremap` and `fxsave` differed from Linux](bug-small-faults-of-memory-calls.md)
+- [Six small faults of the commands](bug-small-faults-of-the-commands.md)
 - [Small files exhausted memory instead of being refused](bug-small-files-exhaust-memory.md)
 - [`cpu.speed` did not divide the time of processes that share a core](bug-speed-missed-shared-cores.md)
 - [A spinning thread was charged late or never](bug-spinning-thread-charged-late.md)
@@ -265,7 +286,9 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A stopped process took wake-ups that were meant for others](bug-stopped-process-takes-wake-ups.md)
 - [Stores through a mapping left the file's times alone](bug-stores-left-the-files-times-alone.md)
 - [Stores through a mapping took no room in memory, and outran the disk](bug-stores-took-no-room-and-outran-the-disk.md)
+- [`--strace` made a guest wait for pages that only the trace had read](bug-strace-waited-for-cold-pages.md)
 - [Ordinary pointer bugs changed a neighbour or killed the worker](bug-stray-pointers-reached-others.md)
+- [A `rep` string paid only for its length](bug-strings-paid-for-no-bandwidth.md)
 - [A study gave runs one copy, or stopped, when hosts came and went](bug-study-and-its-hosts.md)
 - [A study deleted a run that had lost its summary, and replaced the user's own files](bug-study-deletes-files.md)
 - [One study's table mixed experiments](bug-study-mixes-experiments.md)
@@ -275,10 +298,14 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A guest's sync saved changes that it never wrote](bug-sync-saved-what-it-never-wrote.md)
 - [A sync chased other threads' writes, and stores to a mapping took no time to sync](bug-sync-took-the-wrong-time.md)
 - [TCP was slower than Linux's on short paths with loss, and under reordering](bug-tcp-slow-on-short-or-reordering-paths.md)
+- [TCP's timers ignored `clock.drift`](bug-tcp-timers-ignored-drift.md)
 - [Tests shared the folder that pytest was started in](bug-tests-shared-the-folder-they-were-started-in.md)
 - [Tests failed, or passed without their fault, when a run ended before it](bug-tests-whose-runs-end-before-the-fault.md)
+- [A given file vanished, a populated mapping was no copy, and a failed bind lost data](bug-three-silent-differences.md)
+- [Three small errors in `logs` and studies](bug-three-small-errors-in-logs-and-studies.md)
 - [Tight disks cost more speed and checkpoints than they needed](bug-tight-disks-cost-speed-and-checkpoints.md)
 - [A deleted timer's signal killed the program after an exec](bug-timer-signal-outlives-exec.md)
+- [The summary claimed two copies too soon](bug-two-copies-were-claimed-too-soon.md)
 - [An uplink's figures counted drops that the trace gave to a partition](bug-uplink-counted-a-partitions-drops.md)
 - [A `resume` that reached no host made `verify` fail](bug-verify-fails-after-a-resume-without-hosts.md)
 - [`verify` failed sound runs that had not ended](bug-verify-fails-unfinished-runs.md)
@@ -290,17 +317,21 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A VM's `disk.size` was cut to 16 GiB with no word](bug-vm-disk-size-was-cut.md)
 - [A VM dropped what a call had written to a lazily freed page](bug-vm-dropped-what-a-call-wrote.md)
 - [Two failures of a VM named the wrong cause or cure](bug-vm-failures-gave-wrong-advice.md)
+- [`rdtsc` with a prefix was a `SIGSEGV` in a VM](bug-vm-faulted-on-a-prefixed-rdtsc.md)
 - [A VM's signal handlers were told of an earlier fault](bug-vm-handlers-were-told-of-an-earlier-fault.md)
 - [A VM accepted `disk.writeback` and ignored it](bug-vm-ignored-disk-writeback.md)
 - [A VM's kernel spun for ever, waiting for a program that it had killed](bug-vm-kernel-spun-for-a-killed-program.md)
+- [A VM's long `rep` string held off signals](bug-vm-long-string-held-off-signals.md)
 - [A VM lost signals that had waited through a pause](bug-vm-lost-signals-kept-through-a-pause.md)
 - [A VM asked its host for mappings that hosts treat differently](bug-vm-mappings-depended-on-the-host.md)
 - [A VM's program got SIGSEGV at the host's limit on mappings](bug-vm-met-the-hosts-mapping-limit.md)
+- [A VM's cache misses and its kernel's copies were free](bug-vm-misses-and-copies-were-free.md)
 - [A VM that ran out of memory stopped the clock](bug-vm-out-of-memory-stopped-the-clock.md)
 - [A VM paid for a string again after each signal](bug-vm-paid-for-a-string-again.md)
 - [A VM's programs began with the host's vector registers](bug-vm-programs-began-with-host-registers.md)
 - [A VM's programs ran on the host when its kernel died](bug-vm-programs-ran-on-the-host.md)
 - [A VM's programs read the host's `rdrand`](bug-vm-programs-read-the-hosts-rdrand.md)
+- [A VM went on running code that `truncate` had cut off](bug-vm-ran-code-that-was-cut-off.md)
 - [A VM ran whatever could be read](bug-vm-ran-data.md)
 - [A VM's random bytes depended on later events](bug-vm-randomness-depended-on-later-events.md)
 - [A request beside bulk flows took twice as long in a VM](bug-vm-requests-waited-behind-bulk.md)
@@ -309,6 +340,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Sockets' buffers stopped at 208 KiB in a VM](bug-vm-socket-buffers-were-small.md)
 - [A VM that died in its replay stayed dead](bug-vm-stayed-dead-after-replay.md)
 - [A VM's program left its translations at `iret`](bug-vm-stopped-its-clock-after-iret.md)
+- [After a pause, a VM's program went on before the clock's step](bug-vm-went-on-before-a-step-in-its-pause.md)
 - [A VM whose system calls were slow was called stuck](bug-vm-with-slow-calls-was-called-stuck.md)
 - [Calls to the vsyscall page failed in a VM](bug-vsyscall-failed-in-a-vm.md)
 - [A shared warm-up could hold another run's link event](bug-warm-up-holds-another-runs-event.md)
@@ -318,5 +350,6 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Faults on forked and shared pages were free](bug-work-on-many-pages-is-free.md)
 - [New workers raced the removal of the last ones' files](bug-workers-raced-the-removal-of-old-files.md)
 - [Workers could run on two kinds of core](bug-workers-ran-on-two-kinds-of-core.md)
+- [A change of `disk.writeback` passed over the writes before it](bug-writeback-event-ignored-earlier-writes.md)
 - [`disk.writeback` saved changes through a dead disk](bug-writeback-saved-through-a-dead-disk.md)
 - [The ZooKeeper example seldom ended with another digest](bug-zookeeper-seldom-has-another-digest.md)
