@@ -13,3 +13,6 @@ A guest that kills its worker on any host still ends the run, since the checkpoi
 **Test.** `test_a_host_whose_workers_keep_dying_does_not_end_the_run_by_returning`.
 
 **Cost.** Such a host costs three recoveries each time that it is taken back.
+
+**Tries at breaking:** with every worker of five hosts killed as it started, the run failed after four deaths, and `resume` had the right digest. With only one host's, it completed.
+The last host that could have guests was [left out again and again](bug-hosts-without-guests-were-misjudged.md).

@@ -23,4 +23,5 @@ Guests that go on growing in a tight plan cost another recovery. Groups that fit
 
 **Tries at breaking:** six mixes of two to four disks, of 40 MiB to 4 GiB, with guests that grow. All had the right digest, with at most one move each. One move
 gained nothing, since no plan had room for a checkpoint of the guests at their full size. By reading: a checkpoint that was dropped as the workers finished could
-repeat the run for nothing, so that moves no guest now; this has no test. Looping the tests showed [a race with removals](bug-removed-file-still-took-its-room.md).
+repeat the run for nothing, so that moves no guest now
+(`RoomSchedules.NoGuestMovesForACheckpointOnceWorkersHaveFinished`). Looping the tests showed [a race with removals](bug-removed-file-still-took-its-room.md).

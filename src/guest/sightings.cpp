@@ -82,6 +82,11 @@ std::string_view remember(Sighting::Kind kind, std::string_view path, std::strin
   return answer;
 }
 
+bool differs_from_earlier(Sighting::Kind kind, std::string_view path, std::string_view answer) {
+  const auto earlier = recall(Sighting::Kind::kEarlier, question_about(kind, path));
+  return earlier && load<uint64_t>(as_view(*earlier).data()) != hash64(as_view(answer));
+}
+
 std::vector<Sighting> take_new() {
   std::vector<Sighting> taken;
   if (table != nullptr) {

@@ -58,6 +58,8 @@ void prepare();
 // Answers last as long as the worker.
 std::optional<std::string_view> recall(Sighting::Kind kind, std::string_view path);
 std::string_view remember(Sighting::Kind kind, std::string_view path, std::string_view answer, bool for_the_log);
+// In the log, such an answer would fail the run, which another host may well be able to carry.
+bool differs_from_earlier(Sighting::Kind kind, std::string_view path, std::string_view answer);
 
 // Those for the log that have not been taken before.
 std::vector<Sighting> take_new();

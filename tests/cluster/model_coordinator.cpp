@@ -99,7 +99,8 @@ Coordinator::Coordinator(Timeline& timeline, Hosts& hosts, Network& network, Aud
       hosts_(hosts),
       network_(network),
       audit_(audit),
-      connections_(hosts.all.size()) {
+      connections_(hosts.all.size()),
+      knows_files_read_(founds) {
   // Later, so that the test can first say what it cannot reach.
   timeline_.after(0s, [this, founds] {
     dial();
@@ -177,6 +178,7 @@ void Coordinator::tell(HostId host, uint64_t connection, const Notice& notice) {
 }
 
 void Coordinator::send(HostId host, const Order& order) {
+  EXPECT_TRUE(knows_files_read_ || !std::holds_alternative<Start>(order.body)) << "guests could be given other files";
   const uint64_t connection = connections_[host].id;
   const uint64_t caller = connections_[host].caller;
   if (network_.delivers_late && connection != 0 && unreachable.contains(host)) {
@@ -248,6 +250,12 @@ engine::Plan Coordinator::plan(const cluster::Hosts& members, const CheckpointMa
   return plan;
 }
 
+bool Coordinator::can_make_room_for_checkpoints(const cluster::Hosts&, const CheckpointManifest&, const engine::Plan&) {
+  EXPECT_FALSE(hopes_for_room && leader.driver()->finishing()) << "work that is done would be repeated";
+  moves_for_room += hopes_for_room ? 1 : 0;
+  return hopes_for_room;
+}
+
 void Coordinator::gather(const Gather& request) {
   timeline_.after(timeline_.delay(), [this, request] {
     if (!alive() || request.epoch != leader.epoch()) {
@@ -263,8 +271,9 @@ void Coordinator::gather(const Gather& request) {
 }
 
 void Coordinator::catch_up(const Ledger&) {
-  timeline_.after(timeline_.delay(), [this] {
+  timeline_.after(timeline_.delay() + time_to_read_logs, [this] {
     if (alive()) {
+      knows_files_read_ = true;
       leader.on_caught_up();
     }
   });

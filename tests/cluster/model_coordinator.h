@@ -57,6 +57,7 @@ class Coordinator final : private ProtocolIo {
   std::set<std::string> warnings;
   bool hopes_for_room = false;  // For checkpoints, under another plan.
   uint32_t moves_for_room = 0;
+  Duration time_to_read_logs{};
 
  private:
   struct Connection {
@@ -77,6 +78,7 @@ class Coordinator final : private ProtocolIo {
   void send(HostId host, const Order& order) override;
   void drop(HostId host, const std::string& cause, Duration rest) override;
   void bar_from_guests(HostId /*host*/) override {}
+  void lift_bars() override {}
   engine::Plan plan(const cluster::Hosts& members, const CheckpointManifest& from) override;
   double least_fill(const cluster::Hosts& members, const CheckpointManifest& from) override {
     return plan(members, from).fill;
@@ -86,10 +88,7 @@ class Coordinator final : private ProtocolIo {
     return true;
   }
   bool can_make_room_for_checkpoints(const cluster::Hosts& /*members*/, const CheckpointManifest& /*from*/,
-                                     const engine::Plan& /*present*/) override {
-    moves_for_room += hopes_for_room ? 1 : 0;
-    return hopes_for_room;
-  }
+                                     const engine::Plan& /*present*/) override;
   void take_back_plan() override {}
   void adopt(const cluster::Hosts& /*members*/, const engine::Plan& /*plan*/) override {}
   void gather(const Gather& request) override;
@@ -105,6 +104,7 @@ class Coordinator final : private ProtocolIo {
   Audit& audit_;
   std::vector<Connection> connections_;
   bool alive_ = true;
+  bool knows_files_read_;
 };
 
 }  // namespace simclock::cluster::model

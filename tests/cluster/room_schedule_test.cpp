@@ -47,6 +47,19 @@ TEST(RoomSchedules, MovesThatMakeNoRoomForACheckpointAreGivenUp) {
   EXPECT_GT(given_up, kSchedules / 2);
 }
 
+// The modelled coordinator objects to such a move.
+TEST(RoomSchedules, NoGuestMovesForACheckpointOnceWorkersHaveFinished) {
+  for_each_seed([&](uint64_t seed) {
+    Schedule schedule(seed, 3);
+    Coordinator& coordinator = schedule.coordinators.back();
+    coordinator.hopes_for_room = true;
+    const Instant full_at = kEnd - schedule.up_to((kEnd - kStart) / 2);
+    schedule.run_until([&] { return schedule.audit.saved_until() >= full_at; });
+    schedule.hosts.all[schedule.any_host()].lacks_room = true;
+    expect_saved_to_the_end(schedule, coordinator);
+  });
+}
+
 TEST(RoomSchedules, CopiesPartAgainWhenTheOtherMachineIsBack) {
   uint64_t returns = 0;
   for_each_seed([&](uint64_t seed) {

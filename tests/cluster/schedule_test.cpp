@@ -343,5 +343,18 @@ TEST(Schedules, AnInterruptEndsWithACheckpointThatResumeStartsFrom) {
   });
 }
 
+TEST(Schedules, NoRehearsalBeginsWhileAResumeReadsTheLogs) {
+  for_each_seed([](uint64_t seed) {
+    Schedule schedule(seed, 3);
+    schedule.run_for(schedule.up_to(500ms));
+    schedule.heal();
+    Coordinator& coordinator = schedule.add_coordinator();
+    coordinator.time_to_read_logs = 3s;
+    schedule.run_for(1s);
+    coordinator.unreachable.insert(schedule.any_host());
+    expect_saved_to_the_end(schedule, coordinator);
+  });
+}
+
 }  // namespace
 }  // namespace simclock::cluster::model

@@ -72,9 +72,10 @@ class Rig:
         # Unless we are root, the old options name a uid that means nothing inside the namespace.
         return f"mount --options-mode ignore -o remount,size={size} /run/disk{host}"
 
-    def cluster_file(self, hosts):
-        addresses = [f"{self.address(host)}:{PORT}" for host in hosts]
-        return self.tool.scenario_file({"key_file": str(self.key), "hosts": addresses})
+    def cluster_file(self, hosts, spares=()):
+        lists = {"hosts": hosts, "spares": spares}
+        addresses = {key: [f"{self.address(host)}:{PORT}" for host in each] for key, each in lists.items() if each}
+        return self.tool.scenario_file({"key_file": str(self.key), **addresses})
 
     def data(self, host):
         return Path(f"/proc/{self._hub.pid}/root/run/disk{host}/data")

@@ -129,6 +129,27 @@ def test_a_replaced_host_that_returns_joins_beside_its_successor(simclock, make_
     check_result(simclock, run)
 
 
+@pytest.mark.parametrize(
+    "hosts, spares, has_guests",
+    [
+        ([0, 1], [2, 3], [True, True, False, False]),
+        ([2, 1], [0], [False, True, True]),
+        ([0, 1, 2], [], [True, True, True]),
+        ([0], [2], [True, False, True]),
+        ([0, 1], [3], [True, True, False]),
+    ],
+    ids=["added", "swapped", "promoted", "stands in", "replaced"],
+)
+def test_resume_takes_its_spares_from_its_own_cluster_file(simclock, make_rig, hosts, spares, has_guests):
+    rig = make_rig(4)
+    with checkpointed(rig, cluster=rig.cluster_file([0, 1], spares=[2])) as run:
+        run.process.kill()
+        run.wait(status=None)
+    run = rig.resume(run.dir, cluster=rig.cluster_file(hosts, spares))
+    check_result(simclock, run)
+    assert [host["guests"] > 0 for host in run.hosts] == has_guests
+
+
 @pytest.fixture
 def with_sent_file(simclock):
     (simclock.folder / "data").write_bytes(os.urandom(300_000))

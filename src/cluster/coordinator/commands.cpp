@@ -187,6 +187,7 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
     beginning.adopts = std::exchange(site.address_book().run, new_run_id());
   }
   PlanSource plan_source(setup.setup.scenario, setup.setup.settings);
+  plan_source.note_roles(site.roles_in(setup.setup));
   plan_source.start_planner();
   beginning.contacts.resize(surveyed.size());
   in_parallel(surveyed.size(), surveyed.size(), [&](size_t host, size_t) {

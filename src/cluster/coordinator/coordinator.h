@@ -54,6 +54,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   void send(HostId host, const Order& order) override { links_[host].send(order); }
   void drop(HostId host, const std::string& cause, Duration rest) override;
   void bar_from_guests(HostId host) override { plan_source_.bar_from_guests(host); }
+  void lift_bars() override { plan_source_.lift_bars(); }
   engine::Plan plan(const Hosts& members, const CheckpointManifest& from) override;
   double least_fill(const Hosts& members, const CheckpointManifest& from) override;
   bool has_room_to_rehearse(const Hosts& members, const CheckpointManifest& from, const engine::Plan& plan) override {

@@ -59,6 +59,7 @@ void PlanSource::note_host(HostId host, const Facts& facts) {
                    .core_limit = settings_.core_limit,
                    .core_time = core_times_.try_emplace(machine, facts.core_time.value_or(0s)).first->second,
                    .round_trip_to_next = facts.round_trip.value_or(0s)};
+  barred_.erase(host);
   if (facts.round_trip) {
     round_trips_.insert(std::ranges::upper_bound(round_trips_, *facts.round_trip), *facts.round_trip);
   }
@@ -66,12 +67,13 @@ void PlanSource::note_host(HostId host, const Facts& facts) {
 
 engine::PlanRequest PlanSource::request(const Hosts& members) const {
   engine::PlanRequest request{.hosts = offers_, .placement = settings_.placement};
-  const auto is_spare = [&](HostId host) { return std::ranges::count(settings_.spares, host) > 0; };
-  // Spares are numbered last.
-  const auto is_usable = [&](HostId host) { return members.contains(host) && offers_[host].cores > 0; };
-  const bool needs_spares = !settings_.spares.empty() && std::ranges::count_if(members, [&](HostId host) {
-                                                           return host < settings_.spares.front() && is_usable(host);
-                                                         }) < settings_.spares.front();
+  const auto is_spare = [&](HostId host) { return roles_.spares.contains(host); };
+  const auto is_usable = [&](HostId host) {
+    return members.contains(host) && !barred_.contains(host) && offers_[host].cores > 0;
+  };
+  const size_t usable_hosts =
+      std::ranges::count_if(members, [&](HostId host) { return !is_spare(host) && is_usable(host); });
+  const bool needs_spares = usable_hosts < roles_.hosts;
   std::map<uint32_t, uint64_t> usable_memory;
   for (HostId host = 0; host < request.hosts.size(); ++host) {
     engine::HostOffer& offer = request.hosts[host];

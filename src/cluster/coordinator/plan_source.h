@@ -12,6 +12,12 @@
 
 namespace simclock::cluster {
 
+// Spares get guests only while fewer than `hosts` others can have them.
+struct Roles {
+  Hosts spares;
+  size_t hosts = 0;
+};
+
 // Tells the planner what is known of the hosts and the guests.
 class PlanSource {
  public:
@@ -24,7 +30,10 @@ class PlanSource {
 
   // `scenario` must outlive it.
   PlanSource(const scenario::Scenario& scenario, RunSettings settings)
-      : scenario_(scenario), settings_(std::move(settings)) {}
+      : scenario_(scenario),
+        settings_(std::move(settings)),
+        roles_{{settings_.spares.begin(), settings_.spares.end()},
+               settings_.spares.empty() ? 0 : settings_.spares.front()} {}
 
   // Starts to work out routes in the background. It must be called before a plan is asked for.
   void start_planner();
@@ -32,9 +41,11 @@ class PlanSource {
   // From now on, plans keep clear of other runs on these hosts, and book the cores that they use.
   void share_hosts(const AddressBook& address_book) { booker_.emplace(address_book); }
 
+  void note_roles(Roles roles) { roles_ = std::move(roles); }
   void note_host(HostId host, const Facts& facts);
   // Until it is noted again.
-  void bar_from_guests(HostId host) { offers_.at(host).cores = 0; }
+  void bar_from_guests(HostId host) { barred_.insert(host); }
+  void lift_bars() { barred_.clear(); }
   void note_measurements(Measurements measured) { measured_ = std::move(measured); }
   // A small number that hosts on one machine share.
   [[nodiscard]] uint32_t machine_of(HostId host) const { return offers_.at(host).machine; }
@@ -54,8 +65,10 @@ class PlanSource {
 
   const scenario::Scenario& scenario_;
   RunSettings settings_;
+  Roles roles_;  // A new run's spares are numbered last.
   std::shared_future<std::shared_ptr<const engine::Planner>> planner_;
   std::vector<engine::HostOffer> offers_;
+  Hosts barred_;
   std::map<uint64_t, uint32_t> machines_;
   std::map<uint32_t, uint64_t> memory_;      // The most that each machine has had free, since our own guests take some.
   std::map<uint32_t, Duration> core_times_;  // The first of each machine, for the same reason.

@@ -173,7 +173,8 @@ void SightingComparison::compare(HostId host, Instant interval, const std::vecto
     if (!is_new) {
       continue;
     }
-    if (sighting.kind != Sighting::Kind::kContents && answers_given_.size() < kMostAnswersGiven) {
+    const bool is_checksum = sighting.kind == Sighting::Kind::kContents && sighting.answer != Sighting::kClosed;
+    if (!is_checksum && answers_given_.size() < kMostAnswersGiven) {
       answers_given_.insert(question_and_hash(sighting));
     }
     if (sighting.kind == Sighting::Kind::kStatus) {
@@ -184,8 +185,7 @@ void SightingComparison::compare(HostId host, Instant interval, const std::vecto
         types[entry.substr(1)] = entry.front();
       }
       check_against_lookups(host, sighting);
-    } else if (sighting.kind == Sighting::Kind::kContents && sighting.answer != Sighting::kClosed &&
-               files_read_.size() < kMostFilesRead) {
+    } else if (is_checksum && files_read_.size() < kMostFilesRead) {
       files_read_[sighting.path] = {unpack<uint64_t>(sighting.answer), interval};
     }
   }

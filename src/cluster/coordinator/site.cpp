@@ -20,11 +20,6 @@ namespace fs = std::filesystem;
 constexpr Duration kTimeToReachLocal = 60s;
 constexpr Duration kTimeToReachRemote = 5s;
 
-AddressBook directory_of(const fs::path& cluster_file, std::string run) {
-  scenario::ClusterFile cluster = scenario::load_cluster_file(cluster_file);
-  return {Key::load(cluster.key_file), std::move(run), std::move(cluster.hosts), kTimeToReachRemote};
-}
-
 // The number of each host: the one that it had in the run, else its position if that is free, else the first free one.
 std::vector<HostId> assign_numbers(const std::vector<Contact>& contacts) {
   constexpr HostId kNone = -1;
@@ -60,9 +55,11 @@ std::vector<HostId> assign_numbers(const std::vector<Contact>& contacts) {
 
 Site::Site(const fs::path& cluster_file, const fs::path& results, uint32_t local_hosts, std::string run)
     : results_(results),
+      listed_(cluster_file.empty() ? scenario::ClusterFile{} : scenario::load_cluster_file(cluster_file)),
       local_(cluster_file.empty() ? std::make_optional<LocalAgents>(results, local_hosts) : std::nullopt),
-      address_book_(local_ ? AddressBook{local_->key(), std::move(run), local_->addresses(), kTimeToReachLocal, true}
-                           : directory_of(cluster_file, std::move(run))) {
+      address_book_(local_
+                        ? AddressBook{local_->key(), std::move(run), local_->addresses(), kTimeToReachLocal, true}
+                        : AddressBook{Key::load(listed_.key_file), std::move(run), listed_.hosts, kTimeToReachRemote}) {
   raise_descriptor_limit();
 }
 
@@ -119,9 +116,23 @@ std::vector<Contact> Site::survey_run() {
   for (size_t position = 0; position < contacts.size(); ++position) {
     by_number[numbers[position]] = std::move(contacts[position]);
     addresses[numbers[position]] = address_book_.addresses[position];
+    is_spare_[numbers[position]] = position >= contacts.size() - listed_.spares;
   }
   address_book_.addresses = std::move(addresses);
   return by_number;
+}
+
+Roles Site::roles_in(const Setup& setup) const {
+  Roles roles{.spares = {setup.settings.spares.begin(), setup.settings.spares.end()}};
+  for (const auto& [host, is_spare] : is_spare_) {
+    if (is_spare) {
+      roles.spares.insert(host);
+    } else {
+      roles.spares.erase(host);
+    }
+  }
+  roles.hosts = std::max<size_t>(setup.hosts, address_book_.addresses.size()) - roles.spares.size();
+  return roles;
 }
 
 Setup Site::fetch_setup(const std::vector<Contact>& contacts) const {

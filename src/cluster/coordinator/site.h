@@ -7,7 +7,9 @@
 
 #include "cluster/coordinator/contact.h"
 #include "cluster/coordinator/local_agents.h"
+#include "cluster/coordinator/plan_source.h"
 #include "cluster/results/documents.h"
+#include "scenario/cluster_file.h"
 
 namespace simclock::cluster {
 
@@ -40,13 +42,17 @@ class Site {
   // For a run that exists. Hosts keep their numbers whatever their order in the cluster file now, so this may reorder
   // the directory, and leave gaps in it.
   std::vector<Contact> survey_run();
+  // As the surveyed cluster file gives them. A host that it leaves out keeps the one that it began with.
+  [[nodiscard]] Roles roles_in(const Setup& setup) const;
   // From any host that has a sound copy. Throws RunNotFound if none has.
   [[nodiscard]] Setup fetch_setup(const std::vector<Contact>& contacts) const;
 
  private:
   std::filesystem::path results_;
+  scenario::ClusterFile listed_;
   std::optional<LocalAgents> local_;
   AddressBook address_book_;
+  std::map<HostId, bool> is_spare_;
 };
 
 std::map<HostId, Vote> votes_of(const std::vector<Contact>& contacts);

@@ -286,7 +286,8 @@ void Leader::advance_election(const Election& election) {
 void Leader::start_driver(const Election& election, History history) {
   Team team{io_, roster_, epoch_, voters_of(election.votes()), roster_.reachable_group(roster_.connected(), now_)};
   if (!history.ledger.outcome &&
-      std::ranges::all_of(team.members, [this](HostId host) { return barred_.contains(host); })) {
+      std::ranges::all_of(team.members, [this](HostId host) { return barred_.contains(host); }) &&
+      !lift_bars(history.ledger.shown_until)) {
     return await_missing_hosts("no host can run the guests: " + barred_.at(*team.members.begin()));
   }
   team.counted_sites = counted_sites_;

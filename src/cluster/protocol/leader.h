@@ -68,6 +68,7 @@ class Leader {
  private:
   void dispatch(HostId host, const Notice& notice);
   void on_trouble(HostId host, const Trouble& trouble);
+  void on_death_of_worker(HostId host, const std::string& reason);
   void on_shortage(const Shortage& shortage);
   [[nodiscard]] bool would_fit_without_checkpoint(const EpochDriver& driver, const Shortage& shortage);
   [[nodiscard]] bool moves_to_make_room(const EpochDriver& driver);
@@ -77,8 +78,12 @@ class Leader {
   [[nodiscard]] std::pair<Hosts, Duration> awaited_voters() const;
   void give_up_on_late_voters();
   [[nodiscard]] bool can_do_without(const Hosts& hosts) const;
-  // It stays a member, but gets no guests until it connects anew.
+  // It stays a member, but gets no guests until it connects anew, or the run cannot do without it.
   void bar(HostId host, const std::string& cause);
+  // Their files may be back. Returns false if there are none, or if this was tried since the run last got further.
+  bool lift_bars(Instant shown_until);
+  // Lifts the bars, if it must.
+  bool finds_another_for_guests(const Hosts& hosts, HostId instead_of);
   void on_loss(const EpochDriver::Loss& loss);
   // For a fault that is likely to come again as soon as the host is back.
   void suspend(HostId host, const std::string& cause);
@@ -115,6 +120,7 @@ class Leader {
   std::map<HostId, WallTime> needed_at_;    // When the run last could not do without a stalled host.
   std::map<HostId, std::string> barred_;    // From having guests, and why.
   std::map<HostId, std::string> refusals_;  // Of those that have not connected since.
+  std::optional<Instant> bars_lifted_at_;
   RetryPolicy retries_;
   Shortages shortages_;
   bool gives_up_checkpoint_ = false;  // In the next epoch.

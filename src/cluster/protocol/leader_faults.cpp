@@ -56,28 +56,12 @@ void Leader::on_trouble(HostId host, const Trouble& trouble) {
       return suspend(host, trouble.reason);
     case Trouble::Kind::kOtherFile:
       // The last host that can have guests is tried again, since the file may be back.
-      if (driver_ && std::ranges::any_of(driver_->team().members,
-                                         [&](HostId other) { return other != host && !barred_.contains(other); })) {
+      if (driver_ && finds_another_for_guests(driver_->team().members, host)) {
         return bar(host, cause);
       }
       [[fallthrough]];
     case Trouble::Kind::kWorker:
-      // The epoch is ending anyway, and may have shed the packs that this worker was restoring.
-      if (driver_ && driver_->is_cramped()) {
-        return;
-      }
-      if (retries_.is_blamed_for_deaths(host, standing()) && roster_.connected().size() > 2) {
-        return suspend(host, trouble.reason);
-      }
-      if (keeps_failing(RetryPolicy::Fault::kWorkerDeath)) {
-        return end({Verdict::Kind::kFailed, "workers keep dying, last on " + cause});
-      }
-      // The last try is without the host, in case the fault is its own.
-      if (retries_.is_last_try(RetryPolicy::Fault::kWorkerDeath) && roster_.connected().size() > 2) {
-        retries_.blame_for_deaths(host);
-        return suspend(host, trouble.reason);
-      }
-      return recover(host_name(host), cause, now_);
+      return on_death_of_worker(host, trouble.reason);
     case Trouble::Kind::kPeer:
       if (!retries_.allows_cut(host, trouble.peer, standing())) {
         // A host that is no member is only ever called for a file that no member has.
@@ -95,6 +79,45 @@ void Leader::on_trouble(HostId host, const Trouble& trouble) {
       // Both ends may still answer us, so only the clock shows when the cut began.
       return recover(host_name(trouble.peer), cause, recoveries_.clock_moved_at().value_or(now_));
   }
+}
+
+void Leader::on_death_of_worker(HostId host, const std::string& reason) {
+  // The epoch is ending anyway, and may have shed the packs that this worker was restoring.
+  if (driver_ && driver_->is_cramped()) {
+    return;
+  }
+  const std::string cause = fmt::format("{}: {}", host_name(host), reason);
+  const auto can_leave_out = [&] {
+    return roster_.connected().size() > 2 && finds_another_for_guests(roster_.connected(), host);
+  };
+  if (retries_.is_blamed_for_deaths(host, standing()) && can_leave_out()) {
+    return suspend(host, reason);
+  }
+  if (keeps_failing(RetryPolicy::Fault::kWorkerDeath)) {
+    return end({Verdict::Kind::kFailed, "workers keep dying, last on " + cause});
+  }
+  // The last try is without the host, in case the fault is its own.
+  if (retries_.is_last_try(RetryPolicy::Fault::kWorkerDeath) && can_leave_out()) {
+    retries_.blame_for_deaths(host);
+    return suspend(host, reason);
+  }
+  recover(host_name(host), cause, now_);
+}
+
+bool Leader::finds_another_for_guests(const Hosts& hosts, HostId instead_of) {
+  const auto is_other = [&](HostId host) { return host != instead_of; };
+  return std::ranges::any_of(hosts, [&](HostId host) { return is_other(host) && !barred_.contains(host); }) ||
+         (std::ranges::any_of(hosts, is_other) && lift_bars(standing().shown_until));
+}
+
+bool Leader::lift_bars(Instant shown_until) {
+  if (barred_.empty() || shown_until <= bars_lifted_at_) {
+    return false;
+  }
+  bars_lifted_at_ = shown_until;
+  barred_.clear();
+  io_.lift_bars();
+  return true;
 }
 
 void Leader::bar(HostId host, const std::string& cause) {

@@ -23,13 +23,18 @@ void Leader::on_shortage(const Shortage& shortage) {
   }
   EpochDriver& driver = *driver_;
   const bool of_memory = shortage.of == Shortage::Of::kMemory;
-  if (of_memory || shortage.of == Shortage::Of::kDisk) {
+  const bool is_of_guests = of_memory || shortage.of == Shortage::Of::kDisk;
+  if (is_of_guests) {
     roster_.stocks().note_lack_of_room_for_guests();
   } else if (shortage.of == Shortage::Of::kRecords) {
     roster_.stocks().note_lack_of_room_for_records(shortage.host);
   }
   const std::string cause = fmt::format("{}: {}", host_name(shortage.host), shortage.reason);
-  if (shortages_.is_hopeless(shortage, driver.proposal().ledger.shown_until)) {
+  const Instant shown_until = driver.proposal().ledger.shown_until;
+  const bool is_hopeless = shortages_.is_hopeless(shortage, shown_until);
+  if (is_hopeless && is_of_guests && lift_bars(shown_until)) {
+    shortages_.start_over();
+  } else if (is_hopeless) {
     const size_t members = driver.team().members.size();
     if (shortage.of == Shortage::Of::kCopies && roster_.stocks().is_filled_by_others(shortage.host)) {
       return suspend(shortage.host, shortage.reason);

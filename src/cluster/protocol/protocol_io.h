@@ -49,6 +49,7 @@ class ProtocolIo {
   virtual void drop(HostId host, const std::string& cause, Duration rest) = 0;
   // No plan may give it guests until it has connected anew.
   virtual void bar_from_guests(HostId host) = 0;
+  virtual void lift_bars() = 0;
   // For restoring `from`. Throws InputError if the guests cannot fit, however small they are.
   virtual engine::Plan plan(const Hosts& members, const CheckpointManifest& from) = 0;
   // The fill that such a plan would have.

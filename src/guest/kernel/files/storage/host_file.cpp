@@ -143,7 +143,8 @@ std::string HostFile::survey(uint64_t size, bool bundled) {
 }
 
 void HostFile::note_contents(std::string_view answer, bool bundled) const {
-  if (guest::sightings::recall(Sighting::Kind::kContents, path_).value_or(answer) != answer) {
+  if (guest::sightings::recall(Sighting::Kind::kContents, path_).value_or(answer) != answer ||
+      guest::sightings::differs_from_earlier(Sighting::Kind::kContents, path_, answer)) {
     has_changed();
   }
   guest::sightings::remember(Sighting::Kind::kContents, path_, answer, !bundled);

@@ -10,7 +10,6 @@
 #include <climits>
 
 #include "base/file_descriptor.h"
-#include "base/hash.h"
 #include "base/secrets.h"
 #include "guest/bundle_time.h"
 #include "guest/kernel/files/storage/host_io.h"
@@ -94,9 +93,7 @@ std::string_view HostPath::sight(Sighting::Kind kind, Look look) const {
     return *known;
   }
   const std::string answer = look();
-  // In the log it would fail the run, which another host may well be able to carry.
-  if (const auto earlier = guest::sightings::recall(Sighting::Kind::kEarlier, guest::question_about(kind, path));
-      earlier && load<uint64_t>(as_view(*earlier).data()) != hash64(as_view(answer))) {
+  if (guest::sightings::differs_from_earlier(kind, path, answer)) {
     end_worker(path + std::string(guest::kIsOtherVersion));
   }
   return guest::sightings::remember(kind, path, answer, !bundled_);
