@@ -9,3 +9,5 @@
 **Fix.** `lost` is the set of those that are still out when the workers start.
 
 **Test.** `RecoveryLogs.NameOnlyThoseThatStayOut`, and the first test of `tests/e2e/test_splits_and_joins.py`.
+
+**Tries at breaking:** its unit test had overwritten `RecoveryLog.ACutCostsTheTimeFromTheClocksStoppingUntilItIsBack`, which is back and passes.
