@@ -12,5 +12,9 @@ applies `TCP_USER_TIMEOUT` to a closed window even if its probes are answered.
 
 **Test.** `test_a_worker_that_computes_while_packets_pour_in_is_not_taken_for_a_cut`.
 
-**Cost and rest.** Each message is copied once more; that was not measured. The backlog is in the receiver's memory instead of the sender's. By reading, a host that
-takes over a timeout to start its relay, while a peer that has started floods it, could still be misjudged.
+**Cost and rest.** Each message is copied once more; that was not measured. The backlog is in the receiver's memory instead of the sender's.
+
+**Tries at breaking:** a host that took six timeouts to start its workers, beside one that wanted to flood it. That does no harm: a worker does not run until it has heard
+its neighbours' clocks, so their relays are reading by then. `test_nothing_is_sent_to_a_host_that_is_slow_to_start_its_workers` keeps it so.
+The first test waited for the computing to end, which took up to 70 s on a loaded machine, and checked no result. It now watches for three timeouts, and still fails without the fix.
+`test_packets_that_wait_for_a_busy_worker_arrive_as_on_one_host` compares the digest.

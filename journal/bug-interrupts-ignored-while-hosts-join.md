@@ -9,3 +9,5 @@
 **Fix.** The hosts join on another thread. A second interrupt stops that at once, and a first after 5 s, in which the hosts can store the setup for `resume`.
 
 **Test.** `test_an_interrupt_ends_a_join_that_hangs`.
+
+**Tries at breaking:** an interrupt of a `resume` whose join hung. The summary kept its `saved_until_ns`, and the folder verified.

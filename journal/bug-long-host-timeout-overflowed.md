@@ -9,3 +9,5 @@
 **Fix.** The flag is refused above 1000h.
 
 **Test.** A case of `test_bad_input_leaves_no_folder`.
+
+**Tries at breaking:** 1000h completes, and 3650d is refused before a summary is written.

@@ -10,3 +10,5 @@ run's data`, which was false, and only a warning named the file. A changed progr
 **Fix.** The leader keeps each host's last refusal until it connects, and a run that fails for want of hosts gives them in its reason.
 
 **Test.** `test_a_file_that_nobody_has_any_more_is_named` now looks in the summary's `reason`, and not in all that was printed.
+
+**Tries at breaking:** a `resume` without a majority kept its saved figures and verified. Nothing was found.

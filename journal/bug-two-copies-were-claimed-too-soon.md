@@ -10,3 +10,5 @@ A command that ended just then also lost its warning about the single copy.
 **Fix.** It stays 1 while more is shown than is saved, also as a `resume` begins.
 
 **Test.** `Ledgers.CountTwoCopiesOnlyOnceAllThatIsShownIsSaved`.
+
+**Tries at breaking:** the first script again, with and without interrupts, and `collect` from subsets of four hosts. `copies` was right each time.

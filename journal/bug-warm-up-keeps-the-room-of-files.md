@@ -12,3 +12,6 @@ It waits because a run that is starting may be taking its links. Later runs begi
 
 **Cost and rest.** The rest of the study shares nothing. A run that goes on `--as-new-run` shares the old run's packs in the same way, and those stay, since
 the old run may be going on elsewhere.
+
+**Tries at breaking:** studies of four runs: plain, interrupted just as the warm-ups were given up and then resumed, and too large even without them.
+The first two had the digests of a study with room. The last gave them up once, and ended with four failed rows.

@@ -9,6 +9,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -196,18 +197,48 @@ def test_a_host_whose_workers_keep_dying_does_not_end_the_run_by_returning(simcl
     assert run.wait().digest == simclock.run(scenario, hosts=5).digest
 
 
-def test_a_worker_that_computes_while_packets_pour_in_is_not_taken_for_a_cut(make_rig):
-    """The 80 ms for which it need not look at them take it several timeouts."""
-    flood = "sleep 1; dd if=/dev/zero bs=1400 count=30000 >/dev/udp/busy/9"
-    spin = "sleep 1; exec awk 'BEGIN { for (;;) x++ }'"
+FLOOD_PACKETS = 30000
+
+
+def flood(after, **receiver):
+    """Host1 sends host0 far more than its sockets and rings hold, in the 80 ms for which host0 need not look."""
+    send = f"sleep {after}; dd if=/dev/zero bs=1400 count={FLOOD_PACKETS} >/dev/udp/receiver/9"
+    spin = f"sleep {after}; exec awk 'BEGIN {{ for (;;) x++ }}'"
     guests = {
-        "sender": {"at": "a", "host": 0, "cpu": "free", "run": ["bash", "-c", flood], "expect": "any"},
-        "busy": {"at": "b", "host": 1, "cpu": {"speed": 50}, "run": ["sh", "-c", spin], "expect": "running"},
+        "receiver": {"at": "a", "host": 0, "run": ["sh", "-c", spin], "expect": "running", **receiver},
+        "sender": {"at": "b", "host": 1, "cpu": "free", "run": ["bash", "-c", send], "expect": "any"},
     }
     network = {"routers": ["a", "b"], "links": [{"between": ["a", "b"], "latency": "80ms"}]}
-    run = make_rig(2).start({"duration": "1.1s", "network": network, "guests": guests}, host_timeout="2s").wait()
-    assert run.summary["packets"]["sent"] >= 30000
-    assert "timed out" not in str(run.summary["recoveries"])
+    return {"duration": f"{after + 0.2}s", "network": network, "guests": guests}
+
+
+def test_a_worker_that_computes_while_packets_pour_in_is_not_taken_for_a_cut(make_rig):
+    """Those 80 ms would take it many minutes, so the test does not wait for their end."""
+    run = make_rig(2).start(flood(1, cpu={"speed": 1000}), host_timeout="2s", stuck_timeout="1h")
+    # An overloaded machine may silence a host, and both guests then share a worker.
+    wait_for(lambda: "lost host" in run.said or any(line["packets"] >= FLOOD_PACKETS for line in run.progress), "it")
+    time.sleep(6)  # Linux would break a link whose window had closed.
+    assert run.status is None and "timed out" not in run.said + str(run.summary["recoveries"])
+
+
+def test_packets_that_wait_for_a_busy_worker_arrive_as_on_one_host(simclock, make_rig):
+    scenario = flood(1, cpu={"speed": 3})
+    run = make_rig(2).start(scenario, host_timeout="1h").wait()
+    for guest in scenario["guests"].values():
+        del guest["host"]
+    assert run.digest == simclock.run(scenario).digest and run.summary["packets"]["delivered"] >= FLOOD_PACKETS
+
+
+def test_nothing_is_sent_to_a_host_that_is_slow_to_start_its_workers(simclock, make_rig):
+    """Nobody reads its links yet, so their windows would close."""
+    rig = make_rig(2)
+    fault = DiskFault(simclock).restart_agent(rig, 0).begin("mkdir", "*/scratch/*")
+    run = rig.start(flood(0, run="sleep 9"), host_timeout="1h")
+    wait_for(lambda: fault.has_struck and rig.workers(1), "the other host's workers")
+    time.sleep(2)  # How slow it is.
+    assert not any(line["packets"] for line in run.progress)
+    fault.end()
+    assert run.wait().summary["packets"]["delivered"] >= FLOOD_PACKETS
 
 
 def test_collect_waits_for_a_silent_host_once_and_not_for_each_file(make_rig):
