@@ -12,4 +12,8 @@ A large file loses its name at the start of `unlink`, and frees its blocks at th
 
 **Test.** `test_new_workers_wait_for_the_room_of_a_file_that_has_only_lost_its_name`, which holds the removal in that state.
 
-**Cost and rest.** One more walk over the old files. A killed guest's process that still has such a file open would keep its room in the same way; that has not been seen.
+**Cost and rest.** One more walk over the old files.
+
+**Tries at breaking:** killing the worker of a guest with 3 GB of memory, which is slow to end, did no harm. But if any process held an old file open, the run failed.
+Files with a single name are now emptied before they are removed, which frees their room whoever has them open: `test_an_old_file_that_is_still_open_gives_its_room_back`.
+The two tests of slow removals now hang that first step.

@@ -1,8 +1,8 @@
 // Preloaded into simclock, but not its workers, it makes one kind of call fail or hang on some files.
 //
 // While the file $DISK_FAULT exists, it holds "CALL PATTERN ERRNO TIMES". CALL is open, stat, read, write, sync,
-// syncfs, mkdir, link or unlink; PATTERN is for fnmatch; with ERRNO 0 the call hangs until the file goes; TIMES is how
-// many calls are hit. Each call that matches adds "hit PATH" or "passed PATH" to $DISK_FAULT_LOG.
+// syncfs, mkdir, link, truncate or unlink; PATTERN is for fnmatch; with ERRNO 0 the call hangs until the file goes;
+// TIMES is how many calls are hit. Each call that matches adds "hit PATH" or "passed PATH" to $DISK_FAULT_LOG.
 #include <errno.h>
 #include <fcntl.h>
 #include <fnmatch.h>
@@ -90,6 +90,10 @@ int linkat(int from_folder, const char* from, int to_folder, const char* to, int
 }
 
 int mkdir(const char* path, mode_t mode) { return fails("mkdir", path, -1) ? -1 : (int)syscall(SYS_mkdir, path, mode); }
+
+int truncate(const char* path, off_t size) {
+  return fails("truncate", path, -1) ? -1 : (int)syscall(SYS_truncate, path, size);
+}
 
 // Unless `folder` is AT_FDCWD, it is the folder's path that must match.
 int unlinkat(int folder, const char* path, int flags) {

@@ -203,7 +203,7 @@ def test_new_workers_wait_for_the_room_that_the_last_ones_files_still_take(simcl
     with simclock.held_at(5):
         run = rig.start(scenario, checkpoint_every="1h", host_timeout="60s")
         wait_for(lambda: any(line["virtual_ns"] > 2e9 for line in run.progress), "the files")
-        fault.begin("unlink", "*/scratch/000001-*")
+        fault.begin("truncate", "*/scratch/000001-*")
         os.kill(rig.workers(0)[0], signal.SIGKILL)
         wait_for(lambda: fault.has_struck, "the removal")
         time.sleep(2)  # How slow the removal is. Workers that do not wait for it fill the disk meanwhile.
@@ -220,7 +220,7 @@ def test_new_workers_wait_for_the_room_of_a_file_that_has_only_lost_its_name(sim
         run = rig.start(scenario, checkpoint_every="1h", host_timeout="1h")
         wait_for(lambda: any(line["saved_until_ns"] > 2e9 for line in run.progress), "the files")
         hoard = max(live_glob(rig.data(0), "runs/*/scratch/*/work/guest*/*"), key=os.path.getsize)
-        fault.begin("unlink", "*/scratch/000001-*")
+        fault.begin("truncate", "*/scratch/000001-*")
         rig.pause(1)  # The next epoch waits for its vote.
         os.kill(rig.workers(0)[0], signal.SIGKILL)
         wait_for(lambda: fault.has_struck, "the removal")
@@ -231,6 +231,20 @@ def test_new_workers_wait_for_the_room_of_a_file_that_has_only_lost_its_name(sim
         fault.end()
     assert "is filling" not in str(run.wait().summary["recoveries"])
     assert run.hosts[0]["guests"] == 1 and run.digest == simclock.run(scenario).digest
+
+
+def test_an_old_file_that_is_still_open_gives_its_room_back(simclock, make_rig, hoarders):
+    scenario = hoarders(1, files=100)
+    rig = small_disks(make_rig, 1, "170m")
+    with contextlib.ExitStack() as dying_process:
+        with simclock.held_at(5):
+            run = rig.start(scenario, checkpoint_every="1h", host_timeout="1h")
+            wait_for(lambda: any(line["virtual_ns"] > 2e9 for line in run.progress), "the files")
+            hoard = max(live_glob(rig.data(0), "runs/*/scratch/*/work/guest*/*"), key=os.path.getsize)
+            dying_process.enter_context(hoard.open())
+            os.kill(rig.workers(0)[0], signal.SIGKILL)
+        assert len(run.wait().summary["recoveries"]) == 1
+    assert run.digest == simclock.run(scenario).digest
 
 
 def test_a_warm_up_gives_way_to_files(simclock, make_rig, hoarders):

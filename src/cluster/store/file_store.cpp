@@ -19,6 +19,17 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A file without a name keeps its room while it is open, and a killed guest's process can take seconds to end.
+void empty_files_in(const fs::path& folder) {
+  std::error_code error;
+  for (fs::recursive_directory_iterator file(folder, error); !error && file != fs::end(file); file.increment(error)) {
+    if (std::error_code ignored;
+        fs::is_regular_file(file->symlink_status(ignored)) && file->hard_link_count(ignored) == 1) {
+      fs::resize_file(file->path(), 0, ignored);
+    }
+  }
+}
+
 // Syncs that wait together share one flush of the disk.
 constexpr size_t kSyncThreads = 8;
 constexpr const char* kUnfinishedMark = "unfinished";
@@ -248,6 +259,7 @@ void FileStore::remove(const std::string& name) {
 void FileStore::remove_scratch(const fs::path& folder) {
   const DiskWait waiting(folder);
   being_freed_ = bytes_taken_by(folder);
+  empty_files_in(folder);
   std::error_code ignored;
   fs::remove_all(folder, ignored);
   being_freed_ = 0;
