@@ -7,7 +7,8 @@ new set as well. The summary still said `completed`. Ctrl-C during the removal w
 
 **Fix.** The old one is renamed first, and removed last.
 
-**Tests.** `test_a_collect_that_cannot_remove_the_old_files_leaves_the_guests_files_whole`.
+**Tests.** `test_a_collect_that_cannot_replace_a_file_leaves_the_guests_files_whole`, since `collect`
+[now replaces single files](bug-collect-removed-a-users-files.md), and no longer the tree.
 
 **Cost.** `files.old/` may be left until the next `collect`.
 
