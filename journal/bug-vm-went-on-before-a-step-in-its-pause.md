@@ -22,3 +22,5 @@ come during it.
 **Tries at breaking, and still open:** a tester found that a thread that has run ahead to a call, and is paying for its computing when the pause comes, still
 makes that one call before a `SIGSTOP`, a signal that dumps core, or one that it handles. `test_a_program_that_was_stopped_in_a_pause_makes_no_more_calls` is
 expected to fail. Going back over the call if an order came meanwhile should mend it, and was not tried.
+
+Process guests had the same bug, which is [mended](bug-call-came-before-a-signal-in-a-pause.md).

@@ -8,6 +8,7 @@ import pytest
 from pytest import approx
 
 from harness import SIMCLOCK
+from small_programs import compile_c
 
 SECOND = 1_000_000_000
 KINDS = ["process", "vm"]
@@ -292,3 +293,40 @@ def test_tcps_timers_follow_the_guests_drift(simclock, at_first, later):
     events = [{"at": "1s", "kill": "b"}, {"at": "3s", "guest": "a", "set": {"clock": {"drift": later}}}]
     run = simclock.run({"duration": "40s", "guests": guests, "events": events})
     assert [float(span) for span in run.stdout("a").split()] == approx([7, 22], abs=0.005)
+
+
+@pytest.mark.parametrize("cpu", [{"model": "free"}, {"cores": 1}, {"cores": 4}], ids=["free", "one core", "four"])
+def test_a_signal_that_came_in_a_pause_is_taken_before_the_next_call(simclock, cpu):
+    source = """
+    #include <pthread.h>
+    #include <signal.h>
+    #include <unistd.h>
+    static void leave(int signal) { _exit(0); }
+    static void* act(void* unused) {
+      for (;; write(1, "acted\\n", 6)) for (volatile int step = 0; step < 3000; ++step) {}
+    }
+    int main(int count, char** words) {
+      pthread_t thread;
+      signal(SIGHUP, leave);
+      if (count > 1) pthread_create(&thread, 0, act, 0), pause();
+      act(0);
+    }"""
+    program = compile_c(simclock, source, "-w")
+    guests = {
+        "stopped": {"run": program},
+        "threads": {"run": [program, "threads"]},
+        "handled": {"run": program},
+        "ended": {"run": program, "stop": "10ms", "stop_signal": "SIGHUP"},
+    }
+    events = [
+        {"at": "5ms", "pause": list(guests), "for": "10ms"},
+        {"at": "10ms", "signal": ["stopped", "threads"], "with": "SIGSTOP"},
+        {"at": "10ms", "signal": "handled", "with": "SIGHUP"},
+        {"at": "20ms", "signal": ["stopped", "threads"], "with": "SIGCONT"},
+    ]
+    guests = {name: {**guest, "cpu": cpu, "expect": "any"} for name, guest in guests.items()}
+    run = simclock.run({"duration": "22ms", "end_early": False, "guests": guests, "events": events})
+    lines = [(float(words[0]), words[1]) for words in map(str.split, simclock("logs", run.dir).stdout.splitlines())]
+    assert {name for at, name in lines if at < 0.005} == set(guests)
+    assert {name for at, name in lines if 0.005 < at < 0.02} == set()
+    assert {name for at, name in lines if at >= 0.02} == {"stopped", "threads"}

@@ -12,6 +12,7 @@
 #include "guest/kernel/net/ip/ip_layer.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/process/lifecycle.h"
+#include "guest/kernel/signals/signals.h"
 #include "guest/world.h"
 
 namespace simclock::kernel {
@@ -24,6 +25,7 @@ Supervisor::Supervisor(Kernel& kernel, Cpu& cpu) : kernel_(kernel), cpu_(cpu), s
 }
 
 void Supervisor::act() {
+  const bool was_paused = paused_;
   while (timeline_.next_at(kernel_.spec()) <= kernel_.now()) {
     if (const auto event = timeline_.take(kernel_.spec())) {
       apply(*event);
@@ -35,6 +37,11 @@ void Supervisor::act() {
     }
     if (services_.all()[index].stop <= kernel_.now()) {
       stop(index);
+    }
+  }
+  if (was_paused && !paused_) {
+    for (Process* process : kernel_.processes().all()) {
+      put_signals_before_calls(*process);
     }
   }
   review();

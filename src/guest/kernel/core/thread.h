@@ -149,6 +149,11 @@ class Thread {
   void end_call();
   // Also gives the program its result.
   void finish_call(int64_t result);
+  // Its registers go back to where the program makes the call.
+  void back_up_over_call() {
+    constexpr uint64_t kSyscallInstructionBytes = 2;
+    context.registers.rip -= kSyscallInstructionBytes;
+  }
   // Ends a call that never returns.
   Blocked divert(Step next) {
     step = next;

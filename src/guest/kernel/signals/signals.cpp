@@ -191,6 +191,26 @@ std::optional<siginfo_t> take_handled_signal(Thread& thread) {
   return std::nullopt;
 }
 
+void put_signals_before_calls(Process& process) {
+  for (Thread* thread : process.threads()) {
+    if (!thread->signal_pending() || process.stopped) {
+      continue;
+    }
+    // It holds all of the threads, however long this one would wait for a core.
+    for (const int signal : {SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU}) {
+      const bool stops = !blocks(*thread, signal) && !awaits(*thread, signal) && !process.stopped &&
+                         disposition_of(process, signal) == Disposition::kStop;
+      if (stops && take_signal(*thread, signal_bit(signal))) {
+        stop_process(process, signal);
+      }
+    }
+    if (thread->signal_pending() && thread->step == Step::kCall && !thread->call.retried) {
+      thread->back_up_over_call();
+      thread->step = Step::kRun;
+    }
+  }
+}
+
 void Thread::raise(int signal) { send_signal(*this, make_signal_info(signal, SI_USER, process_)); }
 
 void Thread::use_signal_mask_for_call(uint64_t mask) {

@@ -47,6 +47,8 @@ void pass_on_signals(Thread& thread, SignalSet signals);
 std::optional<siginfo_t> take_signal(Thread& thread, SignalSet wanted);
 // Acts on pending signals until one needs its handler, or the process stops or is doomed.
 std::optional<siginfo_t> take_handled_signal(Thread& thread);
+// For the end of a pause. Its threads have run ahead to their next calls, which would else come before the signals.
+void put_signals_before_calls(Process& process);
 
 // Job control.
 void stop_process(Process& process, int signal);
