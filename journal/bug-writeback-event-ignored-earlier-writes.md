@@ -12,4 +12,6 @@ is under way goes on.
 
 **Test.** `test_a_change_of_writeback_holds_for_earlier_writes`. Four of its five cases fail without the fix.
 
-**Failed tries and cost.** None. As before, a program's own `fsync` does not start the count afresh, so a later write may be saved early.
+**Failed tries and cost.** None.
+
+**Tries at breaking.** One [broke it](bug-writeback-counted-from-synced-changes.md): the oldest change could be one that had long been synced.

@@ -228,3 +228,27 @@ def test_dev_and_run_come_back_as_they_were_at_the_start(simclock):
     run = simclock.run({"duration": "5s", "guests": guests, "events": [{"at": "1s", "kill": "a", "for": "1s"}]})
     first, second, _ = run.stdout("a").split("end\n")
     assert first == second
+
+
+@pytest.mark.parametrize(
+    "at_first, events",
+    [({"writeback": "3s"}, []), ({}, [{"at": "3500ms", "guest": "a", "set": {"disk": {"writeback": "3s"}}}])],
+    ids=["throughout", "begun late"],
+)
+@pytest.mark.parametrize(
+    "steps, left",
+    [
+        ("time.sleep(2); change()", "old"),
+        ("time.sleep(0.5); change(); time.sleep(2); synced('other')", "new"),
+        ("other = synced('other'); os.write(other, b'x'); time.sleep(2); change(); os.fsync(other)", "old"),
+        ("os.write(synced('other'), b'x'); time.sleep(2); change()", "new"),
+        ("os.mkdir('folder'); time.sleep(2); change()", "new"),
+        ("os.mkdir('folder'); time.sleep(1.5); synced('other'); change()", "old"),
+        ("os.write(os.open('log', os.O_WRONLY | os.O_CREAT | os.O_DSYNC), b'x'); time.sleep(2); change()", "old"),
+        ("change(); time.sleep(2); os.pwrite(os.open('file', os.O_WRONLY | os.O_DSYNC), b'x', 4096)", "new"),
+    ],
+    ids=["all synced", "itself old", "older synced", "older unsynced", "older name", "older name synced", "O_DSYNC", "O_DSYNC beside"],
+)
+def test_writeback_counts_from_the_oldest_change_that_is_still_unsynced(simclock, at_first, events, steps, left):
+    before = f"fd = synced('file', b'old'); change = lambda: os.pwrite(fd, b'new', 0); {steps}"
+    assert after_a_kill(simclock, before, "print(open('file').read(3))", events, disk=at_first) == [left]

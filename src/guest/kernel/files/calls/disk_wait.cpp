@@ -13,7 +13,7 @@ GuestDiskWait GuestDiskWait::for_sync(Node& node, uint64_t offset, uint64_t leng
   if (node.mount() != Mount::kDisk) {
     return {};
   }
-  GuestDiskWait wait{{.flush = true}, std::make_shared<PendingSync>(node.volume().journal())};
+  GuestDiskWait wait{{.flush = true}, std::make_shared<PendingSync>(node.volume())};
   if (auto* file = dynamic_cast<RegularFile*>(&node); file != nullptr && file->has_unsynced_changes()) {
     wait.sync->cover(*file, offset, length);
     wait.work.to_write = file->pages()->touched_by(offset, length);

@@ -107,7 +107,6 @@ class Node : public std::enable_shared_from_this<Node> {
     return std::static_pointer_cast<T>(shared_from_this());
   }
 
- protected:
   [[nodiscard]] bool is_gone() const { return deleted() && open_files_ == 0; }
 
  private:

@@ -1,6 +1,11 @@
 #include "guest/kernel/files/tree/pending_sync.h"
 
+#include "guest/kernel/files/tree/volume.h"
+
 namespace simclock::kernel {
+
+PendingSync::PendingSync(Volume& volume)
+    : volume_(volume), position_(volume.journal().mark()), began_(volume.write_back().mark()) {}
 
 PendingSync::~PendingSync() {
   for (const auto& [file, sync] : files_) {
@@ -15,9 +20,10 @@ void PendingSync::cover(RegularFile& file, uint64_t offset, uint64_t length) {
 }
 
 void PendingSync::finish() {
-  journal_.commit(position_);
+  volume_.journal().commit(position_);
+  volume_.write_back().note_commit(began_);
   for (const auto& [file, sync] : std::exchange(files_, {})) {
-    file->finish_sync(sync);
+    file->finish_sync(sync, began_.at);
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "guest/kernel/files/tree/journal.h"
 #include "guest/kernel/files/tree/regular_file.h"
+#include "guest/kernel/files/tree/write_back.h"
 
 namespace simclock::kernel {
 
@@ -13,7 +14,7 @@ namespace simclock::kernel {
 // made. If it is destroyed unfinished, it saves nothing.
 class PendingSync {
  public:
-  explicit PendingSync(Journal& journal) : journal_(journal), position_(journal.mark()) {}
+  explicit PendingSync(Volume& volume);
   PendingSync(const PendingSync&) = delete;
   ~PendingSync();
 
@@ -21,8 +22,9 @@ class PendingSync {
   void finish();
 
  private:
-  Journal& journal_;
+  Volume& volume_;
   Journal::Position position_;
+  WriteBack::Mark began_;
   std::vector<std::pair<std::shared_ptr<RegularFile>, RegularFile::Sync>> files_;
 };
 

@@ -280,6 +280,8 @@ void RegularFile::before_change(uint64_t start, uint64_t end) {
   }
   if (mount() == Mount::kDisk) {
     note_unsynced();
+    changed_ = {changed_.since.value_or(volume().kernel().monotonic()), std::min(changed_.start, start),
+                std::max(changed_.end, end)};
   }
   if (undo_) {
     undo_->preserve(contents_, start, end);
@@ -308,6 +310,7 @@ void RegularFile::preserve_room(uint64_t offset, uint64_t length) {
 void RegularFile::add_writable_mapping() {
   ++writable_mappings_;
   before_change(0, 0);
+  changed_.end = kLargestSize;  // Which stores are seen differs after a restore.
   // A store to a page that is ready for it is not seen.
   if (!pages_ || !pages_->disk().cache.dirty().first_in(pages_->all()).empty()) {
     mark_modified();
@@ -462,12 +465,20 @@ RegularFile::Sync RegularFile::begin_sync(uint64_t offset, uint64_t length) {
     contents_.clear_tail();
   }
   return {.step = undo_ ? undo_->begin({UndoLog::Kind::kSync, offset, offset + length}, contents_) : 0,
-          .changes = offset == 0 && length >= kLargestSize ? std::optional(changes_) : std::nullopt};
+          .changes = changes_,
+          .is_whole = offset == 0 && length >= kLargestSize,
+          .covers_changes = offset <= changed_.start && offset + length >= changed_.end};
 }
 
-void RegularFile::finish_sync(const Sync& sync) {
+void RegularFile::finish_sync(const Sync& sync, Duration began) {
   finish_step(sync.step);
-  if (sync.changes == changes_ && !is_mapped_for_writing()) {
+  const bool is_unchanged = sync.changes == changes_ && !is_mapped_for_writing();
+  if (sync.covers_changes && is_unchanged) {
+    changed_ = {};
+  } else if (sync.covers_changes && changed_.since) {
+    changed_.since = std::max(*changed_.since, began);
+  }
+  if (sync.is_whole && is_unchanged) {
     unlink();
   }
   drop_bytes_if_gone();
@@ -488,6 +499,7 @@ void RegularFile::finish_step(UndoLog::Mark step) {
 
 void RegularFile::lose_unsynced_changes() {
   unlink();
+  changed_ = {};
   FilePages& own = *pages();
   own.revive();
   if (undo_) {

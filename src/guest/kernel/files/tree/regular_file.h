@@ -66,11 +66,15 @@ class RegularFile final
   // For PendingSync and the journal.
   struct Sync {
     UndoLog::Mark step = 0;
-    std::optional<uint64_t> changes;  // How many it had seen, if it is of the whole file.
+    uint64_t changes = 0;  // How many it had seen.
+    bool is_whole = false;
+    bool covers_changes = false;
   };
   [[nodiscard]] bool has_unsynced_changes() const { return is_linked(); }
+  // By CLOCK_MONOTONIC, no unsynced byte is older. Nothing if there is none.
+  [[nodiscard]] std::optional<Duration> unsynced_since() const { return changed_.since; }
   Sync begin_sync(uint64_t offset, uint64_t length);
-  void finish_sync(const Sync& sync);
+  void finish_sync(const Sync& sync, Duration began);
   void abandon_sync(const Sync& sync);
   void finish_step(UndoLog::Mark step);
   void lose_unsynced_changes();
@@ -87,6 +91,12 @@ class RegularFile final
 
  private:
   class Mapping;
+  // What holds all of its unsynced bytes.
+  struct Changed {
+    std::optional<Duration> since = std::nullopt;
+    uint64_t start = kLargestSize;
+    uint64_t end = 0;
+  };
 
   // Its mappings move to a copy of the guest's own, which changes can then reach.
   void leave_original();
@@ -116,6 +126,7 @@ class RegularFile final
   std::optional<FilePages> pages_;
   std::unique_ptr<MemoryPages> memory_pages_;
   uint64_t changes_ = 0;
+  Changed changed_;
   uint32_t mappings_ = 0;
   uint32_t writable_mappings_ = 0;
   uint32_t mappings_that_may_write_ = 0;  // Those too that mprotect could make writable.

@@ -47,11 +47,22 @@ MemoryRoom& Volume::memory_room(Mount mount) {
 }
 
 std::unique_ptr<PendingSync> Volume::begin_sync_of_all() {
-  auto sync = std::make_unique<PendingSync>(journal_);
+  auto sync = std::make_unique<PendingSync>(*this);
   for (RegularFile& file : unsynced_) {
     sync->cover(file);
   }
   return sync;
+}
+
+std::optional<Duration> Volume::oldest_unsynced_bytes() const {
+  std::optional<Duration> oldest;
+  for (const RegularFile& file : unsynced_) {
+    // Whether a deleted file is still here depends on the kills to come.
+    if (const auto since = file.unsynced_since(); since && !file.is_gone()) {
+      oldest = std::min(oldest.value_or(Duration::max()), *since);
+    }
+  }
+  return oldest;
 }
 
 bool Volume::has_writable_mappings() const {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "guest/kernel/files/disk/memory_pages.h"
@@ -49,6 +50,8 @@ class Volume final {
   void drop_unused_nodes_if_many();
 
   std::unique_ptr<PendingSync> begin_sync_of_all();
+  // By CLOCK_MONOTONIC.
+  [[nodiscard]] std::optional<Duration> oldest_unsynced_bytes() const;
   [[nodiscard]] bool has_writable_mappings() const;
 
   // The scenario says so in advance. A guest that will not keeps nothing for undoing.

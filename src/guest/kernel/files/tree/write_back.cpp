@@ -15,6 +15,36 @@ WriteBack::WriteBack(Volume& volume) : Timer(volume.kernel().timers(), TimeBase:
 WriteBack::~WriteBack() = default;
 
 void WriteBack::note_change() {
+  ++changes_;
+  if (!oldest_uncommitted_) {
+    oldest_uncommitted_ = volume_.kernel().monotonic();
+  }
+  count_from_now_at_latest();
+}
+
+WriteBack::Mark WriteBack::mark() const { return {changes_, volume_.kernel().monotonic()}; }
+
+void WriteBack::note_commit(const Mark& began) {
+  if (began.changes == changes_) {
+    oldest_uncommitted_.reset();
+  } else if (oldest_uncommitted_) {
+    oldest_uncommitted_ = std::max(*oldest_uncommitted_, began.at);
+  }
+}
+
+bool WriteBack::skip_synced_changes() {
+  std::optional<Duration> oldest = volume_.oldest_unsynced_bytes();
+  if (oldest_uncommitted_) {
+    oldest = std::min(oldest.value_or(Duration::max()), *oldest_uncommitted_);
+  }
+  if (oldest && oldest <= oldest_change_) {
+    return false;
+  }
+  oldest_change_ = oldest;
+  return true;
+}
+
+void WriteBack::count_from_now_at_latest() {
   if (!oldest_change_) {
     oldest_change_ = volume_.kernel().monotonic();
     schedule();
@@ -34,18 +64,21 @@ void WriteBack::schedule() {
 void WriteBack::on_expiry() {
   const Instant now = volume_.kernel().now();
   if (!sync_) {
+    if (skip_synced_changes()) {
+      return schedule();
+    }
     oldest_change_.reset();
     sync_ = volume_.begin_sync_of_all();
     work_ = Disk::sync_of_all();
     if (volume_.has_writable_mappings()) {
-      note_change();  // Stores to those come with no call.
+      count_from_now_at_latest();  // Stores to those come with no call.
     }
   }
   if (const Instant next = volume_.disk().advance(work_); next > now) {
     return set(next);
   }
   if (work_.failed) {
-    note_change();
+    count_from_now_at_latest();
   } else {
     sync_->finish();
   }
@@ -55,6 +88,7 @@ void WriteBack::on_expiry() {
 
 void WriteBack::lose_power() {
   cancel();
+  oldest_uncommitted_.reset();
   oldest_change_.reset();
   sync_.reset();
 }

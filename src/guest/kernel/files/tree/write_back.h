@@ -17,18 +17,32 @@ class WriteBack final : private Timer {
   explicit WriteBack(Volume& volume);
   ~WriteBack() override;
 
+  // Where a sync begins.
+  struct Mark {
+    uint64_t changes = 0;
+    Duration at{};
+  };
+
   void note_change();
+  [[nodiscard]] Mark mark() const;
+  // Any sync saves all the names and attributes from before its beginning.
+  void note_commit(const Mark& began);
   // Call this when the setting may have changed. A new delay holds for earlier changes too.
   void schedule();
   void lose_power();
 
  private:
+  void count_from_now_at_latest();
+  // Passes over the changes that programs have synced themselves. Returns whether there were any.
+  bool skip_synced_changes();
   void on_expiry() override;
 
   Volume& volume_;
   std::optional<Duration> oldest_change_;  // By CLOCK_MONOTONIC, of those since the last sync of ours began.
   std::unique_ptr<PendingSync> sync_;      // While one is under way, with its work.
   DiskWork work_;
+  uint64_t changes_ = 0;
+  std::optional<Duration> oldest_uncommitted_;  // Of the changes to names and attributes.
 };
 
 }  // namespace simclock::kernel
