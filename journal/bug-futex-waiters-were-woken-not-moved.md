@@ -14,3 +14,6 @@ ends it with `EAGAIN` after.
 **Test.** `conformance.threads.futex_moved_to_a_lock`.
 
 **Failed tries and cost.** None.
+
+**Tries at breaking.** Nine cases were run beside a VM's Linux, and showed [two bugs](bug-futex-lock-died-with-its-holder.md). Two harmless differences
+remain: a lone waiter gets the lock with `FUTEX_WAITERS` set, and a plain wake or requeue of such waiters gives 0, not `EINVAL`.

@@ -96,10 +96,52 @@ static void check_a_held_lock_is_handed_on(void) {
   CHECK_EQ(result_of(waiter), 0);
 }
 
+static void check_a_waiter_is_moved_to_its_own_lock_alone(void) {
+  int other = 0;
+  const pthread_t waiter = start_waiter(NULL);
+  long moved = 0;
+  while (moved == 0) {
+    sleep_ms(1);
+    moved = syscall(SYS_futex, &condition, FUTEX_CMP_REQUEUE_PI | FUTEX_PRIVATE_FLAG, 1, 0, &other, 0);
+  }
+  CHECK(moved == -1 && errno == EINVAL && other == 0);
+  lock = FUTEX_TID_MASK;
+  CHECK_ERRNO(futex(&condition, FUTEX_CMP_REQUEUE_PI, 1, 0), ESRCH);
+  lock = 0;
+  move(1);
+  CHECK_EQ(result_of(waiter), 0);
+}
+
+// It has no robust list that names the lock.
+static void* hold_and_end(void* go_on) {
+  CHECK_EQ(futex(&lock, FUTEX_LOCK_PI, 0, 0), 0);
+  while (*(atomic_int*)go_on == 0) {
+    sleep_ms(1);
+  }
+  return NULL;
+}
+
+static void check_a_lock_outlives_its_holder(void) {
+  atomic_int go_on = 0;
+  pthread_t first;
+  CHECK_EQ(pthread_create(&first, NULL, hold_and_end, &go_on), 0);
+  while (holder() == 0) {
+    sleep_ms(1);
+  }
+  const pthread_t waiters[] = {start_waiter(NULL), start_waiter(NULL)};
+  move(2);
+  go_on = 1;
+  CHECK_EQ(result_of(first) + result_of(waiters[0]) + result_of(waiters[1]), 0);
+  CHECK_EQ(lock, 0);
+}
+
 int main(void) {
+  CHECK_ERRNO(futex(&lock, FUTEX_WAIT_REQUEUE_PI, 1, 0), EINVAL);
   CHECK_ERRNO(futex(&condition, FUTEX_CMP_REQUEUE_PI, 2, 0), EINVAL);
   CHECK_ERRNO(futex(&lock, FUTEX_CMP_REQUEUE_PI, 1, 0), EINVAL);
   check_signals();
   check_a_free_lock_is_taken_at_once();
   check_a_held_lock_is_handed_on();
+  check_a_waiter_is_moved_to_its_own_lock_alone();
+  check_a_lock_outlives_its_holder();
 }

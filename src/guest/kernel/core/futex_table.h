@@ -3,6 +3,7 @@
 #include <array>
 #include <boost/intrusive/list.hpp>
 #include <cstdint>
+#include <span>
 
 #include "base/hash.h"
 
@@ -30,6 +31,12 @@ struct FutexWaiter : boost::intrusive::list_base_hook<boost::intrusive::link_mod
   FutexKey key;
   uint32_t bitset = 0;
   FutexWish wish = FutexWish::kWake;
+  // Unless it wishes only to be woken: the lock that it is to get, as the table and as its own process name it.
+  FutexKey lock_key;
+  uint64_t lock_address = 0;
+  int holder = 0;  // Of the lock that it is queued for. 0 once that thread has ended without handing it on.
+  // Whether any thread has ever waited for a lock that this one held.
+  bool has_held_up_others = false;
 };
 
 // Threads that wait on futexes, oldest first.
@@ -38,6 +45,7 @@ class FutexTable {
   using Bucket = boost::intrusive::list<FutexWaiter, boost::intrusive::constant_time_size<false>>;
 
   Bucket& bucket(const FutexKey& key) { return buckets_[mix64(key.offset) % buckets_.size()]; }
+  std::span<Bucket> buckets() { return buckets_; }
 
  private:
   std::array<Bucket, 64> buckets_;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/machine/address_space.h"
 
 namespace simclock::kernel {
@@ -49,6 +50,18 @@ Status release_robust_locks(Thread& thread) {
   return head.being_changed != 0 ? release_robust_lock(thread, head.being_changed, head.word_offset) : Status{};
 }
 
+// They pass such a lock on themselves, since only they know where its word is.
+void wake_those_held_up_by(Thread& thread) {
+  for (FutexTable::Bucket& bucket : thread.kernel().futexes().buckets()) {
+    for (FutexWaiter& waiter : bucket) {
+      if (waiter.wish == FutexWish::kLock && waiter.holder == thread.tid()) {
+        waiter.holder = 0;
+        waiter.thread.wake();
+      }
+    }
+  }
+}
+
 Status wake_joiner(Thread& thread) {
   const Futex futex = TRY(Futex::at(thread, thread.clear_tid_at.as<uint32_t>(), false));
   TRY(futex.word().write(0));
@@ -86,6 +99,28 @@ void Futex::enqueue(uint32_t bitset, FutexWish wish) const {
   waiter.bitset = bitset;
   waiter.wish = wish;
   bucket().push_back(waiter);
+}
+
+void Futex::aim_at() const {
+  thread_->futex.lock_key = key_;
+  thread_->futex.lock_address = word_.address;
+}
+
+void Futex::note_holder(Thread& holder) const {
+  holder.futex.has_held_up_others = true;
+  for (FutexWaiter& waiter : bucket()) {
+    waiter.holder = waiter.key == key_ ? holder.tid() : waiter.holder;
+  }
+}
+
+Result<Thread*> Futex::find_holder() const {
+  const FutexWaiter* const heir = first_with(FutexWish::kLock);
+  if (heir != nullptr && heir->holder == 0) {
+    TRY(hand_over(FUTEX_OWNER_DIED));
+  }
+  const int tid = static_cast<int>(TRY(word_.read()) & FUTEX_TID_MASK);
+  Thread* const holder = thread_->kernel().processes().find_thread(tid);
+  return tid == 0 || holder != nullptr ? Result<Thread*>{holder} : Errno{ESRCH};
 }
 
 int Futex::wake(int limit, uint32_t bitset) const {
@@ -129,18 +164,23 @@ Result<int> Futex::requeue_to_lock(const Futex& lock, int64_t limit) const {
   if (key_ == lock.key_ || first_with(FutexWish::kWake) != nullptr || first_with(FutexWish::kLock) != nullptr) {
     return Errno{EINVAL};
   }
-  const uint32_t value = TRY(lock.word_.read());
-  const bool is_free = (value & FUTEX_TID_MASK) == 0;
   int moved = 0;
   for (FutexWaiter* waiter = nullptr; moved < limit && (waiter = first_with(FutexWish::kMove)) != nullptr; ++moved) {
+    if (waiter->lock_key != lock.key_) {
+      return Errno{EINVAL};
+    }
+    Thread* const holder = TRY(lock.find_holder());
+    const uint32_t value = TRY(lock.word_.read());
     TRY(lock.word_.write(value | FUTEX_WAITERS));
     waiter->unlink();
     waiter->key = lock.key_;
     waiter->wish = FutexWish::kLock;
     lock.bucket().push_back(*waiter);
-  }
-  if (is_free && moved > 0) {
-    TRY(lock.hand_over(value & FUTEX_OWNER_DIED));
+    if (holder != nullptr) {
+      lock.note_holder(*holder);
+    } else {
+      TRY(lock.hand_over(value & FUTEX_OWNER_DIED));
+    }
   }
   return moved;
 }
@@ -153,6 +193,7 @@ Status Futex::hand_over(uint32_t flags) const {
   TRY(word_.write(heir->thread.tid() | FUTEX_WAITERS | flags));
   heir->thread.wake();
   heir->unlink();
+  note_holder(heir->thread);
   return {};
 }
 
@@ -161,6 +202,9 @@ void release_futexes(Thread& thread) {
   // As on Linux, a bad pointer just ends the work.
   if (thread.robust_list != 0) {
     std::ignore = release_robust_locks(thread);
+  }
+  if (thread.futex.has_held_up_others) {
+    wake_those_held_up_by(thread);
   }
   if (thread.clear_tid_at) {
     std::ignore = wake_joiner(thread);

@@ -12,10 +12,17 @@ class Futex {
  public:
   static Result<Futex> at(Thread& thread, UserPtr<uint32_t> word, bool is_private);
 
+  bool operator==(const Futex& other) const { return key_ == other.key_; }
   [[nodiscard]] UserPtr<uint32_t> word() const { return word_; }
 
   // Puts the thread on the queue. Whoever wakes it takes it off.
   void enqueue(uint32_t bitset, FutexWish wish) const;
+  // For a thread that is about to wait for this priority-inheritance lock, at once or after a move.
+  void aim_at() const;
+  // Tells those that wait for this lock which thread has it.
+  void note_holder(Thread& holder) const;
+  // The thread that has this lock, or null if it is free. If that has ended, the lock first goes to a waiter.
+  [[nodiscard]] Result<Thread*> find_holder() const;
   // Each returns how many waiters it woke or moved.
   int wake(int limit, uint32_t bitset = ~uint32_t{0}) const;  // NOLINT(modernize-use-nodiscard)
   [[nodiscard]] int requeue(const Futex& target, int limit) const;

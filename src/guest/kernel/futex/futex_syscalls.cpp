@@ -41,28 +41,31 @@ SyscallResult wait(Thread& thread, const Futex& futex, uint32_t expected, uint32
 }
 
 // A signal makes it wait afresh, unless it has been moved: then the wake-up is used up, and it ends without the lock.
-SyscallResult wait_to_be_moved(Thread& thread, const Futex& futex, uint32_t expected) {
+SyscallResult wait_to_be_moved(Thread& thread, const Futex& futex, uint32_t expected, const Futex& lock) {
+  if (futex == lock) {
+    return Errno{EINVAL};
+  }
+  lock.aim_at();
   const bool was_moved = thread.call.retried && thread.futex.wish == FutexWish::kLock;
   return was_moved ? Errno{EAGAIN} : wait(thread, futex, expected, FUTEX_BITSET_MATCH_ANY, FutexWish::kMove);
 }
 
 SyscallResult lock(Thread& thread, const Futex& futex, bool may_wait) {
+  Thread* const holder = TRY(futex.find_holder());
   const uint32_t value = TRY(futex.word().read());
-  const int holder = static_cast<int>(value & FUTEX_TID_MASK);
-  if (holder == 0) {
+  if (holder == nullptr) {
     return futex.word().write(thread.tid() | (value & FUTEX_OWNER_DIED));
   }
-  if (holder == thread.tid()) {
+  if (holder == &thread) {
     return Errno{EDEADLK};
-  }
-  if (thread.kernel().processes().find_thread(holder) == nullptr) {
-    return Errno{ESRCH};
   }
   if (!may_wait) {
     return Errno{EAGAIN};
   }
   TRY(futex.word().write(value | FUTEX_WAITERS));
   futex.enqueue(FUTEX_BITSET_MATCH_ANY, FutexWish::kLock);
+  futex.aim_at();
+  futex.note_holder(*holder);
   thread.call.stage = kQueued;
   return await_wake(thread, OnSignal::kAlwaysRestart);
 }
@@ -127,7 +130,7 @@ SyscallResult use_two_futexes(Thread& thread, int command, const Futex& first, u
     case FUTEX_WAKE_OP:
       return wake_and_operate(first, at_least_one(value), second, at_least_one(value2), value3);
     case FUTEX_WAIT_REQUEUE_PI:
-      return wait_to_be_moved(thread, first, value);
+      return wait_to_be_moved(thread, first, value, second);
     case FUTEX_CMP_REQUEUE_PI:
       return requeue_to_lock(first, second, static_cast<int>(value), static_cast<int>(value2));
     default:
@@ -163,6 +166,10 @@ SyscallResult sys_futex(Thread& thread, UserPtr<uint32_t> word, int operation, u
   }
   // A thread that is on a queue no longer needs the word, which may have been unmapped.
   if (thread.call.stage == kQueued) {
+    if (const FutexWaiter& waiter = thread.futex;
+        waiter.is_linked() && waiter.wish == FutexWish::kLock && waiter.holder == 0) [[unlikely]] {
+      TRY(TRY(Futex::at(thread, {waiter.lock_address}, is_private)).hand_over(FUTEX_OWNER_DIED));
+    }
     const SyscallResult waited = await_wake(thread, thread.on_signal());
     // What a signal does to a wait to be moved is decided below.
     if (command != FUTEX_WAIT_REQUEUE_PI || thread.call.stage == kQueued) {

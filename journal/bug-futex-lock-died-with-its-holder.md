@@ -1,0 +1,15 @@
+# Waiters for a priority-inheritance lock hung when its holder ended
+
+**How it showed.** A thread ended with such a lock that was on no robust list, and its waiters waited for ever. Linux hands it on, with `FUTEX_OWNER_DIED`.
+And a waiter that `FUTEX_CMP_REQUEUE_PI` moved to another lock than it had named returned 0 without its own, where Linux refuses the move.
+
+**Found by:** a review of [the fix for moves](bug-futex-waiters-were-woken-not-moved.md), beside a VM's Linux (model-run).
+
+**Cause.** A waiter knew neither its lock's holder nor, before the move, its lock.
+
+**Fix.** It keeps both. A holder that ends wakes its waiters, and the first thread to touch the lock hands it on. A move to the wrong lock gives `EINVAL`, and
+one to a lock whose holder does not exist `ESRCH`.
+
+**Test.** `conformance.threads.futex_moved_to_a_lock`, which also runs natively.
+
+**Failed tries and cost.** None.
