@@ -17,3 +17,10 @@ same slice every time. Turns ignore weights, so threads of unequal `nice` on one
 **Two leads beside it.** Go's `TestTimeVDSO` still fails. It needs a sample from the few instructions before or after a clock read,
 and a guest takes signals only between bursts. The manual now says so. The three failures of Linux's selftest `posix_timers` are no bug:
 the same three fail on a VM's Linux 6.12.
+
+**Tries at breaking.** By a review of the fix, model-run. Under `cpu: free` a thread that spun for half of the process's time got no sample: it
+rests, and so was not runnable. Resting threads now take their turns: `test_a_thread_that_spins_gets_its_share_of_samples`.
+
+**Still open.** Samples were set against true shares for spells of 10 ns to 13 µs. Beside calls and other computing they agree within 0.08. But
+150 ns of computing between clock reads, 85% of the time, gets 7% of the samples, and 63% natively. The case of clock reads in
+`test_short_spells_of_computing_get_their_share_of_samples` is expected to fail. No fix was tried.

@@ -19,7 +19,8 @@ constexpr Duration kUnheededWait = 1ms;
 // turn, since an exact timer could meet the same one's slice every time. Null if the last to run has ended.
 Thread* running_thread(Process& process, uint64_t turn) {
   std::vector<Thread*> running;
-  std::ranges::copy_if(process.threads(), std::back_inserter(running), &Thread::runnable);
+  std::ranges::copy_if(process.threads(), std::back_inserter(running),
+                       [](const Thread* thread) { return thread->runnable() || thread->spin.is_linked(); });
   if (!running.empty()) {
     return running[turn % running.size()];
   }
