@@ -81,6 +81,31 @@ TEST(ImportedGraph, EdgesWinThenTheFabricThenCoordinatesThenDefaults) {
   EXPECT_THAT(folder.error(importing("{file: zoo.gml}", "isp.None")), HasSubstr("write one of: isp.2, isp.7"));
 }
 
+TEST(ImportedGraph, GmlIdsMayBeAsLargeAsOpenStreetMaps) {
+  const Folder folder;
+  const std::string nodes = R"(graph [ id 5000000000
+# node [ id 6000000000
+    node [ graphics [ id 1 ] id 0 note "id 7000000000 ]" ] node [ id 4294967295 ] node [ id -2147483649 ]
+    node [ id 9007199254740992 ] node [ id +09007199254740993 ] edge [ source -0 target 4294967295 ] )";
+  folder.write("g.gml", nodes + "edge [ id 3 source 9007199254740993 target -2147483649 bandwidth 5000000000 ] ]");
+  const Scenario scenario = folder.load(importing("{file: g.gml, units: {bandwidth: bps}}", "isp.4294967295"));
+  EXPECT_THAT(scenario.network.routers, ElementsAre("isp.0", "isp.4294967295", "isp.-2147483649",
+                                                    "isp.9007199254740992", "isp.9007199254740993"));
+  EXPECT_THAT(links_between(scenario, "isp.0", "isp.4294967295"), SizeIs(1));
+  EXPECT_THAT(links_between(scenario, "isp.9007199254740993", "isp.-2147483649"),
+              ElementsAre(LinkSpec{{5'000'000'000}}));
+
+  const auto error_with = [&](const char* more) {
+    folder.write("g.gml", nodes + more + " ]");
+    return folder.error(importing("{file: g.gml}"));
+  };
+  EXPECT_THAT(error_with("edge [ source 0 target 1 ]"), HasSubstr("Unknown target node id"));
+  EXPECT_THAT(error_with("node [ id 4294967295 ]"), HasSubstr("Duplicate node id"));
+  EXPECT_THAT(error_with("node [ id 1e3 ] edge [ source 1000target 0.0 ]"), IsEmpty());
+  EXPECT_THAT(error_with("node [ id 18446744073709551616 ]"), HasSubstr("more than 64 bits"));
+  EXPECT_THAT(error_with("node [ id 1.5 ]"), HasSubstr("Non-integer node id"));
+}
+
 TEST(ImportedGraph, GraphMlNumbersNeedAUnit) {
   const Folder folder;
   folder.write("g.graphml", R"(<?xml version="1.0" encoding="utf-8"?>

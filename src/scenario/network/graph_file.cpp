@@ -7,7 +7,10 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <cmath>
 #include <cstdio>
+#include <cstdlib>
+#include <map>
 #include <memory>
+#include <optional>
 #include <set>
 
 #include "base/error.h"
@@ -101,8 +104,75 @@ uint64_t bytes_of_gml_attributes(std::string_view text) {
   return keys.size() * lists * sizeof(double);
 }
 
-Graph parse_gml(std::string source) {
-  Budget::spend(bytes_of_gml_attributes(source));
+// igraph takes ids of 32 bits, so it is given small numbers in their place.
+class GmlIds {
+ public:
+  std::string replace_in(std::string_view text) {
+    static const RE2 kToken(R"re(("[^"]*"|#[^\r\n]*|[][]|[A-Za-z_]\w*|[+-]?\d+(?:\.\d+)?(?:[eE][+-]?\d+)?))re",
+                            RE2::Latin1);
+    std::string replaced;
+    const char* copied_to = text.data();
+    int64_t depth = 0;
+    std::string_view key;
+    std::string_view list;
+    re2::StringPiece found;
+    for (re2::StringPiece rest(text.data(), text.size()); RE2::FindAndConsume(&rest, kToken, &found);) {
+      const std::string_view token(found.data(), found.size());
+      if (token.starts_with('#')) {
+        continue;
+      }
+      depth += token == "[" ? 1 : token == "]" ? -1 : 0;
+      list = token == "[" && depth == 2 ? key : list;
+      const bool is_id = list == "node" ? key == "id" : list == "edge" && (key == "source" || key == "target");
+      if (const std::optional<size_t> number = depth == 2 && is_id ? number_for(token) : std::nullopt) {
+        replaced.append(copied_to, token.data()).append(std::to_string(*number));
+        copied_to = token.data() + token.size();
+      }
+      key = token;
+    }
+    return replaced.append(copied_to, text.data() + text.size());
+  }
+
+  void restore_in(Graph& graph) const {
+    if (const auto column = graph.node_attributes.columns.find("id"); column != graph.node_attributes.columns.end()) {
+      for (std::string& id : column->second) {
+        const auto original = originals_.find(id);
+        id = original != originals_.end() ? original->second : id;
+      }
+    }
+  }
+
+ private:
+  // Nothing unless it is a whole number.
+  std::optional<size_t> number_for(std::string_view token) {
+    const std::string text(token);
+    char* end = nullptr;
+    // On x86-64 this type holds any 64-bit integer exactly.
+    const long double id = std::strtold(text.c_str(), &end);
+    if (*end != '\0' || id != std::trunc(id)) {
+      return std::nullopt;
+    }
+    if (std::abs(id) >= 0x1p64L) {
+      throw InputError(fmt::format("bad GML: the node id {:.40} has more than 64 bits", token));
+    }
+    const auto [entry, fresh] = numbers_.emplace(id, numbers_.size());
+    if (fresh) {
+      Budget::spend(kBytesEach);
+      originals_.emplace(std::to_string(entry->second), id == 0 ? "0" : fmt::format("{:.0f}", id));
+    }
+    return entry->second;
+  }
+
+  static constexpr uint64_t kBytesEach = 200;
+
+  std::map<long double, size_t> numbers_;
+  std::map<std::string, std::string> originals_;
+};
+
+Graph parse_gml(std::string_view text) {
+  Budget::spend(bytes_of_gml_attributes(text));
+  GmlIds ids;
+  std::string source = ids.replace_in(text);
   igraph_set_attribute_table(&igraph_cattribute_table);
   igraph_set_error_handler(keep_complaint);
   igraph_set_warning_handler(igraph_warning_handler_ignore);
@@ -116,7 +186,9 @@ Graph parse_gml(std::string source) {
     throw InputError("bad GML: " + first_complaint);
   }
   const std::unique_ptr<igraph_t, void (*)(igraph_t*)> owner(&parsed, igraph_destroy);
-  return convert(parsed);
+  Graph graph = convert(parsed);
+  ids.restore_in(graph);
+  return graph;
 }
 
 }  // namespace
@@ -149,7 +221,7 @@ Graph parse_graph(std::string_view text) {
     throw InputError("the graph is empty");
   }
   const bool is_utf16 = text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff");
-  Graph graph = text[start] == '<' || is_utf16 ? parse_graphml(text.substr(start)) : parse_gml(std::string(text));
+  Graph graph = text[start] == '<' || is_utf16 ? parse_graphml(text.substr(start)) : parse_gml(text);
   if (graph.node_ids.empty()) {
     throw InputError("the graph has no nodes");
   }

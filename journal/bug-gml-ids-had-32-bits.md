@@ -1,0 +1,13 @@
+# A GML graph with node ids of 2^31 or more was refused
+
+**How it showed.** As "Non-integer node id". Shadow takes such ids, and OpenStreetMap's are larger still.
+
+**Found by:** a tester (model-run).
+
+**Cause.** igraph reads any larger number as a real one.
+
+**Fix.** igraph is given small numbers in place of the ids, which are put back afterwards. An id of more than 64 bits is refused as such.
+
+**Test.** `ImportedGraph.GmlIdsMayBeAsLargeAsOpenStreetMaps`. 12 drawn Shadow graphs with such ids ran with the right delays.
+
+**Failed tries and cost.** None failed. Each GML file is scanned once more.
