@@ -12,3 +12,6 @@
 **Test.** `test_dev_and_run_come_back_as_they_were_at_the_start`.
 
 **Failed tries and cost.** None.
+
+**Tries at breaking.** By a review of the fix, model-run. Guests left nested folders and megabytes in `/dev/shm` and `/run`, and an open terminal, at each
+of three kills. Every boot found the same free room, inode of `/dev/null` and terminal's number, and the digest held across restores.

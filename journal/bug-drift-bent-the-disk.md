@@ -13,3 +13,6 @@ waits for the disk, is kept in the guest's time.
 **Test.** `test_a_change_of_drift_leaves_the_disk_and_the_link_their_times`.
 
 **Failed tries and cost.** None. Digests change where an event changes the drift during such a wait.
+
+**Tries at breaking.** By a review of the fix, model-run. Every kind of timer and of deadline was read for its base, and none was wrong. Syncs, mapped
+files and writeback under changing drift, kills and pauses gave one digest and the same files across six restores.

@@ -15,3 +15,7 @@ agreed with Shadow's definition.
 
 **Failed tries and cost:** none tried. Digests of graphs with such ties change. A complete graph of 500 nodes takes as long as before. Losses
 are rounded, so in a graph of thousands of nodes with latencies to the nanosecond, two that are nearly equal may be ranked wrongly.
+
+**Tries at breaking:** by a review of the fix, model-run. In 12 drawn graphs full of ties, with latencies from 1 ns to 90 ms, shared nodes and
+edges that lose 60% or all, nothing was lost where a shortest path loses nothing, and every delay was the least. The older test that moved into
+a helper has the same graphs and checks.

@@ -13,3 +13,6 @@ TCP's timestamps and round trips therefore drift too, as on Linux.
 **Test.** `test_tcps_timers_follow_the_guests_drift`.
 
 **Failed tries and cost.** None. Digests change where a guest that drifts uses TCP.
+
+**Tries at breaking.** By a review of the fix, model-run. `TCP_USER_TIMEOUT`, `SO_LINGER` and the 925 s of retransmissions took the same time, to the
+millisecond of the guest's clock, under 300 changes of drift as under none. Lossy transfers under changing drift, kills and pauses gave one digest across six restores.

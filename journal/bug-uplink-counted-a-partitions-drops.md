@@ -17,3 +17,6 @@ was put back afterwards. The same held for `no_route`.
 **Tries at breaking:** one broke it. The 20 packets were now in neither `drops` nor `packets`, so the uplink showed 80 of the 100 that the trace
 and `hops` said had joined it. They now count as its packets, like the partition's other 80, and the test checks that sum too. In 24 drawn
 GML and GraphML networks with loss, partitions and uplinks that go down, every link's drops matched the trace, and every delay the least path.
+
+A second review tried that count with a lossy uplink, partitions, kills and pauses. Each uplink's `packets` and `drops` added up to its rows of
+the trace, and the digest held across restores. The changed test only gained an assertion.
