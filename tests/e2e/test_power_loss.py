@@ -247,7 +247,16 @@ def test_dev_and_run_come_back_as_they_were_at_the_start(simclock):
         ("os.write(os.open('log', os.O_WRONLY | os.O_CREAT | os.O_DSYNC), b'x'); time.sleep(2); change()", "old"),
         ("change(); time.sleep(2); os.pwrite(os.open('file', os.O_WRONLY | os.O_DSYNC), b'x', 4096)", "new"),
     ],
-    ids=["all synced", "itself old", "older synced", "older unsynced", "older name", "older name synced", "O_DSYNC", "O_DSYNC beside"],
+    ids=[
+        "all synced",
+        "itself old",
+        "older synced",
+        "older unsynced",
+        "older name",
+        "older name synced",
+        "O_DSYNC",
+        "O_DSYNC beside",
+    ],
 )
 def test_writeback_counts_from_the_oldest_change_that_is_still_unsynced(simclock, at_first, events, steps, left):
     before = f"fd = synced('file', b'old'); change = lambda: os.pwrite(fd, b'new', 0); {steps}"

@@ -19,7 +19,6 @@ namespace {
 
 using scenario::Profile;
 
-constexpr uint64_t kSyscallInstructionBytes = 2;
 // To bring back a process's stack, buffers, page tables and kernel objects. Samples of its instructions cannot see
 // these.
 constexpr uint64_t kMissesAfterAnotherProcess = 384;
@@ -331,7 +330,7 @@ void Cpu::interrupt_call(Thread& thread) {
   }
   const bool restarts = (thread.process().signals.action(info->si_signo).flags & SA_RESTART) != 0;
   if (thread.on_signal() == OnSignal::kAlwaysRestart || (thread.on_signal() == OnSignal::kRestart && restarts)) {
-    thread.context.registers.rip -= kSyscallInstructionBytes;
+    thread.back_up_over_call();
   } else {
     thread.context.registers.rax = -EINTR;
   }
