@@ -15,3 +15,7 @@ end, so they do not depend on how far the host's CPU had come at a fault. The ha
 `test_a_vm_pays_for_strings_whose_data_is_in_memory` is expected to fail. Strings that compare, and those with 32-bit addresses, still run in one go.
 
 **Failed tries and cost:** none failed. Each piece costs a stop.
+
+**Tries at breaking:** by a review of the fix, model-run. Three threads ran 450 random strings of every width, in both directions, overlapping, and with
+lengths at the edges of pieces. Pages were missing or protected on the way, and a timer's handler had a long string of its own. Registers, flags and
+memory were as on Linux, with one digest in two runs.

@@ -8,7 +8,7 @@ init as queued signals, which count against root's `RLIMIT_SIGPENDING`. Steps of
 
 **Fix.** Init reports each order that it has obeyed, and the worker keeps all but 64 until then. While it keeps any, the kernel
 asks before each move of its clock, so that the next is given at the same instant under any plan. Init has no limit on pending
-signals, and gives its programs the usual one.
+signals, and gives its programs the usual one. [A later fix](bug-vm-lost-an-order-for-lack-of-memory.md) made that needless.
 
 **Test.** `test_all_the_signals_that_wait_through_a_pause_arrive` in `test_vm_programs.py`.
 

@@ -31,3 +31,6 @@ and Node in VMs kept one digest across placements, a paused agent, a killed one 
 But long `rep` strings cost a quarter of a process guest's price, and a `memset` of 128 MiB [held off a signal](bug-vm-long-string-held-off-signals.md) for 1.6 ms.
 Its author's own tries: Redis, etcd, Go and node had the digest of an undisturbed run after hundreds of pauses of their host, and on four hosts with a crash.
 The process guests' conformance programs for misses pass in a VM.
+
+**Tries at breaking:** by a second review, model-run, on a machine with a load average of about 50. 30,000 Redis scripts that had outlasted a limit of 200 s
+on a busier machine took 52 s, and the clock never stood still. That is 24 s of real time for each second of computing. The slowest of the VMs' tests took 28 s of its 300.

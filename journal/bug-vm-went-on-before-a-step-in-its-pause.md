@@ -19,8 +19,12 @@ make the call that it had come for.
 memory, and no program stayed held. But a program that was computing as the pause began made one more call before a `SIGSTOP` or `SIGABRT` that had
 come during it.
 
-**Tries at breaking, and still open:** a tester found that a thread that has run ahead to a call, and is paying for its computing when the pause comes, still
-makes that one call before a `SIGSTOP`, a signal that dumps core, or one that it handles. `test_a_program_that_was_stopped_in_a_pause_makes_no_more_calls` is
-expected to fail. Going back over the call if an order came meanwhile should mend it, and was not tried.
+**Second fix:** that thread had run ahead to its call, and was paying for its computing when the pause came. Now a thread that has a signal
+waiting, and has missed an order since it last ran, takes the signal first and goes back over the call.
+`test_a_program_that_was_stopped_in_a_pause_makes_no_more_calls` and `test_a_call_that_a_signal_event_put_off_is_made_once_after_the_handler` show it.
+A call that is put off costs 500 ns twice. As on Linux, the process's other threads stop only once the one that got the signal has run.
+
+**Tries at breaking:** by a second review, model-run. A program that took the memory reserved for interrupts [lost an order, and stayed
+held](bug-vm-lost-an-order-for-lack-of-memory.md).
 
 Process guests had the same bug, which is [mended](bug-call-came-before-a-signal-in-a-pause.md).

@@ -215,7 +215,6 @@ def test_what_came_during_a_pause_takes_effect_before_a_program_goes_on(simclock
     assert (run.stdout("stepped"), run.stdout("killed")) == ("7201", "")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a thread that has run ahead to a call still makes it")
 def test_a_program_that_was_stopped_in_a_pause_makes_no_more_calls(simclock):
     source = """
 #include <unistd.h>
@@ -232,3 +231,83 @@ int main(void) {
         simclock.run({"duration": end, "guests": guests, "events": events}) for end in ("1100ms", "600ms")
     )
     assert [stopped.stdout(name) for name in guests] == [paused.stdout(name) for name in guests]
+
+
+def test_a_call_that_a_signal_event_put_off_is_made_once_after_the_handler(simclock):
+    source = """
+#include <signal.h>
+#include <stdio.h>
+#include <unistd.h>
+static void note(int number) { write(1, "signal\\n", 7); }
+int main(void) {
+  sigaction(SIGUSR1, &(struct sigaction){.sa_handler = note}, NULL);
+  for (int line = 0; line < 2000; ++line) {
+    for (volatile int turn = 0; turn < 3000; ++turn) continue;
+    char text[8];
+    if (write(1, text, sprintf(text, "%d\\n", line)) < 0) return 1;
+  }
+}
+"""
+    guests = {f"box{number}": {"kind": "vm", "run": compile_c(simclock, source)} for number in range(4)}
+    events = [{"at": f"{1500 + 7 * number}us", "pause": name, "for": "1s"} for number, name in enumerate(guests)]
+    events += [{"at": "500ms", "signal": name, "with": "SIGUSR1"} for name in guests]
+    whole, paused = (
+        simclock.run({"duration": end, "guests": guests, "events": events}, status=status)
+        for end, status in (("2s", 0), ("600ms", 1))
+    )
+    for name in guests:
+        before, after = whole.stdout(name).split("signal\n")
+        assert before == paused.stdout(name) and before and after
+        assert (before + after).split() == [str(line) for line in range(2000)]
+
+
+# A queued signal may take the reserve that interrupts have.
+EXHAUSTER = """
+#include <signal.h>
+#include <stdio.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/sysinfo.h>
+#include <time.h>
+#include <unistd.h>
+static void exhaust(void) {
+  char* ballast = mmap(NULL, 64 << 20, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  const pid_t self = getpid();
+  struct sysinfo system;
+  sighold(SIGRTMIN);
+  setrlimit(RLIMIT_SIGPENDING, &(struct rlimit){RLIM_INFINITY, RLIM_INFINITY});
+  for (; sysinfo(&system) == 0 && system.freeram > 1 << 20; ballast += 4096) *ballast = 1;
+  for (int turn = 0; turn < 5; ++turn, usleep(10000)) while (sigqueue(self, SIGRTMIN, (union sigval){0}) == 0) continue;
+  sleep(99);
+}
+int main(void) {
+  const time_t began = time(NULL);
+  if (fork() == 0) exhaust();
+  sleep(5);
+  printf("%ld", time(NULL) - began);
+}
+"""
+
+
+def test_the_clock_is_stepped_though_no_memory_is_free(simclock):
+    program = compile_c(simclock, EXHAUSTER, "-w", "-static")
+    guest = {"kind": "vm", "run": program, "user": "root", "memory": "64MiB", "sysctl": {"vm.min_free_kbytes": 256}}
+    events = [{"at": "4s", "guest": "box", "set": {"clock": {"offset": "1h"}}}]
+    assert simclock.run({"duration": "9s", "guests": {"box": guest}, "events": events}).stdout("box") == "3605"
+
+
+def test_init_takes_no_signal_from_a_program_for_an_order(simclock):
+    source = """
+#include <signal.h>
+#include <stdio.h>
+#include <time.h>
+#include <unistd.h>
+int main(void) {
+  const time_t began = time(NULL);
+  sigqueue(1, 40, (union sigval){.sival_ptr = (void*)5000000000});
+  usleep(1000);
+  printf("%ld", time(NULL) - began);
+}
+"""
+    guest = {"kind": "vm", "run": compile_c(simclock, source), "user": "root"}
+    assert simclock.run({"duration": "1s", "guests": {"box": guest}}).stdout("box") == "0"

@@ -21,16 +21,7 @@ constexpr unsigned long kUsualTimerSlackNs = 50'000;
 
 Instant now() { return kStart + WallClock::now().time_since_epoch() - guest::kUptimeAtStart; }
 
-// Orders are queued signals, and would be lost once root's programs had used up the limit on those.
-rlimit lift_limit_on_signals() {
-  rlimit usual{};
-  const rlimit none{RLIM_INFINITY, RLIM_INFINITY};
-  check_call(prlimit(0, RLIMIT_SIGPENDING, &none, &usual), "lift the limit on pending signals");
-  return usual;
-}
-
-[[noreturn]] void become(const scenario::Process& process, uint32_t index, bool is_root, const rlimit& signals) {
-  setrlimit(RLIMIT_SIGPENDING, &signals);
+[[noreturn]] void become(const scenario::Process& process, uint32_t index, bool is_root) {
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
@@ -94,7 +85,7 @@ class Supervisor {
     processes_[index].start = kNever;
     pids_[index] = check_call(fork(), "fork");
     if (pids_[index] == 0) {
-      become(processes_[index], index, is_root_, usual_signals_);
+      become(processes_[index], index, is_root_);
     }
     notify({InitNotice::Kind::kStarted, index, static_cast<uint64_t>(pids_[index])});
   }
@@ -108,7 +99,6 @@ class Supervisor {
   }
 
   bool is_root_;
-  rlimit usual_signals_ = lift_limit_on_signals();
   std::vector<scenario::Process> processes_;
   std::vector<pid_t> pids_;
 };
@@ -136,7 +126,8 @@ void supervise(const scenario::Guest& guest) {
     const timespec timeout{wait / 1s, (wait % 1s).count()};
     siginfo_t info{};
     signal = sigtimedwait(&awaited, &info, &timeout);
-    if (signal == SIMCLOCK_ORDER_SIGNAL) {
+    // Root's programs may send init the same signal.
+    if (signal == SIMCLOCK_ORDER_SIGNAL && info.si_code == SI_TIMER) {
       supervisor.obey(reinterpret_cast<int64_t>(info.si_ptr));
     }
   }

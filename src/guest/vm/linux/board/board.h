@@ -44,5 +44,6 @@ long syscall(long number, ...);  // The host's C library.
 
 static struct simclock_translations* const simclock_translations = (void*)SIMCLOCK_TRANSLATIONS_AT;
 extern struct simclock_prices simclock_prices;
+extern unsigned long simclock_orders_given;
 extern u64 simclock_system_calls;
 extern u64 simclock_computed_ns;

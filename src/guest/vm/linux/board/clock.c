@@ -18,11 +18,18 @@ static struct time_travel_event finish = {.fn = tell_init_to_finish};
 
 static DEFINE_KFIFO(orders, void*, SIMCLOCK_MAX_ORDERS);
 
+unsigned long simclock_orders_given;
+
+// Only a timer's signal can be queued with no memory free. Init has taken each of these before its turn comes again.
 static void give_init_its_orders(struct time_travel_event* event) {
-  struct kernel_siginfo info = {.si_signo = SIMCLOCK_ORDER_SIGNAL, .si_code = SI_QUEUE};
+  static struct sigqueue signals[SIMCLOCK_MAX_ORDERS];
+  struct kernel_siginfo info = {.si_signo = SIMCLOCK_ORDER_SIGNAL, .si_code = SI_TIMER};
 
   while (kfifo_out(&orders, &info.si_ptr, 1) == 1) {
-    send_sig_info(SIMCLOCK_ORDER_SIGNAL, &info, init_pid_ns.child_reaper);
+    struct sigqueue* signal = &signals[simclock_orders_given++ % SIMCLOCK_MAX_ORDERS];
+
+    *signal = (struct sigqueue){.list = LIST_HEAD_INIT(signal->list), .flags = SIGQUEUE_PREALLOC, .info = info};
+    send_sigqueue(signal, task_tgid(init_pid_ns.child_reaper), PIDTYPE_TGID);
   }
 }
 

@@ -32,6 +32,7 @@ void simclock_enter_program(struct uml_pt_regs* registers) {
   const bool is_across_edge = address == thread->code_across_edge;
   unsigned long translation = 0;
 
+  thread->orders_seen = simclock_orders_given;
   if (should_count(registers) && (!is_across_edge || simclock_translation_of(PAGE_ALIGN(address), false, false))) {
     simclock_begin_pricing();
     translation = simclock_translation_of(address, address == thread->stale_code, thread->sightings_wanted != 0);

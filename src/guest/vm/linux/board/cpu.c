@@ -43,10 +43,16 @@ void simclock_random(void* to, size_t size) {
   }
 }
 
-void simclock_charge_system_call(void) {
+// A thread runs ahead to its call and then pays for the way there, so a signal event may have come in between.
+bool simclock_begin_system_call(void) {
+  bool has_missed_order;
+
   ++simclock_system_calls;
   time_travel_ndelay(SYSTEM_CALL_NS);
   simclock_wait_for_orders();
+  has_missed_order = current->thread.arch.orders_seen != simclock_orders_given;
+  current->thread.arch.orders_seen = simclock_orders_given;
+  return !fatal_signal_pending(current) && !(has_missed_order && task_sigpending(current));
 }
 
 // The kernel may loop until another task has run, such as one that was killed for its memory. Only a tick lets it.
@@ -86,7 +92,10 @@ int simclock_emulate_vsyscall(struct uml_pt_regs* registers, unsigned long entry
     UPT_SP(registers) += sizeof(caller);
   }
   PT_SYSCALL_NR(registers->gp) = calls[index];
-  handle_syscall(registers);
+  // There is no instruction to go back over.
+  do {
+    handle_syscall(registers);
+  } while (UPT_AX(registers) == -ERESTARTNOINTR && !fatal_signal_pending(current));
   if (UPT_AX(registers) == -EFAULT) {
     force_sig(SIGSEGV);
   }
