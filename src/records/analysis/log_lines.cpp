@@ -74,6 +74,15 @@ class LogMerger::BreakFinder final : public RecordVisitor {
   // Whether a line that the filter may show could still go on.
   [[nodiscard]] bool needs_more() const { return !undecided_.empty(); }
 
+  // Nothing can be read from `damage` on, so only an earlier kill shows that a line ends where it was last seen.
+  void leave_lines_open(Instant damage) {
+    for (const Stream* stream : undecided_) {
+      if (stream->next_kill >= damage) {
+        merger_.open_[stream - streams_.data()].breaks.erase(stream->bytes);
+      }
+    }
+  }
+
  private:
   struct Stream {
     uint64_t bytes = 0;
@@ -98,17 +107,23 @@ LogMerger::LogMerger(const SavedRun& run, Filter filter, bool with_strace, Take 
 void LogMerger::read_all() {
   BreakFinder finder(*this);
   const TapeDeck ahead = run_.open_tapes({.outputs = true});
-  const auto read = [&](int64_t first, int64_t end) {
-    std::ranges::for_each(ahead.tapes(), [&](TapeReader* tape) { tape->read(first, end, finder); });
-  };
-  read(0, std::min(run_.manifest.end_interval(), filter_.end_interval()));
+  int64_t unread = 0;
   // No further past the filter than it takes, since what follows may be damaged.
-  while (finder.needs_more()) {
-    const int64_t interval = next_interval(ahead);
-    if (interval >= run_.manifest.end_interval()) {
-      break;
+  const auto is_needed = [&] { return unread < filter_.end_interval() || finder.needs_more(); };
+  try {
+    for (; is_needed(); ++unread) {
+      unread = next_interval(ahead);
+      if (unread >= run_.manifest.end_interval() || !is_needed()) {
+        break;
+      }
+      std::ranges::for_each(ahead.tapes(), [&](TapeReader* tape) { tape->read(0, unread + 1, finder); });
     }
-    read(interval, interval + 1);
+  } catch (const DamagedRecords&) {
+    const Instant damage = kStart + unread * kInterval;
+    finder.leave_lines_open(damage);
+    filter_.until = std::min(filter_.until, damage);
+    advance(run_.manifest);
+    throw;
   }
   advance(run_.manifest);
 }
@@ -205,7 +220,12 @@ void write_logs(const SavedRun& run, const Filter& filter, bool with_strace, boo
     }
   });
   if (!follow || run.manifest.complete) {
-    merger.read_all();
+    try {
+      merger.read_all();
+    } catch (const DamagedRecords&) {
+      flush();
+      throw;
+    }
     return flush();
   }
   Instant shown_until;

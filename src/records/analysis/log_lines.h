@@ -46,7 +46,8 @@ class LogMerger : private RecordVisitor {
 
   LogMerger(const SavedRun& run, Filter filter, bool with_strace, Take take);
 
-  // Hands over all lines. One that no newline ends comes at the time of its last write.
+  // Hands over all lines. One that no newline ends comes at the time of its last write. If a tape is damaged, hands
+  // over the whole lines before that and throws DamagedRecords.
   void read_all();
 
   // For a run that is followed instead. Hands over the lines that `manifest` shows and that are new.

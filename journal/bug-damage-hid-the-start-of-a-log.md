@@ -1,0 +1,13 @@
+# Damage late in a tape hid the start of a log
+
+**How it showed.** 0.3.0 printed 14,880 lines of a damaged folder before it failed. This release printed none. Nor did `--until 1s`, since a guest had left a prompt open.
+
+**Found by:** a tester of the results, model-run, who compared the two releases.
+
+**Cause.** `logs` first looks ahead for the places where lines break off, and damage there ended the command before it had printed anything.
+
+**Fix.** The look ahead goes through all tapes in step. At damage, `logs` prints the lines that are known to have ended before it, and then fails.
+
+**Tests.** `test_whole_lines_before_damage_are_shown`. By hand, a flipped byte at each of 95 places never gave a line that the sound log lacks.
+
+**Cost.** A line that is open at the damage is left out, and `--until` then fails even if the damage is later.
