@@ -151,7 +151,7 @@ void describe_metrics(Summary& summary, const scenario::Scenario& scenario, cons
   if (has_other_figure) {
     return;
   }
-  records::keep_metrics(results, measurements.figures);
+  records::keep_metrics(results, measurements.figures, measurements.computed);
   for (const std::string& warning : measurements.warnings) {
     add_warning(summary, warning);
   }

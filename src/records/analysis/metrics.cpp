@@ -58,6 +58,9 @@ class Gauge {
 
   void report(Measurements& measurements) {
     const double figure = measurements.figures[metric_->name] = reduce();
+    if (metric_->reduction == Metric::Reduction::kSum || metric_->reduction == Metric::Reduction::kMean) {
+      measurements.computed.insert(metric_->name);
+    }
     if (!cut_line_of_.empty()) {
       measurements.warnings.push_back(
           fmt::format("the metric {} leaves out a line that {} never finished, whose number may be cut short",

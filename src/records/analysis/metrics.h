@@ -12,6 +12,7 @@ namespace simclock::records {
 
 struct Measurements {
   std::map<std::string, double> figures;  // NaN for one that cannot be had.
+  std::set<std::string> computed;         // Sums and means, whose last digits no guest printed.
   std::vector<std::string> warnings;
 };
 

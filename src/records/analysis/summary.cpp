@@ -49,9 +49,10 @@ RecordsSummary read_summary(const std::filesystem::path& results) {
   }
 }
 
-void keep_metrics(const std::filesystem::path& results, const std::map<std::string, double>& figures) {
+void keep_metrics(const std::filesystem::path& results, const std::map<std::string, double>& figures,
+                  const std::set<std::string>& computed) {
   if (!figures.empty()) {
-    write_json_file(metrics_path(results), {{"metrics", figures}}, write_file_durably);
+    write_json_file(metrics_path(results), {{"metrics", figures}, {"computed", computed}}, write_file_durably);
   }
 }
 
@@ -63,6 +64,13 @@ std::optional<std::string> kept_metrics(const std::filesystem::path& results) {
   }
   return read_json_file(metrics_path(results), std::nullopt,
                         [](const Json& json) { return text_of_metrics(json.at("metrics")); });
+}
+
+std::set<std::string> computed_metrics(const std::filesystem::path& results) try {
+  return read_json_file(metrics_path(results), std::nullopt,
+                        [](const Json& json) { return json.at("computed").get<std::set<std::string>>(); });
+} catch (const std::runtime_error&) {
+  return {};
 }
 
 void require_all_that_was_shown(const std::filesystem::path& results, const RecordsManifest& manifest) {

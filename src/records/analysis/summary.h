@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "records/store/manifest.h"
@@ -24,10 +25,13 @@ struct RecordsSummary {
 RecordsSummary read_summary(const std::filesystem::path& results);
 
 // records/metrics.json: the figures as they were taken, so that the summary can be held against them. NaN is null.
-void keep_metrics(const std::filesystem::path& results, const std::map<std::string, double>& figures);
+void keep_metrics(const std::filesystem::path& results, const std::map<std::string, double>& figures,
+                  const std::set<std::string>& computed);
 bool has_kept_metrics(const std::filesystem::path& results);
 // As in RecordsSummary. Nothing if none were kept, as by releases up to 0.3.0. Throws DamagedRecords.
 std::optional<std::string> kept_metrics(const std::filesystem::path& results);
+// The names of the sums and means. None if the file is missing or damaged, which only `verify` minds.
+std::set<std::string> computed_metrics(const std::filesystem::path& results);
 
 // The tapes cannot say how much of an unfinished run was shown, so a manifest with no checksum is held to the summary.
 // Throws DamagedRecords if it stops sooner.

@@ -1,0 +1,14 @@
+# A study's table showed the noise of a mean
+
+**How it showed.** A mean of 2.1454 was `2.1454000000000004`.
+
+**Found by:** a review of the fix that gave metrics every digit, model-run.
+
+**Cause.** Adding binary fractions leaves an error in the last digits, and the table could not tell such a figure from one that a guest printed.
+
+**Fix.** `records/metrics.json` names the sums and means. The table rounds those to 12 digits, or to 6 decimals if that keeps more, so whole numbers and times since 1970 stay.
+Rounding the figure itself was rejected: `collect` would then differ from each mean that 0.3.0 took.
+
+**Tests.** `test_a_studys_table_rounds_only_sums_and_means`.
+
+**Cost.** Runs from 0.3.0 have no such file, so a new table of them has every digit of a mean.
