@@ -14,3 +14,7 @@ path is still the last command's, so a project may move.
 **Tests.** `test_waiting_runs_keep_their_hosts` and `test_an_addition_whose_hosts_are_gone`.
 
 **Cost.** Batches do not run side by side.
+
+**Tries at breaking:** by a tester of the results, model-run. None broke it. A study on two hosts with a shared warm-up was interrupted. An addition on one host, with other
+`--cores` and `--strace`, named two of its waiting runs. After `resume`, each run had its own command's hosts and flags and verified, and the one compared had a lone run's digest and
+`strace`. A refused addition after that changed no row.

@@ -11,3 +11,13 @@
 **Tests.** `test_collect_keeps_a_figure_that_an_earlier_release_took`, on a folder that is edited to look like one from 0.3.0.
 
 **Cost.** A figure that 0.3.0 took from a stump stays too. `collect` into a new folder gives today's.
+
+**Tries at breaking:** by a tester of the results, model-run, on folders that a build of 0.3.0 made. Figures from an unfinished line, from a line joined across a kill and from
+beside `1,250` all stayed, through a second `collect`, `resume`, the loss of `records/` and a study's `report`. Both releases then verified the folder. A run that 0.3.0
+interrupted, this release collected and 0.3.0 resumed was whole.
+
+One try broke it, and is open. A folder of this release that has lost `metrics.json` is taken for an old one. If its summary has a wrong figure too, `collect` keeps that,
+with a warning that gives the right one, and `verify` passes. `test_collect_mends_a_wrong_figure_although` is expected to fail.
+
+`logs` prints such a folder differently from 0.3.0, and rightly. 0.3.0 put a last line with no newline after all others, out of the order of time, and joined a line
+across a kill (`k=12k=12`). The records are the same.

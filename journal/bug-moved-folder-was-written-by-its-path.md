@@ -21,3 +21,5 @@ replaced, still makes that one change.
 their setup resumed to the right digest. Local agents that were just starting made the old path again, which then barred the next run. They now make nothing above
 `agents/`: `test_local_hosts_do_not_make_a_moved_folder_again`. One that is already making a run's folders may still do so. Relative paths, links, `.` and a user
 other than root gave no trouble. The write that is held up has a test that is expected to fail, `test_a_write_that_was_held_up`.
+
+A tester of the results, model-run, moved a run on three hosts at eight moments in the 120 ms after its first summary. Each failed, and nothing came back at the old path.

@@ -14,3 +14,6 @@ done. The trace's reader waited for its loop to move the tapes on.
 **Tests.** `test_a_report_that_cannot_be_written_fails`. It cannot force the race, so it tries 20 times.
 
 **Cost.** A report that fails first finishes its other parts.
+
+**Tries at breaking:** by a tester of the results, model-run. None broke it. A folder stood in place of `links.csv`, its `.partial` or `report.html`, 20 times each,
+half of them on one core: each failed with status 1. With a flipped byte at each of 95 places in the tapes, it always ended.

@@ -16,5 +16,6 @@ that ends as the study's own files do gets a hash; `study.json` says so, and ear
 **Cost.** `logs --until` reads on for as long as a line is open.
 
 **Tries at breaking:** by a review of the fix, model-run. At first the search read all the output, so damage late in a tape barred `logs --until` from the sound start.
-It now stops once no line is open: `test_the_start_of_a_log_is_read_before_later_damage`. A mean shows its rounding in the table, as in the summary:
-`2.1454000000000004`.
+It now stops once no line is open: `test_the_start_of_a_log_is_read_before_later_damage`.
+A tester of the results, model-run, broke it twice more: [damage still hid the sound start](bug-damage-hid-the-start-of-a-log.md), and
+[a mean showed its noise](bug-table-showed-the-noise-of-a-mean.md). On a sound run with kills and a resume, `--until` and `--from` together gave the whole log at 38 instants.

@@ -147,6 +147,19 @@ def test_a_studys_table_has_every_digit_of_a_metric(simclock):
     assert rows_of(study)[0]["v"] == "1893456001.001362"
 
 
+def test_a_studys_table_rounds_only_sums_and_means(simclock):
+    script = "echo a=0.1; echo a=0.2; echo b=0.30000000000000004; echo c=1893456001.001362; echo d=9007199254740991"
+    kinds = {"mean": "a mean", "sum": "a sum", "exact": "b max", "time": "c mean", "bytes": "d sum", "none": "e mean"}
+    metrics = {name: {"match": kind[0] + "=(.*)", "reduce": kind[2:]} for name, kind in kinds.items()}
+    study = simclock.run({"duration": "1s", "guests": {"g": shell(script)}, "metrics": metrics}, seeds="1")
+    cells = [rows_of(study)[0][name] for name in kinds]
+    assert cells == ["0.15", "0.3", "0.30000000000000004", "1893456001.001362", "9007199254740991", ""]
+    assert json.loads((study.dir / "seed-1/summary.json").read_text())["metrics"]["sum"] == 0.1 + 0.2
+    (study.dir / "seed-1/records/metrics.json").write_text("{")
+    simclock("report", study.dir)
+    assert rows_of(study)[0]["sum"] == "0.30000000000000004"
+
+
 def test_the_summary_keeps_up_with_a_manifest_whose_last_sync_fails(simclock):
     fault = DiskFault(simclock)
     with simclock.held_at(1) as gate:
@@ -261,6 +274,15 @@ def test_collect_keeps_a_figure_that_an_earlier_release_took(simclock):
         run.verify()
 
 
+@pytest.mark.xfail(strict=True, reason="a folder that has lost metrics.json is taken for one from 0.3.0")
+def test_collect_mends_a_wrong_figure_although_the_kept_ones_are_lost(simclock):
+    run = simclock.run({"duration": "1s", "guests": {"g": shell("echo v=1")}, "metrics": {"v": {"match": "v=(.*)"}}})
+    (run.dir / "records/metrics.json").unlink()
+    (run.dir / "summary.json").write_text(json.dumps({**run.summary, "metrics": {"v": 9}}))
+    simclock("collect", run.dir)
+    assert run.summary["metrics"] == {"v": 1}
+
+
 def test_a_report_that_cannot_be_written_fails(simclock):
     """The failure used to stop the reading of the trace beside it, in most tries, and so to hang."""
     pinger = {"run": "ping -q -i 0.1 -c 3000 b"}
@@ -279,6 +301,19 @@ def test_the_start_of_a_log_is_read_before_later_damage(simclock):
     rot(tape, tape.stat().st_size * 3 // 4)
     simclock("logs", run.dir, status=1)
     assert simclock("logs", run.dir, until="300ms").stdout.split()[3:] == ["first"]
+
+
+def test_whole_lines_before_damage_are_shown_although_another_is_open(simclock):
+    script = "echo first; printf half >&2; sleep 3; for i in $(seq 300); do echo $i; sleep 0.1; done; echo ' more' >&2"
+    with simclock.held_at(2):
+        run = simclock.start({"duration": "40s", "guests": {"g": shell(script)}}, hosts=2)
+        wait_for(lambda: any(line["saved_until_ns"] == 2e9 for line in run.progress), "the gate")
+    tape = max(run.wait().dir.glob("records/*.tape"), key=lambda file: file.stat().st_size)
+    whole = simclock("logs", run.dir).stdout
+    rot(tape, tape.stat().st_size * 3 // 4)
+    for flags in [["--until", "1s"], []]:
+        shown = simclock("logs", run.dir, *flags, status=1).stdout
+        assert "first" in shown and whole.startswith(shown)
 
 
 def test_a_folder_in_the_way_of_shadows_layout_is_kept_beside_it(simclock):
