@@ -159,6 +159,7 @@ def main() -> None:
     for name in DISKS:
         print_table(name, JOBS, kinds, found)
     if options.plots:
+        options.plots.mkdir(parents=True, exist_ok=True)
         plot(kinds, found, options.plots / "disk.svg")
     apart = [
         f"{job.name} ({name})"
