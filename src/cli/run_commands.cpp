@@ -27,7 +27,7 @@ namespace fs = std::filesystem;
 // Hosts are heard from twenty times in this, and the coordinator looks every 10 ms.
 constexpr Duration kShortestHostTimeout = 100ms;
 // Some waits are hundreds of timeouts, and must not overflow.
-constexpr Duration kLongestHostTimeout = 1000h;
+constexpr std::chrono::hours kLongestHostTimeout = 1000h;
 
 const WallTime kCommandBegan = WallClock::now();
 std::atomic<int> interrupts = 0;
@@ -64,7 +64,7 @@ struct Timings {
       throw InputError("--host-timeout must be at least " + scenario::format_duration(kShortestHostTimeout));
     }
     if (settings.host_timeout > kLongestHostTimeout) {
-      throw InputError("--host-timeout must be at most " + scenario::format_duration(kLongestHostTimeout));
+      throw InputError(fmt::format("--host-timeout must be at most {}h", kLongestHostTimeout.count()));
     }
   }
 };
@@ -200,7 +200,7 @@ void add_resume(CLI::App& app) {
     if (study::Study::read(without_dots(options->existing.results))) {
       if (command.parse_order().size() > 1) {
         throw InputError(
-            "a study goes on with the flags that it began with; give these to `resume` for one of its runs");
+            "a study's runs keep the flags that they were asked for with; give these to `resume` for one of its runs");
       }
       return resume_study(options->existing.results, catch_interrupts());
     }

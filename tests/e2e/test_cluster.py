@@ -74,7 +74,7 @@ def test_a_folder_that_holds_a_run_is_refused_and_kept(simclock):
         (dict(set="guests.a.host=2", hosts=2), "guests.a.host: a0 has `host: 2`"),
         (dict(checkpoint_every="0"), "--checkpoint-every: it must be more than 0"),
         (dict(host_timeout="1ms"), "--host-timeout must be at least"),
-        (dict(host_timeout="3650d"), "--host-timeout must be at most"),
+        (dict(host_timeout="3650d"), "--host-timeout must be at most 1000h"),
     ],
 )
 def test_bad_input_leaves_no_folder(simclock, options, complaint):

@@ -21,7 +21,6 @@ Ledger proven_part_of(Ledger ledger);
 // coordinator has announced, if any voter of that time answers. If all answer, any one of them may then be lost.
 Ledger saved_part_of(const Ledger& newest, const std::map<HostId, Vote>& votes);
 
-inline bool was_never_committed(const Ledger&, const std::map<HostId, Vote>&) { return false; }  // TEMP
 // What stays saved when one host goes on alone from `ledger`, which the others may lack. What only the lone host can
 // prove is not saved. A coordinator that has `announced` nothing itself goes by what the ledger says may have been.
 Instant saved_beside_lone_host(const Ledger& ledger, const std::map<HostId, Vote>& others,
