@@ -17,3 +17,5 @@ A large file loses its name at the start of `unlink`, and frees its blocks at th
 **Tries at breaking:** killing the worker of a guest with 3 GB of memory, which is slow to end, did no harm. But if any process held an old file open, the run failed.
 Files with a single name are now emptied before they are removed, which frees their room whoever has them open: `test_an_old_file_that_is_still_open_gives_its_room_back`.
 The two tests of slow removals now hang that first step.
+Both still fail without the wait, and the second without the count of what is being freed. Hard links and symbolic links within an epoch's folder did no harm, but
+[one in the folder's place did](bug-emptying-scratch-followed-a-link.md). By reading: an epoch's folder is never used twice, and nothing is linked from it.

@@ -247,6 +247,27 @@ def test_an_old_file_that_is_still_open_gives_its_room_back(simclock, make_rig, 
     assert run.digest == simclock.run(scenario).digest
 
 
+def test_files_that_scratch_only_links_to_are_not_emptied(simclock, make_rig, hoarders):
+    rig = make_rig(1)
+    kept = simclock.fresh_path("kept")
+    kept.mkdir()
+    (kept / "notes").write_text("mine")
+    with simclock.held_at(5):
+        run = rig.start(hoarders(1), host_timeout="1h")
+        wait_for(lambda: any(line["virtual_ns"] > 2e9 for line in run.progress), "the workers")
+        (epoch,) = live_glob(rig.data(0), "runs/*/scratch/*")
+        (epoch / "folder").symlink_to(kept)
+        (epoch / "file").symlink_to(kept / "notes")
+        link = epoch.with_name("link")
+        link.symlink_to(kept)
+        (epoch / "shared").write_text("ours")
+        (rig.data(0).parent / "shared").hardlink_to(epoch / "shared")
+        os.kill(rig.workers(0)[0], signal.SIGKILL)
+        wait_for(lambda: not epoch.exists() and not link.is_symlink(), "the removal")
+    run.wait()
+    assert (kept / "notes").read_text() == "mine" and (rig.data(0).parent / "shared").read_text() == "ours"
+
+
 def test_a_warm_up_gives_way_to_files(simclock, make_rig, hoarders):
     scenario = hoarders(1, files=60, later=70)
     scenario["guests"]["idle"] = {"at": "r0", "run": "sleep 9"}

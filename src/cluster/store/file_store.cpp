@@ -22,6 +22,10 @@ namespace fs = std::filesystem;
 // A file without a name keeps its room while it is open, and a killed guest's process can take seconds to end.
 void empty_files_in(const fs::path& folder) {
   std::error_code error;
+  // The walk follows no link but the one that it starts at.
+  if (!fs::is_directory(fs::symlink_status(folder, error))) {
+    return;
+  }
   for (fs::recursive_directory_iterator file(folder, error); !error && file != fs::end(file); file.increment(error)) {
     if (std::error_code ignored;
         fs::is_regular_file(file->symlink_status(ignored)) && file->hard_link_count(ignored) == 1) {
