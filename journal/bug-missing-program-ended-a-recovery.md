@@ -23,4 +23,4 @@ beyond those, still fails the run and names the file.
 **Tries at breaking:** a spare whose file was gone, empty, a folder, a link or unreadable, or was there though the run had found none, with processes and with VMs. All had the
 right digest. A file that the run could not read, and the spare could, still failed the run: that answer is now passed on too, and is a case of the test. A file that went from every
 host, for a moment or for good, showed [two more bugs](bug-hosts-without-guests-were-misjudged.md). The rule about rehearsals now has
-`Schedules.NoRehearsalBeginsWhileAResumeReadsTheLogs`. If a guest's process meets the difference, the cause names the file, but goes on with a needless `internal error`.
+`Schedules.NoRehearsalBeginsWhileAResumeReadsTheLogs`. If a guest's process meets the difference, the cause had [a needless `internal error`](bug-other-version-was-called-an-internal-error.md).

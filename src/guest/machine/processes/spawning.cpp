@@ -123,6 +123,10 @@ bool has_died(int pid) {
 void fail_for_death_of(int pid) {
   int status = 0;
   waitpid(pid, &status, __WALL);
+  // It has met a fault of the host, and has said which on the standard error that we share.
+  if (WIFEXITED(status) && WEXITSTATUS(status) == 1) {
+    _exit(1);
+  }
   Arena::current = nullptr;
   fatal("host process " + std::to_string(pid) + ", which a guest needs, " +
         (WIFSIGNALED(status) ? std::string("died: ") + strsignal(WTERMSIG(status)) : "exited"));

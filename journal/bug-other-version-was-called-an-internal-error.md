@@ -1,0 +1,13 @@
+# A missing file was also called an internal error
+
+**How it showed.** If a guest's process met another version of a file, the cause named the file, but also said `SIGABRT` and `internal error`. Recovery was right.
+
+**Found by:** a review of the fix for [a missing file](bug-missing-program-ended-a-recovery.md).
+
+**Cause.** That process says why and exits with status 1, as the worker does. The worker took any end of a guest's host process for a bug.
+
+**Fix.** After that status, the worker ends in the same way and adds nothing.
+
+**Test.** `test_a_file_that_is_gone_from_every_host_ends_the_run_without_a_wait` now checks the causes.
+
+**Rest.** A host process that is killed from outside is still called an internal error.
