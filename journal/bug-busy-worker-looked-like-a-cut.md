@@ -18,3 +18,4 @@ applies `TCP_USER_TIMEOUT` to a closed window even if its probes are answered.
 its neighbours' clocks, so their relays are reading by then. `test_nothing_is_sent_to_a_host_that_is_slow_to_start_its_workers` keeps it so.
 The first test waited for the computing to end, which took up to 70 s on a loaded machine, and checked no result. It now watches for three timeouts, and still fails without the fix.
 `test_packets_that_wait_for_a_busy_worker_arrive_as_on_one_host` compares the digest.
+With a host paused at the start, the first test passed without the fix, having checked nothing. It now reports that case as an expected failure, and not as a pass.

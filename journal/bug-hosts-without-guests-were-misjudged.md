@@ -18,3 +18,6 @@ deaths only if another can take the guests.
 
 **Cost and rest.** A file that is gone everywhere costs up to two recoveries for each host before the run fails. A run that can do without such hosts stays on the others, and is
 slower, until a `resume`. Trying them at every recovery would cost a host that really differs a second recovery each time.
+
+**Tries at breaking:** three hosts and a spare, where eight times in a run the workers were killed and the right file was left on a new random choice of hosts.
+All four such runs completed with the right digest. On a lone host, a file that was gone or changed failed the run at once, and was named.

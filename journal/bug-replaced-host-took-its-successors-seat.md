@@ -12,5 +12,5 @@ saying that host2 had lost its data. If C answered only after the start, it was 
 **Test.** `test_a_replaced_host_that_returns_joins_beside_its_successor`.
 
 **Tries at breaking:** `collect` and `resume` with both disks of one number, in four orders and subsets, and then once more in reverse. All had the right digest.
-A new cluster file's [spares were ignored](bug-resume-ignored-its-spares.md). By reading only: if the coordinator dies within the very commit that replaces C by D, and B is then
-lost, the ledger needs both C and D as host2, and only one can be that. `resume --as-new-run` should then go on.
+A new cluster file's [spares were ignored](bug-resume-ignored-its-spares.md). If the coordinator dies within the very commit that replaces C by D, and B is then
+lost, [there is no majority](bug-half-replaced-host-costs-a-majority.md).

@@ -9,3 +9,6 @@
 **Fix.** `resume` gives each listed host the role that its file says. One that is left out keeps its first role, so a spare still stands in for a dead host that is no longer listed.
 
 **Test.** `test_resume_takes_its_spares_from_its_own_cluster_file`. Three of its five cases fail without the fix.
+
+**Tries at breaking:** five more cluster files, among them one whose only host was new, one whose only host was dead, and two that made every first host a spare.
+Each put the guests where it said, and had the right digest.

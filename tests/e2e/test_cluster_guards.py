@@ -215,10 +215,11 @@ def flood(after, **receiver):
 def test_a_worker_that_computes_while_packets_pour_in_is_not_taken_for_a_cut(make_rig):
     """Those 80 ms would take it many minutes, so the test does not wait for their end."""
     run = make_rig(2).start(flood(1, cpu={"speed": 1000}), host_timeout="2s", stuck_timeout="1h")
-    # An overloaded machine may silence a host, and both guests then share a worker.
     wait_for(lambda: "lost host" in run.said or any(line["packets"] >= FLOOD_PACKETS for line in run.progress), "it")
     time.sleep(6)  # Linux would break a link whose window had closed.
     assert run.status is None and "timed out" not in run.said + str(run.summary["recoveries"])
+    if "lost host" in run.said:
+        pytest.xfail("this machine is so busy that a host fell silent, so no link was put to the test")
 
 
 def test_packets_that_wait_for_a_busy_worker_arrive_as_on_one_host(simclock, make_rig):

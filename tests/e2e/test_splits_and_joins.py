@@ -129,6 +129,32 @@ def test_a_replaced_host_that_returns_joins_beside_its_successor(simclock, make_
     check_result(simclock, run)
 
 
+NEEDS_ONE_SEAT_TWICE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="both are needed as host2")
+
+
+@pytest.mark.parametrize(
+    "hosts, options",
+    [([0, 1, 2, 3], {}), ([0, 2, 3], {"as_new_run": True}), pytest.param([0, 2, 3], {}, marks=NEEDS_ONE_SEAT_TWICE)],
+    ids=["all answer", "as a new run", "another is lost"],
+)
+def test_a_run_goes_on_if_its_coordinator_died_while_it_replaced_a_host(simclock, make_rig, hosts, options):
+    """Hosts 0 and 2 are a majority of the old members, and 0 and 3 of the new."""
+    rig = make_rig(4)
+    with checkpointed(rig, cluster=rig.cluster_file([0, 1, 2]), host_timeout="1h") as run:
+        run.process.kill()
+        run.wait(status=None)
+    rig.kill_agent(2)
+    fault = DiskFault(simclock).restart_agent(rig, 3).begin("open", "*/ledger.*")
+    run = rig.resume(run.dir, cluster=rig.cluster_file([0, 1, 3]))
+    wait_for(lambda: fault.has_struck, "the ledger that names both sets of members")
+    run.process.kill()
+    run.wait(status=None)
+    fault.end()
+    wait_for(lambda: live_glob(rig.data(3), "runs/*/ledger"), "its vote")
+    rig.start_agent(2)
+    check_result(simclock, rig.resume(run.dir, cluster=rig.cluster_file(hosts), **options))
+
+
 @pytest.mark.parametrize(
     "hosts, spares, has_guests",
     [
