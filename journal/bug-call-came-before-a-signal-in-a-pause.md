@@ -13,3 +13,6 @@ handler of a `signal` or `stop_signal`, and so did the other threads of a stoppe
 
 **Failed tries and cost.** None tried. Doing so for every signal could starve a program under a fast timer, so outside pauses a call may still
 come first, by at most one burst. Digests change where a busy guest is signalled in a pause.
+
+**Tries at breaking.** A tester (model-run) [broke it with the program's own timer](bug-call-came-before-a-timer-in-a-pause.md). The digest held on one, two
+and four hosts, without rewritten calls, and through a restore within the pause.

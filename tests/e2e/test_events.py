@@ -330,3 +330,19 @@ def test_a_signal_that_came_in_a_pause_is_taken_before_the_next_call(simclock, c
     assert {name for at, name in lines if at < 0.005} == set(guests)
     assert {name for at, name in lines if 0.005 < at < 0.02} == set()
     assert {name for at, name in lines if at >= 0.02} == {"stopped", "threads"}
+
+
+@pytest.mark.parametrize("cpu", ["free", "modelled"])
+def test_a_timer_that_came_due_in_a_pause_signals_before_the_next_call(simclock, cpu):
+    source = """
+    #include <signal.h>
+    #include <unistd.h>
+    static void leave(int signal) { _exit(0); }
+    int main(void) {
+      signal(SIGALRM, leave);
+      ualarm(10000, 0);
+      for (;; write(1, "acted\\n", 6)) for (volatile int step = 0; step < 3000; ++step) {}
+    }"""
+    guests = {"a": {"run": compile_c(simclock, source, "-w"), "cpu": cpu}}
+    run = simclock.run({"duration": "1s", "guests": guests, "events": [{"at": "5ms", "pause": "a", "for": "20ms"}]})
+    assert 0.004 < float(simclock("logs", run.dir).stdout.splitlines()[-1].split()[0]) <= 0.005

@@ -70,6 +70,9 @@ void GuestLoop::handle_event() {
   } else {
     kernel_.timers().fire_next();
   }
+  if (supervisor_.resuming() && kernel_.timers().next_deadline() > kernel_.now()) [[unlikely]] {
+    supervisor_.finish_resuming();
+  }
 }
 
 // Taken through the steps side by side, the packets' cache misses overlap.

@@ -39,12 +39,15 @@ void Supervisor::act() {
       stop(index);
     }
   }
-  if (was_paused && !paused_) {
-    for (Process* process : kernel_.processes().all()) {
-      put_signals_before_calls(*process);
-    }
-  }
+  resuming_ = (was_paused || resuming_) && !paused_;
   review();
+}
+
+void Supervisor::finish_resuming() {
+  resuming_ = false;
+  for (Process* process : kernel_.processes().all()) {
+    put_signals_before_calls(*process);
+  }
 }
 
 void Supervisor::apply(const scenario::GuestEvent& event) {

@@ -28,6 +28,9 @@ class Supervisor final : private InitProcess {
 
   // While so, no thread runs and no timer fires.
   [[nodiscard]] bool paused() const { return paused_; }
+  // From the end of a pause until the timers that came due in it have fired, and sent their signals.
+  [[nodiscard]] bool resuming() const { return resuming_; }
+  void finish_resuming();
 
   // If the run were to end now.
   [[nodiscard]] bool have_finished() const { return services_.have_finished(); }
@@ -52,6 +55,7 @@ class Supervisor final : private InitProcess {
 
   Instant next_action_;
   bool paused_ = false;
+  bool resuming_ = false;
   bool powered_ = false;
   bool settled_ = false;
   Kernel& kernel_;
