@@ -13,3 +13,7 @@ one to a lock whose holder does not exist `ESRCH`.
 **Test.** `conformance.threads.futex_moved_to_a_lock`, which also runs natively.
 
 **Failed tries and cost.** None.
+
+**Tries at breaking.** A tester (model-run) queued three waiters on each of five locks. The holders ended, were killed, or ran `exec` from their first
+or another thread, and all went as on a VM's Linux. The digest held on one, two and four hosts, and through a restore with all of them queued.
+[A deadlock differed](bug-futex-deadlock-was-not-refused.md).

@@ -16,4 +16,4 @@ ends it with `EAGAIN` after.
 **Failed tries and cost.** None.
 
 **Tries at breaking.** Nine cases were run beside a VM's Linux, and showed [two bugs](bug-futex-lock-died-with-its-holder.md). Two harmless differences
-remain: a lone waiter gets the lock with `FUTEX_WAITERS` set, and a plain wake or requeue of such waiters gives 0, not `EINVAL`.
+were [mended later](bug-futex-deadlock-was-not-refused.md).

@@ -135,6 +135,43 @@ static void check_a_lock_outlives_its_holder(void) {
   CHECK_EQ(lock, 0);
 }
 
+static void check_a_lone_waiter_can_unlock_without_a_call(void) {
+  atomic_int go_on = 0;
+  const pthread_t waiter = start_waiter(&go_on);
+  move(1);
+  CHECK(holder() != 0 && lock == holder());
+  go_on = 1;
+  CHECK_EQ(result_of(waiter), 0);
+}
+
+static void check_plain_calls_are_refused(void) {
+  CHECK_EQ(futex(&lock, FUTEX_LOCK_PI, 0, 0), 0);
+  const pthread_t waiter = start_waiter(NULL);
+  move(1);
+  CHECK_ERRNO(futex(&lock, FUTEX_WAKE, 1, 0), EINVAL);
+  CHECK_ERRNO(syscall(SYS_futex, &lock, FUTEX_REQUEUE | FUTEX_PRIVATE_FLAG, 0, 1L, &condition, 0), EINVAL);
+  CHECK_EQ(futex(&lock, FUTEX_UNLOCK_PI, 0, 0), 0);
+  CHECK_EQ(result_of(waiter), 0);
+}
+
+static void* hold_and_await_move(void* other) {
+  CHECK_EQ(futex(other, FUTEX_LOCK_PI, 0, 0), 0);
+  void* result = await_move(NULL);
+  CHECK_EQ(futex(other, FUTEX_UNLOCK_PI, 0, 0), 0);
+  return result;
+}
+
+static void check_a_deadlock_is_refused(void) {
+  int other = 0;
+  pthread_t waiter;
+  CHECK_EQ(futex(&lock, FUTEX_LOCK_PI, 0, 0), 0);
+  CHECK_EQ(pthread_create(&waiter, NULL, hold_and_await_move, &other), 0);
+  move(1);
+  CHECK_ERRNO(futex(&other, FUTEX_LOCK_PI, 0, 0), EDEADLK);
+  CHECK_EQ(futex(&lock, FUTEX_UNLOCK_PI, 0, 0), 0);
+  CHECK_EQ(result_of(waiter), 0);
+}
+
 int main(void) {
   CHECK_ERRNO(futex(&lock, FUTEX_WAIT_REQUEUE_PI, 1, 0), EINVAL);
   CHECK_ERRNO(futex(&condition, FUTEX_CMP_REQUEUE_PI, 2, 0), EINVAL);
@@ -144,4 +181,7 @@ int main(void) {
   check_a_held_lock_is_handed_on();
   check_a_waiter_is_moved_to_its_own_lock_alone();
   check_a_lock_outlives_its_holder();
+  check_a_deadlock_is_refused();
+  check_a_lone_waiter_can_unlock_without_a_call();
+  check_plain_calls_are_refused();
 }

@@ -29,10 +29,10 @@ Status release_robust_lock(Thread& owner, uint64_t entry, int64_t word_offset) {
       return futex.hand_over(FUTEX_OWNER_DIED);
     }
     TRY(futex.word().write((value & FUTEX_WAITERS) | FUTEX_OWNER_DIED));
-    futex.wake(1);
+    TRY(futex.wake(1));
   } else if (holder == 0 && (entry & kInheritsPriority) == 0) {
     // It died between unlocking and waking.
-    futex.wake(1);
+    TRY(futex.wake(1));
   }
   return {};
 }
@@ -65,7 +65,7 @@ void wake_those_held_up_by(Thread& thread) {
 Status wake_joiner(Thread& thread) {
   const Futex futex = TRY(Futex::at(thread, thread.clear_tid_at.as<uint32_t>(), false));
   TRY(futex.word().write(0));
-  futex.wake(1);
+  TRY(futex.wake(1));
   return {};
 }
 
@@ -123,12 +123,15 @@ Result<Thread*> Futex::find_holder() const {
   return tid == 0 || holder != nullptr ? Result<Thread*>{holder} : Errno{ESRCH};
 }
 
-int Futex::wake(int limit, uint32_t bitset) const {
+Result<int> Futex::wake(int limit, uint32_t bitset) const {
   FutexTable::Bucket& waiters = bucket();
   int woken = 0;
   for (auto next = waiters.begin(); next != waiters.end() && woken < limit;) {
     FutexWaiter& waiter = *next++;
-    if (waiter.key == key_ && (waiter.bitset & bitset) != 0 && waiter.wish == FutexWish::kWake) {
+    if (waiter.key == key_ && waiter.wish != FutexWish::kWake) {
+      return Errno{EINVAL};
+    }
+    if (waiter.key == key_ && (waiter.bitset & bitset) != 0) {
       waiter.unlink();
       waiter.thread.wake();
       ++woken;
@@ -137,13 +140,15 @@ int Futex::wake(int limit, uint32_t bitset) const {
   return woken;
 }
 
-int Futex::requeue(const Futex& target, int limit) const {
+Result<int> Futex::requeue(const Futex& target, int limit) const {
   FutexTable::Bucket& waiters = bucket();
   FutexTable::Bucket moving;
   int moved = 0;
-  for (auto next = waiters.begin(); next != waiters.end() && moved < limit;) {
+  bool refused = false;
+  for (auto next = waiters.begin(); next != waiters.end() && moved < limit && !refused;) {
     FutexWaiter& waiter = *next++;
-    if (waiter.key == key_ && waiter.wish == FutexWish::kWake) {
+    refused = waiter.key == key_ && waiter.wish != FutexWish::kWake;
+    if (waiter.key == key_ && !refused) {
       waiter.unlink();
       waiter.key = target.key_;
       moving.push_back(waiter);
@@ -151,7 +156,7 @@ int Futex::requeue(const Futex& target, int limit) const {
     }
   }
   target.bucket().splice(target.bucket().end(), moving);
-  return moved;
+  return refused ? Errno{EINVAL} : Result<int>{moved};
 }
 
 FutexWaiter* Futex::first_with(FutexWish wish) const {
@@ -170,6 +175,7 @@ Result<int> Futex::requeue_to_lock(const Futex& lock, int64_t limit) const {
       return Errno{EINVAL};
     }
     Thread* const holder = TRY(lock.find_holder());
+    TRY(refuse_deadlock(waiter->thread, holder));
     const uint32_t value = TRY(lock.word_.read());
     TRY(lock.word_.write(value | FUTEX_WAITERS));
     waiter->unlink();
@@ -180,6 +186,9 @@ Result<int> Futex::requeue_to_lock(const Futex& lock, int64_t limit) const {
       lock.note_holder(*holder);
     } else {
       TRY(lock.hand_over(value & FUTEX_OWNER_DIED));
+      if (limit == 1 && lock.first_with(FutexWish::kLock) == nullptr) {
+        TRY(lock.word_.write(waiter->thread.tid() | (value & FUTEX_OWNER_DIED)));
+      }
     }
   }
   return moved;
@@ -195,6 +204,15 @@ Status Futex::hand_over(uint32_t flags) const {
   heir->unlink();
   note_holder(heir->thread);
   return {};
+}
+
+Status refuse_deadlock(Thread& waiter, const Thread* holder) {
+  constexpr int kLongestChain = 1024;  // Linux's max_lock_depth.
+  for (int length = 0; holder != nullptr && holder != &waiter && length <= kLongestChain; ++length) {
+    const bool waits = holder->futex.is_linked() && holder->futex.wish == FutexWish::kLock;
+    holder = waits ? waiter.kernel().processes().find_thread(holder->futex.holder) : nullptr;
+  }
+  return holder == nullptr ? Status{} : Errno{EDEADLK};
 }
 
 void release_futexes(Thread& thread) {

@@ -23,9 +23,9 @@ class Futex {
   void note_holder(Thread& holder) const;
   // The thread that has this lock, or null if it is free. If that has ended, the lock first goes to a waiter.
   [[nodiscard]] Result<Thread*> find_holder() const;
-  // Each returns how many waiters it woke or moved.
-  int wake(int limit, uint32_t bitset = ~uint32_t{0}) const;  // NOLINT(modernize-use-nodiscard)
-  [[nodiscard]] int requeue(const Futex& target, int limit) const;
+  // Each returns how many waiters it woke or moved. One that waits for a lock makes it fail.
+  [[nodiscard]] Result<int> wake(int limit, uint32_t bitset = ~uint32_t{0}) const;
+  [[nodiscard]] Result<int> requeue(const Futex& target, int limit) const;
   // For those that wish to be moved. If the lock is free, the first of them gets it.
   [[nodiscard]] Result<int> requeue_to_lock(const Futex& lock, int64_t limit) const;
 
@@ -43,6 +43,9 @@ class Futex {
   UserPtr<uint32_t> word_;
   FutexKey key_;
 };
+
+// Fails if the holder of a priority-inheritance lock is that thread, or waits for it through other such locks.
+Status refuse_deadlock(Thread& waiter, const Thread* holder);
 
 // Takes a waiting thread off its queue without waking it. Its next attempt looks at the word afresh.
 void leave_futex_queue(Thread& thread);

@@ -63,6 +63,7 @@ SyscallResult lock(Thread& thread, const Futex& futex, bool may_wait) {
     return Errno{EAGAIN};
   }
   TRY(futex.word().write(value | FUTEX_WAITERS));
+  TRY(refuse_deadlock(thread, holder));
   futex.enqueue(FUTEX_BITSET_MATCH_ANY, FutexWish::kLock);
   futex.aim_at();
   futex.note_holder(*holder);
@@ -79,8 +80,8 @@ SyscallResult requeue(const Futex& futex, const Futex& target, int wakes, int mo
   if (wakes < 0 || moves < 0) {
     return Errno{EINVAL};
   }
-  const int woken = futex.wake(wakes);
-  return woken + futex.requeue(target, moves);
+  const int woken = TRY(futex.wake(wakes));
+  return woken + TRY(futex.requeue(target, moves));
 }
 
 SyscallResult requeue_to_lock(const Futex& futex, const Futex& lock, int wakes, int moves) {
@@ -117,8 +118,8 @@ SyscallResult wake_and_operate(const Futex& first, int first_wakes, const Futex&
   const uint32_t changed = TRY(apply_operation(encoded, old));
   TRY(second.word().write(changed));
   const bool wakes_second = TRY(apply_comparison(encoded, static_cast<int32_t>(old)));
-  const int woken = first.wake(first_wakes);
-  return woken + (wakes_second ? second.wake(second_wakes) : 0);
+  const int woken = TRY(first.wake(first_wakes));
+  return wakes_second ? woken + TRY(second.wake(second_wakes)) : woken;
 }
 
 SyscallResult use_two_futexes(Thread& thread, int command, const Futex& first, uint32_t value, uint64_t value2,
@@ -183,9 +184,9 @@ SyscallResult sys_futex(Thread& thread, UserPtr<uint32_t> word, int operation, u
     case FUTEX_WAIT_BITSET:
       return wait(thread, futex, value, value3);
     case FUTEX_WAKE:
-      return futex.wake(at_least_one(value));
+      return TRY(futex.wake(at_least_one(value)));
     case FUTEX_WAKE_BITSET:
-      return value3 == 0 ? SyscallResult{Errno{EINVAL}} : futex.wake(at_least_one(value), value3);
+      return value3 == 0 ? SyscallResult{Errno{EINVAL}} : TRY(futex.wake(at_least_one(value), value3));
     case FUTEX_LOCK_PI:
     case FUTEX_LOCK_PI2:
     case FUTEX_TRYLOCK_PI:
