@@ -11,5 +11,7 @@ took no room, both kinds of populating took pages that their protection forbids,
 
 **Tests.** `conformance.files.loads_take_room`, which also passed on a VM's Linux, and `conformance.files.populating_copies`.
 
-**Failed tries and cost.** None. Found by reading, and not run: a private mapping's own copy of a page counts as a hole if one is punched beneath it, so in
-a full mount its use would fail.
+**Failed tries and cost.** None.
+
+**Tries at breaking.** A review had read that a private mapping's own page would fault in a full mount once a hole was punched beneath it. A tester
+(model-run) found that it does not, for loads or calls, nor after a restore. [Populating differed](bug-populating-hid-a-lack-of-room.md).

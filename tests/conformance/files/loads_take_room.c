@@ -46,9 +46,27 @@ static void check_calls(int pool, int flags) {
   CHECK_EQ(free_pages(), 0);
   CHECK_EQ(write(copy, view + kSize - 2 * kPage, kPage), kPage);
   CHECK_ERRNO(write(copy, view + kSize - kPage, kPage), EFAULT);
+  CHECK_EQ(madvise(view, kSize - kPage, MADV_POPULATE_READ), 0);
+  CHECK_ERRNO(madvise(view, kSize, MADV_POPULATE_READ), EFAULT);
+  CHECK_EQ(mprotect(view, kSize, PROT_READ | PROT_WRITE), 0);
+  CHECK_ERRNO(madvise(view, kSize, MADV_POPULATE_WRITE), EFAULT);
   CHECK_ERRNO(access(view + kSize - kPage, F_OK), EFAULT);
   CHECK_EQ(fallocate(pool, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kSize), 0);
   CHECK_EQ(munmap(view, kSize), 0);
+}
+
+static void check_own_page_over_a_hole(int pool) {
+  const int copy = open_or_fail("/tmp/copy", O_RDWR | O_CREAT);
+  char* view = mmap(NULL, kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE, pool, 0);
+  *(volatile char*)view = 7;
+  CHECK_EQ(fallocate(pool, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kSize), 0);
+  CHECK_EQ(fallocate(pool, 0, kPage, kSize - kPage), 0);
+  CHECK_EQ(free_pages(), 0);
+  CHECK_EQ(status_of_loading(view), 7);
+  CHECK_EQ(write(copy, view, kPage), kPage);
+  CHECK_EQ(madvise(view, kPage, MADV_POPULATE_READ), 0);
+  CHECK_EQ(madvise(view, kPage, MADV_POPULATE_WRITE), 0);
+  CHECK_EQ(*(volatile char*)view, 7);
 }
 
 int main(void) {
@@ -61,4 +79,5 @@ int main(void) {
   check_view(pool, PROT_READ | PROT_WRITE, MAP_PRIVATE);
   check_calls(pool, MAP_SHARED);
   check_calls(pool, MAP_PRIVATE);
+  check_own_page_over_a_hole(pool);
 }

@@ -75,9 +75,12 @@ SyscallResult after_growth(Thread& thread, SyscallResult result, Range opened = 
 }
 
 // A file's pages become the process's own wherever a private mapping may write to them, as they would at a store.
-void populate_pages(Thread& thread, Range range) {
-  memory_of(thread).populate(range);
-  fill_holes(thread, range);
+// Returns whether there was room for them.
+bool populate_pages(Thread& thread, Range wanted) {
+  const Range range{wanted.start, fill_holes(thread, wanted)};
+  if (!range.empty()) {
+    memory_of(thread).populate(range);
+  }
   for (const machine::Region& region : memory_of(thread).regions().overlapping(range)) {
     const bool copies = region.file && !region.shared && (region.protection & PROT_WRITE) != 0;
     for (Range rest = copies ? region.range.within(range) : Range{}; !rest.empty(); rest.start += kPageSize) {
@@ -87,6 +90,7 @@ void populate_pages(Thread& thread, Range range) {
       }
     }
   }
+  return range.end == wanted.end;
 }
 
 bool populates(int flags) {
@@ -171,9 +175,9 @@ Status discard(Thread& thread, Range range) {
 Status populate(Thread& thread, Range range) {
   TRY(require_mapped(thread, range));
   fetch_mapped_pages(thread, range);
-  populate_pages(thread, range);
+  const bool has_room = populate_pages(thread, range);
   note_mapping_call(thread.process());
-  return {};
+  return has_room ? Status{} : Errno{EFAULT};
 }
 
 Status require_protection(Thread& thread, Range range, int needed) {
@@ -209,7 +213,9 @@ SyscallResult sys_madvise(Thread& thread, uint64_t address, uint64_t length, int
       return populate(thread, range);
     case MADV_POPULATE_READ:
       TRY(require_protection(thread, range, PROT_READ));
-      fill_holes(thread, range);
+      if (fill_holes(thread, range) < range.end) {
+        return Errno{EFAULT};
+      }
       [[fallthrough]];
     case MADV_WILLNEED:
       fetch_mapped_pages(thread, range);

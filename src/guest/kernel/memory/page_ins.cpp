@@ -94,13 +94,21 @@ void wait_for_borrowed_pages(Thread& thread) {
   }
 }
 
-void fill_holes(Thread& thread, Range range) {
-  for (const machine::Region& region : thread.process().memory->regions().overlapping(range)) {
+uint64_t fill_holes(Thread& thread, Range range) {
+  const machine::AddressSpace& memory = *thread.process().memory;
+  for (const machine::Region& region : memory.regions().overlapping(range)) {
     if (region.file && region.protection != PROT_NONE) {
-      const Range part = region.offsets_of(region.range.within(range));
-      region.file->fill_holes(part.start, part.size());
+      Range rest = region.range.within(range);
+      rest.start += region.file->fill_holes(region.over(rest).offset, rest.size());
+      // A private mapping's own pages need none.
+      for (; rest.start < rest.end; rest.start += machine::kPageSize) {
+        if (memory.awaits_page(rest.start, machine::PageAccess::kLoad)) {
+          return rest.start;
+        }
+      }
     }
   }
+  return range.end;
 }
 
 void expect_random_use(Thread& thread, Range range, bool is_random) {

@@ -13,8 +13,8 @@ bool wait_for_page(Thread& thread, uint64_t address, bool is_store);
 // After an attempt at a call that has used such pages. If the call is over, the thread waits for them before it
 // returns.
 void wait_for_borrowed_pages(Thread& thread);
-// Gives room to the pages of mounts in memory, as far as there is any.
-void fill_holes(Thread& thread, machine::Range range);
+// Gives room to the pages of mounts in memory, as far as there is any. Returns the address where that ends.
+uint64_t fill_holes(Thread& thread, machine::Range range);
 
 // MADV_RANDOM and its opposites. They hold for the whole of what one mmap has mapped.
 void expect_random_use(Thread& thread, machine::Range range, bool is_random);
