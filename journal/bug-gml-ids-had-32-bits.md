@@ -11,3 +11,6 @@
 **Test.** `ImportedGraph.GmlIdsMayBeAsLargeAsOpenStreetMaps`. 12 drawn Shadow graphs with such ids ran with the right delays.
 
 **Failed tries and cost.** None failed. Each GML file is scanned once more.
+
+**Tries at breaking.** A tester (model-run) tried nine pairs of ids: the ends of the range, 2^32 beside 0, exponents, `inf`, `nan`, a string, and one
+id spelt in two ways. Each gave the right routers or a clear error, but that `1e-5000` is taken for 0.

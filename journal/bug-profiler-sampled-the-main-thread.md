@@ -24,3 +24,5 @@ rests, and so was not runnable. Resting threads now take their turns: `test_a_th
 **Still open.** Samples were set against true shares for spells of 10 ns to 13 µs. Beside calls and other computing they agree within 0.08. But
 150 ns of computing between clock reads, 85% of the time, gets 7% of the samples, and 63% natively. The case of clock reads in
 `test_short_spells_of_computing_get_their_share_of_samples` is expected to fail. No fix was tried.
+
+A tester (model-run) profiled a spinner beside a thread that fills memory and sleeps. The digest held on one, two and four hosts, and through a restore.

@@ -33,3 +33,5 @@ included.
 A second review ran 4,500 more in three threads, over cold, private and `/dev/shm` mappings, and got Linux's answers on one to three cores. That program,
 PostgreSQL with a replica, etcd, ZooKeeper, and copying loads in Java, Go and node each kept one digest on one, two and four busy hosts, isolated, without
 rewritten calls, under `--strace`, and through a crash and a restore.
+
+After fills were repriced, a tester (model-run) filled 64 MiB in strings under a profiler. The digest held on one, two and four hosts, and through a restore.

@@ -26,3 +26,5 @@ failure; no fix was tried.
 that file in a process guest, and failed a VM as it booted; it is now refused. An entry with the name of a folder in one replaced that folder in a process guest, but
 went into it in a VM; it now replaces it in both. The tests are `test_a_given_file_cannot_go_into_a_plain_file_of_a_given_folder` and
 `test_an_entry_replaces_what_a_given_folder_has_by_its_name`. The flags of populating [also differed](bug-calls-read-holes-that-had-no-room.md).
+
+A tester (model-run) then put entries on and below symbolic links in a given folder, and killed and restarted the guest. Both kinds of guest had the same files.

@@ -15,3 +15,7 @@ the count starts again from the oldest of these.
 **Failed tries and cost.** None failed. Digests change where a guest with `writeback` also syncs. Some ages are still too high, so that a write may be saved
 early, never late: a change during a sync counts from that sync's start, and a file keeps its age until one sync covers all of its changes, which for a
 mapped file takes `fsync`.
+These three are the cases of `test_writeback_saves_no_change_early`, which is expected to fail. No fix was tried.
+
+**Tries at breaking.** A tester (model-run) mixed stores, writes, `msync` and `fsync` under `writeback: 70ms` until a kill. The digest and the files held on
+one, two and four hosts, and through a restore.

@@ -261,3 +261,26 @@ def test_dev_and_run_come_back_as_they_were_at_the_start(simclock):
 def test_writeback_counts_from_the_oldest_change_that_is_still_unsynced(simclock, at_first, events, steps, left):
     before = f"fd = synced('file', b'old'); change = lambda: os.pwrite(fd, b'new', 0); {steps}"
     assert after_a_kill(simclock, before, "print(open('file').read(3))", events, disk=at_first) == [left]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file has one age for all of its changes")
+@pytest.mark.parametrize(
+    "steps, events",
+    [
+        (
+            "os.pwrite(fd, b'x', 8192); time.sleep(2); change();"
+            "os.pwrite(os.open('file', os.O_WRONLY | os.O_DSYNC), b'x', 8192)",
+            [],
+        ),
+        ("view = mmap.mmap(fd, 0); time.sleep(2); view[:3] = b'new'", []),
+        (
+            "time.sleep(0.5); os.write(fd, b'x'); threading.Timer(1.5, change).start(); os.fsync(fd)",
+            [{"at": "400ms", "guest": "a", "set": {"disk": {"fsync": "2s"}}, "for": "2s"}],
+        ),
+    ],
+    ids=["partly synced", "mapped", "during a sync"],
+)
+def test_writeback_saves_no_change_early(simclock, steps, events):
+    start = "import mmap, threading; fd = synced('file', b'old'); change = lambda: os.pwrite(fd, b'new', 0)"
+    after = "print(open('file').read(3))"
+    assert after_a_kill(simclock, f"{start}; {steps}", after, events, disk={"writeback": "3s"}) == ["old"]
