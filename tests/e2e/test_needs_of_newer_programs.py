@@ -1,0 +1,40 @@
+"""The calls that keep Open MPI 5 and OpenSSH 10's server from working in a process guest."""
+
+import pytest
+
+from open_bugs import beside_linux, check_natively, open_bug, output_of
+from small_programs import compile_c
+
+pytestmark = pytest.mark.usefixtures("vm_kernel")
+
+HEADERS = "errno linux/filter linux/seccomp stdio sys/mman sys/prctl sys/syscall unistd".split()
+
+
+def program_of(simclock, source):
+    return compile_c(simclock, "".join(f"#include <{name}.h>\n" for name in HEADERS) + source)
+
+
+@open_bug("a small hint far from the other mappings is ignored")
+def test_a_small_mapping_goes_to_the_free_address_that_it_hints_at(simclock):
+    source = """int main(void) {
+      printf("%p", mmap((void*)0x22004000000, 8192, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+    }"""
+    program = program_of(simclock, source)
+    check_natively(program, "0x22004000000")
+    assert output_of(simclock, {"run": program}) == "0x22004000000"
+
+
+@beside_linux("there are no seccomp filters")
+def test_a_seccomp_filter_is_accepted_and_refuses_its_call(simclock, kind):
+    source = """int main(void) {
+      struct sock_filter steps[] = {
+          BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+          BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_chdir, 0, 1),
+          BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EACCES),
+          BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+      };
+      if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0) return 1;
+      printf("%d ", prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, steps}));
+      printf("%d", chdir(".") == -1 && errno == EACCES);
+    }"""
+    assert output_of(simclock, {"kind": kind, "run": program_of(simclock, source)}) == "0 1"

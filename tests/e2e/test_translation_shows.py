@@ -1,0 +1,114 @@
+"""Ways in which a program can tell that its code was translated or rewritten."""
+
+import pytest
+
+from open_bugs import check_natively, open_bug, output_of
+from small_programs import compile_c
+
+HEADERS = "".join(
+    f"#include <{name}.h>\n" for name in "signal stdio string sys/mman sys/time time ucontext unistd".split()
+)
+
+FLAGS_AT_A_FAULT = """
+static void on_fault(int number, siginfo_t* info, void* context) {
+  dprintf(1, "%lld", ((ucontext_t*)context)->uc_mcontext.gregs[REG_EFL] & 1);
+  _exit(0);
+}
+int main(void) {
+  sigaction(SIGSEGV, &(struct sigaction){.sa_sigaction = on_fault, .sa_flags = SA_SIGINFO}, 0);
+  asm volatile("stc; jmp 1f; 1: mov 0, %%eax; cmp %%eax, %%eax" : : : "eax", "cc");
+}"""
+LAST_X87_ADDRESS = """
+int main(void) {
+  unsigned state[7];
+  char* last;
+  asm volatile("lea 1f(%%rip), %1; 1: fld1; fnstenv %0; fninit" : "=m"(state), "=&r"(last));
+  printf("%d", state[3] == (unsigned)(long)last);
+}"""
+POPPED_WORD = """
+asm("popped: push $1; call 1f; mov -8(%rsp), %rax; ret; 1: ret $8");
+long popped(void);
+int main(void) { printf("%d", popped() == 1); }"""
+OWN_CALL_SITE = """
+asm("ask: mov $110, %eax; syscall; ret; .fill 16, 1, 0x90");  // getppid
+void ask(void);
+int main(void) {
+  for (int call = 0; call < 1000; ++call) ask();
+  printf("%d", memcmp(ask, (char[]){0xb8, 110, 0, 0, 0, 0x0f, 0x05}, 7) == 0);
+}"""
+
+
+def case(source, cpu, reason, name):
+    return pytest.param(source, cpu, marks=open_bug(reason), id=name)
+
+
+@pytest.mark.parametrize(
+    "source, cpu",
+    [
+        case(FLAGS_AT_A_FAULT, "modelled", "flags that are about to be set are not kept", "flags at a fault"),
+        case(LAST_X87_ADDRESS, "modelled", "it is given as zero", "last x87 address"),
+        case(POPPED_WORD, "modelled", "ret N leaves the return address there", "popped word"),
+        case(OWN_CALL_SITE, "free", "it is rewritten in place", "own call site"),
+    ],
+)
+def test_a_program_sees_what_it_would_natively(simclock, source, cpu):
+    program = compile_c(simclock, HEADERS + source)
+    check_natively(program, "1")
+    assert output_of(simclock, {"run": program, "cpu": cpu}) == "1"
+
+
+@pytest.mark.parametrize("pages", [4, pytest.param(40, marks=open_bug("only the first 16 pages are looked at"))])
+def test_measured_generated_code_gets_the_seeded_stream(simclock, pages):
+    source = """int main(void) {
+      for (int page = 0; page < PAGES; ++page) {
+        long (*code)(void) = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        memcpy(code, (char[]){0x48, 0x0f, 0xc7, 0xf0, 0xc3}, 5);  // rdrand %rax; ret
+        mprotect(code, 4096, PROT_READ | PROT_EXEC);
+        printf("%lx ", code());
+      }
+    }"""
+    program = compile_c(simclock, HEADERS + source, f"-DPAGES={pages}")
+    measured, modelled = (output_of(simclock, {"run": program, "cpu": cpu}) for cpu in ("measured", "modelled"))
+    assert measured == modelled
+
+
+@pytest.mark.usefixtures("vm_kernel")
+@open_bug("it is the address of a translation")
+def test_a_vm_gives_the_address_of_the_last_x87_instruction(simclock):
+    assert output_of(simclock, {"kind": "vm", "run": compile_c(simclock, HEADERS + LAST_X87_ADDRESS)}) == "1"
+
+
+@pytest.mark.usefixtures("vm_kernel")
+@pytest.mark.parametrize("way", ["near", pytest.param("far", marks=open_bug("the host runs it until the next call"))])
+def test_a_vm_pays_for_the_code_after_a_return(simclock, way):
+    source = """
+    asm("near: ret; far: pop %rax; mov %cs, %ecx; push %rcx; push %rax; lretq");
+    void near(void), far(void);
+    int main(void) {
+      const clock_t began = clock();
+      WAY();
+      for (volatile int step = 0; step < 10000000; ++step) {}
+      printf("%ld", clock() - began);
+    }"""
+    program = compile_c(simclock, HEADERS + source, f"-DWAY={way}")
+    assert int(output_of(simclock, {"kind": "vm", "run": program})) > 1000
+
+
+@pytest.mark.usefixtures("vm_kernel")
+@open_bug("such a string is carried out as a whole")
+def test_a_signal_interrupts_a_vms_long_search(simclock):
+    source = """
+    enum { kSize = 64 << 20 };
+    static void on_alarm(int number, siginfo_t* info, void* context) {
+      const long left = ((ucontext_t*)context)->uc_mcontext.gregs[REG_RCX];
+      dprintf(1, "%d", 0 < left && left < kSize);
+      _exit(0);
+    }
+    int main(void) {
+      char* bytes = mmap(0, kSize, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+      long left = kSize;
+      sigaction(SIGALRM, &(struct sigaction){.sa_sigaction = on_alarm, .sa_flags = SA_SIGINFO}, 0);
+      setitimer(ITIMER_REAL, &(struct itimerval){.it_value.tv_usec = 500}, 0);
+      asm volatile("repne scasb; 1: jmp 1b" : "+D"(bytes), "+c"(left) : "a"(1) : "cc");
+    }"""
+    assert output_of(simclock, {"kind": "vm", "run": compile_c(simclock, HEADERS + source)}) == "1"

@@ -1,0 +1,61 @@
+"""Work on memory that the modelled CPU finds too cheap. Native times are from the built-in profile's machine."""
+
+from pathlib import Path
+
+import pytest
+
+from open_bugs import open_bug, output_of
+from small_programs import compile_c
+from test_unpriced_work import START
+
+HAS_CLWB = "clwb" in Path("/proc/cpuinfo").read_text().split()
+
+
+def seconds_of(simclock, body, *flags):
+    source = f"#include <immintrin.h>\n{START} _Alignas(64) int line[16], lock[16]; int main(void) {{ {body} }}"
+    return float(output_of(simclock, {"run": compile_c(simclock, source, "-w", *flags)}))
+
+
+@pytest.mark.parametrize(
+    "work, native_ns",
+    [
+        pytest.param(
+            "*(volatile int*)line = round; _mm_clwb(line); _mm_sfence()",
+            227,
+            marks=open_bug("nothing waits for clwb", run=HAS_CLWB),
+            id="clwb",
+        ),
+        pytest.param(
+            "_mm_stream_si32(line, round); __sync_fetch_and_add(lock, 1)",
+            197,
+            marks=open_bug("a locked instruction does not wait for non-temporal stores"),
+            id="locked",
+        ),
+    ],
+)
+def test_waiting_for_a_store_to_reach_memory_takes_about_its_native_time(simclock, work, native_ns):
+    took = seconds_of(simclock, f"TIME(for (int round = 0; round < 100000; ++round) {{ {work}; }});", "-mclwb")
+    assert 1 / 1.7 < took * 1e4 / native_ns < 1.7
+
+
+@open_bug("faults on mapped files are not charged")
+def test_the_first_use_of_a_mapped_files_pages_takes_time(simclock):
+    body = """
+      static char page[4096] = {1};
+      const int file = open("data", O_RDWR | O_CREAT, 0600);
+      for (int each = 0; each < 2000; ++each) write(file, page, sizeof page);
+      volatile char* mapped = mmap(0, 2000 * 4096, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+      TIME(for (int each = 0; each < 2000; ++each) mapped[each * 4096] = 2);
+    """
+    assert seconds_of(simclock, body) > 2000 * 200e-9
+
+
+@open_bug("they are priced as if much of their data were cached")
+def test_scattered_copies_of_exactly_8_kib_take_about_their_native_time(simclock):
+    body = """
+      char *to = memset(malloc(kSize), 1, kSize), *from = memset(malloc(kSize), 1, kSize);
+      for (volatile long step = 0; step < 300000000; ++step) {}  // The new pages are paid for meanwhile.
+      TIME(for (long page = 0; page < 1 << 17; ++page) memcpy(to, from + (page * 7919 << 13) % kSize, 8192));
+    """
+    native = 0.092  # That of `copy_scattered_pages` in test_large_copies.py, whose pieces are 8 bytes longer.
+    assert 1 / 1.7 < seconds_of(simclock, body, "-fno-builtin") / native < 1.7
