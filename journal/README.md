@@ -122,7 +122,10 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Both copies stayed on one machine after another machine's host was back](bug-both-copies-on-one-machine.md)
 - [A busy worker was taken for a cut link](bug-busy-worker-looked-like-a-cut.md)
 - [Cache misses were free at first, and a few scattered lines were priced as memory](bug-cache-model-misprices-new-and-scattered-data.md)
+- [After a pause, a process made one more call before a signal that had come during it](bug-call-came-before-a-signal-in-a-pause.md)
+- [After a pause, a process made one more call before the signal of its own timer](bug-call-came-before-a-timer-in-a-pause.md)
 - [A call read mapped holes for which `/dev/shm` had no room](bug-calls-read-holes-that-had-no-room.md)
+- [A call gets the bytes of a mapped page that the disk fails to read](bug-calls-read-pages-that-the-disk-cannot.md)
 - [The carry flag in a fault's frame depended on the neighbours](bug-carry-flag-depended-on-neighbours.md)
 - [A checkpoint took the room that guests' files needed](bug-checkpoint-takes-the-room-of-files.md)
 - [With standard output closed, progress went into a TLS connection](bug-closed-standard-streams.md)
@@ -139,6 +142,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A core file made the host supply all of a program's shared memory](bug-core-file-fills-host.md)
 - [A corked TCP sender crawled once its guest's buffers were used up](bug-corked-sender-crawled-without-memory.md)
 - [A host that was cut off from one peer lost its vote](bug-cut-off-host-loses-its-vote.md)
+- [Damage late in a tape hid the start of a log](bug-damage-hid-the-start-of-a-log.md)
 - [An agent's data was open to every user, and it took a folder that another user owned](bug-data-folder-open-to-others.md)
 - [A data folder without hard links failed on large files, and a full one did not name the file](bug-data-folder-without-hard-links.md)
 - [A blocked Unix datagram sender missed its wake-up](bug-datagram-sender-not-woken.md)
@@ -151,6 +155,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Code that could not be rewritten got the host's answers](bug-doubtful-code-saw-the-host.md)
 - [A change of `clock.drift` bent the waits for the disk and the uplink](bug-drift-bent-the-disk.md)
 - [Early write-back flooded the disk, and waiting for it returned at once](bug-early-write-back-flooded-the-disk.md)
+- [Emptying old scratch files followed a link](bug-emptying-scratch-followed-a-link.md)
 - [A run was `ended` before its results were whole](bug-ended-before-the-results-were-whole.md)
 - [The example of a cut-off etcd leader, and its test, assumed one round of election](bug-etcd-test-assumes-one-round.md)
 - [An even split failed a run whose coordinator reached every host](bug-even-split-runs-out-of-cuts.md)
@@ -165,9 +170,13 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A guest received datagrams that nobody had sent](bug-fragments-of-two-datagrams-were-joined.md)
 - [Deleting or truncating a large cached file took no time](bug-freeing-cached-pages-was-free.md)
 - [A VM that was killed with a full disk came back read-only](bug-full-vm-disk-came-back-read-only.md)
+- [A deadlock among priority-inheritance locks hung, where Linux refuses it](bug-futex-deadlock-was-not-refused.md)
+- [Waiters for a priority-inheritance lock hung when its holder ended](bug-futex-lock-died-with-its-holder.md)
 - [A futex that was unmapped during a wait aborted the worker](bug-futex-unmapped-during-wait.md)
 - [Waiters for a priority-inheritance condition were woken, not moved](bug-futex-waiters-were-woken-not-moved.md)
 - [Generated code under `cpu: free` got the host's random numbers](bug-generated-code-saw-the-host.md)
+- [A GML graph with node ids of 2^31 or more was refused](bug-gml-ids-had-32-bits.md)
+- [A crash while a host is replaced can cost a majority (open)](bug-half-replaced-host-costs-a-majority.md)
 - [`resume` and `collect` changed files that were hard links of results](bug-hard-links-changed-with-results.md)
 - [A hole made by `MADV_REMOVE` kept its room, and a `kill` undid it](bug-hole-through-a-mapping-kept-its-room.md)
 - [`hops` replayed a guest's packets in the wrong order](bug-hops-in-the-wrong-order.md)
@@ -179,6 +188,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A VM's guest saw the host kill its programs](bug-host-signals-reached-vm-programs.md)
 - [No VM booted on a host that has /dev/sda](bug-host-with-sda-booted-no-vm.md)
 - [Hosts whose CPUs or decoders differed shared a run unseen](bug-hosts-whose-cpus-differ.md)
+- [Hosts that had lacked a file were never tried again, yet counted as stand-ins](bug-hosts-without-guests-were-misjudged.md)
 - [A host whose disk hung kept its workers after the run had left it](bug-hung-disk-keeps-its-workers.md)
 - [A disk that hung on a sent file held up a run's start for a minute](bug-hung-join-held-up-the-start.md)
 - [A read or write that hung was never noticed](bug-hung-reads-unnoticed.md)
@@ -231,6 +241,8 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [One lost host filled the survivors' disks in turn, and the run failed for good](bug-one-lost-host-fills-the-other-disks.md)
 - [A host with another version of a program could end a recovery](bug-one-other-program-ended-a-recovery.md)
 - [One VM's trouble lost every guest's files](bug-one-vm-lost-every-guests-files.md)
+- [Open MPI 5 and OpenSSH 10's server do not work](bug-open-mpi-5-and-openssh-10-do-not-work.md)
+- [A missing file was also called an internal error](bug-other-version-was-called-an-internal-error.md)
 - [`collect` and `resume` cut sound output before they could replace it](bug-output-cut-before-replaced.md)
 - [Damage between a worker's write and the agent's checksum was committed as sound](bug-pack-damaged-before-its-checksum.md)
 - [Packets kept during a pause panicked a VM's kernel](bug-packets-after-a-pause-panicked-a-vm.md)
@@ -238,6 +250,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Full pipes and Unix sockets exhausted a guest's kernel and failed the run](bug-pipes-and-unix-sockets-exhaust-arena.md)
 - [Plans did not know guests' sizes, so runs failed with no fault](bug-plans-do-not-know-guests-sizes.md)
 - [The tests' search for stray pointers raised false alarms](bug-pointer-scan-false-alarm.md)
+- [`MADV_POPULATE_*` succeeded in a full `/dev/shm`](bug-populating-hid-a-lack-of-room.md)
 - [PostgreSQL's scan seemed more than 1.7 times too quick](bug-postgresql-scan-is-too-quick.md)
 - [A thread paid for other work's cache misses](bug-prices-did-not-add-up.md)
 - [/proc/self/exe named another file after an upgrade](bug-proc-exe-is-only-a-path.md)
@@ -245,6 +258,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A program behind a link was run as changed, if it changed before its first start](bug-program-behind-a-link-run-as-changed.md)
 - [A quiet UDP socket was refused beside a TCP upload](bug-quiet-socket-refused-beside-bulk.md)
 - [`no majority` hid why the hosts could not join](bug-reason-hid-why-hosts-were-refused.md)
+- [Records are called saved after a copy of their log has rotted](bug-records-are-saved-onto-a-rotten-log.md)
 - [A recovery named hosts twice, and members as lost](bug-recovery-named-members-as-lost.md)
 - [A refused command changed a study](bug-refused-command-changed-a-study.md)
 - [A refused command removed a folder that another was about to use](bug-refused-command-took-anothers-folder.md)
@@ -254,6 +268,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [`report` hung when it could not write](bug-report-hung-when-it-could-not-write.md)
 - [A reset during a blocked write read as an orderly end](bug-reset-read-as-a-clean-end.md)
 - [The results' own files were not synced, and a `collect` that was cut short barred the next](bug-results-not-synced.md)
+- [`resume` ignored the spares of its cluster file](bug-resume-ignored-its-spares.md)
 - [`resume` kept to the wrong hosts](bug-resume-kept-the-wrong-hosts.md)
 - [A retired block led back to itself](bug-retired-block-led-to-itself.md)
 - [A host that returned to a lone one gave up its checkpoint before it had the newer one](bug-returning-host-pruned-before-copying.md)
@@ -277,6 +292,8 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [`mincore`, `madvise`, `mremap` and `fxsave` differed from Linux](bug-small-faults-of-memory-calls.md)
 - [Six small faults of the commands](bug-small-faults-of-the-commands.md)
 - [Small files exhausted memory instead of being refused](bug-small-files-exhaust-memory.md)
+- [Some socket options are accepted and ignored](bug-socket-options-are-ignored.md)
+- [Some work on memory is too cheap](bug-some-memory-work-is-too-cheap.md)
 - [`cpu.speed` did not divide the time of processes that share a core](bug-speed-missed-shared-cores.md)
 - [A spinning thread was charged late or never](bug-spinning-thread-charged-late.md)
 - [Stalled connections exhausted a guest's kernel and aborted its worker](bug-stalled-connections-exhaust-arena.md)
@@ -297,6 +314,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [One study's runs could be on hosts that give different results](bug-study-on-hosts-of-two-kinds.md)
 - [A guest's sync saved changes that it never wrote](bug-sync-saved-what-it-never-wrote.md)
 - [A sync chased other threads' writes, and stores to a mapping took no time to sync](bug-sync-took-the-wrong-time.md)
+- [A study's table showed the noise of a mean](bug-table-showed-the-noise-of-a-mean.md)
 - [TCP was slower than Linux's on short paths with loss, and under reordering](bug-tcp-slow-on-short-or-reordering-paths.md)
 - [TCP's timers ignored `clock.drift`](bug-tcp-timers-ignored-drift.md)
 - [Tests shared the folder that pytest was started in](bug-tests-shared-the-folder-they-were-started-in.md)
@@ -305,6 +323,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Three small errors in `logs` and studies](bug-three-small-errors-in-logs-and-studies.md)
 - [Tight disks cost more speed and checkpoints than they needed](bug-tight-disks-cost-speed-and-checkpoints.md)
 - [A deleted timer's signal killed the program after an exec](bug-timer-signal-outlives-exec.md)
+- [A program can tell that it was translated](bug-translation-shows.md)
 - [The summary claimed two copies too soon](bug-two-copies-were-claimed-too-soon.md)
 - [An uplink's figures counted drops that the trace gave to a partition](bug-uplink-counted-a-partitions-drops.md)
 - [A `resume` that reached no host made `verify` fail](bug-verify-fails-after-a-resume-without-hosts.md)
@@ -322,6 +341,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A VM accepted `disk.writeback` and ignored it](bug-vm-ignored-disk-writeback.md)
 - [A VM's kernel spun for ever, waiting for a program that it had killed](bug-vm-kernel-spun-for-a-killed-program.md)
 - [A VM's long `rep` string held off signals](bug-vm-long-string-held-off-signals.md)
+- [A VM with no memory free lost an order, and its programs never ran again](bug-vm-lost-an-order-for-lack-of-memory.md)
 - [A VM lost signals that had waited through a pause](bug-vm-lost-signals-kept-through-a-pause.md)
 - [A VM asked its host for mappings that hosts treat differently](bug-vm-mappings-depended-on-the-host.md)
 - [A VM's program got SIGSEGV at the host's limit on mappings](bug-vm-met-the-hosts-mapping-limit.md)
@@ -350,6 +370,8 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Faults on forked and shared pages were free](bug-work-on-many-pages-is-free.md)
 - [New workers raced the removal of the last ones' files](bug-workers-raced-the-removal-of-old-files.md)
 - [Workers could run on two kinds of core](bug-workers-ran-on-two-kinds-of-core.md)
+- [`disk.writeback` counted from changes that had been synced](bug-writeback-counted-from-synced-changes.md)
 - [A change of `disk.writeback` passed over the writes before it](bug-writeback-event-ignored-earlier-writes.md)
 - [`disk.writeback` saved changes through a dead disk](bug-writeback-saved-through-a-dead-disk.md)
+- [Guests are told wrong facts about files](bug-wrong-facts-about-files.md)
 - [The ZooKeeper example seldom ended with another digest](bug-zookeeper-seldom-has-another-digest.md)
