@@ -19,7 +19,7 @@ the manifest shows: `test_the_summary_keeps_up_with_a_manifest`.
 
 **Tries at breaking:** by a review of the fix, model-run. A layout that can never be written now kept its run from ever ending: a guest's folder called `eth0.pcap`, or a file
 system without hard links. A folder in the way now becomes `NAME~2`, and a file that cannot be linked is copied: `test_a_folder_in_the_way_of_shadows_layout` and
-`test_a_shadow_run_ends_on_a_file_system_without`. Each `collect` sets such a guest's folder aside once more. The collected results of all earlier releases still verify.
+`test_a_shadow_run_ends_on_a_file_system_without`. The collected results of all earlier releases still verify.
 
 A tester of the results, model-run, also tried a guest's own `eth0.pcap~2`, files of mode 0, a FIFO, and a link with the name of its output. Each run ended. `collect` refused a link
-in place of `hosts/NAME`, and wrote nothing through it. The extra `eth0.pcap~N` at each `collect` is still there.
+in place of `hosts/NAME`, and wrote nothing through it. But [each `collect` added an `eth0.pcap~N`](bug-collect-set-a-folder-aside-again.md).

@@ -328,6 +328,18 @@ def test_a_folder_in_the_way_of_shadows_layout_is_kept_beside_it(simclock):
     assert (host / "file~2/mine").exists()
 
 
+def test_collect_sets_a_guests_folder_aside_only_once(simclock):
+    script = "mkdir -p eth0.pcap/in eth0.pcap~2 sh.1000.stdout; touch eth0.pcap/in/x eth0.pcap~2/y sh.1000.stdout/z"
+    scenario = SHADOW.replace("/bin/echo, args: hello", f"/bin/sh, args: [-c, '{script}']")
+    run = simclock.run(scenario + "    host_option_defaults: {pcap_enabled: true}\n")
+    host = run.dir / "hosts/server"
+    assert all((host / name).is_file() for name in ["eth0.pcap~3/in/x", "eth0.pcap~2/y", "sh.1000.stdout~2/z"])
+    (host / "eth0.pcap~3/mine").write_text("notes")
+    before = contents_of(host)
+    simclock("collect", run.dir)
+    assert contents_of(host) == before
+
+
 def test_a_shadow_run_ends_on_a_file_system_without_hard_links(simclock):
     scenario = SHADOW.replace("/bin/echo, args: hello", "/bin/sh, args: [-c, 'echo hello | tee file; ln -s file link']")
     fault = DiskFault(simclock).begin("linkat", "*/hosts/*", errno.EPERM)

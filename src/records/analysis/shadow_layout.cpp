@@ -4,6 +4,10 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <map>
+#include <set>
+
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/folders.h"
@@ -15,6 +19,8 @@ namespace simclock::records {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr const char* kCaptureName = "eth0.pcap";
 
 // Makes room for a file. A folder there is the guest's or the user's, so it is kept.
 void vacate(const EntryAt& place) {
@@ -39,11 +45,17 @@ void link_or_copy(const EntryAt& from, const EntryAt& to) {
   fs::copy(path_of(from), path_of(to), fs::copy_options::copy_symlinks);
 }
 
-// Whatever else is in `theirs` stays, since the user may have put it there.
-void link_files(const fs::path& ours, const fs::path& theirs) {
+// Whatever else is in `theirs` stays, since the user may have put it there. A folder whose name is `taken` gets
+// another by what the guest left alone, so that it is the same each time.
+void link_files(const fs::path& ours, const fs::path& theirs, const std::set<std::string>& taken) {
   FolderCursor cursor(theirs);
+  std::string top;  // What the outermost part of the path is called in `theirs`.
   walk_tree(ours, [&](const std::string& path, const EntryAt& from, const struct stat& status) {
-    const EntryAt to = cursor.locate(path);
+    const size_t slash = path.find('/');
+    if (slash == std::string::npos) {
+      top = S_ISDIR(status.st_mode) && taken.contains(path) ? free_name_for(from) : path;
+    }
+    const EntryAt to = cursor.locate(top + path.substr(std::min(slash, path.size())));
     if (!S_ISDIR(status.st_mode)) {
       link_or_copy(from, to);
     } else if (unlinkat(to.folder, to.name.c_str(), 0) == 0 || errno != EISDIR) {
@@ -54,14 +66,23 @@ void link_files(const fs::path& ours, const fs::path& theirs) {
 
 void link_guest(const scenario::Guest& guest, const fs::path& ours, const fs::path& theirs) {
   fs::create_directories(theirs);
-  if (fs::exists(ours / "files")) {
-    link_files(ours / "files", theirs);
+  std::set<std::string> taken;
+  if (guest.captured) {
+    taken.insert(kCaptureName);
   }
+  std::map<std::string, std::string> outputs;  // Our name for each, and Shadow's.
   for (const char* stream : {"stdout", "stderr"}) {
     if (!guest.processes.empty() && fs::exists(ours / stream)) {
       const std::string name = scenario::shadow_output_stem(guest.processes.front(), 0) + "." + stream;
-      link_or_copy(FolderCursor(ours).locate(stream), FolderCursor(theirs).locate(name));
+      outputs[stream] = name;
+      taken.insert(name);
     }
+  }
+  if (fs::exists(ours / "files")) {
+    link_files(ours / "files", theirs, taken);
+  }
+  for (const auto& [stream, name] : outputs) {
+    link_or_copy(FolderCursor(ours).locate(stream), FolderCursor(theirs).locate(name));
   }
 }
 
@@ -94,7 +115,7 @@ void add_shadow_layout(const scenario::Scenario& scenario, const fs::path& resul
     link_guest(guest, results / "guests" / guest.name, theirs);
     if (guest.captured) {
       write_capture(run ? *run : run.emplace(results), &guest - scenario.guests.data(),
-                    FolderCursor(theirs).locate("eth0.pcap"));
+                    FolderCursor(theirs).locate(kCaptureName));
     }
   }
   sync_trees({results / "hosts"});

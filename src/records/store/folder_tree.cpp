@@ -134,14 +134,16 @@ void remove_tree(const fs::path& path) {
   fs::remove(path);
 }
 
-void move_out_of_the_way(const EntryAt& entry) {
+std::string free_name_for(const EntryAt& entry) {
   EntryAt aside = entry;
   for (size_t number = 2; aside.status(); ++number) {
     const std::string mark = "~" + std::to_string(number);
     aside.name = entry.name.substr(0, NAME_MAX - mark.size()) + mark;
   }
-  move_entry(entry, aside);
+  return aside.name;
 }
+
+void move_out_of_the_way(const EntryAt& entry) { move_entry(entry, {entry.folder, free_name_for(entry)}); }
 
 void merge_tree(const fs::path& from, const fs::path& into) {
   FolderCursor cursor(into);

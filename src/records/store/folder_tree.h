@@ -51,6 +51,9 @@ void walk_tree(const std::filesystem::path& root, const VisitEntry& before, cons
 // Removes a file, a link or a whole folder, if it is there.
 void remove_tree(const std::filesystem::path& path);
 
+// The first NAME~N that its folder lacks. The entry must exist.
+std::string free_name_for(const EntryAt& entry);
+
 // Renames it to the first free NAME~N.
 void move_out_of_the_way(const EntryAt& entry);
 
