@@ -11,3 +11,7 @@
 **Tests.** `test_whole_lines_before_damage_are_shown`. By hand, a flipped byte at each of 95 places never gave a line that the sound log lacks.
 
 **Cost.** A line that is open at the damage is left out, and `--until` then fails even if the damage is later.
+
+**Tries at breaking:** by a tester of the fix, model-run. None broke it. The tapes of a run on three hosts, with open lines and a kill, were flipped or cut at 12 places each.
+In 360 calls, plain or with a guest, `--from`, `--until` or `--follow`, no line was wrong or out of order, and each call that succeeded printed everything. A guest's last
+words with no newline count as an open line even if it ended long before the damage, so what is printed is not always the start of the sound log.

@@ -12,3 +12,6 @@ Rounding the figure itself was rejected: `collect` would then differ from each m
 **Tests.** `test_a_studys_table_rounds_only_sums_and_means`.
 
 **Cost.** Runs from 0.3.0 have no such file, so a new table of them has every digit of a mean.
+
+**Tries at breaking:** by a tester of the fix, model-run. Negative figures, 1e300, whole numbers past 2^53 and figures on both sides of a million came out right, and the
+same after `collect` and `report`. A sum that overflows is an empty cell, and so is its mean. A sum that cancels still shows its noise: 0.1, 0.2 and -0.3 give `5.55111512313e-17`.

@@ -311,3 +311,47 @@ int main(void) {
 """
     guest = {"kind": "vm", "run": compile_c(simclock, source), "user": "root"}
     assert simclock.run({"duration": "1s", "guests": {"box": guest}}).stdout("box") == "0"
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        "process",
+        pytest.param(
+            "vm", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a VM's programs have 512 GiB")
+        ),
+    ],
+)
+def test_a_program_may_reserve_terabytes_of_addresses(simclock, kind):
+    """Java's ZGC does so as it starts."""
+    source = """
+#include <stdio.h>
+#include <sys/mman.h>
+int main(void) {
+  void* heap = mmap(NULL, 2L << 40, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  printf("%s", heap == MAP_FAILED ? "refused" : "reserved");
+}
+"""
+    guest = {"kind": kind, "run": compile_c(simclock, source)}
+    assert simclock.run({"duration": "1s", "guests": {"box": guest}}).stdout("box") == "reserved"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="root may queue a signal with a timer's code")
+def test_init_takes_no_signal_that_is_made_to_look_like_a_timers_for_an_order(simclock):
+    source = """
+#include <signal.h>
+#include <stdio.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int main(void) {
+  const time_t began = time(NULL);
+  siginfo_t info = {.si_signo = 40, .si_code = SI_TIMER};
+  info.si_ptr = (void*)5000000000;
+  syscall(SYS_rt_sigqueueinfo, 1, 40, &info);
+  usleep(1000);
+  printf("%ld", time(NULL) - began);
+}
+"""
+    guest = {"kind": "vm", "run": compile_c(simclock, source), "user": "root"}
+    assert simclock.run({"duration": "1s", "guests": {"box": guest}}).stdout("box") == "0"
