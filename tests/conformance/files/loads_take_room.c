@@ -50,6 +50,7 @@ static void check_calls(int pool, int flags) {
   CHECK_ERRNO(madvise(view, kSize, MADV_POPULATE_READ), EFAULT);
   CHECK_EQ(mprotect(view, kSize, PROT_READ | PROT_WRITE), 0);
   CHECK_ERRNO(madvise(view, kSize, MADV_POPULATE_WRITE), EFAULT);
+  CHECK_ERRNO(mlock(view + kSize - kPage, kPage), ENOMEM);
   CHECK_ERRNO(access(view + kSize - kPage, F_OK), EFAULT);
   CHECK_EQ(fallocate(pool, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kSize), 0);
   CHECK_EQ(munmap(view, kSize), 0);

@@ -172,12 +172,14 @@ Status discard(Thread& thread, Range range) {
   return discarded;
 }
 
+// Linux names a page that cannot be had differently for madvise and for mlock.
+template <int kNoPage>
 Status populate(Thread& thread, Range range) {
   TRY(require_mapped(thread, range));
   fetch_mapped_pages(thread, range);
   const bool has_room = populate_pages(thread, range);
   note_mapping_call(thread.process());
-  return has_room ? Status{} : Errno{EFAULT};
+  return has_room ? Status{} : Errno{kNoPage};
 }
 
 Status require_protection(Thread& thread, Range range, int needed) {
@@ -210,7 +212,7 @@ SyscallResult sys_madvise(Thread& thread, uint64_t address, uint64_t length, int
       return discard(thread, range);
     case MADV_POPULATE_WRITE:
       TRY(require_protection(thread, range, PROT_WRITE));
-      return populate(thread, range);
+      return populate<EFAULT>(thread, range);
     case MADV_POPULATE_READ:
       TRY(require_protection(thread, range, PROT_READ));
       if (fill_holes(thread, range) < range.end) {
@@ -291,7 +293,8 @@ SyscallResult sys_mlock2(Thread& thread, uint64_t address, uint64_t length, int 
   if ((flags & ~MLOCK_ONFAULT) != 0) {
     return Errno{EINVAL};
   }
-  return flags == 0 ? sys_lock<populate>(thread, address, length) : sys_lock<require_mapped>(thread, address, length);
+  return flags == 0 ? sys_lock<populate<ENOMEM>>(thread, address, length)
+                    : sys_lock<require_mapped>(thread, address, length);
 }
 
 SyscallResult sys_mlockall(Thread&, int flags) {
@@ -313,7 +316,7 @@ void add_memory_syscalls(SyscallTable& table) {
   table.add<sys_madvise>(SYS_madvise);
   table.add<sys_msync>(SYS_msync);
   table.add<sys_mincore>(SYS_mincore);
-  table.add<sys_lock<populate>>(SYS_mlock);
+  table.add<sys_lock<populate<ENOMEM>>>(SYS_mlock);
   table.add<sys_lock<require_mapped>>(SYS_munlock);
   table.add<sys_mlock2>(SYS_mlock2);
   table.add<sys_mlockall>(SYS_mlockall);
