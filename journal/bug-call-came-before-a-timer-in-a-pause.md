@@ -12,4 +12,7 @@ when the pause ended.
 **Test.** `test_a_timer_that_came_due_in_a_pause_signals_before_the_next_call`.
 
 **Failed tries and cost.** None tried. Digests change where a busy guest's timer signals in a pause. Three of five VMs that ran the same program also
-wrote once more. They may have been inside the call already; that was not looked into.
+wrote once more. That is [an open bug](bug-vm-call-came-before-an-alarm-in-a-pause.md).
+
+**Tries at breaking.** A tester (model-run) tried a handled alarm and a fatal one, with one thread and four, and under `cpu: modelled` also timers that
+send `SIGSTOP` or `SIGKILL`. No line came after the pause. With a timer of 50 µs and a pause every 70 µs, each of 3,000 writes was made once.

@@ -12,3 +12,6 @@ No release had this, and simclock makes no such link itself.
 **Test.** `test_files_that_scratch_only_links_to_are_not_emptied`, which has hard links and inner links too.
 
 **Cost.** One `lstat`.
+
+**Tries at breaking.** A tester (model-run) put a FIFO and five links both in an epoch's folder and beside it: to a file, a link, itself, nothing and `..`.
+After a recovery the file was whole, and the digest right.

@@ -12,3 +12,6 @@ waiter that is moved to a free lock gets it without `FUTEX_WAITERS`, and a plain
 **Test.** `conformance.threads.futex_moved_to_a_lock`, which also runs natively.
 
 **Failed tries and cost.** None.
+
+**Tries at breaking.** A tester (model-run) closed rings of 3 and 12 processes, also after a link had timed out, or been stopped, killed or signalled.
+Six threads took four locks in order under timeouts and signals, and met no false `EDEADLK`. All went as on a VM's Linux.

@@ -11,3 +11,6 @@
 **Test.** `conformance.files.loads_take_room`, which also passed on a VM's Linux.
 
 **Failed tries and cost.** The first try looked for room after populating, when every private page already counted as its own. No cost.
+
+**Tries at breaking.** A tester (model-run) compared 168 cases with a VM's Linux: four ways to populate, eight kinds of file, and three amounts of room.
+The fix had given [`mlock` a wrong error](bug-mlock-gave-the-error-of-madvise.md), and [own pages take needless room](bug-populating-own-pages-takes-room.md).
