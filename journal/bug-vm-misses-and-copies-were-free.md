@@ -34,5 +34,6 @@ The process guests' conformance programs for misses pass in a VM.
 
 **Tries at breaking:** by a second review, model-run, on a machine with a load average of about 50. 30,000 Redis scripts that had outlasted a limit of 200 s
 on a busier machine took 52 s, and the clock never stood still. That is 24 s of real time for each second of computing. The slowest of the VMs' tests took 28 s of its 300.
-But on a quarter of a core, the free walk over 20,000 scattered pages took about as long as its `--stuck-timeout` of 15 s, which is now 90 s.
+But on a quarter of a core, the free walk over 20,000 scattered pages took about as long as its `--stuck-timeout` of 15 s, so that was raised to 90 s.
 A tester, model-run, checked that this still tells the two apart. The walk took 3.6 s. With the host refusing most of its mappings, it was called stuck at 90 s.
+Since the longer limit was less strict, it is 15 s again. The test has passed with that at a load average of over 100 on 32 cores.

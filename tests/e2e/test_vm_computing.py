@@ -280,18 +280,17 @@ def test_a_vm_that_reads_scattered_pages_at_random_is_not_called_stuck(simclock)
     simclock.run({"duration": "60s", "guests": {"box": guest}}, stuck_timeout="15s")
 
 
-HAS_FEW_MAPPINGS = int(Path("/proc/sys/vm/max_map_count").read_text()) < 70_000
 OUTLASTS = pytest.mark.xfail(
-    HAS_FEW_MAPPINGS, strict=True, reason="past the host's limit on mappings, most of a VM's reads are faults"
+    int(Path("/proc/sys/vm/max_map_count").read_text()) < 70_000,
+    strict=True,
+    reason="past the host's limit on mappings, most of a VM's reads are faults",
 )
 
 
 @pytest.mark.parametrize("pages", [20_000, pytest.param(80_000, marks=OUTLASTS)])
 def test_a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck(simclock, pages):
-    """The walk makes no call. It takes 3 s on a core of its own, and many minutes if its reads are faults."""
     guest = running(compile_c(simclock, WALKER, f"-DPAGES={pages}", "-DALARM=0"), memory="1GiB", cpu="free")
-    is_hopeless = HAS_FEW_MAPPINGS and pages == 80_000
-    simclock.run({"duration": "60s", "guests": {"box": guest}}, stuck_timeout="15s" if is_hopeless else "90s")
+    simclock.run({"duration": "60s", "guests": {"box": guest}}, stuck_timeout="15s")
 
 
 def test_a_vm_whose_calls_are_slow_is_not_called_stuck(simclock):
