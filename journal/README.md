@@ -135,6 +135,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [`collect` counted copies that had rotted](bug-collect-counted-rotten-copies.md)
 - [A `collect` that failed midway left a guest with part of its files](bug-collect-leaves-half-the-files.md)
 - [`collect` removed what a user had put beside a guest's files](bug-collect-removed-a-users-files.md)
+- [Each `collect` set a guest's folder aside once more](bug-collect-set-a-folder-aside-again.md)
 - [`collect` called a ledger saved that only one host had](bug-collect-shows-an-uncommitted-ledger.md)
 - [`collect` waited for a silent host once for each large file](bug-collect-waits-for-each-file.md)
 - [The peer of a collected Unix socket was reset](bug-collected-socket-reset-its-peer.md)
@@ -230,6 +231,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A metric read a number that a signal had cut short](bug-metric-cut-by-a-signal.md)
 - [Misses in a short loop with a call were never charged](bug-misses-beside-a-call-were-free.md)
 - [A host that lacked a file which guests had used ended a recovery](bug-missing-program-ended-a-recovery.md)
+- [`mlock` gave `EFAULT` where Linux gives `ENOMEM`](bug-mlock-gave-the-error-of-madvise.md)
 - [A modelled host said that it had finished pruning when it had not](bug-model-answered-before-it-had-pruned.md)
 - [A command whose folder was moved wrote into the next one at that path](bug-moved-folder-was-written-by-its-path.md)
 - [Over 2 GiB of output between two cuts aborted the worker](bug-much-output-in-one-round.md)
@@ -251,6 +253,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Plans did not know guests' sizes, so runs failed with no fault](bug-plans-do-not-know-guests-sizes.md)
 - [The tests' search for stray pointers raised false alarms](bug-pointer-scan-false-alarm.md)
 - [`MADV_POPULATE_*` succeeded in a full `/dev/shm`](bug-populating-hid-a-lack-of-room.md)
+- [Populating a private mapping's own pages takes room in `/dev/shm` (open)](bug-populating-own-pages-takes-room.md)
 - [PostgreSQL's scan seemed more than 1.7 times too quick](bug-postgresql-scan-is-too-quick.md)
 - [A thread paid for other work's cache misses](bug-prices-did-not-add-up.md)
 - [/proc/self/exe named another file after an upgrade](bug-proc-exe-is-only-a-path.md)
@@ -329,6 +332,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A `resume` that reached no host made `verify` fail](bug-verify-fails-after-a-resume-without-hosts.md)
 - [`verify` failed sound runs that had not ended](bug-verify-fails-unfinished-runs.md)
 - [A VM on a slow disk booted into the run](bug-vm-booted-into-the-run.md)
+- [After a pause, a VM's program makes one more call before its alarm's handler (open)](bug-vm-call-came-before-an-alarm-in-a-pause.md)
 - [A VM's clock was 100 s ahead near 1970](bug-vm-clock-wrong-near-1970.md)
 - [A VM computed for free](bug-vm-computes-for-free.md)
 - [A deep folder in a VM lost every guest's files](bug-vm-deep-folders-lost-files.md)
@@ -338,6 +342,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Two failures of a VM named the wrong cause or cure](bug-vm-failures-gave-wrong-advice.md)
 - [`rdtsc` with a prefix was a `SIGSEGV` in a VM](bug-vm-faulted-on-a-prefixed-rdtsc.md)
 - [A VM's signal handlers were told of an earlier fault](bug-vm-handlers-were-told-of-an-earlier-fault.md)
+- [A VM's programs have only 512 GiB of address space](bug-vm-has-too-few-addresses.md)
 - [A VM accepted `disk.writeback` and ignored it](bug-vm-ignored-disk-writeback.md)
 - [A VM's kernel spun for ever, waiting for a program that it had killed](bug-vm-kernel-spun-for-a-killed-program.md)
 - [A VM's long `rep` string held off signals](bug-vm-long-string-held-off-signals.md)
