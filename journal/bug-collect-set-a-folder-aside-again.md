@@ -11,3 +11,8 @@
 **Tests.** `test_collect_sets_a_guests_folder_aside_only_once`.
 
 **Failed tries and cost.** None failed. Copies that were already made stay.
+
+**Tries at breaking:** by a tester, model-run. The layout stayed the same over two `collect`s, in a copied folder, and after `hosts/NAME` or
+`guests/` was removed. The guest had left files, dangling links and a pipe at `NAME~N`, a link or file at the taken name, closed folders (as root),
+and a folder at a second process's output. A user's folder in the capture's place was kept, and names of 255 bytes were set aside once. One byte more
+[fails the run](bug-shadow-output-name-too-long.md), as it did before.

@@ -11,3 +11,7 @@
 **Test.** `conformance.files.loads_take_room`.
 
 **Failed tries and cost.** None.
+
+**Tries at breaking:** by a tester, model-run. In `/dev/shm`, full or past a file's end, `mlock`, `mlock2`, `munlock` and `MADV_POPULATE_WRITE`
+answered as a VM's Linux did, for shared and private mappings, writable or not. Elsewhere
+[they refuse too little](bug-locking-refuses-too-little.md), as they did before.

@@ -12,3 +12,7 @@ file; and `fxsave` ran on the real CPU.
 **Test.** `tests/conformance/memory/fork_advice_and_joined_mappings.c`.
 
 **Cost.** None measured.
+
+**Tries at breaking:** by a tester, model-run. All 64 orders of three pieces of advice on forks, before and after `mremap`, gave the native answers.
+So did `mremap` over ten pairs of mappings, and `mincore` of 64 GiB, also into a buffer with a closed page. A length of -1 gives `EINVAL` for Linux's
+`ENOMEM`: see [locking](bug-locking-refuses-too-little.md). `fxsave` was not tried.

@@ -10,3 +10,6 @@ environment. `my-tool` and `~/my-tool` then meant another file, and its runs joi
 **Tests.** `test_no_run_joins_a_study_in_which_a_name_meant_another_file`.
 
 **Cost.** The same program at another path is refused too.
+
+**Tries at breaking:** by a tester, model-run. An addition was refused when a link in `PATH` led elsewhere, when the name was a later process's, and
+for a Shadow scenario. A run whose link was turned in mid-run was listed as failed. None broke it.

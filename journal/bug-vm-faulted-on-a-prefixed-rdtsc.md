@@ -11,3 +11,7 @@
 **Test:** `test_a_prefix_does_not_hide_an_instruction_that_the_kernel_answers`.
 
 **Failed tries and cost:** none.
+
+**Tries at breaking:** by a tester, model-run. `rdtsc`, `rdtscp` and `cpuid` with eleven runs of prefixes, `lock` among them, ran or faulted as they
+do natively, also at a page's edge. Only their signals were compared. But under `modelled`,
+[one of over 15 bytes raises the wrong signal](bug-overlong-instruction-raises-sigill.md).

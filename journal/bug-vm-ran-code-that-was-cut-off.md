@@ -11,3 +11,7 @@
 **Test:** `test_code_that_is_cut_off_its_file_no_longer_runs`.
 
 **Failed tries and cost:** none.
+
+**Tries at breaking:** by a tester, model-run. Code that had run 300 times was changed by `O_TRUNC` on a read-only open, a cut and regrowth, another
+process's `truncate`, `ftruncate`, a punched hole, `pwrite`, `splice`, `copy_file_range` and a second mapping. For files and memfds, shared and
+private, both kinds of guest gave the native answers under `free` and `modelled`.
