@@ -18,3 +18,6 @@ wrong row was printed for 196,730 packets.
 150 runs, whose servers often sent to three connections at once.
 
 A Redis benchmark of ten connections, run by a build without this fix, kept all of its 2,796 rows.
+
+**Tries at breaking:** by a tester, model-run. Six runs of 0.3.0 had TCP, fragments and ICMP on a lossy link with faults, and three of them background
+traffic. Each kept all of its 9,600 or so rows as that release printed them, before and after `collect`.

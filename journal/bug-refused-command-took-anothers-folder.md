@@ -11,3 +11,6 @@ checks that what it locked is still at the path. An agent tries again until `run
 
 **Test.** `test_a_command_that_is_refused_takes_no_folder_from_another` holds a run, a study and an agent at a `mkdir`, an `open`
 and a sync while the other command ends.
+
+**Tries at breaking:** by a tester, model-run. A run or a study was started up to 18 ms after a run and a study that were refused, all under the same
+three new folders. It completed in each of 80 rounds. The order was left to chance. The refused study left its own folder behind, empty.

@@ -82,3 +82,13 @@ def test_a_shadow_program_with_a_long_name_is_laid_out_or_refused(simclock, shar
     program = shutil.copy("/bin/echo", shared / ("p" * length))
     run = simclock.run(SHADOW.replace("/bin/echo", str(program)), status=None)
     assert run.status in (0, 2), run.said
+
+
+@pytest.mark.usefixtures("vm_kernel")
+@pytest.mark.parametrize(
+    "kind, kill", [("process", "33s"), ("vm", "45s"), pytest.param("vm", "33s", marks=open_bug("Linux writes later"))]
+)
+def test_a_write_that_is_older_than_a_writeback_of_30_s_survives_a_kill(simclock, kind, kill):
+    process = {"command": ["sh", "-c", "cat file; echo kept >>file; sleep 99"], "expect": "running"}
+    guest = {"kind": kind, "disk": {"writeback": "30s"}, "run": [process]}
+    assert output_of(simclock, guest, events=[{"at": kill, "kill": "a", "for": "1s"}]) == "kept"
