@@ -211,6 +211,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [The links' figures missed a bottleneck at a guest](bug-links-miss-the-bottleneck.md)
 - [A lock between processes limited nothing on several cores](bug-lock-between-processes-limited-nothing.md)
 - [A lock limited nothing under `cpu: measured`](bug-lock-limited-nothing-when-measured.md)
+- [`mlock` and `madvise` succeed where Linux refuses (open)](bug-locking-refuses-too-little.md)
 - [After a rehearsed recovery no host read its own log again](bug-log-unread-after-rehearsal.md)
 - [`logs` passed guests' escape codes to a terminal](bug-logs-command-the-terminal.md)
 - [A lost manifest hid all saved logs, and `resume` then deleted them](bug-logs-lost-with-the-manifest.md)
@@ -246,6 +247,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Open MPI 5 and OpenSSH 10's server do not work](bug-open-mpi-5-and-openssh-10-do-not-work.md)
 - [A missing file was also called an internal error](bug-other-version-was-called-an-internal-error.md)
 - [`collect` and `resume` cut sound output before they could replace it](bug-output-cut-before-replaced.md)
+- [An instruction of over 15 bytes raises `SIGILL` under `cpu: modelled` (open)](bug-overlong-instruction-raises-sigill.md)
 - [Damage between a worker's write and the agent's checksum was committed as sound](bug-pack-damaged-before-its-checksum.md)
 - [Packets kept during a pause panicked a VM's kernel](bug-packets-after-a-pause-panicked-a-vm.md)
 - [The packets of a paused guest got their fate too early](bug-packets-of-a-paused-guest.md)
@@ -284,6 +286,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Python and Java aborted the worker before Linux 6.7](bug-sealed-copy-on-older-linux.md)
 - [A second link to a given file undid its synced changes](bug-second-link-undid-a-write.md)
 - [Hosts on one node of a Shadow graph got another edge's latency and loss](bug-shadow-hosts-left-their-self-loop.md)
+- [A Shadow program with a name of 244 bytes fails its run at the end (open)](bug-shadow-output-name-too-long.md)
 - [Of two equally short paths in a Shadow graph, half of the flows took the lossy one](bug-shadow-ties-ignored-loss.md)
 - [Code in a shared mapping of a file got the host's answers](bug-shared-code-of-a-file-saw-the-host.md)
 - [Shared memory did not count against a control group's limit](bug-shared-memory-escaped-the-groups-limit.md)
@@ -327,6 +330,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Tight disks cost more speed and checkpoints than they needed](bug-tight-disks-cost-speed-and-checkpoints.md)
 - [A deleted timer's signal killed the program after an exec](bug-timer-signal-outlives-exec.md)
 - [A program can tell that it was translated](bug-translation-shows.md)
+- [A link that is turned before its program's first start runs the new program (open)](bug-turned-link-runs-another-program.md)
 - [The summary claimed two copies too soon](bug-two-copies-were-claimed-too-soon.md)
 - [An uplink's figures counted drops that the trace gave to a partition](bug-uplink-counted-a-partitions-drops.md)
 - [A `resume` that reached no host made `verify` fail](bug-verify-fails-after-a-resume-without-hosts.md)
@@ -367,6 +371,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A VM's program left its translations at `iret`](bug-vm-stopped-its-clock-after-iret.md)
 - [After a pause, a VM's program went on before the clock's step](bug-vm-went-on-before-a-step-in-its-pause.md)
 - [A VM whose system calls were slow was called stuck](bug-vm-with-slow-calls-was-called-stuck.md)
+- [A VM accepts `disk.writeback: 30s` and loses older writes (open)](bug-vm-writes-back-later-than-asked.md)
 - [Calls to the vsyscall page failed in a VM](bug-vsyscall-failed-in-a-vm.md)
 - [A shared warm-up could hold another run's link event](bug-warm-up-holds-another-runs-event.md)
 - [A warm-up kept the room that its runs' files needed](bug-warm-up-keeps-the-room-of-files.md)
