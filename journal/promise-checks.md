@@ -6,7 +6,7 @@ A second checker, which is not in this repository and shares no code with `tests
 undisturbed, and then on agents that each have their own process, network and small disk, while it hurts them. What guests sent
 and got back, and all that the results folder showed, is recorded and then judged.
 
-There were five checks, each of 200 trials of these kinds, with no breach left out.
+There were seven checks, with no breach left out. The sixth was cut short, and each of the others had 200 trials of these kinds.
 
 | trials of each | kind of fault |
 | --- | --- |
@@ -186,6 +186,41 @@ P65's breach of the fourth check was seen again, in one try: the `reason` for a 
 Not tried: a real older kernel, or an older CPU (P82); what 0.1.0 and 0.2.0 left (P58); and any other promise that the list marks **no** or
 **part**, beyond the part that the trials cover.
 
+## The sixth check
+It was of commit 3f35475d, with seeds from 6001, at a load of about 20 to 75. It was stopped when the last fix landed. By then 28 trials
+had ended (6001 to 6021, 6023 to 6028, and 6031), and those under way were not judged. The 28 did 91 faults, and six had VM guests.
+
+**None of the 28 trials broke a promise,** and none ended in an error. One run could not go on once several of its disks had been rolled
+back, which P22 allows. Seed 6004 ran twice, passed twice, and counts once. All 21 violations were planted in its record, and each was found.
+
+The checker was the fifth check's. It judges as the first did, but its mends leave two things untried.
+
+- It begins no `resume` in the folder of a coordinator that is dead, or that is ending after Ctrl-C or SIGTERM.
+- No VM guest has a `disk.writeback`. A run that is refused again and again now ends its trial in an error.
+
+## The seventh check
+It was of commit afb0c9a6, which has the last fix, with seeds 7001 to 7200 and the same checker, at a load of about 10 to 100. The trials
+did 861 faults, and 32 had VM guests. Four studies drew no fault. None was run twice.
+
+**None of the 200 trials broke a promise,** and none ended in an error. Three runs could not go on once several of their disks had been
+rolled back, which P22 allows.
+
+Neither of these two checks tried anything by hand, or ran the reproductions. The README's known issues still break promises, and the trials
+did not meet them.
+
+### Corvid
+`examples/corvid/wan.yaml` ran twice at full size in each of the two checks, on the defaults with `--hosts 4`, beside the trials. In the hurt
+runs, `host1`'s agent was killed at 3.8 s, after a checkpoint at 0.1 s, and the coordinator was killed at 8.7 s.
+
+| commit | undisturbed | hurt | `resume` went on from |
+| --- | --- | --- | --- |
+| 3f35475d | 109 s | 139 s | 7.5 s |
+| afb0c9a6 | 45 s | 62 s | 7.9 s |
+
+All four completed with 23,351,000 packets and the digest `78d8d86b59bae6dc1d6b502148dc7520`, and each pair's `guests/` were the same. The 600
+clients made 5,999,001 requests, and no reply was wrong or missing. `verify` passed all four, without its check of clocks. The wall times
+reflect the machine's load, and do not compare the commits.
+
 ## What was added to our own checker
 `tests/e2e/test_promises_under_strain.py` has kinds of fault that those trials lack. Each of its ten tests passed with 20 seeds.
 
@@ -204,7 +239,7 @@ may run on without their coordinator until they miss it, so the rig counts only 
 
 ## What this does not cover
 - The promises that the list marks **no** or **part** had only the tries above. Real older kernels and CPUs (P82) had none.
-- Commits after 80d2b951, which include mends of what the fifth check found. Corvid was not run again after 0660b894.
+- Commits after afb0c9a6. What the fourth and fifth checks tried by hand was not tried again by a later check.
 - Real machines. Hosts shared one kernel and one CPU, the trials' disks were in memory, and power cuts were modelled from their syncs.
-- Large runs, but for those two of Corvid, and a real shortage of memory.
+- Large runs, but for those six of Corvid, and a real shortage of memory.
 - Rare races. A seed fixes the faults but not their instants, so a seed that passes again proves little by itself.
