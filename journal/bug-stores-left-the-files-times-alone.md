@@ -12,8 +12,9 @@ unseen: in memory, or if some page is dirty already. A sync of the last page wip
 
 **Test.** `conformance.files.stores_and_metadata`, which also passed on a VM's Linux.
 
-**Cost.** None. Unlike Linux's, a first store to a page that `write` has just made dirty sets no time, since only clean pages are
-watched. `test_a_store_to_a_page_that_a_write_made_dirty_sets_the_files_times` is an expected failure; no fix was tried.
+**Cost.** None. At first a store to a page that `write` had just made dirty set no time, since only clean pages were watched. Now
+[each mapping's first store is seen](bug-writeback-saved-changes-early.md), and `mmap` sets no time on the disk.
+`test_a_store_to_a_page_that_a_write_made_dirty_sets_the_files_times` passes on a VM's Linux too.
 
 **Tries at breaking:** none broke it. In 1,500 seeded steps, each after a sync, the times moved just when the contents changed: by stores, a
 child's stores, `read` into a mapping, private and populated mappings, and after dropping the pages; in own and given files, with and

@@ -12,10 +12,8 @@ the count starts again from the oldest of these.
 
 **Test.** `test_writeback_counts_from_the_oldest_change_that_is_still_unsynced`. 60 drawn schedules of writes, syncs, deletions and events agreed with a model.
 
-**Failed tries and cost.** None failed. Digests change where a guest with `writeback` also syncs. Some ages are still too high, so that a write may be saved
-early, never late: a change during a sync counts from that sync's start, and a file keeps its age until one sync covers all of its changes, which for a
-mapped file takes `fsync`.
-These three are the cases of `test_writeback_saves_no_change_early`, which is expected to fail. No fix was tried.
+**Failed tries and cost.** None failed. Digests change where a guest with `writeback` also syncs. Some ages were still too high, which
+[a later fix](bug-writeback-saved-changes-early.md) mended.
 
 **Tries at breaking.** A tester (model-run) mixed stores, writes, `msync` and `fsync` under `writeback: 70ms` until a kill. The digest and the files held on
 one, two and four hosts, and through a restore.

@@ -306,15 +306,13 @@ def test_these_uses_of_a_hole_in_memory_take_room(simclock, use):
     assert figures_of(simclock, script) == [1]
 
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a store to a dirty page is not watched")
-
-
-@pytest.mark.parametrize("kind", ["vm", pytest.param("process", marks=UNSEEN)])
-def test_a_store_to_a_page_that_a_write_made_dirty_sets_the_files_times(simclock, vm_kernel, kind):
-    script = """
+@pytest.mark.parametrize("kind", ["vm", "process"])
+@pytest.mark.parametrize("dirtying", ["os.pwrite(fd, bytes(4096), 0)", 'other = mmap.mmap(fd, 0); other[:1] = b"y"'])
+def test_a_store_to_a_page_that_a_write_made_dirty_sets_the_files_times(simclock, vm_kernel, kind, dirtying):
+    script = f"""
         fd = new("/tmp/data", 1)
         view = mmap.mmap(fd, 0)
-        os.pwrite(fd, bytes(4096), 0)
+        {dirtying}
         before = os.fstat(fd).st_mtime_ns
         time.sleep(0.1)
         view[:6] = b"stored"

@@ -263,7 +263,6 @@ def test_writeback_counts_from_the_oldest_change_that_is_still_unsynced(simclock
     assert after_a_kill(simclock, before, "print(open('file').read(3))", events, disk=at_first) == [left]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file has one age for all of its changes")
 @pytest.mark.parametrize(
     "steps, events",
     [
@@ -277,10 +276,98 @@ def test_writeback_counts_from_the_oldest_change_that_is_still_unsynced(simclock
             "time.sleep(0.5); os.write(fd, b'x'); threading.Timer(1.5, change).start(); os.fsync(fd)",
             [{"at": "400ms", "guest": "a", "set": {"disk": {"fsync": "2s"}}, "for": "2s"}],
         ),
+        (
+            "view = mmap.mmap(fd, 0); view[:1] = b'o'; view.flush(); time.sleep(2); view[:3] = b'new'",
+            [],
+        ),
+        ("os.pwrite(fd, b'o', 0); view = mmap.mmap(fd, 0); view.flush(); time.sleep(2); change()", []),
+        ("view = mmap.mmap(os.open('given', os.O_RDWR), 0); time.sleep(2); change()", []),
+        (
+            "time.sleep(0.5); threading.Timer(1.5, lambda: (os.mkdir('folder'), change())).start(); synced('other')",
+            [{"at": "400ms", "guest": "a", "set": {"disk": {"fsync": "2s", "spread": 0}}, "for": "2s"}],
+        ),
+        ("os.ftruncate(fd, MB); synced('other'); time.sleep(2); change()", []),
+        ("os.pwrite(fd, b'x', 8192); os.ftruncate(fd, 4096); synced('other'); time.sleep(2); change()", []),
     ],
-    ids=["partly synced", "mapped", "during a sync"],
+    ids=[
+        "partly synced",
+        "mapped",
+        "during a sync",
+        "store synced",
+        "write synced by msync",
+        "given file mapped",
+        "name during a sync",
+        "size synced",
+        "cut off",
+    ],
 )
 def test_writeback_saves_no_change_early(simclock, steps, events):
     start = "import mmap, threading; fd = synced('file', b'old'); change = lambda: os.pwrite(fd, b'new', 0)"
     after = "print(open('file').read(3))"
-    assert after_a_kill(simclock, f"{start}; {steps}", after, events, disk={"writeback": "3s"}) == ["old"]
+    (simclock.folder / "given").write_bytes(b"given")
+    settings = {"disk": {"writeback": "3s"}, "files": ["given"]}
+    assert after_a_kill(simclock, f"{start}; {steps}", after, events, **settings) == ["old"]
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "change(); view = mmap.mmap(fd, 0)",
+        "view = mmap.mmap(fd, 0); view[:1] = b'o'; sync = threading.Thread(target=view.flush); sync.start();"
+        "time.sleep(0.00005); view[:3] = b'new'",
+        "os.ftruncate(fd, 0); os.pwrite(fd, b'new', 0); os.pwrite(fd, bytes(4096), 4096); os.fsync(os.open('.', 0));"
+        "ctypes.CDLL(None).fallocate(fd, 3, ctypes.c_long(4096), ctypes.c_long(4096)); synced('other')",
+    ],
+    ids=["mapped later", "store during a sync", "hole"],
+)
+def test_writeback_saves_these_in_time(simclock, steps):
+    start = "import mmap, threading; fd = synced('file', b'old'); change = lambda: os.pwrite(fd, b'new', 0)"
+    after = "print(open('file').read(3))"
+    assert after_a_kill(simclock, f"{start}; {steps}", after, disk={"writeback": "3s"}) == ["new"]
+
+
+def what_writeback_leaves(log, delay, until):
+    """The version of each page, if writeback's syncs that begin before `until` count; and how many there were."""
+    changes, unsynced, syncs, writebacks = [], set(), {}, 0
+    saved = {"written": [0] * 3, "mapped": [0] * 3}
+
+    def save(count, names=saved, first=0, end=3):
+        for index, (_, version, name, page) in enumerate(changes[:count]):
+            if name is None or (name in names and first <= page < end):
+                unsynced.discard(index)
+                if name is not None:
+                    saved[name][page] = max(saved[name][page], version)
+
+    for now, kind, *words in [*log, [until, "end"]]:
+        if unsynced and changes[min(unsynced)][0] + delay < min(now, until):
+            save(len(changes))
+            writebacks += 1
+        if kind == "change":
+            unsynced |= {len(changes), len(changes) + 1}
+            changes += [(now, *words), (now, words[0], None, None)]  # The second is of the file's times.
+        elif kind == "sync":
+            syncs[words[0]] = (len(changes), *words[1:])
+        elif kind == "synced":
+            save(*syncs[words[0]])
+    return saved, writebacks
+
+
+def test_writeback_agrees_with_a_model(simclock):
+    shutil.copy(ROOT / "tests/e2e/programs/ageing_changes.py", simclock.folder)
+    # Steps and flushes take whole milliseconds, so none falls at the same time as the end of the delay.
+    disk = {"writeback": "100500us", "fsync": "15ms", "spread": 0, "latency": "1us"}
+    guests = {"g": {"count": 12, "run": "./ageing_changes.py {{index}}", "cpu": "free", "disk": disk, "expect": "any"}}
+    events = [{"at": f"{second}s", "kill": "g", "for": "100ms"} for second in range(1, 9)]
+    run = simclock.run({"duration": "8500ms", "guests": guests, "events": events})
+    writebacks = 0
+    for index in range(12):
+        lines = list(map(json.loads, run.stdout(f"g{index}").splitlines()))
+        boots = [at for at, line in enumerate(lines) if line[1] == "boot"]
+        assert len(boots) == 9
+        for boot, next_boot in zip(boots, boots[1:]):
+            killed = int(lines[boot][0]) + 1
+            # A sync takes between one flush and two.
+            models = [what_writeback_leaves(lines[boot:next_boot], 0.1005, killed - lag) for lag in (0.015, 0.031)]
+            assert lines[next_boot][2] in [saved for saved, _ in models], (index, boot)
+            writebacks += models[0][1]
+    assert writebacks > 200

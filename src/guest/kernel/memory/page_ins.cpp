@@ -39,10 +39,9 @@ MappedReads::Answer fetch(Thread& thread, Range range) {
 Instant make_dirty(Thread& thread, Range range) {
   Instant held_until = Instant::min();
   for (const machine::Region& region : thread.process().memory->regions().overlapping(range)) {
-    RegularFile* file = region.stores_to_file() ? RegularFile::behind(*region.file) : nullptr;
-    if (FilePages* pages = file != nullptr ? file->pages() : nullptr) {
+    if (RegularFile* file = region.stores_to_file() ? RegularFile::behind(*region.file) : nullptr) {
       const Range part = region.offsets_of(region.range.within(range));
-      held_until = std::max(held_until, pages->note_stores(part.start, part.size()));
+      held_until = std::max(held_until, file->note_stores(*region.file, part.start, part.size()));
     }
   }
   return held_until;

@@ -78,7 +78,8 @@ Disk::Disk(Kernel& kernel)
     }
   };
   cache.on_clean = [this](Pages pages) {
-    if (!mapped_for_writing.first_in(pages).empty()) {
+    if (!open_to_stores.first_in(pages).empty()) {
+      open_to_stores.remove(pages);
       kernel_.machine().watch_stores_again();
     }
   };

@@ -57,7 +57,7 @@ class Disk final : private Timer {
   PageSet allocated;
   PageSet mapped;  // Of files whose mappings wait for their pages.
   uint64_t losses_of_mapped = 0;
-  PageSet mapped_for_writing;   // Stores may reach only those that are dirty.
+  PageSet open_to_stores;  // Dirty pages that have had a store since a sync of them last began. Stores reach no others.
   uint64_t released_pages = 0;  // Allocated to deleted files, which a power loss may yet bring back.
 
  private:

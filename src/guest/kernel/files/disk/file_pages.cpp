@@ -95,6 +95,7 @@ void FilePages::revive() { disk_.released_pages -= std::exchange(released_, 0); 
 
 Instant FilePages::note_stores(uint64_t offset, uint64_t length) {
   note_data(touched_by(offset, length));
+  disk_.open_to_stores.add(touched_by(offset, length));
   const uint64_t excess = disk_.add_dirty(touched_by(offset, length));
   return excess > 0 ? disk_.submit_now({.backlog_pages = excess}) : Instant::min();
 }

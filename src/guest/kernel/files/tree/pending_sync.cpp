@@ -23,7 +23,7 @@ void PendingSync::finish() {
   volume_.journal().commit(position_);
   volume_.write_back().note_commit(began_);
   for (const auto& [file, sync] : std::exchange(files_, {})) {
-    file->finish_sync(sync, began_.at);
+    file->finish_sync(sync);
   }
 }
 

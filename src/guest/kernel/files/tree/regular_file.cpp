@@ -80,7 +80,11 @@ class RegularFile::Mapping final : public machine::Mappable {
     return file_->mount() == Mount::kDisk || file_->memory_pages() != nullptr;
   }
   [[nodiscard]] bool is_ready_for_stores(uint64_t offset, uint64_t length) const override {
-    return file_->is_ready_for_stores(offset, length);
+    if (const MemoryPages* held = file_->memory_pages()) {
+      return held->holds(offset, length);
+    }
+    const Pages pages = file_->pages()->touched_by(offset, length);
+    return stored_to.contains(pages) && file_->volume().disk().open_to_stores.contains(pages);
   }
   // When this comes, and for how many bytes, differs after a restore. So nothing that a guest can see may follow from
   // it.
@@ -96,6 +100,7 @@ class RegularFile::Mapping final : public machine::Mappable {
 
   std::optional<MappedReads> reads;
   bool watches_holes = false;
+  PageSet stored_to;  // As on Linux, each mapping has a first store of its own.
 
  private:
   [[nodiscard]] const HostPath* original() const { return file_->contents_.original(); }
@@ -172,6 +177,7 @@ Result<size_t> RegularFile::write(uint64_t offset, UserBuffer& buffer) {
     }
     // Growing brings the rest of the last page into the file.
     before_change(std::min(offset + done, size()), offset + done + bytes.size());
+    note_age(offset + done, bytes.size());
     contents_.write(offset + done, bytes);
     done += bytes.size();
   }
@@ -195,6 +201,7 @@ Status RegularFile::resize(uint64_t size) {
     before_change(std::min(size, old_size), std::max(size, old_size));
     if (size < old_size) {
       discard(size, kLargestSize - size);
+      ages_.forget(Pages::covered_by(size, kLargestSize - size));
     }
     contents_.resize(size);
     // Growing leaves what is reserved past the new end.
@@ -213,6 +220,10 @@ Status RegularFile::fill_with_zeros(uint64_t offset, uint64_t length) {
   const uint64_t end = std::min(offset + length, size());
   before_change(start, end);
   discard(offset, length);
+  // The last page keeps its age, since it may have made the file longer, which the journal does not save.
+  if (start < end) {
+    ages_.forget(Pages::covered_by(start, std::min(end, size() - 1) - start));
+  }
   contents_.fill_with_zeros(start, end - start);
   note_step({UndoLog::Kind::kHole, offset, offset + length});
   after_change();
@@ -240,7 +251,6 @@ void RegularFile::reserve(uint64_t offset, uint64_t length) {
 
 std::shared_ptr<machine::Mappable> RegularFile::map(bool may_write, bool writes, FileClaims::Claim claim) {
   if (may_write && contents_.original() != nullptr) {
-    mark_changed();
     leave_original();
   }
   auto mapping = std::make_shared<Mapping>(shared_as<RegularFile>(), may_write, std::move(claim));
@@ -280,12 +290,16 @@ void RegularFile::before_change(uint64_t start, uint64_t end) {
   }
   if (mount() == Mount::kDisk) {
     note_unsynced();
-    changed_ = {changed_.since.value_or(volume().kernel().monotonic()), std::min(changed_.start, start),
-                std::max(changed_.end, end)};
   }
   if (undo_) {
     undo_->preserve(contents_, start, end);
     preserve_room(start, end - start);
+  }
+}
+
+void RegularFile::note_age(uint64_t offset, uint64_t length) {
+  if (mount() == Mount::kDisk) {
+    ages_.note_change(Pages::touched_by(offset, length), volume().kernel().monotonic());
   }
 }
 
@@ -310,27 +324,15 @@ void RegularFile::preserve_room(uint64_t offset, uint64_t length) {
 void RegularFile::add_writable_mapping() {
   ++writable_mappings_;
   before_change(0, 0);
-  changed_.end = kLargestSize;  // Which stores are seen differs after a restore.
-  // A store to a page that is ready for it is not seen.
-  if (!pages_ || !pages_->disk().cache.dirty().first_in(pages_->all()).empty()) {
-    mark_modified();
-  }
-  if (pages_) {
-    pages_->disk().mapped_for_writing.add(pages_->all());
+  if (!pages_) {
+    mark_modified();  // In memory, a store to a page that has its room is not seen.
   }
 }
 
 void RegularFile::drop_writable_mapping() {
   if (--writable_mappings_ == 0 && pages_) {
-    pages_->disk().mapped_for_writing.remove(pages_->all());
+    pages_->disk().open_to_stores.remove(pages_->all());
   }
-}
-
-bool RegularFile::is_ready_for_stores(uint64_t offset, uint64_t length) {
-  if (const MemoryPages* held = memory_pages()) {
-    return held->holds(offset, length);
-  }
-  return pages()->disk().cache.dirty().contains(pages()->touched_by(offset, length));
 }
 
 uint64_t RegularFile::room_within(uint64_t offset, uint64_t length) {
@@ -357,6 +359,7 @@ uint64_t RegularFile::take_room(uint64_t offset, uint64_t length) {
     held->allocate(offset, taken);
   } else {
     before_change(offset, offset + taken);
+    note_age(offset, taken);
     pages()->allocate(offset, taken);
   }
   mark_modified();
@@ -438,6 +441,15 @@ MappedReads* RegularFile::reads_of(machine::Mappable& mapping) {
   return own != nullptr && own->reads ? &*own->reads : nullptr;
 }
 
+Instant RegularFile::note_stores(machine::Mappable& mapping, uint64_t offset, uint64_t length) {
+  if (pages() == nullptr) {
+    return Instant::min();
+  }
+  note_age(offset, length);  // The call that stored to them may have begun a sync since.
+  dynamic_cast<Mapping&>(mapping).stored_to.add(pages()->touched_by(offset, length));
+  return pages()->note_stores(offset, length);
+}
+
 FilePages* RegularFile::pages() {
   if (!pages_ && mount() == Mount::kDisk) {
     pages_.emplace(volume().disk(), contents_.original() != nullptr ? size() : 0);
@@ -459,6 +471,8 @@ bool RegularFile::is_installed() const {
 }
 
 RegularFile::Sync RegularFile::begin_sync(uint64_t offset, uint64_t length) {
+  // The sync does not cover the next store, so that must be seen.
+  volume().disk().open_to_stores.remove(pages()->touched_by(offset, length));
   watch_stores_again();
   // As on Linux, writing the last page wipes what has been stored past the end.
   if (offset < size() && offset + length >= size()) {
@@ -466,25 +480,22 @@ RegularFile::Sync RegularFile::begin_sync(uint64_t offset, uint64_t length) {
   }
   return {.step = undo_ ? undo_->begin({UndoLog::Kind::kSync, offset, offset + length}, contents_) : 0,
           .changes = changes_,
-          .is_whole = offset == 0 && length >= kLargestSize,
-          .covers_changes = offset <= changed_.start && offset + length >= changed_.end};
+          .ages = ages_.begin_sync(),
+          .pages = Pages::touched_by(offset, length),
+          .is_whole = offset == 0 && length >= kLargestSize};
 }
 
-void RegularFile::finish_sync(const Sync& sync, Duration began) {
+void RegularFile::finish_sync(const Sync& sync) {
   finish_step(sync.step);
-  const bool is_unchanged = sync.changes == changes_ && !is_mapped_for_writing();
-  if (sync.covers_changes && is_unchanged) {
-    changed_ = {};
-  } else if (sync.covers_changes && changed_.since) {
-    changed_.since = std::max(*changed_.since, began);
-  }
-  if (sync.is_whole && is_unchanged) {
+  ages_.finish_sync(sync.ages, sync.pages);
+  if (sync.is_whole && sync.changes == changes_ && !is_mapped_for_writing()) {
     unlink();
   }
   drop_bytes_if_gone();
 }
 
 void RegularFile::abandon_sync(const Sync& sync) {
+  ages_.abandon_sync(sync.ages);
   if (undo_) {
     undo_->abandon(sync.step);
   }
@@ -499,7 +510,7 @@ void RegularFile::finish_step(UndoLog::Mark step) {
 
 void RegularFile::lose_unsynced_changes() {
   unlink();
-  changed_ = {};
+  ages_.forget_all();
   FilePages& own = *pages();
   own.revive();
   if (undo_) {

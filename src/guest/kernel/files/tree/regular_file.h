@@ -11,6 +11,7 @@
 #include "guest/kernel/files/disk/memory_pages.h"
 #include "guest/kernel/files/storage/contents.h"
 #include "guest/kernel/files/storage/undo_log.h"
+#include "guest/kernel/files/tree/change_ages.h"
 #include "guest/kernel/files/tree/file_claims.h"
 #include "guest/kernel/files/tree/node.h"
 #include "guest/kernel/files/user_buffer.h"
@@ -55,6 +56,9 @@ class RegularFile final
   void read_on_demand(machine::Mappable& mapping);
   // Null unless it waits.
   static MappedReads* reads_of(machine::Mappable& mapping);
+  // Makes pages that have their room dirty, and ready for that mapping's stores. Gives the instant until which their
+  // writer is held back.
+  Instant note_stores(machine::Mappable& mapping, uint64_t offset, uint64_t length);
 
   // Null unless it is on the disk.
   FilePages* pages();
@@ -67,14 +71,15 @@ class RegularFile final
   struct Sync {
     UndoLog::Mark step = 0;
     uint64_t changes = 0;  // How many it had seen.
+    ChangeAges::Mark ages = 0;
+    Pages pages;  // From the file's start.
     bool is_whole = false;
-    bool covers_changes = false;
   };
   [[nodiscard]] bool has_unsynced_changes() const { return is_linked(); }
   // By CLOCK_MONOTONIC, no unsynced byte is older. Nothing if there is none.
-  [[nodiscard]] std::optional<Duration> unsynced_since() const { return changed_.since; }
+  [[nodiscard]] std::optional<Duration> unsynced_since() const { return ages_.oldest(); }
   Sync begin_sync(uint64_t offset, uint64_t length);
-  void finish_sync(const Sync& sync, Duration began);
+  void finish_sync(const Sync& sync);
   void abandon_sync(const Sync& sync);
   void finish_step(UndoLog::Mark step);
   void lose_unsynced_changes();
@@ -91,21 +96,16 @@ class RegularFile final
 
  private:
   class Mapping;
-  // What holds all of its unsynced bytes.
-  struct Changed {
-    std::optional<Duration> since = std::nullopt;
-    uint64_t start = kLargestSize;
-    uint64_t end = 0;
-  };
 
   // Its mappings move to a copy of the guest's own, which changes can then reach.
   void leave_original();
   void before_change(uint64_t start, uint64_t end);
+  // Unlike that, it must come at instants that repeat.
+  void note_age(uint64_t offset, uint64_t length);
   void note_unsynced();
   void add_writable_mapping();
   void drop_writable_mapping();
   // See Mappable.
-  bool is_ready_for_stores(uint64_t offset, uint64_t length);
   uint64_t take_room(uint64_t offset, uint64_t length);
   uint64_t fill_holes(uint64_t offset, uint64_t length);
   // For whole pages. Those past the end have none.
@@ -126,7 +126,7 @@ class RegularFile final
   std::optional<FilePages> pages_;
   std::unique_ptr<MemoryPages> memory_pages_;
   uint64_t changes_ = 0;
-  Changed changed_;
+  ChangeAges ages_;
   uint32_t mappings_ = 0;
   uint32_t writable_mappings_ = 0;
   uint32_t mappings_that_may_write_ = 0;  // Those too that mprotect could make writable.

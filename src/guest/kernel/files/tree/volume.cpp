@@ -65,10 +65,6 @@ std::optional<Duration> Volume::oldest_unsynced_bytes() const {
   return oldest;
 }
 
-bool Volume::has_writable_mappings() const {
-  return std::any_of(unsynced_.begin(), unsynced_.end(), std::mem_fn(&RegularFile::is_mapped_for_writing));
-}
-
 void Volume::foresee_power_losses() {
   for (const scenario::GuestEvent& event : kernel_.spec().events) {
     if (event.kind == scenario::GuestEvent::Kind::kKill) {

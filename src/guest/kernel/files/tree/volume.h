@@ -52,7 +52,6 @@ class Volume final {
   std::unique_ptr<PendingSync> begin_sync_of_all();
   // By CLOCK_MONOTONIC.
   [[nodiscard]] std::optional<Duration> oldest_unsynced_bytes() const;
-  [[nodiscard]] bool has_writable_mappings() const;
 
   // The scenario says so in advance. A guest that will not keeps nothing for undoing.
   [[nodiscard]] bool will_lose_power() const;

@@ -15,27 +15,16 @@ WriteBack::WriteBack(Volume& volume) : Timer(volume.kernel().timers(), TimeBase:
 WriteBack::~WriteBack() = default;
 
 void WriteBack::note_change() {
-  ++changes_;
-  if (!oldest_uncommitted_) {
-    oldest_uncommitted_ = volume_.kernel().monotonic();
-  }
+  uncommitted_.try_emplace(next_mark_, volume_.kernel().monotonic());
   count_from_now_at_latest();
 }
 
-WriteBack::Mark WriteBack::mark() const { return {changes_, volume_.kernel().monotonic()}; }
-
-void WriteBack::note_commit(const Mark& began) {
-  if (began.changes == changes_) {
-    oldest_uncommitted_.reset();
-  } else if (oldest_uncommitted_) {
-    oldest_uncommitted_ = std::max(*oldest_uncommitted_, began.at);
-  }
-}
+void WriteBack::note_commit(Mark began) { uncommitted_.erase(uncommitted_.begin(), uncommitted_.upper_bound(began)); }
 
 bool WriteBack::skip_synced_changes() {
   std::optional<Duration> oldest = volume_.oldest_unsynced_bytes();
-  if (oldest_uncommitted_) {
-    oldest = std::min(oldest.value_or(Duration::max()), *oldest_uncommitted_);
+  if (!uncommitted_.empty()) {
+    oldest = std::min(oldest.value_or(Duration::max()), uncommitted_.begin()->second);
   }
   if (oldest && oldest <= oldest_change_) {
     return false;
@@ -70,9 +59,6 @@ void WriteBack::on_expiry() {
     oldest_change_.reset();
     sync_ = volume_.begin_sync_of_all();
     work_ = Disk::sync_of_all();
-    if (volume_.has_writable_mappings()) {
-      count_from_now_at_latest();  // Stores to those come with no call.
-    }
   }
   if (const Instant next = volume_.disk().advance(work_); next > now) {
     return set(next);
@@ -88,7 +74,7 @@ void WriteBack::on_expiry() {
 
 void WriteBack::lose_power() {
   cancel();
-  oldest_uncommitted_.reset();
+  uncommitted_.clear();
   oldest_change_.reset();
   sync_.reset();
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -18,15 +19,12 @@ class WriteBack final : private Timer {
   ~WriteBack() override;
 
   // Where a sync begins.
-  struct Mark {
-    uint64_t changes = 0;
-    Duration at{};
-  };
+  using Mark = uint64_t;
 
   void note_change();
-  [[nodiscard]] Mark mark() const;
+  Mark mark() { return next_mark_++; }
   // Any sync saves all the names and attributes from before its beginning.
-  void note_commit(const Mark& began);
+  void note_commit(Mark began);
   // Call this when the setting may have changed. A new delay holds for earlier changes too.
   void schedule();
   void lose_power();
@@ -41,8 +39,9 @@ class WriteBack final : private Timer {
   std::optional<Duration> oldest_change_;  // By CLOCK_MONOTONIC, of those since the last sync of ours began.
   std::unique_ptr<PendingSync> sync_;      // While one is under way, with its work.
   DiskWork work_;
-  uint64_t changes_ = 0;
-  std::optional<Duration> oldest_uncommitted_;  // Of the changes to names and attributes.
+  Mark next_mark_ = 0;
+  // The time of the first change to names or attributes before each mark, until that is committed.
+  std::map<Mark, Duration> uncommitted_;
 };
 
 }  // namespace simclock::kernel
