@@ -1,13 +1,21 @@
-# A link that is turned before its program's first start runs the new program (open)
+# A link that was turned before its program's first start ran the new program
 
 **How it showed.** A process was to start at 2 s through a link. Before then, in mid-run, the link was pointed at another program. That one ran, in a
-process guest or a VM, and the run completed with another digest and no warning. Replacing the file behind the link fails the run, and a study notices both.
-Guests see only one version, but it is not the one whose checksum the run took as it began.
+process guest or a VM, and the run completed with another digest and no warning. So it was with a link to a folder, a library or an interpreter, and with a
+folder or a program that gave way to a link.
 
 **Found by:** a tester of [the fix for programs behind links](bug-program-behind-a-link-run-as-changed.md), model-run.
 
-**Cause.** `add_programs` holds the file at the true path to its checksum. The links on the way there are remembered only once a guest follows them.
+**Cause.** Workers held the file at the true path to its checksum. The links and folders on the way there were remembered only once a guest followed them.
 
-**Fix.** None was tried. Workers would have to be told those links' targets too.
+**Fix.** As a host joins, `ProgramWays` walks to each program and library whose checksum the run took, and notes each step's type, mode and target. Every
+epoch's workers get these as they get an earlier epoch's answers, and end rather than give another. The walk is kept for as long as the host stays connected,
+or the next epoch would accept a link to a copy of the program that lies among other data. A way that is made again as it was is no change.
 
-**Test.** `test_a_link_that_is_turned_before_its_program_starts_runs_no_other` is expected to fail, and passes if the link keeps its target.
+**Tests.** `test_a_link_that_is_turned_before_its_program_starts_runs_no_other`, and in tests/e2e/test_host_files.py
+`test_a_way_that_is_turned_before_its_program_starts_fails_the_run` and the two after it.
+
+**Not taken.** Putting the ways in the run's setup. That needs a new format, and would bar hosts that reach the same file by different ways. So a `resume`
+accepts another way to the very same programs and libraries, if no guest has followed the old one yet.
+
+**Cost.** A few hundred look-ups for each host and epoch. A `chmod` of a folder on the way now counts as a change before any guest has looked at it.

@@ -4,6 +4,8 @@
 // and the answers go into the host's log, where they are compared with those of other hosts and epochs.
 // They lie in memory that the worker shares with all its host processes, of which only one runs at a time.
 
+#include <sys/stat.h>
+
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -39,6 +41,10 @@ struct HostFileStatus {
   uint32_t mode = 0;
   int32_t error = 0;  // Why it is not there.
   uint64_t size = 0;  // 0 for a folder.
+
+  static HostFileStatus of(const struct stat& status) {
+    return {.mode = status.st_mode, .size = S_ISDIR(status.st_mode) ? 0 : static_cast<uint64_t>(status.st_size)};
+  }
 };
 
 // A digit for the kind, and then the path.

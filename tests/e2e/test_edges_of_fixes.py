@@ -58,7 +58,7 @@ def test_an_instruction_of_16_bytes_raises_sigsegv(simclock, kind, cpu):
     assert output_of(simclock, {"kind": kind, "cpu": cpu, "run": compile_c(simclock, OVERLONG_INSTRUCTION)}) == "11"
 
 
-@pytest.mark.parametrize("target", ["echo", pytest.param("true", marks=open_bug("only the old target is held"))])
+@pytest.mark.parametrize("target", ["echo", "true"])
 def test_a_link_that_is_turned_before_its_program_starts_runs_no_other(simclock, shared, target):
     for name in "echo", "true":
         shutil.copy(f"/bin/{name}", shared)

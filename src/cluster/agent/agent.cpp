@@ -216,6 +216,8 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
     joined.vote = while_reassuring(*channel, patience, folder, [&](Reassurer&) {
       claim_data_folder(data_folder_, use_);
       session.setup = run->join(join, setup_file);
+      const DiskWait waiting(folder);
+      session.ways = find_ways_to(session.setup->fingerprints);
       return run->vote();
     });
     take_in_sent_files(*channel, *session.setup, folder, patience);

@@ -3,6 +3,7 @@
 #include <memory>
 #include <stop_token>
 
+#include "cluster/agent/program_ways.h"
 #include "cluster/protocol/messages.h"
 #include "cluster/store/setup.h"
 #include "cluster/transport/address_book.h"
@@ -17,6 +18,7 @@ struct Session {
   HostId host = 0;
   AddressBook address_book;
   std::shared_ptr<const Setup> setup;
+  ProgramWays ways;     // As they were when it joined.
   uint64_t caller = 0;  // Its number among the run's Callers.
   std::stop_token hung_up;
 

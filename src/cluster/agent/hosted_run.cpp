@@ -16,17 +16,6 @@ namespace fs = std::filesystem;
 
 constexpr size_t kBulkThreads = 4;
 
-// Guests are held to these from the start, and their copies can be made early. 0 is for a file that no host can read.
-void add_programs(const Setup& setup, Fingerprints& files) {
-  for (const auto& [file, fingerprint] : setup.fingerprints) {
-    // Guests follow links themselves, so a worker knows a file only by its true path.
-    std::error_code gone;
-    if (const fs::path true_path = fs::canonical(file, gone); fingerprint != 0 && !gone) {
-      files.emplace(true_path, fingerprint);
-    }
-  }
-}
-
 }  // namespace
 
 HostedRun::Work::Work(const Assignment& assignment, FileStore& store, MailboxThread& janitor)
@@ -220,7 +209,6 @@ void HostedRun::carry_out(Work& work, Order& order) {
                  },
                  [&](Start& start) {
                    if (!work.runner) {
-                     add_programs(*work.assignment.session->setup, start.files_read);
                      work.runner.emplace(work.assignment, store_, work.bulk_copier, work.stocktaker, work.peers,
                                          std::move(start), store_.folder() / kScratchFolder / order.epoch.name());
                    } else if (!start.hold_at) {

@@ -38,6 +38,10 @@ struct OtherProgram : std::runtime_error {
 
 bool is_program_or_library(const std::string& file) { return read_part(file, 0, SELFMAG) == ELFMAG; }
 
+[[noreturn]] void refuse_program(const std::string& file) {
+  throw OtherProgram(fmt::format("its {} differs from the one that the run uses", file));
+}
+
 // A package may have been upgraded, or simclock built again, since the host joined. Data is left to the workers, since
 // a host needs only what its own guests read.
 void check_unchanged(const Setup& setup, Fingerprints files) {
@@ -48,12 +52,22 @@ void check_unchanged(const Setup& setup, Fingerprints files) {
     throw std::runtime_error(*difference);
   }
   std::erase_if(files, [](const auto& file) { return !is_program_or_library(file.first); });
-  files.insert(setup.fingerprints.begin(), setup.fingerprints.end());
   for (const auto& [file, fingerprint] : files) {
     if (fingerprint_of(file) != fingerprint) {
-      throw OtherProgram(fmt::format("its {} differs from the one that the run uses", file));
+      refuse_program(file);
     }
   }
+}
+
+// Guests are held to these from the start, and the programs' copies can be made early.
+ProgramWays require_programs(const Session& session) {
+  ProgramWays ways = session.ways;
+  for (const auto& [file, fingerprint] : session.setup->fingerprints) {
+    if (!ways.add(file, fingerprint)) {
+      refuse_program(file);
+    }
+  }
+  return ways;
 }
 
 // The first host makes the memory, and tells each of the others where it is.
@@ -95,6 +109,9 @@ engine::HostJob Runner::prepare_job() {
   // The programs may lie on another disk, which can hang too.
   const DiskWait waiting(store_.folder());
   check_unchanged(setup, start_.files_read);
+  ProgramWays ways = require_programs(*assignment_.session);
+  start_.files_read.merge(ways.files);
+  start_.answers_given.merge(ways.answers);
   engine::HostJob job{.scenario = setup.scenario,
                       .plan = start_.plan,
                       .host = assignment_.session->host,

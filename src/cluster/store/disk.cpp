@@ -24,12 +24,6 @@ namespace fs = std::filesystem;
 
 bool is_absence(int error) { return error == ENOENT || error == ENOTDIR; }
 
-// Asking again would give the same answer.
-bool is_refusal(int error) {
-  return is_absence(error) || error == EACCES || error == EPERM || error == ELOOP || error == ENAMETOOLONG ||
-         error == EISDIR || error == ESRCH || error == ENODEV || error == EOPNOTSUPP;
-}
-
 bool is_bad_medium(int error) { return error == EIO || error == EBADMSG || error == EUCLEAN; }
 
 // The device was unplugged, or the file system's server is gone.
@@ -73,6 +67,11 @@ uint64_t fingerprint_of_readable(const fs::path& file) {
 }
 
 }  // namespace
+
+bool is_refusal(int error) {
+  return is_absence(error) || error == EACCES || error == EPERM || error == ELOOP || error == ENAMETOOLONG ||
+         error == EISDIR || error == ESRCH || error == ENODEV || error == EOPNOTSUPP;
+}
 
 bool is_fault_of_disk(const std::exception& error) {
   const auto* failure = dynamic_cast<const std::system_error*>(&error);

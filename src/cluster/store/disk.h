@@ -34,6 +34,9 @@ class SpoiltCopy : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// Given an errno: whether asking again would give the same answer.
+bool is_refusal(int error);
+
 // Whether a disk has failed or filled, or files were taken from it. Another host need not fare the same.
 bool is_fault_of_disk(const std::exception& error);
 

@@ -108,7 +108,7 @@ guest::HostFileStatus HostPath::look_up() const {
   if (!shows(status.st_mode) || (!bundled_ && S_ISDIR(status.st_mode) && holds_agents_runs(path_, status.st_mode))) {
     return {.error = ENOENT};
   }
-  return {.mode = status.st_mode, .size = S_ISDIR(status.st_mode) ? 0 : static_cast<uint64_t>(status.st_size)};
+  return guest::HostFileStatus::of(status);
 }
 
 Result<HostPath::Facts> HostPath::facts() const {

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "cluster/protocol/ledger.h"
+
+namespace simclock::cluster {
+
+// How this host's paths lead to the run's programs and libraries. Guests follow links themselves, one name at a time,
+// so a checksum holds them to a file only if each link and folder on the way to it is held too.
+struct ProgramWays {
+  Fingerprints files;    // By true path.
+  Fingerprints answers;  // The hash of what each step's look-up and link give, by guest::question_about.
+
+  // Returns false, and adds nothing, unless `file` now leads to that version. Of each step, it keeps the first answer.
+  bool add(const std::string& file, uint64_t fingerprint);
+};
+
+// Leaves out those that this host lacks just now.
+ProgramWays find_ways_to(const Fingerprints& programs);
+
+}  // namespace simclock::cluster
