@@ -17,5 +17,5 @@ use is a miss. Fences wait for those and for non-temporal stores. `mfence` and `
 **Cost.** Digests change for programs that use these. One flush that is timed by itself shows its loop's average.
 
 **Tries at breaking:** by a review of the fix, model-run. Fences after stores, and non-temporal stores over whole pages, were within 1.7 times of a
-busy host's times, in a process guest and in a VM. Storing to and flushing a whole page was 2.3 times too quick. Two relatives are still nearly free:
+busy host's times, in a process guest and in a VM. Storing to and flushing a whole page was 2.3 times too quick. Two relatives were still nearly free, and [were mended later](bug-waits-for-memory-were-free.md):
 a store with `clwb` and `sfence` (under 1 ns for 227), and a non-temporal store before a locked instruction (4 ns for 197).

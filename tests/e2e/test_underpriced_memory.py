@@ -19,18 +19,11 @@ def seconds_of(simclock, body, *flags):
 @pytest.mark.parametrize(
     "work, native_ns",
     [
-        pytest.param(
-            "*(volatile int*)line = round; _mm_clwb(line); _mm_sfence()",
-            227,
-            marks=open_bug("nothing waits for clwb", run=HAS_CLWB),
-            id="clwb",
-        ),
-        pytest.param(
-            "_mm_stream_si32(line, round); __sync_fetch_and_add(lock, 1)",
-            197,
-            marks=open_bug("a locked instruction does not wait for non-temporal stores"),
-            id="locked",
-        ),
+        *([("*(volatile int*)line = round; _mm_clwb(line); _mm_sfence()", 227)] if HAS_CLWB else []),
+        ("_mm_stream_si32(line, round); __sync_fetch_and_add(lock, 1)", 197),
+        ("_mm_stream_si32(line, round); __atomic_exchange_n(lock, 1, __ATOMIC_SEQ_CST)", 154),
+        ("_mm_stream_si32(line, round); _mm_sfence()", 133),
+        ("_mm_maskmoveu_si128(_mm_set1_epi8(1), _mm_set1_epi8(-1), (char*)line); _mm_sfence()", 147),
     ],
 )
 def test_waiting_for_a_store_to_reach_memory_takes_about_its_native_time(simclock, work, native_ns):

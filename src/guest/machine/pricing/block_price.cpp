@@ -5,6 +5,9 @@
 namespace simclock::machine {
 namespace {
 
+// Samples correct it to the profile's. Without it, a loop of such waits could end before the first of them was taken.
+constexpr int32_t kUsualWaitForMemory = 512 * kWorkPerCycle;
+
 // The usual share of mispredictions, times their cost.
 int32_t likely_miss_of(Operation::Branch branch) {
   switch (branch) {
@@ -27,6 +30,10 @@ void BlockPrice::add(const Operation& operation) {
   ++count_;
   issued_ += operation.issue;
   likely_misses_ += likely_miss_of(operation.branch);
+  if (operation.traffic != Operation::Traffic::kNone) {
+    likely_misses_ += has_line_on_its_way_ && operation.is_fence() ? kUsualWaitForMemory : 0;
+    has_line_on_its_way_ = !operation.is_fence();
+  }
 }
 
 // A block's first loads overlap with the blocks before it, and about half of the rest of its chain with those after.

@@ -23,6 +23,7 @@ class BlockPrice {
   int32_t issued_ = 0;
   int32_t longest_chain_ = 0;
   int32_t likely_misses_ = 0;
+  bool has_line_on_its_way_ = false;  // To memory, since the last fence.
 };
 
 // What a `rep` string instruction adds to its block's price. Copying and filling go by whole cache lines, comparing

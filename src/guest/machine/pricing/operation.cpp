@@ -171,19 +171,29 @@ Operation::Branch branch_of(const ZydisDecodedInstruction& instruction, const Zy
   }
 }
 
-Operation::Traffic traffic_of(const ZydisDecodedInstruction& instruction, bool stores) {
+Operation::Traffic traffic_of(const ZydisDecodedInstruction& instruction, bool stores, bool is_locked) {
   using Traffic = Operation::Traffic;
   switch (instruction.mnemonic) {
     case ZYDIS_MNEMONIC_CLFLUSH:
     case ZYDIS_MNEMONIC_CLFLUSHOPT:
       return Traffic::kFlush;
+    case ZYDIS_MNEMONIC_CLWB:
+      return Traffic::kWriteBack;
+    case ZYDIS_MNEMONIC_MASKMOVQ:
+    case ZYDIS_MNEMONIC_MASKMOVDQU:
+    case ZYDIS_MNEMONIC_VMASKMOVDQU:
+    case ZYDIS_MNEMONIC_MOVDIRI:
+    case ZYDIS_MNEMONIC_MOVDIR64B:
+      return Traffic::kStreamingStore;
     case ZYDIS_MNEMONIC_SFENCE:
       return Traffic::kStoreFence;
     case ZYDIS_MNEMONIC_MFENCE:
       return Traffic::kFullFence;
     default:
       const std::string_view name = ZydisMnemonicGetString(instruction.mnemonic);
-      return stores && name.find("movnt") != name.npos ? Traffic::kStreamingStore : Traffic::kNone;
+      return is_locked                                   ? Traffic::kStoreFence
+             : stores && name.find("movnt") != name.npos ? Traffic::kStreamingStore
+                                                         : Traffic::kNone;
   }
 }
 
@@ -224,7 +234,7 @@ Operation Operation::of(const ZydisDecodedInstruction& instruction, const ZydisD
   const bool is_scarce = operation.stores || operation.branch != Branch::kNone;
   timing.issue = std::max(timing.issue, is_scarce ? kStoreOrBranchIssue : 0);
   operation.issue = static_cast<int32_t>(timing.issue * kWorkPerCycle);
-  operation.traffic = traffic_of(instruction, operation.stores);
+  operation.traffic = traffic_of(instruction, operation.stores, is_locked);
   if (operation.traffic == Traffic::kStreamingStore) {
     operation.issue = static_cast<int32_t>(operands[0].size / 8 * kWorkPerStreamedByte);
   }

@@ -38,9 +38,11 @@ class ReadyTimes {
 struct Operation {
   enum class Branch : uint8_t { kNone, kDirect, kConditional, kIndirect, kReturn };
   // What it has to do with lines that leave the caches for memory.
-  enum class Traffic : uint8_t { kNone, kFlush, kStreamingStore, kStoreFence, kFullFence };
+  enum class Traffic : uint8_t { kNone, kFlush, kWriteBack, kStreamingStore, kStoreFence, kFullFence };
 
   static Operation of(const ZydisDecodedInstruction& instruction, const ZydisDecodedOperand* operands);
+
+  [[nodiscard]] bool is_fence() const { return traffic == Traffic::kStoreFence || traffic == Traffic::kFullFence; }
 
   static constexpr int32_t kLoadLatency = 4 * kWorkPerCycle;
 

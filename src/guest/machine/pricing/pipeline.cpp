@@ -28,7 +28,7 @@ void Pipeline::add(uint64_t address, const Operation& operation, std::span<const
     end_block(address);
   }
   run_.issued += time_to_fetch(address);
-  if (operation.traffic == Traffic::kStoreFence || operation.traffic == Traffic::kFullFence) {
+  if (operation.is_fence()) {
     run_.issued = std::max({run_.issued, run_.fenced, operation.traffic == Traffic::kFullFence ? run_.retired : 0});
   }
   int32_t& oldest = run_.retirements[run_.count++ % kReorderBuffer];
@@ -37,8 +37,8 @@ void Pipeline::add(uint64_t address, const Operation& operation, std::span<const
   int32_t begun = std::max(run_.issued, run_.ready.latest_of(operation.inputs));
   const int32_t addressed = std::max(run_.issued, run_.ready.latest_of(operation.address_inputs));
   for (const Access& access : accesses) {
-    if (operation.traffic == Traffic::kFlush) {
-      flush(access.address, addressed);
+    if (operation.traffic == Traffic::kFlush || operation.traffic == Traffic::kWriteBack) {
+      flush(access.address, addressed, operation.traffic == Traffic::kFlush);
       continue;
     }
     const int32_t loaded =
@@ -108,7 +108,7 @@ void Pipeline::wait_for_stream(CacheLevel source) {
 Pipeline::Flush& Pipeline::flush_of(uint64_t address) { return run_.flushes[line_at(address) % run_.flushes.size()]; }
 
 // Flushes of different lines overlap, but each takes its turn at its own line. A clean one has only half the way to go.
-void Pipeline::flush(uint64_t address, int32_t begun) {
+void Pipeline::flush(uint64_t address, int32_t begun, bool evicts) {
   const uint32_t line = line_at(address);
   const bool is_dirty = std::ranges::any_of(run_.stores, [&](const Store& store) {
     return store.word / (kLineBytes / sizeof(uint64_t)) == word_at(address) / (kLineBytes / sizeof(uint64_t));
@@ -117,7 +117,7 @@ void Pipeline::flush(uint64_t address, int32_t begun) {
   if (last.line == line) {
     run_.issued = begun = std::max(begun, last.settled);
   }
-  last = {.line = line, .settled = begun + bounded(prices_.memory) / (is_dirty ? 1 : 2), .is_out = true};
+  last = {.line = line, .settled = begun + bounded(prices_.memory) / (is_dirty ? 1 : 2), .is_out = evicts};
   run_.fenced = std::max(run_.fenced, last.settled);
 }
 

@@ -78,7 +78,7 @@ class Pipeline {
   int32_t time_to_fetch(uint64_t address);
   void wait_for_stream(CacheLevel source);
   int32_t loaded_at(uint64_t instruction, uint64_t address, int32_t begun);
-  void flush(uint64_t address, int32_t begun);
+  void flush(uint64_t address, int32_t begun, bool evicts);
   int32_t refetched_at(uint64_t address, int32_t begun);
   Flush& flush_of(uint64_t address);
   Store& store_to(uint64_t address) { return run_.stores[address / sizeof(uint64_t) % run_.stores.size()]; }
