@@ -1,12 +1,10 @@
 # A program can tell that it was translated
 
-This is open, and no fix was tried.
+This is open. [The flags and `ret N`](bug-translated-code-changed-flags.md) are mended.
 
 **How it shows.** In a process guest:
 
-- A fault's handler sees the carry flag clear, if the code there is about to set all the flags.
 - `fnstenv` gives zero as the address of the last x87 instruction.
-- `ret 8` overwrites the word that it pops.
 - Under `cpu: free`, a program that reads its own code sees a rewritten call site.
 - Under `cpu: measured`, `rdrand` gives the host's answers in 40 pages of generated code, though not in four.
 
@@ -16,5 +14,5 @@ In a VM, `fnstenv` gives a translation's address, the code after a far return ta
 
 **Cause.** Each is a short cut in translating or rewriting code, which the manual describes.
 
-**Tests.** `test_translation_shows.py`, as expected failures. The first four check their answers natively, and the VM's programs were run natively by hand.
+**Tests.** `test_translation_shows.py`, as expected failures. The first two check their answers natively, and the VM's programs were run natively by hand.
 A VM's hardware watchpoints, which never fire, have no test.

@@ -18,6 +18,22 @@ int main(void) {
   sigaction(SIGSEGV, &(struct sigaction){.sa_sigaction = on_fault, .sa_flags = SA_SIGINFO}, 0);
   asm volatile("stc; jmp 1f; 1: mov 0, %%eax; cmp %%eax, %%eax" : : : "eax", "cc");
 }"""
+FLAGS_AT_A_SIGNAL = """
+extern char head[];
+static void on_alarm(int number, siginfo_t* info, void* context) {
+  static int seen;
+  const greg_t* registers = ((ucontext_t*)context)->uc_mcontext.gregs;
+  const int carry = registers[REG_EFL] & 1;
+  if (registers[REG_RIP] == (long)head && (!carry || ++seen == 5)) {
+    dprintf(1, "%d", carry);
+    _exit(0);
+  }
+}
+int main(void) {
+  sigaction(SIGALRM, &(struct sigaction){.sa_sigaction = on_alarm, .sa_flags = SA_SIGINFO}, 0);
+  setitimer(ITIMER_REAL, &(struct itimerval){{0, 200}, {0, 200}}, 0);
+  asm volatile("stc; jmp head; head: add $1, %%rax; stc; jmp head" : : : "rax", "cc");
+}"""
 LAST_X87_ADDRESS = """
 int main(void) {
   unsigned state[7];
@@ -45,9 +61,7 @@ def case(source, cpu, reason, name):
 @pytest.mark.parametrize(
     "source, cpu",
     [
-        case(FLAGS_AT_A_FAULT, "modelled", "flags that are about to be set are not kept", "flags at a fault"),
         case(LAST_X87_ADDRESS, "modelled", "it is given as zero", "last x87 address"),
-        case(POPPED_WORD, "modelled", "ret N leaves the return address there", "popped word"),
         case(OWN_CALL_SITE, "free", "it is rewritten in place", "own call site"),
     ],
 )
@@ -55,6 +69,19 @@ def test_a_program_sees_what_it_would_natively(simclock, source, cpu):
     program = compile_c(simclock, HEADERS + source)
     check_natively(program, "1")
     assert output_of(simclock, {"run": program, "cpu": cpu}) == "1"
+
+
+@pytest.mark.usefixtures("vm_kernel")
+@pytest.mark.parametrize("kind", ["process", "vm"])
+@pytest.mark.parametrize(
+    "source",
+    [FLAGS_AT_A_FAULT, FLAGS_AT_A_SIGNAL, POPPED_WORD],
+    ids=["flags at a fault", "flags at a signal", "popped word"],
+)
+def test_translations_leave_flags_and_the_stack_alone(simclock, source, kind):
+    program = compile_c(simclock, HEADERS + source)
+    check_natively(program, "1")
+    assert output_of(simclock, {"kind": kind, "run": program}) == "1"
 
 
 @pytest.mark.parametrize("pages", [4, pytest.param(40, marks=open_bug("only the first 16 pages are looked at"))])

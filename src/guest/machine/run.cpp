@@ -15,7 +15,6 @@
 #include "guest/machine/telltales/sites.h"
 #include "guest/machine/telltales/telltale.h"
 #include "guest/machine/telltales/vsyscall.h"
-#include "guest/machine/translation/basic_block.h"
 #include "guest/machine/translation/metered_run.h"
 #include "guest/machine/user_memory.h"
 
@@ -47,12 +46,9 @@ Bytes code_at(uint64_t address) {
 }
 
 // The host's details depend on its other mappings and on which pages are resident, so ours come from the table.
-Stop describe_fault(const AddressSpace& space, Registers& registers, const CaughtSignal& caught) {
+Stop describe_fault(const AddressSpace& space, const CaughtSignal& caught) {
   constexpr uint64_t kPresent = 0x01, kWriteUserOrFetch = 0x16;
   Stop stop{Stop::Kind::kFault, caught.signal, caught.code, caught.address, caught.error, caught.trap};
-  if (caught.signal != SIGTRAP) {
-    translation::clear_ignored_flags(space, registers);
-  }
   if (caught.trap == kPageTrap) {
     const Region* region = space.regions().find(caught.address);
     stop.error &= kWriteUserOrFetch;
@@ -190,7 +186,7 @@ std::optional<Stop> Machine::run_on(translation::MeteredRun& run, AddressSpace& 
     context.registers.rip = *displaced;
     return std::nullopt;
   }
-  return describe_fault(space, context.registers, run.fault());
+  return describe_fault(space, run.fault());
 }
 
 [[gnu::always_inline]] inline std::optional<Stop> Machine::handle_exit(AddressSpace& space, Context& context,
@@ -280,7 +276,7 @@ std::optional<Stop> Machine::handle_fault(AddressSpace& space, Context& context)
   }
   const bool bad_instruction = caught.signal == SIGILL || caught.trap == kProtectionTrap;
   if (!bad_instruction || space.regions().find(registers.rip) == nullptr) {
-    return describe_fault(space, registers, caught);
+    return describe_fault(space, caught);
   }
   if (const std::optional<uint64_t> displaced = find_displaced_instruction(space, registers.rip)) {
     registers.rip = *displaced;
@@ -288,7 +284,7 @@ std::optional<Stop> Machine::handle_fault(AddressSpace& space, Context& context)
   }
   const std::optional<Decoded> telltale = decode_telltale(code_at(registers.rip));
   if (!telltale) {
-    return describe_fault(space, registers, caught);
+    return describe_fault(space, caught);
   }
   if (telltale_of(telltale->instruction) == Telltale::kRdtsc && telltale->instruction.length == kRdtscSize &&
       options_.rewrite_calls && space.count_trap(registers.rip)) {

@@ -6,7 +6,6 @@
 #include "guest/machine/cpu_model.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/telltales/telltale.h"
-#include "guest/machine/translation/basic_block.h"
 #include "guest/machine/translation/meter.h"
 #include "guest/machine/translation/served.h"
 #include "guest/machine/user_memory.h"
@@ -63,7 +62,7 @@ Status save_legacy_state(const Context& context, const Decoded& fxsave) {
 }
 
 // The instruction is run again once the page has come.
-std::optional<Stop> wait_for_area(const AddressSpace& space, Registers& registers, const Decoded& save) {
+std::optional<Stop> wait_for_area(const Registers& registers, const Decoded& save) {
   const size_t size = telltale_of(save.instruction) == Telltale::kFxsave ? offsetof(VectorState, reserved)
                       : (registers.rax & VectorState::kAvx) == 0         ? offsetof(VectorState, ymm_high)
                                                                          : sizeof(VectorState);
@@ -73,7 +72,6 @@ std::optional<Stop> wait_for_area(const AddressSpace& space, Registers& register
     return std::nullopt;
   }
   const CaughtSignal fault = translation::page_fault(*awaited, PageAccess::kStore);
-  translation::clear_ignored_flags(space, registers);
   return Stop{Stop::Kind::kFault, fault.signal, fault.code, fault.address, fault.error, fault.trap, true};
 }
 
@@ -116,7 +114,7 @@ std::optional<Stop> Machine::answer_telltale(const AddressSpace& space, Context&
       break;
     case Telltale::kXsave:
     case Telltale::kFxsave:
-      if (const auto wait = wait_for_area(space, registers, telltale)) {
+      if (const auto wait = wait_for_area(registers, telltale)) {
         return wait;
       }
       if (!(kind == Telltale::kXsave ? save_vector_state : save_legacy_state)(context, telltale)) {

@@ -9,7 +9,6 @@
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/pricing/block_price.h"
 #include "guest/machine/telltales/telltale.h"
-#include "guest/machine/translation/operands.h"
 #include "guest/machine/user_memory.h"
 
 namespace simclock::machine::translation {
@@ -111,16 +110,6 @@ bool BasicBlock::decode(const AddressSpace& space, uint64_t address, size_t most
   }
   price = total.total();
   return true;
-}
-
-bool BasicBlock::ignores_flags() const {
-  return translation::ignores_flags({instructions.data(), instructions.size()});
-}
-
-void clear_ignored_flags(const AddressSpace& space, Registers& registers) {
-  if (BasicBlock block; block.decode(space, registers.rip) && block.ignores_flags()) {
-    registers.rflags &= ~kStatusFlags;
-  }
 }
 
 std::optional<Decoded> decode_again(const AddressSpace& space, uint64_t address) {

@@ -27,8 +27,6 @@ struct BasicBlock {
 
   // The bytes that it follows from. They include those of an instruction that was left to the next block.
   [[nodiscard]] Range range() const { return {instructions.front().address, examined_end}; }
-  // Whether it sets every status flag before it reads that flag. They are then free to use on the way in.
-  [[nodiscard]] bool ignores_flags() const;
 
   boost::container::static_vector<GuestInstruction, kLongest> instructions;
   uint64_t examined_end = 0;
@@ -41,10 +39,6 @@ struct BasicBlock {
 inline bool ends_blocks_at_stores(const Region& region) {
   return region.shared || (region.protection & PROT_WRITE) != 0;
 }
-
-// For a thread that has stopped where a signal's frame may show them: zeroes the status flags if the block at `rip`
-// ignores them. A translation may have used them, and whether one did must not show.
-void clear_ignored_flags(const AddressSpace& space, Registers& registers);
 
 // Nothing if the bytes there are no instruction. They must have been fetched before.
 std::optional<Decoded> decode_again(const AddressSpace& space, uint64_t address);

@@ -235,27 +235,7 @@ void Emitter::add_to_count(int32_t addend) {
   }
 }
 
-void Emitter::add_to_count_setting_flags(int32_t addend) {
-  CodeWriter& a = assembler;
-  if ((given_ & kR11Given) != 0) {
-    addend != 0 ? a.add(at(meter.count), addend) : a.cmp(at(meter.count), 0);
-  } else {
-    addend != 0 ? a.add(r11, addend) : a.test(r11, r11);
-  }
-}
-
-CodeAddress Emitter::add_exact_check(const TranslatedBlock& block, CodeAddress go_on) {
-  CodeWriter& a = assembler;
-  const CodeAddress start = translations_.cold_end;
-  const Elsewhere cold(translations_.cold_end);
-  const int32_t limit = kMostPending - block.pending;
-  (given_ & kR11Given) != 0 ? a.cmp(at(meter.count), limit) : a.cmp(r11, limit);
-  a.jump_if(x86::CondCode::kL, go_on);
-  add_departure({.target = block.offset, .pending = block.pending, .may_stop = true, .flags_are_ignored = true});
-  return start;
-}
-
-void Emitter::add_check_keeping_flags(const TranslatedBlock& block) {
+void Emitter::add_budget_check(const TranslatedBlock& block) {
   CodeWriter& a = assembler;
   const bool r10_is_free = (given_ & kR10Given) == 0;
   const auto restore = [&] { r10_is_free ? void(a.mov(rcx, r10)) : restore_rcx(a); };
@@ -263,10 +243,7 @@ void Emitter::add_check_keeping_flags(const TranslatedBlock& block) {
   {
     const Elsewhere cold(translations_.cold_end);
     restore();
-    add_departure({.target = block.offset,
-                   .pending = block.pending,
-                   .may_stop = true,
-                   .flags_are_needed = !module_->is_changeable});
+    add_departure({.target = block.offset, .pending = block.pending, .may_stop = true});
   }
   r10_is_free ? void(a.mov(r10, rcx)) : spill_rcx(a);
   const bool in_memory = (given_ & kR11Given) != 0;
@@ -287,30 +264,9 @@ void Emitter::add_edge(const Edge& edge, TranslatedBlock& to) {
   if (follows) {
     to.pending = edge.may_stop || edge.pending > kMostPending ? 0 : edge.pending;
   }
-  const int32_t addend = edge.pending - to.pending;
-  const bool wants_flags = edge.may_stop || (addend != 0 && (given_ & kR11Given) != 0);
-  if (!wants_flags || !to.ignores_flags) {
-    add_to_count(addend);
-    if (edge.may_stop) {
-      add_check_keeping_flags(to);
-    }
-  } else {
-    const CodeAddress door_end = here() + kJumpBytes;
-    add_door(to,
-             {.target = edge.target,
-              .site = door_end,
-              .pending = edge.pending,
-              .kind = Departure::Kind::kEdge,
-              .may_stop = edge.may_stop},
-             false);
-    add_to_count_setting_flags(addend);
-    if (edge.may_stop && follows) {
-      a.jump_if(x86::CondCode::kNS, add_exact_check(to, here() + kConditionalJumpBytes));
-    } else if (edge.may_stop) {
-      a.js(Imm(to.code));
-      a.jump(add_exact_check(to, to.code));
-      return;
-    }
+  add_to_count(edge.pending - to.pending);
+  if (edge.may_stop) {
+    add_budget_check(to);
   }
   if (!follows) {
     a.jmp(Imm(to.code));

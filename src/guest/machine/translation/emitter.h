@@ -25,7 +25,7 @@ struct Call {
 };
 
 // Writes the pieces that translations are made of, at the end of a lane. Each leaves the guest's registers, flags
-// and memory as its own code would, but for flags that the guest is about to set.
+// and memory as its own code would.
 //
 // The guest's stack holds its own return addresses. So that the CPU can still pair calls with returns, ours are kept in
 // a table and put on the stack only for the instant of the `call` or `ret`.
@@ -108,10 +108,7 @@ class Emitter {
   void add_return_landing(int64_t offset, CodeAddress noted_at);
   void add_match(int64_t offset, CodeAddress miss);
   void add_to_count(int32_t addend);
-  void add_to_count_setting_flags(int32_t addend);
-  // Returns cold code for a count that is not negative: it stops if the budget is really used up.
-  CodeAddress add_exact_check(const TranslatedBlock& block, CodeAddress go_on);
-  void add_check_keeping_flags(const TranslatedBlock& block);
+  void add_budget_check(const TranslatedBlock& block);
 
   Translations& translations_;
   const Module* module_;

@@ -23,39 +23,6 @@ uint8_t number_of(ZydisRegister name) {
 
 uint16_t bit_of(ZydisRegister name) { return number_of(name) == kNoRegister ? 0 : 1 << number_of(name); }
 
-// Others leave some flags undefined, and some CPUs then leave those as they were. One that sets only
-// some, as `inc` does, will not do either: a fault after it would show the rest as a translation had left them.
-uint16_t flags_surely_set(ZydisMnemonic mnemonic) {
-  switch (mnemonic) {
-    case ZYDIS_MNEMONIC_ADD:
-    case ZYDIS_MNEMONIC_ADC:
-    case ZYDIS_MNEMONIC_SUB:
-    case ZYDIS_MNEMONIC_SBB:
-    case ZYDIS_MNEMONIC_CMP:
-    case ZYDIS_MNEMONIC_NEG:
-    case ZYDIS_MNEMONIC_AND:
-    case ZYDIS_MNEMONIC_OR:
-    case ZYDIS_MNEMONIC_XOR:
-    case ZYDIS_MNEMONIC_TEST:
-    case ZYDIS_MNEMONIC_XADD:
-    case ZYDIS_MNEMONIC_CMPXCHG:
-    case ZYDIS_MNEMONIC_POPCNT:
-    case ZYDIS_MNEMONIC_PTEST:
-    case ZYDIS_MNEMONIC_VPTEST:
-    case ZYDIS_MNEMONIC_COMISS:
-    case ZYDIS_MNEMONIC_COMISD:
-    case ZYDIS_MNEMONIC_UCOMISS:
-    case ZYDIS_MNEMONIC_UCOMISD:
-    case ZYDIS_MNEMONIC_VCOMISS:
-    case ZYDIS_MNEMONIC_VCOMISD:
-    case ZYDIS_MNEMONIC_VUCOMISS:
-    case ZYDIS_MNEMONIC_VUCOMISD:
-      return kStatusFlags;
-    default:
-      return 0;
-  }
-}
-
 Kind kind_of(const Decoded& decoded) {
   const ZydisDecodedInstruction& instruction = decoded.instruction;
   if (is_served(decoded)) {
@@ -163,8 +130,6 @@ void describe(GuestInstruction& result, const Decoded& decoded) {
   result.size = instruction.length;
   result.kind = kind_of(decoded);
   result.operation = Operation::of(instruction, decoded.operands.data());
-  result.flags_read = instruction.cpu_flags != nullptr ? instruction.cpu_flags->tested & kStatusFlags : 0;
-  result.flags_set = flags_surely_set(instruction.mnemonic);
   const Telltale telltale = telltale_of(instruction);
   result.is_free = telltale == Telltale::kRdtsc || telltale == Telltale::kRdtscp;
   result.pointer.narrow = instruction.address_width == 32;

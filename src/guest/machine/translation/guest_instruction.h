@@ -9,8 +9,6 @@
 
 namespace simclock::machine::translation {
 
-inline constexpr uint64_t kStatusFlags = 0x8d5;
-
 // General registers go by the CPU's numbers for them.
 inline constexpr uint8_t kNoRegister = 0xff;
 
@@ -67,8 +65,6 @@ struct GuestInstruction {
   Pointer pointer;
   int32_t distance = 0;  // Or a pointer's displacement, or the bytes that a return pops.
   uint16_t registers = 0;
-  uint16_t flags_read = 0;
-  uint16_t flags_set = 0;  // Whatever they were before, on every CPU.
   // For a string: the bytes in an element, or 0 if it compares.
   uint8_t copied_bytes = 0;
   // For a rip-relative operand: where its ModRM byte is, and the prefix that could extend a base register, or its

@@ -132,7 +132,7 @@ MeteredRun::Next MeteredRun::on_arrival(const Departure& departure, uint32_t num
     return end_step();
   }
   if (departure.may_stop && meter.count >= kMostPending && meter.count != meter.count_at_free_lookup) {
-    return stop(departure);
+    return end(End::kBudgetUsed);
   }
   if ((departure.kind == Kind::kEdge || departure.kind == Kind::kCallee) && !make_room()) {
     Translator translator(*translations_, *translations_->running_code, space_,
@@ -145,16 +145,6 @@ MeteredRun::Next MeteredRun::on_arrival(const Departure& departure, uint32_t num
   return departure.kind == Kind::kJumpMiss   ? arrive(kByJump)
          : departure.kind == Kind::kCallMiss ? arrive(kByCall)
                                              : arrive();
-}
-
-MeteredRun::Next MeteredRun::stop(const Departure& departure) {
-  bool ignores_flags = departure.flags_are_ignored;
-  if (BasicBlock block; !ignores_flags && !departure.flags_are_needed && block.decode(space_, registers_.rip)) {
-    ignores_flags = block.ignores_flags();
-  }
-  // As clear_ignored_flags would, which is too slow for every stop.
-  registers_.rflags &= ignores_flags ? ~kStatusFlags : ~uint64_t{0};
-  return end(End::kBudgetUsed);
 }
 
 MeteredRun::Next MeteredRun::begin_piece() {
@@ -183,7 +173,7 @@ MeteredRun::Next MeteredRun::end_piece() {
   if (stepping_) {
     return end_step();
   }
-  return meter.count >= kMostPending ? stop({}) : arrive();
+  return meter.count >= kMostPending ? end(End::kBudgetUsed) : arrive();
 }
 
 Work MeteredRun::price_of_copying(const Piece& piece, uint64_t width) {

@@ -49,8 +49,6 @@ class MeteredRun {
   Next start();
   Next on_departure();
   Next on_arrival(const Departure& departure, uint32_t number);
-  // At a stopping point, with the budget used up.
-  Next stop(const Departure& departure);
   Next begin_piece();
   Next end_piece();
   Work price_of_copying(const Piece& piece, uint64_t width);

@@ -55,17 +55,4 @@ asmjit::x86::Mem place_of_pointer(const GuestInstruction& branch, uint8_t base, 
   return place;
 }
 
-bool ignores_flags(std::span<const GuestInstruction> instructions) {
-  uint16_t unset = kStatusFlags;
-  for (const GuestInstruction& instruction : instructions) {
-    if ((instruction.flags_read & unset) != 0) {
-      return false;
-    }
-    if ((unset &= ~instruction.flags_set) == 0) {
-      return true;
-    }
-  }
-  return false;
-}
-
 }  // namespace simclock::machine::translation

@@ -5,7 +5,6 @@
 #include <asmjit/x86.h>
 
 #include <boost/container/static_vector.hpp>
-#include <span>
 
 #include "guest/machine/translation/guest_instruction.h"
 
@@ -20,8 +19,5 @@ boost::container::static_vector<uint8_t, kLongestInstruction> based_on(const Gue
 
 // Where an indirect branch reads its target. `base` and `displacement` stand in for a rip-relative address.
 asmjit::x86::Mem place_of_pointer(const GuestInstruction& branch, uint8_t base, int32_t displacement);
-
-// Whether they set every status flag before they read that flag.
-bool ignores_flags(std::span<const GuestInstruction> instructions);
 
 }  // namespace simclock::machine::translation

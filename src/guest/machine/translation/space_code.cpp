@@ -182,7 +182,7 @@ Module* SpaceCode::attach_file(const Region& region) {
   for (uint64_t key = mix64(*identity ^ fixed_base.value_or(0) ^ (is_faithful_ ? 1 : 0));; key = mix64(key + 1)) {
     Module*& module = translations_.file_modules[key];
     if (module == nullptr) {
-      module = &translations_.add_module(is_faithful_);
+      module = &translations_.add_module();
       module->size = region.range.size() - kLongestInstruction;
       module->fixed_base = fixed_base;
     }
@@ -199,7 +199,7 @@ Module& SpaceCode::window_at(uint64_t address) {
       return *translations_.modules[attachment.module];
     }
   }
-  Module& module = translations_.add_module(is_faithful_);
+  Module& module = translations_.add_module();
   module.is_changeable = true;
   module.size = kWindowBytes;
   module.fixed_base = base;

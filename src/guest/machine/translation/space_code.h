@@ -35,6 +35,7 @@ class SpaceCode {
 
   SpaceCode(Translations& translations, const AddressSpace& space);
 
+  // For a guest that mostly runs in place, and must not be able to tell.
   [[nodiscard]] bool is_faithful() const { return is_faithful_; }
   // Null if the address cannot be run.
   Module* module_at(uint64_t address);

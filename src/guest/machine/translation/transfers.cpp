@@ -137,7 +137,7 @@ void Emitter::add_call_to_r10(const Call& call, Mode mode) {
   add_return_landing(call.return_offset, noted_at);
 }
 
-// One that pops arguments returns from the place of the last, which is left holding the return address.
+// One that pops arguments looks its target up, since our own `ret` would have to overwrite the last of them.
 void Emitter::add_return(const TranslatedBlock& block, const GuestInstruction& instruction, int32_t pending) {
   CodeWriter& a = assembler;
   const int32_t popped = instruction.distance & 0xffff;
@@ -147,8 +147,8 @@ void Emitter::add_return(const TranslatedBlock& block, const GuestInstruction& i
                .pending = block.pending,
                .has_spilt_rcx = true});
   a.mov(r10, x86::ptr(rsp));
-  if (block.mode != Mode::kLinked || (module_->is_faithful && popped != 0)) {
-    a.mov(x86::ptr(rsp, module_->is_faithful ? 0 : popped), r10);
+  if (block.mode != Mode::kLinked || popped != 0) {
+    a.mov(x86::ptr(rsp), r10);  // A stack that cannot be written faults in every mode alike.
     a.lea(rsp, x86::ptr(rsp, popped + 8));
     add_to_count(pending);
     a.jmp(Imm(block.mode == Mode::kLinked ? translations_.routines.look_up : translations_.routines.leave_computed));
@@ -156,10 +156,7 @@ void Emitter::add_return(const TranslatedBlock& block, const GuestInstruction& i
   }
   a.movzx(ecx, x86::sp);
   a.mov(ecx, entry_of(Translations::tables().returns, rcx, 8));
-  a.mov(x86::ptr(rsp, popped), rcx);
-  if (popped != 0) {
-    a.lea(rsp, x86::ptr(rsp, popped));
-  }
+  a.mov(x86::ptr(rsp), rcx);
   add_to_count(pending);
   a.ret();
 }

@@ -126,10 +126,9 @@ Lane& Translations::take_lane(size_t number) {
   return lane;
 }
 
-Module& Translations::add_module(bool is_faithful) {
-  Module* module = make<Module>(Module{.number = static_cast<uint16_t>(modules.size()),
-                                       .is_faithful = is_faithful,
-                                       .blocks = SharedMap<uint64_t, TranslatedBlock*>(&pool)});
+Module& Translations::add_module() {
+  Module* module = make<Module>(
+      Module{.number = static_cast<uint16_t>(modules.size()), .blocks = SharedMap<uint64_t, TranslatedBlock*>(&pool)});
   tables().bases[module->number] = {0, Tables::kAbsent};
   return *modules.emplace_back(module);
 }

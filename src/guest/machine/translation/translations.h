@@ -74,9 +74,6 @@ struct Departure {
   Kind kind = Kind::kArrival;
   Given given : 2 = kNoneGiven;
   bool may_stop : 1 = false;  // It stands for one of the guest's stopping points.
-  // The block there is known to ignore or to need the flags. If neither is set, it must be read.
-  bool flags_are_ignored : 1 = false;
-  bool flags_are_needed : 1 = false;
 };
 
 // A way into a block of changeable code, which is shut when the block is retired.
@@ -96,7 +93,6 @@ struct TranslatedBlock {
   uint16_t size = 0;
   Mode mode = Mode::kLinked;
   Given given = kNoneGiven;
-  bool ignores_flags = false;
   bool checks_itself = false;
   bool retired = false;
   // Only for changeable code.
@@ -115,8 +111,6 @@ struct Module {
 
   uint16_t number = 0;
   bool is_changeable = false;
-  // For guests that mostly run in place, and must not be able to tell: not even their dead stack differs.
-  bool is_faithful = false;
   uint32_t size = 0;
   std::optional<uint64_t> fixed_base;  // If it is the same for all that use it.
   SharedMap<uint64_t, TranslatedBlock*> blocks;
@@ -243,7 +237,7 @@ class Translations {
   }
   // With room for a block.
   Lane& take_lane(size_t number);
-  Module& add_module(bool is_faithful);
+  Module& add_module();
   [[nodiscard]] const FaultOrigin& origin_of(CodeAddress code) const;
   void add_landing(Lookup lookup, uint64_t target, CodeAddress landing);
 

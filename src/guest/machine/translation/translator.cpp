@@ -48,7 +48,6 @@ TranslatedBlock* Translator::describe(int64_t offset, Mode mode, Given given) {
   if (module_.is_changeable) {
     code_.watch(*block, decoded_.range());
   }
-  block->ignores_flags = !block->checks_itself && decoded_.ignores_flags();
   decoded_block_ = block;
   return module_.blocks[key] = block;
 }

@@ -209,7 +209,7 @@ class Batch {
         price.add(instruction.operation);
       }
     }
-    add_payment(offset, price.total(), machine::translation::ignores_flags(block.instructions));
+    add_payment(offset, price.total());
     for (size_t index = 0; index < earned.size(); ++index) {
       if (page_.is_observed != 0) {
         add_sighting(block.instructions[index]);
@@ -307,12 +307,7 @@ class Batch {
     a.restore(kRcx);
   }
 
-  void add_payment(uint64_t offset, Work price, bool may_change_flags) {
-    if (may_change_flags) {
-      a.sub(work_left(), price);
-      a.js(trap_later(SIMCLOCK_SITE_STOP, offset, price, 0));
-      return;
-    }
+  void add_payment(uint64_t offset, Work price) {
     a.keep(kRcx);
     a.mov(rcx, work_left());
     a.lea(rcx, x86::ptr(rcx, static_cast<int32_t>(-price)));
