@@ -9,10 +9,11 @@
 charged for such a wait: the loop's own price was so low that it ended before the first sample was due.
 
 **Fix.** `clwb` is a flush that leaves its line in the caches. Masked and direct stores are non-temporal, and a locked instruction waits as `sfence` does. A block's own
-price includes a usual wait for memory at each fence that follows such an instruction, which samples then correct.
+price includes 80 cycles for each fence that follows such an instruction, which brings the first sample nearer.
 
 **Test.** `test_waiting_for_a_store_to_reach_memory_takes_about_its_native_time`. All five cases failed before.
 
-**Failed try.** With the modelled core alone mended, the first loop of a program still took 0.3 ns a round, though later ones were right.
+**Failed tries.** With the modelled core alone mended, the first loop of a program still took 0.3 ns a round, though later ones were right. With 512 cycles in the
+block's price, `clflush; mfence` took 2.3 times its native time after a loop of bare flushes, whose large correction was still in force.
 
 **Cost.** Digests change for programs that use these.

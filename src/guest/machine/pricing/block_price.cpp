@@ -5,8 +5,9 @@
 namespace simclock::machine {
 namespace {
 
-// Samples correct it to the profile's. Without it, a loop of such waits could end before the first of them was taken.
-constexpr int32_t kUsualWaitForMemory = 512 * kWorkPerCycle;
+// Without it, a loop of such waits could end before the first sample. The whole wait would be too much, since it is
+// multiplied by the correction of whatever ran before. A full fence has this price anyway.
+constexpr int32_t kPartOfAWaitForMemory = 80 * kWorkPerCycle;
 
 // The usual share of mispredictions, times their cost.
 int32_t likely_miss_of(Operation::Branch branch) {
@@ -31,7 +32,8 @@ void BlockPrice::add(const Operation& operation) {
   issued_ += operation.issue;
   likely_misses_ += likely_miss_of(operation.branch);
   if (operation.traffic != Operation::Traffic::kNone) {
-    likely_misses_ += has_line_on_its_way_ && operation.is_fence() ? kUsualWaitForMemory : 0;
+    likely_misses_ +=
+        has_line_on_its_way_ && operation.traffic == Operation::Traffic::kStoreFence ? kPartOfAWaitForMemory : 0;
     has_line_on_its_way_ = !operation.is_fence();
   }
 }
