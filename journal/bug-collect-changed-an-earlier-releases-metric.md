@@ -6,9 +6,9 @@
 
 **Cause.** `collect` takes the metrics again, and the rules for unfinished lines have changed since.
 
-**Fix.** Where there is no `records/metrics.json`, the summary has the only copy, and its numbers stay. A warning gives each figure that today's rules would change.
+**Fix.** Where there is no `records/metrics.json`, and the segments are from before 0.4.0, the summary has the only copy, and its numbers stay. A warning gives each figure that today's rules would change.
 
-**Tests.** `test_collect_keeps_a_figure_that_an_earlier_release_took`, on a folder that is edited to look like one from 0.3.0.
+**Tests.** `test_collect_keeps_a_figure_that_an_earlier_release_took`, on a folder that 0.3.0 made.
 
 **Cost.** A figure that 0.3.0 took from a stump stays too. `collect` into a new folder gives today's.
 
@@ -16,8 +16,7 @@
 beside `1,250` all stayed, through a second `collect`, `resume`, the loss of `records/` and a study's `report`. Both releases then verified the folder. A run that 0.3.0
 interrupted, this release collected and 0.3.0 resumed was whole.
 
-One try broke it, and is open. A folder of this release that has lost `metrics.json` is taken for an old one. If its summary has a wrong figure too, `collect` keeps that,
-with a warning that gives the right one, and `verify` passes. `test_collect_mends_a_wrong_figure_although` is expected to fail.
+One try broke it, and has been mended: [a lost `metrics.json`](bug-lost-metrics-file-passed-verify.md).
 
-`logs` prints such a folder differently from 0.3.0, and rightly. 0.3.0 put a last line with no newline after all others, out of the order of time, and joined a line
+`logs` prints a folder of 0.3.0 differently from 0.3.0, and rightly. 0.3.0 put a last line with no newline after all others, out of the order of time, and joined a line
 across a kill (`k=12k=12`). The records are the same.

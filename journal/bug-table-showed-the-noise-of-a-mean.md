@@ -14,4 +14,8 @@ Rounding the figure itself was rejected: `collect` would then differ from each m
 **Cost.** Runs from 0.3.0 have no such file, so a new table of them has every digit of a mean.
 
 **Tries at breaking:** by a tester of the fix, model-run. Negative figures, 1e300, whole numbers past 2^53 and figures on both sides of a million came out right, and the
-same after `collect` and `report`. A sum that overflows is an empty cell, and so is its mean. A sum that cancels still shows its noise: 0.1, 0.2 and -0.3 give `5.55111512313e-17`.
+same after `collect` and `report`. A sum that overflows is an empty cell, and so is its mean. A sum that cancels still showed its noise: 0.1, 0.2 and -0.3 gave `5.55111512313e-17`.
+
+**Second fix.** `metrics.json` also has each sum and mean as it comes out when the numbers are added as decimals, with no rounding until the end, and the table
+rounds that. Rounding by the size of the terms was not taken, as it would lose a small term beside two large ones that cancel. The summary keeps the binary sum, so
+`collect` changes no saved figure. A run from 0.4.0 or 0.3.0 gets the better cell once it is collected. Test: `test_a_studys_table_shows_no_noise_of_a_sum_that_cancels`.

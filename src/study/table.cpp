@@ -43,16 +43,13 @@ std::string cell_for(const Json& value, std::optional<int> digits = std::nullopt
   return value.is_string() ? value.get<std::string>() : value.is_null() ? "" : value.dump();
 }
 
-// Adding leaves noise in the last digits. A large figure, such as a time since 1970, still keeps its microseconds.
-std::string rounded_cell_for(const Json& value) {
+// A mean may have no last digit, and 0.4.0 left noise there. A large figure, such as a time since 1970, still keeps its
+// microseconds.
+std::string rounded_cell_for(double figure) {
   constexpr int kDigits = 12;
   constexpr int kDecimals = 6;
-  if (!value.is_number_float()) {
-    return cell_for(value);
-  }
-  const double figure = value.get<double>();
   const std::string rounded = std::abs(figure) < std::pow(10, kDigits - kDecimals)
-                                  ? cell_for(value, kDigits)
+                                  ? cell_for(figure, kDigits)
                                   : fmt::format("{:.{}f}", figure, kDecimals);
   return cell_for(Json::parse(rounded));
 }
@@ -145,10 +142,12 @@ StudyTable tabulate(const Study& study, const fs::path& folder) {
     for (const auto& [name, place] : kColumns) {
       row.push_back(cell_for(summary[Json::json_pointer(place)], 6));
     }
-    const std::set<std::string> computed = records::computed_metrics(folder / study.name_of(point));
+    const auto computed = records::computed_metrics(folder / study.name_of(point));
     for (const std::string& metric : study.metrics) {
       const Json& figure = summary["metrics"][metric];
-      row.push_back(computed.contains(metric) ? rounded_cell_for(figure) : cell_for(figure));
+      const auto kept = computed.find(metric);
+      const bool is_computed = kept != computed.end() && figure == kept->second.figure;
+      row.push_back(is_computed ? rounded_cell_for(kept->second.as_decimals) : cell_for(figure));
     }
     row.push_back(std::to_string(count_missed_events(summary)));
     row.push_back(study.name_of(point));

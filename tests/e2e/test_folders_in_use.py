@@ -17,6 +17,7 @@ from harness import Run, signal_family, wait_for
 from test_cluster_guards import killed
 from test_disk_errors import await_saved, talkers
 from test_keeping_files import HELLO, SHADOW
+from test_released_results import RELEASED
 from test_secrets import start_cluster
 from test_studies import rows_of
 from test_whole_figures import shell
@@ -262,25 +263,52 @@ def test_verify_fails_a_summary_whose_metric_was_changed(simclock):
 
 
 def test_collect_keeps_a_figure_that_an_earlier_release_took(simclock):
-    metrics = {"v": {"match": "v=(.*)"}, "w": {"match": "w=(.*)"}}
-    guest = shell("echo w=1; printf v=5; exec sleep 9", expect="running")
-    run = simclock.run({"duration": "1s", "guests": {"g": guest}, "metrics": metrics})
-    # As 0.3.0 left it.
-    (run.dir / "records/metrics.json").unlink()
-    (run.dir / "summary.json").write_text(json.dumps({**run.summary, "metrics": {"v": 5, "w": 1}, "warnings": []}))
-    for _ in range(2):
-        simclock("collect", run.dir)
-        assert run.summary["metrics"] == {"v": 5, "w": 1} and "this release would give null" in run.warnings[0]
-        run.verify()
+    """0.3.0 ran `unfinished.yaml`, beside it, whose output ends in `v=5` with no newline."""
+    folder = shutil.copytree(RELEASED / "format-1-agents-3-commit-2857349/unfinished", simclock.folder / "old")
+    simclock("verify", folder)
+    for loses_records in False, False, True:
+        if loses_records:
+            shutil.rmtree(folder / "records")
+        simclock("collect", folder)
+        summary = json.loads((folder / "summary.json").read_text())
+        assert summary["metrics"] == {"v": 5, "w": 1} and "this release would give null" in summary["warnings"][0]
+        simclock("verify", folder)
 
 
-@pytest.mark.xfail(strict=True, reason="a folder that has lost metrics.json is taken for one from 0.3.0")
 def test_collect_mends_a_wrong_figure_although_the_kept_ones_are_lost(simclock):
     run = simclock.run({"duration": "1s", "guests": {"g": shell("echo v=1")}, "metrics": {"v": {"match": "v=(.*)"}}})
     (run.dir / "records/metrics.json").unlink()
     (run.dir / "summary.json").write_text(json.dumps({**run.summary, "metrics": {"v": 9}}))
     simclock("collect", run.dir)
     assert run.summary["metrics"] == {"v": 1}
+
+
+@pytest.mark.parametrize("figures", [{"v": 1}, {"v": 9}, {}, {"v": 1, "other": 2}])
+def test_verify_misses_the_kept_figures_until_collect_takes_them_again(simclock, figures):
+    run = simclock.run({"duration": "1s", "guests": {"g": shell("echo v=1")}, "metrics": {"v": {"match": "v=(.*)"}}})
+    (run.dir / "records/metrics.json").unlink()
+    stale = ["the metric v stays as it was first taken; this release would give 1"]
+    (run.dir / "summary.json").write_text(json.dumps({**run.summary, "metrics": figures, "warnings": stale}))
+    assert "metrics.json is missing" in simclock("verify", run.dir, status=1).stdout
+    simclock("collect", run.dir)
+    assert run.summary["metrics"] == {"v": 1} and not run.warnings
+    run.verify()
+
+
+def test_verify_misses_the_figures_that_0_4_0_kept(simclock):
+    folder = shutil.copytree(RELEASED / "format-1-agents-4/full", simclock.folder / "old")
+    (folder / "records/metrics.json").unlink()
+    assert "metrics.json is missing" in simclock("verify", folder, status=1).stdout
+
+
+def test_a_studys_table_shows_no_noise_of_a_sum_that_cancels(simclock):
+    cases = {"a": "0.1 0.2 -0.3", "b": "1e12 0.1 -1e12", "c": "1e300 -2.5e-300 -1e300", "d": "1e308 1e308"}
+    script = "; ".join(f"printf '{name}=%s\\n' {numbers}" for name, numbers in cases.items())
+    metrics = {name: {"match": f"{name}=(.*)", "reduce": "sum"} for name in cases}
+    metrics["mean"] = {"match": "b=(.*)", "reduce": "mean"}
+    study = simclock.run({"duration": "1s", "guests": {"g": shell(script)}, "metrics": metrics}, seeds="1")
+    (row,) = rows_of(study)
+    assert [row[name] for name in metrics] == ["0", "0.1", "-2.5e-300", "", "0.0333333333333"]
 
 
 def test_a_report_that_cannot_be_written_fails(simclock):

@@ -14,6 +14,7 @@ namespace simclock::cluster {
 namespace {
 
 constexpr size_t kMostListed = 5;
+constexpr const char* kStays = "stays as it was first taken; this release would give";
 
 std::string list_some(std::vector<std::string> items, const char* separator) {
   if (items.size() > kMostListed) {
@@ -135,14 +136,18 @@ void describe_metrics(Summary& summary, const scenario::Scenario& scenario, cons
     return;
   }
   const records::Measurements measurements = records::measure(scenario.metrics, results, *summary.finished_guests);
-  // A release up to 0.3.0 took its figures by other rules, and kept them nowhere else.
-  const bool is_only_copy = !records::has_kept_metrics(results);
+  const bool is_only_copy =
+      !measurements.figures.empty() && records::has_figures_of_old_release(records::SavedRun(results));
+  std::erase_if(summary.metrics, [&](const auto& metric) { return !measurements.figures.contains(metric.first); });
+  std::erase_if(summary.warnings, [](const std::string& warning) {
+    return warning.starts_with("the metric ") && warning.find(kStays) != std::string::npos;
+  });
   bool has_other_figure = false;
   for (const auto& [name, value] : measurements.figures) {
     double& figure = summary.metrics.try_emplace(name, Summary::Figure{value}).first->second.value;
     if (is_only_copy && std::isfinite(figure) && figure != value) {
       has_other_figure = true;
-      add_warning(summary, fmt::format("the metric {} stays as it was first taken; this release would give {}", name,
+      add_warning(summary, fmt::format("the metric {} {} {}", name, kStays,
                                        std::isfinite(value) ? fmt::to_string(value) : "null"));
     } else {
       figure = value;

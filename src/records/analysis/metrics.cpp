@@ -7,6 +7,7 @@
 #include <limits>
 #include <numeric>
 
+#include "records/analysis/decimal_sum.h"
 #include "records/analysis/log_lines.h"
 #include "records/analysis/text.h"
 #include "scenario/patterns.h"
@@ -59,7 +60,9 @@ class Gauge {
   void report(Measurements& measurements) {
     const double figure = measurements.figures[metric_->name] = reduce();
     if (metric_->reduction == Metric::Reduction::kSum || metric_->reduction == Metric::Reduction::kMean) {
-      measurements.computed.insert(metric_->name);
+      const size_t divisor = metric_->reduction == Metric::Reduction::kMean ? values_.size() : 1;
+      measurements.computed[metric_->name] =
+          std::isfinite(figure) ? decimal_sum(values_) / static_cast<double>(divisor) : figure;
     }
     if (!cut_line_of_.empty()) {
       measurements.warnings.push_back(

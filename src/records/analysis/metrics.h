@@ -12,7 +12,8 @@ namespace simclock::records {
 
 struct Measurements {
   std::map<std::string, double> figures;  // NaN for one that cannot be had.
-  std::set<std::string> computed;         // Sums and means, whose last digits no guest printed.
+  // Sums and means, whose last digits no guest printed, as they come out if the numbers are added as decimals.
+  std::map<std::string, double> computed;
   std::vector<std::string> warnings;
 };
 

@@ -1,11 +1,13 @@
 #include "records/analysis/summary.h"
 
+#include <algorithm>
 #include <cmath>
 #include <thread>
 
 #include "records/analysis/text.h"
 #include "records/store/json_file.h"
 #include "records/store/manifest.h"
+#include "records/store/tape_file.h"
 
 namespace simclock::records {
 namespace {
@@ -50,25 +52,51 @@ RecordsSummary read_summary(const std::filesystem::path& results) {
 }
 
 void keep_metrics(const std::filesystem::path& results, const std::map<std::string, double>& figures,
-                  const std::set<std::string>& computed) {
+                  const std::map<std::string, double>& computed) {
+  Json names = Json::array();
+  for (const auto& [name, value] : computed) {
+    names.push_back(name);
+  }
   if (!figures.empty()) {
-    write_json_file(metrics_path(results), {{"metrics", figures}, {"computed", computed}}, write_file_durably);
+    write_json_file(metrics_path(results), {{"metrics", figures}, {"computed", names}, {"as_decimals", computed}},
+                    write_file_durably);
   }
 }
 
-bool has_kept_metrics(const std::filesystem::path& results) { return std::filesystem::exists(metrics_path(results)); }
-
-std::optional<std::string> kept_metrics(const std::filesystem::path& results) {
-  if (!has_kept_metrics(results)) {
-    return std::nullopt;
-  }
-  return read_json_file(metrics_path(results), std::nullopt,
-                        [](const Json& json) { return text_of_metrics(json.at("metrics")); });
+// A later `collect` writes every other file anew, but the segments stay as the run's own release made them.
+bool has_figures_of_old_release(const SavedRun& run) {
+  return !std::filesystem::exists(metrics_path(run.folder)) &&
+         std::ranges::any_of(run.manifest.tapes, [&](const auto& tape) {
+           return TapeFile(records_folder(run.folder) / tape.first.file_name()).header_at(0).version <
+                  kVersionWithTurns;
+         });
 }
 
-std::set<std::string> computed_metrics(const std::filesystem::path& results) try {
-  return read_json_file(metrics_path(results), std::nullopt,
-                        [](const Json& json) { return json.at("computed").get<std::set<std::string>>(); });
+std::optional<std::string> kept_metrics(const SavedRun& run, const std::string& in_summary) {
+  if (std::filesystem::exists(metrics_path(run.folder))) {
+    return read_json_file(metrics_path(run.folder), std::nullopt,
+                          [](const Json& json) { return text_of_metrics(json.at("metrics")); });
+  }
+  const bool has_any = !run.scenario.metrics.empty() || in_summary != text_of_metrics(Json::object());
+  if (has_any && !has_figures_of_old_release(run)) {
+    throw DamagedRecords(metrics_path(run.folder).string() +
+                         " is missing, so nothing vouches for the summary's metrics; `collect` takes them again");
+  }
+  return std::nullopt;
+}
+
+std::map<std::string, ComputedMetric> computed_metrics(const std::filesystem::path& results) try {
+  return read_json_file(metrics_path(results), std::nullopt, [](const Json& json) {
+    std::map<std::string, ComputedMetric> computed;
+    const Json as_decimals = json.value("as_decimals", Json::object());
+    for (const std::string name : json.at("computed")) {
+      if (const Json& figure = json.at("metrics").at(name); figure.is_number()) {
+        const Json better = as_decimals.value(name, Json());
+        computed[name] = {figure, better.is_number() ? better : figure};
+      }
+    }
+    return computed;
+  });
 } catch (const std::runtime_error&) {
   return {};
 }

@@ -5,9 +5,9 @@
 #include <filesystem>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 
+#include "records/analysis/saved_run.h"
 #include "records/store/manifest.h"
 #include "records/store/totals.h"
 
@@ -26,12 +26,19 @@ RecordsSummary read_summary(const std::filesystem::path& results);
 
 // records/metrics.json: the figures as they were taken, so that the summary can be held against them. NaN is null.
 void keep_metrics(const std::filesystem::path& results, const std::map<std::string, double>& figures,
-                  const std::set<std::string>& computed);
-bool has_kept_metrics(const std::filesystem::path& results);
-// As in RecordsSummary. Nothing if none were kept, as by releases up to 0.3.0. Throws DamagedRecords.
-std::optional<std::string> kept_metrics(const std::filesystem::path& results);
-// The names of the sums and means. None if the file is missing or damaged, which only `verify` minds.
-std::set<std::string> computed_metrics(const std::filesystem::path& results);
+                  const std::map<std::string, double>& computed);
+// Whether the summary has the only copy of its figures by right: a release up to 0.3.0 took them, by other rules.
+bool has_figures_of_old_release(const SavedRun& run);
+// As in RecordsSummary, for a run that has ended. Nothing if none were kept. Throws DamagedRecords, also if they are
+// lost.
+std::optional<std::string> kept_metrics(const SavedRun& run, const std::string& in_summary);
+
+struct ComputedMetric {
+  double figure = 0;
+  double as_decimals = 0;  // The figure again, if 0.4.0 took it.
+};
+// The sums and means that have a figure. None if the file is missing or damaged, which only `verify` minds.
+std::map<std::string, ComputedMetric> computed_metrics(const std::filesystem::path& results);
 
 // The tapes cannot say how much of an unfinished run was shown, so a manifest with no checksum is held to the summary.
 // Throws DamagedRecords if it stops sooner.

@@ -258,6 +258,9 @@ void describe_run(const std::filesystem::path& results, const Scenario& scenario
            {"window_ns", scenario.window.count()},     {"trace", kTraceLevels.at(static_cast<size_t>(scenario.trace))},
            {"epoch_seconds", scenario.epoch_seconds},  {"guests", array_of(scenario.guests)}};
   add_picks_and_changes(scenario, run);
+  for (const scenario::Metric& metric : scenario.metrics) {
+    run["metrics"].push_back(metric.name);
+  }
   manifest.run_checksum = write_json_file(records_folder(results) / "run.json", run, write_if_changed);
   manifest.network_checksum =
       write_json_file(records_folder(results) / "network.json", network_json(scenario.network), write_if_changed);
@@ -271,6 +274,9 @@ Scenario read_run(const std::filesystem::path& results, const RecordsManifest& m
                  .trace = from_name<scenario::TraceLevel>(json.at("trace"), kTraceLevels),
                  .epoch_seconds = json.at("epoch_seconds")};
     read_picks_and_changes(json, run);
+    for (const Json& name : json.value("metrics", Json::array())) {
+      run.metrics.push_back({.name = name});
+    }
     for (const Json& guest : json.at("guests")) {
       run.guests.push_back(guest_from(guest, run));
     }
