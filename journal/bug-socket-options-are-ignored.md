@@ -1,19 +1,37 @@
-# Some socket options are accepted and ignored
+# Some socket options were accepted and ignored
 
-This is open, and no fix was tried.
+**How it showed.** In a process guest, with no warning:
 
-**How it shows.** In a process guest, with no warning:
+- Under `cpu: free`, a TCP sender with `SO_MAX_PACING_RATE` at 1 MB/s passed 4 MB over the loopback in 6 µs. Linux takes about 4 s.
+- A socket that `SO_BINDTODEVICE` had bound to `eth0` got a datagram from the loopback.
+- A read of a Unix stream with `SO_RCVLOWAT` at 4 returned 2 bytes.
 
-- Under `cpu: free`, a TCP sender with `SO_MAX_PACING_RATE` at 1 MB/s passes 4 MB over the loopback in 6 µs. Linux takes about 4 s.
-- A socket that `SO_BINDTODEVICE` has bound to `eth0` gets a datagram from the loopback.
-- A read of a Unix stream with `SO_RCVLOWAT` at 4 returns 2 bytes.
-- A datagram with a TTL of 1 passes two routers.
+**Found by:** a reading of the manual for limits that excuse a wrong answer, and then of every accepted option beside Linux's source (model-run).
 
-**Found by:** a reading of the manual for limits that excuse a wrong answer (model-run).
+**Cause.** About thirty options were only remembered, and others were heeded in part.
 
-**Cause.** The first two are only remembered, the third is heeded only by TCP, and routers do not lower a TTL.
+**Fix.** These now do what they do in a VM:
 
-**Tests.** `test_ignored_socket_options.py`, as expected failures. The first three pass in a VM. The last was not run on Linux's routers.
+| level | options |
+| --- | --- |
+| Socket | `SO_MAX_PACING_RATE`, `SO_BINDTODEVICE`, `SO_RCVLOWAT`, `SO_TIMESTAMP` on TCP, `SO_NO_CHECK`, `SO_INCOMING_CPU`, `SO_LOCK_FILTER`; `SO_PRIORITY` follows `IP_TOS` |
+| IP | `IP_PKTINFO`'s interface, `IP_MINTTL`, `IP_TRANSPARENT`, `IP_FREEBIND`, `IP_RECVFRAGSIZE`, all of `IP_MTU_DISCOVER`; `IP_RECVERR` for a datagram that is too large, and on raw sockets |
+| IPv6 | `IPV6_MTU`, `IPV6_MTU_DISCOVER`, `IPV6_DONTFRAG`, `IPV6_MINHOPCOUNT`, `IPV6_TRANSPARENT`, `IPV6_UNICAST_HOPS` on TCP |
+| TCP | `TCP_THIN_LINEAR_TIMEOUTS`; `TCP_QUICKACK` and `TCP_DEFER_ACCEPT` before `connect` |
+| Netlink | `NETLINK_CAP_ACK`, `NETLINK_PKTINFO`, memberships, `SO_PASSCRED`; `NETLINK_GET_STRICT_CHK` for a dump of addresses |
 
-**Failed try.** `SO_TIMESTAMP` on TCP gives the time of the newest data. A test sent three pieces of 32,000 bytes a second apart, and read one byte.
-Linux gave the newest time too, probably because it had merged them, so the test was dropped. `SO_PRIORITY` has no test either.
+`SO_PRIORITY` does not reorder packets on Linux either, under the `fq_codel` that a VM has.
+
+**Left.** `TCP_FASTOPEN_CONNECT` asks for no cookie. `SO_OOBINLINE`, `IP_RECVOPTS` and `IP_RETOPTS` are about urgent data and IP options, which
+only a VM can send. `NETLINK_EXT_ACK` adds no text to an error, and a strict dump of routes is not filtered.
+
+**Tests.** `test_socket_options.py` and `test_ignored_socket_options.py`. Each case runs in a VM too. Three paced transfers, from 2 kB/s to 20 MB/s, take a VM's
+time to within 2 ns, and one with 2% loss is within 2.2%.
+
+**Wrong guesses.** A limit far above the path's rate made a transfer take 0.68 s, against Linux's 0.32 s: a paced sender's HyStart waits twice as long.
+An earlier test of `SO_TIMESTAMP` was dropped, since Linux gave the newest time too. It joins up to 18 segments in a buffer, and the FIN as well.
+
+**Tries at breaking:** a VM sent from an address that no guest has. A process guest answered, and the worker died of "a guest sent a packet that is
+for no other guest", at every recovery. Such an answer is now left unsent.
+
+**Cost.** A pointer in each connection, paid for by packing its options.

@@ -65,6 +65,11 @@ void AckPolicy::on_timer(Duration timeout) {
   deadline_ = kNever;
 }
 
+void AckPolicy::put_off(Instant now) {
+  is_owed_ = true;
+  deadline_ = now + kMaxDelay;
+}
+
 void AckPolicy::hurry(uint8_t segments) {
   quick_acks_ = std::max(quick_acks_, segments);
   is_dialogue_ = false;

@@ -28,6 +28,8 @@ class AckPolicy {
   void owe() { is_owed_ = true; }
   void waive() { is_owed_ = is_due_ = has_new_duplicate_ = false; }
   void demand() { is_owed_ = is_due_ = true; }
+  // Owes one, and waits as long as it may for data to carry it.
+  void put_off(Instant now);
   // Acknowledges the next few segments at once.
   void hurry(uint8_t segments);
   void set_dialogue(bool is_dialogue) { is_dialogue_ = is_dialogue; }

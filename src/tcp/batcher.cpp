@@ -4,9 +4,9 @@ namespace simclock::tcp {
 namespace {
 
 // About a millisecond's worth, and more on a path so short that a burst does no harm.
-uint32_t largest_batch(const Flight& flight, uint32_t segment_size) {
+uint32_t largest_batch(const Flight& flight, uint64_t pace, uint32_t segment_size) {
   const uint64_t by_nearness = kLargestBatchBytes >> std::min<int64_t>(flight.round_trip.minimum() / 512us, 63);
-  const uint64_t bytes = std::min(flight.pace(segment_size) / 1024 + by_nearness, kLargestBatchBytes);
+  const uint64_t bytes = std::min(pace / 1024 + by_nearness, kLargestBatchBytes);
   return std::clamp<uint64_t>(bytes / segment_size, 2, UINT8_MAX);
 }
 
@@ -66,7 +66,7 @@ bool Batcher::start_batch(Instant now, const Situation& situation) {
     return false;
   }
   const uint32_t size = situation.segment_size;
-  const uint32_t largest = largest_batch(situation.flight, size);
+  const uint32_t largest = largest_batch(situation.flight, situation.pace, size);
   const uint32_t most = std::min({situation.free_segments, std::max(situation.flight.window.size() / 2, 1U), largest});
   // A first block that is shorter than the batch may be is made up from the second, even if it then waits.
   if (const uint32_t wanted = std::min<uint32_t>(most * size, UINT16_MAX / size * size); wanted > first_) {

@@ -16,6 +16,7 @@ class Batcher {
  public:
   struct Situation {
     const Flight& flight;
+    uint64_t pace;
     uint32_t segment_size;
     uint32_t free_segments;  // In the congestion window.
     uint32_t peer_window;

@@ -22,6 +22,7 @@ struct Feedback {
   Duration sample;  // Zero if it gave none.
   uint64_t pace;    // Flight::pace(), as it was before.
   const RoundTrip& round_trip;
+  bool is_paced = false;
 };
 
 // The parts in which algorithms differ. This base class is Reno.

@@ -36,7 +36,7 @@ class Connection {
   // Does what is due. Calling it early is harmless, so the owner need not move its timer when the deadline gets later.
   void on_timer(Instant now);
   [[nodiscard]] Instant next_deadline() const {
-    return std::min({sender_.deadline(), receiver_.acks().deadline(), state_deadline_});
+    return std::min({sender_.deadline(), sender_.pacing_deadline(), receiver_.acks().deadline(), state_deadline_});
   }
   // The output has room again.
   void resume(Instant now);
@@ -75,6 +75,8 @@ class Connection {
 
   [[nodiscard]] const Options& options() const { return options_; }
   void set_options(Instant now, const Options& options);
+  // SO_MAX_PACING_RATE, in bytes a second.
+  void limit_pace(uint64_t limit) { sender_.limit_pace(limit, totals_.data_segments_out); }
   [[nodiscard]] bool quick_ack() const { return !receiver_.acks().is_dialogue(); }
   void set_quick_ack(Instant now, bool quick);
   // Sends any acknowledgement that is being delayed.
@@ -85,6 +87,8 @@ class Connection {
   [[nodiscard]] size_t unread_bytes() const { return receiver_.unread(); }          // FIONREAD
   [[nodiscard]] size_t unacknowledged_bytes() const { return sender_.buffered(); }  // SIOCOUTQ
   [[nodiscard]] size_t unsent_bytes() const { return sender_.unsent(); }            // SIOCOUTQNSD
+  [[nodiscard]] bool has_fin() const { return receiver_.has_fin(); }
+  [[nodiscard]] uint64_t bytes_received() const { return totals_.bytes_received; }
   [[nodiscard]] uint32_t send_buffer_size() const { return sender_.capacity(options_); }
   [[nodiscard]] uint32_t receive_buffer_size() const;
   [[nodiscard]] uint32_t segment_size() const { return sender_.segment_size(); }
@@ -178,6 +182,6 @@ class Connection {
 };
 
 // TCP_INFO for a socket with no connection. `state` is Linux's number, such as 7 (closed) or 10 (listening).
-Bytes idle_info(uint8_t state, uint32_t accept_queue = 0, uint32_t backlog = 0);
+Bytes idle_info(uint8_t state, uint64_t pace_limit, uint32_t accept_queue = 0, uint32_t backlog = 0);
 
 }  // namespace simclock::tcp

@@ -5,7 +5,7 @@
 namespace simclock::tcp {
 namespace {
 
-tcp_info blank_info(uint8_t state) {
+tcp_info blank_info(uint8_t state, uint64_t pace_limit) {
   tcp_info info;
   std::memset(&info, 0, sizeof info);  // Spare bits reach the guest too.
   info.tcpi_state = state;
@@ -14,7 +14,7 @@ tcp_info blank_info(uint8_t state) {
   info.tcpi_snd_cwnd = CongestionWindow::kInitialSize;
   info.tcpi_snd_ssthresh = CongestionWindow::kNoThreshold;
   info.tcpi_reordering = kDuplicateThreshold;
-  info.tcpi_pacing_rate = info.tcpi_max_pacing_rate = UINT64_MAX;
+  info.tcpi_pacing_rate = info.tcpi_max_pacing_rate = pace_limit;
   return info;
 }
 
@@ -40,6 +40,7 @@ void describe(Instant now, const Sender& sender, tcp_info& info) {
   info.tcpi_rttvar = round_trip.deviation() / 1us;
   info.tcpi_min_rtt = round_trip.minimum() / 1us;
   info.tcpi_snd_mss = sender.segment_size();
+  info.tcpi_pacing_rate = sender.pace();
   info.tcpi_reordering = sender.reordering();
   info.tcpi_unacked = board.size();
   info.tcpi_sacked = board.sacked();
@@ -64,7 +65,8 @@ void describe(Instant now, const Receiver& receiver, tcp_info& info) {
 }  // namespace
 
 Bytes Connection::info(Instant now) const {
-  tcp_info info = blank_info(static_cast<uint8_t>(state_ == State::kTimeWait ? State::kClosed : state_));
+  tcp_info info =
+      blank_info(static_cast<uint8_t>(state_ == State::kTimeWait ? State::kClosed : state_), sender_.pace_limit());
   if (is_opening()) {
     info.tcpi_retransmits = retries_;
     info.tcpi_unacked = 1;
@@ -88,8 +90,8 @@ Bytes Connection::info(Instant now) const {
   return to_bytes(info);
 }
 
-Bytes idle_info(uint8_t state, uint32_t accept_queue, uint32_t backlog) {
-  tcp_info info = blank_info(state);
+Bytes idle_info(uint8_t state, uint64_t pace_limit, uint32_t accept_queue, uint32_t backlog) {
+  tcp_info info = blank_info(state, pace_limit);
   info.tcpi_unacked = accept_queue;
   info.tcpi_sacked = backlog;
   return to_bytes(info);

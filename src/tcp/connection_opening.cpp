@@ -88,8 +88,12 @@ void Connection::on_segment_in_syn_sent(Instant now, const Segment& segment) {
     agree_terms(segment);
     if (segment.has(kAck)) {
       establish(now, segment);
-      receiver_.acks().demand();
-      flush(now);
+      if (options_.delays_first_ack) {
+        receiver_.acks().put_off(now);
+      } else {
+        receiver_.acks().demand();
+        flush(now);
+      }
     } else {
       state_ = State::kSynReceived;  // Both ends are connecting at once.
       send_syn(now);

@@ -12,6 +12,9 @@ void Connection::on_timer(Instant now) {
   if (now >= sender_.deadline()) {
     on_sender_timer(now);
   }
+  if (now >= sender_.pacing_deadline()) {
+    sender_.on_pacing_timer(now);
+  }
   if (now >= receiver_.acks().deadline()) {
     receiver_.acks().on_timer(sender_.flight().round_trip.timeout());
   }

@@ -43,7 +43,9 @@ bool HyStart::is_long_train(const Feedback& feedback) {
   train_end_ = feedback.now;
   // Linux allows for the time that four of its largest batches take.
   const Duration bursts = std::chrono::microseconds(4'000'000 * kLargestBatchBytes / feedback.pace);
-  return feedback.now - round_start_ > (feedback.round_trip.minimum() + std::min<Duration>(bursts, 1ms)) / 2;
+  // Pacing itself spreads a window over half a round trip.
+  const Duration round = feedback.round_trip.minimum() + std::min<Duration>(bursts, 1ms);
+  return feedback.now - round_start_ > (feedback.is_paced ? round : round / 2);
 }
 
 bool HyStart::is_delayed(const Feedback& feedback) {

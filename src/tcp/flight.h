@@ -13,7 +13,7 @@ struct Flight {
   RoundTrip round_trip;
   CongestionWindow window;
 
-  // Bytes a second: somewhat over the present rate, and twice it early in slow start. Nothing is held to it.
+  // Bytes a second: somewhat over the present rate, and twice it early in slow start. Only a Pacer holds to it.
   [[nodiscard]] uint64_t pace(uint32_t segment_size) const {
     const uint64_t percent = window.size() < window.threshold() / 2 ? 200 : 120;
     const uint64_t eighths_of_us = std::max<int64_t>(8 * round_trip.smoothed() / 1us, 1);

@@ -12,11 +12,14 @@ std::optional<Congestion> congestion_named(std::string_view name);
 
 // What a program can set on a socket, with Linux's defaults. A listener hands its own to each connection.
 struct Options {
-  bool no_delay = false;
-  bool cork = false;
-  bool keepalive = false;
-  bool request_ecn = false;  // A peer's request is always granted, and DCTCP always asks.
+  bool no_delay : 1 = false;
+  bool cork : 1 = false;
+  bool keepalive : 1 = false;
+  bool request_ecn : 1 = false;  // A peer's request is always granted, and DCTCP always asks.
+  bool thin_linear_timeouts : 1 = false;
+  bool delays_first_ack : 1 = false;  // The end that connects lets its first data end the handshake.
   Congestion congestion = Congestion::kCubic;
+  uint16_t max_segment = 0;  // TCP_MAXSEG. 0: as the MTU allows.
   // SO_SNDBUF and SO_RCVBUF, already doubled and limited. 0: tuned automatically.
   uint32_t send_buffer = 0;
   uint32_t receive_buffer = 0;
@@ -24,7 +27,6 @@ struct Options {
   uint32_t unsent_low_water = 0;  // TCP_NOTSENT_LOWAT. 0: none.
   uint32_t user_timeout_ms = 0;
   uint32_t window_clamp = 0;
-  uint16_t max_segment = 0;  // TCP_MAXSEG. 0: as the MTU allows.
   uint16_t keepalive_idle_s = 7200;
   uint16_t keepalive_interval_s = 75;
   uint8_t keepalive_probes = 9;

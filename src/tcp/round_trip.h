@@ -28,6 +28,7 @@ class RoundTrip {
   void add_sample(Duration sample, Range outstanding);
   void add_to_minimum(Duration sample) { minimum_ = std::min(minimum_, to_microseconds(sample)); }
   void back_off() { backoff_ = std::min<uint8_t>(backoff_ + 1, kMaxBackoff); }
+  void forget_backoff() { backoff_ = 0; }
 
   [[nodiscard]] bool is_known() const { return smoothed_x8_ != 0; }
   [[nodiscard]] Duration smoothed() const { return Duration(Microseconds(smoothed_x8_)) / 8; }

@@ -26,10 +26,18 @@ void Sender::discard() {
   buffer_.clear();
   batcher_ = Batcher();
   recovery_.reset();
+  pacer_.reset();
   flight_.board = {};
   flight_.outstanding.begin = flight_.outstanding.end;
   is_finished_ = false;
   set_alarm(Alarm::kNone, kNever);
+}
+
+void Sender::limit_pace(uint64_t limit, uint32_t segments_sent) {
+  if (!pacer_) {
+    pacer_ = std::make_unique<Pacer>(segments_sent);
+  }
+  pacer_->limit = limit;
 }
 
 LossRecovery& Sender::recovery() {
@@ -102,7 +110,13 @@ std::optional<Sender::Transmission> Sender::next(Instant now, const Options& opt
   Scoreboard& board = flight_.board;
   if (exemption_ == Exemption::kTailProbe && !board.empty()) {
     const auto fresh = next_new(options, option_bytes);
-    return fresh ? fresh : Transmission{board[board.end() - 1].range, board.end() - 1};
+    if (!fresh) {
+      return Transmission{board[board.end() - 1].range, board.end() - 1};
+    }
+    if (!waits_for_pacer(now)) {
+      return fresh;
+    }
+    exemption_ = Exemption::kNone;
   }
   if (in_flight() >= flight_.window.size()) {
     return std::nullopt;
@@ -110,21 +124,26 @@ std::optional<Sender::Transmission> Sender::next(Instant now, const Options& opt
   const auto fresh = next_new(options, option_bytes);
   if (recovery_ && !(fresh && recovery_->prefers_new_data())) {
     if (const auto lost = board.next_to_resend()) {
-      return Transmission{board[*lost].range, lost};
+      return waits_for_pacer(now) ? std::nullopt : std::optional(Transmission{board[*lost].range, lost});
     }
+  }
+  if (fresh && waits_for_pacer(now)) {
+    return std::nullopt;
   }
   const bool needs_batch = fresh && batcher_.is_between_batches() && exemption_ == Exemption::kNone;
   return needs_batch && !start_batch(now) ? std::nullopt : fresh;
 }
 
 bool Sender::start_batch(Instant now) {
+  const Instant busy_until = pacer_ ? std::max(last_sent_at_, pacer_->next_at()) : last_sent_at_;
   return batcher_.start_batch(now, {.flight = flight_,
+                                    .pace = pace(),
                                     .segment_size = segment_size(),
                                     .free_segments = flight_.window.size() - in_flight(),
                                     .peer_window = peer_window_,
                                     .peer_window_left = window_left(),
                                     .is_finished = is_finished_,
-                                    .may_wait = phase() < Phase::kRecovering && now - last_sent_at_ <= 1ms});
+                                    .may_wait = phase() < Phase::kRecovering && now - busy_until <= 1ms});
 }
 
 std::optional<Sender::Transmission> Sender::next_new(const Options& options, uint32_t option_bytes) const {
@@ -171,10 +190,13 @@ void Sender::on_sent(Instant now, const Transmission& transmission) {
   if (!transmission.copy_of) {
     on_sent_new(now, transmission.range);
   } else {
+    if (pacer_) [[unlikely]] {
+      pacer_->on_sent(now, transmission.range.size(), pace(), true);
+    }
     flight_.board.mark_resent(*transmission.copy_of, now);
     recovery().on_resent(now, *transmission.copy_of);
     if (*transmission.copy_of == flight_.board.first() && alarm_ != Alarm::kSuspects && timeouts_ == 0) {
-      set_alarm(Alarm::kRetransmit, timeout_of_first());
+      set_alarm(Alarm::kRetransmit, timeout_of_first() + pacing_delay(now));
     }
   }
   if (exemption_ == Exemption::kTailProbe) {
@@ -186,7 +208,11 @@ void Sender::on_sent(Instant now, const Transmission& transmission) {
 void Sender::on_sent_new(Instant now, Range range) {
   has_sent_fin_ = range.size() > unsent();
   flight_.outstanding.end = range.end;
-  const bool ends_batch = batcher_.on_sent(range.size() - (has_sent_fin_ ? 1 : 0));
+  const uint32_t size = range.size() - (has_sent_fin_ ? 1 : 0);
+  const bool ends_batch = batcher_.on_sent(size);
+  if (pacer_) [[unlikely]] {
+    pacer_->on_sent(now, size, pace(), ends_batch);
+  }
   flight_.board.add(now, range, ends_batch);
   if (ends_batch) {
     grow_if_cramped();
@@ -205,6 +231,9 @@ void Sender::on_sent_new(Instant now, Range range) {
 }
 
 void Sender::end_burst(Instant now, bool sent_new) {
+  if (pacer_) [[unlikely]] {
+    pacer_->end_burst();
+  }
   CongestionWindow& window = flight_.window;
   const bool is_limit = batcher_.end_burst() || (in_flight() >= window.size() && (sent_new || has_pending()));
   if (sent_new || is_limit) {
@@ -213,7 +242,7 @@ void Sender::end_burst(Instant now, bool sent_new) {
     window.decay_if_unused(now, flight_.board.size(), may_decay ? flight_.round_trip.timeout() : kForever);
   }
   if (alarm_ == Alarm::kNone && has_pending()) {
-    set_alarm(Alarm::kPersist, now + flight_.round_trip.timeout());
+    set_alarm(Alarm::kPersist, now + flight_.round_trip.timeout() + pacing_delay(now));
   }
 }
 

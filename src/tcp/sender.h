@@ -8,6 +8,7 @@
 #include "tcp/environment.h"
 #include "tcp/flight.h"
 #include "tcp/options.h"
+#include "tcp/pacer.h"
 #include "tcp/recovery.h"
 #include "tcp/terms.h"
 
@@ -31,6 +32,8 @@ class Sender {
   void start(Instant now, const Terms& terms, const Segment& from_peer, Duration sample, bool had_losses);
   void use(Congestion congestion) { flight_.window.use(congestion); }
   void discard();
+  // After the first limit it goes on pacing, even when there is none again.
+  void limit_pace(uint64_t limit, uint32_t segments_sent);
 
   // Takes up to one block of `size`, which is not zero.
   Result<size_t> write(Instant now, Source& source, size_t size, const Options& options);
@@ -54,6 +57,9 @@ class Sender {
   void on_ack(Instant now, const Segment& segment, Instant echoed_at, const Terms& terms);
   [[nodiscard]] Instant deadline() const { return deadline_; }
   TimerResult on_timer(Instant now, const Options& options, bool is_orphan);
+  // When a segment that pacing holds back may go.
+  [[nodiscard]] Instant pacing_deadline() const { return pacer_ ? pacer_->deadline() : kNever; }
+  void on_pacing_timer(Instant now) { pacer_->on_timer(now); }
 
   void prefetch_buffer() const { buffer_.prefetch_start(); }
   [[nodiscard]] const Flight& flight() const { return flight_; }
@@ -66,6 +72,8 @@ class Sender {
     return options.send_buffer != 0 ? options.send_buffer : tuned_capacity_;
   }
   [[nodiscard]] uint32_t segment_size() const;
+  [[nodiscard]] uint64_t pace_limit() const { return pacer_ ? pacer_->limit : Pacer::kNoLimit; }
+  [[nodiscard]] uint64_t pace() const { return std::min(flight_.pace(segment_size()), pace_limit()); }
   [[nodiscard]] uint32_t peer_window() const { return peer_window_; }
   [[nodiscard]] uint32_t largest_peer_window() const { return largest_peer_window_; }
   [[nodiscard]] Phase phase() const { return recovery_ ? recovery_->phase() : Phase::kOpen; }
@@ -89,6 +97,11 @@ class Sender {
   [[nodiscard]] uint32_t window_left() const;
   [[nodiscard]] bool has_pending() const { return unsent() != 0 || (is_finished_ && !has_sent_fin_); }
   [[nodiscard]] std::optional<Transmission> next_new(const Options& options, uint32_t option_bytes) const;
+  [[nodiscard]] bool waits_for_pacer(Instant now) { return pacer_ && pacer_->holds(now); }
+  // A timer runs from when the next segment may go.
+  [[nodiscard]] Duration pacing_delay(Instant now) const {
+    return pacer_ ? std::max(pacer_->next_at(), now) - now : Duration::zero();
+  }
   bool start_batch(Instant now);
   [[nodiscard]] bool holds_short_segment(const Options& options) const;
   void on_sent_new(Instant now, Range range);
@@ -116,6 +129,7 @@ class Sender {
   Instant last_sent_at_;
   ByteRing buffer_;  // Starts at the first unacknowledged byte.
   std::unique_ptr<LossRecovery> recovery_;
+  std::unique_ptr<Pacer> pacer_;
   Batcher batcher_;
   uint32_t peer_window_ = 0;
   uint32_t largest_peer_window_ = 0;

@@ -32,7 +32,7 @@ void Sender::on_ack(Instant now, const Segment& segment, Instant echoed_at, cons
     return;
   }
 
-  const uint64_t pace = flight_.pace(segment_size());
+  const uint64_t pace = std::max<uint64_t>(this->pace(), 1);
   AckReport ack{.advanced = segment.acknowledgement > outstanding().begin, .echoed_at = echoed_at};
   ack.acknowledged_from = outstanding().begin;
   ack.is_duplicate = is_current && !ack.advanced && !window_changed && segment.payload.empty();
@@ -47,7 +47,8 @@ void Sender::on_ack(Instant now, const Segment& segment, Instant echoed_at, cons
     apply_sacks(now, segment, ack);
   }
 
-  const Feedback feedback{now, outstanding(), ack.delivered, ack.marked, measure(now, ack), pace, flight_.round_trip};
+  const Feedback feedback{now,  outstanding(),      ack.delivered,    ack.marked, measure(now, ack),
+                          pace, flight_.round_trip, pacer_ != nullptr};
   flight_.window.on_feedback(feedback);
   if (recovery_) {
     ack.can_send_new = unsent() != 0 && window_left() != 0;

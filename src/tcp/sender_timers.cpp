@@ -10,6 +10,9 @@ constexpr Duration kOrphanPatience = 102'200ms;
 constexpr uint8_t kMaxUnansweredProbes = 15;
 // Added to short waits, to allow for a peer that is a little slow.
 constexpr Duration kSlack = 2ms;
+// TCP_THIN_LINEAR_TIMEOUTS: with fewer segments out, this many timeouts do not double the next.
+constexpr uint32_t kThinSegments = 4;
+constexpr uint8_t kThinTimeouts = 6;
 
 Duration user_timeout(const Options& options) {
   return options.user_timeout_ms != 0 ? std::chrono::milliseconds(options.user_timeout_ms) : kForever;
@@ -25,12 +28,13 @@ void Sender::await_ack(Instant now, Instant timeout_at) {
   const bool may_probe = !recovery_ || ((phase() == Phase::kOpen || phase() == Phase::kReducing) &&
                                         !recovery_->has_probe_out() && exemption_ == Exemption::kNone);
   if (!has_sack_ || !may_probe) {
-    set_alarm(Alarm::kRetransmit, timeout_at);
+    set_alarm(Alarm::kRetransmit, timeout_at + pacing_delay(now));
     return;
   }
   // The acknowledgement of a lone segment may be delayed.
   const Duration wait = 2 * flight_.round_trip.smoothed() + (flight_.board.size() == 1 ? kMinTimeout : kSlack);
-  set_alarm(Alarm::kTailProbe, flight_.round_trip.is_known() ? std::min(now + wait, timeout_at) : timeout_at);
+  const Instant due = flight_.round_trip.is_known() ? std::min(now + wait, timeout_at) : timeout_at;
+  set_alarm(Alarm::kTailProbe, due + pacing_delay(now));
 }
 
 void Sender::rearm_after_ack(Instant now, const AckReport& ack) {
@@ -44,7 +48,7 @@ void Sender::rearm_after_ack(Instant now, const AckReport& ack) {
   } else if (ack.advanced) {
     await_ack(now, now + flight_.round_trip.timeout());
   } else if (alarm_ == Alarm::kSuspects || (alarm_ == Alarm::kTailProbe && phase() >= Phase::kRecovering)) {
-    set_alarm(Alarm::kRetransmit, std::max(timeout_of_first(), now));
+    set_alarm(Alarm::kRetransmit, std::max(timeout_of_first(), now) + pacing_delay(now));
   }
   if (peer_window_ == 0 && timeouts_ != 0) {
     stalled_since_ = now;  // The peer is alive, and has only taken back its window.
@@ -60,7 +64,7 @@ Sender::TimerResult Sender::on_timer(Instant now, const Options& options, bool i
     case Alarm::kTailProbe:
       recovery();
       exemption_ = Exemption::kTailProbe;
-      set_alarm(Alarm::kRetransmit, now + flight_.round_trip.timeout());
+      set_alarm(Alarm::kRetransmit, now + flight_.round_trip.timeout() + pacing_delay(now));
       break;
     case Alarm::kSuspects:
       recovery().on_suspects_due(now);
@@ -84,7 +88,11 @@ Sender::TimerResult Sender::on_retransmit_timer(Instant now, const Options& opti
   recovery().on_timeout(now, timeouts_ != 0);
   timeouts_ += timeouts_ < UINT8_MAX ? 1 : 0;
   exemption_ = Exemption::kNone;
-  flight_.round_trip.back_off();
+  if (pacer_) {
+    pacer_->exempt_next();
+  }
+  const bool is_thin = options.thin_linear_timeouts && !is_finished_ && flight_.board.size() < kThinSegments;
+  is_thin&& timeouts_ <= kThinTimeouts ? flight_.round_trip.forget_backoff() : flight_.round_trip.back_off();
   const Instant user_limit = std::max(stalled_since_ + user_timeout(options), now + 1ms);
   set_alarm(Alarm::kRetransmit, std::min(now + flight_.round_trip.timeout(), user_limit));
   return TimerResult::kTimedOut;

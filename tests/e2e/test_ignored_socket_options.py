@@ -2,7 +2,7 @@
 
 import pytest
 
-from open_bugs import beside_linux, open_bug, output_of
+from open_bugs import open_bug, output_of
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 
@@ -21,7 +21,7 @@ def answer_to(simclock, kind, script):
     return output_of(simclock, {"kind": kind, "cpu": "free", "run": ["/usr/bin/python3", "-c", PRELUDE + script]})
 
 
-@beside_linux("SO_MAX_PACING_RATE is only remembered")
+@pytest.mark.parametrize("kind", ["vm", "process"])
 def test_a_sender_keeps_to_its_pacing_rate(simclock, kind):
     script = """
 writer, reader = connect()
@@ -36,7 +36,7 @@ print(time.monotonic() - began)
     assert 3 < float(answer_to(simclock, kind, script)) < 5
 
 
-@beside_linux("SO_BINDTODEVICE is only remembered")
+@pytest.mark.parametrize("kind", ["vm", "process"])
 def test_a_socket_that_is_bound_to_the_card_hears_nothing_from_the_loopback(simclock, kind):
     script = """
 receiver = socket.socket(type=socket.SOCK_DGRAM)
@@ -48,7 +48,7 @@ print(len(select.select([receiver], [], [], 0.1)[0]))
     assert answer_to(simclock, kind, script) == "0"
 
 
-@beside_linux("SO_RCVLOWAT works only for TCP")
+@pytest.mark.parametrize("kind", ["vm", "process"])
 def test_a_read_of_a_unix_stream_waits_for_its_low_water_mark(simclock, kind):
     script = """
 writer, reader = socket.socketpair()

@@ -36,6 +36,21 @@ def seconds_with(mark, piece):
 """
 
 SCRIPTS = {
+    "an_ended_connection_with_unread_bytes_is_bound_only_once": """
+listener = socket.create_server(("127.0.0.1", 8080))
+client, server = socket.create_connection(("127.0.0.1", 8080)), listener.accept()[0]
+server.send(b"data")
+server.close()
+time.sleep(0.1)
+client.shutdown(socket.SHUT_WR)
+time.sleep(0.1)
+errors = [error_of(lambda: client.bind(("127.0.0.1", port))) for port in (8080, 8081, 8082)]
+errors += [error_of(lambda: socket.socket().bind(("127.0.0.1", 8081))), error_of(client.listen)]
+assert errors == [errno.EADDRINUSE, None, errno.EINVAL, errno.EADDRINUSE, errno.EINVAL], errors
+assert client.getsockname()[1] == 8081 and client.recv(9) == b"data" and client.recv(9) == b""
+client.close()
+print(error_of(lambda: socket.socket().bind(("127.0.0.1", 8081))) is None)
+""",
     "the_peer_of_a_collected_socket_gets_its_data": """
 peer, lost = socket.socketpair(type=socket.SOCK_SEQPACKET)
 lost.send(b"data")
@@ -105,12 +120,7 @@ def test_it_is_as_on_linux(simclock, name, kind):
     assert run_script(simclock, SCRIPTS[name], kind=kind, memory="128MiB").stdout("box") == "True\n"
 
 
-KEPT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the connection that holds the bytes holds its port"
-)
-
-
-@pytest.mark.parametrize("kind", ["vm", pytest.param("process", marks=KEPT)])
+@pytest.mark.parametrize("kind", ["vm", "process"])
 def test_a_socket_whose_connection_has_ended_can_be_bound_before_it_is_read(simclock, kind):
     script = """
 listener = socket.create_server(("127.0.0.1", 8080))

@@ -14,7 +14,7 @@ class ReassemblerTest : public ::testing::Test {
   // Gives the whole datagram, or "".
   std::string add(uint16_t id, uint16_t offset, std::string_view text, Place place, uint32_t source = 1) {
     const IpHeader header{.source = {source}, .more_fragments = place == kMiddle, .id = id, .fragment_offset = offset};
-    return std::string(as_text(reassembler_.add(now_, {header, as_view(text)}).value_or(Bytes{})));
+    return std::string(as_text(reassembler_.add(now_, {header, as_view(text)}).value_or(Reassembler::Whole{}).payload));
   }
 
   Instant now_;

@@ -38,6 +38,10 @@ struct Side {
 
   Result<size_t> transfer(Thread& thread, MutableByteView bytes) const {
     UserBuffer buffer = UserBuffer::from_kernel(bytes);
+    if (Socket* socket = file->as_socket(); socket != nullptr && direction == EPOLLIN) {
+      Incoming message{.can_wait = socket->can_wait(thread, 0)};
+      return socket->receive(buffer, message);  // A read might keep bytes in this buffer while it waits for more.
+    }
     if (!offset) {
       return direction == EPOLLIN ? file->read(thread, buffer) : file->write(thread, buffer);
     }

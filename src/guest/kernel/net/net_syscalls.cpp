@@ -182,7 +182,7 @@ SyscallResult sys_setsockopt(Thread& thread, int fd, int level, int name, UserBy
     TRY(machine::copy_from_user(bytes, value.address));
   }
   if (!thread.process().credentials.privileged()) {
-    TRY(check_unprivileged_setting(level, name, bytes));
+    TRY(check_unprivileged_setting(socket.options(), level, name, bytes));
   }
   return socket.set_option(level, name, bytes);
 }
@@ -198,6 +198,9 @@ SyscallResult sys_getsockopt(Thread& thread, int fd, int level, int name, UserBy
   if (level == SOL_IP && name != IP_MULTICAST_IF && room < static_cast<int>(sizeof(int)) &&
       bytes.size() == sizeof(int) && load<uint32_t>(bytes.data()) <= UINT8_MAX) {
     bytes.resize(1);
+  }
+  if (level == SOL_SOCKET && name == SO_MAX_PACING_RATE && room < std::ssize(bytes)) {
+    bytes = option_bytes<uint32_t>(std::min<uint64_t>(load<uint64_t>(bytes.data()), UINT32_MAX));
   }
   bytes.resize(std::min<size_t>(bytes.size(), room));
   TRY(machine::copy_to_user(value.address, bytes));

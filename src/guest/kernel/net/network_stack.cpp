@@ -77,12 +77,13 @@ void NetworkStack::receive(ByteView packet) {
 }
 
 void NetworkStack::receive_fragment(const IpPacket& fragment) {
-  if (const std::optional<Bytes> whole = parts_->reassembler.add(parts_->kernel.own_now(), fragment)) {
+  if (const auto whole = parts_->reassembler.add(parts_->kernel.own_now(), fragment)) {
     IpHeader header = fragment.header;
     header.more_fragments = false;
     header.fragment_offset = 0;
-    if (has_right_checksum({header, *whole})) {
-      dispatch({header, *whole});
+    header.largest_fragment = whole->largest_fragment;
+    if (has_right_checksum({header, whole->payload})) {
+      dispatch({header, whole->payload});
     } else if (header.protocol == IPPROTO_UDP) {
       ++parts_->ip.counters.udp_wrong_checksums;
     }

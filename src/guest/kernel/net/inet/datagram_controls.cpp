@@ -31,14 +31,16 @@ constexpr Vocabulary kIpv6{AF_INET6,
                            IPV6_TCLASS,
                            sizeof(int)};
 
+const Option& errors_option(const InetSocket& socket) {
+  return socket.kind().family == AF_INET6 ? option::kReceiveErrors6 : option::kReceiveErrors;
+}
+
 }  // namespace
 
 void add_packet_controls(const InetSocket& socket, const IpHeader& header, ControlWriter& controls) {
   const OptionStore& options = socket.options();
   const bool is_ipv6 = header.destination == kIpv6Loopback;
-  const int interface = is_loopback(socket.ip().is_group(header.destination) ? header.source : header.destination)
-                            ? kLoopbackIndex
-                            : kEthernetIndex;
+  const int interface = interface_for(socket.ip().is_group(header.destination) ? header.source : header.destination);
   if (options.has(option::kPacketInfo6)) {
     controls.add(SOL_IPV6, IPV6_PKTINFO,
                  bytes_of(in6_pktinfo{to_ipv6(header.destination), static_cast<uint32_t>(interface)}));
@@ -60,6 +62,16 @@ void add_packet_controls(const InetSocket& socket, const IpHeader& header, Contr
     const InetAddress destination{header.destination, socket.flow().local.port};
     controls.add(level, names.wants_destination.name, destination.to_socket_address(names.family).bytes());
   }
+  if (options.has(option::kReceiveFragmentSize) && header.largest_fragment != 0) {
+    controls.add(SOL_IP, IP_RECVFRAGSIZE, bytes_of(int{header.largest_fragment}));
+  }
+}
+
+void add_oversize_control(const InetSocket& socket, uint32_t mtu, ControlWriter& controls) {
+  Bytes details =
+      option_bytes(sock_extended_err{.ee_errno = EMSGSIZE, .ee_origin = SO_EE_ORIGIN_LOCAL, .ee_info = mtu});
+  details.resize(details.size() + socket.name({}).size());  // Nobody sent it.
+  controls.add(errors_option(socket).level, errors_option(socket).name, details);
 }
 
 // The only thing that can go wrong on the way to ::1 is a closed port.
@@ -70,8 +82,7 @@ void add_error_control(const InetSocket& socket, const IpHeader& header, IcmpPro
                        ? sock_extended_err{error, SO_EE_ORIGIN_ICMP6, ICMP6_DST_UNREACH, ICMP6_DST_UNREACH_NOPORT}
                        : sock_extended_err{error, SO_EE_ORIGIN_ICMP, problem.type, problem.code});
   append(details, socket.name({header.source}).bytes());
-  const Option& kind = socket.kind().family == AF_INET6 ? option::kReceiveErrors6 : option::kReceiveErrors;
-  controls.add(kind.level, kind.name, details);
+  controls.add(errors_option(socket).level, errors_option(socket).name, details);
 }
 
 }  // namespace simclock::kernel

@@ -13,5 +13,7 @@ namespace simclock::kernel {
 void add_packet_controls(const InetSocket& socket, const IpHeader& header, ControlWriter& controls);
 // IP_RECVERR or IPV6_RECVERR.
 void add_error_control(const InetSocket& socket, const IpHeader& header, IcmpProblem problem, ControlWriter& controls);
+// The same, for a datagram that was too large to be sent whole.
+void add_oversize_control(const InetSocket& socket, uint32_t mtu, ControlWriter& controls);
 
 }  // namespace simclock::kernel

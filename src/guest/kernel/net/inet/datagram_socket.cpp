@@ -27,9 +27,13 @@ void DatagramSocket::deliver(const IpHeader& header, uint16_t source_port, ByteV
   }
 }
 
+bool DatagramSocket::wants_errors(Ipv4Address destination) const {
+  return options_.has(destination == kIpv6Loopback ? option::kReceiveErrors6 : option::kReceiveErrors);
+}
+
 void DatagramSocket::report(const IcmpError& error, uint16_t destination_port, ByteView payload) {
   const InetAddress destination{error.quoted.header.destination, destination_port};
-  if (options_.has(destination.host == kIpv6Loopback ? option::kReceiveErrors6 : option::kReceiveErrors)) {
+  if (wants_errors(destination.host)) {
     enqueue(errors_,
             {error.header, destination, kernel_.realtime(), 0, {payload.begin(), payload.end()}, error.problem});
   } else if (flow_.remote.host == kAnyAddress || !error.problem.is_hard()) {
@@ -67,12 +71,15 @@ Result<size_t> DatagramSocket::receive(UserBuffer& buffer, Incoming& message) {
   }
   if (wants_error) {
     message.result_flags |= MSG_ERRQUEUE;
-    error_ = errors_.empty() ? 0 : errors_.front().problem->meaning().code;
+    error_ = errors_.empty() || !errors_.front().problem ? 0 : errors_.front().problem->meaning().code;
   }
   return result;
 }
 
 void DatagramSocket::add_controls(const Received& received, ControlWriter& controls) const {
+  if (received.exceeded_mtu != 0) {
+    return add_oversize_control(*this, received.exceeded_mtu, controls);
+  }
   add_timestamp(received.realtime, controls);
   if (options_.has(option::kCountDrops) && received.drops_before > 0) {
     controls.add(SOL_SOCKET, SO_RXQ_OVFL, bytes_of(received.drops_before));
@@ -88,8 +95,8 @@ Result<GivenAddress> DatagramSocket::destination_in(const SocketAddress& address
   return GivenAddress::from(address, address.has_family(AF_INET) ? AF_INET : kind().family);
 }
 
-Result<Flow> DatagramSocket::allowed_flow_to(const GivenAddress& destination, Ipv4Address source) const {
-  const Flow flow = TRY(flow_to(destination, source));
+Result<Flow> DatagramSocket::allowed_flow_to(const GivenAddress& destination, Ipv4Address source, int device) const {
+  const Flow flow = TRY(flow_to(destination, source, device));
   return ip().is_broadcast(flow.remote.host) && !options_.has(option::kBroadcast) ? Errno{EACCES} : Result<Flow>(flow);
 }
 
@@ -101,6 +108,7 @@ Status DatagramSocket::connect(Thread&, const SocketAddress& address) {
     } else {
       dissolve();
     }
+    options_.put(option::kDeviceIndex, 0);
     return {};
   }
   const GivenAddress destination = TRY(destination_in(address));
@@ -110,7 +118,7 @@ Status DatagramSocket::connect(Thread&, const SocketAddress& address) {
   if (!holds_port()) {
     TRY(take_port(flow_.local));
   }
-  flow_ = TRY(allowed_flow_to(destination, flow_.local.host));
+  flow_ = TRY(allowed_flow_to(destination, flow_.local.host, device()));
   return {};
 }
 
@@ -125,15 +133,18 @@ Result<DatagramSocket::Draft> DatagramSocket::begin_draft(const Outgoing& messag
       is_named ? TRY(destination_in(*message.destination)) : GivenAddress{flow_.remote, version_of(flow_.remote.host)};
   const SendControls none;
   const SendControls& controls = message.controls != nullptr ? *message.controls : none;
-  if (controls.source && !ip().is_local(*controls.source)) {
-    return Errno{ENETUNREACH};
+  if (controls.source && ip().is_group(*controls.source)) {
+    return Errno{EINVAL};
   }
-  const Flow flow = TRY(allowed_flow_to(destination, controls.source.value_or(flow_.local.host)));
+  const int by = controls.interface != 0 ? controls.interface : device();
+  const Flow flow = TRY(allowed_flow_to(destination, controls.source.value_or(flow_.local.host), by));
   if (!ip().is_group(flow.remote.host)) {
     TRY(ip().check_reachable(flow.remote.host));
   }
   return Draft{.flow = flow,
                .header = header_for(flow, controls),
+               .device = by,
+               .dont_fragment6 = controls.dont_fragment6.value_or(options_.has(option::kDontFragment6)),
                .segment_size = controls.segment_size.value_or(options_[option::kUdpSegment])};
 }
 
@@ -198,13 +209,16 @@ Status DatagramSocket::transmit_segments(const Draft& draft) {
   constexpr size_t kMaxSegments = 128;
   ByteView rest = ByteView(draft.bytes).subspan(header_bytes_);
   if (kIpHeaderBytes + header_bytes_ + draft.segment_size > ip().mtu_to(draft.header.destination) ||
-      rest.size() > kMaxSegments * draft.segment_size) {
+      rest.size() > kMaxSegments * draft.segment_size || options_.has(option::kNoChecksum)) {
     return Errno{EINVAL};
   }
   while (!rest.empty()) {
     const ByteView piece = rest.first(std::min(rest.size(), draft.segment_size));
-    Draft segment{
-        .flow = draft.flow, .header = draft.header, .bytes = Bytes(header_bytes_ + piece.size()), .apart = draft.apart};
+    Draft segment{.flow = draft.flow,
+                  .header = draft.header,
+                  .device = draft.device,
+                  .bytes = Bytes(header_bytes_ + piece.size()),
+                  .apart = draft.apart};
     copy_bytes(piece, segment.bytes.data() + header_bytes_);
     TRY(transmit(std::move(segment)));
     rest = rest.subspan(piece.size());
@@ -212,21 +226,40 @@ Status DatagramSocket::transmit_segments(const Draft& draft) {
   return {};
 }
 
+Status DatagramSocket::check_size(const Draft& draft) {
+  constexpr size_t kIpv6HeaderBytes = 40;
+  const Ipv4Address destination = draft.header.destination;
+  const bool is_ipv6 = destination == kIpv6Loopback;
+  const int64_t discovery = options_[is_ipv6 ? option::kMtuDiscovery6 : option::kMtuDiscovery];
+  if ((discovery < IP_PMTUDISC_DO || discovery == IP_PMTUDISC_OMIT) && !(is_ipv6 && draft.dont_fragment6)) {
+    return {};
+  }
+  const int64_t chosen = options_.has(option::kMtu6) ? options_[option::kMtu6] : kLoopbackMtu;
+  const uint32_t mtu = is_ipv6 ? std::min<int64_t>(chosen, kLoopbackMtu) : ip().mtu_to(destination);
+  if ((is_ipv6 ? kIpv6HeaderBytes : kIpHeaderBytes) + draft.bytes.size() <= mtu) {
+    return {};
+  }
+  // Linux's error has the port only if the socket is connected.
+  const InetAddress peer{destination, is_ipv6 ? draft.flow.remote.port : flow_.remote.port};
+  if (wants_errors(destination) && enqueue(errors_, {.peer = peer, .exceeded_mtu = mtu})) {
+    waiters.notify(EPOLLERR);
+  }
+  return Errno{EMSGSIZE};
+}
+
 Status DatagramSocket::transmit(Draft draft) {
   if (kind().protocol == IPPROTO_UDP && draft.segment_size > 0 &&
       draft.bytes.size() > header_bytes_ + draft.segment_size) {
     return transmit_segments(draft);
   }
+  TRY(check_size(draft));
   const int64_t discovery = options_[option::kMtuDiscovery];
   const bool fits = kIpHeaderBytes + draft.bytes.size() <= ip().mtu_to(draft.header.destination);
-  if (!fits && (discovery == IP_PMTUDISC_DO || discovery == IP_PMTUDISC_PROBE)) {
-    return Errno{EMSGSIZE};
-  }
-  draft.header.dont_fragment = fits && discovery != IP_PMTUDISC_DONT;
+  draft.header.dont_fragment = fits && discovery >= IP_PMTUDISC_WANT && discovery <= IP_PMTUDISC_PROBE;
   TRY(finish_datagram(draft.flow, draft.bytes));
   if (ip().is_group(draft.header.destination)) {
     send_to_group(draft);
-  } else {
+  } else if (ip().leads_to(draft.device, draft.header.destination)) {
     ip().send(draft.header, draft.bytes, draft.apart);
     if (!ip().is_local(draft.header.destination)) {
       unsent_.add(kernel_.now(), ip().uplink().idle_at(), kIpHeaderBytes + draft.bytes.size());
@@ -237,7 +270,9 @@ Status DatagramSocket::transmit(Draft draft) {
 
 // The network carries no such packets, like a cloud's. So they reach this guest alone, which ignores pings to a group.
 void DatagramSocket::send_to_group(const Draft& draft) {
-  const int64_t chosen = is_multicast(draft.header.destination) ? options_[option::kMulticastInterface] : 0;
+  const int64_t chosen = draft.device != 0                        ? draft.device
+                         : is_multicast(draft.header.destination) ? options_[option::kMulticastInterface]
+                                                                  : 0;
   const bool by_loopback = chosen != 0 ? chosen == kLoopbackIndex
                                        : is_loopback(draft.header.source) || is_loopback(draft.header.destination);
   if (!by_loopback) {

@@ -43,12 +43,15 @@ class DatagramSocket : public InetSocket {
     uint32_t drops_before = 0;
     Bytes payload;
     std::optional<IcmpProblem> problem;
+    uint32_t exceeded_mtu = 0;  // For an error that the socket itself found.
   };
 
   // A datagram that is being put together, perhaps over several calls.
   struct Draft {
     Flow flow;
     IpHeader header;
+    int device = 0;
+    bool dont_fragment6 = false;
     size_t segment_size = 0;  // UDP_SEGMENT: it goes as datagrams with this much payload.
     Bytes bytes;
     bool apart = false;  // Other sockets have filled the uplink's queue.
@@ -61,11 +64,14 @@ class DatagramSocket : public InetSocket {
   bool enqueue(std::list<Received>& queue, Received received);
   void add_controls(const Received& received, ControlWriter& controls) const;
   [[nodiscard]] Result<GivenAddress> destination_in(const SocketAddress& address) const;
-  [[nodiscard]] Result<Flow> allowed_flow_to(const GivenAddress& destination, Ipv4Address source) const;
+  [[nodiscard]] Result<Flow> allowed_flow_to(const GivenAddress& destination, Ipv4Address source, int device) const;
   [[nodiscard]] IpHeader header_for(const Flow& flow, const SendControls& controls) const;
   [[nodiscard]] Result<Draft> begin_draft(const Outgoing& message) const;
   // If there is none, the waiters are told when there is.
   bool finds_room(Ipv4Address destination, size_t size);
+  [[nodiscard]] bool wants_errors(Ipv4Address destination) const;
+  // Fails if it needs fragments and may not have them.
+  Status check_size(const Draft& draft);
   Status transmit(Draft draft);
   Status transmit_segments(const Draft& draft);
   void send_to_group(const Draft& draft);

@@ -21,7 +21,7 @@ void seal(icmphdr header, MutableByteView message) {
 }
 
 PingSocket* find_pinger(const PortTable& sockets, const icmphdr& echo, Ipv4Address own, Ipv4Address peer) {
-  return static_cast<PingSocket*>(sockets.find_receiver({{own, ntohs(echo.un.echo.id)}, {peer}}));
+  return static_cast<PingSocket*>(sockets.find_receiver({{own, ntohs(echo.un.echo.id)}, {peer}}, interface_for(own)));
 }
 
 }  // namespace
@@ -53,7 +53,8 @@ void IcmpProtocol::copy_to_raw_sockets(const IpPacket& packet) {
   const uint8_t type = packet.payload[0];
   for (InetSocket* socket : raw_sockets_.sockets()) {
     const bool filtered = type < 32 && (socket->options()[option::kIcmpFilter] >> type & 1) != 0;
-    if (!filtered && socket->match({{packet.header.destination}, {packet.header.source}}) > 0) {
+    if (!filtered && socket->match({{packet.header.destination}, {packet.header.source}},
+                                   interface_for(packet.header.destination)) > 0) {
       static_cast<RawIcmpSocket*>(socket)->deliver(packet.header, 0, to_bytes(packet));
     }
   }
@@ -74,6 +75,11 @@ void IcmpProtocol::pass_on_error(const IpPacket& packet) {
     const auto echo = load<icmphdr>(quoted->payload.data());
     if (PingSocket* socket = find_pinger(ping_sockets_, echo, sent.source, sent.destination)) {
       socket->report(error, 0, quoted->payload);
+    }
+    for (InetSocket* socket : raw_sockets_.sockets()) {
+      if (socket->match({{sent.source}, {sent.destination}}, interface_for(sent.source)) > 0) {
+        static_cast<RawIcmpSocket*>(socket)->report(error, 0, quoted->payload);
+      }
     }
   }
 }

@@ -1,11 +1,17 @@
 #include "guest/kernel/net/inet/inet_socket.h"
 
+#include "base/hash.h"
 #include "guest/kernel/net/inet/group_memberships.h"
 #include "guest/kernel/net/inet/port_table.h"
 #include "guest/kernel/net/ip/ip_layer.h"
 #include "guest/kernel/net/network_stack.h"
 
 namespace simclock::kernel {
+namespace {
+
+constexpr int kLeastIpv6Mtu = 1280;
+
+}  // namespace
 
 InetSocket::~InetSocket() { release_port(); }
 
@@ -17,7 +23,7 @@ Status InetSocket::bind(Thread&, const SocketAddress& address) {
     return Errno{EAFNOSUPPORT};
   }
   const bool is_own = wanted.host == kAnyAddress || ip().is_local(wanted.host) || ip().is_group(wanted.host) ||
-                      options_.has(option::kFreeBind) || options_.has(option::kFreeBind6);
+                      options_.has(option::kFreeBind) || options_.has(option::kFreeBind6) || is_transparent();
   if (!is_own || wanted.versions == IpVersions::kNone) {
     return Errno{EADDRNOTAVAIL};
   }
@@ -83,9 +89,14 @@ SocketAddress InetSocket::local_address() const {
   return SocketAddress(bytes_of(mapped_wildcard));
 }
 
-Result<Flow> InetSocket::flow_to(const GivenAddress& destination, Ipv4Address source) const {
+Result<Flow> InetSocket::flow_to(const GivenAddress& destination, Ipv4Address source, int device) const {
   const IpVersions usable = common(destination.versions, versions());
-  if (usable == IpVersions::kNone) {
+  if (device != 0 && device != kLoopbackIndex && device != kEthernetIndex) {
+    return Errno{ENODEV};
+  }
+  const bool is_foreign = source != kAnyAddress && !ip().is_local(source) && !ip().is_group(source);
+  if (usable == IpVersions::kNone || (usable != IpVersions::k4 && device == kEthernetIndex) ||
+      (is_foreign && !is_transparent())) {
     return Errno{ENETUNREACH};
   }
   if (usable != IpVersions::k4) {
@@ -95,23 +106,30 @@ Result<Flow> InetSocket::flow_to(const GivenAddress& destination, Ipv4Address so
   if (remote.host == kAnyAddress) {
     remote.host = ip().is_local(flow_.local.host) ? flow_.local.host : kLoopbackAddress;
   }
-  if (is_multicast(remote.host) && !ip().is_local(source) && options_[option::kMulticastInterface] == kLoopbackIndex) {
-    source = kLoopbackAddress;
+  if (is_multicast(remote.host) && device == 0 && options_[option::kMulticastInterface] == kLoopbackIndex) {
+    device = kLoopbackIndex;
   }
-  return Flow{{TRY(ip().source_for(remote.host, source)), flow_.local.port}, remote};
+  return Flow{{TRY(ip().source_for(remote.host, source, device)), flow_.local.port}, remote};
 }
 
-int InetSocket::match(const Flow& packet) const {
+int InetSocket::incoming_cpu(const Flow& flow) const {
+  return static_cast<int>(mix64(flow.remote.packed()) % kernel_.spec().cpu.cores);
+}
+
+int InetSocket::match(const Flow& packet, int interface) const {
   const bool has_host = flow_.local.host != kAnyAddress;
   const bool has_peer = flow_.remote.host != kAnyAddress;
   const bool from_peer = flow_.remote.host == packet.remote.host &&
                          (kind().protocol == IPPROTO_ICMP || flow_.remote.port == packet.remote.port);
   const bool to_here =
       has_host ? flow_.local.host == packet.local.host : overlap(versions_, version_of(packet.local.host));
-  if (!to_here || (has_peer && !from_peer)) {
+  if (!to_here || (has_peer && !from_peer) || !admits(device(), interface)) {
     return 0;
   }
-  return 1 + int{kind().family == AF_INET} + 2 * int{has_host} + 4 * int{has_peer};
+  const int64_t cpu = options_[option::kIncomingCpu];
+  const bool is_on_its_cpu = cpu >= 0 && cpu == incoming_cpu(packet);
+  return 1 + int{kind().family == AF_INET} + int{is_on_its_cpu} + 3 * int{device() != 0} + 6 * int{has_host} +
+         12 * int{has_peer};
 }
 
 bool InetSocket::has_option_level(int level) const {
@@ -153,10 +171,28 @@ Status InetSocket::set_option(int level, int name, ByteView value) {
   if (level == SOL_IP && name == IP_MULTICAST_IF) {
     return set_multicast_interface(value);
   }
-  return Socket::set_option(level, name, value);
+  if (level == SOL_IPV6 && name == IPV6_MTU && has_option_level(level)) {
+    if (const int mtu = TRY(option_value<int>(value)); mtu != 0 && mtu < kLeastIpv6Mtu) {
+      return Errno{EINVAL};
+    }
+  }
+  const int64_t tos = options_[option::kTos];
+  TRY(Socket::set_option(level, name, value));
+  if (is_stream()) {  // The ECN bits are TCP's own.
+    for (const Option* marks : {&option::kTos, &option::kTrafficClass}) {
+      options_.put(*marks, options_[*marks] & ~kEcnBits);
+    }
+  }
+  if (options_[option::kTos] != tos) {
+    options_.put(option::kPriority, priority_for(options_[option::kTos]));
+  }
+  return {};
 }
 
 Result<Bytes> InetSocket::get_option(int level, int name) {
+  if (level == SOL_SOCKET && name == SO_INCOMING_CPU && flow_.remote.host != kAnyAddress) {
+    return option_bytes<int>(incoming_cpu(flow_));
+  }
   if (!has_option_level(level)) {
     return Socket::get_option(level, name);
   }

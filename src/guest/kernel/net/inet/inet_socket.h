@@ -33,8 +33,10 @@ class InetSocket : public Socket {
   // An address in the form of this socket's family.
   [[nodiscard]] SocketAddress name(InetAddress address) const { return address.to_socket_address(kind().family); }
   [[nodiscard]] IpLayer& ip() const;
+  // The index of the interface that it is bound to, or 0.
+  [[nodiscard]] int device() const { return static_cast<int>(options_[option::kDeviceIndex]); }
   // 0 if it does not want such a packet, and otherwise the higher the more closely it asked for it.
-  [[nodiscard]] virtual int match(const Flow& packet) const;
+  [[nodiscard]] virtual int match(const Flow& packet, int interface) const;
 
  protected:
   InetSocket(Kernel& kernel, PortTable& ports, SocketKind kind)
@@ -47,7 +49,12 @@ class InetSocket : public Socket {
   // Forgets the peer, and whatever part of its own address the program did not choose.
   void dissolve();
   // The ends of a packet for `destination`, where 0.0.0.0 and :: mean this guest. `source` may be kAnyAddress.
-  [[nodiscard]] Result<Flow> flow_to(const GivenAddress& destination, Ipv4Address source) const;
+  [[nodiscard]] Result<Flow> flow_to(const GivenAddress& destination, Ipv4Address source, int device) const;
+  [[nodiscard]] bool is_transparent() const {
+    return options_.has(option::kTransparent) || options_.has(option::kTransparent6);
+  }
+  // A NIC with a queue for each core spreads flows over them.
+  [[nodiscard]] int incoming_cpu(const Flow& flow) const;
   // For a socket that a listener has accepted.
   void inherit_from(const InetSocket& listener);
 

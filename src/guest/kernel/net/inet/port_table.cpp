@@ -21,7 +21,8 @@ bool PortTable::conflicts(const InetSocket& socket, InetAddress address) const {
     const bool may_share = (both_have(*other, option::kReusePort) && socket.uid() == other->uid()) ||
                            (both_have(*other, option::kReuseAddress) && !other->is_listening());
     if (other != &socket && overlap(address.host, other->flow().local.host) &&
-        overlap(socket.versions(), other->versions()) && !may_share) {
+        overlap(socket.versions(), other->versions()) &&
+        (other->device() == 0 || admits(socket.device(), other->device())) && !may_share) {
       return true;
     }
   }
@@ -29,12 +30,13 @@ bool PortTable::conflicts(const InetSocket& socket, InetAddress address) const {
 }
 
 // Among equals the latest wins, unless they share the port by SO_REUSEPORT: then the sender decides.
-InetSocket* PortTable::find_receiver(const Flow& flow) const {
+InetSocket* PortTable::find_receiver(const Flow& flow, int interface) const {
   InetSocket* best = nullptr;
   std::pair<int, uint64_t> best_rank{1, 0};
   for (InetSocket* socket : sockets_on(flow.local.port)) {
     const bool spreads = socket->options().has(option::kReusePort);
-    const std::pair rank{socket->match(flow), spreads ? mix64(mix64(flow.remote.packed()) + socket->inode()) : 0};
+    const std::pair rank{socket->match(flow, interface),
+                         spreads ? mix64(mix64(flow.remote.packed()) + socket->inode()) : 0};
     if (rank >= best_rank) {
       best = socket;
       best_rank = rank;

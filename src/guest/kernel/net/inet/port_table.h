@@ -28,7 +28,7 @@ class PortTable {
   // Linux's rules for sharing a port, SO_REUSEADDR and SO_REUSEPORT included.
   [[nodiscard]] virtual bool conflicts(const InetSocket& socket, InetAddress address) const;
   // The socket that matches a packet best, or null.
-  [[nodiscard]] InetSocket* find_receiver(const Flow& flow) const;
+  [[nodiscard]] InetSocket* find_receiver(const Flow& flow, int interface) const;
 
   // By port, and then in order of binding.
   [[nodiscard]] auto sockets() const { return sockets_ | boost::adaptors::map_values; }

@@ -42,7 +42,7 @@ void UdpProtocol::receive(const IpPacket& packet) {
   const Flow flow{{packet.header.destination, ntohs(header.dest)}, {packet.header.source, ntohs(header.source)}};
   if (flow.local == kNameServer) {
     answer_name_query(flow, payload);
-  } else if (InetSocket* socket = ports_.find_receiver(flow)) {
+  } else if (InetSocket* socket = ports_.find_receiver(flow, interface_for(flow.local.host))) {
     static_cast<UdpSocket*>(socket)->deliver(packet.header, flow.remote.port, payload);
   } else {
     ++kernel_.network().ip().counters.udp_no_ports;
@@ -59,7 +59,7 @@ void UdpProtocol::deliver_to_group(int interface, const IpHeader& header, const 
   const bool any_member = std::ranges::any_of(ports_.sockets(), is_member);
   for (InetSocket* socket : ports_.sockets_on(flow.local.port)) {
     const bool hears = socket->options().has(option::kMulticastAll) ? any_member : is_member(socket);
-    if (hears && socket->match(flow) > 0) {
+    if (hears && socket->match(flow, interface) > 0) {
       static_cast<UdpSocket*>(socket)->deliver(header, flow.remote.port, payload);
     }
   }
@@ -78,7 +78,7 @@ void UdpProtocol::report(const IcmpError& error) {
   const IpPacket& sent = error.quoted;
   const auto header = load<udphdr>(sent.payload.data());
   const Flow flow{{sent.header.source, ntohs(header.source)}, {sent.header.destination, ntohs(header.dest)}};
-  if (InetSocket* socket = ports_.find_receiver(flow)) {
+  if (InetSocket* socket = ports_.find_receiver(flow, interface_for(flow.local.host))) {
     static_cast<UdpSocket*>(socket)->report(error, flow.remote.port, sent.payload.subspan(sizeof header));
   }
 }
@@ -97,6 +97,9 @@ Status UdpSocket::finish_datagram(const Flow& flow, MutableByteView datagram) {
   }
   ++ip().counters.udp_sent;
   write_udp_header(flow, datagram);
+  if (options_.has(option::kNoChecksum) && flow.remote.host != kIpv6Loopback) {
+    std::ranges::fill(datagram.subspan(offsetof(udphdr, check), sizeof(udphdr::check)), 0);
+  }
   return {};
 }
 

@@ -22,6 +22,12 @@ constexpr Ipv4Address network_of(Ipv4Address address) { return {address.value & 
 constexpr Ipv4Address broadcast_of(Ipv4Address address) { return {address.value | ~kNetmask}; }
 constexpr bool is_loopback(Ipv4Address address) { return network_of(address) == network_of(kLoopbackAddress); }
 constexpr bool is_multicast(Ipv4Address address) { return address.value >> 28 == 0xe; }
+// The one that a packet for this address leaves by, or counts as having come by.
+constexpr int interface_for(Ipv4Address destination) {
+  return is_loopback(destination) ? kLoopbackIndex : kEthernetIndex;
+}
+// Whether what is bound to `device`, or with 0 to none, has to do with that interface.
+constexpr bool admits(int64_t device, int64_t interface) { return device == 0 || device == interface; }
 
 struct Interface {
   int index;

@@ -21,7 +21,8 @@ struct IpHeader {
   bool dont_fragment = false;
   bool more_fragments = false;
   uint16_t id = 0;
-  uint16_t fragment_offset = 0;  // In bytes.
+  uint16_t fragment_offset = 0;   // In bytes.
+  uint16_t largest_fragment = 0;  // Of those that it was put together from, with its header.
 
   [[nodiscard]] bool is_fragment() const { return more_fragments || fragment_offset != 0; }
 };

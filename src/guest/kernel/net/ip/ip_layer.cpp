@@ -18,11 +18,14 @@ bool IpLayer::is_broadcast(Ipv4Address address) const {
          address == broadcast_of(kLoopbackAddress);
 }
 
-Result<Ipv4Address> IpLayer::source_for(Ipv4Address destination, Ipv4Address bound) const {
-  if (!is_local(bound)) {
-    return is_loopback(destination) ? kLoopbackAddress : address_;
+Result<Ipv4Address> IpLayer::source_for(Ipv4Address destination, Ipv4Address bound, int device) const {
+  if (bound == kAnyAddress || is_group(bound)) {
+    const bool stays_inside = is_loopback(destination) || (device == kLoopbackIndex && is_multicast(destination));
+    return stays_inside && device != kEthernetIndex ? kLoopbackAddress : address_;
   }
-  if (is_loopback(bound) && !is_local(destination) && !is_group(destination)) {
+  const bool leaves = device != 0 ? device == kEthernetIndex && destination != address_
+                                  : !is_local(destination) && !is_group(destination);
+  if (is_loopback(bound) && leaves) {
     return Errno{EINVAL};
   }
   return bound;
@@ -74,6 +77,9 @@ MutableByteView IpLayer::emit(IpHeader header, size_t payload_size, bool apart) 
   MutableByteView packet;
   if (is_local(header.destination)) {
     packet = loop_back(size);
+  } else if (!guest::world().find(header.destination)) [[unlikely]] {
+    unroutable_.resize(size);
+    packet = unroutable_;
   } else {
     if ((header.tos & kEcnBits) != 0 && uplink_.is_congested(kernel_.now())) {
       header.tos |= kEcnBits;

@@ -55,8 +55,12 @@ class IpLayer {
   [[nodiscard]] size_t mtu_to(Ipv4Address destination) const {
     return is_local(destination) ? kMaxIpPacketBytes : kMtu;
   }
-  // The source address to use for a socket that is bound to `bound`.
-  [[nodiscard]] Result<Ipv4Address> source_for(Ipv4Address destination, Ipv4Address bound) const;
+  // The source address to use for a socket that is bound to `bound`, and to `device` unless that is 0.
+  [[nodiscard]] Result<Ipv4Address> source_for(Ipv4Address destination, Ipv4Address bound, int device) const;
+  // Linux sends by a socket's device even what cannot arrive that way.
+  [[nodiscard]] bool leads_to(int device, Ipv4Address destination) const {
+    return admits(device, interface_for(destination)) || destination == address_;
+  }
   // Only guests can be reached.
   [[nodiscard]] Status check_reachable(Ipv4Address destination) const;
 
@@ -115,6 +119,7 @@ class IpLayer {
   // Delivered from a timer, so that no protocol is entered while it is sending.
   std::vector<Bytes> looped_;
   Alarm<&IpLayer::deliver_looped> loop_alarm_{*this};
+  Bytes unroutable_;  // Where the answer to a forged source is written, and left.
 };
 
 }  // namespace simclock::kernel

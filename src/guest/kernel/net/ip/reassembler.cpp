@@ -10,7 +10,7 @@ constexpr uint64_t kMaxDistance = 64;
 
 }  // namespace
 
-std::optional<Bytes> Reassembler::add(Instant now, const IpPacket& fragment) {
+std::optional<Reassembler::Whole> Reassembler::add(Instant now, const IpPacket& fragment) {
   while (!partials_.empty() && (partials_.front().expires <= now || held_bytes_ > kMaxHeldBytes)) {
     forget(partials_.begin());
   }
@@ -26,14 +26,15 @@ std::optional<Bytes> Reassembler::add(Instant now, const IpPacket& fragment) {
   if (partial->total_bytes == 0 || partial->held_bytes < partial->total_bytes) {
     return std::nullopt;
   }
-  Bytes whole;
+  Whole whole;
   bool contiguous = true;
   for (const auto& [start, piece] : partial->pieces) {
-    contiguous = contiguous && start == whole.size();
-    append(whole, piece);
+    contiguous = contiguous && start == whole.payload.size();
+    append(whole.payload, piece);
+    whole.largest_fragment = std::max<size_t>(whole.largest_fragment, kIpHeaderBytes + piece.size());
   }
   forget(partial);
-  if (!contiguous || whole.size() + kIpHeaderBytes > kMaxIpPacketBytes) {
+  if (!contiguous || whole.payload.size() + kIpHeaderBytes > kMaxIpPacketBytes) {
     return std::nullopt;
   }
   return whole;

@@ -14,8 +14,13 @@ namespace simclock::kernel {
 // Puts fragments together, within Linux's limits on time, memory and distance.
 class Reassembler {
  public:
-  // Gives the whole payload once its last missing fragment has come.
-  std::optional<Bytes> add(Instant now, const IpPacket& fragment);
+  struct Whole {
+    Bytes payload;
+    uint16_t largest_fragment = 0;
+  };
+
+  // Gives nothing until the last missing fragment has come.
+  std::optional<Whole> add(Instant now, const IpPacket& fragment);
 
  private:
   using Key = std::tuple<uint32_t, uint8_t, uint16_t>;  // Source, protocol, id.

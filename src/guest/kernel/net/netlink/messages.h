@@ -16,14 +16,25 @@
 
 namespace simclock::kernel::netlink {
 
+// The socket that a request came from.
+struct Asker {
+  uint32_t port;
+  bool caps_errors;  // An error quotes only the request's header.
+  bool is_strict;    // A dump heeds the filters in its request.
+};
+
 // Builds the answer to one request. Each message is a datagram of its own, so any reader's buffer holds it.
 class Reply {
  public:
-  Reply(const nlmsghdr& request, uint32_t port, bool is_dump) : request_(request), port_(port), is_dump_(is_dump) {}
+  Reply(const Asker& asker, ByteView request, bool is_dump)
+      : asker_(asker),
+        request_(load<nlmsghdr>(request.data())),
+        body_(request.subspan(sizeof request_)),
+        is_dump_(is_dump) {}
 
-  void begin(uint16_t type, ByteView body) {
-    const uint16_t flags = is_dump_ ? NLM_F_MULTI : 0;
-    append(datagrams_.emplace_back(), bytes_of(nlmsghdr{0, type, flags, request_.nlmsg_seq, port_}));
+  void begin(uint16_t type, ByteView body, uint16_t flags = 0) {
+    flags |= is_dump_ ? NLM_F_MULTI : 0;
+    append(datagrams_.emplace_back(), bytes_of(nlmsghdr{0, type, flags, request_.nlmsg_seq, asker_.port}));
     extend(body);
   }
 
@@ -40,7 +51,9 @@ class Reply {
     if (is_dump_) {
       begin(NLMSG_DONE, bytes_of(int{0}));
     } else if (!outcome || (request_.nlmsg_flags & NLM_F_ACK) != 0) {
-      begin(NLMSG_ERROR, bytes_of(nlmsgerr{-outcome.error().code, request_}));
+      const bool is_capped = outcome || asker_.caps_errors;
+      begin(NLMSG_ERROR, bytes_of(nlmsgerr{-outcome.error().code, request_}), is_capped ? NLM_F_CAPPED : 0);
+      extend(is_capped ? ByteView{} : body_);
     }
     return std::move(datagrams_);
   }
@@ -53,8 +66,9 @@ class Reply {
     copy_bytes(bytes_of(static_cast<uint32_t>(message.size())), message.data());
   }
 
+  Asker asker_;
   nlmsghdr request_;
-  uint32_t port_;
+  ByteView body_;
   bool is_dump_;
   std::list<Bytes> datagrams_;
 };

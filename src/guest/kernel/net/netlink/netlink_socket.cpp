@@ -43,6 +43,20 @@ Status NetlinkSocket::connect(Thread& thread, const SocketAddress& address) {
   return {};
 }
 
+// An address has room only for the first 32 groups.
+Status NetlinkSocket::set_option(int level, int name, ByteView value) {
+  if (level != SOL_NETLINK || (name != NETLINK_ADD_MEMBERSHIP && name != NETLINK_DROP_MEMBERSHIP)) {
+    return Socket::set_option(level, name, value);
+  }
+  const auto group = TRY(option_value<uint32_t>(value));
+  if (group == 0) {
+    return Errno{EINVAL};
+  }
+  const uint32_t bit = group <= 32 ? 1U << (group - 1) : 0;
+  groups_ = name == NETLINK_ADD_MEMBERSHIP ? groups_ | bit : groups_ & ~bit;
+  return {};
+}
+
 SocketAddress NetlinkSocket::local_address() const { return netlink_address(port_, groups_); }
 
 Result<SocketAddress> NetlinkSocket::peer_address() const { return netlink_address(0, 0); }
@@ -54,14 +68,15 @@ Result<size_t> NetlinkSocket::send(Thread& thread, UserBuffer& buffer, const Out
   take_port(thread, 0);
   Bytes requests(buffer.remaining());
   TRY(buffer.copy_in(requests));
+  const netlink::Asker asker{port_, options_.has(option::kCapAcknowledgement), options_.has(option::kStrictRequests)};
   for (ByteView rest = requests; rest.size() >= sizeof(nlmsghdr);) {
     const size_t size = load<nlmsghdr>(rest.data()).nlmsg_len;
     if (size < sizeof(nlmsghdr) || size > rest.size()) {
       break;
     }
     replies_.splice(replies_.end(), kind().protocol == NETLINK_ROUTE
-                                        ? answer_route_request(kernel_.network().ip(), port_, rest.first(size))
-                                        : answer_socket_request(thread.process(), port_, rest.first(size)));
+                                        ? answer_route_request(kernel_.network().ip(), asker, rest.first(size))
+                                        : answer_socket_request(thread.process(), asker, rest.first(size)));
     rest = rest.subspan(std::min<size_t>(NLMSG_ALIGN(size), rest.size()));
   }
   waiters.notify(kReadable);
@@ -75,6 +90,12 @@ Result<size_t> NetlinkSocket::receive(UserBuffer& buffer, Incoming& message) {
   const Result<size_t> result = copy_message(replies_.front(), buffer, message);
   if (message.source != nullptr) {
     *message.source = netlink_address(0, 0);
+  }
+  if (message.controls != nullptr && options_.has(option::kReportGroup)) {
+    message.controls->add(SOL_NETLINK, NETLINK_PKTINFO, bytes_of(nl_pktinfo{}));
+  }
+  if (message.controls != nullptr && options_.has(option::kPassCredentials)) {
+    message.controls->add(SOL_SOCKET, SCM_CREDENTIALS, bytes_of(ucred{}));
   }
   if (!message.has(MSG_PEEK)) {
     replies_.pop_front();

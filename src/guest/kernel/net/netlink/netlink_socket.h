@@ -18,6 +18,7 @@ class NetlinkSocket final : public Socket {
   [[nodiscard]] Result<SocketAddress> peer_address() const override;
   Result<size_t> send(Thread& thread, UserBuffer& buffer, const Outgoing& message) override;
   Result<size_t> receive(UserBuffer& buffer, Incoming& message) override;
+  Status set_option(int level, int name, ByteView value) override;
   Events poll() override { return kWritable | events_if(!replies_.empty(), kReadable); }
 
  private:

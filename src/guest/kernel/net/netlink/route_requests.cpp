@@ -71,20 +71,21 @@ void add_route(Reply& reply, const Interface& interface, Ipv4Address destination
 }
 
 // Of anything else, such as neighbours or rules, there is none.
-void dump(Reply& reply, const IpLayer& ip, uint16_t type, ByteView body) {
+void dump(Reply& reply, const IpLayer& ip, uint16_t type, ByteView body, bool is_strict) {
+  const uint32_t only = is_strict && type == RTM_GETADDR ? Request<ifaddrmsg>(body).fixed.ifa_index : 0;
   const uint8_t family = Request<rtgenmsg>(body).fixed.rtgen_family;
   const bool wants_ipv4 = family == AF_UNSPEC || family == AF_INET;
   for (const Interface& interface : interfaces_of(ip.address())) {
     if (type == RTM_GETLINK) {
       add_link(reply, ip, interface);
-    } else if (type == RTM_GETADDR && wants_ipv4) {
+    } else if (type == RTM_GETADDR && wants_ipv4 && admits(only, interface.index)) {
       add_address(reply, interface);
     } else if (type == RTM_GETROUTE && wants_ipv4 && !interface.is_loopback()) {
       add_route(reply, interface, kAnyAddress, 0);
       add_route(reply, interface, network_of(ip.address()), kPrefixBits);
     }
   }
-  if (type == RTM_GETADDR && (family == AF_UNSPEC || family == AF_INET6)) {
+  if (type == RTM_GETADDR && (family == AF_UNSPEC || family == AF_INET6) && admits(only, kLoopbackIndex)) {
     add_ipv6_loopback(reply);
   }
 }
@@ -127,13 +128,13 @@ bool only_reads(uint16_t type) { return type < RTM_BASE || type % 4 == RTM_GETLI
 
 }  // namespace
 
-std::list<Bytes> answer_route_request(const IpLayer& ip, uint32_t port, ByteView request) {
+std::list<Bytes> answer_route_request(const IpLayer& ip, const netlink::Asker& asker, ByteView request) {
   const auto header = load<nlmsghdr>(request.data());
   const ByteView body = request.subspan(sizeof header);
   const bool is_dump = only_reads(header.nlmsg_type) && (header.nlmsg_flags & NLM_F_DUMP) != 0;
-  Reply reply(header, port, is_dump);
+  Reply reply(asker, request, is_dump);
   if (is_dump) {
-    dump(reply, ip, header.nlmsg_type, body);
+    dump(reply, ip, header.nlmsg_type, body, asker.is_strict);
     return reply.finish({});
   }
   return reply.finish(only_reads(header.nlmsg_type) ? get_one(reply, ip, header.nlmsg_type, body) : Errno{EPERM});

@@ -43,20 +43,20 @@ void add_socket(Reply& reply, const Process& asker, const SocketSummary& socket,
 }  // namespace
 
 // Filter programs are not run. ss applies its filter itself as well.
-std::list<Bytes> answer_socket_request(const Process& asker, uint32_t port, ByteView request) {
+std::list<Bytes> answer_socket_request(const Process& process, const netlink::Asker& asker, ByteView request) {
   const auto header = load<nlmsghdr>(request.data());
   const netlink::Request<inet_diag_req_v2> body(request.subspan(sizeof header));
   const inet_diag_req_v2& wanted = body.fixed;
   const bool is_dump = header.nlmsg_type == SOCK_DIAG_BY_FAMILY && (header.nlmsg_flags & NLM_F_DUMP) != 0;
-  Reply reply(header, port, is_dump);
+  Reply reply(asker, request, is_dump);
   if (!is_dump) {
     return reply.finish(Errno{EOPNOTSUPP});
   }
   // A protocol whose number needs the attribute, such as MPTCP, is not one of ours.
   const int protocol = body.attribute(INET_DIAG_REQ_PROTOCOL).empty() ? wanted.sdiag_protocol : 0;
-  for (const SocketSummary& socket : list_sockets(asker.kernel().network(), protocol)) {
+  for (const SocketSummary& socket : list_sockets(process.kernel().network(), protocol)) {
     if (socket.family == wanted.sdiag_family && (wanted.idiag_states >> socket.state & 1) != 0) {
-      add_socket(reply, asker, socket, wanted.idiag_ext);
+      add_socket(reply, process, socket, wanted.idiag_ext);
     }
   }
   return reply.finish({});

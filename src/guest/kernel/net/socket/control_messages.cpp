@@ -61,7 +61,8 @@ Status take_socket_control(Thread& thread, int type, ByteView data, SendControls
   }
 }
 
-Status take_source(const GivenAddress& source, SendControls& controls) {
+Status take_source(const GivenAddress& source, int interface, SendControls& controls) {
+  controls.interface = interface;
   if (source.host != kAnyAddress) {
     controls.source = source.host;
   }
@@ -70,8 +71,10 @@ Status take_source(const GivenAddress& source, SendControls& controls) {
 
 Status take_ip_control(int type, ByteView data, SendControls& controls) {
   switch (type) {
-    case IP_PKTINFO:
-      return take_source(GivenAddress::from(TRY(exactly<in_pktinfo>(data)).ipi_spec_dst), controls);
+    case IP_PKTINFO: {
+      const auto info = TRY(exactly<in_pktinfo>(data));
+      return take_source(GivenAddress::from(info.ipi_spec_dst), info.ipi_ifindex, controls);
+    }
     case IP_TTL:
       controls.ipv4.ttl = TRY(byte_from(TRY(exactly<int>(data)), 1));
       return {};
@@ -85,10 +88,15 @@ Status take_ip_control(int type, ByteView data, SendControls& controls) {
 
 Status take_ipv6_control(int type, ByteView data, SendControls& controls) {
   if (type == IPV6_PKTINFO) {
-    return take_source(GivenAddress::from(TRY(exactly<in6_pktinfo>(data)).ipi6_addr), controls);
+    const auto info = TRY(exactly<in6_pktinfo>(data));
+    return take_source(GivenAddress::from(info.ipi6_addr), static_cast<int>(info.ipi6_ifindex), controls);
+  }
+  if (type == IPV6_DONTFRAG) {
+    controls.dont_fragment6 = TRY(exactly<int>(data)) != 0;
+    return {};
   }
   if (type != IPV6_HOPLIMIT && type != IPV6_TCLASS) {
-    return type == IPV6_DONTFRAG ? Status{} : Errno{EINVAL};
+    return Errno{EINVAL};
   }
   // -1 leaves it to the socket.
   if (const int value = TRY(exactly<int>(data)); value != -1) {

@@ -26,6 +26,8 @@ struct SendControls {
   Header ipv4;
   Header ipv6;
   std::optional<Ipv4Address> source;
+  int interface = 0;
+  std::optional<bool> dont_fragment6;
   std::optional<uint16_t> segment_size;
 
   static Result<SendControls> read(Thread& thread, int family, UserBytes from, size_t size);

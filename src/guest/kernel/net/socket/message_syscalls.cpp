@@ -66,37 +66,27 @@ Result<size_t> try_send(Thread& thread, Socket& socket, UserBuffer& buffer, Outg
   }
 }
 
-Result<size_t> receive_once(Thread& thread, Socket& socket, UserBuffer& buffer, Incoming& message) {
-  const size_t room = buffer.remaining();
-  message.can_wait = socket.can_wait(thread, message.flags);
-  const Result<size_t> received = socket.receive(buffer, message);
-  thread.kernel().charge_for_copy(room - buffer.remaining());
-  return received;
+Result<size_t> receive_enough(Socket& socket, UserBuffer& buffer, Incoming& message, int64_t& done) {
+  const size_t least = message.has(MSG_WAITALL) && socket.is_stream() ? SIZE_MAX : socket.least_to_read();
+  if ((least == 1 && done == 0) || !may_wait(socket, message.flags)) {
+    return socket.receive(buffer, message);
+  }
+  if (!message.has(MSG_PEEK)) {
+    return socket.receive_at_least(least, buffer, message, done);
+  }
+  // A peek at a Unix socket never waits for more.
+  const size_t seen = TRY(socket.receive(buffer, message));
+  const bool more_may_come = socket.kind().family != AF_UNIX && (socket.poll() & (EPOLLRDHUP | kAlwaysPolled)) == 0;
+  return buffer.remaining() > 0 && more_may_come ? Errno{EAGAIN} : Result<size_t>(seen);
 }
 
 Result<size_t> try_receive(Thread& thread, Socket& socket, UserBuffer& buffer, Incoming& message, int64_t& done) {
   socket.user_footprint.note_read(thread.context.registers);
-  if (!message.has(MSG_WAITALL) || !socket.is_stream() || !may_wait(socket, message.flags)) {
-    return receive_once(thread, socket, buffer, message);
-  }
-  if (message.has(MSG_PEEK)) {
-    const size_t seen = TRY(receive_once(thread, socket, buffer, message));
-    const bool more_may_come = !message.carried_files && (socket.poll() & (EPOLLRDHUP | kAlwaysPolled)) == 0;
-    return buffer.remaining() > 0 && more_may_come ? Errno{EAGAIN} : Result<size_t>(seen);
-  }
-  buffer.skip(done);
-  // Bytes that came before an error are returned first, and the error is kept for the next call.
-  while (done == 0 || (socket.poll() & EPOLLERR) == 0) {
-    const Result<size_t> received = receive_once(thread, socket, buffer, message);
-    if (!received) {
-      return done == 0 || (received.is(EAGAIN) && message.can_wait) ? received : Result<size_t>(done);
-    }
-    done += *received;
-    if (*received == 0 || buffer.remaining() == 0 || message.carried_files) {
-      break;
-    }
-  }
-  return done;
+  message.can_wait = socket.can_wait(thread, message.flags);
+  const size_t room = buffer.remaining() - std::min<size_t>(done, buffer.remaining());
+  const Result<size_t> received = receive_enough(socket, buffer, message, done);
+  thread.kernel().charge_for_copy(room - std::min(room, buffer.remaining()));
+  return received;
 }
 
 struct Moved {

@@ -1,6 +1,7 @@
 #include "guest/kernel/net/socket/options.h"
 
-#include <linux/netlink.h>
+#include <linux/pkt_sched.h>
+#include <netinet/ip.h>
 
 #include <algorithm>
 #include <array>
@@ -23,23 +24,19 @@ constexpr std::array kPlainOptions = {
     kPacketInfo6, kReceiveHopLimit, kReceiveClass, kReceiveErrors6, kReceiveDestination6, kFreeBind6, kUdpCork,
     kUdpSegment, kIcmpFilter, kNoDelay, kTcpCork, kMaxSegment, kKeepAliveIdle, kKeepAliveInterval, kKeepAliveProbes,
     kSynRetries, kFinTimeout, kWindowClamp, kUserTimeout, kUnsentLowWater, kDeferAccept, kReportUnread, kPeekOffset,
-    // Only remembered.
-    Option{SOL_SOCKET, SO_DEBUG}, Option{SOL_SOCKET, SO_DONTROUTE}, Option{SOL_SOCKET, SO_OOBINLINE},
-    Option{SOL_SOCKET, SO_NO_CHECK}, Option{SOL_SOCKET, SO_PASSSEC}, number(SOL_SOCKET, SO_PRIORITY),
-    number(SOL_SOCKET, SO_MARK), Option{SOL_SOCKET, SO_BUSY_POLL, 0, 0, INT_MAX},
-    number(SOL_SOCKET, SO_INCOMING_CPU, -1), number(SOL_SOCKET, SO_MAX_PACING_RATE, -1), Option{SOL_IP, IP_RECVOPTS},
-    Option{SOL_IP, IP_RETOPTS}, Option{SOL_IP, IP_TRANSPARENT}, Option{SOL_IP, IP_MINTTL, 0, 0, 255},
-    Option{SOL_IP, IP_PASSSEC}, Option{SOL_IP, IP_RECVFRAGSIZE}, Option{SOL_SOCKET, SO_LOCK_FILTER},
+    kNoChecksum, kPriority, kIncomingCpu, kLockFilter, kTransparent, kLeastTtl, kReceiveFragmentSize, kTransparent6,
+    kLeastHopLimit, kMtuDiscovery6, kMtu6, kDontFragment6, kThinTimeouts, kCapAcknowledgement, kReportGroup,
+    kStrictRequests,
+    // These have nothing to act on: there are no gateways, routing rules, security modules, IPv6 links or netlink news.
+    Option{SOL_SOCKET, SO_DEBUG}, Option{SOL_SOCKET, SO_DONTROUTE}, Option{SOL_SOCKET, SO_PASSSEC},
+    number(SOL_SOCKET, SO_MARK), Option{SOL_SOCKET, SO_BUSY_POLL, 0, 0, INT_MAX}, Option{SOL_IP, IP_PASSSEC},
     Option{SOL_IPV6, IPV6_MULTICAST_HOPS, 1, 0, 255, true}, Option{SOL_IPV6, IPV6_MULTICAST_LOOP, 1},
-    Option{SOL_IPV6, IPV6_MULTICAST_ALL, 1}, number(SOL_IPV6, IPV6_MULTICAST_IF),
-    Option{SOL_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_WANT, 0, IPV6_PMTUDISC_OMIT}, number(SOL_IPV6, IPV6_MTU),
-    Option{SOL_IPV6, IPV6_DONTFRAG}, Option{SOL_IPV6, IPV6_TRANSPARENT}, Option{SOL_IPV6, kSendFlowLabels},
+    Option{SOL_IPV6, IPV6_MULTICAST_ALL, 1}, number(SOL_IPV6, IPV6_MULTICAST_IF), Option{SOL_IPV6, kSendFlowLabels},
     Option{SOL_IPV6, IPV6_AUTOFLOWLABEL, 1}, number(SOL_IPV6, IPV6_ADDR_PREFERENCES),
-    number(SOL_IPV6, IPV6_MINHOPCOUNT), Option{SOL_TCP, TCP_FASTOPEN, 0, 0, INT_MAX},
-    Option{SOL_TCP, TCP_FASTOPEN_CONNECT}, Option{SOL_TCP, TCP_THIN_LINEAR_TIMEOUTS},
-    Option{SOL_NETLINK, NETLINK_EXT_ACK}, Option{SOL_NETLINK, NETLINK_CAP_ACK}, Option{SOL_NETLINK, NETLINK_NO_ENOBUFS},
-    Option{SOL_NETLINK, NETLINK_GET_STRICT_CHK}, Option{SOL_NETLINK, NETLINK_PKTINFO},
-    number(SOL_NETLINK, NETLINK_ADD_MEMBERSHIP), number(SOL_NETLINK, NETLINK_DROP_MEMBERSHIP)};
+    Option{SOL_NETLINK, NETLINK_EXT_ACK}, Option{SOL_NETLINK, NETLINK_NO_ENOBUFS},
+    // These are about what only a VM can send or grant: urgent data, IP options and Fast Open's cookies.
+    Option{SOL_SOCKET, SO_OOBINLINE}, Option{SOL_IP, IP_RECVOPTS}, Option{SOL_IP, IP_RETOPTS},
+    Option{SOL_TCP, TCP_FASTOPEN, 0, 0, INT_MAX}, Option{SOL_TCP, TCP_FASTOPEN_CONNECT}};
 
 }  // namespace
 
@@ -68,8 +65,16 @@ int round_to_handshake_retries(int seconds) {
   return total;
 }
 
-Status check_unprivileged_setting(int level, int name, ByteView value) {
+int priority_for(uint8_t tos) {
+  constexpr std::array kPriorities = {TC_PRIO_BESTEFFORT, TC_PRIO_BULK, TC_PRIO_INTERACTIVE, TC_PRIO_INTERACTIVE_BULK};
+  return kPriorities[IPTOS_TOS(tos) / IPTOS_THROUGHPUT];
+}
+
+Status check_unprivileged_setting(const OptionStore& options, int level, int name, ByteView value) {
   constexpr int kHighestOpenPriority = 6;
+  if (level == SOL_SOCKET && (name == SO_BINDTODEVICE || name == SO_BINDTOIFINDEX) && options.has(kDeviceIndex)) {
+    return Errno{EPERM};
+  }
   if (value.size() < sizeof(int)) {
     return {};
   }

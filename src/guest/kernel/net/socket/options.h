@@ -1,8 +1,8 @@
 #pragma once
 
-// The socket options that are just a number to remember. Most change nothing on a simulated network; the named ones
-// are those that the stack acts on.
+// The socket options that are just a number to remember. The named ones are those that the stack acts on.
 
+#include <linux/netlink.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <netinet/udp.h>
@@ -48,6 +48,10 @@ inline constexpr Option kReceiveLowWater{SOL_SOCKET, SO_RCVLOWAT, 1, INT_MIN, IN
                                            return bytes < 0 ? INT_MAX : std::max(bytes, 1);
                                          }};
 inline constexpr Option kPeekOffset{SOL_SOCKET, SO_PEEK_OFF, -1, INT_MIN, INT_MAX};
+inline constexpr Option kNoChecksum{SOL_SOCKET, SO_NO_CHECK};
+inline constexpr Option kPriority{SOL_SOCKET, SO_PRIORITY, 0, INT_MIN, INT_MAX};
+inline constexpr Option kIncomingCpu{SOL_SOCKET, SO_INCOMING_CPU, -1, INT_MIN, INT_MAX};
+inline constexpr Option kLockFilter{SOL_SOCKET, SO_LOCK_FILTER};
 
 inline constexpr Option kTos{SOL_IP, IP_TOS, 0, INT_MIN, INT_MAX, false, [](int tos) { return tos & 0xff; }};
 inline constexpr Option kTtl{SOL_IP, IP_TTL, 64, 1, 255, true};
@@ -62,6 +66,9 @@ inline constexpr Option kBindNoPort{SOL_IP, IP_BIND_ADDRESS_NO_PORT};
 inline constexpr Option kMulticastTtl{SOL_IP, IP_MULTICAST_TTL, 1, 0, 255, true};
 inline constexpr Option kMulticastLoop{SOL_IP, IP_MULTICAST_LOOP, 1};
 inline constexpr Option kMulticastAll{SOL_IP, IP_MULTICAST_ALL, 1};
+inline constexpr Option kTransparent{SOL_IP, IP_TRANSPARENT};
+inline constexpr Option kLeastTtl{SOL_IP, IP_MINTTL, 0, 0, 255};
+inline constexpr Option kReceiveFragmentSize{SOL_IP, IP_RECVFRAGSIZE};
 
 inline constexpr Option kTrafficClass{SOL_IPV6, IPV6_TCLASS, 0, 0, 255, true};
 inline constexpr Option kHopLimit{SOL_IPV6, IPV6_UNICAST_HOPS, 64, 0, 255, true};
@@ -71,6 +78,11 @@ inline constexpr Option kReceiveClass{SOL_IPV6, IPV6_RECVTCLASS};
 inline constexpr Option kReceiveErrors6{SOL_IPV6, IPV6_RECVERR};
 inline constexpr Option kReceiveDestination6{SOL_IPV6, IPV6_RECVORIGDSTADDR};
 inline constexpr Option kFreeBind6{SOL_IPV6, IPV6_FREEBIND};
+inline constexpr Option kTransparent6{SOL_IPV6, IPV6_TRANSPARENT};
+inline constexpr Option kLeastHopLimit{SOL_IPV6, IPV6_MINHOPCOUNT, 0, 0, 255};
+inline constexpr Option kMtuDiscovery6{SOL_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_WANT, 0, IPV6_PMTUDISC_OMIT};
+inline constexpr Option kMtu6{SOL_IPV6, IPV6_MTU, 0, 0, INT_MAX};
+inline constexpr Option kDontFragment6{SOL_IPV6, IPV6_DONTFRAG};
 
 inline constexpr Option kUdpCork{SOL_UDP, UDP_CORK};
 inline constexpr Option kUdpSegment{SOL_UDP, UDP_SEGMENT, 0, 0, 65535};
@@ -93,6 +105,11 @@ inline constexpr Option kWindowClamp{SOL_TCP, TCP_WINDOW_CLAMP, 0, INT_MIN, INT_
                                      }};
 inline constexpr Option kUserTimeout{SOL_TCP, TCP_USER_TIMEOUT, 0, 0, INT_MAX};
 inline constexpr Option kUnsentLowWater{SOL_TCP, TCP_NOTSENT_LOWAT, 0, INT_MIN, INT_MAX};
+inline constexpr Option kThinTimeouts{SOL_TCP, TCP_THIN_LINEAR_TIMEOUTS};
+
+inline constexpr Option kCapAcknowledgement{SOL_NETLINK, NETLINK_CAP_ACK};
+inline constexpr Option kReportGroup{SOL_NETLINK, NETLINK_PKTINFO};
+inline constexpr Option kStrictRequests{SOL_NETLINK, NETLINK_GET_STRICT_CHK};
 
 // These are kept in the same store, but converted on their way in and out, so `find_option` does not know them.
 inline constexpr Option kSendBuffer{SOL_SOCKET, SO_SNDBUF};
@@ -105,6 +122,10 @@ inline constexpr Option kMulticastInterface{SOL_IP, IP_MULTICAST_IF};
 inline constexpr Option kMulticastSource{SOL_IP, 0};  // The address by which that interface was named.
 inline constexpr Option kDeviceIndex{SOL_SOCKET, SO_BINDTODEVICE};
 inline constexpr Option kCongestion{SOL_TCP, TCP_CONGESTION, -1};
+inline constexpr Option kQuickAck{SOL_TCP, TCP_QUICKACK, 1};  // Until there is a connection.
+// Bytes a second, or kLimitLifted.
+inline constexpr Option kPacingRate{SOL_SOCKET, SO_MAX_PACING_RATE, -1};
+inline constexpr int kLimitLifted = -2;
 
 }  // namespace option
 
@@ -114,8 +135,8 @@ const Option* find_option(int level, int name);
 // Whether programs only try this option, and work the same when it is refused.
 bool is_only_probed(int level, int name);
 
-// Fails if only root may set the option so.
-Status check_unprivileged_setting(int level, int name, ByteView value);
+// What IP_TOS makes of SO_PRIORITY.
+int priority_for(uint8_t tos);
 
 // Holds only what a program has changed, which keeps a socket small.
 class OptionStore {
@@ -131,6 +152,10 @@ class OptionStore {
     return option.initial;
   }
   [[nodiscard]] bool has(const Option& option) const { return (*this)[option] != 0; }
+  [[nodiscard]] uint64_t pace_limit() const {
+    const int64_t rate = (*this)[option::kPacingRate];
+    return rate < 0 ? UINT64_MAX : rate;
+  }
 
   void put(const Option& option, int64_t value);
   // As setsockopt would.
@@ -147,5 +172,8 @@ class OptionStore {
 
   std::vector<Setting> settings_;
 };
+
+// Fails if only root may set the option so.
+Status check_unprivileged_setting(const OptionStore& options, int level, int name, ByteView value);
 
 }  // namespace simclock::kernel

@@ -23,7 +23,29 @@ bool Socket::can_wait(const Thread& thread, int flags) const {
 
 Result<size_t> Socket::read(Thread& thread, UserBuffer& buffer) {
   Incoming message{.can_wait = can_wait(thread, 0)};
-  return buffer.remaining() == 0 ? size_t{0} : receive(buffer, message);
+  if (buffer.remaining() == 0) {
+    return size_t{0};
+  }
+  if (least_to_read() > 1 || thread.call.progress > 0) [[unlikely]] {
+    return receive_at_least(least_to_read(), buffer, message, thread.call.progress);
+  }
+  return receive(buffer, message);
+}
+
+Result<size_t> Socket::receive_at_least(size_t least, UserBuffer& buffer, Incoming& message, int64_t& done) {
+  buffer.skip(done);
+  // Bytes that came before an error are returned first, and the error is kept for the next call.
+  while (done == 0 || (poll() & EPOLLERR) == 0) {
+    const Result<size_t> received = receive(buffer, message);
+    if (!received) {
+      return done == 0 || (received.is(EAGAIN) && message.can_wait) ? received : Result<size_t>(done);
+    }
+    done += static_cast<int64_t>(*received);
+    if (*received == 0 || buffer.remaining() == 0 || message.carried_files || std::cmp_greater_equal(done, least)) {
+      break;
+    }
+  }
+  return done;
 }
 
 Result<size_t> Socket::write(Thread& thread, UserBuffer& buffer) {

@@ -85,6 +85,12 @@ class Socket : public File {
   [[nodiscard]] std::string link_text() const final { return "socket:[" + std::to_string(inode_) + "]"; }
 
   [[nodiscard]] bool can_wait(const Thread& thread, int flags) const;
+  // Goes on receiving until it has `least` bytes, of which earlier attempts have brought `done`.
+  Result<size_t> receive_at_least(size_t least, UserBuffer& buffer, Incoming& message, int64_t& done);
+  // What a read that can wait goes on for. TCP holds its bytes back instead, as its poll does.
+  [[nodiscard]] size_t least_to_read() const {
+    return kind_.family == AF_UNIX && is_stream() ? options_[option::kReceiveLowWater] : 1;
+  }
   [[nodiscard]] SocketKind kind() const { return kind_; }
   [[nodiscard]] bool is_stream() const { return kind_.type == SOCK_STREAM; }
   [[nodiscard]] uint32_t inode() const { return inode_; }

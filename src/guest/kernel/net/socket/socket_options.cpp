@@ -33,6 +33,17 @@ Status put_timeout(OptionStore& options, const Option& which, ByteView value) {
   return {};
 }
 
+// It may have 32 bits or 64. All ones is no limit.
+void put_pacing_rate(OptionStore& options, ByteView value) {
+  const bool is_wide = value.size() >= sizeof(uint64_t);
+  const uint64_t rate = is_wide ? load<uint64_t>(value.data()) : load<uint32_t>(value.data());
+  if (rate != (is_wide ? UINT64_MAX : UINT32_MAX)) {
+    options.put(option::kPacingRate, static_cast<int64_t>(std::min<uint64_t>(rate, OptionStore::kLargest)));
+  } else if (options[option::kPacingRate] >= 0) {
+    options.put(option::kPacingRate, option::kLimitLifted);
+  }
+}
+
 Bytes timeout_bytes(int64_t microseconds) {
   return option_bytes(to_timeval(std::chrono::microseconds(std::max<int64_t>(microseconds, 0))));
 }
@@ -77,7 +88,14 @@ Status Socket::set_socket_option(int name, ByteView value) {
     case SO_PEEK_OFF:
       return kind_.family == AF_UNIX ? set_plain_option(SOL_SOCKET, name, value) : Errno{EOPNOTSUPP};
     case SO_DETACH_FILTER:
-      return Errno{ENOENT};
+      return Errno{options_.has(option::kLockFilter) ? EPERM : ENOENT};
+    case SO_LOCK_FILTER:
+      return options_.has(option::kLockFilter) && load<int>(value.data()) == 0
+                 ? Errno{EPERM}
+                 : set_plain_option(SOL_SOCKET, name, value);
+    case SO_MAX_PACING_RATE:
+      put_pacing_rate(options_, value);
+      return {};
     case SO_TYPE:
     case SO_DOMAIN:
     case SO_PROTOCOL:
@@ -137,6 +155,8 @@ Result<Bytes> Socket::get_socket_option(int name) {
       return Bytes{};
     case SO_BINDTOIFINDEX:
       return option_bytes<int>(options_[option::kDeviceIndex]);
+    case SO_MAX_PACING_RATE:
+      return option_bytes(options_.pace_limit());
     case SO_PEERCRED:
       return option_bytes(ucred{0, ~uid_t{0}, ~gid_t{0}});
     case SO_BINDTODEVICE: {
@@ -171,7 +191,6 @@ Result<Bytes> Socket::get_plain_option(int level, int name) const {
   return option != nullptr ? Result<Bytes>(option_bytes<int>(options_[*option])) : Errno{ENOPROTOOPT};
 }
 
-// The destination alone decides the interface, so this is only remembered.
 Status Socket::bind_to_device(std::string_view name) {
   const auto interfaces = interfaces_of(kernel_.spec().address);
   const auto* found = std::ranges::find(interfaces, name, &Interface::name);

@@ -17,6 +17,8 @@ tcp::Options to_connection_options(const OptionStore& options, const TcpProtocol
   result.no_delay = options.has(option::kNoDelay);
   result.cork = options.has(option::kTcpCork);
   result.keepalive = options.has(option::kKeepAlive);
+  result.thin_linear_timeouts = options.has(option::kThinTimeouts);
+  result.delays_first_ack = options.has(option::kDeferAccept) || !options.has(option::kQuickAck);
   result.congestion = protocol.congestion_for(options);
   result.send_buffer = options[option::kSendBuffer];
   result.receive_buffer = options[option::kReceiveBuffer];
@@ -48,21 +50,49 @@ TcpEndpoint::TcpEndpoint(TcpProtocol& protocol, const Flow& flow, const tcp::Ide
       near_alarm_(protocol.kernel().timers(), *this),
       distant_alarm_(protocol.distant_timers().queue(), *this),
       connection_(*this, identity, to_connection_options(options, protocol)) {
-  take_ip_options(options);
+  take_own_options(options);
   protocol.kernel().charge(&scenario::Profile::connection);
 }
 
-void TcpEndpoint::take_ip_options(const OptionStore& options) {
+void TcpEndpoint::take_own_options(const OptionStore& options) {
+  const bool is_ipv6 = flow_.remote.host == kIpv6Loopback;
+  const int64_t discovery = options[option::kMtuDiscovery];
   marks_.tos = options[option::kTos] & ~kEcnBits;
-  marks_.ttl = options[option::kTtl];
+  marks_.ttl = options[is_ipv6 ? option::kHopLimit : option::kTtl];
+  marks_.dont_fragment = discovery == IP_PMTUDISC_WANT || discovery == IP_PMTUDISC_DO;
+  least_ttl_ = options[is_ipv6 ? option::kLeastHopLimit : option::kLeastTtl];
+  device_ = options[option::kDeviceIndex];
+  if (options[option::kPacingRate] != option::kPacingRate.initial) {
+    connection_.limit_pace(options.pace_limit());
+  }
+  if (!options.has(option::kTimestamp) && !options.has(option::kTimestampNs)) {
+    arrivals_.reset();
+  } else if (!arrivals_) {
+    arrivals_ = std::make_unique<ArrivalTimes>();
+  }
   reuses_address_ = options.has(option::kReuseAddress);
   reuses_port_ = options.has(option::kReusePort);
 }
 
 void TcpEndpoint::set_options(const OptionStore& options) {
-  take_ip_options(options);
+  take_own_options(options);
   connection_.set_options(protocol_.now(), to_connection_options(options, protocol_));
   settle();
+}
+
+void TcpEndpoint::take(const tcp::Segment& segment, bool has_memory) {
+  const uint64_t before = connection_.bytes_received();
+  const bool had_fin = connection_.has_fin();
+  connection_.on_segment(protocol_.now(), segment, has_memory);
+  if (!arrivals_) [[likely]] {
+    return;
+  }
+  arrivals_->forget_before(bytes_read());
+  if (connection_.bytes_received() > before) {
+    arrivals_->add(before, connection_.bytes_received(), protocol_.kernel().realtime());
+  } else if (connection_.has_fin() && !had_fin) {
+    arrivals_->add_end(protocol_.kernel().realtime());
+  }
 }
 
 uint64_t TcpEndpoint::memory_to_send() const {
@@ -136,7 +166,7 @@ void TcpEndpoint::cut_off() {
 }
 
 bool TcpEndpoint::transmit(const tcp::Segment& segment) {
-  if (!in_table_) {
+  if (!in_table_ || !protocol_.ip().leads_to(device_, flow_.remote.host)) {
     return true;
   }
   if (!segment.has(tcp::kRst) && !protocol_.ip().has_room(flow_.remote.host, segment.wire_size())) {

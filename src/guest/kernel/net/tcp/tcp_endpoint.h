@@ -8,6 +8,7 @@
 #include "guest/kernel/core/wait_queue.h"
 #include "guest/kernel/net/inet/inet_address.h"
 #include "guest/kernel/net/ip/ip_header.h"
+#include "guest/kernel/net/tcp/arrival_times.h"
 #include "guest/kernel/net/tcp/tcp_memory.h"
 #include "tcp/connection.h"
 
@@ -22,6 +23,7 @@ struct IpMarks {
   uint8_t tos = 0;
   uint8_t ttl = kDefaultTtl;
   uint16_t id = 0;
+  bool dont_fragment = true;
 };
 
 // Joins a connection to the guest's clock and interfaces. It may exist before its socket does, and outlive it. The
@@ -52,8 +54,18 @@ class TcpEndpoint final : private tcp::Output,
   [[nodiscard]] const Flow& flow() const { return flow_; }
   [[nodiscard]] bool reuses_address() const { return reuses_address_; }
   [[nodiscard]] bool reuses_port() const { return reuses_port_; }
+  [[nodiscard]] int device() const { return device_; }
+  // IP_MINTTL.
+  [[nodiscard]] uint8_t least_ttl() const { return least_ttl_; }
 
-  Instant data_came_at;
+  // Gives the segment to the connection. Call settle() afterwards.
+  void take(const tcp::Segment& segment, bool has_memory = true);
+  // For SO_TIMESTAMP: the real time at which the byte at this place in the stream came, if that was noted.
+  [[nodiscard]] std::optional<Duration> arrival_of(uint64_t place) const {
+    return arrivals_ ? arrivals_->at(place) : std::nullopt;
+  }
+  [[nodiscard]] uint64_t bytes_read() const { return connection_.bytes_received() - connection_.unread_bytes(); }
+
   Socket* socket = nullptr;       // While it has one.
   bool awaits_handshake = false;  // A listener made it, and it is not in the accept queue yet.
 
@@ -68,14 +80,17 @@ class TcpEndpoint final : private tcp::Output,
   void count(tcp::Incident incident) override;
   void on_events(Events) override;
   void set_alarms();
-  void take_ip_options(const OptionStore& options);
+  void take_own_options(const OptionStore& options);
 
   bool in_table_ = true;
   tcp::State last_state_ = tcp::State::kSynSent;  // As of the last settle().
   bool reuses_address_ = false;
   bool reuses_port_ = false;
   bool awaits_memory_ = false;
+  uint8_t device_ = 0;
+  uint8_t least_ttl_ = 0;
   IpMarks marks_;
+  std::unique_ptr<ArrivalTimes> arrivals_;
   TcpProtocol& protocol_;
   const void* last_waiter_ = nullptr;  // Only to prefetch: it is usually an epoll entry, and may be gone.
   Flow flow_;

@@ -30,7 +30,19 @@ TcpProtocol::TcpProtocol(Kernel& kernel, IpLayer& ip)
 
 TcpProtocol::~TcpProtocol() = default;
 
-TcpSocket* TcpProtocol::find_listener(const Flow& flow) const { return static_cast<TcpSocket*>(find_receiver(flow)); }
+TcpSocket* TcpProtocol::find_listener(const Flow& flow) const {
+  return static_cast<TcpSocket*>(find_receiver(flow, interface_for(flow.local.host)));
+}
+
+int64_t TcpProtocol::least_ttl_for(const Flow& flow, const TcpEndpoint* endpoint) const {
+  if (endpoint != nullptr) {
+    return endpoint->least_ttl();
+  }
+  const TcpSocket* listener = find_listener(flow);
+  return listener != nullptr
+             ? listener->options()[flow.remote.host == kIpv6Loopback ? option::kLeastHopLimit : option::kLeastTtl]
+             : 0;
+}
 
 void TcpProtocol::receive(const IpPacket& packet) {
   const auto segment = tcp::parse_segment(packet.payload, static_cast<tcp::Ecn>(packet.header.tos & kEcnBits));
@@ -40,11 +52,13 @@ void TcpProtocol::receive(const IpPacket& packet) {
   ++ip_.counters.tcp_received;
   const Flow flow = reversed(flow_of_sender(packet));
   TcpEndpoint* endpoint = endpoints_.find(flow);
-  if (endpoint != nullptr && segment->payload_size() > 0) {
-    endpoint->data_came_at = now();
+  if (packet.header.ttl < least_ttl_for(flow, endpoint)) [[unlikely]] {
+    return;
   }
   if (endpoint == nullptr) {
     receive_unmatched(flow, *segment);
+  } else if (!admits(endpoint->device(), interface_for(flow.local.host))) [[unlikely]] {
+    refuse(flow, *segment);
   } else if (endpoint->awaits_handshake) {
     continue_handshake(endpoint, *segment);
   } else if (opens_connection(*segment) && endpoint->connection().state() == tcp::State::kTimeWait &&
@@ -53,7 +67,7 @@ void TcpProtocol::receive(const IpPacket& packet) {
     forget(flow);
     receive_unmatched(flow, *segment);
   } else {
-    endpoint->connection().on_segment(now(), *segment, endpoint->has_memory_to_receive());
+    endpoint->take(*segment, endpoint->has_memory_to_receive());
     endpoint->settle();
   }
 }
@@ -89,7 +103,7 @@ void TcpProtocol::continue_handshake(const EndpointPtr& endpoint, const tcp::Seg
     ++ip_.counters.tcp_listen_overflows;
     return;
   }
-  endpoint->connection().on_segment(now(), segment);
+  endpoint->take(segment);
   const tcp::State state = endpoint->connection().state();
   if (state != tcp::State::kSynReceived && state != tcp::State::kClosed) {
     endpoint->awaits_handshake = false;
@@ -118,7 +132,7 @@ void TcpProtocol::emit(const Flow& flow, const tcp::Segment& segment, IpMarks ma
                         .protocol = IPPROTO_TCP,
                         .tos = static_cast<uint8_t>(marks.tos | static_cast<uint8_t>(segment.ecn)),
                         .ttl = marks.ttl,
-                        .dont_fragment = true,
+                        .dont_fragment = marks.dont_fragment,
                         .id = marks.id};
   ++ip_.counters.tcp_sent;
   ip_.counters.tcp_resets_sent += segment.has(tcp::kRst) ? 1 : 0;
@@ -187,8 +201,9 @@ bool TcpProtocol::conflicts(const InetSocket& socket, InetAddress address) const
   const auto is_in_the_way = [&](const auto& entry) {
     const auto& [flow, endpoint] = entry;
     return flow.local.port == address.port && overlap(flow.local.host, address.host) &&
-           overlap(version_of(flow.local.host), socket.versions()) && !(reuses_address && endpoint->reuses_address()) &&
-           !(reuses_port && endpoint->reuses_port());
+           overlap(version_of(flow.local.host), socket.versions()) &&
+           (endpoint->device() == 0 || admits(socket.device(), endpoint->device())) &&
+           !(reuses_address && endpoint->reuses_address()) && !(reuses_port && endpoint->reuses_port());
   };
   return PortTable::conflicts(socket, address) ||
          (endpoints_.uses_port(address.port) && std::ranges::any_of(endpoints_.all(), is_in_the_way));

@@ -46,6 +46,7 @@ class TcpProtocol final : public PortTable {
 
  private:
   [[nodiscard]] TcpSocket* find_listener(const Flow& flow) const;
+  [[nodiscard]] int64_t least_ttl_for(const Flow& flow, const TcpEndpoint* endpoint) const;
   EndpointPtr add_endpoint(const Flow& flow, const OptionStore& options);
   void receive_unmatched(const Flow& flow, const tcp::Segment& segment);
   void continue_handshake(const EndpointPtr& endpoint, const tcp::Segment& segment);

@@ -83,10 +83,11 @@ void TcpSocket::disconnect() {
   waiters.notify();
 }
 
-// A connection that has ended has given its port back. Here it keeps it for as long as it has bytes to be read.
+// A connection that has ended has given its port back. Its bytes can still be read.
 Status TcpSocket::bind(Thread& thread, const SocketAddress& address) {
-  if (endpoint_ && is_over(connection().state()) && connection().unread_bytes() == 0) {
-    disconnect();
+  if (endpoint_ && is_over(connection().state()) && flow_.remote.host != kAnyAddress) {
+    last_port_ = flow_.local.port;
+    connection().unread_bytes() == 0 ? disconnect() : dissolve();
   }
   return InetSocket::bind(thread, address);
 }
@@ -110,7 +111,7 @@ Status TcpSocket::connect(Thread& thread, const SocketAddress& address) {
   if (endpoint_ || listener_) {
     return Errno{EISCONN};
   }
-  const Flow flow = TRY(flow_to(TRY(GivenAddress::from(address, kind().family)), flow_.local.host));
+  const Flow flow = TRY(flow_to(TRY(GivenAddress::from(address, kind().family)), flow_.local.host, device()));
   TRY(ip().check_reachable(flow.remote.host));
   attach(TRY(protocol().connect(flow, options_)));
   connecting_ = true;
@@ -249,12 +250,13 @@ Result<size_t> TcpSocket::receive(UserBuffer& buffer, Incoming& message) {
     return Errno{EAGAIN};
   }
   BufferSink sink(buffer, message.has(MSG_TRUNC));
+  const uint64_t begin = endpoint_->bytes_read();
   const Result<size_t> received = message.has(MSG_PEEK)
                                       ? connection().peek(sink, buffer.remaining())
                                       : connection().receive(protocol().now(), sink, buffer.remaining());
   endpoint_->settle();
   if (received && message.controls != nullptr) {
-    add_controls(*message.controls);
+    add_controls(*received, begin + *received, *message.controls);
   }
   return received;
 }
@@ -266,9 +268,9 @@ bool TcpSocket::awaits_low_water(const UserBuffer& buffer, const Incoming& messa
          (poll() & (EPOLLIN | kAlwaysPolled)) == 0;
 }
 
-void TcpSocket::add_controls(ControlWriter& controls) {
-  if (endpoint_->data_came_at != kStart) {
-    add_timestamp(endpoint_->data_came_at.time_since_epoch() + kernel_.clocks().realtime_offset, controls);
+void TcpSocket::add_controls(size_t count, uint64_t end, ControlWriter& controls) {
+  if (const std::optional<Duration> arrival = count > 0 ? endpoint_->arrival_of(end - 1) : std::nullopt) {
+    add_timestamp(*arrival, controls);
   }
   // For TCP_INQ the end of the stream counts as a byte, so that the program reads on and finds it.
   if (options_.has(option::kReportUnread)) {

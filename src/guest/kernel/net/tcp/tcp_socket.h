@@ -30,7 +30,9 @@ class TcpSocket final : public InetSocket {
   SyscallResult ioctl(Thread& thread, uint32_t request, uint64_t argument) override;
 
   [[nodiscard]] bool is_listening() const override { return listener_ != nullptr; }
-  [[nodiscard]] int match(const Flow& packet) const override { return listener_ ? InetSocket::match(packet) : 0; }
+  [[nodiscard]] int match(const Flow& packet, int interface) const override {
+    return listener_ ? InetSocket::match(packet, interface) : 0;
+  }
   // For a listener. Like Linux's, the queue holds one more than the backlog.
   [[nodiscard]] bool can_queue() const { return queued() <= backlog(); }
   [[nodiscard]] uint32_t queued() const { return listener_->queue.size(); }
@@ -62,7 +64,8 @@ class TcpSocket final : public InetSocket {
   Status connect_outcome();
   // For a call that finds no connection.
   Errno error_or(int code) { return {error_ != 0 ? take_error() : code}; }
-  void add_controls(ControlWriter& controls);
+  // For a read of `count` bytes that ended at this place in the stream.
+  void add_controls(size_t count, uint64_t end, ControlWriter& controls);
   [[nodiscard]] bool awaits_low_water(const UserBuffer& buffer, const Incoming& message);
   [[nodiscard]] Bytes info() const;
 

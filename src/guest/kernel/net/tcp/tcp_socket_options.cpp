@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kCongestionNameBytes = 16;
 constexpr int kLeastSegmentSize = 88;
+constexpr int kLargestReceiveBuffer = 6 << 20;  // The last figure of net.ipv4.tcp_rmem.
 
 Status check_tcp_option(int name, int value, bool in_use) {
   const bool refused = (name == TCP_MAXSEG && value != 0 && value < kLeastSegmentSize) ||
@@ -25,6 +26,8 @@ Status TcpSocket::set_option(int level, int name, ByteView value) {
     const bool quick = TRY(option_value<int>(value)) != 0;
     if (endpoint_) {
       connection().set_quick_ack(protocol().now(), quick);
+    } else {
+      options_.put(option::kQuickAck, quick);
     }
   } else if (level == SOL_TCP && name == TCP_CONGESTION) {
     if (value.empty()) {
@@ -39,9 +42,10 @@ Status TcpSocket::set_option(int level, int name, ByteView value) {
   } else {
     TRY(level == SOL_TCP ? check_tcp_option(name, TRY(option_value<int>(value)), endpoint_ || listener_) : Status{});
     TRY(InetSocket::set_option(level, name, value));
-    // The ECN bits are TCP's own.
-    for (const Option* marks : {&option::kTos, &option::kTrafficClass}) {
-      options_.put(*marks, options_[*marks] & ~kEcnBits);
+    if (level == SOL_SOCKET && name == SO_RCVLOWAT) {
+      const int64_t buffer =
+          options_.has(option::kReceiveBuffer) ? options_[option::kReceiveBuffer] : kLargestReceiveBuffer;
+      options_.put(option::kReceiveLowWater, std::min(options_[option::kReceiveLowWater], buffer / 2));
     }
   }
   if (endpoint_) {
@@ -55,7 +59,7 @@ Result<Bytes> TcpSocket::get_option(int level, int name) {
     case TCP_INFO:
       return info();
     case TCP_QUICKACK:
-      return option_bytes<int>(!endpoint_ || connection().quick_ack());
+      return option_bytes<int>(endpoint_ ? connection().quick_ack() : options_.has(option::kQuickAck));
     case TCP_MAXSEG: {
       const int chosen = options_.has(option::kMaxSegment) ? options_[option::kMaxSegment] : tcp::kDefaultSegmentSize;
       return option_bytes<int>(endpoint_ ? connection().segment_size() : chosen);
@@ -75,7 +79,8 @@ Bytes TcpSocket::info() const {
   if (endpoint_) {
     return connection().info(protocol().now());
   }
-  return listener_ ? tcp::idle_info(TCP_LISTEN, queued(), backlog()) : tcp::idle_info(TCP_CLOSE);
+  return listener_ ? tcp::idle_info(TCP_LISTEN, options_.pace_limit(), queued(), backlog())
+                   : tcp::idle_info(TCP_CLOSE, options_.pace_limit());
 }
 
 SyscallResult TcpSocket::ioctl(Thread& thread, uint32_t request, uint64_t argument) {
