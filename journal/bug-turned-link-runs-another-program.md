@@ -11,9 +11,10 @@ folder or a program that gave way to a link.
 **Fix.** As a host joins, `ProgramWays` walks to each program and library whose checksum the run took, and notes each step's type, mode and target. Every
 epoch's workers get these as they get an earlier epoch's answers, and end rather than give another. The walk is kept for as long as the host stays connected,
 or the next epoch would accept a link to a copy of the program that lies among other data. A way that is made again as it was is no change.
+A Shadow host's programs after the first, which a shell starts, had no checksum taken at all. They have now.
 
 **Tests.** `test_a_link_that_is_turned_before_its_program_starts_runs_no_other`, and in tests/e2e/test_host_files.py
-`test_a_way_that_is_turned_before_its_program_starts_fails_the_run` and the two after it.
+`test_a_way_that_is_turned_before_its_program_starts_fails_the_run` and the three after it.
 
 **Not taken.** Putting the ways in the run's setup. That needs a new format, and would bar hosts that reach the same file by different ways. So a `resume`
 accepts another way to the very same programs and libraries, if no guest has followed the old one yet.

@@ -1,5 +1,7 @@
 #include "cli/options.h"
 
+#include <fmt/format.h>
+
 #include <CLI/CLI.hpp>
 #include <boost/algorithm/string/replace.hpp>
 #include <numeric>
@@ -65,6 +67,7 @@ scenario::Scenario ScenarioOptions::load(const ClusterOptions& hosts) const {
   all.hosts = hosts.count();
   if (!shadow_template.empty()) {
     const std::string folder = std::filesystem::absolute(shadow_template);
+    scenario::InputLog::note_alias(fmt::format("--template-directory {}", std::string(shadow_template)), folder);
     all.assignments.push_back("general.template_directory='" + boost::replace_all_copy(folder, "'", "''") + "'");
   }
   scenario::Scenario loaded = scenario::load_scenario(file, all);

@@ -12,19 +12,21 @@
 #include "base/folders.h"
 #include "base/hash.h"
 #include "cluster/agent/traits.h"
+#include "cluster/coordinator/library_names.h"
 #include "cluster/coordinator/sighting_comparison.h"
 #include "cluster/store/disk.h"
 #include "study/study.h"
 
 namespace simclock::study {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, files, of_hosts, traits, sightings, meanings)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, files, places, of_hosts, traits, sightings, meanings)
 
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array kPartsWithPaths{&Inputs::files, &Inputs::of_hosts, &Inputs::sightings, &Inputs::meanings};
+constexpr std::array kPartsWithPaths{&Inputs::files, &Inputs::places, &Inputs::of_hosts, &Inputs::sightings,
+                                     &Inputs::meanings};
 
 // JSON holds only UTF-8, and a file's name may be any bytes.
 std::string escaped(std::string_view path) {
@@ -54,6 +56,15 @@ Inputs with_keys(const Inputs& inputs, std::string (*convert)(std::string_view))
   return converted;
 }
 
+std::optional<std::string> find_difference(const Inputs::Hashes& some, const Inputs::Hashes& others) {
+  for (const auto& [key, hash] : some) {
+    if (const auto other = others.find(key); other != others.end() && other->second != hash) {
+      return key;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 InputBook::InputBook(fs::path study_folder, fs::path scenario_file)
@@ -65,7 +76,8 @@ fs::path InputBook::path_of(const std::string& key) const {
 
 // A folder counts by the names in it, and a file by its contents and whether it can be run.
 uint64_t InputBook::hash_of(const fs::path& path) const {
-  const fs::file_status status = fs::status(path);
+  std::error_code unreachable;
+  const fs::file_status status = fs::status(path, unreachable);
   if (fs::is_directory(status)) {
     std::set<std::string> names;
     for (const fs::path& entry : fs::directory_iterator(path)) {
@@ -86,10 +98,24 @@ uint64_t InputBook::hash_of(const fs::path& path) const {
 Inputs InputBook::describe(const scenario::InputsRead& read, Inputs::Hashes of_hosts, Inputs::Hashes traits) const {
   const std::string beside = scenario_file_.parent_path() / "";
   Inputs inputs{.of_hosts = std::move(of_hosts), .traits = std::move(traits)};
+  std::map<std::string, uint64_t> hashes;
   for (const fs::path& path : read.paths) {
     const std::string& text = path.native();
     const bool is_beside = text.starts_with(beside) && text.size() > beside.size() && text[beside.size()] != '/';
-    inputs.files[path == scenario_file_ ? "" : text.substr(is_beside ? beside.size() : 0)] = hash_of(path);
+    inputs.files[path == scenario_file_ ? "" : text.substr(is_beside ? beside.size() : 0)] = hashes[text] =
+        hash_of(path);
+    if (is_beside && path != scenario_file_) {
+      inputs.places[text] = hashes[text];
+    }
+  }
+  for (const auto& [key, path] : read.aliases) {
+    if (const auto itself = hashes.find(path); itself != hashes.end()) {
+      inputs.meanings[key + "\n."] = itself->second;
+    }
+    const std::string within = path / "";
+    for (auto each = hashes.lower_bound(within); each != hashes.end() && each->first.starts_with(within); ++each) {
+      inputs.meanings[key + "\n./" + each->first.substr(within.size())] = each->second;
+    }
   }
   for (const auto& [key, file] : read.meanings) {
     inputs.meanings[key] = hash64(as_view(file));
@@ -99,7 +125,12 @@ Inputs InputBook::describe(const scenario::InputsRead& read, Inputs::Hashes of_h
 
 Inputs InputBook::read() const try {
   const fs::path file = folder_ / kInputsFile;
-  return fs::exists(file) ? with_keys(nlohmann::json::parse(read_file(file)).get<Inputs>(), unescaped) : Inputs{};
+  if (!fs::exists(file)) {
+    return {};
+  }
+  auto json = nlohmann::json::parse(read_file(file));
+  json.emplace("places", nlohmann::json::object());  // 0.4.0 wrote none.
+  return with_keys(json.get<Inputs>(), unescaped);
 } catch (const std::invalid_argument&) {
   throw InputError(fmt::format("{} is damaged: a path in it has a stray '%'", (folder_ / kInputsFile).string()));
 } catch (const nlohmann::json::exception& error) {
@@ -119,12 +150,23 @@ std::optional<fs::path> InputBook::enter(const Inputs& inputs) const {
   if (const auto file = cluster::find_disagreement(known.sightings, inputs.sightings)) {
     return file;
   }
+  // Only a run that is about to begin takes this machine's cache.
+  if (auto library = inputs.files.empty() ? std::nullopt : find_other_library()) {
+    return library;
+  }
+  for (const auto& file : {find_difference(inputs.files, known.places), find_difference(inputs.places, known.files)}) {
+    if (file) {
+      return without_dots(*file);
+    }
+  }
   for (const auto part : kPartsWithPaths) {
     for (const auto& [key, hash] : inputs.*part) {
       const auto [entry, is_new] = (known.*part).emplace(key, hash);
       if (entry->second != hash && part == &Inputs::meanings) {
-        throw InputError(fmt::format("'{}' names another file than in the study's earlier runs; look at PATH and HOME",
-                                     key.substr(0, key.find('\n'))));
+        throw InputError(
+            fmt::format("'{}' names another file than in the study's earlier runs; look at PATH, HOME and the folder "
+                        "that they were run from",
+                        key.substr(0, key.find('\n'))));
       }
       if (entry->second != hash) {
         return without_dots(path_of(key));
@@ -142,6 +184,10 @@ std::optional<fs::path> InputBook::find_other_version(const Inputs::Hashes& sigh
   return cluster::find_disagreement(read().sightings, sightings);
 }
 
+std::optional<fs::path> InputBook::find_other_library() const {
+  return find_other_version(cluster::library_names_in(cluster::read_loader_cache()));
+}
+
 std::optional<fs::path> InputBook::find_changed(bool is_host) const {
   const Inputs known = read();
   for (const auto& [key, hash] : known.files) {
@@ -154,7 +200,7 @@ std::optional<fs::path> InputBook::find_changed(bool is_host) const {
       return file;
     }
   }
-  return std::nullopt;
+  return find_other_library();
 }
 
 }  // namespace simclock::study

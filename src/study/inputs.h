@@ -23,6 +23,8 @@ struct Inputs {
   // By path; relative to the scenario's folder where the scenario gives it so, since the two may be moved together.
   // The scenario itself has an empty one.
   Hashes files;
+  // The relative ones again, by whole path, which a scenario may have written and another spelling of its folder hides.
+  Hashes places;
   // The programs and libraries that guests take from their hosts.
   Hashes of_hosts;
   // How those hosts' CPUs and libraries behave.
@@ -52,6 +54,8 @@ class InputBook {
   [[nodiscard]] std::optional<std::filesystem::path> find_changed(bool is_host) const;
 
  private:
+  // A library that guests have looked up, and that this machine's loader would now find elsewhere.
+  [[nodiscard]] std::optional<std::filesystem::path> find_other_library() const;
   [[nodiscard]] Inputs read() const;
   [[nodiscard]] std::filesystem::path path_of(const std::string& key) const;
   [[nodiscard]] uint64_t hash_of(const std::filesystem::path& path) const;

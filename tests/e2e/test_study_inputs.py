@@ -1,11 +1,13 @@
 """All runs in a study's table are of one experiment, and the table says where one of them differs."""
 
+import json
 import shutil
+import struct
 import subprocess
 
 import pytest
 
-from harness import Run, wait_for
+from harness import PATIENCE, SIMCLOCK, Run, wait_for
 from test_studies import rows_of
 
 SCENARIO = """
@@ -193,3 +195,101 @@ def test_a_scenario_that_is_called_study_json_makes_no_study_of_its_folder(simcl
     scenario = simclock.folder / "study.json"
     scenario.write_text('{"duration": "1s", "guests": {"g": {"run": "true"}}}')
     assert simclock.run(scenario).summary["status"] == "completed"
+
+
+def shadow_study(simclock, folder, script, seeds, *flags, cwd=None):
+    """Runs a configuration that lies in `folder`."""
+    process = {"path": "/bin/sh", "args": ["-c", script]}
+    network = {"graph": {"type": "1_gbit_switch"}}
+    hosts = {"h": {"network_node_id": 0, "processes": [process]}}
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / "s.yaml").write_text(json.dumps({"general": {"stop_time": "1s"}, "network": network, "hosts": hosts}))
+    command = [SIMCLOCK, "run", folder / "s.yaml", "--seeds", seeds, "--cores", "1", *flags]
+    command += ["--out", simclock.folder / "study"]
+    return subprocess.run(command, cwd=cwd or folder, capture_output=True, text=True, timeout=PATIENCE)
+
+
+def put(file, text):
+    file.parent.mkdir(parents=True, exist_ok=True)
+    file.write_text(text)
+
+
+@pytest.mark.parametrize("later, status", [("one", 0), ("two", 2)])
+@pytest.mark.parametrize("template", ["tpl", "./tpl/"])
+def test_a_template_that_is_found_from_another_folder_must_hold_the_same(simclock, template, later, status):
+    for place, text, seeds, expected in ("a", "one", "1", 0), ("b", later, "2", status):
+        put(simclock.folder / place / "tpl/hosts/h/f", text)
+        flag = f"--template-directory={template}"
+        done = shadow_study(simclock, simclock.folder, "cat f", seeds, flag, cwd=simclock.folder / place)
+        assert done.returncode == expected, done.stderr
+    assert (simclock.folder / "study/seed-2").exists() == (status == 0)
+
+
+@pytest.mark.parametrize("changed, status", [(None, 0), ("app.conf", 2), ("beside", 2)])
+def test_what_a_copy_of_a_shadow_configuration_names_must_hold_the_same(simclock, changed, status):
+    for place, seeds, expected in ("a", "1", 0), ("b", "2", status):
+        for name in "app.conf", "beside":
+            put(simclock.folder / place / "conf" / name, "two" if (place, name) == ("b", changed) else "one")
+        done = shadow_study(simclock, simclock.folder / place / "own", "cat ../../../../conf/app.conf", seeds)
+        assert done.returncode == expected, done.stderr
+
+
+def test_a_file_that_a_shadow_configuration_names_may_not_appear_in_mid_study(simclock):
+    file = simclock.folder / "conf/app.conf"
+    script = "cat ../../../conf/app.conf || echo defaults"
+    assert shadow_study(simclock, simclock.folder, script, "1").returncode == 0
+    put(file, "tuned")
+    done = shadow_study(simclock, simclock.folder, script, "2")
+    assert done.returncode == 2 and str(file) in done.stderr
+    assert str(file) in simclock("resume", simclock.folder / "study", status=2).stderr
+    file.unlink()
+    assert shadow_study(simclock, simclock.folder, script, "2").returncode == 0
+
+
+@pytest.mark.parametrize("first, later", [("s.yaml", "./s.yaml"), ("./s.yaml", "s.yaml")])
+def test_another_spelling_of_the_scenario_hides_no_change(simclock, first, later):
+    data = simclock.folder / "data"
+    data.write_text("one")
+    put(
+        simclock.folder / "s.yaml",
+        json.dumps({"duration": "1s", "guests": {"g": {"run": "true", "files": [str(data)]}}}),
+    )
+    simclock("run", first, seeds="1", cores=1, out="study")
+    simclock("run", later, seeds="2", cores=1, out="study")
+    simclock("run", first, seeds="1", cores=1, out="other")
+    data.write_text("two")
+    assert f"{data} differs" in simclock("run", later, seeds="3", cores=1, out="other", status=2).stderr
+
+
+def loader_cache(names):
+    """In glibc's format, with these paths by name. The loader finds the rest in its usual folders."""
+    strings, entries, start = b"", b"", 48 + 24 * len(names)
+    for name, path in sorted(names.items(), reverse=True):
+        entries += struct.pack("<iIIIQ", 0x303, start + len(strings), start + len(strings) + len(name) + 1, 0, 0)
+        strings += f"{name}\0{path}\0".encode()
+    return b"glibc-ld.so.cache1.1" + struct.pack("<IIB19x", len(names), len(strings), 2) + entries + strings
+
+
+@pytest.mark.parametrize("later, status", [("old", 0), ("new", 2), (None, 1)])
+def test_no_run_joins_a_study_in_which_a_librarys_name_meant_another_file(simclock, shared, later, status):
+    """Only a shell's child uses it, so nothing but the guest's own look-ups shows that it does."""
+    for version in "old", "new":
+        (shared / version).mkdir()
+        gcc = ["gcc", "-xc", "-", "-shared", "-fPIC", "-o", shared / version / "libword.so.1"]
+        subprocess.run(gcc, input=f'const char word[] = "{version}";', text=True, check=True)
+    guest = {"run": ["sh", "-c", "LD_PRELOAD=libword.so.1 /bin/true"]}
+    scenario = simclock.scenario_file({"duration": "1s", "guests": {"g": guest}})
+    out, cache = simclock.fresh_path("study"), simclock.fresh_path("cache")
+    mounted = ["unshare", "--user", "--map-root-user", "--mount", "sh", "-c"]
+    mounted += [f'mount --bind {cache} /etc/ld.so.cache && exec "$@"', "-"]
+
+    def add(seed, version):
+        cache.write_bytes(
+            loader_cache({"libword.so.1": shared / version / "libword.so.1"} if version else {}) + bytes(seed)
+        )
+        return Run(simclock, out, ["run", scenario, f"--seeds={seed}", "--cores=1", "--out", out], mounted)
+
+    add(1, "old").wait()
+    assert (out / "seed-1/guests/g/stderr").read_text() == ""
+    said = add(2, later).wait(status).said + "".join(log.read_text() for log in out.glob("*.log"))
+    assert ("libword.so.1" in said) == (status != 0)

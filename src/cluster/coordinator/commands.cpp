@@ -11,6 +11,7 @@
 #include "cluster/coordinator/coordinator.h"
 #include "cluster/coordinator/copy_count.h"
 #include "cluster/coordinator/history_choice.h"
+#include "cluster/coordinator/library_names.h"
 #include "cluster/coordinator/site.h"
 #include "cluster/coordinator/study_sharing.h"
 #include "cluster/coordinator/warm_up.h"
@@ -73,7 +74,7 @@ Summary start_in(ResultsFolder& folder, const Invocation& invocation, const std:
     invocation.observer.on_news("this run goes on from the study's warm-up, at " +
                                 scenario::format_duration(founding.ledger.checkpoint.at - kStart));
   }
-  RecordGatherer gatherer(folder.path(), scenario, invocation.other_runs);
+  RecordGatherer gatherer(folder.path(), scenario, with_library_names(invocation.other_runs, setup));
   return coordinate(invocation, folder, site, SetupFile(std::move(setup), site.address_book()), plan_source, gatherer,
                     {.run = id, .cluster_file = cluster_file.empty() ? "" : fs::absolute(cluster_file)},
                     {.contacts = std::move(contacts), .seed = std::move(founding), .is_new_run = true});
@@ -195,7 +196,7 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
                                                       : Contact{.problem = surveyed[host].problem};
   });
   name_run_in(folder, summary);
-  RecordGatherer gatherer(folder.path(), setup.setup.scenario, invocation.other_runs);
+  RecordGatherer gatherer(folder.path(), setup.setup.scenario, with_library_names(invocation.other_runs, setup.setup));
   try {
     beginning.seed = choose_seed(resumption, setup.setup, surveyed, gatherer, summary);
   } catch (const CannotResume&) {

@@ -75,6 +75,9 @@ std::vector<std::string> files_taken_from_hosts(const scenario::Scenario& scenar
   for (const scenario::Guest& guest : scenario.guests) {
     for (const scenario::Process& process : guest.processes) {
       as_guests_see.insert(origin_of(process.program, guest));
+      if (!process.wrapped_program.empty()) {
+        as_guests_see.insert(origin_of(process.wrapped_program, guest));
+      }
     }
   }
   std::vector<std::string> programs;

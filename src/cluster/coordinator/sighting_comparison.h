@@ -20,6 +20,8 @@ struct OtherRuns {
   // In place of the digit. Their answers are DT_ numbers, so that a look-up can be held against its folder's listing.
   static constexpr char kTypeFound = 'f';
   static constexpr char kTypeListed = 'l';  // For each entry, and for the folder itself with a slash after it.
+  // Before a library's name. The answer is the hash of where the loader's cache leads, or 0.
+  static constexpr char kLibraryName = 'n';
 
   std::function<void(const Fingerprints&)> check = [](const Fingerprints&) {};
   // For answers that are part of this run's result, and so bind the others too.

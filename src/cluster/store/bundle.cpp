@@ -83,6 +83,8 @@ void make_folder(const fs::path& folder) {
 
 }  // namespace
 
+std::string read_loader_cache() { return read_if_offered("/etc/ld.so.cache"); }
+
 std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario, const SecretMark& key) {
   std::vector<bool> in_setup;
   uint64_t room = kMostBytesInSetup;
@@ -95,7 +97,7 @@ std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario, const S
   in_parallel(bundle.size(), kReadersAtOnce, [&](size_t item, size_t) {
     bundle[item] = reading(scenario.bundle[item], [&] { return pack(scenario.bundle[item], in_setup[item], key); });
   });
-  if (std::string cache = read_if_offered("/etc/ld.so.cache"); !cache.empty()) {
+  if (std::string cache = read_loader_cache(); !cache.empty()) {
     bundle.push_back({scenario::kBundledLoaderCache, BundleEntry::Kind::kFile, std::move(cache)});
   }
   return bundle;

@@ -25,6 +25,9 @@ struct BundleEntry {
   SIMCLOCK_FIELDS(name, kind, contents, SinceFormat(3, sent_as))
 };
 
+// This machine's, which goes into every bundle. Empty if it has none.
+std::string read_loader_cache();
+
 // Throws InputError if a file cannot be read.
 std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario, const SecretMark& key);
 // Each of the large files, once.

@@ -30,6 +30,21 @@ void InputLog::note_meaning(const std::string& key, const std::string& file) {
   }
 }
 
+void InputLog::note_absence(const fs::path& path) {
+  // The output is about to appear.
+  if (current_log != nullptr &&
+      (current_log->output_.empty() ||
+       !(without_dots(path) / "").native().starts_with((current_log->output_ / "").native()))) {
+    note(path);
+  }
+}
+
+void InputLog::note_alias(const std::string& key, const fs::path& path) {
+  if (current_log != nullptr) {
+    current_log->read_.aliases[key] = fs::absolute(path);
+  }
+}
+
 bool InputLog::is_output(const fs::path& path) {
   std::error_code absent;
   return current_log != nullptr && fs::equivalent(path, current_log->output_, absent);

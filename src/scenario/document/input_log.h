@@ -8,11 +8,14 @@
 namespace simclock::scenario {
 
 struct InputsRead {
-  // Every file and folder that was read or sent. A path is as the scenario wrote it, with no link resolved.
+  // Every file and folder that was read or sent, or would have been if it were there. A path is as the scenario wrote
+  // it, with no link resolved.
   std::set<std::filesystem::path> paths;
   // The file that each name stood for, where the environment or what is installed decides that. A key's first line is
   // the name, and the rest is whatever else in the scenario bears on it.
   std::map<std::string, std::string> meanings;
+  // Likewise, for names that may lead to another copy from another folder. What was read there must be the same.
+  std::map<std::string, std::filesystem::path> aliases;
 };
 
 // While it lives, it collects what loading reads on this thread.
@@ -28,6 +31,8 @@ class InputLog {
   // For those who read. They may call these when there is no log.
   static void note(const std::filesystem::path& path);
   static void note_meaning(const std::string& key, const std::string& file);
+  static void note_absence(const std::filesystem::path& path);
+  static void note_alias(const std::string& key, const std::filesystem::path& path);
   static bool is_output(const std::filesystem::path& path);
 
  private:

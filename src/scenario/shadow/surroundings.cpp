@@ -8,6 +8,7 @@
 
 #include "base/folders.h"
 #include "scenario/document/input_file.h"
+#include "scenario/document/input_log.h"
 
 namespace simclock::scenario {
 namespace {
@@ -128,25 +129,37 @@ void Surroundings::add_path(std::string_view path, Folders folders) {
   const fs::path name = tidy(kDataInBundle / from_data);
   // The template covers what is inside the data folder.
   if (*from_data.begin() == ".." && *name.begin() == "_") {
-    add_existing(without_dots(bundle_.source_of(data_folder_) / from_data), name, folders);
+    const fs::path source = without_dots(bundle_.source_of(data_folder_) / from_data);
+    InputLog::note_alias(data_folder_ / from_data, source);
+    if (add_existing(source, name, folders) == Sent::kItsFolder) {
+      InputLog::note_alias((data_folder_ / from_data).parent_path(), source.parent_path());
+    }
   }
 }
 
 // A file brings its folder if it can, since programs look for more beside what they are given.
-void Surroundings::add_existing(const fs::path& source, const fs::path& name, Folders folders) {
+Surroundings::Sent Surroundings::add_existing(const fs::path& source, const fs::path& name, Folders folders) {
   std::error_code absent;
   const fs::file_status status = fs::status(source, absent);
-  if (bundle_.has(name) || !(fs::is_regular_file(status) || fs::is_directory(status))) {
-    return;
+  if (bundle_.has(name)) {
+    return Sent::kNothing;
+  }
+  if (!fs::is_regular_file(status) && !fs::is_directory(status)) {
+    InputLog::note_absence(source);
+    return Sent::kNothing;
   }
   const fs::path folder = source.parent_path();
   const bool holds_configuration = *fs::relative(bundle_.source_of("."), folder).begin() != "..";
   if (fs::is_regular_file(status) && !holds_configuration && name.parent_path() != kTmpInBundle &&
       name.has_parent_path() && is_easily_sent(folder)) {
     bundle_.add_as(folder, name.parent_path());
-  } else if (fs::is_regular_file(status) || folders == Folders::kAny || is_easily_sent(source)) {
-    bundle_.add_as(source, name);
+    return Sent::kItsFolder;
   }
+  if (fs::is_regular_file(status) || folders == Folders::kAny || is_easily_sent(source)) {
+    bundle_.add_as(source, name);
+    return Sent::kItself;
+  }
+  return Sent::kNothing;
 }
 
 }  // namespace simclock::scenario

@@ -30,9 +30,10 @@ class Surroundings {
 
  private:
   enum class Folders : uint8_t { kAny, kOnlySmall };
+  enum class Sent : uint8_t { kNothing, kItself, kItsFolder };
 
   void add_path(std::string_view path, Folders folders);
-  void add_existing(const std::filesystem::path& source, const std::filesystem::path& name, Folders folders);
+  Sent add_existing(const std::filesystem::path& source, const std::filesystem::path& name, Folders folders);
 
   Bundle& bundle_;
   std::filesystem::path data_folder_;
