@@ -18,9 +18,9 @@ connection with unread bytes stays.
 **Tests.** `test_a_given_file_goes_into_a_given_folder_in_either_order` in `test_files.py`, `conformance.files.populating_copies`, and
 `a_bind_that_fails_leaves_the_unread_bytes` in `test_sockets_beside_linux.py`.
 
-**Cost.** Populated pages now take the host's memory, as they take Linux's. Until its bytes have been read, such a socket gives
-`EINVAL` to any `bind`, where Linux may allow one. `test_a_socket_whose_connection_has_ended_can_be_bound_before_it_is_read` is an expected
-failure; no fix was tried.
+**Cost.** Populated pages now take the host's memory, as they take Linux's. The first fix made such a socket give
+`EINVAL` to any `bind` until its bytes had been read, where Linux may allow one. It now gives up its port and keeps the bytes:
+`test_a_socket_whose_connection_has_ended_can_be_bound_before_it_is_read`.
 
 **Tries at breaking.** A review (model-run) found that the contents of a given folder had been overlooked. An entry below a plain file in one silently replaced
 that file in a process guest, and failed a VM as it booted; it is now refused. An entry with the name of a folder in one replaced that folder in a process guest, but

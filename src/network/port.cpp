@@ -1,25 +1,12 @@
 #include "network/port.h"
 
-#include <netinet/ip.h>
-
 #include <bit>
 #include <utility>
-#include "base/checksum.h"
+
+#include "network/header_changes.h"
 
 namespace simclock::network {
 namespace {
-
-void mark_congestion(MutableByteView packet) {
-  auto header = load<iphdr>(packet.data());
-  if (IPTOS_ECN(header.tos) == IPTOS_ECN_NOT_ECT) {
-    return;
-  }
-  header.tos |= IPTOS_ECN_CE;
-  header.check = 0;
-  std::memcpy(packet.data(), &header, sizeof header);
-  header.check = checksum_finish(checksum_add(packet.first(header.ihl * 4U)));
-  std::memcpy(packet.data(), &header, sizeof header);
-}
 
 bool is_simple(const scenario::LinkSpec& spec) {
   const uint64_t bits = spec.bandwidth.bits_per_second;

@@ -15,7 +15,9 @@ struct Transit {
   Instant at;  // When it reaches `port`.
   Instant sent;
   Instant departed;   // From its guest, which sends one packet at a time: with `source`, this names it.
-  uint64_t turn = 0;  // Among those that its guest sent at that instant. For the trace alone.
+  uint32_t turn = 0;  // Among those that its guest sent at that instant. For the trace alone.
+  uint16_t ttl = 0;   // It is put in the bytes only on arrival, since a hop does not fetch them.
+  uint16_t may_expire = 0;
   PortId port = 0;
   PortId came_from = 0;
   GuestId source = 0;

@@ -1,8 +1,8 @@
-"""Socket options that are accepted, and then heeded in part or not at all."""
+"""Socket options that were once accepted, and then heeded in part or not at all."""
 
 import pytest
 
-from open_bugs import open_bug, output_of
+from open_bugs import output_of
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 
@@ -63,7 +63,6 @@ print(reader.recv(9).decode())
     assert answer_to(simclock, kind, script) == "data"
 
 
-@open_bug("routers do not lower a packet's TTL")
 def test_a_datagram_with_a_ttl_of_one_does_not_pass_two_routers(simclock):
     script = """
 own = socket.socket(type=socket.SOCK_DGRAM)

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "network/header_changes.h"
 
 namespace simclock::engine {
 namespace {
@@ -23,6 +24,16 @@ bool must_land_on_time(const scenario::Scenario& scenario, const scenario::Guest
            return event.pick != scenario::kNoPick || (event.kind == scenario::GuestEvent::Kind::kSet &&
                                                       scenario.changes[event.value].sets("access.reorder"));
          });
+}
+
+// At the router that is about to send it by `port`. The fate is one that the readers of earlier releases know.
+void lower_ttl(Transit& packet) {
+  if (packet.ttl > 1) [[likely]] {
+    --packet.ttl;
+  } else if (packet.may_expire != 0) {
+    packet.fate = Fate::kNoRoute;
+    packet.dropped_at = packet.port;
+  }
 }
 
 }  // namespace
@@ -66,6 +77,8 @@ void Forwarder::launch(GuestId source, GuestId destination, Instant sent, Instan
                                                .sent = sent,
                                                .departed = departed,
                                                .turn = turn,
+                                               .ttl = network::ttl_of(bytes),
+                                               .may_expire = network::ttl_of(bytes) < network::kLeastLastingTtl,
                                                .port = uplink,
                                                .source = source,
                                                .destination = layout_.order.ranks[destination],
@@ -143,6 +156,7 @@ void Forwarder::hand_over(Transit& packet) {
   if (!packet.dropped()) {
     foreseen_until_ = std::max(foreseen_until_, packet.at);
   }
+  network::set_ttl(packet.bytes(), packet.ttl);
   exits_.to_guest(packet);
 }
 
@@ -273,6 +287,9 @@ void Forwarder::travel(const Event& event, Instant until) {
 }
 
 [[gnu::always_inline]] inline void Forwarder::cross(uint32_t local, Transit& packet) {
+  if (!packet.dropped()) [[likely]] {
+    lower_ttl(packet);
+  }
   if (packet.dropped()) [[unlikely]] {
     packet.at += history_.least_delay(packet.port);
   } else {

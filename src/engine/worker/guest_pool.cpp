@@ -152,7 +152,7 @@ void GuestPool::receive(network::Transit& packet) {
                                .sent = packet.sent,
                                .dropped_at = packet.dropped_at,
                                .bytes = packet.bytes(),
-                               .turn = static_cast<uint32_t>(packet.turn)};
+                               .turn = packet.turn};
   if (members_[local].has_events && !packet.dropped()) [[unlikely]] {
     const scenario::Scenario& scenario = world_.scenario();
     const Instant due = grid_.point_from(packet.at);

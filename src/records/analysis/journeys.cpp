@@ -108,6 +108,7 @@ class Replay {
     network::StateId state;
     uint16_t size;
     Followed* followed;
+    std::optional<PortId> expires_at;
 
     // As network::Transit::tie_order.
     bool operator>(const Moving& other) const {
@@ -146,6 +147,10 @@ class Replay {
                   states_.at(sent.sent),
                   sent.size,
                   nullptr};
+    // With a route, this fate means that its TTL ran out.
+    if (sent.fate == Fate::kNoRoute && !is_of_earlier_engine_) {
+      packet.expires_at = sent.dropped_at;
+    }
     if (chooses(filter_, sent)) {
       packet.followed = &followed_.emplace_back(Followed{{.packet = sent, .turn_is_guessed = turn_is_guessed}});
       packet.followed->journey.packet.bytes = {};
@@ -163,6 +168,9 @@ class Replay {
     const scenario::RouterId router = numbering_.far_router(packet.came_from);
     const auto choices = routes_.choices(router, packet.state, order_.ranks[packet.destination]);
     const PortId id = choices[network::choose_port(router, packet.flow, choices.size())];
+    if (id == packet.expires_at) {
+      return go_on(packet, id, packet.at, {.fate = Fate::kNoRoute});
+    }
     network::Port& next = port(id);
     if (is_of_earlier_engine_) {
       next.draw_background_by_peak_rate(packet.at);

@@ -95,6 +95,7 @@ class Chatter final : public guest::Guest {
                        .version = 4,
                        .tos = IPTOS_ECN_ECT0,
                        .tot_len = htons(packet.size()),
+                       .ttl = IPDEFTTL,
                        .protocol = IPPROTO_UDP,
                        .saddr = htonl(spec_.address.value),
                        .daddr = htonl(to.value)};

@@ -1,0 +1,19 @@
+# Routers did not lower a packet's TTL
+
+**How it showed.** A datagram with a TTL of 1 passed two routers, and `ping` always said `ttl=64`.
+
+**Found by:** a reading of the manual for limits that excuse a wrong answer (model-run).
+
+**Cause.** It was left out.
+
+**Fix.** Each router lowers it, and drops a packet that comes with 1. The count travels beside the packet, and is written to its header on arrival,
+so a hop still reads one cache line of it. The fate is `no_route`, with the port that it would have left by: a new number would have stopped
+a reader that follows 0.4.0's manual. `trace --format hops` ends the journey at that port, so it needs to know nothing of the release that made the run.
+
+**Left, on purpose.** A packet that is sent with a TTL of 64 or more stays at 1, where Linux's routers would drop it. Scenarios that work today have longer
+paths: the `irregular` benchmark is a grid of 283 by 283 routers. They would lose their packets, and no TTL would be enough. Routers have no
+addresses, so they send no ICMP error.
+
+**Tests.** `test_ttl.py`, with both kinds of guest, and `test_a_datagram_with_a_ttl_of_one_does_not_pass_two_routers`. None was run on Linux's routers.
+
+**Cost.** Every run with packets has a new digest.

@@ -1,0 +1,37 @@
+#include "network/header_changes.h"
+
+#include <netinet/ip.h>
+
+#include <algorithm>
+#include <cstddef>
+
+#include "base/checksum.h"
+
+namespace simclock::network {
+namespace {
+
+void replace_byte(MutableByteView packet, size_t at, uint8_t value) {
+  uint8_t* const checksum = &packet[offsetof(iphdr, check)];
+  const size_t header_bytes = std::min<size_t>(load<iphdr>(packet.data()).ihl * 4, packet.size());
+  packet[at] = value;
+  copy_bytes(bytes_of(uint16_t{0}), checksum);
+  copy_bytes(bytes_of(checksum_finish(checksum_add(packet.first(header_bytes)))), checksum);
+}
+
+}  // namespace
+
+uint8_t ttl_of(ByteView packet) { return packet[offsetof(iphdr, ttl)]; }
+
+void set_ttl(MutableByteView packet, uint8_t ttl) {
+  if (ttl != ttl_of(packet)) {
+    replace_byte(packet, offsetof(iphdr, ttl), ttl);
+  }
+}
+
+void mark_congestion(MutableByteView packet) {
+  if (const uint8_t tos = packet[offsetof(iphdr, tos)]; IPTOS_ECN(tos) != IPTOS_ECN_NOT_ECT) {
+    replace_byte(packet, offsetof(iphdr, tos), tos | IPTOS_ECN_CE);
+  }
+}
+
+}  // namespace simclock::network
