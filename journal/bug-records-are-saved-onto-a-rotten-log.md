@@ -1,13 +1,25 @@
-# Records are called saved after a copy of their log has rotted
+# Records were called saved after a copy of their log had rotted
 
-This is open, and no fix was tried.
-
-**How it shows.** At 1 s, a bit flips near the start of one copy of a log, and its size and times stay as they were. The run goes on and is called saved until 2 s.
-The command is then killed, and the host with the sound copy is lost. `collect` fails: "records were saved until 2 s, but reach only 0 now".
+**How it showed.** At 1 s, a bit flips near the start of one copy of a log, and its size and times stay as they were. The run goes on and is called saved until 2 s.
+The command is then killed, and the host with the sound copy is lost. `collect` failed: "records were saved until 2 s, but reach only 0 now".
 
 **Found by:** a reading of the manual for limits that excuse lost data (model-run).
 
-**Cause.** A commit looks only at a log's size and times. Its bytes are read again after a rest of at least twice `--host-timeout`, and at the run's end.
-So this takes two faults within one such rest.
+**Cause.** Results are an unbroken stretch from time 0, so each new record depends on every old byte. A commit looks only at a log's size and times. Its bytes
+are read again after a rest of at least twice `--host-timeout`.
 
-**Test.** `test_what_is_saved_after_a_copy_has_rotted_outlives_one_host`, an expected failure. It passes without the flipped bit.
+**Fix.** Each copy of a log, and of `setup`, has a parity file, which is made from the bytes in memory as they are written. A host mends what it sends, and
+mends its own copy if no other host has a sound one. That holds for a log of any size, and also for rot that comes after the last commit.
+
+**Not taken.** Neither was built.
+
+- Reading everything again before the saved point moves. A host with 5 GB of logs would be behind by at least one such reading, and by minutes if its disk
+  is to do other work. Rot just after the reading would cost as much as before.
+- Passing over a damaged frame, to keep those after it. Guests' output, the digest and the fates of packets all need what came before.
+
+**Tests.** tests/e2e/test_silent_rot.py, and `ParityTest` with 63 seeds.
+
+**Cost.** A fifteenth more room for logs, and one more write of up to 70 KiB, without a sync, for each batch of records on each of its two hosts.
+
+**What is left.** Two bad blocks a multiple of 64 KiB apart in one MiB are past mending, as is any longer run. If the other copy is also lost before the next reading, `collect`
+gives what came before and fails.

@@ -1,8 +1,9 @@
-"""Damage to a log that changes neither its size nor its times."""
+"""Damage to a file that changes neither its size nor its times, and the loss of the other copy before it is found."""
+
+import pytest
 
 from disk_faults import rot
 from harness import wait_for
-from open_bugs import on_the_way, open_bug
 from test_disk_errors import talkers
 from test_saved_copies import folder_of
 
@@ -12,9 +13,8 @@ def stamp_of(file):
     return status.st_size, status.st_ctime_ns
 
 
-@open_bug("a commit looks only at a log's size and times")
 def test_what_is_saved_after_a_copy_has_rotted_outlives_one_host(simclock, make_rig):
-    with on_the_way(), simclock.held_at(1) as gate:
+    with simclock.held_at(1) as gate:
         rig = make_rig(3)
         # No patrol comes first.
         run = rig.start(talkers(), checkpoint_every="1h", host_timeout="1h")
@@ -30,3 +30,48 @@ def test_what_is_saved_after_a_copy_has_rotted_outlives_one_host(simclock, make_
     others = rig.cluster_file([1, 2])
     again = rig.collect(simclock.fresh_path("results"), cluster=others, run=run.summary["run"]).wait(None)
     assert again.status == 0 and again.summary["saved_until_ns"] == 2e9, again.said
+
+
+def noisy():
+    """Each log has several MiB."""
+    scenario = talkers(2, run=["sh", "-c", "while sleep 0.1; do head -c 300000 /dev/urandom; done"])
+    for guest in scenario["guests"].values():
+        del guest["host"]
+    return scenario
+
+
+def zero(file, at, length):
+    with file.open("r+b") as opened:
+        opened.seek(at)
+        opened.write(bytes(length))
+
+
+@pytest.mark.parametrize("lost", [0, 1, 2])
+def test_resume_goes_on_from_last_copies_that_are_damaged(simclock, make_rig, lost):
+    rig = make_rig(3)
+    with simclock.held_at(1):
+        run = rig.start(noisy(), checkpoint_every="1h", host_timeout="1h")
+        wait_for(lambda: any(line["saved_until_ns"] == 1e9 for line in run.progress), "the gate")
+        run.process.kill()
+        run.wait(None)
+    rig.kill_agent(lost)
+    for host in rig.hosts:
+        rot(folder_of(rig, host, run) / "setup", 50)
+        for log in folder_of(rig, host, run).glob("records/*.log"):
+            zero(log, 0, 64 << 10)
+            zero(log, (1 << 20) + 12345, 50_000)
+    resumed = rig.resume(simclock.fresh_path("results"), run=run.summary["run"]).wait()
+    assert resumed.digest == simclock.run(noisy()).digest and resumed.summary["copies"] == 2
+    assert "still has" not in rig.collect(resumed.dir).wait().said
+
+
+def test_damage_that_is_past_mending_gives_an_error_and_no_wrong_records(simclock):
+    run = simclock.run(noisy(), hosts=2)
+    for log in run.dir.glob("agents/*/runs/*/records/*.log"):
+        zero(log, 3 << 20, 200_000)
+    whole = (run.dir / "guests/g0/stdout").read_bytes()
+    for name in ["records", "guests"]:
+        (run.dir / name).rename(simclock.fresh_path(name))
+    assert "both copies of records/" in simclock("collect", run.dir, status=1).stderr
+    part = (run.dir / "guests/g0/stdout").read_bytes()
+    assert 0 < len(part) < len(whole) and whole.startswith(part)

@@ -16,6 +16,7 @@
 #include "cluster/agent/stall_watch.h"
 #include "cluster/agent/timing.h"
 #include "cluster/agent/traits.h"
+#include "cluster/store/parity.h"
 #include "cluster/transport/reassurer.h"
 
 namespace simclock::cluster {
@@ -239,8 +240,8 @@ void Agent::serve_files(Channel& channel, const std::string& id, Duration patien
   while (true) {
     const auto request = hear<ReadRequest>(channel, {});
     while_reassuring(channel, patience, folder, [&](Reassurer& answer) {
-      if (!read_copy(path_inside(folder, request.name), request.offset, request.length,
-                     [&](ByteView chunk) { answer.send_and_wait(chunk); }) &&
+      if (!read_mended(folder, request.name, request.offset, request.length,
+                       [&](ByteView chunk) { answer.send_and_wait(chunk); }) &&
           request.length > 0) {
         answer.send_and_wait({});
       }

@@ -157,7 +157,8 @@ void Copier::obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFil
     }
   };
   if (std::ranges::any_of(wanted.sources, [&](HostId source) { return fetch(source, remote); }) ||
-      std::ranges::any_of(wanted.outsiders, [&](HostId source) { return fetch(source, detour_); })) {
+      std::ranges::any_of(wanted.outsiders, [&](HostId source) { return fetch(source, detour_); }) ||
+      (!stop.stop_requested() && store_.mend(file))) {
     return;
   }
   if (unreachable) {

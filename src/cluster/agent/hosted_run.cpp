@@ -8,6 +8,7 @@
 #include "base/secrets.h"
 #include "cluster/agent/machine.h"
 #include "cluster/store/logged_ledger.h"
+#include "cluster/store/parity.h"
 
 namespace simclock::cluster {
 namespace {
@@ -15,6 +16,15 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kBulkThreads = 4;
+
+void store_setup(const fs::path& folder, const std::string& file) {
+  ParityWriter parity(folder / parity_name(kSetupFile));
+  // The parity of an earlier setup would mend this one back into that.
+  parity.flush();
+  write_file_durably(folder / kSetupFile, as_view(file));
+  parity.add(as_view(file));
+  parity.flush();
+}
 
 }  // namespace
 
@@ -79,7 +89,7 @@ std::shared_ptr<const Setup> HostedRun::join(const Join& join, const std::string
   // It need only be on disk by the first commit, and the workers can start meanwhile. One that is here already may be
   // from a join whose syncs failed.
   storing_setup_ = std::async(std::launch::async, [folder, setup_file] {
-    setup_file.empty() ? sync_path(folder) : write_file_durably(folder / kSetupFile, as_view(setup_file));
+    setup_file.empty() ? sync_path(folder) : store_setup(folder, setup_file);
     sync_path(folder.parent_path());
     sync_path(folder.parent_path().parent_path());
   });
@@ -267,8 +277,7 @@ void HostedRun::end_rehearsal() {
   rehearsal_.reset();
   janitor_.post([this, assignment](const auto&) {
     const DiskWait waiting(store_.folder());
-    std::error_code ignored;
-    fs::remove(store_.folder() / log_name(assignment.epoch, assignment.session->host), ignored);
+    store_.remove(log_name(assignment.epoch, assignment.session->host));
     store_.remove_scratch(store_.folder() / kScratchFolder / assignment.epoch.name());
   });
 }

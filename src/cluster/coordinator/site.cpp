@@ -139,7 +139,8 @@ Setup Site::fetch_setup(const std::vector<Contact>& contacts) const {
   RemoteFiles remote(address_book_);
   for (HostId host = 0; host < contacts.size(); ++host) {
     const Facts& facts = contacts[host].facts;
-    if (facts.setup_checksum == 0 || !facts.inventory.contains(kSetupFile)) {
+    // Its host may be able to mend one that is damaged.
+    if (!facts.inventory.contains(kSetupFile)) {
       continue;
     }
     std::string file;

@@ -9,6 +9,7 @@
 #include "cluster/coordinator/record_gatherer.h"
 #include "cluster/results/results_folder.h"
 #include "cluster/store/file_store.h"
+#include "cluster/store/parity.h"
 #include "cluster/store/vote_file.h"
 #include "engine/worker/pieces.h"
 
@@ -84,6 +85,7 @@ std::optional<History> adopt_warm_up(const fs::path& warm_up, const fs::path& re
 } catch (const std::runtime_error&) {
   for (HostId host = 0; host < setup.hosts; ++host) {
     fs::remove_all(host_folder(results, host, run) / kLogsFolder);
+    fs::remove_all(host_folder(results, host, run) / kParityFolder);
     fs::remove_all(host_folder(results, host, run) / kCheckpointsFolder);
   }
   return std::nullopt;

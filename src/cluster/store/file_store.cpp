@@ -10,9 +10,12 @@
 #include "base/disk_wait.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/on_exit.h"
 #include "base/parallel.h"
 #include "cluster/protocol/election.h"
 #include "cluster/store/logged_ledger.h"
+#include "cluster/store/parity.h"
+#include "cluster/store/setup.h"
 
 namespace simclock::cluster {
 namespace {
@@ -45,7 +48,8 @@ void add_files(Inventory& files, const fs::path& folder, const fs::path& inner) 
     const fs::path name = inner / entry.filename();
     if (const auto stamp = stamp_of(entry)) {
       files.emplace(name, stamp->size);
-    } else if (name == kLogsFolder || name == kCheckpointsFolder || inner == kCheckpointsFolder) {
+    } else if (name == kLogsFolder || name == kParityFolder || name == kCheckpointsFolder ||
+               inner == kCheckpointsFolder) {
       add_files(files, folder, name);
     }
   }
@@ -97,6 +101,14 @@ void FileStore::make_folders_for(const std::string& name) const {
   }
 }
 
+bool FileStore::mend(const StoredFile& file) {
+  const bool is_here = stamp_of(path_inside(folder_, file.name)).value_or(FileStamp{}).size >= file.length;
+  return is_here && has_parity(file.name) && fetch(file, [&](uint64_t offset, const auto& on_chunk) {
+           demand_room_for_records(folder_, file.length - offset);
+           return read_mended(folder_, file.name, offset, file.length - offset, on_chunk);
+         });
+}
+
 bool FileStore::fetch(const StoredFile& file, const Source& source) {
   const fs::path path = path_inside(folder_, file.name);
   StreamHash checksum = recall(file.name, file.length);
@@ -112,13 +124,35 @@ bool FileStore::fetch(const StoredFile& file, const Source& source) {
   }
   const auto output = FileDescriptor::open(target, O_WRONLY | (extends ? 0 : O_CREAT | O_TRUNC));
   waiting.reset();
+  const fs::path parity_path = folder_ / parity_name(file.name);
+  const fs::path new_parity = parity_path.string() + kPartialSuffix;
+  std::error_code ignored;
+  std::optional<ParityWriter> parity;
+  if (has_parity(file.name)) {
+    extends ? parity.emplace(folder_, file.name, checksum.length()) : parity.emplace(new_parity);
+  }
+  const OnExit leave_no_part([&] {
+    if (parity && !extends) {
+      fs::remove(new_parity, ignored);
+    }
+  });
   output.seek(checksum.length());
   source(checksum.length(), [&](ByteView chunk) {
     const DiskWait writing(target);
     output.write_all(chunk);
     checksum.add(chunk);
+    if (parity) {
+      parity->add(chunk);
+    }
   });
   waiting.emplace(target);
+  if (parity && checksum.value() == file.checksum) {
+    parity->flush();
+    if (!extends) {
+      fs::remove(parity_path, ignored);
+      fs::rename(new_parity, parity_path, ignored);
+    }
+  }
   if (!extends && checksum.value() == file.checksum) {
     fs::rename(target, path);
   } else if (!extends) {
@@ -258,6 +292,9 @@ void FileStore::remove(const std::string& name) {
   }
   std::error_code ignored;
   fs::remove_all(folder_ / name, ignored);
+  if (has_parity(name)) {
+    fs::remove(folder_ / parity_name(name), ignored);
+  }
 }
 
 void FileStore::remove_scratch(const fs::path& folder) {
@@ -291,6 +328,9 @@ void FileStore::prune(const Pruning& pruning) {
 
 // What was checked of the file stays checked, or every recovery would read the last epoch's logs twice.
 void FileStore::cut_back(const std::string& name, uint64_t length, ByteView ending) {
+  if (stamp_of(folder_ / parity_name(name))) {
+    ParityWriter(folder_, name, length).flush();
+  }
   const std::scoped_lock lock(mutex_);
   const auto checked = checked_.find(name);
   const bool was_as_checked = checked != checked_.end() && checked->second.stamp == stamp_of(folder_ / name);
@@ -316,14 +356,13 @@ void FileStore::drop_abandoned_records(const Ledger& ledger) try {
       !ledger.outcome && !ledger.logs_by_epoch.empty() && ledger.logs_by_epoch.back().logs.empty();
   const Bytes ending = has_no_logs_yet ? ledger_frame(folder_, ledger) : Bytes{};
   const std::string first_live = fs::path(kLogsFolder) / ledger.version.epoch.name();
-  std::error_code ignored;
   for (const fs::path& path : list_folder(folder_ / kLogsFolder)) {
     const std::string name = path.lexically_relative(folder_);
     if (path.extension() != ".log" || name >= first_live) {
       continue;
     }
     if (!committed.contains(name)) {
-      fs::remove(path, ignored);
+      remove(name);
     } else if (const FileStamp found = stamp_of(path).value_or(FileStamp{});
                found.names == 1 && (ending.empty() ? found.size > committed[name] : found.size >= committed[name])) {
       // A log with a second name is shared with an adopted run, which may have committed more of it.
@@ -336,7 +375,7 @@ void FileStore::drop_abandoned_records(const Ledger& ledger) try {
 
 void FileStore::adopt(const fs::path& other) {
   for (const auto& [name, length] : list_files(other)) {
-    if (fs::path(name).has_parent_path() && !fs::exists(folder_ / name)) {
+    if (fs::path(name).has_parent_path() && name != parity_name(kSetupFile) && !fs::exists(folder_ / name)) {
       make_folders_for(name);
       share_file(other / name, folder_ / name);
     }

@@ -35,6 +35,8 @@ class FileStore {
   bool holds(const StoredFile& file);
   // Extends a sound beginning of the file if there is one, and otherwise replaces it. Returns whether it now holds it.
   bool fetch(const StoredFile& file, const Source& source);
+  // The same from this host's own damaged copy and its parity. Throws NoRoomForRecords.
+  bool mend(const StoredFile& file);
   // Puts the files, and the folders that lead to them, on disk. They then count as copies, until the next epoch.
   void sync(const std::vector<std::string>& names);
   // Makes the log that this host's workers append to.

@@ -57,6 +57,7 @@ void LiveLog::write(const Frame& frame) {
   for (const ByteView part : {bytes_of(header), ByteView(frame.bytes)}) {
     file_.write_all(part);
     checksum_.add(part);
+    parity_.add(part);
   }
   as_left_ = stamp_of(path_);
 }
@@ -71,6 +72,7 @@ StoredFile LiveLog::append_and_sync(const std::vector<Frame>& frames) {
     demand_room_for_records(path_, frame.bytes.size());
     write(frame);
   }
+  parity_.flush();
   StoredFile so_far = written();
   lock.unlock();
   sync_or_forget(path_);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/store/file_store.h"
+#include "cluster/store/parity.h"
 
 namespace simclock::cluster {
 
@@ -41,6 +42,7 @@ class LiveLog {
   std::mutex mutex_;
   FileDescriptor file_;
   StreamHash checksum_;
+  ParityWriter parity_{store_.folder() / parity_name(name_)};
   std::optional<FileStamp> as_left_;
   Standing noted_;
 };

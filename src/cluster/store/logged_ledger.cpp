@@ -7,6 +7,7 @@
 #include "base/serialize.h"
 #include "cluster/store/disk.h"
 #include "cluster/store/log_format.h"
+#include "cluster/store/parity.h"
 #include "cluster/store/sealed.h"
 
 namespace simclock::cluster {
@@ -27,32 +28,35 @@ struct Extent {
   uint64_t length = 0;
 };
 
-std::string read_extent(const fs::path& log, Extent extent) {
+std::string read_extent(const fs::path& run_folder, const std::string& log, Extent extent) {
   std::string bytes;
-  read_copy(log, extent.offset, extent.length, [&](ByteView chunk) { bytes += as_text(chunk); });
+  read_mended(run_folder, log, extent.offset, extent.length, [&](ByteView chunk) { bytes += as_text(chunk); });
   return bytes;
 }
 
-// As far as the log's frames are sound.
-std::vector<Extent> ledgers_in(const fs::path& log) {
-  std::vector<Extent> ledgers;
-  for (uint64_t at = 0;;) {
-    const std::string header = read_extent(log, {at, sizeof(LogFrame)});
-    if (header.size() < sizeof(LogFrame) || !load<LogFrame>(as_view(header).data()).is_sound()) {
-      return ledgers;
-    }
-    const auto frame = load<LogFrame>(as_view(header).data());
-    at += sizeof frame;
-    if (frame.worker == kLedgerFrame) {
-      ledgers.push_back({at, frame.length});
-    }
-    at += frame.length;
-  }
+std::optional<LogFrame> frame_at(const fs::path& run_folder, const std::string& log, uint64_t at) {
+  const auto parse = [](ByteView header) {
+    const bool is_sound = header.size() == sizeof(LogFrame) && load<LogFrame>(header.data()).is_sound();
+    return is_sound ? std::optional(load<LogFrame>(header.data())) : std::nullopt;
+  };
+  // Mending reads far more than a frame's header.
+  std::optional<LogFrame> frame;
+  read_copy(run_folder / log, at, sizeof(LogFrame), [&](ByteView header) { frame = parse(header); });
+  return frame ? frame : parse(as_view(read_extent(run_folder, log, {at, sizeof(LogFrame)})));
 }
 
-std::optional<LoggedLedger> last_ledger_in(const fs::path& log) {
-  for (std::vector<Extent> ledgers = ledgers_in(log); !ledgers.empty(); ledgers.pop_back()) {
-    const std::string bytes = read_extent(log, ledgers.back());
+std::optional<LoggedLedger> last_ledger_in(const fs::path& run_folder, const std::string& log) {
+  std::vector<Extent> ledgers;
+  uint64_t at = 0;
+  while (const auto frame = frame_at(run_folder, log, at)) {
+    at += sizeof(LogFrame);
+    if (frame->worker == kLedgerFrame) {
+      ledgers.push_back({at, frame->length});
+    }
+    at += frame->length;
+  }
+  for (; !ledgers.empty(); ledgers.pop_back()) {
+    const std::string bytes = read_extent(run_folder, log, ledgers.back());
     if (const auto opened = unseal(kKind, bytes)) {
       return decode_stored<LoggedLedger>(std::string(opened->payload), opened->format);
     }
@@ -108,7 +112,8 @@ void end_logs_with(const FileStore& store, const Ledger& ledger) try {
 std::optional<Ledger> newest_logged_ledger(const fs::path& run_folder) {
   std::optional<Ledger> newest;
   for (const fs::path& log : list_folder(run_folder / kLogsFolder)) {
-    if (auto logged = log.extension() == ".log" ? last_ledger_in(log) : std::nullopt;
+    if (auto logged =
+            log.extension() == ".log" ? last_ledger_in(run_folder, kLogsFolder / log.filename()) : std::nullopt;
         logged && logged->run == run_folder.filename() && (!newest || logged->ledger.version > newest->version)) {
       newest = std::move(logged->ledger);
     }

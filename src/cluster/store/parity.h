@@ -1,0 +1,47 @@
+#pragma once
+
+// Rot is found only by reading, and the other copy may be lost before that. So each copy of a file that saved records
+// need has a parity file, from which it can be mended on its own. For each MiB, that has the checksums of its blocks,
+// and the XOR of every sixteenth. A block is replaced only by one with the right checksum, so parity that is itself
+// damaged or missing does no harm. It is not synced, and a failure to write it is passed over.
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/bytes.h"
+
+namespace simclock::cluster {
+
+inline constexpr const char* kParityFolder = "parity";
+
+// Whether a file of this name, in a host's folder for a run, gets one.
+bool has_parity(const std::string& name);
+std::string parity_name(const std::string& name);
+
+struct ParityStripe;
+
+// Follows a file as it is written, so that the parity is of the true bytes, and not of what the disk has made of them.
+class ParityWriter {
+ public:
+  // Goes on from the first `length` bytes of the file, and forgets any others.
+  ParityWriter(const std::filesystem::path& run_folder, const std::string& name, uint64_t length);
+  // Begins a new one there.
+  explicit ParityWriter(std::filesystem::path path);
+  ~ParityWriter();
+
+  void add(ByteView bytes);
+  void flush();
+
+ private:
+  std::filesystem::path path_;
+  uint64_t stripes_before_ = 0;
+  std::unique_ptr<ParityStripe> stripe_;
+};
+
+// Like read_copy, but blocks that are damaged or cannot be read are mended on the way, where the parity allows.
+bool read_mended(const std::filesystem::path& run_folder, const std::string& name, uint64_t offset, uint64_t length,
+                 const std::function<void(ByteView)>& on_chunk);
+
+}  // namespace simclock::cluster

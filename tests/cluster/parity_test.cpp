@@ -1,0 +1,76 @@
+#include "cluster/store/parity.h"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "cluster/store/file_store.h"
+#include "support/scratch_folder.h"
+
+namespace simclock::cluster {
+namespace {
+
+class ParityTest : public testing::TestWithParam<int> {
+ protected:
+  ParityTest() : contents(1 + below(3 << (GetParam() % 21)), 0) {
+    std::ranges::generate(contents, [this] { return static_cast<char>(random()); });
+    for (size_t length = 0; length < contents.size();) {
+      length = std::min(contents.size(), length + 1 + below(contents.size() / 2 + 1));
+      EXPECT_TRUE(store.fetch(first(length), [&](uint64_t offset, const auto& on_chunk) {
+        on_chunk(as_view(contents).subspan(offset, length - offset));
+        return true;
+      }));
+    }
+  }
+
+  size_t below(size_t limit) { return random() % limit; }
+  [[nodiscard]] StoredFile first(size_t length) const {
+    return {name, length, hash64(as_view(contents).first(length))};
+  }
+
+  // Up to 60 KiB, which lie in at most 16 blocks.
+  void damage(const std::string& file) {
+    std::string bytes = folder.read(file);
+    const size_t from = below(bytes.size());
+    const size_t until = std::min(bytes.size(), from + 1 + below(60 << 10));
+    std::for_each(bytes.begin() + from, bytes.begin() + until, [](char& byte) { ++byte; });
+    folder.write(file, bytes);
+  }
+
+  std::string read(size_t offset, size_t length) {
+    std::string bytes;
+    EXPECT_TRUE(read_mended(folder.path, name, offset, length, [&](ByteView chunk) { bytes += as_text(chunk); }));
+    return bytes;
+  }
+
+  std::mt19937_64 random{static_cast<uint64_t>(GetParam())};
+  std::string contents;
+  std::string name = log_name({1, 7}, 0);
+  ScratchFolder folder;
+  FileStore store{folder.path};
+};
+
+TEST_P(ParityTest, MendsALogAgainAndAgainAlsoAfterItIsCutBack) {
+  damage(name);
+  const size_t offset = below(contents.size());
+  EXPECT_TRUE(read(offset, contents.size() - offset) == contents.substr(offset));
+  const StoredFile kept = first(1 + below(contents.size()));
+  store.drop_abandoned_records({.version = {{2, 7}, 1}, .logs_by_epoch = {{1, kStart, {kept}}}});
+  for (int time = 0; time < 2; ++time) {
+    EXPECT_TRUE(store.mend(kept));
+    EXPECT_TRUE(folder.read(name) == contents.substr(0, kept.length));
+    damage(name);
+  }
+}
+
+TEST_P(ParityTest, DamagedParitySpoilsNoSoundLog) {
+  damage(parity_name(name));
+  EXPECT_TRUE(read(0, contents.size()) == contents);
+  EXPECT_FALSE(read_mended(folder.path, name, 0, contents.size() + 1, [](ByteView) {}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ParityTest, testing::Range(0, 63));
+
+}  // namespace
+}  // namespace simclock::cluster
