@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/protocol/vote.h"
+
 namespace simclock::cluster {
 namespace {
 
@@ -12,6 +14,44 @@ TEST(Ledgers, CountTwoCopiesOnlyOnceAllThatIsShownIsSaved) {
   EXPECT_EQ(ledger.copies(), 1U);
   ledger.saved_until = ledger.shown_until;
   EXPECT_EQ(ledger.copies(), 2U);
+}
+
+// Each disk answers one of two coordinators or neither, and each coordinator numbers its hosts in any way.
+TEST(Quorums, OfOneElectorateShareADiskHoweverHostsAreNumbered) {
+  for (HostId size = 1; size <= 4; ++size) {
+    Electorate electorate;
+    for (HostId host = 0; host < size; ++host) {
+      electorate[host] = host + 1;
+    }
+    std::set<uint32_t> quorums;  // A bit for each disk.
+    std::vector<uint64_t> disks{1, 2, 3, 4, 5};
+    do {
+      for (uint32_t answering = 0; answering < 32; ++answering) {
+        Electorate voters;
+        for (HostId host = 0; host < disks.size(); ++host) {
+          if ((answering >> (disks[host] - 1) & 1) != 0) {
+            voters[host] = disks[host];
+          }
+        }
+        if (has_quorum({electorate}, voters)) {
+          quorums.insert(answering % (1 << size));
+        } else {
+          EXPECT_FALSE(quorums.contains(answering % (1 << size)));
+        }
+      }
+    } while (std::ranges::next_permutation(disks).found);
+    EXPECT_EQ(quorums.size(), 1U << (size - 1));
+    for (const uint32_t one : quorums) {
+      EXPECT_TRUE(std::ranges::all_of(quorums, [&](uint32_t other) { return (one & other) != 0; }));
+    }
+  }
+}
+
+TEST(Quorums, CountOneOfTwoCopiesOfADiskOnce) {
+  const Electorate electorate{{0, 1}, {1, 7}, {2, 7}};
+  EXPECT_FALSE(has_quorum({electorate}, {{1, 7}}));
+  EXPECT_TRUE(has_quorum({electorate}, {{1, 7}, {2, 7}}));
+  EXPECT_FALSE(has_quorum({{{0, 1}, {1, 2}, {2, 7}}}, {{1, 7}, {2, 7}}));
 }
 
 }  // namespace

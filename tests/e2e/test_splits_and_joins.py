@@ -129,13 +129,10 @@ def test_a_replaced_host_that_returns_joins_beside_its_successor(simclock, make_
     check_result(simclock, run)
 
 
-NEEDS_ONE_SEAT_TWICE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="both are needed as host2")
-
-
 @pytest.mark.parametrize(
     "hosts, options",
-    [([0, 1, 2, 3], {}), ([0, 2, 3], {"as_new_run": True}), pytest.param([0, 2, 3], {}, marks=NEEDS_ONE_SEAT_TWICE)],
-    ids=["all answer", "as a new run", "another is lost"],
+    [([0, 1, 2, 3], {}), ([0, 2, 3], {"as_new_run": True}), ([0, 2, 3], {}), ([3, 2, 0], {})],
+    ids=["all answer", "as a new run", "another is lost", "in another order"],
 )
 def test_a_run_goes_on_if_its_coordinator_died_while_it_replaced_a_host(simclock, make_rig, hosts, options):
     """Hosts 0 and 2 are a majority of the old members, and 0 and 3 of the new."""

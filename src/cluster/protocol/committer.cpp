@@ -33,6 +33,9 @@ void Committer::propose(History history, WallTime now) {
         audience_.insert(host);
       }
     }
+    for (const auto& [seat, voter] : seat_voters(electorate, team_.voters)) {
+      audience_.insert(voter);
+    }
   }
   if (!is_withheld_) {
     team_.send(audience_,

@@ -33,10 +33,15 @@ std::optional<std::string> lacking_quorum(const Ledger& ledger, const std::map<H
     if (has_quorum({electorate}, voters)) {
       continue;
     }
+    const std::map<HostId, HostId> seated = seat_voters(electorate, voters);
     std::vector<std::string> absent;
-    for (const auto& seat : electorate) {
-      if (!fills_seat(voters, seat)) {
-        absent.push_back(host_name(seat.first) + (voters.contains(seat.first) ? " (which lost its data)" : ""));
+    for (const HostId host : hosts_of(electorate)) {
+      if (!seated.contains(host)) {
+        const bool is_unknown =
+            voters.contains(host) && std::ranges::all_of(ledger.electorates, [&](const Electorate& each) {
+              return seat_voters(each, {*voters.find(host)}).empty();
+            });
+        absent.push_back(host_name(host) + (is_unknown ? " (which lost its data)" : ""));
       }
     }
     return fmt::format("no majority of the run's {} hosts without {}", electorate.size(), fmt::join(absent, ", "));

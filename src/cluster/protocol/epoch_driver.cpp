@@ -59,6 +59,7 @@ void EpochDriver::propose_members(History inherited, WallTime now) {
   const Electorate voters = electorate_of(team_);
   ledger.witnesses = hosts_of(voters);
   std::erase_if(ledger.witnesses, [this](HostId host) { return team_.members.contains(host); });
+  // The same disks under other numbers would break a tie differently.
   std::erase_if(ledger.electorates, [&](const Electorate& last) {
     return last.size() == voters.size() &&
            std::ranges::all_of(last, [&](const auto& seat) { return fills_seat(voters, seat); });

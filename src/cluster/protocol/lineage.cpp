@@ -44,13 +44,12 @@ Ledger proven_part_of(Ledger ledger) {
 }
 
 Ledger saved_part_of(const Ledger& newest, const std::map<HostId, Vote>& votes) {
-  const Electorate voters = voters_of(votes);
   std::vector<Ledger> held;
-  for (const auto& seat : newest.electorates.back()) {
-    if (!fills_seat(voters, seat)) {
-      return proven_part_of(newest);
-    }
-    held.push_back(votes.at(seat.first).accepted.value_or(History{}).ledger);
+  for (const auto& [seat, voter] : seat_voters(newest.electorates.back(), voters_of(votes))) {
+    held.push_back(votes.at(voter).accepted.value_or(History{}).ledger);
+  }
+  if (held.size() < newest.electorates.back().size()) {
+    return proven_part_of(newest);
   }
   std::ranges::sort(held, std::greater{}, &Ledger::version);
   // A voter that is more than a step behind has been rolled back, and shows nothing.

@@ -29,11 +29,28 @@ bool fills_seat(const Electorate& voters, const Electorate::value_type& seat) {
   return voter != voters.end() && (seat.second == kAnyDisk || voter->second == seat.second);
 }
 
+std::map<HostId, HostId> seat_voters(const Electorate& electorate, const Electorate& voters) {
+  std::map<HostId, HostId> seated;
+  for (const auto& seat : electorate) {
+    if (fills_seat(voters, seat)) {
+      seated.emplace(seat.first, seat.first);
+      continue;
+    }
+    // Copies of one disk may have a seat each, and one of them must not fill both.
+    if (const auto voter = std::ranges::find(voters, seat.second, &Electorate::value_type::second);
+        voter != voters.end() && std::ranges::count(electorate, seat.second, &Electorate::value_type::second) == 1) {
+      seated.emplace(seat.first, voter->first);
+    }
+  }
+  return seated;
+}
+
 bool has_quorum(const std::vector<Electorate>& electorates, const Electorate& voters) {
-  const auto votes = [&](const Electorate::value_type& seat) { return fills_seat(voters, seat); };
   return std::ranges::all_of(electorates, [&](const Electorate& electorate) {
-    const size_t count = std::ranges::count_if(electorate, votes);
-    return 2 * count > electorate.size() || (count > 0 && 2 * count == electorate.size() && votes(*electorate.begin()));
+    const std::map<HostId, HostId> seated = seat_voters(electorate, voters);
+    const size_t count = seated.size();
+    return 2 * count > electorate.size() ||
+           (count > 0 && 2 * count == electorate.size() && seated.contains(electorate.begin()->first));
   });
 }
 

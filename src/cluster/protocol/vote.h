@@ -21,7 +21,12 @@ struct Vote {
   SIMCLOCK_FIELDS(disk, promised, accepted)
 };
 
+// Under the seat's own number.
 bool fills_seat(const Electorate& voters, const Electorate::value_type& seat);
+
+// For each seat that is filled, the number that its voter has now. Promises are kept by disks, so a seat stays with its
+// disk even if that has had to leave its number to a successor.
+std::map<HostId, HostId> seat_voters(const Electorate& electorate, const Electorate& voters);
 
 // Whether, in each electorate, `voters` are a majority, or exactly half with its lowest-numbered host.
 bool has_quorum(const std::vector<Electorate>& electorates, const Electorate& voters);
