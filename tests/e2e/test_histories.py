@@ -208,3 +208,21 @@ def test_all_results_and_the_way_to_them_are_synced(simclock):
     assert [path for path in kept if path.is_file() and sizes.get(path.stat().st_ino, 0) != path.stat().st_size] == []
     assert [path for path in kept if path.is_dir() and any(path.iterdir()) and path.stat().st_ino not in sizes] == []
     assert json.loads((run.dir / "records/manifest.json").read_text())["complete"]
+
+
+@pytest.mark.parametrize("hosts, strangers", [(2, [0]), (3, [2, 3])], ids=["wiped", "wiped and added"])
+def test_hosts_that_were_not_there_at_the_start_do_not_begin_a_run_again(simclock, make_rig, hosts, strangers):
+    rig = make_rig(4)
+    scenario = {"duration": "1s", "guests": {"a": {"count": 3, "run": "echo hello"}}}
+    first = rig.start(scenario, cluster=rig.cluster_file(range(hosts))).wait()
+    words = {"run": first.summary["run"], "host_timeout": "1s"}
+    for host in strangers[:1]:
+        rig.kill_agent(host)
+        shutil.rmtree(rig.data(host) / "runs" / words["run"])
+        rig.start_agent(host)
+    # This one leaves them the setup.
+    with_one_voter = rig.cluster_file(sorted({1, *strangers}))
+    assert "no majority" in rig.resume(simclock.fresh_path("new"), cluster=with_one_voter, **words).wait(1).said
+    again = rig.resume(simclock.fresh_path("new"), cluster=rig.cluster_file(strangers), **words)
+    assert "no majority" in again.wait(1).said
+    assert rig.collect(simclock.fresh_path("new"), run=words["run"]).wait().digest == first.digest

@@ -53,6 +53,7 @@ void HostedRun::describe(Facts& facts) {
     facts.capacity.disk_bytes = measure_capacity(facts.data_folder).disk_bytes;
   }
   facts.setup_checksum = setup_checksum(read_if_there(store_.folder() / kSetupFile)).value_or(0);
+  facts.founded_as = founded_as(store_.folder());
   facts.vote = vote();
   facts.inventory = store_.inventory();
   const std::scoped_lock lock(mutex_);
@@ -88,7 +89,10 @@ std::shared_ptr<const Setup> HostedRun::join(const Join& join, const std::string
   fs::permissions(folder, fs::perms{kRunsFolderMode}, ignored);
   // It need only be on disk by the first commit, and the workers can start meanwhile. One that is here already may be
   // from a join whose syncs failed.
-  storing_setup_ = std::async(std::launch::async, [folder, setup_file] {
+  storing_setup_ = std::async(std::launch::async, [folder, setup_file, join] {
+    if (join.founds) {
+      mark_founder(folder, join.host);
+    }
     setup_file.empty() ? sync_path(folder) : store_setup(folder, setup_file);
     sync_path(folder.parent_path());
     sync_path(folder.parent_path().parent_path());

@@ -134,6 +134,17 @@ void name_run_in(const ResultsFolder& folder, const Summary& summary) {
   }
 }
 
+// Any other host without a ledger proves nothing, since the run may have gone on while it was not there.
+History founding_history_among(const std::vector<Contact>& contacts, uint32_t hosts) {
+  History founding = founding_history(hosts);
+  for (auto& [host, disk] : founding.ledger.electorates.front()) {
+    const auto founder = std::ranges::find_if(
+        contacts, [seat = host](const Contact& each) { return each.channel && each.facts.founded_as == seat; });
+    disk = founder != contacts.end() ? founder->facts.vote.disk : random_id();
+  }
+  return founding;
+}
+
 // Returns what to found the run on, unless it goes on from the hosts' own ledgers. Throws CannotResume.
 std::optional<History> choose_seed(const Resumption& resumption, const Setup& setup,
                                    const std::vector<Contact>& contacts, const RecordGatherer& gatherer,
@@ -149,8 +160,10 @@ std::optional<History> choose_seed(const Resumption& resumption, const Setup& se
     add_warning(summary, *orphans + ". The new run starts from time 0");
   }
   if (!history && !resumption.as_new_run) {
-    // The first coordinator was stopped before its first commit, unless the folder knows better.
-    History founding = founding_history(setup.hosts);
+    // The first coordinator was stopped before its first commit, unless the folder knows better. Local agents all
+    // answer.
+    History founding =
+        summary.cluster_file.empty() ? founding_history(setup.hosts) : founding_history_among(contacts, setup.hosts);
     const bool may_found = gatherer.last_epoch() == 0 && summary.virtual_seconds == 0 && summary.saved_until_ns == 0;
     return may_found && !lacking_quorum(founding.ledger, votes) ? std::optional(std::move(founding)) : std::nullopt;
   }

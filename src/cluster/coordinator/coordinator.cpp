@@ -125,7 +125,9 @@ void Coordinator::enlist_all(Beginning& beginning, const std::stop_token& stop) 
   };
   in_parallel(contacts.size(), contacts.size(), [&](size_t host, size_t) {
     Contact& contact = contacts[host];
-    enlist(contact, join_of(host, beginning), setup_, gives_up, stop);
+    Join join = join_of(host, beginning);
+    join.founds = beginning.is_new_run;
+    enlist(contact, join, setup_, gives_up, stop);
     if (const std::scoped_lock lock(mutex); contact.channel) {
       joined.on_promised(host, {contact.joined.vote, contact.facts.inventory});
     }

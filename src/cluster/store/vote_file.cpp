@@ -17,8 +17,10 @@ namespace fs = std::filesystem;
 
 constexpr const char* kVoteFile = "vote";
 constexpr const char* kSpareFile = "ledger";
+constexpr const char* kFounderFile = "founder";
 constexpr const char* kSetAsidePrefix = "vote-set-aside-";
 constexpr std::string_view kVoteKind = "SCVOTE\n\n";
+constexpr std::string_view kFounderKind = "SCFOUND\n";
 constexpr std::string_view kManifestKind = "SCMANIF\n";
 
 struct StoredVote {
@@ -161,6 +163,16 @@ bool VoteFile::void_if_tampered() {
   set_aside();
   vote_ = {.disk = random_id(), .promised = vote_.promised};
   return true;
+}
+
+void mark_founder(const fs::path& folder, HostId host) {
+  write_file_durably(folder / kFounderFile, as_view(seal(kFounderKind, encode(host))));
+}
+
+std::optional<HostId> founded_as(const fs::path& folder) {
+  const std::string file = read_if_there(folder / kFounderFile);
+  const auto opened = unseal(kFounderKind, file);
+  return opened ? std::optional(decode_stored<HostId>(std::string(opened->payload), opened->format)) : std::nullopt;
 }
 
 }  // namespace simclock::cluster

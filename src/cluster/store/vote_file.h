@@ -46,4 +46,9 @@ class VoteFile {
   std::optional<FileStamp> manifest_stamp_;  // As this object left it.
 };
 
+// Until the first ledger names the voters, only this tells the disks that a run began on from those that joined it
+// later, or were wiped. The first returns once it is on disk.
+void mark_founder(const std::filesystem::path& folder, HostId host);
+std::optional<HostId> founded_as(const std::filesystem::path& folder);
+
 }  // namespace simclock::cluster

@@ -16,7 +16,7 @@
 namespace simclock::cluster {
 
 // Comes first in a greeting, and changes whenever any message does.
-inline constexpr uint32_t kWireVersion = 4;
+inline constexpr uint32_t kWireVersion = 5;
 
 // Answered with Facts. The caller may then hang up, or send Join.
 struct Inquiry {
@@ -101,6 +101,7 @@ struct Facts {
   std::optional<Duration> core_time;  // For a job that is the same on every host.
   // What it has of the run.
   std::optional<HostId> host;
+  std::optional<HostId> founded_as;  // If this disk was one of those that the run began on.
   Vote vote;
   Inventory inventory;
   uint64_t setup_checksum = 0;  // 0 if it has no sound setup.
@@ -109,7 +110,7 @@ struct Facts {
   std::optional<Ledger> lost_ledger;
   std::optional<std::string> failure;  // Why it could not find out. Nothing else is then told.
   SIMCLOCK_FIELDS(wire_version, build, instance, data_folder, capacity, defect, fingerprints, traits, round_trip,
-                  core_time, host, vote, inventory, setup_checksum, has_lost_vote, lost_ledger, failure)
+                  core_time, host, founded_as, vote, inventory, setup_checksum, has_lost_vote, lost_ledger, failure)
 };
 
 // The run's setup follows in chunks, if `setup_bytes` is not 0. Answered with Joined; then orders and notices flow.
@@ -118,9 +119,10 @@ struct Join {
   std::vector<HostAddress> addresses;  // Of every host.
   Duration host_timeout{};
   uint64_t setup_bytes = 0;
-  std::string adopts;  // Another run, whose records and checkpoints this one starts with.
+  std::string adopts;   // Another run, whose records and checkpoints this one starts with.
+  bool founds = false;  // The run is new, and has had no epoch yet.
 
-  SIMCLOCK_FIELDS(host, addresses, host_timeout, setup_bytes, adopts)
+  SIMCLOCK_FIELDS(host, addresses, host_timeout, setup_bytes, adopts, founds)
 };
 
 struct Joined {

@@ -1,0 +1,15 @@
+# `resume` began a run again on hosts that had never voted in it
+
+**How it showed.** Of two hosts, host0 lost its disk. `resume` into a new folder rightly said `no majority`. Tried again while host1 was rebooting, it ran from time 0 under
+the same id, and when host1 came back it lost the only copy of what had been saved. With three hosts and a partition, two coordinators completed one run.
+
+**Found by:** a tester of the cluster under faults (model-run).
+
+**Cause.** If no host has a ledger, `resume` takes it that the first coordinator died before its first commit, and needs only a quorum of the first hosts. But any
+host could fill those seats: a wiped or a new one, once an earlier command had left it the setup.
+
+**Fix.** The hosts that `run` begins with keep a file, `founder`, with their number. Only those disks fill the first seats in a `resume`.
+
+**Test.** `test_hosts_that_were_not_there_at_the_start_do_not_begin_a_run_again`.
+
+**Cost.** One more small sync while the workers start. If `run` dies before a quorum of a cluster has heard of it, going on needs `--as-new-run`.
