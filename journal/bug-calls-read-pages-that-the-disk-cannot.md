@@ -1,12 +1,18 @@
-# A call gets the bytes of a mapped page that the disk fails to read
+# A call got the bytes of a mapped page that the disk failed to read
 
-This is open, and no fix was tried.
-
-**How it shows.** With `disk.errors` at 100%, a process guest writes an uncached page of a mapped file to a pipe, and all 4,096 bytes go.
-Linux gives `EFAULT`. So a program that serves its files in this way never meets the fault.
+**How it showed.** With `disk.errors` at 100%, a process guest wrote an uncached page of a mapped file to a pipe, and all 4,096 bytes went.
+Linux gives `EFAULT`. So a program that serves its files in this way never met the fault.
 
 **Found by:** a reading of the manual for limits that excuse a wrong answer (model-run).
 
-**Cause.** The call has its effect at once, and only then waits for the disk.
+**Cause.** The call had its effect at once, and only then asked the disk.
 
-**Test.** `test_a_call_gets_no_bytes_from_a_mapped_page_that_the_disk_fails_to_read`, an expected failure that passes in a VM.
+**Fix.** The disk's model knows at once whether a request will fail. So a copy submits the reads as it borrows the pages, and gets only those before the first
+that fails. The call still waits afterwards, for a failure too. A private mapping's own pages are not read. `MADV_POPULATE_*` and `mlock` now wait for their
+reads, and so can fail as well.
+
+**Tests.** `test_a_call_gets_no_bytes_from_a_mapped_page_that_the_disk_fails_to_read` and `test_a_call_stops_at_the_mapped_page_that_the_disk_fails_to_read`,
+which pass on a VM's Linux too. There, `mlock` of such a page was still running after 58 s; a process guest gives `ENOMEM`.
+
+**Failed tries and cost.** None failed. Reads go 128 KiB at a time, since in one long read a page that later ones pushed out of the cache would look like a
+failure. The call's effect, such as a packet, still comes before the disk's answer. Digests change for guests that hand uncached pages to calls.

@@ -6,12 +6,11 @@ This is open, and no fix was tried.
 
 | Work | Guest | Native | Native, least of eight on a busy machine |
 | --- | --- | --- | --- |
-| The first store to a page of a mapped file | Under 1 ns | | 2 µs |
 | A GiB in scattered copies of 8,192 bytes | 35 ms | 92 ms, for 8,200 bytes | 151 ms; 133 ms for 8,200 bytes |
 
 **Found by:** a review of the fix for [fences and flushes](bug-fences-and-flushes-were-nearly-free.md), and a reading of the manual for limits that excuse a wrong time (both model-run).
 
-**Causes.** Faults on mapped files are not charged. Why copies of 8,192 bytes
+**Causes.** Why copies of 8,192 bytes
 cost little over half as much as those of 8,200 was not looked into. The longer ones take 63 ms, which is within the stated bound.
 
 **Tests.** `test_underpriced_memory.py`, as expected failures.

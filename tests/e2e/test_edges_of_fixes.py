@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from harness import wait_for
-from open_bugs import beside_linux, on_the_way, open_bug, output_of
+from open_bugs import on_the_way, open_bug, output_of
 from small_programs import compile_c
 from test_keeping_files import SHADOW
 
@@ -44,7 +44,7 @@ int main(void) {
 
 
 @pytest.mark.usefixtures("vm_kernel")
-@beside_linux("only /dev/shm and /run can refuse a page, and locks are not remembered")
+@pytest.mark.parametrize("kind", ["vm", "process"])
 @pytest.mark.parametrize("case", REFUSED_CALLS)
 def test_memory_calls_are_refused_as_on_linux(simclock, kind, case):
     call, error = REFUSED_CALLS[case]

@@ -7,15 +7,17 @@ import pytest
 from open_bugs import beside_linux, check_natively, open_bug, output_of
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
+BOTH_KINDS = pytest.mark.parametrize("kind", ["vm", "process"])
 
 PRELUDE = """
 import ctypes, errno, mmap, os, select, time
 libc = ctypes.CDLL(None)
 IN_MODIFY, IN_CLOSE_WRITE = 2, 8
+POPULATE_READ, POPULATE_WRITE = 22, 23
 
-def uncached_file():
+def uncached_file(pages=1):
     file = os.open("data", os.O_RDWR | os.O_CREAT)
-    os.write(file, b"x" * 4096)
+    os.write(file, b"x" * 4096 * pages)
     os.fsync(file)
     os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
     return file
@@ -35,7 +37,7 @@ def answer_to(simclock, kind, script, **scenario):
     return output_of(simclock, {"kind": kind, "cpu": "free", "run": python(script)}, **scenario)
 
 
-@beside_linux("a call has its effect before its pages have been read")
+@BOTH_KINDS
 def test_a_call_gets_no_bytes_from_a_mapped_page_that_the_disk_fails_to_read(simclock, kind):
     script = """
 mapped = mmap.mmap(uncached_file(), 4096, prot=mmap.PROT_READ)
@@ -49,7 +51,44 @@ except OSError as error:
     assert answer_to(simclock, kind, script, events=events) == "EFAULT"
 
 
-@beside_linux("mincore calls every page resident")
+CALLS_ON_A_BAD_PAGE = {
+    "libc.write(os.open('copy', os.O_WRONLY | os.O_CREAT), address, 8192)": "4096",
+    "libc.pread(zeros, address, 8192, None)": "4096",
+    "libc.pread(zeros, second, 100, None)": "EFAULT",
+    "libc.send(pair[0].fileno(), second, 100, 0)": "EFAULT",
+    "libc.access(second, 0)": "EFAULT",
+    "libc.madvise(second, 4096, POPULATE_READ)": "EFAULT",
+    "libc.madvise(second, 4096, POPULATE_WRITE)": "EFAULT",
+    "libc.mlock(address, 4096)": "0",
+}
+
+
+@pytest.mark.parametrize(
+    "kind, call, answer",
+    [(kind, *case) for kind in ("vm", "process") for case in CALLS_ON_A_BAD_PAGE.items()]
+    + [("process", "libc.mlock(second, 4096)", "ENOMEM")],  # A VM's Linux never returns from it.
+)
+@pytest.mark.parametrize("sharing", ["MAP_SHARED", "MAP_PRIVATE"])
+def test_a_call_stops_at_the_mapped_page_that_the_disk_fails_to_read(simclock, kind, call, answer, sharing):
+    script = f"""
+import socket
+libc, pair, zeros = ctypes.CDLL(None, use_errno=True), socket.socketpair(), os.memfd_create("zeros")
+os.ftruncate(zeros, 8192)
+mapped = mmap.mmap(uncached_file(2), 8192, mmap.{sharing})
+mapped.madvise(mmap.MADV_RANDOM)
+mapped[0] = 1
+address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(mapped)))
+second = ctypes.c_void_p(address.value + 4096)
+time.sleep(2)
+result = {call}
+print(result if result >= 0 else errno.errorcode[ctypes.get_errno()], flush=True)
+os._exit(0)
+"""
+    events = [{"at": "1s", "guest": "a", "set": {"disk": {"errors": "100%"}}}]
+    assert answer_to(simclock, kind, script, events=events) == answer
+
+
+@BOTH_KINDS
 @pytest.mark.parametrize("file", ["-1", "uncached_file()"], ids=["untouched memory", "uncached file"])
 def test_mincore_knows_a_page_that_is_not_resident(simclock, kind, file):
     script = f"""
@@ -58,6 +97,27 @@ assert libc.mincore(ctypes.byref(ctypes.c_char.from_buffer(mapped)), 4096, ctype
 print(resident.value & 1)
 """
     assert answer_to(simclock, kind, script) == "0"
+
+
+@BOTH_KINDS
+def test_mincore_follows_the_cache(simclock, kind):
+    script = """
+file = uncached_file(4)
+mapped, resident = mmap.mmap(file, 0), (ctypes.c_ubyte * 4)()
+mapped.madvise(mmap.MADV_RANDOM)
+os.posix_fadvise(file, 0, 0, os.POSIX_FADV_RANDOM)
+address = ctypes.addressof(ctypes.c_char.from_buffer(mapped))
+for use in (
+    lambda: mapped[4096],
+    lambda: os.pread(file, 1, 8192),
+    lambda: libc.mlock(ctypes.c_void_p(address), 1),
+    lambda: mapped.madvise(POPULATE_READ),
+):
+    use()
+    assert libc.mincore(ctypes.c_void_p(address), 4 * 4096, resident) == 0
+    print(*resident, sep="", end=" ")
+"""
+    assert answer_to(simclock, kind, script) == "0100 0110 1110 1111"
 
 
 @pytest.mark.parametrize("kind", ["process", "vm"])

@@ -5,7 +5,6 @@ import pytest
 from small_programs import compile_c
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
-FILLS_EVERY_HOLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="holes under own pages are filled too")
 
 OWN_PAGE_OVER_A_HOLE = """
 #include <fcntl.h>
@@ -25,7 +24,7 @@ int main(void) {
 }"""
 
 
-@pytest.mark.parametrize("kind", ["vm", pytest.param("process", marks=FILLS_EVERY_HOLE)])
+@pytest.mark.parametrize("kind", ["vm", "process"])
 def test_populating_a_private_mappings_own_page_takes_no_room(simclock, kind):
     guest = {"kind": kind, "run": compile_c(simclock, OWN_PAGE_OVER_A_HOLE)}
     assert simclock.run({"duration": "1s", "guests": {"a": guest}}).stdout("a") == "0"

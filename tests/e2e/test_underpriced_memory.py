@@ -31,7 +31,6 @@ def test_waiting_for_a_store_to_reach_memory_takes_about_its_native_time(simcloc
     assert 1 / 1.7 < took * 1e4 / native_ns < 1.7
 
 
-@open_bug("faults on mapped files are not charged")
 def test_the_first_use_of_a_mapped_files_pages_takes_time(simclock):
     body = """
       static char page[4096] = {1};
@@ -41,6 +40,30 @@ def test_the_first_use_of_a_mapped_files_pages_takes_time(simclock):
       TIME(for (int each = 0; each < 2000; ++each) mapped[each * 4096] = 2);
     """
     assert seconds_of(simclock, body) > 2000 * 200e-9
+
+
+@pytest.mark.parametrize(
+    "use, native_ns",
+    [
+        ("mapped[each * 4096]", 520),
+        ("mapped[each * 4096] = 2", 1900),
+        ("madvise(mapped + each * 4096, each % 16 ? 0 : 65536, MADV_POPULATE_READ)", 600),
+    ],
+    ids=["load", "store", "populate"],
+)
+def test_a_cached_page_of_a_mapped_file_faults_once(simclock, use, native_ns):
+    """The native times are scaled, from a busy machine, by that of a first write to a private page."""
+    start = f"""
+      static char page[4096] = {{1}};
+      const int file = open("data", O_RDWR | O_CREAT, 0600);
+      for (int each = 0; each < 2000; ++each) write(file, page, sizeof page);
+      volatile char* mapped = mmap(0, 2000 * 4096, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+      #define USE_ALL for (int each = 0; each < 2000; ++each) {use}
+    """
+    first, again = (
+        seconds_of(simclock, start + end) * 1e9 / 2000 for end in ("TIME(USE_ALL);", "USE_ALL; TIME(USE_ALL);")
+    )
+    assert 1 / 1.7 < (first - again) / native_ns < 1.7
 
 
 @open_bug("they are priced as if much of their data were cached")

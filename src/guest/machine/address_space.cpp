@@ -78,6 +78,7 @@ Result<uint64_t> AddressSpace::map(const MapRequest& request) {
                       .file = request.file,
                       .offset = request.file ? request.offset : 0,
                       .protection = static_cast<uint8_t>(request.protection & kAccessBits),
+                      .lock = (request.flags & MAP_LOCKED) != 0 ? MemoryLock::kWhole : lock_of_new_mappings,
                       .shared = shared,
                       .may_write = !shared || request.may_write};
   TRY(install(region));
@@ -182,30 +183,66 @@ bool AddressSpace::awaits_page(uint64_t address, PageAccess access) const {
          !has_own_page(*region, page_floor(address));
 }
 
+std::vector<Range> AddressSpace::parts_from_file(const Region& region, Range part) const {
+  std::vector<Range> own;
+  if (!region.shared && region.ever_writable && !part.empty()) {
+    touched.append_runs_in(part, own);
+    OwnPages().for_each(part, [&](Range run) { own.push_back(run); });
+    std::ranges::sort(own, {}, &Range::start);
+  }
+  own.push_back({part.end, part.end});
+  std::vector<Range> parts;
+  for (const Range run : own) {
+    if (part.start < run.start) {
+      parts.push_back({part.start, run.start});
+    }
+    part.start = std::max(part.start, run.end);
+  }
+  return parts;
+}
+
 Range AddressSpace::borrow(uint64_t address, Range range, PageAccess access) {
   const Region& region = *regions_.find(address);
-  Range part = region.range.within({page_floor(range.start), page_ceil(range.end)});
+  Loan loan{region.range.within({page_floor(range.start), page_ceil(range.end)}), access};
   const bool serves_call = Machine::current().serves_call;
-  if (region.shared && access == PageAccess::kStore) {
-    part.end = part.start + region.file->take_room(region.over(part).offset, part.size());
-  } else if (serves_call) {
-    part.end = part.start + region.file->fill_holes(region.over(part).offset, part.size());
+  for (const Range run : parts_from_file(region, loan.range)) {
+    const uint64_t offset = region.offsets_of(run).start;
+    auto [bytes, at] = serves_call ? region.file->fetch(offset, run.size()) : Mappable::Fetched{run.size()};
+    loan.fetched = std::max(loan.fetched, at);
+    if (region.shared && access == PageAccess::kStore) {
+      bytes = region.file->take_room(offset, bytes);
+    } else if (serves_call) {
+      bytes = region.file->fill_holes(offset, bytes);
+    }
+    if (bytes < run.size()) {
+      loan.range.end = run.start + bytes;
+      break;
+    }
   }
-  if (!part.contains(address)) {
-    return {};
+  // A call that gets nothing still waits for the disk's answer.
+  if (loan.range.contains(address)) {
+    lend(loan.range, access);
+  } else {
+    loan.range = {};
   }
+  if (!serves_call) {
+    return loan.range;
+  }
+  if (Loan* last = borrowed.empty() ? nullptr : &borrowed.back(); last != nullptr && last->access == access &&
+                                                                  last->range.start <= loan.range.start &&
+                                                                  loan.range.start <= last->range.end) {
+    last->range.end = std::max(last->range.end, loan.range.end);
+    last->fetched = std::max(last->fetched, loan.fetched);
+  } else {
+    borrowed.push_back(loan);
+  }
+  return loan.range;
+}
+
+void AddressSpace::lend(Range part, PageAccess access) {
+  const Region& region = *regions_.find(part.start);
   store_watch_.let_through(region, part, access);
   probes.guard(region, part);
-  if (!serves_call) {
-    return part;
-  }
-  if (Loan* last = borrowed.empty() ? nullptr : &borrowed.back();
-      last != nullptr && last->access == access && last->range.start <= part.start && part.start <= last->range.end) {
-    last->range.end = std::max(last->range.end, part.end);
-  } else {
-    borrowed.push_back({part, access});
-  }
-  return part;
 }
 
 void AddressSpace::give_back(Range part) const { StoreWatch::on_mapped(regions_.find(part.start)->over(part)); }
@@ -293,8 +330,10 @@ uint64_t AddressSpace::set_break(uint64_t address) {
   const Range added{page_ceil(heap.end), page_ceil(address)};
   if (added.empty()) {
     remove({added.end, added.start});
-  } else if (!regions_.is_free({added.start, added.end + kPageSize}) ||
-             !install({.range = added, .protection = PROT_READ | PROT_WRITE, .kind = RegionKind::kHeap})) {
+  } else if (!regions_.is_free({added.start, added.end + kPageSize}) || !install({.range = added,
+                                                                                  .protection = PROT_READ | PROT_WRITE,
+                                                                                  .kind = RegionKind::kHeap,
+                                                                                  .lock = lock_of_new_mappings})) {
     return heap.end;
   }
   return heap.end = address;
@@ -348,6 +387,22 @@ Status AddressSpace::set_on_fork(Range range, OnFork behaviour, bool wanted) {
   return is_mapped(range) ? Status{} : Errno{ENOMEM};
 }
 
+Status AddressSpace::set_lock(Range range, MemoryLock lock) {
+  if (!owns(range.start, range.size()) || cannot_split_for(range)) {
+    return Errno{ENOMEM};
+  }
+  const Range mapped = regions_.mapped_prefix(range);
+  if (!mapped.empty()) {
+    regions_.update(mapped, [&](Region& region) { region.lock = lock; });
+    note_more_regions();
+  }
+  return mapped.end == range.end ? Status{} : Errno{ENOMEM};
+}
+
+void AddressSpace::lock_all(MemoryLock lock) {
+  regions_.update({0, kUserAddressLimit}, [&](Region& region) { region.lock = lock; });
+}
+
 Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
   auto child = std::make_shared<AddressSpace>(hosts_, has_low_memory_);
   child->roams_ = roams_;
@@ -356,6 +411,7 @@ Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
   child->lineage_.founder = lineage_.founder;
   ++lineage_.forks;
   child->regions_ = regions_;
+  child->lock_all(MemoryLock::kNone);
   child->store_watch_ = store_watch_;
   child->largest_commitment = largest_commitment;
   count_pages();
@@ -397,7 +453,8 @@ std::vector<MappingInfo> AddressSpace::mappings() const {
   for (const Region& region : regions_.all()) {
     if (region.kind != RegionKind::kStubs) {
       list.push_back({region.range.start, region.range.end, region.protection, region.shared, region.offset,
-                      region.file ? region.file->inode_number() : 0, name_of(region)});
+                      region.file ? region.file->inode_number() : 0, name_of(region),
+                      region.lock != MemoryLock::kNone});
     }
   }
   return list;

@@ -46,6 +46,7 @@ struct MappingInfo {
   uint64_t offset = 0;
   uint64_t inode = 0;
   std::string name;
+  bool locked = false;
 };
 
 // Names a word of shared memory, wherever it is mapped.
@@ -71,6 +72,7 @@ struct ProgramLayout {
 struct Loan {
   Range range;
   PageAccess access = PageAccess::kLoad;
+  Instant fetched = Instant::min();
 };
 
 struct Lineage {
@@ -102,6 +104,11 @@ class AddressSpace {
   Status discard(Range range);
   Status punch_hole(Range range);
   Status set_on_fork(Range range, OnFork behaviour, bool wanted = true);
+  // Nothing is ever swapped out, so a lock only makes some calls refuse.
+  Status set_lock(Range range, MemoryLock lock);
+  void lock_all(MemoryLock lock);
+  // The runs of that part which are not a private mapping's own pages.
+  [[nodiscard]] std::vector<Range> parts_from_file(const Region& region, Range part) const;
   // Its private, writable pages count as touched.
   void populate(Range range);
 
@@ -136,6 +143,7 @@ class AddressSpace {
   TouchedPages touched;
   std::vector<Loan> borrowed;  // By the call that is being served. See `borrow`.
   FaultProbes probes;  // Only a metered guest has any. The real time that another takes includes the host's faults.
+  MemoryLock lock_of_new_mappings = MemoryLock::kNone;
   uint64_t largest_commitment = kGuestRamBytes;  // The most that one request may ask for.
 
   // The rest are for this folder alone.
@@ -147,8 +155,11 @@ class AddressSpace {
   // given room, or to count as dirty.
   [[nodiscard]] bool awaits_page(uint64_t address, PageAccess access) const;
   // The kernel cannot wait in the middle of a copy. So it borrows the part of the range that is in that address's
-  // region, and must give it back before the guest runs. It gets nothing if there is no room for that page.
+  // region, and must give it back before the guest runs. It gets nothing if there is no room for that page, or the
+  // disk fails to read it.
   Range borrow(uint64_t address, Range range, PageAccess access);
+  // For what is borrowed already, and has been closed meanwhile.
+  void lend(Range part, PageAccess access);
   void give_back(Range part) const;
   // The host is letting stores through there, and they may change code that another mapping runs.
   void expect_stores(const Region& region, Range part) const;

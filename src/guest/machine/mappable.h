@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "base/time.h"
 
 namespace simclock::machine {
 
@@ -34,6 +35,13 @@ class Mappable {
   [[nodiscard]] virtual bool watches_loads() const { return false; }
   [[nodiscard]] virtual bool is_at_hand(uint64_t /*offset*/, uint64_t /*length*/) const { return true; }
   [[nodiscard]] virtual uint64_t losses() const { return 0; }
+  // For a call that uses whole pages which may not be at hand: how many of the bytes the disk gives before it fails,
+  // and when it has answered.
+  struct Fetched {
+    uint64_t bytes = 0;
+    Instant at = Instant::min();
+  };
+  virtual Fetched fetch(uint64_t /*offset*/, uint64_t length) { return {length}; }
 
   // mprotect is about to make a shared mapping of it writable.
   virtual void on_writable() {}

@@ -98,7 +98,9 @@ Result<uint64_t> AddressSpace::move_mapping(const Region& source, const RemapReq
     move_pages(source, source.range.within({0, source.range.start + request.new_length}), start);
   }
   if ((request.flags & MREMAP_DONTUNMAP) != 0) {
-    TRY(install(source));
+    Region left = source;
+    left.lock = MemoryLock::kNone;
+    TRY(install(left));
   } else {
     remove(source.range);
   }

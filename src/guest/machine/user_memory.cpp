@@ -38,6 +38,11 @@ class Loans {
     }
     return !part.empty();
   }
+  // Empty if there is none.
+  [[nodiscard]] Range holding(uint64_t address) const {
+    const auto found = std::ranges::find_if(parts_, [&](Range part) { return part.contains(address); });
+    return found != parts_.end() ? *found : Range{};
+  }
 
  private:
   std::vector<Range> parts_;
@@ -51,6 +56,11 @@ bool cure_fault(Range range, PageAccess access, Loans& loans) {
     return false;
   }
   if (space != nullptr && space->awaits_page(address, access)) {
+    // Fetching one region's pages can close another's. To fetch those again might never end.
+    if (const Range lent = loans.holding(address); !lent.empty()) {
+      space->lend(lent, access);
+      return true;
+    }
     return loans.add(space->borrow(address, range, access));
   }
   return space != nullptr && space->lift_guard(address, access);

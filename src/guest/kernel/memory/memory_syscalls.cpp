@@ -12,6 +12,8 @@
 #include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/memory/page_charges.h"
 #include "guest/kernel/memory/page_ins.h"
+#include "guest/kernel/memory/populating.h"
+#include "guest/kernel/memory/residency.h"
 #include "guest/kernel/syscall_groups.h"
 #include "guest/machine/address_space.h"
 
@@ -20,6 +22,7 @@ namespace {
 
 using machine::AddressSpace;
 using machine::kPageSize;
+using machine::MemoryLock;
 using machine::OnFork;
 using machine::Range;
 
@@ -74,25 +77,6 @@ SyscallResult after_growth(Thread& thread, SyscallResult result, Range opened = 
   return result;
 }
 
-// A file's pages become the process's own wherever a private mapping may write to them, as they would at a store.
-// Returns whether there was room for them.
-bool populate_pages(Thread& thread, Range wanted) {
-  const Range range{wanted.start, fill_holes(thread, wanted)};
-  if (!range.empty()) {
-    memory_of(thread).populate(range);
-  }
-  for (const machine::Region& region : memory_of(thread).regions().overlapping(range)) {
-    const bool copies = region.file && !region.shared && (region.protection & PROT_WRITE) != 0;
-    for (Range rest = copies ? region.range.within(range) : Range{}; !rest.empty(); rest.start += kPageSize) {
-      const UserPtr<uint8_t> first{rest.start};
-      if (const Result<uint8_t> byte = first.read(); !byte || !first.write(*byte)) {
-        break;
-      }
-    }
-  }
-  return range.end == wanted.end;
-}
-
 bool populates(int flags) {
   return (flags & MAP_LOCKED) != 0 || (flags & (MAP_POPULATE | MAP_NONBLOCK)) == MAP_POPULATE;
 }
@@ -129,7 +113,7 @@ SyscallResult sys_mmap(Thread& thread, uint64_t address, uint64_t length, int pr
   const uint64_t start = TRY(memory_of(thread).map(request));
   const Range writable = writable_pages(start, length, protection);
   if (populates(flags)) {
-    populate_pages(thread, {start, machine::page_ceil(start + length)});
+    populate(thread, {start, machine::page_ceil(start + length)}, Populating::kToKeep);
   }
   return after_growth(thread, static_cast<int64_t>(start), writable);
 }
@@ -161,9 +145,26 @@ SyscallResult sys_brk(Thread& thread, uint64_t address) {
 }
 
 bool is_only_a_hint(int advice) {
-  static constexpr std::array kHints{MADV_MERGEABLE, MADV_UNMERGEABLE, MADV_HUGEPAGE, MADV_NOHUGEPAGE, MADV_DONTDUMP,
-                                     MADV_DODUMP,    MADV_COLD,        MADV_PAGEOUT,  kMadviseCollapse};
+  static constexpr std::array kHints{MADV_MERGEABLE, MADV_UNMERGEABLE, MADV_HUGEPAGE,   MADV_NOHUGEPAGE,
+                                     MADV_DONTDUMP,  MADV_DODUMP,      kMadviseCollapse};
   return std::ranges::find(kHints, advice) != kHints.end();
+}
+
+// The part before its first locked page.
+Range unlocked_prefix(Thread& thread, Range range) {
+  for (const machine::Region& region : memory_of(thread).regions().overlapping(range)) {
+    if (region.lock != MemoryLock::kNone) {
+      return {range.start, region.range.within(range).start};
+    }
+  }
+  return range;
+}
+
+// As on Linux, the advice is followed up to there.
+Status up_to_a_lock(Thread& thread, Range range, Status (*follow)(Thread&, Range)) {
+  const Range unlocked = unlocked_prefix(thread, range);
+  const Status followed = unlocked.empty() ? Status{} : follow(thread, unlocked);
+  return unlocked.end == range.end ? followed : Errno{EINVAL};
 }
 
 Status discard(Thread& thread, Range range) {
@@ -173,13 +174,14 @@ Status discard(Thread& thread, Range range) {
 }
 
 // Linux names a page that cannot be had differently for madvise and for mlock.
-template <int kNoPage>
-Status populate(Thread& thread, Range range) {
+SyscallResult wait_and_populate(Thread& thread, Range range, Populating how, int no_page) {
   TRY(require_mapped(thread, range));
-  fetch_mapped_pages(thread, range);
-  const bool has_room = populate_pages(thread, range);
+  if (waits_to_populate(thread, range)) {
+    return thread.deadline_passed() ? SyscallResult(Errno{no_page}) : thread.block(OnSignal::kIgnore);
+  }
+  const bool is_whole = populate(thread, range, how);
   note_mapping_call(thread.process());
-  return has_room ? Status{} : Errno{kNoPage};
+  return is_whole ? Status{} : Errno{no_page};
 }
 
 Status require_protection(Thread& thread, Range range, int needed) {
@@ -206,19 +208,20 @@ SyscallResult sys_madvise(Thread& thread, uint64_t address, uint64_t length, int
   switch (advice) {
     case MADV_FREE:  // Linux may drop the pages at any later time. At once is the repeatable choice.
       return std::ranges::any_of(memory.regions().overlapping(range), has_file) ? Errno{EINVAL}
-                                                                                : discard(thread, range);
+                                                                                : up_to_a_lock(thread, range, discard);
     case MADV_DONTNEED:
+      return up_to_a_lock(thread, range, discard);
     case kMadviseDontNeedLocked:
       return discard(thread, range);
+    case MADV_COLD:
+    case MADV_PAGEOUT:
+      return up_to_a_lock(thread, range, require_mapped);
     case MADV_POPULATE_WRITE:
       TRY(require_protection(thread, range, PROT_WRITE));
-      return populate<EFAULT>(thread, range);
+      return wait_and_populate(thread, range, Populating::kToWrite, EFAULT);
     case MADV_POPULATE_READ:
       TRY(require_protection(thread, range, PROT_READ));
-      if (fill_holes(thread, range) < range.end) {
-        return Errno{EFAULT};
-      }
-      [[fallthrough]];
+      return wait_and_populate(thread, range, Populating::kToRead, EFAULT);
     case MADV_WILLNEED:
       fetch_mapped_pages(thread, range);
       return require_mapped(thread, range);
@@ -228,7 +231,7 @@ SyscallResult sys_madvise(Thread& thread, uint64_t address, uint64_t length, int
       expect_random_use(thread, range, advice == MADV_RANDOM);
       return require_mapped(thread, range);
     case MADV_REMOVE:
-      return punch_hole(thread, range);
+      return up_to_a_lock(thread, range, punch_hole);
     case MADV_DONTFORK:
       return memory.set_on_fork(range, OnFork::kOmit);
     case MADV_WIPEONFORK:
@@ -265,44 +268,70 @@ SyscallResult sys_msync(Thread& thread, uint64_t address, uint64_t length, int f
   if ((flags & ~(MS_ASYNC | MS_SYNC | MS_INVALIDATE)) != 0 || (flags & (MS_ASYNC | MS_SYNC)) == (MS_ASYNC | MS_SYNC)) {
     return Errno{EINVAL};
   }
+  if ((flags & MS_INVALIDATE) != 0 && unlocked_prefix(thread, range).end < range.end) {
+    return Errno{EBUSY};
+  }
   if (still_waits_for_disk(thread) || ((flags & MS_SYNC) != 0 && waits_to_sync(thread, range))) {
     return block_or_fail(thread);
   }
   return require_mapped(thread, range);
 }
 
-// Which pages the host has in memory is not for a guest to know, so all of them are.
 SyscallResult sys_mincore(Thread& thread, uint64_t address, uint64_t length, UserBytes residency) {
+  constexpr uint64_t kMostAtOnce = 64 * machine::kMiB;
+  if (machine::is_page_aligned(address) && !Range{0, machine::kUserAddressLimit}.contains(address, length)) {
+    return Errno{ENOMEM};
+  }
   const Range range = TRY(pages_from(address, length));
   TRY(require_mapped(thread, range));
-  const uint64_t pages = range.size() / kPageSize;
-  const Bytes resident(std::min(pages, kPageSize), 1);
-  for (uint64_t done = 0; done < pages; done += resident.size()) {
-    TRY(machine::copy_to_user(residency.address + done, ByteView(resident).first(std::min(pages - done, kPageSize))));
+  for (uint64_t at = range.start; at < range.end; at += kMostAtOnce) {
+    const Bytes resident = find_resident_pages(memory_of(thread), range.within({at, at + kMostAtOnce}));
+    note_mapping_call(thread.process());
+    TRY(machine::copy_to_user(residency.address + (at - range.start) / kPageSize, resident));
   }
   return 0;
 }
 
-// A guest never waits for swap, so locking memory only touches it.
-template <Status (*kLock)(Thread&, Range)>
+template <MemoryLock kLock>
 SyscallResult sys_lock(Thread& thread, uint64_t address, uint64_t length) {
-  return kLock(thread, TRY(pages_from(machine::page_floor(address), length + address % kPageSize)));
+  // As on Linux, the length may wrap round to nothing, but the end may not.
+  const uint64_t start = machine::page_floor(address);
+  const Range range{start, start + machine::page_ceil(length + address % kPageSize)};
+  if (range.empty()) {
+    // Linux first holds a lock against RLIMIT_MEMLOCK, which does not bind root.
+    const bool is_limited = kLock != MemoryLock::kNone && !thread.process().credentials.privileged();
+    return range.end == start ? Status{} : Errno{is_limited ? ENOMEM : EINVAL};
+  }
+  TRY(memory_of(thread).set_lock(range, kLock));
+  return kLock == MemoryLock::kWhole ? wait_and_populate(thread, range, Populating::kToKeep, ENOMEM) : 0;
 }
 
 SyscallResult sys_mlock2(Thread& thread, uint64_t address, uint64_t length, int flags) {
   if ((flags & ~MLOCK_ONFAULT) != 0) {
     return Errno{EINVAL};
   }
-  return flags == 0 ? sys_lock<populate<ENOMEM>>(thread, address, length)
-                    : sys_lock<require_mapped>(thread, address, length);
+  return flags == 0 ? sys_lock<MemoryLock::kWhole>(thread, address, length)
+                    : sys_lock<MemoryLock::kOnFault>(thread, address, length);
 }
 
-SyscallResult sys_mlockall(Thread&, int flags) {
-  const bool valid = (flags & ~(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT)) == 0 && (flags & ~MCL_ONFAULT) != 0;
-  return valid ? Status{} : Errno{EINVAL};
+// It populates nothing.
+SyscallResult sys_mlockall(Thread& thread, int flags) {
+  if ((flags & ~(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT)) != 0 || (flags & ~MCL_ONFAULT) == 0) {
+    return Errno{EINVAL};
+  }
+  const MemoryLock lock = (flags & MCL_ONFAULT) != 0 ? MemoryLock::kOnFault : MemoryLock::kWhole;
+  memory_of(thread).lock_of_new_mappings = (flags & MCL_FUTURE) != 0 ? lock : MemoryLock::kNone;
+  if ((flags & MCL_CURRENT) != 0) {
+    memory_of(thread).lock_all(lock);
+  }
+  return 0;
 }
 
-SyscallResult sys_munlockall(Thread&) { return 0; }
+SyscallResult sys_munlockall(Thread& thread) {
+  memory_of(thread).lock_of_new_mappings = MemoryLock::kNone;
+  memory_of(thread).lock_all(MemoryLock::kNone);
+  return 0;
+}
 
 }  // namespace
 
@@ -316,8 +345,8 @@ void add_memory_syscalls(SyscallTable& table) {
   table.add<sys_madvise>(SYS_madvise);
   table.add<sys_msync>(SYS_msync);
   table.add<sys_mincore>(SYS_mincore);
-  table.add<sys_lock<populate<ENOMEM>>>(SYS_mlock);
-  table.add<sys_lock<require_mapped>>(SYS_munlock);
+  table.add<sys_lock<MemoryLock::kWhole>>(SYS_mlock);
+  table.add<sys_lock<MemoryLock::kNone>>(SYS_munlock);
   table.add<sys_mlock2>(SYS_mlock2);
   table.add<sys_mlockall>(SYS_mlockall);
   table.add<sys_munlockall>(SYS_munlockall);

@@ -24,16 +24,8 @@ void for_each_mapping(Thread& thread, Range range, Visit visit) {
   }
 }
 
-MappedReads::Answer fetch(Thread& thread, Range range) {
-  MappedReads::Answer all{Instant::min()};
-  for_each_mapping(thread, range, [&](MappedReads& reads, Range part) {
-    if (!reads.is_at_hand(part.start, part.size())) {
-      const MappedReads::Answer answer = reads.fetch(part.start, part.size());
-      all = {std::max(all.at, answer.at), all.failed || answer.failed};
-    }
-  });
-  return all;
-}
+// Linux's fault_around_bytes.
+constexpr uint64_t kMappedByOneLoad = 64 * machine::kKiB;
 
 // They have their room already. Gives the instant until which their writer is held back.
 Instant make_dirty(Thread& thread, Range range) {
@@ -58,23 +50,58 @@ void sleep_until(Thread& thread, Instant answered) {
 
 }  // namespace
 
+Duration map_in(Thread& thread, Range range, machine::PageAccess access) {
+  const Kernel& kernel = thread.kernel();
+  const bool is_store = access == machine::PageAccess::kStore;
+  const Range around{range.start / kMappedByOneLoad * kMappedByOneLoad,
+                     (range.end + kMappedByOneLoad - 1) / kMappedByOneLoad * kMappedByOneLoad};
+  Duration price{};
+  for (const machine::Region& region : thread.process().memory->regions().overlapping(range)) {
+    MappedReads* reads = region.file ? RegularFile::reads_of(*region.file) : nullptr;
+    if (reads == nullptr) {
+      continue;
+    }
+    const Range used = region.offsets_of(region.range.within(range));
+    const Range part = is_store ? used : region.offsets_of(region.range.within(around));
+    const uint64_t pages =
+        reads->map_in(part.start, RegularFile::behind(*region.file)->bytes_within(part.start, part.size()));
+    // A private mapping's stores are charged with the process's other pages.
+    const uint64_t faults = !is_store       ? (pages * machine::kPageSize + kMappedByOneLoad - 1) / kMappedByOneLoad
+                            : region.shared ? used.size() / machine::kPageSize
+                                            : 0;
+    // To map a page takes about as long as to give one back.
+    price += kernel.cost_of(&scenario::Profile::page_touched, faults) +
+             kernel.cost_of(&scenario::Profile::page_freed, pages);
+  }
+  return price;
+}
+
 bool wait_for_page(Thread& thread, uint64_t address, bool is_store) {
   machine::AddressSpace& memory = *thread.process().memory;
   const machine::Region& region = *memory.regions().find(address);
   const Range page{machine::page_floor(address), machine::page_floor(address) + machine::kPageSize};
-  auto [answered, failed] = fetch(thread, page);
-  if (failed) {
+  const uint64_t offset = region.offsets_of(page).start;
+  const machine::PageAccess access = is_store ? machine::PageAccess::kStore : machine::PageAccess::kLoad;
+  auto [bytes, answered] = region.file->fetch(offset, page.size());
+  if (bytes == 0) {
     return false;
   }
-  if (is_store && region.shared && answered <= thread.kernel().now()) {
-    if (region.file->take_room(region.over(page).offset, page.size()) == 0) {
+  if (answered <= thread.kernel().now()) {
+    const bool reaches_file = is_store && region.shared;
+    if ((reaches_file ? region.file->take_room(offset, page.size()) : region.file->fill_holes(offset, page.size())) ==
+        0) {
       return false;
     }
-    answered = make_dirty(thread, page);
+    // A measured guest pays for the host's own fault.
+    if (const Duration price = map_in(thread, page, access);
+        thread.kernel().spec().cpu.model != scenario::Cpu::Model::kMeasured) {
+      thread.kernel().charge(price);
+    }
+    if (reaches_file) {
+      answered = make_dirty(thread, page);
+    }
     // Spares the host a second fault, whose time a measured guest would be charged.
-    memory.lift_guard(address, machine::PageAccess::kStore);
-  } else if (region.file->fill_holes(region.over(page).offset, page.size()) == 0) {
-    return false;
+    memory.lift_guard(address, access);
   }
   sleep_until(thread, answered);
   return true;
@@ -82,8 +109,9 @@ bool wait_for_page(Thread& thread, uint64_t address, bool is_store) {
 
 void wait_for_borrowed_pages(Thread& thread) {
   Instant answered = Instant::min();
-  for (const auto [range, access] : std::exchange(thread.process().memory->borrowed, {})) {
-    answered = std::max(answered, fetch(thread, range).at);
+  for (const auto [range, access, fetched] : std::exchange(thread.process().memory->borrowed, {})) {
+    answered = std::max(answered, fetched);
+    thread.kernel().charge(map_in(thread, range, access));
     if (access == machine::PageAccess::kStore) {
       answered = std::max(answered, make_dirty(thread, range));
     }
@@ -91,23 +119,6 @@ void wait_for_borrowed_pages(Thread& thread) {
   if (thread.step == Step::kRun && thread.runnable()) {
     sleep_until(thread, answered);
   }
-}
-
-uint64_t fill_holes(Thread& thread, Range range) {
-  const machine::AddressSpace& memory = *thread.process().memory;
-  for (const machine::Region& region : memory.regions().overlapping(range)) {
-    if (region.file && region.protection != PROT_NONE) {
-      Range rest = region.range.within(range);
-      rest.start += region.file->fill_holes(region.over(rest).offset, rest.size());
-      // A private mapping's own pages need none.
-      for (; rest.start < rest.end; rest.start += machine::kPageSize) {
-        if (memory.awaits_page(rest.start, machine::PageAccess::kLoad)) {
-          return rest.start;
-        }
-      }
-    }
-  }
-  return range.end;
 }
 
 void expect_random_use(Thread& thread, Range range, bool is_random) {

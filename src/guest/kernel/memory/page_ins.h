@@ -4,6 +4,7 @@
 
 #include "guest/kernel/core/thread.h"
 #include "guest/machine/layout.h"
+#include "guest/machine/page_access.h"
 
 namespace simclock::kernel {
 
@@ -13,8 +14,8 @@ bool wait_for_page(Thread& thread, uint64_t address, bool is_store);
 // After an attempt at a call that has used such pages. If the call is over, the thread waits for them before it
 // returns.
 void wait_for_borrowed_pages(Thread& thread);
-// Gives room to the pages of mounts in memory, as far as there is any. Returns the address where that ends.
-uint64_t fill_holes(Thread& thread, machine::Range range);
+// Puts pages that have been fetched into the page tables, and gives the price of the faults that would.
+Duration map_in(Thread& thread, machine::Range range, machine::PageAccess access);
 
 // MADV_RANDOM and its opposites. They hold for the whole of what one mmap has mapped.
 void expect_random_use(Thread& thread, machine::Range range, bool is_random);

@@ -24,8 +24,9 @@ Region Region::over(Range other) const {
 
 bool Region::leads_into(const Region& next) const {
   return range.end == next.range.start && (!file || offset + range.size() == next.offset) &&
-         protection == next.protection && kind == next.kind && omitted_on_fork == next.omitted_on_fork &&
-         wiped_on_fork == next.wiped_on_fork && shared == next.shared && may_write == next.may_write;
+         protection == next.protection && kind == next.kind && lock == next.lock &&
+         omitted_on_fork == next.omitted_on_fork && wiped_on_fork == next.wiped_on_fork && shared == next.shared &&
+         may_write == next.may_write;
 }
 
 RegionTable::RegionTable(Range placeable) : placeable_(placeable) { gaps_.add(placeable); }

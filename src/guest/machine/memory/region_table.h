@@ -18,6 +18,7 @@ inline constexpr uint8_t kCodeProtection = PROT_READ | PROT_EXEC;
 
 enum class RegionKind : uint8_t { kPlain, kHeap, kStack, kVdso, kStubs };
 enum class OnFork : uint8_t { kOmit, kWipe };
+enum class MemoryLock : uint8_t { kNone, kOnFault, kWhole };
 
 struct Region {
   Range range;
@@ -25,6 +26,7 @@ struct Region {
   uint64_t offset = 0;
   uint8_t protection = 0;
   RegionKind kind = RegionKind::kPlain;
+  MemoryLock lock = MemoryLock::kNone;
   bool omitted_on_fork = false;
   bool wiped_on_fork = false;
   bool shared = false;

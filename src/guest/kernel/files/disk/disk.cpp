@@ -241,6 +241,10 @@ bool Disk::lacks(Pages pages) const {
   return false;
 }
 
+bool Disk::has_in_memory(Pages pages) const {
+  return cache.first_absent(pages).empty() && reads_.last_answer_for(pages) <= kernel_.now();
+}
+
 bool Disk::is_at_hand(Pages pages) const { return reads_.last_answer_for(pages) == Instant::min() && !lacks(pages); }
 
 Instant Disk::submit_now(DiskWork work) {

@@ -36,6 +36,8 @@ class Disk final : private Timer {
   Instant submit_now(DiskWork work);
   Instant read_now(Pages pages);
   [[nodiscard]] bool lacks(Pages pages) const;
+  // Whether they are cached, and no longer on their way.
+  [[nodiscard]] bool has_in_memory(Pages pages) const;
   // The work of waiting for those of the pages that are on their way to the disk.
   [[nodiscard]] DiskWork started_writes(Pages pages) const;
 

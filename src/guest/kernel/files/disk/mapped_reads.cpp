@@ -19,14 +19,29 @@ MappedReads::~MappedReads() {
 }
 
 bool MappedReads::is_at_hand(uint64_t offset, uint64_t length) const {
-  return pages_.disk().is_at_hand(pages_.touched_by(offset, length));
+  return has_mapped_in(offset, length) && pages_.disk().is_at_hand(pages_.touched_by(offset, length));
 }
 
-MappedReads::Answer MappedReads::fetch(uint64_t offset, uint64_t length) {
+// A window at a time, since a page that later ones have pushed out of the cache has not failed.
+machine::Mappable::Fetched MappedReads::fetch(uint64_t offset, uint64_t length) {
+  Instant answered = Instant::min();
+  for (Pages rest = pages_.touched_by(offset, length); !rest.empty(); rest.first += ReadAhead::kUsualWindow) {
+    const Pages window = rest.within({rest.first, rest.first + ReadAhead::kUsualWindow});
+    Pages read = window;
+    if (!pages_.disk().is_at_hand(window)) {
+      answered = std::max(answered, fetch_window(read));
+    }
+    if (read != window) {
+      return {pages_.offset_of(read.end) - offset, answered};
+    }
+  }
+  return {length, answered};
+}
+
+Instant MappedReads::fetch_window(Pages& wanted) {
   constexpr uint64_t kWindow = ReadAhead::kUsualWindow;
   Disk& disk = pages_.disk();
   const Pages file = pages_.all();
-  const Pages wanted = pages_.touched_by(offset, length);
   const bool in_sequence = ahead_.end > file.first && wanted.first <= ahead_.end && wanted.end > ahead_.first;
   Instant answered = Instant::min();
   if (!is_random && disk.lacks(wanted)) {
@@ -37,12 +52,14 @@ MappedReads::Answer MappedReads::fetch(uint64_t offset, uint64_t length) {
   }
   // As on Linux, a page that fails among others is tried once more.
   answered = std::max(answered, disk.read_now(wanted));
-  const bool failed = disk.lacks(wanted);
+  while (disk.lacks(wanted)) {
+    --wanted.end;
+  }
   if (!is_random && in_sequence) {
     ahead_ = {ahead_.end, ahead_.end + kWindow};
     disk.read_now(file.within(ahead_));
   }
-  return {answered, failed};
+  return answered;
 }
 
 }  // namespace simclock::kernel

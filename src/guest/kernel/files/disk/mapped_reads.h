@@ -4,6 +4,8 @@
 
 #include "base/time.h"
 #include "guest/kernel/files/disk/file_pages.h"
+#include "guest/kernel/files/disk/page_set.h"
+#include "guest/machine/mappable.h"
 
 namespace simclock::kernel {
 
@@ -19,15 +21,21 @@ class MappedReads {
 
   [[nodiscard]] bool is_at_hand(uint64_t offset, uint64_t length) const;
 
-  struct Answer {
-    Instant at;
-    bool failed = false;
-  };
-  Answer fetch(uint64_t offset, uint64_t length);
+  // For whole pages. See Mappable.
+  machine::Mappable::Fetched fetch(uint64_t offset, uint64_t length);
+  // A page that is cached still faults, until it is in the mapping's page tables. Gives how many are new there.
+  uint64_t map_in(uint64_t offset, uint64_t length) { return mapped_in_.add(pages_.touched_by(offset, length)); }
+  [[nodiscard]] bool has_mapped_in(uint64_t offset, uint64_t length) const {
+    return mapped_in_.contains(pages_.touched_by(offset, length));
+  }
 
   bool is_random = false;  // MADV_RANDOM: nothing is fetched that is not wanted.
 
  private:
+  // Gives the instant of the answer, and cuts `wanted` short at a page that fails.
+  Instant fetch_window(Pages& wanted);
+
+  PageSet mapped_in_;
   FilePages& pages_;
   Pages ahead_;  // The last that were fetched for a sequence. It is empty, and at their end, if there was none.
 };

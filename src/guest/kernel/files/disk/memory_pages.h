@@ -21,6 +21,7 @@ class MemoryPages {
   MemoryPages(const MemoryPages&) = delete;
   ~MemoryPages() { room_.used -= held_.count(); }
 
+  [[nodiscard]] uint64_t count() const { return held_.count(); }
   [[nodiscard]] bool holds(uint64_t offset, uint64_t length) const {
     return held_.contains(Pages::touched_by(offset, length));
   }

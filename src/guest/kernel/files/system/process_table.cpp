@@ -40,6 +40,14 @@ MemoryUse memory_use(Process& process) {
                         : MemoryUse{pages};
 }
 
+uint64_t locked_bytes(const Process& process) {
+  uint64_t bytes = 0;
+  for (const MappingInfo& mapping : mappings_of(process)) {
+    bytes += mapping.locked ? mapping.end - mapping.start : 0;
+  }
+  return bytes;
+}
+
 int id_of(const Subject& about) { return about.thread != nullptr ? about.thread->tid() : about.process.pid; }
 
 const std::string& name_of(const Subject& about) {
@@ -157,9 +165,9 @@ std::string status(const Subject& about) {
   const uint64_t cores = scheduling_of(about).affinity & about.kernel.scheduler().all_cores();
   const uint64_t capabilities = about.process.credentials.privileged() ? 0x1ffffffffff : 0;
   return identity_lines(about) + size_line("VmPeak", use.mapped) + size_line("VmSize", use.mapped) +
-         size_line("VmLck", 0) + size_line("VmHWM", use.pages.peak_bytes) + size_line("VmRSS", use.resident) +
-         size_line("RssAnon", use.resident) + size_line("RssFile", 0) + size_line("RssShmem", 0) +
-         size_line("VmData", use.resident) + size_line("VmSwap", 0) +
+         size_line("VmLck", locked_bytes(about.process)) + size_line("VmHWM", use.pages.peak_bytes) +
+         size_line("VmRSS", use.resident) + size_line("RssAnon", use.resident) + size_line("RssFile", 0) +
+         size_line("RssShmem", 0) + size_line("VmData", use.resident) + size_line("VmSwap", 0) +
          format("Threads:\t%zu\nSigPnd:\t%016lx\nShdPnd:\t%016lx\n", about.process.threads().size(), signals.pending,
                 about.process.signals.pending.set()) +
          format("SigBlk:\t%016lx\nSigIgn:\t%016lx\nSigCgt:\t%016lx\n", signals.blocked, signals.ignored,

@@ -97,6 +97,9 @@ class RegularFile::Mapping final : public machine::Mappable {
     return reads ? reads->is_at_hand(offset, length) : file_->memory_pages()->holds(offset, length);
   }
   [[nodiscard]] uint64_t losses() const override { return file_->volume().disk().losses_of_mapped; }
+  Fetched fetch(uint64_t offset, uint64_t length) override {
+    return reads ? reads->fetch(offset, length) : Fetched{length};
+  }
 
   std::optional<MappedReads> reads;
   bool watches_holes = false;
@@ -121,7 +124,10 @@ RegularFile::RegularFile(const NodeInfo& info, HostPath original, uint64_t size)
 void RegularFile::describe(struct stat& status) const {
   Node::describe(status);
   status.st_size = static_cast<off_t>(size());
-  status.st_blocks = static_cast<blkcnt_t>((size() + kBlockBytes - 1) / kBlockBytes * (kBlockBytes / S_BLKSIZE));
+  const uint64_t pages = !takes_room_in_memory() ? (size() + kBlockBytes - 1) / kBlockBytes
+                         : memory_pages_         ? memory_pages_->count()
+                                                 : 0;
+  status.st_blocks = static_cast<blkcnt_t>(pages * (kBlockBytes / S_BLKSIZE));
 }
 
 Result<std::shared_ptr<File>> RegularFile::open(Process& /*process*/, int flags) {
@@ -183,6 +189,8 @@ Result<size_t> RegularFile::write(uint64_t offset, UserBuffer& buffer) {
   }
   if (MemoryPages* held = memory_pages()) {
     held->allocate(offset, done);
+  } else if (!takes_room) {
+    filled_.add(Pages::touched_by(offset, done));
   }
   if (done > 0) {
     after_change();
@@ -335,15 +343,21 @@ void RegularFile::drop_writable_mapping() {
   }
 }
 
-uint64_t RegularFile::room_within(uint64_t offset, uint64_t length) {
+uint64_t RegularFile::bytes_within(uint64_t offset, uint64_t length) const {
   const uint64_t end = machine::page_ceil(size());
-  return offset < end ? room_for(offset, std::min(length, end - offset)) : 0;
+  return offset < end ? std::min(length, end - offset) : 0;
+}
+
+uint64_t RegularFile::room_within(uint64_t offset, uint64_t length) {
+  const uint64_t within = bytes_within(offset, length);
+  return within > 0 ? room_for(offset, within) : 0;
 }
 
 uint64_t RegularFile::fill_holes(uint64_t offset, uint64_t length) {
   MemoryPages* held = memory_pages();
   if (held == nullptr) {
-    return length;
+    filled_.add(takes_room ? Pages{} : Pages::touched_by(offset, bytes_within(offset, length)));
+    return bytes_within(offset, length);
   }
   const uint64_t taken = room_within(offset, length);
   held->allocate(offset, taken);
@@ -372,6 +386,7 @@ void RegularFile::after_change() {
 }
 
 void RegularFile::discard(uint64_t offset, uint64_t length) {
+  filled_.remove(Pages::covered_by(offset, length));
   if (MemoryPages* held = memory_pages()) {
     held->discard(offset, length);
     if (mappings_ > 0) {
@@ -416,8 +431,10 @@ void RegularFile::drop_bytes_if_gone() {
   }
 }
 
+bool RegularFile::takes_room_in_memory() const { return takes_room && facts_of(mount()).magic == TMPFS_MAGIC; }
+
 MemoryPages* RegularFile::memory_pages() {
-  if (!memory_pages_ && takes_room && facts_of(mount()).magic == TMPFS_MAGIC) {
+  if (!memory_pages_ && takes_room_in_memory()) {
     memory_pages_ = std::make_unique<MemoryPages>(volume().memory_room(mount()));
   }
   return memory_pages_.get();
@@ -448,6 +465,33 @@ Instant RegularFile::note_stores(machine::Mappable& mapping, uint64_t offset, ui
   note_age(offset, length);  // The call that stored to them may have begun a sync since.
   dynamic_cast<Mapping&>(mapping).stored_to.add(pages()->touched_by(offset, length));
   return pages()->note_stores(offset, length);
+}
+
+void RegularFile::mark_resident_pages(machine::Mappable& mapping, uint64_t offset, MutableByteView resident) {
+  const MappedReads* reads = reads_of(mapping);
+  const MemoryPages* held = memory_pages();
+  const auto is_resident = [&](uint64_t at) {
+    if (mount() != Mount::kDisk) {
+      return held != nullptr ? held->holds(at, 1) : filled_.contains(Pages::touched_by(at, 1));
+    }
+    // Programs and libraries never wait, and the cache does not hold the holes that have been read.
+    return reads == nullptr || volume().disk().has_in_memory(pages()->touched_by(at, 1)) ||
+           (reads->has_mapped_in(at, 1) && !volume().disk().with_data.contains(pages()->touched_by(at, 1)));
+  };
+  for (size_t page = 0; page < resident.size(); ++page) {
+    resident[page] = is_resident(offset + page * kBlockBytes) ? 1 : 0;
+  }
+  if (mount() == Mount::kDisk || resident.empty()) {
+    return;
+  }
+  // Not every store to memory is seen, but a page that holds anything has had one.
+  const uint64_t end = std::min(size(), offset + resident.size() * kBlockBytes);
+  dynamic_cast<Mapping&>(mapping).own_file().for_each_chunk(offset, end, [&](uint64_t at, ByteView bytes) {
+    for (size_t done = 0; done < bytes.size(); done += kBlockBytes) {
+      resident[(at + done - offset) / kBlockBytes] |=
+          is_all_zeros(bytes.subspan(done, std::min(kBlockBytes, bytes.size() - done))) ? 0 : 1;
+    }
+  });
 }
 
 FilePages* RegularFile::pages() {

@@ -59,6 +59,10 @@ class RegularFile final
   // Makes pages that have their room dirty, and ready for that mapping's stores. Gives the instant until which their
   // writer is held back.
   Instant note_stores(machine::Mappable& mapping, uint64_t offset, uint64_t length);
+  // How many of these bytes of whole pages are not past the end.
+  [[nodiscard]] uint64_t bytes_within(uint64_t offset, uint64_t length) const;
+  // Sets a byte for each page from that offset on that is in the guest's memory. They must not be past the end.
+  void mark_resident_pages(machine::Mappable& mapping, uint64_t offset, MutableByteView resident);
 
   // Null unless it is on the disk.
   FilePages* pages();
@@ -118,13 +122,15 @@ class RegularFile final
   void watch_stores_again();
   void on_gone() override;
   void drop_bytes_if_gone();
-  // Null unless it takes the room of a mount in memory.
+  [[nodiscard]] bool takes_room_in_memory() const;
+  // Null unless it does.
   MemoryPages* memory_pages();
 
   Contents contents_;
   std::unique_ptr<UndoLog> undo_;  // Only in a guest that is yet to lose power.
   std::optional<FilePages> pages_;
   std::unique_ptr<MemoryPages> memory_pages_;
+  PageSet filled_;  // Of memory that takes no room: the pages that calls have written to or populated.
   uint64_t changes_ = 0;
   ChangeAges ages_;
   uint32_t mappings_ = 0;

@@ -1,0 +1,26 @@
+# Faults on mapped files were nearly free
+
+**How it showed.** Under `cpu: modelled`, the first store to a cached page of a mapped file took under 1 ns, and about 2 µs natively. Loads were free too.
+
+**Found by:** a reading of the manual for limits that excuse a wrong time (model-run).
+
+**Cause.** Only a use that had to wait, or to make a page dirty, entered the kernel, and that cost no more than a plain call.
+
+**Fix.** Each mapping of a file of data keeps the pages that Linux would have in its page tables, and the first use of any other enters the kernel. A load maps in
+the 64 KiB round it. The fault costs `page_touched`, and each page `page_freed`. A store to a shared page that is clean, or new to the mapping, is a fault of its own.
+Calls and populating pay the same.
+
+Natively, on ext4 on a busy machine, for each of 8,000 pages (medians of five):
+
+| First use | Native | As a share of a private page's first write | The model's share |
+| --- | --- | --- | --- |
+| A private page's first write | 2.6 µs | 1 | 1 |
+| A load | 0.8 µs | 0.31 | 0.26 |
+| A store | 3.1 µs | 1.17 | 1.2 |
+| `MAP_POPULATE` | 1.0 µs | 0.37 | 0.26 |
+
+**Tests.** `test_the_first_use_of_a_mapped_files_pages_takes_time` and `test_a_cached_page_of_a_mapped_file_faults_once`.
+
+**Failed tries and cost.** None failed. Prices were borrowed rather than added, so that profiles keep their form. The host takes a fault for each 64 KiB that a mapping
+first reads. Still free: faults on programs, libraries and the host's installed files, loads from shared memory, a forked child's faults on what its parent has
+mapped in, and unmapping. PostgreSQL's buffers are shared memory, so this does not mend its figure.
