@@ -1,12 +1,19 @@
-# Open MPI 5 and OpenSSH 10's server do not work
+# Open MPI 5 and OpenSSH 10's server did not work
 
-This is open, and no fix was tried.
-
-**How it shows.** Open MPI 5.0.8 fails in `MPI_Init`, unless `PMIX_MCA_gds=hash` is set. OpenSSH 10.5's `sshd` drops every connection.
+**How it showed.** Open MPI 5 failed in `MPI_Init`, unless `PMIX_MCA_gds=hash` was set. OpenSSH 10.5's `sshd` dropped every connection.
 
 **Found by:** a run of the compatibility table with newer builds (model-run).
 
-**Causes.** PMIx picks a hole in `/proc/self/maps` and hints at it for 8 KiB. Linux takes a free hint, but we ignore a small one far from the other mappings.
-A VM ignores this one too, as it lies beyond its addresses. And `sshd` insists on a seccomp filter, which a process guest refuses with `EINVAL`.
+**Causes.** PMIx picks a hole in `/proc/self/maps` and hints at it for 8 KiB of shared memory. We ignored a small hint far from the other mappings, and
+the hole can lie below the slots, where nothing could be mapped. And `sshd` insists on a seccomp filter, which a process guest refused.
 
-**Tests.** `test_needs_of_newer_programs.py`, as expected failures. They make those calls, and do not run the programs. The hint is checked natively, and the filter in a VM.
+**Fixes.** A hint for a shared mapping now makes its process [roam](roaming-processes.md), and such a process also has the addresses from 1 TiB up.
+A small private hint is still ignored, or every Go and node program would leave the worker.
+
+Filters are checked and run as on Linux, before the first attempt at each call. Accepting one and not running it would have been enough for `sshd`, but untrue.
+Strict mode is still refused, since it would have to forbid `rdtsc` too.
+
+**Tests.** `test_needs_of_newer_programs.py`, `conformance.machine.shared_hints` and `conformance.process.seccomp`. By hand, with conda-forge's builds: a login to
+OpenSSH 10.5, and Open MPI 5.0.11 with three ranks in each of 12 guests. Both failed before. A VM still ignores that hint, which lies beyond its addresses.
+
+**Cost.** A program that used to go on without its filter now has it, and dies of a call that the filter forbids, as on Linux.

@@ -1,8 +1,8 @@
-"""The calls that keep Open MPI 5 and OpenSSH 10's server from working in a process guest."""
+"""The calls that Open MPI 5 and OpenSSH 10's server cannot do without."""
 
 import pytest
 
-from open_bugs import beside_linux, check_natively, open_bug, output_of
+from open_bugs import check_natively, output_of
 from small_programs import compile_c
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
@@ -14,7 +14,6 @@ def program_of(simclock, source):
     return compile_c(simclock, "".join(f"#include <{name}.h>\n" for name in HEADERS) + source)
 
 
-@open_bug("a small hint far from the other mappings is ignored")
 def test_a_small_mapping_goes_to_the_free_address_that_it_hints_at(simclock):
     source = """int main(void) {
       printf("%p", mmap((void*)0x22004000000, 8192, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
@@ -24,7 +23,7 @@ def test_a_small_mapping_goes_to_the_free_address_that_it_hints_at(simclock):
     assert output_of(simclock, {"run": program}) == "0x22004000000"
 
 
-@beside_linux("there are no seccomp filters")
+@pytest.mark.parametrize("kind", ["vm", "process"])
 def test_a_seccomp_filter_is_accepted_and_refuses_its_call(simclock, kind):
     source = """int main(void) {
       struct sock_filter steps[] = {

@@ -5,10 +5,12 @@
 //   low memory   a fixed-address executable, and its stubs
 //   0x60200000   translated code
 //   0x70000000   the worker's code, data and heap
+//   1 TiB        nothing, but for a process that roams
 //   below 4 TiB  the packed arenas
 //   4 TiB        the slots, unevenly spaced. In each: the break, mappings, the stack, stubs, a gap, the vDSO, the arena
 //   124 TiB      the worker's own mappings and stack
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -61,6 +63,7 @@ inline constexpr uint64_t kPackedArenaBytes = 644 * kKiB;
 inline constexpr Range kPackedArenas{kAllSlots.start - 2 * kGiB, kAllSlots.start};
 static_assert(guest::kSlotCount * kPackedArenaBytes <= kPackedArenas.size());
 inline constexpr Range kSlotsAndPackedArenas{kPackedArenas.start, kAllSlots.end};
+inline constexpr Range kBelowArenas{1024 * kGiB, kPackedArenas.start};
 inline constexpr uint64_t kVdsoBytes = 2 * kPageSize;
 inline constexpr uint64_t kStubBytes = 128 * kKiB;
 
@@ -92,12 +95,12 @@ class Slot {
   [[nodiscard]] constexpr Range user() const { return {base_, stubs().start - kPageSize}; }
   // All that belongs to one process.
   [[nodiscard]] constexpr Range process() const { return {base_, arena().start}; }
-  // Where the other slots would be, in a host process that has none of them.
-  [[nodiscard]] constexpr std::array<Range, 2> surroundings() const {
-    return {{{whole().end, kAllSlots.end}, {kAllSlots.start, base_}}};
+  // Where the other slots would be, in a host process that has none of them; and what lies below them all.
+  [[nodiscard]] constexpr std::array<Range, 3> surroundings() const {
+    return {{{whole().end, kAllSlots.end}, {kAllSlots.start, base_}, kBelowArenas}};
   }
   [[nodiscard]] constexpr bool is_surrounded_by(uint64_t address, uint64_t length) const {
-    return surroundings()[0].contains(address, length) || surroundings()[1].contains(address, length);
+    return std::ranges::any_of(surroundings(), [&](Range side) { return side.contains(address, length); });
   }
 
  private:

@@ -24,6 +24,7 @@ struct Program;
 
 namespace simclock::kernel {
 
+class CallFilter;
 class DescriptorTable;
 class File;
 struct GuestDiskWait;
@@ -197,6 +198,7 @@ class Thread {
  public:
   Step step = Step::kRun;
   CallState call;
+  std::shared_ptr<const CallFilter> call_filter;  // See process/seccomp.h.
   CpuTime cpu_time;
   uint32_t calls = 0;
   uint32_t bursts_with_no_call = 0;  // In a row, that ran until their count was used up.

@@ -8,6 +8,7 @@
 #include "guest/kernel/memory/page_charges.h"
 #include "guest/kernel/memory/page_ins.h"
 #include "guest/kernel/process/lifecycle.h"
+#include "guest/kernel/process/seccomp.h"
 #include "guest/kernel/signals/frame.h"
 #include "guest/kernel/signals/signals.h"
 #include "guest/kernel/syscall_groups.h"
@@ -289,6 +290,10 @@ void Cpu::attempt_call(Thread& thread) {
                                    registers.r10, registers.r8,  registers.r9};
   SyscallHandler handler = syscalls.find(registers.rax);
   handler = handler != nullptr ? handler : unknown_call;
+  if (thread.call_filter && !thread.call.retried) [[unlikely]] {
+    const SyscallHandler refusal = refusal_of_call(thread, arguments);
+    handler = refusal != nullptr ? refusal : handler;
+  }
   // It may have written what they wait for. Any sooner, and one could retake a lock before this could wait for it.
   kernel_.scheduler().spinners.notify();
   thread.drop_waits();

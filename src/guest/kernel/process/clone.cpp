@@ -111,6 +111,7 @@ Result<Thread*> fork_process(Thread& caller, const CloneRequest& request) {
 void start_child(const Thread& parent, Thread& child, const CloneRequest& request) {
   child.name = parent.name;
   child.context = parent.context;
+  child.call_filter = parent.call_filter;
   machine::Registers& registers = child.context.registers;
   registers.rax = 0;
   registers.rsp = request.stack_pointer != 0 ? request.stack_pointer : registers.rsp;

@@ -2,11 +2,13 @@
 
 #include <asm/prctl.h>
 #include <linux/capability.h>
+#include <linux/seccomp.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/process/process_syscalls.h"
+#include "guest/kernel/process/seccomp.h"
 
 namespace simclock::kernel {
 namespace {
@@ -71,7 +73,7 @@ SyscallResult use_setting(ProcessSettings& settings, int option, uint64_t value)
   }
 }
 
-SyscallResult sys_prctl(Thread& thread, int option, uint64_t value) {
+SyscallResult sys_prctl(Thread& thread, int option, uint64_t value, uint64_t more) {
   Process& process = thread.process();
   switch (option) {
     case PR_SET_NAME:
@@ -103,8 +105,11 @@ SyscallResult sys_prctl(Thread& thread, int option, uint64_t value) {
     case PR_SET_SECUREBITS:
       return process.credentials.privileged() ? Status{} : Errno{EPERM};
     case PR_GET_SECUREBITS:
-    case PR_GET_SECCOMP:
       return 0;
+    case PR_GET_SECCOMP:
+      return thread.call_filter ? SECCOMP_MODE_FILTER : SECCOMP_MODE_DISABLED;
+    case PR_SET_SECCOMP:
+      return set_seccomp_mode(thread, value, more);
     default:
       return use_setting(process.settings, option, value);
   }

@@ -86,6 +86,7 @@ void add_process_syscalls(SyscallTable& table) {
   add_resource_syscalls(table);
   add_scheduling_syscalls(table);
   add_control_syscalls(table);
+  add_seccomp_syscalls(table);
   add_system_syscalls(table);
 }
 

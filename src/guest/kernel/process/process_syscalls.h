@@ -26,6 +26,7 @@ void add_credential_syscalls(SyscallTable& table);
 void add_resource_syscalls(SyscallTable& table);
 void add_scheduling_syscalls(SyscallTable& table);
 void add_control_syscalls(SyscallTable& table);
+void add_seccomp_syscalls(SyscallTable& table);
 void add_system_syscalls(SyscallTable& table);
 
 }  // namespace simclock::kernel

@@ -37,13 +37,6 @@ Thread* choose_taker(Process& process, int signal, Thread* asked_first) {
   return nullptr;
 }
 
-void die_of(Thread& taker, int signal) {
-  if (!taker.process().exit_status) {
-    taker.process().signalled_tid = taker.tid();
-  }
-  doom(taker.process(), signal);
-}
-
 void alert(Thread& taker, int signal) {
   Process& process = taker.process();
   const bool fatal = disposition_of(process, signal) == Disposition::kTerminate && !awaits(taker, signal);
@@ -105,6 +98,13 @@ void force_signal(Thread& thread, const siginfo_t& info) {
   } else {
     send_signal(thread, info);
   }
+}
+
+void die_of(Thread& taker, int signal) {
+  if (!taker.process().exit_status) {
+    taker.process().signalled_tid = taker.tid();
+  }
+  doom(taker.process(), signal);
 }
 
 void doom(Process& process, int status) {

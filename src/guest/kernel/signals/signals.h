@@ -32,6 +32,8 @@ void send_signal(Process& process, const siginfo_t& info, Thread* asked_first = 
 void send_signal(Thread& thread, const siginfo_t& info);
 // For a fault: if the thread blocks or ignores the signal, the process dies of it.
 void force_signal(Thread& thread, const siginfo_t& info);
+// Whatever the process has asked for that signal.
+void die_of(Thread& taker, int signal);
 // The process exits with this wait status as soon as it has the core.
 void doom(Process& process, int status);
 

@@ -1,5 +1,6 @@
 // The files of /proc/PID.
 
+#include <linux/seccomp.h>
 #include <sys/mman.h>
 #include <sys/sysmacros.h>
 
@@ -161,6 +162,7 @@ std::string identity_lines(const Subject& about) {
 
 std::string status(const Subject& about) {
   const MemoryUse use = memory_use(about.process);
+  const Thread* thread = thread_of(about);
   const SignalSets signals = signal_sets(about);
   const uint64_t cores = scheduling_of(about).affinity & about.kernel.scheduler().all_cores();
   const uint64_t capabilities = about.process.credentials.privileged() ? 0x1ffffffffff : 0;
@@ -174,7 +176,8 @@ std::string status(const Subject& about) {
                 signals.caught) +
          format("CapInh:\t%016x\nCapPrm:\t%016lx\nCapEff:\t%016lx\nNoNewPrivs:\t%d\n", 0, capabilities, capabilities,
                 about.process.settings.no_new_privileges ? 1 : 0) +
-         "Seccomp:\t0\nCpus_allowed:\t" + core_mask(about.kernel, cores) + "\nCpus_allowed_list:\t" + core_list(cores) +
+         format("Seccomp:\t%d\nCpus_allowed:\t", thread != nullptr && thread->call_filter ? SECCOMP_MODE_FILTER : 0) +
+         core_mask(about.kernel, cores) + "\nCpus_allowed_list:\t" + core_list(cores) +
          "\nMems_allowed:\t1\nMems_allowed_list:\t0\n"
          "voluntary_ctxt_switches:\t0\nnonvoluntary_ctxt_switches:\t0\n";
 }
