@@ -20,9 +20,6 @@ namespace {
 
 using scenario::Profile;
 
-// To bring back a process's stack, buffers, page tables and kernel objects. Samples of its instructions cannot see
-// these.
-constexpr uint64_t kMissesAfterAnotherProcess = 384;
 // How long a spinning thread rests if no other makes a call. It doubles while the thread stays in the same loop, since
 // finding it there again takes milliseconds of real time.
 constexpr Duration kFirstSpinRest = 1us;

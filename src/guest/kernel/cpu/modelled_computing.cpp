@@ -36,9 +36,13 @@ Duration time_since_last_read(machine::ClockPage& clock, Work work) {
 
 }  // namespace
 
+Work work_of(scenario::Picoseconds time, const scenario::Profile& profile) {
+  return time * machine::kWorkPerCycle / profile.cycle;
+}
+
 machine::MissPrices miss_prices(const scenario::Profile& profile) {
-  const auto work_of = [&](scenario::Picoseconds time) { return time * machine::kWorkPerCycle / profile.cycle; };
-  return {work_of(profile.branch_miss), work_of(profile.cache_miss), work_of(profile.memory_miss)};
+  return {work_of(profile.branch_miss, profile), work_of(profile.cache_miss, profile),
+          work_of(profile.memory_miss, profile)};
 }
 
 ModelledComputing::ModelledComputing(Kernel& kernel)

@@ -9,6 +9,7 @@
 
 namespace simclock::kernel {
 
+machine::Work work_of(scenario::Picoseconds time, const scenario::Profile& profile);
 machine::MissPrices miss_prices(const scenario::Profile& profile);
 
 // `cpu: modelled`: code takes the time that its instructions are priced at.

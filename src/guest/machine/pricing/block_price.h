@@ -29,6 +29,12 @@ class BlockPrice {
 // What a `rep` string instruction adds to its block's price. Copying and filling go by whole cache lines, comparing
 // and searching one element at a time.
 constexpr Work price_of_copied_string(uint64_t bytes) { return static_cast<Work>(bytes / 2); }
+// The last 16 MiB of a copy or a fill fit the caches, and what comes before goes at the speed of memory.
+constexpr Work price_of_copied_piece(uint64_t bytes, uint64_t elements_after, uint64_t width) {
+  constexpr uint64_t kCachedBytes = 16 << 20;
+  return elements_after < kCachedBytes / width ? price_of_copied_string(bytes)
+                                               : static_cast<Work>(bytes) * kWorkPerStreamedByte;
+}
 constexpr Work price_of_compared_string(uint64_t elements) { return static_cast<Work>(elements) * 2 * kWorkPerCycle; }
 
 }  // namespace simclock::machine

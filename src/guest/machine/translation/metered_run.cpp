@@ -19,8 +19,6 @@ using Kind = Departure::Kind;
 // The count's top byte must give its sign.
 constexpr Work kLargestBudget = Work{1} << 54;
 constexpr uint64_t kPiece = uint64_t{1} << Meter::kPieceBits;
-// So much of a copy or a fill fits the caches, and the rest goes at the speed of memory.
-constexpr uint64_t kCachedStringBytes = 16 * kMiB;
 
 Translations* start_afresh() {
   Translations& translations = Translations::start_afresh();
@@ -177,9 +175,7 @@ MeteredRun::Next MeteredRun::end_piece() {
 }
 
 Work MeteredRun::price_of_copying(const Piece& piece, uint64_t width) {
-  const uint64_t bytes = piece.elements * width;
-  const Work usual = piece.rest < kCachedStringBytes / width ? price_of_copied_string(bytes)
-                                                             : static_cast<Work>(bytes) * kWorkPerStreamedByte;
+  const Work usual = price_of_copied_piece(piece.elements * width, piece.rest, width);
   if (sampler_ == nullptr) {
     return usual;
   }

@@ -91,20 +91,8 @@ MutableByteView IpLayer::emit(IpHeader header, size_t payload_size, bool apart) 
   return packet.subspan(kIpHeaderBytes);
 }
 
-// Linux takes bulk TCP through its stack a train of segments at a time, and acknowledges each train once. So a full
-// segment, or a bare acknowledgement that answers one, pays only its share. On the loopback a train is one packet.
 void IpLayer::charge(scenario::Price price, const IpHeader& header, size_t size) {
-  using scenario::Profile;
-  constexpr size_t kBareAcknowledgementBytes = 52;
-  const Profile& prices = kernel_.profile();
-  scenario::Picoseconds cost = prices.*price + prices.packet_offloaded * (size / kMtu);
-  if (header.protocol == IPPROTO_TCP && size == kMtu) {
-    unanswered_segments_ = std::min(unanswered_segments_ + 1, Profile::kSegmentsInATrain);
-    cost = prices.*price / Profile::kSegmentsInATrain + prices.packet_offloaded;
-  } else if (header.protocol == IPPROTO_TCP && size <= kBareAcknowledgementBytes && unanswered_segments_ > 0) {
-    --unanswered_segments_;
-    cost = prices.*price / Profile::kSegmentsInATrain;
-  }
+  const scenario::Picoseconds cost = packet_prices_.of(kernel_.profile(), price, header.protocol, size);
   kernel_.charge(std::chrono::duration_cast<Duration>(cost));
 }
 

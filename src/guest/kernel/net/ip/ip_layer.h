@@ -5,6 +5,7 @@
 
 #include "base/result.h"
 #include "guest/kernel/core/kernel.h"
+#include "guest/kernel/core/packet_prices.h"
 #include "guest/kernel/core/timer.h"
 #include "guest/kernel/core/wait_queue.h"
 #include "guest/kernel/net/ip/interfaces.h"
@@ -110,7 +111,7 @@ class IpLayer {
   Kernel& kernel_;
   Ipv4Address address_;
   uint16_t next_id_ = 0;
-  uint8_t unanswered_segments_ = 0;  // Of trains, in either direction.
+  PacketPrices packet_prices_;
   bool powered_ = true;
   bool serving_line_ = false;
   Uplink uplink_;

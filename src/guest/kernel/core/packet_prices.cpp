@@ -1,0 +1,28 @@
+#include "guest/kernel/core/packet_prices.h"
+
+#include <netinet/in.h>
+
+#include <algorithm>
+
+#include "base/packet.h"
+
+namespace simclock::kernel {
+
+using scenario::Profile;
+
+// Linux takes bulk TCP through its stack a train of segments at a time, and acknowledges each train once. So a full
+// segment, or a bare acknowledgement that answers one, pays only its share. On the loopback a train is one packet.
+scenario::Picoseconds PacketPrices::of(const Profile& prices, scenario::Price price, uint8_t protocol, size_t size) {
+  constexpr size_t kBareAcknowledgementBytes = 52;
+  if (protocol == IPPROTO_TCP && size == kMtu) {
+    unanswered_segments_ = std::min(unanswered_segments_ + 1, Profile::kSegmentsInATrain);
+    return prices.*price / Profile::kSegmentsInATrain + prices.packet_offloaded;
+  }
+  if (protocol == IPPROTO_TCP && size <= kBareAcknowledgementBytes && unanswered_segments_ > 0) {
+    --unanswered_segments_;
+    return prices.*price / Profile::kSegmentsInATrain;
+  }
+  return prices.*price + prices.packet_offloaded * (size / kMtu);
+}
+
+}  // namespace simclock::kernel

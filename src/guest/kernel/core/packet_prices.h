@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "scenario/profile.h"
+
+namespace simclock::kernel {
+
+// What one guest's packets cost it.
+class PacketPrices {
+ public:
+  // `price` is that of sending or of receiving, and `size` includes the IP header.
+  scenario::Picoseconds of(const scenario::Profile& prices, scenario::Price price, uint8_t protocol, size_t size);
+
+ private:
+  uint8_t unanswered_segments_ = 0;  // Of trains, in either direction.
+};
+
+}  // namespace simclock::kernel
