@@ -27,8 +27,8 @@ split sound lines, such as one that ends with the output of `yes | head -1`. Wha
 - A VM broke a line off only at the next write, so a stump that nothing followed was read as whole. It now does so as the dying
   process closes the stream: the case `true` of `test_a_metric_joins_no_stump`.
 
-A VM's program that is sent a signal which dumps core is alive until it runs, so what others print before that still joins its line. Threads,
+A VM's program that is sent a signal which dumps core is alive until it runs, so what others printed before that still joined its line. Threads,
 `/dev/stdout` and empty writes changed nothing. With kills in a pause and on the last nanosecond, digests and logs were the same on one and two
 hosts and after a crash, and the outside checker passed.
 
-The signal that dumps core has a test that is expected to fail on a VM, `test_so_it_is_if_the_signal_dumps_core`.
+A VM now also counts a writer as doomed if such a signal waits for it, and is not blocked, handled or traced: `test_so_it_is_if_the_signal_dumps_core`.

@@ -1,11 +1,14 @@
-# A VM's programs have only 512 GiB of address space
+# A VM's programs had only 512 GiB of address space
 
 **Showed as:** `java -XX:+UseZGC -version` failed in a VM with "Failed to reserve enough address space". It runs as a process guest.
 
 **Found by:** a tester of VM guests, model-run.
 
-**Cause:** the VM's kernel gives each program 512 GiB of addresses, and ZGC reserves terabytes.
+**Cause:** the VM's kernel gave each program 512 GiB of addresses, and ZGC reserves terabytes.
 
-**Still open:** no fix was tried, since it would change the kernel's layout of memory. Use another collector, or a process guest.
+**Fix:** its page tables have four levels, as User-mode Linux has from 6.13 on, and programs get nearly 64 TiB. The translations lie above that.
 
-**Test:** `test_a_program_may_reserve_terabytes_of_addresses` reserves 2 TiB. It passes for a process guest, and is expected to fail in a VM.
+**Test:** `test_a_program_may_reserve_terabytes_of_addresses` reserves 2 TiB.
+
+**Failed tries and cost:** none failed. Keeping the directory of translated pages small was not tried: V8 puts code at random addresses, and each jump
+to a page outside it would be a stop. So it takes 128 GiB of addresses in each host process, in place of 1 GiB, and no more memory. Programs' addresses change.

@@ -10,5 +10,5 @@
 
 **Failed tries and cost:** none. A scenario that gave a VM such a value must drop it.
 
-**Tries at breaking:** by a tester, model-run. 0 s and 29.999 s were refused, and so was a short value from `--set` or with `--vary` of the kind. But 30 s is
+**Tries at breaking:** by a tester, model-run. 0 s and 29.999 s were refused, and so was a short value from `--set` or with `--vary` of the kind. But 30 s was
 accepted, and [not kept to](bug-vm-writes-back-later-than-asked.md).

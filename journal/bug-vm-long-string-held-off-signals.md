@@ -11,8 +11,14 @@ end, so they do not depend on how far the host's CPU had come at a fault. The ha
 
 **Test:** `test_a_long_string_lets_signals_in_and_goes_at_the_speed_of_memory`.
 
-**Still open:** shorter strings do not pay for where their data is, so 128 MiB copied in pieces of 16 KiB takes 1.8 ms against 8.8.
-`test_a_vm_pays_for_strings_whose_data_is_in_memory` is expected to fail. Strings that compare, and those with 32-bit addresses, still run in one go.
+**Second fix:** shorter strings did not pay for where their data was, so 128 MiB copied in pieces of 16 KiB took 1.8 ms against 8.8. A piece of 4 KiB or more now
+notes its addresses and stops, and the worker prices it with a process guest's `StringModel`: `test_a_vm_pays_for_strings_whose_data_is_in_memory`.
+The fill in the first test now pays for its memory too, so that test compares it with a process guest's. Each such string costs a stop.
+
+**Third fix:** strings that compare or search ran in one go, and what they had done before a page fault was free. They now run in pieces of 16,384 elements, and pay at a
+fault: `test_a_signal_interrupts_a_vms_long_search`, and `test_long_searches_end_as_they_do_in_place` for their registers and flags.
+
+**Still open:** strings with 32-bit addresses run in one go.
 
 **Failed tries and cost:** none failed. Each piece costs a stop.
 

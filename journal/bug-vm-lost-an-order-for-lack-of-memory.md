@@ -23,8 +23,9 @@ into Python's start, where it waited 451 ns for a call or a fault to end. The te
 clock. Their threads used pipes, `vfork` and the vsyscall page. Each signal arrived once and no call was lost or repeated, with one digest on one host, on three, and across
 a crash. A `kill` just after 201 orders fell due left the next boot with the right clock.
 
-One try broke it, and is open. A root program that calls `rt_sigqueueinfo` with a timer's code still has init take signal 40 for an order.
-`test_init_takes_no_signal_that_is_made_to_look_like_a_timers_for_an_order` is expected to fail. A code that only the kernel may send should mend it, and was not tried.
+One try broke it. A root program that called `rt_sigqueueinfo` with a timer's code still had init take signal 40 for an order. Orders now have the code `SI_KERNEL`,
+which no program may send: `test_init_takes_no_signal_that_is_made_to_look_like_a_timers_for_an_order`. The first try queued them with that code, and
+lost them all, since `send_sigqueue` takes only a timer's. So the code is changed once the signal is queued.
 
 The later pings are checked as strictly, and the test still fails if the spinner's computing is free. Python has gone by 34 ms. But no ping now comes while two tasks share the core.
 

@@ -19,7 +19,7 @@ Those two programs now take 668 ms and 48 ms.
 
 **Tests:** `test_a_vm_pays_for_cache_misses` and `test_a_vm_pays_for_what_its_kernel_copies`.
 
-**Still open:** packets, switches and the rest of the kernel's work are not priced. `test_a_vm_pays_for_its_packets` is expected to fail.
+Packets, switches and the rest of the kernel's work were [priced later](bug-vm-kernel-worked-for-free.md).
 
 **Failed tries:** none. Sampling by single steps was not tried: at the 30 µs a step that was measured before, it would take 25 times as long as the work.
 
@@ -37,3 +37,4 @@ on a busier machine took 52 s, and the clock never stood still. That is 24 s of 
 But on a quarter of a core, the free walk over 20,000 scattered pages took about as long as its `--stuck-timeout` of 15 s, so that was raised to 90 s.
 A tester, model-run, checked that this still tells the two apart. The walk took 3.6 s. With the host refusing most of its mappings, it was called stuck at 90 s.
 Since the longer limit was less strict, it is 15 s again. The test has passed with that at a load average of over 100 on 32 cores.
+A slower machine could still have failed it. So the test now counts the host's stops of the walker, which load does not change, and allows the walk none.

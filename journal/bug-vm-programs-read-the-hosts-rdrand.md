@@ -14,10 +14,13 @@ the guests' CPU lacks, such as `xbegin`, is an invalid instruction.
 
 **Tests:** `test_vm_host_shows_through.py`. The host at hand traps `cpuid` itself, so no test tells the two ways apart.
 
-**Still open:** under `cpu: free` the code runs in place, and `test_rdrand_repeats[free]` is expected to fail. Under either model `xsave` stores
-the components that the host has, if it is asked for them all.
+**Still open:** under `cpu: free` the code runs in place, and `test_rdrand_repeats[free]` is expected to fail. So does `xsave` there.
 
 **Failed tries and cost:** none was tried for `cpu: free`: translating its code would take the speed that it is chosen for. No cost.
 
-**Tries at breaking:** by a review of the fix, model-run. Node, Go and Java gave one digest in two runs each. `xsave` and `fxsave` still tell of the host: 2,432 bytes
-with AVX-512, and its MXCSR mask. `test_xsave_tells_nothing_of_the_host` is expected to fail. [`rdtsc` with a prefix](bug-vm-faulted-on-a-prefixed-rdtsc.md) was a `SIGSEGV`.
+**Tries at breaking:** by a review of the fix, model-run. Node, Go and Java gave one digest in two runs each. `xsave` and `fxsave` still told of the host: 2,432 bytes
+with AVX-512, and its MXCSR mask. [`rdtsc` with a prefix](bug-vm-faulted-on-a-prefixed-rdtsc.md) was a `SIGSEGV`.
+
+**Second fix:** a translation runs every form of `xsave` as the plain one, for the guest's three components alone, and then writes over what CPUs fill in as they like.
+A signal's frame had the same leaks under either model, and the host's size and protection keys too. The kernel now clears those. The tests are
+`test_xsave_tells_nothing_of_the_host`, `test_saved_registers_are_a_process_guests_to_the_byte` and `test_a_signals_frame_tells_nothing_of_the_host`.

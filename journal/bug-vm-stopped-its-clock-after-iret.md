@@ -6,9 +6,12 @@
 
 **Cause:** the instruction was copied, so it went to the program's own code, which then ran in place and for free.
 
-**Fix:** its translation is a protection fault, and the kernel carries it out. Far jumps, calls and returns are still copied.
+**Fix:** its translation is a protection fault, and the kernel carries it out.
 
-**Test:** `test_a_program_still_pays_after_iret`.
+Far jumps, calls and returns had the same bug. Their translation now stops, and the kernel runs that one instruction in place with the trap flag set. So the CPU
+still checks its segment. Code in a 32-bit segment has no translation, and runs in place.
+
+**Tests:** `test_a_program_still_pays_after_iret`, `test_a_vm_pays_for_the_code_after_a_return` and `test_far_branches_arrive_and_a_loop_of_them_lets_time_pass`.
 
 **Failed tries and cost:** none.
 

@@ -54,9 +54,7 @@ def test_a_line_is_broken_off_as_soon_as_its_writer_is_doomed(simclock, vm_kerne
     assert measured(simclock, guest, reduce="min")[0] == 500
 
 
-@pytest.mark.parametrize(
-    "kind", ["process", pytest.param("vm", marks=pytest.mark.xfail(strict=True, reason="it is alive until it runs"))]
-)
+@pytest.mark.parametrize("kind", ["process", "vm"])
 def test_so_it_is_if_the_signal_dumps_core(simclock, vm_kernel, kind):
     guest = shell("echo v=500; sh -c 'printf v=5; exec sleep 9' & sleep 1; kill -ABRT $!; echo", kind=kind)
     assert measured(simclock, guest, reduce="min")[0] == 500

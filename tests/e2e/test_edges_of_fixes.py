@@ -85,9 +85,7 @@ def test_a_shadow_program_with_a_long_name_is_laid_out_or_refused(simclock, shar
 
 
 @pytest.mark.usefixtures("vm_kernel")
-@pytest.mark.parametrize(
-    "kind, kill", [("process", "33s"), ("vm", "45s"), pytest.param("vm", "33s", marks=open_bug("Linux writes later"))]
-)
+@pytest.mark.parametrize("kind, kill", [("process", "33s"), ("vm", "45s"), ("vm", "33s")])
 def test_a_write_that_is_older_than_a_writeback_of_30_s_survives_a_kill(simclock, kind, kill):
     process = {"command": ["sh", "-c", "cat file; echo kept >>file; sleep 99"], "expect": "running"}
     guest = {"kind": kind, "disk": {"writeback": "30s"}, "run": [process]}

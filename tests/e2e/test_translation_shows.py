@@ -106,7 +106,7 @@ def test_a_vm_gives_the_address_of_the_last_x87_instruction(simclock):
 
 
 @pytest.mark.usefixtures("vm_kernel")
-@pytest.mark.parametrize("way", ["near", pytest.param("far", marks=open_bug("the host runs it until the next call"))])
+@pytest.mark.parametrize("way", ["near", "far"])
 def test_a_vm_pays_for_the_code_after_a_return(simclock, way):
     source = """
     asm("near: ret; far: pop %rax; mov %cs, %ecx; push %rcx; push %rax; lretq");
@@ -122,7 +122,6 @@ def test_a_vm_pays_for_the_code_after_a_return(simclock, way):
 
 
 @pytest.mark.usefixtures("vm_kernel")
-@open_bug("such a string is carried out as a whole")
 def test_a_signal_interrupts_a_vms_long_search(simclock):
     source = """
     enum { kSize = 64 << 20 };

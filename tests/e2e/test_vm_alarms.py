@@ -7,7 +7,6 @@ from small_programs import compile_c
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an event's signal puts a VM's call off")
 def test_an_alarm_that_came_due_in_a_pause_is_handled_before_the_next_call(simclock):
     source = """
 #include <signal.h>

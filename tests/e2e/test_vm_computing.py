@@ -1,13 +1,14 @@
 """A VM's programs pay for their instructions, and cannot tell that they run as translations."""
 
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from harness import wait_for
 from small_programs import compile_c
-from vm_harness import PROGRAMS, check_conformance, python, vm
+from vm_harness import PROGRAMS, check_conformance, kernels_of, python, status_of, vm
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 
@@ -96,7 +97,6 @@ print(time.monotonic() - began)
     assert float(output_of(simclock, python(script, cpu="free"))) < 1e-5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="beside its copies, each of a VM's calls has one price")
 def test_a_vm_pays_for_its_packets(simclock):
     script = """
 port = socket.socket(type=socket.SOCK_DGRAM)
@@ -167,12 +167,12 @@ int main(void) {
 
 
 def test_a_long_string_lets_signals_in_and_goes_at_the_speed_of_memory(simclock):
-    signalled, ended = map(float, output_of(simclock, running(compile_c(simclock, LONG_FILL))).split())
+    program = compile_c(simclock, LONG_FILL)
+    signalled, ended = map(float, output_of(simclock, running(program)).split())
     assert signalled == pytest.approx(100e-6, abs=50e-6)
-    assert ended == pytest.approx(((24 << 20) / 4 + (16 << 20) / 16) * 210e-12, rel=0.05)
+    assert ended == pytest.approx(float(output_of(simclock, running(program, kind="process")).split()[1]), rel=0.05)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a VM's strings pay by their length alone")
 def test_a_vm_pays_for_strings_whose_data_is_in_memory(simclock):
     script = """
 import ctypes
@@ -208,7 +208,7 @@ def test_a_vm_that_spins_answers_packets_and_timers_on_time(simclock):
     sleeper = "import time; began = time.monotonic(); time.sleep(0.02); print(time.monotonic() - began)"
     guests = {
         "box": vm(f"while :; do :; done & /usr/bin/python3 -uc '{sleeper}'; wait", at="a", expect="running"),
-        # Once Python has gone. A packet that came during one of its calls would wait for the call's end.
+        # Once Python has gone.
         "pinger": vm("ping -q -c 7 -i 0.011 box", at="b", user="root", start="100ms"),
     }
     network = {"routers": ["a", "b"], "links": [{"between": ["a", "b"], "latency": "1ms"}]}
@@ -268,6 +268,7 @@ int main(void) {
   signal(SIGALRM, _exit);
   ualarm(ALARM, 0);
   for (int turn = 0; turn < 30000000; ++turn) memory[random() % PAGES * 8192];
+  sleep(REST);
 }
 """
 
@@ -275,22 +276,32 @@ int main(void) {
 def test_a_vm_that_reads_scattered_pages_at_random_is_not_called_stuck(simclock):
     """Past the host's usual limit on mappings most reads are faults there. The whole walk would take many minutes."""
     guest = running(
-        compile_c(simclock, WALKER, "-DPAGES=80000", "-DALARM=2000"), memory="1GiB", expect=signal.SIGALRM.value
+        compile_c(simclock, WALKER, "-DPAGES=80000", "-DALARM=2000", "-DREST=0"),
+        memory="1GiB",
+        expect=signal.SIGALRM.value,
     )
     simclock.run({"duration": "60s", "guests": {"box": guest}}, stuck_timeout="15s")
 
 
+IS_LIMIT_LOW = int(Path("/proc/sys/vm/max_map_count").read_text()) < 70_000
 OUTLASTS = pytest.mark.xfail(
-    int(Path("/proc/sys/vm/max_map_count").read_text()) < 70_000,
-    strict=True,
-    reason="past the host's limit on mappings, most of a VM's reads are faults",
+    IS_LIMIT_LOW, strict=True, reason="past the host's limit on mappings, most of a VM's reads are faults"
 )
 
 
 @pytest.mark.parametrize("pages", [20_000, pytest.param(80_000, marks=OUTLASTS)])
 def test_a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck(simclock, pages):
-    guest = running(compile_c(simclock, WALKER, f"-DPAGES={pages}", "-DALARM=0"), memory="1GiB", cpu="free")
-    simclock.run({"duration": "60s", "guests": {"box": guest}}, stuck_timeout="15s")
+    """Only stops on the host make the walk slow, and their count does not depend on how quick or busy that is."""
+    program = compile_c(simclock, WALKER, f"-DPAGES={pages}", "-DALARM=0", "-DREST=2")
+    scenario = {"duration": "60s", "guests": {"box": running(program, memory="1GiB", cpu="free")}}
+    with simclock.held_at(1.5):
+        run = simclock.start(scenario, stuck_timeout="15s" if pages > 70_000 and IS_LIMIT_LOW else "1h")
+        wait_for(lambda: run.status is not None or any(line["virtual_ns"] >= 1e9 for line in run.progress), "the walk")
+        assert run.status is None, run.said
+        walker = max(kernels_of(run), key=lambda pid: Path(f"/proc/{pid}/maps").read_text().count("vm-memory"))
+        # The first touch of a page takes three, and the 30 million reads may take none.
+        assert pages < status_of(walker, "voluntary_ctxt_switches") < 4 * pages
+    run.wait()
 
 
 def test_a_vm_whose_calls_are_slow_is_not_called_stuck(simclock):
@@ -299,3 +310,43 @@ def test_a_vm_whose_calls_are_slow_is_not_called_stuck(simclock):
     run = simclock.start({"duration": "60s", "guests": {"box": reader}}, stuck_timeout="10s")
     wait_for(lambda: run.status is not None or any(line["wall_seconds"] > 14 for line in run.progress), "the timeout")
     assert run.status is None, run.said
+
+
+def test_long_searches_end_as_they_do_in_place(simclock):
+    """They run in pieces of 16,384 elements, counted from the end."""
+    source = """
+#include <stdio.h>
+#include <sys/mman.h>
+#define SEARCH(string, width, wanted) for (int down = 0; down < 2; ++down) { \\
+    char *fresh = mmap(NULL, 2 << 20, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), *from = fresh + (1 << 20); \\
+    char *one = zeros + (1 << 20), *other = from; \\
+    long left = counts[count], flags; \\
+    from[counts[place] * (down ? -width : width)] = 1; \\
+    if (down) asm volatile("std"); \\
+    asm volatile("cmp %%al, %%al;" string "; cld; pushf; pop %3" \\
+                 : "+S"(one), "+D"(other), "+c"(left), "=r"(flags) : "a"(wanted) : "cc", "memory"); \\
+    printf("%ld %ld %ld %lx\\n", one - zeros, other - from, left, flags & 0x8d5); \\
+    munmap(fresh, 2 << 20); \\
+  }
+static char zeros[2 << 20];
+int main(void) {
+  const long counts[] = {0, 1, 16383, 16384, 16385, 32768, 40000, -1};
+  for (int count = 0; count < 8; ++count) for (int place = 0; place < 7; ++place) {
+    SEARCH("repne scasb", 1, 1L) SEARCH("repe scasw", 2, 0L) SEARCH("repe cmpsl", 4, 0L)
+  }
+}
+"""
+    program = compile_c(simclock, source, "-mno-red-zone")
+    assert output_of(simclock, running(program)) == subprocess.check_output(program, text=True)
+
+
+def test_far_branches_arrive_and_a_loop_of_them_lets_time_pass(simclock):
+    source = """
+#include <unistd.h>
+int main(void) {
+  ualarm(20, 0);
+  asm volatile("1: mov %cs, %eax; push %rax; lea 2f(%rip), %rax; push %rax; lretq; ud2;"
+               "2: pushf; pop %rax; test $0x100, %eax; jz 1b; ud2");
+}
+"""
+    output_of(simclock, running(compile_c(simclock, source), expect="SIGALRM"))

@@ -1,7 +1,5 @@
 """Instructions with which a VM's program could read its host."""
 
-from pathlib import Path
-
 import pytest
 
 from small_programs import compile_c
@@ -42,11 +40,50 @@ def test_a_vm_gets_the_answers_of_a_process_guest(simclock, name):
     check_conformance(simclock, f"machine/{name}")
 
 
-@pytest.mark.xfail(
-    not {"avx512f", "mpx", "ospke"}.isdisjoint(Path("/proc/cpuinfo").read_text().split()),
-    strict=True,
-    raises=AssertionError,
-    reason="`xsave` stores all the registers that the host has",
-)
 def test_xsave_tells_nothing_of_the_host(simclock):
     check_conformance(simclock, "machine/unasked_instructions")
+
+
+SAVES = """
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <ucontext.h>
+static unsigned char area[4096] __attribute__((aligned(64)));
+static __thread unsigned char own[4096] __attribute__((aligned(64)));
+static void show(const unsigned char* bytes, int size) {
+  for (int at = 0; at < size; ++at) printf("%02x", bytes[at]);
+  puts("");
+}
+#define SAVE(place, instruction, mask) \\
+  memset(place, 0xa5, 4096); \\
+  asm volatile("vzeroall; fninit; fld1; fstp %%st;" instruction : : "a"(mask), "d"(-1), "S"(area), "c"(8L) : "memory"); \\
+  show(place, 4096);
+static void on_signal(int number, siginfo_t* info, void* context) {
+  const unsigned char* state = (void*)((ucontext_t*)context)->uc_mcontext.fpregs;
+  show(state + 28, 4), show(state + 464, 56);
+}
+int main(int count, char** words) {
+  if (count > 1) return sigaction(SIGUSR1, &(struct sigaction){.sa_sigaction = on_signal, .sa_flags = SA_SIGINFO}, 0) || raise(SIGUSR1);
+  SAVE(area, "fxsave area(%%rip)", 0)
+  SAVE(area, "xsave64 -64(%%rsi,%%rcx,8)", -1)
+  SAVE(area, "xsaveopt (%%rsi)", 6)
+  SAVE(area, "xsavec (%%rsi)", 0xee)
+  SAVE(own, "xsavec %%fs:own@tpoff", 3)
+}
+"""
+
+
+def test_saved_registers_are_a_process_guests_to_the_byte(simclock):
+    program = compile_c(simclock, SAVES)
+    run = simclock.run(
+        {"duration": "1s", "guests": {kind: {"kind": kind, "run": program} for kind in ("vm", "process")}}
+    )
+    assert run.stdout("vm").split() == run.stdout("process").split() != []
+
+
+@pytest.mark.parametrize("cpu", ["modelled", "free"])
+def test_a_signals_frame_tells_nothing_of_the_host(simclock, cpu):
+    guest = {"kind": "vm", "cpu": cpu, "run": f"{compile_c(simclock, SAVES)} frame"}
+    frame = simclock.run({"duration": "1s", "guests": {"box": guest}}).stdout("box")
+    assert frame.split() == ["ffff0000", "00" * 48 + "07" + "00" * 7]

@@ -3,7 +3,6 @@
 import contextlib
 import errno
 import os
-import re
 import resource
 import signal
 import time
@@ -13,16 +12,12 @@ import pytest
 
 from harness import Run, children_of, family_of, signal_family, wait_for
 from small_programs import compile_c
-from vm_harness import compile_into, kernels_of, one_vm, vm
+from vm_harness import compile_into, kernels_of, one_vm, status_of, vm
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 
 # It is silent until its end, and forks all the time.
 JOB = "perl -e 'for (1..40) { select undef, undef, undef, 0.1; system(q(true)) == 0 or die }'; echo $? | tee result"
-
-
-def status_of(pid, field):
-    return int(re.search(rf"^{field}:\s*(\d+)", Path(f"/proc/{pid}/status").read_text(), re.MULTILINE)[1])
 
 
 def size_of_mappings(pid, other_than):

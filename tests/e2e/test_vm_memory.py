@@ -122,3 +122,25 @@ int main(void) {
 @on_both_cpus
 def test_a_handler_is_told_of_its_own_trap(simclock, cpu):
     assert run_c(simclock, TRAPS, cpu=cpu) == "4 2 6 rip,8 1 0 rip,5 128 3 none,11 128 13 none,"
+
+
+@pytest.mark.parametrize("place", [1 << 32, 1 << 44], ids=hex)
+def test_pages_that_a_move_replaces_are_gone(simclock, place):
+    """The call frees their page tables, and makes new ones in which most entries are empty."""
+    source = """
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+int main(void) {
+  const long size = 8 << 20;
+  char* old = mmap((void*)PLACE, size, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
+  char* sparse = mmap(NULL, size, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  memset(old, 7, size);
+  sparse[1 << 20] = sparse[5 << 20] = 1;
+  const char* moved = mremap(sparse, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, old);
+  long sum = 0;
+  for (long at = 0; at < size; at += 4096) sum += moved[at];
+  printf("%ld", sum);
+}
+"""
+    assert run_c(simclock, source, f"-DPLACE={place}") == "2"

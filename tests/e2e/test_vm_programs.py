@@ -313,15 +313,7 @@ int main(void) {
     assert simclock.run({"duration": "1s", "guests": {"box": guest}}).stdout("box") == "0"
 
 
-@pytest.mark.parametrize(
-    "kind",
-    [
-        "process",
-        pytest.param(
-            "vm", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a VM's programs have 512 GiB")
-        ),
-    ],
-)
+@pytest.mark.parametrize("kind", ["process", "vm"])
 def test_a_program_may_reserve_terabytes_of_addresses(simclock, kind):
     """Java's ZGC does so as it starts."""
     source = """
@@ -336,7 +328,6 @@ int main(void) {
     assert simclock.run({"duration": "1s", "guests": {"box": guest}}).stdout("box") == "reserved"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="root may queue a signal with a timer's code")
 def test_init_takes_no_signal_that_is_made_to_look_like_a_timers_for_an_order(simclock):
     source = """
 #include <signal.h>
@@ -355,3 +346,14 @@ int main(void) {
 """
     guest = {"kind": "vm", "run": compile_c(simclock, source), "user": "root"}
     assert simclock.run({"duration": "1s", "guests": {"box": guest}}).stdout("box") == "0"
+
+
+@pytest.mark.parametrize("cpu", ["modelled", "free"])
+def test_a_debuggers_hardware_watchpoints_fire(simclock, cpu):
+    guest = {"kind": "vm", "cpu": cpu, "run": compile_c(simclock, (PROGRAMS / "watchpoints.c").read_text())}
+    assert simclock.run({"duration": "1s", "guests": {"box": guest}}).stdout("box").splitlines() == [
+        "unaligned 1",
+        "signal 5 code 4 met 1 value 1",
+        "signal 5 code 4 met 1 value 2",
+        "signal 5 code 4 met 2 value 2",
+    ]

@@ -1,6 +1,7 @@
 """What the tests of VM guests share."""
 
 import contextlib
+import re
 import subprocess
 from pathlib import Path
 
@@ -42,3 +43,7 @@ def kernels_of(run):
             if (folder / "cwd").readlink().is_relative_to(run.dir):
                 found.append(int(folder.name))
     return found
+
+
+def status_of(pid, field):
+    return int(re.search(rf"^{field}:\s*(\d+)", Path(f"/proc/{pid}/status").read_text(), re.MULTILINE)[1])

@@ -19,7 +19,13 @@ Instant from_uptime(uint64_t uptime) {
 }  // namespace
 
 Instant Board::now() const { return from_uptime(latest_.now); }
-Instant Board::wanted() const { return from_uptime(latest_.time); }
+// An idle kernel might not ask for hours, so it is woken to hear of a new setting.
+Instant Board::wanted() const { return writeback_ != told_writeback_ ? now() : from_uptime(latest_.time); }
+
+void Board::change_disk(const scenario::Disk& settings) {
+  disk_queue_.change(settings);
+  writeback_ = settings.writeback;
+}
 
 void Board::add_counts_to(guest::Report& report) const {
   report.system_calls += latest_.system_calls;
@@ -36,8 +42,14 @@ void Board::boot_until(Instant instant) {
 }
 
 void Board::resume(simclock_reply_kind kind, Instant at, Instant limit, ByteView payload) {
-  kernel_->reply({kind, to_uptime(at), to_uptime(std::min(limit, at + kLongestSilence)), holds_programs_ ? 1U : 0U,
-                  prices_ ? prices_->fixed() : simclock_prices{}},
+  told_writeback_ = writeback_;
+  kernel_->reply({.kind = kind,
+                  .time = to_uptime(at),
+                  .free_until = to_uptime(std::min(limit, at + kLongestSilence)),
+                  .holds_programs = holds_programs_ ? 1U : 0U,
+                  .writeback = writeback_ == kForever ? 0 : static_cast<uint64_t>(writeback_.count()),
+                  .price = kind == SIMCLOCK_PACKET ? price_of(&scenario::Profile::packet_received, payload) : 0,
+                  .prices = kernel_prices_ ? kernel_prices_->fixed() : simclock_prices{}},
                  payload);
   serve();
 }
@@ -64,6 +76,16 @@ void Board::serve() {
         break;
       case SIMCLOCK_THREAD_ENDED:
         prices_.value().forget(request.time);
+        break;
+      case SIMCLOCK_STRING:
+        kernel_->reply({.time = static_cast<uint64_t>(
+                            prices_.value().surcharge(request.time, load<simclock_string>(payload.data())))});
+        break;
+      case SIMCLOCK_CALL:
+        kernel_->reply({.price = kernel_prices_.value().of_call(request.time)});
+        break;
+      case SIMCLOCK_LOOPED:
+        kernel_->reply({.price = kernel_prices_.value().of_looped(payload.front(), request.time)});
         break;
       case SIMCLOCK_FILE_STATUS:
       case SIMCLOCK_FILE_LINK:
@@ -102,6 +124,7 @@ void Board::serve() {
 }
 
 void Board::send(ByteView packet) {
+  const uint64_t price = price_of(&scenario::Profile::packet_sent, packet);
   auto parsed = kernel::parse_ip_packet(packet);
   const auto destination = parsed ? guest::world().find(parsed->header.destination) : std::nullopt;
   if (parsed && destination && *destination != id_) {
@@ -112,7 +135,7 @@ void Board::send(ByteView packet) {
     }
     listener_.on_packet(now(), uplink_.add(now(), packet.size()), packet);
   }
-  kernel_->reply({.time = to_uptime(uplink_.room_at(now(), kMtu))});
+  kernel_->reply({.time = to_uptime(uplink_.room_at(now(), kMtu)), .price = price});
 }
 
 void Board::answer_cpuid(ByteView registers) {

@@ -8,6 +8,7 @@
 #include "guest/kernel/files/disk/disk_queue.h"
 #include "guest/kernel/net/ip/uplink.h"
 #include "guest/vm/init/protocol.h"
+#include "guest/vm/kernel_prices.h"
 #include "guest/vm/thread_prices.h"
 #include "guest/vm/vm_folder.h"
 
@@ -43,9 +44,12 @@ class Board {
   void deliver(Instant at, Instant limit, ByteView packet) { resume(SIMCLOCK_PACKET, at, limit, packet); }
   // An order for init: see init/protocol.h.
   void order(Instant at, Instant limit, int64_t order) { resume(SIMCLOCK_ORDER, at, limit, bytes_of(order)); }
-  void change_disk(const scenario::Disk& settings) { disk_queue_.change(settings); }
+  void change_disk(const scenario::Disk& settings);
   // Until this is called, programs compute for free.
-  void charge_for_computing(const scenario::Profile& profile) { prices_.emplace(profile); }
+  void charge_for_computing(const scenario::Profile& profile) {
+    prices_.emplace(profile);
+    kernel_prices_.emplace(profile);
+  }
   // From the next of those on, nothing but init runs.
   void hold_programs(bool holds) { holds_programs_ = holds; }
   void finish(Instant at) {
@@ -67,6 +71,9 @@ class Board {
   void serve();
   simclock_reply_kind disk_outcome() { return disk_queue_.fails() ? SIMCLOCK_IO_ERROR : SIMCLOCK_GO; }
   void send(ByteView packet);
+  uint64_t price_of(scenario::Price price, ByteView packet) {
+    return kernel_prices_ ? kernel_prices_->of_packet(price, packet) : 0;
+  }
   void answer_cpuid(ByteView registers);
 
   std::unique_ptr<KernelProcess> kernel_;
@@ -79,6 +86,9 @@ class Board {
   Listener& listener_;
   simclock_request latest_{};
   std::optional<ThreadPrices> prices_;
+  std::optional<KernelPrices> kernel_prices_;
+  Duration writeback_ = kForever;
+  Duration told_writeback_ = kForever;
   bool holds_programs_ = false;
 };
 

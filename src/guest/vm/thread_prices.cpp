@@ -2,6 +2,7 @@
 
 #include "guest/kernel/cpu/modelled_computing.h"
 #include "guest/machine/layout.h"
+#include "guest/machine/pricing/block_price.h"
 #include "guest/machine/pricing/dear_loops.h"
 
 namespace simclock::vm {
@@ -10,7 +11,7 @@ namespace {
 static_assert(SIMCLOCK_WORK_PER_CYCLE == machine::kWorkPerCycle && SIMCLOCK_NO_CORRECTION == machine::kNoCorrection);
 
 // A sampler passes over a slot's vDSO, where a VM has no code.
-constexpr machine::Slot kAnySlot(0);
+constexpr machine::Slot kAnySlot(guest::kSlotCount - 1);
 static_assert(kAnySlot.vdso().start >> SIMCLOCK_ADDRESS_BITS != 0);
 
 // Most timings of a loop find at once that there is none.
@@ -25,23 +26,15 @@ machine::Work budget_of(const machine::Sampler& sampler, machine::Work longest_b
   return sampler.observer() != nullptr ? wanted : std::max(wanted, std::min(kStretchOfShortBursts * wanted, usual));
 }
 
-machine::Work work_of(scenario::Picoseconds time, const scenario::Profile& profile) {
-  return time * machine::kWorkPerCycle / profile.cycle;
-}
-
 }  // namespace
 
 ThreadPrices::ThreadPrices(const scenario::Profile& profile)
-    : fixed_{.cycle = static_cast<uint64_t>(profile.cycle.count()),
-             .byte_copied = static_cast<uint64_t>(profile.byte_copied.count()),
-             .cold_byte_copied = static_cast<uint64_t>(profile.cold_byte_copied.count()),
-             .warm_copy_bytes = scenario::Profile::kWarmCopyBytes},
-      misses_(kernel::miss_prices(profile)),
-      longest_burst_(work_of(kernel::ModelledComputing::kLongestBurst, profile)) {}
+    : misses_(kernel::miss_prices(profile)),
+      longest_burst_(kernel::work_of(kernel::ModelledComputing::kLongestBurst, profile)) {}
 
 simclock_allowance ThreadPrices::allow(uint64_t thread, const simclock_spell& spell, const Translator& translator,
                                        Instant now) {
-  auto& [sampler, sightings] = threads_[thread];
+  auto& [sampler, sightings, strings] = threads_[thread];
   if (sampler.observer() != nullptr) {
     translator.show_sightings(sightings, spell.sightings, *sampler.observer());
   }
@@ -57,6 +50,24 @@ simclock_allowance ThreadPrices::allow(uint64_t thread, const simclock_spell& sp
   const bool observes = sampler.observer() != nullptr && sampler.observer()->wants_more();
   sightings = !observes ? 0 : sightings == 0 ? kFirstSightings : int64_t{SIMCLOCK_MAX_SIGHTINGS};
   return {.factor = sampler.factor(), .budget = budget_of(sampler, longest_burst_), .sightings = sightings};
+}
+
+machine::Work ThreadPrices::surcharge(uint64_t thread, const simclock_string& string) {
+  // A program's stray store may have changed the note.
+  const uint64_t bytes = std::min<uint64_t>(string.bytes, kStringPieceBytes);
+  const auto range = [&](bool is_used, uint64_t first) {
+    const uint64_t start = (string.is_backwards != 0 ? first - bytes : first) % (uint64_t{1} << SIMCLOCK_ADDRESS_BITS);
+    return machine::Range{start, start + (is_used ? bytes : 0)};
+  };
+  std::unique_ptr<machine::StringModel>& strings = threads_[thread].strings;
+  if (!strings) {
+    strings = std::make_unique<machine::StringModel>();
+  }
+  const machine::Work streaming = strings->price_of(range(string.reads != 0, string.source),
+                                                    range(string.writes != 0, string.destination), misses_);
+  return std::max(machine::price_of_copied_piece(bytes, string.elements_after, std::max<uint64_t>(string.width, 1)),
+                  streaming) -
+         machine::price_of_copied_string(bytes);
 }
 
 }  // namespace simclock::vm

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <memory>
 #include <unordered_map>
 
 #include "guest/machine/pricing/sampler.h"
+#include "guest/machine/pricing/string_model.h"
 #include "guest/vm/linux/board/wire.h"
 #include "guest/vm/translation/translator.h"
 #include "scenario/profile.h"
@@ -14,18 +16,19 @@ class ThreadPrices {
  public:
   explicit ThreadPrices(const scenario::Profile& profile);
 
-  [[nodiscard]] const simclock_prices& fixed() const { return fixed_; }
   // Answers SIMCLOCK_PRICE.
   simclock_allowance allow(uint64_t thread, const simclock_spell& spell, const Translator& translator, Instant now);
+  // Answers SIMCLOCK_STRING.
+  machine::Work surcharge(uint64_t thread, const simclock_string& string);
   void forget(uint64_t thread) { threads_.erase(thread); }
 
  private:
   struct Thread {
     machine::Sampler sampler;
     int64_t sightings = 0;  // Of its last allowance.
+    std::unique_ptr<machine::StringModel> strings;
   };
 
-  simclock_prices fixed_;
   machine::MissPrices misses_;
   machine::Work longest_burst_;
   std::unordered_map<uint64_t, Thread> threads_;

@@ -127,7 +127,7 @@ void supervise(const scenario::Guest& guest) {
     siginfo_t info{};
     signal = sigtimedwait(&awaited, &info, &timeout);
     // Root's programs may send init the same signal.
-    if (signal == SIMCLOCK_ORDER_SIGNAL && info.si_code == SI_TIMER) {
+    if (signal == SIMCLOCK_ORDER_SIGNAL && info.si_code == SI_KERNEL) {
       supervisor.obey(reinterpret_cast<int64_t>(info.si_ptr));
     }
   }

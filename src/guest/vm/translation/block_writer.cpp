@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "guest/machine/pricing/block_price.h"
 #include "guest/machine/telltales/telltale.h"
+#include "guest/machine/translation/meter.h"
 #include "guest/machine/translation/operands.h"
 #include "guest/machine/translation/served.h"
 
@@ -26,13 +27,12 @@ using x86::rax;
 using x86::rcx;
 using Kind = GuestInstruction::Kind;
 
-constexpr uint8_t kRax = 0, kRcx = 1;
+constexpr uint8_t kRax = 0, kRcx = 1, kRdx = 2, kRsi = 6;
 constexpr uint16_t kRaxKept = 1 << kRax, kBothKept = kRaxKept | 1 << kRcx;
 constexpr uint32_t kCodeStart = offsetof(simclock_translations, code);
 constexpr uint32_t kRoomForADispatcher = 256;
 constexpr size_t kJumpBytes = 5;
-constexpr uint64_t kPieceBytes = 256 << 10;  // Of a string that copies or fills.
-constexpr uint64_t kCachedStringBytes = 16 << 20;
+constexpr int kSearchPieceBits = 14;  // About 7 us.
 constexpr int kPageBits = std::countr_zero<unsigned>(SIMCLOCK_PAGE_BYTES);
 constexpr size_t kMostInstructionsAtOnce = kMostBlocksAtOnce * machine::BlockPrice::kLongest;
 constexpr size_t kMostBytesForAnInstruction = 512, kMostSitesForAnInstruction = 8;
@@ -45,6 +45,9 @@ x86::Mem variable(size_t offset, uint32_t size = 8) { return x86::ptr_rel(SIMCLO
 x86::Mem work_left() { return variable(offsetof(simclock_variables, work_left)); }
 x86::Mem next_sighting() { return variable(offsetof(simclock_variables, next_sighting)); }
 x86::Mem string_rest() { return variable(offsetof(simclock_variables, string_rest)); }
+x86::Mem long_string(size_t offset, uint32_t size = 8) {
+  return variable(offsetof(simclock_variables, long_string) + offset, size);
+}
 x86::Mem page_address() { return variable(offsetof(simclock_variables, page)); }
 x86::Mem kept(uint8_t number) { return variable(offsetof(simclock_variables, kept) + number * sizeof(uint64_t)); }
 
@@ -376,6 +379,9 @@ class Batch {
         a.mov(eax, kX87SseAndAvx);
         a.mov(x86::edx, 0);
         return;
+      case kXsave:
+      case kFxsave:
+        return add_saving(instruction, decoded, unearned);
       case kCpuid:
       case kForbidden:
         a.hlt();
@@ -387,9 +393,78 @@ class Batch {
       a.ud2();
     } else if (decoded.instruction.mnemonic == ZYDIS_MNEMONIC_IRETQ) {
       a.hlt();
+    } else if (decoded.instruction.meta.branch_type == ZYDIS_BRANCH_TYPE_FAR) {
+      a.trap(SIMCLOCK_SITE_FAR, instruction.address);
     } else {
       add_copy(instruction, unearned);
     }
+  }
+
+  // Puts the operand's address in rsi, and returns the memory there.
+  x86::Mem load_area(const GuestInstruction& instruction, const machine::Decoded& decoded) {
+    const ZydisDecodedOperandMem& operand = decoded.operands[0].mem;
+    const auto named = [](ZydisRegister name) { return x86::gpq(ZydisRegisterGetId(name)); };
+    if (instruction.is_rip_relative()) {
+      a.load_address(kRsi, instruction.target());
+    } else {
+      const auto distance = static_cast<int32_t>(operand.disp.value);
+      x86::Mem sum =
+          operand.base != ZYDIS_REGISTER_NONE ? x86::ptr(named(operand.base), distance) : x86::ptr_abs(distance);
+      if (operand.index != ZYDIS_REGISTER_NONE) {
+        sum.setIndex(named(operand.index), std::countr_zero(operand.scale));
+      }
+      a.lea(x86::rsi, sum);
+    }
+    if (decoded.instruction.address_width == 32) {
+      a.mov(x86::esi, x86::esi);
+    }
+    x86::Mem area = x86::ptr(x86::rsi);
+    if (operand.segment == ZYDIS_REGISTER_FS || operand.segment == ZYDIS_REGISTER_GS) {
+      area.setSegment(operand.segment == ZYDIS_REGISTER_FS ? x86::fs : x86::gs);
+    }
+    return area;
+  }
+
+  // The plain form stores all that it is asked for, on any CPU. What CPUs fill in as they like is then written over.
+  void add_saving(const GuestInstruction& instruction, const machine::Decoded& decoded, Work unearned) {
+    using State = machine::VectorState;
+    constexpr std::array<uint8_t, 4> kBorrowed = {kRax, kRcx, kRdx, kRsi};
+    const ZydisMnemonic mnemonic = decoded.instruction.mnemonic;
+    std::ranges::for_each(kBorrowed, [&](uint8_t number) { a.keep(number); });
+    const x86::Mem area = load_area(instruction, decoded);
+    const auto field = [&](size_t offset, uint32_t size) {
+      return area.cloneAdjusted(static_cast<int64_t>(offset)).cloneResized(size);
+    };
+    const auto if_saved = [&](uint64_t components, const auto& add_stores) {
+      const Label done = a.newLabel();
+      a.mov(ecx, components);
+      a.pext(ecx, eax, ecx);
+      a.short_().jecxz(ecx, done);
+      add_stores();
+      a.bind(done);
+    };
+    a.note(instruction.address, unearned, kBothKept | 1 << kRdx | 1 << kRsi);
+    a.mov(ecx, State::kX87 | State::kSse | State::kAvx);
+    if (machine::telltale_of(decoded.instruction) == machine::Telltale::kFxsave) {
+      a.fxsave64(area);
+      a.mov(eax, ecx);
+    } else {
+      a.pext(eax, eax, ecx);
+      a.mov(x86::edx, 0);
+      a.xsave64(area, x86::edx, eax);
+      a.mov(field(offsetof(State, components), 8), rax);
+    }
+    if (mnemonic == ZYDIS_MNEMONIC_XSAVEC || mnemonic == ZYDIS_MNEMONIC_XSAVEC64) {
+      a.mov(field(offsetof(State, header), 4), eax);
+      a.mov(field(offsetof(State, header) + 4, 4), INT32_MIN);
+    }
+    if_saved(State::kX87, [&] {
+      a.mov(field(offsetof(State, x87_opcode), 2), 0);
+      a.mov(field(offsetof(State, x87_instruction), 8), 0);
+      a.mov(field(offsetof(State, x87_operand), 8), 0);
+    });
+    if_saved(State::kSse | State::kAvx, [&] { a.mov(field(offsetof(State, mxcsr_mask), 4), State{}.mxcsr_mask); });
+    std::ranges::for_each(kBorrowed, [&](uint8_t number) { a.restore(number); });
   }
 
   void add_copy(const GuestInstruction& instruction, Work unearned) {
@@ -437,24 +512,38 @@ class Batch {
     a.bind(done);
   }
 
-  // The thread stops between pieces. Far from its end, a string goes past the caches.
-  void stop_after_piece(const GuestInstruction& instruction, Work unearned) {
-    const Label has_more = a.newLabel(), is_cached = a.newLabel(), done = a.newLabel();
-    a.mov(rcx, string_rest());
-    a.jump_unless_rcx_is_zero(has_more);
+  // With its bytes in rcx, which stay there. Only the worker knows which cache they are in.
+  void note_if_long(const GuestInstruction& instruction) {
+    constexpr uint8_t kStos = 0xaa, kLods = 0xac;
+    const uint8_t opcode = instruction.bytes().back() & ~1;
+    const Label is_long = a.newLabel(), done = a.newLabel();
+    a.mov(eax, machine::translation::Meter::kStreamedBits);
+    a.shrx(rax, rcx, rax);
+    a.xchg(rax, rcx);
+    a.jump_unless_rcx_is_zero(is_long);
     a.jmp(done);
-    a.bind(has_more);
-    a.mov(string_rest(), 0);
-    a.keep(kRax);
-    a.keep(kRcx);
-    a.mov(eax, std::countr_zero(kCachedStringBytes / instruction.copied_bytes));
-    a.shrx(rcx, rcx, rax);
-    a.short_().jecxz(rcx, is_cached);
-    a.mov(ecx, kPieceBytes * machine::kWorkPerStreamedByte - machine::price_of_copied_string(kPieceBytes));
-    pay_rcx();
-    a.bind(is_cached);
-    a.trap(SIMCLOCK_SITE_STOP, instruction.address, unearned, kBothKept);
+    a.bind(is_long);
+    a.mov(long_string(offsetof(simclock_string, bytes)), rax);
+    a.mov(long_string(offsetof(simclock_string, source)), x86::rsi);
+    a.mov(long_string(offsetof(simclock_string, destination)), x86::rdi);
+    a.mov(rcx, string_rest());
+    a.mov(long_string(offsetof(simclock_string, elements_after)), rcx);
+    a.mov(long_string(offsetof(simclock_string, width), 1), instruction.copied_bytes);
+    a.mov(long_string(offsetof(simclock_string, reads), 1), opcode != kStos ? 1 : 0);
+    a.mov(long_string(offsetof(simclock_string, writes), 1), opcode != kLods ? 1 : 0);
     a.bind(done);
+    a.mov(rcx, rax);
+  }
+
+  // The kernel adds the rest of the string to rcx, which is 0. So after the last piece the thread goes on with none.
+  void stop_after_piece(const GuestInstruction& instruction, Work unearned) {
+    const Label stop = trap_later(SIMCLOCK_SITE_STOP, instruction.address, unearned, 1 << kRcx);
+    a.keep(kRcx);
+    for (const x86::Mem& reason : {string_rest(), long_string(offsetof(simclock_string, bytes))}) {
+      a.mov(rcx, reason);
+      a.jump_unless_rcx_is_zero(stop);
+    }
+    a.restore(kRcx);
   }
 
   // A piece pays for its whole length first, since how far it has come at a fault is up to the host's CPU.
@@ -465,7 +554,7 @@ class Batch {
     a.keep(kRax);
     a.keep(kRcx);
     if (!instruction.pointer.narrow) {
-      cut_off_piece(std::countr_zero(kPieceBytes / instruction.copied_bytes));
+      cut_off_piece(std::countr_zero(kStringPieceBytes / instruction.copied_bytes));
     }
     a.mov(rcx, is_paid);
     a.mov(is_paid, 0);
@@ -474,6 +563,7 @@ class Batch {
     a.mov(ecx, ecx);
     a.mov(eax, std::countr_zero(instruction.copied_bytes));
     a.shlx(rcx, rcx, rax);
+    note_if_long(instruction);
     a.mov(eax, 1);
     a.shrx(rcx, rcx, rax);
     pay_rcx();
@@ -482,17 +572,26 @@ class Batch {
     a.restore(kRcx);
     a.note(instruction.address, unearned, 0, SIMCLOCK_SITE_STRING);
     a.embed(instruction.code.data(), instruction.size);
-    if (!instruction.pointer.narrow) {
-      stop_after_piece(instruction, unearned);
-    }
+    stop_after_piece(instruction, unearned);
   }
 
   void add_compared_string(const GuestInstruction& instruction, Work unearned) {
     constexpr auto kPrice = static_cast<uint64_t>(machine::price_of_compared_string(1));
-    static_assert(std::has_single_bit(kPrice));
+    static_assert(std::has_single_bit(kPrice) && kPrice == SIMCLOCK_WORK_PER_COMPARISON);
+    const bool seeks_equal =
+        (machine::Decoded::from(instruction.bytes()).value().instruction.attributes & ZYDIS_ATTRIB_HAS_REPNE) != 0;
     const x86::Mem length = variable(offsetof(simclock_variables, string_length));
+    const Label has_more = a.newLabel(), done = a.newLabel();
+    a.keep(kRax);
+    a.keep(kRcx);
+    if (!instruction.pointer.narrow) {
+      cut_off_piece(kSearchPieceBits);
+    }
+    a.restore(kRax);
+    a.restore(kRcx);
     a.mov(length, rcx);
-    add_copy(instruction, unearned);
+    a.note(instruction.address, unearned, 0, SIMCLOCK_SITE_SEARCH);
+    a.embed(instruction.code.data(), instruction.size);
     a.keep(kRax);
     a.keep(kRcx);
     a.mov(rax, length);
@@ -501,8 +600,17 @@ class Batch {
     a.mov(eax, std::countr_zero(kPrice));
     a.shlx(rcx, rcx, rax);
     pay_rcx();
+    a.mov(rcx, string_rest());
+    a.jump_unless_rcx_is_zero(has_more);
+    a.jmp(done);
+    a.bind(has_more);
+    a.j(seeks_equal ? x86::CondCode::kNE : x86::CondCode::kE,
+        trap_later(SIMCLOCK_SITE_STOP, instruction.address, unearned, kBothKept));
+    a.mov(string_rest(), 0);
+    a.bind(done);
+    a.mov(rax, kept(kRcx));
+    a.lea(rcx, x86::ptr(rax, rcx));
     a.restore(kRax);
-    a.restore(kRcx);
   }
 
   [[nodiscard]] std::optional<asmjit::Operand> translation_of(uint64_t offset) const {

@@ -7,6 +7,9 @@
 
 namespace simclock::vm {
 
+// A `rep` string that copies or fills runs in pieces of this size.
+inline constexpr uint64_t kStringPieceBytes = 256 << 10;
+
 using PageEntries = std::span<uint32_t, SIMCLOCK_PAGE_BYTES>;
 
 // Adds machine code, and the sites that explain it, to a VM's translations.

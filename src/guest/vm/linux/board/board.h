@@ -5,7 +5,6 @@
 #include <simclock_host.h>
 
 #include "translation.h"
-#include "wire.h"
 
 struct simclock_answer {
   struct simclock_reply reply;
@@ -16,7 +15,8 @@ struct simclock_answer {
 // What a thread has done between two stops.
 struct simclock_run {
   s64 work;
-  s64 string_work;  // Not part of `work`, since no factor applies to it.
+  s64 string_work;                            // Not part of `work`, since no factor applies to it.
+  const struct simclock_string* long_string;  // May be null.
   unsigned long place;
   u32 sightings;
   bool ends_in_call;
@@ -30,20 +30,28 @@ const struct simclock_answer* simclock_ask(enum simclock_request_kind kind, u64 
 void __noreturn simclock_exit(void);
 // The worker will be asked before the clock next moves.
 void simclock_end_grant(void);
-void simclock_nic_receive(u64 time, const void* packet, size_t size);
+void simclock_wait_for_orders(void);
+void simclock_take_overdue_interrupts(void);
+void simclock_set_writeback(u64 now, u64 delay);
+void simclock_nic_receive(const struct simclock_answer* packet);
 bool simclock_nic_is_full(void);
 
 // 0 if the instruction there cannot be fetched.
 unsigned long simclock_translation_of(unsigned long address, bool is_stale, bool is_observed);
-bool simclock_is_charged(void);  // The current task.
+bool simclock_is_charged(const struct task_struct* task);
+void simclock_owe_for_call(unsigned long number);
+// How long the core is still busy with work that was no thread's.
+u64 simclock_interrupts_ns_left(void);
 void simclock_charge_run(const struct simclock_run* run);
 // Asks for the current thread's first allowance, unless it has one.
 void simclock_begin_pricing(void);
+// The host's debug registers hold the current thread's between these two. False if it has none.
+bool simclock_arm_watchpoints(void);
+void simclock_disarm_watchpoints(void);
 
 long syscall(long number, ...);  // The host's C library.
 
 static struct simclock_translations* const simclock_translations = (void*)SIMCLOCK_TRANSLATIONS_AT;
-extern struct simclock_prices simclock_prices;
-extern unsigned long simclock_orders_given;
+extern unsigned long simclock_interventions;  // Orders and pauses so far.
 extern u64 simclock_system_calls;
 extern u64 simclock_computed_ns;

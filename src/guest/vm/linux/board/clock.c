@@ -18,18 +18,21 @@ static struct time_travel_event finish = {.fn = tell_init_to_finish};
 
 static DEFINE_KFIFO(orders, void*, SIMCLOCK_MAX_ORDERS);
 
-unsigned long simclock_orders_given;
+unsigned long simclock_interventions;
 
 // Only a timer's signal can be queued with no memory free. Init has taken each of these before its turn comes again.
 static void give_init_its_orders(struct time_travel_event* event) {
   static struct sigqueue signals[SIMCLOCK_MAX_ORDERS];
+  static unsigned long given;
   struct kernel_siginfo info = {.si_signo = SIMCLOCK_ORDER_SIGNAL, .si_code = SI_TIMER};
 
   while (kfifo_out(&orders, &info.si_ptr, 1) == 1) {
-    struct sigqueue* signal = &signals[simclock_orders_given++ % SIMCLOCK_MAX_ORDERS];
+    struct sigqueue* signal = &signals[given++ % SIMCLOCK_MAX_ORDERS];
 
+    ++simclock_interventions;
     *signal = (struct sigqueue){.list = LIST_HEAD_INIT(signal->list), .flags = SIGQUEUE_PREALLOC, .info = info};
     send_sigqueue(signal, task_tgid(init_pid_ns.child_reaper), PIDTYPE_TGID);
+    signal->info.si_code = SI_KERNEL;  // No program can forge that.
   }
 }
 
@@ -46,6 +49,16 @@ static struct time_travel_event release = {.fn = release_programs};
 void simclock_wait_for_orders(void) {
   if (!is_global_init(current)) {
     wait_event_killable(held_programs, !holds_programs);
+  }
+}
+
+static bool was_paused;
+
+// The clock stops for one thing at a time, though all that fell due in a pause has the same instant.
+void simclock_take_overdue_interrupts(void) {
+  while (was_paused) {
+    was_paused = false;
+    time_travel_ndelay(0);
   }
 }
 
@@ -73,12 +86,17 @@ u64 simclock_advance(u64 target) {
   answer = simclock_ask(SIMCLOCK_ADVANCE, target, NULL, 0);
   free_until = answer->reply.free_until;
   simclock_prices = answer->reply.prices;
+  simclock_set_writeback(answer->reply.time, answer->reply.writeback);
+  if (answer->reply.time > target) {
+    was_paused = true;
+    ++simclock_interventions;
+  }
   if (holds_programs && !answer->reply.holds_programs) {
     time_travel_add_event_rel(&release, answer->reply.time - time_travel_now());
   }
   holds_programs = answer->reply.holds_programs;
   if (answer->reply.kind == SIMCLOCK_PACKET) {
-    simclock_nic_receive(answer->reply.time, answer->payload, answer->size);
+    simclock_nic_receive(answer);
   } else if (answer->reply.kind == SIMCLOCK_ORDER) {
     kfifo_in(&orders, (void* const*)answer->payload, 1);
     time_travel_add_event_rel(&order, answer->reply.time - time_travel_now());

@@ -8,16 +8,18 @@
 #include "board.h"
 
 #define SYSTEM_CALL_STOP (SIGTRAP | 0x80)
+#define CODE_SEGMENT_OF_64_BITS 0x33
 #define SIGHTING_BYTES ((s64)sizeof(struct simclock_sighting))
 
 static const int register_places[] = {HOST_AX, HOST_CX, HOST_DX, HOST_BX, HOST_SP, HOST_BP, HOST_SI, HOST_DI};
 
-static bool is_counting;
+static bool is_counting, is_watching, is_stepping;
 static s64 granted_work;
 
-// A debugger's single step has to be the program's own instruction.
+// A debugger's single step has to be the program's own instruction, and so has one that meets its watchpoint.
 static bool should_count(struct uml_pt_regs* registers) {
-  return simclock_is_charged() && !test_thread_flag(TIF_SINGLESTEP) && !(UPT_EFLAGS(registers) & X86_EFLAGS_TF);
+  return simclock_is_charged(current) && !test_thread_flag(TIF_SINGLESTEP) &&
+         !(UPT_EFLAGS(registers) & X86_EFLAGS_TF) && !is_watching && UPT_CS(registers) == CODE_SEGMENT_OF_64_BITS;
 }
 
 static bool is_translated_code(unsigned long address) {
@@ -32,12 +34,17 @@ void simclock_enter_program(struct uml_pt_regs* registers) {
   const bool is_across_edge = address == thread->code_across_edge;
   unsigned long translation = 0;
 
-  thread->orders_seen = simclock_orders_given;
+  thread->interventions_seen = simclock_interventions;
+  is_watching = simclock_arm_watchpoints();
+  is_stepping = address == thread->far_branch && should_count(registers);
+  if (is_stepping) {
+    UPT_EFLAGS(registers) |= X86_EFLAGS_TF;
+  }
   if (should_count(registers) && (!is_across_edge || simclock_translation_of(PAGE_ALIGN(address), false, false))) {
     simclock_begin_pricing();
     translation = simclock_translation_of(address, address == thread->stale_code, thread->sightings_wanted != 0);
   }
-  thread->stale_code = thread->code_across_edge = 0;
+  thread->stale_code = thread->code_across_edge = thread->far_branch = 0;
   is_counting = translation != 0;
   if (!is_counting) {
     return;
@@ -90,8 +97,16 @@ int simclock_leave_program(struct uml_pt_regs* registers, int signal) {
   struct arch_thread* thread = &current->thread.arch;
   const unsigned long address = UPT_IP(registers);
   const struct simclock_site* site;
+  struct simclock_string string = variables->long_string;
   struct simclock_run run;
 
+  if (is_watching) {
+    simclock_disarm_watchpoints();
+  }
+  if (is_stepping) {
+    UPT_EFLAGS(registers) &= ~X86_EFLAGS_TF;
+    return signal == SIGTRAP ? 0 : signal;
+  }
   if (!is_counting) {
     return signal;
   }
@@ -100,13 +115,19 @@ int simclock_leave_program(struct uml_pt_regs* registers, int signal) {
                               .sightings = variables->next_sighting / SIGHTING_BYTES + thread->sightings_wanted,
                               .ends_in_call = signal == SYSTEM_CALL_STOP,
                               .is_budget_spent = variables->work_left < 0};
-  // A far branch leaves the translations until the next stop.
+  if (string.bytes != 0) {
+    string.is_backwards = (UPT_EFLAGS(registers) & X86_EFLAGS_DF) != 0;
+    run.long_string = &string;
+  }
   if (is_translated_code(address)) {
     site = site_of(address - 1);
     if (signal == SIGTRAP && site->kind >= SIMCLOCK_SITE_STOP) {
       signal = 0;
     } else {
       site = site_of(address);
+    }
+    if (site->kind == SIMCLOCK_SITE_SEARCH) {
+      run.string_work += (u32)(variables->string_length - UPT_CX(registers)) * (s64)SIMCLOCK_WORK_PER_COMPARISON;
     }
     recover_registers(registers, site);
     run.work -= site->unearned_work;
@@ -120,6 +141,9 @@ int simclock_leave_program(struct uml_pt_regs* registers, int signal) {
     }
     if (site->kind == SIMCLOCK_SITE_EDGE) {
       thread->code_across_edge = UPT_IP(registers);
+    }
+    if (site->kind == SIMCLOCK_SITE_FAR) {
+      thread->far_branch = UPT_IP(registers);
     }
     if (site->kind == SIMCLOCK_SITE_STRING || variables->is_string_paid) {
       thread->paid_string = UPT_IP(registers);

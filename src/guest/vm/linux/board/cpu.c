@@ -2,6 +2,7 @@
 // What programs can learn from the CPU: what calls cost, the time stamp counter, its model, and random numbers.
 #include <asm/prctl.h>
 #include <asm/processor-flags.h>
+#include <asm/sigcontext.h>
 #include <asm/unistd.h>
 #include <linux/jiffies.h>
 #include <linux/mm_types.h>
@@ -17,7 +18,7 @@
 
 #include "board.h"
 
-#define SYSTEM_CALL_NS 500
+#define FLAT_CALL_NS 500
 #define TIME_STAMP_NS 25
 #define LONG_LOOP_TURNS 100000
 #define VSYSCALL_PAGE 0xffffffffff600000
@@ -43,16 +44,20 @@ void simclock_random(void* to, size_t size) {
   }
 }
 
-// A thread runs ahead to its call and then pays for the way there, so a signal event may have come in between.
+// A thread runs ahead to its call and then pays for the way there, so an event or a pause may have come in between.
 bool simclock_begin_system_call(void) {
-  bool has_missed_order;
+  bool has_missed_one;
 
   ++simclock_system_calls;
-  time_travel_ndelay(SYSTEM_CALL_NS);
-  simclock_wait_for_orders();
-  has_missed_order = current->thread.arch.orders_seen != simclock_orders_given;
-  current->thread.arch.orders_seen = simclock_orders_given;
-  return !fatal_signal_pending(current) && !(has_missed_order && task_sigpending(current));
+  if (simclock_is_charged(current)) {
+    simclock_owe_for_call(UPT_SYSCALL_NR(&current->thread.regs.regs));
+  } else {
+    time_travel_ndelay(FLAT_CALL_NS);
+  }
+  simclock_settle();
+  has_missed_one = current->thread.arch.interventions_seen != simclock_interventions;
+  current->thread.arch.interventions_seen = simclock_interventions;
+  return !fatal_signal_pending(current) && !(has_missed_one && task_sigpending(current));
 }
 
 // The kernel may loop until another task has run, such as one that was killed for its memory. Only a tick lets it.
@@ -170,6 +175,19 @@ bool simclock_emulate_instruction(struct uml_pt_regs* registers) {
     return return_from_interrupt(registers);
   }
   return true;
+}
+
+// The host marks registers that hold their first values as it likes, and adds its own mask, sizes and keys.
+void simclock_hide_host_in_vector_state(struct uml_pt_regs* registers) {
+  enum { X87_SSE_AND_AVX = 0x07, AVX_512 = 0xe0, MXCSR_MASK = 0xffff };
+  struct _xstate* state = (struct _xstate*)registers->fp;
+
+  state->fpstate.mxcsr_mask = MXCSR_MASK;
+  memset(state->fpstate.reserved3, 0, sizeof(state->fpstate.reserved3));
+  state->xstate_hdr.xfeatures = X87_SSE_AND_AVX | (state->xstate_hdr.xfeatures & AVX_512);
+  if (state->xstate_hdr.xfeatures == X87_SSE_AND_AVX) {
+    memset(state + 1, 0, sizeof(registers->fp) - sizeof(*state));
+  }
 }
 
 // The host gives only the signal and its code. Which of two traps raised a SIGFPE is a guess.

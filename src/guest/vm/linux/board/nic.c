@@ -18,18 +18,20 @@ static struct time_travel_event arrival = {.fn = on_arrival};
 static struct time_travel_event room = {.fn = on_room};
 
 // A packet for which no memory was free. The worker keeps those behind it.
-static u8 held[SIMCLOCK_MAX_PAYLOAD];
-static size_t held_size;
+static struct simclock_answer held;
 
-bool simclock_nic_is_full(void) { return held_size != 0; }
+bool simclock_nic_is_full(void) { return held.size != 0; }
 
-static bool queue_arrival(const void* packet, size_t size, gfp_t how) {
-  struct sk_buff* buffer = __netdev_alloc_skb(device, size, how | __GFP_NOWARN);
+static u64* price_of(struct sk_buff* buffer) { return (u64*)buffer->cb; }
+
+static bool queue_arrival(const struct simclock_answer* packet, gfp_t how) {
+  struct sk_buff* buffer = __netdev_alloc_skb(device, packet->size, how | __GFP_NOWARN);
 
   if (!buffer) {
     return false;
   }
-  skb_put_data(buffer, packet, size);
+  skb_put_data(buffer, packet->payload, packet->size);
+  *price_of(buffer) = packet->reply.price;
   skb_reset_mac_header(buffer);
   buffer->protocol = htons(ETH_P_IP);
   skb_queue_tail(&arrivals, buffer);
@@ -37,8 +39,8 @@ static bool queue_arrival(const void* packet, size_t size, gfp_t how) {
 }
 
 static void find_memory(struct work_struct* work) {
-  queue_arrival(held, held_size, GFP_KERNEL | __GFP_NOFAIL);
-  held_size = 0;
+  queue_arrival(&held, GFP_KERNEL | __GFP_NOFAIL);
+  held.size = 0;
   simclock_end_grant();
   time_travel_add_event_rel(&arrival, 0);
 }
@@ -49,12 +51,11 @@ static void on_shortage(struct time_travel_event* event) { queue_work(system_hig
 
 static struct time_travel_event shortage = {.fn = on_shortage};
 
-void simclock_nic_receive(u64 time, const void* packet, size_t size) {
-  if (!queue_arrival(packet, size, GFP_ATOMIC)) {
-    memcpy(held, packet, size);
-    held_size = size;
+void simclock_nic_receive(const struct simclock_answer* packet) {
+  if (!queue_arrival(packet, GFP_ATOMIC)) {
+    held = *packet;
   }
-  time_travel_add_event_rel(simclock_nic_is_full() ? &shortage : &arrival, time - time_travel_now());
+  time_travel_add_event_rel(simclock_nic_is_full() ? &shortage : &arrival, packet->reply.time - time_travel_now());
 }
 
 static int poll_arrivals(struct napi_struct* napi, int budget) {
@@ -64,6 +65,7 @@ static int poll_arrivals(struct napi_struct* napi, int budget) {
   for (; done < budget && (buffer = skb_dequeue(&arrivals)); ++done) {
     device->stats.rx_packets++;
     device->stats.rx_bytes += buffer->len;
+    simclock_owe(*price_of(buffer));
     netif_receive_skb(buffer);
   }
   if (done < budget) {
@@ -74,8 +76,10 @@ static int poll_arrivals(struct napi_struct* napi, int budget) {
 
 static netdev_tx_t transmit(struct sk_buff* buffer, struct net_device* unused) {
   const u64 now = time_travel_now();
-  const u64 room_at = simclock_ask(SIMCLOCK_SEND, now, buffer->data, buffer->len)->reply.time;
+  const struct simclock_reply* reply = &simclock_ask(SIMCLOCK_SEND, now, buffer->data, buffer->len)->reply;
+  const u64 room_at = reply->time;
 
+  simclock_owe(reply->price);
   if (room_at > now) {
     netif_stop_queue(device);
     time_travel_add_event_rel(&room, room_at - now);

@@ -6,46 +6,44 @@
 
 #include "board.h"
 
-#define PAGE_FAULT_NS 500
 #define PARTS_IN_A_PICOSECOND ((u64)SIMCLOCK_WORK_PER_CYCLE * SIMCLOCK_NO_CORRECTION)
 #define PARTS_IN_A_NANOSECOND (1000 * PARTS_IN_A_PICOSECOND)
 
 struct simclock_prices simclock_prices;
 
 // Init is no part of the experiment.
-bool simclock_is_charged(void) { return simclock_prices.cycle != 0 && !is_global_init(current); }
+bool simclock_is_charged(const struct task_struct* task) {
+  return simclock_prices.cycle != 0 && !is_global_init((struct task_struct*)task) && !(task->flags & PF_KTHREAD);
+}
 
-// Interrupts come at their own instants, and a task that they wake takes the CPU at once.
-static void charge(u64 parts, bool is_user) {
-  struct arch_thread* thread = &current->thread.arch;
-  u64 ns;
+// Interrupts come at their own instants and their work goes first. A task that they wake takes the CPU at once.
+// Returns whether there was anything to pay.
+static bool pay(unsigned long* debt, u64 parts_in_a_nanosecond, bool is_user) {
+  bool has_paid = false;
 
-  thread->unpaid_time += parts;
-  ns = thread->unpaid_time / PARTS_IN_A_NANOSECOND;
-  thread->unpaid_time %= PARTS_IN_A_NANOSECOND;
-  while (ns > 0 && !fatal_signal_pending(current)) {
-    ns -= time_travel_compute(ns, is_user);
+  while (simclock_is_charged(current) && !fatal_signal_pending(current)) {
+    if (simclock_interrupts_ns_left() > 0) {
+      time_travel_compute(simclock_interrupts_ns_left(), false);
+    } else if (*debt >= parts_in_a_nanosecond) {
+      const u64 ns = time_travel_compute(*debt / parts_in_a_nanosecond, is_user);
+
+      *debt -= ns * parts_in_a_nanosecond;
+    } else {
+      break;
+    }
+    has_paid = true;
     if (need_resched()) {
       schedule();
     }
   }
+  return has_paid;
 }
 
-void simclock_charge_page_fault(void) {
-  if (simclock_prices.cycle != 0) {
-    time_travel_ndelay(PAGE_FAULT_NS);
-  }
-}
-
-void simclock_charge_copies(void) {
-  const u64 bytes = current->thread.arch.copied_bytes;
-  const u64 warm = min(bytes, simclock_prices.warm_copy_bytes);
-  const u64 picoseconds = warm * simclock_prices.byte_copied + (bytes - warm) * simclock_prices.cold_byte_copied;
-
-  current->thread.arch.copied_bytes = 0;
-  if (simclock_is_charged()) {
-    charge(picoseconds * PARTS_IN_A_PICOSECOND, false);
-  }
+void simclock_settle(void) {
+  do {
+    simclock_take_overdue_interrupts();
+    simclock_wait_for_orders();
+  } while (pay(&current->thread.arch.unpaid_kernel_time, PSEC_PER_NSEC, false));
 }
 
 static void ask_for_allowance(const struct simclock_run* last) {
@@ -77,9 +75,14 @@ void arch_release_task_struct(struct task_struct* task) {
   }
 }
 
+static s64 surcharge_for(const struct simclock_string* string) {
+  return simclock_ask(SIMCLOCK_STRING, (u64)current, string, sizeof(*string))->reply.time;
+}
+
 void simclock_charge_run(const struct simclock_run* run) {
   struct arch_thread* thread = &current->thread.arch;
-  const s64 corrected = max(run->work * thread->factor + run->string_work * SIMCLOCK_NO_CORRECTION, 0LL);
+  const s64 string_work = run->string_work + (run->long_string ? surcharge_for(run->long_string) : 0);
+  const s64 corrected = max(run->work * thread->factor + string_work * SIMCLOCK_NO_CORRECTION, 0LL);
   // The thread stops short of its budget by part of a block, which is too little for a turn of its own.
   const s64 spent = max_t(s64, corrected / thread->factor, run->is_budget_spent ? thread->budget : 0);
 
@@ -94,5 +97,6 @@ void simclock_charge_run(const struct simclock_run* run) {
   if (run->is_budget_spent || run->sightings != 0) {
     ask_for_allowance(run);
   }
-  charge(corrected * simclock_prices.cycle, true);
+  thread->unpaid_time += corrected * simclock_prices.cycle;
+  pay(&thread->unpaid_time, PARTS_IN_A_NANOSECOND, true);
 }

@@ -16,13 +16,38 @@ struct stream {
   struct task_struct* line_writer;  // Who left the last line without a newline.
 };
 
-static bool has_died_of_signal(const struct task_struct* task) {
-  return (task->signal->flags & SIGNAL_GROUP_EXIT) && (task->signal->group_exit_code & 0x7f);
+// Most fatal signals end a process as they are sent. One that dumps core waits until a thread has run.
+static bool has_core_signal_waiting(struct task_struct* thread) {
+  sigset_t waiting;
+
+  sigorsets(&waiting, &thread->pending.signal, &thread->signal->shared_pending.signal);
+  sigandnsets(&waiting, &waiting, &thread->blocked);
+  for (int signal = 1; signal < SIGRTMIN; ++signal) {
+    if (sigismember(&waiting, signal) && sig_kernel_coredump(signal) && sig_fatal(thread, signal)) {
+      return !thread->ptrace && !(thread->flags & PF_EXITING);
+    }
+  }
+  return false;
+}
+
+static bool is_doomed_by_signal(struct signal_struct* process) {
+  struct task_struct* thread;
+
+  if (process->flags & SIGNAL_GROUP_EXIT) {
+    return process->group_exit_code & 0x7f;
+  }
+  guard(rcu)();
+  __for_each_thread(process, thread) {
+    if (has_core_signal_waiting(thread)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // A message with no text keeps another process's output from being read as the rest of a dead one's line.
 static void break_off_line(struct stream* stream) {
-  if (stream->line_writer && has_died_of_signal(stream->line_writer)) {
+  if (stream->line_writer && is_doomed_by_signal(stream->line_writer->signal)) {
     simclock_tell(stream->kind, time_travel_now(), "", 0);
     put_task_struct(stream->line_writer);
     stream->line_writer = NULL;

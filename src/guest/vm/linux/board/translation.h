@@ -11,7 +11,7 @@
 enum {
   SIMCLOCK_PAGE_BYTES = 4096,
   SIMCLOCK_LONGEST_INSTRUCTION = 15,
-  SIMCLOCK_ADDRESS_BITS = 39,  // Of a program's addresses.
+  SIMCLOCK_ADDRESS_BITS = 46,  // Of a program's addresses.
   SIMCLOCK_MAX_CODE_PAGES = 1 << 13,
   SIMCLOCK_MAX_SITES = 1 << 22,
   SIMCLOCK_MAX_CODE_BYTES = 96 << 20,
@@ -19,7 +19,20 @@ enum {
   SIMCLOCK_LONGEST_BLOCK = 64,
   SIMCLOCK_WRITABLE_BYTES = 21 * SIMCLOCK_PAGE_BYTES,
   SIMCLOCK_WORK_PER_CYCLE = 8,
-  SIMCLOCK_NO_CORRECTION = 1024,  // As a factor.
+  SIMCLOCK_WORK_PER_COMPARISON = 16,  // In a `rep` string.
+  SIMCLOCK_NO_CORRECTION = 1024,      // As a factor.
+};
+
+// A piece of a `rep` string that copies or fills, as it began.
+struct simclock_string {
+  __u64 source;
+  __u64 destination;
+  __u64 bytes;
+  __u64 elements_after;
+  __u8 width;
+  __u8 reads;
+  __u8 writes;
+  __u8 is_backwards;
 };
 
 // The running thread's.
@@ -36,7 +49,8 @@ struct simclock_variables {
   __u64 may_cross_edge;  // The next page may be run, although the directory may not say so.
   __u64 chance;          // What `rdrand` gives. The thread stops after each.
   __u64 zero;
-  __u64 kept[16];  // Registers that a translation has borrowed, by the CPU's numbers.
+  struct simclock_string long_string;  // If it has any bytes, the thread stops after it.
+  __u64 kept[16];                      // Registers that a translation has borrowed, by the CPU's numbers.
 };
 
 // Each page has a second, observed translation, which notes one of these before each instruction.
@@ -50,10 +64,12 @@ struct simclock_sighting {
 enum simclock_site_kind {
   SIMCLOCK_SITE_PROGRAM,  // What stops here is the program's own instruction.
   SIMCLOCK_SITE_STRING,   // The same, and it has been paid for.
+  SIMCLOCK_SITE_SEARCH,  // The same: a string that compares, and pays afterwards for what rcx lacks of `string_length`.
   // Each of the rest is a breakpoint that leads into the kernel.
   SIMCLOCK_SITE_STOP,
   SIMCLOCK_SITE_STALE,  // The program has changed this code.
   SIMCLOCK_SITE_EDGE,   // The instruction reaches into a page that is not in the directory.
+  SIMCLOCK_SITE_FAR,    // The instruction is a far branch, which has to run in place.
   SIMCLOCK_SITE_MISS,   // `target` has no translation that this process knows of.
 };
 

@@ -27,6 +27,11 @@ enum simclock_request_kind {
   SIMCLOCK_TRANSLATE,
   SIMCLOCK_PRICE,         // For the thread that `time` stands for: a simclock_spell, answered by a simclock_allowance.
   SIMCLOCK_THREAD_ENDED,  // That thread has. There is no reply.
+  SIMCLOCK_STRING,        // It ran this simclock_string. The reply's `time` is the work beyond that of cached bytes.
+
+  // These are answered by a `price`.
+  SIMCLOCK_CALL,    // `time` is a system call's number.
+  SIMCLOCK_LOOPED,  // A packet of `time` bytes on the loopback. The payload is one byte, its protocol.
 
   // For these the payload is a path. The reply's `time` is a negated errno if it failed.
   SIMCLOCK_FILE_STATUS,  // The reply's payload is a simclock_file_status.
@@ -80,6 +85,9 @@ struct simclock_prices {
   __u64 byte_copied;
   __u64 cold_byte_copied;
   __u64 warm_copy_bytes;  // A call's further bytes are cold.
+  __u64 polled_file, wake_up, context_switch, core_wake, cache_refill, local_message, connection, file_page;
+  __u64 page_touched, page_freed, page_forked, signal, thread, fork, exec, exit;
+  __u64 longest_flood, flood_for_a_gap;  // As in a process guest's scheduler. The second is a ratio.
 };
 
 struct simclock_reply {
@@ -87,5 +95,7 @@ struct simclock_reply {
   __u64 time;                     // Where the clock now stands. It is later than was asked only after a pause.
   __u64 free_until;               // The clock may move to any earlier instant without asking.
   __u64 holds_programs;           // Init has orders to obey first.
+  __u64 writeback;                // Everything is synced this long after the oldest unsynced write. 0 for never.
+  __u64 price;                    // In picoseconds, also of a packet that leaves or arrives.
   struct simclock_prices prices;  // From now on.
 };

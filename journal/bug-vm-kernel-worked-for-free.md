@@ -1,0 +1,28 @@
+# A VM's kernel worked for free
+
+**Showed as:** datagrams on the loopback were three times as quick as in a process guest. Every call cost 500 ns and its copies, be it `getppid` or `fork`, and packets
+and switches cost nothing.
+
+**Found by:** the tests of [a VM's misses and copies](bug-vm-misses-and-copies-were-free.md), which had it as an expected failure.
+
+**Cause:** only the worker had the prices, and nothing in the kernel noted its work.
+
+**Fix:** the worker prices calls and packets with the code that process guests use, and hands the kernel the rest of the profile. One line in Linux notes each other kind of work.
+A thread pays its own debt before it goes on, and can lose the core meanwhile. The work of interrupts keeps the core from all programs, and is rationed in a flood
+as a process guest's is. `cpu: free` keeps its flat 500 ns.
+
+| Microseconds for each | VM | Process guest |
+| --- | --- | --- |
+| `getppid` | 0.159 | 0.158 |
+| A byte to another process and back, by pipes | 14.7 | 14.7 |
+| A TCP connection on the loopback | 34.5 | 36.0 |
+| A signal to a handler | 2.67 | 2.39 |
+| `fork`, exit and `wait` | 226 | 207 |
+| A datagram from another guest and its answer | 53.0 | 52.9 |
+
+**Tests:** `test_a_vm_pays_for_its_packets` and `test_vm_kernel_work.py`.
+
+**Failed tries:** none. Charging each packet as it is handled was not tried, since time cannot pass inside an interrupt. So what the kernel answers by itself leaves at once.
+
+**Cost:** the timings and digest of every VM without `cpu: free` change. A loop on the clock makes three times as many calls, and takes that much more real time.
+Waking from a sleep now takes 9.6 µs, which `test_the_cpu_tells_only_simulated_time` has to allow for.
