@@ -16,8 +16,10 @@ went on.
 **Failed tries and cost.** None was tried. A guest whose processes nearly fill its `memory` can now be killed for its buffers.
 The arena [has since learnt](bug-arena-kept-freed-blocks-for-one-size.md) to reuse a freed block for another size.
 
-**Open.** Linux with 16 GiB would hold more than 6. A larger arena would move every guest's addresses, which was not tried.
-`test_sockets_may_hold_most_of_a_large_memory` is expected to fail, and is run only with `--runxfail`.
+**The limit of 6 GiB** killed a process that Linux, with 16 GiB, would have left alone. The arena cannot grow: a search of the addresses around
+the slots found gaps of just 8 GiB that are no power of two from a program's. So past 1 GiB, the bytes of further pages and messages go to a scratch file,
+which checkpoints save like any other. Only their records still count towards the 6 GiB. The tests are `test_sockets_may_hold_most_of_a_large_memory`,
+whose zeros take no room in that file, and `test_what_the_arena_has_no_room_for_comes_back_whole_after_a_crash`. 7 GiB of other bytes came back whole, by hand.
 
 **Tries at breaking.** 2,000 rounds of pipes, FIFOs, splices and sockets that hold themselves left no charge and none of the user's room
 for pipes behind, and nor did a `kill` with 40 MB queued. `MemAvailable` fell by 41.0 MB for those, and by 41.8 in a VM.

@@ -140,7 +140,6 @@ def test_no_low_water_mark_waits_for_a_delayed_acknowledgement(simclock):
     assert float(run_script(simclock, STALLED + script, memory="128MiB", cpu="free").stdout("box")) < 0.04
 
 
-@pytest.mark.xfail(run=False, reason="a guest's kernel has room for 6 GiB; to show it takes as much of the host's")
 def test_sockets_may_hold_most_of_a_large_memory(simclock):
     script = """
 import resource
@@ -149,3 +148,26 @@ held = [end for _ in range(18_000) for end in socket.socketpair()]
 print(sum(end.send(bytes(1 << 18), socket.MSG_DONTWAIT) for end in held) > 6 << 30)
 """
     assert run_script(simclock, script, memory="16GiB", cpu="free", user="root").stdout("box") == "True\n"
+
+
+def test_what_the_arena_has_no_room_for_comes_back_whole_after_a_crash(simclock):
+    script = """
+import random, resource
+resource.setrlimit(resource.RLIMIT_NOFILE, (40_000, 40_000))
+ballast = [end for _ in range(2_500) for end in socket.socketpair()]
+assert sum(end.send(bytes(1 << 18), socket.MSG_DONTWAIT) for end in ballast) > 1 << 30
+pairs = [socket.socketpair(type=kind) for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM)]
+channels = [os.pipe(), *([end.fileno() for end in pair] for pair in pairs)]
+for _ in range(20):
+    pieces = [random.randbytes(random.choice([1, 7, 300, 4096, 5000])) for _ in range(7)]
+    for _, writer in channels:
+        assert [os.write(writer, piece) for piece in pieces] == list(map(len, pieces))
+    time.sleep(1)
+    for reader, _ in channels:
+        assert b"".join(os.read(reader, len(piece)) for piece in pieces[:-1]) == b"".join(pieces[:-1])
+        assert os.read(reader, 9999) == pieces[-1]
+print(True)
+"""
+    guest = {"run": ["/usr/bin/python3", "-uc", PRELUDE + script], "cpu": "free", "user": "root"}
+    scenario = {"duration": "600s", "guests": {"box": guest}}
+    assert simclock.check_crash_changes_nothing(scenario, simclock.start(scenario)).stdout("box") == "True\n"

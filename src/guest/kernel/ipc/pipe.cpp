@@ -61,15 +61,15 @@ Result<size_t> Pipe::read(UserBuffer& to) {
 Bytes Pipe::peek(size_t limit) const {
   Bytes bytes;
   for (auto page = pages_.begin(); page != pages_.end() && bytes.size() < limit; ++page) {
-    append(bytes, page->unread().first(std::min(page->unread().size(), limit - bytes.size())));
+    append(bytes, page->unread().first(std::min(page->unread_size(), limit - bytes.size())));
   }
   return bytes;
 }
 
 void Pipe::discard(size_t count) {
   const bool was_full = full();
-  while (count > 0 && count >= pages_.front().unread().size()) {
-    count -= pages_.front().unread().size();
+  while (count > 0 && count >= pages_.front().unread_size()) {
+    count -= pages_.front().unread_size();
     pages_.pop_front();
   }
   if (count > 0) {
@@ -91,15 +91,13 @@ Result<size_t> Pipe::write(UserBuffer& from, bool as_packets) {
   size_t total = TRY(top_up_last_page(from));
   Errno failure{EAGAIN};
   while (from.remaining() > 0 && !full()) {
-    Page page{.bytes = Bytes(std::min(from.remaining(), kPageBytes)),
-              .is_packet = as_packets,
-              .charge = {*memory_, kPageBytes}};
-    if (const Status copied = from.copy_in(page.bytes); !copied) {
+    Bytes bytes(std::min(from.remaining(), kPageBytes));
+    if (const Status copied = from.copy_in(bytes); !copied) {
       failure = copied.error();
       break;
     }
-    total += page.bytes.size();
-    pages_.push_back(std::move(page));
+    total += bytes.size();
+    pages_.push_back({.bytes = {*memory_, std::move(bytes), kPageBytes}, .is_packet = as_packets});
   }
   if (total == 0) {
     return failure;
@@ -112,23 +110,22 @@ Result<size_t> Pipe::write(UserBuffer& from, bool as_packets) {
 // The part of a write beyond whole pages joins the last page if all of it fits, so small writes stay atomic.
 Result<size_t> Pipe::top_up_last_page(UserBuffer& from) {
   const size_t count = from.remaining() % kPageBytes;
-  if (empty() || pages_.back().is_packet || pages_.back().bytes.size() + count > kPageBytes) {
+  if (count == 0 || empty() || pages_.back().is_packet || pages_.back().bytes.size() + count > kPageBytes) {
     return size_t{0};
   }
-  Bytes& bytes = pages_.back().bytes;
+  Bytes bytes = pages_.back().bytes.take();
   bytes.reserve(std::bit_ceil(bytes.size() + count));  // Left alone, it could outgrow the page that it is charged.
   bytes.resize(bytes.size() + count);
-  if (const Status copied = from.copy_in(MutableByteView(bytes).last(count)); !copied) {
-    bytes.resize(bytes.size() - count);
-    return copied.error();
-  }
-  return count;
+  const Status copied = from.copy_in(MutableByteView(bytes).last(count));
+  bytes.resize(bytes.size() - (copied ? 0 : count));
+  pages_.back().bytes = {*memory_, std::move(bytes), kPageBytes};
+  return copied ? Result<size_t>(count) : copied.error();
 }
 
 size_t Pipe::unread_bytes() const {
   size_t total = 0;
   for (const Page& page : pages_) {
-    total += page.unread().size();
+    total += page.unread_size();
   }
   return total;
 }

@@ -10,7 +10,7 @@
 
 #include "base/bytes.h"
 #include "guest/kernel/files/file.h"
-#include "guest/kernel/memory/buffer_memory.h"
+#include "guest/kernel/memory/held_bytes.h"
 
 namespace simclock::kernel {
 
@@ -44,12 +44,12 @@ class Pipe {
   friend class PipeEnd;
 
   struct Page {
-    Bytes bytes;
+    HeldBytes bytes;
     size_t consumed = 0;
     bool is_packet = false;  // Written under O_DIRECT: one read takes it, and no more.
-    BufferMemory::Charge charge;
 
-    [[nodiscard]] ByteView unread() const { return ByteView(bytes).subspan(consumed); }
+    [[nodiscard]] ByteView unread() const { return bytes.view().subspan(consumed); }
+    [[nodiscard]] size_t unread_size() const { return bytes.size() - consumed; }
   };
 
   // When the first end opens, and when the last one closes.

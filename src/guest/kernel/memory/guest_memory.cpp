@@ -16,7 +16,8 @@ namespace {
 
 using machine::TouchedPages;
 
-// Buffers lie in the kernel's arena, whatever the guest's memory, and the allocator adds up to an eighth.
+// The records of buffers lie in the kernel's arena, whatever the guest's memory, and the allocator adds up to an
+// eighth.
 constexpr uint64_t kMostBufferBytes = 6 * machine::kGiB;
 static_assert(kMostBufferBytes + kMostBufferBytes / 4 < machine::kArenaBytes);
 
@@ -60,15 +61,19 @@ uint64_t lasting_buffer_bytes(Kernel& kernel) {
   return std::ranges::any_of(kernel.processes().all(), is_leaving) ? 0 : kernel.buffers().bytes();
 }
 
+// With no `memory`, they may have all that programs are told of.
+bool has_too_many_buffers(Kernel& kernel) {
+  return kernel.buffers().bytes_in_arena() > kMostBufferBytes || kernel.buffers().bytes() > total_memory(kernel);
+}
+
 // Empty if there is none.
 std::string describe_shortage(Kernel& kernel, const std::vector<Process*>& holders) {
   const uint64_t buffers = lasting_buffer_bytes(kernel);
   if (has_memory_limit(kernel) && hold_more_than(holders, limit_of(kernel) - std::min(buffers, limit_of(kernel)))) {
     return "it ran out of memory (`memory` is " + std::to_string(limit_of(kernel) / machine::kMiB) + " MiB)";
   }
-  if (buffers > kMostBufferBytes) {
-    return "its pipes and Unix sockets held more than the " + std::to_string(kMostBufferBytes / machine::kGiB) +
-           " GiB that a process guest has room for";
+  if (buffers > 0 && has_too_many_buffers(kernel)) {
+    return "its pipes and Unix sockets held more than a process guest has room for";
   }
   return {};
 }
@@ -86,7 +91,7 @@ uint64_t used_memory(Kernel& kernel) {
 }
 
 void enforce_memory_limit(Kernel& kernel) {
-  while (has_memory_limit(kernel) || kernel.buffers().bytes() > kMostBufferBytes) {
+  while (has_memory_limit(kernel) || has_too_many_buffers(kernel)) {
     const std::vector<Process*> holders = holders_of_memory(kernel);
     const std::string shortage = describe_shortage(kernel, holders);
     if (shortage.empty() || holders.empty()) {

@@ -148,13 +148,13 @@ Result<UnixSocket::Message> UnixSocket::compose(Thread& thread, UserBuffer& buff
   // The sender is noted only if someone has asked by now, or has had no chance to.
   const bool is_signed =
       options_.has(option::kPassCredentials) || receiver.options_.has(option::kPassCredentials) || receiver.unaccepted_;
-  Message message{.bytes = Bytes(size),
+  Bytes bytes(size);
+  TRY(buffer.copy_in(bytes));
+  Message message{.bytes = {kernel_.buffers(), std::move(bytes), buffer_cost(size)},
                   .sender = is_signed ? ucred{process.pid, process.credentials.uid, process.credentials.gid}
                                       : ucred{0, kNobody, kNobody},
                   .sender_name = name_,
-                  .realtime = kernel_.realtime(),
-                  .charge = {kernel_.buffers(), buffer_cost(size)}};
-  TRY(buffer.copy_in(message.bytes));
+                  .realtime = kernel_.realtime()};
   kernel_.charge(&scenario::Profile::local_message);
   if (controls != nullptr) {
     message.files = controls->files;
@@ -218,8 +218,8 @@ Result<size_t> UnixSocket::receive_record(UserBuffer& buffer, Incoming& incoming
   }
   size_t skipped = bytes_to_skip(incoming);
   auto message = queue_.begin();
-  for (; message != queue_.end() && skipped > 0 && skipped >= message->unread().size(); ++message) {
-    skipped -= message->unread().size();
+  for (; message != queue_.end() && skipped > 0 && skipped >= message->unread_size(); ++message) {
+    skipped -= message->unread_size();
   }
   if (message == queue_.end()) {
     return receive_shut_ ? Result<size_t>(0) : Errno{EAGAIN};
@@ -240,7 +240,7 @@ Result<size_t> UnixSocket::unread_bytes() const {
   }
   size_t total = 0;
   for (const Message& message : queue_) {
-    total += message.unread().size();
+    total += message.unread_size();
     if (kind().type == SOCK_DGRAM) {
       break;
     }

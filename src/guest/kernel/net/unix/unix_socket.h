@@ -6,7 +6,7 @@
 #include <string>
 #include <variant>
 
-#include "guest/kernel/memory/buffer_memory.h"
+#include "guest/kernel/memory/held_bytes.h"
 #include "guest/kernel/net/socket/socket.h"
 
 namespace simclock::kernel {
@@ -37,15 +37,15 @@ class UnixSocket : public Socket,
 
  protected:
   struct Message {
-    Bytes bytes;
+    HeldBytes bytes;
     size_t consumed = 0;
     FileList files;
     ucred sender{};
     std::string sender_name;
     Duration realtime{};
-    BufferMemory::Charge charge;
 
-    [[nodiscard]] ByteView unread() const { return ByteView(bytes).subspan(consumed); }
+    [[nodiscard]] ByteView unread() const { return bytes.view().subspan(consumed); }
+    [[nodiscard]] size_t unread_size() const { return bytes.size() - consumed; }
   };
 
   UnixSocket(Kernel& kernel, uint8_t type);

@@ -167,8 +167,8 @@ Result<size_t> UnixStreamSocket::receive_stream(UserBuffer& buffer, Incoming& in
   const bool names_sender = options_.has(option::kPassCredentials);
   size_t skipped = bytes_to_skip(incoming);
   auto last = queue_.begin();
-  for (; skipped >= last->unread().size(); ++last) {
-    skipped -= last->unread().size();
+  for (; skipped >= last->unread_size(); ++last) {
+    skipped -= last->unread_size();
   }
   const ucred first_sender = last->sender;
   size_t total = 0;
@@ -200,8 +200,8 @@ Result<size_t> UnixStreamSocket::receive_stream(UserBuffer& buffer, Incoming& in
 }
 
 void UnixStreamSocket::consume(size_t count) {
-  while (count > 0 && count >= queue_.front().unread().size()) {
-    count -= queue_.front().unread().size();
+  while (count > 0 && count >= queue_.front().unread_size()) {
+    count -= queue_.front().unread_size();
     drop_first();
   }
   if (count > 0) {
