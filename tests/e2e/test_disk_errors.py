@@ -184,3 +184,12 @@ def test_a_disk_that_fails_as_the_first_workers_start_does_not_refuse_the_run(si
         next(rig.data(1).glob("runs/*/sent/*")).unlink()
         disk.end()
     assert run.wait().summary["recoveries"][0]["lost"] == "host1"
+
+
+def test_a_host_that_is_slow_to_store_the_runs_first_files_keeps_them(simclock, make_rig):
+    rig = make_rig(2)
+    fault = DiskFault(simclock).restart_agent(rig, 1).begin("sync", "*/founder*")
+    run = rig.start(talkers(1), host_timeout="1h")
+    wait_for(lambda: fault.has_struck and list(rig.data(1).glob("runs/*/vote")), "its first promise")
+    fault.end()
+    assert run.wait().summary["recoveries"] == [] and run.summary["copies"] == 2

@@ -297,8 +297,8 @@ void HostedRun::stop_work(std::optional<Epoch> rehearsed) {
 // Also those of a crash of this agent. There must be no work but a rehearsal.
 void HostedRun::remove_leftovers() {
   for (const auto& [name, length] : rehearsal_ ? Inventory{} : store_.inventory()) {
-    // The setup has that suffix too, while it is being stored in the background.
-    if (name.ends_with(kPartialSuffix) && !name.starts_with(kSetupFile)) {
+    // The files at the top have that suffix too, while a join stores them in the background.
+    if (name.ends_with(kPartialSuffix) && fs::path(name).has_parent_path()) {
       store_.remove(name);
     }
   }
