@@ -1,4 +1,4 @@
-"""A VM's own timers across a pause."""
+"""A VM's own timers and its threads' turns across a pause."""
 
 import pytest
 
@@ -25,3 +25,52 @@ int main(void) {
     late = [line for line in simclock("logs", run.dir).stdout.splitlines() if float(line.split()[0]) > 0.05]
     # One of them may have been inside its call.
     assert len(late) <= 1
+
+
+CLOCKS = """
+#include <stdio.h>
+#include <sys/wait.h>
+#include <time.h>
+#include <unistd.h>
+static double read_clock(int clock) {
+  struct timespec time;
+  clock_gettime(clock, &time);
+  return time.tv_sec + time.tv_nsec / 1e9;
+}
+"""
+
+
+def test_a_pause_is_no_threads_turn_and_no_cpu_time(simclock):
+    source = """
+int main(void) {
+  const double began = read_clock(CLOCK_MONOTONIC);
+  fork();
+  double last = 0.53, longest = 0;
+  for (double now = 0; now < 0.58;) {
+    for (volatile int turn = 0; turn < 300000; ++turn) continue;
+    now = read_clock(CLOCK_MONOTONIC) - began;
+    if (now - last > longest) longest = now - last;
+    if (now > last) last = now;
+  }
+  printf("%f %f\\n", longest, read_clock(CLOCK_PROCESS_CPUTIME_ID));
+  wait(NULL);
+}
+"""
+    guests = {"box": {"kind": "vm", "run": compile_c(simclock, CLOCKS + source)}}
+    run = simclock.run({"duration": "2s", "guests": guests, "events": [{"at": "20ms", "pause": "box", "for": "500ms"}]})
+    first, second = ([float(word) for word in line.split()] for line in run.stdout("box").splitlines())
+    for longest_wait, cpu_time in first, second:
+        assert longest_wait < 0.005 and cpu_time == pytest.approx(0.04, abs=0.005)
+
+
+def test_work_between_two_ticks_counts_as_cpu_time(simclock):
+    source = """
+int main(void) {
+  read_clock(CLOCK_MONOTONIC);  // Its pages come now.
+  const double began = read_clock(CLOCK_MONOTONIC), used = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  for (volatile int turn = 0; turn < 100000; ++turn) continue;
+  printf("%f", (read_clock(CLOCK_THREAD_CPUTIME_ID) - used) / (read_clock(CLOCK_MONOTONIC) - began));
+}
+"""
+    run = simclock.run({"duration": "1s", "guests": {"box": {"kind": "vm", "run": compile_c(simclock, CLOCKS + source)}}})
+    assert float(run.stdout("box")) == pytest.approx(1, rel=0.05)

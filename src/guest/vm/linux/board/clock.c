@@ -3,6 +3,7 @@
 #include <asm/unistd.h>
 #include <linux/kfifo.h>
 #include <linux/pid_namespace.h>
+#include <linux/sched/clock.h>
 #include <linux/sched/signal.h>
 #include <linux/time-internal.h>
 
@@ -53,6 +54,10 @@ void simclock_wait_for_orders(void) {
 }
 
 static bool was_paused;
+static u64 paused_ns;
+
+// What threads are charged by. One that was charged for a pause would be kept off the core for as long again.
+unsigned long long sched_clock(void) { return time_travel_now() - paused_ns; }
 
 // The clock stops for one thing at a time, though all that fell due in a pause has the same instant.
 void simclock_take_overdue_interrupts(void) {
@@ -89,6 +94,7 @@ u64 simclock_advance(u64 target) {
   simclock_set_writeback(answer->reply.time, answer->reply.writeback);
   if (answer->reply.time > target) {
     was_paused = true;
+    paused_ns += answer->reply.time - target;
     ++simclock_interventions;
   }
   if (holds_programs && !answer->reply.holds_programs) {
