@@ -8,7 +8,7 @@
 
 **Fix:** its page tables have four levels, as User-mode Linux has from 6.13 on, and programs get nearly 64 TiB. The translations lie above that.
 
-**Test:** `test_a_program_may_reserve_terabytes_of_addresses` reserves 2 TiB.
+**Test:** `test_a_program_may_reserve_terabytes_of_addresses` reserves 2 TiB. By hand, Java 17 now starts with ZGC under both models.
 
 **Failed tries and cost:** none failed. Keeping the directory of translated pages small was not tried: V8 puts code at random addresses, and each jump
 to a page outside it would be a stop. So it takes 128 GiB of addresses in each host process, in place of 1 GiB, and no more memory. Programs' addresses change.

@@ -13,3 +13,6 @@ has the mark. A call that then made a new table in that place wiped the mark, so
 **Test:** `test_pages_that_a_move_replaces_are_gone`.
 
 **Failed tries and cost:** none.
+
+**Tries at breaking:** by its author. Twelve VMs each made 400 random maps, moves, unmaps, protections and forks across the edges of page tables, half of them beside
+a second thread, and checked their pages against a model. All agreed.

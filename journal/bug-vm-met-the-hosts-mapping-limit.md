@@ -22,3 +22,6 @@ See also [mappings that depended on the host](bug-vm-mappings-depended-on-the-ho
 its worker every 100 ms of real time in which it has moved. The walk is as slow as before, about 30 s for a million reads, but is
 not called stuck: `test_a_vm_that_reads_scattered_pages_at_random_is_not_called_stuck`. Under `cpu: free` it still is, like any long
 computation.
+
+No fix for that was built. The test's 80,000 pages lie apart, so each needs a mapping of its own, and at most 65,530 can have one. Whichever are kept, 18% of its
+30 million reads are then faults, which take minutes. Counting those faults as progress would keep an endless loop of them from being called stuck.

@@ -16,7 +16,10 @@ the guests' CPU lacks, such as `xbegin`, is an invalid instruction.
 
 **Still open:** under `cpu: free` the code runs in place, and `test_rdrand_repeats[free]` is expected to fail. So does `xsave` there.
 
-**Failed tries and cost:** none was tried for `cpu: free`: translating its code would take the speed that it is chosen for. No cost.
+**Failed tries and cost:** for `cpu: free`, we ran programs as translations and charged nothing. `rdrand` then repeated. But six workloads, from a shell to Java and Redis,
+took 1.6 to 4.4 times the CPU time, in single runs on a busy machine. It also made two right answers wrong: the warning of hidden load gave 8 s for 2 s of work, and
+`fnstenv` gave a translation's address. So it was dropped. Translating only pages that hold such an instruction's bytes was not tried: it would take in all generated code.
+The fix itself has no cost.
 
 **Tries at breaking:** by a review of the fix, model-run. Node, Go and Java gave one digest in two runs each. `xsave` and `fxsave` still told of the host: 2,432 bytes
 with AVX-512, and its MXCSR mask. [`rdtsc` with a prefix](bug-vm-faulted-on-a-prefixed-rdtsc.md) was a `SIGSEGV`.

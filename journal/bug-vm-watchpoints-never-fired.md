@@ -8,7 +8,7 @@
 
 **Fix:** the kernel checks the values by x86's rules, gives them to the program's host process while that thread runs, and reads the status back. `exec` clears them.
 
-**Test:** `test_a_debuggers_hardware_watchpoints_fire`, whose answers are those of a native run.
+**Test:** `test_a_debuggers_hardware_watchpoints_fire`, whose answers are those of a native run. By hand, `watch` works in gdb under both models.
 
 **Failed tries and cost:** none failed. A watched thread runs in place, since the trap must come between the program's own instructions. So it computes for
 free, as under single steps. A host that has no debug registers to give fails the run, and says so.
