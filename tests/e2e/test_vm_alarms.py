@@ -72,5 +72,7 @@ int main(void) {
   printf("%f", (read_clock(CLOCK_THREAD_CPUTIME_ID) - used) / (read_clock(CLOCK_MONOTONIC) - began));
 }
 """
-    run = simclock.run({"duration": "1s", "guests": {"box": {"kind": "vm", "run": compile_c(simclock, CLOCKS + source)}}})
+    run = simclock.run(
+        {"duration": "1s", "guests": {"box": {"kind": "vm", "run": compile_c(simclock, CLOCKS + source)}}}
+    )
     assert float(run.stdout("box")) == pytest.approx(1, rel=0.05)
