@@ -17,5 +17,4 @@ mapping followed, and only the synced byte survived.
 
 **Tries at breaking.** About half of the runs in [the entry on stores](bug-stores-took-no-room-and-outran-the-disk.md) first changed a given file under
 private mappings in up to three processes. Appending to a loaded library, and to libc, left its users running under all three CPU models.
-**Open:** without `cpu: modelled`, a page of code whose system call has been rewritten is the process's own, and misses later writes to its
-file. `test_mapped_code_that_has_made_calls_shows_later_writes` is expected to fail there.
+[Code that we had rewritten](bug-rewritten-code-missed-later-writes.md) still missed them.

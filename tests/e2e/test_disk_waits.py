@@ -351,10 +351,7 @@ def test_a_private_mapping_of_a_given_file_shows_later_writes(simclock):
     assert figures_of(simclock, script, files=["data"]) == ["new"]
 
 
-REWRITTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="rewriting a call site copies its page")
-
-
-@pytest.mark.parametrize("cpu", ["modelled", pytest.param("free", marks=REWRITTEN)])
+@pytest.mark.parametrize("cpu", ["modelled", "free", "measured"])
 def test_mapped_code_that_has_made_calls_shows_later_writes(simclock, cpu):
     script = """
         fd = new("code")
@@ -363,6 +360,51 @@ def test_mapped_code_that_has_made_calls_shows_later_writes(simclock, cpu):
         libc = ctypes.CDLL(None)
         libc.mmap.restype = ctypes.c_void_p
         code = ctypes.CFUNCTYPE(ctypes.c_int)(libc.mmap(0, 4096, mmap.PROT_READ | mmap.PROT_EXEC, mmap.MAP_PRIVATE, fd, 0))
+        before = [code() for _ in range(50)]
+        os.pwrite(fd, bytes([2]), 1)
+        report(before[-1], code())
+    """
+    assert figures_of(simclock, script, cpu=cpu) == [1, 2]
+
+
+@pytest.mark.parametrize("cpu", ["modelled", "free", "measured"])
+@pytest.mark.parametrize("change", ["os.pwrite(fd, bytes([value]), 1)", "view = view or mmap.mmap(fd, 0); view[1] = value"])
+@pytest.mark.parametrize("folder", ["/tmp", "/dev/shm"])
+def test_rewritten_code_follows_its_file_in_every_process(simclock, cpu, change, folder):
+    script = f"""
+        fd, view = new("{folder}/code"), None
+        # push $1; getppid as above; xgetbv, which gets a stand-in; pop %rax; ret
+        os.write(fd, bytes.fromhex("6a01 b86e000000 0f05 483d00f0ffff 31c9 0f01d0 58 c3"))
+        libc = ctypes.CDLL(None)
+        libc.mmap.restype = ctypes.c_void_p
+        code = ctypes.CFUNCTYPE(ctypes.c_int)(libc.mmap(0, 4096, mmap.PROT_READ | mmap.PROT_EXEC, mmap.MAP_PRIVATE, fd, 0))
+        is_child, seen = os.fork() == 0, []
+        for value in range(2, 6):
+            seen += set(code() for _ in range(50))
+            time.sleep(2 if is_child else 1)
+            if not is_child:
+                {change}
+                time.sleep(1)
+        if is_child:
+            os._exit(sum(seen))
+        report(*seen, os.WEXITSTATUS(os.wait()[1]))
+    """
+    assert figures_of(simclock, script, cpu=cpu) == [1, 2, 3, 4, 10]
+
+
+REWRITTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="our copy of its page is taken for its own")
+
+
+@pytest.mark.parametrize("cpu", ["modelled", pytest.param("free", marks=REWRITTEN)])
+def test_code_that_was_given_to_mprotect_shows_later_writes(simclock, cpu):
+    script = """
+        fd = new("code")
+        os.write(fd, bytes.fromhex("6a01 b86e000000 0f05 483d00f0ffff 58 c3"))
+        libc = ctypes.CDLL(None)
+        libc.mmap.restype = ctypes.c_void_p
+        address = libc.mmap(0, 4096, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_PRIVATE, fd, 0)
+        assert libc.mprotect(ctypes.c_void_p(address), 4096, mmap.PROT_READ | mmap.PROT_EXEC) == 0
+        code = ctypes.CFUNCTYPE(ctypes.c_int)(address)
         before = [code() for _ in range(50)]
         os.pwrite(fd, bytes([2]), 1)
         report(before[-1], code())

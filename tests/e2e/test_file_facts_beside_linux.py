@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from open_bugs import beside_linux, check_natively, open_bug, output_of
+from open_bugs import check_natively, open_bug, output_of
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 BOTH_KINDS = pytest.mark.parametrize("kind", ["vm", "process"])
@@ -140,7 +140,7 @@ print(written() - before)
     assert answer_to(simclock, "process", script) == "4096"
 
 
-@beside_linux("inotify gives the name that was last looked up")
+@BOTH_KINDS
 def test_inotify_names_the_link_that_was_written_through(simclock, kind):
     script = """
 file = uncached_file()
@@ -153,7 +153,7 @@ print(os.read(events, 32)[16:].rstrip(bytes(1)).decode())
     assert answer_to(simclock, kind, script) == "data"
 
 
-@beside_linux("a mapping does not hold its file open for inotify")
+@BOTH_KINDS
 def test_a_file_that_is_still_mapped_is_not_reported_closed(simclock, kind):
     script = """
 file, events = uncached_file(), watch(IN_CLOSE_WRITE)

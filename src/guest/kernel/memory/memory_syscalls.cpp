@@ -54,6 +54,9 @@ Status choose_backing(Thread& thread, int descriptor, machine::MapRequest& reque
     File* file = TRY(thread.descriptors().get(descriptor));
     request.file = TRY(file->mappable(request.protection, shared));
     auto* regular = dynamic_cast<RegularFile*>(file->node());
+    if (regular != nullptr && request.file) {
+      RegularFile::keep_open(*request.file, TRY(thread.descriptors().share(descriptor)));
+    }
     if (regular != nullptr && !regular->is_installed() && (request.flags & MAP_DENYWRITE) == 0) {
       regular->read_on_demand(*request.file);
     }

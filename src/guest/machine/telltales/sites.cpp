@@ -199,9 +199,14 @@ void put_stand_in(const Region& region, uint64_t address) {
 
 // A timed guest would be charged for the translations, and its results do not repeat in any case.
 void withhold(const Region& region, Range part, std::span<const TelltaleSite> sites) {
+  const bool changes = is_code_of_a_file(region) && !region.file->allow_rewriting();
+  if (changes && !Machine::current().is_timed()) {
+    // A telltale may yet be written anywhere.
+    return host_memory::protect({page_floor(part.start), page_ceil(part.end)}, (region.protection & ~PROT_EXEC) | PROT_READ);
+  }
   for (const TelltaleSite site : sites) {
     const uint64_t page = page_floor(region.range.start + site.offset);
-    const bool is_doubtful = site.kind == TelltaleSite::Kind::kLikely ||
+    const bool is_doubtful = site.kind == TelltaleSite::Kind::kLikely || (site.kind == TelltaleSite::Kind::kCertain && changes) ||
                              (site.kind == TelltaleSite::Kind::kUnlikely && !Machine::current().is_timed());
     if (is_doubtful && !part.within({page, page + kPageSize}).empty()) {
       host_memory::protect({page, page + kPageSize}, (region.protection & ~PROT_EXEC) | PROT_READ);
@@ -252,7 +257,7 @@ bool is_code_of_a_file(const Region& region) {
 void rewrite_telltales(const Region& region) {
   const std::vector<TelltaleSite> sites = sites_in(region);
   for (const TelltaleSite site : sites) {
-    if (site.kind == TelltaleSite::Kind::kCertain) {
+    if (site.kind == TelltaleSite::Kind::kCertain && region.file->allow_rewriting()) {
       put_stand_in(region, region.range.start + site.offset);
     }
   }

@@ -76,7 +76,10 @@ void tell_of_move(const Place& from, const Place& to) {
   from.node->tell_watchers(IN_MOVE_SELF);
 }
 
+NodeName name_of(const Place& place, bool is_removed = false) { return {place.folder, place.name, is_removed}; }
+
 void remove_name(const Place& place) {
+  place.node->change_open_names(name_of(place), name_of(place, true));
   set_name(place, nullptr);
   tell_of_lost_name(*place.node);
   tell_folder(place, *place.node, IN_DELETE);
@@ -188,6 +191,10 @@ Status move_name(const Process& process, const Place& from, const Place& to, uin
   const bool exchange = (flags & RENAME_EXCHANGE) != 0;
   if (to.node && !exchange) {
     TRY(check_can_replace(process, *to.node, *from.node));
+  }
+  from.node->change_open_names(name_of(from), name_of(to));
+  if (to.node) {
+    to.node->change_open_names(name_of(to), exchange ? name_of(from) : name_of(to, true));
   }
   set_name(to, from.node);
   set_name(from, exchange ? to.node : nullptr);

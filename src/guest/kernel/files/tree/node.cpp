@@ -35,18 +35,18 @@ Node::Node(const NodeInfo& info)
 
 // A chain of deleted folders may be too long to let go of by recursion.
 Node::~Node() {
-  for (std::shared_ptr<Node> above = std::move(parent_); above.use_count() == 1;) {
-    above = std::move(above->parent_);
+  for (std::shared_ptr<Node> above = std::move(name_.parent); above.use_count() == 1;) {
+    above = std::move(above->name_.parent);
   }
 }
 
-std::string Node::path() const {
+std::string Node::path_by(const NodeName& own) const {
   if (facts_of(mount_).path == nullptr) {
-    return name_;
+    return own.text;
   }
   std::vector<std::string_view> names;
-  for (const Node* node = this; node->parent_; node = node->parent_.get()) {
-    names.emplace_back(node->name_);
+  for (const NodeName* name = &own; name->parent; name = &name->parent->name_) {
+    names.emplace_back(name->text);
   }
   std::string path;
   for (const std::string_view name : boost::adaptors::reverse(names)) {
@@ -55,11 +55,34 @@ std::string Node::path() const {
   return path.empty() ? "/" : path;
 }
 
-std::string Node::shown_path() const { return deleted() ? path() + " (deleted)" : path(); }
+std::string Node::shown_path_by(const NodeName& name) const {
+  return path_by(name) + (deleted() || name.is_removed ? " (deleted)" : "");
+}
 
 void Node::place(std::shared_ptr<Directory> parent, std::string_view name) {
-  parent_ = std::move(parent);
-  name_ = name;
+  name_.parent = std::move(parent);
+  name_.text = name;
+  name_.is_removed = false;
+}
+
+void Node::place(const NodeName& name) {
+  if (name_ != name) [[unlikely]] {
+    name_ = name;
+  }
+}
+
+void Node::add_open_name(OpenName& name) {
+  static_cast<NodeName&>(name) = name_;
+  name.is_removed |= deleted();
+  open_names_.push_back(name);
+}
+
+void Node::change_open_names(const NodeName& from, const NodeName& to) {
+  for (NodeName& name : open_names_) {
+    if (name == from) {
+      name = to;
+    }
+  }
 }
 
 void Node::describe(struct stat& status) const {
@@ -148,8 +171,8 @@ void Node::announce_if_gone() {
 
 void Node::announce(uint32_t event) const {
   event |= is_folder() ? IN_ISDIR : 0;
-  if (parent_) {
-    parent_->tell_watchers(event, name_);
+  if (name_.parent) {
+    name_.parent->tell_watchers(event, name_.text);
   }
   tell_watchers(event);
 }

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <boost/intrusive/list.hpp>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -42,6 +43,17 @@ struct NodeInfo {
   bool open_to_all = false;
 };
 
+// One way to a node, as Linux's dentry is. The root has no parent.
+struct NodeName {
+  std::shared_ptr<Directory> parent;
+  std::string text;
+  bool is_removed = false;
+  bool operator==(const NodeName&) const = default;
+};
+
+// The name by which a file was opened. It follows that name's renames, whatever other links the file has.
+struct OpenName : NodeName, boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {};
+
 // An inode.
 class Node : public std::enable_shared_from_this<Node> {
  public:
@@ -56,12 +68,17 @@ class Node : public std::enable_shared_from_this<Node> {
   [[nodiscard]] bool is_folder() const { return type() == S_IFDIR; }
   [[nodiscard]] bool deleted() const { return links_ == 0; }
 
-  // Where it was last seen. The root has no parent.
-  [[nodiscard]] const std::shared_ptr<Directory>& parent() const { return parent_; }
-  [[nodiscard]] std::string path() const;
+  // Where it was last seen, by a look-up or through an open file.
+  [[nodiscard]] const std::shared_ptr<Directory>& parent() const { return name_.parent; }
+  [[nodiscard]] std::string path() const { return path_by(name_); }
   // With " (deleted)" after it where that is so, as /proc shows paths.
-  [[nodiscard]] std::string shown_path() const;
+  [[nodiscard]] std::string shown_path() const { return shown_path_by(name_); }
+  [[nodiscard]] std::string shown_path_by(const NodeName& name) const;
   void place(std::shared_ptr<Directory> parent, std::string_view name);
+  void place(const NodeName& name);
+  // Sets it to where the node was last seen.
+  void add_open_name(OpenName& name);
+  void change_open_names(const NodeName& from, const NodeName& to);
   void count_link(int change) { links_ += change; }
   void count_open_file(int change);
 
@@ -98,7 +115,7 @@ class Node : public std::enable_shared_from_this<Node> {
   // Tells those of its folder too.
   void announce(uint32_t event) const;
   // The same for what is done through an open file, which IN_EXCL_UNLINK hides once the node is deleted.
-  void announce_use(uint32_t event) const { announce(event | (deleted() ? IN_EXCL_UNLINK : 0)); }
+  void announce_use(uint32_t event) const { announce(event | (deleted() || name_.is_removed ? IN_EXCL_UNLINK : 0)); }
   // Ends its watches, if it has neither a name nor an open file left.
   void announce_if_gone();
 
@@ -111,12 +128,13 @@ class Node : public std::enable_shared_from_this<Node> {
 
  private:
   virtual void on_gone() {}
+  [[nodiscard]] std::string path_by(const NodeName& name) const;
 
   Volume& volume_;
   uint64_t inode_;
   Attributes attributes_;
-  std::shared_ptr<Directory> parent_;
-  std::string name_;
+  NodeName name_;
+  boost::intrusive::list<OpenName, boost::intrusive::constant_time_size<false>> open_names_;
   std::unique_ptr<NodeExtras> extras_;
   uint32_t links_ = 0;
   uint32_t open_files_ = 0;

@@ -7,6 +7,23 @@
 
 namespace simclock::kernel {
 
+NodeFile::NodeFile(std::shared_ptr<Node> node, int flags) : File(flags, std::move(node)) {
+  if (!backing_node()->is_folder()) {
+    backing_node()->add_open_name(name_);
+  }
+}
+
+std::string NodeFile::link_text() const {
+  return name_.is_linked() ? backing_node()->shown_path_by(name_) : backing_node()->shown_path();
+}
+
+Node* NodeFile::node() {
+  if (name_.is_linked()) {
+    backing_node()->place(name_);
+  }
+  return backing_node().get();
+}
+
 Result<size_t> SeekableFile::read(Thread& thread, UserBuffer& buffer) {
   const size_t count = TRY(read_at(thread, buffer, position_));
   position_ += count;

@@ -11,11 +11,16 @@ namespace simclock::kernel {
 // An open node. By itself it is what O_PATH gives.
 class NodeFile : public File {
  public:
-  NodeFile(std::shared_ptr<Node> node, int flags) : File(flags, std::move(node)) {}
+  NodeFile(std::shared_ptr<Node> node, int flags);
+  ~NodeFile() override { NodeFile::node(); }
 
   [[nodiscard]] bool pollable() const override { return false; }
-  [[nodiscard]] std::string link_text() const override { return backing_node()->shown_path(); }
-  Node* node() override { return backing_node().get(); }
+  [[nodiscard]] std::string link_text() const override;
+  // What is then done to the node is announced under this file's name for it.
+  Node* node() override;
+
+ private:
+  OpenName name_;  // Not for a folder, which has only one.
 };
 
 // An open node that has a position.

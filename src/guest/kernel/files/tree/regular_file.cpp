@@ -36,7 +36,9 @@ class RegularFile::Mapping final : public machine::Mappable {
   }
   ~Mapping() override {
     reads.reset();  // While its file is still there.
-    --file_->mappings_;
+    opened.reset();
+    file_->changes_while_mapped_ &= --file_->mappings_ > 0;
+    file_->may_be_rewritten_ &= file_->mappings_ > 0;
     if (writable_) {
       file_->drop_writable_mapping();
     }
@@ -58,7 +60,7 @@ class RegularFile::Mapping final : public machine::Mappable {
   Result<int> host_descriptor(bool /*for_writing*/) override {
     return original() != nullptr ? original()->descriptor_for_mapping() : own_file().descriptor_for_mapping();
   }
-  [[nodiscard]] std::string guest_path() const override { return file_->shown_path(); }
+  [[nodiscard]] std::string guest_path() const override { return opened ? opened->link_text() : file_->shown_path(); }
   [[nodiscard]] uint64_t inode_number() const override { return file_->inode(); }
 
   [[nodiscard]] RegularFile& file() const { return *file_; }
@@ -66,6 +68,7 @@ class RegularFile::Mapping final : public machine::Mappable {
   [[nodiscard]] std::optional<uint64_t> checksum() const override {
     return original() != nullptr ? std::optional(original()->checksum()) : std::nullopt;
   }
+  bool allow_rewriting() override { return file_->may_be_rewritten_ = !file_->changes_while_mapped_; }
   void mark_as_translated() override { file_->is_translated_ |= original() == nullptr; }
   [[nodiscard]] bool is_translated() const override { return file_->is_translated_; }
   [[nodiscard]] bool is_in_memory() const override { return original() == nullptr && file_->mount() != Mount::kDisk; }
@@ -101,6 +104,7 @@ class RegularFile::Mapping final : public machine::Mappable {
     return reads ? reads->fetch(offset, length) : Fetched{length};
   }
 
+  std::shared_ptr<File> opened;
   std::optional<MappedReads> reads;
   bool watches_holes = false;
   PageSet stored_to;  // As on Linux, each mapping has a first store of its own.
@@ -290,8 +294,11 @@ void RegularFile::leave_original() {
 
 void RegularFile::before_change(uint64_t start, uint64_t end) {
   pages();  // While it is still known what came from the host.
+  changes_while_mapped_ = mappings_ > 0;
   if (mappings_ > 0 && contents_.original() != nullptr) [[unlikely]] {
     leave_original();
+  } else if (std::exchange(may_be_rewritten_, false)) [[unlikely]] {
+    volume().kernel().machine().map_again(inode());
   }
   if (is_translated_) [[unlikely]] {
     volume().kernel().machine().forget_changed_code(inode(), {start, end});
@@ -443,6 +450,10 @@ MemoryPages* RegularFile::memory_pages() {
 RegularFile* RegularFile::behind(machine::Mappable& mapping) {
   const auto* own = dynamic_cast<Mapping*>(&mapping);
   return own != nullptr ? &own->file() : nullptr;
+}
+
+void RegularFile::keep_open(machine::Mappable& mapping, std::shared_ptr<File> file) {
+  dynamic_cast<Mapping&>(mapping).opened = std::move(file);
 }
 
 void RegularFile::read_on_demand(machine::Mappable& mapping) {

@@ -52,6 +52,8 @@ class RegularFile final
 
   // The file that was mapped; null if it is something else.
   static RegularFile* behind(machine::Mappable& mapping);
+  // As on Linux, the file is then not closed until the mapping has gone.
+  static void keep_open(machine::Mappable& mapping, std::shared_ptr<File> file);
   // From now on that mapping of this file waits for each page of the disk as it is used, or takes room in memory.
   void read_on_demand(machine::Mappable& mapping);
   // Null unless it waits.
@@ -137,6 +139,8 @@ class RegularFile final
   uint32_t writable_mappings_ = 0;
   uint32_t mappings_that_may_write_ = 0;  // Those too that mprotect could make writable.
   bool is_translated_ = false;
+  bool may_be_rewritten_ = false;
+  bool changes_while_mapped_ = false;
 };
 
 }  // namespace simclock::kernel

@@ -45,7 +45,8 @@ std::shared_ptr<Node> node_of(Volume& volume, const std::shared_ptr<File>& file)
     node->count_link(1);
     file->set_backing_node(std::move(node));
   }
-  return file->backing_node();
+  Node* own = file->node();
+  return own != nullptr ? own->shared_from_this() : file->backing_node();
 }
 
 }  // namespace simclock::kernel

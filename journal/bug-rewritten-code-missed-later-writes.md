@@ -1,0 +1,19 @@
+# Rewritten code missed later writes to its file
+
+**How it showed.** Without `cpu: modelled`, a privately mapped page of code went on running its old bytes after its file was changed.
+
+**Found by:** a tester of [the fix for mappings of given files](bug-mapping-missed-later-writes.md) (model-run).
+
+**Cause.** Rewriting a call site, or putting a stand-in for a telltale, makes the page the process's own copy.
+
+**Fix.** Before a file first changes while it is mapped, or is mapped for writing, every process maps it afresh. From then until its last mapping has gone, its code
+is not rewritten. Under `free` it runs from translations, which follow the file. Under `measured` only its pages with telltales do.
+
+**Tests.** `test_mapped_code_that_has_made_calls_shows_later_writes`, and `test_rewritten_code_follows_its_file_in_every_process`, which adds a stand-in, a
+child, stores and `/dev/shm`.
+
+**Failed tries and cost.** None failed. Never rewriting a guest's own files was rejected, as every program that a guest builds or copies would trap at each call. Only
+code whose file changes under it is slower.
+
+**Still open.** A mapping that has been writable, or whose code was given to `mprotect`, keeps its own pages, since ours cannot be told from the program's.
+`test_code_that_was_given_to_mprotect_shows_later_writes` is an expected failure.
