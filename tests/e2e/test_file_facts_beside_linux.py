@@ -129,7 +129,6 @@ def test_the_hosts_hard_links_are_one_file(simclock, shared, kind):
     assert answer_to(simclock, kind, script) == "True 2"
 
 
-@open_bug("nothing counts a process's reads and writes")
 def test_proc_counts_the_bytes_that_a_process_writes(simclock):
     script = """
 written = lambda: int(dict(line.split(":") for line in open("/proc/self/io"))["wchar"])
@@ -138,6 +137,39 @@ uncached_file()
 print(written() - before)
 """
     assert answer_to(simclock, "process", script) == "4096"
+
+
+@pytest.mark.parametrize(
+    "work, counts",
+    [
+        ("os.pwrite(file, b'ab', 8192)", {"wchar": 2, "syscw": 1, "write_bytes": 4096}),
+        ("os.pread(file, 9, 0)", {"rchar": 9, "syscr": 1, "read_bytes": 8192}),
+        ("mmap.mmap(file, 0)[0] = 1", {"read_bytes": 8192, "write_bytes": 4096}),
+        (
+            "os.pwrite(file, b'a', 8192); os.ftruncate(file, 0)",
+            {"wchar": 1, "syscw": 1, "write_bytes": 4096, "cancelled_write_bytes": 4096},
+        ),
+        (
+            "os.sendfile(os.pipe()[1], file, 0, 8192)",
+            {"rchar": 8192, "wchar": 8192, "syscr": 1, "syscw": 1, "read_bytes": 8192},
+        ),
+        ("os.fork() or os._exit(os.write(os.pipe()[1], b'abc')); os.wait()", {"wchar": 3, "syscw": 1}),
+    ],
+    ids=["write", "read", "store", "truncate", "sendfile", "child"],
+)
+def test_proc_counts_reads_and_writes(simclock, work, counts):
+    script = f"""
+file = uncached_file(2)
+def look():
+    text = os.read(os.open("/proc/self/io", os.O_RDONLY), 999).decode()
+    return len(text), dict(line.split(": ") for line in text.splitlines())
+size, before = look()
+{work}
+looking = {{"rchar": size, "syscr": 1}}
+added = {{name: int(count) - int(before[name]) - looking.get(name, 0) for name, count in look()[1].items()}}
+print({{name: count for name, count in added.items() if count}})
+"""
+    assert answer_to(simclock, "process", script) == str(counts)
 
 
 @BOTH_KINDS

@@ -13,6 +13,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "guest/kernel/core/cpu_time.h"
+#include "guest/kernel/core/io_counts.h"
 #include "guest/kernel/core/page_account.h"
 #include "guest/kernel/core/signal_state.h"
 #include "guest/kernel/core/wait_queue.h"
@@ -90,6 +91,7 @@ class Process {
   std::array<rlimit, RLIM_NLIMITS> limits{};
   Instant started;
   CpuTime children_cpu_time;  // Of those that it has waited for.
+  IoCounts io{};  // With theirs.
   ProcessSignals signals;
   std::unique_ptr<ProcessTimers> timers;  // Null until it sets one.
 

@@ -200,6 +200,7 @@ class Thread {
   CallState call;
   std::shared_ptr<const CallFilter> call_filter;  // See process/seccomp.h.
   CpuTime cpu_time;
+  IoCounts io{};
   uint32_t calls = 0;
   uint32_t bursts_with_no_call = 0;  // In a row, that ran until their count was used up.
   machine::Work budget = 0;          // What is left of its burst.

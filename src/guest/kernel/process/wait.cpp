@@ -51,6 +51,7 @@ void take_change(Process& parent, Process& child) {
   if (child.zombie()) {
     parent.children_cpu_time += child.cpu_time + child.children_cpu_time;
     parent.pages.childrens = parent.pages.childrens.with(child.pages.own).with(child.pages.childrens);
+    std::ranges::transform(parent.io, child.io, parent.io.begin(), std::plus{});
     processes.remove(child);
   }
 }

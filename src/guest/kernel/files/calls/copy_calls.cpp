@@ -50,6 +50,8 @@ Status pump(Thread& thread, File& source, int64_t offset, size_t count, int64_t&
       const size_t taken = TRY(write(from));
       from.skip(taken - (left - from.remaining()));
       thread.kernel().charge_for_copy(taken);
+      count_io(thread, kBytesRead, taken);
+      count_io(thread, kBytesWritten, taken);
       copied += static_cast<int64_t>(taken);
     }
     offset += static_cast<int64_t>(got);
@@ -65,6 +67,10 @@ Result<bool> copy_in_pieces(Thread& thread, File& source, const Cursor& cursor, 
                             Write write) {
   constexpr size_t kPieceBytes = 256 << 10;
   count = UserBuffer({}, count).remaining();
+  if (!thread.call.retried) {
+    count_io(thread, kReadCalls);
+    count_io(thread, kWriteCalls);
+  }
   for (;;) {
     const int64_t offset = TRY(cursor.get());
     const size_t piece = std::min(count - thread.call.progress, kPieceBytes);

@@ -47,6 +47,7 @@ SyscallResult read_into(Thread& thread, const Transfer& transfer, UserBuffer& bu
     return Errno{EBADF};
   }
   TRY(check_ranges(transfer, buffer));
+  count_io(thread, kReadCalls, thread.call.retried ? 0 : 1);
   if (OpenRegularFile* open = on_disk(file); open != nullptr && thread.call.stage != kFetched) {
     if (const auto ended = wait_before_read(thread, transfer, *open, buffer.remaining())) {
       return *ended;
@@ -59,6 +60,7 @@ SyscallResult read_into(Thread& thread, const Transfer& transfer, UserBuffer& bu
     return wait_until_ready(thread, transfer.fd, file, EPOLLIN, (transfer.flags & RWF_NOWAIT) == 0);
   }
   thread.kernel().charge_for_copy(TRY(count));
+  count_io(thread, kBytesRead, *count);
   return count;
 }
 
@@ -82,6 +84,7 @@ SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& b
     return Errno{EBADF};
   }
   TRY(check_ranges(transfer, buffer));
+  count_io(thread, kWriteCalls, call.retried ? 0 : 1);
   if (call.progress > 0) {
     buffer.skip(call.progress);
   }
@@ -89,6 +92,7 @@ SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& b
   const Result<size_t> count = write_once(thread, file, transfer, buffer);
   if (count) {
     thread.kernel().charge_for_copy(*count);
+    count_io(thread, kBytesWritten, *count);
     call.progress += static_cast<int64_t>(*count);
   } else if (!count.is(EAGAIN)) {
     return end_failed_write(thread, file, count.error());

@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "guest/kernel/core/kernel.h"
+#include "guest/kernel/core/process_table.h"
+#include "guest/kernel/core/thread.h"
 #include "guest/kernel/memory/guest_memory.h"
 #include "guest/machine/machine.h"
 #include "guest/world.h"
@@ -94,6 +95,9 @@ void Disk::make_way_for_processes() {
 
 Instant Disk::advance(DiskWork& work) {
   make_way_for_processes();
+  if (work.reader == 0 && !kernel_.scheduler().idle()) {
+    work.reader = kernel_.scheduler().current().tid();
+  }
   if (!work.to_write.empty()) {
     take_runs_to_write(work, cache.dirty(), std::exchange(work.to_write, {}));
   }
@@ -203,6 +207,9 @@ void Disk::read(DiskWork& work) {
   work.to_read.first = passed.end;
   work.answered = std::max(work.answered, reads_.last_answer_for(passed));
   if (!absent.empty()) {
+    if (Thread* reader = kernel_.processes().find_thread(work.reader)) {
+      count_io(*reader, kBytesFromDisk, absent.count() * Pages::kBytesEach);
+    }
     const std::optional<Instant> answered = transfer(work, absent.count() * Pages::kBytesEach);
     if (!answered) {
       return fail(work);
@@ -272,6 +279,7 @@ uint64_t Disk::add_dirty(Pages pages) {
     dirty_since_ = kernel_.now();
   }
   const uint64_t dirtied = cache.add_dirty(pages);
+  count_io(kernel_, kBytesToDisk, dirtied * Pages::kBytesEach);
   const uint64_t dirty = cache.dirty().count();
   if (dirty > background_limit()) {
     start_background();

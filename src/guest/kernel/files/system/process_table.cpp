@@ -160,6 +160,16 @@ std::string identity_lines(const Subject& about) {
                 process.descriptors ? (process.descriptors->end() | 63) + 1 : 0, groups.c_str(), id_of(about));
 }
 
+std::string io_counts(const Subject& about) {
+  static constexpr std::array kNames{"rchar", "wchar", "syscr", "syscw", "read_bytes", "write_bytes", "cancelled_write_bytes"};
+  const IoCounts& counts = about.thread != nullptr ? about.thread->io : about.process.io;
+  std::string text;
+  for (size_t line = 0; line < counts.size(); ++line) {
+    text += format("%s: %lu\n", kNames[line], counts[line]);
+  }
+  return text;
+}
+
 std::string status(const Subject& about) {
   const MemoryUse use = memory_use(about.process);
   const Thread* thread = thread_of(about);
@@ -322,7 +332,7 @@ constexpr TableEntry kTable[] = {
     {"cwd", working_folder, "/"},
     {"environ", environment},
     {"exe", executable, kInitProgram},
-    {"io", "rchar: 0\nwchar: 0\nsyscr: 0\nsyscw: 0\nread_bytes: 0\nwrite_bytes: 0\ncancelled_write_bytes: 0\n"},
+    {"io", io_counts},
     {"limits", limits},
     {"loginuid", "4294967295"},
     {"maps", maps},

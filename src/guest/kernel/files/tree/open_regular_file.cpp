@@ -8,6 +8,7 @@
 #include "guest/kernel/core/process.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/disk/disk.h"
+#include "guest/kernel/files/tree/volume.h"
 
 namespace simclock::kernel {
 
@@ -68,6 +69,7 @@ Result<size_t> OpenRegularFile::write_at(Thread& thread, UserBuffer& buffer, uin
 void OpenRegularFile::note_write(FilePages& pages, uint64_t offset, size_t count) {
   if (is_direct()) {
     pages.note_direct_write(offset, count, work_of_writes_);
+    count_io(file().volume().kernel(), kBytesToDisk, count);
   } else {
     pages.note_write(offset, count, work_of_writes_);
   }
@@ -114,7 +116,9 @@ DiskWork OpenRegularFile::begin_read(int64_t offset, size_t count) {
   }
   const auto [start, length] = span_of_read(offset, count);
   const bool will_be_refused = (start | count) % kSectorBytes != 0;
-  return will_be_refused ? DiskWork{} : file().pages()->direct_read(start, length);
+  DiskWork work = will_be_refused ? DiskWork{} : file().pages()->direct_read(start, length);
+  count_io(file().volume().kernel(), kBytesFromDisk, work.direct_bytes);
+  return work;
 }
 
 SyscallResult OpenRegularFile::ioctl(Thread& /*thread*/, uint32_t request, uint64_t argument) {

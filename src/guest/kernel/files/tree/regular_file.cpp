@@ -7,6 +7,7 @@
 #include <optional>
 #include <utility>
 
+#include "guest/kernel/core/io_counts.h"
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/storage/host_io.h"
@@ -22,8 +23,16 @@ constexpr int kWriteSeals = F_SEAL_WRITE | F_SEAL_FUTURE_WRITE;
 
 Result<size_t> count_or(size_t count, Errno error) { return count > 0 ? Result<size_t>(count) : error; }
 
-// To free a cached page takes Linux about a quarter of what it took to add it.
-void charge_for_freeing(Kernel& kernel, uint64_t pages) { kernel.charge(&scenario::Profile::file_page, pages / 4); }
+template <class Free>
+void free_pages(Volume& volume, Free free) {
+  const PageCache& cache = volume.disk().cache;
+  const uint64_t cached = cache.count();
+  const uint64_t dirty = cache.dirty().count();
+  free();
+  // To free a cached page takes Linux about a quarter of what it took to add it.
+  volume.kernel().charge(&scenario::Profile::file_page, (cached - cache.count()) / 4);
+  count_io(volume.kernel(), kBytesCancelled, (dirty - cache.dirty().count()) * Pages::kBytesEach);
+}
 
 }  // namespace
 
@@ -402,9 +411,7 @@ void RegularFile::discard(uint64_t offset, uint64_t length) {
     }
   } else if (FilePages* own = pages()) {
     preserve_room(offset, length);
-    const uint64_t cached = own->disk().cache.count();
-    own->discard(own->covered_by(offset, length));
-    charge_for_freeing(volume().kernel(), cached - own->disk().cache.count());
+    free_pages(volume(), [&] { own->discard(own->covered_by(offset, length)); });
   }
   watch_stores_again();
 }
@@ -424,9 +431,7 @@ void RegularFile::watch_stores_again() {
 
 void RegularFile::on_gone() {
   if (pages_) {
-    const uint64_t cached = pages_->disk().cache.count();
-    pages_->release();
-    charge_for_freeing(volume().kernel(), cached - pages_->disk().cache.count());
+    free_pages(volume(), [&] { pages_->release(); });
     note_unsynced();  // So that it hears of a power loss that brings it back.
     drop_bytes_if_gone();
   }
