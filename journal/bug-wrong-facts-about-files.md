@@ -1,18 +1,35 @@
-# Guests are told wrong facts about files
+# Guests were told wrong facts about files
 
-This is open, and no fix was tried.
+All but the hard links are mended.
 
-**How it shows.** In a process guest, with no warning:
+**How it showed.** In a process guest, with no warning:
 
-- `mincore` calls untouched memory and an uncached page of a file resident.
+- `mincore` called untouched memory and an uncached page of a file resident.
+- `wchar` in `/proc/self/io` stayed at 0 after a write.
+- inotify reported a write under the name of another link, which was looked up later.
+- `IN_CLOSE_WRITE` came while the file was still mapped.
+- A guest's own sparse file showed no holes, so `du` contradicted `df`.
 - Two hard links to a file of the host are two files with one link each. A VM sees them so too.
-- `wchar` in `/proc/self/io` stays at 0 after a write.
-- inotify reports a write under the name of another link, which was looked up later.
-- `IN_CLOSE_WRITE` comes while the file is still mapped.
 
-**Found by:** a reading of the manual for limits that excuse a wrong answer (model-run).
+**Found by:** a reading of the manual for limits that excuse a wrong answer; the holes by a tester of guests (both model-run).
 
-**Cause.** Each was left out by design. `mincore` and the counters give constants, a host's file is known by its path, and inotify knows a file by one name.
+**Cause.** Each was left out by design. `mincore` and the counters gave constants, inotify knew a file by one name, blocks went by the size, and a host's file is
+known by its path.
 
-**Tests.** `test_file_facts_beside_linux.py`, as expected failures. Those of `mincore` and inotify pass in a VM, and that of hard links checks its answer natively.
-The counter's answer was checked natively by hand.
+**Fixes.**
+
+- `mincore` goes by the guest's cache, its room in memory and its counted pages. Stores to a memfd or to shared anonymous memory are not seen, so there a page is
+  resident if it has been populated or holds anything but zeros. The host's page tables could say more, but a restore changes them.
+- Threads and processes count their reads and writes, and a parent takes on those of the children that it waits for.
+- An open file keeps its own name, which follows renames. So `/proc/PID/fd` and `maps` are right too.
+- A mapping holds its file open. As on Linux, that also keeps its `flock`, and the room of a deleted file.
+- `st_blocks`, `SEEK_DATA` and `SEEK_HOLE` go by the disk's record of pages.
+
+**Hard links stay open.** No fix was built, since a right answer is itself the host's own state. The count of links takes in those that no guest can see, such as a backup
+made with `cp -al` in mid-run. Whether two equal files are one differs between hosts with the same packages, as after `rsync` without `-H`, and the scenario's files
+are sent one by one. So either results would depend on placement, or hosts would have to agree on links, and runs that are sound today would fail.
+
+**Tests.** `test_file_facts_beside_linux.py`, where that of hard links is an expected failure; `conformance.memory.resident_pages`, `conformance.files.open_names` and
+`conformance.files.holes`. `test_random_uses_of_a_mapped_file_repeat_and_hide_no_data_in_holes` draws calls on a failing disk through two kills and a restore.
+
+**Cost.** `fstat` of a file on the disk walks its runs of pages. `mincore` misses anonymous memory that has only been read.

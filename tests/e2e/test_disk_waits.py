@@ -368,7 +368,9 @@ def test_mapped_code_that_has_made_calls_shows_later_writes(simclock, cpu):
 
 
 @pytest.mark.parametrize("cpu", ["modelled", "free", "measured"])
-@pytest.mark.parametrize("change", ["os.pwrite(fd, bytes([value]), 1)", "view = view or mmap.mmap(fd, 0); view[1] = value"])
+@pytest.mark.parametrize(
+    "change", ["os.pwrite(fd, bytes([value]), 1)", "view = view or mmap.mmap(fd, 0); view[1] = value"]
+)
 @pytest.mark.parametrize("folder", ["/tmp", "/dev/shm"])
 def test_rewritten_code_follows_its_file_in_every_process(simclock, cpu, change, folder):
     script = f"""

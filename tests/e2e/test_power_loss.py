@@ -371,3 +371,19 @@ def test_writeback_agrees_with_a_model(simclock):
             assert lines[next_boot][2] in [saved for saved, _ in models], (index, boot)
             writebacks += models[0][1]
     assert writebacks > 200
+
+
+@pytest.mark.parametrize("cpu", ["free", "modelled"])
+def test_random_uses_of_a_mapped_file_repeat_and_hide_no_data_in_holes(simclock, cpu):
+    shutil.copy(ROOT / "tests/e2e/programs/mapped_shuffle.py", simclock.folder)
+    guest = {"count": 4, "run": "./mapped_shuffle.py {{index}}", "cpu": cpu, "disk": {"writeback": "300ms"}}
+    events = [
+        {"at": "500ms", "guest": "g", "set": {"disk": {"errors": "30%"}}, "for": "1s"},
+        {"at": "2s", "kill": "g", "for": "100ms"},
+        {"at": "3s", "kill": "g", "for": "100ms"},
+        {"at": "3500ms", "guest": "g", "set": {"disk": {"errors": "30%"}}, "for": "2s"},
+    ]
+    scenario = {"duration": "20s", "guests": {"g": guest}, "events": events}
+    plain = simclock.start(scenario)
+    simclock.check_crash_changes_nothing(scenario, plain, after=1)
+    assert not any(plain.stderr(f"g{index}") for index in range(4))

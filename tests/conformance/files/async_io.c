@@ -54,6 +54,18 @@ int main(void) {
   struct io_event event;
   CHECK_EQ(syscall(SYS_io_getevents, context, 1, 1, &event, &(struct timespec){0, MS}), 0);
   CHECK_ERRNO(submit(&(struct iocb){.aio_fildes = 999}), EBADF);
+
+  const int log = open("log", O_RDWR | O_CREAT, 0600);
+  struct iocb record = {.aio_lio_opcode = IOCB_CMD_PWRITE,
+                        .aio_fildes = log,
+                        .aio_buf = (uintptr_t) "ab",
+                        .aio_nbytes = 2,
+                        .aio_rw_flags = RWF_APPEND | RWF_DSYNC};
+  CHECK(complete(record) == 2 && complete(record) == 2);
+  CHECK(read(log, rest, sizeof rest) == 4 && memcmp(rest, "abab", 4) == 0);
+  record.aio_rw_flags = 1 << 30;
+  CHECK_ERRNO(submit(&record), EOPNOTSUPP);
+
   CHECK_EQ(syscall(SYS_io_destroy, context), 0);
   CHECK_ERRNO(syscall(SYS_io_destroy, context), EINVAL);
   return 0;

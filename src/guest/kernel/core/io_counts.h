@@ -9,7 +9,15 @@ class Kernel;
 class Thread;
 
 // The lines of /proc/PID/io, in its order.
-enum IoCount : uint8_t { kBytesRead, kBytesWritten, kReadCalls, kWriteCalls, kBytesFromDisk, kBytesToDisk, kBytesCancelled };
+enum IoCount : uint8_t {
+  kBytesRead,
+  kBytesWritten,
+  kReadCalls,
+  kWriteCalls,
+  kBytesFromDisk,
+  kBytesToDisk,
+  kBytesCancelled
+};
 using IoCounts = std::array<uint64_t, kBytesCancelled + 1>;
 
 void count_io(Thread& thread, IoCount what, uint64_t amount = 1);

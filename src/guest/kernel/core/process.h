@@ -91,7 +91,7 @@ class Process {
   std::array<rlimit, RLIM_NLIMITS> limits{};
   Instant started;
   CpuTime children_cpu_time;  // Of those that it has waited for.
-  IoCounts io{};  // With theirs.
+  IoCounts io{};              // With theirs.
   ProcessSignals signals;
   std::unique_ptr<ProcessTimers> timers;  // Null until it sets one.
 

@@ -118,7 +118,8 @@ void replace_site_and_follower(const AddressSpace& space, uint64_t site, void (A
 bool is_in_fixed_code(const AddressSpace& space, uint64_t site) {
   const Region* region = space.regions().find(site);
   return region != nullptr && region->file && !region->shared && region->protection == kCodeProtection &&
-         region->range.contains(site - kLongestMove, kLongestMove + kSiteSize + kLongestFollower) && region->file->allow_rewriting();
+         region->range.contains(site - kLongestMove, kLongestMove + kSiteSize + kLongestFollower) &&
+         region->file->allow_rewriting();
 }
 
 }  // namespace

@@ -202,11 +202,13 @@ void withhold(const Region& region, Range part, std::span<const TelltaleSite> si
   const bool changes = is_code_of_a_file(region) && !region.file->allow_rewriting();
   if (changes && !Machine::current().is_timed()) {
     // A telltale may yet be written anywhere.
-    return host_memory::protect({page_floor(part.start), page_ceil(part.end)}, (region.protection & ~PROT_EXEC) | PROT_READ);
+    return host_memory::protect({page_floor(part.start), page_ceil(part.end)},
+                                (region.protection & ~PROT_EXEC) | PROT_READ);
   }
   for (const TelltaleSite site : sites) {
     const uint64_t page = page_floor(region.range.start + site.offset);
-    const bool is_doubtful = site.kind == TelltaleSite::Kind::kLikely || (site.kind == TelltaleSite::Kind::kCertain && changes) ||
+    const bool is_doubtful = site.kind == TelltaleSite::Kind::kLikely ||
+                             (site.kind == TelltaleSite::Kind::kCertain && changes) ||
                              (site.kind == TelltaleSite::Kind::kUnlikely && !Machine::current().is_timed());
     if (is_doubtful && !part.within({page, page + kPageSize}).empty()) {
       host_memory::protect({page, page + kPageSize}, (region.protection & ~PROT_EXEC) | PROT_READ);

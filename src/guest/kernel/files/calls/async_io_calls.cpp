@@ -58,11 +58,12 @@ Result<GuestDiskWait> start_transfer(Thread& thread, File& file, const iocb& blo
   if (block.aio_offset < 0) {
     return Errno{EINVAL};
   }
+  TRY(check_transfer_flags(block.aio_rw_flags));
   UserBuffer buffer = vectored ? TRY(UserBuffer::from_iovec({block.aio_buf}, block.aio_nbytes))
                                : UserBuffer({block.aio_buf}, block.aio_nbytes);
   const size_t size = buffer.remaining();
-  const Result<size_t> count =
-      writes ? file.write_at(thread, buffer, block.aio_offset) : file.read_at(thread, buffer, block.aio_offset);
+  const Result<size_t> count = writes ? write_with_flags(thread, file, buffer, block.aio_offset, block.aio_rw_flags)
+                                      : file.read_at(thread, buffer, block.aio_offset);
   event.res = SyscallResult(count).value();
   thread.kernel().charge_for_copy(count ? *count : 0);
   OpenRegularFile* open = on_disk(file);

@@ -33,6 +33,11 @@ void add_transfer_calls(SyscallTable& table);
 // What open(2) does once it has its node. One that it has just made needs no check of access.
 SyscallResult open_node(Thread& thread, const std::shared_ptr<Node>& node, int flags, bool is_new = false);
 
+// For the flags of pwritev2, which AIO takes too.
+Status check_transfer_flags(int flags);
+// One attempt. `offset` may be OpenRegularFile::kAtPosition.
+Result<size_t> write_with_flags(Thread& thread, File& file, UserBuffer& buffer, int64_t offset, int flags);
+
 // F_GETLK and its like.
 SyscallResult control_record_lock(Thread& thread, int fd, int command, UserPtr<struct flock> argument);
 

@@ -64,16 +64,6 @@ SyscallResult read_into(Thread& thread, const Transfer& transfer, UserBuffer& bu
   return count;
 }
 
-Result<size_t> write_once(Thread& thread, File& file, const Transfer& transfer, UserBuffer& buffer) {
-  file.user_footprint.note_write(thread.context.registers);
-  const int own_flags = file.status_flags;
-  file.status_flags |= (transfer.flags & RWF_APPEND) != 0 ? O_APPEND : 0;
-  const Result<size_t> count =
-      transfer.offset == kAtPosition ? file.write(thread, buffer) : file.write_at(thread, buffer, transfer.offset);
-  file.status_flags = own_flags;
-  return count;
-}
-
 SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& buffer) {
   CallState& call = thread.call;
   if (call.stage == kStored) [[unlikely]] {
@@ -89,7 +79,8 @@ SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& b
     buffer.skip(call.progress);
   }
   const size_t wanted = buffer.remaining();
-  const Result<size_t> count = write_once(thread, file, transfer, buffer);
+  file.user_footprint.note_write(thread.context.registers);
+  const Result<size_t> count = write_with_flags(thread, file, buffer, transfer.offset, transfer.flags);
   if (count) {
     thread.kernel().charge_for_copy(*count);
     count_io(thread, kBytesWritten, *count);
@@ -137,9 +128,7 @@ SyscallResult sys_vector_with_flags(Thread& thread, int fd, UserPtr<iovec> parts
   if (offset != kAtPosition && !TRY(file_of_call(thread, fd))->has_offsets()) {
     return Errno{ESPIPE};
   }
-  if (!check_flags(flags, RWF_HIPRI | RWF_DSYNC | RWF_SYNC | RWF_NOWAIT | RWF_APPEND)) {
-    return Errno{EOPNOTSUPP};
-  }
+  TRY(check_transfer_flags(flags));
   UserBuffer buffer = TRY(UserBuffer::from_iovec(parts, count));
   if (buffer.remaining() == 0) {
     const File& file = *TRY(file_of_call(thread, fd));
@@ -164,6 +153,19 @@ SyscallResult sys_lseek(Thread& thread, int fd, int64_t offset, int whence) {
 }
 
 }  // namespace
+
+Status check_transfer_flags(int flags) {
+  return check_flags(flags, RWF_HIPRI | RWF_DSYNC | RWF_SYNC | RWF_NOWAIT | RWF_APPEND) ? Status{} : Errno{EOPNOTSUPP};
+}
+
+Result<size_t> write_with_flags(Thread& thread, File& file, UserBuffer& buffer, int64_t offset, int flags) {
+  const int own_flags = file.status_flags;
+  file.status_flags |= (flags & RWF_APPEND) != 0 ? O_APPEND : 0;
+  const Result<size_t> count =
+      offset == kAtPosition ? file.write(thread, buffer) : file.write_at(thread, buffer, offset);
+  file.status_flags = own_flags;
+  return count;
+}
 
 void add_transfer_calls(SyscallTable& table) {
   table.add<sys_plain<read_into>>(SYS_read);

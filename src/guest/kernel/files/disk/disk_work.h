@@ -17,7 +17,7 @@ struct DiskWork {
   uint64_t direct_bytes = 0;
   Pages to_read;                       // Those of them that hold data and are not cached.
   uint64_t first_used = ~uint64_t{0};  // From this page on, a program reads them, and so the cache favours them.
-  int reader = 0;  // The thread that began it.
+  int reader = 0;                      // The thread that began it.
   bool flush = false;
   bool failed = false;                // Then nothing else is left to do.
   Instant answered = Instant::min();  // The last answer to what has been submitted.

@@ -38,6 +38,31 @@ Pages FilePages::covered_by(uint64_t offset, uint64_t length) const {
   return on_disk(Pages::covered_by(offset, cut_to_fit(offset, length)));
 }
 
+uint64_t FilePages::count() const {
+  uint64_t pages = disk_.allocated.count_in(all());
+  disk_.with_data.for_each_in(all(), [&](Pages run) { pages += run.count() - disk_.allocated.count_in(run); });
+  return pages;
+}
+
+uint64_t FilePages::next_data(uint64_t offset) const {
+  const Pages rest = touched_by(offset, kMostBytes);
+  return std::max(offset,
+                  offset_of(std::min(disk_.with_data.first_in(rest).first, disk_.allocated.first_in(rest).first)));
+}
+
+uint64_t FilePages::next_hole(uint64_t offset) const {
+  for (Pages rest = touched_by(offset, kMostBytes);;) {
+    const auto end_of_run = [&](const PageSet& set) {
+      const Pages run = set.first_in(rest);
+      return run.first == rest.first && !run.empty() ? run.end : rest.first;
+    };
+    const uint64_t end = std::max(end_of_run(disk_.with_data), end_of_run(disk_.allocated));
+    if (std::exchange(rest.first, end) == end) {
+      return std::max(offset, offset_of(end));
+    }
+  }
+}
+
 uint64_t FilePages::room_for(uint64_t offset, uint64_t length) const {
   const Pages wanted = touched_by(offset, length);
   const uint64_t end = disk_.allocated.reach(wanted, disk_.free_pages());

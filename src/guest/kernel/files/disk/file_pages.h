@@ -26,6 +26,11 @@ class FilePages {
   [[nodiscard]] Pages all() const { return touched_by(0, kMostBytes); }
   [[nodiscard]] uint64_t offset_of(uint64_t page) const { return (page - first_page_) * Pages::kBytesEach; }
 
+  // These go by the pages that hold data or are reserved. The last two give an offset at or past that one.
+  [[nodiscard]] uint64_t count() const;
+  [[nodiscard]] uint64_t next_data(uint64_t offset) const;
+  [[nodiscard]] uint64_t next_hole(uint64_t offset) const;
+
   // How many of these bytes the disk has room for.
   [[nodiscard]] uint64_t room_for(uint64_t offset, uint64_t length) const;
   void allocate(uint64_t offset, uint64_t length);

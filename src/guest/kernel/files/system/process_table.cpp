@@ -161,7 +161,8 @@ std::string identity_lines(const Subject& about) {
 }
 
 std::string io_counts(const Subject& about) {
-  static constexpr std::array kNames{"rchar", "wchar", "syscr", "syscw", "read_bytes", "write_bytes", "cancelled_write_bytes"};
+  static constexpr std::array kNames{
+      "rchar", "wchar", "syscr", "syscw", "read_bytes", "write_bytes", "cancelled_write_bytes"};
   const IoCounts& counts = about.thread != nullptr ? about.thread->io : about.process.io;
   std::string text;
   for (size_t line = 0; line < counts.size(); ++line) {

@@ -52,7 +52,8 @@ struct NodeName {
 };
 
 // The name by which a file was opened. It follows that name's renames, whatever other links the file has.
-struct OpenName : NodeName, boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {};
+struct OpenName : NodeName,
+                  boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {};
 
 // An inode.
 class Node : public std::enable_shared_from_this<Node> {

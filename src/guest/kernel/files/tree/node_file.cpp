@@ -51,7 +51,6 @@ Result<int64_t> SeekableFile::seek(int64_t offset, int whence) {
       break;
     case SEEK_DATA:
     case SEEK_HOLE:
-      // Holes depend on the host's file system, so a guest sees none.
       if (offset < 0 || offset >= status.st_size) {
         return Errno{ENXIO};
       }

@@ -121,6 +121,14 @@ DiskWork OpenRegularFile::begin_read(int64_t offset, size_t count) {
   return work;
 }
 
+Result<int64_t> OpenRegularFile::seek(int64_t offset, int whence) {
+  if ((whence != SEEK_DATA && whence != SEEK_HOLE) || static_cast<uint64_t>(offset) >= file().size()) {
+    return SeekableFile::seek(offset, whence);
+  }
+  return whence == SEEK_DATA ? SeekableFile::seek(static_cast<int64_t>(file().next_data(offset)), SEEK_DATA)
+                             : SeekableFile::seek(static_cast<int64_t>(file().next_hole(offset)), SEEK_SET);
+}
+
 SyscallResult OpenRegularFile::ioctl(Thread& /*thread*/, uint32_t request, uint64_t argument) {
   switch (request) {
     case FIONREAD:

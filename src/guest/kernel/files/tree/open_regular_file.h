@@ -19,6 +19,7 @@ class OpenRegularFile final : public SeekableFile {
   Result<size_t> write(Thread& thread, UserBuffer& buffer) override;
   Result<size_t> read_at(Thread& thread, UserBuffer& buffer, uint64_t offset) override;
   Result<size_t> write_at(Thread& thread, UserBuffer& buffer, uint64_t offset) override;
+  Result<int64_t> seek(int64_t offset, int whence) override;
   SyscallResult ioctl(Thread& thread, uint32_t request, uint64_t argument) override;
   SyscallResult fcntl(Thread& thread, int command, uint64_t argument) override;
   Result<std::shared_ptr<machine::Mappable>> mappable(int protection, bool shared) override;

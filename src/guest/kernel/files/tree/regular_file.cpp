@@ -137,10 +137,17 @@ RegularFile::RegularFile(const NodeInfo& info, HostPath original, uint64_t size)
 void RegularFile::describe(struct stat& status) const {
   Node::describe(status);
   status.st_size = static_cast<off_t>(size());
-  const uint64_t pages = !takes_room_in_memory() ? (size() + kBlockBytes - 1) / kBlockBytes
-                         : memory_pages_         ? memory_pages_->count()
-                                                 : 0;
+  uint64_t pages = pages_ ? pages_->count() : (size() + kBlockBytes - 1) / kBlockBytes;
+  if (takes_room_in_memory()) {
+    pages = memory_pages_ ? memory_pages_->count() : 0;
+  }
   status.st_blocks = static_cast<blkcnt_t>(pages * (kBlockBytes / S_BLKSIZE));
+}
+
+uint64_t RegularFile::next_data(uint64_t offset) const { return pages_ ? pages_->next_data(offset) : offset; }
+
+uint64_t RegularFile::next_hole(uint64_t offset) const {
+  return pages_ ? std::min(pages_->next_hole(offset), size()) : size();
 }
 
 Result<std::shared_ptr<File>> RegularFile::open(Process& /*process*/, int flags) {
@@ -512,7 +519,7 @@ void RegularFile::mark_resident_pages(machine::Mappable& mapping, uint64_t offse
 
 FilePages* RegularFile::pages() {
   if (!pages_ && mount() == Mount::kDisk) {
-    pages_.emplace(volume().disk(), contents_.original() != nullptr ? size() : 0);
+    pages_.emplace(volume().disk(), size());  // Nothing has changed it yet.
     keep_loaded();
   }
   return pages_ ? &*pages_ : nullptr;

@@ -32,6 +32,9 @@ class RegularFile final
 
   [[nodiscard]] const Contents& contents() const { return contents_; }
   [[nodiscard]] uint64_t size() const { return contents_.size(); }
+  // For an offset within the file. Only those of the guest's own making on its disk count as holes, never the host's.
+  [[nodiscard]] uint64_t next_data(uint64_t offset) const;
+  [[nodiscard]] uint64_t next_hole(uint64_t offset) const;
 
   void describe(struct stat& status) const override;
   Result<std::shared_ptr<File>> open(Process& process, int flags) override;
