@@ -14,12 +14,11 @@ leads there. Otherwise the command fails and writes nothing, not even a summary.
 
 **Not taken.** Writing through the open folder, so that a run follows a move. Local agents, workers and every message have the path.
 
-**Cost.** Two more system calls for each file that is written. A command that is stopped between a check and its write, while its folder is
-replaced, still makes that one change.
+**Cost.** Two more system calls for each file that is written.
 
 **Tries at breaking:** by a review of the fix, model-run. A run on two hosts was moved at seven moments, and a study at one. Each failed at once, and all that had stored
 their setup resumed to the right digest. Local agents that were just starting made the old path again, which then barred the next run. They now make nothing above
 `agents/`: `test_local_hosts_do_not_make_a_moved_folder_again`. One that is already making a run's folders may still do so. Relative paths, links, `.` and a user
-other than root gave no trouble. The write that is held up has a test that is expected to fail, `test_a_write_that_was_held_up`.
+other than root gave no trouble. One try broke it, and has been mended: [a write that is held up](bug-held-up-write-reached-the-next-folder.md).
 
 A tester of the results, model-run, moved a run on three hosts at eight moments in the 120 ms after its first summary. Each failed, and nothing came back at the old path.

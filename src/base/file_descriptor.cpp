@@ -3,12 +3,14 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
 #include <cerrno>
 #include <thread>
 
+#include "base/anchored.h"
 #include "base/disk_wait.h"
 #include "base/error.h"
 #include "base/on_exit.h"
@@ -19,13 +21,13 @@ namespace {
 void write_then_rename(const std::filesystem::path& path, ByteView contents, bool sync) {
   const auto partial = path.string() + ".partial";
   // What has that name may be a link to some other file.
-  unlink(partial.c_str());
+  unlink(anchored::Path(partial).c_str());
   const auto file = FileDescriptor::open(partial, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW);
   file.write_all(contents);
   if (sync && fsync(file.get()) != 0) {
     throw_errno("cannot sync " + path.string());
   }
-  std::filesystem::rename(partial, path);
+  anchored::rename(partial, path);
 }
 
 }  // namespace
@@ -37,7 +39,8 @@ FileDescriptor::~FileDescriptor() {
 }
 
 FileDescriptor FileDescriptor::open(const std::filesystem::path& path, int flags, unsigned mode) {
-  FileDescriptor file(::open(path.c_str(), flags | O_CLOEXEC, mode));
+  const anchored::Path place(path);
+  FileDescriptor file(::open(place.c_str(), flags | O_CLOEXEC, mode));
   if (!file) {
     throw_errno("cannot open " + path.string());
   }
@@ -106,16 +109,19 @@ void write_file_durably(const std::filesystem::path& path, ByteView contents) {
 }
 
 void detach_from_hard_links(const std::filesystem::path& path) {
-  if (!std::filesystem::is_regular_file(std::filesystem::symlink_status(path)) ||
-      std::filesystem::hard_link_count(path) == 1) {
+  struct stat status {};
+  if (lstat(anchored::Path(path).c_str(), &status) != 0 && errno != ENOENT && errno != ENOTDIR) {
+    throw_errno("cannot look at " + path.string());
+  }
+  if (!S_ISREG(status.st_mode) || status.st_nlink == 1) {
     return;
   }
   const std::filesystem::path copy = path.string() + ".detached";
-  std::filesystem::remove(copy);
-  const OnExit tidy([&] { unlink(copy.c_str()); });
-  std::filesystem::copy_file(path, copy);
+  anchored::remove(copy);
+  const OnExit tidy([&] { unlink(anchored::Path(copy).c_str()); });
+  anchored::copy_file(path, copy);
   sync_path(copy);
-  std::filesystem::rename(copy, path);
+  anchored::rename(copy, path);
   sync_path(std::filesystem::absolute(path).parent_path());
 }
 

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/anchored.h"
 #include "base/disk_wait.h"
 #include "base/error.h"
 
@@ -92,7 +93,7 @@ std::vector<fs::path> make_folders(const fs::path& folder, unsigned mode) {
     if (fs::exists(reached /= part)) {
       continue;
     }
-    if (mkdir(reached.c_str(), mode) == 0) {
+    if (const anchored::Path place(reached); mkdir(place.c_str(), mode) == 0) {
       made.push_back(reached);
     } else if (errno != EEXIST) {
       throw_errno("cannot make " + reached.string());
@@ -137,12 +138,21 @@ void despite_removals(const std::function<void()>& make) {
   }
 }
 
-HeldFolder::HeldFolder(fs::path path)
-    : path_(std::move(path)), folder_(FileDescriptor::open(path_, O_PATH | O_DIRECTORY)) {}
+HeldFolder::HeldFolder(const fs::path& path) : HeldFolder(path, FileDescriptor::open(path, O_PATH | O_DIRECTORY)) {}
+
+// Not a duplicate, which would share the flock.
+HeldFolder::HeldFolder(fs::path path, const FileDescriptor& opened)
+    : path_(std::move(path)),
+      folder_(std::make_shared<FileDescriptor>(
+          check_call(openat(opened.get(), ".", O_PATH | O_CLOEXEC), "cannot open " + path_.string()))) {
+  for (const fs::path& spelling : std::set{path_, fs::absolute(path_), without_dots(path_)}) {
+    anchored::add(spelling, folder_);
+  }
+}
 
 const fs::path& HeldFolder::path() const {
   try {
-    if (is_still_at(folder_, path_)) {
+    if (is_still_at(*folder_, path_)) {
       return path_;
     }
   } catch (const std::system_error& error) {

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -30,16 +31,20 @@ void sync_way_to(const std::filesystem::path& folder);
 void despite_removals(const std::function<void()>& make);
 
 // A folder that is written by its path, which may meanwhile be moved, or removed and made again for another command.
+// A change that is under way by then stays in this folder, if it is made through base/anchored.h.
 class HeldFolder {
  public:
-  explicit HeldFolder(std::filesystem::path path);
+  explicit HeldFolder(const std::filesystem::path& path);
+  // For one that is open already, such as by its lock.
+  HeldFolder(std::filesystem::path path, const FileDescriptor& opened);
 
+  [[nodiscard]] int descriptor() const { return folder_->get(); }
   // Throws std::runtime_error if it no longer leads to this folder. So ask for it anew before each change.
   [[nodiscard]] const std::filesystem::path& path() const;
 
  private:
   std::filesystem::path path_;
-  FileDescriptor folder_;  // It keeps the inode's number from being used again.
+  std::shared_ptr<const FileDescriptor> folder_;  // It keeps the inode's number from being used again.
 };
 
 struct LockedFolder {

@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/folders.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/run_display.h"
@@ -195,6 +196,9 @@ void add_report(CLI::App& app) {
   CLI::App* command = app.add_subcommand("report", "Write DIR/report.html, one page that works offline");
   add_folder(*command, *folder);
   command->callback([folder] {
+    std::error_code absent;
+    const auto held =
+        std::filesystem::is_directory(*folder, absent) ? std::optional<HeldFolder>(*folder) : std::nullopt;
     const auto study = study::Study::read(*folder);
     const std::filesystem::path page =
         study ? study::write_tables(*study, study::tabulate(*study, *folder), *folder) : report::write_report(*folder);

@@ -93,7 +93,26 @@ void follow(const fs::path& results, const fs::path& cluster_file,
   }
 }
 
+// A study hands its open folder to each run, so that none begins in another that has since taken the path.
+class StudyFolder {
+ public:
+  void add_to(CLI::App& command) { command.add_option("--study-fd", descriptor_)->group(""); }
+
+  [[nodiscard]] std::optional<HeldFolder> hold_around(const fs::path& results) const {
+    if (descriptor_ < 0) {
+      return std::nullopt;
+    }
+    HeldFolder held(results.parent_path(), FileDescriptor(descriptor_));
+    std::ignore = held.path();
+    return held;
+  }
+
+ private:
+  int descriptor_ = -1;
+};
+
 struct RunOptions {
+  StudyFolder study_folder;
   ScenarioOptions scenario;
   ClusterOptions hosts;
   fs::path out;
@@ -108,6 +127,7 @@ struct RunOptions {
 };
 
 void run(const RunOptions& options, const CLI::App& command) {
+  const auto held = options.study_folder.hold_around(options.out);
   const std::vector<study::Axis> axes = options.study.axes();
   const fs::path study_folder = options.is_of_study ? options.out.parent_path() : axes.empty() ? "" : options.out;
   scenario::InputsRead inputs;
@@ -160,6 +180,7 @@ void add_run(CLI::App& app) {
       ->type_name("GUEST")
       ->allow_extra_args(false);
   options->study.add_to(command);
+  options->study_folder.add_to(command);
   // For a study, which books hosts under its runs' ids.
   command.add_option("--id", options->id)->group("");
   // Gains the check that the run's inputs are those of the study's other runs. It is off because a lone run has no
@@ -189,6 +210,7 @@ void add_resume(CLI::App& app) {
   struct Options {
     ExistingRun existing;
     Timings timings;
+    StudyFolder study_folder;
     bool as_new_run = false;
   };
   const auto options = std::make_shared<Options>();
@@ -196,7 +218,9 @@ void add_resume(CLI::App& app) {
   options->existing.add_to(command);
   options->timings.add_to(command);
   command.add_flag("--as-new-run", options->as_new_run, "Go on without a majority of the hosts, under a new run id");
+  options->study_folder.add_to(command);
   command.callback([options, &command] {
+    const auto held = options->study_folder.hold_around(options->existing.results);
     if (study::Study::read(without_dots(options->existing.results))) {
       if (command.parse_order().size() > 1) {
         throw InputError(

@@ -6,6 +6,7 @@
 #include <map>
 #include <span>
 
+#include "base/anchored.h"
 #include "base/error.h"
 #include "base/folders.h"
 #include "cli/commands.h"
@@ -131,26 +132,26 @@ struct Earlier {
 // Undoes a command that was refused, unless one of the runs that it asked for has begun.
 void take_back(const Study& study, const std::vector<Point>& asked, const Earlier& earlier, const fs::path& folder) {
   if (std::ranges::any_of(asked, [&](const Point& point) {
-        const fs::path run = folder / study.name_of(point);
-        return fs::exists(run) && !fs::is_empty(run);
+        const anchored::Path run(folder / study.name_of(point));
+        return fs::exists(run.get()) && !fs::is_empty(run.get());
       })) {
     return;
   }
   for (const Point& point : std::span(study.points).subspan(earlier.study ? earlier.study->points.size() : 0)) {
-    fs::remove(study::log_of(folder / study.name_of(point)));
-    fs::remove(study::cluster_file_of(folder / study.name_of(point)));
+    anchored::remove(study::log_of(folder / study.name_of(point)));
+    anchored::remove(study::cluster_file_of(folder / study.name_of(point)));
   }
   // In this order, no crash leaves a study with runs whose inputs it does not know.
   if (earlier.study) {
     earlier.study->write(folder);
   }
   if (earlier.inputs.empty()) {
-    fs::remove(folder / study::kInputsFile);
+    anchored::remove(folder / study::kInputsFile);
   } else {
     write_file_durably(folder / study::kInputsFile, as_view(earlier.inputs));
   }
   if (!earlier.study) {
-    fs::remove(folder / study::kStudyFile);
+    anchored::remove(folder / study::kStudyFile);
   }
 }
 
@@ -272,11 +273,11 @@ void start_study(PlannedStudy planned, const fs::path& folder, const std::functi
         fmt::format("the scenario sends {}, which the study would change; choose another --out", folder.string()));
   }
   const FileDescriptor lock = lock_study(folder);
+  const HeldFolder held(folder, lock);
   if (std::error_code closed; fs::exists(folder / "summary.json", closed)) {
     throw InputError(fmt::format("{} already holds a run; choose another --out", folder.string()));
   }
   const std::vector<Point> points = study.points;
-  const HeldFolder held(folder);
   Earlier earlier{Study::read(folder)};
   study.join(folder);
   earlier.inputs = cluster::read_if_there(folder / study::kInputsFile);
@@ -304,6 +305,7 @@ void start_study(PlannedStudy planned, const fs::path& folder, const std::functi
 void resume_study(const fs::path& folder, const std::function<int()>& interrupts) {
   // Until then another command may be adding runs.
   const FileDescriptor lock = lock_study(folder);
+  const HeldFolder held(folder, lock);
   const Study study = Study::read(folder).value_or(Study{});
   if (study.build != this_build()) {
     throw InputError("this is a different build of simclock from the one that began the study");

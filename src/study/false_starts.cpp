@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/anchored.h"
 #include "base/file_descriptor.h"
 #include "cluster/protocol/ledger.h"
 #include "cluster/results/results_folder.h"
@@ -46,9 +47,9 @@ void set_aside(const fs::path& results) {
     aside = fmt::format("{}.set-aside-{}", results.string(), number);
   }
   if (fs::exists(cluster_file_of(results))) {
-    fs::rename(cluster_file_of(results), cluster_file_of(aside));
+    anchored::rename(cluster_file_of(results), cluster_file_of(aside));
   }
-  fs::rename(results, aside);
+  anchored::rename(results, aside);
   fmt::print(stderr, "simclock: {} cannot be resumed, so it begins again. What it held is in {}\n", results.string(),
              aside.string());
 }
@@ -56,16 +57,18 @@ void set_aside(const fs::path& results) {
 }  // namespace
 
 void clear_false_start(const fs::path& results) {
-  cluster::ResultsFolder folder(results);
-  if (!fs::exists(results) || is_locked(results) || can_be_resumed(folder)) {
+  // It must judge the very folder that it clears.
+  const anchored::Path place(results);
+  cluster::ResultsFolder folder(place.get());
+  if (!fs::exists(place.get()) || is_locked(results) || can_be_resumed(folder)) {
     return;
   }
-  if (may_hold_records(results)) {
+  if (may_hold_records(place.get())) {
     return set_aside(results);
   }
   folder.remove_run();
-  if (fs::is_empty(results)) {
-    fs::remove(results);
+  if (fs::is_empty(place.get())) {
+    anchored::remove(results);
   }
 }
 

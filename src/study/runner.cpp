@@ -12,6 +12,7 @@
 #include <span>
 #include <thread>
 
+#include "base/anchored.h"
 #include "base/child_process.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
@@ -31,6 +32,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kExitOfARefusal = 2;
+constexpr const char* kFolderOfStudy = "--study-fd=3";
 
 // A warm-up, for as long as runs need it.
 struct SharedPast {
@@ -116,7 +118,7 @@ class StudyRunner {
     // So that each has a row.
     for (const auto& [point, refusals] : refusals_) {
       if (refusals.is_final) {
-        fs::create_directories(results_of(*point));
+        anchored::create_directories(results_of(*point));
       }
     }
     fmt::print(stderr, "{}", first_refusal_);
@@ -180,11 +182,12 @@ class StudyRunner {
                                                      const StudyLane& lane) const {
     const std::string results = fs::absolute(folder);
     if (fs::exists(folder / "summary.json")) {
-      std::vector<std::string> command{fs::read_symlink("/proc/self/exe"), "resume", results};
+      std::vector<std::string> command{fs::read_symlink("/proc/self/exe"), "resume", results, kFolderOfStudy};
       command.insert(command.end(), lane.resume_arguments.begin(), lane.resume_arguments.end());
       return command;
     }
-    std::vector<std::string> command{fs::read_symlink("/proc/self/exe"), "run", "--out=" + results, "--of-study"};
+    std::vector<std::string> command{fs::read_symlink("/proc/self/exe"), "run", "--out=" + results, "--of-study",
+                                     kFolderOfStudy};
     command.insert(command.end(), study_.arguments.begin(), study_.arguments.end());
     command.insert(command.end(), study_.host_arguments.begin(), study_.host_arguments.end());
     command.insert(command.end(), lane.arguments.begin(), lane.arguments.end());
@@ -258,7 +261,7 @@ class StudyRunner {
     const auto log = FileDescriptor::open(log_path, O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW);
     const uint64_t log_begins = lseek(log.get(), 0, SEEK_END);
     const pid_t pid = start_child({.arguments = command_for(warms != nullptr ? *warms->first : point, results, *lane),
-                                   .descriptors = {STDIN_FILENO, log.get(), log.get()},
+                                   .descriptors = {STDIN_FILENO, log.get(), log.get(), folder_.descriptor()},
                                    .cpus = lane->cpus,
                                    .folder = working_folder()});
     launches_.push_back({&point, std::move(lane), pid, warms, log_begins});
@@ -318,7 +321,7 @@ class StudyRunner {
     }
     if (!was_refused) {
       // So that even a run that died before it made its folder has a row.
-      fs::create_directories(results_of(point));
+      anchored::create_directories(results_of(point));
     }
     const std::string outcome = was_refused ? "refused" : status_of(results_of(point));
     fmt::print(stderr, "{}: {}{}\n", study_.describe(point), outcome,

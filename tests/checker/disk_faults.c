@@ -45,6 +45,23 @@ static void note(const char* what, const char* path) {
   close(log);
 }
 
+// A command reaches the files of a results folder through its open descriptor. Patterns are for where that leads.
+static const char* behind_descriptor(const char* path, char target[4096]) {
+  char link[64];
+  int descriptor = 0, length = 0;
+  // NOLINTNEXTLINE(cert-err34-c): a number that is wrong only fails to be a link.
+  if (sscanf(path, "/proc/self/fd/%d%n", &descriptor, &length) != 1) {
+    return path;
+  }
+  snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+  const ssize_t size = readlink(link, target, 4095);
+  if (size < 0) {
+    return path;
+  }
+  snprintf(target + size, 4096 - size, "%s", strcmp(path + length, "/.") == 0 ? "" : path + length);
+  return target;
+}
+
 // Takes a path, or else a descriptor.
 static int fails(const char* call, const char* path, int descriptor) {
   static atomic_int matches;
@@ -56,6 +73,8 @@ static int fails(const char* call, const char* path, int descriptor) {
   if (path == NULL) {
     snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
     path = readlink(link, target, sizeof target - 1) < 0 ? "" : target;
+  } else {
+    path = behind_descriptor(path, target);
   }
   if (fnmatch(fault.pattern, path, 0) != 0) {
     return 0;

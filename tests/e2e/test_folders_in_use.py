@@ -402,7 +402,6 @@ def test_a_refused_addition_leaves_no_inputs_in_a_study(simclock, make_rig):
     simclock("resume", out)
 
 
-@pytest.mark.xfail(strict=True, reason="a write goes by path, a moment after the path was checked")
 def test_a_write_that_was_held_up_stays_out_of_the_next_folder_at_its_path(simclock):
     run, other = simclock.run(HELLO), simclock.run(HELLO)
     fault = DiskFault(simclock).begin("open", run.dir / "summary.json.partial")
@@ -413,3 +412,54 @@ def test_a_write_that_was_held_up_stays_out_of_the_next_folder_at_its_path(simcl
     fault.end()
     collect.wait(None)
     assert contents_of(run.dir) == before
+
+
+def everything_in(folder):
+    return {path: path.is_file() and path.read_bytes() for path in folder.rglob("*")}
+
+
+@pytest.mark.parametrize(
+    "command, call, name",
+    [
+        ("collect", "open", "records/*.tape"),
+        ("collect", "open", "records/manifest.json.next"),
+        ("collect", "open", "guests/server/stdout"),
+        ("collect", "mkdir", "guests/server/files.next"),
+        ("collect", "mkdir", "hosts"),
+        ("collect", "sync", "summary.json.partial"),
+        ("report", "open", "links.csv.partial"),
+    ],
+)
+def test_no_change_that_was_held_up_reaches_the_next_folder(simclock, command, call, name):
+    run = simclock.run(SHADOW)
+    if command == "collect":
+        for part in "records", "guests", "hosts":
+            shutil.rmtree(run.dir / part)
+    fault = DiskFault(simclock).begin(call, run.dir / name)
+    held_up = Run(simclock, run.dir, [command, run.dir], fault.wrapper)
+    wait_for(lambda: fault.has_struck, "the change")
+    moved = run.dir.rename(simclock.folder / "moved")
+    for folder in "records", "guests/server":
+        (run.dir / folder).mkdir(parents=True)
+    (run.dir / "summary.json.partial").write_text("another command's")
+    before = everything_in(run.dir)
+    fault.end()
+    held_up.wait(None)
+    assert everything_in(run.dir) == before
+    simclock("collect", moved)
+    simclock("verify", moved)
+
+
+@pytest.mark.parametrize("call, name", [("open", "inputs.json.partial"), ("open", "seed-1.log"), ("mkdir", "seed-1")])
+def test_a_study_that_was_held_up_leaves_the_next_folder_alone(simclock, call, name):
+    out = simclock.folder / "out"
+    fault = DiskFault(simclock).begin(call, out / name)
+    words = ["run", simclock.scenario_file(HELLO), "--seeds=1", "--cores=1", "--out", out]
+    study = Run(simclock, out, words, fault.wrapper)
+    wait_for(lambda: fault.has_struck, "the change")
+    moved = out.rename(simclock.folder / "moved")
+    out.mkdir()
+    fault.end()
+    assert "was moved or removed" in study.wait(1).said
+    assert os.listdir(out) == []
+    simclock("resume", moved)

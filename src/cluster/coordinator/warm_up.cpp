@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/anchored.h"
 #include "base/serialize.h"
 #include "cluster/agent/agent.h"
 #include "cluster/coordinator/local_agents.h"
@@ -76,7 +77,7 @@ std::optional<History> adopt_warm_up(const fs::path& warm_up, const fs::path& re
     return std::nullopt;
   }
   for (HostId host = 0; host < setup.hosts; ++host) {
-    fs::create_directories(host_folder(results, host, run));
+    anchored::create_directories(host_folder(results, host, run));
     FileStore(host_folder(results, host, run)).adopt(host_folder(warm_up, host, summary->run));
   }
   history->ledger.electorates.clear();

@@ -7,6 +7,7 @@
 #include <array>
 #include <sstream>
 
+#include "base/anchored.h"
 #include "base/error.h"
 #include "base/time.h"
 #include "cluster/store/disk.h"
@@ -46,7 +47,7 @@ void ResultsFolder::lock() try {
     throw InputError(fmt::format("another simclock command is working on the run in {}", path_.string()));
   }
   locked_ = std::move(*locked);
-  held_.emplace(path_);
+  held_.emplace(path_, locked_.lock);
   check_call(access(path_.c_str(), W_OK), "cannot write");
 } catch (const std::system_error& error) {
   throw InputError(fmt::format("cannot write results to {}: {}", path_.string(), error.code().message()));
@@ -62,9 +63,8 @@ std::optional<std::string> ResultsFolder::occupied_name() const {
 }
 
 void ResultsFolder::remove_run() {
-  std::error_code ignored;
   for (const char* name : kNamesOfRun) {
-    fs::remove_all(path() / name, ignored);
+    anchored::remove_all(path() / name);
   }
 }
 
@@ -113,7 +113,7 @@ void ResultsFolder::reserve_space() const {
   posix_fallocate(FileDescriptor::open(path() / kReserve, O_WRONLY | O_CREAT).get(), 0, kReserveBytes);
 }
 
-void ResultsFolder::release_reserve() const { unlink((path() / kReserve).c_str()); }
+void ResultsFolder::release_reserve() const { unlink(anchored::Path(path() / kReserve).c_str()); }
 
 void ResultsFolder::write(Summary summary) const {
   try {
@@ -145,8 +145,8 @@ void ResultsFolder::mend_progress() const {
     return;
   }
   // Cutting it needs no room, but would cut its hard links too.
-  found.starts_with(whole) && fs::hard_link_count(path() / kProgress) == 1
-      ? fs::resize_file(path() / kProgress, whole.size())
+  found.starts_with(whole) && fs::hard_link_count(anchored::Path(path() / kProgress).get()) == 1
+      ? anchored::resize_file(path() / kProgress, whole.size())
       : write_file_durably(path() / kProgress, as_view(whole));
 }
 

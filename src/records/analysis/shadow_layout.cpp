@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 
+#include "base/anchored.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/folders.h"
@@ -65,7 +66,7 @@ void link_files(const fs::path& ours, const fs::path& theirs, const std::set<std
 }
 
 void link_guest(const scenario::Guest& guest, const fs::path& ours, const fs::path& theirs) {
-  fs::create_directories(theirs);
+  anchored::create_directories(theirs);
   std::set<std::string> taken;
   if (guest.captured) {
     taken.insert(kCaptureName);

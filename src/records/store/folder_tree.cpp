@@ -7,6 +7,7 @@
 #include <array>
 #include <climits>
 
+#include "base/anchored.h"
 #include "base/content_id.h"
 #include "base/error.h"
 #include "base/parallel.h"
@@ -125,13 +126,13 @@ void walk_tree(const fs::path& root, const VisitEntry& before, const VisitEntry&
 }
 
 void remove_tree(const fs::path& path) {
-  if (fs::is_directory(fs::symlink_status(path))) {
+  if (fs::is_directory(fs::symlink_status(anchored::Path(path).get()))) {
     walk_tree(path, {}, [](const std::string&, const EntryAt& entry, const struct stat& status) {
       check_call(unlinkat(entry.folder, entry.name.c_str(), S_ISDIR(status.st_mode) ? AT_REMOVEDIR : 0),
                  "cannot remove " + entry.name);
     });
   }
-  fs::remove(path);
+  anchored::remove(path);
 }
 
 std::string free_name_for(const EntryAt& entry) {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/anchored.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
 
@@ -24,14 +25,14 @@ std::string_view name_of(OutputStream stream) {
   return kNames.at(static_cast<size_t>(stream));
 }
 
-OutputAppender::OutputAppender(fs::path results, std::vector<std::string> guests)
-    : results_(std::move(results)), guests_(std::move(guests)) {
+OutputAppender::OutputAppender(const fs::path& results, std::vector<std::string> guests)
+    : results_(results), guests_(std::move(guests)) {
   for (GuestId guest = 0; guest < guests_.size(); ++guest) {
-    const bool is_new = fs::create_directories(guest_folder(results_.path(), guests_[guest]));
+    const bool is_new = anchored::create_directories(guest_folder(results_.path(), guests_[guest]));
     for (const OutputStream stream : {OutputStream::kStdout, OutputStream::kStderr, OutputStream::kStrace}) {
       const fs::path path = path_of({guest, stream});
-      if (!is_new && fs::exists(path)) {
-        lengths_[{guest, stream}].found = fs::file_size(path);
+      if (const anchored::Path place(path); !is_new && fs::exists(place.get())) {
+        lengths_[{guest, stream}].found = fs::file_size(place.get());
       } else if (stream != OutputStream::kStrace) {
         FileDescriptor::open(path, O_WRONLY | O_CREAT);
       }
@@ -99,7 +100,7 @@ void OutputAppender::write(const Owner& owner, ByteView text) {
 void OutputAppender::cut_strays(bool is_complete) {
   for (auto& [owner, lengths] : lengths_) {
     if (lengths.found > lengths.flushed && (is_complete || lengths.has_differed)) {
-      fs::resize_file(path_to_change(owner), lengths.flushed);
+      anchored::resize_file(path_to_change(owner), lengths.flushed);
       lengths.found = lengths.flushed;
     }
   }

@@ -25,7 +25,7 @@ inline std::filesystem::path guest_folder(const std::filesystem::path& results, 
 // be the last copy.
 class OutputAppender {
  public:
-  OutputAppender(std::filesystem::path results, std::vector<std::string> guests);
+  OutputAppender(const std::filesystem::path& results, std::vector<std::string> guests);
 
   void append(GuestId guest, const Output& output);
   // Takes the room for all that is waiting first, so that a full disk shows none of it.

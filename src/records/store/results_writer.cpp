@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/anchored.h"
 #include "base/error.h"
 #include "base/folders.h"
 #include "base/on_exit.h"
@@ -203,7 +204,7 @@ struct ResultsWriter::State final : RecordVisitor {
         if (with_files != nullptr) {
           put_files_in_place();
         }
-        fs::rename(next, manifest_path(folder()));
+        anchored::rename(next, manifest_path(folder()));
       });
       shown_until = until;
       totals = tally.totals(manifest.has_ended());
@@ -237,7 +238,7 @@ struct ResultsWriter::State final : RecordVisitor {
   void unpack_aside(const CopySentFile& copy_sent) {
     for (GuestId guest = 0; guest < guests.size(); ++guest) {
       remove_tree(aside(guest));
-      fs::create_directory(aside(guest));
+      anchored::create_directories(aside(guest));
     }
     FileUnpacker unpacker(copy_sent);
     replay_files(folder(), manifest, guests.size(), [&](GuestId guest) -> guest::FileSink& {
@@ -259,9 +260,10 @@ struct ResultsWriter::State final : RecordVisitor {
   void put_files_in_place() const {
     std::vector<fs::path> replacements;
     for (GuestId guest = 0; guest < guests.size(); ++guest) {
-      if (const fs::path files = aside(guest).replace_extension(); !fs::is_directory(fs::symlink_status(files))) {
-        fs::remove(files);
-        fs::rename(aside(guest), files);
+      if (const fs::path files = aside(guest).replace_extension();
+          !fs::is_directory(fs::symlink_status(anchored::Path(files).get()))) {
+        anchored::remove(files);
+        anchored::rename(aside(guest), files);
       } else {
         replacements.push_back(aside(guest));
       }
@@ -290,7 +292,7 @@ struct ResultsWriter::State final : RecordVisitor {
 };
 
 ResultsWriter::ResultsWriter(const fs::path& folder, const scenario::Scenario& scenario) {
-  fs::create_directories(records_folder(folder));
+  anchored::create_directories(records_folder(folder));
   state_ = std::make_unique<State>(folder, scenario);
   describe_run(folder, scenario, state_->manifest);
   state_->unsynced.insert(folder);
