@@ -7,7 +7,7 @@ one table. So it was with a program that a shell starts, a link, and the names i
 guests are told about their hosts' files was compared only within a run.
 
 **Fix.** A run checks each new answer against `inputs.json` before its records are committed, and fails if it differs.
-It enters its answers before it shows the records that rest on them, and no sooner, so that an abandoned stretch binds
+It enters its answers before it commits the records that rest on them, and no sooner, so that an abandoned stretch binds
 no other run. The study then starts no more runs. Once the file is back, `resume` goes on with all of them.
 
 That first mend compared only answers to the same question, so one run could find a file that another's listing lacked. Each

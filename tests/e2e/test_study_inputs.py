@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 
+from disk_faults import DiskFault
 from harness import PATIENCE, SIMCLOCK, Run, wait_for
 from test_studies import rows_of
 
@@ -293,3 +294,27 @@ def test_no_run_joins_a_study_in_which_a_librarys_name_meant_another_file(simclo
     assert (out / "seed-1/guests/g/stderr").read_text() == ""
     said = add(2, later).wait(status).said + "".join(log.read_text() for log in out.glob("*.log"))
     assert ("libword.so.1" in said) == (status != 0)
+
+
+def reads_late(shared):
+    return {"duration": "9s", "guests": {"g": {"run": ["sh", "-c", f"sleep 2; read -r word <{shared}/data; echo $word"]}}}
+
+
+def test_a_run_that_loses_the_race_for_a_files_version_commits_nothing_of_its_own(simclock, shared):
+    """The other run's entry comes after this one's check, and before its own entry."""
+    winner = simclock.run(reads_late(shared), seeds="1", hosts=2)
+    (shared / "data").write_text("wrong\n")
+    out, fault = simclock.fresh_path("study"), DiskFault(simclock)
+    words = ["run", simclock.scenario_file(reads_late(shared)), "--seeds=1", "--cores=1", "--hosts=2", "--out", out]
+    with simclock.held_at(1):
+        study = Run(simclock, out, words, fault.wrapper)
+        progress = out / "seed-1/progress.jsonl"
+        wait_for(lambda: progress.exists() and '"saved_until_ns":1000000000' in progress.read_text(), "the gate")
+        fault.begin("open", out / "study.json")
+    wait_for(lambda: fault.has_struck, "its turn to enter")
+    shutil.copy(winner.dir / "inputs.json", out)
+    fault.end()
+    study.wait(1)
+    (shared / "data").write_text("sound\n")
+    simclock("resume", out)
+    assert (out / "seed-1/guests/g/stdout").read_text() == "sound\n"

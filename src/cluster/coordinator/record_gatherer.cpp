@@ -219,7 +219,7 @@ void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_b
 }
 
 Shown RecordGatherer::publish(const Ledger& ledger) {
-  host_files_.settle(ledger.outcome ? kNever : ledger.final_until());
+  settle_host_files(ledger);
   const std::scoped_lock lock(mutex_);
   std::erase_if(withheld_, [&](const Withheld& each) {
     const bool is_final = each.tape.epoch == ledger.checkpoint.epoch.number && each.from < ledger.checkpoint.at;

@@ -51,6 +51,9 @@ class RecordGatherer {
   void catch_up(const Ledger& ledger, const AddressBook& address_book, const Hosts& sources,
                 const std::stop_token& stop);
 
+  // Binds a study's other runs to the host files that the ledger rests on, or throws if one of them came first. Call it
+  // before any host hears of the ledger, which cannot be taken back.
+  void settle_host_files(const Ledger& ledger) { host_files_.settle(ledger.outcome ? kNever : ledger.final_until()); }
   // The ledger's logs must all have been read.
   Shown publish(const Ledger& ledger);
   // Call it last.

@@ -39,7 +39,7 @@ class SightingComparison {
   // Throws std::runtime_error, naming the file, if these do not fit what guests have been told before.
   void add(HostId host, Instant interval, const std::vector<guest::Sighting>& sightings);
 
-  // Call it before the records up to there are shown. Throws if another run has meanwhile been told otherwise.
+  // Call it before the records up to there are committed. Throws if another run has meanwhile been told otherwise.
   void settle(Instant before);
 
   // Throws what `add` has thrown, or throws soon. A changed file makes guests on other hosts repeat differently, and
