@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <climits>
 #include <set>
 
 #include "base/anchored.h"
@@ -84,6 +85,13 @@ std::vector<fs::path> steps_to(const fs::path& path) {
     }
   }
   return steps;
+}
+
+bool leaves_room_for_a_run(const fs::path& folder, size_t name_bytes) {
+  // Such as agents/hostN/runs/ID/checkpoints/EPOCH-TIME/PIECE.partial, and runs/ID/scratch/EPOCH/bundle/.
+  constexpr size_t kOwnBytes = 200;
+  constexpr size_t kBytesAboveBundle = 70;
+  return fs::absolute(folder).native().size() + std::max(kOwnBytes, kBytesAboveBundle + name_bytes) < PATH_MAX;
 }
 
 std::vector<fs::path> make_folders(const fs::path& folder, unsigned mode) {

@@ -272,6 +272,9 @@ void start_study(PlannedStudy planned, const fs::path& folder, const std::functi
     throw InputError(
         fmt::format("the scenario sends {}, which the study would change; choose another --out", folder.string()));
   }
+  for (const Point& point : study.points) {
+    cluster::require_room_below(folder / study.name_of(point));
+  }
   const FileDescriptor lock = lock_study(folder);
   const HeldFolder held(folder, lock);
   if (std::error_code closed; fs::exists(folder / "summary.json", closed)) {

@@ -133,3 +133,48 @@ def test_a_study_names_the_changed_file_that_is_above_a_links_target(simclock, l
     note.write_text("two")
     assert f"{note} differs" in simclock.run(link / "study.yaml", 2, seeds="2", out=study.dir).said
     assert f"{note} has changed" in simclock("resume", study.dir, status=2).stderr
+
+
+def path_of_length(length, start):
+    path = str(start)
+    while len(path) < length - 202:
+        path += "/" + "d" * 200
+    return path + "/" + "e" * (length - len(path) - 1)
+
+
+@pytest.mark.parametrize("length, seeds", [(4000, None), (4070, None), (4000, "1"), (4090, "1")])
+def test_a_results_path_that_leaves_no_room_for_a_runs_files_is_refused(simclock, length, seeds):
+    scenario = simclock.scenario_file({"duration": "1s", "guests": {"g": {"run": "true"}}})
+    out = path_of_length(length, simclock.folder / "deep")
+    assert "too few of Linux's 4096 bytes" in simclock("run", scenario, out=out, seeds=seeds, status=2).stderr
+    assert not (simclock.folder / "deep").exists()
+
+
+def test_a_run_at_the_longest_path_that_is_taken_can_be_interrupted_and_resumed(simclock):
+    guest = {"run": ["sh", "-c", "echo kept >file; sleep 2; cat file"]}
+    out = Path(path_of_length(3879, simclock.folder / "deep"))
+    with simclock.held_at(1):
+        run = simclock.start({"duration": "3s", "guests": {"g" * 63: guest}}, out=out, hosts=2)
+        wait_for(lambda: any(line["saved_until_ns"] == 1e9 for line in run.progress), "the gate")
+        run.process.send_signal(signal.SIGINT)
+        run.wait(1)
+    simclock("resume", out)
+    assert run.stdout("g" * 63) == "kept\n" and run.summary["recoveries"] == []
+    simclock("collect", out)
+    simclock("report", out)
+    run.verify()
+
+
+def test_a_scenarios_file_whose_path_would_be_too_long_on_a_host_is_named(simclock):
+    Path(path_of_length(4080, simclock.folder / "deep")).mkdir(parents=True)
+    run = simclock.run({"duration": "1s", "guests": {"g": {"run": "true", "files": ["deep"]}}}, status=2)
+    assert "too long for the scenario's deep/" in run.said
+
+
+@pytest.mark.parametrize("length", [244, 255])
+def test_a_shadow_programs_long_name_is_cut_for_its_output(simclock, shared, length):
+    process = {"path": str(shutil.copy("/bin/echo", shared / ("p" * length))), "args": "hello", "quantity": 2}
+    hosts = {"h": {"network_node_id": 0, "processes": [process]}}
+    run = simclock.run({"general": {"stop_time": "1s"}, "network": {"graph": {"type": "1_gbit_switch"}}, "hosts": hosts})
+    simclock("collect", run.dir)
+    assert [(run.dir / f"hosts/h/{'p' * 243}.{pid}.stdout").read_text() for pid in (1000, 1001)] == ["hello\n"] * 2

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/folders.h"
 #include "base/disk_reserve.h"
 #include "base/parallel.h"
 #include "cluster/agent/traits.h"
@@ -171,6 +172,14 @@ std::optional<std::string> objection(const Facts& facts, const Setup& setup) {
       facts.capacity.descriptors < needed) {
     return fmt::format("it may open only {} file descriptors, and needs {}; raise `ulimit -Hn`",
                        facts.capacity.descriptors, needed);
+  }
+  const std::filesystem::path data_folder = std::filesystem::path("/") / facts.data_folder;
+  const auto longest = std::ranges::max_element(setup.bundle, {}, [](const auto& entry) { return entry.name.size(); });
+  if (!leaves_room_for_a_run(data_folder)) {
+    return "the path of its data folder is too long for a run's files";
+  }
+  if (longest != setup.bundle.end() && !leaves_room_for_a_run(data_folder, longest->name.size())) {
+    return fmt::format("the path of its data folder is too long for the scenario's {}", longest->name);
   }
   // If it is the run that has filled the disk, only as a member can the host be told what to remove.
   uint64_t stored = 0;

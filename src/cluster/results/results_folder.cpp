@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <climits>
 #include <sstream>
 
 #include "base/anchored.h"
@@ -37,9 +38,19 @@ bool has_zeros(std::string_view text) { return text.find('\0') != std::string_vi
 
 }  // namespace
 
+void require_room_below(const fs::path& results) {
+  // Local agents have their data folders in it.
+  if (!leaves_room_for_a_run(without_dots(results) / "agents/host9999")) {
+    throw InputError(fmt::format("cannot write results to {}: its path leaves too few of Linux's {} bytes for a run's files", results.string(), PATH_MAX));
+  }
+}
+
 ResultsFolder::~ResultsFolder() { remove_unused_folders(std::move(locked_)); }
 
 void ResultsFolder::lock() try {
+  if (std::error_code closed; !fs::exists(path_ / kSummary, closed)) {
+    require_room_below(path_);
+  }
   // `status` and `logs` hold the lock for an instant, and so does a coordinator that has been killed but has not quite
   // gone. Other commands will follow the path as it was given, so all of that must be there.
   auto locked = make_and_lock_folder(as_given_, 300ms);

@@ -9,6 +9,9 @@
 
 namespace simclock::cluster {
 
+// Throws InputError if the path is too long for a new run.
+void require_room_below(const std::filesystem::path& results);
+
 // The coordinator's own files in a results folder. Records and guests' output are the archive's.
 class ResultsFolder {
  public:
