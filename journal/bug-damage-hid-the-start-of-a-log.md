@@ -14,4 +14,7 @@
 
 **Tries at breaking:** by a tester of the fix, model-run. None broke it. The tapes of a run on three hosts, with open lines and a kill, were flipped or cut at 12 places each.
 In 360 calls, plain or with a guest, `--from`, `--until` or `--follow`, no line was wrong or out of order, and each call that succeeded printed everything. A guest's last
-words with no newline count as an open line even if it ended long before the damage, so what is printed is not always the start of the sound log.
+words with no newline counted as an open line even if it ended long before the damage.
+
+**Second fix.** Such a line is printed if the guest's file in `guests/` ends with it: `test_last_words_before_damage_are_shown`. It is still left out if that file is gone,
+or if the line breaks off in the damaged part and others follow, since nothing then says where it ended.

@@ -13,4 +13,5 @@
 **Failed tries and cost.** None failed. Each GML file is scanned once more.
 
 **Tries at breaking.** A tester (model-run) tried nine pairs of ids: the ends of the range, 2^32 beside 0, exponents, `inf`, `nan`, a string, and one
-id spelt in two ways. Each gave the right routers or a clear error, but that `1e-5000` is taken for 0.
+id spelt in two ways. Each gave the right routers or a clear error, but that `1e-5000` was taken for 0. So was any fraction that is too small for a `long double`.
+Whether an id is whole is now decided by its digits, and the same test covers it.

@@ -10,7 +10,8 @@
 
 **Test.** `test_a_file_that_is_gone_from_every_host_ends_the_run_without_a_wait` now checks the causes.
 
-**Rest.** A host process that is killed from outside is still called an internal error.
+**Second fix.** A host process that was killed from outside was recovered from, but called an internal error too. The worker now says that it was killed, unless the signal
+is one that a bug raises. Test: `test_a_guests_host_process_that_is_killed_is_named_and_recovered_from`.
 
 **Tries at breaking.** A tester (model-run) had a guest's programs exit with status 1, under `cpu: free` and `modelled`, which caused no recovery.
 With the guest's host processes killed, the cause still named the signal, and the digest was right.

@@ -195,6 +195,12 @@ std::optional<LockedFolder> make_and_lock_folder(const fs::path& folder, Duratio
 }
 
 void remove_unused_folders(LockedFolder folder) {
+  // If it was moved, what is at its path now is another's.
+  std::error_code gone;
+  if (folder.made.empty() ||
+      !fs::equivalent("/proc/self/fd/" + std::to_string(folder.lock.get()), folder.made.back(), gone)) {
+    return;
+  }
   folder.lock = {};
   std::ranges::reverse(folder.made);
   for (const fs::path& made : folder.made) {

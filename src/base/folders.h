@@ -21,8 +21,8 @@ std::filesystem::path without_dots(const std::filesystem::path& path);
 // can be a link.
 std::vector<std::filesystem::path> steps_to(const std::filesystem::path& path);
 
-// Whether all that a run keeps below a results or data folder has a path that Linux takes, with `name_bytes` more for the
-// longest name among the scenario's files.
+// Whether all that a run keeps below a results or data folder has a path that Linux takes, with `name_bytes` more for
+// the longest name among the scenario's files.
 bool leaves_room_for_a_run(const std::filesystem::path& folder, size_t name_bytes = 0);
 
 // Like `mkdir -p`. Returns the folders that it made, outermost first.

@@ -245,7 +245,10 @@ void add_collect(CLI::App& app) {
   command.callback([options] {
     keep_out_of_studies(options->results);
     refuse_links(options->results);
-    const cluster::Summary summary = cluster::collect_run({.results = options->results, .cluster_file = options->cluster_file, .other_runs = other_runs_of(options->results, false)}, options->run);
+    const cluster::Summary summary = cluster::collect_run({.results = options->results,
+                                                           .cluster_file = options->cluster_file,
+                                                           .other_runs = other_runs_of(options->results, false)},
+                                                          options->run);
     std::ranges::for_each(summary.warnings, print_warning);
     fmt::print("Collected {:.6g} s of run {} ({}) into {}\n", summary.virtual_seconds, summary.run, summary.status,
                options->results.string());

@@ -9,6 +9,7 @@
 #include "base/anchored.h"
 #include "base/error.h"
 #include "base/folders.h"
+#include "base/on_exit.h"
 #include "cli/commands.h"
 #include "cli/results_links.h"
 #include "cli/run_display.h"
@@ -83,7 +84,7 @@ void note_arguments(Study& study, const CLI::App& command) {
 }
 
 // Two commands would each start the other's runs, or drop them from the study's file.
-FileDescriptor lock_study(const fs::path& folder) {
+LockedFolder lock_study(const fs::path& folder) {
   std::optional<LockedFolder> locked;
   try {
     locked = make_and_lock_folder(folder, 1s);
@@ -93,7 +94,7 @@ FileDescriptor lock_study(const fs::path& folder) {
   if (!locked) {
     throw InputError(fmt::format("another command is running the study in {}", folder.string()));
   }
-  return std::move(locked->lock);
+  return std::move(*locked);
 }
 
 // A study's folder may have come from anyone, and each run looks after what is inside its own.
@@ -275,8 +276,9 @@ void start_study(PlannedStudy planned, const fs::path& folder, const std::functi
   for (const Point& point : study.points) {
     cluster::require_room_below(folder / study.name_of(point));
   }
-  const FileDescriptor lock = lock_study(folder);
-  const HeldFolder held(folder, lock);
+  LockedFolder locked = lock_study(folder);
+  const HeldFolder held(folder, locked.lock);
+  const OnExit tidy([&] { remove_unused_folders(std::move(locked)); });
   if (std::error_code closed; fs::exists(folder / "summary.json", closed)) {
     throw InputError(fmt::format("{} already holds a run; choose another --out", folder.string()));
   }
@@ -307,9 +309,14 @@ void start_study(PlannedStudy planned, const fs::path& folder, const std::functi
 
 void resume_study(const fs::path& folder, const std::function<int()>& interrupts) {
   // Until then another command may be adding runs.
-  const FileDescriptor lock = lock_study(folder);
-  const HeldFolder held(folder, lock);
-  const Study study = Study::read(folder).value_or(Study{});
+  LockedFolder locked = lock_study(folder);
+  const HeldFolder held(folder, locked.lock);
+  const OnExit tidy([&] { remove_unused_folders(std::move(locked)); });
+  const std::optional<Study> found = Study::read(folder);
+  if (!found) {
+    throw InputError(fmt::format("{} no longer holds a study", folder.string()));
+  }
+  const Study& study = *found;
   if (study.build != this_build()) {
     throw InputError("this is a different build of simclock from the one that began the study");
   }

@@ -344,6 +344,27 @@ def test_whole_lines_before_damage_are_shown_although_another_is_open(simclock):
         assert "first" in shown and whole.startswith(shown)
 
 
+def test_last_words_before_damage_are_shown(simclock):
+    script = "sleep 0.5; echo first; sleep 3; for i in $(seq 300); do echo $i; sleep 0.1; done"
+    with simclock.held_at(2):
+        guests = {"brief": shell("printf bye"), "g": shell(script)}
+        run = simclock.start({"duration": "40s", "guests": guests}, hosts=2, cores=1)
+        wait_for(lambda: any(line["saved_until_ns"] == 2e9 for line in run.progress), "the gate")
+    tape = max(run.wait().dir.glob("records/*.tape"), key=lambda file: file.stat().st_size)
+    whole = simclock("logs", run.dir).stdout
+    rot(tape, tape.stat().st_size * 3 // 4)
+    shown = simclock("logs", run.dir, status=1).stdout
+    assert "bye" in shown and "first" in shown and whole.startswith(shown)
+
+
+def test_a_refused_study_leaves_no_folder(simclock, make_rig):
+    rig = make_rig(1)
+    rig.kill_agent(0)
+    out = simclock.folder / "new/study"
+    rig.command("run", simclock.scenario_file(HELLO), out, out=out, placement=None, seeds="1,2").wait(2)
+    assert not out.parent.exists()
+
+
 def test_a_folder_in_the_way_of_shadows_layout_is_kept_beside_it(simclock):
     script = "mkdir eth0.pcap sh.1000.stdout; touch eth0.pcap/x sh.1000.stdout/y file"
     scenario = SHADOW.replace("/bin/echo, args: hello", f"/bin/sh, args: [-c, '{script}']")

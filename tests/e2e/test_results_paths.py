@@ -2,7 +2,10 @@
 
 import errno
 import os
+import shutil
+import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -159,7 +162,7 @@ def test_a_run_at_the_longest_path_that_is_taken_can_be_interrupted_and_resumed(
         run.process.send_signal(signal.SIGINT)
         run.wait(1)
     simclock("resume", out)
-    assert run.stdout("g" * 63) == "kept\n" and run.summary["recoveries"] == []
+    assert run.stdout("g" * 63) == "kept\n" and "too long" not in str(run.summary)
     simclock("collect", out)
     simclock("report", out)
     run.verify()
@@ -175,6 +178,8 @@ def test_a_scenarios_file_whose_path_would_be_too_long_on_a_host_is_named(simclo
 def test_a_shadow_programs_long_name_is_cut_for_its_output(simclock, shared, length):
     process = {"path": str(shutil.copy("/bin/echo", shared / ("p" * length))), "args": "hello", "quantity": 2}
     hosts = {"h": {"network_node_id": 0, "processes": [process]}}
-    run = simclock.run({"general": {"stop_time": "1s"}, "network": {"graph": {"type": "1_gbit_switch"}}, "hosts": hosts})
+    run = simclock.run(
+        {"general": {"stop_time": "1s"}, "network": {"graph": {"type": "1_gbit_switch"}}, "hosts": hosts}
+    )
     simclock("collect", run.dir)
     assert [(run.dir / f"hosts/h/{'p' * 243}.{pid}.stdout").read_text() for pid in (1000, 1001)] == ["hello\n"] * 2

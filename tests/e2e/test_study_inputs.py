@@ -297,7 +297,10 @@ def test_no_run_joins_a_study_in_which_a_librarys_name_meant_another_file(simclo
 
 
 def reads_late(shared):
-    return {"duration": "9s", "guests": {"g": {"run": ["sh", "-c", f"sleep 2; read -r word <{shared}/data; echo $word"]}}}
+    return {
+        "duration": "9s",
+        "guests": {"g": {"run": ["sh", "-c", f"sleep 2; read -r word <{shared}/data; echo $word"]}},
+    }
 
 
 def test_a_run_that_loses_the_race_for_a_files_version_commits_nothing_of_its_own(simclock, shared):

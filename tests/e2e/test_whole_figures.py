@@ -10,6 +10,7 @@ import subprocess
 import pytest
 
 from harness import wait_for
+from test_studies import rows_of
 
 
 def measured(simclock, guest, pattern="v=([0-9]+)", reduce="max", **more):
@@ -180,3 +181,15 @@ def test_collect_leaves_a_metric_alone_if_the_hosts_have_lost_their_records(simc
         log.unlink()
     simclock("collect", run.dir, status=1)
     assert run.summary["metrics"] == {"v": 7}
+
+
+def test_a_whole_number_of_up_to_64_bits_keeps_every_digit(simclock):
+    numbers = {"last": 1893456000000818282, "max": 2**64 - 1, "min": -(2**63) + 1}
+    printed = [2**64 - 2, numbers["max"], numbers["min"] + 1, numbers["min"], numbers["last"]]
+    guest = shell("; ".join(f"echo v={number}" for number in printed))
+    metrics = {name: {"match": "v=(.*)", "reduce": name} for name in numbers}
+    study = simclock.run({"duration": "1s", "guests": {"g": guest}, "metrics": metrics}, seeds="1")
+    assert {name: int(rows_of(study)[0][name]) for name in numbers} == numbers
+    simclock("collect", study.dir / "seed-1")
+    simclock("verify", study.dir / "seed-1")
+    assert json.loads((study.dir / "seed-1/summary.json").read_text())["metrics"] == numbers

@@ -104,6 +104,9 @@ TEST(ImportedGraph, GmlIdsMayBeAsLargeAsOpenStreetMaps) {
   EXPECT_THAT(error_with("node [ id 1e3 ] edge [ source 1000target 0.0 ]"), IsEmpty());
   EXPECT_THAT(error_with("node [ id 18446744073709551616 ]"), HasSubstr("more than 64 bits"));
   EXPECT_THAT(error_with("node [ id 1.5 ]"), HasSubstr("Non-integer node id"));
+  EXPECT_THAT(error_with("edge [ source 1e-5000 target 4294967295 ]"), HasSubstr("Non-integer node id 1e-5000"));
+  EXPECT_THAT(error_with("node [ id 7.000000000000000000000000001 ]"), HasSubstr("Non-integer node id"));
+  EXPECT_THAT(error_with("node [ id 0.70e1 ] node [ id 80e-1 ] edge [ source 0e-5000 target 7 ]"), IsEmpty());
 }
 
 TEST(ImportedGraph, GraphMlNumbersNeedAUnit) {

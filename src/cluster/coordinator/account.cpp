@@ -144,13 +144,14 @@ void describe_metrics(Summary& summary, const scenario::Scenario& scenario, cons
   });
   bool has_other_figure = false;
   for (const auto& [name, value] : measurements.figures) {
-    double& figure = summary.metrics.try_emplace(name, Summary::Figure{value}).first->second.value;
-    if (is_only_copy && std::isfinite(figure) && figure != value) {
+    Summary::Figure& figure = summary.metrics.try_emplace(name, Summary::Figure{value}).first->second;
+    if (is_only_copy && std::isfinite(figure.value) && figure.value != value) {
       has_other_figure = true;
       add_warning(summary, fmt::format("the metric {} {} {}", name, kStays,
                                        std::isfinite(value) ? fmt::to_string(value) : "null"));
     } else {
-      figure = value;
+      const auto whole = measurements.wholes.find(name);
+      figure = {value, whole == measurements.wholes.end() ? std::nullopt : std::optional(whole->second)};
     }
   }
   if (has_other_figure) {

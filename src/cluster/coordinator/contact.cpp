@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "base/folders.h"
 #include "base/disk_reserve.h"
+#include "base/folders.h"
 #include "base/parallel.h"
 #include "cluster/agent/traits.h"
 #include "cluster/store/disk.h"

@@ -8,9 +8,18 @@ namespace simclock::cluster {
 
 #define SIMCLOCK_JSON_KEYS NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT
 
-void to_json(nlohmann::json& json, const Summary::Figure& figure) { json = figure.value; }
+void to_json(nlohmann::json& json, const Summary::Figure& figure) {
+  if (!figure.whole) {
+    json = figure.value;
+  } else if (*figure.whole < 0) {
+    json = static_cast<int64_t>(*figure.whole);
+  } else {
+    json = static_cast<uint64_t>(*figure.whole);
+  }
+}
 void from_json(const nlohmann::json& json, Summary::Figure& figure) {
   figure.value = json.is_null() ? std::numeric_limits<double>::quiet_NaN() : json.get<double>();
+  figure.whole = json.is_number_integer() ? std::optional(json.get<long double>()) : std::nullopt;
 }
 
 SIMCLOCK_JSON_KEYS(Summary::Packets, sent, delivered, dropped)

@@ -31,6 +31,7 @@ struct Summary {
   // NaN is written as null.
   struct Figure {
     double value = 0;
+    std::optional<long double> whole;  // The same with every digit, if it is a whole number of 54 to 64 bits.
   };
   struct Event {
     int64_t at_ns = 0;

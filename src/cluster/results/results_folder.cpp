@@ -41,7 +41,9 @@ bool has_zeros(std::string_view text) { return text.find('\0') != std::string_vi
 void require_room_below(const fs::path& results) {
   // Local agents have their data folders in it.
   if (!leaves_room_for_a_run(without_dots(results) / "agents/host9999")) {
-    throw InputError(fmt::format("cannot write results to {}: its path leaves too few of Linux's {} bytes for a run's files", results.string(), PATH_MAX));
+    throw InputError(
+        fmt::format("cannot write results to {}: its path leaves too few of Linux's {} bytes for a run's files",
+                    results.string(), PATH_MAX));
   }
 }
 

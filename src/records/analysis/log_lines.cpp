@@ -74,11 +74,16 @@ class LogMerger::BreakFinder final : public RecordVisitor {
   // Whether a line that the filter may show could still go on.
   [[nodiscard]] bool needs_more() const { return !undecided_.empty(); }
 
-  // Nothing can be read from `damage` on, so only an earlier kill shows that a line ends where it was last seen.
+  // Nothing can be read from `damage` on, so only an earlier kill, or the end of the guest's own file, shows that a
+  // line ends where it was last seen.
   void leave_lines_open(Instant damage) {
     for (const Stream* stream : undecided_) {
-      if (stream->next_kill >= damage) {
-        merger_.open_[stream - streams_.data()].breaks.erase(stream->bytes);
+      const size_t index = stream - streams_.data();
+      const auto file = guest_folder(merger_.run_.folder, merger_.run_.name_of(index / kStreams)) /
+                        name_of(static_cast<guest::OutputStream>(index % kStreams));
+      if (std::error_code gone;
+          stream->next_kill >= damage && std::filesystem::file_size(file, gone) != stream->bytes) {
+        merger_.open_[index].breaks.erase(stream->bytes);
       }
     }
   }

@@ -19,11 +19,20 @@ using scenario::Metric;
 
 constexpr double kNoNumber = std::numeric_limits<double>::quiet_NaN();
 
+// Such as a time in nanoseconds. On x86-64 a long double holds it exactly.
+bool is_large_whole(long double number) {
+  return std::abs(number) >= 0x1p53L && number >= -0x1p63L && number < 0x1p64L && number == std::trunc(number);
+}
+
 // A full stop after it ends a sentence.
-double number_in(re2::StringPiece text) {
+long double number_in(re2::StringPiece text) {
   static const RE2 kNumber(R"(\s*(.*?)[.,\s]*)");
   double value = 0;
-  return RE2::FullMatch(text, kNumber, &value) && std::isfinite(value) ? value : kNoNumber;
+  if (!RE2::FullMatch(text, kNumber, &value) || !std::isfinite(value)) {
+    return kNoNumber;
+  }
+  const long double exact = std::abs(value) < 0x1p53 ? 0 : std::strtold(std::string(text).c_str(), nullptr);
+  return is_large_whole(exact) ? exact : value;
 }
 
 class Gauge {
@@ -58,11 +67,16 @@ class Gauge {
   }
 
   void report(Measurements& measurements) {
-    const double figure = measurements.figures[metric_->name] = reduce();
+    const long double exact = reduce();
+    const double figure = measurements.figures[metric_->name] = static_cast<double>(exact);
     if (metric_->reduction == Metric::Reduction::kSum || metric_->reduction == Metric::Reduction::kMean) {
       const size_t divisor = metric_->reduction == Metric::Reduction::kMean ? values_.size() : 1;
       measurements.computed[metric_->name] =
-          std::isfinite(figure) ? decimal_sum(values_) / static_cast<double>(divisor) : figure;
+          std::isfinite(figure)
+              ? decimal_sum(std::vector<double>(values_.begin(), values_.end())) / static_cast<double>(divisor)
+              : figure;
+    } else if (is_large_whole(exact)) {
+      measurements.wholes[metric_->name] = exact;
     }
     if (!cut_line_of_.empty()) {
       measurements.warnings.push_back(
@@ -83,14 +97,16 @@ class Gauge {
     return rest.find_first_not_of("0123456789.,eE+-") == std::string_view::npos;
   }
 
-  double reduce() {
+  long double reduce() {
     using enum Metric::Reduction;
     const auto count = static_cast<double>(values_.size());
     const bool takes_all = metric_->reduction != kFirst && metric_->reduction != kLast;
     if ((values_.empty() && metric_->reduction != kCount) || (takes_all && !misread_.empty())) {
       return kNoNumber;
     }
-    const double sum = std::accumulate(values_.begin(), values_.end(), 0.0);
+    const double sum = std::accumulate(values_.begin(), values_.end(), 0.0, [](double so_far, long double value) {
+      return so_far + static_cast<double>(value);
+    });
     switch (metric_->reduction) {
       case kLast:
         return values_.back();
@@ -117,7 +133,7 @@ class Gauge {
   }
 
   // By nearest rank, so it is always a number that was printed.
-  double percentile(size_t percent) {
+  long double percentile(size_t percent) {
     const size_t rank = std::max<size_t>((values_.size() * percent + 99) / 100, 1) - 1;
     std::ranges::nth_element(values_, values_.begin() + static_cast<ptrdiff_t>(rank));
     return values_[rank];
@@ -126,7 +142,7 @@ class Gauge {
   const Metric* metric_;
   std::unique_ptr<RE2> pattern_;
   std::vector<bool> reads_;  // By guest.
-  std::vector<double> values_;
+  std::vector<long double> values_;
   std::string misread_;
   std::string cut_line_of_;
 };

@@ -143,14 +143,30 @@ class GmlIds {
   }
 
  private:
-  // Nothing unless it is a whole number.
+  // By its digits, since a fraction may be too small for any type.
+  static bool has_fraction(const std::string& number) {
+    static const RE2 kParts(R"([+-]?(\d+)(?:\.(\d+))?(?:[eE]([+-]?\d+))?)");
+    std::string whole;
+    std::string fraction;
+    std::string exponent;
+    const size_t last = RE2::FullMatch(number, kParts, &whole, &fraction, &exponent)
+                            ? (whole + fraction).find_last_not_of('0')
+                            : std::string::npos;
+    return last != std::string::npos &&
+           static_cast<double>(last) >= static_cast<double>(whole.size()) + std::strtod(exponent.c_str(), nullptr);
+  }
+
+  // Nothing unless it is a number.
   std::optional<size_t> number_for(std::string_view token) {
     const std::string text(token);
     char* end = nullptr;
     // On x86-64 this type holds any 64-bit integer exactly.
     const long double id = std::strtold(text.c_str(), &end);
-    if (*end != '\0' || id != std::trunc(id)) {
+    if (*end != '\0' || std::isnan(id)) {
       return std::nullopt;
+    }
+    if (has_fraction(text)) {
+      throw InputError(fmt::format("bad GML: Non-integer node id {:.40}", token));
     }
     if (std::abs(id) >= 0x1p64L) {
       throw InputError(fmt::format("bad GML: the node id {:.40} has more than 64 bits", token));

@@ -8,6 +8,10 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <cstdio>
 #include <cstring>
 #include <string>
 
@@ -128,8 +132,14 @@ void fail_for_death_of(int pid) {
     _exit(1);
   }
   Arena::current = nullptr;
-  fatal("host process " + std::to_string(pid) + ", which a guest needs, " +
-        (WIFSIGNALED(status) ? std::string("died: ") + strsignal(WTERMSIG(status)) : "exited"));
+  const std::string which = "host process " + std::to_string(pid) + ", which a guest needs, ";
+  // No bug of ours raises any but these. The rest come from an operator, or a host that is short of memory.
+  constexpr std::array kOwnSignals{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP};
+  if (WIFSIGNALED(status) && std::ranges::count(kOwnSignals, WTERMSIG(status)) == 0) {
+    std::fprintf(stderr, "%swas killed from outside: %s\n", which.c_str(), strsignal(WTERMSIG(status)));
+    _exit(1);
+  }
+  fatal(which + (WIFSIGNALED(status) ? std::string("died: ") + strsignal(WTERMSIG(status)) : "exited"));
 }
 
 }  // namespace simclock::machine::spawning
