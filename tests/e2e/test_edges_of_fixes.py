@@ -77,7 +77,7 @@ def test_a_link_that_is_turned_before_its_program_starts_runs_no_other(simclock,
     assert run.stdout("a") == "sound\n" or (run.status == 1 and str(shared) in run.summary["reason"]), run.said
 
 
-@pytest.mark.parametrize("length", [243, pytest.param(244, marks=open_bug("its output's name is too long"))])
+@pytest.mark.parametrize("length", [243, 244])
 def test_a_shadow_program_with_a_long_name_is_laid_out_or_refused(simclock, shared, length):
     program = shutil.copy("/bin/echo", shared / ("p" * length))
     run = simclock.run(SHADOW.replace("/bin/echo", str(program)), status=None)

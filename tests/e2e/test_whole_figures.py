@@ -1,5 +1,6 @@
 """Nothing that a command prints comes from part of its input, unless it says so."""
 
+import csv
 import fcntl
 import json
 import os
@@ -10,6 +11,7 @@ import subprocess
 import pytest
 
 from harness import wait_for
+from test_released_results import RELEASED
 from test_studies import rows_of
 
 
@@ -193,3 +195,11 @@ def test_a_whole_number_of_up_to_64_bits_keeps_every_digit(simclock):
     simclock("collect", study.dir / "seed-1")
     simclock("verify", study.dir / "seed-1")
     assert json.loads((study.dir / "seed-1/summary.json").read_text())["metrics"] == numbers
+
+
+def test_packets_for_a_paused_guest_keep_the_fates_that_0_2_0_recorded(simclock):
+    """`paused` has only the records of `paused.yaml`. In its release, a kill ended a pause."""
+    folder = RELEASED / "format-1-agents-2"
+    printed = list(csv.DictReader((folder / "expected/paused.csv").open()))
+    rows = csv.DictReader(simclock("trace", folder / "paused").stdout.splitlines())
+    assert [{key: row[key] for key in printed[0]} for row in rows] == printed

@@ -20,11 +20,14 @@ bool has_port(const Filter& filter, const TracedPacket& packet) {
   return filter.ports.empty() || std::ranges::any_of(filter.ports, is_an_end);
 }
 
-// By guest. Empty if none is ever paused.
+// By guest. Empty if none is ever paused, or if the recorded fates are final: old releases had other rules for pauses.
 std::vector<guest::Pauses> pauses_of(const SavedRun& run) {
-  if (std::ranges::none_of(run.scenario.guests, [](const scenario::Guest& guest) {
-        return std::ranges::count(guest.events, scenario::GuestEvent::Kind::kPause, &scenario::GuestEvent::kind) > 0;
-      })) {
+  if (std::ranges::none_of(run.scenario.guests,
+                           [](const scenario::Guest& guest) {
+                             return std::ranges::count(guest.events, scenario::GuestEvent::Kind::kPause,
+                                                       &scenario::GuestEvent::kind) > 0;
+                           }) ||
+      run.has_old_segments()) {
     return {};
   }
   const events::Picks picks = picks_of(run);

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "records/store/run_description.h"
+#include "records/store/tape_file.h"
 #include "scenario/document/spelling.h"
 
 namespace simclock::records {
@@ -64,6 +65,19 @@ void SavedRun::require_trace(scenario::TraceLevel level, std::string_view what) 
     throw InputError(fmt::format("the run in {} did not record {}: run it with `trace: {}`", folder.string(), what,
                                  level == scenario::TraceLevel::kFull ? "full" : "headers"));
   }
+}
+
+bool SavedRun::has_old_segments() const {
+  for (const auto& [id, info] : manifest.tapes) {
+    try {
+      Bytes segment;
+      TapeFile(records_folder(folder) / id.file_name()).read_segment(0, segment);
+      return SegmentFile(segment).header().version < kVersionWithTurns;
+    } catch (const DamagedRecords&) {
+      continue;  // Whoever needs it will say so.
+    }
+  }
+  return false;
 }
 
 TapeDeck SavedRun::open_tapes(ToDecode wanted, Instant from) const {

@@ -1,13 +1,11 @@
 #include "records/analysis/summary.h"
 
-#include <algorithm>
 #include <cmath>
 #include <thread>
 
 #include "records/analysis/text.h"
 #include "records/store/json_file.h"
 #include "records/store/manifest.h"
-#include "records/store/tape_file.h"
 
 namespace simclock::records {
 namespace {
@@ -63,13 +61,8 @@ void keep_metrics(const std::filesystem::path& results, const std::map<std::stri
   }
 }
 
-// A later `collect` writes every other file anew, but the segments stay as the run's own release made them.
 bool has_figures_of_old_release(const SavedRun& run) {
-  return !std::filesystem::exists(metrics_path(run.folder)) &&
-         std::ranges::any_of(run.manifest.tapes, [&](const auto& tape) {
-           return TapeFile(records_folder(run.folder) / tape.first.file_name()).header_at(0).version <
-                  kVersionWithTurns;
-         });
+  return !std::filesystem::exists(metrics_path(run.folder)) && run.has_old_segments();
 }
 
 std::optional<std::string> kept_metrics(const SavedRun& run, const std::string& in_summary) {
