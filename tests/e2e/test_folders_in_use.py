@@ -196,7 +196,7 @@ def test_a_refused_command_leaves_a_study_as_it_was(simclock, make_rig):
     out, refused = simclock.folder / "study", {"placement": None, "seeds": "2..3"}
     scenario = simclock.scenario_file(HELLO)
     rig.command("run", scenario, out, out=out, set="duration=2s", **refused).wait(2)
-    assert os.listdir(out) == []
+    assert not out.exists()
     before = contents_of(simclock.run(scenario, out=out, seeds="1").dir)
     rig.command("run", scenario, out, out=out, **refused).wait(2)
     assert contents_of(out) == before

@@ -321,3 +321,12 @@ def test_a_run_that_loses_the_race_for_a_files_version_commits_nothing_of_its_ow
     (shared / "data").write_text("sound\n")
     simclock("resume", out)
     assert (out / "seed-1/guests/g/stdout").read_text() == "sound\n"
+
+
+def test_collect_puts_no_run_of_another_version_in_a_studys_table(simclock, shared):
+    """As 0.4.0 could leave one on the hosts."""
+    study = simclock.run(reads_late(shared), seeds="1")
+    (shared / "data").write_text("wrong\n")
+    other = simclock.run(reads_late(shared), seeds="1")
+    shutil.copy(study.dir / "inputs.json", other.dir)
+    assert f"{shared}/data is not as" in simclock("collect", other.dir / "seed-1", status=1).stderr

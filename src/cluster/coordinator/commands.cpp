@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include "base/anchored.h"
 #include "base/error.h"
 #include "base/parallel.h"
 #include "cluster/agent/agent.h"
@@ -28,12 +29,11 @@ namespace fs = std::filesystem;
 
 // Local agents are killed rather than waited for, so what they would have removed is removed here.
 void tidy_local_hosts(const ResultsFolder& folder, const Summary& summary) {
-  std::error_code ignored;
   for (HostId host = 0; summary.cluster_file.empty() && host < summary.hosts; ++host) {
     const fs::path run = run_folder(LocalAgents::data_folder(folder.path(), host), summary.run);
-    fs::remove_all(run / kScratchFolder, ignored);
+    anchored::remove_all(run / kScratchFolder);
     if (summary.ended) {
-      fs::remove_all(run / kCheckpointsFolder, ignored);
+      anchored::remove_all(run / kCheckpointsFolder);
     }
   }
 }
@@ -359,7 +359,7 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
   }
   summary.hosts = std::max<uint64_t>(summary.hosts, setup.hosts);
   name_run_in(folder, summary);
-  RecordGatherer gatherer(folder.path(), setup.scenario);
+  RecordGatherer gatherer(folder.path(), setup.scenario, {.check = invocation.other_runs.check});
   gatherer.take_sent_files_from(std::bind_front(&SentSources::copy, SentSources(setup, site.address_book())));
   Ledger ledger = choose_saved_ledger(votes, gatherer, summary);
   const auto conflict = gatherer.conflict_with(ledger);
