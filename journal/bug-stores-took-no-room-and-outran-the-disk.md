@@ -34,7 +34,8 @@ passed on a VM's Linux. The first try took a call's room in the middle of its co
 The second took it after the call, which [then read holes that had no room](bug-calls-read-holes-that-had-no-room.md).
 
 **Open.** A mapping in memory that is or was executable takes no room, since the watches on generated code open its pages. That case of
-`test_these_uses_of_a_hole_in_memory_take_room` is expected to fail.
+`test_these_uses_of_a_hole_in_memory_take_room` is expected to fail. A fix was studied and not built: the store watch, the watch on generated code, the translator and the
+stepper each set such a page's whole protection, so all four would have to share one decision, and a slip would let the host run unchecked code.
 
 **Tries at breaking.** 114 runs each made 2,500 random steps against a model of the file: stores, calls that use mapped buffers, syncs of
 all kinds, holes, truncations, `mremap`, `mprotect` and forks, with as little as 28 MiB of memory. No byte was wrong, a `kill` left just what
