@@ -160,10 +160,9 @@ std::optional<History> choose_seed(const Resumption& resumption, const Setup& se
     add_warning(summary, *orphans + ". The new run starts from time 0");
   }
   if (!history && !resumption.as_new_run) {
-    // The first coordinator was stopped before its first commit, unless the folder knows better. Local agents all
-    // answer.
-    History founding =
-        summary.cluster_file.empty() ? founding_history(setup.hosts) : founding_history_among(contacts, setup.hosts);
+    // The first coordinator was stopped before its first commit, unless the folder knows better.
+    const bool are_all_here = summary.cluster_file.empty() && votes.size() >= setup.hosts;
+    History founding = are_all_here ? founding_history(setup.hosts) : founding_history_among(contacts, setup.hosts);
     const bool may_found = gatherer.last_epoch() == 0 && summary.virtual_seconds == 0 && summary.saved_until_ns == 0;
     return may_found && !lacking_quorum(founding.ledger, votes) ? std::optional(std::move(founding)) : std::nullopt;
   }
