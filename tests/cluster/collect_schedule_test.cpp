@@ -96,5 +96,42 @@ TEST(Schedules, CollectShowsAllThatWasAnnouncedAndNothingThatAVoterLacks) {
   EXPECT_GT(cut_back, 0U);
 }
 
+TEST(Schedules, DisksThatLoseTheirLastCommitLoseNothingThatWasAnnounced) {
+  for (uint64_t seed = 0; seed < kWatchedSchedules && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    Schedule schedule(seed, 2);
+    std::map<HostId, std::vector<Vote>> pasts;
+    // The others are rolled back by so many ledgers.
+    const auto collect = [&](std::optional<HostId> sound, size_t lost) {
+      std::map<HostId, Vote> votes;
+      for (const auto& [host, past] : pasts) {
+        votes[host] = past[past.size() - 1 - std::min(host == sound ? 0 : lost, past.size() - 1)];
+      }
+      return saved_part_of(newest_history(votes).value_or(History{}).ledger, votes);
+    };
+    Coordinator& coordinator = schedule.coordinators.back();
+    schedule.run_until([&] {
+      bool has_changed = false;
+      for (HostId host = 0; host < schedule.hosts.all.size(); ++host) {
+        const auto version = [](const Vote& vote) { return vote.accepted.value_or(History{}).ledger.version; };
+        if (const Vote& vote = schedule.hosts.all[host].disk.vote;
+            pasts[host].empty() || version(pasts[host].back()) != version(vote)) {
+          pasts[host].push_back(vote);
+          has_changed = true;
+        }
+      }
+      for (size_t lost = 1; has_changed && lost < 5; ++lost) {
+        EXPECT_GE(collect(schedule.any_host(), lost).saved_until, schedule.audit.saved_until()) << lost;
+        EXPECT_TRUE(lost > 1 || collect({}, lost).saved_until >= schedule.audit.saved_until());
+      }
+      return !coordinator.alive();
+    });
+    expect_saved_to_the_end(schedule, coordinator);
+    EXPECT_TRUE(collect({}, 1).outcome);
+    EXPECT_EQ(collect({}, 1).saved_until, kEnd);
+    EXPECT_EQ(collect(schedule.any_host(), 1).saved_until, kEnd);
+  }
+}
+
 }  // namespace
 }  // namespace simclock::cluster::model

@@ -12,9 +12,7 @@ void Committer::propose(History history, WallTime now) {
   if (sequence_ > 0 && !busy_) {
     history.ledger.last_commit = proposal_.ledger.version;
     history.ledger.committed = proposal_.ledger.standing();
-    history.ledger.announceable_until = history.ledger.electorates.back().size() == 2
-                                            ? proven_part_of(proposal_.ledger).saved_until
-                                            : proposal_.ledger.saved_until;
+    history.ledger.announceable_until = proven_part_of(proposal_.ledger).saved_until;
   } else if (!history.ledger.last_commit) {
     history.ledger.last_commit = Version{};
   }
@@ -64,9 +62,15 @@ bool Committer::on_accepted(HostId host, const Accepted& answer, WallTime now) {
   busy_ = !std::ranges::includes(accepted_by_, proposal_.ledger.electorates.back()) ||
           !has_quorum(proposal_.ledger.electorates, accepted_by_);
   const Ledger& ledger = proposal_.ledger;
-  if (!busy_ && (!ledger.proves_its_standing() || ledger.announceable_until < ledger.saved_until)) {
+  if (busy_) {
+    return false;
+  }
+  // A run may end at an instant that is saved already.
+  const bool first_proves_end = ledger.outcome && ledger.electorates.back().size() > 1 &&
+                                ledger.proves_its_standing() && !std::exchange(is_end_proven_, true);
+  if (!ledger.proves_its_standing() || ledger.announceable_until < ledger.saved_until || first_proves_end) {
     propose(proposal_, now);
-  } else if (!busy_) {
+  } else {
     reported_saved_until_ = proposal_.ledger.saved_until;
   }
   return !busy_;

@@ -10,10 +10,10 @@ namespace simclock::cluster {
 // silent one stops the run anyway, and this way one rolled-back disk cannot hide a commit from a later quorum.
 //
 // A voter cannot tell whether its last ledger was committed. So one that takes the run further is followed by another
-// that says it was, and only that one is reported. Any one voter can then prove all that users have been told.
+// that says it was. Any one voter can then prove all that users are told.
 //
-// Of two voters, one may go on alone, and must then know what the other can prove. So there a third ledger follows,
-// which says that the second was committed.
+// A third follows, which says that the second was committed, and only that one is reported. So a voter that goes on
+// alone knows what the others can prove, and one whose disk is sound shows that those who cannot were rolled back.
 class Committer {
  public:
   explicit Committer(Team& team) : team_(team) {}
@@ -42,6 +42,7 @@ class Committer {
   std::optional<Instant> reported_saved_until_;
   uint64_t sequence_ = 0;
   bool busy_ = false;
+  bool is_end_proven_ = false;
   bool is_withheld_ = false;
   Hosts audience_;
   Electorate accepted_by_;
