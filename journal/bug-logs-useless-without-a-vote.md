@@ -23,7 +23,7 @@ ended, so it could show records that were never saved.
 `collect_reads_the_logs_of_a_host`.
 
 **Cost.** Two more small writes, without a sync, at each commit, and logs grow by a ledger for each. What earlier releases left has
-neither. The last ledger in a log is not synced, nor copied before the end, so it can be older than the last commit.
+neither.
 
 **Tries at breaking it,** before logs held ledgers. Twelve mixes of lost votes with rolled-back folders or spares, on three hosts. The run's own folder
 never lost anything. A fresh one got the whole run, or an error where both copies of a log were gone. Where every vote was
@@ -37,9 +37,5 @@ Ctrl-C nothing was lost. Two things broke it.
   `test_a_resume_that_has_recorded_nothing`.
 - A log with a second name got no ledger, not even the one for the end. It is now copied first: `PutsTheLedgersOfALinkedLogIntoItsOwnCopy`.
 
-**Still open,** the first two with a test that is expected to fail. A copy of a growing log gets a ledger only with the records that follow it. Logs from before
-0.4.0 have none. The last one is not synced, and `resume --as-new-run` has none under its new id until it records. Closing these needs a round of
-copies and syncs before each announcement. One more file of ledgers beside `vote` and `ledger` was not taken, since it would be lost with them.
-
 A second review killed a coordinator after a backup by hard links, killed its `resume`, resumed again and removed every `vote` and `ledger`. `collect` gave the whole
-run, and the backup had not changed. `test_so_does_a_new_run_that_has_recorded_nothing` is expected to fail, for `--as-new-run`.
+run, and the backup had not changed. The gaps that were left are [closed since](bug-logs-alone-stopped-short.md).

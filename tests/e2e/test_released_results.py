@@ -83,12 +83,31 @@ def test_what_was_left_on_the_hosts_can_be_collected(simclock, release, run):
     assert before["digest"] in simclock("verify", folder).stdout
 
 
-@pytest.mark.xfail(strict=True, reason="logs from before 0.4.0 do not say what was saved")
-def test_their_logs_outlive_every_vote(simclock, tmp_path):
-    folder = shutil.copytree(RELEASED / "format-1-agents-3/uncollected/ended", tmp_path / "ended")
-    for vote in folder.glob("agents/*/runs/*/vote"):
-        vote.unlink()
-    simclock("collect", folder)
+def without_votes(folder):
+    for file in [*folder.glob("agents/*/runs/*/vote"), *folder.glob("agents/*/runs/*/ledger")]:
+        file.unlink()
+    return folder
+
+
+@pytest.mark.parametrize("run", ["ended", "interrupted"])
+def test_their_logs_outlive_every_vote(simclock, release, run):
+    sound = shutil.copytree(release / "uncollected" / run, release / "sound")
+    folder = without_votes(release / "uncollected" / run)
+    for each in (sound, folder, folder):
+        simclock("collect", each)
+    summaries = [json.loads((each / "summary.json").read_text()) for each in (sound, folder)]
+    for key in ["status", "ended", "digest", "saved_until_ns", "tcp", "packets"]:
+        assert summaries[0][key] == summaries[1][key], key
+    assert simclock("logs", folder).stdout == simclock("logs", sound).stdout
+    assert summaries[0]["digest"] in simclock("verify", folder).stdout
+
+
+def test_logs_without_votes_must_give_the_summarys_digest(simclock, tmp_path):
+    folder = without_votes(shutil.copytree(RELEASED / "format-1-agents-3/uncollected/ended", tmp_path / "ended"))
+    summary = json.loads((folder / "summary.json").read_text())
+    (folder / "summary.json").write_text(json.dumps(summary | {"digest": "0" * 32}))
+    for _ in range(2):
+        assert "do not give its summary's digest" in simclock("collect", folder, status=1).stderr
 
 
 def test_a_large_file_that_was_left_on_a_host_can_be_collected(simclock, tmp_path):

@@ -101,7 +101,7 @@ def test_logs_alone_give_all_that_was_saved_and_nothing_more(simclock, make_rig,
 
 
 def collected_from_logs_alone(rig, run, hosts):
-    for host in rig.hosts:
+    for host in list(rig.agents):
         rig.kill_agent(host)
     for host in hosts:
         for name in ["vote", "ledger"]:
@@ -134,7 +134,6 @@ def test_a_resume_that_has_recorded_nothing_leaves_the_last_ledger_in_the_logs(s
     assert collected_from_logs_alone(rig, run, rig.hosts)["saved_until_ns"] == 1e9
 
 
-@pytest.mark.xfail(strict=True, reason="the logs that it adopts hold only the old run's ledgers")
 def test_so_does_a_new_run_that_has_recorded_nothing(simclock, make_rig):
     rig = make_rig(2)
     with simclock.held_at(1) as gate:
@@ -148,7 +147,6 @@ def test_so_does_a_new_run_that_has_recorded_nothing(simclock, make_rig):
     assert collected_from_logs_alone(rig, run, rig.hosts)["saved_until_ns"] == 1e9
 
 
-@pytest.mark.xfail(strict=True, reason="a log's copy gets a ledger only with the records that follow it")
 def test_the_copy_of_a_log_alone_gives_all_that_was_saved(simclock, make_rig):
     rig = make_rig(2)
     scenario = talkers()
@@ -156,6 +154,19 @@ def test_the_copy_of_a_log_alone_gives_all_that_was_saved(simclock, make_rig):
     with simclock.held_at(1):
         run = killed_at_the_gate(rig, scenario)
     assert collected_from_logs_alone(rig, run, [1])["saved_until_ns"] == 1e9
+
+
+@pytest.mark.parametrize("hosts", [[0], [1], [0, 1]])
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_logs_alone_give_all_that_was_saved_after_a_power_cut(simclock, watched_rig, has_ended, hosts):
+    rig = watched_rig(2, sync_microseconds=0)
+    with simclock.held_at(9 if has_ended else 1):
+        run = rig.start(talkers(2)).wait() if has_ended else killed_at_the_gate(rig, talkers())
+    for host in rig.hosts:
+        rig.kill_agent(host)
+        rig.drop_unsynced(host, rig.data(host))
+    summary = collected_from_logs_alone(rig, run, hosts)
+    assert (summary["saved_until_ns"], summary["ended"]) == (2e9 if has_ended else 1e9, has_ended)
 
 
 def test_the_logs_of_a_finished_run_say_how_it_ended(simclock, make_rig):

@@ -182,11 +182,9 @@ void HostedRun::commit(Work& work, const Commit& order) {
   }
   store_.look_over_logs(order.ledger);
   save(work.assignment, std::move(vote));
-  if (work.runner) {
-    work.runner->acknowledge(order.ledger);
-  }
+  const uint64_t noted_until = work.runner ? work.runner->acknowledge(order.ledger) : 0;
   end_logs_with(store_, order.ledger);
-  work.assignment.tell(Accepted{order.ledger.version.sequence});
+  work.assignment.tell(Accepted{order.ledger.version.sequence, noted_until});
 }
 
 // The order shows that a ledger of this epoch is committed, which settles how much of the earlier logs counts.

@@ -41,28 +41,31 @@ void LogWriter::append(engine::Recorded segment, const std::stop_token& stop) {
   changed_.notify_all();
 }
 
-void LogWriter::acknowledge(const Ledger& ledger) {
-  log_.note(ledger);
+uint64_t LogWriter::acknowledge(const Ledger& ledger) {
+  const uint64_t noted_until = log_.note(ledger);
   const std::scoped_lock lock(mutex_);
+  has_new_note_ |= std::exchange(noted_until_, noted_until) != noted_until;
   for (const EpochLogs& epoch_logs : ledger.logs_by_epoch) {
     for (const StoredFile& log : epoch_logs.logs) {
       acknowledged_ = log.name == name_ ? log.length : acknowledged_;
     }
   }
   changed_.notify_all();
+  return noted_until;
 }
 
-std::vector<LogWriter::Frame> LogWriter::await_batch(const std::stop_token& stop) {
+std::optional<std::vector<LogWriter::Frame>> LogWriter::await_batch(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  changed_.wait(lock, stop, [this] { return !waiting_.empty(); });
-  return stop.stop_requested() ? std::vector<Frame>{} : std::exchange(waiting_, {});
+  changed_.wait(lock, stop, [this] { return !waiting_.empty() || has_new_note_; });
+  has_new_note_ = false;
+  return stop.stop_requested() ? std::nullopt : std::optional(std::exchange(waiting_, {}));
 }
 
 void LogWriter::write_until(const std::stop_token& stop) {
   log_.begin();
-  for (auto batch = await_batch(stop); !batch.empty(); batch = await_batch(stop)) {
+  while (const auto batch = await_batch(stop)) {
     bundle_.check();
-    assignment_.tell(Logged{log_.append_and_sync(batch)});
+    assignment_.tell(Logged{log_.append_and_sync(*batch)});
   }
 }
 

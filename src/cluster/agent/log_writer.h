@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -20,14 +21,16 @@ class LogWriter {
   void append(engine::Recorded segment, const std::stop_token& stop);
   // From now on nothing is logged if any of these files has changed, since guests may have seen that and recorded it.
   void rely_on(const std::vector<std::filesystem::path>& files) { bundle_.watch(files); }
-  // Notes how much of the log an accepted ledger has, and keeps the ledger in the log. Throws std::system_error.
-  void acknowledge(const Ledger& ledger);
+  // Notes how much of the log an accepted ledger has, and keeps the ledger in the log. Returns
+  // Accepted::noted_until. Throws std::system_error.
+  uint64_t acknowledge(const Ledger& ledger);
 
  private:
   using Frame = LiveLog::Frame;
 
   void write_until(const std::stop_token& stop);
-  std::vector<Frame> await_batch(const std::stop_token& stop);
+  // It is empty if only a ledger is to be synced.
+  std::optional<std::vector<Frame>> await_batch(const std::stop_token& stop);
 
   Assignment assignment_;
   BundleWatch bundle_;
@@ -38,6 +41,8 @@ class LogWriter {
   std::vector<Frame> waiting_;
   uint64_t appended_ = 0;
   uint64_t acknowledged_ = 0;
+  uint64_t noted_until_ = 0;
+  bool has_new_note_ = false;
   std::jthread thread_;
 };
 

@@ -28,7 +28,7 @@ class Runner {
   [[nodiscard]] uint64_t memory_bytes() const { return memory_bytes_; }
   void hold(Hold order);
   void end_hold(EndHold order);
-  void acknowledge(const Ledger& ledger) { log_.acknowledge(ledger); }
+  uint64_t acknowledge(const Ledger& ledger) { return log_.acknowledge(ledger); }
 
  private:
   void run(const std::stop_token& stop);

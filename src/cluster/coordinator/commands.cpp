@@ -15,6 +15,7 @@
 #include "cluster/coordinator/library_names.h"
 #include "cluster/coordinator/site.h"
 #include "cluster/coordinator/study_sharing.h"
+#include "cluster/coordinator/summary_ledger.h"
 #include "cluster/coordinator/warm_up.h"
 #include "cluster/protocol/lineage.h"
 #include "records/analysis/recount.h"
@@ -352,7 +353,12 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
   const Setup setup = fetch_known_setup(folder, site, contacts);
   summary.cluster_file = cluster_file_for(invocation, summary);
   const std::map<HostId, Vote> votes = testimonies_of(contacts);
-  if (!newest_history(votes)) {
+  const Summary before = summary;
+  const std::optional<Ledger> guessed =
+      !newest_history(votes) && is_repeatable(setup.scenario) && !summary.digest.empty()
+          ? ledger_from_summary(summary, contacts, site.address_book())
+          : std::nullopt;
+  if (!newest_history(votes) && !guessed) {
     throw std::runtime_error(
         find_orphaned_records(contacts).value_or("no host that answers has saved anything of run " + summary.run));
   }
@@ -360,7 +366,7 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
   name_run_in(folder, summary);
   RecordGatherer gatherer(folder.path(), setup.scenario, {.check = invocation.other_runs.check});
   gatherer.take_sent_files_from(std::bind_front(&SentSources::copy, SentSources(setup, site.address_book())));
-  Ledger ledger = choose_saved_ledger(votes, gatherer, summary);
+  Ledger ledger = guessed ? *guessed : choose_saved_ledger(votes, gatherer, summary);
   const auto conflict = gatherer.conflict_with(ledger);
   // The folder then has all that these hosts do, and more.
   if (const auto forgotten = find_forgotten_records(ledger, summary); conflict || forgotten) {
@@ -373,6 +379,12 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
   summary.build = build_text(setup.build);
   const Hosts sources = answering_hosts(contacts);
   std::optional<std::string> failure = gather_saved(gatherer, ledger, site, sources, setup.scenario, summary);
+  if (guessed && !failure) {
+    keep_what_only_the_summary_knew(summary, before);
+  }
+  if (guessed) {
+    ledger.outcome.reset();  // It has no guests' reports.
+  }
   try {
     describe_events(summary, setup.scenario, folder.path());
     describe_metrics(summary, setup.scenario, folder.path());

@@ -74,17 +74,30 @@ void EpochDriver::propose_members(History inherited, WallTime now) {
 }
 
 void EpochDriver::on_accepted(HostId host, const Accepted& answer, WallTime now) {
+  logs_.on_noted(host, answer.noted_until);
   if (!committer_.on_accepted(host, answer, now)) {
     return;
   }
   has_committed_ = true;
+  is_announced_ = false;
+  const CheckpointId& checkpoint = proposal().ledger.checkpoint;
+  if (std::exchange(pruned_to_, checkpoint) != checkpoint) {
+    team_.send(team_.members, Prune{checkpoint});
+  }
+  announce_when_logged();
+}
+
+// Every vote may be lost, so any copy of a log must be able to prove what users have been told. A ledger that names no
+// log of its own epoch has been put beside the older ones by each voter, before it answered.
+void EpochDriver::announce_when_logged() {
   const Ledger& ledger = proposal().ledger;
+  if (is_announced_ || committer_.busy() || (!ledger.has_no_logs_yet() && !logs_.have_notes_copied())) {
+    return;
+  }
+  is_announced_ = true;
   team_.io.publish(ledger);
-  if (std::exchange(pruned_to_, ledger.checkpoint) != ledger.checkpoint) {
-    team_.send(team_.members, Prune{ledger.checkpoint});
-    if (round_ && ledger.checkpoint.epoch == team_.epoch) {
-      end_round(round_->cost(committer_.proposed_at()), committer_.proposed_at());
-    }
+  if (round_ && round_->written() && round_->id() == ledger.checkpoint) {
+    end_round(round_->cost(committer_.proposed_at()), committer_.proposed_at());
   }
 }
 
@@ -135,10 +148,11 @@ void EpochDriver::advance(WallTime now, bool caught_up, const std::vector<Recove
   knows_files_read_ |= caught_up;
   start_when_restored(proposal(), now);
   logs_.advance(caught_up);
+  announce_when_logged();
   advance_room(now);
   advance_checkpoint(now);
   advance_patrol(now);
-  if (!committer_.busy()) {
+  if (!committer_.busy() && is_announced_) {
     commit_news(now, recoveries);
   }
 }
@@ -220,7 +234,8 @@ void EpochDriver::advance_patrol(WallTime now) {
 }
 
 std::optional<Outcome> EpochDriver::joint_outcome() const {
-  if (outcomes_.size() < team_.runners.size() || !patrol_.has_read_all()) {
+  // The outcome's ledger is written over whatever it does not name of the logs, so nobody may still be reading that.
+  if (outcomes_.size() < team_.runners.size() || !patrol_.has_read_all() || !logs_.have_notes_gathered()) {
     return std::nullopt;
   }
   Outcome joint;
@@ -287,8 +302,8 @@ void EpochDriver::commit_news(WallTime now, const std::vector<Recovery>& recover
 
 bool EpochDriver::complete() const {
   const Ledger& ledger = proposal().ledger;
-  return ledger.outcome && !committer_.busy() && patrol_.has_read_all() && ledger.electorates.size() == 1 &&
-         (!team_.keeps_two_copies() || ledger.saved_until == ledger.outcome->end);
+  return ledger.outcome && !committer_.busy() && is_announced_ && patrol_.has_read_all() &&
+         ledger.electorates.size() == 1 && (!team_.keeps_two_copies() || ledger.saved_until == ledger.outcome->end);
 }
 
 }  // namespace simclock::cluster

@@ -89,6 +89,7 @@ class EpochDriver {
   void advance_room(WallTime now);
   void advance_patrol(WallTime now);
   void advance_checkpoint(WallTime now);
+  void announce_when_logged();
   void end_round(const CheckpointPace::Cost& cost, WallTime ended);
   void commit_news(WallTime now, const std::vector<Recovery>& recoveries);
   [[nodiscard]] std::optional<Outcome> joint_outcome() const;
@@ -115,6 +116,7 @@ class EpochDriver {
   bool restored_ = false;
   bool started_ = false;
   bool has_committed_ = false;
+  bool is_announced_ = true;  // The last commit.
   std::optional<CheckpointId> pruned_to_;
   CheckpointPace pace_{policy_.checkpoint_every};
   WallTime next_checkpoint_ = WallTime::max();

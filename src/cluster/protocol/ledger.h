@@ -154,10 +154,14 @@ struct Ledger {
   // The newest ledger that was known to be committed when this one was proposed. Formats before the fourth lack it.
   std::optional<Version> last_commit;
   Standing committed;  // That ledger's.
-  // While a voter has no newer ledger, no more than this has been called saved. Of two voters, both can prove it.
+  // While a voter has no newer ledger, no more than this has been called saved. Every voter can prove it.
   Instant announceable_until;
 
   [[nodiscard]] std::vector<StoredFile> logs() const;
+  // Of its own epoch, in a run that goes on.
+  [[nodiscard]] bool has_no_logs_yet() const {
+    return !outcome && !logs_by_epoch.empty() && logs_by_epoch.back().logs.empty();
+  }
   [[nodiscard]] Hosts members() const;
   // Of all that is shown. A host that has just returned to a lone one does not have it yet.
   [[nodiscard]] uint32_t copies() const { return members().size() > 1 && saved_until >= shown_until ? 2 : 1; }

@@ -10,6 +10,12 @@ void LiveLogs::on_logged(HostId owner, const StoredFile& log) {
   }
 }
 
+void LiveLogs::on_noted(HostId owner, uint64_t length) {
+  if (length > 0) {
+    logs_[owner].noted_until = std::max(logs_[owner].noted_until, length);
+  }
+}
+
 std::optional<HostId> LiveLogs::on_obtained(HostId host, const Obtained& answer) {
   for (auto& [owner, log] : logs_) {
     if (log.delivery.take(host, answer)) {
@@ -64,6 +70,15 @@ void LiveLogs::replace_partner(HostId host) {
 
 bool LiveLogs::recopied() const {
   return std::ranges::all_of(logs_, [](const auto& log) { return log.second.copied.length >= log.second.once_copied; });
+}
+
+bool LiveLogs::have_notes_copied() const {
+  return std::ranges::all_of(logs_, [](const auto& log) { return log.second.copied.length >= log.second.noted_until; });
+}
+
+bool LiveLogs::have_notes_gathered() const {
+  return std::ranges::all_of(logs_,
+                             [](const auto& log) { return log.second.gathered.length >= log.second.noted_until; });
 }
 
 std::vector<StoredFile> LiveLogs::secured() const {

@@ -14,6 +14,8 @@ class LiveLogs {
   explicit LiveLogs(Team& team) : team_(team) {}
 
   void on_logged(HostId owner, const StoredFile& log);
+  // A ledger in the log ends there.
+  void on_noted(HostId owner, uint64_t length);
   // Returns the log's owner, if the answer is about one.
   std::optional<HostId> on_obtained(HostId host, const Obtained& answer);
   void on_gathered(const Gathered& gathered);
@@ -26,11 +28,15 @@ class LiveLogs {
   // Whether all that was ever on two hosts is on two members.
   [[nodiscard]] bool recopied() const;
 
+  [[nodiscard]] bool have_notes_copied() const;
+  [[nodiscard]] bool have_notes_gathered() const;
+
   [[nodiscard]] std::vector<StoredFile> secured() const;
 
  private:
   struct Log {
     StoredFile written;
+    uint64_t noted_until = 0;
     std::optional<HostId> partner;
     uint64_t once_copied = 0;  // By an earlier partner.
     StoredFile copying;

@@ -141,7 +141,8 @@ struct Outbid {
 
 struct Accepted {
   uint64_t sequence = 0;
-  SIMCLOCK_FIELDS(sequence)
+  uint64_t noted_until = 0;  // In the agent's own log, where the last ledger ends. A Logged will take that in.
+  SIMCLOCK_FIELDS(sequence, noted_until)
 };
 
 // The setup and the files sent apart, which every member has.

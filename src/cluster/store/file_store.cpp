@@ -352,9 +352,7 @@ void FileStore::drop_abandoned_records(const Ledger& ledger) try {
     }
   }
   // The cut takes the last ledgers from the logs, and until this epoch has logs no others hold one.
-  const bool has_no_logs_yet =
-      !ledger.outcome && !ledger.logs_by_epoch.empty() && ledger.logs_by_epoch.back().logs.empty();
-  const Bytes ending = has_no_logs_yet ? ledger_frame(folder_, ledger) : Bytes{};
+  const Bytes ending = ledger.has_no_logs_yet() ? ledger_frame(folder_, ledger) : Bytes{};
   const std::string first_live = fs::path(kLogsFolder) / ledger.version.epoch.name();
   for (const fs::path& path : list_folder(folder_ / kLogsFolder)) {
     const std::string name = path.lexically_relative(folder_);

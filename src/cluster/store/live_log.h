@@ -24,9 +24,9 @@ class LiveLog {
   void begin();
   // Returns how much of the log is then on disk. Throws std::runtime_error if it has been removed or changed.
   StoredFile append_and_sync(const std::vector<Frame>& frames);
-  // Adds a ledger that this host has accepted, if it proves that the run has come further but not ended. No promise
-  // rests on that, so it is not synced.
-  void note(const Ledger& ledger);
+  // Adds a ledger that this host has accepted, if it proves that the run has come further but not ended. The next
+  // append syncs it. Returns where the last such ledger ends.
+  uint64_t note(const Ledger& ledger);
 
  private:
   [[nodiscard]] StoredFile written() const { return {name_, checksum_.length(), checksum_.value()}; }
@@ -45,6 +45,7 @@ class LiveLog {
   ParityWriter parity_{store_.folder() / parity_name(name_)};
   std::optional<FileStamp> as_left_;
   Standing noted_;
+  uint64_t noted_until_ = 0;
 };
 
 }  // namespace simclock::cluster

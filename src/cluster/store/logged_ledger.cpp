@@ -94,17 +94,23 @@ void end_log_at(const fs::path& log, uint64_t length, ByteView ending) {
 }
 
 void end_logs_with(const FileStore& store, const Ledger& ledger) try {
-  if (!ledger.outcome || !ledger.proves_its_standing() || ledger.logs_by_epoch.empty()) {
+  if (!(ledger.outcome || ledger.has_no_logs_yet()) || !ledger.proves_its_standing() || ledger.logs().empty()) {
     return;
   }
   const Bytes ending = ledger_frame(store.folder(), ledger);
+  const fs::path own_log = store.folder() / kLogsFolder / (ledger.version.epoch.name() + "-start.log");
+  if (!ledger.outcome) {
+    return write_file_durably(own_log, ending);
+  }
   for (const StoredFile& log : ledger.logs_by_epoch.back().logs) {
     const fs::path path = path_inside(store.folder(), log.name);
     if (const auto stamp = stamp_of(path); stamp && stamp->size >= log.length) {
       store.detach(log.name);
       end_log_at(path, log.length, ending);
+      sync_or_forget(path);
     }
   }
+  fs::remove(own_log);
 } catch (const std::system_error&) {
   // What is saved of the logs has not been touched.
 }

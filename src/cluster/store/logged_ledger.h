@@ -21,8 +21,10 @@ Bytes ledger_frame(const std::filesystem::path& run_folder, const Ledger& ledger
 // Cuts a log that will never grow again to `length`, and puts `ending` after that if it can.
 void end_log_at(const std::filesystem::path& log, uint64_t length, ByteView ending);
 
-// If the ledger proves that the run has ended, it becomes the end of each copy of its last logs that is here, so
-// that they stay alike. No promise rests on that, so it is not synced, and a failure is passed over.
+// For a ledger that the growing logs cannot take. One whose epoch has no logs yet gets a log of its own, since the
+// older ones may be shared with another run. One that proves the end takes the place of that, and becomes the end of
+// each copy of its last logs that is here, so that they stay alike. It is on disk when this returns. A failure is
+// passed over, since the vote says the same.
 void end_logs_with(const FileStore& store, const Ledger& ledger);
 
 // The newest sound one of this run, in any log of its folder.

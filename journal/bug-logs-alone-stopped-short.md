@@ -1,0 +1,22 @@
+# Without votes, `collect` stopped short of what was saved
+
+**How it showed.** With every `vote` and spare `ledger` gone, `collect` goes by the [ledgers in the logs](bug-logs-useless-without-a-vote.md). It gave 0.8 or 0.9 s of 1 s if the host with the
+guests was lost too, or after a power cut, and 1.5 to 1.7 s of a run that had ended at 2 s. It failed after a `resume --as-new-run` that had recorded nothing, and on logs from before 0.4.0.
+
+**Found by:** reviews of that fix (model-run).
+
+**Cause.** A ledger was announced as soon as it was in the votes. In a log it was synced and copied only with the records that followed it.
+
+**Fix.** A host says where in its log it has put the ledger, and syncs it. The coordinator announces the commit once each such log is copied that far. The ledger that ends the logs is synced.
+An epoch that has no logs yet cannot write to the old ones if it shares them with another run, so there each voter keeps the ledger in a log of its own, `EPOCH-start.log`.
+
+Logs from before 0.4.0 do not say what was saved, but the run's `summary.json` does. In a run that repeats, `collect` reads those logs up to there, and fails unless it gets the summary's digest.
+Without a summary nothing can tell saved records from abandoned ones, so that still fails.
+
+**Not taken.** A ledger after the end of each copy, which the next fetch would write over. A power cut in that fetch would lose it.
+
+**Tests.** In test_saved_copies.py, `the_copy_of_a_log_alone`, `so_does_a_new_run` and `after_a_power_cut`. In test_released_results.py, `their_logs_outlive_every_vote`.
+
+**Wrong guess.** That a round of checkpointing is over when its id is the ledger's. One that has no instant yet has the id of a checkpoint that was given up. The seeded schedules hung on it.
+
+**Cost.** Up to two more syncs for each log and commit, beside the commit's last round. A clock that stands still gets one more commit.
