@@ -292,6 +292,34 @@ TEST(BlockIndex, BesideAMeasuredGuestComparesThoseThatReceiveTheSame) {
   EXPECT_EQ(repeat(first, with_output_of(second, bystander)).value_or(Divergence{receiver}).guest, bystander);
 }
 
+TEST(BlockIndex, BesideAMeasuredGuestComparesOneThatMayBePickedOnlyUntilThen) {
+  const auto differs = [](bool has_measured, GuestId among, Duration picked_at) {
+    Story first = make_story();
+    if (has_measured) {
+      first.scenario.guests[0].cpu.model = decltype(scenario::Guest::cpu)::Model::kMeasured;
+    }
+    Story second = first;
+    second.outputs.push_back({1, kStart + 650ms, "extra", guest::OutputStream::kStderr});
+    BlockIndex index([&] {
+      scenario::Scenario scenario = first.scenario;
+      scenario.watches = {{"leads", {0, among}}};
+      scenario.picks = {{kStart + picked_at}};
+      return scenario;
+    }());
+    bool has_differed = false;
+    for (const Story& story : {first, second}) {
+      for (const auto& each : record(story, {})) {
+        has_differed |= index.add(each.segment.file).has_value();
+      }
+    }
+    return has_differed;
+  };
+  EXPECT_FALSE(differs(true, 1, 640ms));
+  EXPECT_TRUE(differs(true, 1, 700ms));
+  EXPECT_TRUE(differs(true, 2, 640ms));
+  EXPECT_TRUE(differs(false, 1, 640ms));
+}
+
 TEST(BlockIndex, FindsABlockThatOnlyOneSideHas) {
   const Story quiet = make_story("", 0);
   Story talkative = quiet;

@@ -55,6 +55,12 @@ BlockIndex::BlockIndex(const scenario::Scenario& scenario) {
       measured_.insert(guest);
     }
   }
+  for (const scenario::Pick& pick : measured_.empty() ? std::vector<scenario::Pick>{} : scenario.picks) {
+    for (const GuestId guest : scenario.watches.at(pick.watch).among) {
+      Instant& first = picked_from_.try_emplace(guest, kNever).first->second;
+      first = std::min(first, start_of(interval_of(pick.at)));
+    }
+  }
 }
 
 BlockIndex::Contents BlockIndex::read(ByteView segment_file, Instant until) const {
@@ -96,7 +102,9 @@ std::vector<Divergence> BlockIndex::differences(const Contents& contents) const 
 std::optional<Divergence> BlockIndex::first_unexplained(const std::vector<Divergence>& divergences) const {
   std::optional<Divergence> earliest;
   for (const Divergence& divergence : divergences) {
+    const auto picked = picked_from_.find(divergence.guest);
     if ((measured_.empty() || divergence.what != name_of(Stream::kPackets)) &&
+        (picked == picked_from_.end() || divergence.from < picked->second) &&
         (!earliest || divergence.from < earliest->from)) {
       earliest = divergence;
     }

@@ -28,7 +28,8 @@ class BlockIndex {
   // For a run in which all repeats exactly.
   BlockIndex() = default;
   // A guest whose CPU time is measured is not compared. Any other still repeats for as long as it receives the same
-  // packets, and from the first difference in those, the repeat replaces what was remembered. If there is a measured
+  // packets and no event may have picked it. From a difference that either explains, the repeat replaces what was
+  // remembered. If there is a measured
   // guest, each guest's segments must therefore come in the order in which they were recorded.
   explicit BlockIndex(const scenario::Scenario& scenario);
 
@@ -69,6 +70,7 @@ class BlockIndex {
 
   std::map<GuestId, History> guests_;
   std::set<GuestId> measured_;
+  std::map<GuestId, Instant> picked_from_;  // Beside a measured guest, a pick may go another way in the repeat.
   int64_t first_kept_ = 0;
 };
 
