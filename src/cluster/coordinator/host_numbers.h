@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -16,25 +17,33 @@ class HostNumbers {
   void assign(HostId host, const Facts& facts) {
     const std::scoped_lock lock(mutex_);
     by_instance_[facts.instance] = host;
-    if (facts.host == host) {
-      disks_[host] = facts.vote.disk;
-    }
+    disks_[host] = facts.vote.disk;
   }
 
   // For one that answers later. Returns why it cannot be this host, if so.
   std::optional<std::string> claim(HostId host, const Facts& facts) {
     const std::scoped_lock lock(mutex_);
-    const auto holder = disks_.find(facts.host.value_or(host));
-    const bool was_replaced = holder != disks_.end() && holder->second != facts.vote.disk;
-    const HostId its =
-        by_instance_.try_emplace(facts.instance, was_replaced ? host : facts.host.value_or(host)).first->second;
+    const HostId its = by_instance_.try_emplace(facts.instance, number_of(facts, host)).first->second;
+    if (its == host) {
+      disks_[host] = facts.vote.disk;
+    }
     return its == host ? std::nullopt : std::optional("its agent is " + host_name(its) + " of this run");
   }
 
  private:
+  // The survey could only guess the number of a host that did not answer. The guess stands, since a seat goes by disk.
+  [[nodiscard]] HostId number_of(const Facts& facts, HostId called_as) const {
+    const auto is_its = [&](const auto& each) { return each.second == facts.vote.disk; };
+    if (const auto last = disks_.find(called_as); last != disks_.end() && is_its(*last)) {
+      return called_as;
+    }
+    const auto known = std::ranges::find_if(disks_, is_its);
+    return known != disks_.end() ? known->first : called_as;
+  }
+
   std::mutex mutex_;
   std::map<uint64_t, HostId> by_instance_;
-  std::map<HostId, uint64_t> disks_;  // Of those that kept the number in their data.
+  std::map<HostId, uint64_t> disks_;  // As each host last answered.
 };
 
 }  // namespace simclock::cluster
