@@ -12,4 +12,8 @@ host could fill those seats: a wiped or a new one, once an earlier command had l
 
 **Test.** `test_hosts_that_were_not_there_at_the_start_do_not_begin_a_run_again`.
 
+**Tries at breaking:** other tests broke it at once, on a loaded machine. The sweep of half-fetched files at the first promise took `founder.partial`, so the host never stored its setup. That failure was
+thrown only once, perhaps in an epoch that was over, and the host then voted without a setup. The sweep now leaves the files at the top alone, and the failure lasts until the next join:
+`test_a_host_that_is_slow_to_store_the_runs_first_files_keeps_them`.
+
 **Cost.** One more small sync while the workers start. If `run` dies before a quorum of a cluster has heard of it, going on needs `--as-new-run`.

@@ -68,7 +68,8 @@ quorum. Otherwise one that reached a single host would stop a healthy run and th
 
 **Cuts between agents are left to the kernel.** A stalled run sends nothing, so a cut looks like a wait. Heartbeats
 between all pairs would be 40,000 streams at 200 hosts, through the relay's hot loop. TCP keepalive with
-`TCP_USER_TIMEOUT` is four lines. Its limit: a proxy that acknowledges and then drops would go unnoticed.
+`TCP_USER_TIMEOUT` is four lines. Its limit: a proxy that acknowledges and then drops would go unnoticed. So each link
+now also has [one beat in each timeout](bug-stalled-tunnel-hung-a-run.md).
 
 ## What we got wrong
 

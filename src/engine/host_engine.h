@@ -66,8 +66,9 @@ struct HostJob {
   Instant hold_at = kNever;          // The workers wait there for release. It is the start of an interval.
   Instant stop_at = kNever;          // The same, but no release takes them past it.
   Instant permitted_until = kNever;  // The workers ask before they pass it.
+  Duration beat = 5s;                // How often each link to another host shows that it is alive.
   SIMCLOCK_FIELDS(scenario, plan, host, worker_program, bundle_folder, known_answers, scratch_folder, cpus,
-                  traced_guests, counted_sites, restore, hold_at, stop_at, permitted_until)
+                  traced_guests, counted_sites, restore, hold_at, stop_at, permitted_until, beat)
 };
 
 struct Recorded {

@@ -408,6 +408,18 @@ def test_local_hosts_do_not_make_a_moved_folder_again(simclock):
     assert "was moved or removed" in run.wait(1).said and not out.exists()
 
 
+@pytest.mark.parametrize("call, pattern", [("mkdir", "*/runs/*/scratch"), ("stat", "*/runs/*/scratch/*/*")])
+def test_nor_do_they_as_their_workers_start(simclock, call, pattern):
+    out = simclock.folder / "out"
+    fault = DiskFault(simclock).begin(call, pattern)
+    words = ["run", simclock.scenario_file(HELLO), "--cores", "1", "--host-timeout", "3s", "--out", out]
+    run = Run(simclock, out, words, fault.wrapper)
+    wait_for(lambda: fault.has_struck, "the agent to get there")
+    out.rename(simclock.folder / "moved")
+    fault.end()
+    assert "was moved or removed" in run.wait(1).said and not out.exists()
+
+
 def test_a_refused_addition_leaves_no_inputs_in_a_study(simclock, make_rig):
     rig = make_rig(1)
     rig.kill_agent(0)

@@ -1,5 +1,7 @@
 #include "cluster/agent/hosted_run.h"
 
+#include <fmt/format.h>
+
 #include <limits>
 #include <numeric>
 
@@ -83,7 +85,8 @@ std::shared_ptr<const Setup> HostedRun::join(const Join& join, const std::string
   const fs::path& folder = store_.folder();
   const std::scoped_lock lock(mutex_);
   storing_setup_ = {};
-  fs::create_directories(folder / kLogsFolder);
+  fs::create_directory(folder);
+  fs::create_directory(folder / kLogsFolder);
   // This folder too may be mounted elsewhere. Results may lie on a file system without modes.
   std::error_code ignored;
   fs::permissions(folder, fs::perms{kRunsFolderMode}, ignored);
@@ -326,6 +329,13 @@ void HostedRun::add_peer(const PeerCall& call, std::unique_ptr<Channel> channel)
   const std::scoped_lock lock(mutex_);
   for (Work* work : {work_.get(), rehearsal_.get()}) {
     if (work != nullptr && work->assignment.epoch == call.epoch) {
+      if (const Session& session = *work->assignment.session; call.to != session.host) {
+        return work->assignment.tell(Trouble{
+            Trouble::Kind::kHost,
+            fmt::format(
+                "{} reached it at {}, which is {}'s address; each address must lead to the same agent from every host",
+                host_name(call.from), session.address_book.addresses.at(call.to).text(), host_name(call.to))});
+      }
       return work->peers.add(call.from, std::move(channel));
     }
   }

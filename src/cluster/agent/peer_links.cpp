@@ -29,7 +29,7 @@ void PeerLinks::add(HostId peer, std::unique_ptr<Channel> channel) {
 void PeerLinks::call(HostId peer, const std::stop_token& stop) {
   const Session& session = *assignment_.session;
   try {
-    add(peer, session.address_book.call(peer, PeerCall{assignment_.epoch, session.host}, stop));
+    add(peer, session.address_book.call(peer, PeerCall{assignment_.epoch, session.host, peer}, stop));
   } catch (const NetworkError& error) {
     if (!stop.stop_requested()) {
       assignment_.tell(

@@ -121,10 +121,14 @@ engine::HostJob Runner::prepare_job() {
                       .traced_guests = setup.settings.traced_guests,
                       .counted_sites = start_.counted_sites};
   job.stop_at = setup.settings.stop_at;
+  job.beat = assignment_.session->address_book.host_timeout;
   job.hold_at = start_.hold_at.value_or(kNever);
   job.permitted_until = start_.permitted_until;
   job.plan.details = decompress(job.plan.details);
-  fs::create_directories(job.scratch_folder);
+  // The run's own folder must not be made again, if it was moved or removed.
+  for (const fs::path& folder : {scratch_.parent_path(), scratch_, fs::path(job.scratch_folder)}) {
+    fs::create_directory(folder);
+  }
   log_.rely_on(unpack_bundle(setup.bundle, job.bundle_folder, SentStore(store_.folder())));
   job.known_answers = describe_bundle(setup.bundle, job.bundle_folder);
   const SecretMark& key = assignment_.session->address_book.key.mark();

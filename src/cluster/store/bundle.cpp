@@ -72,10 +72,12 @@ uint64_t size_of(const BundleEntry& entry) {
   return entry.name == scenario::kBundledLoaderCache ? (size / kLoaderCacheStep + 1) * kLoaderCacheStep : size;
 }
 
-// The host's umask must not show in a guest.
-void make_folder(const fs::path& folder) {
+// The host's umask must not show in a guest. Nothing above `top` is made, since the run may have been moved.
+void make_folder(const fs::path& folder, const fs::path& top) {
   if (!fs::exists(folder)) {
-    make_folder(folder.parent_path());
+    if (folder != top) {
+      make_folder(folder.parent_path(), top);
+    }
     fs::create_directory(folder);
     fs::permissions(folder, fs::perms{0755});
   }
@@ -115,13 +117,13 @@ std::vector<ContentId> sent_apart(const std::vector<BundleEntry>& bundle) {
 
 std::vector<fs::path> unpack_bundle(const std::vector<BundleEntry>& bundle, const fs::path& folder,
                                     const SentStore& store) {
-  make_folder(folder);
+  make_folder(folder, folder);
   std::vector<fs::path> made{folder};
   for (const BundleEntry& entry : bundle) {
     const fs::path path = path_inside(folder, entry.name);
     const DiskWait waiting(path);
     if (entry.sent_as) {
-      make_folder(path.parent_path());
+      make_folder(path.parent_path(), folder);
       // A worker that meets damage empties the file, which through a copy would not reach the store's.
       if (!store.seems_to_hold(*entry.sent_as) ||
           (!share_file(store.path_of(*entry.sent_as), path) && !store.holds(*entry.sent_as))) {
@@ -131,10 +133,10 @@ std::vector<fs::path> unpack_bundle(const std::vector<BundleEntry>& bundle, cons
     }
     made.push_back(path);
     if (entry.kind == BundleEntry::Kind::kFolder) {
-      make_folder(path);
+      make_folder(path, folder);
       continue;
     }
-    make_folder(path.parent_path());
+    make_folder(path.parent_path(), folder);
     const auto file = FileDescriptor::open(path, O_WRONLY | O_CREAT | O_TRUNC);
     file.write_all(as_view(entry.contents));
     fs::resize_file(path, size_of(entry));

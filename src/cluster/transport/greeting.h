@@ -31,7 +31,8 @@ struct Inquiry {
 struct PeerCall {
   Epoch epoch;
   HostId from = 0;
-  SIMCLOCK_FIELDS(epoch, from)
+  HostId to = 0;
+  SIMCLOCK_FIELDS(epoch, from, to)
 };
 
 // Any number of ReadRequests follow.

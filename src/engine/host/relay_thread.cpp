@@ -14,6 +14,9 @@ constexpr uint32_t kBell = ~uint32_t{0};
 // Being woken takes tens of microseconds, which matters only where hosts must talk about that often.
 constexpr Duration kLookaheadWorthSpinning = 200us;
 constexpr auto kSpinTime = 200us;
+// A host that is silent to all is left out by the coordinator well before that.
+constexpr int kMostSilentBeats = 5;
+constexpr int kLooksPerBeat = 4;
 
 // Linux likes to wake a thread on its waker's core, where the waker is about to spin.
 void keep_off(const std::vector<int>& cpus) {
@@ -44,7 +47,8 @@ RelayThread::RelayThread(const HostJob& job, Exchange& exchange, const FileDescr
              }),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       may_spin_(exchange.relay_has_core() && !job.cpus.empty() &&
-                job.plan.lookahead_between_hosts + job.scenario.window < kLookaheadWorthSpinning) {
+                job.plan.lookahead_between_hosts + job.scenario.window < kLookaheadWorthSpinning),
+      beat_(job.beat) {
   watch(EPOLL_CTL_ADD, kBell, EPOLLIN | EPOLLET);
   for (const auto& [host, link] : links_) {
     watch(EPOLL_CTL_ADD, host, EPOLLIN);
@@ -79,6 +83,7 @@ void RelayThread::run() {
     serve(host, EPOLLIN);
   }
   hear_inbox();
+  beat_if_due();
   Desk& desk = exchange_.desk(exchange_.relay());
   const Relay::Send send = [this](uint32_t host, ByteView message) { this->send(host, message); };
   for (uint32_t seen = desk.calls.load(); !stopping_; seen = desk.calls.load()) {
@@ -93,7 +98,7 @@ void RelayThread::run() {
     }
     if (!heard) {
       desk.asleep.store(true);
-      serve_links(called() ? 0 : -1);
+      serve_links(called() ? 0 : static_cast<int>(std::max<Duration>(beat_ / kLooksPerBeat, 1ms) / 1ms));
     }
   }
 }
@@ -104,9 +109,27 @@ void RelayThread::send(uint32_t host, ByteView message) {
   }
   PeerLink& link = *links_.at(host);
   link.send(message);
-  ++messages_sent_;
+  messages_sent_ += message.empty() ? 0 : 1;
   if (!link.flush()) {
     watch(EPOLL_CTL_MOD, host, EPOLLIN | EPOLLOUT);
+  }
+}
+
+// Linux notices a cut, but not a tunnel that has stalled, since that still acknowledges. Beats are counted rather than
+// timed, so that a pause of this host is not taken for another's silence.
+void RelayThread::beat_if_due() {
+  const WallTime now = WallClock::now();
+  if (now < next_beat_) {
+    return;
+  }
+  next_beat_ = now + beat_;
+  for (const auto& [host, link] : links_) {
+    send(host, {});
+  }
+  for (auto& [host, beats] : silent_beats_) {
+    if (++beats > kMostSilentBeats) {
+      give_up(host, std::runtime_error("nothing comes through it any more"));
+    }
   }
 }
 
@@ -144,6 +167,7 @@ bool RelayThread::poll_links(int timeout_ms) {
       heard = true;
     }
   }
+  beat_if_due();
   return heard;
 }
 
@@ -153,7 +177,17 @@ void RelayThread::serve(uint32_t host, uint32_t events) {
     if ((events & EPOLLOUT) != 0 && link.flush()) {
       watch(EPOLL_CTL_MOD, host, EPOLLIN);
     }
-    link.receive([&](ByteView message) { inbox_.push_back({host, Bytes(message.begin(), message.end())}); });
+    // On a slow line, one message may take several beats.
+    if (const auto beats = silent_beats_.find(host); beats != silent_beats_.end() && (events & EPOLLIN) != 0) {
+      beats->second = 0;
+    }
+    link.receive([&](ByteView message) {
+      if (message.empty()) {
+        silent_beats_.try_emplace(host);
+      } else {
+        inbox_.push_back({host, Bytes(message.begin(), message.end())});
+      }
+    });
   } catch (const std::exception& error) {
     give_up(host, error);
   }

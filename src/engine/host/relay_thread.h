@@ -34,6 +34,7 @@ class RelayThread {
   void run();
   void watch(int operation, uint32_t host, uint32_t events);
   void send(uint32_t host, ByteView message);
+  void beat_if_due();
   void give_up(uint32_t host, const std::exception& error);
   // These two only send what is left to send, and put what has come in the inbox.
   void serve(uint32_t host, uint32_t events);
@@ -50,6 +51,9 @@ class RelayThread {
   Relay relay_;
   FileDescriptor epoll_;
   bool may_spin_;
+  Duration beat_;
+  WallTime next_beat_;
+  std::map<uint32_t, int> silent_beats_;  // Of each host that has been heard. Another may be slow to start its relay.
   std::set<uint32_t> broken_;
   std::deque<Letter> inbox_;  // No host can send more than its lookahead lets it.
   std::atomic<bool> stopping_{false};

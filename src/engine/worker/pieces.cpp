@@ -64,7 +64,9 @@ CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forw
   ImageWriter images(memory, folder, worker, order.at, order.committed);
   NetworkPiece piece{forwarder.save(order.at), guests.statuses()};
   try {
-    fs::create_directories(folder);
+    // Never the run's own folder, which may have been moved.
+    fs::create_directory(folder.parent_path());
+    fs::create_directory(folder);
     for (uint32_t local = 0; local < guests.size(); ++local) {
       const GuestId guest = piece.statuses[local].guest;
       StoredImage image = images.add(guest, [&](ByteSink& sink) {
