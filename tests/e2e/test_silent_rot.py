@@ -74,4 +74,5 @@ def test_damage_that_is_past_mending_gives_an_error_and_no_wrong_records(simcloc
         (run.dir / name).rename(simclock.fresh_path(name))
     assert "both copies of records/" in simclock("collect", run.dir, status=1).stderr
     part = (run.dir / "guests/g0/stdout").read_bytes()
-    assert 0 < len(part) < len(whole) and whole.startswith(part)
+    # How much one segment holds depends on the host, and the damaged one may be the first.
+    assert len(part) < len(whole) and whole.startswith(part)
