@@ -1,11 +1,13 @@
-# An instruction of over 15 bytes raises `SIGILL` under `cpu: modelled` (open)
+# An instruction of over 15 bytes raised `SIGILL` under `cpu: modelled`
 
 **How it showed.** `rdtsc` behind 14 prefixes raised `SIGILL` in both kinds of guest. Natively and under `cpu: free` it raises `SIGSEGV`.
 
 **Found by:** a tester of [the fix for prefixes](bug-vm-faulted-on-a-prefixed-rdtsc.md), model-run.
 
-**Cause.** Not traced. Probably the translators take whatever they cannot decode for an unknown instruction.
+**Cause.** Both translators took any bytes that did not decode for an unknown opcode.
 
-**Fix.** None was tried.
+**Fix.** They ask the decoder why it failed. An instruction that is too long is a protection fault.
 
-**Test.** `test_an_instruction_of_16_bytes_raises_sigsegv` passes under `free`, and is expected to fail under `modelled`.
+**Test.** `test_an_instruction_of_16_bytes_raises_sigsegv`, for both kinds of guest.
+
+**Cost.** None: only a fault is decoded again.

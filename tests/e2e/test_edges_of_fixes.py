@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from harness import wait_for
-from open_bugs import on_the_way, open_bug, output_of
+from open_bugs import on_the_way, output_of
 from small_programs import compile_c
 from test_keeping_files import SHADOW
 
@@ -53,7 +53,7 @@ def test_memory_calls_are_refused_as_on_linux(simclock, kind, case):
 
 @pytest.mark.usefixtures("vm_kernel")
 @pytest.mark.parametrize("kind", ["vm", "process"])
-@pytest.mark.parametrize("cpu", ["free", pytest.param("modelled", marks=open_bug("translated code raises SIGILL"))])
+@pytest.mark.parametrize("cpu", ["free", "modelled"])
 def test_an_instruction_of_16_bytes_raises_sigsegv(simclock, kind, cpu):
     assert output_of(simclock, {"kind": kind, "cpu": cpu, "run": compile_c(simclock, OVERLONG_INSTRUCTION)}) == "11"
 

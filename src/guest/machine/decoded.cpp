@@ -1,17 +1,32 @@
 #include "guest/machine/decoded.h"
 
 namespace simclock::machine {
+namespace {
 
-std::optional<Decoded> Decoded::from(ByteView code) {
+ZyanStatus decode_into(Decoded& decoded, ByteView code) {
   ZydisDecoder decoder;
   ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
+  return ZydisDecoderDecodeFull(&decoder, code.data(), code.size(), &decoded.instruction, decoded.operands.data());
+}
+
+ZyanStatus status_of(ByteView code) {
+  Decoded unused;
+  return decode_into(unused, code);
+}
+
+}  // namespace
+
+std::optional<Decoded> Decoded::from(ByteView code) {
   std::optional<Decoded> decoded{std::in_place};
-  if (!ZYAN_SUCCESS(ZydisDecoderDecodeFull(&decoder, code.data(), code.size(), &decoded->instruction,
-                                           decoded->operands.data()))) {
+  if (!ZYAN_SUCCESS(decode_into(*decoded, code))) {
     decoded.reset();
   }
   return decoded;
 }
+
+bool Decoded::is_cut_short(ByteView code) { return status_of(code) == ZYDIS_STATUS_NO_MORE_DATA; }
+
+bool Decoded::is_too_long(ByteView code) { return status_of(code) == ZYDIS_STATUS_INSTRUCTION_TOO_LONG; }
 
 bool Decoded::uses_avx512() const {
   return instruction.encoding == ZYDIS_INSTRUCTION_ENCODING_EVEX || instruction.meta.category == ZYDIS_CATEGORY_KMASK;

@@ -15,6 +15,10 @@ struct Decoded {
   // The one that `code` starts with, if that is valid and whole.
   static std::optional<Decoded> from(ByteView code);
 
+  // Why it is not, if so: the bytes end within it, or it would have more than any instruction may.
+  static bool is_cut_short(ByteView code);
+  static bool is_too_long(ByteView code);
+
   [[nodiscard]] bool uses_avx512() const;
 
   ZydisDecodedInstruction instruction;

@@ -55,12 +55,10 @@ class OriginalCode {
   std::array<uint8_t, BasicBlock::kLongest * kLongestInstruction> copy_;
 };
 
-bool runs_past(ByteView code) {
-  ZydisDecoder decoder;
-  ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
-  ZydisDecodedInstruction instruction;
-  return ZydisDecoderDecodeInstruction(&decoder, nullptr, code.data(), code.size(), &instruction) ==
-         ZYDIS_STATUS_NO_MORE_DATA;
+OriginalCode code_from(const AddressSpace& space, uint64_t address) {
+  const uint64_t limit = page_floor(address) + kPageSize;
+  const bool may_go_on = limit - address < kLongestInstruction && !try_fetch(space, limit);
+  return {space, {address, may_go_on ? limit + kPageSize : limit}};
 }
 
 }  // namespace
@@ -70,7 +68,7 @@ bool BasicBlock::decode(const AddressSpace& space, uint64_t address, size_t most
   uint64_t limit = page_floor(address) + kPageSize;
   std::optional<FetchFault> unfetched = try_fetch(space, address);
   if (!unfetched && limit - address < kLongestInstruction &&
-      runs_past(OriginalCode(space, {address, limit}).instruction_at(address))) {
+      Decoded::is_cut_short(OriginalCode(space, {address, limit}).instruction_at(address))) {
     unfetched = try_fetch(space, limit);
     limit += kPageSize;
     most = 1;
@@ -113,9 +111,7 @@ bool BasicBlock::decode(const AddressSpace& space, uint64_t address, size_t most
 }
 
 std::optional<Decoded> decode_again(const AddressSpace& space, uint64_t address) {
-  const uint64_t limit = page_floor(address) + kPageSize;
-  const bool may_go_on = limit - address < kLongestInstruction && !try_fetch(space, limit);
-  const OriginalCode original(space, {address, may_go_on ? limit + kPageSize : limit});
+  const OriginalCode original = code_from(space, address);
   const ByteView code = original.instruction_at(address);
   std::optional<Decoded> decoded = Decoded::from(code);
   // A program may have copied a file's code, with its stand-ins.
@@ -123,6 +119,10 @@ std::optional<Decoded> decode_again(const AddressSpace& space, uint64_t address)
     return decode_telltale(code).value_or(*decoded);
   }
   return decoded;
+}
+
+bool is_too_long(const AddressSpace& space, uint64_t address) {
+  return Decoded::is_too_long(code_from(space, address).instruction_at(address));
 }
 
 }  // namespace simclock::machine::translation

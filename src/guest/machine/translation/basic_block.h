@@ -42,5 +42,7 @@ inline bool ends_blocks_at_stores(const Region& region) {
 
 // Nothing if the bytes there are no instruction. They must have been fetched before.
 std::optional<Decoded> decode_again(const AddressSpace& space, uint64_t address);
+// Whether they are none because they would make one of over 15 bytes, which is a protection fault.
+bool is_too_long(const AddressSpace& space, uint64_t address);
 
 }  // namespace simclock::machine::translation

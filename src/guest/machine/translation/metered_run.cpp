@@ -243,6 +243,9 @@ MeteredRun::Next MeteredRun::on_served() {
   if (served_ && telltale_of(served_->instruction) != Telltale::kNone) {
     return end(End::kTelltale);
   }
+  if (!served_ && is_too_long(space_, registers_.rip)) {
+    return fail(protection_fault());
+  }
   // The block may have rewritten its own end.
   if (served_ && !is_served(*served_)) {
     return arrive();

@@ -200,7 +200,7 @@ class Batch {
     }
     if (block.instructions.empty()) {
       a.note(offset, 0);
-      a.ud2();
+      machine::Decoded::is_too_long({page_.bytes + offset, block.end - offset}) ? a.hlt() : a.ud2();
       a.embedDataArray(asmjit::TypeId::kUInt8, "", 1, kJumpBytes);  // Room for a jump to what takes its place.
       return;
     }
