@@ -21,8 +21,10 @@ the same three fail on a VM's Linux 6.12.
 **Tries at breaking.** By a review of the fix, model-run. Under `cpu: free` a thread that spun for half of the process's time got no sample: it
 rests, and so was not runnable. Resting threads now take their turns: `test_a_thread_that_spins_gets_its_share_of_samples`.
 
-**Still open.** Samples were set against true shares for spells of 10 ns to 13 µs. Beside calls and other computing they agree within 0.08. But
-150 ns of computing between clock reads, 85% of the time, gets 7% of the samples, and 63% natively. The case of clock reads in
-`test_short_spells_of_computing_get_their_share_of_samples` is expected to fail. No fix was tried.
+**Clock reads took the samples.** Samples were set against true shares for spells of 10 ns to 13 µs. Beside calls and other computing they agreed within 0.08. But
+150 ns of computing between clock reads, 85% of the time, got 7% of the samples, and 63% natively. A burst's budget was the time until the timer, and the reads'
+own cost was not taken from it. So the timer was always met at a read, with budget to spare. Now each read cuts the budget to the time that is left. Every read at which
+that could matter stops the thread, so it does not show where a grant ended. The test is `test_short_spells_of_computing_get_their_share_of_samples`.
+Reads in the last 20 µs before a timer take more real time, and modelled digests change.
 
 A tester (model-run) profiled a spinner beside a thread that fills memory and sleeps. The digest held on one, two and four hosts, and through a restore.

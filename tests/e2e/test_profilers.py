@@ -44,13 +44,7 @@ def test_a_thread_that_spins_gets_its_share_of_samples(simclock, model):
 
 @pytest.mark.parametrize(
     "interlude",
-    [
-        "getppid()",
-        pytest.param(
-            "clock_gettime(CLOCK_MONOTONIC, &(struct timespec){0})",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a timer ends a burst at a clock read"),
-        ),
-    ],
+    ["getppid()", "clock_gettime(CLOCK_MONOTONIC, &(struct timespec){0})"],
     ids=["calls", "clock reads"],
 )
 def test_short_spells_of_computing_get_their_share_of_samples(simclock, interlude):

@@ -12,9 +12,11 @@ struct Burst {
   Duration computed{};  // Since the last read that was answered, or the start. `cpu.speed` has been applied.
 };
 
-// Makes the next read stop the thread, unless it is one that is being repeated.
-inline void stop_next_clock_read(machine::ClockPage& clock, Instant now) {
-  clock.limit = std::min(clock.limit, std::max(clock.now, to_ns(now)) + 1);
+// Makes a read stop the thread if it would answer with `first` or later, unless it is one that is being repeated.
+inline void stop_clock_reads_from(machine::ClockPage& clock, Instant now, Instant first) {
+  clock.limit = std::min(clock.limit, std::max(std::max(clock.now, to_ns(now)) + 1, to_ns(first)));
 }
+
+inline void stop_next_clock_read(machine::ClockPage& clock, Instant now) { stop_clock_reads_from(clock, now, now); }
 
 }  // namespace simclock::kernel

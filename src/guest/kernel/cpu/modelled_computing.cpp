@@ -63,15 +63,15 @@ Burst ModelledComputing::run(Thread& thread) {
   uint32_t& in_a_row = thread.bursts_with_no_call;
   if (thread.step != Step::kClockRead) {
     sampler.begin_burst(miss_prices_, memory.slot(), thread.context.registers.rip, in_a_row > 0, kernel_.now());
-    const auto allowed = static_cast<Work>(allowance_for(thread).count() * __int128_t{work_per_ns_} >> kFractionBits);
-    thread.budget = std::max<Work>(sampler.price_within(allowed), 1);
+    thread.budget = std::max<Work>(sampler.price_within(work_in(allowance_for(thread))), 1);
   }
+  clock.ns_per_work = ns_per_work_ * sampler.factor() / machine::kNoCorrection;
+  aim_at_next_timer(thread, clock);
   const bool looks = is_time_to_look(thread);
   if (looks || sampler.observer() != nullptr) [[unlikely]] {
     // An observer would see whether the horizon had stopped a read.
     stop_next_clock_read(clock, kernel_.now());
   }
-  clock.ns_per_work = ns_per_work_ * sampler.factor() / machine::kNoCorrection;
   clock.computed = 0;
   const int64_t clock_before = clock.now;
   const Work budget_before = thread.budget;
@@ -83,6 +83,24 @@ Burst ModelledComputing::run(Thread& thread) {
   }
   sampler.note_work(budget_before - thread.budget);
   return {stop, time_since_last_read(clock, budget_before - thread.budget)};
+}
+
+Work ModelledComputing::work_in(Duration span) const {
+  return static_cast<Work>(span.count() * __int128_t{work_per_ns_} >> kFractionBits);
+}
+
+// Clock reads take time that the budget knows nothing of. Left at that, it would outlast the timer, whose signal would
+// then always come at a read. So it is cut at each read, and every read at which that could matter is made to stop.
+void ModelledComputing::aim_at_next_timer(Thread& thread, machine::ClockPage& clock) const {
+  const Instant now = kernel_.now();
+  const Instant timer = kernel_.timers().next_deadline();
+  const auto price_of = [&](Duration span) { return work_in(span) * machine::kNoCorrection / thread.sampler.factor(); };
+  if (thread.step == Step::kClockRead && timer < now + kLongestBurst) {
+    thread.budget = std::min(thread.budget, std::max<Work>(price_of(timer - now), 1));
+  }
+  // With room for rounding.
+  const auto left = static_cast<int64_t>((thread.budget + 1) * __int128_t{clock.ns_per_work + 1} >> kFractionBits);
+  stop_clock_reads_from(clock, now, timer - Duration{2 * left + 2});
 }
 
 Duration ModelledComputing::allowance_for(Thread& thread) {

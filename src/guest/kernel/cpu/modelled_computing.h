@@ -28,6 +28,8 @@ class ModelledComputing {
   void set_speed(uint32_t thousandths);
 
  private:
+  [[nodiscard]] machine::Work work_in(Duration span) const;
+  void aim_at_next_timer(Thread& thread, machine::ClockPage& clock) const;
   Duration allowance_for(Thread& thread);
   [[nodiscard]] bool is_time_to_look(const Thread& thread) const;
   machine::Stop run_looking_for_spin(Thread& thread);
