@@ -13,8 +13,10 @@ timings end at a call, so they found no loop to charge.
 
 **Cost.** Modelled digests change.
 
-**Still open.** Such a loop is nearly free until the next regular sample, and its price before correction is so low that this can take a million rounds. Counting calls towards
-the next sample would tilt samples to the code after calls, and was not tried. `test_a_short_loop_with_a_call_is_charged_for_its_misses_from_the_start` is an expected failure.
+**Free until the next sample.** Such a loop's price before correction is so low that it could take a million rounds to earn a sample. Now, in a run of 512 calls with
+under about 130 cycles between them, each counts as 1 µs of work towards the next. Counting all calls would tilt samples to the code after calls, but a sample takes in several
+rounds of so short a loop. The change is seen within about 2,500 calls, and such a loop takes a sample's 0.15 ms of real time that often.
+The test is `test_a_short_loop_with_a_call_is_charged_for_its_misses_from_the_start`.
 With a clock read in place of the call, the misses come to between 0.6 of their time and all of it.
 
 **Tries at breaking:** none broke it. Only its digests were tried, with [the real servers and runtimes](bug-strings-paid-for-no-bandwidth.md) of a review (model-run).

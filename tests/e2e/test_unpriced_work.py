@@ -92,7 +92,6 @@ def test_misses_in_a_short_loop_with_a_call_take_time(simclock, misses):
     assert 1 / 1.5 < (both - calling) / walking < 1.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="calls bring the next sample no nearer")
 def test_a_short_loop_with_a_call_is_charged_for_its_misses_from_the_start(simclock):
     source = (
         RING

@@ -35,6 +35,9 @@ class Sampler {
     } else if (observer_ != nullptr && !was_interrupted) [[unlikely]] {
       end_loops_in_sample();
     }
+    if (!was_interrupted) {
+      note_call();
+    }
     if (!is_for_check) {
       note_stop(slot, place, was_interrupted, now);
     }
@@ -57,6 +60,7 @@ class Sampler {
     until_stop_ -= scaled / kNoCorrection;
     stretch_ += scaled / kNoCorrection;
     until_check_ -= priced;
+    among_calls_ += priced;
   }
   // The price of what would come to that much. A burst ends soon after its sample, whose finding then counts.
   // It also ends where the next is due, or samples would all be of the code that follows calls.
@@ -82,9 +86,21 @@ class Sampler {
   // Computing that goes on for this long with no call is likely to be of one kind, and not of the kind before it.
   static constexpr Work kLongStretch = 1'000'000;
 
+  // Calls with so little between them that a sample takes in several rounds, and so is not tilted to the code after one.
+  // Such work could go on for a million rounds before it had earned a sample, so each call counts as about 1 us of it.
+  static constexpr uint32_t kCallsInARun = 512;
+  static constexpr Work kMostBetweenCloseCalls = kPriceOfASample / 8;
+  static constexpr Work kWorthOfACloseCall = 32'000;
+
   // Until there are samples.
   static constexpr Work kNoCheck = INT64_MAX;
 
+  void note_call() {
+    if (++calls_ % kCallsInARun == 0 && std::exchange(among_calls_, 0) < kCallsInARun * kMostBetweenCloseCalls &&
+        observer_ == nullptr) [[unlikely]] {
+      until_next_ -= kCallsInARun * kWorthOfACloseCall;
+    }
+  }
   void note_stop(const Slot& slot, uint64_t place, bool was_interrupted, Instant now) {
     const auto stop = static_cast<uint32_t>(was_interrupted ? place : 0);
     const bool stays = std::exchange(last_place_, stop) == stop && stop != 0;
@@ -115,10 +131,12 @@ class Sampler {
   int32_t remainder_ = 0;
   uint32_t last_place_ = 0;
   uint32_t stops_in_place_ = 0;
+  uint32_t calls_ = 0;
   bool is_in_long_stretch_ = false;
   bool is_on_trial_ = false;
   bool is_timing_loop_ = false;  // That is all that the observer is for.
   Work stretch_ = 0;
+  Work among_calls_ = 0;  // The price of the work in this run of calls.
   Work until_stop_ = kBetweenStops;
   Work until_check_ = kNoCheck;  // A price, and not corrected.
   Work until_next_ = kFirstGap;
