@@ -13,5 +13,6 @@ were no better. A compiler that writes code through one mapping of a temporary f
 
 **Cost.** Such code is slower under `free`.
 
-**Still open.** One mapping that is shared, writable and executable at once, of a file on the disk. The watch on its stores sets its protection too, and a watch that opened
-the other's pages would lose track of stores. No fix was tried. `test_code_that_can_store_to_the_disk_gets_the_guests_answers` is an expected failure.
+**A mapping that is writable too.** One that was shared, writable and executable at once, of a file on the disk, still ran in place: the watch on its stores
+set its protection, and let the host run it. That watch now never gives leave to run, and nothing else opens its pages. So such code always runs from translations,
+under `measured` too. The test is `test_code_that_can_store_to_the_disk_gets_the_guests_answers`.

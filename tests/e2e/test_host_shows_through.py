@@ -55,15 +55,15 @@ def test_rdrand_inside_another_instruction_gives_the_seeded_stream(simclock, cpu
     assert output_of(simclock, source, cpu=cpu) == output_of(simclock, source, cpu="modelled") != ""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the watch on its stores lets the host run it")
-def test_code_that_can_store_to_the_disk_gets_the_guests_answers(simclock):
+@pytest.mark.parametrize("cpu", ["free", "measured"])
+def test_code_that_can_store_to_the_disk_gets_the_guests_answers(simclock, cpu):
     source = """char draw[] = {0x0f, 0xc7, 0xf0, 0xc3};  // rdrand %eax; ret
         int main(void) {
           const int file = fileno(fopen("code", "w+"));
           int (*code)(void) = mmap(0, write(file, draw, 4), PROT_READ | PROT_WRITE | PROT_EXEC, MAP_SHARED, file, 0);
           printf("%x", code());
         }"""
-    assert output_of(simclock, source, cpu="free") == output_of(simclock, source, cpu="modelled") != ""
+    assert output_of(simclock, source, cpu=cpu) == output_of(simclock, source, cpu="modelled") != ""
 
 
 SIDE_BY_SIDE = "each"

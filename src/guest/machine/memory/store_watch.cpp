@@ -64,7 +64,7 @@ void StoreWatch::on_mapped(const Region& region) {
   if (watches_loads(region)) {
     host_memory::protect(region.range, PROT_NONE);
   } else if (watches_stores(region)) {
-    host_memory::protect(region.range, (region.protection & ~PROT_WRITE) | PROT_READ);
+    host_memory::protect(region.range, PROT_READ);
   }
 }
 
@@ -139,7 +139,7 @@ void StoreWatch::close_to_stores(const Region& region) const {
 
 void StoreWatch::open(const Region& region, Range part) {
   region.file->before_store(region.over(part).offset, part.size());
-  host_memory::protect(part, region.protection);
+  host_memory::protect(part, watches_stores(region) ? PROT_READ | PROT_WRITE : region.protection);
   opened_to_stores_.push_back(region.offsets_of(part));
 }
 

@@ -14,7 +14,7 @@ namespace simclock::machine {
 // at all. One for each address space.
 //
 // Only what is ready for an access is ever opened to it. So a guest cannot tell what is open, and all of it may be
-// closed again at any time.
+// closed again at any time. The host never runs a mapping whose stores are watched: its code runs from translations.
 class StoreWatch {
  public:
   static bool watches_loads(const Region& region);

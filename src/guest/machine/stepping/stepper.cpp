@@ -8,6 +8,7 @@
 #include "guest/machine/cpu/host_cpu.h"
 #include "guest/machine/cpu/traps.h"
 #include "guest/machine/memory/host_memory.h"
+#include "guest/machine/memory/store_watch.h"
 #include "guest/machine/rewriting/assembler.h"
 #include "guest/machine/telltales/sites.h"
 #include "guest/machine/user_memory.h"
@@ -126,7 +127,7 @@ bool Stepper::run_in_place() {
   const Region part = region.over(region.range.within({page_floor(address), page_ceil(address + kLongestInstruction)}));
   const bool is_watched = GeneratedCodeWatch::covers(part);
   if (is_watched || is_code_of_a_file(region)) {
-    host_memory::protect(part.range, part.protection);
+    host_memory::protect(part.range, StoreWatch::watches_stores(part) ? PROT_READ | PROT_EXEC : part.protection);
   }
   stop_ = HostCpu::step(context_);
   if (is_watched) {

@@ -7,6 +7,7 @@
 
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
+#include "guest/machine/memory/store_watch.h"
 #include "guest/machine/telltales/sites.h"
 #include "guest/machine/telltales/telltale.h"
 #include "guest/machine/user_memory.h"
@@ -29,9 +30,7 @@ bool is_clean(Range page) {
 }  // namespace
 
 bool GeneratedCodeWatch::covers(const Region& region) {
-  // A mapping that stores to the disk is opened by the StoreWatch.
-  const bool is_generated = region.shared ? region.file->is_in_memory() || !region.stores_to_file()
-                                          : region.is_anonymous() && region.kind != RegionKind::kStubs;
+  const bool is_generated = region.shared || (region.is_anonymous() && region.kind != RegionKind::kStubs);
   return is_generated && (region.protection & PROT_EXEC) != 0;
 }
 
@@ -44,7 +43,8 @@ void GeneratedCodeWatch::on_mapped(const Region& region) const {
 }
 
 bool GeneratedCodeWatch::on_fault(const Region& region, uint64_t address, bool is_fetch) {
-  if (!covers(region) || (!is_fetch && (region.protection & PROT_WRITE) == 0)) {
+  // Only the StoreWatch may open what it watches.
+  if (!covers(region) || StoreWatch::watches_stores(region) || (!is_fetch && (region.protection & PROT_WRITE) == 0)) {
     return false;
   }
   fetches_ += is_fetch ? 1 : 0;
