@@ -45,8 +45,8 @@ def test_the_store_answers_every_read_and_write(simclock):
 def test_the_stores_clients_notice_a_wrong_value(simclock):
     vandal = "{at: site0, start: 3900ms, run: etcdctl --endpoints member0:2379 put 0 vandalised-beyond-repair}"
     # A client's write would mend the value, perhaps before any had read it.
-    flags = "--client {{index}} --groups 2 --megabytes 1 --start 4 --seconds 2 --writes 0"
-    readers = f"guests.client.run=bin/corvid-store-client {flags}"
+    flags = "--groups {{groups}} --megabytes {{megabytes}} --start {{start}} --seconds {{seconds}} --writes 0"
+    readers = "guests.client.run=bin/corvid-store-client --client {{index}} " + flags
     run = simclock.run(CORVID / "store.yaml", set=[*SMALL_STORE, f"guests.vandal={vandal}", readers], status=1)
     assert any("a wrong or stale answer for key 0" in run.stderr(f"client{client}") for client in range(6))
 
