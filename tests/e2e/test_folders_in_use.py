@@ -345,10 +345,9 @@ def test_whole_lines_before_damage_are_shown_although_another_is_open(simclock):
 
 
 def test_last_words_before_damage_are_shown(simclock):
-    script = "sleep 0.5; echo first; sleep 3; for i in $(seq 300); do echo $i; sleep 0.1; done"
+    script = "printf bye >&2; sleep 0.5; echo first; sleep 3; for i in $(seq 300); do echo $i; sleep 0.1; done"
     with simclock.held_at(2):
-        guests = {"brief": shell("printf bye"), "g": shell(script)}
-        run = simclock.start({"duration": "40s", "guests": guests}, hosts=2, cores=1)
+        run = simclock.start({"duration": "40s", "guests": {"g": shell(script)}}, hosts=2)
         wait_for(lambda: any(line["saved_until_ns"] == 2e9 for line in run.progress), "the gate")
     tape = max(run.wait().dir.glob("records/*.tape"), key=lambda file: file.stat().st_size)
     whole = simclock("logs", run.dir).stdout
