@@ -11,11 +11,11 @@ was then spelt `./s.yaml`; and after `ldconfig` had found a new version of a lib
 **Fix.** A path that a Shadow configuration names is entered when it is absent too. What is read through the flag, or through a path that climbs, is also
 entered under that name, wherever it leads. So an equal copy elsewhere joins the table, and a different one does not. A file beside the scenario is also
 entered by its whole path. When guests look up a library, what the run's loader cache gives for that name is entered with the look-up, which covers `dlopen` and
-children's programs too.
+children's programs too. The VM kernel, which the same tester found was not entered at all, goes in by its contents.
 
 **Not taken.** One loader cache for the whole study: runs that are added later could not use a library that was installed for them. Comparing whole caches: any
 new package would stop the study.
 
-**Tests.** The last five of tests/e2e/test_study_inputs.py.
+**Tests.** In tests/e2e/test_study_inputs.py, `test_a_template_that_is_found_from_another_folder` and the four after it, and the one for the VM kernel.
 
 **Cost.** A file that appears in `/tmp` under a name that a script mentions now stops the study, even if no guest would have read it.

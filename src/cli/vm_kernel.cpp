@@ -10,6 +10,7 @@
 #include "base/parallel.h"
 #include "cli/commands.h"
 #include "guest/vm/vm_guest.h"
+#include "scenario/document/input_log.h"
 
 namespace simclock::cli {
 namespace {
@@ -60,6 +61,7 @@ void bundle_vm_kernel(scenario::Scenario& scenario) {
   if (!fs::exists(kernel)) {
     throw InputError(vm->name + " is of kind: vm, and the VM kernel is not built yet. Run: simclock build-vm-kernel");
   }
+  scenario::InputLog::note_alias("vm-kernel", kernel);
   scenario.bundle.push_back({kernel, guest::kBundledVmKernel});
 }
 

@@ -123,8 +123,14 @@ class ClusterLanes final : public Lanes {
       lanes += hosts_[host].free_lanes();
       memory += hosts_[host].capacity.memory_bytes;
     }
+    const cluster::Capacity own = cluster::measure_capacity({});
+    // A lane keeps a connection to each of its hosts, and each host may have an inquiry under way.
+    constexpr uint64_t kOwnDescriptors = 32;
+    const uint64_t connections =
+        own.descriptors - std::min<uint64_t>(own.descriptors, kOwnDescriptors + 2 * hosts_.size());
     const uint64_t coordinators =
-        cluster::measure_capacity({}).memory_bytes / (kCoordinatorBytes + study.guests * kCoordinatorBytesForAGuest);
+        std::min(own.memory_bytes / (kCoordinatorBytes + study.guests * kCoordinatorBytesForAGuest),
+                 connections / kLeastMembers);
     most_at_once_ = std::max<uint64_t>(std::min({runs, lanes, memory / bytes_of_a_run_, coordinators}), 1);
     if (!has_up(kLeastMembers)) {
       lacks_member_since_ = WallClock::now() - kTimeToAwaitMember;
@@ -351,6 +357,7 @@ class ClusterLanes final : public Lanes {
 }  // namespace
 
 std::unique_ptr<Lanes> lanes_on_the_cluster(const Study& study, size_t runs, bool has_begun) {
+  raise_descriptor_limit();
   return std::make_unique<ClusterLanes>(study, runs, has_begun);
 }
 

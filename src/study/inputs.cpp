@@ -111,6 +111,8 @@ Inputs InputBook::describe(const scenario::InputsRead& read, Inputs::Hashes of_h
   for (const auto& [key, path] : read.aliases) {
     if (const auto itself = hashes.find(path); itself != hashes.end()) {
       inputs.meanings[key + "\n."] = itself->second;
+    } else if (std::error_code unreachable; fs::is_regular_file(path, unreachable)) {
+      inputs.meanings[key + "\n."] = hash_of(path);
     }
     const std::string within = path / "";
     for (auto each = hashes.lower_bound(within); each != hashes.end() && each->first.starts_with(within); ++each) {

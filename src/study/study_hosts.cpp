@@ -60,7 +60,9 @@ void StudyHosts::hear(StudyHost& host, const cluster::Contact& contact) {
   if (!contact.channel) {
     return host.lose(contact.problem);
   }
-  if (const auto why = objection(contact.facts, {.build = cluster::build_id(), .traits = traits_})) {
+  // It may throw, which within the braces below ended in a double free.
+  const uint64_t build = cluster::build_id();
+  if (const auto why = objection(contact.facts, {.build = build, .traits = traits_})) {
     return host.lose(*why);
   }
   if (std::ranges::any_of(hosts_,

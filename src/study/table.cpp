@@ -65,13 +65,18 @@ Json summary_in(const fs::path& results) {
   return summary;
 }
 
-// Those that picked nobody, and those that the run ended before.
-uint64_t count_missed_events(Json& summary) {
+// Those that picked nobody, and those that the run ended before. Empty if nothing says whether there were any.
+std::string count_missed_events(Json& summary) {
   const auto picked_nobody = [](const Json& event) { return event.contains("action") && event["action"] == "nobody"; };
   const Json& events = summary["events"];
   const uint64_t empty_picks = std::count_if(events.begin(), events.end(), picked_nobody);
-  return empty_picks +
-         (summary["events_after_end"].is_number_unsigned() ? summary["events_after_end"].get<uint64_t>() : 0);
+  if (const Json& late = summary["events_after_end"]; late.is_number_unsigned()) {
+    return std::to_string(empty_picks + late.get<uint64_t>());
+  }
+  // Releases up to 0.3.0 did not count them.
+  const bool ended_early = summary["ended"] == true && summary["duration_ns"].is_number() &&
+                           summary["virtual_seconds"] < summary["duration_ns"].get<double>() / 1e9;
+  return ended_early && empty_picks == 0 ? "" : std::to_string(empty_picks);
 }
 
 std::optional<long double> as_number(std::string_view text) {
@@ -149,7 +154,7 @@ StudyTable tabulate(const Study& study, const fs::path& folder) {
       const bool is_computed = kept != computed.end() && figure == kept->second.figure;
       row.push_back(is_computed ? rounded_cell_for(kept->second.as_decimals) : cell_for(figure));
     }
-    row.push_back(std::to_string(count_missed_events(summary)));
+    row.push_back(count_missed_events(summary));
     row.push_back(study.name_of(point));
   }
   return table;

@@ -183,3 +183,15 @@ def test_a_shadow_programs_long_name_is_cut_for_its_output(simclock, shared, len
     )
     simclock("collect", run.dir)
     assert [(run.dir / f"hosts/h/{'p' * 243}.{pid}.stdout").read_text() for pid in (1000, 1001)] == ["hello\n"] * 2
+
+
+def test_a_run_that_is_killed_before_it_has_stored_anything_leaves_its_folder_to_the_next(simclock):
+    (simclock.folder / "large").write_bytes(b"x" * 300000)
+    scenario = simclock.scenario_file({"duration": "1s", "guests": {"a": {"run": "true", "files": ["large"]}}})
+    out, fault = simclock.folder / "out", DiskFault(simclock).begin("read", "*/large")
+    first = Run(simclock, out, ["run", scenario, "--cores=1", "--out", out], fault.wrapper)
+    wait_for(lambda: fault.has_struck and (out / "agents/host0/runs").exists(), "the file to be read")
+    first.process.kill()
+    first.process.wait()
+    assert os.listdir(out) == ["agents"]
+    simclock.run(scenario, out=out).verify()

@@ -14,7 +14,7 @@ import time
 import pytest
 
 from disk_faults import DiskFault
-from harness import flags, wait_for
+from harness import Run, flags, wait_for
 from rig import PORT
 from test_secrets import start_cluster
 from test_sharing import ENDLESS, busy_addresses, one_core_hosts
@@ -262,3 +262,10 @@ def test_an_addition_whose_hosts_are_gone_holds_up_no_other_runs(simclock, make_
     rig.kill_agent(0)
     assert "no run from seed 4 on is started" in simclock("resume", study.dir, status=1).stderr
     assert [row["status"] for row in rows_of(study)] == ["completed"] * 3 + ["interrupted"]
+
+
+def test_a_study_takes_the_descriptors_that_its_lanes_need(simclock):
+    words = ["run", simclock.scenario_file(SLEEPER), "--cluster", start_cluster(simclock, simclock.folder, 4)]
+    out = simclock.fresh_path("study")
+    study = Run(simclock, out, [*words, "--cores=1", "--seeds=1..4", "--out", out], ["prlimit", "--nofile=12:"]).wait()
+    assert [row["status"] for row in rows_of(study)] == ["completed"] * 4

@@ -4,6 +4,7 @@ import json
 import shutil
 import struct
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -330,3 +331,16 @@ def test_collect_puts_no_run_of_another_version_in_a_studys_table(simclock, shar
     other = simclock.run(reads_late(shared), seeds="1")
     shutil.copy(study.dir / "inputs.json", other.dir)
     assert f"{shared}/data is not as" in simclock("collect", other.dir / "seed-1", status=1).stderr
+
+
+@pytest.mark.parametrize("padding, status", [(b"", 0), (b"another build", 2)])
+def test_no_run_joins_a_study_with_another_vm_kernel(simclock, vm_kernel, padding, status):
+    kernel = Path(simclock("build-vm-kernel").stdout.strip())
+    (simclock.folder / "cache/simclock").mkdir(parents=True)
+    with open(shutil.copy(kernel, simclock.folder / "cache/simclock"), "ab") as copy:
+        copy.write(padding)
+    scenario = simclock.scenario_file({"duration": "5s", "guests": {"g": {"kind": "vm", "run": "true"}}})
+    out = simclock.run(scenario, seeds="1").dir
+    words = ["run", scenario, "--seeds=2", "--cores=1", "--out", out]
+    added = Run(simclock, out, words, ["env", f"XDG_CACHE_HOME={simclock.folder}/cache"]).wait(status)
+    assert ("'vm-kernel' names another file" in added.said) == (status == 2)

@@ -203,3 +203,23 @@ def test_packets_for_a_paused_guest_keep_the_fates_that_0_2_0_recorded(simclock)
     printed = list(csv.DictReader((folder / "expected/paused.csv").open()))
     rows = csv.DictReader(simclock("trace", folder / "paused").stdout.splitlines())
     assert [{key: row[key] for key in printed[0]} for row in rows] == printed
+
+
+def test_diff_sees_the_output_of_a_shadow_hosts_second_process(simclock):
+    processes = [{"path": "/bin/true"}, {"path": "/bin/sh", "args": ["-c", "head -c 9000 /dev/urandom"]}]
+    hosts = {"h": {"network_node_id": 0, "processes": processes}}
+    scenario = {"general": {"stop_time": "1s"}, "network": {"graph": {"type": "1_gbit_switch"}}, "hosts": hosts}
+    first, again, other = (simclock.run(scenario, seed=seed) for seed in (1, 1, 2))
+    simclock("diff", first.dir, again.dir)
+    assert "sh.1001.stdout" in simclock("diff", first.dir, other.dir, status=1).stdout
+
+
+@pytest.mark.parametrize("end_early, cell", [(True, ""), (False, "0")])
+def test_a_table_does_not_count_the_missed_events_that_0_3_0_did_not(simclock, end_early, cell):
+    study = simclock.run({"duration": "2s", "end_early": end_early, "guests": {"g": {"run": "true"}}}, seeds="1")
+    file = study.dir / "seed-1/summary.json"
+    summary = json.loads(file.read_text())
+    del summary["events_after_end"]
+    file.write_text(json.dumps(summary))
+    simclock("report", study.dir)
+    assert rows_of(study)[0]["missed_events"] == cell

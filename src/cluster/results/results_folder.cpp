@@ -4,12 +4,14 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 #include <sstream>
 
 #include "base/anchored.h"
 #include "base/error.h"
+#include "base/secrets.h"
 #include "base/time.h"
 #include "cluster/store/disk.h"
 
@@ -35,6 +37,21 @@ std::string tail_of(const fs::path& file, uint64_t bytes) {
 
 // A power loss can leave blocks of zeros in a file that was not synced.
 bool has_zeros(std::string_view text) { return text.find('\0') != std::string_view::npos; }
+
+// As local agents leave it if their command is killed before it has given them anything.
+bool is_unused_data(const fs::path& agents) try {
+  const auto is_of_a_host = [](const fs::path& entry) { return entry.filename().native().starts_with("host"); };
+  if (!fs::is_directory(fs::symlink_status(agents)) ||
+      !std::ranges::all_of(fs::directory_iterator(agents), is_of_a_host)) {
+    return false;
+  }
+  return std::ranges::all_of(fs::recursive_directory_iterator(agents), [](const fs::directory_entry& entry) {
+    return !entry.is_symlink() &&
+           (entry.is_directory() || (entry.path().filename() == kRunsFolderMark && entry.file_size() == 0));
+  });
+} catch (const fs::filesystem_error&) {
+  return false;
+}
 
 }  // namespace
 
@@ -68,7 +85,8 @@ void ResultsFolder::lock() try {
 
 std::optional<std::string> ResultsFolder::occupied_name() const {
   for (const char* name : kNamesOfRun) {
-    if (fs::exists(fs::symlink_status(path() / name))) {
+    if (fs::exists(fs::symlink_status(path() / name)) &&
+        !(name == kNamesOfRun.back() && is_unused_data(path() / name))) {
       return name;
     }
   }

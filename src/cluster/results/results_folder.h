@@ -24,7 +24,8 @@ class ResultsFolder {
   // Throws InputError if that cannot be done.
   void lock();
 
-  // The first name in the folder that a run would write, if any is there. That of the agents' data comes last.
+  // The first name in the folder that a run would write, if any is there. That of the agents' data comes last, and
+  // counts only if they have stored something.
   [[nodiscard]] std::optional<std::string> occupied_name() const;
   // Takes back what a run that never started has written.
   void remove_run();

@@ -1,15 +1,18 @@
 #include "records/analysis/diff.h"
 
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <map>
 #include <optional>
 #include <utility>
 
+#include "base/content_id.h"
 #include "records/analysis/log_lines.h"
 #include "records/analysis/packet_order.h"
 #include "records/analysis/text.h"
+#include "records/store/guest_files.h"
 #include "records/store/guest_output.h"
 
 namespace simclock::records {
@@ -193,6 +196,62 @@ std::string explain(const SavedRun& a, const SavedRun& b, const BlockDifference&
                              : "The lines are the same, but were written in other pieces.");
 }
 
+// A Shadow host's processes after the first print to files, such as curl.1001.stdout.
+class ProcessOutputs final : public guest::FileSink {
+ public:
+  explicit ProcessOutputs(const SavedRun& run) {
+    replay_files(run.folder, run.manifest, run.guest_count(), [this](GuestId guest) -> guest::FileSink& {
+      file_.first = guest;
+      return *this;
+    });
+  }
+
+  void begin(std::string_view path, uint32_t /*mode*/) override {
+    static const RE2 kOfAProcess(R"([^/]*\.\d{4,}\.std(out|err))", RE2::Latin1);
+    file_.second = path;
+    is_wanted_ = RE2::FullMatch(file_.second, kOfAProcess);
+  }
+  bool end_by_reference(const ContentId& id, bool /*is_sent*/) override {
+    if (is_wanted_) {
+      ids[file_] = id;
+    }
+    return true;
+  }
+  void contents(uint64_t offset, ByteView bytes) override {
+    if (is_wanted_) {
+      summer_.add(offset, bytes);
+    }
+  }
+  void end(uint64_t size) override {
+    if (is_wanted_) {
+      ids[file_] = summer_.finish(size);
+    }
+  }
+
+  std::map<std::pair<GuestId, std::string>, ContentId> ids;
+
+ private:
+  std::pair<GuestId, std::string> file_;
+  bool is_wanted_ = false;
+  ContentSummer summer_;
+};
+
+std::optional<std::string> find_other_process_output(const SavedRun& a, const SavedRun& b) {
+  if (!a.manifest.complete || !b.manifest.complete) {
+    return std::nullopt;
+  }
+  const ProcessOutputs in_a(a);
+  const ProcessOutputs in_b(b);
+  const auto [one, other] = std::ranges::mismatch(in_a.ids, in_b.ids);
+  if (one == in_a.ids.end() && other == in_b.ids.end()) {
+    return std::nullopt;
+  }
+  const bool is_of_a = other == in_b.ids.end() || (one != in_a.ids.end() && one->first < other->first);
+  const auto& [guest, name] = (is_of_a ? one : other)->first;
+  return fmt::format("The runs have the same packets, but differ in a process's output: guests/{}/files/{}\n",
+                     a.name_of(guest), name);
+}
+
 }  // namespace
 
 Comparison compare_runs(const SavedRun& a, const SavedRun& b) {
@@ -208,6 +267,9 @@ Comparison compare_runs(const SavedRun& a, const SavedRun& b) {
     return {false, explain(a, b, *block)};
   }
   if (a.manifest.end_interval() == b.manifest.end_interval()) {
+    if (auto difference = find_other_process_output(a, b)) {
+      return {false, std::move(*difference)};
+    }
     return {true, "The runs have the same packets and output.\n"};
   }
   const auto extent = [](const SavedRun& run) {

@@ -26,7 +26,7 @@ function spreadOf(values) {
   return { values, least: sorted[0], median: (sorted[Math.floor(middle)] + sorted[Math.ceil(middle)]) / 2, most: sorted.at(-1) };
 }
 
-const missedAnEvent = (row) => row[missedColumn] !== "0";
+const missedAnEvent = (row) => Number(row[missedColumn]) > 0;
 const areNumbers = (values) => values.every((value) => Number.isFinite(Number(value)));
 
 // In their order along the axis.
