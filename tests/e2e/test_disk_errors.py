@@ -3,6 +3,7 @@
 import errno
 import os
 import signal
+import subprocess
 
 import pytest
 
@@ -193,3 +194,45 @@ def test_a_host_that_is_slow_to_store_the_runs_first_files_keeps_them(simclock, 
     wait_for(lambda: fault.has_struck and list(rig.data(1).glob("runs/*/vote")), "its first promise")
     fault.end()
     assert run.wait().summary["recoveries"] == [] and run.summary["copies"] == 2
+
+
+def crashed_in_a_later_epoch(simclock, rig, epochs):
+    with simclock.held_at(0) as gate:
+        run = rig.start(talkers(), checkpoint_every="50ms", host_timeout="1h")
+        for epoch in range(1, epochs + 1):
+            if epoch > 1:
+                os.kill(rig.workers(1)[0], signal.SIGKILL)
+                wait_for(lambda: run.summary["epoch"] >= epoch, "a recovery")
+            gate.move_to(epoch * 3 * 10**8)
+            wait_for(lambda: any(line["checkpoint_ns"] == gate.nanoseconds for line in run.progress), "the gate")
+        run.process.kill()
+        return run.wait(None)
+
+
+def test_a_host_that_gives_no_log_is_asked_last_for_the_others(simclock, make_rig):
+    rig = make_rig(2)
+    run = crashed_in_a_later_epoch(simclock, rig, 4)
+    fault = DiskFault(simclock).restart_agent(rig, 0).begin("open", "*.log", errno.EMFILE)
+    again = rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait()
+    assert again.summary["saved_until_ns"] >= run.progress[-1]["saved_until_ns"]
+    later = [path for _, path in fault.calls if "/000001-" not in path]
+    # It reads each once, when the copies are counted.
+    assert len(later) == len(set(later)) > 0
+
+
+def test_resume_waits_for_hosts_that_fall_silent_while_it_reads_their_logs(simclock, make_rig):
+    rig = make_rig(2)
+    run = crashed_in_a_later_epoch(simclock, rig, 2)
+    out = simclock.fresh_path("results")
+    fault = DiskFault(simclock).begin("open", "*/origins.json.partial")
+    words = ["resume", out, "--cluster", rig.file, "--run", run.summary["run"], "--host-timeout", "3s"]
+    resumed = Run(simclock, out, words, [*rig._inside(0), *fault.wrapper])
+    wait_for(lambda: fault.has_struck, "the reading to begin")
+    for host in rig.hosts:
+        rig.pause(host)
+    fault.end()
+    with pytest.raises(subprocess.TimeoutExpired):
+        resumed.process.wait(8)  # A timeout for each host, and some more.
+    for host in rig.hosts:
+        rig.unpause(host)
+    assert resumed.wait().digest == simclock.run(talkers(), hosts=2).digest

@@ -263,7 +263,8 @@ std::optional<std::string> gather_saved(RecordGatherer& gatherer, Ledger ledger,
                                         const scenario::Scenario& scenario, Summary& summary) {
   std::string loss;
   try {
-    gatherer.catch_up(ledger, site.address_book(), sources, {});
+    LogSources log_sources(sources, 0s);
+    gatherer.catch_up(ledger, site.address_book(), log_sources, {});
   } catch (const LogUnavailable& error) {
     loss = fmt::format(": {}", error.what());
     ledger.outcome.reset();

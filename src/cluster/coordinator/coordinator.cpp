@@ -307,7 +307,8 @@ void Coordinator::catch_up(const Ledger& ledger) {
   const Hosts sources = hosts_of(leader_.driver()->team().voters);
   publisher_->post([this, ledger, sources](const std::stop_token& stop) {
     try {
-      gatherer_.catch_up(ledger, address_book_, sources, stop);
+      LogSources log_sources(sources, kTimeoutsToAwaitSilent * address_book_.host_timeout);
+      gatherer_.catch_up(ledger, address_book_, log_sources, stop);
       mailbox_.post([this] {
         if (adopts_) {
           reporter_.on_new_id(address_book_.run);

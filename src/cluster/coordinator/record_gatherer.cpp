@@ -23,6 +23,10 @@ struct RepeatedDifferently : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+struct OutOfReach : LogUnavailable {
+  using LogUnavailable::LogUnavailable;
+};
+
 // Reads on from where the parser stands.
 void read_log(RemoteFiles& remote, HostId host, const StoredFile& log, LogParser& parser,
               SightingComparison& host_files, Instant binding_until, const LogParser::OnSegment& on_segment,
@@ -40,7 +44,7 @@ void read_log(RemoteFiles& remote, HostId host, const StoredFile& log, LogParser
     remote.read(
         host, {log.name, from, log.length - from}, [&](ByteView chunk) { parser.feed(chunk, on_frame); }, stop);
   } catch (const NetworkError& error) {
-    throw LogUnavailable(error.what());
+    throw OutOfReach(error.what());
   } catch (const records::DamagedRecords&) {
     // Reported below, like a copy that is cut short.
   }
@@ -168,23 +172,33 @@ Gathered RecordGatherer::gather(const Gather& request, RemoteFiles& remote, cons
 }
 
 void RecordGatherer::read_old_log(const StoredFile& log, uint32_t epoch, Bounds bounds, RemoteFiles& remote,
-                                  const Hosts& sources, const std::stop_token& stop) {
+                                  LogSources& sources, const std::stop_token& stop) {
   LogParser parser(0);
   const auto on_segment = [&](uint32_t worker, ByteView segment) { take({epoch, worker}, segment, bounds); };
   // Each copy may be damaged in a different place, so go round for as long as any of them gets further.
-  for (uint64_t before = -1; std::exchange(before, parser.rewind()) != parser.rewind();) {
-    for (const HostId source : sources) {
+  for (WallTime stuck_since = WallClock::now();;) {
+    const uint64_t before = parser.rewind();
+    bool have_all_answered = true;
+    for (const HostId source : sources.in_order()) {
       try {
         return read_log(remote, source, log, parser, host_files_, bounds.binding_until, on_segment, stop);
+      } catch (const OutOfReach&) {
+        sources.note_out_of_reach(source);
+        have_all_answered = false;
       } catch (const LogUnavailable&) {
         continue;
       }
+    }
+    if (parser.rewind() != before) {
+      stuck_since = WallClock::now();
+    } else if (have_all_answered || !sources.await(stuck_since, stop)) {
+      break;
     }
   }
   throw LogUnavailable(describe_lost_file(log.name));
 }
 
-void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_book, const Hosts& sources,
+void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_book, LogSources& sources,
                               const std::stop_token& stop) {
   if (const auto conflict = conflict_with(ledger)) {
     throw std::runtime_error(*conflict);

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <stdexcept>
 
+#include "cluster/coordinator/log_sources.h"
 #include "cluster/coordinator/sighting_comparison.h"
 #include "cluster/protocol/protocol_io.h"
 #include "cluster/results/tape_origins.h"
@@ -48,7 +49,7 @@ class RecordGatherer {
 
   // Both throw LogUnavailable; catch_up only after it has read all else.
   Gathered gather(const Gather& request, RemoteFiles& remote, const std::stop_token& stop);
-  void catch_up(const Ledger& ledger, const AddressBook& address_book, const Hosts& sources,
+  void catch_up(const Ledger& ledger, const AddressBook& address_book, LogSources& sources,
                 const std::stop_token& stop);
 
   // Binds a study's other runs to the host files that the ledger rests on, or throws if one of them came first. Call it
@@ -82,7 +83,7 @@ class RecordGatherer {
   void remember_repeatable_tail(const Ledger& ledger);
   void fail_if(const std::optional<records::Divergence>& difference) const;
   records::SegmentSummary take(records::TapeId tape, ByteView segment, Bounds bounds);
-  void read_old_log(const StoredFile& log, uint32_t epoch, Bounds bounds, RemoteFiles& remote, const Hosts& sources,
+  void read_old_log(const StoredFile& log, uint32_t epoch, Bounds bounds, RemoteFiles& remote, LogSources& sources,
                     const std::stop_token& stop);
 
   std::filesystem::path folder_;

@@ -14,6 +14,8 @@ namespace simclock::cluster {
 
 // A guest that never makes a call keeps its worker from holding for a checkpoint, and a host may be slow to join.
 inline constexpr Duration kPatienceAfterInterrupt = 5s;
+// A partition or a reboot often ends within this many host timeouts.
+inline constexpr int kTimeoutsToAwaitSilent = 12;
 
 // A coordinator's side of the protocol, without I/O: it answers every fault with an election and a new epoch.
 // After any call, look at verdict().

@@ -11,8 +11,6 @@ namespace {
 
 // Long enough, in host timeouts, for the next cuts of the same partition to show.
 constexpr int kTimeoutsToBelieveCut = 12;
-// A partition or a reboot often ends within this many host timeouts.
-constexpr int kTimeoutsToAwaitSilent = 12;
 // For a host that the run cannot do without, and for one that is late with its vote and does not know why.
 constexpr int kTimeoutsToSync = 24;
 // For any vote at all, from a host that reports no stall.

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <mutex>
+#include <stop_token>
+#include <vector>
+
+#include "cluster/protocol/ledger.h"
+
+namespace simclock::cluster {
+
+// The hosts that old logs are read from. Any thread may call it.
+class LogSources {
+ public:
+  // `patience` is for hosts that are out of reach, once a log is found on no other.
+  LogSources(const Hosts& hosts, Duration patience) : hosts_(hosts.begin(), hosts.end()), patience_(patience) {}
+
+  // Those that were last out of reach come last, since each try may take a timeout.
+  std::vector<HostId> in_order() {
+    const std::scoped_lock lock(mutex_);
+    return hosts_;
+  }
+
+  void note_out_of_reach(HostId host) {
+    const std::scoped_lock lock(mutex_);
+    std::erase(hosts_, host);
+    hosts_.push_back(host);
+  }
+
+  // Rests, and returns whether they are worth another try for a log that has got no further since then.
+  bool await(WallTime stuck_since, const std::stop_token& stop);
+
+ private:
+  std::mutex mutex_;
+  std::vector<HostId> hosts_;
+  Duration patience_;
+  bool has_given_up_ = false;  // So that no other log waits as long again.
+};
+
+}  // namespace simclock::cluster
