@@ -152,7 +152,8 @@ void EpochDriver::advance(WallTime now, bool caught_up, const std::vector<Recove
   advance_room(now);
   advance_checkpoint(now);
   advance_patrol(now);
-  if (!committer_.busy() && is_announced_) {
+  // A change of members must not wait while a whole log is copied to a new partner.
+  if (!committer_.busy() && (is_announced_ || proposal().ledger.electorates.size() > 1)) {
     commit_news(now, recoveries);
   }
 }
