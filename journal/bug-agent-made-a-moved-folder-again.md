@@ -4,9 +4,9 @@
 
 **Found by:** a reading of every place where an agent makes folders (model-run).
 
-**Cause.** Scratch folders, the scenario's files, a checkpoint's folder and sent files were made with all the folders above them.
+**Cause.** Scratch folders, the scenario's files and a checkpoint's folder were made with all the folders above them.
 
-**Fix.** Each makes only its own. A VM's scratch folder, and the borrowing of a sent file, still make those above.
+**Fix.** Each makes only its own. A VM's scratch folder, and a sent file's, still make those above.
 
 **Test.** `test_nor_do_they_as_their_workers_start`.
 

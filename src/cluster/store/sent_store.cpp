@@ -167,7 +167,7 @@ void SentStore::borrow(const std::vector<ContentId>& wanted, const fs::path& run
 void SentStore::receive(const ContentId& id, const std::function<void(const OnData&)>& source) const {
   // A coordinator that has been replaced may still be sending. Then one of the two is asked to send again.
   const fs::path part = path_of(id) += ".part";
-  fs::create_directory(part.parent_path());
+  fs::create_directories(part.parent_path());
   fs::remove(part);
   const OnExit tidy([&] { unlink(part.c_str()); });
   Intake intake(part, id);
