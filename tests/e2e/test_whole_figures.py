@@ -5,12 +5,14 @@ import fcntl
 import json
 import os
 import pty
+import shutil
 import signal
 import subprocess
 
 import pytest
 
 from harness import wait_for
+from open_bugs import on_the_way, open_bug
 from test_released_results import RELEASED
 from test_studies import rows_of
 
@@ -223,3 +225,22 @@ def test_a_table_does_not_count_the_missed_events_that_0_3_0_did_not(simclock, e
     file.write_text(json.dumps(summary))
     simclock("report", study.dir)
     assert rows_of(study)[0]["missed_events"] == cell
+
+
+@open_bug("it stops where the tapes do, and not where every packet has its fate")
+def test_what_collect_shows_of_a_log_that_is_partly_lost_verifies(simclock):
+    pinger = {"count": 2, "access": {"latency": "20ms"}, "expect": "running", "user": "root"}
+    scenario = {"duration": "6s", "guests": {"n": {**pinger, "run": "ping -q -i 0.01 n{{1-index}}"}}}
+    with on_the_way():
+        with simclock.held_at(2):
+            run = simclock.start(scenario, hosts=2)
+            wait_for(lambda: any(line["saved_until_ns"] > 1e9 for line in run.progress), "the gate")
+            (log,) = run.dir.glob("agents/host1/runs/*/records/*host1.log")
+            size = log.stat().st_size
+        rest = shutil.copytree(run.wait().dir / "agents", simclock.fresh_path("rest") / "agents").parent
+        for copy in rest.glob("agents/*/runs/*/records/*host1.log"):
+            os.truncate(copy, size)
+        for parity in rest.glob("agents/*/runs/*/parity"):
+            shutil.rmtree(parity)
+        assert "reach only" in simclock("collect", rest, run=run.summary["run"], status=1).stderr
+    simclock("verify", rest)
