@@ -15,5 +15,7 @@ child, stores and `/dev/shm`.
 **Failed tries and cost.** None failed. Never rewriting a guest's own files was rejected, as every program that a guest builds or copies would trap at each call. Only
 code whose file changes under it is slower.
 
-**Still open.** A mapping that has been writable, or whose code was given to `mprotect`, keeps its own pages, since ours cannot be told from the program's.
-`test_code_that_was_given_to_mprotect_shows_later_writes` is an expected failure.
+A first version kept all the copies in a mapping that had been given to `mprotect`. It now keeps those that were counted as touched.
+
+**Still open.** A mapping that has been writable since it became code keeps all its own pages, since stores to those are not counted, and so ours cannot be told from
+the program's. That case of `test_code_that_was_given_to_mprotect_shows_later_writes` is an expected failure.

@@ -397,21 +397,25 @@ def test_rewritten_code_follows_its_file_in_every_process(simclock, cpu, change,
 REWRITTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="our copy of its page is taken for its own")
 
 
-@pytest.mark.parametrize("cpu", ["modelled", pytest.param("free", marks=REWRITTEN)])
-def test_code_that_was_given_to_mprotect_shows_later_writes(simclock, cpu):
-    script = """
+@pytest.mark.parametrize(
+    "cpu, at_first", [("modelled", 3), ("free", 3), ("modelled", 7), pytest.param("free", 7, marks=REWRITTEN)]
+)
+def test_code_that_was_given_to_mprotect_shows_later_writes(simclock, cpu, at_first):
+    """Unless the program has written to it, as it does to the second page."""
+    script = f"""
         fd = new("code")
-        os.write(fd, bytes.fromhex("6a01 b86e000000 0f05 483d00f0ffff 58 c3"))
+        os.write(fd, bytes.fromhex("6a01 b86e000000 0f05 483d00f0ffff 58 c3").ljust(4096) * 2)
         libc = ctypes.CDLL(None)
         libc.mmap.restype = ctypes.c_void_p
-        address = libc.mmap(0, 4096, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_PRIVATE, fd, 0)
-        assert libc.mprotect(ctypes.c_void_p(address), 4096, mmap.PROT_READ | mmap.PROT_EXEC) == 0
-        code = ctypes.CFUNCTYPE(ctypes.c_int)(address)
-        before = [code() for _ in range(50)]
-        os.pwrite(fd, bytes([2]), 1)
-        report(before[-1], code())
+        address = libc.mmap(0, 8192, {at_first}, mmap.MAP_PRIVATE, fd, 0)
+        ctypes.memset(address + 4097, 9, 1)
+        codes = [ctypes.CFUNCTYPE(ctypes.c_int)(address + page) for page in (0, 4096)]
+        assert libc.mprotect(ctypes.c_void_p(address), 8192, mmap.PROT_READ | mmap.PROT_EXEC) == 0
+        before = [code() for _ in range(50) for code in codes]
+        os.pwrite(fd, bytes([2]), 1), os.pwrite(fd, bytes([2]), 4097)
+        report(*before[-2:], *(code() for code in codes))
     """
-    assert figures_of(simclock, script, cpu=cpu) == [1, 2]
+    assert figures_of(simclock, script, cpu=cpu) == [1, 9, 2, 9]
 
 
 @pytest.mark.parametrize("restored_after", [2, 6], ids=["before the change", "after it"])

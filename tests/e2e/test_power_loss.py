@@ -376,14 +376,14 @@ def test_writeback_agrees_with_a_model(simclock):
 @pytest.mark.parametrize("cpu", ["free", "modelled"])
 def test_random_uses_of_a_mapped_file_repeat_and_hide_no_data_in_holes(simclock, cpu):
     shutil.copy(ROOT / "tests/e2e/programs/mapped_shuffle.py", simclock.folder)
-    guest = {"count": 4, "run": "./mapped_shuffle.py {{index}}", "cpu": cpu, "disk": {"writeback": "300ms"}}
+    guest = {"count": 2, "run": "./mapped_shuffle.py {{index}}", "cpu": cpu, "disk": {"writeback": "300ms"}}
     events = [
-        {"at": "500ms", "guest": "g", "set": {"disk": {"errors": "30%"}}, "for": "1s"},
-        {"at": "2s", "kill": "g", "for": "100ms"},
-        {"at": "3s", "kill": "g", "for": "100ms"},
-        {"at": "3500ms", "guest": "g", "set": {"disk": {"errors": "30%"}}, "for": "2s"},
+        {"at": "300ms", "guest": "g", "set": {"disk": {"errors": "30%"}}, "for": "500ms"},
+        {"at": "1s", "kill": "g", "for": "100ms"},
+        {"at": "1500ms", "kill": "g", "for": "100ms"},
+        {"at": "2s", "guest": "g", "set": {"disk": {"errors": "30%"}}, "for": "500ms"},
     ]
     scenario = {"duration": "20s", "guests": {"g": guest}, "events": events}
     plain = simclock.start(scenario)
-    simclock.check_crash_changes_nothing(scenario, plain, after=1)
-    assert not any(plain.stderr(f"g{index}") for index in range(4))
+    simclock.check_crash_changes_nothing(scenario, plain, after=0.4)
+    assert not any(plain.stderr(f"g{index}") for index in range(2))

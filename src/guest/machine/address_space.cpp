@@ -95,6 +95,7 @@ Status AddressSpace::install(Region region) {
   TRY(host_memory::map(region));
   region.ever_code |= (region.protection & PROT_EXEC) != 0;
   region.ever_writable |= (region.protection & PROT_WRITE) != 0;
+  region.ever_writable_code |= region.ever_code && (region.protection & PROT_WRITE) != 0;
   has_shared_memory_ |= region.shared && region.may_write;
   guard(region);
   regions_.insert(std::move(region));
@@ -116,7 +117,7 @@ void AddressSpace::map_again(uint64_t inode_number) {
     for (const Region& region : concerns.space.regions().all()) {
       if (concerns(region)) {
         SpaceCode::forget(concerns.space, region.range);
-        map_keeping_own_pages(region);
+        map_keeping_own_pages(region, concerns.space.touched);
         concerns.space.guard(region);
       }
     }
@@ -315,6 +316,7 @@ Status AddressSpace::change_protection(Range range, int protection) {
     // Code may have been rewritten.
     region.ever_writable |= writable || (region.protection & PROT_EXEC) != 0;
     region.ever_code |= (protection & PROT_EXEC) != 0;
+    region.ever_writable_code |= region.ever_code && writable;
     region.protection = protection;
     guard(region);
   });

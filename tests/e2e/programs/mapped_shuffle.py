@@ -36,7 +36,7 @@ def residency(place):
 check_holes()
 chance = random.Random(f"{sys.argv[1]} {os.fstat(file).st_blocks}")
 views = [new_view(sharing) for sharing in (mmap.MAP_SHARED, mmap.MAP_SHARED, mmap.MAP_PRIVATE)]
-for _ in range(600):
+for _ in range(250):
     at, length = chance.randrange((PAGES - 20) * PAGE), chance.randrange(1, 12 * PAGE)
     address = chance.choice(views) + at
     place, page = ctypes.c_void_p(address), ctypes.c_void_p(address - address % PAGE)

@@ -22,6 +22,6 @@ void save_private_pages(const AddressSpace& space, Family* family, ByteSink& ima
 void restore_mappings(const AddressSpace& space, const AddressSpace* head, ByteSource& image);
 
 // Maps a region of the calling process afresh, but for the pages that the program has written to.
-void map_keeping_own_pages(const Region& region);
+void map_keeping_own_pages(const Region& region, const TouchedPages& touched);
 
 }  // namespace simclock::machine
