@@ -55,6 +55,11 @@ void Timeline::note_picked(PickId pick) {
   }
 }
 
+void Timeline::forget_coming_picks(const scenario::Scenario& scenario, GuestId guest) {
+  const Instant reached = next_ == 0 ? Instant::min() : scenario.guests[guest].events[next_ - 1].at;
+  std::erase_if(picked_by_, [&](PickId pick) { return scenario.picks[pick].at > reached; });
+}
+
 std::optional<GuestEvent> Timeline::take(const scenario::Guest& guest) {
   if (std::exchange(owes_pause_, false)) {
     return GuestEvent{.at = guest.events[next_ - 1].at, .kind = Kind::kPause};

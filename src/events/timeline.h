@@ -21,6 +21,8 @@ class Timeline {
   // Call it before the pick's instant is taken.
   void note_picked(PickId pick);
   [[nodiscard]] const std::vector<PickId>& picked_by() const { return picked_by_; }
+  // Those after the last event that it took. Whether they are known yet depends on the placement.
+  void forget_coming_picks(const scenario::Scenario& scenario, GuestId guest);
 
   // Moves past the next event, and gives it unless it changes nothing.
   std::optional<scenario::GuestEvent> take(const scenario::Guest& guest);

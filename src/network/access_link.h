@@ -1,6 +1,6 @@
 #pragma once
 
-#include "events/timeline.h"
+#include "events/bandwidth_forecast.h"
 
 namespace simclock::network {
 
@@ -8,17 +8,23 @@ namespace simclock::network {
 class AccessLink {
  public:
   AccessLink(const scenario::Scenario& scenario, const events::Picks& picks, GuestId guest, bool is_uplink)
-      : scenario_(scenario), picks_(picks), guest_(guest), is_uplink_(is_uplink) {
+      : scenario_(scenario),
+        picks_(picks),
+        guest_(guest),
+        is_uplink_(is_uplink),
+        forecast_(scenario, guest, is_uplink) {
     review();
   }
 
-  // `now` never decreases.
-  const scenario::LinkSpec& at(Instant now) {
+  // For a packet that joins the queue now, and starts to be sent at `starts`. Neither ever decreases.
+  const scenario::LinkSpec& at(Instant now, Instant starts) {
     while (timeline_.next_at(scenario_.guests[guest_]) <= now) {
-      if (timeline_.take(scenario_, guest_, picks_, now)) {
+      if (const auto event = timeline_.take(scenario_, guest_, picks_, now); event && event->changes_settings()) {
         review();
+        forecast_ = {scenario_, guest_, is_uplink_, timeline_};
       }
     }
+    spec_.bandwidth = forecast_.at(scenario_, starts);
     return spec_;
   }
 
@@ -33,6 +39,7 @@ class AccessLink {
   GuestId guest_;
   bool is_uplink_;
   events::Timeline timeline_;
+  events::BandwidthForecast forecast_;
   scenario::LinkSpec spec_;
 };
 

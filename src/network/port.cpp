@@ -154,8 +154,9 @@ Port::Outcome Port::propagate(Instant departed) {
 
 void Port::follow_changes(Instant joined, Instant starts) {
   // Whom a later event will pick may not be known yet, so an access link goes by when the packet joined its queue.
+  // Only its bandwidth is foreseen, or a queue that filled at a low one would keep the link slow for long.
   if (extras_->access) {
-    extras_->spec = &extras_->access->at(joined);
+    extras_->spec = &extras_->access->at(joined, starts);
   }
   auto& changes = extras_->changes;
   for (; !changes.empty() && changes.front().at <= starts; changes = changes.subspan(1)) {

@@ -79,7 +79,7 @@ class Samples {
       network::AccessLink link(run.scenario, picks, guest, port == ports_.uplink(guest));
       for (const scenario::GuestEvent& event : run.scenario.guests[guest].events) {
         if (event.at < run.manifest.limit()) {
-          bandwidths_[{port, event.at}] = link.at(event.at).bandwidth;
+          bandwidths_[{port, event.at}] = link.at(event.at, event.at).bandwidth;
         }
       }
     }

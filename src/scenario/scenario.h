@@ -175,6 +175,7 @@ struct GuestEvent {
   PickId pick = kNoPick;  // If there is one, the event happens only to the guest that it picks.
   uint32_t value = 0;     // The signal, the place in Scenario::changes, or what a `for` shares with its end.
 
+  [[nodiscard]] bool changes_settings() const { return kind == Kind::kSet || kind == Kind::kUnset; }
   [[nodiscard]] bool is_outage() const { return kind <= Kind::kResume; }
   SIMCLOCK_FIELDS(at, kind, SinceFormat(3, ends_one), SinceFormat(3, pick), SinceFormat(3, value))
 };
@@ -234,6 +235,9 @@ struct GuestSettings {
 };
 
 struct SettingsChange {
+  // Among the keys: its bandwidth holds for packets that are queued already. In runs of 0.4.0 and earlier it did not.
+  static constexpr std::string_view kQueuedToo = "access.queued_too";
+
   std::vector<std::string> keys;  // Those of `values` that count, such as disk.errors.
   GuestSettings values;
   std::string text;  // For people.

@@ -85,6 +85,10 @@ void Forwarder::launch(GuestId source, GuestId destination, Instant sent, Instan
                                                .flow = network::flow_hash(bytes, scenario_.seed)},
                                               bytes);
   choose_routes(*packet, destination);
+  // A guest whose link changes has looked ahead for its bandwidth.
+  if (ports_[local].port.plain_latency() == 0ns && scenario_.guests[source].fastest_access) {
+    foreseen_until_ = std::max(foreseen_until_, departed);
+  }
   launched_.push_back({sent, packet.release(), local});
   is_outbound_urgent_ = is_outbound_urgent_ || is_own_guest_[destination] || launched_.size() >= 2 * kBatch;
 }

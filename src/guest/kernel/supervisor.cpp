@@ -21,6 +21,7 @@ using EventKind = scenario::GuestEvent::Kind;
 
 Supervisor::Supervisor(Kernel& kernel, Cpu& cpu) : kernel_(kernel), cpu_(cpu), services_(kernel.spec()) {
   kernel.processes().init = this;
+  kernel.network().ip().follow(timeline_);
   power_on();
 }
 
@@ -82,7 +83,7 @@ void Supervisor::follow_settings() {
   kernel_.set_clock_error(settings.clock);
   kernel_.files().volume().disk().change(settings.disk);
   kernel_.files().volume().write_back().schedule();
-  kernel_.network().ip().change_uplink(settings.uplink);
+  kernel_.network().ip().follow(timeline_);
   cpu_.follow(settings.speed_thousandths);
 }
 
@@ -104,6 +105,7 @@ void Supervisor::power_off() {
 
 void Supervisor::set_paused(bool paused) {
   if (std::exchange(paused_, paused) != paused) {
+    cpu_.set_paused(paused);
     kernel_.network().set_paused(paused);
   }
 }

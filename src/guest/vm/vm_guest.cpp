@@ -43,7 +43,9 @@ class VmGuest final : public guest::Guest, private Board::Listener {
         services_(spec_),
         uplink_(spec_.uplink()),
         folder_(id),
-        log_(folder_.path() / "input") {}
+        log_(folder_.path() / "input") {
+    uplink_.follow(id);
+  }
 
   Instant deliver(Instant due, ByteView packet) override {
     due = std::max(due, now_);
@@ -238,7 +240,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   void follow_settings() {
     const Duration offset_before = settings_.clock.offset;
     settings_ = timeline_.settings(guest::world().scenario(), id_);
-    uplink_.change(settings_.uplink);
+    uplink_.follow(id_, timeline_);
     if (board_) {
       board_->change_disk(settings_.disk);
     }

@@ -136,8 +136,8 @@ class Replay {
     }
     const Instant starts = std::max(sent.sent, uplink.idle_at);
     uplink.idle_at =
-        starts +
-        link_time((uplink.changing ? uplink.changing->at(sent.sent) : numbering_.spec(id)).bandwidth, sent.size);
+        starts + link_time((uplink.changing ? uplink.changing->at(sent.sent, starts) : numbering_.spec(id)).bandwidth,
+                           sent.size);
     Moving packet{sent.sent,
                   id,
                   sent.source,

@@ -55,6 +55,9 @@ SettingsChange read_settings_change(const Field& set, bool is_temporary) {
   if (change.keys.empty()) {
     set.fail("it changes nothing; write settings such as {disk: {errors: 100%}}");
   }
+  if (change.sets("access.bandwidth") || change.sets("access.upload")) {
+    change.keys.emplace_back(SettingsChange::kQueuedToo);
+  }
   return change;
 }
 

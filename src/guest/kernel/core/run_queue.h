@@ -51,6 +51,7 @@ class RunQueueEntry
   VirtualRuntime runtime = 0;
   // For what it has done already. It takes its next step once it has had a core for that long.
   CpuTime owed;
+  CpuTime owed_after_pause;
   State state = State::kNew;
   uint8_t batches_awaited = 0;
   uint8_t core = 0;  // The one that it has, or last had.

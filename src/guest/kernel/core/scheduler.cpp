@@ -115,6 +115,14 @@ Instant Scheduler::undisturbed_until() const {
   return first;
 }
 
+void Scheduler::settle(Instant now) {
+  for (Core& core : cores_) {
+    if (core.current != nullptr) {
+      catch_up(core, now);
+    }
+  }
+}
+
 void Scheduler::note_run(Instant now) {
   Core& core = *stepping_;
   if (now > core.reached) {

@@ -110,6 +110,8 @@ class Scheduler {
   void note_run(Instant now);
   // The current thread spins, and would have used up its slice. So whoever it wakes next takes its core.
   void forfeit_slice() { stepper_->runtime += stepper_->weigh(turns_.period / 2); }
+  // The running threads pay what they can of their debts by now, so that the rest can be changed.
+  void settle(Instant now);
   // A thread that rests from a spin would have used this much of an idle core.
   void note_spin(size_t core, Duration span) { cores_[core].used.user += span; }
   // Ends a step or an event, in which the kernel did that much work. Woken threads start after it.

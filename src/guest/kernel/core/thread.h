@@ -136,6 +136,15 @@ class Thread {
   void park() { kernel_.scheduler().remove(run_entry_, kernel_.now()); }
   // Its next step waits until it has had a core for that long.
   void owe(const CpuTime& time) { run_entry_.owed += time; }
+  // For a change of speed, by this ratio of times.
+  void scale_debt(int64_t numerator, int64_t denominator) {
+    for (CpuTime* debt : {&run_entry_.owed, &run_entry_.owed_after_pause}) {
+      *debt = {debt->user * numerator / denominator, debt->system * numerator / denominator};
+    }
+  }
+  // Nothing is paid while the guest is paused.
+  void put_off_debt() { run_entry_.owed_after_pause = std::exchange(run_entry_.owed, {}); }
+  void take_up_debt() { owe(std::exchange(run_entry_.owed_after_pause, {})); }
   // The one that it has, or last had.
   [[nodiscard]] uint8_t core() const { return run_entry_.core; }
   [[nodiscard]] const SchedulingSettings& scheduling() const { return run_entry_.settings(); }

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "guest/kernel/core/call_prices.h"
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/memory/page_charges.h"
 #include "guest/kernel/memory/page_ins.h"
 #include "guest/kernel/process/lifecycle.h"
@@ -76,7 +77,28 @@ Cpu::Cpu(Kernel& kernel)
   follow(kernel.spec().cpu.speed_thousandths);
 }
 
+std::vector<Thread*> Cpu::settled_threads() {
+  kernel_.scheduler().settle(kernel_.now());
+  std::vector<Thread*> threads;
+  for (const Process* process : kernel_.processes().all()) {
+    threads.insert(threads.end(), process->threads().begin(), process->threads().end());
+  }
+  return threads;
+}
+
+void Cpu::set_paused(bool paused) {
+  for (Thread* thread : settled_threads()) {
+    paused ? thread->put_off_debt() : thread->take_up_debt();
+  }
+  resting_.set_paused(paused);
+}
+
 void Cpu::follow(uint32_t speed_thousandths) {
+  if (speed_thousandths != speed_.thousandths()) {
+    for (Thread* thread : settled_threads()) {
+      thread->scale_debt(speed_.thousandths(), speed_thousandths);
+    }
+  }
   speed_ = Speed(speed_thousandths);
   std::visit([&](auto& computing) { computing.set_speed(speed_thousandths); }, computing_);
   const auto cost_of = [&](scenario::Price price) { return speed_.scale(kernel_.cost_of(price)); };

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <variant>
+#include <vector>
 
 #include "base/time.h"
 #include "guest/kernel/core/thread.h"
@@ -31,6 +32,7 @@ class Cpu {
   explicit Cpu(Kernel& kernel);
   // Takes on this `cpu.speed`, and the kernel's clocks as they now are.
   void follow(uint32_t speed_thousandths);
+  void set_paused(bool paused);
 
   // Takes the step that the scheduler has next. Guest code may read its clock up to, but not at, `limit`.
   // If another address space needs the turn first, does nothing and returns it.
@@ -54,6 +56,9 @@ class Cpu {
   using Computing = std::variant<ModelledComputing, FreeComputing, MeasuredComputing>;
   static Computing computing_for(Kernel& kernel);
   [[nodiscard]] bool is_free() const { return std::holds_alternative<FreeComputing>(computing_); }
+
+  // Having paid what they can by now.
+  std::vector<Thread*> settled_threads();
 
   void resume(Thread& thread, Instant limit);
   void run_guest_code(Thread& thread, Instant limit);

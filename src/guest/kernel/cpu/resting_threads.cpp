@@ -62,6 +62,14 @@ void RestingThreads::add(Thread& thread) {
   resting_.push_back(thread.spin);
 }
 
+void RestingThreads::set_paused(bool paused) {
+  charge();
+  is_paused_ = paused;
+  for (const SpinRecord& spin : resting_) {
+    left_idle_[spin.core] = idle_time(kernel_.scheduler().cores()[spin.core], kernel_.now());
+  }
+}
+
 RestingThreads::Counts RestingThreads::count_by_core() const {
   Counts counts{};
   for (const SpinRecord& spin : resting_) {

@@ -18,10 +18,12 @@ class RestingThreads {
   // Until its `spin` is unlinked.
   void add(Thread& thread);
   void charge() {
-    if (!resting_.empty()) [[unlikely]] {
+    if (!resting_.empty() && !is_paused_) [[unlikely]] {
       charge_all();
     }
   }
+  // They get none of a pause's idle time.
+  void set_paused(bool paused);
 
  private:
   using Counts = std::array<int64_t, scenario::Cpu::kMaxCores>;
@@ -33,6 +35,7 @@ class RestingThreads {
 
   Kernel& kernel_;
   boost::intrusive::list<SpinRecord, boost::intrusive::constant_time_size<false>> resting_;
+  bool is_paused_ = false;
   // For each core: its idle time that has been looked at and left idle.
   std::array<Duration, scenario::Cpu::kMaxCores> left_idle_{};
   Counts given_ns_{};  // For each pool: all that it has given to such loops.

@@ -13,6 +13,8 @@ class Speed {
 
   explicit Speed(uint32_t thousandths) : thousandths_(thousandths) {}
 
+  [[nodiscard]] uint32_t thousandths() const { return thousandths_; }
+
   Duration scale(Duration span) {
     if (thousandths_ == kUsual) [[likely]] {
       return span;

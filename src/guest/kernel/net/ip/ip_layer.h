@@ -73,7 +73,7 @@ class IpLayer {
   // The waiter is taken out of the line and told, once.
   void wait_for_room(Waiter& waiter);
   [[nodiscard]] const Uplink& uplink() const { return uplink_; }
-  void change_uplink(const scenario::LinkSpec& link) { uplink_.change(link); }
+  void follow(const events::Timeline& timeline) { uplink_.follow(kernel_.id(), timeline); }
 
   // Makes one packet, within the MTU, and gives its payload to be filled before the next call.
   MutableByteView emit(IpHeader header, size_t payload_size, bool apart = false);

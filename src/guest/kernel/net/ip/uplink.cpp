@@ -2,7 +2,18 @@
 
 #include <algorithm>
 
+#include "guest/world.h"
+
 namespace simclock::kernel {
+
+void Uplink::follow(GuestId guest, const events::Timeline& timeline) {
+  const scenario::Scenario& scenario = guest::world().scenario();
+  const scenario::LinkSpec link = timeline.settings(scenario, guest).uplink;
+  bandwidth_ = link.bandwidth;
+  limit_ = link.queue;
+  ecn_ = link.ecn;
+  forecast_.emplace(scenario, guest, /*is_uplink=*/true, timeline);
+}
 
 void Uplink::forget_started(Instant now) {
   while (waiting_bytes_ > 0 && waiting_.front().starts <= now) {
@@ -48,7 +59,9 @@ Instant Uplink::add(Instant now, size_t size, bool apart) {
     waiting_.push_back({idle_at_, size});
     waiting_bytes_ += size;
   }
-  idle_at_ = std::max(idle_at_, now) + link_time(bandwidth_, size);
+  const Bandwidth bandwidth =
+      idle_at_ > now && forecast_ ? forecast_->at(guest::world().scenario(), idle_at_) : bandwidth_;
+  idle_at_ = std::max(idle_at_, now) + link_time(bandwidth, size);
   return idle_at_;
 }
 

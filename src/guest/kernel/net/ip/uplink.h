@@ -5,6 +5,7 @@
 
 #include "base/packet.h"
 #include "base/time.h"
+#include "events/bandwidth_forecast.h"
 #include "scenario/scenario.h"
 
 namespace simclock::kernel {
@@ -14,12 +15,8 @@ class Uplink {
  public:
   explicit Uplink(const scenario::LinkSpec& link) : bandwidth_(link.bandwidth), limit_(link.queue), ecn_(link.ecn) {}
 
-  // For the packets that join from now on.
-  void change(const scenario::LinkSpec& link) {
-    bandwidth_ = link.bandwidth;
-    limit_ = link.queue;
-    ecn_ = link.ecn;
-  }
+  // Takes the settings that this guest of the world has there in its timeline, and looks ahead for the bandwidth.
+  void follow(GuestId guest, const events::Timeline& timeline = {});
 
   bool has_room(Instant now, size_t size);
   // The first instant with room for a packet of that size, if nothing is added before.
@@ -47,6 +44,7 @@ class Uplink {
   uint64_t waiting_bytes_ = 0;
   scenario::QueueSize limit_;
   std::optional<scenario::QueueSize> ecn_;
+  std::optional<events::BandwidthForecast> forecast_;
   std::deque<Waiting> waiting_;  // Not the packet that is being sent.
 };
 

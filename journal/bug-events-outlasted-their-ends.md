@@ -1,0 +1,24 @@
+# A throttled link and a slowed CPU outlasted their events
+
+**How it showed.** With no warning:
+
+1. An access link that was throttled to 500 kbit/s `for: 1s` stayed so for 9 s. The same event between routers ended on time.
+2. A `munmap` of 20 ms, begun under `cpu.speed: 0.01` `for: 100ms`, took 2 s. One that was begun just before a `pause` was done during it.
+3. A thread that spun on a flag was charged a pause as CPU time.
+
+**Found by:** a tester of guests (model-run).
+
+**Causes.** Work became time once, at the settings of that instant: a packet as it joined the queue, and a call as it was made. A pause stopped threads'
+steps, but not the paying of what they owed.
+
+**Fixes.** A packet takes the bandwidth that its link will have when it starts to be sent. The guest, the port and `trace --format hops` look ahead with one
+`BandwidthForecast`, which passes over picks that are still open. A new run marks such changes among their keys, so the hops of an earlier release's run still follow its rule.
+A change of speed scales what threads owe, and a pause sets that aside.
+
+**Left.** Kernel work that nothing may interrupt, at most 0.5 ms at speed 1, still keeps the speed at which it began and goes on into a pause. An access link's other
+settings still go by when a packet joins, as the manual says.
+
+**Tests.** `test_ends_of_events.py`. By hand, the hops of a throttled run from before the fix all matched its trace.
+
+**Cost.** The queued packets of a guest whose link changes count as having seen the future, so a warm-up is less often shared. At first that held for every guest,
+which `GoOnFromAnotherRunsWarmUpAsTheyWouldHave` caught.
