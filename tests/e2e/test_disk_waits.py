@@ -435,3 +435,21 @@ def test_a_shared_mapping_of_a_given_file_follows_it_through_a_restore(simclock,
     """
     scenario = scenario_of(script, files=["data"])
     simclock.check_crash_changes_nothing(scenario, simclock.start(scenario), after=restored_after)
+
+
+AT_ONCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy submits all its reads at once")
+
+
+@pytest.mark.parametrize(
+    "call", ['os.write(new("copy"), view)', pytest.param("os.readv(sparse, [view])", marks=AT_ONCE)]
+)
+def test_a_call_on_a_cold_mapping_is_slow_only_while_the_disk_is(simclock, call):
+    script = f"""
+        view, sparse = mmap.mmap(new("data", 16), 0), new("sparse")
+        os.ftruncate(sparse, 16 * MB)
+        time.sleep(1.1)
+        report(timed(lambda: {call}))
+    """
+    events = [{"at": "1s", "guest": "a", "set": {"disk": {"bandwidth": "1MBps"}}, "for": "1s"}]
+    [took] = json.loads(simclock.run({**scenario_of(script), "events": events}).stdout("a"))
+    assert 0.5 < took < 1.5

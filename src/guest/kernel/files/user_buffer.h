@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "guest/machine/layout.h"
 #include "guest/machine/user_memory.h"
 
 namespace simclock::kernel {
@@ -33,6 +34,11 @@ class UserBuffer {
   // These stop at the first byte that cannot be reached, and give the number before it.
   size_t copy_in_until_fault(MutableByteView to);
   size_t copy_out_until_fault(ByteView from);
+  // What is left of its first part.
+  [[nodiscard]] machine::Range first_part() const {
+    return remaining_ > 0 ? machine::Range{parts_[current_].address, parts_[current_].address + parts_[current_].size}
+                          : machine::Range{};
+  }
 
  private:
   UserBuffer() = default;
