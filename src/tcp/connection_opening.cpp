@@ -112,6 +112,8 @@ bool Connection::on_segment_in_syn_received(Instant now, const Segment& segment)
     if (repeats_syn) {
       peer_timestamp_ = segment.timestamp;
       opened_at_ = kNever;  // An answer could now be to either copy.
+      ++totals_.segments_resent;
+      output_.count(Incident::kRetransmit);
       send_syn(now);
     } else if (segment.has(kSyn)) {
       challenge(now);

@@ -63,6 +63,15 @@ TEST(Opening, ASynAckIsRepeatedFor63Seconds) {
   EXPECT_EQ(pair.server.tcp.state(), State::kClosed);
 }
 
+TEST(Opening, TheAnswerToARepeatedSynCountsAsSentAgain) {
+  Pair pair;
+  pair.server.meddle = lose_all;
+  pair.server.tcp.accept(pair.now, {.flags = kSyn});
+  pair.server.tcp.on_segment(pair.now, {.flags = kSyn});
+  EXPECT_EQ(pair.server.retransmits, 1);
+  EXPECT_EQ(pair.server.timeouts, 0);
+}
+
 TEST(Opening, BothEndsMayConnectAtOnce) {
   Pair pair;
   pair.client.tcp.connect(pair.now);
