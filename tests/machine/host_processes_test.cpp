@@ -75,7 +75,7 @@ TEST_F(WorkerDeathTest, ItEndsIfAHostProcessIsKilled) {
     kill(static_cast<pid_t>(visit(child, own_pid)), SIGKILL);
     visit(child, own_pid);
   };
-  EXPECT_DEATH(lose_a_child(), "host process .* died: Killed");
+  EXPECT_DEATH(lose_a_child(), "host process .* was killed from outside: Killed");
 }
 
 TEST_F(WorkerDeathTest, ItsHostProcessesDieWithIt) {
