@@ -16,4 +16,12 @@ host could fill those seats: a wiped or a new one, once an earlier command had l
 thrown only once, perhaps in an epoch that was over, and the host then voted without a setup. The sweep now leaves the files at the top alone, and the failure lasts until the next join:
 `test_a_host_that_is_slow_to_store_the_runs_first_files_keeps_them`.
 
-**Cost.** One more small sync while the workers start. If `run` dies before a quorum of a cluster has heard of it, going on needs `--as-new-run`.
+A tester of the fix (model-run) then damaged the votes of the three hosts, of five, that had no logs. They still had `founder`, so `resume` ran from time 0 on them, and the
+run had two histories. A host now removes the file with its first ledger: `test_nor_do_first_hosts_that_have_lost_their_votes_and_have_no_logs`.
+`test_a_run_without_a_first_ledger_is_resumed_by_a_quorum` had stood for an early stop by deleting a finished run's votes and logs, which is this very bug. It now stops the hosts in their first commit.
+
+The same tester stopped all hosts at each write of a run's start. Between the first spare `ledger` and its `vote`, the spare passed for a lost vote, and `resume` refused a sound run
+that had recorded anything. A founder's spare no longer counts: `test_a_run_that_is_stopped_between_its_first_spare_ledger_and_its_vote_is_resumed`. Before any host has
+stored `setup` there is nothing to resume from, as ever.
+
+**Cost.** One more small sync while the workers start, and one with the first commit. If `run` dies before a quorum of a cluster has heard of it, going on needs `--as-new-run`.

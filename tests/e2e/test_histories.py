@@ -8,7 +8,8 @@ import signal
 
 import pytest
 
-from harness import BUILD, Run, children_of, wait_for
+from disk_faults import DiskFault
+from harness import BUILD, Run, children_of, live_glob, wait_for
 from rig import DESKS
 from test_recovery import BUSY, OFTEN, checkpointed, until
 
@@ -152,18 +153,39 @@ def test_a_new_id_that_cannot_go_on_leaves_the_folder_to_the_old_one(simclock):
     assert run.summary["run"] == old_id
 
 
-def test_a_run_without_a_first_ledger_is_resumed_by_a_quorum(make_rig):
-    rig = make_rig(3)
-    first = rig.start({"duration": "1s", "guests": {"a": {"count": 3, "run": "echo hello"}}}).wait()
+def stopped_before_its_first_ledger(rig, scenario, ready=lambda: True):
+    faults = [DiskFault(rig.tool).restart_agent(rig, host).begin("open", "*/ledger.*") for host in rig.hosts]
+    run = rig.start(scenario, host_timeout="1h")
+    wait_for(lambda: all(fault.has_struck for fault in faults) and ready() and run.summary, "the first commit")
+    run.process.kill()
     for host in rig.hosts:
         rig.kill_agent(host)
-        [folder] = rig.data(host).glob("runs/*")
-        for file in [folder / "vote", *folder.glob("records/*")]:
-            file.unlink()
+    return run.wait(None)
+
+
+def test_a_run_that_is_stopped_between_its_first_spare_ledger_and_its_vote_is_resumed(simclock, make_rig):
+    rig = make_rig(2)
+    scenario = {"duration": "1s", "guests": {"a": {"run": "echo hello"}}}
+
+    def has_recorded():
+        return any(log.stat().st_size for host in rig.hosts for log in live_glob(rig.data(host), "runs/*/records/*"))
+
+    run = stopped_before_its_first_ledger(rig, scenario, has_recorded)
+    for host in rig.hosts:
+        # It is not synced, so a power cut may leave just its name.
+        (rig.data(host) / "runs" / run.summary["run"] / "ledger").touch()
+        rig.start_agent(host)
+    assert rig.resume(run.dir).wait().digest == simclock.run(scenario).digest
+
+
+def test_a_run_without_a_first_ledger_is_resumed_by_a_quorum(simclock, make_rig):
+    rig = make_rig(3)
+    scenario = {"duration": "1s", "guests": {"a": {"count": 3, "run": "echo hello"}}}
+    first, whole = stopped_before_its_first_ledger(rig, scenario), simclock.run(scenario)
     rig.start_agent(1)
     assert "no majority" in rig.resume(rig.tool.fresh_path("new"), run=first.summary["run"]).wait(status=1).said
     rig.start_agent(2)
-    assert rig.resume(rig.tool.fresh_path("new"), run=first.summary["run"]).wait().digest == first.digest
+    assert rig.resume(rig.tool.fresh_path("new"), run=first.summary["run"]).wait().digest == whole.digest
 
 
 @pytest.mark.parametrize("damage", ["removed", "unseen"])
@@ -226,3 +248,16 @@ def test_hosts_that_were_not_there_at_the_start_do_not_begin_a_run_again(simcloc
     again = rig.resume(simclock.fresh_path("new"), cluster=rig.cluster_file(strangers), **words)
     assert "no majority" in again.wait(1).said
     assert rig.collect(simclock.fresh_path("new"), run=words["run"]).wait().digest == first.digest
+
+
+def test_nor_do_first_hosts_that_have_lost_their_votes_and_have_no_logs(simclock, make_rig):
+    rig = make_rig(5)
+    first = rig.start({"duration": "1s", "guests": {"a": {"run": "echo hello"}}}).wait()
+    run = first.summary["run"]
+    without_logs = [host for host in rig.hosts if not list(rig.data(host).glob("runs/*/records/*"))]
+    assert len(without_logs) == 3
+    for host in without_logs:
+        (rig.data(host) / "runs" / run / "vote").write_text("damaged")
+    again = rig.resume(simclock.fresh_path("new"), cluster=rig.cluster_file(without_logs), run=run, host_timeout="1s")
+    assert "no majority" in again.wait(1).said
+    assert rig.collect(simclock.fresh_path("new"), run=run).wait().digest == first.digest

@@ -84,10 +84,12 @@ VoteFile::VoteFile(fs::path folder)
 
 std::vector<fs::path> VoteFile::lost_votes() const {
   std::vector<fs::path> files = list_folder(folder_);
-  std::erase_if(files, [this](const fs::path& file) {
+  // A founder has accepted nothing yet, so its spare is from a save that was cut short.
+  const bool has_lost_ledger = !vote_.accepted && !founded_as(folder_);
+  std::erase_if(files, [&](const fs::path& file) {
     const std::string name = file.filename();
     return !name.starts_with(kSetAsidePrefix) && !(is_suspect_ && name == kVoteFile) &&
-           !(!vote_.accepted && name == kSpareFile);
+           !(has_lost_ledger && name == kSpareFile);
   });
   return files;
 }
@@ -148,6 +150,10 @@ void VoteFile::save(HostId host, Vote vote) {
   on_disk_ = std::move(file);
   vote_ = std::move(vote);
   host_ = host;
+  // If this vote is lost, the disk must not pass for one that has accepted nothing.
+  if (const DiskWait waiting(folder_); stored.ledger && fs::remove(folder_ / kFounderFile)) {
+    sync_path(folder_);
+  }
 }
 
 bool VoteFile::void_if_tampered() {

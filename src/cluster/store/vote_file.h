@@ -47,7 +47,7 @@ class VoteFile {
 };
 
 // Until the first ledger names the voters, only this tells the disks that a run began on from those that joined it
-// later, or were wiped. The first returns once it is on disk.
+// later, or were wiped. The first returns once it is on disk. Saving a vote with a ledger takes the mark away.
 void mark_founder(const std::filesystem::path& folder, HostId host);
 std::optional<HostId> founded_as(const std::filesystem::path& folder);
 
