@@ -19,6 +19,14 @@ mends its own copy if no other host has a sound one. That holds for a log of any
 
 **Tests.** tests/e2e/test_silent_rot.py, and `ParityTest` with 63 seeds.
 
+**Tries at breaking:** by a tester of the fix, model-run, who found three ways to lose a run. Each has a test in the same file.
+
+- `resume` with other settings writes a new `setup`. After a power cut its parity could be the old one's, and each host then "mended" its sound file into
+  nonsense: `no host that answers has the data`. A `setup` that passes its own checksum is now sent as it is.
+- A last copy was replaced by its mended form before that was synced, so a power cut could leave neither. The log is now synced first, and then its parity is
+  replaced for good.
+- A host that could not read a block of its `setup` told nothing of the run, so nobody asked it to mend that.
+
 **Cost.** A fifteenth more room for logs, and one more write of up to 70 KiB, without a sync, for each batch of records on each of its two hosts.
 
 **What is left.** Two bad blocks a multiple of 64 KiB apart in one MiB are past mending, as is any longer run. If the other copy is also lost before the next reading, `collect`

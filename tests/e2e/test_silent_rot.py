@@ -1,11 +1,14 @@
 """Damage to a file that changes neither its size nor its times, and the loss of the other copy before it is found."""
 
+import errno
+import os
+
 import pytest
 
-from disk_faults import rot
+from disk_faults import DiskFault, rot
 from harness import wait_for
 from test_disk_errors import talkers
-from test_saved_copies import folder_of
+from test_saved_copies import folder_of, killed_at_the_gate
 
 
 def stamp_of(file):
@@ -76,3 +79,47 @@ def test_damage_that_is_past_mending_gives_an_error_and_no_wrong_records(simcloc
     part = (run.dir / "guests/g0/stdout").read_bytes()
     # How much one segment holds depends on the host, and the damaged one may be the first.
     assert len(part) < len(whole) and whole.startswith(part)
+
+
+def test_the_parity_of_an_earlier_setup_spoils_no_sound_one(simclock, make_rig):
+    rig = make_rig(2)
+    with simclock.held_at(1):
+        run = killed_at_the_gate(rig, talkers(2))
+    parities = {
+        file: file.read_bytes() for host in rig.hosts for file in folder_of(rig, host, run).glob("parity/setup")
+    }
+    # These settings make it longer.
+    resumed = rig.resume(run.dir, checkpoint_every="1234567891ns", host_timeout="98765432123ns").wait()
+    # It is not synced, so a power cut can leave it as it was.
+    for file, earlier in parities.items():
+        assert file.read_bytes() != earlier
+        file.write_bytes(earlier)
+    assert rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait().digest == resumed.digest
+
+
+def test_a_power_cut_while_the_last_copy_is_mended_loses_nothing(simclock, make_rig):
+    rig = make_rig(2)
+    with simclock.held_at(1):
+        run = killed_at_the_gate(rig, talkers())
+        rig.kill_agent(1)
+        (log,) = folder_of(rig, 0, run).glob("records/*host0.log")
+        disk = DiskFault(simclock).restart_agent(rig, 0).begin("sync", f"*/{log.name}*")
+        rot(log, 100)
+        resumed = rig.resume(run.dir)
+        wait_for(lambda: disk.has_struck, "the mended copy to be synced")
+        rig.kill_agent(0)
+        resumed.process.kill()
+        resumed.wait(None)
+    for _, unsynced in disk.calls:
+        os.truncate(log.with_name(os.path.basename(unsynced)), 0)
+    rig.start_agent(0)
+    assert rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait().summary["saved_until_ns"] == 1e9
+
+
+def test_a_last_setup_that_cannot_be_read_is_mended(simclock, make_rig):
+    rig = make_rig(2)
+    run = rig.start(talkers(1)).wait()
+    rig.kill_agent(1)
+    disk = DiskFault(simclock).restart_agent(rig, 0).begin("read", f"*/{run.summary['run']}/setup", errno.EIO)
+    assert rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait().digest == run.digest
+    assert disk.has_struck

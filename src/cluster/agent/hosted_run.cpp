@@ -20,10 +20,8 @@ namespace fs = std::filesystem;
 constexpr size_t kBulkThreads = 4;
 
 void store_setup(const fs::path& folder, const std::string& file) {
-  ParityWriter parity(folder / parity_name(kSetupFile));
-  // The parity of an earlier setup would mend this one back into that.
-  parity.flush();
   write_file_durably(folder / kSetupFile, as_view(file));
+  ParityWriter parity(folder / parity_name(kSetupFile));
   parity.add(as_view(file));
   parity.flush();
 }
@@ -54,7 +52,7 @@ void HostedRun::describe(Facts& facts) {
     janitor_.drain();
     facts.capacity.disk_bytes = measure_capacity(facts.data_folder).disk_bytes;
   }
-  facts.setup_checksum = setup_checksum(read_if_there(store_.folder() / kSetupFile)).value_or(0);
+  facts.setup_checksum = stored_setup_checksum(store_.folder()).value_or(0);
   facts.founded_as = founded_as(store_.folder());
   facts.vote = vote();
   facts.inventory = store_.inventory();

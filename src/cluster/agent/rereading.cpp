@@ -53,7 +53,7 @@ SoundCopies check_copies(const CopyCheck& request, const std::filesystem::path& 
       // A copy that cannot be read is none to rely on.
     }
   };
-  check(kSetupFile, [](const auto& path) { return setup_checksum(read_if_there(path)).has_value(); });
+  check(kSetupFile, [&](const auto&) { return stored_setup_checksum(folder).has_value(); });
   for (const StoredFile& log : request.logs) {
     StreamHash checksum;
     const auto add = [&](ByteView chunk) {

@@ -55,6 +55,18 @@ void add_files(Inventory& files, const fs::path& folder, const fs::path& inner) 
   }
 }
 
+// By their partial files. The old pair may be the last copy, so it stays until the new log is on disk. Its parity may
+// also be of wrong bytes, so a power cut must not bring that back beside the right ones.
+void replace_log(const fs::path& log, const fs::path& parity) {
+  sync_or_forget(log.string() + kPartialSuffix);
+  fs::rename(log.string() + kPartialSuffix, log);
+  sync_path(log.parent_path());
+  fs::remove(parity);
+  std::error_code ignored;
+  fs::rename(parity.string() + kPartialSuffix, parity, ignored);
+  sync_path(parity.parent_path());
+}
+
 Inventory list_files(const fs::path& folder) {
   Inventory files;
   add_files(files, folder, {});
@@ -146,17 +158,19 @@ bool FileStore::fetch(const StoredFile& file, const Source& source) {
     }
   });
   waiting.emplace(target);
-  if (parity && checksum.value() == file.checksum) {
+  const bool is_right = checksum.value() == file.checksum;
+  if (parity && is_right) {
     parity->flush();
-    if (!extends) {
-      fs::remove(parity_path, ignored);
+  }
+  if (!extends && !is_right) {
+    fs::remove(target);
+  } else if (!extends && parity && stamp_of(parity_path)) {
+    replace_log(path, parity_path);
+  } else if (!extends) {
+    fs::rename(target, path);
+    if (parity) {
       fs::rename(new_parity, parity_path, ignored);
     }
-  }
-  if (!extends && checksum.value() == file.checksum) {
-    fs::rename(target, path);
-  } else if (!extends) {
-    fs::remove(target);
   }
   return remember_if_sound(file, checksum);
 }

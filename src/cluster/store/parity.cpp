@@ -159,7 +159,8 @@ void ParityWriter::flush() try {
 bool read_mended(const fs::path& run_folder, const std::string& name, uint64_t offset, uint64_t length,
                  const std::function<void(ByteView)>& on_chunk) {
   const fs::path file = path_inside(run_folder, name);
-  const uint64_t size = has_parity(name) ? stamp_of(file).value_or(FileStamp{}).size : 0;
+  const bool may_mend = has_parity(name) && (name != kSetupFile || !stored_setup_checksum(run_folder));
+  const uint64_t size = may_mend ? stamp_of(file).value_or(FileStamp{}).size : 0;
   while (length > 0 && offset < size) {
     const uint64_t from = offset - offset % kBlockBytes;
     const uint64_t wanted = std::min({length, size - offset, kChunkBytes - offset % kChunkBytes});

@@ -3,7 +3,8 @@
 // Rot is found only by reading, and the other copy may be lost before that. So each copy of a file that saved records
 // need has a parity file, from which it can be mended on its own. For each MiB, that has the checksums of its blocks,
 // and the XOR of every sixteenth. A block is replaced only by one with the right checksum, so parity that is itself
-// damaged or missing does no harm. It is not synced, and a failure to write it is passed over.
+// damaged or missing does no harm. It is not synced, and a failure to write it is passed over. So it may be of an
+// earlier `setup`, which is therefore mended only if it fails its own checksum.
 
 #include <filesystem>
 #include <functional>

@@ -1,8 +1,11 @@
 #include "cluster/store/setup.h"
 
+#include <limits>
+
 #include "base/compression.h"
 #include "base/hash.h"
 #include "base/serialize.h"
+#include "cluster/store/disk.h"
 #include "cluster/store/sealed.h"
 
 namespace simclock::cluster {
@@ -33,6 +36,13 @@ std::optional<Setup> decode_setup(std::string_view file) {
 std::optional<uint64_t> setup_checksum(std::string_view file) {
   const auto opened = unseal(kKind, file);
   return opened ? std::optional(hash64(as_view(opened->payload))) : std::nullopt;
+}
+
+std::optional<uint64_t> stored_setup_checksum(const std::filesystem::path& run_folder) {
+  std::string file;
+  read_copy(run_folder / kSetupFile, 0, std::numeric_limits<int64_t>::max(),
+            [&](ByteView chunk) { file += as_text(chunk); });
+  return setup_checksum(file);
 }
 
 }  // namespace simclock::cluster

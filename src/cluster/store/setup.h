@@ -53,5 +53,7 @@ std::string encode_setup(const Setup& setup);
 // Both return nothing if the file is damaged.
 std::optional<Setup> decode_setup(std::string_view file);
 std::optional<uint64_t> setup_checksum(std::string_view file);
+// Of the one in a host's folder for a run. A block that cannot be read is damage too.
+std::optional<uint64_t> stored_setup_checksum(const std::filesystem::path& run_folder);
 
 }  // namespace simclock::cluster
