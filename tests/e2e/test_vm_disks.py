@@ -112,3 +112,15 @@ def test_files_that_do_not_fit_the_disk_are_named_as_the_cause(simclock, tmp_pat
 def test_the_disk_has_the_size_that_was_asked_for(simclock, disk, gibibytes):
     run = simclock.run(one_vm("df --output=size -B 1G . | tail -n 1", disk=disk, memory="64MiB"))
     assert int(run.stdout("box")) == pytest.approx(gibibytes, rel=0.02)
+
+
+@pytest.mark.parametrize(
+    "work", ["if=/dev/zero of=/tmp/new count=1 conv=fsync", "if=/tmp/old of=/dev/null iflag=direct"], ids=["sync", "read"]
+)
+def test_a_large_transfer_is_slow_only_while_the_disk_is(simclock, work):
+    fill = "dd if=/dev/zero of=/tmp/old bs=32M count=1 conv=fsync status=none"
+    script = f"{fill}; sleep 1; dd {work} bs=32M status=none; cat /proc/uptime"
+    slow = [{"at": "1s", "guest": "box", "set": {"disk": {"bandwidth": "1MBps"}}, "for": "1s"}]
+    plain, slowed = (simclock.start(one_vm(script, events, cpu="free"), cores=1) for events in ([], slow))
+    delay = float(slowed.wait().stdout("box").split()[0]) - float(plain.wait().stdout("box").split()[0])
+    assert 0.5 < delay < 1.5

@@ -4,6 +4,7 @@
 #include <linux/hrtimer.h>
 #include <linux/major.h>
 #include <linux/moduleparam.h>
+#include <linux/sizes.h>
 #include <linux/slab.h>
 #include <linux/xxhash.h>
 #include <os.h>
@@ -13,8 +14,10 @@
 static unsigned long disk_bytes;
 core_param(disk_bytes, disk_bytes, ulong, 0);
 
-// A writer waits while the queue is longer than this, so that write-back leaves room for reads.
+// A writer, or a reader with more to submit, waits while the queue is longer than this, to leave room for others.
 #define LONGEST_QUEUE_NS (2 * NSEC_PER_MSEC)
+// A bio may hold many megabytes, and what has joined the queue keeps its time whatever befalls the disk.
+#define LARGEST_REQUEST SZ_256K
 
 struct request_in_flight {
   struct hrtimer timer;
@@ -38,8 +41,8 @@ static void answer_at(struct bio* bio, ktime_t time) {
   hrtimer_start(&request->timer, time, HRTIMER_MODE_ABS);
 }
 
-static struct simclock_reply ask(struct bio* bio, enum simclock_request_kind kind) {
-  const struct simclock_reply reply = simclock_ask(kind, bio->bi_iter.bi_size, NULL, 0)->reply;
+static struct simclock_reply ask(struct bio* bio, enum simclock_request_kind kind, unsigned int bytes) {
+  const struct simclock_reply reply = simclock_ask(kind, bytes, NULL, 0)->reply;
 
   if (reply.kind == SIMCLOCK_IO_ERROR) {
     bio->bi_status = BLK_STS_IOERR;
@@ -47,22 +50,29 @@ static struct simclock_reply ask(struct bio* bio, enum simclock_request_kind kin
   return reply;
 }
 
+static void sleep_until(ktime_t time) {
+  while (ktime_get() < time) {
+    set_current_state(TASK_UNINTERRUPTIBLE);
+    schedule_hrtimeout(&time, HRTIMER_MODE_ABS);
+  }
+}
+
 // Gives the time of the answer.
 static ktime_t join_queue(struct bio* bio) {
-  const ktime_t flushed = bio->bi_opf & REQ_PREFLUSH ? ask(bio, SIMCLOCK_DISK_FLUSH).time : 0;
-  struct simclock_reply reply;
-  ktime_t admitted;
+  const ktime_t flushed = bio->bi_opf & REQ_PREFLUSH ? ask(bio, SIMCLOCK_DISK_FLUSH, 0).time : 0;
+  ktime_t answered = flushed;
 
-  if (bio->bi_iter.bi_size == 0) {
-    return flushed;
+  for (unsigned int left = bio->bi_iter.bi_size; left > 0;) {
+    const unsigned int bytes = min_t(unsigned int, left, LARGEST_REQUEST);
+    const struct simclock_reply reply = ask(bio, SIMCLOCK_DISK_TRANSFER, bytes);
+
+    left -= bytes;
+    answered = max_t(ktime_t, answered, reply.time);
+    if (left > 0 || op_is_write(bio_op(bio))) {
+      sleep_until(max_t(ktime_t, flushed, reply.free_until - LONGEST_QUEUE_NS));
+    }
   }
-  reply = ask(bio, SIMCLOCK_DISK_TRANSFER);
-  admitted = max_t(ktime_t, flushed, reply.free_until - LONGEST_QUEUE_NS);
-  while (op_is_write(bio_op(bio)) && ktime_get() < admitted) {
-    set_current_state(TASK_UNINTERRUPTIBLE);
-    schedule_hrtimeout(&admitted, HRTIMER_MODE_ABS);
-  }
-  return max_t(ktime_t, flushed, reply.time);
+  return answered;
 }
 
 // The worker hears of what was read before it hears of anything that the guest makes of it.
