@@ -23,4 +23,8 @@ Natively, on ext4 on a busy machine, for each of 8,000 pages (medians of five):
 
 **Failed tries and cost.** None failed. Prices were borrowed rather than added, so that profiles keep their form. The host takes a fault for each 64 KiB that a mapping
 first reads. Still free: faults on programs, libraries and the host's installed files, loads from shared memory, a forked child's faults on what its parent has
-mapped in, and unmapping. PostgreSQL's buffers are shared memory, so this does not mend its figure.
+mapped in, and unmapping. PostgreSQL's buffers are shared memory, so this does not mend its figure. `test_the_first_loads_from_an_installed_file_or_shared_memory_take_time` is an expected failure.
+
+**Tries at breaking:** by a tester of the fix, model-run. Nothing broke. Thirty-one uses of a fresh mapping, cached and not, shared and private, answered as in a VM: robust and priority locks, stacks
+of threads and signals, `execve`'s strings, direct reads, truncation. Only `process_vm_readv` and `process_vm_writev` were not compared, since neither kind of guest has them. In 24 guests, four threads each drew 500 uses of one file,
+some with little memory and a failing disk, and a restore changed no time or answer. SQLite with `mmap_size` and Java's mapped buffers kept every commit through four kills.

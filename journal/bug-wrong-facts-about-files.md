@@ -32,4 +32,9 @@ are sent one by one. So either results would depend on placement, or hosts would
 **Tests.** `test_file_facts_beside_linux.py`, where that of hard links is an expected failure; `conformance.memory.resident_pages`, `conformance.files.open_names` and
 `conformance.files.holes`. `test_random_uses_of_a_mapped_file_repeat_and_hide_no_data_in_holes` draws calls on a failing disk through two kills and a restore.
 
-**Cost.** `fstat` of a file on the disk walks its runs of pages. `mincore` misses anonymous memory that has only been read.
+**Tries at breaking:** by a tester of the fix, model-run. Twenty-two cases of names, locks, holes, residency and counters ran beside a VM, with `cp` and `tar` of a sparse, mapped file.
+They showed that [a program took another link's name](bug-program-took-another-links-name.md), and a reading that [each seek counted the file's blocks](bug-seeks-counted-a-files-blocks.md).
+No hole hid data in 24 random runs against a model, before or after a `kill`.
+
+**Still open.** `mincore` misses anonymous memory that has only been read: the host gives such a load its page of zeros unseen, and a restore forgets it.
+`test_mincore_shows_anonymous_memory_that_has_only_been_read` is an expected failure. No fix was built, since every first load would have to enter the kernel.

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from open_bugs import check_natively, open_bug, output_of
+from open_bugs import beside_linux, check_natively, open_bug, output_of
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 BOTH_KINDS = pytest.mark.parametrize("kind", ["vm", "process"])
@@ -194,3 +194,43 @@ os.close(file)
 print(len(select.select([events], [], [], 0.1)[0]))
 """
     assert answer_to(simclock, kind, script) == "0"
+
+
+@BOTH_KINDS
+@pytest.mark.parametrize("then", ["os.stat('other')", "os.unlink('other'); os.fstat(other)"])
+def test_a_program_keeps_the_name_by_which_it_was_started(simclock, kind, then):
+    script = f"""
+import shutil, subprocess
+shutil.copy("/bin/sleep", "program")
+os.link("program", "other")
+other, child = os.open("other", os.O_RDONLY), subprocess.Popen(["./program", "9"])
+time.sleep(1)
+{then}
+mapped = next(line for line in open(f"/proc/{{child.pid}}/maps") if os.getcwd() in line)
+print(os.path.basename(mapped.strip()), os.path.basename(os.readlink(f"/proc/{{child.pid}}/exe")))
+child.kill()
+"""
+    assert answer_to(simclock, kind, script) == "program program"
+
+
+def test_seeks_in_a_file_of_many_holes_do_not_hold_up_the_run(simclock):
+    """It would take an hour if each counted the file's blocks."""
+    script = """
+file = os.open("/tmp/sparse", os.O_RDWR | os.O_CREAT)
+for page in range(20000):
+    libc.fallocate(file, 0, ctypes.c_long(page * 8192), ctypes.c_long(4096))
+for _ in range(500000):
+    os.lseek(file, 0, os.SEEK_END)
+print(os.fstat(file).st_blocks)
+"""
+    assert answer_to(simclock, "process", script) == str(20000 * 8)
+
+
+@beside_linux("only stores to anonymous memory are counted")
+def test_mincore_shows_anonymous_memory_that_has_only_been_read(simclock, kind):
+    script = """
+view, resident = mmap.mmap(-1, 8192, mmap.MAP_PRIVATE), ctypes.create_string_buffer(2)
+assert view[0] == 0 and libc.mincore(ctypes.byref(ctypes.c_char.from_buffer(view)), 8192, resident) == 0
+print(*resident.raw)
+"""
+    assert answer_to(simclock, kind, script) == "1 0"

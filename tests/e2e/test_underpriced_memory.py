@@ -66,6 +66,25 @@ def test_a_cached_page_of_a_mapped_file_faults_once(simclock, use, native_ns):
     assert 1 / 1.7 < (first - again) / native_ns < 1.7
 
 
+@open_bug("these loads do not enter the kernel")
+@pytest.mark.parametrize(
+    "file",
+    ['open("/usr/bin/python3", O_RDONLY)', 'memfd_create("", 0)', 'open("/dev/shm/data", O_RDWR | O_CREAT, 0600)'],
+    ids=["installed", "memfd", "shm"],
+)
+def test_the_first_loads_from_an_installed_file_or_shared_memory_take_time(simclock, file):
+    """Natively a page takes about 500 ns."""
+    start = f"""
+      static char page[4096] = {{1}};
+      const int file = {file};
+      for (int each = 0; each < 500; ++each) write(file, page, sizeof page);
+      volatile char* mapped = mmap(0, 500 * 4096, PROT_READ, MAP_SHARED, file, 0);
+      #define USE_ALL for (int each = 0; each < 500; ++each) mapped[each * 4096]
+    """
+    first, again = (seconds_of(simclock, start + end) for end in ("TIME(USE_ALL);", "USE_ALL; TIME(USE_ALL);"))
+    assert (first - again) * 1e9 / 500 > 200
+
+
 @open_bug("they are priced as if much of their data were cached")
 def test_scattered_copies_of_exactly_8_kib_take_about_their_native_time(simclock):
     body = """

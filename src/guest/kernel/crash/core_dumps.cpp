@@ -9,6 +9,7 @@
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/crash/core_file.h"
+#include "guest/kernel/files/file.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/tree/path_walk.h"
 #include "guest/kernel/files/tree/regular_file.h"
@@ -63,7 +64,8 @@ CoreDumps::Dump CoreDumps::dump(Process& process, std::string folder, int first_
         region.file && (region.protection & PROT_EXEC) != 0 ? RegularFile::behind(*region.file) : nullptr;
     const std::string path = file != nullptr ? file->path() : "";
     const bool is_program =
-        region.range.contains(process.memory->layout.code.start) || file == process.executable.get();
+        region.range.contains(process.memory->layout.code.start) ||
+        (process.executable && file == process.executable->backing_node().get());
     if (file != nullptr && (is_program || !is_of_the_system(path)) && names.insert(name_in(path)).second) {
       dump.files.emplace_back(name_in(path), scratch_).second.copy_from(file->contents(), 0, 0, file->size());
       dump.program = is_program ? name_in(path) : dump.program;

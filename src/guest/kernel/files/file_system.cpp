@@ -8,6 +8,7 @@
 #include "guest/kernel/files/output_file.h"
 #include "guest/kernel/files/system/tree_layout.h"
 #include "guest/kernel/files/tree/names.h"
+#include "guest/kernel/files/tree/node_file.h"
 #include "guest/kernel/files/tree/volume.h"
 
 namespace simclock::kernel {
@@ -58,8 +59,10 @@ Result<FileSystem::Executable> FileSystem::open_executable(Process& process, int
   for (const uint32_t event : {IN_OPEN, IN_ACCESS, IN_CLOSE_NOWRITE}) {
     file->announce_use(event);
   }
-  return Executable{file->map(false, false, role == Role::kProgram ? claim : nullptr), node,
-                    std::string(as_text(head))};
+  Executable executable{file->map(false, false, role == Role::kProgram ? claim : nullptr),
+                        std::make_shared<NodeFile>(node, O_PATH), std::string(as_text(head))};
+  RegularFile::keep_open(*executable.contents, executable.opened);
+  return executable;
 }
 
 Result<std::shared_ptr<machine::Mappable>> FileSystem::create_shared_memory(uint64_t size, std::string name) {

@@ -12,8 +12,8 @@
 namespace simclock::kernel {
 
 class CoreDumps;
+class File;
 class Kernel;
-class Node;
 class TreeLayout;
 class Process;
 class Thread;
@@ -34,7 +34,7 @@ class FileSystem {
 
   struct Executable {
     std::shared_ptr<machine::Mappable> contents;
-    std::shared_ptr<Node> node;
+    std::shared_ptr<File> opened;
     std::string head;  // Its first 256 bytes, for a #! line.
   };
   enum class Role : uint8_t { kProgram, kLoader };

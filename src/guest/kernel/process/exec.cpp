@@ -29,7 +29,7 @@ constexpr std::string_view kBlanks = " \t";
 struct Image {
   machine::Program program;
   machine::ElfInfo elf;
-  std::shared_ptr<Node> file;
+  std::shared_ptr<File> file;
 };
 
 std::string_view trim(std::string_view text) {
@@ -98,7 +98,7 @@ Result<Image> find_image(Process& process, ExecRequest request) {
       return Errno{ELIBBAD};
     }
   }
-  image.file = std::move(file.node);
+  image.file = std::move(file.opened);
   program.executable = std::move(file.contents);
   program.arguments = std::move(request.arguments);
   program.environment = std::move(request.environment);

@@ -19,6 +19,7 @@ FilePages::FilePages(Disk& disk, uint64_t given_bytes)
     : disk_(disk), first_page_(disk.next_file_number() * (kMostBytes / kPage)) {
   const Pages given = touched_by(0, given_bytes);
   disk_.with_data.add(given);
+  filled_.add(given);
   PageCache& cache = disk_.cache;
   if (disk_.power_losses() == 0 && !cache.has_overflowed() && cache.count() + given.count() <= cache.capacity()) {
     cache.add(given);
@@ -38,29 +39,14 @@ Pages FilePages::covered_by(uint64_t offset, uint64_t length) const {
   return on_disk(Pages::covered_by(offset, cut_to_fit(offset, length)));
 }
 
-uint64_t FilePages::count() const {
-  uint64_t pages = disk_.allocated.count_in(all());
-  disk_.with_data.for_each_in(all(), [&](Pages run) { pages += run.count() - disk_.allocated.count_in(run); });
-  return pages;
-}
-
 uint64_t FilePages::next_data(uint64_t offset) const {
-  const Pages rest = touched_by(offset, kMostBytes);
-  return std::max(offset,
-                  offset_of(std::min(disk_.with_data.first_in(rest).first, disk_.allocated.first_in(rest).first)));
+  return std::max(offset, offset_of(filled_.first_in(touched_by(offset, kMostBytes)).first));
 }
 
 uint64_t FilePages::next_hole(uint64_t offset) const {
-  for (Pages rest = touched_by(offset, kMostBytes);;) {
-    const auto end_of_run = [&](const PageSet& set) {
-      const Pages run = set.first_in(rest);
-      return run.first == rest.first && !run.empty() ? run.end : rest.first;
-    };
-    const uint64_t end = std::max(end_of_run(disk_.with_data), end_of_run(disk_.allocated));
-    if (std::exchange(rest.first, end) == end) {
-      return std::max(offset, offset_of(end));
-    }
-  }
+  const Pages rest = touched_by(offset, kMostBytes);
+  const Pages run = filled_.first_in(rest);
+  return run.first == rest.first ? offset_of(run.end) : offset;
 }
 
 uint64_t FilePages::room_for(uint64_t offset, uint64_t length) const {
@@ -69,17 +55,22 @@ uint64_t FilePages::room_for(uint64_t offset, uint64_t length) const {
   return end == wanted.end ? length : std::max(offset_of(end), offset) - offset;
 }
 
-void FilePages::allocate(uint64_t offset, uint64_t length) { disk_.allocated.add(touched_by(offset, length)); }
+void FilePages::allocate(uint64_t offset, uint64_t length) {
+  disk_.allocated.add(touched_by(offset, length));
+  filled_.add(touched_by(offset, length));
+}
 
 void FilePages::discard(Pages pages) {
   disk_.cache.drop(pages);
   disk_.with_data.remove(pages);
   disk_.allocated.remove(pages);
+  filled_.remove(pages);
 }
 
 void FilePages::note_data(Pages pages) {
   disk_.allocated.add(pages);
   disk_.with_data.add(pages);
+  filled_.add(pages);
 }
 
 void FilePages::note_write(uint64_t offset, uint64_t length, DiskWork& work) {
@@ -142,6 +133,7 @@ void FilePages::restore_room(uint64_t start, uint64_t end, uint8_t room) {
   discard(pages);
   disk_.with_data.add((room & kHoldsData) != 0 ? pages : Pages{});
   disk_.allocated.add((room & kAllocated) != 0 ? pages : Pages{});
+  filled_.add(room != 0 ? pages : Pages{});
 }
 
 }  // namespace simclock::kernel

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "guest/kernel/files/disk/disk_work.h"
+#include "guest/kernel/files/disk/page_set.h"
 #include "guest/kernel/files/storage/undo_log.h"
 
 namespace simclock::kernel {
@@ -27,7 +28,7 @@ class FilePages {
   [[nodiscard]] uint64_t offset_of(uint64_t page) const { return (page - first_page_) * Pages::kBytesEach; }
 
   // These go by the pages that hold data or are reserved. The last two give an offset at or past that one.
-  [[nodiscard]] uint64_t count() const;
+  [[nodiscard]] uint64_t count() const { return filled_.count(); }
   [[nodiscard]] uint64_t next_data(uint64_t offset) const;
   [[nodiscard]] uint64_t next_hole(uint64_t offset) const;
 
@@ -63,6 +64,7 @@ class FilePages {
 
   Disk& disk_;
   uint64_t first_page_;
+  PageSet filled_;  // Those that hold data or are reserved. Every fstat and lseek asks how many they are.
   uint32_t released_ = 0;
 };
 

@@ -318,7 +318,9 @@ std::string command_name(const Subject& about) { return name_of(about) + "\n"; }
 std::string schedule_statistics(const Subject& about) {
   return format("%ld 0 0\n", cpu_time_of(about).total().count());
 }
-std::shared_ptr<Node> executable(const Subject& about) { return about.process.executable; }
+std::shared_ptr<Node> executable(const Subject& about) {
+  return about.process.executable ? about.process.executable->node()->shared_from_this() : nullptr;
+}
 std::shared_ptr<Node> working_folder(const Subject& about) {
   return about.process.paths ? about.process.paths->working : nullptr;
 }
