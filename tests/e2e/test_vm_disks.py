@@ -115,7 +115,9 @@ def test_the_disk_has_the_size_that_was_asked_for(simclock, disk, gibibytes):
 
 
 @pytest.mark.parametrize(
-    "work", ["if=/dev/zero of=/tmp/new count=1 conv=fsync", "if=/tmp/old of=/dev/null iflag=direct"], ids=["sync", "read"]
+    "work",
+    ["if=/dev/zero of=/tmp/new count=1 conv=fsync", "if=/tmp/old of=/dev/null iflag=direct"],
+    ids=["sync", "read"],
 )
 def test_a_large_transfer_is_slow_only_while_the_disk_is(simclock, work):
     fill = "dd if=/dev/zero of=/tmp/old bs=32M count=1 conv=fsync status=none"

@@ -77,7 +77,7 @@ class Process {
   uint32_t sliced_calls_left = 0;  // Unless 0, it is sliced: see FreeComputing.
   PageAccount pages;
   std::shared_ptr<PathContext> paths;
-  std::shared_ptr<File> executable;  // Open, so that it keeps the name by which it was started.
+  std::shared_ptr<File> executable;           // Open, so that it keeps the name by which it was started.
   std::shared_ptr<Terminal> terminal;         // See controlling_terminal.
   std::shared_ptr<AsyncIoContexts> async_io;  // Null until io_setup.
 

@@ -63,9 +63,8 @@ CoreDumps::Dump CoreDumps::dump(Process& process, std::string folder, int first_
     const RegularFile* file =
         region.file && (region.protection & PROT_EXEC) != 0 ? RegularFile::behind(*region.file) : nullptr;
     const std::string path = file != nullptr ? file->path() : "";
-    const bool is_program =
-        region.range.contains(process.memory->layout.code.start) ||
-        (process.executable && file == process.executable->backing_node().get());
+    const bool is_program = region.range.contains(process.memory->layout.code.start) ||
+                            (process.executable && file == process.executable->backing_node().get());
     if (file != nullptr && (is_program || !is_of_the_system(path)) && names.insert(name_in(path)).second) {
       dump.files.emplace_back(name_in(path), scratch_).second.copy_from(file->contents(), 0, 0, file->size());
       dump.program = is_program ? name_in(path) : dump.program;
