@@ -15,6 +15,11 @@ every program that has those bytes by chance, and `measured` does not repeat in 
 instruction are not caught under `free` either, since about 2% of all pages have the bytes of `lsl` alone.
 `test_lsl_on_memory_inside_another_instruction_does_not_give_the_hosts_core` is an expected failure.
 
+**A failed try for `lsl`.** Every page with its bytes was withheld under `free`, and the test passed. Hot pages are among them, so a trap followed most calls: Python making calls took six times the CPU time,
+and Redis 2.6 times. Leaving stubs to run in place gained nothing. Beginning a thread's next 64 runs in translations brought those to 1.5 and about 1.2. It was dropped all the same. Most programs would
+then go back and forth between translations and their own code, at places that depend on the grants, and [the two still differ](bug-translation-shows.md) in the x87 unit's record, which `fegetenv` stores.
+That would let the host into ordinary programs, to keep it out of one that jumps into the middle of an instruction.
+
 **Test.** `tests/conformance/machine/doubtful_pages.c`, `generated_telltales.c` and `tests/e2e/test_host_shows_through.py`.
 
 **Cost.** Of 231,000 pages of installed code, 559 are translated under `free`. Under `measured` 18 are, all in LLVM's libraries. Some are hot. Under `free`,

@@ -4,7 +4,6 @@ This is open. [The flags and `ret N`](bug-translated-code-changed-flags.md) are 
 
 **How it shows.** In a process guest:
 
-- `fnstenv` gives zero as the address of the last x87 instruction.
 - Under `cpu: free`, a program that reads its own code sees a rewritten call site.
 - Under `cpu: measured`, `rdrand` gives the host's answers in 40 pages of generated code, though not in four.
 
@@ -15,4 +14,12 @@ and [watchpoints](bug-vm-watchpoints-never-fired.md) are mended.
 
 **Cause.** Each is a short cut in translating or rewriting code, which the manual describes.
 
-**Tests.** `test_translation_shows.py`, as expected failures. The first two check their answers natively, and the VM's programs were run natively by hand.
+**Mended.** In a process guest, `fnstenv` gave zero as the address of the last x87 instruction. A translation of each now notes its address, at the cost of two stores, and
+`fnstenv`, `fnsave`, `fldenv`, `frstor` and `fninit` use that note. The CPU's own record would not do, as it names a translation that a restore drops. `fldenv` and `frstor` now end a block.
+The same was not tried for a VM, whose kernel would have to keep the note for each thread. Nor was anything tried for call sites: the host cannot let a page run and trap its loads
+without protection keys, and `rewrite_calls: false` avoids it.
+
+**Found on the way, and open.** In code that runs in place, `fnstenv` gives the host's record. An AMD host's `xsave` loses that: natively 6 of 200,000 reads gave zero. Under `cpu: free` about 1,000 did, and the
+number depended on where grants ended. It has no test, as it depends on the host's make. Under `modelled` all were right.
+
+**Tests.** `test_translation_shows.py`, as expected failures. Those of process guests' own code check their answers natively, and the VM's programs were run natively by hand.

@@ -41,6 +41,15 @@ int main(void) {
   asm volatile("lea 1f(%%rip), %1; 1: fld1; fnstenv %0; fninit" : "=m"(state), "=&r"(last));
   printf("%d", state[3] == (unsigned)(long)last);
 }"""
+KEPT_X87_ADDRESS = """
+int main(void) {
+  unsigned first[7], loaded[7], saved[27], cleared[7];
+  char* last;
+  asm volatile("lea 1f(%%rip), %0; 1: fld1; fnclex" : "=r"(last));
+  asm volatile("fnstenv %0; fld1; fldenv %0; fnstenv %1; fnsave %2; fld1; fninit; fnstenv %3"
+               : "=m"(first), "=m"(loaded), "=m"(saved), "=m"(cleared));
+  printf("%d", first[3] == (unsigned)(long)last && loaded[3] == first[3] && saved[3] == first[3] && cleared[3] == 0);
+}"""
 POPPED_WORD = """
 asm("popped: push $1; call 1f; mov -8(%rsp), %rax; ret; 1: ret $8");
 long popped(void);
@@ -61,7 +70,8 @@ def case(source, cpu, reason, name):
 @pytest.mark.parametrize(
     "source, cpu",
     [
-        case(LAST_X87_ADDRESS, "modelled", "it is given as zero", "last x87 address"),
+        pytest.param(LAST_X87_ADDRESS, "modelled", id="last x87 address"),
+        pytest.param(KEPT_X87_ADDRESS, "modelled", id="kept x87 address"),
         case(OWN_CALL_SITE, "free", "it is rewritten in place", "own call site"),
     ],
 )

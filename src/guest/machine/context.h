@@ -84,6 +84,11 @@ class Context {
   uint64_t last_call_ = 0;
   VectorState vector_;
   Bytes wide_state_;  // AVX-512 registers, for a program that uses them without asking.
+
+ public:
+  // These two follow only translated code.
+  uint32_t x87_site = 0;    // Of the last x87 instruction, as `fnstenv` gives it.
+  bool has_paused = false;  // In its last run.
 };
 
 }  // namespace simclock::machine

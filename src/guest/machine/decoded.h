@@ -45,4 +45,9 @@ struct MemoryPlace {
   uint8_t scale;
 };
 
+inline bool is_x87(const ZydisDecodedInstruction& instruction) {
+  constexpr uint8_t kX87Opcodes = 0xd8;
+  return instruction.opcode_map == ZYDIS_OPCODE_MAP_DEFAULT && (instruction.opcode & ~7) == kX87Opcodes;
+}
+
 }  // namespace simclock::machine

@@ -81,10 +81,7 @@ Kind classify(Instruction& instruction, const Decoded& decoded) {
     return classify_branch(instruction, decoded);
   }
   // The x87 unit records its instructions' addresses, and a repeated string instruction is many steps.
-  constexpr uint8_t kX87Opcodes = 0xd8;
-  instruction.steps_in_place =
-      meta.category == ZYDIS_CATEGORY_STRINGOP ||
-      (decoded.instruction.opcode_map == ZYDIS_OPCODE_MAP_DEFAULT && (decoded.instruction.opcode & ~7) == kX87Opcodes);
+  instruction.steps_in_place = meta.category == ZYDIS_CATEGORY_STRINGOP || is_x87(decoded.instruction);
   return Kind::kMovable;
 }
 

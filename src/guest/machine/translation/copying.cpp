@@ -116,9 +116,21 @@ void Emitter::add_based_copy(const TranslatedBlock& block, const GuestInstructio
 }
 
 void Emitter::add_instruction(const TranslatedBlock& block, const GuestInstruction& instruction) {
-  if (instruction.kind == Kind::kIdle) {
-    return;
+  if (instruction.kind != Kind::kIdle) {
+    add_effect(block, instruction);
   }
+  if (instruction.is_pause) {
+    assembler.mov(at(meter.has_paused), 1);
+  }
+  if (instruction.x87_site == GuestInstruction::X87Site::kSet) {
+    assembler.mov(at(meter.x87_module), module_->number);
+    assembler.mov(at(meter.x87_offset), static_cast<int32_t>(offset_of(instruction.address)));
+  } else if (instruction.x87_site == GuestInstruction::X87Site::kCleared) {
+    assembler.mov(at(meter.x87_module), Meter::kClearedX87Site);
+  }
+}
+
+void Emitter::add_effect(const TranslatedBlock& block, const GuestInstruction& instruction) {
   give_back(instruction.registers);
   if (instruction.kind == Kind::kString) {
     add_string(block, instruction);

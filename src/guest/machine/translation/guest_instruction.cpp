@@ -65,6 +65,18 @@ Kind kind_of(const Decoded& decoded) {
   return repeats ? Kind::kString : Kind::kPlain;
 }
 
+GuestInstruction::X87Site x87_site_after(const ZydisDecodedInstruction& instruction) {
+  using enum GuestInstruction::X87Site;
+  constexpr std::array kControls{ZYDIS_MNEMONIC_FNCLEX,       ZYDIS_MNEMONIC_FLDCW,        ZYDIS_MNEMONIC_FNSTCW,
+                                 ZYDIS_MNEMONIC_FNSTSW,       ZYDIS_MNEMONIC_FENI8087_NOP, ZYDIS_MNEMONIC_FDISI8087_NOP,
+                                 ZYDIS_MNEMONIC_FSETPM287_NOP};
+  if (instruction.mnemonic == ZYDIS_MNEMONIC_FNINIT) {
+    return kCleared;
+  }
+  const bool is_control = std::ranges::count(kControls, instruction.mnemonic) > 0 || !x87_site_in(instruction).empty();
+  return is_x87(instruction) && !is_control ? kSet : kKept;
+}
+
 void note_rip_relative(GuestInstruction& result, const Decoded& decoded) {
   const ZydisDecodedInstruction& instruction = decoded.instruction;
   const auto& raw = instruction.raw;
@@ -132,6 +144,8 @@ void describe(GuestInstruction& result, const Decoded& decoded) {
   result.operation = Operation::of(instruction, decoded.operands.data());
   const Telltale telltale = telltale_of(instruction);
   result.is_free = telltale == Telltale::kRdtsc || telltale == Telltale::kRdtscp;
+  result.x87_site = x87_site_after(instruction);
+  result.is_pause = instruction.mnemonic == ZYDIS_MNEMONIC_PAUSE;
   result.pointer.narrow = instruction.address_width == 32;
   note_operands(result, decoded);
   switch (result.kind) {

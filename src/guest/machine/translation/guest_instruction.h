@@ -20,7 +20,7 @@ struct GuestInstruction {
     kString,  // With a `rep` prefix.
     // The rest end a block.
     kServed,         // The worker carries it out.
-    kStoresX87Site,  // It stores the address of the last x87 instruction, which is that of a translation.
+    kStoresX87Site,  // It stores or loads the address of the last x87 instruction, which the CPU has wrong.
     kSyscall,
     kVdsoCall,  // The vDSO's two ways into the kernel.
     kVdsoClockRead,
@@ -32,6 +32,9 @@ struct GuestInstruction {
     kIndirectCall,
     kReturn,
   };
+
+  // What it does to the x87 unit's record of its last instruction.
+  enum class X87Site : uint8_t { kKept, kSet, kCleared };
 
   // A long one is of three bytes or more: VEX, EVEX or XOP.
   enum class Prefix : uint8_t { kNone, kRex, kShortVex, kLong, kForbidden };
@@ -75,6 +78,8 @@ struct GuestInstruction {
   bool only_computes_address = false;
   uint8_t overwritten = kNoRegister;  // A register that it wholly replaces, and does not read.
   bool is_free = false;  // A clock read that stops is repeated, and whether it stops depends on where a grant ends.
+  X87Site x87_site = X87Site::kKept;
+  bool is_pause = false;
   Operation operation;
 };
 

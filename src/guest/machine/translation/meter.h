@@ -21,6 +21,12 @@ struct alignas(64) Meter {
   uint64_t landing;
   uint64_t string_scale;  // Multiplies the price of a string's length.
   uint32_t departure;
+  // Of the last x87 instruction, if there has been one since the last departure.
+  uint32_t x87_module = kNoX87Site;
+  int32_t x87_offset;
+  bool has_paused;
+
+  static constexpr uint32_t kNoX87Site = 1 << 16, kClearedX87Site = 1 << 17;
 
   static constexpr int kScaleBits = 20;
   // A string with twice as many elements or more is run in pieces of this many.

@@ -53,11 +53,15 @@ MeteredRun::~MeteredRun() {
   budget_ -= meter.used();
   translations_->work_done += meter.used();
   meter.first_count = meter.count;
+  context_.has_paused = std::exchange(meter.has_paused, false);
 }
 
 MeteredRun::End MeteredRun::resume() {
   for (Next next = start(); next != 0;) {
     const Exit exit = HostCpu::resume_at(context_, next, translations_->has_wide_code);
+    if (meter.x87_module != Meter::kNoX87Site) [[unlikely]] {
+      note_x87_site();
+    }
     if (exit == Exit::kIntact) [[likely]] {
       next = on_departure();
     } else {
@@ -103,7 +107,7 @@ MeteredRun::Next MeteredRun::on_departure() {
     case Kind::kServed:
       return on_served();
     case Kind::kStoredX87Site:
-      return forget_x87_site();
+      return on_x87_environment();
     case Kind::kStale: {
       Module& module = *translations_->modules[departure.module];
       for (const Mode mode : {Mode::kLinked, Mode::kObserved, Mode::kSingle}) {
@@ -260,13 +264,29 @@ MeteredRun::Next MeteredRun::on_served() {
   return traps ? end_step() : start();
 }
 
-MeteredRun::Next MeteredRun::forget_x87_site() {
-  if (const std::optional<Decoded> store = decode_again(space_, registers_.rip)) {
-    constexpr std::array<uint8_t, sizeof(VectorState)> kZeros{};
-    const Range site = x87_site_in(store->instruction);
-    const uint64_t area = MemoryPlace(store->instruction, store->operands[0]).address(registers_);
-    std::ignore = copy_to_user(area + site.start, {kZeros.data(), site.size()});
-    registers_.rip += store->instruction.length;
+// Modules are named by numbers that last only as long as their translations.
+void MeteredRun::note_x87_site() {
+  const uint32_t module = std::exchange(meter.x87_module, Meter::kNoX87Site);
+  context_.x87_site = module == Meter::kClearedX87Site ? 0 : base_of(module) + meter.x87_offset;
+}
+
+// The address comes first in the site. CPUs differ in when they record the rest, so that is given as zeros.
+MeteredRun::Next MeteredRun::on_x87_environment() {
+  if (const std::optional<Decoded> decoded = decode_again(space_, registers_.rip)) {
+    const ZydisDecodedInstruction& instruction = decoded->instruction;
+    const Range site = x87_site_in(instruction);
+    const uint64_t start = MemoryPlace(instruction, decoded->operands[0]).address(registers_) + site.start;
+    std::array<uint8_t, sizeof(VectorState)> bytes{};
+    const auto address = std::span(bytes).first(instruction.operand_width == 16 ? sizeof(uint16_t) : sizeof(uint32_t));
+    if (instruction.mnemonic == ZYDIS_MNEMONIC_FLDENV || instruction.mnemonic == ZYDIS_MNEMONIC_FRSTOR) {
+      std::ignore = copy_from_user(address, start);
+      context_.x87_site = load<uint32_t>(bytes.data());
+    } else {
+      std::copy_n(bytes_of(context_.x87_site).begin(), address.size(), address.begin());
+      std::ignore = copy_to_user(start, {bytes.data(), site.size()});
+      context_.x87_site = instruction.mnemonic == ZYDIS_MNEMONIC_FNSAVE ? 0 : context_.x87_site;
+    }
+    registers_.rip += instruction.length;
   }
   return stepping_ ? end_step() : start();
 }

@@ -54,7 +54,8 @@ class MeteredRun {
   Work price_of_copying(const Piece& piece, uint64_t width);
   Next on_signal();
   Next on_served();
-  Next forget_x87_site();
+  void note_x87_site();
+  Next on_x87_environment();
   // For a thread that is between blocks.
   Next arrive(std::optional<Lookup> missed = std::nullopt);
   Next enter(const TranslatedBlock& block);

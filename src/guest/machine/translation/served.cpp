@@ -160,6 +160,8 @@ Range x87_site_in(const ZydisDecodedInstruction& instruction) {
   switch (instruction.mnemonic) {
     case ZYDIS_MNEMONIC_FNSTENV:
     case ZYDIS_MNEMONIC_FNSAVE:
+    case ZYDIS_MNEMONIC_FLDENV:
+    case ZYDIS_MNEMONIC_FRSTOR:
       return instruction.operand_width == 16 ? Range{6, 14} : Range{12, 26};
     default:
       return {};

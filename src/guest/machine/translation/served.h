@@ -18,7 +18,7 @@ bool is_absent(const ZydisDecodedInstruction& instruction);
 // For the one at `rip`, which is no telltale. Null stands for bytes that are no instruction.
 std::optional<CaughtSignal> serve(Registers& registers, const Decoded* decoded);
 
-// The bytes of its memory operand in which it stores where the last x87 instruction was. Empty for most.
+// The bytes of its memory operand in which it stores or finds where the last x87 instruction was. Empty for most.
 Range x87_site_in(const ZydisDecodedInstruction& instruction);
 
 // The faults that we raise in the CPU's place.
