@@ -1,5 +1,8 @@
 #include "guest/kernel/cpu/modelled_computing.h"
 
+#include <linux/futex.h>
+#include <sys/syscall.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -32,6 +35,13 @@ Duration time_since_last_read(machine::ClockPage& clock, Work work) {
   const __uint128_t time = static_cast<__uint128_t>(work) * clock.ns_per_work + clock.fraction;
   clock.fraction = static_cast<uint32_t>(time);
   return Duration{static_cast<int64_t>(time >> kFractionBits) - clock.computed};
+}
+
+// It then spins, or sleeps on a word that it has set to 2, as the mutexes of C, Go and Rust do.
+bool has_found_a_lock_taken(const machine::Context& context, const Stop& stop) {
+  const machine::Registers& registers = context.registers;
+  return context.has_paused || (stop.kind == Stop::Kind::kSyscall && registers.rax == SYS_futex &&
+                                (registers.rsi & FUTEX_CMD_MASK) == FUTEX_WAIT && registers.rdx == 2);
 }
 
 }  // namespace
@@ -81,6 +91,9 @@ Burst ModelledComputing::run(Thread& thread) {
   if (stop.kind != Stop::Kind::kSpin) {
     in_a_row = stop.kind == Stop::Kind::kCounted && clock.now == clock_before ? in_a_row + 1 : 0;
   }
+  if (has_found_a_lock_taken(thread.context, stop)) {
+    brief_bursts_left_ = kBriefBursts;
+  }
   sampler.note_work(budget_before - thread.budget);
   return {stop, time_since_last_read(clock, budget_before - thread.budget)};
 }
@@ -105,15 +118,20 @@ void ModelledComputing::aim_at_next_timer(Thread& thread, machine::ClockPage& cl
 
 Duration ModelledComputing::allowance_for(Thread& thread) {
   Instant end = std::min(kernel_.now() + kLongestBurst, kernel_.timers().next_deadline());
+  bool is_one_process = true;
   for (const Core& core : kernel_.scheduler().cores()) {
     if (core.current != nullptr && &core.current->thread != &thread) {
       // It has probably come for a lock, and should find it as it is at that instant.
       end = core.just_woken ? std::min(end, core.next_step) : end;
+      is_one_process &= core.current->thread.process().memory == thread.process().memory;
     }
   }
+  // Changing process takes too much real time for these.
+  const Duration usual = brief_bursts_left_ > 0 && is_one_process ? kBriefBurst : kSharedBurst;
+  brief_bursts_left_ = std::max(brief_bursts_left_ - 1, 0);
   // At random, so that bursts do not all end at the same point of a loop.
   return std::min(end - kernel_.now(),
-                  may_contend_for_a_lock(thread) ? Duration{random_.below(2 * kSharedBurst.count())} : kLongestBurst);
+                  may_contend_for_a_lock(thread) ? Duration{random_.below(2 * usual.count())} : kLongestBurst);
 }
 
 // With others running, a spin would be woken too often for a rest to save anything.

@@ -21,6 +21,9 @@ class ModelledComputing {
   static constexpr Duration kLongestBurst = 50us;
   // On average, while another core runs a thread that may share memory with it.
   static constexpr Duration kSharedBurst = 2us;
+  // The same for so many bursts after a thread has found a lock taken. Most holds would lie within a usual one, unseen.
+  static constexpr Duration kBriefBurst = 40ns;
+  static constexpr int32_t kBriefBursts = 1024;
 
   explicit ModelledComputing(Kernel& kernel);
 
@@ -37,6 +40,7 @@ class ModelledComputing {
   Kernel& kernel_;
   uint64_t ns_per_work_ = 0;  // These two have 32 bits of fraction.
   uint64_t work_per_ns_ = 0;
+  int32_t brief_bursts_left_ = 0;
   Random random_;
   machine::MissPrices miss_prices_;
 };

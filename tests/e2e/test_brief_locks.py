@@ -1,0 +1,41 @@
+"""Under `cpu: modelled`, a lock that is held only for a moment still lets one core through at a time."""
+
+import pytest
+
+from open_bugs import open_bug
+from test_unpriced_work import times_of
+
+SOURCE = """
+#include <sys/wait.h>
+static struct { pthread_mutex_t mutex; pthread_spinlock_t spin; } *locks;
+// About 130 ns. Its price needs no correction, which would be averaged with that of the waiting.
+static void hold(void) { for (int step = 0; step < 120; ++step) asm volatile(".rept 40; nop; .endr"); }
+static void* work(void* unused) {
+  for (int turn = 0; turn < 5000; ++turn) {
+    if (SPINS) pthread_spin_lock(&locks->spin), hold(), pthread_spin_unlock(&locks->spin);
+    else pthread_mutex_lock(&locks->mutex), hold(), pthread_mutex_unlock(&locks->mutex);
+    getppid();
+  }
+}
+int main(void) {
+  pthread_t threads[8];
+  locks = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  pthread_spin_init(&locks->spin, PTHREAD_PROCESS_SHARED);
+  for (int turn = 0; turn < 8 * 5000; ++turn) hold();
+  TIME(for (int turn = 0; turn < 8 * 5000; ++turn) hold());
+  TIME(for (int each = 0; each < 8; ++each) {
+         if (!FORKS) pthread_create(threads + each, 0, work, 0);
+         else if (fork() == 0) { work(0); _exit(0); }
+       }
+       for (int each = 0; each < 8; ++each) FORKS ? wait(0) : pthread_join(threads[each], 0));
+}"""
+
+
+@pytest.mark.parametrize(
+    "spins, forks",
+    [(0, 0), (1, 0), pytest.param(1, 1, marks=open_bug("only threads of one process get brief bursts"))],
+    ids=["mutex", "spin lock", "between processes"],
+)
+def test_cores_take_as_long_as_they_hold_a_lock(simclock, spins, forks):
+    held, took = times_of(simclock, f"enum {{ SPINS = {spins}, FORKS = {forks} }};" + SOURCE, cpu={"cores": 8})
+    assert took > 0.9 * held
