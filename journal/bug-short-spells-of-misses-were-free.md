@@ -23,8 +23,13 @@ Over 24 variants of the first case, batches after the first came to 3.9 ms or mo
 
 **Cost.** Up to twice the stops and timed instructions, and 4 KB for each thread that computes. Modelled digests change.
 
-**Still open.** Loops of over 64 instructions, or with a `rep` string, and spells of under about 25 rounds, are left to the samples.
-`test_short_spells_of_misses_in_a_long_loop_take_time` is an expected failure.
+**Longer loops.** Loops of up to 256 instructions are now followed too, where it was 64. That alone changed nothing: a timing of such a loop meets 16 misses, too few for the
+caches' model to see that the data cannot be held, and the next timing came a millisecond later. So one that has met several spans for the first time is now repeated at once.
+With 80 or 180 other instructions in a round, a miss went from 10 ns to between 115 and 180. The simulated times of Python, Perl, node and xz moved by 3% or less.
+
+**Still open.** Loops of over 256 instructions, or with a `rep` string, and spells of under about 25 rounds, are left to the samples. And a loop's first spells
+pass before a check has met and timed one: at 2 µs a request, the first 70 requests were nearly free. Two cases of
+`test_short_spells_of_misses_in_a_long_loop_take_time` are expected failures.
 
 **Tries at breaking:** 20 random guests with walks, copies, clock reads, signals, forks and threads had no run with another result, under random grants, isolation, stepping and restores. Four
 of them gave one digest on one host, on three and across a host's crash, and the same output beside a new neighbour, on a busy machine. The tests of prices passed with 12 other seeds

@@ -21,7 +21,12 @@ class CacheModel {
     Level streamed_from = Level::kFirst;
   };
 
-  void begin_run(Work now) { streams_.begin_run(now); }
+  void begin_run(Work now) {
+    streams_.begin_run(now);
+    spans_let_off_ = 0;
+  }
+  // Whether this run has met many spans for the first time, and too few so far to tell that they cannot all be held.
+  [[nodiscard]] bool is_in_doubt() const { return spans_let_off_ >= kSpansOfADoubt; }
   [[nodiscard]] bool is_learning() const { return streams_.is_learning(); }
 
   Finding see(uint64_t instruction, uint64_t address) {
@@ -33,7 +38,10 @@ class CacheModel {
     }
     lines_[line % lines_.size()] = static_cast<uint32_t>(line);
     const bool misses_second = pages_.displaces(address >> kPageBits);
-    const bool misses_last = spans_.displaces(address >> kSpanBits) && scattered_lines_.lacks(line);
+    const size_t room = spans_.room();
+    const bool displaces = spans_.displaces(address >> kSpanBits);
+    spans_let_off_ += !displaces && spans_.room() < room ? 1 : 0;
+    const bool misses_last = displaces && scattered_lines_.lacks(line);
     if (is_near || is_foreseen) {
       return {.streamed_from = streams_.source_of(address)};
     }
@@ -51,6 +59,7 @@ class CacheModel {
 
  private:
   static constexpr int kLineBits = 6, kPageBits = 12, kSpanBits = 16;
+  static constexpr uint32_t kSpansOfADoubt = 4;
 
   struct Stride {
     bool follows(uint64_t address) {
@@ -70,6 +79,7 @@ class CacheModel {
   Pieces<512> pages_;             // 2 MiB.
   Pieces<512> spans_;             // 32 MiB.
   Pieces<4096> scattered_lines_;  // Few lines fit any cache, however many spans they lie in.
+  uint32_t spans_let_off_ = 0;
   StreamModel streams_;
   Pieces<512> code_lines_;
   Pieces<64> code_pages_;

@@ -131,7 +131,7 @@ bool DearLoops::wants_timing(uint64_t place) const {
 void DearLoops::pay_for_timing(int32_t instructions) { spent_on_timing_ += instructions * kCostOfTimingAnInstruction; }
 
 void DearLoops::note_timing(const Timing& timing, int64_t usual) {
-  auto [place, factor, is_short, is_provisional] = timing;
+  auto [place, factor, is_short, is_provisional, is_in_doubt] = timing;
   meet(place);
   Place& known = places_[index_of(place)];
   const bool is_in_loop = factor != 0;
@@ -160,7 +160,9 @@ void DearLoops::note_timing(const Timing& timing, int64_t usual) {
   const uint8_t most = is_provisional     ? kDoublingsAfterAFullTiming
                        : known.is_in_loop ? kMostDoublingsInALoop
                                           : kMostDoublings;
-  known.timings = is_news ? 0 : std::clamp<uint8_t>(known.timings + 1, is_short ? 0 : kDoublingsAfterAFullTiming, most);
+  known.timings = is_news || (is_in_doubt && is_in_loop)
+                      ? 0
+                      : std::clamp<uint8_t>(known.timings + 1, is_short ? 0 : kDoublingsAfterAFullTiming, most);
   known.due = now_ + (known.timings < kTimingsWithNoWait ? 0 : kFirstWait << known.timings);
 }
 

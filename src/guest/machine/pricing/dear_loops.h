@@ -23,6 +23,7 @@ class DearLoops {
     int64_t factor = 0;     // 0 if the thread did not stay in a tight loop there.
     bool is_short = false;  // It then counts only with another.
     bool is_provisional = false;
+    bool is_in_doubt = false;  // Another should follow at once.
   };
 
   [[nodiscard]] bool is_dear(uint64_t place, int64_t usual) const { return excess_at(place, usual) > 0; }

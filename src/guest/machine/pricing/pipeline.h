@@ -42,6 +42,8 @@ class Pipeline {
   [[nodiscard]] Totals totals() const { return {run_.retired, run_.priced}; }
   // Whether the same run might soon be timed otherwise, when the caches have seen more.
   [[nodiscard]] bool is_learning() const { return caches_.is_learning(); }
+  // Whether only more runs of the same can tell if its scattered loads miss.
+  [[nodiscard]] bool is_in_doubt() const { return caches_.is_in_doubt(); }
 
  private:
   static constexpr size_t kReorderBuffer = 384;

@@ -90,7 +90,8 @@ struct Sampler::Samples final : InstructionObserver {
   }
 
   void finish_first_loop() {
-    loops.note_timing({first_loop.place(), first_loop.factor(), !first_loop.goes_on(), pipeline.is_learning()},
+    loops.note_timing({first_loop.place(), first_loop.factor(), !first_loop.goes_on(), pipeline.is_learning(),
+                       pipeline.is_in_doubt()},
                       correction.factor());
   }
 

@@ -86,8 +86,9 @@ class Sampler {
   // Computing that goes on for this long with no call is likely to be of one kind, and not of the kind before it.
   static constexpr Work kLongStretch = 1'000'000;
 
-  // Calls with so little between them that a sample takes in several rounds, and so is not tilted to the code after one.
-  // Such work could go on for a million rounds before it had earned a sample, so each call counts as about 1 us of it.
+  // Calls with so little between them that a sample takes in several rounds, and so is not tilted to the code after
+  // one. Such work could go on for a million rounds before it had earned a sample, so each call counts as about 1 us of
+  // it.
   static constexpr uint32_t kCallsInARun = 512;
   static constexpr Work kMostBetweenCloseCalls = kPriceOfASample / 8;
   static constexpr Work kWorthOfACloseCall = 32'000;
