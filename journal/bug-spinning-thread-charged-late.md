@@ -20,8 +20,10 @@ processes, started together or apart, stopped and continued in turn, on six seed
 A review of that fix, model-run, got even shares for three and five spinners, and the right ones for one that began late. But under `free` a spinner
 at nice 19 got as much as the others, where `modelled` gave it 2%. They now share by weight, up to a whole core each.
 
-**Still open.** Under `free`, a thread that runs takes its core from resting ones: beside two of them on two cores, it gets 400 ms of 800, and not 267.
-`test_free_spinners_share_a_core_with_one_that_makes_calls` is an expected failure.
+**Beside a thread that makes calls.** Under `free`, a thread that ran took its core from resting ones: beside two of them on two cores, it got 400 ms of 800, and not 267.
+Now a thread that is found in the same spin again does not rest if there are too few cores and some thread has made a call in the last 200 µs. It keeps its core for as long as it would have
+rested, up to 50 µs, and the scheduler shares the cores as usual. So it slows the others, as on Linux, and such digests change. The test is
+`test_free_spinners_share_a_core_with_one_that_makes_calls`.
 
 A review of the weights (model-run) changed the nice values and policies of three and five resting spinners on three cores, eight times. The shares were
 right and added up each time, and repeated across cut grants and restores.

@@ -134,20 +134,33 @@ def test_a_loop_that_once_missed_is_cheap_on_other_data(simclock):
     assert max(times_of(simclock, source)) < 20000 * 500 * 3e-9
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only tight loops are followed between samples")
-def test_short_spells_of_misses_in_a_long_loop_take_time(simclock):
+def unseen(requests, filler, reason):
+    return pytest.param(requests, filler, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+
+
+@pytest.mark.parametrize(
+    "requests, filler",
+    [
+        (200, 80),
+        (200, 180),
+        unseen(10, 80, "the first spells pass before any check has met and timed one"),
+        unseen(200, 400, "only loops of up to 256 instructions are followed between samples"),
+    ],
+)
+def test_short_spells_of_misses_in_a_long_loop_take_time(simclock, requests, filler):
     source = (
-        RING
+        f'enum {{ kRequests = {requests} }};\n#define FILLER ".rept {filler}; nop; .endr"'
+        + RING
         + """int main(void) {
       make_ring();
-      for (int batch = 0; batch < 20; ++batch) TIME(for (int request = 0; request < 10; ++request) {
+      for (int batch = 0; batch < 20; ++batch) TIME(for (int request = 0; request < kRequests; ++request) {
         getppid();
         for (volatile int step = 0; step < 5000; ++step) {}
-        for (int step = 0; step < 200; ++step) { walk(1); asm volatile(".rept 80; nop; .endr"); }
+        for (int step = 0; step < 200; ++step) { walk(1); asm volatile(FILLER); }
       });
     }"""
     )
-    assert min(times_of(simclock, source)) > 10 * 200 * 60e-9
+    assert min(times_of(simclock, source)) > requests * 200 * 60e-9
 
 
 @pytest.mark.xfail(strict=False, reason="few measured bursts end within so short a hold; real time decides how few")
@@ -229,7 +242,6 @@ def test_fences_and_flushes_take_about_their_native_times(simclock):
     assert all(1 / 1.7 < ratio < 1.7 for ratio in ratios.values()), ratios
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="resting threads get only the time that is left idle")
 def test_free_spinners_share_a_core_with_one_that_makes_calls(simclock):
     source = """
     static volatile int done;

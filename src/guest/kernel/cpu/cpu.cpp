@@ -236,6 +236,7 @@ CpuTime Cpu::on_stop(Thread& thread, const machine::Stop& stop) {
   switch (stop.kind) {
     case machine::Stop::Kind::kSyscall:
       ++system_calls_;
+      last_progress_ = kernel_.now();
       thread.step = Step::kCall;
       ++thread.calls;
       if (FreeComputing* const computing = free_computing()) {
@@ -254,9 +255,9 @@ CpuTime Cpu::on_stop(Thread& thread, const machine::Stop& stop) {
       // A handler that returns to the fault without curing it is a loop, and a loop must let time pass.
       return cost_of_entering(&Profile::call);
     case machine::Stop::Kind::kSpin:
-      rest_from_spin(thread);
-      return {};
+      return on_spin(thread);
     case machine::Stop::Kind::kCounted:
+      last_progress_ = kernel_.now();
       kernel_.scheduler().spinners.notify();
       return {};
     default:
@@ -283,12 +284,23 @@ void Cpu::on_fault(Thread& thread, const machine::Stop& fault) {
   force_signal(thread, info);
 }
 
-void Cpu::rest_from_spin(Thread& thread) {
+// Resting threads get only the time that is left idle. That is their share, unless a thread that does not rest wants
+// a core too. Under the other models, a thread rests only if it is the only one awake.
+bool Cpu::must_compete_for_a_core() const {
+  const Scheduler& scheduler = kernel_.scheduler();
+  return is_free() && kernel_.now() < last_progress_ + 2 * scheduler.turns().period && scheduler.runnable_count() > 1 &&
+         scheduler.runnable_count() + resting_.count() > scheduler.cores().size();
+}
+
+CpuTime Cpu::on_spin(Thread& thread) {
   Scheduler& scheduler = kernel_.scheduler();
   SpinRecord& spin = thread.spin;
   const uint64_t fingerprint = hash64(bytes_of(thread.context.registers), thread.calls);
   if (fingerprint == spin.fingerprint) {
     spin.rest = std::min(2 * spin.rest, kLongestSpinRest);
+    if (must_compete_for_a_core()) {
+      return {.user = std::min(spin.rest, scheduler.turns().shortest)};
+    }
   } else {
     // It has moved on since last time, and may have written what another spins on.
     spin.fingerprint = fingerprint;
@@ -301,6 +313,7 @@ void Cpu::rest_from_spin(Thread& thread) {
   thread.wait_on(scheduler.spinners);
   scheduler.forfeit_slice();
   thread.sleep();
+  return {};
 }
 
 void Cpu::attempt_call(Thread& thread) {

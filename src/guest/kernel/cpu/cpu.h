@@ -66,7 +66,8 @@ class Cpu {
   CpuTime cost_of_entering(scenario::Price price);
   void on_fault(Thread& thread, const machine::Stop& fault);
   void owe_kernel_work(Thread& thread, Duration work);
-  void rest_from_spin(Thread& thread);
+  [[nodiscard]] bool must_compete_for_a_core() const;
+  CpuTime on_spin(Thread& thread);
 
   void attempt_call(Thread& thread);
   void interrupt_call(Thread& thread);
@@ -77,6 +78,7 @@ class Cpu {
   Kernel& kernel_;
   machine::ClockPage& clock_;
   uint64_t system_calls_ = 0;
+  Instant last_progress_;  // When a thread last stopped for a call, or in a long computation.
   Speed speed_;
   int last_tid_ = 0;
   bool traced_ = false;

@@ -17,6 +17,7 @@ class RestingThreads {
 
   // Until its `spin` is unlinked.
   void add(Thread& thread);
+  [[nodiscard]] size_t count() const { return resting_.size(); }
   void charge() {
     if (!resting_.empty() && !is_paused_) [[unlikely]] {
       charge_all();
