@@ -15,6 +15,9 @@ every program that has those bytes by chance, and `measured` does not repeat in 
 instruction are not caught under `free` either, since about 2% of all pages have the bytes of `lsl` alone.
 `test_lsl_on_memory_inside_another_instruction_does_not_give_the_hosts_core` is an expected failure.
 
+**A failed try for `measured`.** Doubtful pages were withheld as under `free`, and generated code was watched past its first 16 pages. Both tests passed. But a loop in bash was then charged 1.3 s
+and not 0.43, one in node 0.83 s and not 0.32, and `javac --help` 1.5 s and not 0.81, as medians of three on a busy machine. Wrong times for ordinary programs are worse than the bug, so it was dropped.
+
 **A failed try for `lsl`.** Every page with its bytes was withheld under `free`, and the test passed. Hot pages are among them, so a trap followed most calls: Python making calls took six times the CPU time,
 and Redis 2.6 times. Leaving stubs to run in place gained nothing. Beginning a thread's next 64 runs in translations brought those to 1.5 and about 1.2. It was dropped all the same. Most programs would
 then go back and forth between translations and their own code, at places that depend on the grants, and [the two still differ](bug-translation-shows.md) in the x87 unit's record, which `fegetenv` stores.

@@ -5,7 +5,7 @@ This is open. [The flags and `ret N`](bug-translated-code-changed-flags.md) are 
 **How it shows.** In a process guest:
 
 - Under `cpu: free`, a program that reads its own code sees a rewritten call site.
-- Under `cpu: measured`, `rdrand` gives the host's answers in 40 pages of generated code, though not in four.
+- Under `cpu: measured`, `rdrand` gives the host's answers in 40 pages of generated code, though not in four. [A try](bug-doubtful-code-saw-the-host.md) made the times wrong.
 
 In a VM, `fnstenv` gives a translation's address. [Far returns](bug-vm-stopped-its-clock-after-iret.md), [long searches](bug-vm-long-string-held-off-signals.md)
 and [watchpoints](bug-vm-watchpoints-never-fired.md) are mended.
