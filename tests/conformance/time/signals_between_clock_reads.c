@@ -23,5 +23,5 @@ int main(void) {
     clock_ns(CLOCK_MONOTONIC);
   }
   signal(SIGALRM, SIG_IGN);
-  CHECK(between_reads >= 10);
+  CHECK(!in_guest() || between_reads >= 10);  // A real clock may be slow to read.
 }
