@@ -11,3 +11,5 @@
 **Test.** `conformance.files.async_io`, which runs natively too.
 
 **Failed tries and cost.** None.
+
+**Tries at breaking:** by a tester of the fix, model-run. With `RWF_DSYNC`, a negative offset and unknown flags it answered as a VM does. `RWF_NOAPPEND` is refused, as before Linux 6.9.

@@ -16,3 +16,6 @@ which pass on a VM's Linux too. There, `mlock` of such a page was still running 
 
 **Failed tries and cost.** None failed. Reads go 128 KiB at a time, since in one long read a page that later ones pushed out of the cache would look like a
 failure. The call's effect, such as a packet, still comes before the disk's answer. Digests change for guests that hand uncached pages to calls.
+
+**Tries at breaking:** by a tester of the fix, model-run. In 24 guests, threads handed mapped pages to calls, most of them while a fifth of the disk's requests failed.
+None hung, and a restore changed no answer.

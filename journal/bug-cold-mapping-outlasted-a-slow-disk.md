@@ -6,9 +6,11 @@
 
 **Cause.** A copy cannot wait, so it submits all its reads at one instant, and requests that are queued keep their times.
 
-**Fix.** A write of over 256 KiB to a file first waits for its buffer's pages, a millisecond of the disk at a time. Pipes and sockets take only a buffer's worth at once.
+**Fix.** A read or write of over 256 KiB on a file first waits for the pages of all its buffers, a millisecond of the disk at a time. Pipes and sockets take only a buffer's worth at once.
 
 **Test.** `test_a_call_on_a_cold_mapping_is_slow_only_while_the_disk_is`.
 
-**Still open.** Only the buffer's first run of a file's pages is read so, up to half the cache. The rest, and a large `read` into a cold mapping, are still submitted at once. The
-test's second case is an expected failure. A whole fix would let a call stop at a page and go on later.
+**Tries at breaking:** by a tester of the fix, model-run. The first version covered only a write's first buffer, so a `writev` of 64 KiB pieces and a `read` stayed slow. Both are now cases of the test.
+
+**Still open.** Pages past half the cache's size are still submitted at once, since to read them beforehand would push out the first. So are the writes for which a
+`read` into a shared mapping waits when it has made too much dirty. The test's last case is an expected failure. A whole fix would let a call stop at a page and go on later.

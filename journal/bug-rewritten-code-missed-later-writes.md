@@ -19,3 +19,6 @@ A first version kept all the copies in a mapping that had been given to `mprotec
 
 **Still open.** A mapping that has been writable since it became code keeps all its own pages, since stores to those are not counted, and so ours cannot be told from
 the program's. That case of `test_code_that_was_given_to_mprotect_shows_later_writes` is an expected failure.
+
+**Tries at breaking:** by a tester of the fix, model-run. In 64 ways of writing to a private page, forking and moving before and after `mprotect`, the program's own page
+was kept and the other followed its file, under all three CPU models. The exception is older: [code that `mremap` moves crashes](bug-moved-code-jumps-astray.md).

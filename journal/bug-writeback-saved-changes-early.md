@@ -20,3 +20,6 @@ or a sync of it begins. So the kernel sees the first store that a sync does not 
 **Failed tries and cost.** The undo log's layers were considered and not used: they exist only before a kill, and differ after a restore. An unsynced
 write takes about 64 bytes of the arena. Past 4,096 runs in a file, ages are rounded up to a millisecond so that neighbours join. A store to a page that
 `write` made dirty now faults once, as on Linux. Digests change for guests that store to such pages or combine `writeback` with syncs.
+
+**Tries at breaking:** by a tester of the fix, model-run. With no `writeback`, 24 runs drew up to 1,400 writes, stores, holes and partial syncs against a model, and a `kill` left
+just what was synced. With it, SQLite kept every commit through four kills, and a restore changed no time in 24 guests that share a mapped file between threads. Nothing broke.

@@ -418,6 +418,26 @@ def test_code_that_was_given_to_mprotect_shows_later_writes(simclock, cpu, at_fi
     assert figures_of(simclock, script, cpu=cpu) == [1, 9, 2, 9]
 
 
+MOVED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="our jumps in it are relative to its old place")
+
+
+@pytest.mark.parametrize("cpu", ["modelled", pytest.param("free", marks=MOVED)])
+def test_code_that_has_made_calls_runs_after_mremap_has_moved_it(simclock, cpu):
+    script = """
+        fd = new("code")
+        os.write(fd, bytes.fromhex("6a01 b86e000000 0f05 483d00f0ffff 58 c3").ljust(4096))
+        libc = ctypes.CDLL(None)
+        libc.mmap.restype = libc.mremap.restype = ctypes.c_void_p
+        old, place = (libc.mmap(0, 4096, mmap.PROT_READ | mmap.PROT_EXEC, mmap.MAP_PRIVATE, fd, 0) for _ in range(2))
+        if os.fork() == 0:
+            assert all(ctypes.CFUNCTYPE(ctypes.c_int)(old)() == 1 for _ in range(50))
+            assert libc.mremap(ctypes.c_void_p(old), 4096, 4096, 3, ctypes.c_void_p(place)) == place
+            os._exit(ctypes.CFUNCTYPE(ctypes.c_int)(place)() + 6)
+        report(os.waitstatus_to_exitcode(os.wait()[1]))
+    """
+    assert figures_of(simclock, script, cpu=cpu) == [7]
+
+
 @pytest.mark.parametrize("restored_after", [2, 6], ids=["before the change", "after it"])
 def test_a_shared_mapping_of_a_given_file_follows_it_through_a_restore(simclock, restored_after):
     (simclock.folder / "data").write_bytes(bytes(65536))
@@ -437,13 +457,21 @@ def test_a_shared_mapping_of_a_given_file_follows_it_through_a_restore(simclock,
     simclock.check_crash_changes_nothing(scenario, simclock.start(scenario), after=restored_after)
 
 
-AT_ONCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy submits all its reads at once")
+AT_ONCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="past half the cache, reads go together")
 
 
 @pytest.mark.parametrize(
-    "call", ['os.write(new("copy"), view)', pytest.param("os.readv(sparse, [view])", marks=AT_ONCE)]
+    "call, settings",
+    [
+        ('os.write(new("copy"), view)', {}),
+        ("os.readv(sparse, [view])", {}),
+        ('os.writev(new("copy"), [memoryview(view)[at : at + 65536] for at in range(0, 16 * MB, 65536)])', {}),
+        pytest.param(
+            "(view.madvise(mmap.MADV_REMOVE, 0, 14 * MB), os.readv(sparse, [view]))", {"memory": "32MiB"}, marks=AT_ONCE
+        ),
+    ],
 )
-def test_a_call_on_a_cold_mapping_is_slow_only_while_the_disk_is(simclock, call):
+def test_a_call_on_a_cold_mapping_is_slow_only_while_the_disk_is(simclock, call, settings):
     script = f"""
         view, sparse = mmap.mmap(new("data", 16), 0), new("sparse")
         os.ftruncate(sparse, 16 * MB)
@@ -451,5 +479,5 @@ def test_a_call_on_a_cold_mapping_is_slow_only_while_the_disk_is(simclock, call)
         report(timed(lambda: {call}))
     """
     events = [{"at": "1s", "guest": "a", "set": {"disk": {"bandwidth": "1MBps"}}, "for": "1s"}]
-    [took] = json.loads(simclock.run({**scenario_of(script), "events": events}).stdout("a"))
+    [took] = json.loads(simclock.run({**scenario_of(script, **settings), "events": events}).stdout("a"))
     assert 0.5 < took < 1.5

@@ -69,6 +69,15 @@ Status UserBuffer::advance(size_t count, Move move) {
   return {};
 }
 
+std::vector<machine::Range> UserBuffer::ranges(size_t count) const {
+  std::vector<machine::Range> ranges;
+  std::ignore = UserBuffer(*this).advance(count, [&](uint64_t address, size_t /*done*/, size_t size) {
+    ranges.push_back({address, address + size});
+    return Status{};
+  });
+  return ranges;
+}
+
 void UserBuffer::skip(size_t count) {
   std::ignore = advance(std::min(count, remaining_), [](uint64_t, size_t, size_t) { return Status{}; });
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/result.h"
@@ -34,11 +35,8 @@ class UserBuffer {
   // These stop at the first byte that cannot be reached, and give the number before it.
   size_t copy_in_until_fault(MutableByteView to);
   size_t copy_out_until_fault(ByteView from);
-  // What is left of its first part.
-  [[nodiscard]] machine::Range first_part() const {
-    return remaining_ > 0 ? machine::Range{parts_[current_].address, parts_[current_].address + parts_[current_].size}
-                          : machine::Range{};
-  }
+  // Where its next `count` bytes lie.
+  [[nodiscard]] std::vector<machine::Range> ranges(size_t count) const;
 
  private:
   UserBuffer() = default;

@@ -1,13 +1,40 @@
 #include "guest/kernel/files/calls/disk_wait.h"
 
+#include <sys/mman.h>
 #include <sys/uio.h>
 
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/tree/volume.h"
+#include "guest/machine/address_space.h"
 
 namespace simclock::kernel {
+namespace {
+
+// No more than half the cache, since more would push its own start out.
+std::vector<Pages> mapped_pages_of(Thread& thread, const std::vector<machine::Range>& parts) {
+  const machine::AddressSpace& memory = *thread.process().memory;
+  uint64_t left = thread.kernel().files().volume().disk().cache.capacity() / 2;
+  std::vector<Pages> runs;
+  for (const machine::Range part : parts) {
+    const machine::Range whole{machine::page_floor(part.start), machine::page_ceil(part.end)};
+    for (const machine::Region& region : memory.regions().overlapping(whole)) {
+      const MappedReads* reads = region.file ? RegularFile::reads_of(*region.file) : nullptr;
+      if (reads == nullptr || region.protection == PROT_NONE) {
+        continue;
+      }
+      for (const machine::Range run : memory.parts_from_file(region, region.range.within(whole))) {
+        const uint64_t length = std::min(run.size(), left * Pages::kBytesEach);
+        runs.push_back(reads->pages().touched_by(region.over(run).offset, length));
+        left -= runs.back().count();
+      }
+    }
+  }
+  return runs;
+}
+
+}  // namespace
 
 GuestDiskWait GuestDiskWait::for_sync(Node& node, uint64_t offset, uint64_t length) {
   if (node.mount() != Mount::kDisk) {
@@ -78,6 +105,28 @@ bool waits_to_fetch(Thread& thread, File& file, int64_t offset, size_t count) {
   OpenRegularFile* open = on_disk(file);
   return std::exchange(thread.call.stage, kNotAtDisk) != kFetched && open != nullptr &&
          waits_for_disk(thread, {open->begin_cached_read(offset, count)}, kFetched);
+}
+
+// Meanwhile the call's progress is the number of runs that it has begun.
+bool waits_for_buffer(Thread& thread, const UserBuffer& buffer, size_t count) {
+  CallState& call = thread.call;
+  const bool is_large = count > Pages::kPerGroup * Pages::kBytesEach;
+  if (call.stage != kAtBuffer && (call.retried || !is_large)) {
+    return false;
+  }
+  bool waits = still_waits_for_disk(thread);
+  const std::vector<Pages> runs = waits ? std::vector<Pages>{} : mapped_pages_of(thread, buffer.ranges(count));
+  while (!waits && call.progress < std::ssize(runs)) {
+    waits = waits_for_disk(thread, {{.to_read = runs[call.progress++]}}, kAtBuffer);
+  }
+  if (waits && !thread.deadline_passed()) {
+    return true;
+  }
+  call.disk_wait = nullptr;
+  call.deadline = kNever;
+  call.stage = kNotAtDisk;
+  call.progress = 0;
+  return false;
 }
 
 bool waits_to_map(Thread& thread, int fd, uint64_t offset, uint64_t length) {

@@ -11,7 +11,7 @@
 
 namespace simclock::kernel {
 
-enum DiskStage : uint32_t { kNotAtDisk, kFetched, kStored };
+enum DiskStage : uint32_t { kNotAtDisk, kAtBuffer, kFetched, kStored };
 
 struct GuestDiskWait {
   DiskWork work;
@@ -45,6 +45,9 @@ inline bool waits_after_write(Thread& thread, File& file, int flags = 0) {
   OpenRegularFile* open = on_disk(file);
   return open != nullptr && waits_for_disk(thread, GuestDiskWait::after_write(*open, flags), kStored);
 }
+// A copy would submit the reads of all its mapped pages at once, and one to or from a file may be of any length. So
+// they are read in turns beforehand. The call blocks while this is true, and a failure is left for the copy to meet.
+bool waits_for_buffer(Thread& thread, const UserBuffer& buffer, size_t count);
 // For an mmap that reads all its pages at once.
 bool waits_to_map(Thread& thread, int fd, uint64_t offset, uint64_t length);
 

@@ -1,12 +1,9 @@
 // read, write and their kin, for every kind of file.
 
-#include <sys/mman.h>
 #include <sys/syscall.h>
 
 #include "guest/kernel/files/calls/disk_wait.h"
 #include "guest/kernel/files/calls/waiting.h"
-#include "guest/kernel/files/disk/disk.h"
-#include "guest/machine/address_space.h"
 
 namespace simclock::kernel {
 namespace {
@@ -41,8 +38,18 @@ Status check_ranges(const Transfer& transfer, const UserBuffer& buffer) {
   return transfer.offset <= INT64_MAX - static_cast<int64_t>(buffer.remaining()) ? Status{} : Errno{EINVAL};
 }
 
+OpenRegularFile* as_regular(File& file) {
+  const Node* node = file.node();
+  return node != nullptr && node->type() == S_IFREG ? dynamic_cast<OpenRegularFile*>(&file) : nullptr;
+}
+
+SyscallResult block_for_buffer(Thread& thread, const Transfer& transfer) {
+  hold_file(thread, transfer.fd);
+  return thread.block(OnSignal::kIgnore);
+}
+
 SyscallResult read_into(Thread& thread, const Transfer& transfer, UserBuffer& buffer) {
-  if (still_waits_for_disk(thread)) [[unlikely]] {
+  if (thread.call.stage == kFetched && still_waits_for_disk(thread)) [[unlikely]] {
     return block_or_fail(thread);
   }
   File& file = *TRY(file_of_call(thread, transfer.fd));
@@ -51,6 +58,11 @@ SyscallResult read_into(Thread& thread, const Transfer& transfer, UserBuffer& bu
   }
   TRY(check_ranges(transfer, buffer));
   count_io(thread, kReadCalls, thread.call.retried ? 0 : 1);
+  if (OpenRegularFile* open = as_regular(file);
+      open != nullptr &&
+      waits_for_buffer(thread, buffer, open->span_of_read(transfer.offset, buffer.remaining()).second)) [[unlikely]] {
+    return block_for_buffer(thread, transfer);
+  }
   if (OpenRegularFile* open = on_disk(file); open != nullptr && thread.call.stage != kFetched) {
     if (const auto ended = wait_before_read(thread, transfer, *open, buffer.remaining())) {
       return *ended;
@@ -67,32 +79,6 @@ SyscallResult read_into(Thread& thread, const Transfer& transfer, UserBuffer& bu
   return count;
 }
 
-// A copy would submit all its reads at once, and a file takes any amount. A failure is left for the copy to meet.
-bool waits_for_mapped_source(Thread& thread, File& target, const UserBuffer& buffer) {
-  if (thread.call.stage == kFetched) {
-    return still_waits_for_disk(thread) && !thread.deadline_passed();
-  }
-  const machine::Range source = buffer.first_part();
-  if (source.size() <= Pages::kPerGroup * Pages::kBytesEach || dynamic_cast<OpenRegularFile*>(&target) == nullptr) {
-    return false;
-  }
-  const machine::Region* region = thread.process().memory->regions().find(source.start);
-  const MappedReads* reads = region != nullptr && region->file ? RegularFile::reads_of(*region->file) : nullptr;
-  if (reads == nullptr || region->protection == PROT_NONE) {
-    return false;
-  }
-  const machine::Range pages =
-      region->range.within({machine::page_floor(source.start), machine::page_ceil(source.end)});
-  const std::vector<machine::Range> runs = thread.process().memory->parts_from_file(*region, pages);
-  if (runs.empty()) {
-    return false;
-  }
-  // More than this would push its own start out of the cache.
-  const uint64_t most = reads->pages().disk().cache.capacity() / 2 * Pages::kBytesEach;
-  const Pages wanted = reads->pages().touched_by(region->over(runs[0]).offset, std::min(runs[0].size(), most));
-  return waits_for_disk(thread, {{.to_read = wanted}}, kFetched) && !thread.deadline_passed();
-}
-
 SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& buffer) {
   CallState& call = thread.call;
   if (call.stage == kStored) [[unlikely]] {
@@ -104,9 +90,8 @@ SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& b
   }
   TRY(check_ranges(transfer, buffer));
   count_io(thread, kWriteCalls, call.retried ? 0 : 1);
-  if (waits_for_mapped_source(thread, file, buffer)) [[unlikely]] {
-    hold_file(thread, transfer.fd);
-    return thread.block(OnSignal::kIgnore);
+  if (as_regular(file) != nullptr && waits_for_buffer(thread, buffer, buffer.remaining())) [[unlikely]] {
+    return block_for_buffer(thread, transfer);
   }
   if (call.progress > 0) {
     buffer.skip(call.progress);

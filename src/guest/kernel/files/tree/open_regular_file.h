@@ -33,11 +33,11 @@ class OpenRegularFile final : public SeekableFile {
   DiskWork take_work_of_writes(bool syncs);
 
   ReadAhead read_ahead;
+  // Gives the offset and the length, within the file.
+  std::pair<uint64_t, uint64_t> span_of_read(int64_t offset, size_t count);
 
  private:
   [[nodiscard]] bool is_direct() const { return (status_flags & O_DIRECT) != 0; }
-  // Gives the offset and the length, within the file.
-  std::pair<uint64_t, uint64_t> span_of_read(int64_t offset, size_t count);
   void note_write(FilePages& pages, uint64_t offset, size_t count);
   Status check_alignment(const UserBuffer& buffer, uint64_t offset);
 
