@@ -85,7 +85,6 @@ def test_the_first_loads_from_an_installed_file_or_shared_memory_take_time(simcl
     assert (first - again) * 1e9 / 500 > 200
 
 
-@open_bug("they are priced as if much of their data were cached")
 def test_scattered_copies_of_exactly_8_kib_take_about_their_native_time(simclock):
     body = """
       char *to = memset(malloc(kSize), 1, kSize), *from = memset(malloc(kSize), 1, kSize);

@@ -18,7 +18,7 @@ class CacheModel {
   struct Finding {
     Level level = Level::kFirst;
     // Where the prefetcher had to fetch the line from, so that the load finds it in the first cache.
-    Level streamed_from = Level::kFirst;
+    StreamModel::Line streamed;
   };
 
   void begin_run(Work now) {
@@ -43,7 +43,7 @@ class CacheModel {
     spans_let_off_ += !displaces && spans_.room() < room ? 1 : 0;
     const bool misses_last = displaces && scattered_lines_.lacks(line);
     if (is_near || is_foreseen) {
-      return {.streamed_from = streams_.source_of(address)};
+      return {.streamed = streams_.see(address)};
     }
     return {!misses_second ? Level::kSecond : !misses_last ? Level::kLast : Level::kMemory};
   }

@@ -13,6 +13,7 @@ constexpr int32_t kUnfamiliarBranch = 2 * kWorkPerCycle;
 constexpr int32_t kCodeFromSecondCache = 3 * kWorkPerCycle;
 constexpr int32_t kSecondCacheLatency = 10 * kWorkPerCycle;
 constexpr int32_t kForwardingLatency = kWorkPerCycle;
+constexpr Work kTurnsOfAnEarlyLine = 4;
 // So that a run's times fit their 32 bits, whatever a profile says.
 constexpr Work kLongestMiss = 1 << 18;
 
@@ -96,11 +97,12 @@ int32_t Pipeline::time_to_fetch(uint64_t address) {
 }
 
 // The prefetcher keeps a little ahead, so a stream costs nothing while the instructions are slower than it.
-void Pipeline::wait_for_stream(CacheLevel source) {
-  if (source == CacheLevel::kFirst) {
+void Pipeline::wait_for_stream(StreamModel::Line line) {
+  if (line.source == CacheLevel::kFirst) {
     return;
   }
-  const int32_t each = bounded(prices_.line_streamed_from(source));
+  const Work turns = line.is_early && line.source == CacheLevel::kMemory ? kTurnsOfAnEarlyLine : 1;
+  const int32_t each = bounded(turns * prices_.line_streamed_from(line.source));
   run_.streamed = std::max(run_.streamed, run_.issued - bounded(prices_.last_cache)) + each;
   run_.issued = std::max(run_.issued, run_.streamed);
 }
@@ -135,8 +137,8 @@ int32_t Pipeline::refetched_at(uint64_t address, int32_t begun) {
 }
 
 int32_t Pipeline::loaded_at(uint64_t instruction, uint64_t address, int32_t begun) {
-  const auto [level, streamed_from] = caches_.see(instruction, address);
-  wait_for_stream(streamed_from);
+  const auto [level, streamed] = caches_.see(instruction, address);
+  wait_for_stream(streamed);
   if (const Store& store = store_to(address); store.word == word_at(address)) {
     return std::max(begun, store.ready) + kForwardingLatency;
   }

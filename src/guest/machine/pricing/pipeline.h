@@ -78,7 +78,7 @@ class Pipeline {
 
   void end_block(uint64_t next);
   int32_t time_to_fetch(uint64_t address);
-  void wait_for_stream(CacheLevel source);
+  void wait_for_stream(StreamModel::Line line);
   int32_t loaded_at(uint64_t instruction, uint64_t address, int32_t begun);
   void flush(uint64_t address, int32_t begun, bool evicts);
   int32_t refetched_at(uint64_t address, int32_t begun);

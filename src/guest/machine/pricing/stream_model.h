@@ -19,6 +19,7 @@ class StreamModel {
   void begin_run(Work now) {
     now_ = now;
     room_before_ = tracts_.room();
+    lines_in_run_ = 0;
     for (Part& part : parts_) {
       part = now - part.began < kPassingATract ? part : Part{};
       part.fetched.reset();
@@ -28,30 +29,41 @@ class StreamModel {
   // Whether this run has added to the extent of the streams that are known, so that its verdicts may be too kind.
   [[nodiscard]] bool is_learning() const { return tracts_.room() < room_before_; }
 
+  struct Line {
+    CacheLevel source = CacheLevel::kFirst;
+    bool is_early = false;  // In its stream, so that the prefetcher is not yet far ahead.
+  };
+
   // For a line that the prefetcher has foreseen.
-  CacheLevel source_of(uint64_t address) {
+  Line see(uint64_t address) {
     const uint64_t span = address >> kSpanBits;
     auto* part = std::ranges::find(parts_, span, &Part::span);
     if (part == parts_.end()) {
+      // Those that a run meets at once were going on before it.
+      const bool is_start = lines_in_run_ >= kLinesOfAStream && std::ranges::none_of(parts_, [span](const Part& other) {
+                              return other.span + 1 == span || other.span == span + 1;
+                            });
       part = &parts_[next_part_++ % parts_.size()];
-      *part = {.span = span, .began = now_};
+      *part = {.span = span, .began = now_, .is_start = is_start};
     }
     // Streams can displace each other from the model's first cache, which has only one way.
     const size_t line = (address >> kLineBits) % part->fetched.size();
     if (part->fetched[line]) {
-      return CacheLevel::kFirst;
+      return {};
     }
     part->fetched[line] = true;
+    ++lines_in_run_;
     if (++part->lines == kLinesOfAStream) {
       find_source(*part, address);
     }
-    return part->source;
+    return {part->source, part->is_start && part->lines <= kLinesToGetAhead};
   }
 
  private:
   static constexpr int kLineBits = 6, kBufferBits = 14, kSpanBits = 16, kTractBits = 20;
   // Fewer are just the neighbouring fields of some object.
   static constexpr uint32_t kLinesOfAStream = 8;
+  static constexpr uint32_t kLinesToGetAhead = 64;
   // About 50 us. A stream that is seen in the same piece within this time has gone on, and has not come round again.
   static constexpr Work kPassingATract = 2'000'000;
 
@@ -62,6 +74,7 @@ class StreamModel {
     Work began = 0;
     std::bitset<1 << (kSpanBits - kLineBits)> fetched;
     uint32_t lines = 0;
+    bool is_start = false;
     bool is_in_new_tract = false;
     CacheLevel source = CacheLevel::kFirst;
   };
@@ -82,6 +95,7 @@ class StreamModel {
   size_t room_before_ = 0;
   std::array<Part, 8> parts_{};
   uint32_t next_part_ = 0;
+  uint32_t lines_in_run_ = 0;
   // For caches of 1 and 32 MiB. Samples find a share of any stream held, but going round one that is a little too long
   // for a cache finds almost none of it there. So these are smaller.
   Pieces<8> spans_;
