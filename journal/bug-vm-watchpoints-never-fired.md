@@ -12,3 +12,7 @@
 
 **Failed tries and cost:** none failed. A watched thread runs in place, since the trap must come between the program's own instructions. So it computes for
 free, as under single steps. A host that has no debug registers to give fails the run, and says so.
+
+**Still open:** `test_a_thread_with_a_watchpoint_pays_for_its_computing` is expected to fail. No fix was tried.
+
+**Tries at breaking:** by a tester of the fix, model-run. [A watchpoint that was off could end the run](bug-vm-watchpoint-that-was-off-ended-the-run.md).

@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+from open_bugs import open_bug
 from small_programs import compile_c
 from vm_harness import PROGRAMS, compile_into, one_vm, python, vm
 
@@ -357,3 +358,35 @@ def test_a_debuggers_hardware_watchpoints_fire(simclock, cpu):
         "signal 5 code 4 met 1 value 2",
         "signal 5 code 4 met 2 value 2",
     ]
+
+
+@pytest.mark.parametrize("control", [0, pytest.param(0x10001, marks=open_bug("a watched thread runs in place"))])
+def test_a_thread_with_a_watchpoint_pays_for_its_computing(simclock, control):
+    source = """
+#include <signal.h>
+#include <stddef.h>
+#include <stdio.h>
+#include <sys/ptrace.h>
+#include <sys/user.h>
+#include <sys/wait.h>
+#include <time.h>
+#include <unistd.h>
+static char untouched;
+int main(void) {
+  const pid_t child = fork();
+  if (child == 0) {
+    ptrace(PTRACE_TRACEME, 0, 0, 0);
+    raise(SIGSTOP);
+    const clock_t began = clock();
+    for (volatile int step = 0; step < 10000000; ++step) {}
+    return printf("%ld", clock() - began) < 0;
+  }
+  wait(NULL);
+  ptrace(PTRACE_POKEUSER, child, offsetof(struct user, u_debugreg[0]), &untouched);
+  ptrace(PTRACE_POKEUSER, child, offsetof(struct user, u_debugreg[7]), CONTROL);
+  ptrace(PTRACE_CONT, child, 0, 0);
+  wait(NULL);
+}
+"""
+    guest = {"kind": "vm", "run": compile_c(simclock, source, f"-DCONTROL={control}L")}
+    assert int(simclock.run({"duration": "1s", "guests": {"box": guest}}).stdout("box")) > 1000

@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 enum { kStatus = 6, kControl = 7, kStoresOfEightBytes = 0x90001, kSecondOnExecution = 0x4 };
+enum { kThirdOffAndImpossible = 0xc000000 };  // It runs eight bytes. Linux minds that only once it has an address.
 
 static volatile long watched;
 
@@ -33,7 +34,7 @@ int main(void) {
   waitpid(child, &status, 0);
   set(child, 0, (long)&watched);
   set(child, 1, (long)called);
-  set(child, kControl, kStoresOfEightBytes | kSecondOnExecution);
+  set(child, kControl, kStoresOfEightBytes | kSecondOnExecution | kThirdOffAndImpossible);
   printf("unaligned %d\n", set(child, 0, (long)&watched + 1) == -1 && errno == EINVAL);
   while (ptrace(PTRACE_CONT, child, 0, 0) == 0 && waitpid(child, &status, 0) == child && WIFSTOPPED(status)) {
     siginfo_t info;

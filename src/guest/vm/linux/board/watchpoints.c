@@ -18,6 +18,8 @@ static void set_on_host(int number, unsigned long value) {
   simclock_check_tracing(syscall(__NR_ptrace, PTRACE_POKEUSR, current->mm->context.id.pid, place_of(number), value));
 }
 
+static bool is_enabled(const unsigned long* registers, int number) { return (registers[CONTROL] >> (2 * number)) & 3; }
+
 // Linux's rules on x86, so that the host refuses nothing for the guest's reasons.
 static bool are_valid(const unsigned long* registers) {
   enum { EXECUTION = 0, PORT = 2 };
@@ -26,10 +28,9 @@ static bool are_valid(const unsigned long* registers) {
   for (int number = 0; number < ADDRESSES; ++number) {
     const unsigned long condition = registers[CONTROL] >> (16 + 4 * number);
     const unsigned long access = condition & 3, size = sizes[(condition >> 2) & 3];
-    const bool is_enabled = (registers[CONTROL] >> (2 * number)) & 3;
+    const bool is_impossible = access == PORT || (access == EXECUTION && size != 1) || registers[number] % size != 0;
 
-    if (registers[number] >= TASK_SIZE ||
-        (is_enabled && (access == PORT || (access == EXECUTION && size != 1) || registers[number] % size != 0))) {
+    if (registers[number] >= TASK_SIZE || (is_enabled(registers, number) && is_impossible)) {
       return false;
     }
   }
@@ -49,15 +50,20 @@ int simclock_set_debug_register(struct task_struct* task, int number, unsigned l
 
 bool simclock_arm_watchpoints(void) {
   const unsigned long* registers = current->thread.arch.debugregs;
+  unsigned long control = registers[CONTROL];
 
   if (!(registers[CONTROL] & ENABLING_BITS)) {
     return false;
   }
   for (int number = 0; number < ADDRESSES; ++number) {
     set_on_host(number, registers[number]);
+    // The host checks the conditions of those that are off too, since it has been given their addresses.
+    if (!is_enabled(registers, number)) {
+      control &= ~(0xfUL << (16 + 4 * number));
+    }
   }
   set_on_host(STATUS, registers[STATUS]);
-  set_on_host(CONTROL, registers[CONTROL]);
+  set_on_host(CONTROL, control);
   return true;
 }
 
