@@ -12,3 +12,5 @@ caught up. That clock also only counted ticks, so CPU clocks moved in steps of 1
 **Tests:** `test_a_pause_is_no_threads_turn_and_no_cpu_time` and `test_work_between_two_ticks_counts_as_cpu_time`.
 
 **Failed tries and cost:** none failed. Threads that share a VM's core take other turns, so digests change. The times in the kernel's log leave pauses out too.
+
+**Tries at breaking:** by a tester of the fix, model-run. [A run with pauses, kills and changes of `disk.writeback`](bug-vm-kernel-worked-for-free.md) kept its digest across a `resume`.

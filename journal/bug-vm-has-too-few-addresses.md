@@ -12,3 +12,6 @@
 
 **Failed tries and cost:** none failed. Keeping the directory of translated pages small was not tried: V8 puts code at random addresses, and each jump
 to a page outside it would be a stop. So it takes 128 GiB of addresses in each host process, in place of 1 GiB, and no more memory. Programs' addresses change.
+
+**Tries at breaking:** by a tester of the fix, model-run. 120 VMs with ten programs each ran on one host. The host's limit on the stack, up to `unlimited`, changed no digest.
+See also [the random maps and moves](bug-vm-kept-pages-that-were-replaced.md).

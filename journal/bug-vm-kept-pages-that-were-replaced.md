@@ -16,3 +16,6 @@ has the mark. A call that then made a new table in that place wiped the mark, so
 
 **Tries at breaking:** by its author. Twelve VMs each made 400 random maps, moves, unmaps, protections and forks across the edges of page tables, half of them beside
 a second thread, and checked their pages against a model. All agreed.
+
+By a tester of the fix, model-run: threads made 7,200 random maps, moves, unmaps, protections, `madvise` calls and forks, of 4 KiB to 1 TiB, under both models. After each they
+read pages and ran their code, and checked that what was gone faulted. Nothing was wrong.

@@ -24,5 +24,15 @@ as a process guest's is. `cpu: free` keeps its flat 500 ns.
 
 **Failed tries:** none. Charging each packet as it is handled was not tried, since time cannot pass inside an interrupt. So what the kernel answers by itself leaves at once.
 
+**Still open:** that holds for a process guest too, so a ping's round trip lacks the server's work in both. `test_the_answer_to_a_ping_waits_for_the_work_on_it` is expected
+to fail. No fix was tried.
+
 **Cost:** the timings and digest of every VM without `cpu: free` change. A loop on the clock makes three times as many calls, and takes that much more real time.
 Waking from a sleep now takes 9.6 µs, which `test_the_cpu_tells_only_simulated_time` has to allow for.
+
+**Second fix:** User-mode Linux's vDSO makes a system call for every clock, so a read cost 159 ns where a process guest pays 24. A call from the vDSO now has the price
+of `clock_read`, except for the clocks that a process guest has to ask its kernel for. The three cases for clocks in `test_vm_kernel_work.py` check it. A loop on the clock makes
+six times as many calls again, and takes that much more real time.
+
+**Tries at breaking:** by a tester of the fix, model-run. Four VMs and a process guest ran Redis, its benchmark, forks and disk writes for 75 s, with 61 pauses from 7 µs
+to 5 s, kills, and changes of `disk.writeback`. One worker gave the same digest as two hosts with an interruption and a `resume`.

@@ -16,3 +16,5 @@ sync of everything, and begins the next such sync exactly that long after.
 **Failed tries.** None. Setting Linux's sysctls was not tried: to be sure of 30 s they would have to save most writes far sooner, and a scenario may set them too.
 
 **Cost.** None without the setting. An `fsync` does not put the sync off, so later writes may be saved early, as Linux's own write-back may save them.
+
+**Tries at breaking:** by a tester of the fix, model-run. [A run with pauses, kills and changes of `disk.writeback`](bug-vm-kernel-worked-for-free.md) kept its digest across a `resume`.

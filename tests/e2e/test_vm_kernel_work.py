@@ -2,6 +2,7 @@
 
 import pytest
 
+from open_bugs import open_bug
 from small_programs import compile_c
 from vm_harness import python
 
@@ -17,6 +18,7 @@ TIMED = """
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
@@ -61,6 +63,9 @@ int main(void) {
 """
 WORK = {
     "cheap call": "getppid()",
+    "clock": "for (int read = 0; read < 20; ++read) clock_gettime(CLOCK_REALTIME, &ended), time(NULL)",
+    "cpu clock": "clock_gettime(CLOCK_THREAD_CPUTIME_ID, &ended)",
+    "clock by a call": "syscall(SYS_clock_gettime, CLOCK_REALTIME, &ended)",
     "names": 'mkdir("folder", 0700), rmdir("folder")',
     "growing file": "write(file, bytes, sizeof bytes)",
     "poll": "poll(watched, 100, 0)",
@@ -131,3 +136,14 @@ for turn in range(20000):
     port.send(b"x")
 """
     assert 0.001 < float(served_by(simclock, "vm", server, client).stdout("server")) < 0.003
+
+
+@open_bug("what a kernel answers by itself leaves before the work on it has passed")
+@pytest.mark.parametrize("kind", ["vm", "process"])
+def test_the_answer_to_a_ping_waits_for_the_work_on_it(simclock, kind):
+    guests = {
+        "server": {"kind": kind, "run": "sleep 9", "expect": "running"},
+        "client": {"run": "ping -c 1 server", "start": "100ms"},
+    }
+    question, answer = simclock.run({"duration": "1s", "guests": guests}).trace()
+    assert answer["sent_ns"] > question["delivered_ns"]

@@ -16,6 +16,7 @@ uint64_t count(scenario::Picoseconds time) { return time.count(); }
 KernelPrices::KernelPrices(const Profile& profile)
     : profile_(profile),
       fixed_{.cycle = count(profile.cycle),
+             .clock_read = count(profile.clock_read),
              .byte_copied = count(profile.byte_copied),
              .cold_byte_copied = count(profile.cold_byte_copied),
              .warm_copy_bytes = Profile::kWarmCopyBytes,

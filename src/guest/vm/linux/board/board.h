@@ -39,7 +39,7 @@ bool simclock_nic_is_full(void);
 // 0 if the instruction there cannot be fetched.
 unsigned long simclock_translation_of(unsigned long address, bool is_stale, bool is_observed);
 bool simclock_is_charged(const struct task_struct* task);
-void simclock_owe_for_call(unsigned long number);
+void simclock_owe_for_call(const struct uml_pt_regs* call);
 // How long the core is still busy with work that was no thread's.
 u64 simclock_interrupts_ns_left(void);
 void simclock_charge_run(const struct simclock_run* run);

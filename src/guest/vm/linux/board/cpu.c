@@ -50,7 +50,7 @@ bool simclock_begin_system_call(void) {
 
   ++simclock_system_calls;
   if (simclock_is_charged(current)) {
-    simclock_owe_for_call(UPT_SYSCALL_NR(&current->thread.regs.regs));
+    simclock_owe_for_call(&current->thread.regs.regs);
   } else {
     time_travel_ndelay(FLAT_CALL_NS);
   }

@@ -2,6 +2,7 @@
 // Notes what the kernel's own work costs, at a process guest's prices. A thread pays for its own before it goes on.
 // The work of interrupts and of the kernel's threads keeps the core from all programs.
 #include <asm/unistd.h>
+#include <linux/elf.h>
 #include <linux/ip.h>
 #include <linux/ipv6.h>
 #include <linux/mm.h>
@@ -52,10 +53,24 @@ void simclock_owe(u64 picoseconds) {
   }
 }
 
-void simclock_owe_for_call(unsigned long number) {
-  static u64 known[__NR_syscalls + 1];
+// User-mode Linux's vDSO makes a system call for every clock. A real one reads these by itself.
+static bool is_clock_read(const struct uml_pt_regs* call) {
+  const clockid_t clock = UPT_SYSCALL_ARG1(call);
 
-  number = min_t(unsigned long, number, __NR_syscalls);
+  return UPT_IP(call) - um_vdso_addr < PAGE_SIZE &&
+         (UPT_SYSCALL_NR(call) != __NR_clock_gettime ||
+          (clock >= 0 && clock <= CLOCK_BOOTTIME && clock != CLOCK_PROCESS_CPUTIME_ID &&
+           clock != CLOCK_THREAD_CPUTIME_ID));
+}
+
+void simclock_owe_for_call(const struct uml_pt_regs* call) {
+  static u64 known[__NR_syscalls + 1];
+  const unsigned long number = min_t(unsigned long, UPT_SYSCALL_NR(call), __NR_syscalls);
+
+  if (is_clock_read(call)) {
+    simclock_owe(simclock_prices.clock_read);
+    return;
+  }
   if (known[number] == 0) {
     known[number] = simclock_ask(SIMCLOCK_CALL, number, NULL, 0)->reply.price;
   }

@@ -82,6 +82,7 @@ enum simclock_reply_kind {
 // In picoseconds. While they are 0, programs run in place, for free.
 struct simclock_prices {
   __u64 cycle;
+  __u64 clock_read;
   __u64 byte_copied;
   __u64 cold_byte_copied;
   __u64 warm_copy_bytes;  // A call's further bytes are cold.
