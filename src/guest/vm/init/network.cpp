@@ -38,7 +38,9 @@ std::map<std::string, std::string> default_sysctls(const scenario::Guest& guest)
           {"net.ipv4.tcp_max_syn_backlog", "4096"},
           {"net.ipv4.tcp_rmem", "4096 131072 6291456"},
           {"net.ipv4.tcp_wmem", "4096 16384 4194304"},
-          {"net.ipv6.conf.eth0.disable_ipv6", "1"}};
+          {"net.ipv6.conf.eth0.disable_ipv6", "1"},
+          // It holds back 4 MiB just as memory runs out, so that one death is not enough. It serves only huge pages.
+          {"vm.watermark_boost_factor", "0"}};
 }
 
 void bring_up(std::string_view name, Ipv4Address address) {
