@@ -18,7 +18,7 @@ The fill in the first test now pays for its memory too, so that test compares it
 **Third fix:** strings that compare or search ran in one go, and what they had done before a page fault was free. They now run in pieces of 16,384 elements, and pay at a
 fault: `test_a_signal_interrupts_a_vms_long_search`, and `test_long_searches_end_as_they_do_in_place` for their registers and flags.
 
-**Still open:** strings with 32-bit addresses run in one go.
+**Fourth fix:** strings with 32-bit addresses ran in one go. They are now cut like the rest, by the count in `ecx`: `test_a_long_string_with_32_bit_addresses_lets_signals_in`.
 
 **Failed tries and cost:** none failed. Each piece costs a stop.
 

@@ -27,3 +27,5 @@ with AVX-512, and its MXCSR mask. [`rdtsc` with a prefix](bug-vm-faulted-on-a-pr
 **Second fix:** a translation runs every form of `xsave` as the plain one, for the guest's three components alone, and then writes over what CPUs fill in as they like.
 A signal's frame had the same leaks under either model, and the host's size and protection keys too. The kernel now clears those. The tests are
 `test_xsave_tells_nothing_of_the_host`, `test_saved_registers_are_a_process_guests_to_the_byte` and `test_a_signals_frame_tells_nothing_of_the_host`.
+
+By a tester of the second fix, model-run: [lazy binding then lost half of an AVX-512 argument](bug-vm-xrstor-cleared-avx-512.md).

@@ -350,3 +350,35 @@ int main(void) {
 }
 """
     output_of(simclock, running(compile_c(simclock, source), expect="SIGALRM"))
+
+
+NARROW_STRING = """
+#include <signal.h>
+#include <stdio.h>
+#include <sys/mman.h>
+#include <ucontext.h>
+#include <unistd.h>
+enum { kSize = 40 << 20 };
+static volatile int was_within;
+static void on_alarm(int number, siginfo_t* info, void* context) {
+  const unsigned left = ((ucontext_t*)context)->uc_mcontext.gregs[REG_RCX];
+  was_within = 0 < left && left < kSize;
+}
+int main(void) {
+  const long ignored = 5L << 32;
+  char* bytes = mmap(0, kSize + 9, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE | MAP_32BIT, -1, 0);
+  char* place = bytes + ignored;
+  long left = kSize + 7 + ignored;
+  bytes[kSize] = 1;
+  sigaction(SIGALRM, &(struct sigaction){.sa_sigaction = on_alarm, .sa_flags = SA_SIGINFO}, 0);
+  ualarm(200, 0);
+  asm volatile("addr32 " STRING : "+D"(place), "+c"(left) : "a"(1) : "cc", "memory");
+  printf("%d %ld %ld %d%d", was_within, place - bytes - kSize, left, bytes[kSize + 6], bytes[kSize + 7]);
+}
+"""
+
+
+@pytest.mark.parametrize("string, ending", [("rep stosb", "7 0 10"), ("repne scasb", "1 6 00")])
+def test_a_long_string_with_32_bit_addresses_lets_signals_in(simclock, string, ending):
+    program = compile_c(simclock, NARROW_STRING, f'-DSTRING="{string}"')
+    assert output_of(simclock, running(program)) == "1 " + ending

@@ -29,6 +29,8 @@ using Kind = GuestInstruction::Kind;
 
 constexpr uint8_t kRax = 0, kRcx = 1, kRdx = 2, kRsi = 6;
 constexpr uint16_t kRaxKept = 1 << kRax, kBothKept = kRaxKept | 1 << kRcx;
+constexpr std::array<uint8_t, 4> kBorrowedForAnArea = {kRax, kRcx, kRdx, kRsi};
+constexpr uint16_t kKeptForAnArea = kBothKept | 1 << kRdx | 1 << kRsi;
 constexpr uint32_t kCodeStart = offsetof(simclock_translations, code);
 constexpr uint32_t kRoomForADispatcher = 256;
 constexpr size_t kJumpBytes = 5;
@@ -54,6 +56,15 @@ x86::Mem kept(uint8_t number) { return variable(offsetof(simclock_variables, kep
 x86::Gp register_of(const ZydisDecodedOperand& operand) {
   const x86::Gp whole = x86::gpq(ZydisRegisterGetId(operand.reg.value));
   return operand.size == 64 ? whole : operand.size == 32 ? whole.r32().as<x86::Gp>() : whole.r16();
+}
+
+bool is_xrstor(const GuestInstruction& instruction) {
+  constexpr std::string_view kOpcode = "\x0f\xae";
+  if (as_text(instruction.bytes()).find(kOpcode) == std::string_view::npos) {
+    return false;  // Decoding every instruction would be slow.
+  }
+  const ZydisMnemonic mnemonic = machine::Decoded::from(instruction.bytes()).value().instruction.mnemonic;
+  return mnemonic == ZYDIS_MNEMONIC_XRSTOR || mnemonic == ZYDIS_MNEMONIC_XRSTOR64;
 }
 
 // Writes straight into the translations, from one place on. Unless it says so, nothing that it adds changes a flag.
@@ -324,7 +335,7 @@ class Batch {
       case Kind::kIdle:
         return;
       case Kind::kPlain:
-        return add_copy(instruction, unearned);
+        return is_xrstor(instruction) ? add_restoring(instruction, unearned) : add_copy(instruction, unearned);
       case Kind::kString:
         return instruction.copied_bytes != 0 ? add_copied_string(instruction, unearned)
                                              : add_compared_string(instruction, unearned);
@@ -425,12 +436,31 @@ class Batch {
     return area;
   }
 
+  // Leaves in edx:eax only what the guest's CPU has, and changes ecx.
+  void keep_to_own_components() {
+    using State = machine::VectorState;
+    a.mov(ecx, State::kX87 | State::kSse | State::kAvx);
+    a.pext(eax, eax, ecx);
+    a.mov(x86::edx, 0);
+  }
+
+  // The host would clear the registers that it is asked for and that `xsave` left out, such as AVX-512's.
+  void add_restoring(const GuestInstruction& instruction, Work unearned) {
+    const machine::Decoded decoded = machine::Decoded::from(instruction.bytes()).value();
+    std::ranges::for_each(kBorrowedForAnArea, [&](uint8_t number) { a.keep(number); });
+    const x86::Mem area = load_area(instruction, decoded);
+    a.note(instruction.address, unearned, kKeptForAnArea);
+    keep_to_own_components();
+    a.emit(decoded.instruction.mnemonic == ZYDIS_MNEMONIC_XRSTOR ? x86::Inst::kIdXrstor : x86::Inst::kIdXrstor64, area,
+           x86::edx, eax);
+    std::ranges::for_each(kBorrowedForAnArea, [&](uint8_t number) { a.restore(number); });
+  }
+
   // The plain form stores all that it is asked for, on any CPU. What CPUs fill in as they like is then written over.
   void add_saving(const GuestInstruction& instruction, const machine::Decoded& decoded, Work unearned) {
     using State = machine::VectorState;
-    constexpr std::array<uint8_t, 4> kBorrowed = {kRax, kRcx, kRdx, kRsi};
     const ZydisMnemonic mnemonic = decoded.instruction.mnemonic;
-    std::ranges::for_each(kBorrowed, [&](uint8_t number) { a.keep(number); });
+    std::ranges::for_each(kBorrowedForAnArea, [&](uint8_t number) { a.keep(number); });
     const x86::Mem area = load_area(instruction, decoded);
     const auto field = [&](size_t offset, uint32_t size) {
       return area.cloneAdjusted(static_cast<int64_t>(offset)).cloneResized(size);
@@ -443,14 +473,12 @@ class Batch {
       add_stores();
       a.bind(done);
     };
-    a.note(instruction.address, unearned, kBothKept | 1 << kRdx | 1 << kRsi);
-    a.mov(ecx, State::kX87 | State::kSse | State::kAvx);
+    a.note(instruction.address, unearned, kKeptForAnArea);
+    keep_to_own_components();
     if (machine::telltale_of(decoded.instruction) == machine::Telltale::kFxsave) {
       a.fxsave64(area);
       a.mov(eax, ecx);
     } else {
-      a.pext(eax, eax, ecx);
-      a.mov(x86::edx, 0);
       a.xsave64(area, x86::edx, eax);
       a.mov(field(offsetof(State, components), 8), rax);
     }
@@ -464,7 +492,7 @@ class Batch {
       a.mov(field(offsetof(State, x87_operand), 8), 0);
     });
     if_saved(State::kSse | State::kAvx, [&] { a.mov(field(offsetof(State, mxcsr_mask), 4), State{}.mxcsr_mask); });
-    std::ranges::for_each(kBorrowed, [&](uint8_t number) { a.restore(number); });
+    std::ranges::for_each(kBorrowedForAnArea, [&](uint8_t number) { a.restore(number); });
   }
 
   void add_copy(const GuestInstruction& instruction, Work unearned) {
@@ -492,8 +520,12 @@ class Batch {
   }
 
   // With rax and rcx kept. Where pieces end follows from the count that is left, so a fault does not move them.
-  void cut_off_piece(int piece_bits) {
+  void cut_off_piece(const GuestInstruction& string, int piece_bits) {
     const Label is_not_empty = a.newLabel(), is_long = a.newLabel(), done = a.newLabel();
+    const auto load_count = [&](uint8_t number) {
+      string.pointer.narrow ? a.mov(x86::gpd(number), kept(kRcx).cloneResized(4)) : a.mov(x86::gpq(number), kept(kRcx));
+    };
+    load_count(kRcx);
     a.jump_unless_rcx_is_zero(is_not_empty);
     a.jmp(done);
     a.bind(is_not_empty);
@@ -506,7 +538,7 @@ class Batch {
     a.shlx(rcx, rcx, rax);
     a.mov(string_rest(), rcx);
     a.not_(rcx);
-    a.mov(rax, kept(kRcx));
+    load_count(kRax);
     a.lea(rcx, x86::ptr(rax, rcx, 0, 1));
     a.mov(kept(kRcx), rcx);
     a.bind(done);
@@ -553,9 +585,7 @@ class Batch {
     const Label paid = a.newLabel();
     a.keep(kRax);
     a.keep(kRcx);
-    if (!instruction.pointer.narrow) {
-      cut_off_piece(std::countr_zero(kStringPieceBytes / instruction.copied_bytes));
-    }
+    cut_off_piece(instruction, std::countr_zero(kStringPieceBytes / instruction.copied_bytes));
     a.mov(rcx, is_paid);
     a.mov(is_paid, 0);
     a.jump_unless_rcx_is_zero(paid);
@@ -584,9 +614,7 @@ class Batch {
     const Label has_more = a.newLabel(), done = a.newLabel();
     a.keep(kRax);
     a.keep(kRcx);
-    if (!instruction.pointer.narrow) {
-      cut_off_piece(kSearchPieceBits);
-    }
+    cut_off_piece(instruction, kSearchPieceBits);
     a.restore(kRax);
     a.restore(kRcx);
     a.mov(length, rcx);
