@@ -40,15 +40,33 @@ def test_a_tunnel_that_stalls_is_taken_for_a_cut(simclock, make_rig, tunnel):
     check_result(simclock, run)
 
 
-def test_an_address_that_leads_each_host_to_itself_is_refused(simclock, make_rig):
-    rig = make_rig(2)
+def with_loopback_for(rig, own):
+    """Options for a command on that host, whose cluster file gives it an address that leads each host to itself."""
     for host in rig.hosts:
         rig.kill_agent(host)
         rig.start_agent(host, ["bash", "-c", f'exec "${{@/{rig.address(host)}/0.0.0.0}}"', "bash"])
-    hosts = [f"127.0.0.1:{PORT}", f"{rig.address(1)}:{PORT}"]
-    cluster = simclock.scenario_file({"key_file": str(rig.key), "hosts": hosts})
-    run = rig.start(TICKERS, cluster=cluster, desk=0, placement="spread").wait(2, timeout=30)
+    hosts = [f"{'127.0.0.1' if host == own else rig.address(host)}:{PORT}" for host in rig.hosts]
+    return {"cluster": rig.tool.scenario_file({"key_file": str(rig.key), "hosts": hosts}), "desk": own}
+
+
+@pytest.mark.parametrize("hosts, own", [(2, 0), (2, 1), (3, 2)])
+def test_an_address_that_leads_each_host_to_itself_is_refused(make_rig, hosts, own):
+    rig = make_rig(hosts)
+    run = rig.start(TICKERS, placement="spread", **with_loopback_for(rig, own)).wait(2, timeout=30)
     assert "each address must lead to the same agent from every host" in run.said
+    assert f"cannot reach host{own}" in run.said
+
+
+@pytest.mark.parametrize("own", [0, 2])
+def test_on_resume_such_an_address_counts_as_a_cut(simclock, make_rig, own):
+    rig = make_rig(3)
+    with checkpointed(rig) as run:
+        run.process.kill()
+        run.wait(status=None)
+    run = rig.resume(run.dir, **with_loopback_for(rig, own))
+    check_result(simclock, run)
+    causes = [each["cause"] for each in run.summary["recoveries"] if "resumed" not in each["cause"]]
+    assert causes and all(f"cannot reach host{own}" in cause and "leads to" in cause for cause in causes)
 
 
 @pytest.mark.parametrize("late", [[3], [3, 2]], ids=["after a gap", "swapped"])

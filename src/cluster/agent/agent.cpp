@@ -138,6 +138,9 @@ void Agent::serve_connection(FileDescriptor socket, std::unique_ptr<Strangers::V
       return say(*channel, Facts{}, {kTimeToGreet});
     }
     const auto greeting = from_wire<Greeting>(greeting_bytes);
+    if (greeting.asks_who) {
+      say(*channel, own_numbers_.in(greeting.run), {kTimeToGreet});
+    }
     if (const auto* inquiry = std::get_if<Inquiry>(&greeting.purpose)) {
       serve_coordinator(std::move(channel), greeting.run, *inquiry, greeting.patience);
     } else if (const auto* call = std::get_if<PeerCall>(&greeting.purpose)) {
@@ -210,6 +213,8 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
   const std::string setup_file = receive_setup(*channel, join.setup_bytes);
   Session session{.host = join.host,
                   .address_book = {key_, id, join.addresses, std::clamp<Duration>(join.host_timeout, 20ms, 24h)}};
+  session.address_book.asks_who = true;
+  const OnExit give_back([this, number = own_numbers_.add(id, join.host)] { own_numbers_.remove(number); });
   session.caller = run->pick_up();
   const OnExit hang_up([&, caller = session.caller] { run->hang_up(caller); });
   Joined joined;

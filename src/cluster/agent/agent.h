@@ -8,6 +8,7 @@
 
 #include "cluster/agent/bookings.h"
 #include "cluster/agent/data_folder.h"
+#include "cluster/agent/own_numbers.h"
 #include "cluster/agent/strangers.h"
 #include "cluster/transport/channel.h"
 #include "cluster/transport/greeting.h"
@@ -48,6 +49,7 @@ class Agent {
   FileDescriptor folder_lock_;
   Strangers strangers_;
   Bookings bookings_;
+  OwnNumbers own_numbers_;
   std::mutex mutex_;
   std::map<std::string, std::weak_ptr<HostedRun>> runs_;
 };

@@ -35,4 +35,11 @@ struct Assignment {
   void tell(decltype(Notice::body) body) const { session->tell(epoch, std::move(body)); }
 };
 
+// What to tell the coordinator of a call to `peer` that failed. `what` names whom or what it was for.
+inline Trouble cannot_reach(HostId peer, const std::string& what, const NetworkError& error) {
+  const bool is_wrong_host = dynamic_cast<const WrongHost*>(&error) != nullptr;
+  return {is_wrong_host ? Trouble::Kind::kWrongAddress : Trouble::Kind::kPeer,
+          "cannot reach " + what + ": " + error.what(), peer};
+}
+
 }  // namespace simclock::cluster

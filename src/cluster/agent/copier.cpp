@@ -18,11 +18,10 @@ struct Missing : std::runtime_error {
 
 struct NoRoom : std::exception {};
 
-struct Unreachable : std::runtime_error {
+struct Unreachable : std::exception {
   Unreachable(HostId host, const std::string& file, const NetworkError& error)
-      : std::runtime_error(fmt::format("cannot reach {} for {}: {}", host_name(host), file, error.what())),
-        host(host) {}
-  HostId host;
+      : trouble(cannot_reach(host, fmt::format("{} for {}", host_name(host), file), error)) {}
+  Trouble trouble;
 };
 
 }  // namespace
@@ -41,7 +40,7 @@ void Copier::post(std::function<decltype(Notice::body)(const std::stop_token&)> 
     try {
       answer = job(stop);
     } catch (const Unreachable& error) {
-      answer = Trouble{Trouble::Kind::kPeer, error.what(), error.host};
+      answer = error.trouble;
     } catch (const NoRoomForRecords& error) {
       answer = Trouble{Trouble::Kind::kShortForRecords, error.what()};
     } catch (const std::exception& error) {

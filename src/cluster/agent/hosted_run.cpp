@@ -1,7 +1,5 @@
 #include "cluster/agent/hosted_run.h"
 
-#include <fmt/format.h>
-
 #include <limits>
 #include <numeric>
 
@@ -327,13 +325,6 @@ void HostedRun::add_peer(const PeerCall& call, std::unique_ptr<Channel> channel)
   const std::scoped_lock lock(mutex_);
   for (Work* work : {work_.get(), rehearsal_.get()}) {
     if (work != nullptr && work->assignment.epoch == call.epoch) {
-      if (const Session& session = *work->assignment.session; call.to != session.host) {
-        return work->assignment.tell(Trouble{
-            Trouble::Kind::kHost,
-            fmt::format(
-                "{} reached it at {}, which is {}'s address; each address must lead to the same agent from every host",
-                host_name(call.from), session.address_book.addresses.at(call.to).text(), host_name(call.to))});
-      }
       return work->peers.add(call.from, std::move(channel));
     }
   }

@@ -1,7 +1,5 @@
 #include "cluster/agent/peer_links.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 #include "base/parallel.h"
@@ -29,11 +27,10 @@ void PeerLinks::add(HostId peer, std::unique_ptr<Channel> channel) {
 void PeerLinks::call(HostId peer, const std::stop_token& stop) {
   const Session& session = *assignment_.session;
   try {
-    add(peer, session.address_book.call(peer, PeerCall{assignment_.epoch, session.host, peer}, stop));
+    add(peer, session.address_book.call(peer, PeerCall{assignment_.epoch, session.host}, stop));
   } catch (const NetworkError& error) {
     if (!stop.stop_requested()) {
-      assignment_.tell(
-          Trouble{Trouble::Kind::kPeer, fmt::format("cannot reach {}: {}", host_name(peer), error.what()), peer});
+      assignment_.tell(cannot_reach(peer, host_name(peer), error));
     }
     throw;
   }

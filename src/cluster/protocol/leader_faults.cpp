@@ -60,6 +60,11 @@ void Leader::on_trouble(HostId host, const Trouble& trouble) {
       [[fallthrough]];
     case Trouble::Kind::kWorker:
       return on_death_of_worker(host, trouble.reason);
+    case Trouble::Kind::kWrongAddress:
+      if (is_new_run_ && epoch_.number == 1 && standing().shown_until == kStart) {
+        return end({Verdict::Kind::kUnfit, cause});
+      }
+      [[fallthrough]];
     case Trouble::Kind::kPeer:
       if (!retries_.allows_cut(host, trouble.peer, standing())) {
         // A host that is no member is only ever called for a file that no member has.

@@ -212,6 +212,7 @@ struct Trouble {
     kShortForRecords,
     kOtherProgram,  // It lacks the run's version of a program or library. It can still vote and keep copies.
     kOtherFile,     // A worker has found the same of some file, and ended.
+    kWrongAddress,  // The address of `peer` leads it to another host.
   };
   Kind kind = Kind::kWorker;
   std::string reason;

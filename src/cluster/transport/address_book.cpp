@@ -1,5 +1,7 @@
 #include "cluster/transport/address_book.h"
 
+#include <fmt/format.h>
+
 #include "cluster/transport/wire.h"
 
 namespace simclock::cluster {
@@ -7,11 +9,23 @@ namespace simclock::cluster {
 std::unique_ptr<Channel> AddressBook::call(HostId host, decltype(Greeting::purpose) purpose,
                                            const std::stop_token& stop) const {
   if (host >= addresses.size() || addresses[host].host.empty()) {
-    throw NetworkError("it is not in the cluster file");
+    throw CallFailed("it is not in the cluster file");
   }
   const Patience patience{host_timeout, stop};
-  auto channel = Channel::dial(addresses[host], key, patience);
-  say(*channel, Greeting{.run = run, .purpose = std::move(purpose), .patience = host_timeout}, patience);
+  std::unique_ptr<Channel> channel;
+  Hosts reached;
+  try {
+    channel = Channel::dial(addresses[host], key, patience);
+    say(*channel, Greeting{.run = run, .purpose = std::move(purpose), .patience = host_timeout, .asks_who = asks_who},
+        patience);
+    reached = asks_who ? hear<JoinedAs>(*channel, patience).hosts : Hosts{};
+  } catch (const NetworkError& error) {
+    throw CallFailed(error.what());
+  }
+  if (!reached.empty() && !reached.contains(host)) {
+    throw WrongHost(fmt::format("{} leads to {}; each address must lead to the same agent from every host",
+                                addresses[host].text(), host_name(*reached.begin())));
+  }
   return channel;
 }
 

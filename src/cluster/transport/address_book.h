@@ -9,6 +9,18 @@
 
 namespace simclock::cluster {
 
+// No connection came about, so the fault does not lie with what was to be asked for.
+class CallFailed : public NetworkError {
+ public:
+  using NetworkError::NetworkError;
+};
+
+// Another host of the run answered.
+class WrongHost : public CallFailed {
+ public:
+  using CallFailed::CallFailed;
+};
+
 // How to reach the hosts of one run.
 struct AddressBook {
   Key key;
@@ -16,8 +28,10 @@ struct AddressBook {
   std::vector<HostAddress> addresses;
   Duration host_timeout{};
   bool is_local = false;  // The command started the agents itself.
+  // An agent's. It has the addresses from the coordinator, to which one such as `localhost` may mean another host.
+  bool asks_who = false;
 
-  // Connects and greets.
+  // Connects and greets. Throws CallFailed.
   [[nodiscard]] std::unique_ptr<Channel> call(HostId host, decltype(Greeting::purpose) purpose,
                                               const std::stop_token& stop) const;
 };

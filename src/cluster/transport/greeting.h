@@ -31,8 +31,7 @@ struct Inquiry {
 struct PeerCall {
   Epoch epoch;
   HostId from = 0;
-  HostId to = 0;
-  SIMCLOCK_FIELDS(epoch, from, to)
+  SIMCLOCK_FIELDS(epoch, from)
 };
 
 // Any number of ReadRequests follow.
@@ -74,7 +73,14 @@ struct Greeting {
   std::string run;
   std::variant<Inquiry, PeerCall, FileCall, BookingCall, CopyCheck> purpose;
   Duration patience = 5s;  // The caller gives up on an agent that sends nothing for this long.
-  SIMCLOCK_FIELDS(wire_version, run, purpose, patience)
+  bool asks_who = false;   // The first answer is then JoinedAs.
+  SIMCLOCK_FIELDS(wire_version, run, purpose, patience, asks_who)
+};
+
+// The agent's number in the run, by each coordinator that is connected to it.
+struct JoinedAs {
+  Hosts hosts;
+  SIMCLOCK_FIELDS(hosts)
 };
 
 struct Capacity {

@@ -42,6 +42,7 @@ Message from_wire(ByteView bytes) {
   template Message from_wire(ByteView)
 
 SIMCLOCK_WIRE_MESSAGE(Greeting);
+SIMCLOCK_WIRE_MESSAGE(JoinedAs);
 SIMCLOCK_WIRE_MESSAGE(Facts);
 SIMCLOCK_WIRE_MESSAGE(Join);
 SIMCLOCK_WIRE_MESSAGE(Joined);
