@@ -11,3 +11,5 @@
 **Test.** `BlockIndex.BesideAMeasuredGuestComparesOneThatMayBePickedOnlyUntilThen`.
 
 **Cost.** From then on, nothing notices if that guest reads something from its host that does not repeat.
+
+**Tries at breaking** (by a tester of the fix, model-run). A modelled guest that no event may pick sent datagrams to measured ones, and events killed the picked one, or parted the two. A crash was survived in both, and `verify` passed.

@@ -11,3 +11,5 @@
 **Test.** `test_hosts_that_answer_late_join_under_the_numbers_that_were_guessed`.
 
 **Cost.** Such a host has its new number from then on, and gets the guests that are pinned to that.
+
+**Tries at breaking** (by a tester of the fix, model-run). Read for blank, cloned and swapped disks, and ran a `resume` with the hosts in the reverse order. Nothing was found.

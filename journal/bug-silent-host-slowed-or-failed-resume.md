@@ -12,3 +12,5 @@ it failed as `both copies of`, with every copy sound.
 **Tests.** `test_a_host_that_gives_no_log_is_asked_last_for_the_others` and `test_resume_waits_for_hosts_that_fall_silent_while_it_reads_their_logs`.
 
 **Cost.** A `resume` whose last copy of a log goes during that reading may take 12 timeouts to say so.
+
+**Tries at breaking** (by a tester of the fix, model-run). Read, and its tests run. A `resume` over lines of 2 and 4 Mbit/s with a third host down gave the right digest. Nothing was found.

@@ -65,8 +65,8 @@ def test_on_resume_such_an_address_counts_as_a_cut(simclock, make_rig, own):
         run.wait(status=None)
     run = rig.resume(run.dir, **with_loopback_for(rig, own))
     check_result(simclock, run)
-    causes = [each["cause"] for each in run.summary["recoveries"] if "resumed" not in each["cause"]]
-    assert causes and all(f"cannot reach host{own}" in cause and "leads to" in cause for cause in causes)
+    causes = "; ".join(each["cause"] for each in run.summary["recoveries"])
+    assert causes.count(f"cannot reach host{own}") == causes.count("leads to") > 0 and "damaged" not in causes
 
 
 @pytest.mark.parametrize("late", [[3], [3, 2]], ids=["after a gap", "swapped"])
