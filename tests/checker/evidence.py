@@ -147,6 +147,17 @@ class Evidence:
         """The guest and line of everything of that kind that a witness logged."""
         return [(name, line) for name, lines in self.lines.items() for line in lines if line.what == what]
 
+    def unshown(self, what):
+        """As `said`, for what a coordinator that was killed had yet to append: it writes one guest's file after another.
+
+        Only recorded lines count, and none that its summary calls saved.
+        """
+        for name, shown in self.lines.items() if self.summary["status"] == "running" else ():
+            outputs = [output for output in self.outputs[name] if output.stream == 0]
+            due = sum(output.text.count(b"\n") for output in outputs if output.time < self.shown_until)
+            rest = self.parse(b"".join(output.text for output in outputs))[len(shown) :] if len(shown) >= due else []
+            yield from ((name, line) for line in rest if line.what == what)
+
     @cached_property
     def _earliest_sent(self):
         return {key: min(packet.sent for packet in part.packets) for key, part in self.chapters.items() if part.packets}

@@ -79,14 +79,15 @@ def repeats_are_equal(evidence):
 
 def requests_are_served_once(evidence):
     served = {(name, *line.values[:2]): line.values[2:] for name, line in evidence.said("served")}
+    recorded = {(name, *line.values[:2]): line.values[2:] for name, line in evidence.unshown("served")} | served
     asked = {}
-    for name, line in [*evidence.said("asked"), *evidence.said("answered")]:
+    for name, line in [*evidence.said("asked"), *evidence.unshown("asked"), *evidence.said("answered")]:
         server, number, size = line.values
         key = f"server{server}", int(name.removeprefix("client")), number
         if line.what == "asked":
             asked[key] = size
-        elif served.get(key) != [asked.get(key), size]:
-            yield f"{name} logged {line}, but its server logged {served.get(key)}"
+        elif recorded.get(key) != [asked.get(key), size]:
+            yield f"{name} logged {line}, but its server logged {recorded.get(key)}"
     yield from (f"{key} was served but not asked" for key in served.keys() - asked.keys())
     if evidence.completed:
         for name in {name for name, *_ in served}:

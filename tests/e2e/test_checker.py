@@ -281,6 +281,22 @@ def test_a_changed_result_is_caught(sound, case):
     assert list(violations(evidence)) == ["faults_change_no_result"]
 
 
+@pytest.mark.parametrize("behind", ["client", "server"])
+@pytest.mark.parametrize(
+    "status, saved, is_sound", [("running", 5, True), ("running", 6, False), ("interrupted", 5, False)]
+)
+def test_only_a_killed_coordinator_may_have_shown_some_guests_more_than_others(
+    results, behind, status, saved, is_sound
+):
+    for name, outputs in Evidence(results).outputs.items():
+        until = (5 if name.startswith(behind) else 7) * INTERVAL
+        text = b"".join(it.text for it in outputs if it.stream == 0 and it.time < until)
+        (results / "guests" / name / "stdout").write_bytes(text)
+    summary_says(status=status, saved_until_ns=saved * INTERVAL)(results)
+    found = violations(Evidence(results))
+    assert found == {} if is_sound else "requests_are_served_once" in found
+
+
 def test_every_check_has_a_planted_violation():
     planted = {check for check, _ in [*IN_FILES.values(), *IN_EVIDENCE.values()]}
     assert {check.__name__ for check in CHECKS} - planted == {"faults_change_no_result", "no_process_is_left"}
