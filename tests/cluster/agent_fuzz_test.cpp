@@ -1,6 +1,7 @@
 // Sends a real agent damaged and senseless messages, as a coordinator with a bug might. It must go on serving.
 
 #include <gtest/gtest.h>
+#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -77,12 +78,13 @@ class AgentFuzzTest : public testing::Test {
 
   std::unique_ptr<Channel> dial() { return Channel::dial({"127.0.0.1", local_port(listener_)}, kKey, kPatience); }
 
-  std::unique_ptr<Channel> join(const std::string& run) {
+  std::unique_ptr<Channel> join(const std::string& run, Join terms = {.host_timeout = 5s}) {
     const std::string setup = encode_setup({});
     auto channel = dial();
     say(*channel, Greeting{.run = run, .purpose = Inquiry{}}, kPatience);
     hear<Facts>(*channel, kPatience);
-    say(*channel, Join{.host_timeout = 5s, .setup_bytes = setup.size()}, kPatience);
+    terms.setup_bytes = setup.size();
+    say(*channel, terms, kPatience);
     channel->send(as_view(setup));
     EXPECT_EQ(hear<Joined>(*channel, kPatience).refusal, std::nullopt);
     return channel;
@@ -139,6 +141,51 @@ TEST_F(AgentFuzzTest, IgnoresAnOldConnectionsPrepareAndGoesOnForTheNewOne) {
   };
   EXPECT_THROW(listen(), NetworkError);
   EXPECT_TRUE(std::holds_alternative<Listed>(ask(List{})));
+}
+
+// A member whose peers take calls and never answer, so that each call costs a timeout.
+class CutOffAgentTest : public AgentFuzzTest {
+ protected:
+  CutOffAgentTest() {
+    Join terms{.addresses = {{}}, .host_timeout = 500ms};
+    for (HostId host = 1; host <= 4; ++host) {
+      terms.addresses.push_back({"127.0.0.1", local_port(peers_[host] = listen_on({"127.0.0.1", 0}))});
+    }
+    channel_ = join("run", terms);
+    say(*channel_, Order{{1, 1}, Prepare{}}, kPatience);
+  }
+
+  // Those that it calls before it reports a cut.
+  Hosts called_for(Obtain::Purpose purpose, const std::vector<HostId>& sources) {
+    say(*channel_, Order{{1, 1}, Obtain{1, purpose, {{{"records/a.log", 10, 20}, sources}}}}, kPatience);
+    Notice notice;
+    while (!std::holds_alternative<Trouble>(notice.body)) {
+      notice = hear<Notice>(*channel_, kPatience);
+    }
+    Hosts called;
+    for (const auto& [host, listener] : peers_) {
+      if (pollfd call{.fd = listener.get(), .events = POLLIN}; poll(&call, 1, 0) > 0) {
+        accept_from(listener);
+        called.insert(host);
+      }
+    }
+    EXPECT_EQ(std::get<Trouble>(notice.body).kind, Trouble::Kind::kPeer);
+    EXPECT_TRUE(called.contains(std::get<Trouble>(notice.body).peer));
+    return called;
+  }
+
+ private:
+  std::map<HostId, FileDescriptor> peers_;
+  std::unique_ptr<Channel> channel_;
+};
+
+TEST_F(CutOffAgentTest, ReportsTheFirstCutThatARestoreMeets) {
+  EXPECT_EQ(called_for(Obtain::Purpose::kRestore, {1, 2, 3, 4}), Hosts{1});
+}
+
+TEST_F(CutOffAgentTest, TriesTwoHostsForACopyAndThenAsksThoseLast) {
+  EXPECT_EQ(called_for(Obtain::Purpose::kKeep, {1, 2, 3, 4}), (Hosts{1, 2}));
+  EXPECT_EQ(called_for(Obtain::Purpose::kKeep, {1, 2, 3, 4}), (Hosts{3, 4}));
 }
 
 TEST_F(AgentFuzzTest, SurvivesBadOrders) {

@@ -24,7 +24,14 @@ void Hosts::tell(HostId host, decltype(Notice::body) body) {
   }
 }
 
-void Hosts::report(HostId host, Trouble::Kind kind, HostId peer) { tell(host, Trouble{kind, "trouble", peer}); }
+void Hosts::report(HostId host, Trouble::Kind kind, HostId peer) {
+  const Trouble trouble{kind, "trouble", peer};
+  if (kind != Trouble::Kind::kPeer || time_to_find_peer_lost == 0s) {
+    tell(host, trouble);
+  } else if (const auto& work = all[host].work) {
+    timeline_.after(time_to_find_peer_lost, [reply = work->reply, notice = Notice{work->epoch, trouble}] { reply(notice); });
+  }
+}
 
 bool Hosts::has(HostId host, const StoredFile& file) const {
   const Disk& disk = all[host].disk;

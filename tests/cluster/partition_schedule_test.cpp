@@ -105,19 +105,39 @@ TEST(Schedules, ALoneMemberLeavesTheOtherHostItsOldLedger) {
   EXPECT_GT(alone, 0U);
 }
 
+constexpr uint64_t kSplits = 40;
+
 // The coordinator reaches both sides.
+void split_before(Schedule& schedule, HostId first_of_far_side) {
+  for (HostId one = 0; one < first_of_far_side; ++one) {
+    for (HostId other = first_of_far_side; other < schedule.hosts.all.size(); ++other) {
+      schedule.hosts.cuts.emplace(one, other);
+    }
+  }
+}
+
 TEST(Schedules, AnEvenSplitOfManyHostsLeavesOneSideToGoOn) {
-  constexpr uint64_t kSplits = 40;
   for (uint64_t seed = 0; seed < kSplits; ++seed) {
     Schedule schedule(seed, 16);
     schedule.run_for(schedule.up_to(1s));
-    const HostId count = schedule.hosts.all.size();
-    for (HostId one = 0; one < count / 2; ++one) {
-      for (HostId other = count / 2; other < count; ++other) {
-        schedule.hosts.cuts.emplace(one, other);
-      }
-    }
+    split_before(schedule, schedule.hosts.all.size() / 2);
     expect_saved_to_the_end(schedule, schedule.coordinators.back());
+  }
+}
+
+// As when each epoch must restore large guests first.
+TEST(Schedules, ARackIsLeftOutThoughEachCutTakesLongerToFindThanOneIsBelieved) {
+  constexpr HostId kRack = 3;
+  for (uint64_t seed = 0; seed < kSplits; ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    Schedule schedule(seed, 6);
+    schedule.hosts.time_to_find_peer_lost = 13s;
+    schedule.run_for(schedule.up_to(500ms));
+    split_before(schedule, kRack);
+    Coordinator& coordinator = schedule.coordinators.back();
+    expect_saved_to_the_end(schedule, coordinator);
+    // No pair is tried twice.
+    EXPECT_LE(coordinator.leader.epoch().number, 1 + schedule.hosts.cuts.size());
   }
 }
 

@@ -137,7 +137,11 @@ void Copier::obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFil
     std::filesystem::remove(store_.folder() / (file.name + kPartialSuffix), ignored);
   });
   std::optional<Unreachable> unreachable;
-  const auto fetch = [&](HostId source, auto& way) {
+  size_t failed_calls = 0;
+  // Each may cost a timeout, and every host may be a source. Most hosts wait for a restore, and will need each other.
+  const size_t calls_that_may_fail = purpose == Obtain::Purpose::kRestore ? 0 : 1;
+  const auto fetch = [&](HostId source) {
+    const bool is_member = std::ranges::count(wanted.sources, source) > 0;
     try {
       return !stop.stop_requested() && store_.fetch(file, [&](uint64_t offset, const auto& on_chunk) {
         const auto take = [&](ByteView chunk) {
@@ -145,18 +149,24 @@ void Copier::obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFil
           on_chunk(chunk);
         };
         demand_room(purpose, file.length - offset);
-        return way.read(source, {file.name, offset, file.length - offset}, take, stop);
+        const ReadRequest request{file.name, offset, file.length - offset};
+        return is_member ? remote.read(source, request, take, stop) : detour_.read(source, request, take, stop);
       });
     } catch (const NetworkError& error) {
-      // A cut between members matters most, and they come first.
-      if (!unreachable) {
+      // A cut between members matters most.
+      if (!unreachable || (is_member && std::ranges::count(wanted.sources, unreachable->trouble.peer) == 0)) {
         unreachable.emplace(source, file.name, error);
       }
+      if (dynamic_cast<const CallFailed*>(&error) != nullptr && ++failed_calls > calls_that_may_fail) {
+        throw Unreachable(source, file.name, error);
+      }
+      source_order_.note_out_of_reach(source);
       return false;
     }
   };
-  if (std::ranges::any_of(wanted.sources, [&](HostId source) { return fetch(source, remote); }) ||
-      std::ranges::any_of(wanted.outsiders, [&](HostId source) { return fetch(source, detour_); }) ||
+  std::vector<HostId> sources = wanted.sources;
+  sources.insert(sources.end(), wanted.outsiders.begin(), wanted.outsiders.end());
+  if (std::ranges::any_of(source_order_.sorted(std::move(sources)), fetch) ||
       (!stop.stop_requested() && store_.mend(file))) {
     return;
   }

@@ -6,6 +6,7 @@
 #include "cluster/agent/stocktaker.h"
 #include "cluster/store/file_store.h"
 #include "cluster/transport/mailbox.h"
+#include "cluster/transport/source_order.h"
 
 namespace simclock::cluster {
 
@@ -35,6 +36,7 @@ class Copier {
   Detour& detour_;
   MailboxThread& janitor_;
   std::vector<RemoteFiles> remotes_;  // One for each thread.
+  SourceOrder source_order_;
   MailboxThread lane_;
 };
 

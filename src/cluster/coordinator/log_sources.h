@@ -4,7 +4,7 @@
 #include <stop_token>
 #include <vector>
 
-#include "cluster/protocol/ledger.h"
+#include "cluster/transport/source_order.h"
 
 namespace simclock::cluster {
 
@@ -14,17 +14,8 @@ class LogSources {
   // `patience` is for hosts that are out of reach, once a log is found on no other.
   LogSources(const Hosts& hosts, Duration patience) : hosts_(hosts.begin(), hosts.end()), patience_(patience) {}
 
-  // Those that were last out of reach come last, since each try may take a timeout.
-  std::vector<HostId> in_order() {
-    const std::scoped_lock lock(mutex_);
-    return hosts_;
-  }
-
-  void note_out_of_reach(HostId host) {
-    const std::scoped_lock lock(mutex_);
-    std::erase(hosts_, host);
-    hosts_.push_back(host);
-  }
+  std::vector<HostId> in_order() { return order_.sorted(hosts_); }
+  void note_out_of_reach(HostId host) { order_.note_out_of_reach(host); }
 
   // Rests, and returns whether they are worth another try for a log that has got no further since then.
   bool await(WallTime stuck_since, const std::stop_token& stop);
@@ -32,6 +23,7 @@ class LogSources {
  private:
   std::mutex mutex_;
   std::vector<HostId> hosts_;
+  SourceOrder order_;
   Duration patience_;
   bool has_given_up_ = false;  // So that no other log waits as long again.
 };

@@ -74,11 +74,9 @@ void Leader::on_trouble(HostId host, const Trouble& trouble) {
                         ? fmt::format("both copies of a file are gone or out of reach ({}){}", cause, kResumeAdvice)
                         : "hosts keep losing each other, last " + cause});
       }
-      // The first cuts of a split must not be forgotten before the last are found.
-      for (const auto& [one, other] : retries_.cuts()) {
-        roster_.prolong_cut(one, other, now_, kTimeoutsToBelieveCut * policy_.host_timeout);
-      }
       roster_.report_cut(host, trouble.peer, now_, kTimeoutsToBelieveCut * policy_.host_timeout);
+      // The first cuts of a split must not be forgotten before the last are found, however long a restore takes.
+      roster_.believe_together(retries_.cuts());
       // Both ends may still answer us, so only the clock shows when the cut began.
       return recover(host_name(trouble.peer), cause, recoveries_.clock_moved_at().value_or(now_));
   }

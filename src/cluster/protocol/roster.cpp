@@ -39,20 +39,18 @@ void Roster::report_cut(HostId one, HostId other, WallTime now, Duration believe
   cut.believed_until = now + cut.belief.strike(believed_for, kTimeToForgive, now);
 }
 
-void Roster::prolong_cut(HostId one, HostId other, WallTime now, Duration believed_for) {
-  if (is_cut(one, other, now)) {
-    WallTime& until = cuts_.at(std::minmax(one, other)).believed_until;
-    until = std::max(until, now + believed_for);
+void Roster::believe_together(const std::set<std::pair<HostId, HostId>>& cuts) {
+  WallTime until;
+  for (const auto& [ends, cut] : cuts_) {
+    until = cuts.contains(ends) ? std::max(until, cut.believed_until) : until;
+  }
+  for (auto& [ends, cut] : cuts_) {
+    cut.believed_until = cuts.contains(ends) ? until : cut.believed_until;
   }
 }
 
 void Roster::forget_cuts(HostId host) {
   std::erase_if(cuts_, [&](const auto& cut) { return cut.first.first == host || cut.first.second == host; });
-}
-
-bool Roster::is_cut(HostId one, HostId other, WallTime now) const {
-  const auto cut = cuts_.find(std::minmax(one, other));
-  return cut != cuts_.end() && now < cut->second.believed_until;
 }
 
 Hosts Roster::reachable_group(Hosts candidates, WallTime now) const {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/protocol/backoff.h"
@@ -27,11 +28,10 @@ class Roster {
 
   // Nothing but trying shows that a cut has healed, so it is believed for a time, and for longer when it comes again.
   void report_cut(HostId one, HostId other, WallTime now, Duration believed_for);
-  // Does nothing to one that is not believed.
-  void prolong_cut(HostId one, HostId other, WallTime now, Duration believed_for);
+  // Each for as long as any, even if its own time is up. Those that forget_cuts has explained stay forgotten.
+  void believe_together(const std::set<std::pair<HostId, HostId>>& cuts);
   // The host's own failure explains why others could not reach it.
   void forget_cuts(HostId host);
-  [[nodiscard]] bool is_cut(HostId one, HostId other, WallTime now) const;
 
   // `candidates`, less as few as it takes for all the rest to reach each other.
   [[nodiscard]] Hosts reachable_group(Hosts candidates, WallTime now) const;
