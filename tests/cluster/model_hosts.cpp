@@ -29,7 +29,8 @@ void Hosts::report(HostId host, Trouble::Kind kind, HostId peer) {
   if (kind != Trouble::Kind::kPeer || time_to_find_peer_lost == 0s) {
     tell(host, trouble);
   } else if (const auto& work = all[host].work) {
-    timeline_.after(time_to_find_peer_lost, [reply = work->reply, notice = Notice{work->epoch, trouble}] { reply(notice); });
+    timeline_.after(time_to_find_peer_lost,
+                    [reply = work->reply, notice = Notice{work->epoch, trouble}] { reply(notice); });
   }
 }
 

@@ -295,6 +295,11 @@ def test_only_a_killed_coordinator_may_have_shown_some_guests_more_than_others(
     summary_says(status=status, saved_until_ns=saved * INTERVAL)(results)
     found = violations(Evidence(results))
     assert found == {} if is_sound else "requests_are_served_once" in found
+    # Nor is a line excused whose counterpart is not in the records.
+    evidence = Evidence(results)
+    for name, outputs in evidence.outputs.items():
+        outputs[:] = [it for it in outputs if it.time < 5 * INTERVAL or not name.startswith(behind)]
+    assert "requests_are_served_once" in violations(evidence)
 
 
 def test_every_check_has_a_planted_violation():
