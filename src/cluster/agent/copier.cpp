@@ -58,6 +58,11 @@ void Copier::obtain(Obtain request) {
       return obtain_all(request, stop);
     } catch (const NoRoom&) {
       return Obtained{.id = request.id, .fits = false};
+    } catch (const NoRoomForRecords&) {
+      // The coordinator makes room only once a recovery's requests have their answers.
+      return request.purpose == Obtain::Purpose::kLiveLog || request.purpose == Obtain::Purpose::kReread
+                 ? throw
+                 : Obtained{.id = request.id, .fits = false};
     } catch (const std::system_error& error) {
       return request.purpose == Obtain::Purpose::kNewCheckpoint && is_lack_of_room(error)
                  ? Obtained{.id = request.id, .fits = false}
