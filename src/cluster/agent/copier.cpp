@@ -158,6 +158,7 @@ void Copier::obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFil
         return is_member ? remote.read(source, request, take, stop) : detour_.read(source, request, take, stop);
       });
     } catch (const NetworkError& error) {
+      source_order_.note_out_of_reach(source);
       // A cut between members matters most.
       if (!unreachable || (is_member && std::ranges::count(wanted.sources, unreachable->trouble.peer) == 0)) {
         unreachable.emplace(source, file.name, error);
@@ -165,7 +166,6 @@ void Copier::obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFil
       if (dynamic_cast<const CallFailed*>(&error) != nullptr && ++failed_calls > calls_that_may_fail) {
         throw Unreachable(source, file.name, error);
       }
-      source_order_.note_out_of_reach(source);
       return false;
     }
   };
