@@ -7,6 +7,8 @@
 **Cause.** The checker was wrong. The coordinator appends newly saved output to one guest's file after another, and only then says so in the summary. No system can append to many files at once, so a kill
 can leave them uneven. All that they hold is saved, and `resume` or `collect` writes the rest. The check of each guest's own output allowed for that; the one that compares clients with servers did not.
 
+Killing a real coordinator that was held in its write to one guest's `stdout` gave the same complaint for two guests of three. After `resume`, the checker found nothing.
+
 **Fix.** A line whose counterpart is missing is excused only if the summary still says `running`, the other guest's file has all that the summary calls saved, and the counterpart is in the rest of that guest's
 records, with the right values.
 
