@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <sys/prctl.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <csignal>
 
 #include "base/error.h"
@@ -20,7 +22,15 @@ struct Launch {
   std::vector<char*> environment = child.environment ? pointers_to(*child.environment) : std::vector<char*>{};
   std::string program = child.program.empty() ? child.arguments.front() : child.program;
   std::string complaint = "cannot start " + program;
+  volatile int error = 0;  // Why the child could not have its descriptors, and so has nowhere to say it.
 };
+
+void check_in_child(int result, Launch& launch) {
+  if (result < 0) {
+    launch.error = errno;
+    _exit(1);
+  }
+}
 
 // The parent has threads, so only plain system calls are safe between vfork and exec.
 [[noreturn]] void become(Launch& launch) {
@@ -39,10 +49,16 @@ struct Launch {
   // All are first moved out of the way, since one may stand where another is to go.
   const int count = static_cast<int>(child.descriptors.size());
   for (int& descriptor : child.descriptors) {
-    descriptor = fcntl(descriptor, F_DUPFD_CLOEXEC, count);
+    if (descriptor >= 0) {
+      check_in_child(descriptor = fcntl(descriptor, F_DUPFD_CLOEXEC, count), launch);
+    }
   }
   for (int number = 0; number < count; ++number) {
-    dup2(child.descriptors[number], number);
+    if (child.descriptors[number] >= 0) {
+      check_in_child(dup2(child.descriptors[number], number), launch);
+    } else {
+      close(number);
+    }
   }
   close_range(count, ~0U, 0);
   const sigset_t none{};
@@ -75,6 +91,11 @@ pid_t start_child(ChildProcess child) {
   Launch launch{std::move(child)};
   const pid_t pid = fork_into(launch);
   if (pid < 0) {
+    throw_errno(launch.complaint);
+  }
+  if (launch.error != 0) {
+    waitpid(pid, nullptr, 0);
+    errno = launch.error;
     throw_errno(launch.complaint);
   }
   return pid;

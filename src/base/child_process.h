@@ -11,7 +11,7 @@ namespace simclock {
 
 struct ChildProcess {
   std::vector<std::string> arguments;
-  std::vector<int> descriptors;  // By the number that each is to have. It gets no others.
+  std::vector<int> descriptors;  // By the number that each is to have, or -1 for none. It gets no others.
   std::optional<cpu_set_t> cpus;
   std::string program;                                  // By default, the first argument is its path.
   std::string folder;                                   // By default, the parent's.

@@ -1,6 +1,13 @@
 #include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <system_error>
 
 #include "base/checksum.h"
+#include "base/child_process.h"
+#include "base/on_exit.h"
 #include "base/packet.h"
 #include "base/random.h"
 #include "base/result.h"
@@ -51,6 +58,17 @@ TEST(Serialize, AScenarioSurvivesTheTrip) {
   const auto copy = decode<scenario::Scenario>(encode(original));
   EXPECT_EQ(copy.duration, 3s);
   EXPECT_EQ(copy.guests.at(0).processes.at(0).stop, at_ns(5));
+}
+
+TEST(ChildProcess, IsNotStartedWithoutItsDescriptors) {
+  rlimit usual{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &usual), 0);
+  const OnExit restore([&] { setrlimit(RLIMIT_NOFILE, &usual); });
+  const rlimit few{4, usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &few), 0);
+  EXPECT_THROW(start_child({.arguments = {"/bin/true"}, .descriptors = {STDOUT_FILENO, STDOUT_FILENO, STDOUT_FILENO}}),
+               std::system_error);
+  EXPECT_EQ(waitpid(-1, nullptr, WNOHANG), -1);
 }
 
 }  // namespace
