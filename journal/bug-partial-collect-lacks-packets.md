@@ -1,13 +1,19 @@
-# What `collect` shows of partly lost records lacks the last packets (open)
+# What `collect` showed of partly lost records lacked the last packets
 
 **How it showed.** Both copies of a log were spoilt part of the way in. `collect` rightly failed, and said how far the records reach. `verify` then failed that folder:
-the packets that were in flight at the cut have no record.
+the packets that were in flight at the cut had no record.
 
 **Found by:** a tester of the command-line tools, model-run.
 
-**Cause.** `ResultsWriter::advance` lowers the shown point to where every guest's tape reaches, but not to where every packet sent before it has its fate, as a commit does.
+**Cause.** `ResultsWriter` lowered the shown point to where every guest's tape reaches, but not to where every packet sent before it has its fate, as a commit does.
 
-**Fix.** None was built. The segments' counts of unresolved packets would give the point, but epochs overlap, and each needs its checkpoint's counts to start from.
-Going back by the manifest's `lag` is not enough, since the lost segments may have had a longer one.
+**Fix.** If a log is lost, or a folder's tapes are shorter than its manifest says, `fates_known_until` reads the tapes as any reader would, and counts each interval's
+sends against their fates. What is shown stops at the first interval that lacks one.
 
-**Test.** `test_what_collect_shows_of_a_log_that_is_partly_lost_verifies` is expected to fail.
+**Not taken.** The segments' counts of unresolved packets: epochs overlap, and each needs its checkpoint's counts to start from. Nor the manifest's `lag`, since the lost
+segments may have had a longer one.
+
+**Tests.** `test_what_collect_shows_of_a_log_that_is_partly_lost_verifies` and the one after it. By hand, each of the six logs of a run with a recovery and a pause was cut
+at three places, with each level of `trace`, and all 54 folders verified.
+
+**Cost.** `collect` and `resume` decode the whole trace once more, on one thread, after such damage.

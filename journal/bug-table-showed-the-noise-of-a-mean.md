@@ -19,3 +19,4 @@ same after `collect` and `report`. A sum that overflows is an empty cell, and so
 **Second fix.** `metrics.json` also has each sum and mean as it comes out when the numbers are added as decimals, with no rounding until the end, and the table
 rounds that. Rounding by the size of the terms was not taken, as it would lose a small term beside two large ones that cancel. The summary keeps the binary sum, so
 `collect` changes no saved figure. A run from 0.4.0 or 0.3.0 gets the better cell once it is collected. Test: `test_a_studys_table_shows_no_noise_of_a_sum_that_cancels`.
+Until it is collected, the noise stays: `test_a_table_shows_no_noise_of_a_sum_that_0_4_0_took` is expected to fail.

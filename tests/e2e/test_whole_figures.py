@@ -227,7 +227,6 @@ def test_a_table_does_not_count_the_missed_events_that_0_3_0_did_not(simclock, e
     assert rows_of(study)[0]["missed_events"] == cell
 
 
-@open_bug("it stops where the tapes do, and not where every packet has its fate")
 def test_what_collect_shows_of_a_log_that_is_partly_lost_verifies(simclock):
     pinger = {"count": 2, "access": {"latency": "20ms"}, "expect": "running", "user": "root"}
     scenario = {"duration": "6s", "guests": {"n": {**pinger, "run": "ping -q -i 0.01 n{{1-index}}"}}}
@@ -244,3 +243,41 @@ def test_what_collect_shows_of_a_log_that_is_partly_lost_verifies(simclock):
             shutil.rmtree(parity)
         assert "reach only" in simclock("collect", rest, run=run.summary["run"], status=1).stderr
     simclock("verify", rest)
+
+
+@pytest.mark.parametrize("latency", ["20ms", "300ms"])
+@pytest.mark.parametrize("loses_tape", ["wholly", "in part"])
+def test_a_folder_that_is_collected_after_a_loss_shows_just_what_is_whole(simclock, latency, loses_tape):
+    """The folder has shown everything before, and has lost it too."""
+    pinger = {"count": 2, "access": {"latency": latency}, "expect": "running", "user": "root"}
+    scenario = {"duration": "6s", "guests": {"n": {**pinger, "run": "ping -q -i 0.01 n{{1-index}}"}}}
+    with simclock.held_at(3):
+        run = simclock.start(scenario, hosts=2, cores=1)
+        wait_for(lambda: any(line["saved_until_ns"] >= 2e9 for line in run.progress), "the gate")
+        sizes = {file: file.stat().st_size for file in run.dir.glob("records/*.tape")}
+        (log,) = run.dir.glob("agents/host1/runs/*/records/*host1.log")
+        size = log.stat().st_size
+    whole = run.wait().trace()
+    for tape, length in sizes.items():
+        os.truncate(tape, length if loses_tape == "in part" else 0)
+    for copy in run.dir.glob("agents/*/runs/*/records/*host1.log"):
+        os.truncate(copy, size)
+    for parity in run.dir.glob("agents/*/runs/*/parity"):
+        shutil.rmtree(parity)
+    assert "reach only" in simclock("collect", run.dir, status=1).stderr
+    shown_ns = round(run.summary["virtual_seconds"] * 1e9)
+    assert 2e9 <= shown_ns <= 3e9
+    assert [row["sent_ns"] for row in run.trace()] == [row["sent_ns"] for row in whole if row["sent_ns"] < shown_ns]
+    run.verify()
+
+
+@open_bug("a table takes no figure again, and 0.4.0 kept only the binary sum")
+def test_a_table_shows_no_noise_of_a_sum_that_0_4_0_took(simclock):
+    metrics = {"v": {"match": "v=(.*)", "reduce": "sum"}}
+    scenario = {"duration": "1s", "guests": {"g": shell("printf 'v=%s\\n' 0.1 0.2 -0.3")}, "metrics": metrics}
+    with on_the_way():
+        study = simclock.run(scenario, seeds="1")
+        file = study.dir / "seed-1/records/metrics.json"
+        file.write_text(json.dumps({key: json.loads(file.read_text())[key] for key in ("metrics", "computed")}))
+        simclock("report", study.dir)
+    assert rows_of(study)[0]["v"] == "0"

@@ -234,6 +234,15 @@ void Coordinator::fail_later(const std::string& reason) {
   mailbox_.post([this, reason] { leader_.end({Verdict::Kind::kFailed, reason}); });
 }
 
+void Coordinator::send(HostId host, const Order& order) {
+  // It may have to wait for another run of a study.
+  if (const auto* commit = std::get_if<Commit>(&order.body);
+      commit != nullptr && gatherer_.has_host_files_to_settle(commit->ledger)) {
+    while_reporting([&] { gatherer_.settle_host_files(commit->ledger); });
+  }
+  links_[host].send(order);
+}
+
 void Coordinator::drop(HostId host, const std::string& cause, Duration rest) {
   links_[host].drop(rest);
   reporter_.on_lost(host, cause);

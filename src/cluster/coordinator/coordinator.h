@@ -51,12 +51,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   void pass_on_part(HostId host, const PartWanted& wanted);
   void fail_later(const std::string& reason);
 
-  void send(HostId host, const Order& order) override {
-    if (const auto* commit = std::get_if<Commit>(&order.body)) {
-      gatherer_.settle_host_files(commit->ledger);
-    }
-    links_[host].send(order);
-  }
+  void send(HostId host, const Order& order) override;
   void drop(HostId host, const std::string& cause, Duration rest) override;
   void bar_from_guests(HostId host) override { plan_source_.bar_from_guests(host); }
   void lift_bars() override { plan_source_.lift_bars(); }

@@ -228,6 +228,7 @@ void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_b
   }
   withheld_.clear();
   if (lost) {
+    lacks_segments_ = true;
     throw LogUnavailable(*lost);
   }
 }
@@ -254,7 +255,7 @@ Shown RecordGatherer::publish(const Ledger& ledger) {
     }
   });
   if (!ledger.outcome) {
-    shown_.until = writer_.publish(ledger.shown_until);
+    shown_.until = writer_.publish(lacks_segments_ ? writer_.whole_until(ledger.shown_until) : ledger.shown_until);
   } else if (!finished_) {
     writer_.finish(ledger.outcome->end, copy_sent_);
     finished_ = true;

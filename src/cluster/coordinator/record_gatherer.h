@@ -54,7 +54,10 @@ class RecordGatherer {
 
   // Binds a study's other runs to the host files that the ledger rests on, or throws if one of them came first. Call it
   // before any host hears of the ledger, which cannot be taken back.
-  void settle_host_files(const Ledger& ledger) { host_files_.settle(ledger.outcome ? kNever : ledger.final_until()); }
+  void settle_host_files(const Ledger& ledger) { host_files_.settle(rests_until(ledger)); }
+  [[nodiscard]] bool has_host_files_to_settle(const Ledger& ledger) const {
+    return host_files_.has_unsettled(rests_until(ledger));
+  }
   // The ledger's logs must all have been read.
   Shown publish(const Ledger& ledger);
   // Call it last.
@@ -78,6 +81,7 @@ class RecordGatherer {
     Instant binding_until = kNever;  // What follows is compared with nothing, since it is abandoned.
   };
 
+  static Instant rests_until(const Ledger& ledger) { return ledger.outcome ? kNever : ledger.final_until(); }
   static Bounds bounds_of(const Ledger& ledger, const EpochLogs& epoch_logs);
   void note_takeovers(const Ledger& ledger);
   void remember_repeatable_tail(const Ledger& ledger);
@@ -102,6 +106,7 @@ class RecordGatherer {
   std::deque<Withheld> withheld_;
   Shown shown_;
   uint32_t checkpoints_epoch_ = 0;
+  bool lacks_segments_ = false;
   bool finished_ = false;
 };
 

@@ -153,6 +153,11 @@ void SightingComparison::settle(Instant before) {
   }
 }
 
+bool SightingComparison::has_unsettled(Instant before) const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(unsettled_, [&](const auto& each) { return each.second.second < before; });
+}
+
 void SightingComparison::await_difference() const {
   std::unique_lock lock(mutex_);
   if (found_difference_.wait_for(lock, kLongestLagOfALog, [this] { return difference_ != nullptr; })) {

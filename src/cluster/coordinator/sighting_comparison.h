@@ -41,6 +41,7 @@ class SightingComparison {
 
   // Call it before the records up to there are committed. Throws if another run has meanwhile been told otherwise.
   void settle(Instant before);
+  [[nodiscard]] bool has_unsettled(Instant before) const;
 
   // Throws what `add` has thrown, or throws soon. A changed file makes guests on other hosts repeat differently, and
   // their logs may be read before the one that names it.

@@ -14,6 +14,7 @@
 #include "records/store/folder_tree.h"
 #include "records/store/guest_files.h"
 #include "records/store/guest_output.h"
+#include "records/store/known_fates.h"
 #include "records/store/run_description.h"
 #include "records/store/tally.h"
 #include "records/store/tape_deck.h"
@@ -65,7 +66,8 @@ struct ResultsWriter::State final : RecordVisitor {
         guests(guest_names(scenario)),
         deck(results, guests.size(), {.outputs = true}),
         outputs(results, guests),
-        tally(guests.size()) {}
+        tally(guests.size()),
+        is_traced(scenario.trace != scenario::TraceLevel::kOff) {}
 
   [[nodiscard]] const fs::path& folder() const { return held.path(); }
   [[nodiscard]] fs::path path_of(TapeId id) const { return records_folder(folder()) / id.file_name(); }
@@ -128,11 +130,22 @@ struct ResultsWriter::State final : RecordVisitor {
     }
   }
 
-  // For each guest, how far its records would go if that much were shown.
-  [[nodiscard]] std::vector<Instant> covered_until(Instant saved_until) const {
+  [[nodiscard]] RecordsManifest manifest_showing(Instant saved_until) const {
     RecordsManifest then = manifest;
     then.saved_until = start_of(std::max(manifest.end_interval(), interval_of(saved_until)));
-    return share_out(then, guests.size()).covered_until;
+    return then;
+  }
+
+  // For each guest, how far its records would go if that much were shown.
+  [[nodiscard]] std::vector<Instant> covered_until(Instant saved_until) const {
+    return share_out(manifest_showing(saved_until), guests.size()).covered_until;
+  }
+
+  [[nodiscard]] bool lacks_part_of(const RecordsManifest& earlier) const {
+    return std::ranges::any_of(earlier.tapes, [this](const auto& tape) {
+      const auto found = manifest.tapes.find(tape.first);
+      return found == manifest.tapes.end() || found->second.bytes < tape.second.bytes;
+    });
   }
 
   // By epoch, for those in which every guest reached it.
@@ -281,6 +294,7 @@ struct ResultsWriter::State final : RecordVisitor {
   TapeDeck deck;
   OutputAppender outputs;
   Tally tally;
+  bool is_traced;
   int64_t first_unread = 0;
   Instant shown_until;
   Instant final_end = kNever;  // The run's, once it has been shown or the run has an outcome.
@@ -314,9 +328,10 @@ ResultsWriter::ResultsWriter(const fs::path& folder, const scenario::Scenario& s
   std::erase_if(state_->manifest.takeovers, [&](const auto& takeover) {
     return takeover.second >= before.saved_until && !state_->has_tapes_between(takeover.first, takeover.first + 1);
   });
-  state_->advance(before.saved_until);
+  const Instant until = state_->lacks_part_of(before) ? whole_until(before.saved_until) : before.saved_until;
+  state_->advance(until);
   state_->manifest.complete = before.complete && state_->manifest.saved_until == kNever;
-  state_->show(before.saved_until);
+  state_->show(until);
 }
 
 ResultsWriter::~ResultsWriter() = default;
@@ -373,6 +388,15 @@ std::optional<Divergence> ResultsWriter::compare_ending(uint64_t epoch) const {
   const auto now = sum_files(state_->folder(), state_->manifest, state_->guests.size(), epoch);
   const GuestId guest = std::ranges::mismatch(before, now).in1 - before.begin();
   return guest == before.size() ? std::nullopt : std::optional(Divergence{guest, last_interval, "files"});
+}
+
+Instant ResultsWriter::whole_until(Instant saved_until) const {
+  // With no trace, nothing that is shown rests on later records.
+  if (!state_->is_traced) {
+    return saved_until;
+  }
+  return std::min(saved_until,
+                  fates_known_until(state_->folder(), state_->manifest_showing(saved_until), state_->guests.size()));
 }
 
 Instant ResultsWriter::publish(Instant saved_until) {

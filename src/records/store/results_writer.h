@@ -45,6 +45,10 @@ class ResultsWriter {
   // files differ from the first such.
   [[nodiscard]] std::optional<Divergence> compare_ending(uint64_t epoch) const;
 
+  // What to publish in place of `saved_until` if segments are lost: it stops before any packet whose fate went with
+  // them. It reads all the tapes.
+  [[nodiscard]] Instant whole_until(Instant saved_until) const;
+
   // Shows everything before `saved_until`. Add first every segment that this watermark rests on, those with the fates
   // of its packets included. Returns how much is now shown: less only if segments are missing. It never goes back,
   // nor past the end of the run. The records that it rests on are on disk by then.
