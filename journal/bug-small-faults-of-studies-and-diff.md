@@ -13,4 +13,7 @@
 `test_a_table_does_not_count_the_missed_events_that_0_3_0_did_not` and `test_a_run_that_is_killed_before_it_has_stored_anything`.
 The cap on lanes under a low hard limit has no test.
 
-**Cost.** `diff` of two equal runs also reads their recorded files. A run that is killed between its first summary and its hosts' storing of the setup still needs its folder removed.
+**Cost.** `diff` of two equal runs also reads their recorded files. A run that is killed a little later has [its own entry](bug-false-start-kept-its-folder.md).
+
+**Tries at breaking:** by a tester of the fix, model-run. `diff` still called equal runs from 0.4.0 or 0.3.0 the same. A study from 0.3.0 that has no events at all
+gets empty cells too, if its guests ended early.

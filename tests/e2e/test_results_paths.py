@@ -1,6 +1,7 @@
 """The path that a user gives leads where Linux takes it, outlasts a power cut, and survives other commands."""
 
 import errno
+import json
 import os
 import shutil
 import signal
@@ -10,7 +11,8 @@ from pathlib import Path
 import pytest
 
 from disk_faults import DiskFault
-from harness import Run, wait_for
+from harness import Run, flags, signal_family, wait_for
+from test_secrets import start_cluster
 
 BRIEF = {"duration": "1s", "guests": {"a": {"run": "echo hello"}}}
 
@@ -195,3 +197,39 @@ def test_a_run_that_is_killed_before_it_has_stored_anything_leaves_its_folder_to
     first.process.wait()
     assert os.listdir(out) == ["agents"]
     simclock.run(scenario, out=out).verify()
+
+
+@pytest.mark.parametrize(
+    "call, pattern, on_cluster",
+    [("open", "*/records/run.json*", False), ("write", "*/setup*", False), ("open", "*/.reserve", True)],
+)
+def test_a_run_that_is_killed_before_its_hosts_know_it_leaves_its_folder_to_the_next(
+    simclock, call, pattern, on_cluster
+):
+    scenario = simclock.scenario_file({"duration": "1s", "guests": {"a": {"run": "echo hello"}}})
+    hosts = {"cluster": start_cluster(simclock, simclock.folder, 2)} if on_cluster else {"hosts": 2}
+    out, fault = simclock.folder / "out", DiskFault(simclock).begin(call, pattern)
+    has_summary = "run.json" not in pattern
+    first = Run(simclock, out, ["run", scenario, *flags(hosts), "--cores=1", "--out", out], fault.wrapper)
+    wait_for(lambda: fault.has_struck and (out / "summary.json").exists() == has_summary, "the call")
+    signal_family(first.process.pid, signal.SIGKILL)
+    first.process.wait()
+    if has_summary:
+        resumed = simclock("resume", out, status=1)
+        assert "`simclock run` may use that again" in resumed.stdout + resumed.stderr
+    (out / "records/notes.json").write_text("mine")
+    assert "already holds a run" in simclock.run(scenario, out=out, status=2, **hosts).said
+    (out / "records/notes.json").unlink()
+    assert simclock.run(scenario, out=out, **hosts).stdout("a") == "hello\n"
+
+
+@pytest.mark.parametrize("lost", [[], ["summary.json"]])
+def test_a_folder_whose_records_are_only_with_its_agents_is_left_to_no_other_run(simclock, lost):
+    scenario = {"duration": "1s", "guests": {"a": {"run": "echo hello"}}}
+    run = simclock.run(scenario)
+    (run.dir / "summary.json").write_text(json.dumps({"run": run.summary["run"], "status": "running"}))
+    for pattern in "hosts.json", "progress.jsonl", "usage.json", "records/*.tape", "records/origins.json", *lost:
+        for file in run.dir.glob(pattern):
+            file.unlink()
+    (run.dir / "guests/a/stdout").write_text("")
+    assert "already holds a run" in simclock.run(scenario, out=run.dir, status=2).said

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from checker.evidence import read_progress
 from disk_faults import DiskFault
 from harness import PATIENCE, SIMCLOCK, Run, wait_for
 from test_studies import rows_of
@@ -331,6 +332,29 @@ def test_collect_puts_no_run_of_another_version_in_a_studys_table(simclock, shar
     other = simclock.run(reads_late(shared), seeds="1")
     shutil.copy(study.dir / "inputs.json", other.dir)
     assert f"{shared}/data is not as" in simclock("collect", other.dir / "seed-1", status=1).stderr
+
+
+def test_a_finished_run_is_collected_although_its_studys_inputs_are_damaged(simclock):
+    study = simclock.run({"duration": "1s", "guests": {"g": {"run": "echo kept"}}}, seeds="1")
+    (study.dir / "inputs.json").write_text("{")
+    shutil.rmtree(study.dir / "seed-1/guests")
+    simclock("collect", study.dir / "seed-1")
+    assert (study.dir / "seed-1/guests/g/stdout").read_text() == "kept\n"
+
+
+def test_a_run_reports_progress_while_it_waits_for_its_turn_in_a_study(simclock, shared):
+    fault = DiskFault(simclock)
+    out = simclock.fresh_path("study")
+    words = ["run", simclock.scenario_file(reads_late(shared)), "--seeds=1", "--cores=1", "--hosts=2", "--out", out]
+    with simclock.held_at(1):
+        study = Run(simclock, out, words, fault.wrapper)
+        wait_for(lambda: any(line["saved_until_ns"] == 1e9 for line in read_progress(out / "seed-1")), "the gate")
+        fault.begin("open", out / "study.json")
+    wait_for(lambda: fault.has_struck, "its turn to enter")
+    lines = len(read_progress(out / "seed-1"))
+    wait_for(lambda: len(read_progress(out / "seed-1")) > lines + 2, "more progress", patience=60)
+    fault.end()
+    study.wait()
 
 
 @pytest.mark.parametrize("padding, status", [(b"", 0), (b"another build", 2)])

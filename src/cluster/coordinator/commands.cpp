@@ -309,6 +309,9 @@ Summary start_run(const Invocation& invocation, const std::string& id, const sce
                   const RunSettings& settings, uint32_t local_hosts) {
   ResultsFolder folder(invocation.results);
   folder.lock();
+  if (folder.holds_false_start()) {
+    folder.remove_run();
+  }
   if (const auto name = folder.occupied_name()) {
     throw InputError(fmt::format("{} already holds a run (it has {}); choose another --out, or use `simclock resume`",
                                  invocation.results.string(), *name));
@@ -340,6 +343,9 @@ Summary resume_run(const Invocation& invocation, const Resumption& resumption) {
     describe_folder(summary, folder.path());
     summary.status = "failed";
     summary.reason = error.what();
+    if (dynamic_cast<const RunNotFound*>(&error) != nullptr && folder.holds_false_start()) {
+      summary.reason += "\nNothing of it is saved in this folder, so `simclock run` may use that again";
+    }
     folder.write(summary);
   }
   tidy_local_hosts(folder, summary);
@@ -365,7 +371,17 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
   }
   summary.hosts = std::max<uint64_t>(summary.hosts, setup.hosts);
   name_run_in(folder, summary);
-  RecordGatherer gatherer(folder.path(), setup.scenario, {.check = invocation.other_runs.check});
+  const auto check_in_study = [&](const Fingerprints& answers) {
+    try {
+      invocation.other_runs.check(answers);
+    } catch (const InputError&) {
+      // One that has ended is in the table already, so damage to the study's inputs need not keep its records away.
+      if (!before.ended) {
+        throw;
+      }
+    }
+  };
+  RecordGatherer gatherer(folder.path(), setup.scenario, {.check = check_in_study});
   gatherer.take_sent_files_from(std::bind_front(&SentSources::copy, SentSources(setup, site.address_book())));
   Ledger ledger = guessed ? *guessed : choose_saved_ledger(votes, gatherer, summary);
   const auto conflict = gatherer.conflict_with(ledger);
