@@ -18,3 +18,4 @@ words with no newline counted as an open line even if it ended long before the d
 
 **Second fix.** Such a line is printed if the guest's file in `guests/` ends with it: `test_last_words_before_damage_are_shown`. It is still left out if that file is gone,
 or if the line breaks off in the damaged part and others follow, since nothing then says where it ended.
+`test_last_words_before_damage_are_shown_although_the_guests_files_are_gone` is expected to fail.

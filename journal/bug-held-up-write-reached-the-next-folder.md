@@ -18,3 +18,6 @@ cleaner way, but changes every reader's interface.
 path before it matches one.
 
 **Cost.** A table for the whole process, and a lock for each file that a command opens. Local agents still reach their own run's folder under `agents/` by path.
+
+**Tries at breaking:** by a tester of the fix, model-run. None broke it. Studies were run, added to, resumed, collected and reported through `.`, `..`, links and doubled slashes,
+from inside their own folder, and without root.

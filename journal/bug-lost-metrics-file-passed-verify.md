@@ -15,3 +15,5 @@ without the file, and `collect` takes the figures again, dropping any that the s
 into exactly this damage, so it now has one that 0.3.0 made.
 
 **Cost.** In a folder from 0.4.0, the loss of the file and of all the summary's metrics together is found only by `collect`.
+
+**Tries at breaking:** by a tester of the fix, model-run. None broke it. Runs from 0.4.0 and 0.3.0 verified before and after `collect`, with this release and with their own.

@@ -19,3 +19,6 @@ new package would stop the study.
 **Tests.** In tests/e2e/test_study_inputs.py, `test_a_template_that_is_found_from_another_folder` and the four after it, and the one for the VM kernel.
 
 **Cost.** A file that appears in `/tmp` under a name that a script mentions now stops the study, even if no guest would have read it.
+
+**Tries at breaking:** by a tester of the fix, model-run. No sound study was refused whose Shadow configuration names a FIFO, a folder that it may not read, or an absent
+folder that the study's own is then made in.

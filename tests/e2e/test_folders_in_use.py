@@ -14,6 +14,7 @@ import pytest
 from checker.evidence import read_progress
 from disk_faults import DiskFault, rot
 from harness import Run, signal_family, wait_for
+from open_bugs import on_the_way, open_bug
 from test_cluster_guards import killed
 from test_disk_errors import await_saved, talkers
 from test_keeping_files import HELLO, SHADOW
@@ -344,7 +345,8 @@ def test_whole_lines_before_damage_are_shown_although_another_is_open(simclock):
         assert "first" in shown and whole.startswith(shown)
 
 
-def test_last_words_before_damage_are_shown(simclock):
+def damaged_after_last_words(simclock):
+    """Returns the run, and its log as it was before the damage."""
     script = "printf bye >&2; sleep 0.5; echo first; sleep 3; for i in $(seq 300); do echo $i; sleep 0.1; done"
     with simclock.held_at(2):
         run = simclock.start({"duration": "40s", "guests": {"g": shell(script)}}, hosts=2)
@@ -352,8 +354,23 @@ def test_last_words_before_damage_are_shown(simclock):
     tape = max(run.wait().dir.glob("records/*.tape"), key=lambda file: file.stat().st_size)
     whole = simclock("logs", run.dir).stdout
     rot(tape, tape.stat().st_size * 3 // 4)
+    return run, whole
+
+
+def test_last_words_before_damage_are_shown(simclock):
+    run, whole = damaged_after_last_words(simclock)
     shown = simclock("logs", run.dir, status=1).stdout
     assert "bye" in shown and "first" in shown and whole.startswith(shown)
+
+
+@open_bug("only the guest's file says that no more of the line follows")
+def test_last_words_before_damage_are_shown_although_the_guests_files_are_gone(simclock):
+    with on_the_way():
+        run = damaged_after_last_words(simclock)[0]
+        shutil.rmtree(run.dir / "guests")
+        shown = simclock("logs", run.dir, status=1).stdout
+        assert "first" in shown
+    assert "bye" in shown
 
 
 def test_a_refused_study_leaves_no_folder(simclock, make_rig):
