@@ -22,5 +22,5 @@ accepts another way to the very same programs and libraries, if no guest has fol
 **Cost.** A few hundred look-ups for each host and epoch. A `chmod` of a folder on the way now counts as a change before any guest has looked at it.
 
 **Tries at breaking:** by a tester of the fix, model-run. No sound run was refused: programs and an interpreter named through `/proc/self/root`, `/proc/self/exe`, `..` or doubled
-slashes on two hosts, and a user without root. What `resume` accepts is still open, also when the turn itself had failed the run:
+slashes on two hosts, three hosts that reach one program by different links, and a user without root. What `resume` accepts is still open, also when the turn itself had failed the run:
 `test_a_way_that_is_turned_to_a_copy_of_its_program_is_not_taken_by_resume` is expected to fail. No fix was built; each host would have to store its ways.

@@ -200,21 +200,25 @@ def test_a_run_that_is_killed_before_it_has_stored_anything_leaves_its_folder_to
 
 
 @pytest.mark.parametrize(
-    "call, pattern, on_cluster",
-    [("open", "*/records/run.json*", False), ("write", "*/setup*", False), ("open", "*/.reserve", True)],
+    "call, pattern, last_made, on_cluster",
+    [
+        ("open", "*/records/run.json*", "guests", False),
+        ("open", "*/.reserve", "summary.json", False),
+        ("open", "*/.reserve", "summary.json", True),
+        ("write", "*/setup*", "hosts.json", False),
+    ],
 )
 def test_a_run_that_is_killed_before_its_hosts_know_it_leaves_its_folder_to_the_next(
-    simclock, call, pattern, on_cluster
+    simclock, call, pattern, last_made, on_cluster
 ):
     scenario = simclock.scenario_file({"duration": "1s", "guests": {"a": {"run": "echo hello"}}})
     hosts = {"cluster": start_cluster(simclock, simclock.folder, 2)} if on_cluster else {"hosts": 2}
     out, fault = simclock.folder / "out", DiskFault(simclock).begin(call, pattern)
-    has_summary = "run.json" not in pattern
     first = Run(simclock, out, ["run", scenario, *flags(hosts), "--cores=1", "--out", out], fault.wrapper)
-    wait_for(lambda: fault.has_struck and (out / "summary.json").exists() == has_summary, "the call")
+    wait_for(lambda: fault.has_struck and (out / last_made).exists(), "the call")
     signal_family(first.process.pid, signal.SIGKILL)
     first.process.wait()
-    if has_summary:
+    if last_made != "guests":
         resumed = simclock("resume", out, status=1)
         assert "`simclock run` may use that again" in resumed.stdout + resumed.stderr
     (out / "records/notes.json").write_text("mine")
@@ -228,7 +232,7 @@ def test_a_folder_whose_records_are_only_with_its_agents_is_left_to_no_other_run
     scenario = {"duration": "1s", "guests": {"a": {"run": "echo hello"}}}
     run = simclock.run(scenario)
     (run.dir / "summary.json").write_text(json.dumps({"run": run.summary["run"], "status": "running"}))
-    for pattern in "hosts.json", "progress.jsonl", "usage.json", "records/*.tape", "records/origins.json", *lost:
+    for pattern in "hosts.json", "progress.jsonl", "usage.json", "records/*", *lost:
         for file in run.dir.glob(pattern):
             file.unlink()
     (run.dir / "guests/a/stdout").write_text("")

@@ -14,6 +14,7 @@
 #include "base/secrets.h"
 #include "base/time.h"
 #include "cluster/store/disk.h"
+#include "cluster/store/setup.h"
 
 namespace simclock::cluster {
 namespace {
@@ -53,25 +54,25 @@ bool is_unused_data(const fs::path& agents) try {
   return false;
 }
 
-// Whether records/ and guests/ are as a run makes them before it has any records, with nothing of the user's.
-bool has_only_empty_records(const fs::path& results) {
-  const auto describes_run = [](const fs::directory_entry& entry) {
+// Whether records/ and guests/ are as a run makes them before its first commit, with nothing of the user's.
+bool has_no_records(const fs::path& results) {
+  const auto is_of_run = [](const fs::directory_entry& entry) {
     const std::string name = entry.path().filename();
     const std::string stem = name.substr(0, name.find(".json"));
-    return stem != name && (stem == "run" || stem == "network" || stem == "manifest");
+    return stem != name && (stem == "run" || stem == "network" || stem == "manifest" || stem == "origins");
   };
   const auto has_no_output = [](const fs::directory_entry& entry) {
     const fs::path name = entry.path().filename();
     return !entry.is_symlink() &&
            (entry.is_directory() || ((name == "stdout" || name == "stderr") && entry.file_size() == 0));
   };
-  return std::ranges::all_of(fs::directory_iterator(results / "records"), describes_run) &&
+  return std::ranges::all_of(fs::directory_iterator(results / "records"), is_of_run) &&
          std::ranges::all_of(fs::recursive_directory_iterator(results / "guests"), has_no_output);
 }
 
-bool has_logs(const fs::path& agents) {
+bool may_have_setup(const fs::path& agents) {
   return std::ranges::any_of(fs::recursive_directory_iterator(agents), [](const fs::directory_entry& entry) {
-    return entry.is_symlink() || entry.path().extension() == ".log";
+    return entry.is_symlink() || entry.path().filename() == kSetupFile;
   });
 }
 
@@ -118,15 +119,15 @@ std::optional<std::string> ResultsFolder::occupied_name() const {
 bool ResultsFolder::holds_false_start() const try {
   const auto has = [this](const char* name) { return fs::exists(fs::symlink_status(path() / name)); };
   const auto is_link = [this](const char* name) { return fs::is_symlink(path() / name); };
-  if (has(kHosts) || std::ranges::any_of(kNamesOfRun, is_link) || !has_only_empty_records(path())) {
+  if (std::ranges::any_of(kNamesOfRun, is_link) || !has_no_records(path())) {
     return false;
   }
   const std::optional<Summary> found = summary();
   if (!found) {
-    return !has(kProgress) && !has(kUsage) && (!has("agents") || is_unused_data(path() / "agents"));
+    return !has(kHosts) && !has(kProgress) && !has(kUsage) && (!has("agents") || is_unused_data(path() / "agents"));
   }
   return !found->run.empty() && !found->ended && found->virtual_seconds == 0 && last_progress().saved_until_ns == 0 &&
-         !(has("agents") && has_logs(path() / "agents"));
+         !(has("agents") && may_have_setup(path() / "agents"));
 } catch (const std::runtime_error&) {
   return false;
 }

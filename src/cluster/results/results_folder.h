@@ -27,8 +27,7 @@ class ResultsFolder {
   // The first name in the folder that a run would write, if any is there. That of the agents' data comes last, and
   // counts only if they have stored something.
   [[nodiscard]] std::optional<std::string> occupied_name() const;
-  // Whether all that it has of a run is from before any host was given guests. Such a run has saved nothing, and its
-  // hosts may not know it.
+  // Whether its run was stopped before it had any records, and may be unknown to its hosts.
   [[nodiscard]] bool holds_false_start() const;
   // Takes back what a run that never started has written.
   void remove_run();
