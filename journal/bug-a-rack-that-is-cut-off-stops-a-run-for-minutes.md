@@ -10,7 +10,7 @@ Meanwhile the cuts that had been found stopped being believed.
 **Fix.** A restore reports the first member that it cannot call, and any other fetch the second. A host that did not answer is asked last from then on. A transfer that breaks off still goes on to
 the next copy, since that may be the fault of a disk. All cuts that were found since the run last got further are believed for as long as any of them, even if their own time was up.
 
-**Measured.** The next 100 virtual seconds with a timeout of 2 s, on a busy machine, once each: 40 hosts took 39 s, where they had taken 403. 20 hosts took 27 and 32 s, where they had taken 185.
+**Measured.** The next 100 virtual seconds with a timeout of 2 s, on a busy machine, twice each: 40 hosts took 39 and 43 s, where they had taken 403. 20 hosts took 27 and 32 s, where they had taken 185.
 The search was six or seven epochs of one timeout each.
 
 **Tests.** `CutOffAgentTest` counts the hosts that a real agent calls. `Schedules.ARackIsLeftOutThoughEachCutTakesLongerToFindThanOneIsBelieved` has the rest.
