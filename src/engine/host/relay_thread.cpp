@@ -108,7 +108,7 @@ void RelayThread::send(uint32_t host, ByteView message) {
     return;
   }
   PeerLink& link = *links_.at(host);
-  link.send(message);
+  MessageParts::split(message, [&](ByteView part) { link.send(part); });
   messages_sent_ += message.empty() ? 0 : 1;
   if (!link.flush()) {
     watch(EPOLL_CTL_MOD, host, EPOLLIN | EPOLLOUT);
@@ -181,11 +181,11 @@ void RelayThread::serve(uint32_t host, uint32_t events) {
     if (const auto beats = silent_beats_.find(host); beats != silent_beats_.end() && (events & EPOLLIN) != 0) {
       beats->second = 0;
     }
-    link.receive([&](ByteView message) {
-      if (message.empty()) {
+    link.receive([&, &parts = parts_[host]](ByteView part) {
+      if (auto message = parts.add(part); message && message->empty()) {
         silent_beats_.try_emplace(host);
-      } else {
-        inbox_.push_back({host, Bytes(message.begin(), message.end())});
+      } else if (message) {
+        inbox_.push_back({host, std::move(*message)});
       }
     });
   } catch (const std::exception& error) {

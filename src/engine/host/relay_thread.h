@@ -6,6 +6,7 @@
 #include <set>
 #include <thread>
 
+#include "engine/host/message_parts.h"
 #include "engine/host_engine.h"
 #include "engine/sync/relay.h"
 
@@ -55,6 +56,7 @@ class RelayThread {
   WallTime next_beat_;
   std::map<uint32_t, int> silent_beats_;  // Of each host that has been heard. Another may be slow to start its relay.
   std::set<uint32_t> broken_;
+  std::map<uint32_t, MessageParts> parts_;
   std::deque<Letter> inbox_;  // No host can send more than its lookahead lets it.
   std::atomic<bool> stopping_{false};
   std::atomic<uint64_t> messages_sent_{0};
