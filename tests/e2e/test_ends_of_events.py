@@ -64,6 +64,19 @@ def test_an_open_pick_is_not_foreseen_under_any_placement(simclock):
     assert last_arrival_in(plain) == pytest.approx(0.2 + 1 + 70 / 9, abs=0.01)
 
 
+@pytest.mark.parametrize("kind", ["vm", "process"])
+@pytest.mark.parametrize(
+    "then, answered_at",
+    [({"guest": "b", "set": {"access": {"upload": "9760bps"}}}, 2.1), ({"pause": "b", "for": "1s"}, 3)],
+    ids=["set", "pause"],
+)
+def test_kept_packets_wait_for_all_the_events_of_a_resumes_instant(simclock, kind, then, answered_at):
+    guests = {"a": {"run": ["sh", "-c", "sleep 1.5; ping -c1 -W5 b"]}, "b": {"kind": kind, "run": "sleep 5"}}
+    events = [{"at": "1s", "pause": "b", "for": "1s"}, {"at": "2s", **then}]
+    run = simclock.run({"duration": "20s", "guests": guests, "events": events})
+    assert last_arrival_in(run) == pytest.approx(answered_at, abs=0.005)
+
+
 WORK = """
 #include <pthread.h>
 #include <stdio.h>

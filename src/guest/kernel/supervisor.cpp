@@ -32,6 +32,10 @@ void Supervisor::act() {
       apply(*event);
     }
   }
+  // What the NIC kept is answered at once. Any event of this instant may change the link, or stop the guest again.
+  if (paused_ != was_paused) {
+    kernel_.network().set_paused(paused_);
+  }
   for (size_t index = 0; index < services_.all().size() && !paused_; ++index) {
     if (services_.all()[index].start <= kernel_.now()) {
       start(index);
@@ -106,7 +110,6 @@ void Supervisor::power_off() {
 void Supervisor::set_paused(bool paused) {
   if (std::exchange(paused_, paused) != paused) {
     cpu_.set_paused(paused);
-    kernel_.network().set_paused(paused);
   }
 }
 
