@@ -114,6 +114,15 @@ for index in 9, 2, 1:
 """,
         "None False timeout EINVAL ENETUNREACH None ENODEV False None False None True",
     ),
+    "no_address_means_the_devices_own": (
+        """
+receiver, listener = new(at=("", 8080)), listen()
+for device in b"eth0", b"lo":
+    new(on(device)).sendto(b"x", ("0.0.0.0", 8080))
+    print(dial("0.0.0.0", on(device)), has_data(receiver) and receiver.recvfrom(9)[1][0])
+""",
+        "None 10.0.0.1 None 127.0.0.1",
+    ),
     "only_root_may_change_a_device": (
         """
 os.setuid(1000)

@@ -104,7 +104,7 @@ Result<Flow> InetSocket::flow_to(const GivenAddress& destination, Ipv4Address so
   }
   InetAddress remote = destination;
   if (remote.host == kAnyAddress) {
-    remote.host = ip().is_local(flow_.local.host) ? flow_.local.host : kLoopbackAddress;
+    remote.host = ip().is_local(source) ? source : device == kEthernetIndex ? ip().address() : kLoopbackAddress;
   }
   if (is_multicast(remote.host) && device == 0 && options_[option::kMulticastInterface] == kLoopbackIndex) {
     device = kLoopbackIndex;
