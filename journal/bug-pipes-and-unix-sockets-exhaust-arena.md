@@ -23,3 +23,6 @@ whose zeros take no room in that file, and `test_what_the_arena_has_no_room_for_
 
 **Tries at breaking.** 2,000 rounds of pipes, FIFOs, splices and sockets that hold themselves left no charge and none of the user's room
 for pipes behind, and nor did a `kill` with 40 MB queued. `MemAvailable` fell by 41.0 MB for those, and by 41.8 in a VM.
+
+A tester of the scratch file (model-run) made 6,000 random writes, reads, splices, tees and peeks past the first GiB, with a `kill` and a 1 MiB disk. All bytes were right.
+When that file was overwritten or removed, the run recovered with the same digest.

@@ -17,3 +17,6 @@ addresses, so they send no ICMP error.
 **Tests.** `test_ttl.py`, with both kinds of guest, and `test_a_datagram_with_a_ttl_of_one_does_not_pass_two_routers`. None was run on Linux's routers.
 
 **Cost.** Every run with packets has a new digest.
+
+**Tries at breaking,** by a tester of the fix (model-run): TTLs of 1 to 4, with fragments, duplicates and random events, changed no digest across a crash, and their hops matched.
+What is left has expected failures in `test_remaining_differences.py`.

@@ -1,0 +1,115 @@
+"""What sockets, routers and the kernel still do otherwise than Linux. Where a VM can, it shows what Linux does."""
+
+import pytest
+
+from open_bugs import beside_linux, check_natively, on_the_way, open_bug, output_of
+from small_programs import compile_c
+from test_ends_of_events import WORK
+from test_needs_of_newer_programs import program_of
+from test_socket_options import packets_from_a, python, run_pair
+from test_ttl import scenario_of
+
+pytestmark = pytest.mark.usefixtures("vm_kernel")
+
+NETLINK = """
+own = new((SOL_NETLINK, 11, 1), (SOL_NETLINK, 12, 1), type=SOCK_RAW, family=AF_NETLINK)  # EXT_ACK, GET_STRICT_CHK
+def dump_routes(prefix=0, protocol=0):
+    own.send(struct.pack("IHHII8BI", 28, 26, 0x301, 1, 0, AF_INET, prefix, 0, 0, 0, protocol, 0, 0, 0))
+    return own.recv(9999)
+"""
+
+# Each prints True on Linux.
+ALONE = {
+    "sockets_bound_to_lo_reach_each_other_at_the_cards_address": """
+listener = listen(on(b"lo"))
+print(dial(OWN, on(b"lo")) is None)
+""",
+    "splice_waits_for_a_unix_sockets_low_water_mark": """
+writer, reader = socketpair()
+reader.setsockopt(SOL_SOCKET, SO_RCVLOWAT, 4)
+later(lambda: writer.send(b"ab"), lambda: writer.send(b"cd"))
+print(os.splice(reader.fileno(), os.pipe()[1], 9) == 4)
+""",
+    "a_netlink_error_has_a_text": NETLINK + "print(b'Invalid values' in dump_routes(prefix=8))",
+    "a_strict_dump_of_routes_is_filtered": NETLINK
+    + "print(struct.unpack_from('IH', dump_routes(protocol=99))[1] == 3)  # NLMSG_DONE",
+}
+
+# What a VM sends, and what then prints True on Linux.
+FROM_A_VM = {
+    "urgent_data_is_not_read_in_line": (
+        'time.sleep(1); own = create_connection(("a", 8080)); own.send(b"ab", MSG_OOB); own.send(b"c")',
+        'reader = listen().accept()[0]; time.sleep(1); print(reader.makefile("rb").read() == b"ac")',
+    ),
+    "ip_options_are_shown": (
+        'time.sleep(1); new((SOL_IP, IP_OPTIONS, b"\\1\\1\\1\\1")).sendto(b"x", ("a", 8080))',
+        'print(len(new((SOL_IP, IP_RECVOPTS, 1), at=("", 8080)).recvmsg(9, 99)[1]) == 1)',
+    ),
+}
+
+
+@beside_linux("a process guest heeds this option only in part")
+@pytest.mark.parametrize("name", ALONE)
+def test_in_one_guest(simclock, name, kind):
+    assert output_of(simclock, python(ALONE[name], kind=kind)) == "True"
+
+
+@beside_linux("a process guest knows neither urgent data nor IP options")
+@pytest.mark.parametrize("name", FROM_A_VM)
+def test_what_only_a_vm_can_send(simclock, name, kind):
+    sender, receiver = FROM_A_VM[name]
+    with on_the_way():
+        run = simclock.run(
+            {"duration": "60s", "guests": {"a": python(receiver, kind=kind), "b": python(sender, kind="vm")}}
+        )
+    assert run.stdout("a") == "True\n"
+
+
+@beside_linux("TCP_FASTOPEN_CONNECT is only remembered")
+def test_a_syn_asks_for_a_fast_open_cookie(simclock, kind):
+    with on_the_way():
+        run = run_pair(simclock, kind, 'time.sleep(2); dial("b", (SOL_TCP, 30, 1))', "time.sleep(3)")
+        (options,) = packets_from_a(simclock, run, "tcp.options")[0]
+    assert "2202" in options
+
+
+@open_bug("a TTL of 64 or more stops at 1, so that long paths keep working")
+def test_the_usual_ttl_runs_out(simclock):
+    with on_the_way():
+        run = simclock.run(scenario_of("ping -c1 -W1 b", 70))
+    assert [row["fate"] for row in run.trace()] == ["no_route"]
+
+
+@open_bug("routers have no addresses to send errors from")
+def test_a_router_says_that_a_ttl_ran_out(simclock):
+    with on_the_way():
+        run = simclock.run(scenario_of("ping -c1 -W1 -t2 b", 4))
+    assert "Time to live exceeded" in run.stdout("a")
+
+
+@open_bug("a small private hint is ignored, or every Go and node program would leave the worker")
+def test_a_private_mapping_goes_to_the_free_address_that_it_hints_at(simclock):
+    source = """int main(void) {
+      printf("%p", mmap((void*)0x22004000000, 8192, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    }"""
+    program = program_of(simclock, source)
+    check_natively(program, "0x22004000000")
+    assert output_of(simclock, {"run": program}) == "0x22004000000"
+
+
+@beside_linux("strict mode is refused")
+def test_seccomps_strict_mode(simclock, kind):
+    source = """int main(void) {
+      if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_STRICT) == 0 && write(1, "strict", 6)) syscall(SYS_exit, 0);
+    }"""
+    assert output_of(simclock, {"kind": kind, "run": program_of(simclock, source)}) == "strict"
+
+
+@open_bug("the first 0.5 ms of a call's work keeps the speed at which it began")
+def test_all_of_the_kernels_work_follows_the_speed(simclock):
+    program = compile_c(simclock, WORK)
+    guests = {name: {"run": [program, "1.01"]} for name in ("plain", "slowed")}
+    events = [{"at": "1s", "guest": "slowed", "set": {"cpu": {"speed": 0.001}}, "for": "100ms"}]
+    with on_the_way():
+        run = simclock.run({"duration": "20s", "guests": guests, "events": events})
+    assert float(run.stdout("slowed")) - float(run.stdout("plain")) < 0.1
