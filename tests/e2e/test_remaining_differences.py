@@ -113,3 +113,24 @@ def test_all_of_the_kernels_work_follows_the_speed(simclock):
     with on_the_way():
         run = simclock.run({"duration": "20s", "guests": guests, "events": events})
     assert float(run.stdout("slowed")) - float(run.stdout("plain")) < 0.1
+
+
+@pytest.mark.parametrize(
+    "kind", [pytest.param("vm", marks=open_bug("User-Mode Linux gives an address in its own code")), "process"]
+)
+def test_a_filter_is_told_where_the_call_was_made(simclock, kind):
+    source = r"""extern char after[];
+    int main(void) {
+      struct sock_filter steps[] = {
+          BPF_STMT(BPF_LD | BPF_ABS, __builtin_offsetof(struct seccomp_data, instruction_pointer)),
+          BPF_JUMP(BPF_JMP | BPF_JEQ, (unsigned)(long)after, 0, 1),
+          BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | EPERM),
+          BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
+      };
+      if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0) return 1;
+      if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, steps}) != 0) return 1;
+      long result = SYS_getppid;
+      asm volatile("syscall; after:" : "+a"(result) : : "rcx", "r11");
+      printf("%ld", result);
+    }"""
+    assert output_of(simclock, {"kind": kind, "run": program_of(simclock, source)}) == "-1"
