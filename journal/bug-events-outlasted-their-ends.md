@@ -23,3 +23,7 @@ settings still go by when a packet joins, as the manual says.
 
 **Cost.** The queued packets of a guest whose link changes count as having seen the future, so a warm-up is less often shared. At first that held for every guest,
 which `GoOnFromAnotherRunsWarmUpAsTheyWouldHave` caught.
+
+**Tries at breaking,** by a tester of the fix (model-run). 59 scenarios with random bandwidths, speeds, pauses, kills and picks, VMs among them, were verified and replayed as hops,
+and run again on four hosts across a crash. Where nothing was picked, each access hop was checked by arithmetic. One showed [an older bug](bug-kept-packets-beat-an-instants-events.md).
+Runs that shared a warm-up had their own digests, and four results of 0.4.0 gave the hops that it gives. No move was forced.
