@@ -17,3 +17,5 @@ Only the results folder shows it.
 **Test.** `Schedules.DisksThatLoseTheirLastCommitLoseNothingThatWasAnnounced`, at every step of 60 schedules.
 
 **Cost.** Three rounds of syncs instead of two for each commit that moves the saved point.
+
+**Tries at breaking:** A tester of the fix (model-run) ran ten random trials with several disks rolled back. None hid a second history.

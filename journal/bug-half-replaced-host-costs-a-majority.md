@@ -16,3 +16,5 @@ set of members is left out of a ledger only if the new one has the same numbers 
 **Not taken.** Giving a new host a number that no member has. It would change the numbers by which guests are pinned.
 
 **Cost.** None.
+
+**Tries at breaking:** A tester of the fix (model-run) read it for a disk that fills two seats, or a seat that two disks fill, and found none beyond a copied disk, as before. No new fault was tried on real hosts.

@@ -20,3 +20,6 @@ Without a summary nothing can tell saved records from abandoned ones, so that st
 **Wrong guess.** That a round of checkpointing is over when its id is the ledger's. One that has no instant yet has the id of a checkpoint that was given up. The seeded schedules hung on it.
 
 **Cost.** Up to two more syncs for each log and commit, beside the commit's last round. A clock that stands still gets one more commit.
+
+**Tries at breaking:** A tester of the fix (model-run) stopped 123 runs on 3 to 5 hosts at random instants, many during a recovery or a `resume`. Each then lost what was not synced, every vote and spare, or
+one host, in several mixes; or one host, with damage to every other copy. `collect` always gave all that had been announced. Four runs that 0.4.0 left on a cluster collected alike with and without votes.

@@ -261,3 +261,15 @@ def test_nor_do_first_hosts_that_have_lost_their_votes_and_have_no_logs(simclock
     again = rig.resume(simclock.fresh_path("new"), cluster=rig.cluster_file(without_logs), run=run, host_timeout="1s")
     assert "no majority" in again.wait(1).said
     assert rig.collect(simclock.fresh_path("new"), run=run).wait().digest == first.digest
+
+
+def test_a_run_that_too_few_hosts_had_joined_goes_on_as_a_new_one(simclock, make_rig):
+    rig = make_rig(3)
+    scenario = {"duration": "1s", "guests": {"a": {"run": "echo hello"}}}
+    run = stopped_before_its_first_ledger(rig, scenario)
+    for host in rig.hosts:
+        if host > 0:
+            shutil.rmtree(rig.data(host) / "runs" / run.summary["run"])
+        rig.start_agent(host)
+    assert "`resume --as-new-run` starts it again" in rig.resume(run.dir).wait(1).said
+    assert rig.resume(run.dir, as_new_run=True).wait().digest == simclock.run(scenario).digest

@@ -70,8 +70,9 @@ void Leader::found(History seed) {
 void Leader::resume(Instant reached) {
   const auto newest = newest_history(votes_at_start_);
   if (!newest) {
-    return end(
-        {Verdict::Kind::kFailed, "no majority: no host that could join has this run's data" + explain_absences()});
+    return end({Verdict::Kind::kFailed, "no majority: no host that could join has this run's data" +
+                                            explain_absences() +
+                                            ". If it was stopped as it began, `resume --as-new-run` starts it again"});
   }
   compare_histories(newest->ledger, votes_at_start_);
   if (verdict_) {
