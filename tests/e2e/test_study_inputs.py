@@ -11,6 +11,7 @@ import pytest
 from checker.evidence import read_progress
 from disk_faults import DiskFault
 from harness import PATIENCE, SIMCLOCK, Run, wait_for
+from open_bugs import on_the_way, open_bug
 from test_studies import rows_of
 
 SCENARIO = """
@@ -368,3 +369,16 @@ def test_no_run_joins_a_study_with_another_vm_kernel(simclock, vm_kernel, paddin
     words = ["run", scenario, "--seeds=2", "--cores=1", "--out", out]
     added = Run(simclock, out, words, ["env", f"XDG_CACHE_HOME={simclock.folder}/cache"]).wait(status)
     assert ("'vm-kernel' names another file" in added.said) == (status == 2)
+
+
+@open_bug("once the study has made its folder, each run sends that as an input")
+def test_a_shadow_study_may_name_the_data_folder_that_it_is_written_to(simclock):
+    process = {"path": "/bin/echo", "args": "../../../shadow.data"}
+    hosts = {"h": {"network_node_id": 0, "processes": [process]}}
+    scenario = {"general": {"stop_time": "1s"}, "network": {"graph": {"type": "1_gbit_switch"}}, "hosts": hosts}
+    with on_the_way():
+        simclock.run(scenario, seeds="1,2")
+    file = simclock.scenario_file(scenario)
+    # One after the other, since runs that start together may both see the folder as it is at first.
+    for seed in "1", "2":
+        simclock.run(file, seeds=seed, out=simclock.folder / "shadow.data")
