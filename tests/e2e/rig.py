@@ -5,6 +5,7 @@ routes between the nodes, and a cut is a rule there that drops packets without t
 """
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -95,6 +96,12 @@ class Rig:
 
     def workers(self, host):
         return children_of(self.agents[host].pid)
+
+    def most_read(self, host, sender):
+        """How many bytes the host's agent has taken from its busiest connection with the sender."""
+        listing = subprocess.check_output([*self._inside(host), "ss", "-HOtin", "dst", self.address(sender)], text=True)
+        counts = re.findall(r"^ESTAB +(\d+) .* bytes_received:(\d+)", listing, re.MULTILINE)
+        return max((int(received) - int(unread) for unread, received in counts), default=0)
 
     def pause(self, host):
         signal_family(self.agents[host].pid, signal.SIGSTOP)

@@ -137,6 +137,18 @@ def test_a_host_whose_disk_hangs_ends_its_workers_once_it_is_left_out(make_rig):
     wait_for(lambda: not rig.workers(1), "its workers to end", patience=60)
 
 
+def test_workers_end_with_their_command_though_the_disk_hangs_as_a_checkpoint_begins(make_rig):
+    rig = make_rig(3)
+    fault = DiskFault(rig.tool).restart_agent(rig, 1).begin("mkdir", "*/checkpoints*")
+    scenario = {**ENDLESS, "guests": {"a": {**TICKERS["a"], "host": 1}}}
+    run = rig.start(scenario, checkpoint_every="300ms", host_timeout="1h")
+    wait_for(lambda: fault.has_struck, "a checkpoint")
+    [worker] = rig.workers(1)
+    killed(run)
+    # The thread that would reap it is the one that waits for the disk.
+    wait_for(lambda: "(zombie)" in Path(f"/proc/{worker}/status").read_text(), "it to end", patience=60)
+
+
 @pytest.mark.parametrize("runners", [1, 2])
 @pytest.mark.parametrize("period", ["0.1", "600"])
 def test_a_silent_host_without_guests_stops_the_clock_at_once(simclock, make_rig, runners, period):
@@ -200,9 +212,9 @@ def test_a_host_whose_workers_keep_dying_does_not_end_the_run_by_returning(simcl
 FLOOD_PACKETS = 30000
 
 
-def flood(after, **receiver):
+def flood(after, source="/dev/zero", **receiver):
     """Host1 sends host0 far more than its sockets and rings hold, in the 80 ms for which host0 need not look."""
-    send = f"sleep {after}; dd if=/dev/zero bs=1400 count={FLOOD_PACKETS} >/dev/udp/receiver/9"
+    send = f"sleep {after}; dd if={source} bs=1400 count={FLOOD_PACKETS} >/dev/udp/receiver/9"
     spin = f"sleep {after}; exec awk 'BEGIN {{ for (;;) x++ }}'"
     guests = {
         "receiver": {"at": "a", "host": 0, "run": ["sh", "-c", spin], "expect": "running", **receiver},
@@ -213,13 +225,17 @@ def flood(after, **receiver):
 
 
 def test_a_worker_that_computes_while_packets_pour_in_is_not_taken_for_a_cut(make_rig):
-    """Those 80 ms would take it many minutes, so the test does not wait for their end."""
-    run = make_rig(2).start(flood(1, cpu={"speed": 1000}), host_timeout="2s", stuck_timeout="1h")
-    wait_for(lambda: "lost host" in run.said or any(line["packets"] >= FLOOD_PACKETS for line in run.progress), "it")
-    time.sleep(6)  # Linux would break a link whose window had closed.
-    assert run.status is None and "timed out" not in run.said + str(run.summary["recoveries"])
-    if "lost host" in run.said:
-        pytest.xfail("this machine is so busy that a host fell silent, so no link was put to the test")
+    """Linux breaks a link whose window stays closed for a timeout, so the busy host must read all that it is sent.
+
+    Those 80 ms would take it many minutes, so the test does not wait for their end. A link might compress zeros.
+    """
+    rig = make_rig(2)
+    run = rig.start(flood(1, "/dev/urandom", cpu={"speed": 1000}), host_timeout="1h", stuck_timeout="1h")
+    wait_for(lambda: run.status is not None or rig.most_read(0, 1) >= 1400 * FLOOD_PACKETS, "the flood to be read")
+    lines = len(run.progress)
+    wait_for(lambda: run.status is not None or len(run.progress) > lines + 1, "a fresh report")
+    assert run.status is None and run.summary["recoveries"] == [], run.said
+    assert run.progress[-1]["virtual_ns"] < 1.08e9, "it was read only when the worker had finished"
 
 
 def test_packets_that_wait_for_a_busy_worker_arrive_as_on_one_host(simclock, make_rig):

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/random.h"
+#include "engine/sync/ring.h"
 #include "engine/test_cluster.h"
 #include "network/sketch.h"
 
@@ -195,6 +196,46 @@ TEST_P(StoppedIdleWorker, StopsTheOthersWithinAnInterval) {
 
 INSTANTIATE_TEST_SUITE_P(Idleness, StoppedIdleWorker,
                          ::testing::Combine(::testing::Values(1, 2), ::testing::Values(10ms, 1min)));
+
+// The limit only ends a test that would hang.
+bool comes_true(const std::function<bool()>& condition) {
+  for (const WallTime limit = WallClock::now() + 2min; !condition(); std::this_thread::sleep_for(1ms)) {
+    if (WallClock::now() > limit) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// Without any one of these, its host would be left out after a timeout.
+TEST(ARelay, ReadsBeatsAndShowsAPulseWhileItsWorkersRingIsFull) {
+  constexpr Instant kHold = kStart + 100ms;
+  Sketch sketch{{.duration = 300ms}};
+  sketch.router();
+  sketch.link(0, sketch.router(), {.latency = 80ms});
+  chatter(sketch.guest(0), 2us, 200ms);
+  chatter(sketch.guest(1), 1h, 200ms);
+  sketch.scenario.guests[1].processes[0].arguments.emplace_back("mute");
+  const Plan plan = plan_for(sketch.scenario, 2, 1);
+  ASSERT_EQ(plan.workers.size(), 2);
+  ASSERT_EQ(plan.workers[1].guests, std::vector<GuestId>{1});
+  TestCluster cluster(sketch.scenario, plan, {}, kHold);
+  HostEngine& sender = cluster.host(plan.workers[0].host);
+  HostEngine& receiver = cluster.host(plan.workers[1].host);
+  const LinkUse& use = cluster.link_use(plan.workers[1].host);
+  ASSERT_TRUE(comes_true([&] { return receiver.progress().workers.at(0).clock >= kHold; }));
+  const pid_t worker = receiver.take_pulses().at(0).thread;
+  const auto pulse_of_relay = [&] { return receiver.take_pulses().at(1).count; };
+  kill(worker, SIGSTOP);
+  const uint64_t read = use.bytes_read;
+  sender.release();
+  EXPECT_TRUE(comes_true([&] { return use.bytes_read > read + 4 * Ring::kBytes; }));
+  EXPECT_TRUE(comes_true([&, before = use.beats_sent.load()] { return use.beats_sent > before; }));
+  EXPECT_TRUE(comes_true([&, before = pulse_of_relay()] { return pulse_of_relay() != before; }));
+  kill(worker, SIGCONT);
+  receiver.release();
+  EXPECT_EQ(cluster.finish(), TestCluster(sketch.scenario, plan_for(sketch.scenario, 1, 1)).finish());
+}
 
 TEST(Ending, ComesAFixedTimeAfterTheLastGuestSettles) {
   Sketch sketch{{.duration = 1h}};

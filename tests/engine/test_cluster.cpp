@@ -14,11 +14,12 @@ namespace {
 
 class SocketLink final : public PeerLink {
  public:
-  explicit SocketLink(int socket) : socket_(socket) {}
+  SocketLink(int socket, LinkUse& use) : socket_(socket), use_(use) {}
 
   [[nodiscard]] int descriptor() const override { return socket_.get(); }
 
   void send(ByteView message) override {
+    use_.beats_sent += message.empty() ? 1 : 0;
     append(unsent_, bytes_of(message.size()));
     append(unsent_, message);
   }
@@ -35,6 +36,7 @@ class SocketLink final : public PeerLink {
     if (size == 0) {
       throw std::runtime_error("closed");
     }
+    use_.bytes_read += std::max<ssize_t>(size, 0);
     append(unread_, ByteView(chunk).first(std::max<ssize_t>(size, 0)));
     ByteView rest = unread_;
     while (rest.size() >= sizeof(size_t) && rest.size() - sizeof(size_t) >= load<size_t>(rest.data())) {
@@ -47,6 +49,7 @@ class SocketLink final : public PeerLink {
 
  private:
   FileDescriptor socket_;
+  LinkUse& use_;
   Bytes unsent_;
   Bytes unread_;
 };
@@ -88,8 +91,8 @@ TestCluster::TestCluster(const scenario::Scenario& scenario, const Plan& plan,
       }
       std::array<int, 2> pair{};
       socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, pair.data());
-      a->second[b->first] = std::make_unique<SocketLink>(pair[0]);
-      b->second[a->first] = std::make_unique<SocketLink>(pair[1]);
+      a->second[b->first] = std::make_unique<SocketLink>(pair[0], link_uses_[a->first]);
+      b->second[a->first] = std::make_unique<SocketLink>(pair[1], link_uses_[b->first]);
     }
   }
   for (auto& [host, peers] : links) {

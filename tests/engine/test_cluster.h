@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <filesystem>
 #include <mutex>
@@ -24,6 +25,12 @@ Plan plan_for(const scenario::Scenario& scenario, uint32_t hosts, uint32_t cores
 // Makes it send a packet every `mean_gap`, on average.
 void chatter(scenario::Guest& guest, Duration mean_gap, Duration until);
 
+// What one host has done with all its links.
+struct LinkUse {
+  std::atomic<uint64_t> bytes_read{0};
+  std::atomic<uint64_t> beats_sent{0};
+};
+
 // Several hosts' engines in this process, joined by socket pairs, with chatter workers.
 class TestCluster {
  public:
@@ -35,6 +42,7 @@ class TestCluster {
   Outcome finish();
   [[nodiscard]] uint64_t messages() const;
   HostEngine& host(uint32_t number) { return *hosts_.at(number); }
+  [[nodiscard]] const LinkUse& link_use(uint32_t host) const { return link_uses_.at(host); }
   // How far the records of any worker go.
   Instant recorded_until();
 
@@ -50,6 +58,7 @@ class TestCluster {
   std::condition_variable changed_;
   std::vector<EngineEvent> events_;
   Instant recorded_until_;
+  std::map<uint32_t, LinkUse> link_uses_;
   std::vector<std::unique_ptr<HostEngine>> hosts_;
 };
 

@@ -209,6 +209,8 @@ void Runner::run(const std::stop_token& stop) {
       },
       shared);
   const OnExit let_go([&] { leaving.request_stop(); });
+  // This thread too may wait for ever for the disk, as when it makes a checkpoint's folder.
+  const std::stop_callback end_workers(assignment_.session->hung_up, [&] { engine.kill_workers(); });
   for (const auto& [peer, link] : *links) {
     if (job.host == maker) {
       link->send(bytes_of(engine.memory_address()));
