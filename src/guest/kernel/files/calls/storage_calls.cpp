@@ -148,7 +148,7 @@ void follow_advice(OpenRegularFile& open, uint64_t offset, uint64_t length, int 
     // Dirty pages are sent to the disk, and stay for now.
     const FilePages& pages = *file.pages();
     const uint64_t reach = offset + length >= file.size() ? FilePages::kMostBytes : length;
-    pages.disk().cache.drop_clean(pages.covered_by(offset, reach));
+    file.drop_clean_pages(offset, reach);
     pages.disk().start_writing(pages.touched_by(offset, length));
   } else if (advice == POSIX_FADV_WILLNEED) {
     if (const FilePages* pages = file.pages_to_read()) {

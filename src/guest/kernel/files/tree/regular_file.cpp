@@ -23,14 +23,18 @@ constexpr int kWriteSeals = F_SEAL_WRITE | F_SEAL_FUTURE_WRITE;
 
 Result<size_t> count_or(size_t count, Errno error) { return count > 0 ? Result<size_t>(count) : error; }
 
+// To free a page takes Linux about a quarter of what it took to add it.
+void charge_for_freeing(Volume& volume, uint64_t pages) {
+  volume.kernel().charge(&scenario::Profile::file_page, pages / 4);
+}
+
 template <class Free>
 void free_pages(Volume& volume, Free free) {
   const PageCache& cache = volume.disk().cache;
   const uint64_t cached = cache.count();
   const uint64_t dirty = cache.dirty().count();
   free();
-  // To free a cached page takes Linux about a quarter of what it took to add it.
-  volume.kernel().charge(&scenario::Profile::file_page, (cached - cache.count()) / 4);
+  charge_for_freeing(volume, cached - cache.count());
   count_io(volume.kernel(), kBytesCancelled, (dirty - cache.dirty().count()) * Pages::kBytesEach);
 }
 
@@ -409,6 +413,7 @@ void RegularFile::after_change() {
 }
 
 void RegularFile::discard(uint64_t offset, uint64_t length) {
+  const uint64_t in_memory = pages_in_memory();
   filled_.remove(Pages::covered_by(offset, length));
   if (MemoryPages* held = memory_pages()) {
     held->discard(offset, length);
@@ -420,7 +425,13 @@ void RegularFile::discard(uint64_t offset, uint64_t length) {
     preserve_room(offset, length);
     free_pages(volume(), [&] { own->discard(own->covered_by(offset, length)); });
   }
+  charge_for_freeing(volume(), in_memory - pages_in_memory());
   watch_stores_again();
+}
+
+void RegularFile::drop_clean_pages(uint64_t offset, uint64_t length) {
+  const FilePages& own = *pages();
+  free_pages(volume(), [&] { own.disk().cache.drop_clean(own.covered_by(offset, length)); });
 }
 
 void RegularFile::note_step(UndoLog::Step step) {
@@ -437,6 +448,7 @@ void RegularFile::watch_stores_again() {
 }
 
 void RegularFile::on_gone() {
+  charge_for_freeing(volume(), pages_in_memory());
   if (pages_) {
     free_pages(volume(), [&] { pages_->release(); });
     note_unsynced();  // So that it hears of a power loss that brings it back.
@@ -451,6 +463,8 @@ void RegularFile::drop_bytes_if_gone() {
 }
 
 bool RegularFile::takes_room_in_memory() const { return takes_room && facts_of(mount()).magic == TMPFS_MAGIC; }
+
+uint64_t RegularFile::pages_in_memory() const { return memory_pages_ ? memory_pages_->count() : filled_.count(); }
 
 MemoryPages* RegularFile::memory_pages() {
   if (!memory_pages_ && takes_room_in_memory()) {

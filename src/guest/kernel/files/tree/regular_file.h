@@ -47,6 +47,8 @@ class RegularFile final
   // How many of these bytes its mount has room for.
   uint64_t room_for(uint64_t offset, uint64_t length);
   void reserve(uint64_t offset, uint64_t length);
+  // From the cache. The file must have pages on the disk.
+  void drop_clean_pages(uint64_t offset, uint64_t length);
 
   // `may_write` is for a shared mapping of a file that is open for writing; `writes` if it starts with PROT_WRITE.
   // The mapping keeps the claim.
@@ -128,6 +130,7 @@ class RegularFile final
   void on_gone() override;
   void drop_bytes_if_gone();
   [[nodiscard]] bool takes_room_in_memory() const;
+  [[nodiscard]] uint64_t pages_in_memory() const;
   // Null unless it does.
   MemoryPages* memory_pages();
 
