@@ -261,6 +261,10 @@ MeteredRun::Next MeteredRun::on_served() {
     return fail(*fault);
   }
   stepping_ &= !sets_flags;
+  // It is a branch, so a loop may have no other place to stop.
+  if (!traps && served_->instruction.mnemonic == ZYDIS_MNEMONIC_IRETQ && meter.count >= kMostPending) {
+    return end(End::kBudgetUsed);
+  }
   return traps ? end_step() : start();
 }
 
