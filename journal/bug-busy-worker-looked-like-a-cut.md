@@ -19,3 +19,9 @@ its neighbours' clocks, so their relays are reading by then. `test_nothing_is_se
 The first test waited for the computing to end, which took up to 70 s on a loaded machine, and checked no result. It now watches for three timeouts, and still fails without the fix.
 `test_packets_that_wait_for_a_busy_worker_arrive_as_on_one_host` compares the digest.
 With a host paused at the start, the first test passed without the fix, having checked nothing. It now reports that case as an expected failure, and not as a pass.
+
+**A review of the test,** model-run. That expected failure is gone. It covered any lost host whose cause did not say `timed out`,
+and not only a silent one. The test now has a timeout of an hour, and waits until the busy host has read the whole flood, whose
+bytes are random so that no link compresses them. `ARelay.ReadsBeatsAndShowsAPulseWhileItsWorkersRingIsFull` stops the worker
+instead. With the relay's reading taken out, both fail, as the old test did. With its beats or its pulse taken out, the unit test
+fails, and the old test passed.

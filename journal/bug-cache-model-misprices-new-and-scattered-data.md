@@ -11,3 +11,8 @@ apart took 139 ns a step, and 7 natively.
 **Test.** `tests/machine/cache_model_test.cpp`.
 
 **Cost.** 8 KB for each thread that computes. The scattered walk costs 13 ns a step, which is still twice too much.
+
+**Tries at breaking:** by a tester of the fix, model-run. Dependent look-ups in 512 MiB cost 161 to 167 ns from the first 20,000
+on. [Data that grows again can be charged late](bug-data-that-grows-again-is-charged-late.md). Just after it shrinks, the first
+20,000 cost about 50 ns and not 2 to 4. Walks over 500 to 8,000 scattered lines cost 3 ns a step, against 5 to 10 natively on a
+busy machine.

@@ -10,3 +10,7 @@ showed the carry that a test of the budget had left.
 **Test.** `tests/conformance/machine/carry_flag_at_a_fault.c`.
 
 **Cost.** None measured.
+
+**Tries at breaking:** by a tester of the fix, model-run. 21 instructions before a fault, most of which set only some flags or
+none, among them shifts by 0 and `rep` strings of length 0. All status flags were as natively, in a process guest and in a VM, and
+six guests had one digest on one host and on three.

@@ -12,3 +12,7 @@ with unread data. Linux drops the messages of a ring first.
 `test_sockets_beside_linux.py`, which also run in a VM.
 
 **Failed tries and cost.** None.
+
+**Tries at breaking:** by a tester of the fix, model-run. 1,500 random tangles of up to eight stream, packet, datagram and
+listening sockets were sent over each other, and some closed. What the rest then read and could send was the same as in a VM in
+every case, and the same across a host's crash.

@@ -10,3 +10,7 @@ ms.
 **Test.** `test_disk_waits.py`: `test_freeing_cached_pages_takes_time`.
 
 **Cost.** None.
+
+**Tries at breaking:** by a tester of the fix, model-run. Renaming over a file, its last close, `O_TRUNC` and punching a hole all
+paid. [Files in memory and `POSIX_FADV_DONTNEED` did not](bug-freeing-pages-in-memory-was-free.md). Nor does a VM, as the manual
+says.

@@ -8,3 +8,8 @@
 counted already, which could also repeat without end, counts as a worker's death.
 
 **Test.** `Schedules.AFaultThatEachHostReportsInTurnEndsTheRun`.
+
+**Tries at breaking:** by a tester of the fix, model-run. On twelve real agents, every disk gave `EIO` for one kind of call. With
+writes of logs, or the making of scratch folders, the run ended as `hosts keep failing` after 63 and 64 recoveries, in 18 s. With
+votes or checkpoints it ended as `no majority`, in 5 and 20 s. Each time `resume` then gave the right digest. A guest that fits no
+host was not tried again, nor the request to count instructions.

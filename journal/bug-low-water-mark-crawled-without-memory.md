@@ -13,3 +13,7 @@ size of read now takes 2 or 3 ms. A VM takes under 1 ms for five of them, and 0.
 `test_sockets_beside_linux.py`.
 
 **Failed tries and cost.** None. Linux instead calls the socket readable below its mark. Here the mark holds.
+
+**Tries at breaking:** by a tester of the fix, model-run. Readers with `epoll`, by level and by edge, and with `MSG_WAITALL`, with
+marks from 1 byte to 1 GiB. With any mark above 1, 1 MiB came whole in 5 to 11 ms. The very first transfer, which had a mark of 1,
+took 71 ms.

@@ -9,3 +9,7 @@
 **Test.** `test_speed_divides_the_time_that_computing_takes[1]` in `tests/e2e/test_cpu.py`.
 
 **Cost.** None measured.
+
+**Tries at breaking:** by a tester of the fix, model-run. Speeds of 0.05, 0.25, 1 and 8 on one core. Thirty short programs, and a
+pipeline of small writes, scaled within 1%. `seq | tr | sort | md5sum` took 6% longer than its share at the low speeds and 21%
+longer at 8. The cause of that was not looked for.

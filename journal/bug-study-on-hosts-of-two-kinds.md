@@ -12,3 +12,8 @@ run with others is refused.
 `test_no_run_joins_a_study_from_hosts_that_could_give_other_results`.
 
 **Cost.** If most hosts are of another kind by the time that a study goes on, the cluster file must list only the first kind.
+
+**Tries at breaking:** by a tester of the fix, model-run. A study went on from this machine to agents with another libZydis, and
+the other way: both were refused. One of five agents came back with another libZydis in mid-study, and all twelve runs completed.
+With three of six hosts changed, the kind that is listed first counts as most, so the next run was refused. That is the cost
+above.

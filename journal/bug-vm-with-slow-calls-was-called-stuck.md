@@ -11,3 +11,7 @@ guest can see. Loops of large `mmap`s and of 20,000 socket pairs were tried too,
 **Test:** `test_a_vm_whose_calls_are_slow_is_not_called_stuck`.
 
 **Failed tries and cost:** none failed. Each move of the clock reads one of the host's.
+
+**Tries at breaking:** by a tester of the fix, model-run. Loops that start programs, copy 60 MB in `/dev/shm`, or populate 100 MiB
+ran for 22 s under a `--stuck-timeout` of 10 s. None was called stuck. For the last, the progress line still said that the guest
+had been computing for 20 s.

@@ -1,0 +1,37 @@
+"""A loop's look-ups cost what its data's size makes them cost, also just after that has changed."""
+
+from open_bugs import on_the_way, open_bug
+from small_programs import compile_c
+
+SOURCE = """
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <time.h>
+static char* data;
+static unsigned long state = 1;
+__attribute__((noipa)) static long look_up(long size, long count) {
+  const clock_t began = clock();
+  unsigned long at = state;
+  while (count-- > 0) at = at * 6364136223846793005 + 1 + *(volatile char*)(data + (at >> 30 & (size - 1)));
+  state = at;
+  return clock() - began;
+}
+int main(void) {
+  data = memset(mmap(0, 1 << 29, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 0, 1 << 29);
+  static const long sizes[] = {1 << 29, 1 << 14, 1 << 28, 1 << 20};
+  for (int spell = 0; spell < 13; ++spell) {
+    const long size = sizes[spell % 4], at_first = look_up(size, 20000) + look_up(size, 80000);
+    for (int round = 0; round < 3; ++round) look_up(size, 320000);
+    if (size == sizes[0]) printf("%ld ", at_first);
+  }
+}"""
+
+
+@open_bug("the loop keeps the price that it had with less data")
+def test_look_ups_are_dear_as_soon_as_their_data_outgrows_the_caches(simclock):
+    with on_the_way():
+        guest = {"run": compile_c(simclock, SOURCE), "memory": "2GiB"}
+        settled, *at_first = map(int, simclock.run({"duration": "60s", "guests": {"a": guest}}).stdout("a").split())
+        assert settled > 10_000
+    assert min(at_first) > settled / 2, (settled, at_first)
