@@ -14,4 +14,10 @@ records, with the right values.
 
 **Test.** `test_only_a_killed_coordinator_may_have_shown_some_guests_more_than_others` plants uneven files, both ways round. They pass only if all three conditions hold.
 
+**Tries at breaking** (by a tester of the fix, model-run). The verdict: the old check was wrong. What is promised is that all that is shown is saved, not that a killed coordinator leaves every file at one
+instant. But the excuse was too wide. Of six violations, each planted on both sides of uneven files, it let three of the twelve pass: a request that was served with another size than the unshown line asked for,
+and, on either side, an unshown line that came after its own effect. The old check had refused those along with the sound case. Sizes and times are now compared for unshown lines too, and a served
+request's size is compared even if it was never answered: `test_a_line_that_is_not_shown_yet_must_fit_those_that_are`. A line that no record has, one with another number, uneven files of a failed run, and
+those of a coordinator that ended by itself were all caught.
+
 **Cost.** None.

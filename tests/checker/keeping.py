@@ -88,7 +88,9 @@ def requests_are_served_once(evidence):
             asked[key] = size
         elif recorded.get(key) != [asked.get(key), size]:
             yield f"{name} logged {line}, but its server logged {recorded.get(key)}"
-    yield from (f"{key} was served but not asked" for key in served.keys() - asked.keys())
+    for key, (size, _) in served.items():
+        if asked.get(key) != size:
+            yield f"{key} was served with {size} bytes, but asked with {asked.get(key)}"
     if evidence.completed:
         for name in {name for name, *_ in served}:
             ledger = Counter(

@@ -89,9 +89,9 @@ def guests_measure_the_topology(evidence):
         idle = topology.idle_time(source, destination, size + UDP_HEADERS)
         if got and not idle <= (took := got.clock - before + MONOTONIC_START) <= idle + evidence.window + SLACK:
             yield f"datagram {number} of {evidence.names[source]} took {took} ns on a path of {idle} ns"
-    served = {(name, *line.values[:2]): line for name, line in evidence.said("served")}
+    served = {(name, *it.values[:2]): it for name, it in [*evidence.unshown("served"), *evidence.said("served")]}
     for what, sign in (("asked", 1), ("answered", -1)):
-        for name, line in evidence.said(what):
+        for name, line in [*evidence.said(what), *evidence.unshown(what)]:
             server, number, _ = line.values
             least = topology.idle_time(evidence.names.index(name), evidence.names.index(f"server{server}"), 0)
             other = served.get((f"server{server}", int(name.removeprefix("client")), number))

@@ -281,6 +281,13 @@ def test_a_changed_result_is_caught(sound, case):
     assert list(violations(evidence)) == ["faults_change_no_result"]
 
 
+def show_unevenly(results, behind):
+    for name, outputs in Evidence(results).outputs.items():
+        until = (5 if name.startswith(behind) else 7) * INTERVAL
+        text = b"".join(it.text for it in outputs if it.stream == 0 and it.time < until)
+        (results / "guests" / name / "stdout").write_bytes(text)
+
+
 @pytest.mark.parametrize("behind", ["client", "server"])
 @pytest.mark.parametrize(
     "status, saved, is_sound", [("running", 5, True), ("running", 6, False), ("interrupted", 5, False)]
@@ -288,10 +295,7 @@ def test_a_changed_result_is_caught(sound, case):
 def test_only_a_killed_coordinator_may_have_shown_some_guests_more_than_others(
     results, behind, status, saved, is_sound
 ):
-    for name, outputs in Evidence(results).outputs.items():
-        until = (5 if name.startswith(behind) else 7) * INTERVAL
-        text = b"".join(it.text for it in outputs if it.stream == 0 and it.time < until)
-        (results / "guests" / name / "stdout").write_bytes(text)
+    show_unevenly(results, behind)
     summary_says(status=status, saved_until_ns=saved * INTERVAL)(results)
     found = violations(Evidence(results))
     assert found == {} if is_sound else "requests_are_served_once" in found
@@ -300,6 +304,26 @@ def test_only_a_killed_coordinator_may_have_shown_some_guests_more_than_others(
     for name, outputs in evidence.outputs.items():
         outputs[:] = [it for it in outputs if it.time < 5 * INTERVAL or not name.startswith(behind)]
     assert "requests_are_served_once" in violations(evidence)
+
+
+@pytest.mark.parametrize("behind, what", [("client", b" asked "), ("server", b" served ")])
+@pytest.mark.parametrize(
+    "change, check",
+    [
+        (lambda words: [], "requests_are_served_once"),
+        (lambda words: [*words[:-1], b"%d\n" % (int(words[-1]) + 1)], "requests_are_served_once"),
+        (lambda words: [b"%d" % (int(words[0]) + 3 * INTERVAL), *words[1:]], "guests_measure_the_topology"),
+    ],
+    ids=["not recorded", "another size", "after its effect"],
+)
+def test_a_line_that_is_not_shown_yet_must_fit_those_that_are(results, behind, what, change, check):
+    show_unevenly(results, behind)
+    summary_says(status="running", saved_until_ns=5 * INTERVAL)(results)
+    evidence = Evidence(results)
+    outputs = evidence.outputs[f"{behind}0"]
+    at = next(at for at, it in enumerate(outputs) if it.time >= 5 * INTERVAL and what in it.text)
+    outputs[at] = outputs[at]._replace(text=b" ".join(change(outputs[at].text.split(b" "))))
+    assert list(violations(evidence)) == [check]
 
 
 def test_every_check_has_a_planted_violation():
