@@ -72,7 +72,7 @@ class HostedRun {
   FileStore store_;
   VoteFile vote_file_;
   std::shared_future<void> storing_setup_;  // If it fails, so does every commit until the next join.
-  MailboxThread janitor_;  // Removing gigabytes must not hold up a vote.
+  MailboxThread janitor_;                   // Removing gigabytes must not hold up a vote.
   std::unique_ptr<Work> work_;
   std::unique_ptr<Work> rehearsal_;  // Of an epoch that has not been promised. Only while there is work.
 };
