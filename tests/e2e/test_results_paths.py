@@ -237,3 +237,95 @@ def test_a_folder_whose_records_are_only_with_its_agents_is_left_to_no_other_run
             file.unlink()
     (run.dir / "guests/a/stdout").write_text("")
     assert "already holds a run" in simclock.run(scenario, out=run.dir, status=2).said
+
+
+def kill_at_start(simclock, call, pattern, last_made, **hosts):
+    out, fault = simclock.fresh_path("out"), DiskFault(simclock).begin(call, pattern)
+    words = ["run", simclock.scenario_file(BRIEF), *flags(hosts), "--cores=1", "--out", out]
+    first = Run(simclock, out, words, fault.wrapper)
+    wait_for(lambda: fault.has_struck and (out / last_made).exists(), "the call")
+    signal_family(first.process.pid, signal.SIGKILL)
+    first.process.wait()
+    return first
+
+
+def require_refusal(simclock, out, **hosts):
+    def contents():
+        return {path: path.is_file() and path.read_bytes() for path in out.rglob("*")}
+
+    before = contents()
+    assert "already holds a run" in simclock.run(BRIEF, out=out, status=2, **hosts).said
+    assert contents() == before
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["records/run.json.mine", "agents/notes", "agents/host0/notes", "agents/host0/runs/other/vote", "usage.json/notes"],
+)
+def test_a_false_starts_folder_is_refused_if_it_has_a_file_of_the_users(simclock, name):
+    out = kill_at_start(simclock, "open", "*/.reserve", "summary.json", hosts=2).dir
+    (out / name).parent.mkdir(parents=True, exist_ok=True)
+    (out / name).write_text("mine")
+    require_refusal(simclock, out)
+
+
+@pytest.mark.parametrize("name", ["run.json", "network.json", "manifest.json", "origins.json"])
+def test_a_users_own_records_are_not_taken_for_a_false_start(simclock, name):
+    out = simclock.folder / "out"
+    (out / "guests").mkdir(parents=True)
+    (out / "records").mkdir()
+    (out / "records" / name).write_text('{"mine": 1}')
+    require_refusal(simclock, out)
+
+
+@pytest.mark.parametrize("cluster_file", ["the same", "the same, with other hosts", "none"])
+def test_a_folder_that_shows_less_than_its_clusters_hosts_have_saved_is_refused(simclock, cluster_file):
+    """Its summary may be the only note of the run's id."""
+    cluster = start_cluster(simclock, simclock.folder, 2)
+    listed = cluster.read_text()
+    out = kill_at_start(simclock, "write", "*.tape", "hosts.json", cluster=cluster).dir
+    simclock("resume", shutil.copytree(out, simclock.folder / "elsewhere"))
+    for tape in out.glob("records/*.tape"):
+        tape.unlink()
+    if cluster_file == "the same, with other hosts":
+        (simclock.folder / "other").mkdir()
+        cluster.write_text(start_cluster(simclock, simclock.folder / "other", 2).read_text())
+    require_refusal(simclock, out, **({} if cluster_file == "none" else {"cluster": cluster}))
+    cluster.write_text(listed)
+    simclock("collect", out)
+    assert (out / "guests/a/stdout").read_text() == "hello\n"
+
+
+@pytest.mark.parametrize("hosts_answer", [True, False])
+def test_the_folder_of_a_collect_that_was_killed_at_its_start_is_refused(simclock, make_rig, hosts_answer):
+    rig = make_rig(2)
+    run = rig.start(BRIEF).wait()
+    out = simclock.folder / "collected"
+    for name in "records", "guests":
+        (out / name).mkdir(parents=True)
+    begun = {key: run.summary[key] for key in ("run", "cluster_file", "hosts")}
+    (out / "summary.json").write_text(json.dumps({**begun, "status": "running"}))
+    for host in () if hosts_answer else (0, 1):
+        rig.kill_agent(host)
+    scenario = simclock.scenario_file(BRIEF)
+    assert "already holds a run" in rig.command("run", scenario, out, out=out).wait(2).said
+
+
+def test_a_folder_whose_agents_have_lost_only_their_setup_is_refused(simclock):
+    run = simclock.run(BRIEF, hosts=2)
+    (run.dir / "summary.json").write_text(json.dumps({"run": run.summary["run"], "status": "running"}))
+    for pattern in "progress.jsonl", "records/*", "agents/*/runs/*/setup", "agents/*/runs/*/parity/setup":
+        for file in run.dir.glob(pattern):
+            file.unlink()
+    (run.dir / "guests/a/stdout").write_text("")
+    shutil.rmtree(run.dir / "guests/a/files", ignore_errors=True)
+    require_refusal(simclock, run.dir)
+
+
+def test_the_folder_of_a_coordinator_that_is_only_held_up_at_its_start_is_refused(simclock):
+    out, fault = simclock.folder / "out", DiskFault(simclock).begin("open", "*/.reserve")
+    first = Run(simclock, out, ["run", simclock.scenario_file(BRIEF), "--cores=1", "--out", out], fault.wrapper)
+    wait_for(lambda: fault.has_struck and (out / "summary.json").exists(), "the call")
+    assert "another simclock command" in simclock.run(BRIEF, out=out, status=2).said
+    fault.end()
+    assert first.wait().stdout("a") == "hello\n"

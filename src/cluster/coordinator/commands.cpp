@@ -81,6 +81,29 @@ Summary start_in(ResultsFolder& folder, const Invocation& invocation, const std:
                     {.contacts = std::move(contacts), .seed = std::move(founding), .is_new_run = true});
 }
 
+// Whether the folder's run can be removed with no loss. A cluster's hosts may have saved more than it shows, and its
+// summary be the only note of the run's id, so each of them must say that it has nothing.
+bool is_false_start(const ResultsFolder& folder, const fs::path& cluster_file) try {
+  if (!folder.holds_false_start()) {
+    return false;
+  }
+  const std::optional<Summary> summary = folder.summary();
+  if (!summary || summary->cluster_file.empty()) {
+    return true;
+  }
+  if (cluster_file.empty() || !fs::equivalent(cluster_file, summary->cluster_file)) {
+    return false;
+  }
+  const std::vector<Contact> contacts = Site(cluster_file, folder.path(), 0, summary->run).survey_run();
+  return contacts.size() >= summary->hosts && std::ranges::all_of(contacts, [](const Contact& contact) {
+           const Facts& facts = contact.facts;
+           return contact.channel && !facts.inventory.contains(kSetupFile) && !facts.vote.accepted &&
+                  !facts.has_lost_vote;
+         });
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 // The summary of the run that a command is about, as far as the folder and the flags give it.
 Summary identify_run(ResultsFolder& folder, const Invocation& invocation, const std::string& run) {
   uint32_t local_hosts = 0;
@@ -309,7 +332,7 @@ Summary start_run(const Invocation& invocation, const std::string& id, const sce
                   const RunSettings& settings, uint32_t local_hosts) {
   ResultsFolder folder(invocation.results);
   folder.lock();
-  if (folder.holds_false_start()) {
+  if (is_false_start(folder, invocation.cluster_file)) {
     folder.remove_run();
   }
   if (const auto name = folder.occupied_name()) {
@@ -343,7 +366,7 @@ Summary resume_run(const Invocation& invocation, const Resumption& resumption) {
     describe_folder(summary, folder.path());
     summary.status = "failed";
     summary.reason = error.what();
-    if (dynamic_cast<const RunNotFound*>(&error) != nullptr && folder.holds_false_start()) {
+    if (dynamic_cast<const RunNotFound*>(&error) != nullptr && is_false_start(folder, summary.cluster_file)) {
       summary.reason += "\nNothing of it is saved in this folder, so `simclock run` may use that again";
     }
     folder.write(summary);

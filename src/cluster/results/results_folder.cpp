@@ -14,7 +14,10 @@
 #include "base/secrets.h"
 #include "base/time.h"
 #include "cluster/store/disk.h"
+#include "cluster/store/parity.h"
 #include "cluster/store/setup.h"
+#include "cluster/store/vote_file.h"
+#include "records/store/manifest.h"
 
 namespace simclock::cluster {
 namespace {
@@ -57,23 +60,51 @@ bool is_unused_data(const fs::path& agents) try {
 // Whether records/ and guests/ are as a run makes them before its first commit, with nothing of the user's.
 bool has_no_records(const fs::path& results) {
   const auto is_of_run = [](const fs::directory_entry& entry) {
-    const std::string name = entry.path().filename();
-    const std::string stem = name.substr(0, name.find(".json"));
-    return stem != name && (stem == "run" || stem == "network" || stem == "manifest" || stem == "origins");
+    constexpr std::array kNames{"run.json",      "run.json.partial",   "network.json", "network.json.partial",
+                                "manifest.json", "manifest.json.next", "origins.json", "origins.json.partial"};
+    return fs::is_regular_file(entry.symlink_status()) && std::ranges::count(kNames, entry.path().filename()) > 0;
   };
   const auto has_no_output = [](const fs::directory_entry& entry) {
     const fs::path name = entry.path().filename();
     return !entry.is_symlink() &&
            (entry.is_directory() || ((name == "stdout" || name == "stderr") && entry.file_size() == 0));
   };
-  return std::ranges::all_of(fs::directory_iterator(results / "records"), is_of_run) &&
-         std::ranges::all_of(fs::recursive_directory_iterator(results / "guests"), has_no_output);
+  if (!std::ranges::all_of(fs::directory_iterator(results / "records"), is_of_run) ||
+      !std::ranges::all_of(fs::recursive_directory_iterator(results / "guests"), has_no_output)) {
+    return false;
+  }
+  if (fs::exists(records::manifest_path(results))) {
+    const records::RecordsManifest manifest = records::read_manifest(results);
+    return manifest.tapes.empty() && manifest.saved_until == kStart;
+  }
+  // Names alone may be those of a user's files. A run describes itself first.
+  return std::ranges::all_of(fs::directory_iterator(results / "records"),
+                             [](const fs::path& file) { return file.filename() == "run.json.partial"; }) ||
+         read_if_there(results / "records/run.json").find("\"epoch_seconds\":") != std::string::npos;
 }
 
-bool may_have_setup(const fs::path& agents) {
-  return std::ranges::any_of(fs::recursive_directory_iterator(agents), [](const fs::directory_entry& entry) {
-    return entry.is_symlink() || entry.path().filename() == kSetupFile;
-  });
+// Whether a host's folder for a run has neither a setup to resume from, nor any sign of a commit.
+bool is_unfounded(const fs::path& run) {
+  const VoteFile vote(run);
+  return !fs::exists(run / kSetupFile) && !fs::exists(run / parity_name(kSetupFile)) && !vote.vote().accepted &&
+         !vote.has_lost_one();
+}
+
+// Whether local agents have nothing but the beginnings of that run.
+bool has_only_unfounded(const fs::path& agents, const std::string& run) {
+  for (auto entry = fs::recursive_directory_iterator(agents); entry != fs::end(entry); ++entry) {
+    const std::string name = entry->path().filename();
+    const bool is_folder = fs::is_directory(entry->symlink_status());
+    if (entry.depth() == 2) {
+      entry.disable_recursion_pending();
+    }
+    if (!(entry.depth() == 0   ? is_folder && name.starts_with("host")
+          : entry.depth() == 1 ? name == (is_folder ? "runs" : kRunsFolderMark)
+                               : is_folder && name == run && is_unfounded(entry->path()))) {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace
@@ -119,15 +150,22 @@ std::optional<std::string> ResultsFolder::occupied_name() const {
 bool ResultsFolder::holds_false_start() const try {
   const auto has = [this](const char* name) { return fs::exists(fs::symlink_status(path() / name)); };
   const auto is_link = [this](const char* name) { return fs::is_symlink(path() / name); };
-  if (std::ranges::any_of(kNamesOfRun, is_link) || !has_no_records(path())) {
+  const auto is_folder = [this](const char* name) { return fs::is_directory(path() / name); };
+  if (std::ranges::any_of(kNamesOfRun, is_link) ||
+      std::ranges::any_of(std::array{kHosts, kProgress, kUsage, kReserve}, is_folder) || !has_no_records(path())) {
     return false;
   }
   const std::optional<Summary> found = summary();
   if (!found) {
     return !has(kHosts) && !has(kProgress) && !has(kUsage) && (!has("agents") || is_unused_data(path() / "agents"));
   }
-  return !found->run.empty() && !found->ended && found->virtual_seconds == 0 && last_progress().saved_until_ns == 0 &&
-         !(has("agents") && may_have_setup(path() / "agents"));
+  if (found->run.empty() || found->ended || found->virtual_seconds > 0 || found->saved_until_ns > 0 ||
+      last_progress().saved_until_ns > 0) {
+    return false;
+  }
+  // Once a cluster's hosts have been given guests, that none knows the run may mean that they are other hosts.
+  return found->cluster_file.empty() ? has_only_unfounded(path() / "agents", found->run)
+                                     : !has(kHosts) && !has("agents");
 } catch (const std::runtime_error&) {
   return false;
 }

@@ -27,7 +27,8 @@ class ResultsFolder {
   // The first name in the folder that a run would write, if any is there. That of the agents' data comes last, and
   // counts only if they have stored something.
   [[nodiscard]] std::optional<std::string> occupied_name() const;
-  // Whether its run was stopped before it had any records, and may be unknown to its hosts.
+  // Whether its run was stopped before it had any records, and all in it that bears a run's names is of that run. A
+  // cluster's hosts may know better.
   [[nodiscard]] bool holds_false_start() const;
   // Takes back what a run that never started has written.
   void remove_run();
