@@ -15,7 +15,10 @@ reads, and so can fail as well.
 which pass on a VM's Linux too. There, `mlock` of such a page was still running after 58 s; a process guest gives `ENOMEM`.
 
 **Failed tries and cost.** None failed. Reads go 128 KiB at a time, since in one long read a page that later ones pushed out of the cache would look like a
-failure. The call's effect, such as a packet, still comes before the disk's answer. Digests change for guests that hand uncached pages to calls.
+failure. Digests change for guests that hand uncached pages to calls.
+
+**Still open.** The call's effect, such as a packet, comes before the disk's answer. With a latency of 1 s, a datagram left after 0.7 ms.
+`test_a_datagram_waits_for_the_disk_to_read_its_bytes` is an expected failure. No fix was tried.
 
 **Tries at breaking:** by a tester of the fix, model-run. In 24 guests, threads handed mapped pages to calls, most of them while a fifth of the disk's requests failed.
 None hung, and a restore changed no answer.

@@ -25,7 +25,7 @@ Natively, on ext4 on a busy machine, for each of 8,000 pages (medians of five):
 first reads. Still free: faults on programs, libraries and the host's installed files, loads from shared memory, a forked child's faults on what its parent has
 mapped in, and unmapping. PostgreSQL's buffers are shared memory, so this does not mend its figure. `test_the_first_loads_from_an_installed_file_or_shared_memory_take_time` is an expected failure.
 
-`test_the_stores_clients_notice_a_wrong_value` began to fail once the round's prices had changed, and its clients no longer write. A review found the old test wrong: a write may mend the value
+`test_the_stores_clients_notice_a_wrong_value` began to fail once this release's prices had changed, and its clients no longer write. A review found the old test wrong: a write may mend the value
 before any client reads it. On 0.4.0 it fails with one of seeds 1 to 8, and the new form with none.
 
 **Tries at breaking:** by a tester of the fix, model-run. Nothing broke. Thirty-one uses of a fresh mapping, cached and not, shared and private, answered as in a VM: robust and priority locks, stacks

@@ -11,7 +11,7 @@ guests was lost too, or after a power cut, and 1.5 to 1.7 s of a run that had en
 An epoch that has no logs yet cannot write to the old ones if it shares them with another run, so there each voter keeps the ledger in a log of its own, `EPOCH-start.log`.
 
 Logs from before 0.4.0 do not say what was saved, but the run's `summary.json` does. In a run that repeats, `collect` reads those logs up to there, and fails unless it gets the summary's digest.
-Without a summary nothing can tell saved records from abandoned ones, so that still fails.
+Without a summary nothing can tell saved records from abandoned ones, so that still fails: `test_old_logs_outlive_every_vote_and_the_summary` is expected to.
 
 **Not taken.** A ledger after the end of each copy, which the next fetch would write over. A power cut in that fetch would lose it.
 

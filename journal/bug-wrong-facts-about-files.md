@@ -1,6 +1,6 @@
 # Guests were told wrong facts about files
 
-All but the hard links are mended.
+The hard links are open, and so are the cases at the end.
 
 **How it showed.** In a process guest, with no warning:
 
@@ -38,3 +38,4 @@ No hole hid data in 24 random runs against a model, before or after a `kill`.
 
 **Still open.** `mincore` misses anonymous memory that has only been read: the host gives such a load its page of zeros unseen, and a restore forgets it.
 `test_mincore_shows_anonymous_memory_that_has_only_been_read` is an expected failure. No fix was built, since every first load would have to enter the kernel.
+It also misses a shared page that holds only zeros, and `SEEK_HOLE` finds no holes in `/dev/shm`. Both are expected failures in `test_remaining_memory_differences.py`.

@@ -87,3 +87,17 @@ def test_a_process_can_move_more_read_only_ranges_than_the_host_has_mappings(sim
     with open("/proc/sys/vm/max_map_count") as limit:
         flags = f"-DLIMIT={int(limit.read()) + 100}", f"-DPLACE={place}"
     assert output_of(simclock, source, *flags, cpu="free", isolate=True) == "all there"
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="some hosts' CPUs forget it when they switch threads")
+def test_the_last_x87_instructions_address_repeats_in_code_that_runs_in_place(simclock):
+    source = """int main(void) {
+          for (int round = 0; round < 300; ++round) {
+            unsigned state[7];
+            asm volatile("fld1");
+            for (volatile int step = 0; step < 2000000; ++step) {}
+            asm volatile("fnstenv %0; fninit" : "=m"(state));
+            printf("%x ", state[3]);
+          }
+        }"""
+    assert output_of(simclock, source, cpu="free") == output_of(simclock, source, cpu="free")

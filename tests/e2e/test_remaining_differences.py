@@ -134,3 +134,33 @@ def test_a_filter_is_told_where_the_call_was_made(simclock, kind):
       printf("%ld", result);
     }"""
     assert output_of(simclock, {"kind": kind, "run": program_of(simclock, source)}) == "-1"
+
+
+REFUSE = """#include <signal.h>
+static void refuse(int call) {
+  struct sock_filter steps[] = {
+      BPF_STMT(BPF_LD | BPF_ABS, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, call, 0, 1),
+      BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | EPERM),
+      BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
+  };
+  if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0) _exit(1);
+  if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, steps}) != 0) _exit(1);
+}
+"""
+
+# Each prints -1 on Linux.
+UNFILTERED = {
+    "vsyscall": 'refuse(SYS_time); printf("%ld", ((long (*)(long*))0xffffffffff600400)(0));',
+    "restart_syscall": """
+      refuse(SYS_restart_syscall);
+      if (fork() == 0) sleep(1), kill(getppid(), SIGSTOP), sleep(1), _exit(kill(getppid(), SIGCONT));
+      printf("%d", usleep(5000000));""",
+}
+
+
+@beside_linux("only calls that a program makes by itself meet its filter")
+@pytest.mark.parametrize("call", UNFILTERED)
+def test_a_filter_is_shown_this_call(simclock, call, kind):
+    program = program_of(simclock, REFUSE + "int main(void) {" + UNFILTERED[call] + "}")
+    assert output_of(simclock, {"kind": kind, "run": program}) == "-1"
