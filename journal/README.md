@@ -107,11 +107,18 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 [those that are open](../README.md#known-issues). All the finders were models. A bug whose entry names none was found in the survey of
 0.3.0, by [a check of the promises](promise-checks.md), or by whoever was mending or trying to break the code around it.
 
+- [A relay's message of over 1 GiB killed its agent](bug-a-long-relay-message-killed-an-agent.md)
+- [With `cpu: measured` and `last_printed`, a crash failed the run](bug-a-pick-was-called-a-different-repeat.md)
+- [A rack that was cut off stopped a run for minutes](bug-a-rack-that-is-cut-off-stops-a-run-for-minutes.md)
+- [Disks that lost only their last commit took back what was saved](bug-a-rollback-of-one-commit-went-unseen.md)
 - [The host's timer cleared a guest's ID flag](bug-a-tick-cleared-the-id-flag.md)
+- [A VM's seccomp filter is told an address in the kernel](bug-a-vms-filter-gets-a-kernel-address.md)
 - [Records that were never saved bound the epochs after them](bug-abandoned-ending-becomes-the-result.md)
 - [An addition to a study changed the hosts of its waiting runs](bug-addition-changed-the-hosts-of-waiting-runs.md)
 - [An agent aborted when a real-time signal killed its worker](bug-agent-aborts-on-a-real-time-signal.md)
 - [`resume` made two hosts of an agent that was listed twice](bug-agent-listed-twice.md)
+- [A local agent made a moved results folder again](bug-agent-made-a-moved-folder-again.md)
+- [AIO ignored `RWF_APPEND`, so records overwrote each other](bug-aio-ignored-rwf-append.md)
 - [Gigabytes of messages of one size, and then of another, failed the run](bug-arena-kept-freed-blocks-for-one-size.md)
 - [AVX-512's registers were lost or ignored](bug-avx512-state-was-lost.md)
 - [Background traffic on a link that an event had changed differed after a restore](bug-background-after-a-restore.md)
@@ -120,17 +127,21 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A backup by hard links failed a live run's host, and then changed](bug-backup-failed-a-live-host.md)
 - [sendmmsg repeated bytes after a signal](bug-batch-repeats-bytes.md)
 - [Both copies stayed on one machine after another machine's host was back](bug-both-copies-on-one-machine.md)
+- [A briefly held lock limited other cores only in part](bug-brief-lock-limited-little.md)
 - [A busy worker was taken for a cut link](bug-busy-worker-looked-like-a-cut.md)
 - [Cache misses were free at first, and a few scattered lines were priced as memory](bug-cache-model-misprices-new-and-scattered-data.md)
 - [After a pause, a process made one more call before a signal that had come during it](bug-call-came-before-a-signal-in-a-pause.md)
 - [After a pause, a process made one more call before the signal of its own timer](bug-call-came-before-a-timer-in-a-pause.md)
 - [A call read mapped holes for which `/dev/shm` had no room](bug-calls-read-holes-that-had-no-room.md)
-- [A call gets the bytes of a mapped page that the disk fails to read](bug-calls-read-pages-that-the-disk-cannot.md)
+- [A call got the bytes of a mapped page that the disk failed to read](bug-calls-read-pages-that-the-disk-cannot.md)
 - [The carry flag in a fault's frame depended on the neighbours](bug-carry-flag-depended-on-neighbours.md)
+- [The checker took a killed coordinator's last writes for a broken promise](bug-checker-took-a-ragged-end-for-a-fault.md)
 - [A checkpoint took the room that guests' files needed](bug-checkpoint-takes-the-room-of-files.md)
+- [A child process was started without its descriptors](bug-child-started-without-its-descriptors.md)
 - [With standard output closed, progress went into a TLS connection](bug-closed-standard-streams.md)
 - [A window that was closed for lack of memory stayed closed when there was memory again](bug-closed-window-outlasted-the-lack-of-memory.md)
 - [Code that patched its own block ran the old bytes](bug-code-ran-its-old-bytes.md)
+- [A call on a cold mapping stayed slow after the disk had recovered (partly open)](bug-cold-mapping-outlasted-a-slow-disk.md)
 - [`collect` changed a metric that an earlier release had saved](bug-collect-changed-an-earlier-releases-metric.md)
 - [`collect` counted copies that had rotted](bug-collect-counted-rotten-copies.md)
 - [A `collect` that failed midway left a guest with part of its files](bug-collect-leaves-half-the-files.md)
@@ -146,6 +157,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Damage late in a tape hid the start of a log](bug-damage-hid-the-start-of-a-log.md)
 - [An agent's data was open to every user, and it took a folder that another user owned](bug-data-folder-open-to-others.md)
 - [A data folder without hard links failed on large files, and a full one did not name the file](bug-data-folder-without-hard-links.md)
+- [A loop whose data grows again can be charged late](bug-data-that-grows-again-is-charged-late.md)
 - [A blocked Unix datagram sender missed its wake-up](bug-datagram-sender-not-woken.md)
 - [With a kill to come, deleted files filled the host's disk](bug-deleted-files-filled-the-host.md)
 - [Descriptors in flight outlived a kill](bug-descriptors-in-flight-never-close.md)
@@ -160,16 +172,21 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A run was `ended` before its results were whole](bug-ended-before-the-results-were-whole.md)
 - [The example of a cut-off etcd leader, and its test, assumed one round of election](bug-etcd-test-assumes-one-round.md)
 - [An even split failed a run whose coordinator reached every host](bug-even-split-runs-out-of-cuts.md)
+- [A throttled link and a slowed CPU outlasted their events](bug-events-outlasted-their-ends.md)
 - [Every waiter paid for one wake-up](bug-every-waiter-pays-for-a-wake-up.md)
 - [A fork that failed for lack of memory panicked a VM](bug-failed-fork-panicked-a-vm.md)
 - [One failed read deleted a host's vote and ledger](bug-failed-read-deleted-votes.md)
 - [A `resume` that failed could say that less was saved than its folder showed](bug-failed-resume-shows-more-than-is-saved.md)
+- [A run that was killed before its hosts knew it kept its folder](bug-false-start-kept-its-folder.md)
 - [A plain partition was reported as disks rolled back](bug-false-two-histories.md)
+- [Faults on mapped files were nearly free](bug-faults-on-mapped-files-were-nearly-free.md)
 - [Fences and flushes were nearly free](bug-fences-and-flushes-were-nearly-free.md)
 - [Metrics, tables and readers gave figures from part of their input](bug-figures-from-part.md)
+- [A seccomp filter saw clock calls that Linux keeps in the vDSO](bug-filters-saw-calls-that-linux-keeps-in-the-vdso.md)
 - [A folder that a failed try had made was never synced into its parent](bug-folder-of-a-failed-try-was-never-synced.md)
 - [A guest received datagrams that nobody had sent](bug-fragments-of-two-datagrams-were-joined.md)
 - [Deleting or truncating a large cached file took no time](bug-freeing-cached-pages-was-free.md)
+- [Freeing a file in memory, or dropping one from the cache, took no time](bug-freeing-pages-in-memory-was-free.md)
 - [A VM that was killed with a full disk came back read-only](bug-full-vm-disk-came-back-read-only.md)
 - [A deadlock among priority-inheritance locks hung, where Linux refuses it](bug-futex-deadlock-was-not-refused.md)
 - [Waiters for a priority-inheritance lock hung when its holder ended](bug-futex-lock-died-with-its-holder.md)
@@ -177,8 +194,9 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Waiters for a priority-inheritance condition were woken, not moved](bug-futex-waiters-were-woken-not-moved.md)
 - [Generated code under `cpu: free` got the host's random numbers](bug-generated-code-saw-the-host.md)
 - [A GML graph with node ids of 2^31 or more was refused](bug-gml-ids-had-32-bits.md)
-- [A crash while a host is replaced can cost a majority (open)](bug-half-replaced-host-costs-a-majority.md)
+- [A crash while a host was replaced could cost a majority](bug-half-replaced-host-costs-a-majority.md)
 - [`resume` and `collect` changed files that were hard links of results](bug-hard-links-changed-with-results.md)
+- [A write that was held up landed in the folder that had replaced its own](bug-held-up-write-reached-the-next-folder.md)
 - [A hole made by `MADV_REMOVE` kept its room, and a `kill` undid it](bug-hole-through-a-mapping-kept-its-room.md)
 - [`hops` replayed a guest's packets in the wrong order](bug-hops-in-the-wrong-order.md)
 - [`hops` was wrong for runs of earlier releases](bug-hops-of-earlier-releases.md)
@@ -190,6 +208,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [No VM booted on a host that has /dev/sda](bug-host-with-sda-booted-no-vm.md)
 - [Hosts whose CPUs or decoders differed shared a run unseen](bug-hosts-whose-cpus-differ.md)
 - [Hosts that had lacked a file were never tried again, yet counted as stand-ins](bug-hosts-without-guests-were-misjudged.md)
+- [A disk that hung as a checkpoint began kept the host's workers](bug-hung-checkpoint-folder-kept-workers.md)
 - [A host whose disk hung kept its workers after the run had left it](bug-hung-disk-keeps-its-workers.md)
 - [A disk that hung on a sent file held up a run's start for a minute](bug-hung-join-held-up-the-start.md)
 - [A read or write that hung was never noticed](bug-hung-reads-unnoticed.md)
@@ -198,9 +217,11 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Sequences that shared a descriptor got no read-ahead](bug-interleaved-reads-got-no-read-ahead.md)
 - [Ctrl-C was ignored while hosts joined](bug-interrupts-ignored-while-hosts-join.md)
 - [A folder that was pruned meanwhile cut a host's inventory short](bug-inventory-cut-short.md)
+- [A resumed guest answered its kept packets before the instant's other events](bug-kept-packets-beat-an-instants-events.md)
 - [The cluster's key reached the results](bug-key-reached-results.md)
 - [A kill undid truncations that were saved, and kept attributes and room that were not](bug-kill-mishandled-sizes-attributes-and-room.md)
 - [Going through memory paid for no bandwidth](bug-large-copies-were-cheaper-than-small-ones.md)
+- [A host that was down as `resume` began was never taken back](bug-late-host-was-refused-for-good.md)
 - [`run` removed a run that had completed](bug-late-input-error-removed-a-run.md)
 - [An order that arrived late on an old connection deafened hosts, or ended the next coordinator](bug-late-orders-from-old-connections.md)
 - [After a restore, packets for a worker's own guests were handled late](bug-late-packets-after-a-restore.md)
@@ -211,16 +232,19 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [The links' figures missed a bottleneck at a guest](bug-links-miss-the-bottleneck.md)
 - [A lock between processes limited nothing on several cores](bug-lock-between-processes-limited-nothing.md)
 - [A lock limited nothing under `cpu: measured`](bug-lock-limited-nothing-when-measured.md)
-- [`mlock` and `madvise` succeed where Linux refuses (open)](bug-locking-refuses-too-little.md)
+- [`mlock` and `madvise` succeeded where Linux refuses](bug-locking-refuses-too-little.md)
 - [After a rehearsed recovery no host read its own log again](bug-log-unread-after-rehearsal.md)
+- [Without votes, `collect` stopped short of what was saved](bug-logs-alone-stopped-short.md)
 - [`logs` passed guests' escape codes to a terminal](bug-logs-command-the-terminal.md)
 - [A lost manifest hid all saved logs, and `resume` then deleted them](bug-logs-lost-with-the-manifest.md)
 - [Sound logs could not be collected without a vote](bug-logs-useless-without-a-vote.md)
 - [A host that went on alone called saved what the other had never heard of](bug-lone-host-saves-an-uncommitted-ledger.md)
 - [A very long host timeout overflowed](bug-long-host-timeout-overflowed.md)
 - [Work on much memory froze every other thread of its core](bug-long-kernel-work-freezes-a-core.md)
+- [A loop of `iretq` was never stopped](bug-loop-of-iretq-was-never-stopped.md)
 - [A loop of stubs or of returns was never stopped](bug-loops-with-no-stopping-point.md)
 - [Losses that a host reported itself counted against no limit](bug-losses-without-limit.md)
+- [A lost `metrics.json` beside a wrong summary passed `verify`](bug-lost-metrics-file-passed-verify.md)
 - [A reader with `SO_RCVLOWAT` crawled once its guest's TCP memory was used up](bug-low-water-mark-crawled-without-memory.md)
 - [A flipped bit in an earlier release's manifest gave part of the run](bug-manifest-without-a-checksum.md)
 - [A restore lost what a mapping had stored past a file's end](bug-mapped-bytes-past-the-end-lost-at-restore.md)
@@ -230,79 +254,95 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [`cpu: measured` charged twice for a first touch](bug-measured-charged-first-touches-twice.md)
 - [`cpu: measured` charged for the simulator's own traps](bug-measured-charged-for-traps.md)
 - [A metric read a number that a signal had cut short](bug-metric-cut-by-a-signal.md)
+- [A metric over 2^53 lost its last digits](bug-metric-lost-its-last-digits.md)
 - [Misses in a short loop with a call were never charged](bug-misses-beside-a-call-were-free.md)
 - [A host that lacked a file which guests had used ended a recovery](bug-missing-program-ended-a-recovery.md)
 - [`mlock` gave `EFAULT` where Linux gives `ENOMEM`](bug-mlock-gave-the-error-of-madvise.md)
 - [A modelled host said that it had finished pruning when it had not](bug-model-answered-before-it-had-pruned.md)
+- [Code that `mremap` moves jumps astray (open)](bug-moved-code-jumps-astray.md)
 - [A command whose folder was moved wrote into the next one at that path](bug-moved-folder-was-written-by-its-path.md)
 - [Over 2 GiB of output between two cuts aborted the worker](bug-much-output-in-one-round.md)
 - [A guest lost its nested task flag at instants of real time](bug-nested-task-flag-was-lost.md)
 - [`resume --as-new-run` did not find the old run's large files](bug-new-run-lost-the-sent-files.md)
 - [nice starved threads on several cores](bug-nice-starves-on-several-cores.md)
+- [`trace` of a result from 0.2.0 called packets lost that the guest had answered](bug-old-trace-got-false-drops.md)
 - [One host whose workers kept dying used up the run's tries](bug-one-bad-host-used-up-the-tries.md)
 - [One entry that could not be unpacked lost every guest's files](bug-one-entry-loses-all-files.md)
 - [One lost host filled the survivors' disks in turn, and the run failed for good](bug-one-lost-host-fills-the-other-disks.md)
 - [A host with another version of a program could end a recovery](bug-one-other-program-ended-a-recovery.md)
 - [One VM's trouble lost every guest's files](bug-one-vm-lost-every-guests-files.md)
-- [Open MPI 5 and OpenSSH 10's server do not work](bug-open-mpi-5-and-openssh-10-do-not-work.md)
+- [Open MPI 5 and OpenSSH 10's server did not work](bug-open-mpi-5-and-openssh-10-do-not-work.md)
 - [A missing file was also called an internal error](bug-other-version-was-called-an-internal-error.md)
 - [`collect` and `resume` cut sound output before they could replace it](bug-output-cut-before-replaced.md)
-- [An instruction of over 15 bytes raises `SIGILL` under `cpu: modelled` (open)](bug-overlong-instruction-raises-sigill.md)
+- [An instruction of over 15 bytes raised `SIGILL` under `cpu: modelled`](bug-overlong-instruction-raises-sigill.md)
 - [Damage between a worker's write and the agent's checksum was committed as sound](bug-pack-damaged-before-its-checksum.md)
 - [Packets kept during a pause panicked a VM's kernel](bug-packets-after-a-pause-panicked-a-vm.md)
 - [The packets of a paused guest got their fate too early](bug-packets-of-a-paused-guest.md)
+- [What `collect` showed of partly lost records lacked the last packets](bug-partial-collect-lacks-packets.md)
 - [Full pipes and Unix sockets exhausted a guest's kernel and failed the run](bug-pipes-and-unix-sockets-exhaust-arena.md)
 - [Plans did not know guests' sizes, so runs failed with no fault](bug-plans-do-not-know-guests-sizes.md)
 - [The tests' search for stray pointers raised false alarms](bug-pointer-scan-false-alarm.md)
 - [`MADV_POPULATE_*` succeeded in a full `/dev/shm`](bug-populating-hid-a-lack-of-room.md)
-- [Populating a private mapping's own pages takes room in `/dev/shm` (open)](bug-populating-own-pages-takes-room.md)
+- [Populating a private mapping's own pages took room in `/dev/shm`](bug-populating-own-pages-takes-room.md)
 - [PostgreSQL's scan seemed more than 1.7 times too quick](bug-postgresql-scan-is-too-quick.md)
 - [A thread paid for other work's cache misses](bug-prices-did-not-add-up.md)
 - [/proc/self/exe named another file after an upgrade](bug-proc-exe-is-only-a-path.md)
 - [A profiler's signals all went to the main thread](bug-profiler-sampled-the-main-thread.md)
 - [A program behind a link was run as changed, if it changed before its first start](bug-program-behind-a-link-run-as-changed.md)
+- [A running program took the name of another of its links](bug-program-took-another-links-name.md)
 - [A quiet UDP socket was refused beside a TCP upload](bug-quiet-socket-refused-beside-bulk.md)
 - [`no majority` hid why the hosts could not join](bug-reason-hid-why-hosts-were-refused.md)
-- [Records are called saved after a copy of their log has rotted](bug-records-are-saved-onto-a-rotten-log.md)
+- [Records were called saved after a copy of their log had rotted](bug-records-are-saved-onto-a-rotten-log.md)
 - [A recovery named hosts twice, and members as lost](bug-recovery-named-members-as-lost.md)
 - [A refused command changed a study](bug-refused-command-changed-a-study.md)
 - [A refused command removed a folder that another was about to use](bug-refused-command-took-anothers-folder.md)
 - [Stalled connections timed out once a guest's TCP buffers held 3 GiB](bug-refused-data-ended-stalled-connections.md)
+- [A refused study left an empty folder](bug-refused-study-left-a-folder.md)
 - [A run failed as `does not fit` while an old file was being removed](bug-removed-file-still-took-its-room.md)
+- [A repair that had no room to mend a log hung the run](bug-repair-without-room-to-mend-hung.md)
+- [`tcp.retransmits` left out the answer to a repeated SYN](bug-repeated-syn-ack-was-not-counted.md)
 - [A replaced host took its successor's number](bug-replaced-host-took-its-successors-seat.md)
 - [`report` hung when it could not write](bug-report-hung-when-it-could-not-write.md)
 - [A reset during a blocked write read as an orderly end](bug-reset-read-as-a-clean-end.md)
 - [The results' own files were not synced, and a `collect` that was cut short barred the next](bug-results-not-synced.md)
+- [`resume` began a run again on hosts that had never voted in it](bug-resume-began-a-run-again-without-a-majority.md)
 - [`resume` ignored the spares of its cluster file](bug-resume-ignored-its-spares.md)
 - [`resume` kept to the wrong hosts](bug-resume-kept-the-wrong-hosts.md)
 - [A retired block led back to itself](bug-retired-block-led-to-itself.md)
 - [A host that returned to a lone one gave up its checkpoint before it had the newer one](bug-returning-host-pruned-before-copying.md)
+- [Rewritten code missed later writes to its file](bug-rewritten-code-missed-later-writes.md)
 - [After a rollback of the disks, a summary showed more than it called saved](bug-rolled-back-disks-lowered-the-saved-point.md)
 - [A rotten pack failed a run on two hosts, though the other copy was sound](bug-rotten-pack-of-two-hosts.md)
+- [Routers did not lower a packet's TTL](bug-routers-did-not-lower-a-ttl.md)
 - [A running program's file could be opened for writing](bug-running-program-could-be-written.md)
 - [One scan evicted the pages that were in use](bug-scan-evicted-the-hot-pages.md)
 - [The setup and the files sent apart were not kept as two sound copies](bug-scenario-files-had-one-copy.md)
 - [Scenarios and flags were silently misread](bug-scenarios-silently-misread.md)
 - [Python and Java aborted the worker before Linux 6.7](bug-sealed-copy-on-older-linux.md)
 - [A second link to a given file undid its synced changes](bug-second-link-undid-a-write.md)
+- [Each seek counted its file's blocks](bug-seeks-counted-a-files-blocks.md)
 - [Hosts on one node of a Shadow graph got another edge's latency and loss](bug-shadow-hosts-left-their-self-loop.md)
-- [A Shadow program with a name of 244 bytes fails its run at the end (open)](bug-shadow-output-name-too-long.md)
+- [A Shadow program with a name of 244 bytes failed its run at the end](bug-shadow-output-name-too-long.md)
+- [A Shadow study that names its own folder stops (open)](bug-shadow-study-sends-its-own-folder.md)
 - [Of two equally short paths in a Shadow graph, half of the flows took the lossy one](bug-shadow-ties-ignored-loss.md)
 - [Code in a shared mapping of a file got the host's answers](bug-shared-code-of-a-file-saw-the-host.md)
 - [Shared memory did not count against a control group's limit](bug-shared-memory-escaped-the-groups-limit.md)
 - [Short spells of misses were charged in part or not at all](bug-short-spells-of-misses-were-free.md)
 - [A short transfer through a shallow queue was 15% quicker or 17% slower than Linux's](bug-short-transfers-through-shallow-queues.md)
+- [A silent host slowed `resume`, and a cut failed it](bug-silent-host-slowed-or-failed-resume.md)
 - [The clock ran on past a silent host without guests](bug-silent-host-without-guests.md)
 - [Alarms that were slow to arrive overflowed the worker's signal stack](bug-slow-alarms-overflowed-the-signal-stack.md)
 - [A slow packet between workers stopped the skipping of time](bug-slow-packets-stop-the-skipping-of-time.md)
 - [`mincore`, `madvise`, `mremap` and `fxsave` differed from Linux](bug-small-faults-of-memory-calls.md)
+- [Four small faults of studies, `diff` and `run`](bug-small-faults-of-studies-and-diff.md)
 - [Six small faults of the commands](bug-small-faults-of-the-commands.md)
 - [Small files exhausted memory instead of being refused](bug-small-files-exhaust-memory.md)
-- [Some socket options are accepted and ignored](bug-socket-options-are-ignored.md)
-- [Some work on memory is too cheap](bug-some-memory-work-is-too-cheap.md)
+- [Some socket options were accepted and ignored](bug-socket-options-are-ignored.md)
+- [Scattered copies of up to 8 KiB were too cheap](bug-some-memory-work-is-too-cheap.md)
 - [`cpu.speed` did not divide the time of processes that share a core](bug-speed-missed-shared-cores.md)
 - [A spinning thread was charged late or never](bug-spinning-thread-charged-late.md)
 - [Stalled connections exhausted a guest's kernel and aborted its worker](bug-stalled-connections-exhaust-arena.md)
+- [A stalled tunnel, or `localhost` in a cluster file, hung a run](bug-stalled-tunnel-hung-a-run.md)
 - [A flood just under a core's limit stopped every thread](bug-steady-flood-stops-threads.md)
 - [A stepped branch did not wait for a cold mapped page](bug-stepped-branch-skipped-its-wait.md)
 - [A stop did not interrupt calls](bug-stop-did-not-interrupt-calls.md)
@@ -318,6 +358,8 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A study's runs could read different versions of a host's file](bug-study-mixes-host-files.md)
 - [A study's runs could start different programs of one name](bug-study-name-means-another-program.md)
 - [One study's runs could be on hosts that give different results](bug-study-on-hosts-of-two-kinds.md)
+- [A study's run committed another version of a host's file](bug-study-run-committed-another-version.md)
+- [A study's table took runs with other inputs, if those had new paths](bug-study-took-inputs-at-new-paths.md)
 - [A guest's sync saved changes that it never wrote](bug-sync-saved-what-it-never-wrote.md)
 - [A sync chased other threads' writes, and stores to a mapping took no time to sync](bug-sync-took-the-wrong-time.md)
 - [A study's table showed the noise of a mean](bug-table-showed-the-noise-of-a-mean.md)
@@ -329,14 +371,16 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Three small errors in `logs` and studies](bug-three-small-errors-in-logs-and-studies.md)
 - [Tight disks cost more speed and checkpoints than they needed](bug-tight-disks-cost-speed-and-checkpoints.md)
 - [A deleted timer's signal killed the program after an exec](bug-timer-signal-outlives-exec.md)
+- [Translated code changed a program's flags, and the word that `ret N` pops](bug-translated-code-changed-flags.md)
 - [A program can tell that it was translated](bug-translation-shows.md)
-- [A link that is turned before its program's first start runs the new program (open)](bug-turned-link-runs-another-program.md)
+- [A link that was turned before its program's first start ran the new program](bug-turned-link-runs-another-program.md)
 - [The summary claimed two copies too soon](bug-two-copies-were-claimed-too-soon.md)
 - [An uplink's figures counted drops that the trace gave to a partition](bug-uplink-counted-a-partitions-drops.md)
 - [A `resume` that reached no host made `verify` fail](bug-verify-fails-after-a-resume-without-hosts.md)
 - [`verify` failed sound runs that had not ended](bug-verify-fails-unfinished-runs.md)
 - [A VM on a slow disk booted into the run](bug-vm-booted-into-the-run.md)
-- [After a pause, a VM's program makes one more call before its alarm's handler (open)](bug-vm-call-came-before-an-alarm-in-a-pause.md)
+- [After a pause, a VM's program made one more call before its alarm's handler](bug-vm-call-came-before-an-alarm-in-a-pause.md)
+- [A VM charged its pause to the thread that was running](bug-vm-charged-a-pause-to-a-thread.md)
 - [A VM's clock was 100 s ahead near 1970](bug-vm-clock-wrong-near-1970.md)
 - [A VM computed for free](bug-vm-computes-for-free.md)
 - [A deep folder in a VM lost every guest's files](bug-vm-deep-folders-lost-files.md)
@@ -346,9 +390,12 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Two failures of a VM named the wrong cause or cure](bug-vm-failures-gave-wrong-advice.md)
 - [`rdtsc` with a prefix was a `SIGSEGV` in a VM](bug-vm-faulted-on-a-prefixed-rdtsc.md)
 - [A VM's signal handlers were told of an earlier fault](bug-vm-handlers-were-told-of-an-earlier-fault.md)
-- [A VM's programs have only 512 GiB of address space](bug-vm-has-too-few-addresses.md)
+- [A VM's programs had only 512 GiB of address space](bug-vm-has-too-few-addresses.md)
 - [A VM accepted `disk.writeback` and ignored it](bug-vm-ignored-disk-writeback.md)
+- [A VM's program kept pages that it had replaced](bug-vm-kept-pages-that-were-replaced.md)
 - [A VM's kernel spun for ever, waiting for a program that it had killed](bug-vm-kernel-spun-for-a-killed-program.md)
+- [A VM's kernel worked for free](bug-vm-kernel-worked-for-free.md)
+- [A VM that ran out of memory could kill all its programs and panic](bug-vm-killed-too-many-for-memory.md)
 - [A VM's long `rep` string held off signals](bug-vm-long-string-held-off-signals.md)
 - [A VM with no memory free lost an order, and its programs never ran again](bug-vm-lost-an-order-for-lack-of-memory.md)
 - [A VM lost signals that had waited through a pause](bug-vm-lost-signals-kept-through-a-pause.md)
@@ -369,10 +416,15 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Sockets' buffers stopped at 208 KiB in a VM](bug-vm-socket-buffers-were-small.md)
 - [A VM that died in its replay stayed dead](bug-vm-stayed-dead-after-replay.md)
 - [A VM's program left its translations at `iret`](bug-vm-stopped-its-clock-after-iret.md)
+- [A VM's large transfer stayed slow after the disk had recovered](bug-vm-transfer-outlasted-a-slow-disk.md)
+- [A VM's watchpoint that was off could end the run](bug-vm-watchpoint-that-was-off-ended-the-run.md)
+- [A VM's hardware watchpoints never fired](bug-vm-watchpoints-never-fired.md)
 - [After a pause, a VM's program went on before the clock's step](bug-vm-went-on-before-a-step-in-its-pause.md)
 - [A VM whose system calls were slow was called stuck](bug-vm-with-slow-calls-was-called-stuck.md)
-- [A VM accepts `disk.writeback: 30s` and loses older writes (open)](bug-vm-writes-back-later-than-asked.md)
+- [A VM accepted `disk.writeback: 30s` and lost older writes](bug-vm-writes-back-later-than-asked.md)
+- [A VM's lazy binding lost half of an AVX-512 argument](bug-vm-xrstor-cleared-avx-512.md)
 - [Calls to the vsyscall page failed in a VM](bug-vsyscall-failed-in-a-vm.md)
+- [Some waits for a store to reach memory were free](bug-waits-for-memory-were-free.md)
 - [A shared warm-up could hold another run's link event](bug-warm-up-holds-another-runs-event.md)
 - [A warm-up kept the room that its runs' files needed](bug-warm-up-keeps-the-room-of-files.md)
 - [The way to the results was misread, and not all of it was synced](bug-way-to-the-results.md)
@@ -382,6 +434,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Workers could run on two kinds of core](bug-workers-ran-on-two-kinds-of-core.md)
 - [`disk.writeback` counted from changes that had been synced](bug-writeback-counted-from-synced-changes.md)
 - [A change of `disk.writeback` passed over the writes before it](bug-writeback-event-ignored-earlier-writes.md)
+- [`disk.writeback` saved some changes early](bug-writeback-saved-changes-early.md)
 - [`disk.writeback` saved changes through a dead disk](bug-writeback-saved-through-a-dead-disk.md)
-- [Guests are told wrong facts about files](bug-wrong-facts-about-files.md)
+- [Guests were told wrong facts about files](bug-wrong-facts-about-files.md)
 - [The ZooKeeper example seldom ended with another digest](bug-zookeeper-seldom-has-another-digest.md)
