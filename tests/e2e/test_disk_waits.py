@@ -394,12 +394,8 @@ def test_rewritten_code_follows_its_file_in_every_process(simclock, cpu, change,
     assert figures_of(simclock, script, cpu=cpu) == [1, 2, 3, 4, 10]
 
 
-REWRITTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="our copy of its page is taken for its own")
-
-
-@pytest.mark.parametrize(
-    "cpu, at_first", [("modelled", 3), ("free", 3), ("modelled", 7), pytest.param("free", 7, marks=REWRITTEN)]
-)
+@pytest.mark.parametrize("cpu", ["modelled", "free", "measured"])
+@pytest.mark.parametrize("at_first", [3, 7])
 def test_code_that_was_given_to_mprotect_shows_later_writes(simclock, cpu, at_first):
     """Unless the program has written to it, as it does to the second page."""
     script = f"""
@@ -418,10 +414,7 @@ def test_code_that_was_given_to_mprotect_shows_later_writes(simclock, cpu, at_fi
     assert figures_of(simclock, script, cpu=cpu) == [1, 9, 2, 9]
 
 
-MOVED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="our jumps in it are relative to its old place")
-
-
-@pytest.mark.parametrize("cpu", ["modelled", pytest.param("free", marks=MOVED)])
+@pytest.mark.parametrize("cpu", ["modelled", "free", "measured"])
 def test_code_that_has_made_calls_runs_after_mremap_has_moved_it(simclock, cpu):
     script = """
         fd = new("code")

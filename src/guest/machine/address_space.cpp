@@ -95,7 +95,6 @@ Status AddressSpace::install(Region region) {
   TRY(host_memory::map(region));
   region.ever_code |= (region.protection & PROT_EXEC) != 0;
   region.ever_writable |= (region.protection & PROT_WRITE) != 0;
-  region.ever_writable_code |= region.ever_code && (region.protection & PROT_WRITE) != 0;
   has_shared_memory_ |= region.shared && region.may_write;
   guard(region);
   regions_.insert(std::move(region));
@@ -117,7 +116,8 @@ void AddressSpace::map_again(uint64_t inode_number) {
     for (const Region& region : concerns.space.regions().all()) {
       if (concerns(region)) {
         SpaceCode::forget(concerns.space, region.range);
-        map_keeping_own_pages(region, concerns.space.touched);
+        concerns.space.code_copies.drop(region.range);
+        map_keeping_own_pages(region);
         concerns.space.guard(region);
       }
     }
@@ -129,7 +129,7 @@ void AddressSpace::map_again(uint64_t inode_number) {
 
 void AddressSpace::guard(const Region& region) const {
   if (Machine::current().runs_code_in_place()) {
-    rewrite_telltales(region);
+    rewrite_telltales(region, code_copies);
     generated_code_.on_mapped(region);
   }
   StoreWatch::on_mapped(region);
@@ -310,13 +310,16 @@ Status AddressSpace::change_protection(Range range, int protection) {
   if ((protection & PROT_EXEC) != 0) {
     remove_private_probes(range);
   }
+  if (writable) {
+    code_copies.drop(range);
+    code_copies.forget(range);
+  }
   SpaceCode::forget(*this, range);
   host_memory::protect(range, protection);
   regions_.update(range, [&](Region& region) {
     // Code may have been rewritten.
     region.ever_writable |= writable || (region.protection & PROT_EXEC) != 0;
     region.ever_code |= (protection & PROT_EXEC) != 0;
-    region.ever_writable_code |= region.ever_code && writable;
     region.protection = protection;
     guard(region);
   });
@@ -415,6 +418,7 @@ Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
   child->regions_ = regions_;
   child->lock_all(MemoryLock::kNone);
   child->store_watch_ = store_watch_;
+  child->code_copies = code_copies;
   child->largest_commitment = largest_commitment;
   count_pages();
   touched.share_with(child->touched);

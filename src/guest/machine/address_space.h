@@ -16,6 +16,7 @@
 #include "guest/machine/memory/store_watch.h"
 #include "guest/machine/memory/touched_pages.h"
 #include "guest/machine/processes/host_processes.h"
+#include "guest/machine/rewriting/code_copies.h"
 #include "guest/machine/telltales/generated_code.h"
 
 namespace simclock::machine {
@@ -147,6 +148,7 @@ class AddressSpace {
   uint64_t largest_commitment = kGuestRamBytes;  // The most that one request may ask for.
 
   // The rest are for this folder alone.
+  mutable CodeCopies code_copies;
   // For a region that the host has just mapped or given a new protection: withholds the accesses that we must see.
   void guard(const Region& region) const;
   // For a page fault. Returns whether `guard` was the cause, so that the access should be tried again.

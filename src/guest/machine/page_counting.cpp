@@ -82,6 +82,7 @@ void AddressSpace::release_pages(Range range) {
     count_pages();
   }
   touched.remove(range);
+  code_copies.forget(range);
   remove_probes(range);
 }
 

@@ -7,6 +7,7 @@
 
 #include "guest/machine/address_space.h"
 #include "guest/machine/memory/host_memory.h"
+#include "guest/machine/telltales/sites.h"
 
 namespace simclock::machine {
 namespace {
@@ -80,7 +81,13 @@ void AddressSpace::move_pages(const Region& source, Range moved, uint64_t to) {
     }
     madvise(moved.data(), moved.size(), MADV_DONTNEED);
   } else {
+    const Range arrived{to, to + moved.size()};
+    code_copies.drop(moved);
+    code_copies.forget(arrived);
     host_memory::move(moved, to);
+    if (is_code_of_a_file(source)) {
+      guard(regions_.find(to)->over(arrived));
+    }
   }
   touched.move(moved, to);
 }

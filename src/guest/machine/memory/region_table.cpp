@@ -89,7 +89,6 @@ void RegionTable::merge_around(Range range) {
       second->second.offset = first->second.offset;
       second->second.ever_writable |= first->second.ever_writable;
       second->second.ever_code |= first->second.ever_code;
-      second->second.ever_writable_code |= first->second.ever_writable_code;
       regions_.erase(first);
     }
     first = second;

@@ -33,7 +33,6 @@ struct Region {
   bool may_write = true;
   bool ever_writable = false;  // If not, and it is not code, it has no pages of its own to save.
   bool ever_code = false;
-  bool ever_writable_code = false;  // If not, the program's stores to its code were all counted before it was code.
 
   // The same mapping over another range, which may reach past its end.
   [[nodiscard]] Region over(Range other) const;

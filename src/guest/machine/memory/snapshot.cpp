@@ -161,7 +161,7 @@ void save_private_pages(const AddressSpace& space, Family* family, ByteSink& ima
   }
 }
 
-void map_keeping_own_pages(const Region& region, const TouchedPages& touched) {
+void map_keeping_own_pages(const Region& region) {
   if (region.shared || !region.ever_writable) {
     return map_afresh(region);
   }
@@ -172,14 +172,8 @@ void map_keeping_own_pages(const Region& region, const TouchedPages& touched) {
   fresh.protection = PROT_READ | PROT_WRITE;
   map_afresh(fresh);
   host_memory::protect(region.range, PROT_READ);
-  // Any other copies of code are of our making.
-  const bool only_touched = region.ever_code && !region.ever_writable_code;
   OwnPages().for_each(region.range, [&](Range run) {
-    for (; !run.empty(); run.start += kPageSize) {
-      if (!only_touched || touched.contains(run.start)) {
-        std::memcpy(fresh.range.data() + (run.start - region.range.start), run.data(), kPageSize);
-      }
-    }
+    std::memcpy(fresh.range.data() + (run.start - region.range.start), run.data(), run.size());
   });
   host_memory::move(fresh.range, region.range.start);
   host_memory::protect(region.range, region.protection);

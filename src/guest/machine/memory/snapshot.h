@@ -21,7 +21,7 @@ void save_private_pages(const AddressSpace& space, Family* family, ByteSink& ima
 // The process starts with a copy of the memory of `head`, or with none if that is null.
 void restore_mappings(const AddressSpace& space, const AddressSpace* head, ByteSource& image);
 
-// Maps a region of the calling process afresh, but for the pages that the program has written to.
-void map_keeping_own_pages(const Region& region, const TouchedPages& touched);
+// Maps a region of the calling process afresh, but for the pages that have been written to.
+void map_keeping_own_pages(const Region& region);
 
 }  // namespace simclock::machine

@@ -36,12 +36,18 @@ void commit(const Assembler& assembler) {
   host_memory::overwrite(assembler.start(), assembler.code(), kCodeProtection);
 }
 
-// Writing it lets the host run its pages, and one of those may be doubtful.
-void jump_to_stub(const AddressSpace& space, uint64_t from, uint64_t stub) {
-  Assembler patch(from);
-  patch.jump(stub);
+// To drop one page must undo it whole, so all the code that the stub stands for must lie in one, and in a copy of ours.
+void divert(const AddressSpace& space, Range code, const Assembler& stub) {
+  const Region& region = *space.regions().find(code.start);
+  if (page_floor(code.start) != page_floor(code.end - 1) || !space.code_copies.claim(region, code.start)) {
+    return;
+  }
+  commit(stub);
+  Assembler patch(code.start);
+  patch.jump(stub.start());
   commit(patch);
-  withhold_doubtful_pages(*space.regions().find(from), {from, from + kJumpSize});
+  // Writing it has let the host run its page, which may be doubtful.
+  withhold_doubtful_pages(region, code);
 }
 
 // Where a jump at `address` leads, if it is one of ours.
@@ -95,8 +101,7 @@ void replace_move(const AddressSpace& space, uint64_t site, size_t move_size) {
     Assembler body(*stub);
     body.add({code_at(move), move_size});
     body.leave_for_call(site + kSiteSize, site + kSiteSize);
-    commit(body);
-    jump_to_stub(space, move, *stub);
+    divert(space, {move, site + kSiteSize}, body);
   }
 }
 
@@ -109,8 +114,7 @@ void replace_site_and_follower(const AddressSpace& space, uint64_t site, void (A
     body.pad_to(kFollowerOffset);
     body.add(moved);
     body.jump(follower + moved.size());
-    commit(body);
-    jump_to_stub(space, site, *stub);
+    divert(space, {site, follower + moved.size()}, body);
   }
 }
 

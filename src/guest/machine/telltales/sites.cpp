@@ -191,8 +191,9 @@ std::vector<TelltaleSite> sites_in(const Region& region) {
   return sites;
 }
 
-void put_stand_in(const Region& region, uint64_t address) {
+void put_stand_in(const Region& region, uint64_t address, CodeCopies& copies) {
   if (*reinterpret_cast<const uint8_t*>(address) == kOpcodeEscape) {
+    copies.claim(region, address);  // The program's own page needs one too.
     host_memory::overwrite(address, bytes_of(kTelltaleStandIn), region.protection);
   }
 }
@@ -256,11 +257,11 @@ bool is_code_of_a_file(const Region& region) {
   return (region.protection & PROT_EXEC) != 0 && region.file && !region.shared;
 }
 
-void rewrite_telltales(const Region& region) {
+void rewrite_telltales(const Region& region, CodeCopies& copies) {
   const std::vector<TelltaleSite> sites = sites_in(region);
   for (const TelltaleSite site : sites) {
     if (site.kind == TelltaleSite::Kind::kCertain && region.file->allow_rewriting()) {
-      put_stand_in(region, region.range.start + site.offset);
+      put_stand_in(region, region.range.start + site.offset, copies);
     }
   }
   withhold(region, region.range, sites);

@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "guest/machine/memory/region_table.h"
+#include "guest/machine/rewriting/code_copies.h"
 
 namespace simclock::machine {
 
@@ -31,7 +32,7 @@ void prepare_telltale_rewriting(bool with_cpuid);
 // Those that follow do nothing for any other region.
 bool is_code_of_a_file(const Region& region);
 // For a region that has just been mapped or given a new protection.
-void rewrite_telltales(const Region& region);
+void rewrite_telltales(const Region& region, CodeCopies& copies);
 // For a part of it that the host has been told to run again.
 void withhold_doubtful_pages(const Region& region, Range part);
 
