@@ -3,7 +3,7 @@
 import pytest
 
 from small_programs import compile_c
-from vm_harness import check_conformance, python
+from vm_harness import check_conformance, one_vm, python
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 on_both_cpus = pytest.mark.parametrize("cpu", ["modelled", "free"])
@@ -144,3 +144,14 @@ int main(void) {
 }
 """
     assert run_c(simclock, source, f"-DPLACE={place}") == "2"
+
+
+def test_init_has_memory_to_hand_back_files_once_every_program_is_killed(simclock):
+    # Doubling the reserve takes more than any death frees, so only the page cache is left.
+    script = """
+        cat /usr/bin/python3 /dev/zero >/dev/shm/filler; echo unsynced >file
+        choom -n 1000 cat /dev/zero >/run/lock/filler; echo 2800 >/proc/sys/vm/min_free_kbytes; sleep 99
+    """
+    run = simclock.run(one_vm(script, memory="128MiB", user="root"), status=1)
+    assert "box: sh was killed by SIGKILL" in run.summary["reason"]
+    assert (run.files("box") / "file").read_text() == "unsynced\n"

@@ -2,8 +2,9 @@
 // Keeps the host's handling of memory from programs, and makes a shortage end as it does on a real machine.
 #include <asm/unistd.h>
 #include <linux/mm.h>
+#include <linux/oom.h>
 #include <linux/personality.h>
-#include <linux/sched.h>
+#include <linux/sched/signal.h>
 #include <linux/sizes.h>
 #include <linux/time-internal.h>
 #include <linux/vmstat.h>
@@ -36,10 +37,25 @@ int simclock_restore_mapping(struct faultinfo* fault) {
   return false;
 }
 
+static bool has_program_to_kill(void) {
+  struct task_struct *process, *thread;
+
+  guard(rcu)();
+  for_each_process_thread(process, thread) {
+    if (thread->mm && !is_global_init(thread) && !test_bit(MMF_OOM_SKIP, &thread->mm->flags)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // The kernel kills for memory only when nothing can be dropped, and programs' code always could be.
+// With nobody to kill it would panic, so then only enough is kept for init to run.
 bool simclock_is_page_cache_least(void) {
-  return global_node_page_state(NR_ACTIVE_FILE) + global_node_page_state(NR_INACTIVE_FILE) <=
-         min(totalram_pages() / 32, (unsigned long)SZ_16M / PAGE_SIZE);
+  const unsigned long cached = global_node_page_state(NR_ACTIVE_FILE) + global_node_page_state(NR_INACTIVE_FILE);
+
+  return cached <= SZ_256K / PAGE_SIZE ||
+         (cached <= min(totalram_pages() / 32, (unsigned long)SZ_16M / PAGE_SIZE) && has_program_to_kill());
 }
 
 // A page starts out active if it was dropped only a short while ago. Were that free, thrashing would stop the clock.
