@@ -36,3 +36,6 @@ six times as many calls again, and takes that much more real time.
 
 **Tries at breaking:** by a tester of the fix, model-run. Four VMs and a process guest ran Redis, its benchmark, forks and disk writes for 75 s, with 61 pauses from 7 µs
 to 5 s, kills, and changes of `disk.writeback`. One worker gave the same digest as two hosts with an interruption and a `resume`.
+
+By a tester of the second fix, model-run: on a busy host, 30 ms of spinning on the clock took 46 s, and 5 s in 0.4.0. It was not called stuck, even with `--stuck-timeout 5s`.
+A busy Redis in a VM and in a process guest took 180 s in all, and 194 s in 0.4.0.

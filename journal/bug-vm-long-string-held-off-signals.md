@@ -25,3 +25,6 @@ fault: `test_a_signal_interrupts_a_vms_long_search`, and `test_long_searches_end
 **Tries at breaking:** by a review of the fix, model-run. Three threads ran 450 random strings of every width, in both directions, overlapping, and with
 lengths at the edges of pieces. Pages were missing or protected on the way, and a timer's handler had a long string of its own. Registers, flags and
 memory were as on Linux, with one digest in two runs.
+
+By a tester of the fix for 32-bit addresses, model-run: 250 such strings of ten kinds ran in both directions, with junk in the registers' upper halves, protected pages and
+a timer's signals. Registers, flags and memory were as on Linux.

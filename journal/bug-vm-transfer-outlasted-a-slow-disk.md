@@ -12,3 +12,6 @@
 
 **Failed tries and cost.** None failed. Each piece counts towards `iops` and draws its own `errors`, as a process guest's does. Submitting an asynchronous read of over 256 KiB may now
 wait, as a write's did already.
+
+**Tries at breaking:** by a tester of the fix, model-run. A VM synced plain, direct and `O_SYNC` writes of 4 KiB to 6 MB through eight kills, with pauses and a disk that slowed and recovered.
+No synced file was missing or wrong at the five boots that got as far as checking. One host gave the same digest as two, on which the VM was moved.

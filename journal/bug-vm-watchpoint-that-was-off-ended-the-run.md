@@ -12,3 +12,5 @@ with `this host cannot trace a VM's program: Invalid argument`.
 **Test:** `test_a_debuggers_hardware_watchpoints_fire`, whose program now leaves such a condition.
 
 **Failed tries and cost:** none.
+
+**Tries at breaking:** by a tester of the fix, model-run. A debugger wrote 9,600 random values to the debug registers of 400 children. Each ran to its end, and so did the run.

@@ -14,3 +14,5 @@ a CPU clears what is asked for and was not saved. A process guest's linker is to
 **Failed tries and cost:** none.
 
 **Tries at breaking:** by its author. Five forms of address, an area that faults, and 200 signals in a loop of `xrstor`, calls and `ret 8` left registers and flags as on Linux.
+
+By a tester of the fix, model-run: eight forms of address, each with eight masks, and areas that were protected or unaligned. Registers and flags were as on Linux.
