@@ -1,4 +1,4 @@
-"""A file's code, which simclock rewrites, while the program moves it, writes to it and changes the file."""
+"""A file's code, which simclock rewrites or translates, while the program moves it, writes to it and changes the file."""
 
 import pytest
 
@@ -87,3 +87,43 @@ print(before, run(code))
 """
     check_natively(python(script), "1 2")
     assert output_of(simclock, {"run": python(script), "cpu": "free"}) == "1 2"
+
+
+GENERATE = """
+import mmap
+fd, before = os.open("/dev/shm/code", os.O_RDWR | os.O_CREAT), os.statvfs("/dev/shm").f_bfree
+os.ftruncate(fd, 512 * PAGE)
+own, alias = mmap.mmap(fd, 0, prot=RWX), mmap.mmap(fd, 0)
+base, draw, pages = ctypes.addressof(ctypes.c_char.from_buffer(own)), random.Random(1), set()
+source = os.memfd_create("source")
+for turn in range(1000):
+    pages.add(page := draw.randrange(40) * 3)
+    # It stores to its own next instruction, whose operand it returns.
+    at, value = page * PAGE, turn % 100
+    code = bytes.fromhex(f"c60501000000{value:02x} 6a7f 58 c3" if turn % 3 else f"6a{value:02x} 58 c3")
+    way = draw.randrange(4)
+    if way < 2:
+        (own, alias)[way][at : at + len(code)] = code
+    elif way == 2:
+        os.pwrite(fd, code, at)
+    else:
+        os.pwrite(source, code, 0), os.preadv(source, [memoryview(own)[at : at + len(code)]], 0)
+    assert run(base + at) == value
+    if turn % 7 == 0:
+        own.madvise(mmap.MADV_REMOVE, at, PAGE), pages.remove(page)
+    time.sleep(0.001)
+print(before - os.statvfs("/dev/shm").f_bfree - len(pages))
+"""
+
+
+@pytest.mark.parametrize(
+    "cpu", ["modelled", "free", pytest.param("measured", marks=open_bug("translating it would be charged"))]
+)
+def test_code_that_is_generated_in_memory_takes_room(simclock, cpu):
+    assert output_of(simclock, {"run": python(GENERATE), "cpu": cpu}) == "0"
+
+
+@pytest.mark.parametrize("cpu", ["modelled", "free"])
+def test_a_restore_keeps_the_room_of_generated_code(simclock, cpu):
+    scenario = {"duration": "10s", "guests": {"a": {"run": python(GENERATE), "cpu": cpu}}}
+    simclock.check_crash_changes_nothing(scenario, simclock.start(scenario))

@@ -283,7 +283,7 @@ def test_stores_to_more_runs_of_pages_than_the_host_has_mappings(simclock):
     assert figures_of(simclock, script) == [36000, 36000]
 
 
-CODE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the watches on generated code open its pages")
+CODE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the host reads code with no regard for faults")
 
 
 @pytest.mark.parametrize(
@@ -293,7 +293,8 @@ CODE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the watches
         'mmap.mmap(fd, 0, mmap.MAP_PRIVATE)[:MB] = b"x" * MB',
         'os.write(new("copy"), memoryview(mmap.mmap(fd, 0, prot=mmap.PROT_READ))[:MB])',
         "mmap.mmap(fd, MB, mmap.MAP_SHARED | mmap.MAP_POPULATE)",
-        pytest.param('mmap.mmap(fd, 0, prot=7)[:MB] = b"x" * MB', marks=CODE),
+        'mmap.mmap(fd, 0, prot=7)[:MB] = b"x" * MB',
+        pytest.param("mmap.mmap(fd, 0, prot=7)[:MB]", marks=CODE),
     ],
 )
 def test_these_uses_of_a_hole_in_memory_take_room(simclock, use):

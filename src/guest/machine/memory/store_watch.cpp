@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
 
 namespace simclock::machine {
@@ -55,9 +56,10 @@ bool StoreWatch::watches_loads(const Region& region) {
   return region.file && region.file->watches_loads() && region.protection != PROT_NONE && !region.ever_code;
 }
 
-// Code that is generated in memory has watches of its own, which open its pages.
+// Watched code runs from translations, for which a timed guest would be charged.
 bool StoreWatch::watches_stores(const Region& region) {
-  return region.stores_to_file() && region.file->watches_stores() && !(region.ever_code && region.file->is_in_memory());
+  return region.stores_to_file() && region.file->watches_stores() &&
+         !((region.protection & PROT_EXEC) != 0 && region.file->is_in_memory() && Machine::current().is_timed());
 }
 
 void StoreWatch::on_mapped(const Region& region) {
