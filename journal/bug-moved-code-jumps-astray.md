@@ -14,4 +14,4 @@ A call site is rewritten only in such a page, and only if it lies in one page, s
 with native Linux, and across a restore.
 
 **Failed tries and cost.** None failed. Keeping each site's old bytes was rejected, since the program may store over a part of a jump. A call in a page that the program has written to,
-or across the edge of a page, now traps each time. That costs the host time, and changes no result.
+or across the edge of a page, now traps each time. That costs the host time, and changes no result that repeats. About four sites in Debian 12's C library lie at such an edge.

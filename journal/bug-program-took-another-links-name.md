@@ -12,3 +12,6 @@ A program that finds its installation that way, or starts itself again, would go
 **Test.** `test_a_program_keeps_the_name_by_which_it_was_started`.
 
 **Failed tries and cost.** None failed. As on Linux, a deleted program now keeps its room on the disk for as long as it runs.
+
+**Tries at breaking:** by a tester of the fix, model-run. Nothing broke. A program was renamed, lost both its links, was started again through `/proc/PID/exe` and from a memfd, and was killed. Names,
+`ETXTBSY` and its room in `/dev/shm` were as in a VM.

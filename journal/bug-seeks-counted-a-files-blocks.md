@@ -11,3 +11,6 @@
 **Test.** `test_seeks_in_a_file_of_many_holes_do_not_hold_up_the_run`.
 
 **Failed tries and cost.** None failed. Each run of pages takes one more entry in the arena.
+
+**Tries at breaking:** by a tester of the fix, model-run. Through 150 random writes, punched holes and truncations, `SEEK_DATA` and `SEEK_HOLE` answered as in a VM. The VM's `st_blocks` ended one page
+higher, probably for its file system's index of extents.

@@ -33,9 +33,12 @@ A program that keeps storing to more separate runs of pages than about a third o
 passed on a VM's Linux. The first try took a call's room in the middle of its copy, so `--strace` and core files would have taken some too.
 The second took it after the call, which [then read holes that had no room](bug-calls-read-holes-that-had-no-room.md).
 
-**Open.** A mapping in memory that is or was executable takes no room, since the watches on generated code open its pages. That case of
-`test_these_uses_of_a_hole_in_memory_take_room` is expected to fail. A fix was studied and not built: the store watch, the watch on generated code, the translator and the
-stepper each set such a page's whole protection, so all four would have to share one decision, and a slip would let the host run unchecked code.
+**Executable mappings in memory** took no room at all. Their stores are now watched as those of any other mapping, and their code runs from translations, as it did before unless
+the guest is measured. `test_code_that_is_generated_in_memory_takes_room` changes such code in four ways between holes, and another test does so across a restore.
+
+**Open.** Two cases are expected failures. Under `measured`, stores take no room while the mapping is executable: to watch them would make the guest pay for translations.
+And loads take none once it has been executable. Watching them too was built, and passed that case of `test_these_uses_of_a_hole_in_memory_take_room`. But with generated code under `modelled`
+the host process died of `SIGSEGV`, so it was dropped. The likely cause is that the translator reads a page of code directly, and the watch had closed it.
 
 **Tries at breaking.** 114 runs each made 2,500 random steps against a model of the file: stores, calls that use mapped buffers, syncs of
 all kinds, holes, truncations, `mremap`, `mprotect` and forks, with as little as 28 MiB of memory. No byte was wrong, a `kill` left just what
