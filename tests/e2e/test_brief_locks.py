@@ -8,13 +8,12 @@ from test_unpriced_work import times_of
 SOURCE = """
 #include <sys/wait.h>
 static struct { pthread_mutex_t mutex; pthread_spinlock_t spin; } *locks;
-// About 130 ns. Its price needs no correction, which would be averaged with that of the waiting.
-static void hold(void) { for (int step = 0; step < 120; ++step) asm volatile(".rept 40; nop; .endr"); }
+static void hold(void) { HOLD }
 static void* work(void* unused) {
   for (int turn = 0; turn < 5000; ++turn) {
     if (SPINS) pthread_spin_lock(&locks->spin), hold(), pthread_spin_unlock(&locks->spin);
     else pthread_mutex_lock(&locks->mutex), hold(), pthread_mutex_unlock(&locks->mutex);
-    getppid();
+    if (CALLS) getppid();
   }
 }
 int main(void) {
@@ -29,6 +28,16 @@ int main(void) {
        }
        for (int each = 0; each < 8; ++each) FORKS ? wait(0) : pthread_join(threads[each], 0));
 }"""
+# About 130 ns. Its price needs no correction.
+NOPS = 'for (int step = 0; step < 120; ++step) asm volatile(".rept 40; nop; .endr");'
+# About 500 ns, which is three times its price.
+CHAIN = 'for (long step = 0, x = 1; step < 600; ++step) asm volatile("imul %0, %0; inc %0" : "+r"(x));'
+
+
+def share_of_held_time(simclock, hold, spins, forks, calls):
+    start = f"enum {{ SPINS = {spins}, FORKS = {forks}, CALLS = {calls} }};\n#define HOLD {hold}\n"
+    held, took = times_of(simclock, start + SOURCE, cpu={"cores": 8})
+    return took / held
 
 
 @pytest.mark.parametrize(
@@ -37,5 +46,8 @@ int main(void) {
     ids=["mutex", "spin lock", "between processes"],
 )
 def test_cores_take_as_long_as_they_hold_a_lock(simclock, spins, forks):
-    held, took = times_of(simclock, f"enum {{ SPINS = {spins}, FORKS = {forks} }};" + SOURCE, cpu={"cores": 8})
-    assert took > 0.9 * held
+    assert share_of_held_time(simclock, NOPS, spins, forks, calls=1) > 0.9
+
+
+def test_waiting_for_a_spin_lock_does_not_thin_the_correction_of_its_hold(simclock):
+    assert share_of_held_time(simclock, CHAIN, spins=1, forks=0, calls=0) > 0.8

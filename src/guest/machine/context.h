@@ -87,8 +87,8 @@ class Context {
 
  public:
   // These two follow only translated code.
-  uint32_t x87_site = 0;    // Of the last x87 instruction, as `fnstenv` gives it.
-  bool has_paused = false;  // In its last run.
+  uint32_t x87_site = 0;  // Of the last x87 instruction, as `fnstenv` gives it.
+  uint32_t pauses = 0;    // In its last run.
 };
 
 }  // namespace simclock::machine

@@ -40,7 +40,7 @@ Duration time_since_last_read(machine::ClockPage& clock, Work work) {
 // It then spins, or sleeps on a word that it has set to 2, as the mutexes of C, Go and Rust do.
 bool has_found_a_lock_taken(const machine::Context& context, const Stop& stop) {
   const machine::Registers& registers = context.registers;
-  return context.has_paused || (stop.kind == Stop::Kind::kSyscall && registers.rax == SYS_futex &&
+  return context.pauses > 0 || (stop.kind == Stop::Kind::kSyscall && registers.rax == SYS_futex &&
                                 (registers.rsi & FUTEX_CMD_MASK) == FUTEX_WAIT && registers.rdx == 2);
 }
 
@@ -94,7 +94,7 @@ Burst ModelledComputing::run(Thread& thread) {
   if (has_found_a_lock_taken(thread.context, stop)) {
     brief_bursts_left_ = kBriefBursts;
   }
-  sampler.note_work(budget_before - thread.budget);
+  sampler.note_work(budget_before - thread.budget, thread.context.pauses);
   return {stop, time_since_last_read(clock, budget_before - thread.budget)};
 }
 

@@ -31,6 +31,9 @@ constexpr Work kAmpleSavings = 24 * kCostOfASample;
 constexpr Work kSavedForGraveDoubt = 4 * kCostOfASample;
 constexpr Work kSavedForSlightDoubt = 8 * kCostOfASample;
 constexpr Work kSavedForNewStretch = 12 * kCostOfASample;
+// A sample of waiting tells nothing of the thread's work. But a large factor must not go on to price the wait's loop.
+constexpr int32_t kPausesOfAWait = kInstructionsInASample / 8;
+constexpr int32_t kMostKeptThroughAWait = 8 * kNoCorrection;
 constexpr int64_t kLargestFactor = 1 << 29;
 
 }  // namespace
@@ -44,6 +47,7 @@ struct Sampler::Samples final : InstructionObserver {
     dear_loop = {};
     in_dear_loops = {};
     left = kInstructionsInASample;
+    pauses = 0;
     pipeline.begin_run(loops.now());
   }
 
@@ -71,6 +75,7 @@ struct Sampler::Samples final : InstructionObserver {
       accesses.push_back({access.place.address(registers), access.stores});
     }
     pipeline.add(registers.rip, sighting.operation, {accesses.data(), accesses.size()});
+    pauses += sighting.is_pause ? 1 : 0;
     if (--left == kInstructionsInASample - kWarmingInstructions) {
       warmed = pipeline.totals();
     }
@@ -101,7 +106,8 @@ struct Sampler::Samples final : InstructionObserver {
     }
     const Pipeline::Totals all = pipeline.totals() - warmed;
     const Pipeline::Totals rest = all - in_dear_loops - dear_loop.totals();
-    if (rest.priced < all.priced / 2 || (first_loop.factor() != 0 && is_dear(first_loop.place()))) {
+    const bool is_of_waiting = pauses >= kPausesOfAWait && correction.factor() < kMostKeptThroughAWait;
+    if (is_of_waiting || rest.priced < all.priced / 2 || (first_loop.factor() != 0 && is_dear(first_loop.place()))) {
       return Correction::Doubt::kNone;
     }
     const Work least = (kInstructionsInASample - kWarmingInstructions) / (rest.priced < all.priced ? 2 : 1);
@@ -112,6 +118,7 @@ struct Sampler::Samples final : InstructionObserver {
   Pipeline pipeline;
   Range vdso;
   int32_t left = 0;  // Instructions of the sample that is being taken.
+  int32_t pauses = 0;
   bool is_only_of_loop = false;
   Correction::Sample sample;
   Pipeline::Totals warmed;

@@ -53,13 +53,14 @@ class Sampler {
   // Within a burst: the time that the lines of a long string take to come. It is corrected work.
   Work price_of_streaming(Range source, Range destination);
   // For all work that is run.
-  void note_work(Work priced) {
+  void note_work(Work priced, uint32_t pauses = 0) {
     const Work scaled = priced * factor_ + remainder_;
     remainder_ = static_cast<int32_t>(scaled % kNoCorrection);
     until_next_ -= scaled / kNoCorrection;
     until_stop_ -= scaled / kNoCorrection;
     stretch_ += scaled / kNoCorrection;
-    until_check_ -= priced;
+    // Or what it owes for a dear loop under a lock would be paid while it waited for the lock, and hold up no other.
+    until_check_ -= priced - pauses * (kPriceOfAPause * kNoCorrection / factor_);
     among_calls_ += priced;
   }
   // The price of what would come to that much. A burst ends soon after its sample, whose finding then counts.

@@ -10,6 +10,8 @@ using Work = int64_t;
 inline constexpr Work kWorkPerCycle = 8;
 // For bytes that one core streams to memory, past its caches.
 inline constexpr Work kWorkPerStreamedByte = 2;
+// No correction multiplies it.
+inline constexpr Work kPriceOfAPause = 64 * kWorkPerCycle;
 // A correction of prices multiplies them, and they are then divided by this.
 inline constexpr int32_t kNoCorrection = 1024;
 

@@ -120,7 +120,7 @@ void Emitter::add_instruction(const TranslatedBlock& block, const GuestInstructi
     add_effect(block, instruction);
   }
   if (instruction.is_pause) {
-    assembler.mov(at(meter.has_paused), 1);
+    add_idling();
   }
   if (instruction.x87_site == GuestInstruction::X87Site::kSet) {
     assembler.mov(at(meter.x87_module), module_->number);
@@ -128,6 +128,21 @@ void Emitter::add_instruction(const TranslatedBlock& block, const GuestInstructi
   } else if (instruction.x87_site == GuestInstruction::X87Site::kCleared) {
     assembler.mov(at(meter.x87_module), Meter::kClearedX87Site);
   }
+}
+
+// A `pause` takes the same time whatever the thread's correction is, as a string's length does.
+void Emitter::add_idling() {
+  static_assert(std::has_single_bit<uint64_t>(kPriceOfAPause));
+  CodeWriter& a = assembler;
+  take_registers();
+  begin(kNoneGiven);
+  a.mov(r10, at(meter.pauses));
+  a.lea(r10, x86::ptr(r10, 1));
+  a.mov(at(meter.pauses), r10);
+  // A shift that leaves the flags alone.
+  a.rorx(r10, at(meter.string_scale), Meter::kScaleBits - std::countr_zero<uint64_t>(kPriceOfAPause));
+  a.mov(r10d, r10d);
+  a.lea(r11, x86::ptr(r11, r10));
 }
 
 void Emitter::add_effect(const TranslatedBlock& block, const GuestInstruction& instruction) {

@@ -101,6 +101,7 @@ class Emitter {
   bool add_copy_in_reach(const TranslatedBlock& block, const GuestInstruction& instruction);
   void add_based_copy(const TranslatedBlock& block, const GuestInstruction& instruction, uint8_t base, bool is_saved);
   void add_exit_for_long_string(const TranslatedBlock& block, const GuestInstruction& instruction);
+  void add_idling();
   void add_effect(const TranslatedBlock& block, const GuestInstruction& instruction);
   void add_string(const TranslatedBlock& block, const GuestInstruction& instruction);
   void load_address(uint8_t number, int64_t offset);

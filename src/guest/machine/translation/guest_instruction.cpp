@@ -146,6 +146,10 @@ void describe(GuestInstruction& result, const Decoded& decoded) {
   result.is_free = telltale == Telltale::kRdtsc || telltale == Telltale::kRdtscp;
   result.x87_site = x87_site_after(instruction);
   result.is_pause = instruction.mnemonic == ZYDIS_MNEMONIC_PAUSE;
+  if (result.is_pause) {
+    // It is paid for apart, or waiting for a lock would thin the correction of the work that is done under it.
+    result.operation = {.issue = 1};
+  }
   result.pointer.narrow = instruction.address_width == 32;
   note_operands(result, decoded);
   switch (result.kind) {

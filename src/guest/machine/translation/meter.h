@@ -24,7 +24,7 @@ struct alignas(64) Meter {
   // Of the last x87 instruction, if there has been one since the last departure.
   uint32_t x87_module = kNoX87Site;
   int32_t x87_offset;
-  bool has_paused;
+  uint64_t pauses;
 
   static constexpr uint32_t kNoX87Site = 1 << 16, kClearedX87Site = 1 << 17;
 

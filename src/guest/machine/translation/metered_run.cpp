@@ -53,7 +53,7 @@ MeteredRun::~MeteredRun() {
   budget_ -= meter.used();
   translations_->work_done += meter.used();
   meter.first_count = meter.count;
-  context_.has_paused = std::exchange(meter.has_paused, false);
+  context_.pauses = std::exchange(meter.pauses, 0);
 }
 
 MeteredRun::End MeteredRun::resume() {

@@ -6,7 +6,7 @@ namespace simclock::machine {
 
 SeenInstruction sighting_of(const translation::GuestInstruction& instruction, const std::optional<Decoded>& decoded) {
   SeenInstruction sighting{instruction.operation, instruction.size,
-                           instruction.kind == translation::GuestInstruction::Kind::kString};
+                           instruction.kind == translation::GuestInstruction::Kind::kString, instruction.is_pause};
   if (!decoded || (!instruction.operation.loads && !instruction.operation.stores)) {
     return sighting;
   }

@@ -19,6 +19,7 @@ struct SeenInstruction {
   Operation operation;
   uint8_t size = 0;
   bool reaches_other_memory = false;  // A repeated string, a gather or a scatter.
+  bool is_pause = false;
   boost::container::static_vector<Access, 2> accesses;
 };
 
