@@ -15,5 +15,15 @@ wanted, they meet it again, and so stay brief. For holds of 40 to 570 ns, a spin
 **Cost.** Threads that contend or spin on several cores take up to 50 times as many bursts. Such digests change.
 
 **Still open.** Bursts stay long while the cores run different processes, since each change of process takes 4 µs of real time. That case of the test is an expected failure.
-A waiter that neither pauses nor sleeps in that way is not noticed. And a thread's correction is averaged over its waiting: holds that needed one were charged 0.6 to 0.75 of their time under a spin lock.
-For one case with no calls, that is worse than the 1.0 that long bursts gave.
+A waiter that neither pauses nor sleeps in that way is not noticed. A hold that needs a correction is still charged only 0.8 to 1.0 of its time under a spin lock,
+and 0.7 in a thread's first milliseconds: the rest of the waiting loop takes a share of the correction.
+
+**Tries at breaking:** by a tester of the fix, model-run.
+
+- It had made a spin lock with no calls worse: holds that need a correction got 0.47 to 0.91 of their time, where long bursts gave 0.85 to 0.99. The lock now changed hands often, so each thread mostly waited.
+  Its samples were of the waiting, and it paid its debts for dear loops then, which held up no other.
+- So `pause` now has its own price, which no correction multiplies. It does not count towards spot checks, and a sample with many is dropped. Those holds get 0.80 to 1.05.
+  With a call between them they get 0.68 to 0.95, where long bursts gave 0.32 to 0.39. The test is `test_waiting_for_a_spin_lock_does_not_thin_the_correction_of_its_hold`.
+- Taking `pause` out of the samples alone changed nothing. Leaving it out of the gaps between samples too made them too rare.
+- Java, Go, node and lock loops on 2 to 8 cores gave one digest on one host and on three, isolated, and with a host killed.
+- memcached, Go and the JVM on 2 to 8 cores served within 10% of what they did in 0.4.0. Eight threads at a spin lock take up to five times the real time.

@@ -20,3 +20,5 @@ The test is `test_a_short_loop_with_a_call_is_charged_for_its_misses_from_the_st
 With a clock read in place of the call, the misses come to between 0.6 of their time and all of it.
 
 **Tries at breaking:** none broke it. Only its digests were tried, with [the real servers and runtimes](bug-strings-paid-for-no-bandwidth.md) of a review (model-run).
+
+**Tries at breaking** the latest fix, by a tester of the fix, model-run: the nine servers of `docs/accuracy.md` stayed within their bound.

@@ -11,3 +11,5 @@
 **Test.** `test_an_instruction_of_16_bytes_raises_sigsegv`, for both kinds of guest.
 
 **Cost.** None: only a fault is decoded again.
+
+**Tries at breaking:** by a tester of the fix, model-run: five instructions with 10 to 16 prefixes, within a page, across two and before a closed one. Process guests got Linux's signal in all 105 cases. VMs were not tried.

@@ -28,3 +28,5 @@ that could matter stops the thread, so it does not show where a grant ended. The
 Reads in the last 20 µs before a timer take more real time, and modelled digests change.
 
 A tester (model-run) profiled a spinner beside a thread that fills memory and sleeps. The digest held on one, two and four hosts, and through a restore.
+
+**Tries at breaking** the latest fix, by a tester of the fix, model-run: two threads read the clock under timers of 37 and 300 µs, and hashed where the signals came. That was the same with grants cut at random, and the same on one host and on three, isolated, and with a host killed.

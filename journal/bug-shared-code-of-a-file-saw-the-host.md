@@ -16,3 +16,5 @@ were no better. A compiler that writes code through one mapping of a temporary f
 **A mapping that is writable too.** One that was shared, writable and executable at once, of a file on the disk, still ran in place: the watch on its stores
 set its protection, and let the host run it. That watch now never gives leave to run, and nothing else opens its pages. So such code always runs from translations,
 under `measured` too. The test is `test_code_that_can_store_to_the_disk_gets_the_guests_answers`.
+
+**Tries at breaking:** by a tester of the fix, model-run: code that stores to its own file was rewritten 600 times across page ends, through two mappings and `pwrite`, between syncs. It was right under `free` and `modelled`, and the same on one host and on three, isolated, and with a host killed.

@@ -37,3 +37,5 @@ and environments. A walk after six copies of 64 MiB costs its full time from abo
 [loop with a call](bug-misses-beside-a-call-were-free.md) broke it.
 Of the 25 programs in `docs/accuracy.md`, these prices and those of streams and strings together moved the scattered loads from 0.47 of native to 0.65, and none of the
 others by more than a sixth. The ratios there are the earlier ones, scaled by the guests' times then and now, since the machine was not quiet.
+
+**Tries at breaking** the latest fix, by a tester of the fix, model-run: with longer loops followed, Java, Go and node gave digests that were the same on one host and on three, isolated, and with a host killed.

@@ -25,3 +25,5 @@ timing of the loop ended with each copy, so it never took in a start.
 - With the longer timings, one miss for each start brought them to 348 ns.
 
 **Cost.** Modelled digests change.
+
+**Tries at breaking:** by a tester of the fix, model-run: with this and the other new prices, `sort` is charged 38% more than in 0.4.0, which is 1.17 of its native time. The other 24 programs of `docs/accuracy.md` moved by 15% or less.

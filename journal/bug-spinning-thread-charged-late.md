@@ -27,3 +27,6 @@ rested, up to 50 µs, and the scheduler shares the cores as usual. So it slows t
 
 A review of the weights (model-run) changed the nice values and policies of three and five resting spinners on three cores, eight times. The shares were
 right and added up each time, and repeated across cut grants and restores.
+
+**Tries at breaking** the latest fix, by a tester of the fix, model-run: free spinners beside calls, sleeps and yields took no more real time than in 0.4.0, and their results were the same on one host and on three, isolated, and with a host killed.
+Beside one on the same core, a `sched_yield` now takes a turn of 50 µs, and not 0.5 µs.

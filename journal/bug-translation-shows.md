@@ -22,5 +22,7 @@ without protection keys, and `rewrite_calls: false` avoids it.
 **Found on the way, and open.** In code that runs in place, `fnstenv` gives the host's record. An AMD host's `xsave` loses that: natively 6 of 200,000 reads gave zero. Under `cpu: free` about 1,000 did, and the
 number depended on where grants ended. Under `modelled` all were right.
 `test_the_last_x87_instructions_address_repeats_in_code_that_runs_in_place` is expected to fail, but may pass on another make of CPU.
+Every stop of the thread loses it: after a system call, all 200,000 gave zero. Keeping it across our own stops would not make it repeat, since the host's switches lose it too. Only
+translating or rewriting `fnstenv` would, which was not tried.
 
 **Tests.** `test_translation_shows.py`, as expected failures. Those of process guests' own code check their answers natively, and the VM's programs were run natively by hand.
