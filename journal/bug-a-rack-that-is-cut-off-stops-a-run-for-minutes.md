@@ -17,4 +17,7 @@ The search was six or seven epochs of one timeout each.
 
 **Cost.** A cut that a restore would have got round by another copy now leaves a host out. The search is still one pair at a time, and is made again whenever the rack is tried again.
 
+**Tries at breaking** (by a tester of the fix, model-run). Eighteen runs on three to eight real agents, on a busy machine: racks cut off both ways or one way, a rack or a pair cut before a `resume`, a crash after
+the cut, and agents killed just after a worker. Each run went on within six timeouts, none left out more hosts than it had to, and all hosts were members again 12 timeouts after the cut was mended.
+
 **Not tried.** Having every host call every other after the second cut would find them all in one timeout. It needs a new order and answer.

@@ -17,4 +17,6 @@ set of members is left out of a ledger only if the new one has the same numbers 
 
 **Cost.** None.
 
-**Tries at breaking:** A tester of the fix (model-run) read it for a disk that fills two seats, or a seat that two disks fill, and found none beyond a copied disk, as before. No new fault was tried on real hosts.
+**Tries at breaking:** A tester of the fix (model-run) read it for a disk that fills two seats, or a seat that two disks fill, and found none beyond a copied disk, as before.
+Another replaced one of three to five real agents 62 times, in any order, and killed the coordinator at the newcomer's first votes. It then resumed without any one host, in a new order, or started two
+coordinators on the two halves. No `resume` that lacked only one host was refused, two halves never both went on, and `collect` had all that had been shown.

@@ -19,6 +19,7 @@ thrown only once, perhaps in an epoch that was over, and the host then voted wit
 A tester of the fix (model-run) then damaged the votes of the three hosts, of five, that had no logs. They still had `founder`, so `resume` ran from time 0 on them, and the
 run had two histories. A host now removes the file with its first ledger: `test_nor_do_first_hosts_that_have_lost_their_votes_and_have_no_logs`.
 `test_a_run_without_a_first_ledger_is_resumed_by_a_quorum` had stood for an early stop by deleting a finished run's votes and logs, which is this very bug. It now stops the hosts in their first commit.
+A second tester (model-run) judged that change sound: the old test demanded a second history, and the new one asserts the same of a real early stop.
 
 The same tester stopped all hosts at each write of a run's start. Between the first spare `ledger` and its `vote`, the spare passed for a lost vote, and `resume` refused a sound run
 that had recorded anything. A founder's spare no longer counts: `test_a_run_that_is_stopped_between_its_first_spare_ledger_and_its_vote_is_resumed`. Before any host has

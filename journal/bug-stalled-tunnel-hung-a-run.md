@@ -21,4 +21,6 @@ asked itself for that one's log and reported the copy as gone. And on `resume`, 
 over ten while it was flooded, or a tunnel of 30 kB/s that buffers without limit. Three agents on one machine, under three names for loopback, served two runs with their hosts in different orders.
 A line that drops packets for a whole timeout, or a tunnel whose window stays shut for one, is still a cut to Linux, as it was in 0.4.0.
 
-**What is left,** by reading. Silence is counted only from a link's first beat, so a tunnel that stalls between the call and that beat goes unnoticed.
+**A second gap,** found by reading and then shown on real agents. Silence was counted only from a link's first beat, since the other host may be slow to start. A tunnel that stalled between the call and that
+beat went unnoticed, and the run hung. Now, once every runner has told of its workers, the coordinator sends `ExpectBeats`, and from then on each link's silence counts. That costs one order for each runner and epoch.
+A longer time limit for the first beat was not taken: it would leave out a sound host that is slower still. Test: `test_so_is_one_that_stalls_before_its_links_first_beat`.

@@ -198,6 +198,8 @@ class HostEngine {
   void release();
   // Lets the workers run up to the start of an interval, or to the end if it is kNever. A permit never shrinks.
   void permit(Instant until);
+  // From now on, a link is given up for its silence even if nothing has ever come through it.
+  void expect_beats();
 
   [[nodiscard]] HostProgress progress() const;
   // Each that waits for another counts on within 100 ms of this call. Workers that have ended, or that `on_event` keeps

@@ -54,6 +54,7 @@ std::vector<std::string> orders_for(Epoch epoch) {
                                                   CallRoll{kStart + 2s},
                                                   Permit{kStart + 2s},
                                                   FilePart{1, "bytes"},
+                                                  ExpectBeats{},
                                                   Prune{checkpoint}};
   std::vector<std::string> orders;
   orders.reserve(bodies.size());

@@ -148,7 +148,7 @@ void Hosts::carry_out(HostId host, uint64_t connection, const Order& order, cons
   }
   Work& mine = *work;
   std::visit(
-      Overloaded{[](const Prepare&) {}, [](const FilePart&) {},
+      Overloaded{[](const Prepare&) {}, [](const FilePart&) {}, [](const ExpectBeats&) {},
                  [&](const Commit& commit) {
                    if (vote.accept(commit.ledger, commit.manifest)) {
                      tell(host, Accepted{commit.ledger.version.sequence});

@@ -40,6 +40,21 @@ def test_a_tunnel_that_stalls_is_taken_for_a_cut(simclock, make_rig, tunnel):
     check_result(simclock, run)
 
 
+def test_so_is_one_that_stalls_before_its_links_first_beat(simclock, make_rig, tunnel):
+    rig = make_rig(3)
+    stalled = simclock.fresh_path("stalled")
+    stalled.touch()
+    # The end of the handshake, and the greeting.
+    tunnel(rig, 0, rig.address(0), PORT + 1, PORT, rig.address(2), stalled, 2)
+    hosts = [f"{rig.address(host)}:{PORT + (host == 0)}" for host in rig.hosts]
+    cluster = simclock.scenario_file({"key_file": str(rig.key), "hosts": hosts})
+    run = rig.start(TICKERS, cluster=cluster, host_timeout="1s", placement="spread")
+    wait_for((run.dir / "summary.json").exists, "the run to begin")
+    wait_for(lambda: run.status is not None or run.summary["recoveries"], "a recovery", patience=60)
+    stalled.unlink()
+    check_result(simclock, run)
+
+
 def with_loopback_for(rig, own):
     """Options for a command on that host, whose cluster file gives it an address that leads each host to itself."""
     for host in rig.hosts:

@@ -229,6 +229,7 @@ void HostedRun::carry_out(Work& work, Order& order) {
                  },
                  [&](const CallRoll& call) { work.assignment.tell(Present{call.until}); },
                  [&](const Permit& permit) { with_runner([&](Runner& runner) { runner.permit(permit.until); }); },
+                 [&](const ExpectBeats&) { with_runner([](Runner& runner) { runner.expect_beats(); }); },
                  [&](FilePart& part) { work.detour.on_answer(std::move(part)); },
                  [&](const Hold& hold) { with_runner([&](Runner& runner) { runner.hold(hold); }); },
                  [&](const EndHold& end) { with_runner([&](Runner& runner) { runner.end_hold(end); }); },

@@ -275,6 +275,10 @@ void Runner::permit(Instant until) {
   mailbox_.post([this, until] { engine_->permit(until); });
 }
 
+void Runner::expect_beats() {
+  mailbox_.post([this] { engine_->expect_beats(); });
+}
+
 void Runner::lend_cores(bool lent) {
   mailbox_.post([this, lent] { cores_->lend(lent); });
 }

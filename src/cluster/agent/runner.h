@@ -24,6 +24,7 @@ class Runner {
   // From where its Start told it to wait, if it did.
   void go_on();
   void permit(Instant until);
+  void expect_beats();
   void lend_cores(bool lent);
   [[nodiscard]] uint64_t memory_bytes() const { return memory_bytes_; }
   void hold(Hold order);

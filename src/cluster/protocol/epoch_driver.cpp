@@ -125,6 +125,12 @@ std::optional<EpochDriver::Loss> EpochDriver::on_obtained(HostId host, const Obt
   return std::nullopt;
 }
 
+void EpochDriver::on_workers_seen(HostId host) {
+  if (at_work_.insert(host).second && at_work_ == team_.runners) {
+    team_.send(team_.runners, ExpectBeats{});
+  }
+}
+
 void EpochDriver::on_held(HostId host, const Held& answer) {
   if (round_) {
     round_->on_held(host, answer);

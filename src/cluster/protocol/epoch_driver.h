@@ -35,6 +35,7 @@ class EpochDriver {
   std::optional<Loss> on_obtained(HostId host, const Obtained& answer);
   void on_logged(HostId host, const Logged& notice) { logs_.on_logged(host, notice.log); }
   void on_listed(HostId host, const Listed& answer);
+  void on_workers_seen(HostId host);
   void on_permit_wanted(Instant until) { roll_call_.on_wanted(until); }
   void on_present(HostId host, Instant until) { roll_call_.on_present(host, until); }
   void on_held(HostId host, const Held& answer);
@@ -115,6 +116,7 @@ class EpochDriver {
   bool knows_files_read_;
   bool restored_ = false;
   bool started_ = false;
+  Hosts at_work_;  // The runners that have told of their workers.
   bool has_committed_ = false;
   bool is_announced_ = true;  // The last commit.
   std::optional<CheckpointId> pruned_to_;

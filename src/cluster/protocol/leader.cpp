@@ -115,7 +115,10 @@ void Leader::on_notice(HostId host, const Notice& notice) {
     return;
   }
   roster_.heard(host, now_);
-  if (std::holds_alternative<Heartbeat>(notice.body)) {
+  if (const auto* heartbeat = std::get_if<Heartbeat>(&notice.body)) {
+    if (driver_ && notice.epoch == epoch_ && !heartbeat->progress.workers.empty()) {
+      driver_->on_workers_seen(host);
+    }
     return;
   }
   if (const auto* stock = std::get_if<Stock>(&notice.body)) {

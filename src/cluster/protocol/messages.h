@@ -70,6 +70,11 @@ struct Permit {
   SIMCLOCK_FIELDS(until)
 };
 
+// Every runner has started its relay, so none has a reason to be silent on a link.
+struct ExpectBeats {
+  SIMCLOCK_NO_FIELDS
+};
+
 struct Hold {
   uint64_t round = 0;
   SIMCLOCK_FIELDS(round)
@@ -118,7 +123,7 @@ struct FilePart {
 struct Order {
   Epoch epoch;
   std::variant<Prepare, Commit, Obtain, Start, Hold, EndHold, Prune, Discard, Rehearse, List, CallRoll, Permit,
-               FilePart>
+               FilePart, ExpectBeats>
       body;
   SIMCLOCK_FIELDS(epoch, body)
 };

@@ -119,6 +119,12 @@ void HostEngine::permit(Instant until) {
   }
 }
 
+void HostEngine::expect_beats() {
+  if (state_->relay) {
+    state_->relay->expect_beats();
+  }
+}
+
 std::vector<Pulse> HostEngine::take_pulses() {
   Exchange& exchange = state_->exchange;
   std::vector<Pulse> pulses;

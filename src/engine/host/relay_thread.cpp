@@ -125,6 +125,9 @@ void RelayThread::beat_if_due() {
   next_beat_ = now + beat_;
   for (const auto& [host, link] : links_) {
     send(host, {});
+    if (expects_beats_) {
+      silent_beats_.try_emplace(host);
+    }
   }
   for (auto& [host, beats] : silent_beats_) {
     if (++beats > kMostSilentBeats) {

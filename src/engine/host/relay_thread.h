@@ -21,6 +21,7 @@ class RelayThread {
               const std::function<void(EngineEvent)>& on_event);
   ~RelayThread();
 
+  void expect_beats() { expects_beats_ = true; }
   [[nodiscard]] uint64_t messages_sent() const { return messages_sent_.load(std::memory_order_relaxed); }
   // 0 until it has started.
   [[nodiscard]] pid_t thread_id() const { return thread_id_; }
@@ -54,10 +55,11 @@ class RelayThread {
   bool may_spin_;
   Duration beat_;
   WallTime next_beat_;
-  std::map<uint32_t, int> silent_beats_;  // Of each host that has been heard. Another may be slow to start its relay.
+  std::map<uint32_t, int> silent_beats_;  // Of each host whose relay is known to run. Another may be slow to start.
   std::set<uint32_t> broken_;
   std::map<uint32_t, MessageParts> parts_;
   std::deque<Letter> inbox_;  // No host can send more than its lookahead lets it.
+  std::atomic<bool> expects_beats_{false};
   std::atomic<bool> stopping_{false};
   std::atomic<uint64_t> messages_sent_{0};
   std::atomic<pid_t> thread_id_{0};

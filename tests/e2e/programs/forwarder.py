@@ -1,4 +1,7 @@
-"""forwarder.py ADDRESS PORT TO_PORT CALLER FLAG: a tunnel, which passes on nothing of CALLER's while the file FLAG exists."""
+"""forwarder.py ADDRESS PORT TO_PORT CALLER FLAG [FREE]: a tunnel, which stalls CALLER's calls while the file FLAG exists.
+
+With FREE, it stalls only what the caller sends, and only after that many encrypted records of each call.
+"""
 
 import contextlib
 import os
@@ -7,15 +10,24 @@ import sys
 import threading
 import time
 
-address, port, to_port, caller, flag = sys.argv[1:]
+address, port, to_port, caller, flag, *free = sys.argv[1:]
+ENCRYPTED = 23
+
+
+def tls_records(source):
+    with source.makefile("rb") as file:
+        while header := file.read(5):
+            yield header + file.read(int.from_bytes(header[3:], "big"))
 
 
 def pump(source, sink, may_stall):
+    encrypted = 0
     with contextlib.suppress(OSError):
-        while data := source.recv(65536):
-            while may_stall and os.path.exists(flag):
+        for record in tls_records(source):
+            while may_stall and encrypted >= int(*free) and os.path.exists(flag):
                 time.sleep(0.05)
-            sink.sendall(data)
+            encrypted += record[0] == ENCRYPTED
+            sink.sendall(record)
     with contextlib.suppress(OSError):
         sink.shutdown(socket.SHUT_RDWR)
 
@@ -27,4 +39,5 @@ while True:
     far = socket.create_connection((address, int(to_port)))
     for ends in (near, far), (far, near):
         ends[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        threading.Thread(target=pump, args=(*ends, peer == caller), daemon=True).start()
+        may_stall = peer == caller and (ends[0] is near or not free)
+        threading.Thread(target=pump, args=(*ends, may_stall), daemon=True).start()
