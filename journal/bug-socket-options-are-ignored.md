@@ -24,7 +24,6 @@
 
 **Left.** `TCP_FASTOPEN_CONNECT` asks for no cookie. `SO_OOBINLINE`, `IP_RECVOPTS` and `IP_RETOPTS` are about urgent data and IP options, which
 only a VM can send. `NETLINK_EXT_ACK` adds no text to an error, and a strict dump of routes is not filtered.
-Two sockets that are bound to `lo` cannot reach each other at `eth0`'s address, since a looped packet does not say by which device it left.
 `splice` does not wait for a Unix socket's `SO_RCVLOWAT`. All these are expected failures in `test_remaining_differences.py`.
 
 **Tests.** `test_socket_options.py` and `test_ignored_socket_options.py`. Each case runs in a VM too. Three paced transfers, from 2 kB/s to 20 MB/s, take a VM's
@@ -35,8 +34,10 @@ An earlier test of `SO_TIMESTAMP` was dropped, since Linux gave the newest time 
 
 **Tries at breaking:** a VM sent from an address that no guest has. A process guest answered, and the worker died of "a guest sent a packet that is
 for no other guest", at every recovery. Such an answer is now left unsent.
-A tester of the fix (model-run) compared 18,000 settings of options and exchanges in 0.4.0, the fix and a VM. Two that worked on 0.4.0 and Linux had stopped: the one
-above with `lo`, and a socket bound to `eth0` that dials 0.0.0.0, which now means that device's address. Of 30 paced transfers to a VM without loss, 28 took Linux's time
+A tester of the fix (model-run) compared 18,000 settings of options and exchanges in 0.4.0, the fix and a VM. Two that worked on 0.4.0 and Linux had stopped: two sockets
+bound to `lo` that meet at `eth0`'s address, and a socket bound to `eth0` that dials 0.0.0.0, which now means that device's address. A looped packet now arrives by its
+sender's device. That, and Linux's rules for resets and for UDP's errors, made all of 720 pairings of devices and addresses agree with a VM, for TCP and for UDP.
+Of 30 paced transfers to a VM without loss, 28 took Linux's time
 to within 1%. The other two were at 1 byte a second, where Linux sent 12 to 30 times sooner, though the limit does not allow it.
 
 **Cost.** A pointer in each connection, paid for by packing its options.

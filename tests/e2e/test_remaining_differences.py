@@ -20,10 +20,6 @@ def dump_routes(prefix=0, protocol=0):
 
 # Each prints True on Linux.
 ALONE = {
-    "sockets_bound_to_lo_reach_each_other_at_the_cards_address": """
-listener = listen(on(b"lo"))
-print(dial(OWN, on(b"lo")) is None)
-""",
     "splice_waits_for_a_unix_sockets_low_water_mark": """
 writer, reader = socketpair()
 reader.setsockopt(SOL_SOCKET, SO_RCVLOWAT, 4)

@@ -123,6 +123,13 @@ for device in b"eth0", b"lo":
 """,
         "None 10.0.0.1 None 127.0.0.1",
     ),
+    "sockets_bound_to_lo_reach_each_other_at_the_cards_address": (
+        """
+listener = listen(on(b"lo"))
+print(dial(OWN, on(b"lo")) is None)
+""",
+        "True",
+    ),
     "only_root_may_change_a_device": (
         """
 os.setuid(1000)
@@ -318,6 +325,36 @@ def test_with_a_peer(simclock, name, kind):
     script, peer_script, answer = TOGETHER[name]
     run = run_pair(simclock, kind, script, peer_script)
     assert (run.stdout("a") + run.stdout("b")).split() == answer.split()
+
+
+PAIRINGS = """
+import itertools
+bindings = list(itertools.product((b"", b"lo", b"eth0"), ("", HOME, OWN)))
+cases = itertools.product(bindings, (HOME, "127.0.0.2", OWN, "0.0.0.0"), bindings)
+setdefaulttimeout(0.1)
+for port, ((device, host), destination, (far_device, far_host)) in enumerate(cases, 2000):
+    print(device, host, "to", destination, "for", far_device, far_host, end=": ")
+    sender = new(on(device), at=(host, 0))
+    receiver = new(on(far_device), (SOL_IP, IP_PKTINFO, 1), at=(far_host, port))
+    seen = [error_of(sender.connect, (destination, port)) or error_of(sender.send, b"x")]
+    if has_data(receiver):
+        _, controls, _, peer = receiver.recvmsg(9, 99)
+        seen += [peer[0], controls[0][2].hex(), error_of(receiver.sendto, b"y", peer)]
+    seen.append(error_of(sender.recv, 9))
+
+    client, listener = new(on(device), type=SOCK_STREAM, at=(host, 0)), listen(on(far_device), at=(far_host, port))
+    seen.append(error_of(client.connect, (destination, port)))
+    if not seen[-1]:
+        server, peer = listener.accept()
+        seen += [peer[0], client.send(b"x"), server.send(b"y"), error_of(server.recv, 9), error_of(client.recv, 9)]
+    print(*seen)
+"""
+
+
+def test_every_pairing_of_devices_and_addresses_is_as_on_linux(simclock):
+    linux, own = (output_of(simclock, python(PAIRINGS, kind=kind), duration="300s") for kind in ("vm", "process"))
+    assert len(linux.splitlines()) == 324
+    assert own.splitlines() == linux.splitlines()
 
 
 @pytest.mark.parametrize(

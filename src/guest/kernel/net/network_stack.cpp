@@ -53,7 +53,7 @@ void NetworkStack::trace_footprint(Footprint& footprint) const {
   footprint.add(parts_.get(), sizeof parts_->ip + sizeof parts_->tcp + kCacheLine);
 }
 
-void NetworkStack::receive(ByteView packet) {
+void NetworkStack::receive(ByteView packet, uint8_t device) {
   if (!parts_->ip.powered()) {
     return;
   }
@@ -61,10 +61,11 @@ void NetworkStack::receive(ByteView packet) {
     parts_->receive_ring.emplace_back(packet.begin(), packet.end());
     return;
   }
-  const std::optional<IpPacket> parsed = parse_ip_packet(packet);
+  std::optional<IpPacket> parsed = parse_ip_packet(packet);
   if (!parsed || !parts_->ip.is_local(parsed->header.destination)) {
     return;
   }
+  parsed->header.device = device;
   if (!parts_->ip.is_local(parsed->header.source)) {
     parts_->ip.received.count(packet.size());
   }

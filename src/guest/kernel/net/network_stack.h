@@ -24,7 +24,7 @@ class NetworkStack {
   ~NetworkStack();
 
   // The NIC has got a packet, at the kernel's present instant.
-  void receive(ByteView packet);
+  void receive(ByteView packet, uint8_t device = 0);  // See IpHeader::device.
   // Adds what any packet touches.
   void trace_footprint(Footprint& footprint) const;
 

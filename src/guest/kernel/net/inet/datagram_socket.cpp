@@ -260,6 +260,7 @@ Status DatagramSocket::transmit(Draft draft) {
   if (ip().is_group(draft.header.destination)) {
     send_to_group(draft);
   } else if (ip().leads_to(draft.device, draft.header.destination)) {
+    draft.header.device = draft.device;
     ip().send(draft.header, draft.bytes, draft.apart);
     if (!ip().is_local(draft.header.destination)) {
       unsent_.add(kernel_.now(), ip().uplink().idle_at(), kIpHeaderBytes + draft.bytes.size());

@@ -53,8 +53,8 @@ void IcmpProtocol::copy_to_raw_sockets(const IpPacket& packet) {
   const uint8_t type = packet.payload[0];
   for (InetSocket* socket : raw_sockets_.sockets()) {
     const bool filtered = type < 32 && (socket->options()[option::kIcmpFilter] >> type & 1) != 0;
-    if (!filtered && socket->match({{packet.header.destination}, {packet.header.source}},
-                                   interface_for(packet.header.destination)) > 0) {
+    if (!filtered &&
+        socket->match({{packet.header.destination}, {packet.header.source}}, packet.header.interface()) > 0) {
       static_cast<RawIcmpSocket*>(socket)->deliver(packet.header, 0, to_bytes(packet));
     }
   }

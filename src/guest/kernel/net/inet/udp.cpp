@@ -42,7 +42,7 @@ void UdpProtocol::receive(const IpPacket& packet) {
   const Flow flow{{packet.header.destination, ntohs(header.dest)}, {packet.header.source, ntohs(header.source)}};
   if (flow.local == kNameServer) {
     answer_name_query(flow, payload);
-  } else if (InetSocket* socket = ports_.find_receiver(flow, interface_for(flow.local.host))) {
+  } else if (InetSocket* socket = ports_.find_receiver(flow, packet.header.interface())) {
     static_cast<UdpSocket*>(socket)->deliver(packet.header, flow.remote.port, payload);
   } else {
     ++kernel_.network().ip().counters.udp_no_ports;
@@ -78,7 +78,9 @@ void UdpProtocol::report(const IcmpError& error) {
   const IpPacket& sent = error.quoted;
   const auto header = load<udphdr>(sent.payload.data());
   const Flow flow{{sent.header.source, ntohs(header.source)}, {sent.header.destination, ntohs(header.dest)}};
-  if (InetSocket* socket = ports_.find_receiver(flow, interface_for(flow.local.host))) {
+  // Here alone Linux goes by the device that really carried the packet.
+  const int interface = kernel_.network().ip().is_local(error.header.source) ? kLoopbackIndex : kEthernetIndex;
+  if (InetSocket* socket = ports_.find_receiver(flow, interface)) {
     static_cast<UdpSocket*>(socket)->report(error, flow.remote.port, sent.payload.subspan(sizeof header));
   }
 }

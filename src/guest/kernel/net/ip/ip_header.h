@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/packet.h"
+#include "guest/kernel/net/ip/interfaces.h"
 
 namespace simclock::kernel {
 
@@ -20,11 +21,14 @@ struct IpHeader {
   uint8_t ttl = kDefaultTtl;
   bool dont_fragment = false;
   bool more_fragments = false;
+  // Not on the wire: the one that its sender is bound to, or 0. A looped packet arrives by that one.
+  uint8_t device = 0;
   uint16_t id = 0;
   uint16_t fragment_offset = 0;   // In bytes.
   uint16_t largest_fragment = 0;  // Of those that it was put together from, with its header.
 
   [[nodiscard]] bool is_fragment() const { return more_fragments || fragment_offset != 0; }
+  [[nodiscard]] int interface() const { return device != 0 ? device : interface_for(destination); }
 };
 
 struct IpPacket {

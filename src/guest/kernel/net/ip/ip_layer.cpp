@@ -76,7 +76,7 @@ MutableByteView IpLayer::emit(IpHeader header, size_t payload_size, bool apart) 
   charge(&scenario::Profile::packet_sent, header, size);
   MutableByteView packet;
   if (is_local(header.destination)) {
-    packet = loop_back(size);
+    packet = loop_back(size, header.device);
   } else if (!guest::world().find(header.destination)) [[unlikely]] {
     unroutable_.resize(size);
     packet = unroutable_;
@@ -96,17 +96,17 @@ void IpLayer::charge(scenario::Price price, const IpHeader& header, size_t size)
   kernel_.charge(std::chrono::duration_cast<Duration>(cost));
 }
 
-MutableByteView IpLayer::loop_back(size_t size) {
+MutableByteView IpLayer::loop_back(size_t size, uint8_t device) {
   if (looped_.empty()) {
     loop_alarm_.set(kernel_.now());
   }
   looped.count(size);
-  return looped_.emplace_back(size);
+  return looped_.emplace_back(Looped{Bytes(size), device}).packet;
 }
 
 void IpLayer::deliver_looped() {
-  for (const Bytes& packet : std::exchange(looped_, {})) {
-    kernel_.network().receive(packet);
+  for (const auto& [packet, device] : std::exchange(looped_, {})) {
+    kernel_.network().receive(packet, device);
   }
 }
 

@@ -103,8 +103,13 @@ class IpLayer {
     IpLayer& layer;
   };
 
+  struct Looped {
+    Bytes packet;
+    uint8_t device;
+  };
+
   void charge(scenario::Price price, const IpHeader& header, size_t size);
-  MutableByteView loop_back(size_t size);
+  MutableByteView loop_back(size_t size, uint8_t device);
   void serve_line();
   void deliver_looped();
 
@@ -118,7 +123,7 @@ class IpLayer {
   Line line_;
   Alarm<&IpLayer::serve_line> room_alarm_{*this};
   // Delivered from a timer, so that no protocol is entered while it is sending.
-  std::vector<Bytes> looped_;
+  std::vector<Looped> looped_;
   Alarm<&IpLayer::deliver_looped> loop_alarm_{*this};
   Bytes unroutable_;  // Where the answer to a forged source is written, and left.
 };

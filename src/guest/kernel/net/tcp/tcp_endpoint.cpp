@@ -61,7 +61,7 @@ void TcpEndpoint::take_own_options(const OptionStore& options) {
   marks_.ttl = options[is_ipv6 ? option::kHopLimit : option::kTtl];
   marks_.dont_fragment = discovery == IP_PMTUDISC_WANT || discovery == IP_PMTUDISC_DO;
   least_ttl_ = options[is_ipv6 ? option::kLeastHopLimit : option::kLeastTtl];
-  device_ = options[option::kDeviceIndex];
+  marks_.device = options[option::kDeviceIndex];
   if (options[option::kPacingRate] != option::kPacingRate.initial) {
     connection_.limit_pace(options.pace_limit());
   }
@@ -166,7 +166,7 @@ void TcpEndpoint::cut_off() {
 }
 
 bool TcpEndpoint::transmit(const tcp::Segment& segment) {
-  if (!in_table_ || !protocol_.ip().leads_to(device_, flow_.remote.host)) {
+  if (!in_table_ || !protocol_.ip().leads_to(device(), flow_.remote.host)) {
     return true;
   }
   if (!segment.has(tcp::kRst) && !protocol_.ip().has_room(flow_.remote.host, segment.wire_size())) {

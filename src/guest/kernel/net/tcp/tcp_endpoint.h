@@ -24,6 +24,7 @@ struct IpMarks {
   uint8_t ttl = kDefaultTtl;
   uint16_t id = 0;
   bool dont_fragment = true;
+  uint8_t device = 0;
 };
 
 // Joins a connection to the guest's clock and interfaces. It may exist before its socket does, and outlive it. The
@@ -54,7 +55,7 @@ class TcpEndpoint final : private tcp::Output,
   [[nodiscard]] const Flow& flow() const { return flow_; }
   [[nodiscard]] bool reuses_address() const { return reuses_address_; }
   [[nodiscard]] bool reuses_port() const { return reuses_port_; }
-  [[nodiscard]] int device() const { return device_; }
+  [[nodiscard]] int device() const { return marks_.device; }
   // IP_MINTTL.
   [[nodiscard]] uint8_t least_ttl() const { return least_ttl_; }
 
@@ -87,7 +88,6 @@ class TcpEndpoint final : private tcp::Output,
   bool reuses_address_ = false;
   bool reuses_port_ = false;
   bool awaits_memory_ = false;
-  uint8_t device_ = 0;
   uint8_t least_ttl_ = 0;
   IpMarks marks_;
   std::unique_ptr<ArrivalTimes> arrivals_;

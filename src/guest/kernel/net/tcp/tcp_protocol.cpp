@@ -30,15 +30,15 @@ TcpProtocol::TcpProtocol(Kernel& kernel, IpLayer& ip)
 
 TcpProtocol::~TcpProtocol() = default;
 
-TcpSocket* TcpProtocol::find_listener(const Flow& flow) const {
-  return static_cast<TcpSocket*>(find_receiver(flow, interface_for(flow.local.host)));
+TcpSocket* TcpProtocol::find_listener(const Flow& flow, int interface) const {
+  return static_cast<TcpSocket*>(find_receiver(flow, interface));
 }
 
-int64_t TcpProtocol::least_ttl_for(const Flow& flow, const TcpEndpoint* endpoint) const {
+int64_t TcpProtocol::least_ttl_for(const Flow& flow, int interface, const TcpEndpoint* endpoint) const {
   if (endpoint != nullptr) {
     return endpoint->least_ttl();
   }
-  const TcpSocket* listener = find_listener(flow);
+  const TcpSocket* listener = find_listener(flow, interface);
   return listener != nullptr
              ? listener->options()[flow.remote.host == kIpv6Loopback ? option::kLeastHopLimit : option::kLeastTtl]
              : 0;
@@ -51,21 +51,22 @@ void TcpProtocol::receive(const IpPacket& packet) {
   }
   ++ip_.counters.tcp_received;
   const Flow flow = reversed(flow_of_sender(packet));
+  const int interface = packet.header.interface();
   TcpEndpoint* endpoint = endpoints_.find(flow);
-  if (packet.header.ttl < least_ttl_for(flow, endpoint)) [[unlikely]] {
+  if (packet.header.ttl < least_ttl_for(flow, interface, endpoint)) [[unlikely]] {
     return;
   }
   if (endpoint == nullptr) {
-    receive_unmatched(flow, *segment);
-  } else if (!admits(endpoint->device(), interface_for(flow.local.host))) [[unlikely]] {
-    refuse(flow, *segment);
+    receive_unmatched(flow, interface, *segment);
+  } else if (!admits(endpoint->device(), interface)) [[unlikely]] {
+    refuse(flow, interface, *segment);
   } else if (endpoint->awaits_handshake) {
-    continue_handshake(endpoint, *segment);
+    continue_handshake(endpoint, interface, *segment);
   } else if (opens_connection(*segment) && endpoint->connection().state() == tcp::State::kTimeWait &&
-             endpoint->connection().yields_to(*segment) && find_listener(flow) != nullptr) {
+             endpoint->connection().yields_to(*segment) && find_listener(flow, interface) != nullptr) {
     endpoint->cut_off();
     forget(flow);
-    receive_unmatched(flow, *segment);
+    receive_unmatched(flow, interface, *segment);
   } else {
     endpoint->take(*segment, endpoint->has_memory_to_receive());
     endpoint->settle();
@@ -73,10 +74,10 @@ void TcpProtocol::receive(const IpPacket& packet) {
 }
 
 // Half-open connections have no limit, as with Linux's SYN cookies. A full accept queue makes the peer try again.
-void TcpProtocol::receive_unmatched(const Flow& flow, const tcp::Segment& segment) {
-  const TcpSocket* listener = find_listener(flow);
+void TcpProtocol::receive_unmatched(const Flow& flow, int interface, const tcp::Segment& segment) {
+  const TcpSocket* listener = find_listener(flow, interface);
   if (listener == nullptr || segment.has(tcp::kAck)) {
-    refuse(flow, segment);
+    refuse(flow, interface, segment);
   } else if (opens_connection(segment) && !listener->can_queue()) {
     ++ip_.counters.tcp_listen_overflows;
   } else if (opens_connection(segment)) {
@@ -88,12 +89,12 @@ void TcpProtocol::receive_unmatched(const Flow& flow, const tcp::Segment& segmen
 }
 
 // The listener is looked up afresh, so a half-open connection needs no tie to it.
-void TcpProtocol::continue_handshake(const EndpointPtr& endpoint, const tcp::Segment& segment) {
-  TcpSocket* listener = find_listener(endpoint->flow());
+void TcpProtocol::continue_handshake(const EndpointPtr& endpoint, int interface, const tcp::Segment& segment) {
+  TcpSocket* listener = find_listener(endpoint->flow(), interface);
   if (listener == nullptr) {
     endpoint->cut_off();
     forget(endpoint->flow());
-    refuse(endpoint->flow(), segment);
+    refuse(endpoint->flow(), interface, segment);
     return;
   }
   if (defers(*listener, endpoint->connection(), segment)) {
@@ -113,8 +114,10 @@ void TcpProtocol::continue_handshake(const EndpointPtr& endpoint, const tcp::Seg
   endpoint->settle();
 }
 
-void TcpProtocol::refuse(const Flow& flow, const tcp::Segment& segment) {
-  if (const std::optional<tcp::Segment> reset = tcp::reset_for(segment)) {
+// Linux does not refuse what came by a device that has no route to its address.
+void TcpProtocol::refuse(const Flow& flow, int interface, const tcp::Segment& segment) {
+  if (const std::optional<tcp::Segment> reset = tcp::reset_for(segment);
+      reset && interface == interface_for(flow.local.host)) {
     emit(flow, *reset);
   }
 }
@@ -133,6 +136,7 @@ void TcpProtocol::emit(const Flow& flow, const tcp::Segment& segment, IpMarks ma
                         .tos = static_cast<uint8_t>(marks.tos | static_cast<uint8_t>(segment.ecn)),
                         .ttl = marks.ttl,
                         .dont_fragment = marks.dont_fragment,
+                        .device = marks.device,
                         .id = marks.id};
   ++ip_.counters.tcp_sent;
   ip_.counters.tcp_resets_sent += segment.has(tcp::kRst) ? 1 : 0;

@@ -45,12 +45,12 @@ class TcpProtocol final : public PortTable {
   void forget(Flow flow) { endpoints_.remove(flow); }
 
  private:
-  [[nodiscard]] TcpSocket* find_listener(const Flow& flow) const;
-  [[nodiscard]] int64_t least_ttl_for(const Flow& flow, const TcpEndpoint* endpoint) const;
+  [[nodiscard]] TcpSocket* find_listener(const Flow& flow, int interface) const;
+  [[nodiscard]] int64_t least_ttl_for(const Flow& flow, int interface, const TcpEndpoint* endpoint) const;
   EndpointPtr add_endpoint(const Flow& flow, const OptionStore& options);
-  void receive_unmatched(const Flow& flow, const tcp::Segment& segment);
-  void continue_handshake(const EndpointPtr& endpoint, const tcp::Segment& segment);
-  void refuse(const Flow& flow, const tcp::Segment& segment);
+  void receive_unmatched(const Flow& flow, int interface, const tcp::Segment& segment);
+  void continue_handshake(const EndpointPtr& endpoint, int interface, const tcp::Segment& segment);
+  void refuse(const Flow& flow, int interface, const tcp::Segment& segment);
   // Makes a flow free for a new connection, if it can be.
   bool claim(const Flow& flow, bool port_was_chosen);
 
