@@ -20,7 +20,7 @@ class Pacer {
     deadline_ = is_held ? next_at_ : kNever;
     return is_held;
   }
-  // The segment that a timer sends again does not wait.
+  // The segment that a timer sends does not wait.
   void exempt_next() { is_exempt_ = true; }
   void on_sent(Instant now, uint32_t size, uint64_t rate, bool ends_batch);
   void end_burst() { is_in_batch_ = is_exempt_ = false; }

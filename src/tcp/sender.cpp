@@ -196,7 +196,7 @@ void Sender::on_sent(Instant now, const Transmission& transmission) {
     flight_.board.mark_resent(*transmission.copy_of, now);
     recovery().on_resent(now, *transmission.copy_of);
     if (*transmission.copy_of == flight_.board.first() && alarm_ != Alarm::kSuspects && timeouts_ == 0) {
-      set_alarm(Alarm::kRetransmit, timeout_of_first() + pacing_delay(now));
+      set_alarm(Alarm::kRetransmit, paced(now, timeout_of_first()));
     }
   }
   if (exemption_ == Exemption::kTailProbe) {
@@ -242,7 +242,7 @@ void Sender::end_burst(Instant now, bool sent_new) {
     window.decay_if_unused(now, flight_.board.size(), may_decay ? flight_.round_trip.timeout() : kForever);
   }
   if (alarm_ == Alarm::kNone && has_pending()) {
-    set_alarm(Alarm::kPersist, now + flight_.round_trip.timeout() + pacing_delay(now));
+    set_alarm(Alarm::kPersist, paced(now, now + flight_.round_trip.timeout()));
   }
 }
 

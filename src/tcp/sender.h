@@ -98,9 +98,9 @@ class Sender {
   [[nodiscard]] bool has_pending() const { return unsent() != 0 || (is_finished_ && !has_sent_fin_); }
   [[nodiscard]] std::optional<Transmission> next_new(const Options& options, uint32_t option_bytes) const;
   [[nodiscard]] bool waits_for_pacer(Instant now) { return pacer_ && pacer_->holds(now); }
-  // A timer runs from when the next segment may go.
-  [[nodiscard]] Duration pacing_delay(Instant now) const {
-    return pacer_ ? std::max(pacer_->next_at(), now) - now : Duration::zero();
+  // A timer runs from when the next segment may go, but never for longer than the longest timeout.
+  [[nodiscard]] Instant paced(Instant now, Instant due) const {
+    return pacer_ ? std::min(due + (std::max(pacer_->next_at(), now) - now), now + kMaxTimeout) : due;
   }
   bool start_batch(Instant now);
   [[nodiscard]] bool holds_short_segment(const Options& options) const;

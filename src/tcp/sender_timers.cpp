@@ -28,13 +28,13 @@ void Sender::await_ack(Instant now, Instant timeout_at) {
   const bool may_probe = !recovery_ || ((phase() == Phase::kOpen || phase() == Phase::kReducing) &&
                                         !recovery_->has_probe_out() && exemption_ == Exemption::kNone);
   if (!has_sack_ || !may_probe) {
-    set_alarm(Alarm::kRetransmit, timeout_at + pacing_delay(now));
+    set_alarm(Alarm::kRetransmit, paced(now, timeout_at));
     return;
   }
   // The acknowledgement of a lone segment may be delayed.
   const Duration wait = 2 * flight_.round_trip.smoothed() + (flight_.board.size() == 1 ? kMinTimeout : kSlack);
   const Instant due = flight_.round_trip.is_known() ? std::min(now + wait, timeout_at) : timeout_at;
-  set_alarm(Alarm::kTailProbe, due + pacing_delay(now));
+  set_alarm(Alarm::kTailProbe, paced(now, due));
 }
 
 void Sender::rearm_after_ack(Instant now, const AckReport& ack) {
@@ -48,7 +48,7 @@ void Sender::rearm_after_ack(Instant now, const AckReport& ack) {
   } else if (ack.advanced) {
     await_ack(now, now + flight_.round_trip.timeout());
   } else if (alarm_ == Alarm::kSuspects || (alarm_ == Alarm::kTailProbe && phase() >= Phase::kRecovering)) {
-    set_alarm(Alarm::kRetransmit, std::max(timeout_of_first(), now) + pacing_delay(now));
+    set_alarm(Alarm::kRetransmit, paced(now, std::max(timeout_of_first(), now)));
   }
   if (peer_window_ == 0 && timeouts_ != 0) {
     stalled_since_ = now;  // The peer is alive, and has only taken back its window.
@@ -64,7 +64,7 @@ Sender::TimerResult Sender::on_timer(Instant now, const Options& options, bool i
     case Alarm::kTailProbe:
       recovery();
       exemption_ = Exemption::kTailProbe;
-      set_alarm(Alarm::kRetransmit, now + flight_.round_trip.timeout() + pacing_delay(now));
+      set_alarm(Alarm::kRetransmit, paced(now, now + flight_.round_trip.timeout()));
       break;
     case Alarm::kSuspects:
       recovery().on_suspects_due(now);
@@ -101,8 +101,11 @@ Sender::TimerResult Sender::on_retransmit_timer(Instant now, const Options& opti
 Sender::TimerResult Sender::on_persist_timer(Instant now, const Options& options, bool is_orphan) {
   constexpr uint8_t kMaxBackoff = 10;
   if (window_left() != 0) {
-    // A cork or a small window held the data back.
+    // A cork, a small window or a very slow pace held the data back.
     exemption_ = Exemption::kPersist;
+    if (pacer_) {
+      pacer_->exempt_next();
+    }
     set_alarm(Alarm::kNone, kNever);
     return TimerResult::kContinue;
   }
