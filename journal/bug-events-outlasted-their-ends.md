@@ -15,8 +15,12 @@ steps, but not the paying of what they owed.
 `BandwidthForecast`, which passes over picks that are still open. A new run marks such changes among their keys, so the hops of an earlier release's run still follow its rule.
 A change of speed scales what threads owe, and a pause sets that aside.
 
-**Left.** Kernel work that nothing may interrupt, at most 0.5 ms at speed 1, still keeps the speed at which it began and goes on into a pause. So 100 ms at a speed of 0.001
-delayed a `munmap` by 511 ms (`test_remaining_differences.py`). That work is booked as CPU time when it begins, and a clock that may have been read cannot be refunded. An access link's other
+The first 0.5 ms of a call's work, which nothing may interrupt, was missed at first: 100 ms at a speed of 0.001 delayed a `munmap` by 511 ms. Now what a core has left of
+such work is scaled and set aside too. Cutting it at 0.5 ms of the slowed time was considered and dropped, since a slow guest would wake its threads too soon.
+
+**Left.** That work is booked as CPU time when it begins. If the CPU speeds up after another core has run, the booking stays, since a clock that may have been read must not go back.
+Nor does it change for interrupts, or for a change of speed during a pause. So CPU time can be wrong by up to 0.5 s for each core, though elapsed time is right (`test_ends_of_events.py`).
+An access link's other
 settings still go by when a packet joins, as the manual says.
 
 **Tests.** `test_ends_of_events.py`. By hand, the hops of a throttled run from before the fix all matched its trace.

@@ -2,6 +2,7 @@
 
 import pytest
 
+from open_bugs import open_bug
 from small_programs import compile_c
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
@@ -102,6 +103,44 @@ int main(int count, char** words) {
   getppid();
   printf("%f", now(CLOCK_MONOTONIC) - 100);
 }"""
+
+
+UNBROKEN_WORK = (
+    WORK.split("int main")[0]
+    + """
+static void* look(void* unused) { return until(1.05), unused; }
+int main(int count, char** words) {
+  pthread_t thread;
+  char* memory = memset(mmap(0, 256 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 1, 256 << 20);
+  if (count > 2) pthread_create(&thread, 0, look, 0);
+  until(atof(words[1]));
+  munmap(memory, 256 << 20);
+  getppid();
+  printf("%f %f", now(CLOCK_MONOTONIC) - 100, now(CLOCK_THREAD_CPUTIME_ID));
+}"""
+)
+SLOW = {"at": "1s", "guest": "b", "set": {"cpu": {"speed": 0.001}}, "for": "100ms"}
+
+
+@pytest.mark.parametrize(
+    "arguments, events, later, busier",
+    [
+        (["1.01"], [SLOW], 0.09, 0.0734),  # The rest went on waking the core.
+        (["0.9998"], [SLOW], 0.0999, 0.0999),
+        (["0.9998"], [{"at": "1s", "pause": "b", "for": "1s"}], 1, 0),
+        (["1.01"], [SLOW, {"at": "1090ms", "pause": "b", "for": "1s"}], 1.08, None),
+        (["1.01", "watched"], [SLOW], 0.09, None),
+        pytest.param(
+            ["1.01", "watched"], [SLOW], 0.09, 0.0734, marks=open_bug("a clock that was read is not set back")
+        ),
+    ],
+)
+def test_the_work_that_nothing_interrupts_follows_events_too(simclock, arguments, events, later, busier):
+    guest = {"cpu": {"cores": 2}, "run": [str(compile_c(simclock, UNBROKEN_WORK)), *arguments]}
+    run = simclock.run({"duration": "20s", "guests": {"a": guest, "b": guest}, "events": events})
+    time, cpu_time = (float(b) - float(a) for a, b in zip(run.stdout("a").split(), run.stdout("b").split()))
+    assert time == pytest.approx(later, abs=0.0002)
+    assert busier is None or cpu_time == pytest.approx(busier, abs=0.0002)
 
 
 def test_the_kernels_work_follows_the_speed_and_waits_out_a_pause(simclock):

@@ -101,7 +101,6 @@ def test_seccomps_strict_mode(simclock, kind):
     assert output_of(simclock, {"kind": kind, "run": program_of(simclock, source)}) == "strict"
 
 
-@open_bug("the first 0.5 ms of a call's work keeps the speed at which it began")
 def test_all_of_the_kernels_work_follows_the_speed(simclock):
     program = compile_c(simclock, WORK)
     guests = {name: {"run": [program, "1.01"]} for name in ("plain", "slowed")}

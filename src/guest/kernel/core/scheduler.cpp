@@ -9,11 +9,15 @@ namespace {
 
 using State = RunQueueEntry::State;
 
-void account(Core& core, RunQueueEntry& entry, const CpuTime& time) {
+void charge(Core& core, Thread& thread, const CpuTime& time) {
   core.used += time;
+  thread.cpu_time += time;
+  thread.process().cpu_time += time;
+}
+
+void account(Core& core, RunQueueEntry& entry, const CpuTime& time) {
+  charge(core, entry.thread, time);
   entry.runtime += entry.weigh(time.total());
-  entry.thread.cpu_time += time;
-  entry.thread.process().cpu_time += time;
 }
 
 // The core's thread pays what it owes with the time that has passed.
@@ -81,6 +85,9 @@ void Scheduler::forget(RunQueueEntry& entry, Instant now) {
     remove(entry, now);
   }
   stepper_ = stepper_ == &entry ? nullptr : stepper_;
+  for (Core& core : cores_) {
+    core.worker = core.worker == &entry ? nullptr : core.worker;
+  }
   last_sleeper = last_sleeper == &entry.thread ? nullptr : last_sleeper;
 }
 
@@ -102,7 +109,7 @@ Thread* Scheduler::begin_step(Instant now) {
     end_slice(core, now, 0);
     return nullptr;
   }
-  stepping_ = &core;
+  last_stepped_ = stepping_ = &core;
   stepper_ = core.current;
   return &core.current->thread;
 }
@@ -119,6 +126,45 @@ void Scheduler::settle(Instant now) {
   for (Core& core : cores_) {
     if (core.current != nullptr) {
       catch_up(core, now);
+    }
+  }
+}
+
+void Scheduler::scale_kernel_work(Instant now, int64_t numerator, int64_t denominator) {
+  // Returns how much later it has become.
+  const auto scale = [&](Instant& instant) {
+    const Duration rest = instant == kNever ? 0ns : std::max(instant - now, 0ns);
+    const Duration added = rest * numerator / denominator - rest;
+    instant += added;
+    return added;
+  };
+  for (Core& core : cores_) {
+    core.work_after_pause = core.work_after_pause * numerator / denominator;
+    core.retimed += scale(core.reached);
+    scale(core.slice_began);
+    scale(core.batch_ends);
+    const Duration added_to_interrupts = scale(core.interrupt_ended);
+    core.deaf_until += core.deaf_until > now ? added_to_interrupts : 0ns;
+    const CpuTime added{.system = scale(core.work_ends)};
+    // No clock of CPU time may go back, and a thread on another core may have read one.
+    if (core.worker != nullptr && (added.system > 0ns || last_stepped_ == &core)) {
+      core.retimed -= added.system;
+      charge(core, core.worker->thread, added);
+    }
+  }
+}
+
+void Scheduler::set_paused(Instant now, bool paused) {
+  for (Core& core : cores_) {
+    if (paused && core.reached > now) {
+      core.work_after_pause = core.reached - now;
+      core.retimed -= core.work_after_pause;
+      core.reached = core.work_ends = now;
+      core.slice_began = std::min(core.slice_began, now);
+      core.interrupt_ended = std::min(core.interrupt_ended, now);
+    } else if (!paused && core.work_after_pause > 0ns) {
+      core.retimed += core.work_after_pause;
+      core.reached = std::max(core.reached, now) + std::exchange(core.work_after_pause, 0ns);
     }
   }
 }
@@ -166,7 +212,8 @@ Instant Scheduler::do_kernel_work(Instant now, Duration work) {
   } else {
     stepping_->used.system += work;
   }
-  stepping_->reached += work;
+  stepping_->worker = stepper_;
+  stepping_->work_ends = stepping_->reached += work;
   return stepping_->reached;
 }
 

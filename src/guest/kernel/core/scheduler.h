@@ -20,6 +20,11 @@ struct Core {
   Instant batch_ends = kNever;  // Its slice ends by then: see kBatch.
   CpuTime used;
   Duration interrupts{};
+  // What changes of speed and a pause have added to kernel work that was in those two already. It may be negative.
+  Duration retimed{};
+  Duration work_after_pause{};
+  RunQueueEntry* worker = nullptr;  // Who was charged for the kernel work of its last step.
+  Instant work_ends;
   Duration flood{};  // Its recent interrupts, less what the gaps between them make up for.
   Instant interrupt_ended;
   Instant deaf_until;  // After a flood.
@@ -31,7 +36,7 @@ struct Core {
 
   // How long it has been idle in all.
   [[nodiscard]] Duration idle_until(Instant now) const {
-    return std::max(now, reached).time_since_epoch() - used.total() - interrupts;
+    return std::max(now, reached).time_since_epoch() - used.total() - interrupts - retimed;
   }
 };
 
@@ -112,6 +117,9 @@ class Scheduler {
   void forfeit_slice() { stepper_->runtime += stepper_->weigh(turns_.period / 2); }
   // The running threads pay what they can of their debts by now, so that the rest can be changed.
   void settle(Instant now);
+  // The kernel work that cores have begun follows a change of speed, by this ratio of times, and waits out a pause.
+  void scale_kernel_work(Instant now, int64_t numerator, int64_t denominator);
+  void set_paused(Instant now, bool paused);
   // A thread that rests from a spin would have used this much of an idle core.
   void note_spin(size_t core, Duration span) { cores_[core].used.user += span; }
   // Ends a step or an event, in which the kernel did that much work. Woken threads start after it.
@@ -149,6 +157,7 @@ class Scheduler {
   Instant next_step_ = kNever;
   Core* next_core_ = nullptr;
   Core* stepping_ = nullptr;
+  const Core* last_stepped_ = nullptr;
   RunQueueEntry* stepper_ = nullptr;  // It may have left the core by now.
   uint32_t runnable_ = 0;
   uint8_t last_interrupted_ = 0;

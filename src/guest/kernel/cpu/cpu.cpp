@@ -90,6 +90,7 @@ void Cpu::set_paused(bool paused) {
   for (Thread* thread : settled_threads()) {
     paused ? thread->put_off_debt() : thread->take_up_debt();
   }
+  kernel_.scheduler().set_paused(kernel_.now(), paused);
   resting_.set_paused(paused);
 }
 
@@ -98,6 +99,7 @@ void Cpu::follow(uint32_t speed_thousandths) {
     for (Thread* thread : settled_threads()) {
       thread->scale_debt(speed_.thousandths(), speed_thousandths);
     }
+    kernel_.scheduler().scale_kernel_work(kernel_.now(), speed_.thousandths(), speed_thousandths);
   }
   speed_ = Speed(speed_thousandths);
   std::visit([&](auto& computing) { computing.set_speed(speed_thousandths); }, computing_);
