@@ -11,4 +11,7 @@ the kernel, so a list of allowed calls need not name them. No real program was s
 
 **Test.** `conformance.process.filters_and_the_vdso`. It was not run on Linux: the clocks are those of its `include/vdso/datapage.h`.
 
+**Tries at breaking,** by a tester of the fix (model-run): 22 clock ids, through the vDSO and as calls, succeed and fail as in a VM, except the two alarm clocks, which that VM
+lacks. `CLOCK_TAI` follows a step of `clock.offset` both ways of reading it.
+
 **Cost.** Those calls take less virtual time, so a run that makes them has a new digest.

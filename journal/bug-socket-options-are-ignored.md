@@ -14,17 +14,17 @@
 
 | level | options |
 | --- | --- |
-| Socket | `SO_MAX_PACING_RATE`, `SO_BINDTODEVICE`, `SO_RCVLOWAT`, `SO_TIMESTAMP` on TCP, `SO_NO_CHECK`, `SO_INCOMING_CPU`, `SO_LOCK_FILTER`; `SO_PRIORITY` follows `IP_TOS` |
+| Socket | `SO_MAX_PACING_RATE`, `SO_BINDTODEVICE`, `SO_RCVLOWAT` (for `splice` too), `SO_TIMESTAMP` on TCP, `SO_NO_CHECK`, `SO_INCOMING_CPU`, `SO_LOCK_FILTER`; `SO_PRIORITY` follows `IP_TOS` |
 | IP | `IP_PKTINFO`'s interface, `IP_MINTTL`, `IP_TRANSPARENT`, `IP_FREEBIND`, `IP_RECVFRAGSIZE`, all of `IP_MTU_DISCOVER`; `IP_RECVERR` for a datagram that is too large, and on raw sockets |
 | IPv6 | `IPV6_MTU`, `IPV6_MTU_DISCOVER`, `IPV6_DONTFRAG`, `IPV6_MINHOPCOUNT`, `IPV6_TRANSPARENT`, `IPV6_UNICAST_HOPS` on TCP |
 | TCP | `TCP_THIN_LINEAR_TIMEOUTS`; `TCP_QUICKACK` and `TCP_DEFER_ACCEPT` before `connect` |
-| Netlink | `NETLINK_CAP_ACK`, `NETLINK_PKTINFO`, memberships, `SO_PASSCRED`; `NETLINK_GET_STRICT_CHK` for a dump of addresses |
+| Netlink | `NETLINK_CAP_ACK`, `NETLINK_EXT_ACK` for a wrong filter of routes, `NETLINK_PKTINFO`, memberships, `SO_PASSCRED`; `NETLINK_GET_STRICT_CHK` for a dump of addresses or routes |
 
 `SO_PRIORITY` does not reorder packets on Linux either, under the `fq_codel` that a VM has.
 
 **Left.** `TCP_FASTOPEN_CONNECT` asks for no cookie. `SO_OOBINLINE`, `IP_RECVOPTS` and `IP_RETOPTS` are about urgent data and IP options, which
-only a VM can send. `NETLINK_EXT_ACK` adds no text to an error, and a strict dump of routes is not filtered.
-`splice` does not wait for a Unix socket's `SO_RCVLOWAT`. All these are expected failures in `test_remaining_differences.py`.
+only a VM can send. No fix for those was built: each needs a new part of TCP or IP. `IP_PKTINFO` without an address keeps the bound one as the source, and a socket that is
+bound to both `eth0` and 127.0.0.1 cannot send to 0.0.0.0, as it could on 0.4.0. All these are expected failures in `test_remaining_differences.py`.
 
 **Tests.** `test_socket_options.py` and `test_ignored_socket_options.py`. Each case runs in a VM too. Three paced transfers, from 2 kB/s to 20 MB/s, take a VM's
 time to within 2 ns, and one with 2% loss is within 2.2%.
@@ -39,5 +39,8 @@ bound to `lo` that meet at `eth0`'s address, and a socket bound to `eth0` that d
 sender's device. That, and Linux's rules for resets and for UDP's errors, made all of 720 pairings of devices and addresses agree with a VM, for TCP and for UDP.
 Of 30 paced transfers to a VM without loss, 28 took Linux's time
 to within 1%. The other two were at 1 byte a second, where Linux sent 12 to 30 times sooner, though the limit does not allow it.
+That is its persist timer, which runs for two minutes at most and then sends a segment whatever the pace. Ours now does too, and 20 kB at 1 byte a second take Linux's time to
+within 3%. At 15 bytes a second the first three such segments agree, but then Linux sends eight at once, and takes 483 s against our 1,158 s. Why was not found; it is an expected failure.
+A second tester (model-run) sent 324 datagrams with `IP_PKTINFO` beside a VM, which showed the two differences of sources above.
 
 **Cost.** A pointer in each connection, paid for by packing its options.

@@ -6,7 +6,7 @@ from open_bugs import beside_linux, check_natively, on_the_way, open_bug, output
 from small_programs import compile_c
 from test_ends_of_events import WORK
 from test_needs_of_newer_programs import program_of
-from test_socket_options import packets_from_a, python, run_pair
+from test_socket_options import both_kinds, packets_from_a, python, run_pair
 from test_ttl import scenario_of
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
@@ -26,9 +26,35 @@ reader.setsockopt(SOL_SOCKET, SO_RCVLOWAT, 4)
 later(lambda: writer.send(b"ab"), lambda: writer.send(b"cd"))
 print(os.splice(reader.fileno(), os.pipe()[1], 9) == 4)
 """,
+    "a_splice_below_the_mark_ends_with_its_size_a_timeout_or_the_stream": """
+writer, reader = socketpair()
+reader.setsockopt(SOL_SOCKET, SO_RCVLOWAT, 99)
+reader.setsockopt(SOL_SOCKET, SO_RCVTIMEO, struct.pack("qq", 1, 0))
+out, into = os.pipe()
+later(lambda: writer.send(b"ab"), lambda: writer.send(b"cd"))
+counts = [os.splice(reader.fileno(), into, size) for size in (3, 9)]
+writer.send(b"e")
+counts.append(os.splice(reader.fileno(), into, 9, flags=os.SPLICE_F_NONBLOCK))
+later(lambda: writer.send(b"fg"), lambda: writer.shutdown(SHUT_WR))
+counts += [os.splice(reader.fileno(), into, 9) for _ in range(2)]
+print(counts == [3, 1, 1, 2, 0] and os.read(out, 9) == b"abcdefg")
+""",
     "a_netlink_error_has_a_text": NETLINK + "print(b'Invalid values' in dump_routes(prefix=8))",
     "a_strict_dump_of_routes_is_filtered": NETLINK
     + "print(struct.unpack_from('IH', dump_routes(protocol=99))[1] == 3)  # NLMSG_DONE",
+}
+
+# The same, but a process guest does not.
+SOURCES = {
+    "packet_info_without_an_address_overrides_the_bound_one": """
+receiver = new(at=("", 8080))
+new(at=(HOME, 0)).sendmsg([b"x"], [(SOL_IP, IP_PKTINFO, bytes(12))], 0, (OWN, 8080))
+print(receiver.recvfrom(9)[1][0] == OWN)
+""",
+    "no_address_means_the_bound_one_on_any_device": """
+receiver = new(at=("", 8080))
+print(error_of(new(on(b"eth0"), at=(HOME, 0)).sendto, b"x", ("0.0.0.0", 8080)) is None and has_data(receiver))
+""",
 }
 
 # What a VM sends, and what then prints True on Linux.
@@ -44,10 +70,16 @@ FROM_A_VM = {
 }
 
 
-@beside_linux("a process guest heeds this option only in part")
+@both_kinds
 @pytest.mark.parametrize("name", ALONE)
 def test_in_one_guest(simclock, name, kind):
     assert output_of(simclock, python(ALONE[name], kind=kind)) == "True"
+
+
+@beside_linux("a process guest holds to the bound address and its device")
+@pytest.mark.parametrize("name", SOURCES)
+def test_the_source_of_a_datagram(simclock, name, kind):
+    assert output_of(simclock, python(SOURCES[name], kind=kind)) == "True"
 
 
 @beside_linux("a process guest knows neither urgent data nor IP options")
@@ -93,12 +125,34 @@ def test_a_private_mapping_goes_to_the_free_address_that_it_hints_at(simclock):
     assert output_of(simclock, {"run": program}) == "0x22004000000"
 
 
-@beside_linux("strict mode is refused")
+@both_kinds
 def test_seccomps_strict_mode(simclock, kind):
     source = """int main(void) {
       if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_STRICT) == 0 && write(1, "strict", 6)) syscall(SYS_exit, 0);
     }"""
     assert output_of(simclock, {"kind": kind, "run": program_of(simclock, source)}) == "strict"
+
+
+@both_kinds
+def test_strict_mode_kills_for_any_other_call(simclock, kind):
+    source = """#include <sys/wait.h>
+    int main(void) {
+      int status;
+      if (fork() == 0) syscall(SYS_seccomp, SECCOMP_SET_MODE_STRICT, 0, 0), getppid(), syscall(SYS_exit, 0);
+      printf("%d", wait(&status) > 0 ? status : -1);
+    }"""
+    assert output_of(simclock, {"kind": kind, "run": program_of(simclock, source)}) == "9"
+
+
+@open_bug("strict mode leaves rdtsc alone")
+def test_strict_mode_forbids_rdtsc(simclock):
+    source = """#include <sys/wait.h>
+    int main(void) {
+      int status;
+      if (fork() == 0) prctl(PR_SET_SECCOMP, SECCOMP_MODE_STRICT), __builtin_ia32_rdtsc(), syscall(SYS_exit, 0);
+      printf("%d", wait(&status) > 0 && WIFSIGNALED(status));
+    }"""
+    assert output_of(simclock, {"run": program_of(simclock, source)}) == "1"
 
 
 def test_all_of_the_kernels_work_follows_the_speed(simclock):

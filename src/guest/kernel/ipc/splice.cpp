@@ -87,18 +87,29 @@ SyscallResult from_pipe(Thread& thread, const Side& in, const Side& out, size_t 
   return written;
 }
 
-// Only what the pipe has room for is read.
-SyscallResult into_pipe(Thread& thread, const Side& in, const Side& out, size_t size, uint32_t flags) {
+// Only what the pipe has room for is read. The call's progress is what has come while it waits for a low-water mark.
+SyscallResult into_pipe(Thread& thread, const Side& in, const Side& out, size_t wanted, uint32_t flags) {
+  const size_t before = thread.call.progress;
   if (!out.pipe->has_readers() || out.pipe->full()) {
-    return out.fail(thread, {out.pipe->has_readers() ? EAGAIN : EPIPE}, flags);
+    return before > 0 ? SyscallResult(before) : out.fail(thread, {out.pipe->has_readers() ? EAGAIN : EPIPE}, flags);
   }
-  size = std::min(size, out.pipe->room());
+  const size_t size = std::min(wanted - before, out.pipe->room());
   if (waits_to_fetch(thread, *in.file, in.offset ? TRY(in.offset.read()) : OpenRegularFile::kAtPosition, size)) {
     return block_or_fail(thread);
   }
   Bytes bytes(size);
   const Result<size_t> got = in.transfer(thread, bytes);
-  return got ? out.transfer(thread, MutableByteView(bytes).first(*got)) : in.fail(thread, got.error(), flags);
+  if (!got) {
+    return in.fail(thread, got.error(), flags);
+  }
+  const size_t total = before + TRY(out.transfer(thread, MutableByteView(bytes).first(*got)));
+  Socket* socket = in.file->as_socket();
+  if (socket == nullptr || *got == 0 || *got == size || total >= socket->least_to_read() ||
+      (flags & SPLICE_F_NONBLOCK) != 0 || (socket->poll() & (EPOLLIN | kEndsAnyWait)) != 0) {
+    return total;
+  }
+  thread.call.progress = static_cast<int64_t>(total);
+  return in.fail(thread, {EAGAIN}, flags);
 }
 
 SyscallResult sys_splice(Thread& thread, int in_fd, UserPtr<int64_t> in_offset, int out_fd, UserPtr<int64_t> out_offset,

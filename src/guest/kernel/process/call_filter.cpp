@@ -1,6 +1,9 @@
 #include "guest/kernel/process/call_filter.h"
 
+#include <sys/syscall.h>
+
 #include <array>
+#include <cstddef>
 #include <optional>
 
 #include "base/bytes.h"
@@ -182,6 +185,18 @@ bool CallFilter::is_valid(const std::vector<sock_filter>& steps) {
     }
   }
   return !steps.empty() && BPF_CLASS(steps.back().code) == BPF_RET && loads_only_what_it_stored(steps);
+}
+
+std::shared_ptr<const CallFilter> CallFilter::strict() {
+  std::vector<sock_filter> steps{BPF_STMT(BPF_LD | BPF_ABS, offsetof(seccomp_data, nr))};
+  for (const uint32_t call : {SYS_read, SYS_write, SYS_exit, SYS_rt_sigreturn}) {
+    steps.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ, call, 0, 1));
+    steps.push_back(BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW));
+  }
+  steps.push_back(BPF_STMT(BPF_RET, SECCOMP_RET_KILL_THREAD));
+  const auto filter = std::make_shared<CallFilter>(std::move(steps), nullptr);
+  filter->mode_ = SECCOMP_MODE_STRICT;
+  return filter;
 }
 
 uint32_t CallFilter::judge(const seccomp_data& call) const {

@@ -18,6 +18,10 @@ class CallFilter {
   CallFilter(std::vector<sock_filter> steps, std::shared_ptr<const CallFilter> earlier)
       : steps_(std::move(steps)), earlier_(std::move(earlier)) {}
 
+  // SECCOMP_MODE_STRICT, as a filter that kills the thread.
+  static std::shared_ptr<const CallFilter> strict();
+
+  [[nodiscard]] int mode() const { return mode_; }
   // The strictest of all their answers, and among equals the newest filter's.
   [[nodiscard]] uint32_t judge(const seccomp_data& call) const;
   // Whether `other`, which may be null, is this or an earlier one.
@@ -27,6 +31,7 @@ class CallFilter {
  private:
   std::vector<sock_filter> steps_;
   std::shared_ptr<const CallFilter> earlier_;
+  int mode_ = SECCOMP_MODE_FILTER;
 };
 
 }  // namespace simclock::kernel

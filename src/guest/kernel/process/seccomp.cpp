@@ -1,5 +1,4 @@
-// Filters on a thread's system calls. There is no strict mode, which would also have to forbid `rdtsc`, and no
-// listener.
+// Filters on a thread's system calls. Strict mode does not forbid `rdtsc`, and there is no listener.
 
 #include "guest/kernel/process/seccomp.h"
 
@@ -57,7 +56,7 @@ SyscallResult refuse(Thread& thread, const SyscallArguments& arguments) {
     return Errno{ENOSYS};  // There is nobody to ask.
   }
   if (action != SECCOMP_RET_KILL_THREAD || thread.process().threads().size() == 1) {
-    die_of(thread, SIGSYS);
+    die_of(thread, thread.call_filter->mode() == SECCOMP_MODE_STRICT ? SIGKILL : SIGSYS);
   }
   return thread.divert(Step::kExit);
 }
@@ -105,7 +104,18 @@ SyscallResult add_filter(Thread& thread, uint32_t flags, UserPtr<sock_fprog> pla
   return 0;
 }
 
+SyscallResult become_strict(Thread& thread) {
+  if (thread.call_filter) {
+    return Errno{EINVAL};
+  }
+  thread.call_filter = CallFilter::strict();
+  return 0;
+}
+
 SyscallResult sys_seccomp(Thread& thread, uint32_t operation, uint32_t flags, UserBytes argument) {
+  if (operation == SECCOMP_SET_MODE_STRICT && flags == 0 && argument.address == 0) {
+    return become_strict(thread);
+  }
   if (operation == SECCOMP_SET_MODE_FILTER) {
     return add_filter(thread, flags, {argument.address});
   }
@@ -124,6 +134,9 @@ SyscallHandler refusal_of_call(Thread& thread, const SyscallArguments& arguments
 }
 
 SyscallResult set_seccomp_mode(Thread& thread, uint64_t mode, uint64_t program) {
+  if (mode == SECCOMP_MODE_STRICT) {
+    return become_strict(thread);
+  }
   return mode == SECCOMP_MODE_FILTER ? add_filter(thread, 0, {program}) : Errno{EINVAL};
 }
 

@@ -1,6 +1,5 @@
 // The files of /proc/PID.
 
-#include <linux/seccomp.h>
 #include <sys/mman.h>
 #include <sys/sysmacros.h>
 
@@ -14,6 +13,7 @@
 #include "guest/kernel/files/terminal/terminal.h"
 #include "guest/kernel/files/tree/path_walk.h"
 #include "guest/kernel/memory/page_charges.h"
+#include "guest/kernel/process/call_filter.h"
 #include "guest/machine/address_space.h"
 #include "guest/machine/other_memory.h"
 
@@ -187,7 +187,8 @@ std::string status(const Subject& about) {
                 signals.caught) +
          format("CapInh:\t%016x\nCapPrm:\t%016lx\nCapEff:\t%016lx\nNoNewPrivs:\t%d\n", 0, capabilities, capabilities,
                 about.process.settings.no_new_privileges ? 1 : 0) +
-         format("Seccomp:\t%d\nCpus_allowed:\t", thread != nullptr && thread->call_filter ? SECCOMP_MODE_FILTER : 0) +
+         format("Seccomp:\t%d\nCpus_allowed:\t",
+                thread != nullptr && thread->call_filter ? thread->call_filter->mode() : 0) +
          core_mask(about.kernel, cores) + "\nCpus_allowed_list:\t" + core_list(cores) +
          "\nMems_allowed:\t1\nMems_allowed_list:\t0\n"
          "voluntary_ctxt_switches:\t0\nnonvoluntary_ctxt_switches:\t0\n";

@@ -21,6 +21,7 @@ struct Asker {
   uint32_t port;
   bool caps_errors;  // An error quotes only the request's header.
   bool is_strict;    // A dump heeds the filters in its request.
+  bool wants_reasons;
 };
 
 // Builds the answer to one request. Each message is a datagram of its own, so any reader's buffer holds it.
@@ -45,6 +46,15 @@ class Reply {
   void attribute(uint16_t type, Ipv4Address address) { attribute(type, bytes_of(htonl(address.value))); }
   // The text is a literal, so it has its terminator.
   void attribute(uint16_t type, std::string_view text) { attribute(type, as_view({text.data(), text.size() + 1})); }
+
+  // Ends a dump that cannot be made.
+  std::list<Bytes> refuse_dump(Errno error, std::string_view reason) {
+    begin(NLMSG_DONE, bytes_of(-int{error.code}), asker_.wants_reasons ? NLM_F_ACK_TLVS : 0);
+    if (asker_.wants_reasons) {
+      attribute(NLMSGERR_ATTR_MSG, reason);
+    }
+    return std::move(datagrams_);
+  }
 
   // Adds the end of a dump, an error, or the acknowledgement that was asked for.
   std::list<Bytes> finish(const Status& outcome) {

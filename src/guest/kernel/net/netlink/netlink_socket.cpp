@@ -68,7 +68,8 @@ Result<size_t> NetlinkSocket::send(Thread& thread, UserBuffer& buffer, const Out
   take_port(thread, 0);
   Bytes requests(buffer.remaining());
   TRY(buffer.copy_in(requests));
-  const netlink::Asker asker{port_, options_.has(option::kCapAcknowledgement), options_.has(option::kStrictRequests)};
+  const netlink::Asker asker{port_, options_.has(option::kCapAcknowledgement), options_.has(option::kStrictRequests),
+                             options_.has(option::kExplainErrors)};
   for (ByteView rest = requests; rest.size() >= sizeof(nlmsghdr);) {
     const size_t size = load<nlmsghdr>(rest.data()).nlmsg_len;
     if (size < sizeof(nlmsghdr) || size > rest.size()) {

@@ -70,6 +70,21 @@ void add_route(Reply& reply, const Interface& interface, Ipv4Address destination
   reply.attribute(RTA_OIF, bytes_of(interface.index));
 }
 
+// All routes that a dump lists are alike in what a filter can ask for.
+bool admits_routes(const Request<rtmsg>& filter) {
+  const auto number = [&](uint16_t type, uint32_t otherwise) {
+    const ByteView value = filter.attribute(type);
+    return value.size() == sizeof(uint32_t) ? load<uint32_t>(value.data()) : otherwise;
+  };
+  const rtmsg& fixed = filter.fixed;
+  return fixed.rtm_flags == 0 && admits(fixed.rtm_protocol, RTPROT_KERNEL) && admits(fixed.rtm_type, RTN_UNICAST) &&
+         admits(number(RTA_TABLE, fixed.rtm_table), RT_TABLE_MAIN) && admits(number(RTA_OIF, 0), kEthernetIndex);
+}
+
+bool is_valid_filter(const rtmsg& filter) {
+  return filter.rtm_dst_len == 0 && filter.rtm_src_len == 0 && filter.rtm_tos == 0 && filter.rtm_scope == 0;
+}
+
 // Of anything else, such as neighbours or rules, there is none.
 void dump(Reply& reply, const IpLayer& ip, uint16_t type, ByteView body, bool is_strict) {
   const uint32_t only = is_strict && type == RTM_GETADDR ? Request<ifaddrmsg>(body).fixed.ifa_index : 0;
@@ -80,7 +95,8 @@ void dump(Reply& reply, const IpLayer& ip, uint16_t type, ByteView body, bool is
       add_link(reply, ip, interface);
     } else if (type == RTM_GETADDR && wants_ipv4 && admits(only, interface.index)) {
       add_address(reply, interface);
-    } else if (type == RTM_GETROUTE && wants_ipv4 && !interface.is_loopback()) {
+    } else if (type == RTM_GETROUTE && wants_ipv4 && !interface.is_loopback() &&
+               (!is_strict || admits_routes(Request<rtmsg>(body)))) {
       add_route(reply, interface, kAnyAddress, 0);
       add_route(reply, interface, network_of(ip.address()), kPrefixBits);
     }
@@ -133,6 +149,9 @@ std::list<Bytes> answer_route_request(const IpLayer& ip, const netlink::Asker& a
   const ByteView body = request.subspan(sizeof header);
   const bool is_dump = only_reads(header.nlmsg_type) && (header.nlmsg_flags & NLM_F_DUMP) != 0;
   Reply reply(asker, request, is_dump);
+  if (is_dump && asker.is_strict && header.nlmsg_type == RTM_GETROUTE && !is_valid_filter(Request<rtmsg>(body).fixed)) {
+    return reply.refuse_dump({EINVAL}, "Invalid values in header for FIB dump request");
+  }
   if (is_dump) {
     dump(reply, ip, header.nlmsg_type, body, asker.is_strict);
     return reply.finish({});

@@ -108,6 +108,7 @@ inline constexpr Option kUnsentLowWater{SOL_TCP, TCP_NOTSENT_LOWAT, 0, INT_MIN, 
 inline constexpr Option kThinTimeouts{SOL_TCP, TCP_THIN_LINEAR_TIMEOUTS};
 
 inline constexpr Option kCapAcknowledgement{SOL_NETLINK, NETLINK_CAP_ACK};
+inline constexpr Option kExplainErrors{SOL_NETLINK, NETLINK_EXT_ACK};
 inline constexpr Option kReportGroup{SOL_NETLINK, NETLINK_PKTINFO};
 inline constexpr Option kStrictRequests{SOL_NETLINK, NETLINK_GET_STRICT_CHK};
 
