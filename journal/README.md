@@ -259,7 +259,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A host that lacked a file which guests had used ended a recovery](bug-missing-program-ended-a-recovery.md)
 - [`mlock` gave `EFAULT` where Linux gives `ENOMEM`](bug-mlock-gave-the-error-of-madvise.md)
 - [A modelled host said that it had finished pruning when it had not](bug-model-answered-before-it-had-pruned.md)
-- [Code that `mremap` moves jumps astray (open)](bug-moved-code-jumps-astray.md)
+- [Code that `mremap` moved jumped astray](bug-moved-code-jumps-astray.md)
 - [A command whose folder was moved wrote into the next one at that path](bug-moved-folder-was-written-by-its-path.md)
 - [Over 2 GiB of output between two cuts aborted the worker](bug-much-output-in-one-round.md)
 - [A guest lost its nested task flag at instants of real time](bug-nested-task-flag-was-lost.md)

@@ -16,7 +16,7 @@ wanted, they meet it again, and so stay brief. For holds of 40 to 570 ns, a spin
 
 **Still open.** Bursts stay long while the cores run different processes, since each change of process takes 4 µs of real time. That case of the test is an expected failure.
 A waiter that neither pauses nor sleeps in that way is not noticed. A hold that needs a correction is still charged only 0.8 to 1.0 of its time under a spin lock,
-and 0.7 in a thread's first milliseconds: the rest of the waiting loop takes a share of the correction.
+and 0.7 in a thread's first milliseconds: the rest of the waiting loop takes a share of the correction. `test_work_under_a_spin_lock_gets_all_of_its_correction` gets 0.85, and is an expected failure.
 
 **Tries at breaking:** by a tester of the fix, model-run.
 

@@ -1,0 +1,51 @@
+"""Work that still takes no time, or too little."""
+
+import pytest
+
+from open_bugs import on_the_way, open_bug
+from small_programs import compile_c
+from test_brief_locks import CHAIN, share_of_held_time
+from test_disk_waits import figures_of
+
+
+@pytest.mark.parametrize(
+    "cpu", ["modelled", pytest.param("free", marks=open_bug("it is not seen as a loop that changes nothing"))]
+)
+def test_a_loop_of_iretq_is_stopped_by_its_alarm(simclock, cpu):
+    source = """#include <signal.h>
+        #include <unistd.h>
+        static void leave(int number) { _exit(0); }
+        int main(void) {
+          signal(SIGALRM, leave);
+          ualarm(200, 0);
+          asm volatile("lea -40(%rsp), %rdx; mov %ss, %eax; push %rax; push %rdx; pushfq; mov %cs, %eax; push %rax;"
+                       "lea 1f(%rip), %rax; push %rax; 1: iretq");
+        }"""
+    with on_the_way():
+        scenario = {"duration": "1s", "guests": {"a": {"run": compile_c(simclock, source), "cpu": cpu}}}
+        run = simclock.run(scenario, status=None, stuck_timeout="5s" if cpu == "free" else "1h")
+        assert run.status == 0 or "--stuck-timeout" in run.said
+    assert run.status == 0
+
+
+@open_bug("only the pages that were written by a call are counted")
+@pytest.mark.parametrize("fill", ["os.posix_fallocate(fd, 0, 32 * MB)", "view[::4096]", "view[::4096] = bytes(8192)"])
+def test_freeing_a_memfds_pages_takes_time_however_they_came(simclock, fill):
+    """Natively it takes about 7 ms."""
+    script = f"""
+        fd = os.memfd_create("pool")
+        os.ftruncate(fd, 32 * MB)
+        with mmap.mmap(fd, 0) as view:
+            {fill}
+        report(timed(os.ftruncate, fd, 0))
+    """
+    with on_the_way():
+        [took] = figures_of(simclock, script, cpu="modelled")
+    assert took > 0.0005
+
+
+@open_bug("the rest of the waiting loop takes a share of the correction")
+def test_work_under_a_spin_lock_gets_all_of_its_correction(simclock):
+    with on_the_way():
+        share = share_of_held_time(simclock, CHAIN.replace("600", "1500"), spins=1, forks=0, calls=1)
+    assert share > 0.95
