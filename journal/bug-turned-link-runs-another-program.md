@@ -16,11 +16,14 @@ A Shadow host's programs after the first, which a shell starts, had no checksum 
 **Tests.** `test_a_link_that_is_turned_before_its_program_starts_runs_no_other`, and in tests/e2e/test_host_files.py
 `test_a_way_that_is_turned_before_its_program_starts_fails_the_run` and the three after it.
 
-**Not taken.** Putting the ways in the run's setup. That needs a new format, and would bar hosts that reach the same file by different ways. So a `resume`
-accepts another way to the very same programs and libraries, if no guest has followed the old one yet.
+**Not taken.** Putting the ways in the run's setup. That needs a new format, and would bar hosts that reach the same file by different ways.
 
 **Cost.** A few hundred look-ups for each host and epoch. A `chmod` of a folder on the way now counts as a change before any guest has looked at it.
 
 **Tries at breaking:** by a tester of the fix, model-run. No sound run was refused: programs and an interpreter named through `/proc/self/root`, `/proc/self/exe`, `..` or doubled
-slashes on two hosts, three hosts that reach one program by different links, and a user without root. What `resume` accepts is still open, also when the turn itself had failed the run:
-`test_a_way_that_is_turned_to_a_copy_of_its_program_is_not_taken_by_resume` is expected to fail. No fix was built; each host would have to store its ways.
+slashes on two hosts, three hosts that reach one program by different links, and a user without root. But `resume` accepted a way that was turned to an exact copy of the program, even when
+that turn had failed the run.
+
+**Second fix.** Each host keeps its first ways in its folder for the run, and a new run that adopts that folder takes them over:
+`test_a_way_that_is_turned_to_a_copy_of_its_program_is_not_taken_by_resume`. It costs one synced file at the first join. A host that is new to the run, or has lost that
+file, takes the ways that it finds, as any host does at first. If hosts' ways differed, the run still goes on once either is made like the other: the two tests after it.

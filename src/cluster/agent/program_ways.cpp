@@ -5,9 +5,12 @@
 #include <filesystem>
 
 #include "base/error.h"
+#include "base/file_descriptor.h"
 #include "base/folders.h"
 #include "base/hash.h"
+#include "base/serialize.h"
 #include "cluster/store/disk.h"
+#include "cluster/store/sealed.h"
 #include "guest/sightings.h"
 
 namespace simclock::cluster {
@@ -15,6 +18,19 @@ namespace {
 
 namespace fs = std::filesystem;
 using guest::Sighting;
+
+constexpr const char* kWaysFile = "ways";
+constexpr std::string_view kWaysKind = "SCWAYS\n\n";
+
+// A host whose file is lost or damaged is as one that joins for the first time.
+std::optional<ProgramWays> stored_ways(const fs::path& run_folder) try {
+  const std::string file = read_if_there(run_folder / kWaysFile);
+  const auto opened = unseal(kWaysKind, file);
+  return opened ? std::optional(decode_stored<ProgramWays>(std::string(opened->payload), opened->format))
+                : std::nullopt;
+} catch (const std::system_error&) {
+  return std::nullopt;
+}
 
 Fingerprints answers_on_way_to(const fs::path& file) {
   Fingerprints answers;
@@ -51,10 +67,21 @@ bool ProgramWays::add(const std::string& file, uint64_t fingerprint) try {
   return is_refusal(error.code().value()) ? false : throw;
 }
 
-ProgramWays find_ways_to(const Fingerprints& programs) {
-  ProgramWays ways;
+ProgramWays keep_ways_to(const Fingerprints& programs, const fs::path& run_folder, const std::string& adopts) {
+  const std::optional<ProgramWays> stored = stored_ways(run_folder);
+  ProgramWays ways = stored.value_or(ProgramWays{});
+  if (!stored && !adopts.empty()) {
+    ways = stored_ways(path_inside(run_folder.parent_path(), adopts)).value_or(ways);
+  }
   for (const auto& [file, fingerprint] : programs) {
     ways.add(file, fingerprint);
+  }
+  if (!stored || ways.answers != stored->answers) {
+    try {
+      write_file_durably(run_folder / kWaysFile, as_view(seal(kWaysKind, encode(ways))));
+    } catch (const std::system_error&) {
+      // They still hold while it is connected, and its first vote will show whether the disk is failing.
+    }
   }
   return ways;
 }

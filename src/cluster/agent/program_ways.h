@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <string>
 
 #include "cluster/protocol/ledger.h"
@@ -12,12 +13,15 @@ namespace simclock::cluster {
 struct ProgramWays {
   Fingerprints files;    // By true path.
   Fingerprints answers;  // The hash of what each step's look-up and link give, by guest::question_about.
+  SIMCLOCK_FIELDS(files, answers)
 
   // Returns false, and adds nothing, unless `file` now leads to that version. Of each step, it keeps the first answer.
   bool add(const std::string& file, uint64_t fingerprint);
 };
 
-// Leaves out those that this host lacks just now.
-ProgramWays find_ways_to(const Fingerprints& programs);
+// The ways as this host first found them in the run of that folder, or in the one that it `adopts`, if that is not
+// empty. Leaves out those to programs that it has always lacked.
+ProgramWays keep_ways_to(const Fingerprints& programs, const std::filesystem::path& run_folder,
+                         const std::string& adopts);
 
 }  // namespace simclock::cluster
