@@ -132,7 +132,7 @@ void run(const RunOptions& options, const CLI::App& command) {
   const fs::path study_folder = options.is_of_study ? options.out.parent_path() : axes.empty() ? "" : options.out;
   scenario::InputsRead inputs;
   const scenario::Scenario scenario = [&] {
-    const scenario::InputLog log(study_folder);
+    const scenario::InputLog log = input_log_for(study_folder);
     scenario::Scenario loaded = at_first_point(options.scenario, axes).load(options.hosts);
     inputs = log.read();
     return loaded;

@@ -215,6 +215,13 @@ ScenarioOptions at_first_point(ScenarioOptions options, const std::vector<Axis>&
   return options;
 }
 
+scenario::InputLog input_log_for(const fs::path& study_folder) {
+  // A study whose scenario sends the folder is refused before it has that file.
+  std::error_code closed;
+  return scenario::InputLog(study_folder,
+                            !study_folder.empty() && fs::exists(study_folder / study::kStudyFile, closed));
+}
+
 PlannedStudy plan_study(const CLI::App& run_command, const ScenarioOptions& options, const ClusterOptions& hosts,
                         const std::vector<Axis>& axes, const fs::path& folder) {
   if (!fs::is_regular_file(options.file)) {
@@ -229,7 +236,7 @@ PlannedStudy plan_study(const CLI::App& run_command, const ScenarioOptions& opti
               .cluster_file = hosts.cluster_file.empty() ? "" : fs::absolute(hosts.cluster_file),
               .needs_whole_cluster = hosts.placement() == engine::Placement::kSpread};
   note_arguments(study, run_command);
-  const scenario::InputLog log(folder);
+  const scenario::InputLog log = input_log_for(folder);
   const ScenarioOptions first = at_first_point(options, axes);
   const scenario::Scenario first_scenario = first.load(hosts);
   note_scenario(study, first_scenario);

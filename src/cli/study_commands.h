@@ -49,6 +49,9 @@ void enter_in_study(const std::filesystem::path& folder, const std::filesystem::
                     const scenario::InputsRead& inputs, const study::Inputs::Hashes& files_of_hosts,
                     const study::Inputs::Hashes& traits);
 
+// For loading the scenario of the study in that folder, which is empty if there is none.
+scenario::InputLog input_log_for(const std::filesystem::path& study_folder);
+
 // Those that this run must agree with about its hosts' files. `is_of_study` if a study has started it.
 cluster::OtherRuns other_runs_of(const std::filesystem::path& results, bool is_of_study);
 

@@ -11,7 +11,6 @@ import pytest
 from checker.evidence import read_progress
 from disk_faults import DiskFault
 from harness import PATIENCE, SIMCLOCK, Run, wait_for
-from open_bugs import on_the_way, open_bug
 from test_studies import rows_of
 
 SCENARIO = """
@@ -371,14 +370,23 @@ def test_no_run_joins_a_study_with_another_vm_kernel(simclock, vm_kernel, paddin
     assert ("'vm-kernel' names another file" in added.said) == (status == 2)
 
 
-@open_bug("once the study has made its folder, each run sends that as an input")
 def test_a_shadow_study_may_name_the_data_folder_that_it_is_written_to(simclock):
     process = {"path": "/bin/echo", "args": "../../../shadow.data"}
     hosts = {"h": {"network_node_id": 0, "processes": [process]}}
     scenario = {"general": {"stop_time": "1s"}, "network": {"graph": {"type": "1_gbit_switch"}}, "hosts": hosts}
-    with on_the_way():
-        simclock.run(scenario, seeds="1,2")
+    elsewhere = simclock.run(scenario, seeds="1,2")
     file = simclock.scenario_file(scenario)
     # One after the other, since runs that start together may both see the folder as it is at first.
     for seed in "1", "2":
-        simclock.run(file, seeds=seed, out=simclock.folder / "shadow.data")
+        study = simclock.run(file, seeds=seed, out=simclock.folder / "shadow.data")
+    assert [row["digest"] for row in rows_of(study)] == [row["digest"] for row in rows_of(elsewhere)]
+
+
+def test_a_shadow_study_is_not_written_to_a_folder_of_its_inputs(simclock):
+    process = {"path": "/bin/ls", "args": "../../../inputs"}
+    hosts = {"h": {"network_node_id": 0, "processes": [process]}}
+    scenario = {"general": {"stop_time": "1s"}, "network": {"graph": {"type": "1_gbit_switch"}}, "hosts": hosts}
+    out = simclock.folder / "inputs"
+    out.mkdir()
+    (out / "data").touch()
+    assert "which the study would change" in simclock.run(scenario, seeds="1,2", out=out, status=2).said

@@ -13,8 +13,10 @@ thread_local InputLog* current_log = nullptr;
 
 }  // namespace
 
-InputLog::InputLog(const fs::path& output)
-    : output_(output.empty() ? output : without_dots(output)), outer_(std::exchange(current_log, this)) {}
+InputLog::InputLog(const fs::path& output, bool is_made)
+    : output_(output.empty() ? output : without_dots(output)),
+      is_made_(is_made),
+      outer_(std::exchange(current_log, this)) {}
 
 InputLog::~InputLog() { current_log = outer_; }
 
@@ -49,5 +51,7 @@ bool InputLog::is_output(const fs::path& path) {
   std::error_code absent;
   return current_log != nullptr && fs::equivalent(path, current_log->output_, absent);
 }
+
+bool InputLog::is_made_output(const fs::path& path) { return is_output(path) && current_log->is_made_; }
 
 }  // namespace simclock::scenario

@@ -22,7 +22,8 @@ struct InputsRead {
 class InputLog {
  public:
   // A folder that is sent does not take `output` along, since that changes while the scenario runs.
-  explicit InputLog(const std::filesystem::path& output);
+  // `is_made` if it has been made since the scenario was first loaded, and so must still count as absent.
+  explicit InputLog(const std::filesystem::path& output, bool is_made = false);
   InputLog(const InputLog&) = delete;
   ~InputLog();
 
@@ -34,9 +35,11 @@ class InputLog {
   static void note_absence(const std::filesystem::path& path);
   static void note_alias(const std::string& key, const std::filesystem::path& path);
   static bool is_output(const std::filesystem::path& path);
+  static bool is_made_output(const std::filesystem::path& path);
 
  private:
   std::filesystem::path output_;
+  bool is_made_;
   InputsRead read_;
   InputLog* outer_;
 };

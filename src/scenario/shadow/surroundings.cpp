@@ -141,7 +141,7 @@ void Surroundings::add_path(std::string_view path, Folders folders) {
 Surroundings::Sent Surroundings::add_existing(const fs::path& source, const fs::path& name, Folders folders) {
   std::error_code absent;
   const fs::file_status status = fs::status(source, absent);
-  if (bundle_.has(name)) {
+  if (bundle_.has(name) || InputLog::is_made_output(source)) {
     return Sent::kNothing;
   }
   if (!fs::is_regular_file(status) && !fs::is_directory(status)) {
