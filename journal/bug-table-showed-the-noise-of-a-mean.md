@@ -18,5 +18,11 @@ same after `collect` and `report`. A sum that overflows is an empty cell, and so
 
 **Second fix.** `metrics.json` also has each sum and mean as it comes out when the numbers are added as decimals, with no rounding until the end, and the table
 rounds that. Rounding by the size of the terms was not taken, as it would lose a small term beside two large ones that cancel. The summary keeps the binary sum, so
-`collect` changes no saved figure. A run from 0.4.0 or 0.3.0 gets the better cell once it is collected. Test: `test_a_studys_table_shows_no_noise_of_a_sum_that_cancels`.
-Until it is collected, the noise stays: `test_a_table_shows_no_noise_of_a_sum_that_0_4_0_took` is expected to fail.
+`collect` changes no saved figure. Test: `test_a_studys_table_shows_no_noise_of_a_sum_that_cancels`.
+
+**Third fix.** For a run from 0.4.0 or 0.3.0, the table takes the sums again from the output, by the patterns in a local agent's setup, and uses them if their binary
+form is the summary's figure: `test_a_table_shows_no_noise_of_a_sum_that_0_4_0_took`. It costs a reading of each such run's output for each table.
+
+**Still open** for a cluster's run, or one without `agents/`, until it is collected: `test_a_table_shows_no_noise_of_a_sum_that_0_4_0_took_on_other_hosts` is expected to
+fail. Its folder has no pattern, and the figure alone does not say whether `5.551115123125783e-17` is noise or what a guest printed. Loading the study's scenario again
+might give the patterns, if that file is still there; it was not tried.

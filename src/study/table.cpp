@@ -10,8 +10,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/file_descriptor.h"
-#include "records/analysis/summary.h"
 #include "records/analysis/text.h"
+#include "study/old_sums.h"
 
 namespace simclock::study {
 namespace {
@@ -147,7 +147,7 @@ StudyTable tabulate(const Study& study, const fs::path& folder) {
     for (const auto& [name, place] : kColumns) {
       row.push_back(cell_for(summary[Json::json_pointer(place)], 6));
     }
-    const auto computed = records::computed_metrics(folder / study.name_of(point));
+    const auto computed = sums_of(folder / study.name_of(point));
     for (const std::string& metric : study.metrics) {
       const Json& figure = summary["metrics"][metric];
       const auto kept = computed.find(metric);

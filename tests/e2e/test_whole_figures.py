@@ -271,13 +271,25 @@ def test_a_folder_that_is_collected_after_a_loss_shows_just_what_is_whole(simclo
     run.verify()
 
 
-@open_bug("a table takes no figure again, and 0.4.0 kept only the binary sum")
-def test_a_table_shows_no_noise_of_a_sum_that_0_4_0_took(simclock):
+def cell_of_a_sum_that_0_4_0_took(simclock, lost=None):
     metrics = {"v": {"match": "v=(.*)", "reduce": "sum"}}
     scenario = {"duration": "1s", "guests": {"g": shell("printf 'v=%s\\n' 0.1 0.2 -0.3")}, "metrics": metrics}
+    study = simclock.run(scenario, seeds="1")
+    file = study.dir / "seed-1/records/metrics.json"
+    file.write_text(json.dumps({key: json.loads(file.read_text())[key] for key in ("format", "metrics", "computed")}))
+    if lost:
+        shutil.rmtree(study.dir / "seed-1" / lost)
+    simclock("report", study.dir)
+    return rows_of(study)[0]["v"]
+
+
+def test_a_table_shows_no_noise_of_a_sum_that_0_4_0_took(simclock):
+    assert cell_of_a_sum_that_0_4_0_took(simclock) == "0"
+
+
+@open_bug("only the hosts have the pattern of a metric, and 0.4.0 kept only the binary sum")
+def test_a_table_shows_no_noise_of_a_sum_that_0_4_0_took_on_other_hosts(simclock):
     with on_the_way():
-        study = simclock.run(scenario, seeds="1")
-        file = study.dir / "seed-1/records/metrics.json"
-        file.write_text(json.dumps({key: json.loads(file.read_text())[key] for key in ("metrics", "computed")}))
-        simclock("report", study.dir)
-    assert rows_of(study)[0]["v"] == "0"
+        cell = cell_of_a_sum_that_0_4_0_took(simclock, lost="agents")
+        assert abs(float(cell)) < 1e-15
+    assert cell == "0"

@@ -94,6 +94,14 @@ std::map<std::string, ComputedMetric> computed_metrics(const std::filesystem::pa
   return {};
 }
 
+bool may_lack_sums_as_decimals(const std::filesystem::path& results) try {
+  return !std::filesystem::exists(metrics_path(results)) ||
+         read_json_file(metrics_path(results), std::nullopt,
+                        [](const Json& json) { return !json.contains("as_decimals") && !json.at("computed").empty(); });
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 void require_all_that_was_shown(const std::filesystem::path& results, const RecordsManifest& manifest) {
   if (manifest.had_checksum || manifest.complete || is_locked(results) ||
       !std::filesystem::exists(results / "summary.json")) {

@@ -39,6 +39,8 @@ struct ComputedMetric {
 };
 // The sums and means that have a figure. None if the file is missing or damaged, which only `verify` minds.
 std::map<std::string, ComputedMetric> computed_metrics(const std::filesystem::path& results);
+// Whether that file is missing, or is from 0.4.0 and has sums or means.
+bool may_lack_sums_as_decimals(const std::filesystem::path& results);
 
 // The tapes cannot say how much of an unfinished run was shown, so a manifest with no checksum is held to the summary.
 // Throws DamagedRecords if it stops sooner.
