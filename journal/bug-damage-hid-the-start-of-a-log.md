@@ -19,3 +19,8 @@ words with no newline counted as an open line even if it ended long before the d
 **Second fix.** Such a line is printed if the guest's file in `guests/` ends with it: `test_last_words_before_damage_are_shown`. It is still left out if that file is gone,
 or if the line breaks off in the damaged part and others follow, since nothing then says where it ended.
 `test_last_words_before_damage_are_shown_although_the_guests_files_are_gone` is expected to fail.
+
+**Third try.** Such a line cannot be put in the log. Take two runs that differ only in that the guest of one adds ` more` to the line in the part that is later damaged.
+Without `guests/`, what can be read before the damage is the same, but the sound log of one has `bye` there, and that of the other has `bye more` much later. So whatever
+is printed at that place is wrong for one of them. `logs` now quotes these lines in its error, with their times and guests, so that they are not lost:
+`test_a_line_that_may_go_on_in_the_damage_is_quoted_with_the_error`. Reading on past the damage was not tried; it could only show that a line went on, not that it did not.

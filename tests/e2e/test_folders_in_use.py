@@ -363,6 +363,13 @@ def test_last_words_before_damage_are_shown(simclock):
     assert "bye" in shown and "first" in shown and whole.startswith(shown)
 
 
+def test_a_line_that_may_go_on_in_the_damage_is_quoted_with_the_error(simclock):
+    run, whole = damaged_after_last_words(simclock)
+    shutil.rmtree(run.dir / "guests")
+    shown = simclock("logs", run.dir, status=1)
+    assert "bye" in whole.splitlines()[0] and shown.stderr.splitlines()[-1] == whole.splitlines()[0]
+
+
 @open_bug("only the guest's file says that no more of the line follows")
 def test_last_words_before_damage_are_shown_although_the_guests_files_are_gone(simclock):
     with on_the_way():

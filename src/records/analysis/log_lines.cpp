@@ -215,21 +215,30 @@ void write_logs(const SavedRun& run, const Filter& filter, bool with_strace, boo
     text.clear();
   };
   std::string prefix;
+  bool is_past_damage = false;
   LogMerger merger(run, filter, with_strace, [&](const LogLines& lines) {
     prefix.clear();
     fmt::format_to(std::back_inserter(prefix), FMT_COMPILE("{:>14} {:<{}} {} "), seconds_text(lines.at),
                    run.name_of(lines.guest), width, name_of(lines.stream));
     lines.for_each([&](uint64_t /*number*/, std::string_view line) { text.append(prefix).append(line) += '\n'; });
-    if (text.size() >= kBytesInWrite) {
+    if (text.size() >= kBytesInWrite && !is_past_damage) {
       flush();
     }
   });
   if (!follow || run.manifest.complete) {
     try {
       merger.read_all();
-    } catch (const DamagedRecords&) {
+    } catch (const DamagedRecords& error) {
       flush();
-      throw;
+      // They may go on in the damaged part, so they must not pass for lines of the log.
+      is_past_damage = true;
+      merger.finish();
+      if (text.empty()) {
+        throw;
+      }
+      text.pop_back();
+      std::ranges::replace(text, '\0', ' ');
+      throw DamagedRecords(fmt::format("{}\nThese lines had begun, and may go on:\n{}", error.what(), text));
     }
     return flush();
   }
