@@ -17,3 +17,7 @@ segments may have had a longer one.
 at three places, with each level of `trace`, and all 54 folders verified.
 
 **Cost.** `collect` and `resume` decode the whole trace once more, on one thread, after such damage.
+
+**Tries at breaking:** by a tester of the fix, model-run. None broke it. A run had loss, duplicates, reordering, fragments, broadcasts, unroutable packets, a pause, a kill
+and a partition. Both copies of a log were cut at six places, and collected into a new folder, a sound one, and one with cut tapes. All 18 verified. The sound folder
+kept all that it showed, no output was cut, and `collect` exited with 0 only when it had gathered the whole run. With the logs put back, each came out as the undamaged run.
