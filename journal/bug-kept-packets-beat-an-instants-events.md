@@ -10,3 +10,6 @@
 **Fix.** The NIC follows the guest's state once the instant's events are done.
 
 **Test.** `test_kept_packets_wait_for_all_the_events_of_a_resumes_instant`, beside a VM. No try failed, and it costs nothing.
+
+**Tries at breaking,** by a tester of the fix (model-run): 17 new random scenarios of pauses, kills, speeds and bandwidths were verified, replayed as hops, and run again across
+a crash. None differed. A kill at a resume's instant was only read in the code: it empties the NIC before anything is answered.
