@@ -15,3 +15,12 @@ with native Linux, and across a restore.
 
 **Failed tries and cost.** None failed. Keeping each site's old bytes was rejected, since the program may store over a part of a jump. A call in a page that the program has written to,
 or across the edge of a page, now traps each time. That costs the host time, and changes no result that repeats. About four sites in Debian 12's C library lie at such an edge.
+
+**Tries at breaking:** by a tester of the fix, model-run. Java, Node, Go and Python gave right answers under all three CPU models. So did threads that load, run and unload libraries,
+one with text relocations, under signals and forks, while libc's code is made writable and back. Under `free` and `modelled`, `rewrite_calls` changed no digest.
+Two regressions were found by reading, and mended:
+
+- After `mprotect` of one page, an `xgetbv` across its edge gave the host's value: its stand-in was dropped, and the page was searched alone. A region that may have been cut out is now
+  searched with a page of its file on each side. `test_a_telltale_across_the_edge_of_a_page_that_was_given_to_mprotect_hides_the_host`.
+- `mremap` of two adjacent mappings of one file kept only the first's record of having been writable. A page of the second was then taken for our copy, and the program's store was lost.
+  `test_a_store_to_code_outlasts_a_move_of_two_mappings_as_one`.

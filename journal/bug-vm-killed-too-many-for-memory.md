@@ -26,3 +26,6 @@ Real Linux would have dropped that, but a VM keeps it so that the killer runs be
 Linux still panics if even that leaves init nothing. The run then names the guest, and keeps the files that reached its disk.
 
 **Second test:** `test_init_has_memory_to_hand_back_files_once_every_program_is_killed`. Over seeds and sizes of memory, its workload lost the file in 16 of 16 runs before, and in none of 100 after.
+
+**Tries at breaking the second fix:** by a tester of it, model-run. Growing heaps, threads, full files in memory and dirty pages kept the unsynced file in 10 runs, as did the second test's
+workload beside a program that may not be killed, in 4. A program that may not be killed and takes all memory still ends in Linux's own panic.

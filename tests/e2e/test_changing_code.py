@@ -89,6 +89,35 @@ print(before, run(code))
     assert output_of(simclock, {"run": python(script), "cpu": "free"}) == "1 2"
 
 
+@pytest.mark.parametrize("protection", ["RW", "RWX"])
+def test_a_telltale_across_the_edge_of_a_page_that_was_given_to_mprotect_hides_the_host(simclock, protection):
+    script = f"""
+fd = os.memfd_create("code")
+os.write(fd, b"\\x90" * (2 * PAGE - 3) + bytes.fromhex("31c9 0f01d0 c3"))
+base = libc.mmap(0, 3 * PAGE, RX, 2, fd, 0)
+for protection in {protection}, RX:
+    assert libc.mprotect(pointer(base + PAGE), PAGE, protection) == 0
+print(run(base))
+"""
+    assert output_of(simclock, {"run": python(script), "cpu": "free"}) == "7"
+
+
+def test_a_store_to_code_outlasts_a_move_of_two_mappings_as_one(simclock):
+    script = """
+fd = os.memfd_create("code")
+os.write(fd, b"\\x90" * (PAGE + 100) + bytes.fromhex("6a01 b86e000000 0f05 483d00f0ffff 58 c3"))
+base = libc.mmap(0, 2 * PAGE, RX, 2, fd, 0)
+libc.mmap(pointer(base + PAGE), PAGE, RW, 0x12, fd, PAGE)
+ctypes.memset(base + PAGE + 101, 5, 1)
+libc.mprotect(pointer(base + PAGE), PAGE, RX)
+base = libc.mremap(pointer(base), 2 * PAGE, 2 * PAGE, 3, pointer(libc.mmap(0, 2 * PAGE, 0, 0x22, -1, 0)))
+before = run(base)
+libc.mprotect(pointer(base), 2 * PAGE, RWX)
+print(before, run(base))
+"""
+    assert output_of(simclock, {"run": python(script), "cpu": "free"}) == "5 5"
+
+
 GENERATE = """
 import mmap
 fd, before = os.open("/dev/shm/code", os.O_RDWR | os.O_CREAT), os.statvfs("/dev/shm").f_bfree

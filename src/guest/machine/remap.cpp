@@ -47,7 +47,9 @@ Result<uint64_t> AddressSpace::remap(const RemapRequest& unrounded) {
   if (old.empty() && !found->shared) {
     return Errno{EINVAL};
   }
-  const Region source = found->over(old);
+  Region source = found->over(old);
+  // It may span several regions, and the program may have written to any.
+  source.ever_writable |= std::ranges::any_of(regions_.overlapping(old), &Region::ever_writable);
   const Range added{old.end, old.start + request.new_length};
   if (!must_move && owns(old.start, request.new_length) && regions_.is_free(added)) {
     TRY(install(source.over(added)));

@@ -162,14 +162,14 @@ std::vector<TelltaleSite> search_file(int descriptor, Range part) {
 }
 
 // Every guest maps the same few libraries, so each stretch of a file is searched once.
-std::vector<TelltaleSite> sites_in(const Region& region) {
+std::vector<TelltaleSite> search_once(const Region& region, Range offsets) {
   const Result<int> descriptor = is_code_of_a_file(region) ? region.file->host_descriptor(false) : Errno{ENOEXEC};
   if (!descriptor) {
     return {};
   }
   struct stat status {};
   fstat(*descriptor, &status);
-  const Range present = Range{region.offset, region.offset + region.range.size()}.within({0, uint64_t(status.st_size)});
+  const Range present = offsets.within({0, uint64_t(status.st_size)});
   const std::array<uint64_t, 6> identity{
       status.st_dev, status.st_ino, uint64_t(status.st_mtim.tv_sec), uint64_t(status.st_mtim.tv_nsec),
       present.start, present.end};
@@ -187,6 +187,20 @@ std::vector<TelltaleSite> sites_in(const Region& region) {
     rest[0] = key;
     rest[1] = sites.size();
     std::ranges::transform(sites, &rest[2], std::bit_cast<uint64_t, TelltaleSite>);
+  }
+  return sites;
+}
+
+// `mprotect` may have cut the region out of longer code, and dropped its stand-ins. One at its edge is found again
+// only beside what surrounds it.
+std::vector<TelltaleSite> sites_in(const Region& region) {
+  const uint64_t margin = region.ever_writable ? kPageSize : 0;
+  const uint64_t before = std::min(margin, region.offset);
+  std::vector<TelltaleSite> sites =
+      search_once(region, {region.offset - before, region.offset + region.range.size() + margin});
+  std::erase_if(sites, [&](TelltaleSite site) { return site.offset - before >= region.range.size(); });
+  for (TelltaleSite& site : sites) {
+    site.offset -= before;
   }
   return sites;
 }
