@@ -45,3 +45,6 @@ all kinds, holes, truncations, `mremap`, `mprotect` and forks, with as little as
 was synced, and the half that also lost a host kept their digests. SQLite with `mmap_size` in both journal modes, and Java's mapped buffers, lost
 no confirmed write in four kills, nor etcd in two, and kept their digests through a restore. Stacks, signal frames, clock readings, spin locks
 and robust mutexes in cold or clean pages worked. What differed from a VM was [the file's times](bug-stores-left-the-files-times-alone.md).
+
+**Tries at breaking the fix for executable mappings:** by a tester of it, model-run. A program generated code in `/dev/shm`, a memfd, a disk file and shared anonymous memory, by stores, aliases,
+threads, forks and calls, between moves, holes and changes of protection. It ran as on Linux under all three CPU models. Under `free` and `modelled`, a lost host and `rewrite_calls` changed no digest.
