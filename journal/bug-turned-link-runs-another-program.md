@@ -27,3 +27,8 @@ that turn had failed the run.
 **Second fix.** Each host keeps its first ways in its folder for the run, and a new run that adopts that folder takes them over:
 `test_a_way_that_is_turned_to_a_copy_of_its_program_is_not_taken_by_resume`. It costs one synced file at the first join. A host that is new to the run, or has lost that
 file, takes the ways that it finds, as any host does at first. If hosts' ways differed, the run still goes on once either is made like the other: the two tests after it.
+
+**Tries at breaking** the second fix, by another tester, model-run. It held modes too, which 0.4.0 did not. Hosts whose folder had modes 755 and 775 failed a run, as they should. After a `chmod`
+and `resume`, each mended host's workers died, and if all had been mended the run could not go on. A host that joins again now takes the ways that it finds if their steps and links are the
+same: `test_every_host_goes_on_once_the_modes_on_the_way_to_a_program_are_made_alike`. A link that is made like another host's still costs that host a recovery, and a folder that is moved and
+linked to must be put back.

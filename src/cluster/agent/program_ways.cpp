@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "base/error.h"
@@ -47,6 +48,14 @@ Fingerprints answers_on_way_to(const fs::path& file) {
   return answers;
 }
 
+// Whether both take the same steps and links, whatever their modes.
+bool lead_alike(const ProgramWays& one, const ProgramWays& other) {
+  const std::string link = guest::question_about(Sighting::Kind::kLink, "");
+  return std::ranges::equal(one.answers, other.answers, [&](const auto& left, const auto& right) {
+    return left.first == right.first && (left.second == right.second || !left.first.starts_with(link));
+  });
+}
+
 }  // namespace
 
 bool ProgramWays::add(const std::string& file, uint64_t fingerprint) try {
@@ -73,8 +82,15 @@ ProgramWays keep_ways_to(const Fingerprints& programs, const fs::path& run_folde
   if (!stored && !adopts.empty()) {
     ways = stored_ways(path_inside(run_folder.parent_path(), adopts)).value_or(ways);
   }
+  ProgramWays present;
   for (const auto& [file, fingerprint] : programs) {
-    ways.add(file, fingerprint);
+    present.add(file, fingerprint);
+  }
+  ways.files.insert(present.files.begin(), present.files.end());
+  ways.answers.insert(present.answers.begin(), present.answers.end());
+  // Hosts whose modes differed must be able to mend them. Those that guests have seen are held to the logs.
+  if (lead_alike(ways, present)) {
+    ways = std::move(present);
   }
   if (!stored || ways.answers != stored->answers) {
     try {
