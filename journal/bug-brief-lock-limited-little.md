@@ -27,3 +27,6 @@ and 0.7 in a thread's first milliseconds: the rest of the waiting loop takes a s
 - Taking `pause` out of the samples alone changed nothing. Leaving it out of the gaps between samples too made them too rare.
 - Java, Go, node and lock loops on 2 to 8 cores gave one digest on one host and on three, isolated, and with a host killed.
 - memcached, Go and the JVM on 2 to 8 cores served within 10% of what they did in 0.4.0. Eight threads at a spin lock take up to five times the real time.
+
+**Tries at breaking the price of `pause`:** by a tester of it, model-run. Three threads spun for a lock and for a timer's signal, on one core and on four. Registers and flags came through each `pause`,
+and a lost host changed no digest. What they were charged was not checked.

@@ -31,3 +31,6 @@ which `GoOnFromAnotherRunsWarmUpAsTheyWouldHave` caught.
 **Tries at breaking,** by a tester of the fix (model-run). 59 scenarios with random bandwidths, speeds, pauses, kills and picks, VMs among them, were verified and replayed as hops,
 and run again on four hosts across a crash. Where nothing was picked, each access hop was checked by arithmetic. One showed [an older bug](bug-kept-packets-beat-an-instants-events.md).
 Runs that shared a warm-up had their own digests, and four results of 0.4.0 gave the hops that it gives. No move was forced.
+
+**Tries at breaking the fix for unbroken work:** by a tester of it, model-run. In 90 runs on one to three cores, threads mapped, freed and forked under 50 random pauses and changes of speed,
+some with a kill. Each ended on time, and no clock that they read went back. Two also lost a host, and kept their digests.

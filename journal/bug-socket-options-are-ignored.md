@@ -44,3 +44,6 @@ within 3%. At 15 bytes a second the first three such segments agree, but then Li
 A second tester (model-run) sent 324 datagrams with `IP_PKTINFO` beside a VM, which showed the two differences of sources above.
 
 **Cost.** A pointer in each connection, paid for by packing its options.
+
+**Tries at breaking the last fixes:** by a tester of them, model-run. 36 pairs of TCP and UDP sockets, bound to `lo`, `eth0` or neither, met or failed as in a VM. Senders paced at 1 to 100,000 bytes
+a second delivered every byte, and so did `splice` under `SO_RCVLOWAT` and signals.
