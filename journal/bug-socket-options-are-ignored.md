@@ -23,8 +23,11 @@
 `SO_PRIORITY` does not reorder packets on Linux either, under the `fq_codel` that a VM has.
 
 **Left.** `TCP_FASTOPEN_CONNECT` asks for no cookie. `SO_OOBINLINE`, `IP_RECVOPTS` and `IP_RETOPTS` are about urgent data and IP options, which
-only a VM can send. No fix for those was built: each needs a new part of TCP or IP. `IP_PKTINFO` without an address keeps the bound one as the source, and a socket that is
-bound to both `eth0` and 127.0.0.1 cannot send to 0.0.0.0, as it could on 0.4.0. All these are expected failures in `test_remaining_differences.py`.
+only a VM can send. No fix for those was built: each needs a new part of TCP or IP. `IP_PKTINFO` without an address keeps the bound one as the source.
+All these are expected failures in `test_remaining_differences.py`.
+
+The fix also kept a socket that is bound to both `eth0` and 127.0.0.1 from sending to 0.0.0.0, as a tester of it found (model-run). Such a datagram now goes
+by no device, and the case `no_address_means_the_bound_one_on_any_device` passes.
 
 **Tests.** `test_socket_options.py` and `test_ignored_socket_options.py`. Each case runs in a VM too. Three paced transfers, from 2 kB/s to 20 MB/s, take a VM's
 time to within 2 ns, and one with 2% loss is within 2.2%.

@@ -39,6 +39,10 @@ later(lambda: writer.send(b"fg"), lambda: writer.shutdown(SHUT_WR))
 counts += [os.splice(reader.fileno(), into, 9) for _ in range(2)]
 print(counts == [3, 1, 1, 2, 0] and os.read(out, 9) == b"abcdefg")
 """,
+    "no_address_means_the_bound_one_on_any_device": """
+receiver = new(at=("", 8080))
+print(error_of(new(on(b"eth0"), at=(HOME, 0)).sendto, b"x", ("0.0.0.0", 8080)) is None and has_data(receiver))
+""",
     "a_netlink_error_has_a_text": NETLINK + "print(b'Invalid values' in dump_routes(prefix=8))",
     "a_strict_dump_of_routes_is_filtered": NETLINK
     + "print(struct.unpack_from('IH', dump_routes(protocol=99))[1] == 3)  # NLMSG_DONE",
@@ -50,10 +54,6 @@ SOURCES = {
 receiver = new(at=("", 8080))
 new(at=(HOME, 0)).sendmsg([b"x"], [(SOL_IP, IP_PKTINFO, bytes(12))], 0, (OWN, 8080))
 print(receiver.recvfrom(9)[1][0] == OWN)
-""",
-    "no_address_means_the_bound_one_on_any_device": """
-receiver = new(at=("", 8080))
-print(error_of(new(on(b"eth0"), at=(HOME, 0)).sendto, b"x", ("0.0.0.0", 8080)) is None and has_data(receiver))
 """,
 }
 
@@ -76,7 +76,7 @@ def test_in_one_guest(simclock, name, kind):
     assert output_of(simclock, python(ALONE[name], kind=kind)) == "True"
 
 
-@beside_linux("a process guest holds to the bound address and its device")
+@beside_linux("a process guest holds to the bound address")
 @pytest.mark.parametrize("name", SOURCES)
 def test_the_source_of_a_datagram(simclock, name, kind):
     assert output_of(simclock, python(SOURCES[name], kind=kind)) == "True"

@@ -136,8 +136,11 @@ Result<DatagramSocket::Draft> DatagramSocket::begin_draft(const Outgoing& messag
   if (controls.source && ip().is_group(*controls.source)) {
     return Errno{EINVAL};
   }
-  const int by = controls.interface != 0 ? controls.interface : device();
-  const Flow flow = TRY(allowed_flow_to(destination, controls.source.value_or(flow_.local.host), by));
+  const Ipv4Address source = controls.source.value_or(flow_.local.host);
+  const int chosen = controls.interface != 0 ? controls.interface : device();
+  // Here 0.0.0.0 means the source, which eth0 does not lead to. Linux sends it all the same.
+  const int by = chosen == kEthernetIndex && destination.host == kAnyAddress && is_loopback(source) ? 0 : chosen;
+  const Flow flow = TRY(allowed_flow_to(destination, source, by));
   if (!ip().is_group(flow.remote.host)) {
     TRY(ip().check_reachable(flow.remote.host));
   }
