@@ -1,0 +1,12 @@
+# A move could take a test's fault away
+
+**How it showed.** `test_a_vms_disk_that_the_host_spoils_is_made_again` failed once, at a load of over 100 on 32 cores. The digest was right, but there had been no recovery.
+
+**Found by:** a run of all the tests.
+
+**Cause.** The test was wrong. The machine was so uneven that the run moved its guests, after the test had spoilt a VM's disk and before the VM read it. A VM that
+is moved boots again with a new disk, so nothing met the damage. A process guest's files are read for the move, which finds it.
+
+**Fix.** The test pins its guests to the host whose disk it spoils, so a move has nothing to gain. Its workload, fault and assertions are the same.
+
+**Cost.** None.
