@@ -108,6 +108,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 0.3.0, by [a check of the promises](promise-checks.md), or by whoever was mending or trying to break the code around it.
 
 - [A relay's message of over 1 GiB killed its agent](bug-a-long-relay-message-killed-an-agent.md)
+- [A move could take a test's fault away](bug-a-move-took-a-tests-fault-away.md)
 - [With `cpu: measured` and `last_printed`, a crash failed the run](bug-a-pick-was-called-a-different-repeat.md)
 - [A rack that was cut off stopped a run for minutes](bug-a-rack-that-is-cut-off-stops-a-run-for-minutes.md)
 - [Disks that lost only their last commit took back what was saved](bug-a-rollback-of-one-commit-went-unseen.md)
@@ -323,7 +324,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Each seek counted its file's blocks](bug-seeks-counted-a-files-blocks.md)
 - [Hosts on one node of a Shadow graph got another edge's latency and loss](bug-shadow-hosts-left-their-self-loop.md)
 - [A Shadow program with a name of 244 bytes failed its run at the end](bug-shadow-output-name-too-long.md)
-- [A Shadow study that names its own folder stops (open)](bug-shadow-study-sends-its-own-folder.md)
+- [A Shadow study that named its own folder stopped](bug-shadow-study-sends-its-own-folder.md)
 - [Of two equally short paths in a Shadow graph, half of the flows took the lossy one](bug-shadow-ties-ignored-loss.md)
 - [Code in a shared mapping of a file got the host's answers](bug-shared-code-of-a-file-saw-the-host.md)
 - [Shared memory did not count against a control group's limit](bug-shared-memory-escaped-the-groups-limit.md)
