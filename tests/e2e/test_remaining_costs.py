@@ -44,6 +44,21 @@ def test_freeing_a_memfds_pages_takes_time_however_they_came(simclock, fill):
     assert took > 0.0005
 
 
+@open_bug("a quarter of the count of pages is rounded down in each call")
+def test_freeing_a_few_pages_at_a_time_takes_time(simclock):
+    script = """
+        fd, calls = os.memfd_create("pool"), 1000
+        def cut(pages):
+            os.pwrite(fd, bytes(4096 * pages * calls), 0)
+            return timed(lambda: [os.ftruncate(fd, 4096 * pages * left) for left in reversed(range(calls))])
+        report(cut(0), cut(3), cut(4))
+    """
+    with on_the_way():
+        none, three, four = figures_of(simclock, script, cpu="modelled")
+        assert four - none > 0.0002
+    assert three - none > (four - none) / 2
+
+
 @open_bug("the rest of the waiting loop takes a share of the correction")
 def test_work_under_a_spin_lock_gets_all_of_its_correction(simclock):
     with on_the_way():
