@@ -23,3 +23,6 @@ mean that the cluster file lists other hosts, or that their disks are not mounte
 
 All are refused now: `test_a_false_starts_folder_is_refused_if_it_has_a_file_of_the_users` and the five after it. A coordinator that is only held up keeps its lock, so
 its folder was never taken.
+
+A second tester (model-run) killed 28 runs at different moments of their start, on local agents and on a cluster. `run` took a folder just when a copy of it could not be resumed. Of files
+that were added to a false start, it removed only empty folders, a `progress.jsonl` or `usage.json`, and one inside a local agent's folder for that run.

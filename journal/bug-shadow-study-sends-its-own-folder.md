@@ -13,3 +13,6 @@ that is there already is refused before it writes that file.
 **Tests.** `test_a_shadow_study_may_name_the_data_folder_that_it_is_written_to` and the one after it.
 
 **Cost.** None was measured.
+
+**Tries at breaking:** by a tester of the fix, model-run. Seeds could be added to studies that named their folder, a missing path in it, or the folder around it. A folder that was there before is refused. So is the
+second command of a study that names its own `study.json`.

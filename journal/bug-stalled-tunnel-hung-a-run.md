@@ -24,3 +24,6 @@ A line that drops packets for a whole timeout, or a tunnel whose window stays sh
 **A second gap,** found by reading and then shown on real agents. Silence was counted only from a link's first beat, since the other host may be slow to start. A tunnel that stalled between the call and that
 beat went unnoticed, and the run hung. Now, once every runner has told of its workers, the coordinator sends `ExpectBeats`, and from then on each link's silence counts. That costs one order for each runner and epoch.
 A longer time limit for the first beat was not taken: it would leave out a sound host that is slower still. Test: `test_so_is_one_that_stalls_before_its_links_first_beat`.
+
+**Tries at breaking** that second fix, by a tester of it, model-run. No sound link was given up: three real agents with a timeout of 500 ms stood still for eight timeouts before and after a worker was killed, and
+corvid-wan, at a twentieth of its rate on four hosts and three busy cores, went through a killed host and a `resume` with the undisturbed run's digest.

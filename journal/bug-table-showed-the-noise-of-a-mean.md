@@ -26,3 +26,6 @@ form is the summary's figure: `test_a_table_shows_no_noise_of_a_sum_that_0_4_0_t
 **Still open** for a cluster's run, or one without `agents/`, until it is collected: `test_a_table_shows_no_noise_of_a_sum_that_0_4_0_took_on_other_hosts` is expected to
 fail. Its folder has no pattern, and the figure alone does not say whether `5.551115123125783e-17` is noise or what a guest printed. Loading the study's scenario again
 might give the patterns, if that file is still there; it was not tried.
+
+**Tries at breaking** the third fix, by a tester of it, model-run. Studies that 0.4.0 and 0.3.0 had made got cells of 0, also with a run's `guests/` changed or gone. With its tapes, or its setups and votes,
+cut short, a run kept the summary's figure. So did a sum that 0.3.0 took otherwise. No file of a run changed.

@@ -30,5 +30,8 @@ file, takes the ways that it finds, as any host does at first. If hosts' ways di
 
 **Tries at breaking** the second fix, by another tester, model-run. It held modes too, which 0.4.0 did not. Hosts whose folder had modes 755 and 775 failed a run, as they should. After a `chmod`
 and `resume`, each mended host's workers died, and if all had been mended the run could not go on. A host that joins again now takes the ways that it finds if their steps and links are the
-same: `test_every_host_goes_on_once_the_modes_on_the_way_to_a_program_are_made_alike`. A link that is made like another host's still costs that host a recovery, and a folder that is moved and
-linked to must be put back.
+same: `test_every_host_goes_on_once_the_modes_on_the_way_to_a_program_are_made_alike`. A mode that a guest had seen is still refused.
+
+**Still open.** Where hosts' links differed, one whose link is made like the others' loses its workers and its guests, until a later `resume`. If all are turned to a third target, one must
+be put back. 0.4.0 went on with every host. A host cannot tell that mending from the turn that the second fix refuses; the coordinator would have to tell it that the run failed for
+this link, which was not tried. `test_a_host_gets_guests_once_its_link_to_a_program_is_made_like_the_others` is expected to fail.
