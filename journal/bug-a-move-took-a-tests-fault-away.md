@@ -10,3 +10,6 @@ is moved boots again with a new disk, so nothing met the damage. A process guest
 **Fix.** The test pins its guests to the host whose disk it spoils, so a move has nothing to gain. Its workload, fault and assertions are the same.
 
 **Cost.** None.
+
+**Tries at breaking:** a tester of the change (model-run) judged it sound, and as strict as before. The failed run's folder bears out the cause: it said that guests were being moved, began a second epoch
+from 600 ms, and ended with no recovery and the right digest. Both cases then passed four times on three busy cores. That a pinned run is never moved among its host's own workers was not shown.

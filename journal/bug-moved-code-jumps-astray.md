@@ -24,3 +24,6 @@ Two regressions were found by reading, and mended:
   searched with a page of its file on each side. `test_a_telltale_across_the_edge_of_a_page_that_was_given_to_mprotect_hides_the_host`.
 - `mremap` of two adjacent mappings of one file kept only the first's record of having been writable. A page of the second was then taken for our copy, and the program's store was lost.
   `test_a_store_to_code_outlasts_a_move_of_two_mappings_as_one`.
+
+Another tester (model-run) could break neither mend. An `xgetbv` at six places about a page's edge hid the host in 360 combinations of pages, protections, offsets and moves, under `free` and `modelled`.
+Stores to one or two of three adjacent mappings outlasted 20 kinds of `mremap`, under all three CPU models.

@@ -50,3 +50,6 @@ A second tester (model-run) sent 324 datagrams with `IP_PKTINFO` beside a VM, wh
 
 **Tries at breaking the last fixes:** by a tester of them, model-run. 36 pairs of TCP and UDP sockets, bound to `lo`, `eth0` or neither, met or failed as in a VM. Senders paced at 1 to 100,000 bytes
 a second delivered every byte, and so did `splice` under `SO_RCVLOWAT` and signals.
+
+**Tries at breaking** the mend for 0.0.0.0, by a tester of it, model-run. In 72 combinations of device, bound address, destination, and `sendto` or `connect`, a process guest gave a VM's error
+and source address each time. 0.4.0 differed in 12.
