@@ -25,3 +25,18 @@ and not only a silent one. The test now has a timeout of an hour, and waits unti
 bytes are random so that no link compresses them. `ARelay.ReadsBeatsAndShowsAPulseWhileItsWorkersRingIsFull` stops the worker
 instead. With the relay's reading taken out, both fail, as the old test did. With its beats or its pulse taken out, the unit test
 fails, and the old test passed.
+
+**A check of the replacement,** model-run, by a checker who wrote neither. **Together the two are at least as strict as the old test,
+and steady.** At a load of 150 to 200, the first passed 20 times in 20, and the unit test 30 in 30, ten of them on one core.
+
+| the code was changed so that | old test | new test | unit test |
+| --- | --- | --- | --- |
+| A relay that waits reads nothing | Fails | The flood is not read, in 6 tries of 6 | Fails |
+| It reads only 16 MiB | Fails | The flood is not read, in 5 tries of 6 | Fails |
+| It sends no beats | Passes | Passes | Fails |
+| It shows no pulse | Not tried | Not tried | Fails |
+| The stall watch takes no use of the CPU for work | Passes | Passes | Passes |
+
+Five tries of each of the first two rows were a copy of the test that waits 10 s. The one that passed probably read the whole flood in
+one go, before the ring was full. So the new test can miss the bug by chance, and needs the unit test, which forces the order.
+Neither meets a real timeout, so neither would notice a new limit on how long a relay waits for its worker.

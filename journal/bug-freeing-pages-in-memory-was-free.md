@@ -13,3 +13,13 @@ are not counted.
 **Test.** `tests/e2e/test_freeing_pages.py`.
 
 **Failed tries and cost.** None. Runs that free such pages have other times and digests than before.
+
+**Tries at breaking:** model-run, with 32 MiB. A punched hole, `MADV_REMOVE`, `O_TRUNC`, a rename over the file and the last unmapping
+of a deleted one each cost 1.4 ms, against 7 to 11 natively on a loaded machine. A sparse file, a second truncation and the first of two
+names cost nothing, as natively. Two guests did 400 drawn stores, loads, holes, truncations, forks and drops on files in `/dev/shm`,
+`/run`, memfds and the disk, and one was killed. The digest was the same through five resumes on three agents.
+
+**Still open,** with no test:
+
+- A memfd's pages are also freed for nothing if they came from `fallocate`, or from loads through a mapping: 0.015 ms, against 7.
+- The quarter is rounded down in each call, so a call that frees up to three pages pays nothing for them.

@@ -12,3 +12,8 @@ waiting for the disk.
 **Test.** `test_workers_end_with_their_command_though_the_disk_hangs_as_a_checkpoint_begins`.
 
 **Failed tries and cost.** None.
+
+**Tries at breaking:** model-run, once each, on three agents. The folder's `mkdir` hung, and then the host was left out, or the
+coordinator was killed; the second also with a VM guest. Every worker and its children ended while the disk still hung. Once it
+answered they were reaped, the same agent served the run again, and the digest was that of an undisturbed run. The test passed 20
+times in 20, at a load of about 150. Nothing was found.

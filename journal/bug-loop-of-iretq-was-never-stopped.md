@@ -12,3 +12,12 @@ them that branches.
 **Test.** `tests/conformance/machine/every_loop_can_be_stopped.c`.
 
 **Failed tries and cost.** None.
+
+**Tries at breaking:** model-run. Under `modelled` and `measured`, an alarm stopped a lone `iretq` and a loop of `popfq` and `iretq`,
+and a sleeper woke on time beside a thread that spun so. 300,000 of them under a repeating timer kept the carry flag, `rcx`, `r10` and
+`r11`. 20,000 that set the trap flag gave as many traps as natively. Those two kept their digest on three hosts with checkpoints,
+under `modelled` and `free`.
+
+**Still open under `cpu: free`.** There the lone `iretq` is not stopped by its alarm, and the run fails as stuck after 120 s. A jump to
+itself is stopped on time. The cause is inferred: the loop is not seen to change nothing, and each turn is carried out for the
+program, so the 2³⁴ instructions before slicing take too long. It has no test.
