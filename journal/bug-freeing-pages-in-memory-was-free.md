@@ -19,7 +19,7 @@ of a deleted one each cost 1.4 ms, against 7 to 11 natively on a loaded machine.
 names cost nothing, as natively. Two guests did 400 drawn stores, loads, holes, truncations, forks and drops on files in `/dev/shm`,
 `/run`, memfds and the disk, and one was killed. The digest was the same through five resumes on three agents.
 
-**Still open,** with no test:
+**Still open,** with tests in `tests/e2e/test_remaining_costs.py`:
 
 - A memfd's pages are also freed for nothing if they came from `fallocate`, or from loads through a mapping: 0.015 ms, against 7.
 - The quarter is rounded down in each call, so a call that frees up to three pages pays nothing for them.

@@ -20,4 +20,4 @@ under `modelled` and `free`.
 
 **Still open under `cpu: free`.** There the lone `iretq` is not stopped by its alarm, and the run fails as stuck after 120 s. A jump to
 itself is stopped on time. The cause is inferred: the loop is not seen to change nothing, and each turn is carried out for the
-program, so the 2³⁴ instructions before slicing take too long. It has no test.
+program, so the 2³⁴ instructions before slicing take too long. Its test is in `tests/e2e/test_remaining_costs.py`.

@@ -6,7 +6,7 @@ A second checker, which is not in this repository and shares no code with `tests
 undisturbed, and then on agents that each have their own process, network and small disk, while it hurts them. What guests sent
 and got back, and all that the results folder showed, is recorded and then judged.
 
-There were seven checks, with no breach left out. The sixth was cut short, and each of the others had 200 trials of these kinds.
+There were nine checks, with no breach left out. The sixth was cut short, the eighth had 120 trials, and each of the others had 200 of these kinds.
 
 | trials of each | kind of fault |
 | --- | --- |
@@ -221,6 +221,28 @@ All four completed with 23,351,000 packets and the digest `78d8d86b59bae6dc1d6b5
 clients made 5,999,001 requests, and no reply was wrong or missing. `verify` passed all four, without its check of clocks. The wall times
 reflect the machine's load, and do not compare the commits.
 
+## The eighth check
+It was of release 0.4.0, with seeds 8001 to 8120. The trials did 497 faults. These figures are from the tester's report, and were not
+checked again.
+
+**None of the 120 trials broke a promise.** Five runs could not go on once several of their disks had been rolled back, which P22 allows.
+
+Of the 170 reproductions, 169 were right. That of the sums of `links` after a recovery, which depends on a race, did not set up once.
+
+## The ninth check
+It was of commit 6c8029b3, which has 0.5.0's last fix, with seeds 9001 to 9200 and the seventh check's checker, at a load of about 15 to
+165. The trials did 803 faults, and 30 had VM guests. To be sure of ending in time, seeds 9187 to 9200 were also run apart. They passed
+twice, and count once.
+
+**None of the 200 trials broke a promise,** and none ended in an error. Six runs could not go on once several of their disks had been
+rolled back, which P22 allows. All 170 reproductions were right, in one run beside the trials.
+
+Hosts' folders now also hold `parity/` and `founder`. On 6d3bf78d, which has both, all 21 violations were planted in the record of seed
+8901, and each was found. No fault damages either of the two by itself: they only go with a wipe, a rollback or a power cut. Seeds 8901
+and 8902 on that commit, and 8903 to 8920 on 3fe48dcd, passed too, and are not counted.
+
+It did not run Corvid, and tried no promise by hand. The README's known issues still break promises, and the trials did not meet them.
+
 ## What was added to our own checker
 `tests/e2e/test_promises_under_strain.py` has kinds of fault that those trials lack. Each of its ten tests passed with 20 seeds.
 
@@ -239,7 +261,7 @@ may run on without their coordinator until they miss it, so the rig counts only 
 
 ## What this does not cover
 - The promises that the list marks **no** or **part** had only the tries above. Real older kernels and CPUs (P82) had none.
-- Commits after afb0c9a6. What the fourth and fifth checks tried by hand was not tried again by a later check.
+- Commits after 6c8029b3, and damage to `parity/` or `founder`. What the fourth and fifth checks tried by hand was not tried again by a later check.
 - Real machines. Hosts shared one kernel and one CPU, the trials' disks were in memory, and power cuts were modelled from their syncs.
 - Large runs, but for those six of Corvid, and a real shortage of memory.
 - Rare races. A seed fixes the faults but not their instants, so a seed that passes again proves little by itself.
