@@ -23,3 +23,5 @@ names cost nothing, as natively. Two guests did 400 drawn stores, loads, holes, 
 
 - A memfd's pages are also freed for nothing if they came from `fallocate`, or from loads through a mapping: 0.015 ms, against 7.
 - The quarter is rounded down in each call, so a call that frees up to three pages pays nothing for them.
+
+**A lead that was not followed.** A tester (model-run) saw the unmapping of a populated memfd of 32 MiB cost anything from 0.003 to 12.6 ms under `modelled`, on 0.4.0 too.
