@@ -22,9 +22,7 @@
 
 `SO_PRIORITY` does not reorder packets on Linux either, under the `fq_codel` that a VM has.
 
-**Left.** `TCP_FASTOPEN_CONNECT` asks for no cookie. `SO_OOBINLINE`, `IP_RECVOPTS` and `IP_RETOPTS` are about urgent data and IP options, which
-only a VM can send. No fix for those was built: each needs a new part of TCP or IP. `IP_PKTINFO` without an address keeps the bound one as the source.
-All these are expected failures in `test_remaining_differences.py`.
+**Mended later.** [Urgent data, IP options, Fast Open and `IP_PKTINFO`](bug-urgent-data-was-read-in-line.md) have an entry of their own.
 
 The fix also kept a socket that is bound to both `eth0` and 127.0.0.1 from sending to 0.0.0.0, as a tester of it found (model-run). Such a datagram now goes
 by no device, and the case `no_address_means_the_bound_one_on_any_device` passes.

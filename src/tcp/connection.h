@@ -31,6 +31,8 @@ class Connection {
 
   // Without memory, the segment's data is refused.
   void on_segment(Instant now, const Segment& segment, bool has_memory = true);
+  // Ask before on_segment: the place in the stream of the urgent byte that it announces, unless that has come already.
+  [[nodiscard]] std::optional<uint64_t> urgent_place_in(const Segment& segment) const;
   // Asks the cache for what an acknowledgement touches outside this object.
   void prefetch_buffers() const { sender_.prefetch_buffer(); }
   // Does what is due. Calling it early is harmless, so the owner need not move its timer when the deadline gets later.
@@ -89,6 +91,7 @@ class Connection {
   [[nodiscard]] size_t unsent_bytes() const { return sender_.unsent(); }            // SIOCOUTQNSD
   [[nodiscard]] bool has_fin() const { return receiver_.has_fin(); }
   [[nodiscard]] uint64_t bytes_received() const { return totals_.bytes_received; }
+  [[nodiscard]] uint64_t bytes_read() const { return bytes_received() - unread_bytes(); }
   [[nodiscard]] uint32_t send_buffer_size() const { return sender_.capacity(options_); }
   [[nodiscard]] uint32_t receive_buffer_size() const;
   [[nodiscard]] uint32_t segment_size() const { return sender_.segment_size(); }
@@ -115,6 +118,7 @@ class Connection {
   bool screen(Instant now, const Segment& segment);
   void on_reset(Instant now, const Segment& segment);
   void challenge(Instant now);
+  [[nodiscard]] bool is_credible(Sequence acknowledgement) const;
   bool on_ack(Instant now, const Segment& segment);
   void on_data(Instant now, const Segment& segment);
   void note_congestion_marks(Instant now, const Segment& segment);

@@ -29,6 +29,17 @@ void Connection::on_segment(Instant now, const Segment& segment, bool has_memory
   flush(now);
 }
 
+// The pointer is to the byte after the urgent one (RFC 6093).
+std::optional<uint64_t> Connection::urgent_place_in(const Segment& segment) const {
+  const Sequence urgent = segment.sequence + (std::max<uint32_t>(segment.urgent_pointer, 1) - 1);
+  if (!segment.has(kUrg) || !segment.has(kAck) || segment.has(kSyn | kRst) || state_ == State::kSynSent || is_over() ||
+      receiver_.has_fin() || !receiver_.is_acceptable(segment) || !is_credible(segment.acknowledgement) ||
+      urgent < receiver_.next()) {
+    return std::nullopt;
+  }
+  return bytes_received() + (urgent - receiver_.next());
+}
+
 // False if the segment has to be dropped.
 bool Connection::screen(Instant now, const Segment& segment) {
   constexpr Duration kTimestampLife = 24 * 24h;
@@ -69,10 +80,13 @@ void Connection::challenge(Instant now) {
   }
 }
 
-bool Connection::on_ack(Instant now, const Segment& segment) {
+bool Connection::is_credible(Sequence acknowledgement) const {
   const Range outstanding = sender_.outstanding();
-  if (segment.acknowledgement > outstanding.end ||
-      segment.acknowledgement < outstanding.begin - sender_.largest_peer_window()) {
+  return acknowledgement <= outstanding.end && acknowledgement >= outstanding.begin - sender_.largest_peer_window();
+}
+
+bool Connection::on_ack(Instant now, const Segment& segment) {
+  if (!is_credible(segment.acknowledgement)) {
     challenge(now);
     return false;
   }

@@ -123,6 +123,7 @@ std::optional<Segment> parse_segment(ByteView bytes, Ecn ecn) {
   segment->acknowledgement = {read32(&bytes[8])};
   segment->flags = bytes[13];
   segment->window = read16(&bytes[14]);
+  segment->urgent_pointer = read16(&bytes[18]);
   segment->ecn = ecn;
   segment->payload = bytes.subspan(header_size);
   read_options(bytes.subspan(kHeaderBytes, header_size - kHeaderBytes), *segment);

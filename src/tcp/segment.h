@@ -36,6 +36,7 @@ struct Segment {
   Sequence sequence;
   Sequence acknowledgement;
   uint16_t window = 0;
+  uint16_t urgent_pointer = 0;  // Only in segments that arrive.
   uint8_t flags = 0;
   Ecn ecn = Ecn::kNotCapable;  // Travels in the IP header, so the caller copies it from and to there.
 

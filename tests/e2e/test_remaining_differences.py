@@ -6,7 +6,7 @@ from open_bugs import beside_linux, check_natively, on_the_way, open_bug, output
 from small_programs import compile_c
 from test_ends_of_events import WORK
 from test_needs_of_newer_programs import program_of
-from test_socket_options import both_kinds, packets_from_a, python, run_pair
+from test_socket_options import both_kinds, python
 from test_ttl import scenario_of
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
@@ -46,14 +46,15 @@ print(error_of(new(on(b"eth0"), at=(HOME, 0)).sendto, b"x", ("0.0.0.0", 8080)) i
     "a_netlink_error_has_a_text": NETLINK + "print(b'Invalid values' in dump_routes(prefix=8))",
     "a_strict_dump_of_routes_is_filtered": NETLINK
     + "print(struct.unpack_from('IH', dump_routes(protocol=99))[1] == 3)  # NLMSG_DONE",
-}
-
-# The same, but a process guest does not.
-SOURCES = {
     "packet_info_without_an_address_overrides_the_bound_one": """
 receiver = new(at=("", 8080))
 new(at=(HOME, 0)).sendmsg([b"x"], [(SOL_IP, IP_PKTINFO, bytes(12))], 0, (OWN, 8080))
 print(receiver.recvfrom(9)[1][0] == OWN)
+""",
+    "ipv6_packet_info_without_an_address_keeps_the_bound_one": """
+receiver = new(at=("::", 8080), family=AF_INET6)
+new(at=("::1", 0), family=AF_INET6).sendmsg([b"x"], [(IPPROTO_IPV6, IPV6_PKTINFO, bytes(20))], 0, ("::1", 8080))
+print(receiver.recvfrom(9)[1][0] == "::1")
 """,
 }
 
@@ -76,13 +77,7 @@ def test_in_one_guest(simclock, name, kind):
     assert output_of(simclock, python(ALONE[name], kind=kind)) == "True"
 
 
-@beside_linux("a process guest holds to the bound address")
-@pytest.mark.parametrize("name", SOURCES)
-def test_the_source_of_a_datagram(simclock, name, kind):
-    assert output_of(simclock, python(SOURCES[name], kind=kind)) == "True"
-
-
-@beside_linux("a process guest knows neither urgent data nor IP options")
+@both_kinds
 @pytest.mark.parametrize("name", FROM_A_VM)
 def test_what_only_a_vm_can_send(simclock, name, kind):
     sender, receiver = FROM_A_VM[name]
@@ -93,12 +88,17 @@ def test_what_only_a_vm_can_send(simclock, name, kind):
     assert run.stdout("a") == "True\n"
 
 
-@beside_linux("TCP_FASTOPEN_CONNECT is only remembered")
-def test_a_syn_asks_for_a_fast_open_cookie(simclock, kind):
-    with on_the_way():
-        run = run_pair(simclock, kind, 'time.sleep(2); dial("b", (SOL_TCP, 30, 1))', "time.sleep(3)")
-        (options,) = packets_from_a(simclock, run, "tcp.options")[0]
-    assert "2202" in options
+@both_kinds
+def test_fast_open_is_off_as_its_sysctl_says(simclock, kind):
+    script = """
+own = new(type=SOCK_STREAM)
+print(open("/proc/sys/net/ipv4/tcp_fastopen").read().strip())
+print(*(error_of(own.setsockopt, SOL_TCP, 30, value) for value in (1, 0, 2)), own.getsockopt(SOL_TCP, 30))
+print(error_of(own.sendto, b"x", MSG_FASTOPEN, (HOME, 8080)), error_of(own.setsockopt, SOL_TCP, TCP_FASTOPEN, 5))
+"""
+    settings = {"sysctl": {"net.ipv4.tcp_fastopen": "0"}} if kind == "vm" else {}
+    answers = output_of(simclock, python(script, kind=kind, **settings))
+    assert answers.split() == "0 ENOTSUP ENOTSUP EINVAL 0 ENOTSUP None".split()
 
 
 @open_bug("a TTL of 64 or more stops at 1, so that long paths keep working")

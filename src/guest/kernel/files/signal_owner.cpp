@@ -51,7 +51,20 @@ Status SignalOwner::set_owner(const Process& setter, f_owner_ex owner) {
 f_owner_ex SignalOwner::owner() const { return {owner_.type, processes_of(owner_).empty() ? 0 : owner_.pid}; }
 
 void SignalOwner::send(int reason) {
-  if (descriptor < 0 || owner_.pid == 0) {
+  if (descriptor >= 0) {
+    signal_owners(signal, SIGIO, reason);
+  }
+}
+
+void SignalOwner::send_urgent() {
+  signal_owners(0, SIGURG, POLL_PRI);
+  if (signal != 0) {
+    send(POLL_PRI);
+  }
+}
+
+void SignalOwner::signal_owners(int chosen, int plain, int reason) {
+  if (owner_.pid == 0) {
     return;
   }
   const auto is_setters = [&](uint32_t uid) { return uid == setter_uid_ || uid == setter_effective_uid_; };
@@ -63,9 +76,9 @@ void SignalOwner::send(int reason) {
     }
     const PendingSignals& pending = thread != nullptr ? thread->signals.pending : process->signals.pending;
     const bool overflows =
-        signal >= kFirstRealtimeSignal && pending.queue().size() >= process->limits[RLIMIT_SIGPENDING].rlim_cur;
+        chosen >= kFirstRealtimeSignal && pending.queue().size() >= process->limits[RLIMIT_SIGPENDING].rlim_cur;
     const siginfo_t info =
-        signal == 0 || overflows ? make_signal_info(SIGIO, SI_KERNEL) : make_readiness_info(signal, reason, descriptor);
+        chosen == 0 || overflows ? make_signal_info(plain, SI_KERNEL) : make_readiness_info(chosen, reason, descriptor);
     if (thread != nullptr) {
       send_signal(*thread, info);
     } else {

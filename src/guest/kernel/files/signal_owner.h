@@ -23,6 +23,8 @@ class SignalOwner final : public Waiter {
   void on_events(Events events) override;
   // `reason` is POLL_IN or the like. It does nothing unless the file has been armed.
   void send(int reason);
+  // SIGURG needs only an owner.
+  void send_urgent();
 
   // For F_SETOWN_EX. The signals carry the setter's right to send them.
   Status set_owner(const Process& setter, f_owner_ex owner);
@@ -36,6 +38,8 @@ class SignalOwner final : public Waiter {
   bool wants_room = false;  // A write has found none since the last POLL_OUT.
 
  private:
+  // If `chosen` is zero it sends `plain`, with no details.
+  void signal_owners(int chosen, int plain, int reason);
   [[nodiscard]] std::vector<Process*> processes_of(f_owner_ex owner) const;
 
   f_owner_ex owner_{F_OWNER_TID, 0};

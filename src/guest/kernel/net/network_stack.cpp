@@ -11,6 +11,7 @@
 #include "guest/kernel/net/inet/icmp.h"
 #include "guest/kernel/net/inet/udp.h"
 #include "guest/kernel/net/ip/ip_layer.h"
+#include "guest/kernel/net/ip/ip_options.h"
 #include "guest/kernel/net/ip/reassembler.h"
 #include "guest/kernel/net/tcp/tcp_protocol.h"
 #include "guest/kernel/net/unix/passed_files.h"
@@ -20,7 +21,7 @@ namespace {
 
 // Links never damage a packet, but ids wrap, and then the remains of a lost datagram can join a later one.
 bool has_right_checksum(const IpPacket& packet) {
-  const auto& [header, payload] = packet;
+  const auto& [header, payload, options] = packet;
   const bool has_one = header.protocol == IPPROTO_UDP
                            ? payload.size() >= sizeof(udphdr) && load<udphdr>(payload.data()).check != 0
                            : header.protocol == IPPROTO_TCP;  // ICMP checks its own.
@@ -70,6 +71,10 @@ void NetworkStack::receive(ByteView packet, uint8_t device) {
     parts_->ip.received.count(packet.size());
   }
   parts_->ip.charge_for_arrival(parsed->header, packet.size());
+  Bytes options;
+  if (!parsed->options.empty()) [[unlikely]] {
+    parsed->options = options = record_arrival(parsed->options, parsed->header.destination, parts_->kernel.realtime());
+  }
   if (parsed->header.is_fragment()) {
     receive_fragment(*parsed);
   } else {
@@ -84,7 +89,7 @@ void NetworkStack::receive_fragment(const IpPacket& fragment) {
     header.fragment_offset = 0;
     header.largest_fragment = whole->largest_fragment;
     if (has_right_checksum({header, whole->payload})) {
-      dispatch({header, whole->payload});
+      dispatch({header, whole->payload, whole->options});
     } else if (header.protocol == IPPROTO_UDP) {
       ++parts_->ip.counters.udp_wrong_checksums;
     }

@@ -6,6 +6,7 @@
 #include <linux/errqueue.h>
 
 #include "guest/kernel/net/ip/ip_layer.h"
+#include "guest/kernel/net/ip/ip_options.h"
 
 namespace simclock::kernel {
 namespace {
@@ -37,7 +38,8 @@ const Option& errors_option(const InetSocket& socket) {
 
 }  // namespace
 
-void add_packet_controls(const InetSocket& socket, const IpHeader& header, ControlWriter& controls) {
+void add_packet_controls(const InetSocket& socket, const IpHeader& header, ByteView ip_options,
+                         ControlWriter& controls) {
   const OptionStore& options = socket.options();
   const bool is_ipv6 = header.destination == kIpv6Loopback;
   const int interface = socket.ip().is_group(header.destination) ? interface_for(header.source) : header.interface();
@@ -57,6 +59,12 @@ void add_packet_controls(const InetSocket& socket, const IpHeader& header, Contr
   }
   if (options.has(names.wants_class)) {
     controls.add(level, names.traffic_class, bytes_of(int{header.tos}).first(names.class_bytes));
+  }
+  if (options.has(option::kReceiveIpOptions) && !ip_options.empty()) {
+    controls.add(SOL_IP, IP_RECVOPTS, ip_options);
+  }
+  if (options.has(option::kReceiveIpOptionsToReturn) && !ip_options.empty()) {
+    controls.add(SOL_IP, IP_RETOPTS, options_to_return(ip_options));
   }
   if (options.has(names.wants_destination)) {
     const InetAddress destination{header.destination, socket.flow().local.port};

@@ -10,7 +10,8 @@
 namespace simclock::kernel {
 
 // Those that the socket's options ask for.
-void add_packet_controls(const InetSocket& socket, const IpHeader& header, ControlWriter& controls);
+void add_packet_controls(const InetSocket& socket, const IpHeader& header, ByteView ip_options,
+                         ControlWriter& controls);
 // IP_RECVERR or IPV6_RECVERR.
 void add_error_control(const InetSocket& socket, const IpHeader& header, IcmpProblem problem, ControlWriter& controls);
 // The same, for a datagram that was too large to be sent whole.

@@ -20,9 +20,13 @@ bool DatagramSocket::enqueue(std::list<Received>& queue, Received received) {
   return true;
 }
 
-void DatagramSocket::deliver(const IpHeader& header, uint16_t source_port, ByteView payload) {
-  Bytes bytes(payload.begin(), payload.end());
-  if (enqueue(datagrams_, {header, {header.source, source_port}, kernel_.realtime(), drops_, std::move(bytes)})) {
+void DatagramSocket::deliver(const IpHeader& header, uint16_t source_port, ByteView payload, ByteView ip_options) {
+  if (enqueue(datagrams_, {.header = header,
+                           .peer = {header.source, source_port},
+                           .realtime = kernel_.realtime(),
+                           .drops_before = drops_,
+                           .payload = {payload.begin(), payload.end()},
+                           .ip_options = {ip_options.begin(), ip_options.end()}})) {
     waiters.notify(kReadable);
   }
 }
@@ -84,7 +88,7 @@ void DatagramSocket::add_controls(const Received& received, ControlWriter& contr
   if (options_.has(option::kCountDrops) && received.drops_before > 0) {
     controls.add(SOL_SOCKET, SO_RXQ_OVFL, bytes_of(received.drops_before));
   }
-  add_packet_controls(*this, received.header, controls);
+  add_packet_controls(*this, received.header, received.ip_options, controls);
   if (received.problem) {
     add_error_control(*this, received.header, *received.problem, controls);
   }

@@ -13,7 +13,7 @@ namespace simclock::kernel {
 class DatagramSocket : public InetSocket {
  public:
   // Drops it if the buffer is full.
-  void deliver(const IpHeader& header, uint16_t source_port, ByteView payload);
+  void deliver(const IpHeader& header, uint16_t source_port, ByteView payload, ByteView ip_options = {});
   // `payload` is as much of what the program sent as came back.
   void report(const IcmpError& error, uint16_t destination_port, ByteView payload);
 
@@ -43,6 +43,7 @@ class DatagramSocket : public InetSocket {
     uint32_t drops_before = 0;
     Bytes payload;
     std::optional<IcmpProblem> problem;
+    Bytes ip_options;
     uint32_t exceeded_mtu = 0;  // For an error that the socket itself found.
   };
 

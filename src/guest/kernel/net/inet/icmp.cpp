@@ -41,7 +41,7 @@ void IcmpProtocol::receive(const IpPacket& packet) {
     reply(packet.header, message);
   } else if (header.type == ICMP_ECHOREPLY) {
     if (PingSocket* socket = find_pinger(ping_sockets_, header, packet.header.destination, packet.header.source)) {
-      socket->deliver(packet.header, 0, packet.payload);
+      socket->deliver(packet.header, 0, packet.payload, packet.options);
     }
   } else if (header.type == ICMP_DEST_UNREACH || header.type == ICMP_TIME_EXCEEDED ||
              header.type == ICMP_PARAMETERPROB) {
@@ -55,7 +55,7 @@ void IcmpProtocol::copy_to_raw_sockets(const IpPacket& packet) {
     const bool filtered = type < 32 && (socket->options()[option::kIcmpFilter] >> type & 1) != 0;
     if (!filtered &&
         socket->match({{packet.header.destination}, {packet.header.source}}, packet.header.interface()) > 0) {
-      static_cast<RawIcmpSocket*>(socket)->deliver(packet.header, 0, to_bytes(packet));
+      static_cast<RawIcmpSocket*>(socket)->deliver(packet.header, 0, to_bytes(packet), packet.options);
     }
   }
 }

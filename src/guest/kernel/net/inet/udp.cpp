@@ -43,7 +43,7 @@ void UdpProtocol::receive(const IpPacket& packet) {
   if (flow.local == kNameServer) {
     answer_name_query(flow, payload);
   } else if (InetSocket* socket = ports_.find_receiver(flow, packet.header.interface())) {
-    static_cast<UdpSocket*>(socket)->deliver(packet.header, flow.remote.port, payload);
+    static_cast<UdpSocket*>(socket)->deliver(packet.header, flow.remote.port, payload, packet.options);
   } else {
     ++kernel_.network().ip().counters.udp_no_ports;
     kernel_.network().icmp().send_unreachable(packet, Unreachable::kPort);

@@ -31,7 +31,8 @@ std::optional<IpPacket> parse(ByteView bytes, bool may_be_cut) {
                              .more_fragments = (fragment & IP_MF) != 0,
                              .id = ntohs(wire.id),
                              .fragment_offset = static_cast<uint16_t>((fragment & IP_OFFMASK) * kFragmentUnit)},
-                  .payload = bytes.subspan(header_size, size - header_size)};
+                  .payload = bytes.subspan(header_size, size - header_size),
+                  .options = bytes.subspan(kIpHeaderBytes, header_size - kIpHeaderBytes)};
 }
 
 }  // namespace
@@ -40,9 +41,9 @@ std::optional<IpPacket> parse_ip_packet(ByteView bytes) { return parse(bytes, fa
 
 std::optional<IpPacket> parse_quoted_ip_packet(ByteView bytes) { return parse(bytes, true); }
 
-void write_ip_header(const IpHeader& header, MutableByteView packet) {
+void write_ip_header(const IpHeader& header, MutableByteView packet, size_t option_bytes) {
   const uint16_t flags = (header.dont_fragment ? IP_DF : 0) | (header.more_fragments ? IP_MF : 0);
-  iphdr wire{.ihl = kIpHeaderBytes / 4,
+  iphdr wire{.ihl = static_cast<uint8_t>((kIpHeaderBytes + option_bytes) / 4),
              .version = IPVERSION,
              .tos = header.tos,
              .tot_len = htons(packet.size()),
@@ -53,14 +54,15 @@ void write_ip_header(const IpHeader& header, MutableByteView packet) {
              .check = 0,
              .saddr = htonl(header.source.value),
              .daddr = htonl(header.destination.value)};
-  wire.check = checksum_finish(checksum_add(bytes_of(wire)));
+  wire.check =
+      checksum_finish(checksum_add(packet.subspan(kIpHeaderBytes, option_bytes), checksum_add(bytes_of(wire))));
   std::memcpy(packet.data(), &wire, sizeof wire);
 }
 
 Bytes to_bytes(const IpPacket& packet) {
-  Bytes bytes(kIpHeaderBytes + packet.payload.size());
-  copy_bytes(packet.payload, bytes.data() + kIpHeaderBytes);
-  write_ip_header(packet.header, bytes);
+  Bytes bytes(kIpHeaderBytes + packet.options.size() + packet.payload.size());
+  copy_bytes(packet.payload, copy_bytes(packet.options, bytes.data() + kIpHeaderBytes));
+  write_ip_header(packet.header, bytes, packet.options.size());
   return bytes;
 }
 

@@ -34,14 +34,15 @@ struct IpHeader {
 struct IpPacket {
   IpHeader header;
   ByteView payload;
+  ByteView options;  // Only a VM sends any.
 };
 
 // Gives nothing if the lengths make no sense. Simulated links never damage a packet, so checksums are not looked at.
 std::optional<IpPacket> parse_ip_packet(ByteView bytes);
 // For the quotation in an ICMP error, whose payload is cut short.
 std::optional<IpPacket> parse_quoted_ip_packet(ByteView bytes);
-// Fills the first kIpHeaderBytes of a whole packet.
-void write_ip_header(const IpHeader& header, MutableByteView packet);
+// Fills the first kIpHeaderBytes of a whole packet, in which any options are in place.
+void write_ip_header(const IpHeader& header, MutableByteView packet, size_t option_bytes = 0);
 Bytes to_bytes(const IpPacket& packet);
 
 }  // namespace simclock::kernel

@@ -20,18 +20,22 @@ std::optional<Reassembler::Whole> Reassembler::add(Instant now, const IpPacket& 
     partial->held_bytes += fragment.payload.size();
     held_bytes_ += fragment.payload.size();
   }
+  if (offset == 0) {
+    partial->options.assign(fragment.options.begin(), fragment.options.end());
+  }
   if (!fragment.header.more_fragments) {
     partial->total_bytes = offset + fragment.payload.size();
   }
   if (partial->total_bytes == 0 || partial->held_bytes < partial->total_bytes) {
     return std::nullopt;
   }
-  Whole whole;
+  Whole whole{.options = partial->options};
   bool contiguous = true;
   for (const auto& [start, piece] : partial->pieces) {
     contiguous = contiguous && start == whole.payload.size();
     append(whole.payload, piece);
-    whole.largest_fragment = std::max<size_t>(whole.largest_fragment, kIpHeaderBytes + piece.size());
+    whole.largest_fragment =
+        std::max<size_t>(whole.largest_fragment, kIpHeaderBytes + whole.options.size() + piece.size());
   }
   forget(partial);
   if (!contiguous || whole.payload.size() + kIpHeaderBytes > kMaxIpPacketBytes) {

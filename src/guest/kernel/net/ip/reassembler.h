@@ -16,6 +16,7 @@ class Reassembler {
  public:
   struct Whole {
     Bytes payload;
+    Bytes options;
     uint16_t largest_fragment = 0;
   };
 
@@ -30,6 +31,7 @@ class Reassembler {
     Instant expires;
     uint64_t last_serial = 0;
     std::map<uint16_t, Bytes> pieces;  // By offset.
+    Bytes options;                     // The first fragment's.
     size_t held_bytes = 0;
     size_t total_bytes = 0;  // Zero until the final piece has come.
   };

@@ -63,7 +63,8 @@ Status take_socket_control(Thread& thread, int type, ByteView data, SendControls
 
 Status take_source(const GivenAddress& source, int interface, SendControls& controls) {
   controls.interface = interface;
-  if (source.host != kAnyAddress) {
+  // IPv4's wildcard undoes the bound address, and leaves the choice to the route. IPv6's changes nothing.
+  if (source.versions != IpVersions::kBoth) {
     controls.source = source.host;
   }
   return source.versions != IpVersions::kNone ? Status{} : Errno{EINVAL};

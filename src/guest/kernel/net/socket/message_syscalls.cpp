@@ -68,7 +68,7 @@ Result<size_t> try_send(Thread& thread, Socket& socket, UserBuffer& buffer, Outg
 
 Result<size_t> receive_enough(Socket& socket, UserBuffer& buffer, Incoming& message, int64_t& done) {
   const size_t least = message.has(MSG_WAITALL) && socket.is_stream() ? SIZE_MAX : socket.least_to_read();
-  if ((least == 1 && done == 0) || !may_wait(socket, message.flags)) {
+  if ((least == 1 && done == 0) || !may_wait(socket, message.flags) || message.has(MSG_OOB)) {
     return socket.receive(buffer, message);
   }
   if (!message.has(MSG_PEEK)) {
@@ -77,7 +77,7 @@ Result<size_t> receive_enough(Socket& socket, UserBuffer& buffer, Incoming& mess
   // A peek at a Unix socket never waits for more.
   const size_t seen = TRY(socket.receive(buffer, message));
   const bool more_may_come = socket.kind().family != AF_UNIX && (socket.poll() & (EPOLLRDHUP | kAlwaysPolled)) == 0;
-  return buffer.remaining() > 0 && more_may_come ? Errno{EAGAIN} : Result<size_t>(seen);
+  return buffer.remaining() > 0 && more_may_come && !message.meets_urgent_mark ? Errno{EAGAIN} : Result<size_t>(seen);
 }
 
 Result<size_t> try_receive(Thread& thread, Socket& socket, UserBuffer& buffer, Incoming& message, int64_t& done) {
@@ -138,9 +138,9 @@ Result<Moved> try_receive_message(Thread& thread, Socket& socket, UserPtr<Messag
   return Moved{size};
 }
 
-// The error queue is never waited for.
+// The error queue and a stream's urgent data are never waited for.
 SyscallResult finish(Thread& thread, int fd, Socket& socket, Events direction, int flags, Result<size_t> result) {
-  const bool waits = (flags & (MSG_DONTWAIT | MSG_ERRQUEUE)) == 0;
+  const bool waits = (flags & (MSG_DONTWAIT | MSG_ERRQUEUE | (socket.is_stream() ? MSG_OOB : 0))) == 0;
   return result.is(EAGAIN) ? wait_until_ready(thread, fd, socket, direction, waits) : result;
 }
 

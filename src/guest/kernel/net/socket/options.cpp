@@ -26,7 +26,7 @@ constexpr std::array kPlainOptions = {
     kSynRetries, kFinTimeout, kWindowClamp, kUserTimeout, kUnsentLowWater, kDeferAccept, kReportUnread, kPeekOffset,
     kNoChecksum, kPriority, kIncomingCpu, kLockFilter, kTransparent, kLeastTtl, kReceiveFragmentSize, kTransparent6,
     kLeastHopLimit, kMtuDiscovery6, kMtu6, kDontFragment6, kThinTimeouts, kCapAcknowledgement, kReportGroup,
-    kStrictRequests, kExplainErrors,
+    kStrictRequests, kExplainErrors, kUrgentInLine, kReceiveIpOptions, kReceiveIpOptionsToReturn,
     // These have nothing to act on: there are no gateways, routing rules, security modules, IPv6 links or netlink news.
     Option{SOL_SOCKET, SO_DEBUG}, Option{SOL_SOCKET, SO_DONTROUTE}, Option{SOL_SOCKET, SO_PASSSEC},
     number(SOL_SOCKET, SO_MARK), Option{SOL_SOCKET, SO_BUSY_POLL, 0, 0, INT_MAX}, Option{SOL_IP, IP_PASSSEC},
@@ -34,8 +34,7 @@ constexpr std::array kPlainOptions = {
     Option{SOL_IPV6, IPV6_MULTICAST_ALL, 1}, number(SOL_IPV6, IPV6_MULTICAST_IF), Option{SOL_IPV6, kSendFlowLabels},
     Option{SOL_IPV6, IPV6_AUTOFLOWLABEL, 1}, number(SOL_IPV6, IPV6_ADDR_PREFERENCES),
     Option{SOL_NETLINK, NETLINK_NO_ENOBUFS},
-    // These are about what only a VM can send or grant: urgent data, IP options and Fast Open's cookies.
-    Option{SOL_SOCKET, SO_OOBINLINE}, Option{SOL_IP, IP_RECVOPTS}, Option{SOL_IP, IP_RETOPTS},
+    // As on a Linux whose net.ipv4.tcp_fastopen is 0, the first grants nothing and the second cannot be set.
     Option{SOL_TCP, TCP_FASTOPEN, 0, 0, INT_MAX}, Option{SOL_TCP, TCP_FASTOPEN_CONNECT}};
 
 }  // namespace

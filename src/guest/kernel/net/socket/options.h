@@ -52,6 +52,7 @@ inline constexpr Option kNoChecksum{SOL_SOCKET, SO_NO_CHECK};
 inline constexpr Option kPriority{SOL_SOCKET, SO_PRIORITY, 0, INT_MIN, INT_MAX};
 inline constexpr Option kIncomingCpu{SOL_SOCKET, SO_INCOMING_CPU, -1, INT_MIN, INT_MAX};
 inline constexpr Option kLockFilter{SOL_SOCKET, SO_LOCK_FILTER};
+inline constexpr Option kUrgentInLine{SOL_SOCKET, SO_OOBINLINE};
 
 inline constexpr Option kTos{SOL_IP, IP_TOS, 0, INT_MIN, INT_MAX, false, [](int tos) { return tos & 0xff; }};
 inline constexpr Option kTtl{SOL_IP, IP_TTL, 64, 1, 255, true};
@@ -59,6 +60,8 @@ inline constexpr Option kMtuDiscovery{SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT,
 inline constexpr Option kPacketInfo{SOL_IP, IP_PKTINFO};
 inline constexpr Option kReceiveTtl{SOL_IP, IP_RECVTTL};
 inline constexpr Option kReceiveTos{SOL_IP, IP_RECVTOS};
+inline constexpr Option kReceiveIpOptions{SOL_IP, IP_RECVOPTS};
+inline constexpr Option kReceiveIpOptionsToReturn{SOL_IP, IP_RETOPTS};
 inline constexpr Option kReceiveErrors{SOL_IP, IP_RECVERR};
 inline constexpr Option kReceiveDestination{SOL_IP, IP_RECVORIGDSTADDR};
 inline constexpr Option kFreeBind{SOL_IP, IP_FREEBIND};

@@ -35,7 +35,7 @@ Result<size_t> Socket::read(Thread& thread, UserBuffer& buffer) {
 Result<size_t> Socket::receive_at_least(size_t least, UserBuffer& buffer, Incoming& message, int64_t& done) {
   buffer.skip(done);
   // Bytes that came before an error are returned first, and the error is kept for the next call.
-  while (done == 0 || (poll() & EPOLLERR) == 0) {
+  while (done == 0 || ((poll() & EPOLLERR) == 0 && !is_at_urgent_mark())) {
     const Result<size_t> received = receive(buffer, message);
     if (!received) {
       return done == 0 || (received.is(EAGAIN) && message.can_wait) ? received : Result<size_t>(done);
@@ -70,7 +70,7 @@ SyscallResult Socket::ioctl(Thread&, uint32_t request, uint64_t argument) {
       if (!is_stream()) {
         return Errno{kind_.family == AF_UNIX ? EOPNOTSUPP : ENOTTY};
       }
-      return UserPtr<int>{argument}.write(0);
+      return UserPtr<int>{argument}.write(is_at_urgent_mark() ? 1 : 0);
     default:
       return interface_ioctl(kernel_.spec().address, request, argument);
   }

@@ -31,7 +31,8 @@ struct Incoming {
   ControlWriter* controls = nullptr;
   bool can_wait = false;  // The call would block on EAGAIN, and neither its time nor a signal has come.
   int result_flags = 0;
-  bool carried_files = false;  // That ends even a MSG_WAITALL receive.
+  bool carried_files = false;      // That ends even a MSG_WAITALL receive.
+  bool meets_urgent_mark = false;  // So does that.
 
   [[nodiscard]] bool has(int flag) const { return (flags & flag) != 0; }
 };
@@ -108,6 +109,8 @@ class Socket : public File {
   // FIONREAD and SIOCOUTQ.
   [[nodiscard]] virtual Result<size_t> unread_bytes() const = 0;
   [[nodiscard]] virtual size_t unsent_bytes() const { return 0; }
+  // SIOCATMARK. A read that has bytes already goes no further.
+  [[nodiscard]] virtual bool is_at_urgent_mark() const { return false; }
   // The pending errno or 0, which it clears.
   virtual int take_error() { return 0; }
   // `which` is option::kSendBuffer or option::kReceiveBuffer.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/prefetch.h"
+#include "guest/kernel/files/signal_owner.h"
 #include "guest/kernel/net/tcp/tcp_protocol.h"
 #include "guest/kernel/net/tcp/tcp_socket.h"
 #include "guest/kernel/poll/events.h"
@@ -70,6 +71,7 @@ void TcpEndpoint::take_own_options(const OptionStore& options) {
   } else if (!arrivals_) {
     arrivals_ = std::make_unique<ArrivalTimes>();
   }
+  urgent.is_in_line = options.has(option::kUrgentInLine);
   reuses_address_ = options.has(option::kReuseAddress);
   reuses_port_ = options.has(option::kReusePort);
 }
@@ -83,15 +85,33 @@ void TcpEndpoint::set_options(const OptionStore& options) {
 void TcpEndpoint::take(const tcp::Segment& segment, bool has_memory) {
   const uint64_t before = connection_.bytes_received();
   const bool had_fin = connection_.has_fin();
-  connection_.on_segment(protocol_.now(), segment, has_memory);
+  if (segment.has(tcp::kUrg) || urgent.is_ahead(connection_)) [[unlikely]] {
+    take_near_urgent_data(segment, has_memory);
+  } else {
+    connection_.on_segment(protocol_.now(), segment, has_memory);
+  }
   if (!arrivals_) [[likely]] {
     return;
   }
-  arrivals_->forget_before(bytes_read());
+  arrivals_->forget_before(connection_.bytes_read());
   if (connection_.bytes_received() > before) {
     arrivals_->add(before, connection_.bytes_received(), protocol_.kernel().realtime());
   } else if (connection_.has_fin() && !had_fin) {
     arrivals_->add_end(protocol_.kernel().realtime());
+  }
+}
+
+void TcpEndpoint::take_near_urgent_data(const tcp::Segment& segment, bool has_memory) {
+  const uint64_t before = connection_.bytes_received();
+  const std::optional<uint64_t> place = connection_.urgent_place_in(segment);
+  const bool had_come = urgent.has_come(connection_);
+  connection_.on_segment(protocol_.now(), segment, has_memory);
+  const bool is_new = place && urgent.move_to(*place, before, protocol_.now(), connection_);
+  if (socket != nullptr && is_new && socket->signal_owner) {
+    socket->signal_owner->send_urgent();
+  }
+  if (socket != nullptr && (is_new || !had_come) && urgent.has_come(connection_)) {
+    socket->waiters.notify(EPOLLPRI);
   }
 }
 

@@ -10,6 +10,7 @@
 #include "guest/kernel/net/ip/ip_header.h"
 #include "guest/kernel/net/tcp/arrival_times.h"
 #include "guest/kernel/net/tcp/tcp_memory.h"
+#include "guest/kernel/net/tcp/urgent_mark.h"
 #include "tcp/connection.h"
 
 namespace simclock::kernel {
@@ -65,8 +66,8 @@ class TcpEndpoint final : private tcp::Output,
   [[nodiscard]] std::optional<Duration> arrival_of(uint64_t place) const {
     return arrivals_ ? arrivals_->at(place) : std::nullopt;
   }
-  [[nodiscard]] uint64_t bytes_read() const { return connection_.bytes_received() - connection_.unread_bytes(); }
 
+  UrgentMark urgent;
   Socket* socket = nullptr;       // While it has one.
   bool awaits_handshake = false;  // A listener made it, and it is not in the accept queue yet.
 
@@ -81,6 +82,7 @@ class TcpEndpoint final : private tcp::Output,
   void count(tcp::Incident incident) override;
   void on_events(Events) override;
   void set_alarms();
+  void take_near_urgent_data(const tcp::Segment& segment, bool has_memory);
   void take_own_options(const OptionStore& options);
 
   bool in_table_ = true;

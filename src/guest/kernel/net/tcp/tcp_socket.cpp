@@ -202,10 +202,14 @@ Result<SocketAddress> TcpSocket::peer_address() const {
   return name(flow_.remote);
 }
 
+Errno TcpSocket::refuse_urgent_data_or_fast_open() {
+  kernel_.warn("TCP urgent data and Fast Open are not supported");
+  return {EOPNOTSUPP};
+}
+
 Result<size_t> TcpSocket::send(Thread& thread, UserBuffer& buffer, const Outgoing& message) {
   if ((message.flags & (MSG_OOB | MSG_FASTOPEN)) != 0) [[unlikely]] {
-    kernel_.warn("TCP urgent data and Fast Open are not supported");
-    return Errno{EOPNOTSUPP};
+    return refuse_urgent_data_or_fast_open();
   }
   if (!endpoint_) {
     return error_or(EPIPE);
@@ -243,22 +247,45 @@ Result<size_t> TcpSocket::receive(UserBuffer& buffer, Incoming& message) {
   if (!endpoint_ && !listener_ && receive_shut_ && error_ == 0 && !message.has(MSG_OOB)) {
     return size_t{0};
   }
-  if (!endpoint_ || message.has(MSG_OOB)) {
+  if (!endpoint_) {
     return message.has(MSG_OOB) && !listener_ ? Errno{EINVAL} : error_or(ENOTCONN);
+  }
+  if (message.has(MSG_OOB)) [[unlikely]] {
+    return receive_urgent(buffer, message);
   }
   if (awaits_low_water(buffer, message)) [[unlikely]] {
     return Errno{EAGAIN};
   }
   BufferSink sink(buffer, message.has(MSG_TRUNC));
-  const uint64_t begin = endpoint_->bytes_read();
-  const Result<size_t> received = message.has(MSG_PEEK)
-                                      ? connection().peek(sink, buffer.remaining())
-                                      : connection().receive(protocol().now(), sink, buffer.remaining());
+  const uint64_t begin = connection().bytes_read();
+  const Result<size_t> received =
+      endpoint_->urgent.is_ahead(connection()) ? receive_before_mark(sink, buffer.remaining(), message)
+      : message.has(MSG_PEEK)                  ? connection().peek(sink, buffer.remaining())
+                                               : connection().receive(protocol().now(), sink, buffer.remaining());
   endpoint_->settle();
   if (received && message.controls != nullptr) {
     add_controls(*received, begin + *received, *message.controls);
   }
   return received;
+}
+
+Result<size_t> TcpSocket::receive_urgent(UserBuffer& buffer, Incoming& message) {
+  BufferSink sink(buffer, message.has(MSG_TRUNC));
+  const size_t count =
+      TRY(endpoint_->urgent.read_urgent(connection(), sink, buffer.remaining(), message.has(MSG_PEEK)));
+  if (endpoint_->urgent.has_come(connection())) {
+    message.result_flags |= count == 0 ? MSG_OOB | MSG_TRUNC : MSG_OOB;
+  }
+  return count;
+}
+
+Result<size_t> TcpSocket::receive_before_mark(tcp::Sink& sink, size_t size, Incoming& message) {
+  // SIGURG's handler must find the byte before a read has passed over it.
+  if (is_at_urgent_mark() && kernel_.scheduler().current().signal_pending()) {
+    return Errno{EAGAIN};
+  }
+  message.meets_urgent_mark = endpoint_->urgent.has_come(connection()) && !is_at_urgent_mark();
+  return endpoint_->urgent.read(protocol().now(), connection(), sink, size, message.has(MSG_PEEK));
 }
 
 // SO_RCVLOWAT holds back a read that can wait.
@@ -293,7 +320,7 @@ Duration TcpSocket::linger() {
 
 Events TcpSocket::poll() {
   if (endpoint_) {
-    const Events ready = connection().poll();
+    const Events ready = endpoint_->urgent.poll(connection(), connection().poll());
     if ((ready & EPOLLOUT) != 0 && endpoint_->memory_to_send() == 0) [[unlikely]] {
       endpoint_->await_memory();
       return ready & ~kWritable;

@@ -47,6 +47,7 @@ class TcpSocket final : public InetSocket {
 
   [[nodiscard]] Result<size_t> unread_bytes() const override;
   [[nodiscard]] size_t unsent_bytes() const override;
+  [[nodiscard]] bool is_at_urgent_mark() const override { return endpoint_ && endpoint_->urgent.is_next(connection()); }
   int take_error() override { return endpoint_ ? connection().take_error() : std::exchange(error_, 0); }
   [[nodiscard]] uint32_t buffer_size(const Option& which) const override;
   [[nodiscard]] bool has_option_level(int level) const override {
@@ -64,6 +65,9 @@ class TcpSocket final : public InetSocket {
   Status connect_outcome();
   // For a call that finds no connection.
   Errno error_or(int code) { return {error_ != 0 ? take_error() : code}; }
+  Errno refuse_urgent_data_or_fast_open();
+  Result<size_t> receive_urgent(UserBuffer& buffer, Incoming& message);
+  Result<size_t> receive_before_mark(tcp::Sink& sink, size_t size, Incoming& message);
   // For a read of `count` bytes that ended at this place in the stream.
   void add_controls(size_t count, uint64_t end, ControlWriter& controls);
   [[nodiscard]] bool awaits_low_water(const UserBuffer& buffer, const Incoming& message);

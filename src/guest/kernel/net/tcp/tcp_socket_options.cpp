@@ -15,7 +15,7 @@ constexpr int kLargestReceiveBuffer = 6 << 20;  // The last figure of net.ipv4.t
 Status check_tcp_option(int name, int value, bool in_use) {
   const bool refused = (name == TCP_MAXSEG && value != 0 && value < kLeastSegmentSize) ||
                        (name == TCP_WINDOW_CLAMP && value == 0 && in_use) ||
-                       (name == TCP_INQ && value != 0 && value != 1);
+                       ((name == TCP_INQ || name == TCP_FASTOPEN_CONNECT) && value != 0 && value != 1);
   return refused ? Errno{EINVAL} : Status{};
 }
 
@@ -41,6 +41,9 @@ Status TcpSocket::set_option(int level, int name, ByteView value) {
     options_.put(option::kCongestion, static_cast<int>(*congestion));
   } else {
     TRY(level == SOL_TCP ? check_tcp_option(name, TRY(option_value<int>(value)), endpoint_ || listener_) : Status{});
+    if (level == SOL_TCP && name == TCP_FASTOPEN_CONNECT) {
+      return refuse_urgent_data_or_fast_open();
+    }
     TRY(InetSocket::set_option(level, name, value));
     if (level == SOL_SOCKET && name == SO_RCVLOWAT) {
       const int64_t buffer =
@@ -94,7 +97,7 @@ SyscallResult TcpSocket::ioctl(Thread& thread, uint32_t request, uint64_t argume
 }
 
 Result<size_t> TcpSocket::unread_bytes() const {
-  return listener_ ? Errno{EINVAL} : Result<size_t>(endpoint_ ? connection().unread_bytes() : 0);
+  return listener_ ? Errno{EINVAL} : Result<size_t>(endpoint_ ? endpoint_->urgent.ordinary_bytes(connection()) : 0);
 }
 
 size_t TcpSocket::unsent_bytes() const { return endpoint_ ? connection().unacknowledged_bytes() : 0; }
