@@ -1,4 +1,4 @@
-# A call on a cold mapping stayed slow after the disk had recovered (partly open)
+# A call on a cold mapping stayed slow after the disk had recovered
 
 **How it showed.** With `disk.bandwidth: 1MBps` for 1 s, one `write` of 60 MB from an uncached mapping took 63 s. A VM's took 1.3 s.
 
@@ -12,7 +12,12 @@
 
 **Tries at breaking:** by a tester of the fix, model-run. The first version covered only a write's first buffer, so a `writev` of 64 KiB pieces and a `read` stayed slow. Both are now cases of the test.
 A second tester ran 17 transfers beside a VM: threads that append or share a position, signals, stops, a kill, a descriptor replaced, the source truncated or unmapped, direct and limited
-writes. None was torn, short or wrong, and restores changed nothing. One difference stays: a small write that comes while a large one waits for its source goes first, and on Linux second. Both are whole.
+writes. None was torn, short or wrong, and restores changed nothing. A small write that came while a large one waited for its source went first, and on Linux second. [That is mended](bug-calls-read-pages-that-the-disk-cannot.md).
 
-**Still open.** Pages past half the cache's size are still submitted at once, since to read them beforehand would push out the first. So are the writes for which a
-`read` into a shared mapping waits when it has made too much dirty. The test's last case is an expected failure. A whole fix would let a call stop at a page and go on later.
+**Second fix.** Pages past half the cache's size are still submitted at once, since to read them beforehand would push out the first. So are the writes for which a
+`read` into a shared mapping waits when it has made too much dirty. Both stayed slow. The disk's queue now looks ahead in the scenario,
+as an uplink's does, and gives each request the `bandwidth` and `iops` of its turn. It starts to do so only at the first change of either, so that a study's runs can share all that comes before.
+
+**Tests.** The last case of the test above, `test_requests_that_are_queued_get_the_speed_of_a_later_event` and `test_a_slow_disk_whose_end_differs_is_not_shared`.
+
+**Cost.** Runs that differ in when a slow disk recovers share a warm-up only until it is slowed. An event whose `last_printed` has yet to pick cannot be foreseen.

@@ -451,18 +451,13 @@ def test_a_shared_mapping_of_a_given_file_follows_it_through_a_restore(simclock,
     simclock.check_crash_changes_nothing(scenario, simclock.start(scenario), after=restored_after)
 
 
-AT_ONCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="past half the cache, reads go together")
-
-
 @pytest.mark.parametrize(
     "call, settings",
     [
         ('os.write(new("copy"), view)', {}),
         ("os.readv(sparse, [view])", {}),
         ('os.writev(new("copy"), [memoryview(view)[at : at + 65536] for at in range(0, 16 * MB, 65536)])', {}),
-        pytest.param(
-            "(view.madvise(mmap.MADV_REMOVE, 0, 14 * MB), os.readv(sparse, [view]))", {"memory": "32MiB"}, marks=AT_ONCE
-        ),
+        ("(view.madvise(mmap.MADV_REMOVE, 0, 14 * MB), os.readv(sparse, [view]))", {"memory": "32MiB"}),
     ],
 )
 def test_a_call_on_a_cold_mapping_is_slow_only_while_the_disk_is(simclock, call, settings):
@@ -474,4 +469,20 @@ def test_a_call_on_a_cold_mapping_is_slow_only_while_the_disk_is(simclock, call,
     """
     events = [{"at": "1s", "guest": "a", "set": {"disk": {"bandwidth": "1MBps"}}, "for": "1s"}]
     [took] = json.loads(simclock.run({**scenario_of(script, **settings), "events": events}).stdout("a"))
+    assert 0.5 < took < 1.5
+
+
+@pytest.mark.parametrize(
+    "slow, quick", [({"bandwidth": "1MBps"}, {"bandwidth": "1GBps"}), ({"iops": 9}, {"iops": 9000})]
+)
+def test_requests_that_are_queued_get_the_speed_of_a_later_event(simclock, slow, quick):
+    script = """
+        view, sparse = mmap.mmap(new("data", 24), 0), new("sparse")
+        os.ftruncate(sparse, 24 * MB)
+        view.madvise(mmap.MADV_REMOVE, 0, 14 * MB)
+        time.sleep(1.1)
+        report(timed(os.readv, sparse, [view]))
+    """
+    events = [{"at": at, "guest": "a", "set": {"disk": disk}} for at, disk in (("1s", slow), ("2s", quick))]
+    [took] = json.loads(simclock.run({**scenario_of(script, memory="32MiB"), "events": events}).stdout("a"))
     assert 0.5 < took < 1.5

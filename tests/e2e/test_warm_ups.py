@@ -98,6 +98,24 @@ def test_a_pause_whose_end_differs_is_not_shared(simclock):
     assert check_against_single_runs(simclock, study, scenario) >= 3
 
 
+def test_a_slow_disk_whose_end_differs_is_not_shared(simclock):
+    script = """
+import mmap, os, time
+file = os.open("data", os.O_RDWR | os.O_CREAT)
+os.pwrite(file, b"x" * (8 << 20), 16 << 20), os.fsync(file), os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
+time.sleep(3)
+os.write(os.open("copy", os.O_WRONLY | os.O_CREAT), mmap.mmap(file, 0))  # The reads are queued at once.
+print(time.time())
+"""
+    events = [{"at": "2500ms", "for": "3s..5s", "guest": "a", "set": {"disk": {"bandwidth": "1MBps"}}}]
+    scenario = {
+        "duration": "9s",
+        "guests": {"a": {"run": [sys.executable, "-Sc", script], "memory": "32MiB"}},
+        "events": events,
+    }
+    assert check_against_single_runs(simclock, start_study(simclock, scenario).wait(), scenario) >= 3
+
+
 def test_a_warm_up_ends_before_any_packet_that_a_kill_may_meet_is_sent(simclock):
     scenario = scenario_with(simclock, EVENTS["kill for good"], access={"latency": "250ms"})
     assert check_against_single_runs(simclock, start_study(simclock, scenario).wait(), scenario) >= 3

@@ -8,6 +8,7 @@
 
 #include "base/hash.h"
 #include "base/serialize.h"
+#include "events/disk_forecast.h"
 #include "events/picks.h"
 #include "network/link_history.h"
 #include "records/format/interval.h"
@@ -121,6 +122,7 @@ class Outliner {
     happenings_.resize(first + guest.events.size());
     Prospects prospects;
     bool lands_on_time = false;  // Packets then wait at its downlink, and not in the guest.
+    uint64_t disk_speeds = 0;    // From the first change of its speed, a disk looks ahead to the rest.
     for (size_t index = guest.events.size(); index-- > 0;) {
       const GuestEvent& event = guest.events[index];
       Happening& happening = happenings_[first + index] = {event.at, hash_of(id, event, prospects, endings[index])};
@@ -130,6 +132,10 @@ class Outliner {
         happening.settings = &change.values;
         happening.guest = id;
         lands_on_time |= change.sets("access.reorder");
+      }
+      if (event.changes_settings() && events::DiskForecast::is_changed_by(scenario_.changes[event.value])) {
+        disk_speeds = hash_of(disk_speeds, event, scenario_.changes[event.value]);
+        happening.hash = hash_of(happening.hash, disk_speeds);
       }
       lands_on_time |= event.pick != scenario::kNoPick;
       prospects.add(event, guest);

@@ -85,7 +85,7 @@ void Supervisor::signal_services(int signal) {
 void Supervisor::follow_settings() {
   const scenario::GuestSettings settings = timeline_.settings(guest::world().scenario(), kernel_.id());
   kernel_.set_clock_error(settings.clock);
-  kernel_.files().volume().disk().change(settings.disk);
+  kernel_.files().volume().disk().follow(settings.disk, {guest::world().scenario(), kernel_.id(), timeline_});
   kernel_.files().volume().write_back().schedule();
   kernel_.network().ip().follow(timeline_);
   cpu_.follow(settings.speed_thousandths);

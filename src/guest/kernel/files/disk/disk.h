@@ -20,7 +20,9 @@ class Disk final : private Timer {
   explicit Disk(Kernel& kernel);
 
   [[nodiscard]] const scenario::Disk& settings() const { return queue_.settings(); }
-  void change(const scenario::Disk& settings) { queue_.change(settings); }
+  void follow(const scenario::Disk& settings, const events::DiskForecast& forecast) {
+    queue_.follow(settings, forecast);
+  }
 
   // Submits the next part. Call it again at the instant that it gives; once that is not ahead, the work is done.
   // Long work goes in parts so that others get their turns.

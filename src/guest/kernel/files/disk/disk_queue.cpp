@@ -3,13 +3,32 @@
 #include <algorithm>
 
 #include "base/exponential.h"
+#include "guest/world.h"
 
 namespace simclock::kernel {
 
+void DiskQueue::follow(const scenario::Disk& settings, const events::DiskForecast& forecast) {
+  if (forecasts_ || settings.bandwidth != settings_.bandwidth || settings.iops != settings_.iops) {
+    forecasts_ = Forecasts{forecast};
+  }
+  change(settings);
+}
+
+void DiskQueue::lose_power() {
+  next_start_ = drained_at_ = flush_start_ = flush_end_ = Instant::min();
+  if (forecasts_) {
+    forecasts_ = Forecasts{forecasts_->as_made};
+  }
+}
+
 Instant DiskQueue::transfer(Instant now, uint64_t bytes) {
+  const auto settings_at = [&](events::DiskForecast Forecasts::*which, Instant at) -> const scenario::Disk& {
+    return forecasts_ && at > now ? ((*forecasts_).*which).at(guest::world().scenario(), at) : settings_;
+  };
   const Instant start = std::max(now, next_start_);
-  next_start_ = start + Duration{1s} / settings_.iops;
-  drained_at_ = std::max(start, drained_at_) + settings_.bandwidth.time_for(bytes);
+  next_start_ = start + Duration{1s} / settings_at(&Forecasts::of_starts, start).iops;
+  const Instant moves = std::max(start, drained_at_);
+  drained_at_ = moves + settings_at(&Forecasts::of_bytes, moves).bandwidth.time_for(bytes);
   return drained_at_ + settings_.latency;
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/random.h"
 #include "base/time.h"
+#include "events/disk_forecast.h"
 #include "scenario/scenario.h"
 
 namespace simclock::kernel {
@@ -17,6 +19,9 @@ class DiskQueue {
   [[nodiscard]] const scenario::Disk& settings() const { return settings_; }
   // Requests that are queued already keep their times.
   void change(const scenario::Disk& settings) { settings_ = settings; }
+  // The same, but once its speed has changed, each request gets the speed that there will be when its turn comes. Until
+  // then it looks at no event, so that the runs of a study can share that time.
+  void follow(const scenario::Disk& settings, const events::DiskForecast& forecast);
   // Ask once for each request.
   bool fails() { return settings_.errors > 0 && random_.chance(settings_.errors); }
 
@@ -26,12 +31,19 @@ class DiskQueue {
   // When the bytes of all the requests so far will have moved.
   [[nodiscard]] Instant drained_at() const { return drained_at_; }
 
-  void lose_power() { next_start_ = drained_at_ = flush_start_ = flush_end_ = Instant::min(); }
+  void lose_power();
 
  private:
+  struct Forecasts {
+    events::DiskForecast as_made;
+    events::DiskForecast of_starts = as_made;
+    events::DiskForecast of_bytes = as_made;
+  };
+
   Duration draw_flush_time();
 
   scenario::Disk settings_;
+  std::optional<Forecasts> forecasts_;
   Random random_;
   Instant next_start_ = Instant::min();
   Instant drained_at_ = Instant::min();
