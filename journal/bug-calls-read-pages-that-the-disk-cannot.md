@@ -17,8 +17,14 @@ which pass on a VM's Linux too. There, `mlock` of such a page was still running 
 **Failed tries and cost.** None failed. Reads go 128 KiB at a time, since in one long read a page that later ones pushed out of the cache would look like a
 failure. Digests change for guests that hand uncached pages to calls.
 
-**Still open.** The call's effect, such as a packet, comes before the disk's answer. With a latency of 1 s, a datagram left after 0.7 ms.
-`test_a_datagram_waits_for_the_disk_to_read_its_bytes` is an expected failure. No fix was tried.
+**Second fix.** The call's effect, such as a packet, still came before the disk's answer. With a latency of 1 s, a datagram left after 0.7 ms. Now `write`, `send`, `vmsplice`
+and their kin wait for their bytes first. A stream takes 64 KiB at a time, and goes on even if it is nonblocking, since a short count would tell the program that it is full.
+A write that waits so keeps its file's turn, as Linux keeps the lock, but gives it up if its process is stopped.
+`test_a_datagram_waits_for_the_disk_to_read_its_bytes` and `test_cold_sources.py` run in a VM too. Every write of a guest that maps a file of its disk now looks up its buffer's regions.
+
+**Still open.** Any other argument in such a page, such as a path or a queue's message, is used at once, and so are the bytes of a write to a file past half the cache's size.
+`test_a_call_waits_for_the_disk_to_read_its_path` is an expected failure. No fix was built for these. To fail the copy and begin the call again is safe only for calls
+that have done nothing before it, and each would have to be checked.
 
 **Tries at breaking:** by a tester of the fix, model-run. In 24 guests, threads handed mapped pages to calls, most of them while a fifth of the disk's requests failed.
 None hung, and a restore changed no answer.

@@ -64,7 +64,7 @@ def test_what_a_program_is_told(simclock, name, kind):
     assert output_of(simclock, guest) == "True"
 
 
-@beside_linux("a copy cannot wait, so the call waits afterwards")
+@pytest.mark.parametrize("kind", ["vm", "process"])
 def test_a_datagram_waits_for_the_disk_to_read_its_bytes(simclock, kind):
     script = """
 import socket

@@ -37,9 +37,10 @@ void Thread::trace_footprint(Footprint& footprint) const {
 }
 
 void Thread::sleep() {
-  alarm_.follow(call.deadline_base);
-  if (alarm_.deadline() != call.deadline) {
-    alarm_.set(call.deadline);
+  const bool awaits_source = call.source_due != kNever;
+  alarm_.follow(awaits_source ? TimeBase::kTrue : call.deadline_base);
+  if (const Instant due = awaits_source ? call.source_due : call.deadline; alarm_.deadline() != due) {
+    alarm_.set(due);
   }
   kernel_.scheduler().last_sleeper = this;
   park();

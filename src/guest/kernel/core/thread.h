@@ -28,6 +28,7 @@ class CallFilter;
 class DescriptorTable;
 class File;
 struct GuestDiskWait;
+struct WriteTurn;
 
 // What a signal with a handler does to a blocked call.
 enum class OnSignal : uint8_t {
@@ -56,7 +57,11 @@ struct CallState {
   uint32_t stage = 0;                        // The handler's own.
   std::shared_ptr<File> file;                // Holds the file open while the call waits, as Linux does.
   std::shared_ptr<GuestDiskWait> disk_wait;  // See files/calls/disk_wait.h.
-  std::optional<SignalSet> saved_mask;       // See use_signal_mask_for_call.
+  // See files/calls/source_wait.h.
+  Instant source_due = kNever;
+  size_t readable_source = 0;
+  std::shared_ptr<WriteTurn> write_turn;
+  std::optional<SignalSet> saved_mask;  // See use_signal_mask_for_call.
 };
 
 // What a thread does when it next has the core.

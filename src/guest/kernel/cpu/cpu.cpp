@@ -125,6 +125,7 @@ machine::AddressSpace* Cpu::step(Instant limit) {
   const Process& process = thread.process();
   thread.spin.unlink();
   if (process.stopped) [[unlikely]] {
+    thread.call.write_turn.reset();  // Linux would finish the write first, so nobody waits for a stopped one.
     thread.park();
     return nullptr;
   }

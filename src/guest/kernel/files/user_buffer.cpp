@@ -82,6 +82,19 @@ void UserBuffer::skip(size_t count) {
   std::ignore = advance(std::min(count, remaining_), [](uint64_t, size_t, size_t) { return Status{}; });
 }
 
+void UserBuffer::spoil_after(size_t count) {
+  if (count >= remaining_) {
+    return;
+  }
+  const std::vector<machine::Range> sound = ranges(count);
+  parts_.clear();
+  current_ = 0;
+  for (const machine::Range range : sound) {
+    parts_.push_back({range.start, range.size()});
+  }
+  parts_.push_back({machine::page_ceil(machine::kUserAddressLimit), remaining_ - count});
+}
+
 bool UserBuffer::aligned_to(size_t block) const {
   return in_kernel_ ||
          std::ranges::all_of(parts_, [&](const Part& part) { return (part.address | part.size) % block == 0; });

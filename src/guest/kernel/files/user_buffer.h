@@ -27,6 +27,8 @@ class UserBuffer {
   void skip(size_t count);
   // Leaves at most `count` bytes to go.
   void limit(size_t count) { remaining_ = std::min(remaining_, count); }
+  // Bytes past the next `count` can no longer be reached.
+  void spoil_after(size_t count);
   // Whether every address and length is a multiple of `block`, as O_DIRECT demands.
   [[nodiscard]] bool aligned_to(size_t block) const;
   // Each moves all of its argument, which may not exceed remaining(), and advances. They fail with EFAULT.

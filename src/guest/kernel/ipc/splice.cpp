@@ -150,7 +150,9 @@ SyscallResult sys_vmsplice(Thread& thread, int fd, UserPtr<iovec> parts, size_t 
     return Errno{EBADF};
   }
   UserBuffer buffer = TRY(UserBuffer::from_iovec(parts, count));
-  const Result<size_t> moved = writes ? side.file->write(thread, buffer) : side.file->read(thread, buffer);
+  const auto write = [&](UserBuffer& source) { return side.file->write(thread, source); };
+  const Result<size_t> moved =
+      writes ? take_source(thread, *side.file, buffer, write) : side.file->read(thread, buffer);
   return moved ? SyscallResult(moved) : side.fail(thread, moved.error(), flags);
 }
 

@@ -111,7 +111,7 @@ bool waits_to_fetch(Thread& thread, File& file, int64_t offset, size_t count) {
 bool waits_for_buffer(Thread& thread, const UserBuffer& buffer, size_t count) {
   CallState& call = thread.call;
   const bool is_large = count > Pages::kPerGroup * Pages::kBytesEach;
-  if (call.stage != kAtBuffer && (call.retried || !is_large)) {
+  if (call.stage != kAtBuffer && (call.stage != kNotAtDisk || call.progress > 0 || !is_large)) {
     return false;
   }
   bool waits = still_waits_for_disk(thread);

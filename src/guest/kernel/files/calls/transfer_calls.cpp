@@ -48,6 +48,22 @@ SyscallResult block_for_buffer(Thread& thread, const Transfer& transfer) {
   return thread.block(OnSignal::kIgnore);
 }
 
+// A write that has begun to wait for its source is past this, even if a stop has since cost it its turn.
+bool waits_for_turn(Thread& thread, const RegularFile& file) {
+  const std::shared_ptr<WriteTurn> turn = file.write_turn.lock();
+  if (!turn || thread.call.stage == kAtBuffer || awaits_source(thread)) {
+    return false;
+  }
+  thread.wait_on(turn->next);
+  return true;
+}
+
+void keep_turn(Thread& thread, RegularFile& file) {
+  if (file.write_turn.expired()) {
+    file.write_turn = thread.call.write_turn = std::make_shared<WriteTurn>();
+  }
+}
+
 SyscallResult read_into(Thread& thread, const Transfer& transfer, UserBuffer& buffer) {
   if (thread.call.stage == kFetched && still_waits_for_disk(thread)) [[unlikely]] {
     return block_or_fail(thread);
@@ -90,7 +106,12 @@ SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& b
   }
   TRY(check_ranges(transfer, buffer));
   count_io(thread, kWriteCalls, call.retried ? 0 : 1);
-  if (as_regular(file) != nullptr && waits_for_buffer(thread, buffer, buffer.remaining())) [[unlikely]] {
+  OpenRegularFile* const open = as_regular(file);
+  if (open != nullptr && waits_for_turn(thread, open->file())) [[unlikely]] {
+    return block_for_buffer(thread, transfer);
+  }
+  if (open != nullptr && waits_for_buffer(thread, buffer, buffer.remaining())) [[unlikely]] {
+    keep_turn(thread, open->file());
     return block_for_buffer(thread, transfer);
   }
   if (call.progress > 0) {
@@ -98,7 +119,14 @@ SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& b
   }
   const size_t wanted = buffer.remaining();
   file.user_footprint.note_write(thread.context.registers);
-  const Result<size_t> count = write_with_flags(thread, file, buffer, transfer.offset, transfer.flags);
+  const Result<size_t> count = take_source(thread, file, buffer, [&](UserBuffer& source) {
+    return write_with_flags(thread, file, source, transfer.offset, transfer.flags);
+  });
+  if (open != nullptr && awaits_source(thread)) [[unlikely]] {
+    keep_turn(thread, open->file());
+  } else {
+    call.write_turn.reset();
+  }
   if (count) {
     thread.kernel().charge_for_copy(*count);
     count_io(thread, kBytesWritten, *count);
@@ -107,7 +135,7 @@ SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& b
     return end_failed_write(thread, file, count.error());
   }
   // A file that stops short while it still has room, as an eventfd does, wants no more.
-  if (!count || (*count < wanted && (file.poll() & EPOLLOUT) == 0)) {
+  if (!count || awaits_source(thread) || (*count < wanted && (file.poll() & EPOLLOUT) == 0)) {
     return wait_until_ready(thread, transfer.fd, file, EPOLLOUT, (transfer.flags & RWF_NOWAIT) == 0);
   }
   if (waits_after_write(thread, file, transfer.flags)) {

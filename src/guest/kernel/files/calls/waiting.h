@@ -3,6 +3,7 @@
 #include <signal.h>
 
 #include "guest/kernel/files/calls/calls.h"
+#include "guest/kernel/files/calls/source_wait.h"
 #include "guest/kernel/files/signal_owner.h"
 #include "guest/kernel/net/socket/socket.h"
 
@@ -21,22 +22,30 @@ bool wait_again_until(Thread& thread) {
   return must_wait;
 }
 
+inline void begin_waiting(Thread& thread, int fd, File& file, Events direction) {
+  if (!thread.call.file) {
+    hold_file(thread, fd);
+    if (const Duration timeout = file.timeout(direction); timeout != kForever) {
+      thread.call.deadline = thread.kernel().after(timeout);
+      thread.call.on_stop = file.as_socket() != nullptr ? OnStop::kInterrupt : OnStop::kWaitOn;
+    }
+  }
+}
+
 // After a read (EPOLLIN) or write (EPOLLOUT) that could not finish: waits, or ends the call with its progress so far.
 inline SyscallResult wait_until_ready(Thread& thread, int fd, File& file, Events direction, bool may_wait = true) {
   CallState& call = thread.call;
+  if (awaits_source(thread)) [[unlikely]] {
+    begin_waiting(thread, fd, file, direction);
+    return thread.block(OnSignal::kIgnore);
+  }
   if (direction == EPOLLOUT && file.signal_owner) [[unlikely]] {
     file.signal_owner->wants_room = true;
   }
   if (!may_wait || file.nonblocking() || thread.deadline_passed()) {
     return call.progress > 0 ? SyscallResult(call.progress) : Errno{EAGAIN};
   }
-  if (!call.file) {
-    hold_file(thread, fd);
-    if (const Duration timeout = file.timeout(direction); timeout != kForever) {
-      call.deadline = thread.kernel().after(timeout);
-      call.on_stop = file.as_socket() != nullptr ? OnStop::kInterrupt : OnStop::kWaitOn;
-    }
-  }
+  begin_waiting(thread, fd, file, direction);
   thread.wait_on(file.waiters, direction | kEndsAnyWait);
   // A terminal, the one such file with a node, may end a read with less than would make it readable.
   // A socket takes a write with less room than would make it writable.

@@ -19,6 +19,8 @@
 
 namespace simclock::kernel {
 
+struct WriteTurn;
+
 // It is on its volume's list while it has changes that are not synced.
 class RegularFile final
     : public Node,
@@ -104,6 +106,7 @@ class RegularFile final
   bool awaits_name = false;
   // False for memory that lies in no mount, such as a memfd.
   bool takes_room = true;
+  std::weak_ptr<WriteTurn> write_turn;
 
  private:
   class Mapping;

@@ -43,20 +43,31 @@ bool may_wait(const Socket& socket, int flags) { return (flags & MSG_DONTWAIT) =
 Result<size_t> try_send(Thread& thread, Socket& socket, UserBuffer& buffer, Outgoing message, int64_t& done) {
   socket.user_footprint.note_write(thread.context.registers);
   buffer.skip(done);
+  if (done > 0) {
+    message.controls = nullptr;
+    message.has_begun = true;
+  }
   while (true) {
-    if (done > 0) {
-      message.controls = nullptr;
-      message.has_begun = true;
-    }
-    const Result<size_t> sent = socket.send(thread, buffer, message);
+    const Result<size_t> sent = take_source(thread, socket, buffer, [&](UserBuffer& source) {
+      const Result<size_t> count = socket.send(thread, source, message);
+      if (count) {
+        message.controls = nullptr;
+        message.has_begun = true;
+      }
+      return count;
+    });
     if (!sent) {
       if (sent.is(EPIPE) && done == 0 && socket.is_stream() && (message.flags & MSG_NOSIGNAL) == 0) {
         thread.raise(SIGPIPE);
       }
-      return done == 0 || (sent.is(EAGAIN) && socket.can_wait(thread, message.flags)) ? sent : Result<size_t>(done);
+      const bool waits = awaits_source(thread) || (sent.is(EAGAIN) && socket.can_wait(thread, message.flags));
+      return done == 0 || waits ? sent : Result<size_t>(done);
     }
     thread.kernel().charge_for_copy(*sent);
     done += *sent;
+    if (awaits_source(thread)) [[unlikely]] {
+      return Errno{EAGAIN};
+    }
     if (socket.signal_owner && buffer.remaining() > 0) [[unlikely]] {
       socket.signal_owner->wants_room = true;
     }
