@@ -41,7 +41,10 @@ sender's device. That, and Linux's rules for resets and for UDP's errors, made a
 Of 30 paced transfers to a VM without loss, 28 took Linux's time
 to within 1%. The other two were at 1 byte a second, where Linux sent 12 to 30 times sooner, though the limit does not allow it.
 That is its persist timer, which runs for two minutes at most and then sends a segment whatever the pace. Ours now does too, and 20 kB at 1 byte a second take Linux's time to
-within 3%. At 15 bytes a second the first three such segments agree, but then Linux sends eight at once, and takes 483 s against our 1,158 s. Why was not found; it is an expected failure.
+within 3%. At 15 bytes a second the first three such segments agree, but then Linux sends eight at once, and takes 483 s against our 1,158 s.
+That had three causes, all now copied. Linux dates such a segment by when it was due, so its least round trip falls to one tick, and batches grow. It does not shrink the window for it.
+And its timer runs for 122.88 s, which decides a race with the pacer. With the first alone we took 819 s, with two 579 s, and now 483 s. Of 24 transfers at 1 to 30 bytes a second, 23 are within 1%,
+where 3 were. The other, 30 kB at 24, takes 543 s against 724 s, and was right before. There the pacer and the timer are due within a second or two, and we did not look into which won.
 A second tester (model-run) sent 324 datagrams with `IP_PKTINFO` beside a VM, which showed the two differences of sources above.
 
 **Cost.** A pointer in each connection, paid for by packing its options.

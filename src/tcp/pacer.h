@@ -26,6 +26,8 @@ class Pacer {
   void end_burst() { is_in_batch_ = is_exempt_ = false; }
   void on_timer(Instant now) { deadline_ = now >= deadline_ ? kNever : deadline_; }
 
+  // Whether a timer sent the last batch before it was due.
+  [[nodiscard]] bool is_ahead(Instant now) const { return now < batch_began_at_; }
   [[nodiscard]] Instant deadline() const { return deadline_; }
   [[nodiscard]] Instant next_at() const { return next_at_; }
 

@@ -4,6 +4,11 @@
 #include <bit>
 
 namespace simclock::tcp {
+namespace {
+
+using SlowTimerStep = std::chrono::duration<int64_t, std::ratio<4096, 1000>>;
+
+}  // namespace
 
 void Sender::start(Instant now, const Terms& terms, const Segment& from_peer, Duration sample, bool had_losses) {
   agreed_size_ = terms.send_size;
@@ -236,13 +241,16 @@ void Sender::end_burst(Instant now, bool sent_new) {
   }
   CongestionWindow& window = flight_.window;
   const bool is_limit = batcher_.end_burst() || (in_flight() >= window.size() && (sent_new || has_pending()));
-  if (sent_new || is_limit) {
+  // Linux does not review the window for a segment that a timer has sent ahead of the pace.
+  if ((sent_new && !(pacer_ && pacer_->is_ahead(now))) || is_limit) {
     window.note_use(outstanding(), flight_.board.size(), is_limit);
     const bool may_decay = phase() == Phase::kOpen && !wants_room_;
     window.decay_if_unused(now, flight_.board.size(), may_decay ? flight_.round_trip.timeout() : kForever);
   }
   if (alarm_ == Alarm::kNone && has_pending()) {
-    set_alarm(Alarm::kPersist, paced(now, now + flight_.round_trip.timeout()));
+    // At so slow a pace a race with the pacer decides the batches, so here alone the steps of Linux's timers count.
+    const Instant due = paced(now, now + flight_.round_trip.timeout());
+    set_alarm(Alarm::kPersist, pacer_ && due - now == kMaxTimeout ? std::chrono::ceil<SlowTimerStep>(due) : due);
   }
 }
 

@@ -137,7 +137,9 @@ Duration Sender::measure(Instant now, const AckReport& ack) {
   if (ack.oldest_sent_at != kNever) {
     const Duration sample = microseconds_between(ack.newest_sent_at, now);
     round_trip.add_sample(microseconds_between(ack.oldest_sent_at, now), outstanding());
-    round_trip.add_to_minimum(sample);
+    // Linux dates a segment by when it was due. If that is still to come, it takes the path for one tick long, and so
+    // sends large batches.
+    round_trip.add_to_minimum(pacer_ && pacer_->is_ahead(now) ? std::min<Duration>(sample, 1ms) : sample);
     return sample;
   }
   if (ack.covers_copy && ack.echoed_at != kNever) {

@@ -2,7 +2,7 @@
 
 import pytest
 
-from open_bugs import open_bug, output_of
+from open_bugs import output_of
 from test_records import pcap_of, tshark
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
@@ -361,7 +361,8 @@ def test_every_pairing_of_devices_and_addresses_is_as_on_linux(simclock):
     "rate, size, access",
     [
         (1, 20_000, {"latency": "5ms"}),  # The persist timer sends a segment every two minutes.
-        pytest.param(15, 30_000, {"latency": "5ms"}, marks=open_bug("Linux goes on to send a large batch")),
+        (15, 30_000, {"latency": "5ms"}),  # That makes Linux go on to send a large batch.
+        (20, 90_000, {"latency": "5ms"}),
         (2_000, 60_000, {"latency": "5ms"}),
         (1_000_000, 3_000_000, {"latency": "10ms"}),
         (20_000_000, 10_000_000, {"latency": "100us"}),
