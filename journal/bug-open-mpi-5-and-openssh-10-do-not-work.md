@@ -11,7 +11,7 @@ the hole can lie below the slots, where nothing could be mapped. And `sshd` insi
 A small private hint is still ignored, or every Go and node program would leave the worker.
 
 Filters are checked and run as on Linux, before the first attempt at each call. Accepting one and not running it would have been enough for `sshd`, but untrue.
-Strict mode is a filter that allows four calls, and kills with `SIGKILL`. Linux also forbids `rdtsc` then, and we do not: a rewritten site reads the clock without asking the kernel.
+Strict mode is a filter that allows four calls, and kills with `SIGKILL`.
 
 **Tests.** `test_needs_of_newer_programs.py`, `conformance.machine.shared_hints` and `conformance.process.seccomp`. By hand, with conda-forge's builds: a login to
 OpenSSH 10.5, and Open MPI 5.0.11 with three ranks in each of 12 guests. Both failed before. A VM still ignores that hint, which lies beyond its addresses.
@@ -20,6 +20,5 @@ OpenSSH 10.5, and Open MPI 5.0.11 with three ranks in each of 12 guests. Both fa
 
 **Tries at breaking,** by a tester of the fix (model-run): `man`, `apt`'s methods, `ctags` and OpenSSH 9.6 work under their filters. Traps, addresses of calls, an exec in a thread and
 killed threads gave one digest with and without `rewrite_calls`. [Two clock calls](bug-filters-saw-calls-that-linux-keeps-in-the-vdso.md) met the filter wrongly.
-A filter is not shown the vsyscall page's calls, or `restart_syscall`. No fix was built. The page's calls jump straight into the vDSO, in code that knows no thread's filter, and
-a stopped call simply waits on, so nothing restarts. Either fix could only refuse a call that now works.
-Those, `rdtsc` in strict mode and private hints are expected failures in `test_remaining_differences.py`.
+The vsyscall page, `restart_syscall` and `rdtsc` in strict mode were [mended later](bug-filters-missed-calls.md).
+Private hints are an expected failure in `test_remaining_differences.py`.

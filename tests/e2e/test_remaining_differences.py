@@ -2,7 +2,7 @@
 
 import pytest
 
-from open_bugs import beside_linux, check_natively, on_the_way, open_bug, output_of
+from open_bugs import check_natively, on_the_way, open_bug, output_of
 from small_programs import compile_c
 from test_ends_of_events import WORK
 from test_needs_of_newer_programs import program_of
@@ -144,7 +144,6 @@ def test_strict_mode_kills_for_any_other_call(simclock, kind):
     assert output_of(simclock, {"kind": kind, "run": program_of(simclock, source)}) == "9"
 
 
-@open_bug("strict mode leaves rdtsc alone")
 def test_strict_mode_forbids_rdtsc(simclock):
     source = """#include <sys/wait.h>
     int main(void) {
@@ -208,7 +207,7 @@ UNFILTERED = {
 }
 
 
-@beside_linux("only calls that a program makes by itself meet its filter")
+@both_kinds
 @pytest.mark.parametrize("call", UNFILTERED)
 def test_a_filter_is_shown_this_call(simclock, call, kind):
     program = program_of(simclock, REFUSE + "int main(void) {" + UNFILTERED[call] + "}")

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <linux/seccomp.h>
 #include <signal.h>
 
 #include <cstdint>
@@ -44,6 +45,8 @@ struct ClockPage {
   int64_t computed = 0;
   uint32_t core = 0;  // The thread's, for getcpu and its like.
   uint32_t cores = 1;
+  // The thread's. A filter must be shown the vsyscall page's calls, and strict mode forbids `rdtsc`.
+  uint32_t seccomp_mode = SECCOMP_MODE_DISABLED;
 
   // What the vDSO adds an offset to.
   [[nodiscard]] int64_t drifted(int64_t time) const {
@@ -229,8 +232,8 @@ class Machine {
   std::optional<Stop> handle_fault(AddressSpace& space, Context& context);
   // For the one at `rip`, which it steps over unless it returns a stop.
   std::optional<Stop> answer_telltale(const AddressSpace& space, Context& context, const Decoded& telltale);
-  // Returns false if the read would reach the limit.
-  bool answer_rdtsc(Registers& registers);
+  // It does not move `rip`.
+  std::optional<Stop> answer_rdtsc(Registers& registers);
 
   ClockPage& clock_;
   Options options_;

@@ -198,11 +198,11 @@ std::optional<Stop> Machine::run_on(translation::MeteredRun& run, AddressSpace& 
       return call_stop(context, Stop::Kind::kClockRead);
     case Exit::kIntact:
       SpinWatch::note_progress(context);
-      if (answer_rdtsc(context.registers)) {
-        return std::nullopt;
+      if (const auto stop = answer_rdtsc(context.registers)) {
+        context.registers.rip -= kRdtscSize;
+        return stop;
       }
-      context.registers.rip -= kRdtscSize;
-      return Stop{Stop::Kind::kClockRead};
+      return std::nullopt;
     case Exit::kSignal:
       return handle_signal(space, context);
     default:

@@ -51,6 +51,7 @@ struct CallState {
   bool retried = false;
   OnStop on_stop = OnStop::kWaitOn;
   bool was_stopped = false;   // Since its last attempt, and the call has yet to end for that.
+  bool was_resumed = false;   // Linux would have left it for a stop or a signal, and entered it again.
   Instant deadline = kNever;  // Set it on the first attempt: the thread is woken then.
   TimeBase deadline_base{};
   int64_t progress = 0;                      // If a signal ends the call and this is positive, it is the result.

@@ -8,6 +8,7 @@
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/memory/page_charges.h"
 #include "guest/kernel/memory/page_ins.h"
+#include "guest/kernel/process/call_filter.h"
 #include "guest/kernel/process/lifecycle.h"
 #include "guest/kernel/process/seccomp.h"
 #include "guest/kernel/signals/frame.h"
@@ -215,6 +216,7 @@ void Cpu::run_guest_code(Thread& thread, Instant limit) {
   clock_.now = to_ns(began) - (thread.step == Step::kClockRead ? clock_.read_cost : 0);
   clock_.limit = to_ns(limit);
   clock_.core = thread.core();
+  clock_.seccomp_mode = thread.call_filter ? thread.call_filter->mode() : SECCOMP_MODE_DISABLED;
   const Burst burst = std::visit([&](auto& computing) { return computing.run(thread); }, computing_);
 
   const Instant last_read = std::max(at_ns(clock_.now), began);
@@ -325,7 +327,7 @@ void Cpu::attempt_call(Thread& thread) {
                                    registers.r10, registers.r8,  registers.r9};
   SyscallHandler handler = syscalls.find(registers.rax);
   handler = handler != nullptr ? handler : unknown_call;
-  if (thread.call_filter && !thread.call.retried) [[unlikely]] {
+  if (thread.call_filter) [[unlikely]] {
     const SyscallHandler refusal = refusal_of_call(thread, arguments);
     handler = refusal != nullptr ? refusal : handler;
   }

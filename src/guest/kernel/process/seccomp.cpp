@@ -1,16 +1,21 @@
-// Filters on a thread's system calls. Strict mode does not forbid `rdtsc`, and there is no listener.
+// Filters on a thread's system calls. There is no listener.
 
 #include "guest/kernel/process/seccomp.h"
 
 #include <linux/audit.h>
+#include <linux/futex.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <ctime>
+#include <utility>
 
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/process/call_filter.h"
 #include "guest/kernel/process/process_syscalls.h"
 #include "guest/kernel/signals/signals.h"
+#include "guest/machine/address_space.h"
+#include "guest/machine/telltales/vsyscall.h"
 
 namespace simclock::kernel {
 namespace {
@@ -21,9 +26,23 @@ constexpr std::array<uint32_t, 7> kActions{SECCOMP_RET_KILL_PROCESS, SECCOMP_RET
                                            SECCOMP_RET_ERRNO,        SECCOMP_RET_TRACE,       SECCOMP_RET_LOG,
                                            SECCOMP_RET_ALLOW};
 
+uint64_t address_of_call(const Thread& thread) {
+  const uint64_t address = thread.context.registers.rip;
+  return machine::vsyscall_served_at(thread.process().memory->slot(), address).value_or(address);
+}
+
+// Linux enters the others again as they were.
+bool goes_on_by_restart_syscall(uint64_t number, const SyscallArguments& arguments) {
+  if (number == SYS_futex) {
+    const int command = static_cast<int>(arguments[1]) & FUTEX_CMD_MASK;
+    return (command == FUTEX_WAIT || command == FUTEX_WAIT_BITSET) && arguments[3] != 0;
+  }
+  return number == SYS_nanosleep || number == SYS_poll ||
+         (number == SYS_clock_nanosleep && (arguments[1] & TIMER_ABSTIME) == 0);
+}
+
 uint32_t judge(const Thread& thread, const SyscallArguments& arguments) {
-  const machine::Registers& registers = thread.context.registers;
-  seccomp_data call{static_cast<int>(registers.rax), AUDIT_ARCH_X86_64, registers.rip};
+  seccomp_data call{static_cast<int>(thread.context.registers.rax), AUDIT_ARCH_X86_64, address_of_call(thread)};
   std::ranges::copy(arguments, call.args);
   return thread.call_filter->judge(call);
 }
@@ -34,7 +53,7 @@ SyscallResult trap(Thread& thread, int data) {
   const machine::Registers& registers = thread.context.registers;
   siginfo_t info = make_signal_info(SIGSYS, kFromSeccomp);
   info.si_errno = data;
-  info.si_call_addr = reinterpret_cast<void*>(registers.rip);
+  info.si_call_addr = reinterpret_cast<void*>(address_of_call(thread));
   info.si_syscall = static_cast<int>(registers.rax);
   info.si_arch = AUDIT_ARCH_X86_64;
   force_signal(thread, info);
@@ -129,8 +148,20 @@ SyscallResult sys_seccomp(Thread& thread, uint32_t operation, uint32_t flags, Us
 }  // namespace
 
 SyscallHandler refusal_of_call(Thread& thread, const SyscallArguments& arguments) {
+  uint64_t& number = thread.context.registers.rax;
+  const uint64_t own_number = number;
+  if (thread.call.retried) {
+    if (!std::exchange(thread.call.was_resumed, false) || !goes_on_by_restart_syscall(number, arguments)) {
+      return nullptr;
+    }
+    number = SYS_restart_syscall;
+  }
   const uint32_t action = judge(thread, arguments) & SECCOMP_RET_ACTION_FULL;
-  return action == SECCOMP_RET_ALLOW || action == SECCOMP_RET_LOG ? nullptr : refuse;
+  if (action != SECCOMP_RET_ALLOW && action != SECCOMP_RET_LOG) {
+    return refuse;
+  }
+  number = own_number;
+  return nullptr;
 }
 
 SyscallResult set_seccomp_mode(Thread& thread, uint64_t mode, uint64_t program) {

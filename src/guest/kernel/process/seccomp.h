@@ -4,7 +4,7 @@
 
 namespace simclock::kernel {
 
-// For a thread with a filter, before the first attempt at a call. Gives the handler that takes the call's place, or
+// For a thread with a filter, before each attempt at a call. Gives the handler that takes the call's place, or
 // null if it is allowed.
 SyscallHandler refusal_of_call(Thread& thread, const SyscallArguments& arguments);
 

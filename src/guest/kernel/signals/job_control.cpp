@@ -58,6 +58,8 @@ void disturb_call(Thread& thread) {
     thread.finish_call(-EINTR);
   } else if (call.on_stop == OnStop::kRestart) {
     thread.end_call();
+  } else {
+    call.was_resumed = true;
   }
 }
 

@@ -77,19 +77,22 @@ std::optional<Stop> wait_for_area(const Registers& registers, const Decoded& sav
 
 }  // namespace
 
-bool Machine::answer_rdtsc(Registers& registers) {
+std::optional<Stop> Machine::answer_rdtsc(Registers& registers) {
+  if (clock_.seccomp_mode == SECCOMP_MODE_STRICT) [[unlikely]] {
+    return kProtectionFault;
+  }
   const auto computed =
       static_cast<int64_t>((__int128{translation::meter.used()} * clock_.ns_per_work + clock_.fraction) >> 32);
   const int64_t now = clock_.now + clock_.read_cost + computed - clock_.computed;
   if (now >= clock_.limit) {
-    return false;
+    return Stop{Stop::Kind::kClockRead};
   }
   clock_.now = now;
   clock_.computed = computed;
   const auto count = static_cast<uint64_t>(clock_.drifted(clock_.now) + clock_.monotonic_offset);
   registers.rax = static_cast<uint32_t>(count);
   registers.rdx = count >> 32;
-  return true;
+  return std::nullopt;
 }
 
 std::optional<Stop> Machine::answer_telltale(const AddressSpace& space, Context& context, const Decoded& telltale) {
@@ -100,8 +103,8 @@ std::optional<Stop> Machine::answer_telltale(const AddressSpace& space, Context&
       break;
     case Telltale::kRdtsc:
     case Telltale::kRdtscp:
-      if (!answer_rdtsc(registers)) {
-        return Stop{Stop::Kind::kClockRead};
+      if (const auto stop = answer_rdtsc(registers)) {
+        return stop;
       }
       registers.rcx = kind == Telltale::kRdtscp ? clock_.core : registers.rcx;
       break;

@@ -18,7 +18,7 @@ constexpr uint64_t kEntrySpacing = 1024;
 constexpr uint64_t kEntries = 3;
 // As vdso.lds and vdso.sx place them.
 constexpr uint64_t kStandInsInVdso = 0x1000;
-constexpr uint64_t kStandInSpacing = 8;
+constexpr uint64_t kStandInSpacing = 64;
 
 }  // namespace
 
@@ -48,6 +48,11 @@ std::optional<uint64_t> vsyscall_stand_in(Slot slot, uint64_t address) {
     return std::nullopt;
   }
   return slot.vdso().start + kStandInsInVdso + entry * kStandInSpacing;
+}
+
+std::optional<uint64_t> vsyscall_served_at(Slot slot, uint64_t address) {
+  const uint64_t entry = (address - slot.vdso().start - kStandInsInVdso) / kStandInSpacing;
+  return entry < kEntries ? std::optional(kPage + entry * kEntrySpacing) : std::nullopt;
 }
 
 }  // namespace simclock::machine

@@ -14,5 +14,7 @@ void trap_vsyscalls();
 
 // If the address is an entry of that page, the routine of our vDSO that does its job.
 std::optional<uint64_t> vsyscall_stand_in(Slot slot, uint64_t address);
+// If the address is in such a routine, its entry.
+std::optional<uint64_t> vsyscall_served_at(Slot slot, uint64_t address);
 
 }  // namespace simclock::machine
