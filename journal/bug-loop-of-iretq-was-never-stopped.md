@@ -18,6 +18,7 @@ and a sleeper woke on time beside a thread that spun so. 300,000 of them under a
 `r11`. 20,000 that set the trap flag gave as many traps as natively. Those two kept their digest on three hosts with checkpoints,
 under `modelled` and `free`.
 
-**Still open under `cpu: free`.** There the lone `iretq` is not stopped by its alarm, and the run fails as stuck after 120 s. A jump to
-itself is stopped on time. The cause is inferred: the loop is not seen to change nothing, and each turn is carried out for the
-program, so the 2³⁴ instructions before slicing take too long. Its test is in `tests/e2e/test_remaining_costs.py`.
+**Under `cpu: free`** the same loop still failed the run as stuck. The search for spins gave up at an `iretq`, and each one is carried out for the
+program but counted as one instruction, so the 2³⁴ before slicing would have taken hours. The search now steps over it, unless it would fault or change
+a segment. For a loop that changes something, each counts as 1,024 instructions, which is still less time than any CPU needs for it. The test is
+`test_a_loop_of_iretq_is_stopped_by_its_alarm`. With an `inc` in the loop the run took 40 s on a busy machine, so that was checked by hand.

@@ -8,9 +8,7 @@ from test_brief_locks import CHAIN, share_of_held_time
 from test_disk_waits import figures_of
 
 
-@pytest.mark.parametrize(
-    "cpu", ["modelled", pytest.param("free", marks=open_bug("it is not seen as a loop that changes nothing"))]
-)
+@pytest.mark.parametrize("cpu", ["modelled", "free"])
 def test_a_loop_of_iretq_is_stopped_by_its_alarm(simclock, cpu):
     source = """#include <signal.h>
         #include <unistd.h>

@@ -73,6 +73,9 @@ Kind classify(Instruction& instruction, const Decoded& decoded) {
   const bool is_near_eip = std::ranges::any_of(operands_of(decoded), [](const ZydisDecodedOperand& operand) {
     return operand.type == ZYDIS_OPERAND_TYPE_MEMORY && operand.mem.base == ZYDIS_REGISTER_EIP;
   });
+  if (decoded.instruction.mnemonic == ZYDIS_MNEMONIC_IRETQ) {
+    return Kind::kInterruptReturn;
+  }
   if (translation::is_served(decoded) || meta.category == ZYDIS_CATEGORY_SYSCALL || decoded.uses_avx512() ||
       is_near_eip) {
     return Kind::kUnsteppable;

@@ -22,6 +22,7 @@ struct Instruction {
     kConditionalJump,
     kCall,
     kReturn,
+    kInterruptReturn,
   };
 
   struct Operand {

@@ -11,6 +11,7 @@
 #include "guest/machine/memory/store_watch.h"
 #include "guest/machine/rewriting/assembler.h"
 #include "guest/machine/telltales/sites.h"
+#include "guest/machine/translation/served.h"
 #include "guest/machine/user_memory.h"
 
 namespace simclock::machine {
@@ -73,6 +74,9 @@ bool Stepper::step(const Instruction& instruction) {
   if (instruction.steps_in_place) {
     return run_in_place();
   }
+  if (instruction.kind == Kind::kInterruptReturn) {
+    return return_from_interrupt();
+  }
   return instruction.is_branch() ? branch(instruction) : run_copy(instruction);
 }
 
@@ -93,6 +97,21 @@ bool Stepper::branch(const Instruction& instruction) {
     registers.rsp += sizeof(uint64_t) + instruction.distance;
   }
   registers.rip = *target;
+  return true;
+}
+
+// So is one that would change a segment.
+bool Stepper::return_from_interrupt() {
+  constexpr uint64_t kCodeSegment = 0x33, kStackSegment = 0x2b;
+  Registers after = context_.registers;
+  if (translation::return_from_interrupt(after) || !is_code(space_, after.rip)) {
+    return false;
+  }
+  const Result<translation::InterruptFrame> frame = UserPtr<translation::InterruptFrame>{context_.registers.rsp}.read();
+  if (!frame || frame->cs != kCodeSegment || frame->ss != kStackSegment) {
+    return false;
+  }
+  context_.registers = after;
   return true;
 }
 

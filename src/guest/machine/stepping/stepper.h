@@ -29,6 +29,7 @@ class Stepper {
 
  private:
   bool branch(const Instruction& instruction);
+  bool return_from_interrupt();
   bool run_copy(const Instruction& instruction);
   bool run_in_place();
 

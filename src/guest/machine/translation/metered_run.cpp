@@ -18,6 +18,9 @@ using Kind = Departure::Kind;
 
 // The count's top byte must give its sign.
 constexpr Work kLargestBudget = Work{1} << 54;
+// For `cpu: free`, which would else take many minutes to count a loop of `iretq` up to its limit. This is 1,024
+// instructions, which it takes to need 16 ns. No CPU does an `iretq` in that.
+constexpr Work kCountOfAnInterruptReturn = 512 * kWorkPerCycle;
 constexpr uint64_t kPiece = uint64_t{1} << Meter::kPieceBits;
 
 Translations* start_afresh() {
@@ -261,9 +264,12 @@ MeteredRun::Next MeteredRun::on_served() {
     return fail(*fault);
   }
   stepping_ &= !sets_flags;
-  // It is a branch, so a loop may have no other place to stop.
-  if (!traps && served_->instruction.mnemonic == ZYDIS_MNEMONIC_IRETQ && meter.count >= kMostPending) {
-    return end(End::kBudgetUsed);
+  if (served_->instruction.mnemonic == ZYDIS_MNEMONIC_IRETQ) {
+    meter.count += translations_->running_code->is_faithful() ? kCountOfAnInterruptReturn : 0;
+    // It is a branch, so a loop may have no other place to stop.
+    if (!traps && meter.count >= kMostPending) {
+      return end(End::kBudgetUsed);
+    }
   }
   return traps ? end_step() : start();
 }
