@@ -18,8 +18,7 @@ code whose file changes under it is slower.
 A first version kept all the copies in a mapping that had been given to `mprotect`, and a second those in any that had been writable as code. Now
 [our copies are recorded](bug-moved-code-jumps-astray.md), and `test_code_that_was_given_to_mprotect_shows_later_writes` passes whole.
 
-**Still open.** A page that gets a stand-in while it is both writable and executable becomes a copy, and the program's stores to it are not seen, so it must be kept. That case of
-`test_a_page_with_a_telltale_follows_its_file` is an expected failure. To run it from translations instead would be charged under `measured`; that was not built.
+A page that is both writable and executable was [mended later](bug-writable-code-missed-its-files-writes.md).
 
 **Tries at breaking:** by a tester of the fix, model-run. In 64 ways of writing to a private page, forking and moving before and after `mprotect`, the program's own page
 was kept and the other followed its file, under all three CPU models. The exception was older: [code that `mremap` moved crashed](bug-moved-code-jumps-astray.md).

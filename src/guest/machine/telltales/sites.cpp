@@ -212,6 +212,11 @@ void put_stand_in(const Region& region, uint64_t address, CodeCopies& copies) {
   }
 }
 
+// A stand-in makes its page a copy. Where the program can write too, we could not tell whether that may be dropped.
+bool takes_stand_ins(const Region& region) {
+  return (region.protection & PROT_WRITE) == 0 && region.file->allow_rewriting();
+}
+
 // A timed guest would be charged for the translations, and its results do not repeat in any case.
 void withhold(const Region& region, Range part, std::span<const TelltaleSite> sites) {
   const bool changes = is_code_of_a_file(region) && !region.file->allow_rewriting();
@@ -223,7 +228,7 @@ void withhold(const Region& region, Range part, std::span<const TelltaleSite> si
   for (const TelltaleSite site : sites) {
     const uint64_t page = page_floor(region.range.start + site.offset);
     const bool is_doubtful = site.kind == TelltaleSite::Kind::kLikely ||
-                             (site.kind == TelltaleSite::Kind::kCertain && changes) ||
+                             (site.kind == TelltaleSite::Kind::kCertain && !takes_stand_ins(region)) ||
                              (site.kind == TelltaleSite::Kind::kUnlikely && !Machine::current().is_timed());
     if (is_doubtful && !part.within({page, page + kPageSize}).empty()) {
       host_memory::protect({page, page + kPageSize}, (region.protection & ~PROT_EXEC) | PROT_READ);
@@ -274,7 +279,7 @@ bool is_code_of_a_file(const Region& region) {
 void rewrite_telltales(const Region& region, CodeCopies& copies) {
   const std::vector<TelltaleSite> sites = sites_in(region);
   for (const TelltaleSite site : sites) {
-    if (site.kind == TelltaleSite::Kind::kCertain && region.file->allow_rewriting()) {
+    if (site.kind == TelltaleSite::Kind::kCertain && takes_stand_ins(region)) {
       put_stand_in(region, region.range.start + site.offset, copies);
     }
   }
