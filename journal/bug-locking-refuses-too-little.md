@@ -17,8 +17,7 @@ it. Lengths are rounded as in Linux's `mm/mlock.c` and `mm/mincore.c`. `MADV_POP
 
 **Failed tries and cost.** None failed. A lock splits a line of `/proc/PID/maps`, as on Linux.
 
-**Still open.** `RLIMIT_MEMLOCK` is not enforced, `mlockall` populates nothing, and a file's locked page can leave the cache, although `mincore` calls every locked
-page resident. Each is an expected failure in `test_remaining_memory_differences.py`. No fix was tried.
+The limit, `mlockall` and the cache were [mended later](bug-locks-held-nothing.md).
 
 **Tries at breaking:** by a tester of the fix, model-run. Locks of closed pages and past a file's end, and threads under `mlockall`, answered as in a VM. Locking and populating
 drawn among stores and syncs changed no byte.

@@ -36,8 +36,9 @@ The second took it after the call, which [then read holes that had no room](bug-
 **Executable mappings in memory** took no room at all. Their stores are now watched as those of any other mapping, and their code runs from translations, as it did before unless
 the guest is measured. `test_code_that_is_generated_in_memory_takes_room` changes such code in four ways between holes, and another test does so across a restore.
 
-**Open.** Two cases are expected failures. Under `measured`, stores take no room while the mapping is executable: to watch them would make the guest pay for translations.
-And loads take none once it has been executable. Watching them too was built, and passed that case of `test_these_uses_of_a_hole_in_memory_take_room`. But with generated code under `modelled`
+A measured guest's were [mended later](bug-holes-in-memory-did-not-show.md).
+
+**Open.** Loads take no room once the mapping has been executable, which is an expected failure. Watching them too was built, and passed that case of `test_these_uses_of_a_hole_in_memory_take_room`. But with generated code under `modelled`
 the host process died of `SIGSEGV`, so it was dropped. The likely cause is that the translator reads a page of code directly, and the watch had closed it.
 
 **Tries at breaking.** 114 runs each made 2,500 random steps against a model of the file: stores, calls that use mapped buffers, syncs of

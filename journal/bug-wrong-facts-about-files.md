@@ -39,4 +39,4 @@ No hole hid data in 24 random runs against a model, before or after a `kill`.
 **Still open.** `mincore` misses anonymous memory that has only been read: the host gives such a load its page of zeros unseen, and a restore forgets it.
 `test_mincore_shows_anonymous_memory_that_has_only_been_read` is an expected failure. Asking the host's page tables was built, and passed that test. But a guest that read a page and slept then saw it
 as resident in a plain run and not after a host's crash, so it was dropped. Snapshots, forks and moves would all have to carry such pages, and none of our own reads could add one.
-It also misses a shared page that holds only zeros, and `SEEK_HOLE` finds no holes in `/dev/shm`. Both are expected failures in `test_remaining_memory_differences.py`.
+It also misses a shared page that holds only zeros, which is an expected failure in `test_remaining_memory_differences.py`. [Holes in `/dev/shm`](bug-holes-in-memory-did-not-show.md) are mended.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from open_bugs import check_natively, open_bug, output_of
+from open_bugs import check_natively, output_of
 
 PRELUDE = """
 import ctypes, os, random, time
@@ -75,7 +75,7 @@ def test_a_restore_keeps_which_pages_of_code_the_program_has_written_to(simclock
     simclock.check_crash_changes_nothing(scenario, simclock.start(scenario))
 
 
-@pytest.mark.parametrize("protection", ["RX", pytest.param("RWX", marks=open_bug("its stand-in makes it a copy"))])
+@pytest.mark.parametrize("protection", ["RX", "RWX"])
 def test_a_page_with_a_telltale_follows_its_file(simclock, protection):
     script = f"""
 fd = os.memfd_create("code")
@@ -145,9 +145,7 @@ print(before - os.statvfs("/dev/shm").f_bfree - len(pages))
 """
 
 
-@pytest.mark.parametrize(
-    "cpu", ["modelled", "free", pytest.param("measured", marks=open_bug("translating it would be charged"))]
-)
+@pytest.mark.parametrize("cpu", ["modelled", "free", "measured"])
 def test_code_that_is_generated_in_memory_takes_room(simclock, cpu):
     assert output_of(simclock, {"run": python(GENERATE), "cpu": cpu}) == "0"
 
@@ -156,3 +154,20 @@ def test_code_that_is_generated_in_memory_takes_room(simclock, cpu):
 def test_a_restore_keeps_the_room_of_generated_code(simclock, cpu):
     scenario = {"duration": "10s", "guests": {"a": {"run": python(GENERATE), "cpu": cpu}}}
     simclock.check_crash_changes_nothing(scenario, simclock.start(scenario))
+
+
+@pytest.mark.parametrize("cpu", ["free", "measured"])
+def test_a_writable_page_of_a_files_code_hides_the_host_and_follows_its_file_afterwards(simclock, cpu):
+    script = """
+fd = os.memfd_create("code")
+os.write(fd, bytes.fromhex("31c9 0f01d0 0400 c3"))  # xgetbv, plus a constant
+code = libc.mmap(0, PAGE, RX, 2, fd, 0)
+for added, protection in enumerate([RWX, RX, RWX]):
+    assert libc.mprotect(pointer(code), PAGE, protection) == 0
+    print(run(code))
+    os.pwrite(fd, bytes([added + 1]), 6)
+ctypes.memset(code + 6, 10, 1)
+os.pwrite(fd, bytes([20]), 6)
+print(run(code))
+"""
+    assert output_of(simclock, {"run": python(script), "cpu": cpu}).split() == ["7", "8", "9", "17"]

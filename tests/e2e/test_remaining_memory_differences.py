@@ -1,8 +1,8 @@
-"""Locks, residency and holes in memory, where a process guest still differs from Linux."""
+"""Locks, residency and holes in memory, where a process guest differs from Linux, or once did."""
 
 import pytest
 
-from open_bugs import beside_linux, on_the_way, output_of
+from open_bugs import beside_linux, on_the_way, open_bug, output_of
 from test_file_facts_beside_linux import python
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
@@ -55,9 +55,11 @@ print(os.lseek(file, 0, os.SEEK_HOLE) == 0)
 }
 
 
-@beside_linux("a process guest's memory is modelled only in part")
+@pytest.mark.parametrize("kind", ["vm", "process"])
 @pytest.mark.parametrize("name", CASES)
-def test_what_a_program_is_told(simclock, name, kind):
+def test_what_a_program_is_told(simclock, request, name, kind):
+    if (name, kind) == ("mincore_shows_a_shared_page_of_zeros", "process"):
+        request.applymarker(open_bug("stores to shared memory are not seen"))
     # Only root may lock all of Python.
     user = {"user": "root"} if name == "mlockall_populates" else {}
     guest = {"kind": kind, "cpu": "free", "memory": "128MiB", "run": python(PRELUDE + CASES[name]), **user}

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
@@ -53,6 +54,7 @@ AddressSpace::AddressSpace(HostProcesses& hosts, bool fixed_address)
 }
 
 AddressSpace::~AddressSpace() {
+  note_locks_in(kAllAddresses);
   SpaceCode::forget(*this);
   hosts_.vacate(*this);
 }
@@ -90,6 +92,8 @@ Status AddressSpace::install(Region region) {
   if (kLowMemory.contains(region.range.start) && regions_.is_free(kLowStubs)) {
     TRY(install({.range = kLowStubs, .protection = kCodeProtection, .kind = RegionKind::kStubs}));
   }
+  const Range range = region.range;
+  note_locks_in(range);
   release_pages(region.range);
   SpaceCode::forget(*this, region.range);
   TRY(host_memory::map(region));
@@ -98,6 +102,7 @@ Status AddressSpace::install(Region region) {
   has_shared_memory_ |= region.shared && region.may_write;
   guard(region);
   regions_.insert(std::move(region));
+  note_locks_in(range);
   note_more_regions();
   return {};
 }
@@ -158,8 +163,9 @@ bool AddressSpace::lift_guard(uint64_t address, PageAccess access) {
   }
   if (const Range opened = store_watch_.on_fault(regions_, *region, address, access); !opened.empty()) {
     probes.guard(*region, opened);
-  } else if (Machine::current().runs_code_in_place() ? !generated_code_.on_fault(*region, address, is_fetch)
-                                                     : !SpaceCode::on_store_fault(*this, *region, address)) {
+  } else if (Machine::current().runs_code_in_place()
+                 ? !generated_code_.on_fault(store_watch_, regions_, *region, address, is_fetch)
+                 : !SpaceCode::on_store_fault(*this, *region, address)) {
     return false;
   }
   hosts_.note_more_mappings();
@@ -310,6 +316,7 @@ Status AddressSpace::change_protection(Range range, int protection) {
   if ((protection & PROT_EXEC) != 0) {
     remove_private_probes(range);
   }
+  note_locks_in(range);
   if (writable) {
     code_copies.drop(range);
     code_copies.forget(range);
@@ -398,14 +405,28 @@ Status AddressSpace::set_lock(Range range, MemoryLock lock) {
   }
   const Range mapped = regions_.mapped_prefix(range);
   if (!mapped.empty()) {
-    regions_.update(mapped, [&](Region& region) { region.lock = lock; });
+    change_lock(mapped, lock);
     note_more_regions();
   }
   return mapped.end == range.end ? Status{} : Errno{ENOMEM};
 }
 
-void AddressSpace::lock_all(MemoryLock lock) {
-  regions_.update({0, kUserAddressLimit}, [&](Region& region) { region.lock = lock; });
+void AddressSpace::lock_all(MemoryLock lock) { change_lock(kAllAddresses, lock); }
+
+void AddressSpace::change_lock(Range range, MemoryLock lock) {
+  regions_.update(range, [&](Region& region) {
+    if (std::exchange(region.lock, lock) != lock && region.file) {
+      region.file->on_lock_change();
+    }
+  });
+}
+
+void AddressSpace::note_locks_in(Range range) const {
+  for (const Region& region : regions_.overlapping(range)) {
+    if (region.lock != MemoryLock::kNone && region.file) {
+      region.file->on_lock_change();
+    }
+  }
 }
 
 Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
@@ -459,8 +480,7 @@ std::vector<MappingInfo> AddressSpace::mappings() const {
   for (const Region& region : regions_.all()) {
     if (region.kind != RegionKind::kStubs) {
       list.push_back({region.range.start, region.range.end, region.protection, region.shared, region.offset,
-                      region.file ? region.file->inode_number() : 0, name_of(region),
-                      region.lock != MemoryLock::kNone});
+                      region.file ? region.file->inode_number() : 0, name_of(region)});
     }
   }
   return list;
@@ -493,6 +513,7 @@ bool AddressSpace::cannot_split_for(Range range) const {
 void AddressSpace::remove(Range range) {
   // What lies outside the slot may be another guest's, so the table is asked first.
   if (!regions_.is_free(range)) {
+    note_locks_in(range);
     release_pages(range);
     SpaceCode::forget(*this, range);
     host_memory::unmap(range);

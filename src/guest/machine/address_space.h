@@ -47,7 +47,6 @@ struct MappingInfo {
   uint64_t offset = 0;
   uint64_t inode = 0;
   std::string name;
-  bool locked = false;
 };
 
 // Names a word of shared memory, wherever it is mapped.
@@ -105,7 +104,7 @@ class AddressSpace {
   Status discard(Range range);
   Status punch_hole(Range range);
   Status set_on_fork(Range range, OnFork behaviour, bool wanted = true);
-  // Nothing is ever swapped out, so a lock only makes some calls refuse.
+  // What a lock means is the kernel's business.
   Status set_lock(Range range, MemoryLock lock);
   void lock_all(MemoryLock lock);
   // The runs of that part which are not a private mapping's own pages.
@@ -190,6 +189,9 @@ class AddressSpace {
   [[nodiscard]] std::optional<uint64_t> find_room(uint64_t length, int flags) const;
   Status change_protection(Range range, int protection);
   void remove(Range range);
+  void change_lock(Range range, MemoryLock lock);
+  // For regions that are about to change or go.
+  void note_locks_in(Range range) const;
   // Before the host drops them.
   void release_pages(Range range);
   void probe_private_pages();

@@ -54,6 +54,7 @@ struct Range {
   [[nodiscard]] uint8_t* data() const { return reinterpret_cast<uint8_t*>(start); }
 };
 
+inline constexpr Range kAllAddresses{0, kUserAddressLimit};
 inline constexpr uint64_t kProgramBytes = 52 * kGiB;
 inline constexpr Range kAllSlots{4096 * kGiB, 124 * (1024 * kGiB)};
 inline constexpr uint64_t kArenaBytes = 8 * kGiB - 2 * kMiB;

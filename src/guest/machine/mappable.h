@@ -46,6 +46,9 @@ class Mappable {
   };
   virtual Fetched fetch(uint64_t /*offset*/, uint64_t length) { return {length}; }
 
+  // A part of a mapping of it gains or loses its lock, or changes under one.
+  virtual void on_lock_change() {}
+
   // mprotect is about to make a shared mapping of it writable.
   virtual void on_writable() {}
   // While the first holds, a shared mapping may store only to the bytes for which the second does. When that ceases for

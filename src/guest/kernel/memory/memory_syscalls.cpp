@@ -10,6 +10,7 @@
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/tree/regular_file.h"
+#include "guest/kernel/memory/locking.h"
 #include "guest/kernel/memory/page_charges.h"
 #include "guest/kernel/memory/page_ins.h"
 #include "guest/kernel/memory/populating.h"
@@ -102,6 +103,13 @@ SyscallResult sys_mmap(Thread& thread, uint64_t address, uint64_t length, int pr
   if ((flags & MAP_HUGETLB) != 0) {
     return Errno{(flags & MAP_ANONYMOUS) != 0 ? ENOMEM : EINVAL};  // No huge pages are set aside.
   }
+  if ((flags & MAP_LOCKED) != 0 && !may_lock(thread.process())) {
+    return Errno{EPERM};
+  }
+  flags |= memory_of(thread).lock_of_new_mappings == MemoryLock::kWhole ? MAP_LOCKED : 0;
+  if ((flags & MAP_LOCKED) != 0 ? !may_lock_more(thread.process(), length) : !may_map_more(thread.process(), length)) {
+    return Errno{EAGAIN};
+  }
   if (reads_file_at_once(protection, flags) && waits_to_map(thread, descriptor, offset, length)) {
     return block_or_fail(thread);
   }
@@ -126,8 +134,12 @@ SyscallResult sys_munmap(Thread& thread, uint64_t address, uint64_t length) {
 }
 
 SyscallResult sys_mprotect(Thread& thread, uint64_t address, uint64_t length, int protection) {
-  return after_growth(thread, memory_of(thread).protect(address, length, protection),
-                      writable_pages(address, length, protection));
+  const Status changed = memory_of(thread).protect(address, length, protection);
+  const Range writable = writable_pages(address, length, protection);
+  if (changed) {
+    populate_locked(thread, writable);
+  }
+  return after_growth(thread, changed, writable);
 }
 
 SyscallResult sys_pkey_mprotect(Thread& thread, uint64_t address, uint64_t length, int protection, int key) {
@@ -136,14 +148,30 @@ SyscallResult sys_pkey_mprotect(Thread& thread, uint64_t address, uint64_t lengt
 
 SyscallResult sys_mremap(Thread& thread, uint64_t address, uint64_t old_length, uint64_t new_length, int flags,
                          uint64_t new_address) {
+  const machine::Region* old = memory_of(thread).regions().find(address);
+  const bool locks_more =
+      old != nullptr && old->lock != MemoryLock::kNone && new_length > machine::page_ceil(old_length);
+  if (locks_more && !may_lock_more(thread.process(), new_length - machine::page_ceil(old_length))) {
+    return Errno{EAGAIN};
+  }
   const uint64_t start = TRY(memory_of(thread).remap({address, old_length, new_length, flags, new_address}));
+  if (locks_more) {
+    const Range added{start + machine::page_ceil(old_length), start + machine::page_ceil(new_length)};
+    fetch_mapped_pages(thread, added);
+    populate_locked(thread, added);
+  }
   return after_growth(thread, static_cast<int64_t>(start), writable_pages(start, new_length, PROT_WRITE));
 }
 
 SyscallResult sys_brk(Thread& thread, uint64_t address) {
   const uint64_t old_end = memory_of(thread).layout.heap.end;
+  if (address > machine::page_ceil(old_end) && !may_map_more(thread.process(), address - machine::page_ceil(old_end))) {
+    return static_cast<int64_t>(old_end);
+  }
   const uint64_t end = memory_of(thread).set_break(address);
-  note_mapping_call(thread.process(), {machine::page_ceil(old_end), machine::page_ceil(end)});
+  const Range added{machine::page_ceil(old_end), machine::page_ceil(end)};
+  populate_locked(thread, added);
+  note_mapping_call(thread.process(), added);
   return static_cast<int64_t>(end);
 }
 
@@ -300,8 +328,16 @@ SyscallResult sys_lock(Thread& thread, uint64_t address, uint64_t length) {
   // As on Linux, the length may wrap round to nothing, but the end may not.
   const uint64_t start = machine::page_floor(address);
   const Range range{start, start + machine::page_ceil(length + address % kPageSize)};
+  if (kLock != MemoryLock::kNone && !thread.call.retried) {
+    if (!may_lock(thread.process())) {
+      return Errno{EPERM};
+    }
+    if (!may_lock_more(thread.process(), range.size(), range)) {
+      return Errno{ENOMEM};
+    }
+  }
   if (range.empty()) {
-    // Linux first holds a lock against RLIMIT_MEMLOCK, which does not bind root.
+    // Linux's usual RLIMIT_MEMLOCK would have refused it, but to root.
     const bool is_limited = kLock != MemoryLock::kNone && !thread.process().credentials.privileged();
     return range.end == start ? Status{} : Errno{is_limited ? ENOMEM : EINVAL};
   }
@@ -317,16 +353,36 @@ SyscallResult sys_mlock2(Thread& thread, uint64_t address, uint64_t length, int 
                     : sys_lock<MemoryLock::kOnFault>(thread, address, length);
 }
 
-// It populates nothing.
-SyscallResult sys_mlockall(Thread& thread, int flags) {
+Status lock_all(Process& process, int flags) {
   if ((flags & ~(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT)) != 0 || (flags & ~MCL_ONFAULT) == 0) {
     return Errno{EINVAL};
   }
-  const MemoryLock lock = (flags & MCL_ONFAULT) != 0 ? MemoryLock::kOnFault : MemoryLock::kWhole;
-  memory_of(thread).lock_of_new_mappings = (flags & MCL_FUTURE) != 0 ? lock : MemoryLock::kNone;
-  if ((flags & MCL_CURRENT) != 0) {
-    memory_of(thread).lock_all(lock);
+  if (!may_lock(process)) {
+    return Errno{EPERM};
   }
+  const MemoryLock lock = (flags & MCL_ONFAULT) != 0 ? MemoryLock::kOnFault : MemoryLock::kWhole;
+  if ((flags & MCL_CURRENT) != 0) {
+    if (!may_lock_all(process)) {
+      return Errno{ENOMEM};
+    }
+    process.memory->lock_all(lock);
+  }
+  process.memory->lock_of_new_mappings = (flags & MCL_FUTURE) != 0 ? lock : MemoryLock::kNone;
+  return {};
+}
+
+// It never fails for the disk's sake.
+SyscallResult sys_mlockall(Thread& thread, int flags) {
+  if (!thread.call.retried) {
+    TRY(lock_all(thread.process(), flags));
+  }
+  if ((flags & (MCL_CURRENT | MCL_ONFAULT)) == MCL_CURRENT) {
+    if (waits_to_populate(thread, machine::kAllAddresses) && !thread.deadline_passed()) {
+      return thread.block(OnSignal::kIgnore);
+    }
+    populate_locked(thread, machine::kAllAddresses);
+  }
+  note_mapping_call(thread.process());
   return 0;
 }
 

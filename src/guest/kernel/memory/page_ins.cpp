@@ -65,6 +65,9 @@ Duration map_in(Thread& thread, Range range, machine::PageAccess access) {
     const Range part = is_store ? used : region.offsets_of(region.range.within(around));
     const uint64_t pages =
         reads->map_in(part.start, RegularFile::behind(*region.file)->bytes_within(part.start, part.size()));
+    if (region.lock == machine::MemoryLock::kOnFault) {
+      reads->pages().disk().cache.lock(reads->pages().touched_by(part.start, part.size()));
+    }
     // A private mapping's stores are charged with the process's other pages.
     const uint64_t faults = !is_store       ? (pages * machine::kPageSize + kMappedByOneLoad - 1) / kMappedByOneLoad
                             : region.shared ? used.size() / machine::kPageSize

@@ -10,6 +10,7 @@
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/file_system.h"
+#include "guest/kernel/memory/locking.h"
 #include "guest/kernel/sysv/system_v.h"
 #include "guest/machine/address_space.h"
 
@@ -79,6 +80,9 @@ SyscallResult sys_shmat(Thread& thread, int id, uint64_t address, int flags) {
   SharedSegment& segment = *TRY(live_segments(thread.kernel()).find(thread, id, kIpcRead | (writable ? kIpcWrite : 0)));
   if (address == 0 && (flags & SHM_REMAP) != 0) {
     return Errno{EINVAL};
+  }
+  if (!may_map_more(thread.process(), segment.status.shm_segsz)) {
+    return Errno{EAGAIN};
   }
   const int placement = address == 0 ? 0 : (flags & SHM_REMAP) != 0 ? MAP_FIXED : MAP_FIXED_NOREPLACE;
   const Result<uint64_t> mapped = thread.process().memory->map(

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
 
 namespace simclock::machine {
@@ -56,10 +55,8 @@ bool StoreWatch::watches_loads(const Region& region) {
   return region.file && region.file->watches_loads() && region.protection != PROT_NONE && !region.ever_code;
 }
 
-// Watched code runs from translations, for which a timed guest would be charged.
 bool StoreWatch::watches_stores(const Region& region) {
-  return region.stores_to_file() && region.file->watches_stores() &&
-         !((region.protection & PROT_EXEC) != 0 && region.file->is_in_memory() && Machine::current().is_timed());
+  return region.stores_to_file() && region.file->watches_stores();
 }
 
 void StoreWatch::on_mapped(const Region& region) {
@@ -99,6 +96,18 @@ void StoreWatch::let_through(const Region& region, Range part, PageAccess access
   }
   host_memory::protect(part, region.shared ? PROT_READ : region.protection);
   ++opened_to_loads_;
+}
+
+void StoreWatch::let_run(const RegionTable& regions, const Region& region, uint64_t address) {
+  note_opening(regions);
+  const Range page = stretch_round(region, address, kPageSize);
+  if (is_ready(region, page, PageAccess::kStore)) {
+    open(region, page);
+    host_memory::protect(page, region.protection);
+  } else {
+    host_memory::protect(page, kCodeProtection);
+    ++opened_to_loads_;
+  }
 }
 
 void StoreWatch::note_opening(const RegionTable& regions) {

@@ -7,7 +7,6 @@
 
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
-#include "guest/machine/memory/store_watch.h"
 #include "guest/machine/telltales/sites.h"
 #include "guest/machine/telltales/telltale.h"
 #include "guest/machine/user_memory.h"
@@ -42,10 +41,20 @@ void GeneratedCodeWatch::on_mapped(const Region& region) const {
   }
 }
 
-bool GeneratedCodeWatch::on_fault(const Region& region, uint64_t address, bool is_fetch) {
-  // Only the StoreWatch may open what it watches.
-  if (!covers(region) || StoreWatch::watches_stores(region) || (!is_fetch && (region.protection & PROT_WRITE) == 0)) {
+bool GeneratedCodeWatch::on_fault(StoreWatch& stores, const RegionTable& regions, const Region& region,
+                                  uint64_t address, bool is_fetch) {
+  if (!covers(region) || (!is_fetch && (region.protection & PROT_WRITE) == 0)) {
     return false;
+  }
+  // Only the StoreWatch may open what it watches.
+  if (StoreWatch::watches_stores(region)) {
+    const bool counts = is_fetch && region.file->is_in_memory();
+    fetches_ += counts ? 1 : 0;
+    const bool may_run = counts && has_ended();
+    if (may_run) {
+      stores.let_run(regions, region, address);
+    }
+    return may_run;
   }
   fetches_ += is_fetch ? 1 : 0;
   if (has_ended()) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "guest/machine/memory/region_table.h"
+#include "guest/machine/memory/store_watch.h"
 
 namespace simclock::machine {
 
@@ -18,7 +19,7 @@ class GeneratedCodeWatch {
   // For a region that has just been mapped or given a new protection.
   void on_mapped(const Region& region) const;
   // For a page fault. Returns whether the page has been opened, so that the access should be tried again.
-  bool on_fault(const Region& region, uint64_t address, bool is_fetch);
+  bool on_fault(StoreWatch& stores, const RegionTable& regions, const Region& region, uint64_t address, bool is_fetch);
   static bool covers(const Region& region);
 
  private:

@@ -6,6 +6,7 @@
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/memory/guest_memory.h"
+#include "guest/kernel/memory/locking.h"
 #include "guest/machine/machine.h"
 #include "guest/world.h"
 
@@ -78,6 +79,7 @@ Disk::Disk(Kernel& kernel)
       kernel_.machine().watch_stores_again();
     }
   };
+  cache.find_locks = [this] { show_locks(kernel_, cache); };
   cache.on_clean = [this](Pages pages) {
     if (!open_to_stores.first_in(pages).empty()) {
       open_to_stores.remove(pages);

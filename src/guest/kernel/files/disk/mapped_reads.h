@@ -28,6 +28,7 @@ class MappedReads {
   [[nodiscard]] bool has_mapped_in(uint64_t offset, uint64_t length) const {
     return mapped_in_.contains(pages_.touched_by(offset, length));
   }
+  [[nodiscard]] const PageSet& mapped_in() const { return mapped_in_; }
 
   bool is_random = false;  // MADV_RANDOM: nothing is fetched that is not wanted.
 

@@ -25,6 +25,10 @@ class MemoryPages {
   [[nodiscard]] bool holds(uint64_t offset, uint64_t length) const {
     return held_.contains(Pages::touched_by(offset, length));
   }
+  // The first run of them from that offset on. Empty, and at `end`, if there is none before.
+  [[nodiscard]] Pages first_run(uint64_t offset, uint64_t end) const {
+    return held_.first_in(Pages::touched_by(offset, end - offset));
+  }
   // How many of these bytes there is room for.
   [[nodiscard]] uint64_t room_for(uint64_t offset, uint64_t length) const {
     const uint64_t end = held_.reach(Pages::touched_by(offset, length), room_.free()) * Pages::kBytesEach;

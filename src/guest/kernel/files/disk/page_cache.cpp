@@ -75,6 +75,7 @@ uint64_t PageCache::insert(Pages pages, bool is_read) {
     const uint64_t added = mask_of(pages.in_first_group()) & ~group.present;
     const uint64_t wanted_again = take_lately_evicted(group.number, added);
     count_ += std::popcount(added);
+    locked_count_ += std::popcount(added & locked_in(group));
     group.present |= added;
     set_active(group, group.active | (is_read ? wanted_again : 0));
   }
@@ -101,8 +102,35 @@ uint64_t PageCache::add_dirty(Pages pages) {
   return dirtied;
 }
 
+void PageCache::lock(Pages pages) {
+  for_each_group(pages, [&](Group& group, uint64_t mask) {
+    locked_count_ += std::popcount(mask & group.present & ~locked_in(group));
+  });
+  locked_.add(pages);
+}
+
+uint64_t PageCache::locked_in(const Group& group) const {
+  uint64_t mask = 0;
+  locked_.for_each_in(pages_of_group(group.number), [&](Pages run) { mask |= mask_of(run); });
+  return mask;
+}
+
+void PageCache::learn_locks() {
+  if (!std::exchange(knows_locks_, true)) {
+    locked_ = {};
+    locked_count_ = 0;
+    find_locks();
+  }
+}
+
 void PageCache::drop_clean(Pages pages) {
-  for_each_group(pages, [&](Group& group, uint64_t mask) { remove(group, mask); });
+  learn_locks();
+  remove(pages, true);
+}
+
+void PageCache::remove(Pages pages, bool spares_locked) {
+  for_each_group(pages,
+                 [&](Group& group, uint64_t mask) { remove(group, spares_locked ? mask & ~locked_in(group) : mask); });
   if (!pages.empty()) {
     evicted_.erase(evicted_.lower_bound(pages.first / Pages::kPerGroup),
                    evicted_.lower_bound(pages.end / Pages::kPerGroup));
@@ -112,13 +140,14 @@ void PageCache::drop_clean(Pages pages) {
 
 void PageCache::drop(Pages pages) {
   mark_clean(pages);
-  drop_clean(pages);
+  remove(pages, false);
 }
 
 uint64_t PageCache::remove(Group& group, uint64_t mask) {
   mask &= group.present;
   dirty_.for_each_in(pages_of_group(group.number), [&](Pages run) { mask &= ~mask_of(run); });
   count_ -= std::popcount(mask);
+  locked_count_ -= std::popcount(mask & locked_in(group));
   group.present &= ~mask;
   group.used &= ~mask;
   set_active(group, group.active & ~mask);
@@ -134,14 +163,14 @@ bool PageCache::has_too_few_inactive() const {
   const uint64_t gibibytes = count_ / kPagesInAGibibyte;
   const uint64_t ratio = std::max<uint64_t>(1, static_cast<uint64_t>(std::sqrt(10 * gibibytes)));
   const uint64_t inactive = count_ - active_count_;
-  return inactive * ratio < active_count_ || inactive <= dirty_.count();
+  return inactive * ratio < active_count_ || inactive <= count_spared();
 }
 
 void PageCache::evict_oldest() {
   Group& group = inactive_.front();
   const uint64_t number = group.number;
   inactive_.pop_front();
-  if (const uint64_t removed = remove(group, ~group.active); removed != 0) {
+  if (const uint64_t removed = remove(group, ~group.active & ~locked_in(group)); removed != 0) {
     age_ += std::popcount(removed);
     Evicted& evicted = evicted_[number];
     evicted = {evicted.pages | removed, age_};
@@ -157,7 +186,13 @@ void PageCache::evict_oldest() {
 }
 
 void PageCache::shrink_to_capacity() {
-  while (count_ > std::max(capacity_, dirty_.count())) {
+  if (count_ <= capacity_) {
+    return;
+  }
+  learn_locks();
+  // However much is locked, a page that has been read must last until it is used.
+  const uint64_t least_room = std::min(locked_count_, capacity_ / 8);
+  while (count_ > std::max(capacity_, count_spared() + least_room)) {
     has_overflowed_ = true;
     if (has_too_few_inactive()) {
       Group& group = active_.front();

@@ -27,6 +27,12 @@ class PageCache {
   // cache.
   std::function<void(Pages)> on_loss = [](Pages) {};
   std::function<void(Pages)> on_clean = [](Pages) {};
+  // Must call `lock` for every page that is locked. It is asked only when pages are to go, after `forget_locks`.
+  std::function<void()> find_locks = [] {};
+
+  // Locked pages stay while they are present, unless they are dropped.
+  void lock(Pages pages);
+  void forget_locks() { knows_locks_ = false; }
 
   void resize(uint64_t capacity) {
     capacity_ = capacity;
@@ -75,6 +81,12 @@ class PageCache {
   void set_active(Group& group, uint64_t active);
   // Spares dirty pages, and gives the rest. The group is gone if that leaves it empty.
   uint64_t remove(Group& group, uint64_t mask);
+  // The same for all those of these pages that are present.
+  void remove(Pages pages, bool spares_locked);
+  [[nodiscard]] uint64_t locked_in(const Group& group) const;
+  void learn_locks();
+  // At most. A dirty page may be locked too.
+  [[nodiscard]] uint64_t count_spared() const { return dirty_.count() + locked_count_; }
   [[nodiscard]] bool has_too_few_inactive() const;
   void evict_oldest();
   void shrink_to_capacity();
@@ -90,6 +102,9 @@ class PageCache {
   std::map<uint64_t, Evicted> evicted_;
   std::deque<std::pair<uint64_t, uint64_t>> evictions_;  // Each has the age and the group's number.
   PageSet dirty_;
+  PageSet locked_;
+  uint64_t locked_count_ = 0;  // Of those that are present.
+  bool knows_locks_ = true;
 };
 
 }  // namespace simclock::kernel

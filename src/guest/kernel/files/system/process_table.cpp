@@ -12,6 +12,7 @@
 #include "guest/kernel/files/terminal/sides.h"
 #include "guest/kernel/files/terminal/terminal.h"
 #include "guest/kernel/files/tree/path_walk.h"
+#include "guest/kernel/memory/locking.h"
 #include "guest/kernel/memory/page_charges.h"
 #include "guest/kernel/process/call_filter.h"
 #include "guest/machine/address_space.h"
@@ -39,14 +40,6 @@ MemoryUse memory_use(Process& process) {
   const PageUse pages = count_page_use(process);
   return process.memory ? MemoryUse{pages, process.memory->mapped_bytes(), process.memory->touched.bytes()}
                         : MemoryUse{pages};
-}
-
-uint64_t locked_bytes(const Process& process) {
-  uint64_t bytes = 0;
-  for (const MappingInfo& mapping : mappings_of(process)) {
-    bytes += mapping.locked ? mapping.end - mapping.start : 0;
-  }
-  return bytes;
 }
 
 int id_of(const Subject& about) { return about.thread != nullptr ? about.thread->tid() : about.process.pid; }

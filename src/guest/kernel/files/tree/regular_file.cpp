@@ -87,6 +87,11 @@ class RegularFile::Mapping final : public machine::Mappable {
   [[nodiscard]] bool is_in_memory() const override { return original() == nullptr && file_->mount() != Mount::kDisk; }
   [[nodiscard]] bool is_mapped_for_writing() const override { return file_->is_mapped_for_writing(); }
 
+  void on_lock_change() override {
+    if (reads) {
+      reads->pages().disk().cache.forget_locks();
+    }
+  }
   void on_writable() override {
     if (!std::exchange(writable_, true)) {
       file_->add_writable_mapping();
@@ -133,10 +138,10 @@ class RegularFile::Mapping final : public machine::Mappable {
 };
 
 RegularFile::RegularFile(const NodeInfo& info, ByteView bytes)
-    : Node(info), seals(F_SEAL_SEAL), contents_(info.volume.scratch(), bytes) {}
+    : Node(info), seals(F_SEAL_SEAL), contents_(info.volume.scratch(), bytes), was_given_(!bytes.empty()) {}
 
 RegularFile::RegularFile(const NodeInfo& info, HostPath original, uint64_t size)
-    : Node(info), seals(F_SEAL_SEAL), contents_(info.volume.scratch(), std::move(original), size) {}
+    : Node(info), seals(F_SEAL_SEAL), contents_(info.volume.scratch(), std::move(original), size), was_given_(true) {}
 
 void RegularFile::describe(struct stat& status) const {
   Node::describe(status);
@@ -148,10 +153,21 @@ void RegularFile::describe(struct stat& status) const {
   status.st_blocks = static_cast<blkcnt_t>(pages * (kBlockBytes / S_BLKSIZE));
 }
 
-uint64_t RegularFile::next_data(uint64_t offset) const { return pages_ ? pages_->next_data(offset) : offset; }
+uint64_t RegularFile::next_data(uint64_t offset) const {
+  if (!takes_room_in_memory() || was_given_) {
+    return pages_ ? pages_->next_data(offset) : offset;
+  }
+  return memory_pages_ ? std::max(offset, memory_pages_->first_run(offset, size()).first * kBlockBytes) : size();
+}
 
 uint64_t RegularFile::next_hole(uint64_t offset) const {
-  return pages_ ? std::min(pages_->next_hole(offset), size()) : size();
+  if (!takes_room_in_memory() || was_given_) {
+    return pages_ ? std::min(pages_->next_hole(offset), size()) : size();
+  }
+  if (memory_pages_ && memory_pages_->holds(offset, 1)) {
+    offset = memory_pages_->first_run(offset, size()).end * kBlockBytes;
+  }
+  return std::min(offset, size());
 }
 
 Result<std::shared_ptr<File>> RegularFile::open(Process& /*process*/, int flags) {

@@ -34,7 +34,7 @@ class RegularFile final
 
   [[nodiscard]] const Contents& contents() const { return contents_; }
   [[nodiscard]] uint64_t size() const { return contents_.size(); }
-  // For an offset within the file. Only those of the guest's own making on its disk count as holes, never the host's.
+  // For an offset within the file. Only those of the guest's own making count as holes, never the host's.
   [[nodiscard]] uint64_t next_data(uint64_t offset) const;
   [[nodiscard]] uint64_t next_hole(uint64_t offset) const;
 
@@ -138,6 +138,7 @@ class RegularFile final
   MemoryPages* memory_pages();
 
   Contents contents_;
+  bool was_given_;                 // It began with bytes. In memory those take no room, and would be taken for holes.
   std::unique_ptr<UndoLog> undo_;  // Only in a guest that is yet to lose power.
   std::optional<FilePages> pages_;
   std::unique_ptr<MemoryPages> memory_pages_;
