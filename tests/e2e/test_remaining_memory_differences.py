@@ -2,7 +2,7 @@
 
 import pytest
 
-from open_bugs import beside_linux, on_the_way, open_bug, output_of
+from open_bugs import on_the_way, open_bug, output_of
 from test_file_facts_beside_linux import python
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
