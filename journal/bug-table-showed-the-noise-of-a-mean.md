@@ -23,9 +23,12 @@ rounds that. Rounding by the size of the terms was not taken, as it would lose a
 **Third fix.** For a run from 0.4.0 or 0.3.0, the table takes the sums again from the output, by the patterns in a local agent's setup, and uses them if their binary
 form is the summary's figure: `test_a_table_shows_no_noise_of_a_sum_that_0_4_0_took`. It costs a reading of each such run's output for each table.
 
-**Still open** for a cluster's run, or one without `agents/`, until it is collected: `test_a_table_shows_no_noise_of_a_sum_that_0_4_0_took_on_other_hosts` is expected to
-fail. Its folder has no pattern, and the figure alone does not say whether `5.551115123125783e-17` is noise or what a guest printed. Loading the study's scenario again
-might give the patterns, if that file is still there; it was not tried.
-
 **Tries at breaking** the third fix, by a tester of it, model-run. Studies that 0.4.0 and 0.3.0 had made got cells of 0, also with a run's `guests/` changed or gone. With its tapes, or its setups and votes,
 cut short, a run kept the summary's figure. So did a sum that 0.3.0 took otherwise. No file of a run changed.
+
+**Fourth fix.** A cluster's run, or one without `agents/`, has no setup in its folder. The table then loads the study's scenario file with that run's values, and again uses only a sum whose binary
+form is the summary's figure, so an edited pattern does no harm: `test_a_table_shows_no_noise_of_a_sum_that_0_4_0_took_on_other_hosts` and the test after it. It costs a load of the scenario for each such run.
+
+**What no fix can do.** Let a guest print `v=0.1`, `v=0.2`, `v=-0.3` and `w=5.551115123125783e-17`. A sum of the first three lines and a sum of the last leave the same folder, since 0.4.0 kept no pattern there.
+The right cell is 0 for one and that figure for the other. So with the scenario's file gone too, the table keeps the figure until `collect` has brought the pattern from the hosts.
+`test_a_table_shows_no_noise_of_a_sum_that_0_4_0_took_although_its_scenario_is_gone` is expected to fail.

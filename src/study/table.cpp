@@ -147,12 +147,12 @@ StudyTable tabulate(const Study& study, const fs::path& folder) {
     for (const auto& [name, place] : kColumns) {
       row.push_back(cell_for(summary[Json::json_pointer(place)], 6));
     }
-    const auto computed = sums_of(folder / study.name_of(point));
+    const auto computed = sums_of(study, point, folder);
     for (const std::string& metric : study.metrics) {
       const Json& figure = summary["metrics"][metric];
-      const auto kept = computed.find(metric);
-      const bool is_computed = kept != computed.end() && figure == kept->second.figure;
-      row.push_back(is_computed ? rounded_cell_for(kept->second.as_decimals) : cell_for(figure));
+      const auto kept = std::ranges::find_if(
+          computed, [&](const auto& sum) { return sum.first == metric && figure == sum.second.figure; });
+      row.push_back(kept != computed.end() ? rounded_cell_for(kept->second.as_decimals) : cell_for(figure));
     }
     row.push_back(count_missed_events(summary));
     row.push_back(study.name_of(point));

@@ -8,6 +8,7 @@ import pty
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -271,7 +272,7 @@ def test_a_folder_that_is_collected_after_a_loss_shows_just_what_is_whole(simclo
     run.verify()
 
 
-def cell_of_a_sum_that_0_4_0_took(simclock, lost=None):
+def cell_of_a_sum_that_0_4_0_took(simclock, lost=None, edit=lambda file: None):
     metrics = {"v": {"match": "v=(.*)", "reduce": "sum"}}
     scenario = {"duration": "1s", "guests": {"g": shell("printf 'v=%s\\n' 0.1 0.2 -0.3")}, "metrics": metrics}
     study = simclock.run(scenario, seeds="1")
@@ -279,6 +280,7 @@ def cell_of_a_sum_that_0_4_0_took(simclock, lost=None):
     file.write_text(json.dumps({key: json.loads(file.read_text())[key] for key in ("format", "metrics", "computed")}))
     if lost:
         shutil.rmtree(study.dir / "seed-1" / lost)
+    edit(Path(json.loads((study.dir / "study.json").read_text())["scenario_file"]))
     simclock("report", study.dir)
     return rows_of(study)[0]["v"]
 
@@ -287,9 +289,18 @@ def test_a_table_shows_no_noise_of_a_sum_that_0_4_0_took(simclock):
     assert cell_of_a_sum_that_0_4_0_took(simclock) == "0"
 
 
-@open_bug("only the hosts have the pattern of a metric, and 0.4.0 kept only the binary sum")
 def test_a_table_shows_no_noise_of_a_sum_that_0_4_0_took_on_other_hosts(simclock):
+    assert cell_of_a_sum_that_0_4_0_took(simclock, lost="agents") == "0"
+
+
+def test_a_pattern_that_has_been_edited_since_changes_no_old_sum(simclock):
+    edit = lambda file: file.write_text(file.read_text().replace("v=(.*)", "v=(0.*)"))
+    assert 0 < float(cell_of_a_sum_that_0_4_0_took(simclock, lost="agents", edit=edit)) < 1e-15
+
+
+@open_bug("nothing is left that has the pattern of the metric, and 0.4.0 kept only the binary sum")
+def test_a_table_shows_no_noise_of_a_sum_that_0_4_0_took_although_its_scenario_is_gone(simclock):
     with on_the_way():
-        cell = cell_of_a_sum_that_0_4_0_took(simclock, lost="agents")
+        cell = cell_of_a_sum_that_0_4_0_took(simclock, lost="agents", edit=Path.unlink)
         assert abs(float(cell)) < 1e-15
     assert cell == "0"
