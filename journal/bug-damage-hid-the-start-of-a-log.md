@@ -23,7 +23,7 @@ or if the line breaks off in the damaged part and others follow, since nothing t
 **Third try.** Such a line cannot be put in the log. Take two runs that differ only in that the guest of one adds ` more` to the line in the part that is later damaged.
 Without `guests/`, what can be read before the damage is the same, but the sound log of one has `bye` there, and that of the other has `bye more` much later. So whatever
 is printed at that place is wrong for one of them. `logs` now quotes these lines in its error, with their times and guests, so that they are not lost:
-`test_a_line_that_may_go_on_in_the_damage_is_quoted_with_the_error`. Reading on past the damage was not tried; it could only show that a line went on, not that it did not.
+`test_a_line_that_may_go_on_in_the_damage_is_quoted_with_the_error`. Reading on past the damage does not help. A later segment has no count of a stream's earlier bytes, and of the damaged one only a checksum, so all after the damage is alike for both runs too.
 
 **Tries at breaking** that, by a tester of it, model-run. With a bit flipped at seven places of a tape, the output was always the start of the sound log, and control characters in the quoted lines were escaped. A line is quoted
 whole, even one of 300 kB.

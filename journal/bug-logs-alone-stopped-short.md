@@ -11,7 +11,15 @@ guests was lost too, or after a power cut, and 1.5 to 1.7 s of a run that had en
 An epoch that has no logs yet cannot write to the old ones if it shares them with another run, so there each voter keeps the ledger in a log of its own, `EPOCH-start.log`.
 
 Logs from before 0.4.0 do not say what was saved, but the run's `summary.json` does. In a run that repeats, `collect` reads those logs up to there, and fails unless it gets the summary's digest.
-Without a summary nothing can tell saved records from abandoned ones, so that still fails: `test_old_logs_outlive_every_vote_and_the_summary` is expected to.
+
+**Second fix,** for those logs. With a summary, a run with `cpu: measured` is read too: each epoch counts up to where the next began, and the digest shows whether that was right.
+Without one, `collect` gathers all that is whole of a run that repeats, with the guests' files if it reached its end, and calls none of it saved. Epochs that disagree fail it.
+The tests are the three named `old_logs` or `hold_no_ledger` in test_released_results.py.
+
+**What no fix can do.** Take a run with `cpu: measured` whose coordinator died, once just before it committed a checkpoint and once just after. The logs are the same. In one case what led up to
+that checkpoint is saved. In the other a `resume` on hosts that are now lost may have replaced it with other timings, and shown those. Only votes and the summary differ, so without them any
+answer may be another history than the one that was shown. Nor do such logs say which of a guest's exits failed the run.
+`test_old_logs_of_a_run_that_does_not_repeat_outlive_every_vote_and_the_summary` is expected to fail.
 
 **Not taken.** A ledger after the end of each copy, which the next fetch would write over. A power cut in that fetch would lose it.
 

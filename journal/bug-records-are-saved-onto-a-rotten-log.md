@@ -29,5 +29,5 @@ mends its own copy if no other host has a sound one. That holds for a log of any
 
 **Cost.** A fifteenth more room for logs, and one more write of up to 70 KiB, without a sync, for each batch of records on each of its two hosts.
 
-**What is left.** Two bad blocks a multiple of 64 KiB apart in one MiB are past mending, as is any longer run. If the other copy is also lost before the next reading, `collect`
-gives what came before and fails. `test_a_last_copy_with_two_bad_blocks_in_a_column_is_mended` is expected to fail.
+**What was left.** Two bad blocks a multiple of 64 KiB apart in one MiB were past mending, and checkpoints and large files had no parity:
+see [the next entry](bug-a-damaged-last-copy-lost-the-run.md).

@@ -32,6 +32,9 @@ file, takes the ways that it finds, as any host does at first. If hosts' ways di
 and `resume`, each mended host's workers died, and if all had been mended the run could not go on. A host that joins again now takes the ways that it finds if their steps and links are the
 same: `test_every_host_goes_on_once_the_modes_on_the_way_to_a_program_are_made_alike`. A mode that a guest had seen is still refused.
 
-**Still open.** Where hosts' links differed, one whose link is made like the others' loses its workers and its guests, until a later `resume`. If all are turned to a third target, one must
-be put back. 0.4.0 went on with every host. A host cannot tell that mending from the turn that the second fix refuses; the coordinator would have to tell it that the run failed for
-this link, which was not tried. `test_a_host_gets_guests_once_its_link_to_a_program_is_made_like_the_others` is expected to fail.
+The same tester found that where hosts' links differed, one whose link was made like the others' lost its workers and its guests, until a later `resume`. If all were turned to a third
+target, one had to be put back. 0.4.0 went on with every host.
+
+**Third fix.** A host alone cannot tell that mending from the turn that the second fix refuses. So `resume` reads every host's `ways`, and tells them the steps about which they disagree. The run
+has no version of such a step, apart from what its saved records say, and workers are held to those anyway. A host takes the ways that it finds if only such steps were turned:
+`test_a_host_gets_guests_once_its_link_to_a_program_is_made_like_the_others` and the test after it. It costs `resume` one small reading from each host.

@@ -70,6 +70,41 @@ TEST_P(ParityTest, DamagedParitySpoilsNoSoundLog) {
   EXPECT_FALSE(read_mended(folder.path, name, 0, contents.size() + 1, [](ByteView) {}));
 }
 
+TEST_P(ParityTest, MendsAnyTwoBlocksOfAColumn) {
+  constexpr size_t kRow = 32 << 10;
+  std::string bytes = contents;
+  // The last block is the short one.
+  const size_t last = GetParam() % 2 == 0 ? bytes.size() - 1 : below(bytes.size());
+  ++bytes[last];
+  if (const size_t rows_before = last % (1 << 20) / kRow; rows_before > 0) {
+    ++bytes[last - kRow * (1 + below(rows_before))];
+  }
+  folder.write(name, bytes);
+  EXPECT_TRUE(read(0, contents.size()) == contents);
+}
+
+// Written here as that release's manual describes it.
+TEST_P(ParityTest, MendsFromTheParityOfRelease050) {
+  constexpr size_t kBlock = 4 << 10;
+  constexpr size_t kRow = 64 << 10;
+  std::string parity;
+  for (size_t start = 0; start < contents.size(); start += 1 << 20) {
+    const std::string stripe = contents.substr(start, 1 << 20);
+    std::array<uint64_t, 257> head{stripe.size()};
+    std::string rows(std::min(stripe.size(), kRow), 0);
+    for (size_t at = 0; at < stripe.size(); ++at) {
+      rows[at % kRow] = static_cast<char>(rows[at % kRow] ^ stripe[at]);
+    }
+    for (size_t at = 0; at < stripe.size(); at += kBlock) {
+      head[1 + at / kBlock] = hash64(as_view(stripe.substr(at, kBlock)));
+    }
+    parity.append(as_text(bytes_of(head))).append(kBlock, 0).append(rows);
+  }
+  folder.write(parity_name(name), parity);
+  damage(name);
+  EXPECT_TRUE(read(0, contents.size()) == contents);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ParityTest, testing::Range(0, 63));
 
 }  // namespace

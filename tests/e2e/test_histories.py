@@ -142,9 +142,9 @@ def test_guests_that_hear_from_a_measured_one_may_repeat_differently(simclock):
 
 
 def test_a_new_id_that_cannot_go_on_leaves_the_folder_to_the_old_one(simclock):
-    run = interrupted(checkpointed(simclock.start(counting("free"), hosts=3, cores=1, **OFTEN)))
+    run = interrupted(checkpointed(simclock.start(counting("measured"), hosts=3, cores=1, **OFTEN)))
     old_id, disks = run.summary["run"], shutil.copytree(run.dir, simclock.fresh_path("disks"))
-    for piece in run.dir.glob("agents/*/runs/*/checkpoints/*/pack*"):
+    for piece in run.dir.glob("agents/*/runs/*/**/checkpoints/*/pack*"):
         piece.write_bytes(bytes(piece.stat().st_size))
     assert "both copies" in simclock.start_resume(run.dir, as_new_run=True).wait(status=1).said
     assert run.summary["run"] == old_id

@@ -10,9 +10,12 @@ as the hosts' disks held them, without the guests' checkpoints. Never write them
 import csv
 import json
 import shutil
+import struct
 from pathlib import Path
 
 import pytest
+
+from harness import wait_for
 
 RELEASED = Path(__file__).with_name("released")
 
@@ -108,6 +111,70 @@ def test_logs_without_votes_must_give_the_summarys_digest(simclock, tmp_path):
     (folder / "summary.json").write_text(json.dumps(summary | {"digest": "0" * 32}))
     for _ in range(2):
         assert "do not give its summary's digest" in simclock("collect", folder, status=1).stderr
+
+
+@pytest.mark.parametrize("run", ["ended", "interrupted"])
+@pytest.mark.parametrize("old", ["format-1", "format-1-agents-2", "format-1-agents-3"])
+def test_old_logs_outlive_every_vote_and_the_summary(simclock, tmp_path, old, run):
+    sound = shutil.copytree(RELEASED / old / "uncollected" / run, tmp_path / "sound")
+    folder = without_votes(shutil.copytree(sound / "agents", tmp_path / "new/agents").parent)
+    simclock("collect", sound)
+    saved = json.loads((sound / "summary.json").read_text())
+    for _ in range(2):
+        simclock("collect", folder, run=saved["run"])
+        summary = json.loads((folder / "summary.json").read_text())
+        assert "no vote" in summary["reason"] and summary["saved_until_ns"] == 0
+        assert simclock("logs", folder).stdout.startswith(simclock("logs", sound).stdout)
+        assert summary["virtual_seconds"] >= saved["virtual_seconds"]
+        assert summary["digest"] in simclock("verify", folder).stdout
+    if run == "ended":
+        assert summary["digest"] == saved["digest"]
+        left = [{file.relative_to(each) for file in each.glob("guests/*/files/**/*")} for each in (folder, sound)]
+        assert left[0] == left[1]
+
+
+def as_before_0_4_0(run):
+    """Takes the votes from a run's local hosts, and the ledgers from their logs."""
+    without_votes(run.dir)
+    for parity in run.dir.glob("agents/*/runs/*/parity"):
+        shutil.rmtree(parity)
+    for log in run.dir.glob("agents/*/runs/*/records/*.log"):
+        rest, kept = log.read_bytes(), b""
+        while rest:
+            length, worker = struct.unpack_from("<QI", rest)
+            kept += rest[: 16 + length] if worker != 2**32 - 3 else b""
+            rest = rest[16 + length :]
+        log.write_bytes(kept)
+    return run
+
+
+def test_old_logs_of_a_run_that_does_not_repeat_outlive_every_vote(simclock):
+    guest = {"run": "sh -c 'while sleep 0.05; do date +%N; done'", "cpu": "measured", "expect": "running", "count": 2}
+    plain = {"duration": "4s", "guests": {"g": guest}}
+    with simclock.held_at(2) as gate:
+        run = simclock.start(plain, hosts=3, cores=1, checkpoint_every="50ms")
+        wait_for(lambda: any(line["checkpoint_ns"] == 2e9 for line in run.progress), "a checkpoint")
+        run.process.kill()
+        run.wait(None)
+        # This epoch's records are abandoned, and the next one's differ.
+        gate.move_to(3 * 10**9)
+        run = simclock.start_resume(run.dir, checkpoint_every="1h")
+        wait_for(lambda: any(line["virtual_ns"] >= 2.9e9 for line in run.progress), "the gate")
+        run.process.kill()
+        run.wait(None)
+    run = as_before_0_4_0(simclock.start_resume(run.dir).wait())
+    digest, printed = run.digest, run.stdout("g0")
+    for name in "records", "guests":
+        shutil.rmtree(run.dir / name)
+    simclock("collect", run.dir)
+    assert digest in simclock("verify", run.dir).stdout and run.stdout("g0") == printed
+
+
+def test_logs_of_this_release_that_hold_no_ledger_are_not_taken_for_old_ones(simclock):
+    run = as_before_0_4_0(simclock.run({"duration": "1s", "guests": {"g": {"run": "echo"}}}, hosts=2))
+    new = simclock.fresh_path("results")
+    shutil.copytree(run.dir / "agents", new / "agents")
+    simclock("collect", new, run=run.summary["run"], status=1)
 
 
 def test_a_large_file_that_was_left_on_a_host_can_be_collected(simclock, tmp_path):

@@ -1,38 +1,65 @@
-"""Faults that still cost what was called saved."""
+"""Faults that still cost what was called saved. The journal shows for each that nothing left on the disks can undo it."""
 
-import json
+import os
 import shutil
 
-from disk_faults import rot
+import pytest
+
 from open_bugs import on_the_way, open_bug
-from test_released_results import RELEASED, without_votes
-from test_silent_rot import noisy
+from test_last_copies import pieces_on, spread, stopped_at_a_checkpoint
+from test_released_results import as_before_0_4_0
+from test_saved_copies import folder_of
+from test_silent_rot import noisy, zero
 
 
-@open_bug("parity mends only one of the blocks that are a multiple of 64 KiB apart")
-def test_a_last_copy_with_two_bad_blocks_in_a_column_is_mended(simclock):
+@open_bug("more is destroyed than parity holds")
+def test_a_last_log_is_collected_however_much_of_it_is_damaged(simclock):
     with on_the_way():
         run = simclock.run(noisy(), hosts=2)
-        digest, logs = run.digest, list(run.dir.glob("agents/*/runs/*/records/*-host0.log"))
-        assert len(logs) == 2
+        logs = list(run.dir.glob("agents/*/runs/*/records/*-host0.log"))
         logs[0].unlink()
-        rot(logs[1], 100)
-        rot(logs[1], 100 + (64 << 10))
+        zero(logs[1], 0, 200_000)
         shutil.rmtree(run.dir / "records")
         collected = simclock("collect", run.dir, status=None)
         assert collected.returncode == 0 or "both copies of records/" in collected.stderr
-    assert collected.returncode == 0 and digest in simclock("verify", run.dir).stdout
+    assert collected.returncode == 0
 
 
-@open_bug("logs from before 0.4.0 do not say what was saved")
-def test_old_logs_outlive_every_vote_and_the_summary(simclock, make_rig, tmp_path):
-    folder = without_votes(shutil.copytree(RELEASED / "format-1-agents-3/uncollected/ended", tmp_path / "ended"))
-    summary = json.loads((folder / "summary.json").read_text())
+@open_bug("more is destroyed than parity holds, and no repeat gives the same")
+@pytest.mark.parametrize("kind", ["log", "piece"])
+def test_a_run_that_does_not_repeat_goes_on_however_much_is_damaged(simclock, make_rig, kind):
     with on_the_way():
-        agents = sorted(folder.glob("agents/*"))
-        rig = make_rig(len(agents))
-        for host, agent in enumerate(agents):
-            shutil.copytree(agent / "runs" / summary["run"], rig.data(host) / "runs" / summary["run"])
-        without = rig.collect(simclock.fresh_path("results"), run=summary["run"]).wait(None)
-        assert rig.collect(folder).wait().digest == summary["digest"]
-    assert without.status == 0, without.said
+        rig = make_rig(2)
+        script = "head -c 300000 /dev/urandom | tee kept; while sleep 0.05; do :; done"
+        run = stopped_at_a_checkpoint(rig, spread(cpu="measured", run=["sh", "-c", script]))
+        logs = [log for host in rig.hosts for log in folder_of(rig, host, run).glob("records/*.log")]
+        for file in logs if kind == "log" else pieces_on(rig, rig.hosts, run):
+            zero(file, 0, file.stat().st_size)
+        for host in rig.hosts:
+            rig.start_agent(host)
+        resumed = rig.resume(run.dir, as_new_run=True, host_timeout="5s").wait(None)
+        assert resumed.status == 0 or "both copies of" in resumed.said
+    assert resumed.status == 0
+
+
+@open_bug("more is destroyed than parity holds, and the original is gone")
+def test_a_last_large_file_is_collected_however_much_of_it_is_damaged(simclock):
+    with on_the_way():
+        (simclock.folder / "data").write_bytes(os.urandom(1 << 20))
+        run = simclock.run({"duration": "1s", "guests": {"a": {"files": ["data"], "run": "true"}}}, hosts=2)
+        (simclock.folder / "data").unlink()
+        for copy in run.dir.glob("agents/*/runs/*/sent/*"):
+            zero(copy, 0, 200_000)
+        shutil.rmtree(run.dir / "guests")
+        collected = simclock("collect", run.dir, status=None)
+        assert collected.returncode == 0 or "has changed or gone" in collected.stderr
+    assert collected.returncode == 0
+
+
+@open_bug("nothing says which of its histories was the saved one")
+def test_old_logs_of_a_run_that_does_not_repeat_outlive_every_vote_and_the_summary(simclock):
+    with on_the_way():
+        run = as_before_0_4_0(simclock.run(spread(cpu="measured"), hosts=2))
+        new = simclock.fresh_path("results")
+        shutil.copytree(run.dir / "agents", new / "agents")
+    assert simclock("collect", new, run=run.summary["run"], status=None).returncode == 0

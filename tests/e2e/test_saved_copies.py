@@ -251,6 +251,7 @@ def test_collect_gives_all_the_rest_when_a_sent_file_is_lost(simclock, make_rig)
     (simclock.folder / "data").unlink()
     for host in rig.hosts:
         rot(*folder_of(rig, host, run).glob("sent/*"), 0)
+        shutil.rmtree(folder_of(rig, host, run) / "parity/large")
     again = rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait(1)
     assert "data" in again.said and not (again.files("a") / "data").exists()
     assert again.stdout("a") == (again.files("a") / "own").read_text() == "kept\n" and again.digest == run.digest

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 
 import pytest
 
@@ -123,3 +124,15 @@ def test_a_last_setup_that_cannot_be_read_is_mended(simclock, make_rig):
     disk = DiskFault(simclock).restart_agent(rig, 0).begin("read", f"*/{run.summary['run']}/setup", errno.EIO)
     assert rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait().digest == run.digest
     assert disk.has_struck
+
+
+def test_a_last_copy_with_two_bad_blocks_in_a_column_is_mended(simclock):
+    run = simclock.run(noisy(), hosts=2)
+    digest, logs = run.digest, list(run.dir.glob("agents/*/runs/*/records/*-host0.log"))
+    assert len(logs) == 2
+    logs[0].unlink()
+    rot(logs[1], 100)
+    rot(logs[1], 100 + (64 << 10))
+    shutil.rmtree(run.dir / "records")
+    simclock("collect", run.dir)
+    assert digest in simclock("verify", run.dir).stdout

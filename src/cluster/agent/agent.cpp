@@ -223,7 +223,7 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
       claim_data_folder(data_folder_, use_);
       session.setup = run->join(join, setup_file);
       const DiskWait waiting(folder);
-      session.ways = keep_ways_to(session.setup->fingerprints, folder, join.adopts);
+      session.ways = keep_ways_to(session.setup->fingerprints, folder, join.adopts, join.disputed_steps);
       return run->vote();
     });
     take_in_sent_files(*channel, *session.setup, folder, patience);

@@ -186,7 +186,7 @@ void Copier::seal_checkpoint(Checkpointed answer) {
     std::vector<std::string> names(answer.pieces.size());
     in_parallel(names.size(), remotes_.size(), [&](size_t item, size_t) {
       names[item] = answer.pieces[item].name;
-      if (!store_.holds(answer.pieces[item])) {
+      if (!store_.holds_new_piece(answer.pieces[item])) {
         throw std::runtime_error(names[item] + " was damaged as it was written");
       }
     });

@@ -19,7 +19,7 @@ constexpr size_t kBulkThreads = 4;
 
 void store_setup(const fs::path& folder, const std::string& file) {
   write_file_durably(folder / kSetupFile, as_view(file));
-  ParityWriter parity(folder / parity_name(kSetupFile));
+  ParityWriter parity(folder, parity_name(kSetupFile));
   parity.add(as_view(file));
   parity.flush();
 }
@@ -102,6 +102,9 @@ std::shared_ptr<const Setup> HostedRun::join(const Join& join, const std::string
   auto setup = decode_setup(setup_file.empty() ? read_file(folder / kSetupFile) : setup_file);
   if (!setup) {
     throw std::runtime_error("its copy of the run's setup is damaged");
+  }
+  if (!is_repeatable(setup->scenario)) {
+    store_.guard_pieces();
   }
   return std::make_shared<const Setup>(std::move(*setup));
 }

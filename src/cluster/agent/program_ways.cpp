@@ -20,15 +20,11 @@ namespace {
 namespace fs = std::filesystem;
 using guest::Sighting;
 
-constexpr const char* kWaysFile = "ways";
 constexpr std::string_view kWaysKind = "SCWAYS\n\n";
 
 // A host whose file is lost or damaged is as one that joins for the first time.
 std::optional<ProgramWays> stored_ways(const fs::path& run_folder) try {
-  const std::string file = read_if_there(run_folder / kWaysFile);
-  const auto opened = unseal(kWaysKind, file);
-  return opened ? std::optional(decode_stored<ProgramWays>(std::string(opened->payload), opened->format))
-                : std::nullopt;
+  return decode_ways(read_if_there(run_folder / kWaysFile));
 } catch (const std::system_error&) {
   return std::nullopt;
 }
@@ -58,6 +54,32 @@ bool lead_alike(const ProgramWays& one, const ProgramWays& other) {
 
 }  // namespace
 
+std::optional<ProgramWays> decode_ways(const std::string& file) {
+  const auto opened = unseal(kWaysKind, file);
+  return opened ? std::optional(decode_stored<ProgramWays>(std::string(opened->payload), opened->format))
+                : std::nullopt;
+}
+
+std::set<std::string> disputed_steps(const std::vector<ProgramWays>& hosts) {
+  const std::string status = guest::question_about(Sighting::Kind::kStatus, "");
+  Fingerprints first_links;
+  std::set<std::string> disputed;
+  for (const ProgramWays& ways : hosts) {
+    for (const auto& [question, answer] : ways.answers) {
+      if (!question.starts_with(status)) {
+        continue;
+      }
+      const std::string step = question.substr(status.size());
+      const auto found = ways.answers.find(guest::question_about(Sighting::Kind::kLink, step));
+      const uint64_t link = found == ways.answers.end() ? 0 : found->second;
+      if (first_links.emplace(step, link).first->second != link) {
+        disputed.insert(step);
+      }
+    }
+  }
+  return disputed;
+}
+
 bool ProgramWays::add(const std::string& file, uint64_t fingerprint) try {
   // No host can read it, so it has no version.
   if (fingerprint == 0) {
@@ -76,20 +98,24 @@ bool ProgramWays::add(const std::string& file, uint64_t fingerprint) try {
   return is_refusal(error.code().value()) ? false : throw;
 }
 
-ProgramWays keep_ways_to(const Fingerprints& programs, const fs::path& run_folder, const std::string& adopts) {
+ProgramWays keep_ways_to(const Fingerprints& programs, const fs::path& run_folder, const std::string& adopts,
+                         const std::set<std::string>& disputed) {
   const std::optional<ProgramWays> stored = stored_ways(run_folder);
   ProgramWays ways = stored.value_or(ProgramWays{});
   if (!stored && !adopts.empty()) {
     ways = stored_ways(path_inside(run_folder.parent_path(), adopts)).value_or(ways);
   }
   ProgramWays present;
+  bool has_all = true;
   for (const auto& [file, fingerprint] : programs) {
-    present.add(file, fingerprint);
+    has_all &= present.add(file, fingerprint);
   }
+  const std::set<std::string> turned = disputed_steps({ways, present});
+  const bool is_mended = has_all && !turned.empty() && std::ranges::includes(disputed, turned);
   ways.files.insert(present.files.begin(), present.files.end());
   ways.answers.insert(present.answers.begin(), present.answers.end());
   // Hosts whose modes differed must be able to mend them. Those that guests have seen are held to the logs.
-  if (lead_alike(ways, present)) {
+  if (is_mended || lead_alike(ways, present)) {
     ways = std::move(present);
   }
   if (!stored || ways.answers != stored->answers) {

@@ -18,6 +18,7 @@
 #include "cluster/coordinator/summary_ledger.h"
 #include "cluster/coordinator/warm_up.h"
 #include "cluster/protocol/lineage.h"
+#include "cluster/store/parity.h"
 #include "records/analysis/recount.h"
 #include "records/analysis/shadow_layout.h"
 #include "scenario/limits.h"
@@ -35,6 +36,7 @@ void tidy_local_hosts(const ResultsFolder& folder, const Summary& summary) {
     anchored::remove_all(run / kScratchFolder);
     if (summary.ended) {
       anchored::remove_all(run / kCheckpointsFolder);
+      anchored::remove_all(run / parity_name(kCheckpointsFolder));
     }
   }
 }
@@ -208,7 +210,9 @@ std::optional<History> choose_seed(const Resumption& resumption, const Setup& se
 }
 
 // Leaves in `summary` what it has learnt, if it throws.
-Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Resumption& resumption, Summary& summary) {
+// `loss`, unless empty, is why a new run must start from time 0. It is set if this try shows that another should.
+Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Resumption& resumption, Summary& summary,
+                  std::string& loss) {
   Site site(cluster_file_for(invocation, summary), folder.path(), summary.hosts, summary.run);
   const std::vector<Contact> surveyed = site.survey_run();
   Setup stored = fetch_known_setup(folder, site, surveyed);
@@ -218,7 +222,7 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
   }
   resumption.adjust(stored.settings);
   const SetupFile setup(std::move(stored), site.address_book());
-  Coordinator::Beginning beginning;
+  Coordinator::Beginning beginning{.disputed_steps = site.fetch_disputed_steps(surveyed)};
   if (resumption.as_new_run) {
     // The folder keeps the old id until the new run has shown that it can go on.
     beginning.adopts = std::exchange(site.address_book().run, new_run_id());
@@ -235,12 +239,20 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
   RecordGatherer gatherer(folder.path(), setup.setup.scenario, with_library_names(invocation.other_runs, setup.setup));
   try {
     beginning.seed = choose_seed(resumption, setup.setup, surveyed, gatherer, summary);
+    if (!loss.empty() && beginning.seed) {
+      add_warning(summary, loss + ", so the new run starts from time 0");
+      beginning.seed = History{.manifest = {.files_read = beginning.seed->manifest.files_read}};
+    }
   } catch (const CannotResume&) {
     gatherer.close();
     describe_shown(summary, gatherer.shown());
     throw;
   }
-  return coordinate(invocation, folder, site, setup, plan_source, gatherer, summary, std::move(beginning));
+  Summary result = coordinate(invocation, folder, site, setup, plan_source, gatherer, summary, std::move(beginning));
+  if (resumption.as_new_run && is_repeatable(setup.setup.scenario) && result.run == summary.run) {
+    loss = lost_file_in(result.reason);
+  }
+  return result;
 }
 
 // A summary lags behind the records if its coordinator died.
@@ -292,8 +304,16 @@ std::optional<std::string> gather_saved(RecordGatherer& gatherer, Ledger ledger,
     loss = fmt::format(": {}", error.what());
     ledger.outcome.reset();
   }
-  const Shown shown = gatherer.publish(ledger);
+  const bool is_open_ended = ledger.shown_until == kNever;
+  const Shown shown = is_open_ended ? gatherer.publish_all_that_is_whole() : gatherer.publish(ledger);
   gatherer.close();
+  if (is_open_ended) {
+    ledger.shown_until = shown.until;
+    summary.status = "interrupted";
+    summary.reason =
+        "the hosts have no vote of the run, so this is all that their logs have, saved or not. "
+        "Only its first summary.json says how it ended";
+  }
   const Instant promised = std::min(std::max(at_ns(summary.saved_until_ns), ledger.shown_until), shown.run_end);
   describe_shown(summary, shown);
   describe_collected(summary, ledger, scenario, loss.empty());
@@ -361,7 +381,11 @@ Summary resume_run(const Invocation& invocation, const Resumption& resumption) {
     return summary;
   }
   try {
-    summary = resume_in(folder, invocation, resumption, summary);
+    std::string loss;
+    summary = resume_in(folder, invocation, resumption, summary, loss);
+    if (!loss.empty()) {
+      summary = resume_in(folder, invocation, resumption, summary, loss);
+    }
   } catch (const CannotResume& error) {
     describe_folder(summary, folder.path());
     summary.status = "failed";
@@ -385,9 +409,7 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
   const std::map<HostId, Vote> votes = testimonies_of(contacts);
   const Summary before = summary;
   const std::optional<Ledger> guessed =
-      !newest_history(votes) && is_repeatable(setup.scenario) && !summary.digest.empty()
-          ? ledger_from_summary(summary, contacts, site.address_book())
-          : std::nullopt;
+      newest_history(votes) ? std::nullopt : ledger_from_summary(summary, setup, contacts, site.address_book());
   if (!newest_history(votes) && !guessed) {
     throw std::runtime_error(
         find_orphaned_records(contacts).value_or("no host that answers has saved anything of run " + summary.run));
@@ -419,7 +441,7 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
   summary.build = build_text(setup.build);
   const Hosts sources = answering_hosts(contacts);
   std::optional<std::string> failure = gather_saved(gatherer, ledger, site, sources, setup.scenario, summary);
-  if (guessed && !failure) {
+  if (guessed && !failure && !before.digest.empty()) {
     keep_what_only_the_summary_knew(summary, before);
   }
   if (guessed) {

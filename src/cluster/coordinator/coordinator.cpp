@@ -88,7 +88,8 @@ Summary Coordinator::run(Beginning beginning, const std::function<int()>& interr
 }
 
 Join Coordinator::join_of(HostId host, const Beginning& beginning) const {
-  return {host, address_book_.addresses, address_book_.host_timeout, 0, beginning.adopts};
+  return {host,  address_book_.addresses, address_book_.host_timeout, 0, beginning.adopts,
+          false, beginning.disputed_steps};
 }
 
 // Large files or a slow disk can take minutes. A first interrupt leaves the hosts time to store the setup, which

@@ -18,6 +18,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
     std::optional<History> seed;    // As for Leader::found. Without one, the run is resumed.
     std::string adopts;             // The run that the seed is from, if any.
     bool is_new_run = false;
+    std::set<std::string> disputed_steps;  // As for Join.
   };
 
   Coordinator(const AddressBook& address_book, const SetupFile& setup, PlanSource& plan_source,

@@ -60,10 +60,6 @@ Instant final_before(const Ledger& ledger, const EpochLogs& epoch_logs) {
 
 }  // namespace
 
-bool is_repeatable(const scenario::Scenario& scenario) {
-  return std::ranges::none_of(scenario.guests, [](const auto& guest) { return !guest.cpu.repeats(); });
-}
-
 RecordGatherer::RecordGatherer(const std::filesystem::path& folder, const scenario::Scenario& scenario,
                                OtherRuns others)
     : folder_(folder),
@@ -124,11 +120,26 @@ void RecordGatherer::remember_repeatable_tail(const Ledger& ledger) {
     return std::ranges::none_of(found_.tapes, [&](const auto& tape) { return tape.first.epoch == epoch_logs.epoch; });
   });
   const Instant from = unseen == ledger.logs_by_epoch.end() ? ledger.checkpoint.at : unseen->from;
-  for (const auto& [id, tape] : found_.tapes) {
-    const Instant until =
-        std::min(writer_.manifest().abandoned_from(id.epoch), std::max(found_.saved_until, ledger.final_until()));
+  index_tapes(found_blocks_, found_, from, std::max(found_.saved_until, ledger.final_until()));
+}
+
+void RecordGatherer::index_tapes(records::BlockIndex& index, const records::RecordsManifest& manifest, Instant from,
+                                 Instant final_until) const {
+  for (const auto& [id, tape] : manifest.tapes) {
+    const Instant until = std::min(writer_.manifest().abandoned_from(id.epoch), final_until);
     records::TapeFile(records::records_folder(folder_) / id.file_name())
-        .read_between(from, kNever, tape.bytes, [&](ByteView segment) { fail_if(found_blocks_.add(segment, until)); });
+        .read_between(from, kNever, tape.bytes, [&](ByteView segment) { fail_if(index.add(segment, until)); });
+  }
+}
+
+// An epoch that has given up the checkpoint repeats what was forgotten as final.
+void RecordGatherer::recall_for_repeat(uint32_t epoch, ByteView segment) {
+  const Instant from = records::read_header(segment).from;
+  const std::scoped_lock lock(mutex_);
+  if (repeatable_ && from == kStart && forgotten_until_ > kStart && epoch > recalled_for_) {
+    recalled_for_ = epoch;
+    recalled_blocks_ = {};
+    index_tapes(recalled_blocks_, writer_.manifest(), kStart, forgotten_until_);
   }
 }
 
@@ -136,6 +147,7 @@ records::SegmentSummary RecordGatherer::take(records::TapeId tape, ByteView segm
   records::SegmentSummary summary = records::check_segment(segment);
   const std::scoped_lock lock(mutex_);
   fail_if(found_blocks_.compare(segment, bounds.binding_until));
+  fail_if(recalled_blocks_.compare(segment, bounds.binding_until));
   // In a run that does not repeat, what an epoch recorded is of another history once a later one has a checkpoint.
   if (repeatable_ || tape.epoch >= checkpoints_epoch_) {
     fail_if(blocks_.add(segment, bounds.binding_until));
@@ -157,6 +169,7 @@ Gathered RecordGatherer::gather(const Gather& request, RemoteFiles& remote, cons
   LogParser parser(request.from);
   const auto on_segment = [&](uint32_t worker, ByteView segment) {
     try {
+      recall_for_repeat(request.epoch.number, segment);
       gathered.segments.push_back({worker, take({request.epoch.number, worker}, segment, {})});
       if (repeatable_ && gathered.segments.back().summary.until == kNever) {
         const std::scoped_lock lock(mutex_);
@@ -208,7 +221,7 @@ void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_b
     remember_repeatable_tail(ledger);
   }
   checkpoints_epoch_ = ledger.checkpoint.epoch.number;
-  blocks_.forget_before(ledger.checkpoint.at);
+  blocks_.forget_before(forgotten_until_ = ledger.checkpoint.at);
   std::vector<RemoteFiles> remotes;
   std::generate_n(std::back_inserter(remotes), kLogsAtOnce, [&] { return RemoteFiles(address_book); });
   std::optional<LogUnavailable> lost;
@@ -245,6 +258,11 @@ Shown RecordGatherer::publish(const Ledger& ledger) {
   });
   blocks_.forget_before(ledger.checkpoint.at);
   found_blocks_.forget_before(ledger.checkpoint.at);
+  forgotten_until_ = std::max(forgotten_until_, ledger.checkpoint.at);
+  // A ledger from before the checkpoint was given up may be published late.
+  if (ledger.checkpoint.epoch.number >= recalled_for_) {
+    recalled_blocks_.forget_before(ledger.checkpoint.at);
+  }
   note_takeovers(ledger);
   writer_.note_two_copies_until(ledger.saved_until);
   // The last sync may fail when the manifest shows more already.
@@ -267,6 +285,16 @@ Shown RecordGatherer::publish(const Ledger& ledger) {
   shown_.totals = writer_.totals();
   shown_.missing_files = writer_.missing_files();
   return shown_;
+}
+
+Shown RecordGatherer::publish_all_that_is_whole() {
+  Ledger ledger;
+  if (const std::scoped_lock lock(mutex_); const auto end = writer_.end_of_all_guests()) {
+    ledger.outcome = Outcome{*end};
+  } else {
+    ledger.shown_until = writer_.whole_until(kNever);
+  }
+  return publish(ledger);
 }
 
 void RecordGatherer::close() {

@@ -9,14 +9,12 @@
 #include "cluster/coordinator/sighting_comparison.h"
 #include "cluster/protocol/protocol_io.h"
 #include "cluster/results/tape_origins.h"
+#include "cluster/store/setup.h"
 #include "cluster/transport/address_book.h"
 #include "records/store/block_index.h"
 #include "records/store/results_writer.h"
 
 namespace simclock::cluster {
-
-// Whether a repeat of any stretch of the scenario must come out the same.
-bool is_repeatable(const scenario::Scenario& scenario);
 
 // A host cannot give a sound copy of a log.
 class LogUnavailable : public std::runtime_error {
@@ -60,6 +58,8 @@ class RecordGatherer {
   }
   // The ledger's logs must all have been read.
   Shown publish(const Ledger& ledger);
+  // In its place, if nothing says how much was saved. It has the guests' files if every worker had reached the end.
+  Shown publish_all_that_is_whole();
   // Call it last.
   void close();
   // After that, for a guest that failed the run by getting stuck: its strace would lack just the calls that say why.
@@ -85,6 +85,9 @@ class RecordGatherer {
   static Bounds bounds_of(const Ledger& ledger, const EpochLogs& epoch_logs);
   void note_takeovers(const Ledger& ledger);
   void remember_repeatable_tail(const Ledger& ledger);
+  void index_tapes(records::BlockIndex& index, const records::RecordsManifest& manifest, Instant from,
+                   Instant final_until) const;
+  void recall_for_repeat(uint32_t epoch, ByteView segment);
   void fail_if(const std::optional<records::Divergence>& difference) const;
   records::SegmentSummary take(records::TapeId tape, ByteView segment, Bounds bounds);
   void read_old_log(const StoredFile& log, uint32_t epoch, Bounds bounds, RemoteFiles& remote, LogSources& sources,
@@ -102,6 +105,9 @@ class RecordGatherer {
   SightingComparison host_files_;
   // The folder may have records that the hosts' ledger lacks, and readers prefer them to their repeats.
   records::BlockIndex found_blocks_;
+  Instant forgotten_until_;  // By both.
+  records::BlockIndex recalled_blocks_;
+  uint32_t recalled_for_ = 0;  // An epoch.
   // In a run that does not repeat, what follows the last checkpoint may yet be replaced.
   std::deque<Withheld> withheld_;
   Shown shown_;

@@ -7,7 +7,9 @@
 #include <numeric>
 
 #include "base/error.h"
+#include "base/parallel.h"
 #include "cluster/agent/machine.h"
+#include "cluster/agent/program_ways.h"
 #include "cluster/coordinator/host_files.h"
 #include "scenario/limits.h"
 
@@ -135,22 +137,29 @@ Roles Site::roles_in(const Setup& setup) const {
   return roles;
 }
 
+std::string Site::fetch_file(HostId host, const Facts& facts, const std::string& name) const try {
+  std::string file;
+  if (const auto found = facts.inventory.find(name); found != facts.inventory.end()) {
+    RemoteFiles(address_book_)
+        .read(host, {name, 0, found->second}, [&](ByteView chunk) { file += as_text(chunk); }, {});
+  }
+  return file;
+} catch (const NetworkError&) {
+  return {};
+}
+
+std::set<std::string> Site::fetch_disputed_steps(const std::vector<Contact>& contacts) const {
+  std::vector<ProgramWays> ways(contacts.size());
+  in_parallel(contacts.size(), contacts.size(), [&](size_t host, size_t) {
+    ways[host] = decode_ways(fetch_file(host, contacts[host].facts, kWaysFile)).value_or(ProgramWays{});
+  });
+  return disputed_steps(ways);
+}
+
 Setup Site::fetch_setup(const std::vector<Contact>& contacts) const {
-  RemoteFiles remote(address_book_);
   for (HostId host = 0; host < contacts.size(); ++host) {
-    const Facts& facts = contacts[host].facts;
     // Its host may be able to mend one that is damaged.
-    if (!facts.inventory.contains(kSetupFile)) {
-      continue;
-    }
-    std::string file;
-    try {
-      remote.read(host, {kSetupFile, 0, facts.inventory.at(kSetupFile)},
-                  [&](ByteView chunk) { file += as_text(chunk); }, {});
-    } catch (const NetworkError&) {
-      continue;
-    }
-    if (auto setup = decode_setup(file)) {
+    if (auto setup = decode_setup(fetch_file(host, contacts[host].facts, kSetupFile))) {
       return std::move(*setup);
     }
   }

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -46,8 +47,13 @@ class Site {
   [[nodiscard]] Roles roles_in(const Setup& setup) const;
   // From any host that has a sound copy. Throws RunNotFound if none has.
   [[nodiscard]] Setup fetch_setup(const std::vector<Contact>& contacts) const;
+  // Where the ways to the programs differ that the hosts have kept.
+  [[nodiscard]] std::set<std::string> fetch_disputed_steps(const std::vector<Contact>& contacts) const;
 
  private:
+  // A small file of the run's folder there. Empty if the host does not give it.
+  [[nodiscard]] std::string fetch_file(HostId host, const Facts& facts, const std::string& name) const;
+
   std::filesystem::path results_;
   scenario::ClusterFile listed_;
   std::optional<LocalAgents> local_;

@@ -46,10 +46,16 @@ SoundPart read_sound_part(RemoteFiles& remote, HostId host, const std::string& n
 
 }  // namespace
 
-std::optional<Ledger> ledger_from_summary(const Summary& summary, const std::vector<Contact>& contacts,
-                                          const AddressBook& address_book) {
+std::optional<Ledger> ledger_from_summary(const Summary& summary, const Setup& setup,
+                                          const std::vector<Contact>& contacts, const AddressBook& address_book) {
+  // A setup has had traits for as long as logs have had ledgers. Such logs that have none were never saved.
+  if (summary.digest.empty() && (!is_repeatable(setup.scenario) || !setup.traits.empty())) {
+    return std::nullopt;
+  }
   Ledger ledger{.electorates = {{}}, .saved_until = at_ns(summary.saved_until_ns)};
-  ledger.shown_until = std::max(ledger.saved_until, at_ns(std::llround(summary.virtual_seconds * 1e9)));
+  ledger.shown_until = summary.digest.empty()
+                           ? kNever
+                           : std::max(ledger.saved_until, at_ns(std::llround(summary.virtual_seconds * 1e9)));
   RemoteFiles remote(address_book);
   std::map<std::string, SoundPart> longest;
   for (HostId host = 0; host < contacts.size(); ++host) {
@@ -79,6 +85,10 @@ std::optional<Ledger> ledger_from_summary(const Summary& summary, const std::vec
     epoch_logs.logs.push_back(part.log);
     epoch_logs.from = std::min(epoch_logs.from, part.from);
     ledger.version.epoch.number = number;
+  }
+  if (!is_repeatable(setup.scenario)) {
+    // Each epoch then counts up to where the next began, and the last throughout.
+    ledger.checkpoint = {ledger.version.epoch, kNever};
   }
   if (summary.ended) {
     ledger.outcome = Outcome{ledger.shown_until};

@@ -3,6 +3,12 @@
 #include <fmt/format.h>
 
 namespace simclock::cluster {
+namespace {
+
+constexpr const char* kBeforeLostFile = "both copies of ";
+constexpr const char* kAfterLostFile = " are gone or damaged";
+
+}  // namespace
 
 void Election::on_promised(HostId host, const Promised& promise) {
   votes_[host] = promise.vote;
@@ -53,8 +59,11 @@ std::string describe_spoilt_copy(const std::string& name) {
   return fmt::format("its copy of {} is gone or damaged", name);
 }
 
-std::string describe_lost_file(const std::string& name) {
-  return fmt::format("both copies of {} are gone or damaged", name);
+std::string describe_lost_file(const std::string& name) { return kBeforeLostFile + name + kAfterLostFile; }
+
+std::string lost_file_in(const std::string& reason) {
+  const size_t end = reason.find(kAfterLostFile);
+  return reason.starts_with(kBeforeLostFile) && end != std::string::npos ? reason.substr(0, end) + kAfterLostFile : "";
 }
 
 }  // namespace simclock::cluster

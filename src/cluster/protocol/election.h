@@ -29,5 +29,7 @@ std::optional<std::string> lacking_quorum(const Ledger& ledger, const std::map<H
 
 std::string describe_spoilt_copy(const std::string& name);
 std::string describe_lost_file(const std::string& name);
+// That description, if a run's reason begins with one; or empty.
+std::string lost_file_in(const std::string& reason);
 
 }  // namespace simclock::cluster

@@ -275,7 +275,9 @@ void Leader::advance_election(const Election& election) {
       std::ranges::any_of(election.votes(), [this](const auto& each) { return belongs_to_rival(each.second); })) {
     return end(kSuperseded);
   }
-  const auto obstacle = history ? election.obstacle(*history) : "no majority: no host has this run's data";
+  const auto obstacle = !history                                  ? "no majority: no host has this run's data"
+                        : has_lost_checkpoint(election, *history) ? election.obstacle({history->ledger})
+                                                                  : election.obstacle(*history);
   if (history && history->ledger.version.epoch.number >= epoch_.number) {
     // Records are known by their epoch's number alone.
     highest_epoch_ = history->ledger.version.epoch.number;
@@ -296,7 +298,7 @@ void Leader::start_driver(const Election& election, History history) {
   }
   team.counted_sites = counted_sites_;
   roster_.stocks().recall(history.manifest);
-  give_up_checkpoint(history);
+  give_up_checkpoint(election, history);
   if (rehearsal_ && !rehearsal_->was_right(team, history)) {
     return call_election();
   }

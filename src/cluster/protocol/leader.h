@@ -74,7 +74,10 @@ class Leader {
   void on_shortage(const Shortage& shortage);
   [[nodiscard]] bool would_fit_without_checkpoint(const EpochDriver& driver, const Shortage& shortage);
   [[nodiscard]] bool moves_to_make_room(const EpochDriver& driver);
-  void give_up_checkpoint(History& history);
+  void give_up_checkpoint(const Election& election, History& history);
+  [[nodiscard]] bool can_repeat_from_start(const History& history) const;
+  // And can do without it.
+  [[nodiscard]] bool has_lost_checkpoint(const Election& election, const History& history) const;
   void on_stall(HostId host, const Stall& stall);
   // And for how long they have been.
   [[nodiscard]] std::pair<Hosts, Duration> awaited_voters() const;
@@ -127,6 +130,9 @@ class Leader {
   Shortages shortages_;
   bool gives_up_checkpoint_ = false;  // In the next epoch.
   uint32_t moves_for_room_ = 0;       // Since a checkpoint last fitted.
+  std::optional<CheckpointId> damaged_checkpoint_;
+  // The last checkpoint that was given up as lost, and how much had been shown then.
+  std::optional<std::pair<CheckpointId, Instant>> last_lost_;
   RecoveryLog recoveries_;
   std::vector<uint64_t> counted_sites_;  // They need not be stored: a later coordinator would be told again.
   std::optional<Verdict> verdict_;

@@ -130,9 +130,30 @@ void Leader::bar(HostId host, const std::string& cause) {
 void Leader::on_loss(const EpochDriver::Loss& loss) {
   if (loss.owner) {
     suspend(*loss.owner, describe_spoilt_copy(loss.file));
+  } else if (driver_ && loss.file.starts_with(kCheckpointsFolder) && can_repeat_from_start(driver_->proposal())) {
+    // One that a later checkpoint does not need is no loss, and the next epoch will not ask for it.
+    if (const CheckpointManifest& manifest = driver_->proposal().manifest;
+        std::ranges::count(manifest.pieces, loss.file, &StoredFile::name) > 0) {
+      damaged_checkpoint_ = manifest.id;
+    }
+    recover("", describe_lost_file(loss.file), now_);
   } else {
     end({Verdict::Kind::kFailed, describe_lost_file(loss.file)});
   }
+}
+
+// Disks that spoil every checkpoint must not keep the run going round for ever.
+bool Leader::can_repeat_from_start(const History& history) const {
+  return policy_.repeatable &&
+         (!last_lost_ || last_lost_->first == history.manifest.id || last_lost_->second < history.ledger.shown_until);
+}
+
+// A member that is away may bring a piece that nobody claims, which costs less than the repeat.
+bool Leader::has_lost_checkpoint(const Election& election, const History& history) const {
+  const auto is_here = [&](HostId host) { return election.votes().contains(host); };
+  return can_repeat_from_start(history) && (damaged_checkpoint_ == history.manifest.id ||
+                                            (std::ranges::all_of(history.ledger.members(), is_here) &&
+                                             election.holdings().first_unclaimed({.manifest = history.manifest})));
 }
 
 void Leader::on_stall(HostId host, const Stall& stall) {

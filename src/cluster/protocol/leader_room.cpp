@@ -92,14 +92,21 @@ bool Leader::moves_to_make_room(const EpochDriver& driver) {
   return moves;
 }
 
-// Time 0 is always a checkpoint. The next waits until the run is twice as far, so that no more than half of all work
-// is ever repeated for this.
-void Leader::give_up_checkpoint(History& history) {
-  if (!std::exchange(gives_up_checkpoint_, false) || history.ledger.outcome) {
+// Time 0 is always a checkpoint. After a lack of room the next waits until the run is twice as far, so that no more
+// than half of all work is ever repeated for this.
+void Leader::give_up_checkpoint(const Election& election, History& history) {
+  const bool is_lost = has_lost_checkpoint(election, history);
+  const bool lacks_room = std::exchange(gives_up_checkpoint_, false);
+  if ((!is_lost && !lacks_room) || history.ledger.outcome) {
     return;
   }
+  const CheckpointId given_up = history.manifest.id;
   history.manifest = {.id = {epoch_, kStart}, .files_read = history.manifest.files_read};
   history.ledger.checkpoint = history.manifest.id;
+  if (is_lost) {
+    last_lost_.emplace(given_up, history.ledger.shown_until);
+    return io_.warn("no host had a sound copy of a piece of the checkpoint, so the run repeated from its start");
+  }
   const Instant reached = std::max(recoveries_.high_water(), history.ledger.shown_until);
   policy_.no_checkpoint_before = reached + std::min(reached - kStart, kNever - reached);
   io_.warn(

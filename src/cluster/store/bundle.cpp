@@ -124,7 +124,7 @@ std::vector<fs::path> unpack_bundle(const std::vector<BundleEntry>& bundle, cons
     const DiskWait waiting(path);
     if (entry.sent_as) {
       make_folder(path.parent_path(), folder);
-      // A worker that meets damage empties the file, which through a copy would not reach the store's.
+      // A worker that meets damage cuts the file short, which through a copy would not reach the store's.
       if (!store.seems_to_hold(*entry.sent_as) ||
           (!share_file(store.path_of(*entry.sent_as), path) && !store.holds(*entry.sent_as))) {
         throw SpoiltCopy(fmt::format("its copy of the scenario's {} is gone or damaged", entry.name));

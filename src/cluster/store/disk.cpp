@@ -192,6 +192,12 @@ void sync_or_forget(const fs::path& path) {
   }
 }
 
+void make_folders_for(fs::path folder, const fs::path& name) {
+  for (const fs::path& part : name.parent_path()) {
+    fs::create_directory(folder /= part);
+  }
+}
+
 fs::path path_inside(const fs::path& folder, const std::string& name) {
   const fs::path relative(name);
   if (name.empty() || relative.is_absolute() || name.find('\0') != std::string::npos ||

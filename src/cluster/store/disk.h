@@ -77,6 +77,10 @@ void drop_from_cache(const std::filesystem::path& file);
 // drops the file from memory before it throws.
 void sync_or_forget(const std::filesystem::path& path);
 
+// Those that lead from `folder` to `name`. A run's own folder is never made again: if it has gone, that must be
+// noticed.
+void make_folders_for(std::filesystem::path folder, const std::filesystem::path& name);
+
 // `folder / name`. Throws std::invalid_argument if that could lie outside the folder.
 std::filesystem::path path_inside(const std::filesystem::path& folder, const std::string& name);
 

@@ -48,19 +48,19 @@ void add_files(Inventory& files, const fs::path& folder, const fs::path& inner) 
     const fs::path name = inner / entry.filename();
     if (const auto stamp = stamp_of(entry)) {
       files.emplace(name, stamp->size);
-    } else if (name == kLogsFolder || name == kParityFolder || name == kCheckpointsFolder ||
-               inner == kCheckpointsFolder) {
+    } else if (name == kLogsFolder || name == kParityFolder || name.filename() == kCheckpointsFolder ||
+               inner.filename() == kCheckpointsFolder) {
       add_files(files, folder, name);
     }
   }
 }
 
-// By their partial files. The old pair may be the last copy, so it stays until the new log is on disk. Its parity may
+// By their partial files. The old pair may be the last copy, so it stays until the new one is on disk. Its parity may
 // also be of wrong bytes, so a power cut must not bring that back beside the right ones.
-void replace_log(const fs::path& log, const fs::path& parity) {
-  sync_or_forget(log.string() + kPartialSuffix);
-  fs::rename(log.string() + kPartialSuffix, log);
-  sync_path(log.parent_path());
+void replace_copy(const fs::path& copy, const fs::path& parity) {
+  sync_or_forget(copy.string() + kPartialSuffix);
+  fs::rename(copy.string() + kPartialSuffix, copy);
+  sync_path(copy.parent_path());
   fs::remove(parity);
   std::error_code ignored;
   fs::rename(parity.string() + kPartialSuffix, parity, ignored);
@@ -105,17 +105,32 @@ bool FileStore::holds(const StoredFile& file) {
   return remember_if_sound(file, checksum);
 }
 
-// The run's own folder is never made again here: if it has gone, that must be noticed.
-void FileStore::make_folders_for(const std::string& name) const {
-  fs::path folder = folder_;
-  for (const fs::path& part : fs::path(name).parent_path()) {
-    fs::create_directory(folder /= part);
+bool FileStore::holds_new_piece(const StoredFile& piece) {
+  if (!gets_parity(piece.name)) {
+    return holds(piece);
   }
+  StreamHash checksum;
+  ParityWriter parity(folder_, parity_name(piece.name));
+  read_copy(path_inside(folder_, piece.name), 0, piece.length, [&](ByteView chunk) {
+    checksum.add(chunk);
+    parity.add(chunk);
+  });
+  parity.flush();
+  if (remember_if_sound(piece, checksum)) {
+    return true;
+  }
+  // It is of the wrong bytes, and would make them of right ones.
+  fs::remove(folder_ / parity_name(piece.name));
+  return false;
+}
+
+bool FileStore::gets_parity(const std::string& name) const {
+  return may_have_parity(name) && (guards_pieces_ || !is_piece(name));
 }
 
 bool FileStore::mend(const StoredFile& file) {
   const bool is_here = stamp_of(path_inside(folder_, file.name)).value_or(FileStamp{}).size >= file.length;
-  return is_here && has_parity(file.name) && fetch(file, [&](uint64_t offset, const auto& on_chunk) {
+  return is_here && gets_parity(file.name) && fetch(file, [&](uint64_t offset, const auto& on_chunk) {
            demand_room_for_records(folder_, file.length - offset);
            return read_mended(folder_, file.name, offset, file.length - offset, on_chunk);
          });
@@ -127,7 +142,7 @@ bool FileStore::fetch(const StoredFile& file, const Source& source) {
   const bool extends = checksum.length() > 0;
   const fs::path target = extends ? path : fs::path(path.string() + kPartialSuffix);
   std::optional<DiskWait> waiting(target);
-  make_folders_for(file.name);
+  make_folders_for(folder_, file.name);
   if (extends) {
     detach(file.name);
   } else {
@@ -140,8 +155,9 @@ bool FileStore::fetch(const StoredFile& file, const Source& source) {
   const fs::path new_parity = parity_path.string() + kPartialSuffix;
   std::error_code ignored;
   std::optional<ParityWriter> parity;
-  if (has_parity(file.name)) {
-    extends ? parity.emplace(folder_, file.name, checksum.length()) : parity.emplace(new_parity);
+  if (gets_parity(file.name)) {
+    extends ? parity.emplace(folder_, file.name, checksum.length())
+            : parity.emplace(folder_, parity_name(file.name) + kPartialSuffix);
   }
   const OnExit leave_no_part([&] {
     if (parity && !extends) {
@@ -165,7 +181,7 @@ bool FileStore::fetch(const StoredFile& file, const Source& source) {
   if (!extends && !is_right) {
     fs::remove(target);
   } else if (!extends && parity && stamp_of(parity_path)) {
-    replace_log(path, parity_path);
+    replace_copy(path, parity_path);
   } else if (!extends) {
     fs::rename(target, path);
     if (parity) {
@@ -198,7 +214,7 @@ void FileStore::sync(const std::vector<std::string>& names) {
 
 FileDescriptor FileStore::begin_log(const std::string& name) const {
   const DiskWait waiting(folder_ / name);
-  make_folders_for(name);
+  make_folders_for(folder_, name);
   return FileDescriptor::open(folder_ / name, O_WRONLY | O_CREAT | O_EXCL);
 }
 
@@ -274,7 +290,7 @@ bool FileStore::reread(const StoredFile& file, const std::stop_token& stop) {
 void FileStore::begin_checkpoint(const CheckpointId& checkpoint) const {
   const fs::path mark = fs::path(checkpoint.folder()) / kUnfinishedMark;
   const DiskWait waiting(folder_ / mark);
-  make_folders_for(mark);
+  make_folders_for(folder_, mark);
   FileDescriptor::open(folder_ / mark, O_WRONLY | O_CREAT);
 }
 
@@ -306,8 +322,8 @@ void FileStore::remove(const std::string& name) {
   }
   std::error_code ignored;
   fs::remove_all(folder_ / name, ignored);
-  if (has_parity(name)) {
-    fs::remove(folder_ / parity_name(name), ignored);
+  if (may_have_parity(name) || name.starts_with(kCheckpointsFolder)) {
+    fs::remove_all(folder_ / parity_name(name), ignored);
   }
 }
 
@@ -388,7 +404,7 @@ void FileStore::drop_abandoned_records(const Ledger& ledger) try {
 void FileStore::adopt(const fs::path& other) {
   for (const auto& [name, length] : list_files(other)) {
     if (fs::path(name).has_parent_path() && name != parity_name(kSetupFile) && !fs::exists(folder_ / name)) {
-      make_folders_for(name);
+      make_folders_for(folder_, name);
       share_file(other / name, folder_ / name);
     }
   }

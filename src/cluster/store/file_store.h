@@ -32,7 +32,12 @@ class FileStore {
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
   [[nodiscard]] Inventory inventory() const;
 
+  // From now on, pieces of checkpoints get parity too. A run that repeats needs none, since it can go back to time 0.
+  void guard_pieces() { guards_pieces_ = true; }
+
   bool holds(const StoredFile& file);
+  // The same for one that a worker has just written. Its parity is made from that reading.
+  bool holds_new_piece(const StoredFile& piece);
   // Extends a sound beginning of the file if there is one, and otherwise replaces it. Returns whether it now holds it.
   bool fetch(const StoredFile& file, const Source& source);
   // The same from this host's own damaged copy and its parity. Throws NoRoomForRecords.
@@ -81,13 +86,14 @@ class FileStore {
   bool remember_if_sound(const StoredFile& file, const StreamHash& checksum);
   void disown(const std::string& name);
   void cut_back(const std::string& name, uint64_t length, ByteView ending);
-  void make_folders_for(const std::string& name) const;
+  [[nodiscard]] bool gets_parity(const std::string& name) const;
 
   std::filesystem::path folder_;
   std::mutex mutex_;
   std::map<std::string, Checked> checked_;
   std::set<std::string> copies_;
   std::atomic<uint64_t> being_freed_ = 0;
+  std::atomic<bool> guards_pieces_ = false;
 };
 
 }  // namespace simclock::cluster

@@ -42,7 +42,7 @@ class LiveLog {
   std::mutex mutex_;
   FileDescriptor file_;
   StreamHash checksum_;
-  ParityWriter parity_{store_.folder() / parity_name(name_)};
+  ParityWriter parity_{store_.folder(), parity_name(name_)};
   std::optional<FileStamp> as_left_;
   Standing noted_;
   uint64_t noted_until_ = 0;

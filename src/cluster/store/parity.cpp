@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cstddef>
+#include <optional>
 
 #include "base/disk_reserve.h"
 #include "base/disk_wait.h"
@@ -12,6 +13,7 @@
 #include "base/hash.h"
 #include "cluster/protocol/ledger.h"
 #include "cluster/store/disk.h"
+#include "cluster/store/sent_store.h"
 #include "cluster/store/setup.h"
 
 namespace simclock::cluster {
@@ -20,19 +22,57 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kBlockBytes = 4 << 10;
-constexpr uint64_t kRowBytes = 64 << 10;  // The longest run of blocks that can be mended.
+constexpr uint64_t kCheckBytes = 64 << 10;  // Also the longest run of blocks that can be mended.
 constexpr uint64_t kStripeBytes = 1 << 20;
 static_assert(kStripeBytes % kChunkBytes == 0 && kChunkBytes % kBlockBytes == 0);
+// Not named as the folders of the files are, and left out of a host's inventory, since a file may be mostly holes.
+constexpr const char* kParityOfSentFolder = "large";
+
+// Each of its bytes, in the field of 256 elements that RAID 6 uses. No two of a column's powers of 2 are the same
+// there.
+template <class Word>
+Word twice(Word word) {
+  const Word tops = word & static_cast<Word>(0x8080'8080'8080'8080);
+  return ((word ^ tops) << 1) ^ ((tops >> 7) * 0x1d);
+}
+
+uint8_t times_power_of_two(uint8_t byte, uint64_t exponent) {
+  for (; exponent > 0; --exponent) {
+    byte = twice(byte);
+  }
+  return byte;
+}
+
+uint8_t quotient(uint8_t dividend, uint8_t divisor) {
+  static const auto kLogarithms = [] {
+    std::array<uint8_t, 256> logarithms{};
+    for (uint8_t exponent = 0, power = 1; exponent < 255; ++exponent, power = twice(power)) {
+      logarithms[power] = exponent;
+    }
+    return logarithms;
+  }();
+  return times_power_of_two(dividend, 255 - kLogarithms[divisor]);
+}
 
 }  // namespace
 
-// As it is stored, one after another. The last is cut short where the rest of `rows` is still zero.
+// As it is stored, one after another. The last is cut short where the rest of `checks` is still zero.
 struct ParityStripe {
-  uint64_t length = 0;
+  uint32_t length = 0;
+  // Release 0.5.0 left this 0. It had twice the columns, and only their XOR.
+  uint32_t is_weighted = 1;
   std::array<uint64_t, kStripeBytes / kBlockBytes> sums{};
   std::array<uint8_t, kBlockBytes> last_block{};  // So that its sum can grow without a reading of the file.
-  std::array<uint8_t, kRowBytes> rows{};          // The XOR of them all.
+  // For each column, a block that is its XOR, and one in which each byte was first doubled for every row after it.
+  std::array<uint8_t, kCheckBytes> checks{};
 
+  [[nodiscard]] uint64_t checks_in_column() const { return is_weighted != 0 ? 2 : 1; }
+  [[nodiscard]] uint64_t row_bytes() const { return kCheckBytes / checks_in_column(); }
+  // Where in `checks` the XOR for that byte is.
+  [[nodiscard]] uint64_t place_of(uint64_t at) const {
+    return at % row_bytes() / kBlockBytes * kBlockBytes * checks_in_column() + at % kBlockBytes;
+  }
+  [[nodiscard]] uint64_t rows_after(uint64_t at) const { return (length - 1 - at) / row_bytes(); }
   [[nodiscard]] uint64_t size_of_block(uint64_t at) const {
     return at < length ? std::min(length - at, kBlockBytes) : 0;
   }
@@ -41,7 +81,21 @@ struct ParityStripe {
 
 namespace {
 
-void xor_into(uint8_t* sum, ByteView bytes) { std::transform(bytes.begin(), bytes.end(), sum, sum, std::bit_xor{}); }
+// `checks` is a column's two blocks, from the place of the first byte.
+void add_to_column(uint8_t* checks, ByteView bytes) {
+  const auto add = [&]<class Word>(size_t at, Word word) {
+    copy_bytes(bytes_of(static_cast<Word>(load<Word>(checks + at) ^ word)), checks + at);
+    uint8_t* weighted = checks + kBlockBytes + at;
+    copy_bytes(bytes_of(static_cast<Word>(twice(load<Word>(weighted)) ^ word)), weighted);
+  };
+  size_t at = 0;
+  for (; at + sizeof(uint64_t) <= bytes.size(); at += sizeof(uint64_t)) {
+    add(at, load<uint64_t>(&bytes[at]));
+  }
+  for (; at < bytes.size(); ++at) {
+    add(at, bytes[at]);
+  }
+}
 
 // Leaves alone what it cannot read.
 bool read_into(MutableByteView bytes, const fs::path& file, uint64_t offset) {
@@ -56,17 +110,32 @@ std::unique_ptr<ParityStripe> load_stripe(const fs::path& parity, uint64_t numbe
   } catch (const std::system_error&) {
     stripe->length = 0;
   }
-  stripe->length = std::min(stripe->length, kStripeBytes);
+  stripe->length = std::min<uint64_t>(stripe->length, kStripeBytes);
   return stripe;
 }
 
 // `start` is the stripe's offset in the file, and `at` the block's in the stripe.
 bool rebuild(MutableByteView block, const ParityStripe& stripe, const fs::path& file, uint64_t start, uint64_t at) {
-  Bytes rebuilt(kBlockBytes);
-  copy_bytes(ByteView(stripe.rows).subspan(at % kRowBytes, kBlockBytes), rebuilt.data());
-  for (uint64_t other = at % kRowBytes; other < stripe.length; other += kRowBytes) {
-    if (Bytes bytes(stripe.size_of_block(other)); other != at && read_into(bytes, file, start + other)) {
-      xor_into(rebuilt.data(), bytes);
+  // The checks of the column with zeros for its bad blocks differ from the stored ones by just those blocks.
+  Bytes rebuilt(2 * kBlockBytes);
+  std::optional<uint64_t> other_bad;
+  for (uint64_t each = at % stripe.row_bytes(); each < stripe.length; each += stripe.row_bytes()) {
+    Bytes bytes(stripe.size_of_block(each));
+    const bool is_read = each != at && read_into(bytes, file, start + each);
+    if (each != at && stripe.is_weighted != 0 && !other_bad && !(is_read && stripe.has_block(each, bytes))) {
+      other_bad = each;
+      std::ranges::fill(bytes, 0);
+    }
+    add_to_column(rebuilt.data(), bytes);
+  }
+  const uint8_t* checks = &stripe.checks[stripe.place_of(at)];
+  for (uint64_t byte = 0; byte < block.size(); ++byte) {
+    rebuilt[byte] ^= checks[byte];
+    if (const uint64_t other = other_bad.value_or(stripe.length) + byte; other < stripe.length) {
+      const uint8_t weighted = rebuilt[kBlockBytes + byte] ^ checks[kBlockBytes + byte];
+      const uint64_t its_rows = stripe.rows_after(other);
+      rebuilt[byte] = quotient(weighted ^ times_power_of_two(rebuilt[byte], its_rows),
+                               times_power_of_two(1, its_rows) ^ times_power_of_two(1, stripe.rows_after(at + byte)));
     }
   }
   rebuilt.resize(block.size());
@@ -101,18 +170,30 @@ Bytes read_blocks(const fs::path& file, const fs::path& parity, uint64_t from, u
 
 }  // namespace
 
-bool has_parity(const std::string& name) { return name == kSetupFile || fs::path(name).parent_path() == kLogsFolder; }
+bool is_piece(const std::string& name) { return fs::path(name).parent_path().parent_path() == kCheckpointsFolder; }
 
-std::string parity_name(const std::string& name) { return kParityFolder / fs::path(name).stem(); }
+bool may_have_parity(const std::string& name) {
+  const fs::path folder = fs::path(name).parent_path();
+  return name == kSetupFile || folder == kLogsFolder || folder == kSentFolder || is_piece(name);
+}
 
-ParityWriter::ParityWriter(fs::path path) : path_(std::move(path)), stripe_(std::make_unique<ParityStripe>()) {}
+std::string parity_name(const std::string& name) {
+  const fs::path path(name);
+  return kParityFolder / (name.starts_with(kCheckpointsFolder) ? path
+                          : path.parent_path() == kSentFolder  ? kParityOfSentFolder / path.filename()
+                                                               : path.stem());
+}
+
+ParityWriter::ParityWriter(const fs::path& run_folder, const std::string& parity)
+    : run_folder_(run_folder), path_(run_folder / parity), stripe_(std::make_unique<ParityStripe>()) {}
 
 ParityWriter::ParityWriter(const fs::path& run_folder, const std::string& name, uint64_t length)
-    : path_(run_folder / parity_name(name)),
+    : run_folder_(run_folder),
+      path_(run_folder / parity_name(name)),
       stripes_before_(length / kStripeBytes),
       stripe_(load_stripe(path_, stripes_before_)) {
   const uint64_t rest = length % kStripeBytes;
-  if (rest > 0 && stripe_->length == rest) {
+  if (rest > 0 && stripe_->length == rest && stripe_->is_weighted != 0) {
     return;
   }
   Bytes bytes;
@@ -129,7 +210,7 @@ void ParityWriter::add(ByteView bytes) {
     ParityStripe& stripe = *stripe_;
     const uint64_t filled = stripe.length % kBlockBytes;
     const ByteView part = bytes.first(std::min<uint64_t>(bytes.size(), kBlockBytes - filled));
-    xor_into(&stripe.rows[stripe.length % kRowBytes], part);
+    add_to_column(&stripe.checks[stripe.place_of(stripe.length)], part);
     copy_bytes(part, &stripe.last_block[filled]);
     stripe.sums[stripe.length / kBlockBytes] = hash64(ByteView(stripe.last_block).first(filled + part.size()));
     stripe.length += part.size();
@@ -142,10 +223,23 @@ void ParityWriter::add(ByteView bytes) {
   }
 }
 
+void ParityWriter::skip_to(uint64_t offset) {
+  static constexpr std::array<uint8_t, kBlockBytes> kZeros{};
+  for (uint64_t end = 0; (end = stripes_before_ * kStripeBytes + stripe_->length) < offset;) {
+    if (stripe_->length == 0 && offset - end >= kStripeBytes) {
+      stripes_before_ = offset / kStripeBytes;
+    } else {
+      add(ByteView(kZeros).first(std::min(offset - end, kBlockBytes - end % kBlockBytes)));
+    }
+  }
+}
+
 void ParityWriter::flush() try {
   const DiskWait waiting(path_);
-  const ByteView stored = bytes_of(*stripe_).first(offsetof(ParityStripe, rows) + std::min(stripe_->length, kRowBytes));
-  fs::create_directory(path_.parent_path());
+  const uint64_t used =
+      stripe_->length < stripe_->row_bytes() ? stripe_->place_of(stripe_->length) + 2 * kBlockBytes : kCheckBytes;
+  const ByteView stored = bytes_of(*stripe_).first(offsetof(ParityStripe, checks) + std::min(used, kCheckBytes));
+  make_folders_for(run_folder_, path_.lexically_relative(run_folder_));
   demand_room_for_records(path_.parent_path(), stored.size());
   detach_from_hard_links(path_);
   const auto file = FileDescriptor::open(path_, O_WRONLY | O_CREAT);
@@ -159,7 +253,9 @@ void ParityWriter::flush() try {
 bool read_mended(const fs::path& run_folder, const std::string& name, uint64_t offset, uint64_t length,
                  const std::function<void(ByteView)>& on_chunk) {
   const fs::path file = path_inside(run_folder, name);
-  const bool may_mend = has_parity(name) && (name != kSetupFile || !stored_setup_checksum(run_folder));
+  std::error_code ignored;
+  const bool may_mend = may_have_parity(name) && fs::exists(run_folder / parity_name(name), ignored) &&
+                        (name != kSetupFile || !stored_setup_checksum(run_folder));
   const uint64_t size = may_mend ? stamp_of(file).value_or(FileStamp{}).size : 0;
   while (length > 0 && offset < size) {
     const uint64_t from = offset - offset % kBlockBytes;

@@ -2,9 +2,9 @@
 
 // Rot is found only by reading, and the other copy may be lost before that. So each copy of a file that saved records
 // need has a parity file, from which it can be mended on its own. For each MiB, that has the checksums of its blocks,
-// and the XOR of every sixteenth. A block is replaced only by one with the right checksum, so parity that is itself
-// damaged or missing does no harm. It is not synced, and a failure to write it is passed over. So it may be of an
-// earlier `setup`, which is therefore mended only if it fails its own checksum.
+// and two checks of every eighth, as in RAID 6. A block is replaced only by one with the right checksum, so parity that
+// is itself damaged or missing does no harm. It is not synced, and a failure to write it is passed over. So it may be
+// of an earlier `setup`, which is therefore mended only if it fails its own checksum.
 
 #include <filesystem>
 #include <functional>
@@ -17,8 +17,10 @@ namespace simclock::cluster {
 
 inline constexpr const char* kParityFolder = "parity";
 
-// Whether a file of this name, in a host's folder for a run, gets one.
-bool has_parity(const std::string& name);
+// These take a name in a host's folder for a run.
+bool is_piece(const std::string& name);  // Of a checkpoint.
+bool may_have_parity(const std::string& name);
+// For a checkpoint's folder, the folder with the parity of its pieces.
 std::string parity_name(const std::string& name);
 
 struct ParityStripe;
@@ -28,14 +30,17 @@ class ParityWriter {
  public:
   // Goes on from the first `length` bytes of the file, and forgets any others.
   ParityWriter(const std::filesystem::path& run_folder, const std::string& name, uint64_t length);
-  // Begins a new one there.
-  explicit ParityWriter(std::filesystem::path path);
+  // Begins a new parity file of that name.
+  ParityWriter(const std::filesystem::path& run_folder, const std::string& parity);
   ~ParityWriter();
 
   void add(ByteView bytes);
+  // Over a hole in the file. A MiB that is all hole takes no room.
+  void skip_to(uint64_t offset);
   void flush();
 
  private:
+  std::filesystem::path run_folder_;
   std::filesystem::path path_;
   uint64_t stripes_before_ = 0;
   std::unique_ptr<ParityStripe> stripe_;

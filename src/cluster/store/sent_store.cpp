@@ -4,11 +4,13 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include "base/disk_reserve.h"
 #include "base/disk_wait.h"
 #include "base/error.h"
 #include "base/on_exit.h"
 #include "base/parallel.h"
 #include "cluster/store/disk.h"
+#include "cluster/store/parity.h"
 #include "guest/sent_file.h"
 
 namespace simclock::cluster {
@@ -16,18 +18,21 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kSentFolder = "sent";
 constexpr size_t kSyncsAtOnce = 16;
 constexpr uint64_t kBytesBetweenFlushes = 8 << 20;
 constexpr uint64_t kBytesBetweenSeeks = 1 << 20;
 // Other runs' records need the last of the disk.
 constexpr uint64_t kLeastFreeBytes = 2 * kBytesBetweenFlushes;
 
-// Writes a file and its sums, which lie far apart.
+// Writes a file and its sums, which lie far apart, and its parity.
 class Intake {
  public:
-  Intake(const fs::path& path, const ContentId& id)
-      : id_(id), file_(FileDescriptor::open(path, O_WRONLY | O_CREAT | O_EXCL)) {
+  Intake(const fs::path& run_folder, const fs::path& path, const std::string& parity, const ContentId& id)
+      : id_(id),
+        file_(FileDescriptor::open(path, O_WRONLY | O_CREAT | O_EXCL)),
+        run_folder_(run_folder),
+        parity_name_(parity),
+        parity_(std::in_place, run_folder, parity) {
     fs::resize_file(path, guest::kept_size_of(id));
   }
 
@@ -40,6 +45,11 @@ class Intake {
     file_.write_all(bytes);
     summer_.add(offset, bytes);
     end_ = offset + bytes.size();
+    received_ += bytes.size();
+    if (parity_) {
+      parity_->skip_to(offset);
+      parity_->add(bytes);
+    }
     // The last sync then has little to wait for, and other files keep their place in the page cache.
     if (end_ - flushed_ >= kBytesBetweenFlushes) {
       write_sums();
@@ -48,6 +58,7 @@ class Intake {
                                  SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE),
                  "cannot write");
       flushed_ = end_;
+      drop_parity_if_cramped();
       if (struct statvfs disk{}; fstatvfs(file_.get(), &disk) == 0 && disk.f_bavail * disk.f_frsize < kLeastFreeBytes) {
         throw std::system_error(ENOSPC, std::generic_category());
       }
@@ -57,10 +68,23 @@ class Intake {
   bool finish() {
     const bool is_whole = summer_.finish(id_.size) == id_ && is_orderly_;
     write_sums();
+    if (parity_) {
+      parity_->skip_to(id_.size);
+      parity_->flush();
+    }
+    drop_parity_if_cramped();
     return is_whole;
   }
 
  private:
+  // Every host has the file, so its parity must not be what keeps a run from fitting.
+  void drop_parity_if_cramped() {
+    if (parity_ && !fits_beside_reserve(run_folder_, received_)) {
+      parity_.reset();
+      fs::remove(run_folder_ / parity_name_);
+    }
+  }
+
   void add_sum(uint64_t block, uint64_t sum) {
     if (block != first_block_ + sums_.size() / sizeof sum) {
       write_sums();
@@ -78,6 +102,10 @@ class Intake {
 
   ContentId id_;
   FileDescriptor file_;
+  fs::path run_folder_;
+  std::string parity_name_;
+  std::optional<ParityWriter> parity_;
+  uint64_t received_ = 0;
   ContentSummer summer_{[this](uint64_t block, uint64_t sum) { add_sum(block, sum); }};
   uint64_t end_ = 0;
   uint64_t flushed_ = 0;
@@ -155,6 +183,11 @@ void SentStore::borrow(const std::vector<ContentId>& wanted, const fs::path& run
         fs::create_directories(run_folder_ / kSentFolder);
         fs::remove(path_of(id));
         fs::create_hard_link(other.path_of(id), path_of(id));
+        const std::string parity = parity_name(sent_file_name(id));
+        make_folders_for(run_folder_, parity);
+        // That run may have none, and one that is here is of the same bytes.
+        std::error_code ignored;
+        fs::create_hard_link(run->path() / parity, run_folder_ / parity, ignored);
       } catch (const std::system_error&) {
         // That run is being removed, or the file system has no links. The file is then sent.
         return false;
@@ -168,13 +201,25 @@ void SentStore::receive(const ContentId& id, const std::function<void(const OnDa
   // A coordinator that has been replaced may still be sending. Then one of the two is asked to send again.
   const fs::path part = path_of(id) += ".part";
   fs::create_directories(part.parent_path());
-  fs::remove(part);
-  const OnExit tidy([&] { unlink(part.c_str()); });
-  Intake intake(part, id);
+  const std::string parity = parity_name(sent_file_name(id));
+  const std::string new_parity = parity + ".part";
+  const auto remove_parts = [&] {
+    unlink(part.c_str());
+    unlink((run_folder_ / new_parity).c_str());
+  };
+  remove_parts();
+  const OnExit tidy(remove_parts);
+  Intake intake(run_folder_, part, new_parity, id);
   const auto made = stamp_of(part);
   source([&](uint64_t offset, ByteView bytes) { intake.add(offset, bytes); });
   if (intake.finish() && made && stamp_of(part).value_or(FileStamp{}).inode == made->inode) {
+    // It may have been mended from the one that it replaces, which may be the last.
+    if (stamp_of(path_of(id))) {
+      sync_or_forget(part);
+    }
     fs::rename(part, path_of(id));
+    std::error_code ignored;
+    fs::rename(run_folder_ / new_parity, run_folder_ / parity, ignored);
     checked_.insert(id);
   }
 }

@@ -10,13 +10,15 @@
 
 namespace simclock::cluster {
 
+inline constexpr const char* kSentFolder = "sent";
+
 // Relative to a host's folder for a run.
 std::string sent_file_name(const ContentId& id);
 
 // The scenario's large files on one host, each under the name of its contents. Runs share a file by having a hard link
 // each, so removing a run's folder frees just what no other run needs, and there is nothing to clean up after a crash.
-// Workers check every block that they read, and empty a file that is damaged. One object checks each file once. Disk
-// errors throw std::system_error.
+// Workers check every block that they read, and cut the sums off a file that is damaged. One object checks each file
+// once. Disk errors throw std::system_error.
 class SentStore {
  public:
   // `on_progress` is called for each piece that is checked, and may throw.

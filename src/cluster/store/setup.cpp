@@ -45,4 +45,8 @@ std::optional<uint64_t> stored_setup_checksum(const std::filesystem::path& run_f
   return setup_checksum(file);
 }
 
+bool is_repeatable(const scenario::Scenario& scenario) {
+  return std::ranges::none_of(scenario.guests, [](const auto& guest) { return !guest.cpu.repeats(); });
+}
+
 }  // namespace simclock::cluster

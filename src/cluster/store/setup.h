@@ -56,4 +56,7 @@ std::optional<uint64_t> setup_checksum(std::string_view file);
 // Of the one in a host's folder for a run. A block that cannot be read is damage too.
 std::optional<uint64_t> stored_setup_checksum(const std::filesystem::path& run_folder);
 
+// Whether a repeat of any stretch of the scenario must come out the same.
+bool is_repeatable(const scenario::Scenario& scenario);
+
 }  // namespace simclock::cluster

@@ -15,7 +15,8 @@
 
 namespace simclock::cluster {
 
-// Comes first in a greeting, and changes whenever any message does.
+// Comes first in a greeting, and changes whenever any message does that may pass between different builds. Only a host
+// of the run's own build is sent a Join.
 inline constexpr uint32_t kWireVersion = 5;
 
 // Answered with Facts. The caller may then hang up, or send Join.
@@ -126,10 +127,11 @@ struct Join {
   std::vector<HostAddress> addresses;  // Of every host.
   Duration host_timeout{};
   uint64_t setup_bytes = 0;
-  std::string adopts;   // Another run, whose records and checkpoints this one starts with.
-  bool founds = false;  // The run is new, and has had no epoch yet.
+  std::string adopts;                    // Another run, whose records and checkpoints this one starts with.
+  bool founds = false;                   // The run is new, and has had no epoch yet.
+  std::set<std::string> disputed_steps;  // Of the hosts' ways to the programs.
 
-  SIMCLOCK_FIELDS(host, addresses, host_timeout, setup_bytes, adopts, founds)
+  SIMCLOCK_FIELDS(host, addresses, host_timeout, setup_bytes, adopts, founds, disputed_steps)
 };
 
 struct Joined {

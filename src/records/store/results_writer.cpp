@@ -390,6 +390,14 @@ std::optional<Divergence> ResultsWriter::compare_ending(uint64_t epoch) const {
   return guest == before.size() ? std::nullopt : std::optional(Divergence{guest, last_interval, "files"});
 }
 
+std::optional<Instant> ResultsWriter::end_of_all_guests() const {
+  const std::map<uint64_t, Instant> ends = state_->ends();
+  const auto is_whole = [](Instant covered) { return covered == kNever; };
+  return !ends.empty() && std::ranges::all_of(state_->covered_until(kNever), is_whole)
+             ? std::optional(ends.begin()->second)
+             : std::nullopt;
+}
+
 Instant ResultsWriter::whole_until(Instant saved_until) const {
   // With no trace, nothing that is shown rests on later records.
   if (!state_->is_traced) {

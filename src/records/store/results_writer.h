@@ -45,6 +45,9 @@ class ResultsWriter {
   // files differ from the first such.
   [[nodiscard]] std::optional<Divergence> compare_ending(uint64_t epoch) const;
 
+  // The run's end, if all of some epoch's workers have reached it and no guest lacks earlier records.
+  [[nodiscard]] std::optional<Instant> end_of_all_guests() const;
+
   // What to publish in place of `saved_until` if segments are lost: it stops before any packet whose fate went with
   // them. It reads all the tapes.
   [[nodiscard]] Instant whole_until(Instant saved_until) const;

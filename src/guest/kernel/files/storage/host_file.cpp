@@ -214,8 +214,9 @@ int HostFile::descriptor_for_mapping() const {
 }
 
 void HostFile::has_changed() const {
-  // Its agent then asks for it again.
-  if (sent_as(path_) && truncate(path_.c_str(), 0) != 0) {
+  // Without its sums, its agent asks for it again. The rest may be the last copy, which parity can mend.
+  if (const auto sent = sent_as(path_);
+      sent && truncate(path_.c_str(), static_cast<off_t>(guest::sums_offset_in(*sent))) != 0) {
     host_failed("discard the damaged", path_);
   }
   end_worker(path_ + std::string(guest::kIsOtherVersion));

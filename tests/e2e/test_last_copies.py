@@ -1,0 +1,193 @@
+"""The last copy of a file is damaged. Parity mends it, or a run that repeats makes it again from time 0."""
+
+import os
+import random
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+from disk_faults import rot
+from harness import wait_for
+from test_disk_errors import talkers
+from test_recovery import unrepeatable
+from test_saved_copies import folder_of, killed_at_the_gate
+from test_silent_rot import zero
+
+FROM_THE_START = "so the run repeated from its start"
+
+
+def checkpointed_at_the_gate(rig, scenario):
+    """No patrol comes, and the clock stands at the checkpoint."""
+    run = rig.start(scenario, checkpoint_every="50ms", host_timeout="1h")
+    wait_for(lambda: any(line["checkpoint_ns"] == 2e9 for line in run.progress), "a checkpoint at the gate")
+    return run
+
+
+def stopped_at_a_checkpoint(rig, scenario):
+    with rig.tool.held_at(2):
+        run = checkpointed_at_the_gate(rig, scenario)
+        run.process.kill()
+        run.wait(None)
+    for host in rig.hosts:
+        rig.kill_agent(host)
+    return run
+
+
+def pieces_on(rig, hosts, run):
+    """Those that are being pruned may be gone by the time they are opened."""
+    folders = [folder_of(rig, host, run) / "checkpoints" for host in hosts]
+    found = [os.path.join(top, name) for folder in folders for top, _, names in os.walk(folder) for name in names]
+    return [Path(file) for file in found if os.path.basename(file).startswith(("pack-", "network-"))]
+
+
+def rot_pieces(rig, hosts, run):
+    for piece in pieces_on(rig, hosts, run):
+        try:
+            rot(piece, 0)
+        except FileNotFoundError:
+            continue
+
+
+def spread(**guest):
+    scenario = talkers(**guest)
+    for each in scenario["guests"].values():
+        del each["host"]
+    return scenario
+
+
+def test_a_run_whose_last_pieces_have_rotted_goes_on_from_its_start(simclock, make_rig):
+    rig = make_rig(3)
+    with simclock.held_at(2):
+        run = checkpointed_at_the_gate(rig, spread())
+        rot_pieces(rig, rig.hosts, run)
+        rig.kill_agent(next(host for host in rig.hosts if run.hosts[host]["guests"]))
+    plain = simclock.run(spread())
+    assert run.wait().digest == plain.digest and run.everything_guests_left() == plain.everything_guests_left()
+    assert run.summary["recoveries"][-1]["resumed_from_ns"] == 0 and run.summary["copies"] == 2
+    assert any(FROM_THE_START in warning for warning in run.warnings)
+    run.verify()
+
+
+def test_what_is_repeated_from_the_start_is_compared_with_what_was_shown(simclock, make_rig):
+    rig = make_rig(3)
+    reader = unrepeatable(simclock)
+    # It differs only before the checkpoint.
+    reader["run"] = [{"command": [str(reader["run"])], "stop": "1500ms"}]
+    scenario = spread()
+    scenario["guests"] = {"reader": reader, "g": {"run": ["sh", "-c", "for _ in $(seq 60); do sleep 0.05; done"]}}
+    with simclock.held_at(2):
+        run = checkpointed_at_the_gate(rig, scenario)
+        rot_pieces(rig, rig.hosts, run)
+        rig.kill_agent(next(host for host in rig.hosts if run.hosts[host]["guests"]))
+    assert "guest reader repeated differently" in run.wait(status=1).summary["reason"]
+
+
+@pytest.mark.parametrize("as_new_run", [False, True])
+@pytest.mark.parametrize("damage", ["rot", "removal"])
+def test_resume_goes_on_from_the_start_without_a_sound_piece(simclock, make_rig, damage, as_new_run):
+    rig = make_rig(2)
+    run = stopped_at_a_checkpoint(rig, spread())
+    for piece in pieces_on(rig, rig.hosts, run):
+        rot(piece, 0) if damage == "rot" else piece.unlink()
+    for host in rig.hosts:
+        rig.start_agent(host)
+    resumed = rig.resume(run.dir, as_new_run=as_new_run or None, host_timeout="5s").wait()
+    assert resumed.digest == simclock.run(spread()).digest and resumed.summary["copies"] == 2
+    assert any(FROM_THE_START in warning for warning in resumed.warnings)
+    resumed.verify()
+
+
+@pytest.mark.parametrize("lost", [0, 1, 2])
+def test_the_last_pieces_of_a_run_that_does_not_repeat_are_mended(simclock, make_rig, lost):
+    rig = make_rig(3)
+    run = stopped_at_a_checkpoint(rig, spread(cpu="measured"))
+    shown = run.stdout("g0")
+    for piece in pieces_on(rig, rig.hosts, run):
+        zero(piece, 0, min(piece.stat().st_size, 64 << 10))
+    others = [host for host in rig.hosts if host != lost]
+    for host in others:
+        rig.start_agent(host)
+    resumed = rig.resume(run.dir, host_timeout="5s").wait()
+    assert resumed.summary["recoveries"][-1]["resumed_from_ns"] == 2e9 and resumed.stdout("g0").startswith(shown)
+    resumed.verify()
+    for host in others:
+        parity = folder_of(rig, host, run) / "parity/checkpoints"
+        wait_for(lambda: not os.listdir(parity), "the parity to go with the pieces")
+
+
+@pytest.mark.parametrize("damage", ["zeros", "removal"])
+@pytest.mark.parametrize("has_folder", [True, False])
+def test_a_new_run_records_again_what_no_log_has(simclock, make_rig, damage, has_folder):
+    rig = make_rig(2)
+    with simclock.held_at(1):
+        run = killed_at_the_gate(rig, talkers())
+    old_id = run.summary["run"]
+    for host in rig.hosts:
+        rig.kill_agent(host)
+        shutil.rmtree(folder_of(rig, host, run) / "parity")
+        (log,) = folder_of(rig, host, run).glob("records/*host0.log")
+        zero(log, 0, 100) if damage == "zeros" else log.unlink()
+        rig.start_agent(host)
+    folder = run.dir if has_folder else simclock.fresh_path("results")
+    resumed = rig.resume(folder, run=old_id, as_new_run=True, host_timeout="2s").wait()
+    assert resumed.digest == simclock.run(talkers(), hosts=2).digest and resumed.summary["run"] != old_id
+    assert any("starts from time 0" in warning for warning in resumed.warnings)
+    resumed.verify()
+    assert rig.collect(simclock.fresh_path("results"), run=resumed.summary["run"]).wait().digest == resumed.digest
+
+
+def test_what_a_new_run_records_again_is_compared_with_the_folder(simclock, make_rig):
+    rig = make_rig(2)
+    with simclock.held_at(2):
+        run = rig.start({"duration": "3s", "guests": {"reader": unrepeatable(simclock)}}, checkpoint_every="1h")
+        wait_for(lambda: any(line["saved_until_ns"] == 2e9 for line in run.progress), "the gate")
+        run.process.send_signal(signal.SIGINT)
+        run.wait(1)
+    for host in rig.hosts:
+        rig.kill_agent(host)
+        shutil.rmtree(folder_of(rig, host, run) / "records")
+        rig.start_agent(host)
+    assert "repeated differently" in rig.resume(run.dir, as_new_run=True, host_timeout="2s").wait(1).said
+
+
+@pytest.fixture
+def data(simclock):
+    """With a hole of several MiB, which ends in the middle of one."""
+    file, noise = simclock.folder / "data", random.Random(1)
+    with file.open("wb") as opened:
+        opened.write(noise.randbytes(1_200_000))
+        opened.seek(6_500_000)
+        opened.write(noise.randbytes(1_000_005))
+    return file
+
+
+@pytest.mark.parametrize("is_borrowed", [False, True])
+def test_the_last_copy_of_a_large_file_is_mended_for_collect(simclock, make_rig, data, is_borrowed):
+    rig, contents = make_rig(2), data.read_bytes()
+    scenario = {"duration": "1s", "guests": {"a": {"files": ["data"], "run": "true"}}}
+    earlier = [rig.start(scenario).wait()] if is_borrowed else []
+    run = rig.start(scenario).wait()
+    for each in earlier:
+        shutil.rmtree(folder_of(rig, 0, each))
+    data.unlink()
+    rig.kill_agent(1)
+    (copy,) = folder_of(rig, 0, run).glob("sent/*")
+    for at in 0, 6_600_000, len(contents) - 60_000:
+        zero(copy, at, 60_000)
+    again = rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait()
+    assert (again.files("a") / "data").read_bytes() == contents
+
+
+def test_a_large_file_is_mended_after_a_guest_has_met_the_damage_in_every_copy(simclock, make_rig, data):
+    rig = make_rig(2)
+    scenario = spread(files=["data"], run=["sh", "-c", "while sleep 0.5; do md5sum data; done"])
+    plain = simclock.run(scenario)
+    with simclock.held_at(1):
+        run = rig.start(scenario, checkpoint_every="1h", host_timeout="1h", placement="spread")
+        wait_for(lambda: any(line["saved_until_ns"] == 1e9 for line in run.progress), "the gate")
+        data.unlink()
+        for host in rig.hosts:
+            rot(*folder_of(rig, host, run).glob("sent/*"), 100)
+    assert run.wait().digest == plain.digest and run.summary["recoveries"]
