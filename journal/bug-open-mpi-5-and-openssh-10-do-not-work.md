@@ -14,7 +14,8 @@ Filters are checked and run as on Linux, before the first attempt at each call. 
 Strict mode is a filter that allows four calls, and kills with `SIGKILL`.
 
 **Tests.** `test_needs_of_newer_programs.py`, `conformance.machine.shared_hints` and `conformance.process.seccomp`. By hand, with conda-forge's builds: a login to
-OpenSSH 10.5, and Open MPI 5.0.11 with three ranks in each of 12 guests. Both failed before. A VM still ignores that hint, which lies beyond its addresses.
+OpenSSH 10.5, and Open MPI 5.0.11 with three ranks in each of 12 guests. Both failed before. A VM ignored that hint while it lay beyond
+its addresses. [It now has 64 TiB](bug-vm-has-too-few-addresses.md), so the test of the hint runs there too. By hand, three ranks of Open MPI 5.0.11 work in a VM.
 
 **Cost.** A program that used to go on without its filter now has it, and dies of a call that the filter forbids, as on Linux.
 

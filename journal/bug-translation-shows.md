@@ -7,7 +7,7 @@ This is open. [The flags and `ret N`](bug-translated-code-changed-flags.md) are 
 - Under `cpu: free`, a program that reads its own code sees a rewritten call site.
 - Under `cpu: measured`, `rdrand` gives the host's answers in 40 pages of generated code, though not in four. [A try](bug-doubtful-code-saw-the-host.md) made the times wrong.
 
-In a VM, `fnstenv` gives a translation's address. [Far returns](bug-vm-stopped-its-clock-after-iret.md), [long searches](bug-vm-long-string-held-off-signals.md)
+In a VM, `fnstenv`, [far returns](bug-vm-stopped-its-clock-after-iret.md), [long searches](bug-vm-long-string-held-off-signals.md)
 and [watchpoints](bug-vm-watchpoints-never-fired.md) are mended.
 
 **Found by:** a reading of the manual for limits that excuse a wrong answer or a wrong time (model-run).
@@ -16,7 +16,8 @@ and [watchpoints](bug-vm-watchpoints-never-fired.md) are mended.
 
 **Mended.** In a process guest, `fnstenv` gave zero as the address of the last x87 instruction. A translation of each now notes its address, at the cost of two stores, and
 `fnstenv`, `fnsave`, `fldenv`, `frstor` and `fninit` use that note. The CPU's own record would not do, as it names a translation that a restore drops. `fldenv` and `frstor` now end a block.
-The same was not tried for a VM, whose kernel would have to keep the note for each thread. Nor was anything tried for call sites: the host cannot let a page run and trap its loads
+A VM's translations now do the same. Between runs its kernel keeps the note in the thread's saved x87 state, so that it follows forks and signals. Each indirect branch
+there also notes its place, so that one to an impossible address faults at the branch, and not at that address. Nothing was tried for call sites: the host cannot let a page run and trap its loads
 without protection keys, and `rewrite_calls: false` avoids it.
 
 **Found on the way, and open.** In code that runs in place, `fnstenv` gives the host's record. An AMD host's `xsave` loses that: natively 6 of 200,000 reads gave zero. Under `cpu: free` about 1,000 did, and the

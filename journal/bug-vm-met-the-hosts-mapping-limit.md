@@ -20,8 +20,13 @@ See also [mappings that depended on the host](bug-vm-mappings-depended-on-the-ho
 
 **Since then** [computing takes time](bug-vm-computes-for-free.md), so the clock moves during such a walk, and the kernel reports to
 its worker every 100 ms of real time in which it has moved. The walk is as slow as before, about 30 s for a million reads, but is
-not called stuck: `test_a_vm_that_reads_scattered_pages_at_random_is_not_called_stuck`. Under `cpu: free` it still is, like any long
-computation.
+not called stuck: `test_a_vm_that_reads_scattered_pages_at_random_is_not_called_stuck`.
 
-No fix for that was built. The test's 80,000 pages lie apart, so each needs a mapping of its own, and at most 65,530 can have one. Whichever are kept, 18% of its
-30 million reads are then faults, which take minutes. Counting those faults as progress would keep an endless loop of them from being called stuck.
+**Under `cpu: free`** the clock stands still, and the walk was still called stuck. The faults cannot be avoided: the test's 80,000 pages lie apart, so each needs a mapping
+of its own, and at most 65,530 can have one. Whichever are kept, 18% of its 30 million reads are faults.
+
+So the kernel now gives a sign of life every 100 ms of real time in which it has mapped a page again. That alone would keep an endless loop from being called stuck.
+But [such programs are now counted too](bug-vm-programs-read-the-hosts-rdrand.md), and the signs are ignored once the work at one instant would have taken two minutes, which is the default
+`--stuck-timeout`. No test waits for that, since it takes hours. The walk is as slow as before.
+
+`test_a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck` used to ask that the reads take no faults, which no fix can give. It now asks what its name says.

@@ -14,12 +14,10 @@ the guests' CPU lacks, such as `xbegin`, is an invalid instruction.
 
 **Tests:** `test_vm_host_shows_through.py`. The host at hand traps `cpuid` itself, so no test tells the two ways apart.
 
-**Still open:** under `cpu: free` the code runs in place, and `test_rdrand_repeats[free]` is expected to fail. So does `xsave` there.
-
 **Failed tries and cost:** for `cpu: free`, we ran programs as translations and charged nothing. `rdrand` then repeated. But six workloads, from a shell to Java and Redis,
 took 1.6 to 4.4 times the CPU time, in single runs on a busy machine. It also made two right answers wrong: the warning of hidden load gave 8 s for 2 s of work, and
 `fnstenv` gave a translation's address. So it was dropped. Translating only pages that hold such an instruction's bytes was not tried: it would take in all generated code.
-The fix itself has no cost.
+The fix itself has no cost. The third fix below mends `cpu: free`.
 
 **Tries at breaking:** by a review of the fix, model-run. Node, Go and Java gave one digest in two runs each. `xsave` and `fxsave` still told of the host: 2,432 bytes
 with AVX-512, and its MXCSR mask. [`rdtsc` with a prefix](bug-vm-faulted-on-a-prefixed-rdtsc.md) was a `SIGSEGV`.
@@ -29,3 +27,17 @@ A signal's frame had the same leaks under either model, and the host's size and 
 `test_xsave_tells_nothing_of_the_host`, `test_saved_registers_are_a_process_guests_to_the_byte` and `test_a_signals_frame_tells_nothing_of_the_host`.
 
 By a tester of the second fix, model-run: [lazy binding then lost half of an AVX-512 argument](bug-vm-xrstor-cleared-avx-512.md).
+
+**Third fix:** under `cpu: free` programs now run as translations after all, and nothing is charged. What had sunk that is mended too.
+
+- `fnstenv` gives the program's own address, and a branch to an impossible address faults at the branch: see [translation shows](bug-translation-shows.md).
+- The warning of hidden load no longer goes by real time, but by what the default model would have charged. A thread has 16 of that model's bursts, and then
+  one that is 16 times as long as all of them, at their mean correction. It gave 2.72 s for a pointer chase that the model prices at 2.7 s, and 1.58 s for an `xz` of 1.48 s.
+
+Each test of `test_vm_host_shows_through.py` that asks about these instructions now runs under both models.
+
+**Its failed tries:** with bursts of 4 ms that the sampler was told of, the chase came to about 1 s. With bursts of 8 ms at the last correction it came to less: one cheap
+moment stood for millions of cache misses.
+
+**Its cost:** real time. In single runs on a busy machine, a shell loop took 1.4 times as long, Open MPI 1.3, `gofmt` 2.5, Perl 3.7, starting Java 4.2 and a loop in node 6.6.
+So a long computation with no call meets `--stuck-timeout` that much sooner.

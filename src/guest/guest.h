@@ -46,6 +46,8 @@ class Sink {
   // A sign of life, some times a second from a guest that keeps its worker busy. It depends on real time, so nothing
   // may be recorded of it. `has_spun`: since the last, a thread was found in a loop that changes nothing.
   virtual void still_running(Instant /*clock*/, bool /*has_spun*/) {}
+  // The same, from a guest that gets on although its clock may stand still, and that only the host makes slow.
+  virtual void held_up_by_host() {}
 };
 
 // Takes what a guest left in its working folder. A folder comes before what it holds.

@@ -166,9 +166,7 @@ def test_all_of_the_kernels_work_follows_the_speed(simclock):
     assert float(run.stdout("slowed")) - float(run.stdout("plain")) < 0.1
 
 
-@pytest.mark.parametrize(
-    "kind", [pytest.param("vm", marks=open_bug("User-Mode Linux gives an address in its own code")), "process"]
-)
+@both_kinds
 def test_a_filter_is_told_where_the_call_was_made(simclock, kind):
     source = r"""extern char after[];
     int main(void) {

@@ -50,6 +50,30 @@ int main(void) {
                : "=m"(first), "=m"(loaded), "=m"(saved), "=m"(cleared));
   printf("%d", first[3] == (unsigned)(long)last && loaded[3] == first[3] && saved[3] == first[3] && cleared[3] == 0);
 }"""
+OWN_X87_ADDRESS = """
+static void use_x87(int number) { asm volatile("fldz; fstp %st"); }
+static int is_last(char* place) {
+  unsigned wide[7];
+  unsigned short narrow[7];
+  asm volatile("fnstenv %0; fnstenvs %1" : "=m"(wide), "=m"(narrow));
+  return wide[3] == (unsigned)(long)place && narrow[3] == (unsigned short)(long)place;
+}
+int main(void) {
+  char* last;
+  signal(SIGUSR1, use_x87);
+  signal(SIGCHLD, use_x87);
+  asm volatile("lea 1f(%%rip), %0; 1: fld1" : "=r"(last));
+  raise(SIGUSR1);
+  if (fork() == 0) {
+    const int has_inherited = is_last(last);
+    use_x87(0);
+    _exit(has_inherited);
+  }
+  int status;
+  extern int wait(int*);
+  wait(&status);
+  printf("%d", status == 1 << 8 && is_last(last));
+}"""
 POPPED_WORD = """
 asm("popped: push $1; call 1f; mov -8(%rsp), %rax; ret; 1: ret $8");
 long popped(void);
@@ -110,9 +134,12 @@ def test_measured_generated_code_gets_the_seeded_stream(simclock, pages):
 
 
 @pytest.mark.usefixtures("vm_kernel")
-@open_bug("it is the address of a translation")
-def test_a_vm_gives_the_address_of_the_last_x87_instruction(simclock):
-    assert output_of(simclock, {"kind": "vm", "run": compile_c(simclock, HEADERS + LAST_X87_ADDRESS)}) == "1"
+@pytest.mark.parametrize("cpu", ["modelled", "free"])
+@pytest.mark.parametrize(
+    "source", [LAST_X87_ADDRESS, KEPT_X87_ADDRESS, OWN_X87_ADDRESS], ids=["last", "kept", "each thread's own"]
+)
+def test_a_vm_gives_the_address_of_the_last_x87_instruction(simclock, source, cpu):
+    assert output_of(simclock, {"kind": "vm", "cpu": cpu, "run": compile_c(simclock, HEADERS + source)}) == "1"
 
 
 @pytest.mark.usefixtures("vm_kernel")

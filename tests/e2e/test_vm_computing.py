@@ -219,12 +219,15 @@ def test_a_vm_that_spins_answers_packets_and_timers_on_time(simclock):
     assert all(asked[1] == answered[0] for asked, answered in zip(times[::2], times[1::2]))
 
 
-@pytest.mark.parametrize(("name", "lines"), [("code_changes", 11), ("faulting_branches", 11)])
-def test_a_program_sees_what_it_does_when_run_in_place(simclock, name, lines):
+@pytest.mark.parametrize(
+    ("name", "lines", "last"), [("code_changes", 11, "reopened file"), ("faulting_branches", 14, "4 steps")]
+)
+@pytest.mark.parametrize("cpu", ["modelled", "free"])
+def test_a_program_sees_what_it_does_natively(simclock, name, lines, last, cpu):
+    """Each prints the name of a case only if it is right."""
     program = compile_c(simclock, (PROGRAMS / f"{name}.c").read_text())
-    in_place = output_of(simclock, running(program, cpu="free"))
-    assert len(in_place.splitlines()) == lines
-    assert output_of(simclock, running(program)) == in_place
+    right = output_of(simclock, running(program, cpu=cpu)).splitlines()
+    assert len(right) == lines and right[-1] == last, right
 
 
 RACE = """
@@ -264,7 +267,7 @@ WALKER = """
 #include <unistd.h>
 int main(void) {
   volatile char* memory = malloc(PAGES * 8192L);
-  for (long page = 0; page < PAGES; ++page) memory[page * 8192] = 1;
+  for (long page = 0; page < PAGES; ++page) memory[page * 8192] = 1, CALL;
   signal(SIGALRM, _exit);
   ualarm(ALARM, 0);
   for (int turn = 0; turn < 30000000; ++turn) memory[random() % PAGES * 8192];
@@ -276,31 +279,34 @@ int main(void) {
 def test_a_vm_that_reads_scattered_pages_at_random_is_not_called_stuck(simclock):
     """Past the host's usual limit on mappings most reads are faults there. The whole walk would take many minutes."""
     guest = running(
-        compile_c(simclock, WALKER, "-DPAGES=80000", "-DALARM=2000", "-DREST=0"),
+        compile_c(simclock, WALKER, "-DPAGES=80000", "-DALARM=2000", "-DCALL=0", "-DREST=0"),
         memory="1GiB",
         expect=signal.SIGALRM.value,
     )
     simclock.run({"duration": "60s", "guests": {"box": guest}}, stuck_timeout="15s")
 
 
-IS_LIMIT_LOW = int(Path("/proc/sys/vm/max_map_count").read_text()) < 70_000
-OUTLASTS = pytest.mark.xfail(
-    IS_LIMIT_LOW, strict=True, reason="past the host's limit on mappings, most of a VM's reads are faults"
-)
+def test_a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck(simclock):
+    """Its clock stands still through the walk. On a host with a high limit on mappings, that is soon over."""
+    program = compile_c(simclock, WALKER, "-DPAGES=80000", "-DALARM=0", "-DCALL=getppid()", "-DREST=0")
+    guest = running(program, memory="1GiB", cpu="free")
+    run = simclock.start({"duration": "60s", "guests": {"box": guest}}, stuck_timeout="15s")
+    wait_for(lambda: run.status is not None or any(line["wall_seconds"] > 25 for line in run.progress), "the timeout")
+    assert run.status in (None, 0), run.said
 
 
-@pytest.mark.parametrize("pages", [20_000, pytest.param(80_000, marks=OUTLASTS)])
-def test_a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck(simclock, pages):
+def test_scattered_pages_that_the_host_can_map_are_read_with_no_fault(simclock):
     """Only stops on the host make the walk slow, and their count does not depend on how quick or busy that is."""
-    program = compile_c(simclock, WALKER, f"-DPAGES={pages}", "-DALARM=0", "-DREST=2")
+    pages = 20_000
+    program = compile_c(simclock, WALKER, f"-DPAGES={pages}", "-DALARM=0", "-DCALL=0", "-DREST=2")
     scenario = {"duration": "60s", "guests": {"box": running(program, memory="1GiB", cpu="free")}}
     with simclock.held_at(1.5):
-        run = simclock.start(scenario, stuck_timeout="15s" if pages > 70_000 and IS_LIMIT_LOW else "1h")
+        run = simclock.start(scenario, stuck_timeout="1h")
         wait_for(lambda: run.status is not None or any(line["virtual_ns"] >= 1e9 for line in run.progress), "the walk")
         assert run.status is None, run.said
         walker = max(kernels_of(run), key=lambda pid: Path(f"/proc/{pid}/maps").read_text().count("vm-memory"))
-        # The first touch of a page takes three, and the 30 million reads may take none.
-        assert pages < status_of(walker, "voluntary_ctxt_switches") < 4 * pages
+        # The first touch of a page takes three, and the 30 million reads may take none. Pricing them takes about 20,000.
+        assert pages < status_of(walker, "voluntary_ctxt_switches") < 4 * pages + 60_000
     run.wait()
 
 

@@ -8,10 +8,10 @@ from small_programs import compile_c
 from vm_harness import check_conformance
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
-IN_PLACE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the code runs in place, and no host traps it")
+on_both_cpus = pytest.mark.parametrize("cpu", ["modelled", "free"])
 
 
-@pytest.mark.parametrize("cpu", ["modelled", pytest.param("free", marks=IN_PLACE)])
+@on_both_cpus
 def test_rdrand_repeats(simclock, cpu):
     source = """#include <stdio.h>
         int main(void) {
@@ -23,7 +23,8 @@ def test_rdrand_repeats(simclock, cpu):
     assert simclock.run(scenario).stdout("box") == simclock.run(scenario).stdout("box") != ""
 
 
-def test_rdrand_follows_the_seed(simclock):
+@on_both_cpus
+def test_rdrand_follows_the_seed(simclock, cpu):
     source = """#include <stdio.h>
         int main(void) {
           unsigned long wide, narrow = -1, tiny = 0, flags;
@@ -32,18 +33,20 @@ def test_rdrand_follows_the_seed(simclock):
           printf("%lx %lx %lx", wide, narrow, tiny);
           return narrow >> 32 || tiny >> 16 || (unsigned)wide == narrow || (flags & 0x8d5) != 1;
         }"""
-    guests = {"box": {"kind": "vm", "run": compile_c(simclock, source, "-mno-red-zone")}}
+    guests = {"box": {"kind": "vm", "cpu": cpu, "run": compile_c(simclock, source, "-mno-red-zone")}}
     first, again, other = (simclock.run({"duration": "1s", "seed": seed, "guests": guests}) for seed in (1, 1, 2))
     assert first.stdout("box") == again.stdout("box") != other.stdout("box")
 
 
+@on_both_cpus
 @pytest.mark.parametrize("name", ["generated_telltales", "segment_limit"])
-def test_a_vm_gets_the_answers_of_a_process_guest(simclock, name):
-    check_conformance(simclock, f"machine/{name}")
+def test_a_vm_gets_the_answers_of_a_process_guest(simclock, name, cpu):
+    check_conformance(simclock, f"machine/{name}", cpu=cpu)
 
 
-def test_xsave_tells_nothing_of_the_host(simclock):
-    check_conformance(simclock, "machine/unasked_instructions")
+@on_both_cpus
+def test_xsave_tells_nothing_of_the_host(simclock, cpu):
+    check_conformance(simclock, "machine/unasked_instructions", cpu=cpu)
 
 
 SAVES = """
@@ -76,15 +79,15 @@ int main(int count, char** words) {
 """
 
 
-def test_saved_registers_are_a_process_guests_to_the_byte(simclock):
+@on_both_cpus
+def test_saved_registers_are_a_process_guests_to_the_byte(simclock, cpu):
     program = compile_c(simclock, SAVES)
-    run = simclock.run(
-        {"duration": "1s", "guests": {kind: {"kind": kind, "run": program} for kind in ("vm", "process")}}
-    )
+    guests = {"vm": {"kind": "vm", "cpu": cpu, "run": program}, "process": {"run": program}}
+    run = simclock.run({"duration": "1s", "guests": guests})
     assert run.stdout("vm").split() == run.stdout("process").split() != []
 
 
-@pytest.mark.parametrize("cpu", ["modelled", "free"])
+@on_both_cpus
 def test_a_signals_frame_tells_nothing_of_the_host(simclock, cpu):
     guest = {"kind": "vm", "cpu": cpu, "run": f"{compile_c(simclock, SAVES)} frame"}
     frame = simclock.run({"duration": "1s", "guests": {"box": guest}}).stdout("box")

@@ -1,12 +1,12 @@
 """Programs in a VM get what Linux would give them, and what a process guest does."""
 
 import errno
+import re
 import signal
 import subprocess
 
 import pytest
 
-from open_bugs import open_bug
 from small_programs import compile_c
 from vm_harness import PROGRAMS, compile_into, one_vm, python, vm
 
@@ -181,10 +181,37 @@ print(time.monotonic() - began)
     assert waits["vm"] == pytest.approx(waits["process"], rel=0.1)
 
 
+CHASE = """
+#include <stdio.h>
+#include <stdlib.h>
+#include <time.h>
+#include <unistd.h>
+enum { kWords = 1 << 24 };
+static unsigned words[kWords];
+int main(int count, char** rounds) {
+  for (unsigned at = 0; at < kWords; ++at) words[at] = (at * 1664525 + 1013904223) % kWords;
+  volatile unsigned at = 0;
+  const clock_t began = clock();
+  for (int round = 0; round < atoi(rounds[1]); ++round, usleep(1000)) {
+    for (int step = 0; step < 300000; ++step) at = words[at];
+  }
+  printf("%f", (double)(clock() - began) / CLOCKS_PER_SEC);
+}
+"""
+
+
 def test_load_that_a_vm_hides_is_named(simclock):
-    busy = "perl -e 'for (1..100) { $sum += $_ for 1..1200000; select undef, undef, undef, 0.001 }'"
-    run = simclock.run({"duration": "9s", "guests": {"busy": vm(busy, cpu="free"), "idle": vm("sleep 1", cpu="free")}})
-    assert [warning.partition(":")[0] for warning in run.summary["warnings"] if "hid real load" in warning] == ["busy"]
+    """The figure is what the default model charges, which here is nearly all for cache misses."""
+    program = compile_c(simclock, CHASE)
+    guests = {
+        "busy": {"kind": "vm", "cpu": "free", "run": f"{program} 100"},
+        "idle": vm("sleep 1", cpu="free"),
+        "paid": {"kind": "vm", "run": f"{program} 5"},
+    }
+    run = simclock.run({"duration": "9s", "guests": guests})
+    hidden = [warning for warning in run.summary["warnings"] if "hid real load" in warning]
+    assert [warning.partition(":")[0] for warning in hidden] == ["busy"]
+    assert float(re.search(r"about (\S+) s", hidden[0])[1]) == pytest.approx(20 * float(run.stdout("paid")), rel=0.4)
 
 
 LEASE = """
@@ -360,7 +387,16 @@ def test_a_debuggers_hardware_watchpoints_fire(simclock, cpu):
     ]
 
 
-@pytest.mark.parametrize("control", [0, pytest.param(0x10001, marks=open_bug("a watched thread runs in place"))])
+@pytest.mark.parametrize("cpu", ["modelled", "free"])
+def test_a_debugger_sees_at_each_watchpoint_what_it_does_natively(simclock, tmp_path, cpu):
+    program = compile_c(simclock, (PROGRAMS / "watched_instructions.c").read_text())
+    native = subprocess.check_output(tmp_path / program, text=True).splitlines()
+    assert native.count("status 0") == 2 and len(native) > 1000
+    run = simclock.run({"duration": "9s", "guests": {"box": {"kind": "vm", "cpu": cpu, "run": program}}})
+    assert run.stdout("box").splitlines() == native
+
+
+@pytest.mark.parametrize("control", [0, 0x10001, 1], ids=["none", "watchpoint", "breakpoint"])
 def test_a_thread_with_a_watchpoint_pays_for_its_computing(simclock, control):
     source = """
 #include <signal.h>

@@ -95,6 +95,7 @@ class GuestPool final : private guest::Sink {
   void settled(Instant at) override;
   void failed(Instant at, std::string_view reason) override;
   void still_running(Instant clock, bool has_spun) override;
+  void held_up_by_host() override { desk_.beat(); }
 
   const guest::World& world_;
   const PlanLayout& layout_;

@@ -47,6 +47,7 @@ void Board::resume(simclock_reply_kind kind, Instant at, Instant limit, ByteView
                   .time = to_uptime(at),
                   .free_until = to_uptime(std::min(limit, at + kLongestSilence)),
                   .holds_programs = holds_programs_ ? 1U : 0U,
+                  .counts_programs = prices_ ? 1U : 0U,
                   .writeback = writeback_ == kForever ? 0 : static_cast<uint64_t>(writeback_.count()),
                   .price = kind == SIMCLOCK_PACKET ? price_of(&scenario::Profile::packet_received, payload) : 0,
                   .prices = kernel_prices_ ? kernel_prices_->fixed() : simclock_prices{}},
@@ -109,6 +110,9 @@ void Board::serve() {
       case SIMCLOCK_DISK_READ:
       case SIMCLOCK_DISK_FAILED:
         disk_.on_report(request, payload);
+        break;
+      case SIMCLOCK_REMAPPING:
+        listener_.on_remapping();
         break;
       case SIMCLOCK_CONTROL:
         if (payload.size() >= sizeof(InitNotice)) {

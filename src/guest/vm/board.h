@@ -22,6 +22,7 @@ class Board {
     virtual void on_packet(Instant sent, Instant departed, ByteView packet) = 0;
     virtual void on_output(Instant at, guest::OutputStream stream, ByteView text) = 0;
     virtual void on_notice(Instant at, const InitNotice& notice, ByteView bytes) = 0;
+    virtual void on_remapping() = 0;
 
    protected:
     ~Listener() = default;
@@ -45,10 +46,12 @@ class Board {
   // An order for init: see init/protocol.h.
   void order(Instant at, Instant limit, int64_t order) { resume(SIMCLOCK_ORDER, at, limit, bytes_of(order)); }
   void change_disk(const scenario::Disk& settings);
-  // Until this is called, programs compute for free.
-  void charge_for_computing(const scenario::Profile& profile) {
-    prices_.emplace(profile);
-    kernel_prices_.emplace(profile);
+  // Until this is called, programs run in place, where the host's CPU answers them.
+  void count_programs(const scenario::Profile& profile, bool is_charged) {
+    prices_.emplace(profile, is_charged);
+    if (is_charged) {
+      kernel_prices_.emplace(profile);
+    }
   }
   // From the next of those on, nothing but init runs.
   void hold_programs(bool holds) { holds_programs_ = holds; }
@@ -62,8 +65,10 @@ class Board {
   [[nodiscard]] Instant wanted() const;
   [[nodiscard]] bool takes_packets() const { return latest_.is_nic_full == 0; }
   [[nodiscard]] uint64_t system_calls() const { return latest_.system_calls; }
-  // The real time that its programs have spent in their own code. No guest may learn of it.
-  [[nodiscard]] Duration computed() const { return Duration(latest_.computed_ns); }
+  // What its programs' own code has cost, whether or not they were charged.
+  [[nodiscard]] Duration computed() const {
+    return prices_ ? prices_->time_of(static_cast<machine::Work>(latest_.work)) : 0ns;
+  }
   void add_counts_to(guest::Report& report) const;
 
  private:

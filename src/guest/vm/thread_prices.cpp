@@ -1,5 +1,7 @@
 #include "guest/vm/thread_prices.h"
 
+#include <utility>
+
 #include "guest/kernel/cpu/modelled_computing.h"
 #include "guest/machine/layout.h"
 #include "guest/machine/pricing/block_price.h"
@@ -20,6 +22,11 @@ constexpr int64_t kFirstSightings = 96;
 // After each loop that is new to it, a sampler wants up to 32 times as many stops, and a VM's are slow.
 constexpr machine::Work kStretchOfShortBursts = 4;
 
+// Where no time passes, stops serve only the estimate of hidden load. So most work is done in long bursts, each of
+// which is taken to be like the short ones before it. The sampler is not told of them, since they would mislead it.
+constexpr int32_t kShortBurstsInARow = 16;
+constexpr machine::Work kLongForEachShort = 16;
+
 machine::Work budget_of(const machine::Sampler& sampler, machine::Work longest_burst) {
   const machine::Work wanted = std::max<machine::Work>(sampler.price_within(longest_burst), 1);
   const machine::Work usual = machine::DearLoops::kBetweenChecks * machine::kNoCorrection / sampler.factor();
@@ -28,13 +35,29 @@ machine::Work budget_of(const machine::Sampler& sampler, machine::Work longest_b
 
 }  // namespace
 
-ThreadPrices::ThreadPrices(const scenario::Profile& profile)
-    : misses_(kernel::miss_prices(profile)),
+ThreadPrices::ThreadPrices(const scenario::Profile& profile, bool is_charged)
+    : is_charged_(is_charged),
+      cycle_(profile.cycle),
+      misses_(kernel::miss_prices(profile)),
       longest_burst_(kernel::work_of(kernel::ModelledComputing::kLongestBurst, profile)) {}
+
+// In two parts, or a month of computing would overflow.
+Duration ThreadPrices::time_of(machine::Work work) const {
+  constexpr machine::Work kPart = machine::kWorkPerCycle * 1000;
+  return work / kPart * Duration(cycle_.count()) + Duration(work % kPart * cycle_.count() / kPart);
+}
 
 simclock_allowance ThreadPrices::allow(uint64_t thread, const simclock_spell& spell, const Translator& translator,
                                        Instant now) {
-  auto& [sampler, sightings, strings] = threads_[thread];
+  auto& [sampler, sightings, strings, watched, is_in_long_burst] = threads_[thread];
+  if (std::exchange(is_in_long_burst, false)) {
+    return {.factor = sampler.factor(), .budget = budget_of(sampler, longest_burst_)};
+  }
+  if (!is_charged_) {
+    ++watched.bursts;
+    watched.priced += spell.work_before_call + spell.work;
+    watched.corrected += (spell.work_before_call + spell.work) * sampler.factor();
+  }
   if (sampler.observer() != nullptr) {
     translator.show_sightings(sightings, spell.sightings, *sampler.observer());
   }
@@ -49,6 +72,11 @@ simclock_allowance ThreadPrices::allow(uint64_t thread, const simclock_spell& sp
   }
   const bool observes = sampler.observer() != nullptr && sampler.observer()->wants_more();
   sightings = !observes ? 0 : sightings == 0 ? kFirstSightings : int64_t{SIMCLOCK_MAX_SIGHTINGS};
+  if (watched.bursts >= kShortBurstsInARow && watched.priced > 0 && sampler.observer() == nullptr) {
+    const Watched last = std::exchange(watched, {});
+    is_in_long_burst = true;
+    return {.factor = std::max<int64_t>(last.corrected / last.priced, 1), .budget = kLongForEachShort * last.priced};
+  }
   return {.factor = sampler.factor(), .budget = budget_of(sampler, longest_burst_), .sightings = sightings};
 }
 

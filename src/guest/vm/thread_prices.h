@@ -14,21 +14,32 @@ namespace simclock::vm {
 // Corrects the prices of a VM's threads for their misses, with the samplers that a process guest's threads have.
 class ThreadPrices {
  public:
-  explicit ThreadPrices(const scenario::Profile& profile);
+  ThreadPrices(const scenario::Profile& profile, bool is_charged);
 
   // Answers SIMCLOCK_PRICE.
   simclock_allowance allow(uint64_t thread, const simclock_spell& spell, const Translator& translator, Instant now);
   // Answers SIMCLOCK_STRING.
   machine::Work surcharge(uint64_t thread, const simclock_string& string);
+  [[nodiscard]] Duration time_of(machine::Work work) const;
   void forget(uint64_t thread) { threads_.erase(thread); }
 
  private:
+  // The short bursts since an uncharged thread's last long one.
+  struct Watched {
+    int32_t bursts = 0;
+    machine::Work priced = 0;
+    machine::Work corrected = 0;  // Times kNoCorrection.
+  };
   struct Thread {
     machine::Sampler sampler;
     int64_t sightings = 0;  // Of its last allowance.
     std::unique_ptr<machine::StringModel> strings;
+    Watched watched;
+    bool is_in_long_burst = false;
   };
 
+  bool is_charged_;
+  scenario::Picoseconds cycle_;
   machine::MissPrices misses_;
   machine::Work longest_burst_;
   std::unordered_map<uint64_t, Thread> threads_;

@@ -24,6 +24,8 @@ using EventKind = scenario::GuestEvent::Kind;
 
 // A kernel that hands back nothing for this long, on a sound disk, never will.
 constexpr Duration kExportPatience = 1h;
+// An endless loop over scattered pages has to be called stuck too. This is the default --stuck-timeout.
+constexpr Duration kLongestSlowedComputing = 2min;
 
 // For time that has been recorded already, or that lies past the end.
 class NoSink final : public guest::Sink {
@@ -144,6 +146,10 @@ class VmGuest final : public guest::Guest, private Board::Listener {
     Instant horizon;
     uint64_t digest = 0;  // Of all that the VM has sent and printed.
   };
+  struct Standstill {
+    Instant at = kNever;
+    Duration computed_before{};
+  };
   struct Arrival {
     Instant due;
     Bytes packet;
@@ -263,9 +269,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
       throw VmFailure("it could not boot and copy its `files` in the time that it has before the run");
     }
     board_->change_disk(settings_.disk);
-    if (is_charged_for_computing()) {
-      board_->charge_for_computing(guest::world().scenario().profiles.at(spec_.cpu.profile));
-    }
+    board_->count_programs(guest::world().scenario().profiles.at(spec_.cpu.profile), is_charged_for_computing());
     computed_ = board_->computed();
   }
 
@@ -324,6 +328,16 @@ class VmGuest final : public guest::Guest, private Board::Listener {
     sink_->output(std::max(at, now_), stream, text);
   }
 
+  // The host's limit on mappings can make a second's computing last for minutes, and that is no fault of the program.
+  void on_remapping() override {
+    if (standstill_.at != board_->now()) {
+      standstill_ = {board_->now(), board_->computed()};
+    }
+    if (board_->computed() - standstill_.computed_before < kLongestSlowedComputing) {
+      sink_->held_up_by_host();
+    }
+  }
+
   void on_notice(Instant at, const InitNotice& notice, ByteView bytes) override {
     switch (notice.kind) {
       case InitNotice::Kind::kTrouble:
@@ -372,6 +386,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   int unobeyed_ = 0;            // Of the orders that the kernel has.
   guest::Report report_;        // Of earlier boots.
   guest::OpenLines open_lines_;
+  Standstill standstill_;
   NoSink no_sink_;
   guest::Sink* sink_ = &no_sink_;
   std::optional<FileIntake> intake_;

@@ -36,6 +36,7 @@ static void on_step(int number) { steps += number == SIGTRAP; }
     puts(name);                                                                                                \
   }
 #define BAD_STACK "lea forbidden+64(%%rip), %%rsp; lea main(%%rip), %%rdx"
+#define IMPOSSIBLE "movabs $0x4141414141414141, %%rdx"
 
 int main(void) {
   static char spare[1 << 16];
@@ -52,6 +53,9 @@ int main(void) {
   TRY("call", BAD_STACK, "call main");
   TRY("indirect call", BAD_STACK, "call *%%rdx");
   TRY("return", BAD_STACK, "ret");
+  TRY("impossible jump", IMPOSSIBLE, "jmp *%%rdx");
+  TRY("impossible call", IMPOSSIBLE, "call *%%rdx");
+  TRY("impossible return", IMPOSSIBLE "; push %%rdx", "ret $24");
   TRY("string", "nop", "rep stosb");
   TRY("search", "nop", "repne scasb");
   TRY("division", "mov $99, %%edx", "div %%ecx");

@@ -37,7 +37,7 @@ constexpr size_t kJumpBytes = 5;
 constexpr int kSearchPieceBits = 14;  // About 7 us.
 constexpr int kPageBits = std::countr_zero<unsigned>(SIMCLOCK_PAGE_BYTES);
 constexpr size_t kMostInstructionsAtOnce = kMostBlocksAtOnce * machine::BlockPrice::kLongest;
-constexpr size_t kMostBytesForAnInstruction = 512, kMostSitesForAnInstruction = 8;
+constexpr size_t kMostBytesForAnInstruction = 512, kMostSitesForAnInstruction = 12;
 
 static_assert(SIMCLOCK_LONGEST_BLOCK == machine::BlockPrice::kLongest);
 
@@ -51,6 +51,10 @@ x86::Mem long_string(size_t offset, uint32_t size = 8) {
   return variable(offsetof(simclock_variables, long_string) + offset, size);
 }
 x86::Mem page_address() { return variable(offsetof(simclock_variables, page)); }
+x86::Mem x87_site(size_t offset = 0, uint32_t size = 8) {
+  return variable(offsetof(simclock_variables, x87_site) + offset, size);
+}
+x86::Mem passes_breakpoint() { return variable(offsetof(simclock_variables, passes_breakpoint)); }
 x86::Mem kept(uint8_t number) { return variable(offsetof(simclock_variables, kept) + number * sizeof(uint64_t)); }
 
 x86::Gp register_of(const ZydisDecodedOperand& operand) {
@@ -81,8 +85,24 @@ class CodeWriter : public x86::Assembler, asmjit::ErrorHandler {
   [[nodiscard]] uint32_t here() const { return start_ + offset(); }
 
   void note(uint64_t offset, Work unearned, uint16_t kept = 0, simclock_site_kind kind = SIMCLOCK_SITE_PROGRAM) {
-    memory_.sites[memory_.site_count++] = {here(), static_cast<uint16_t>(offset), kept, static_cast<uint32_t>(unearned),
-                                           kind};
+    const bool takes_its_place = has_site_here();
+    simclock_site& site = memory_.sites[takes_its_place ? memory_.site_count - 1 : memory_.site_count++];
+    const bool is_boundary =
+        (takes_its_place && site.is_boundary != 0) || (kind != SIMCLOCK_SITE_PROGRAM && kind != SIMCLOCK_SITE_CHECK);
+    site = {here(),
+            static_cast<uint16_t>(offset),
+            kept,
+            static_cast<uint32_t>(unearned),
+            static_cast<uint16_t>(kind),
+            static_cast<uint16_t>(is_boundary)};
+  }
+  // Where a thread stops whose last instruction has met a watchpoint. Even one that became no code needs its own.
+  void note_boundary(uint64_t offset, Work unearned) {
+    if (has_site_here()) {
+      nop();
+    }
+    note(offset, unearned);
+    memory_.sites[memory_.site_count - 1].is_boundary = 1;
   }
   void trap(simclock_site_kind kind, uint64_t offset, Work unearned = 0, uint16_t kept = 0) {
     note(offset, unearned, kept, kind);
@@ -120,6 +140,10 @@ class CodeWriter : public x86::Assembler, asmjit::ErrorHandler {
   }
 
  private:
+  [[nodiscard]] bool has_site_here() const {
+    return memory_.site_count > 0 && memory_.sites[memory_.site_count - 1].code == here();
+  }
+
   void handleError(asmjit::Error, const char* message, BaseEmitter*) override {
     fatal(std::string("a translation for a VM could not be assembled: ") + message);
   }
@@ -200,6 +224,11 @@ class Batch {
   }
 
   void add_block(uint64_t offset, const PageBlock& block) {
+    const bool is_at_breakpoint = has_breakpoint(page_, offset);
+    a.note_boundary(offset, 0);
+    if (is_at_breakpoint) {
+      add_breakpoint(offset);
+    }
     if (page_.is_observed != 0) {
       add_check_for_room(offset);
     }
@@ -225,10 +254,19 @@ class Batch {
     }
     add_payment(offset, price.total());
     for (size_t index = 0; index < earned.size(); ++index) {
+      const GuestInstruction& instruction = block.instructions[index];
+      a.note_boundary(instruction.address, price.total() - earned[index]);
       if (page_.is_observed != 0) {
-        add_sighting(block.instructions[index]);
+        add_sighting(instruction);
       }
-      add_instruction(block.instructions[index], price.total() - earned[index]);
+      // A string can stop many times before it is done.
+      if (is_at_breakpoint && index == 0 && instruction.kind != Kind::kString) {
+        a.mov(passes_breakpoint(), 0);
+      }
+      add_instruction(instruction, price.total() - earned[index]);
+      if (is_at_breakpoint && index == 0 && instruction.kind == Kind::kString) {
+        a.mov(passes_breakpoint(), 0);
+      }
     }
     if (!block.instructions.back().ends_block()) {
       add_last_jump(block.end);
@@ -236,6 +274,16 @@ class Batch {
   }
 
   void jump_to_dispatcher() { a.jmp(Imm(SIMCLOCK_TRANSLATIONS_AT + place_of_dispatcher(page_.is_observed != 0))); }
+
+  void add_breakpoint(uint64_t offset) {
+    const Label passes = a.newLabel();
+    a.keep(kRcx);
+    a.mov(rcx, passes_breakpoint());
+    a.jump_unless_rcx_is_zero(passes);
+    a.trap(SIMCLOCK_SITE_BREAK, offset, 0, 1 << kRcx);
+    a.bind(passes);
+    a.restore(kRcx);
+  }
 
   void add_check_for_room(uint64_t offset) {
     const Label has_room = a.newLabel();
@@ -299,7 +347,7 @@ class Batch {
     const Label stale = trap_later(SIMCLOCK_SITE_STALE, start, 0, kBothKept);
     a.keep(kRax);
     a.keep(kRcx);
-    a.note(start, 0, kBothKept);
+    a.note(start, 0, kBothKept, SIMCLOCK_SITE_CHECK);
     a.mov(rax, page_address());
     for (const uint64_t limit : {std::min<uint64_t>(end, SIMCLOCK_PAGE_BYTES), end}) {
       if (start == limit) {
@@ -335,12 +383,13 @@ class Batch {
       case Kind::kIdle:
         return;
       case Kind::kPlain:
-        return is_xrstor(instruction) ? add_restoring(instruction, unearned) : add_copy(instruction, unearned);
+        is_xrstor(instruction) ? add_restoring(instruction, unearned) : add_copy(instruction, unearned);
+        return note_x87_site(instruction);
       case Kind::kString:
         return instruction.copied_bytes != 0 ? add_copied_string(instruction, unearned)
                                              : add_compared_string(instruction, unearned);
       case Kind::kStoresX87Site:
-        add_copy(instruction, unearned);
+        add_x87_environment(instruction, unearned);
         return add_last_jump(instruction.end());
       case Kind::kJump:
         return add_last_jump(instruction.target());
@@ -434,6 +483,49 @@ class Batch {
       area.setSegment(operand.segment == ZYDIS_REGISTER_FS ? x86::fs : x86::gs);
     }
     return area;
+  }
+
+  // The CPU's own record names a translation, and some hosts lose it whenever they switch threads.
+  void note_x87_site(const GuestInstruction& instruction) {
+    if (instruction.x87_site == GuestInstruction::X87Site::kSet) {
+      a.keep(kRax);
+      a.load_address(kRax, instruction.address);
+      a.mov(x87_site(), rax);
+      a.restore(kRax);
+    } else if (instruction.x87_site == GuestInstruction::X87Site::kCleared) {
+      a.mov(x87_site(), 0);
+    }
+  }
+
+  // As in a process guest, the rest of the site is zeros. It goes in words, for the alignment check.
+  void add_x87_environment(const GuestInstruction& instruction, Work unearned) {
+    constexpr uint32_t kWord = 2;
+    const machine::Decoded decoded = machine::Decoded::from(instruction.bytes()).value();
+    const ZydisMnemonic mnemonic = decoded.instruction.mnemonic;
+    const machine::Range site = machine::translation::x87_site_in(decoded.instruction);
+    const size_t address_bytes = decoded.instruction.operand_width == 16 ? kWord : 2 * kWord;
+    const bool loads = mnemonic == ZYDIS_MNEMONIC_FLDENV || mnemonic == ZYDIS_MNEMONIC_FRSTOR;
+    add_copy(instruction, unearned);
+    a.keep(kRax);
+    a.keep(kRsi);
+    const x86::Mem area = load_area(instruction, decoded);
+    if (loads) {
+      a.mov(x87_site(), 0);
+    }
+    for (size_t at = 0; at < (loads ? address_bytes : site.size()); at += kWord) {
+      const x86::Mem word = area.cloneAdjusted(static_cast<int64_t>(site.start + at)).cloneResized(kWord);
+      if (at < address_bytes) {
+        a.mov(x86::ax, loads ? word : x87_site(at, kWord));
+        a.mov(loads ? x87_site(at, kWord) : word, x86::ax);
+      } else {
+        a.mov(word, 0);
+      }
+    }
+    if (mnemonic == ZYDIS_MNEMONIC_FNSAVE) {
+      a.mov(x87_site(), 0);
+    }
+    a.restore(kRax);
+    a.restore(kRsi);
   }
 
   // Leaves in edx:eax only what the guest's CPU has, and changes ecx.
@@ -696,6 +788,12 @@ class Batch {
   }
 
   void add_indirect_branch(const GuestInstruction& branch, Work unearned) {
+    constexpr int32_t kSlot = sizeof(uint64_t);
+    const int32_t popped = branch.kind == Kind::kReturn         ? kSlot + static_cast<uint16_t>(branch.distance)
+                           : branch.kind == Kind::kIndirectCall ? -kSlot
+                                                                : 0;
+    a.mov(variable(offsetof(simclock_variables, last_branch)),
+          popped * SIMCLOCK_PAGE_BYTES + static_cast<int32_t>(branch.address));
     a.keep(kRax);
     a.note(branch.address, unearned, kRaxKept);
     if (branch.kind == Kind::kReturn) {

@@ -1,5 +1,6 @@
 #include "guest/vm/translation/page_blocks.h"
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 
@@ -24,7 +25,7 @@ std::optional<PageBlock> block_within(const simclock_code_page& page, uint64_t o
          next.decode(instruction_at(code, offset), offset)) {
     block.instructions.push_back(next);
     block.end = offset = next.end();
-    if (next.ends_block() || (block.checks_itself && next.operation.stores)) {
+    if (next.ends_block() || has_breakpoint(page, offset) || (block.checks_itself && next.operation.stores)) {
       break;
     }
   }
@@ -62,6 +63,10 @@ void add_successors(const PageBlock& block, std::deque<uint64_t>& offsets) {
 }
 
 }  // namespace
+
+bool has_breakpoint(const simclock_code_page& page, uint64_t offset) {
+  return std::ranges::count(page.breakpoints, offset + 1) > 0;
+}
 
 PageBlocks find_blocks(const simclock_code_page& page, const std::function<bool(uint64_t)>& is_translated) {
   std::optional<PageBlock> first = block_within(page, page.entry);

@@ -36,7 +36,8 @@ uint64_t Translator::translate(const simclock_code_page& page) {
   if (!writer_.has_room() || page_numbers_.size() == SIMCLOCK_MAX_CODE_PAGES) {
     clear();
   }
-  const uint64_t key = page.frame != 0 ? page.frame : hash64({page.bytes, SIMCLOCK_PAGE_BYTES});
+  const uint64_t key =
+      hash64(bytes_of(page.breakpoints), page.frame != 0 ? page.frame : hash64({page.bytes, SIMCLOCK_PAGE_BYTES}));
   const uint32_t number = page_numbers_.try_emplace(key, page_numbers_.size()).first->second;
   const PageEntries entries(memory_.entries[number][page.is_observed]);
   if (entries[page.entry] == 0 || page.is_stale != 0) {

@@ -30,6 +30,9 @@ const struct simclock_answer* simclock_ask(enum simclock_request_kind kind, u64 
 void __noreturn simclock_exit(void);
 // The worker will be asked before the clock next moves.
 void simclock_end_grant(void);
+// Whether it is so long, in real time, since `reported_at` that the worker has to hear something. It then moves that
+// on.
+bool simclock_is_report_due(s64* reported_at);
 void simclock_wait_for_orders(void);
 void simclock_take_overdue_interrupts(void);
 void simclock_set_writeback(u64 now, u64 delay);
@@ -38,6 +41,7 @@ bool simclock_nic_is_full(void);
 
 // 0 if the instruction there cannot be fetched.
 unsigned long simclock_translation_of(unsigned long address, bool is_stale, bool is_observed);
+bool simclock_is_counted(const struct task_struct* task);
 bool simclock_is_charged(const struct task_struct* task);
 void simclock_owe_for_call(const struct uml_pt_regs* call);
 // How long the core is still busy with work that was no thread's.
@@ -48,10 +52,20 @@ void simclock_begin_pricing(void);
 // The host's debug registers hold the current thread's between these two. False if it has none.
 bool simclock_arm_watchpoints(void);
 void simclock_disarm_watchpoints(void);
+// Each of these has a bit for each debug register: those that the host's last debug trap was for, and those that are
+// the current thread's breakpoints on that instruction.
+unsigned long simclock_watchpoints_met(void);
+unsigned long simclock_breakpoints_at(unsigned long address);
+// For a debugger to read: what the host says after a run in place, or else that these were met.
+void simclock_take_debug_status(void);
+void simclock_set_debug_status(unsigned long met);
+// Makes the process's translations stop at the current thread's breakpoints, and at no others.
+void simclock_follow_breakpoints(void);
 
 long syscall(long number, ...);  // The host's C library.
 
 static struct simclock_translations* const simclock_translations = (void*)SIMCLOCK_TRANSLATIONS_AT;
 extern unsigned long simclock_interventions;  // Orders and pauses so far.
 extern u64 simclock_system_calls;
-extern u64 simclock_computed_ns;
+extern u64 simclock_work;
+extern bool simclock_counts_programs;

@@ -70,27 +70,28 @@ void simclock_take_overdue_interrupts(void) {
 void simclock_end_grant(void) { free_until = 0; }
 
 // A short grant can take minutes of real time, and a silent VM is called stuck. No guest can tell where grants end.
-static bool is_report_due(void) {
-  static s64 reported_at;
+bool simclock_is_report_due(s64* reported_at) {
   struct timespec64 now;
 
   syscall(__NR_clock_gettime, CLOCK_MONOTONIC_COARSE, &now);
-  if (timespec64_to_ns(&now) - reported_at < LONGEST_REAL_SILENCE_NS) {
+  if (timespec64_to_ns(&now) - *reported_at < LONGEST_REAL_SILENCE_NS) {
     return false;
   }
-  reported_at = timespec64_to_ns(&now);
+  *reported_at = timespec64_to_ns(&now);
   return true;
 }
 
 u64 simclock_advance(u64 target) {
+  static s64 reported_at;
   const struct simclock_answer* answer;
 
-  if (target < free_until && !is_report_due()) {
+  if (target < free_until && !simclock_is_report_due(&reported_at)) {
     return target;
   }
   answer = simclock_ask(SIMCLOCK_ADVANCE, target, NULL, 0);
   free_until = answer->reply.free_until;
   simclock_prices = answer->reply.prices;
+  simclock_counts_programs = answer->reply.counts_programs;
   simclock_set_writeback(answer->reply.time, answer->reply.writeback);
   if (answer->reply.time > target) {
     was_paused = true;

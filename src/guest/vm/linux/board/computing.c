@@ -2,6 +2,7 @@
 // Runs programs through their translations, and reads what those have counted. The rest of the kernel sees only
 // the programs' own registers. Where a thread stops follows from its code alone, and never from the host or a grant.
 #include <asm/processor-flags.h>
+#include <asm/sigcontext.h>
 #include <linux/ptrace.h>
 #include <linux/sched/signal.h>
 
@@ -15,16 +16,20 @@ static const int register_places[] = {HOST_AX, HOST_CX, HOST_DX, HOST_BX, HOST_S
 
 static bool is_counting, is_watching, is_stepping;
 static s64 granted_work;
+static unsigned long watchpoints_met;
 
-// A debugger's single step has to be the program's own instruction, and so has one that meets its watchpoint.
+// A debugger's single step has to be the program's own instruction.
 static bool should_count(struct uml_pt_regs* registers) {
-  return simclock_is_charged(current) && !test_thread_flag(TIF_SINGLESTEP) &&
-         !(UPT_EFLAGS(registers) & X86_EFLAGS_TF) && !is_watching && UPT_CS(registers) == CODE_SEGMENT_OF_64_BITS;
+  return simclock_is_counted(current) && !test_thread_flag(TIF_SINGLESTEP) &&
+         !(UPT_EFLAGS(registers) & X86_EFLAGS_TF) && UPT_CS(registers) == CODE_SEGMENT_OF_64_BITS;
 }
 
 static bool is_translated_code(unsigned long address) {
   return address - SIMCLOCK_TRANSLATIONS_AT < sizeof(struct simclock_translations);
 }
+
+// Between runs it holds the address of the last x87 instruction, which so follows forks, signals and debuggers.
+static struct _fpstate_64* x87_state(struct uml_pt_regs* registers) { return (void*)registers->fp; }
 
 // Code that cannot be fetched is run in place, so that it faults as it should.
 void simclock_enter_program(struct uml_pt_regs* registers) {
@@ -36,9 +41,11 @@ void simclock_enter_program(struct uml_pt_regs* registers) {
 
   thread->interventions_seen = simclock_interventions;
   is_watching = simclock_arm_watchpoints();
+  watchpoints_met = 0;
+  simclock_follow_breakpoints();
   is_stepping = address == thread->far_branch && should_count(registers);
   if (is_stepping) {
-    UPT_EFLAGS(registers) |= X86_EFLAGS_TF;
+    UPT_EFLAGS(registers) |= X86_EFLAGS_TF | X86_EFLAGS_RF;  // Its translation has seen to any breakpoint.
   }
   if (should_count(registers) && (!is_across_edge || simclock_translation_of(PAGE_ALIGN(address), false, false))) {
     simclock_begin_pricing();
@@ -54,7 +61,9 @@ void simclock_enter_program(struct uml_pt_regs* registers) {
   *variables = (struct simclock_variables){.work_left = granted_work,
                                            .next_sighting = -thread->sightings_wanted * SIGHTING_BYTES,
                                            .page = address & PAGE_MASK,
-                                           .may_cross_edge = is_across_edge};
+                                           .may_cross_edge = is_across_edge,
+                                           .x87_site = x87_state(registers)->rip};
+  variables->passes_breakpoint = (UPT_EFLAGS(registers) & X86_EFLAGS_RF) && simclock_breakpoints_at(address);
   simclock_random(&variables->chance, sizeof(variables->chance));
   // A signal's handler may have run since it was paid for.
   if (address == thread->paid_string) {
@@ -80,6 +89,57 @@ static const struct simclock_site* site_of(unsigned long address) {
   return &sites[low];
 }
 
+// The trap comes straight after the access, and the rest of that instruction's translation is then run step by step.
+int simclock_finish_instruction(struct uml_pt_regs* registers, int signal, int code) {
+  const unsigned long address = UPT_IP(registers);
+  const struct simclock_site* site;
+
+  if (is_counting && watchpoints_met) {
+    UPT_EFLAGS(registers) &= ~X86_EFLAGS_TF;
+  }
+  if (!is_watching || signal != SIGTRAP || (code != TRAP_HWBKPT && code != TRAP_TRACE)) {
+    watchpoints_met = 0;
+    return false;
+  }
+  watchpoints_met |= simclock_watchpoints_met();
+  if (!is_counting || !watchpoints_met) {
+    return false;
+  }
+  if (site_of(address - 1)->kind == SIMCLOCK_SITE_CHECK) {
+    watchpoints_met = 0;
+    return true;
+  }
+  site = site_of(address);
+  if (site->is_boundary && site->code == address - SIMCLOCK_TRANSLATIONS_AT) {
+    return false;
+  }
+  UPT_EFLAGS(registers) |= X86_EFLAGS_TF;
+  return true;
+}
+
+static int signal_for_watchpoints(int* code) {
+  simclock_set_debug_status(watchpoints_met);
+  *code = TRAP_HWBKPT;
+  return SIGTRAP;
+}
+
+// A CPU refuses the branch itself, and a backtrace has to show that.
+static bool refuse_impossible_target(struct uml_pt_regs* registers) {
+  enum { HIGHEST_ADDRESS_BIT = 47, PROTECTION_TRAP = 13 };
+  const struct simclock_variables* variables = &simclock_translations->variables;
+
+  if (sign_extend64(variables->target, HIGHEST_ADDRESS_BIT) == variables->target) {
+    return false;
+  }
+  UPT_IP(registers) = variables->page + offset_in_page(variables->last_branch);
+  UPT_SP(registers) -= variables->last_branch >> PAGE_SHIFT;
+  UPT_EFLAGS(registers) |= X86_EFLAGS_RF;
+  current->thread.arch.faultinfo.trap_no = PROTECTION_TRAP;
+  current->thread.arch.faultinfo.error_code = 0;
+  force_sig(SIGSEGV);
+  return true;
+}
+
 static void recover_registers(struct uml_pt_regs* registers, const struct simclock_site* site) {
   const struct simclock_variables* variables = &simclock_translations->variables;
 
@@ -90,9 +150,12 @@ static void recover_registers(struct uml_pt_regs* registers, const struct simclo
   }
   UPT_CX(registers) += variables->string_rest;
   UPT_IP(registers) = site->kind == SIMCLOCK_SITE_MISS ? variables->target : variables->page + site->offset;
+  if (variables->passes_breakpoint || site->kind == SIMCLOCK_SITE_BREAK) {
+    UPT_EFLAGS(registers) |= X86_EFLAGS_RF;
+  }
 }
 
-int simclock_leave_program(struct uml_pt_regs* registers, int signal) {
+int simclock_leave_program(struct uml_pt_regs* registers, int signal, int* code) {
   const struct simclock_variables* variables = &simclock_translations->variables;
   struct arch_thread* thread = &current->thread.arch;
   const unsigned long address = UPT_IP(registers);
@@ -105,11 +168,17 @@ int simclock_leave_program(struct uml_pt_regs* registers, int signal) {
   }
   if (is_stepping) {
     UPT_EFLAGS(registers) &= ~X86_EFLAGS_TF;
-    return signal == SIGTRAP ? 0 : signal;
+    return signal != SIGTRAP ? signal : watchpoints_met ? signal_for_watchpoints(code) : 0;
   }
   if (!is_counting) {
+    if (is_watching) {
+      simclock_take_debug_status();
+    }
     return signal;
   }
+  // CPUs differ in when they record the other two.
+  x87_state(registers)->rip = variables->x87_site;
+  x87_state(registers)->rdp = x87_state(registers)->fop = 0;
   run = (struct simclock_run){.work = granted_work - variables->work_left + variables->string_credit,
                               .string_work = -variables->string_credit,
                               .sightings = variables->next_sighting / SIGHTING_BYTES + thread->sightings_wanted,
@@ -121,7 +190,7 @@ int simclock_leave_program(struct uml_pt_regs* registers, int signal) {
   }
   if (is_translated_code(address)) {
     site = site_of(address - 1);
-    if (signal == SIGTRAP && site->kind >= SIMCLOCK_SITE_STOP) {
+    if (signal == SIGTRAP && !watchpoints_met && site->kind >= SIMCLOCK_SITE_STOP) {
       signal = 0;
     } else {
       site = site_of(address);
@@ -144,6 +213,14 @@ int simclock_leave_program(struct uml_pt_regs* registers, int signal) {
     }
     if (site->kind == SIMCLOCK_SITE_FAR) {
       thread->far_branch = UPT_IP(registers);
+    }
+    if (site->kind == SIMCLOCK_SITE_BREAK) {
+      watchpoints_met = simclock_breakpoints_at(UPT_IP(registers));
+    }
+    if (site->kind == SIMCLOCK_SITE_MISS && refuse_impossible_target(registers)) {
+      signal = 0;
+    } else if (watchpoints_met) {
+      signal = signal_for_watchpoints(code);
     }
     if (site->kind == SIMCLOCK_SITE_STRING || variables->is_string_paid) {
       thread->paid_string = UPT_IP(registers);

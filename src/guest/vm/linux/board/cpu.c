@@ -25,7 +25,6 @@
 #define VSYSCALL_SPACING 1024
 
 u64 simclock_system_calls;
-u64 simclock_computed_ns;
 static siphash_key_t seed;
 
 static int __init parse_seed(char* text, int* add_to_command_line) {
@@ -71,13 +70,6 @@ void simclock_charge_long_loop(void) {
   if (++turns == LONG_LOOP_TURNS) {
     time_travel_ndelay(TICK_NSEC);
   }
-}
-
-void simclock_note_computing(u64 ns) {
-  struct mm_id* process = &current->mm->context.id;
-
-  simclock_computed_ns += ns - process->computed_ns;
-  process->computed_ns = ns;
 }
 
 // A host with that page has returned from the entry before it raises SIGSYS. One without it faults on the entry.
@@ -137,6 +129,7 @@ static bool step_over(struct uml_pt_regs* registers, const char* instruction) {
     }
     if (memcmp(code, instruction, size) == 0) {
       UPT_IP(registers) += prefixes + size;
+      UPT_EFLAGS(registers) &= ~X86_EFLAGS_RF;  // Or a breakpoint on the next would be passed.
       return true;
     }
     if (!is_ignored_prefix(code[0])) {

@@ -18,7 +18,7 @@ void simclock_tell(enum simclock_request_kind kind, u64 time, const void* payloa
                                                .time = time,
                                                .now = time_travel_now(),
                                                .system_calls = simclock_system_calls,
-                                               .computed_ns = simclock_computed_ns,
+                                               .work = simclock_work,
                                                .is_nic_full = simclock_nic_is_full()};
   if (init_net.mib.tcp_statistics && init_net.mib.net_statistics) {
     outgoing.request.tcp_retransmits = snmp_fold_field(init_net.mib.tcp_statistics, TCP_MIB_RETRANSSEGS);

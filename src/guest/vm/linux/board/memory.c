@@ -18,6 +18,7 @@
 #define REREAD_NS 4000  // A page at 1 GB/s.
 
 int simclock_restore_mapping(struct faultinfo* fault) {
+  static s64 reported_at;
   const unsigned long page = FAULT_ADDRESS(*fault) & PAGE_MASK;
   pte_t* entry;
   bool is_mapped;
@@ -30,6 +31,9 @@ int simclock_restore_mapping(struct faultinfo* fault) {
   if (is_mapped && !(fault->error_code & FAULT_ON_PRESENT_PAGE) &&
       (!FAULT_WRITE(*fault) || (pte_write(*entry) && pte_young(*entry) && pte_dirty(*entry)))) {
     um_tlb_map_again(current->mm, page, *entry);
+    if (simclock_is_report_due(&reported_at)) {
+      simclock_tell(SIMCLOCK_REMAPPING, 0, NULL, 0);
+    }
     return true;
   }
   // A handler can read this bit, so it may not tell what the host had in its page tables.

@@ -10,10 +10,16 @@
 #define PARTS_IN_A_NANOSECOND (1000 * PARTS_IN_A_PICOSECOND)
 
 struct simclock_prices simclock_prices;
+bool simclock_counts_programs;
+u64 simclock_work;
 
 // Init is no part of the experiment.
+bool simclock_is_counted(const struct task_struct* task) {
+  return simclock_counts_programs && !is_global_init((struct task_struct*)task) && !(task->flags & PF_KTHREAD);
+}
+
 bool simclock_is_charged(const struct task_struct* task) {
-  return simclock_prices.cycle != 0 && !is_global_init((struct task_struct*)task) && !(task->flags & PF_KTHREAD);
+  return simclock_prices.cycle != 0 && simclock_is_counted(task);
 }
 
 // Interrupts come at their own instants and their work goes first. A task that they wake takes the CPU at once.
@@ -86,6 +92,7 @@ void simclock_charge_run(const struct simclock_run* run) {
   // The thread stops short of its budget by part of a block, which is too little for a turn of its own.
   const s64 spent = max_t(s64, corrected / thread->factor, run->is_budget_spent ? thread->budget : 0);
 
+  simclock_work += corrected / SIMCLOCK_NO_CORRECTION;
   thread->budget -= spent;
   thread->work += spent;
   if (run->ends_in_call) {

@@ -74,6 +74,11 @@ static unsigned long translate(struct page* page, unsigned long address, bool is
   unsigned long number;
 
   code.frame = watch_for_changes(address) ? 0 : page_to_pfn(page) + 1;
+  for (int index = 0; index < SIMCLOCK_DEBUG_ADDRESSES; ++index) {
+    const unsigned long offset = current->mm->context.breakpoints[index] - (address & PAGE_MASK);
+
+    code.breakpoints[index] = offset < PAGE_SIZE ? offset + 1 : 0;
+  }
   code.entry = offset_in_page(address);
   code.is_stale = is_stale;
   code.is_observed = is_observed;

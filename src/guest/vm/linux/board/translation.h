@@ -13,10 +13,11 @@ enum {
   SIMCLOCK_LONGEST_INSTRUCTION = 15,
   SIMCLOCK_ADDRESS_BITS = 46,  // Of a program's addresses.
   SIMCLOCK_MAX_CODE_PAGES = 1 << 13,
-  SIMCLOCK_MAX_SITES = 1 << 22,
+  SIMCLOCK_MAX_SITES = 6 << 20,
   SIMCLOCK_MAX_CODE_BYTES = 96 << 20,
   SIMCLOCK_MAX_SIGHTINGS = 512,  // A thread stops at the first block after so many.
   SIMCLOCK_LONGEST_BLOCK = 64,
+  SIMCLOCK_DEBUG_ADDRESSES = 4,
   SIMCLOCK_WRITABLE_BYTES = 21 * SIMCLOCK_PAGE_BYTES,
   SIMCLOCK_WORK_PER_CYCLE = 8,
   SIMCLOCK_WORK_PER_COMPARISON = 16,  // In a `rep` string.
@@ -48,6 +49,10 @@ struct simclock_variables {
   __u64 string_rest;     // What rcx lacks while a piece of a long string runs.
   __u64 may_cross_edge;  // The next page may be run, although the directory may not say so.
   __u64 chance;          // What `rdrand` gives. The thread stops after each.
+  __u64 x87_site;        // The address of its last x87 instruction.
+  // Its last indirect branch: the offset, plus SIMCLOCK_PAGE_BYTES times what that added to rsp.
+  __s64 last_branch;
+  __u64 passes_breakpoint;  // It has yet to run its first instruction, whose breakpoint has been met already.
   __u64 zero;
   struct simclock_string long_string;  // If it has any bytes, the thread stops after it.
   __u64 kept[16];                      // Registers that a translation has borrowed, by the CPU's numbers.
@@ -65,11 +70,13 @@ enum simclock_site_kind {
   SIMCLOCK_SITE_PROGRAM,  // What stops here is the program's own instruction.
   SIMCLOCK_SITE_STRING,   // The same, and it has been paid for.
   SIMCLOCK_SITE_SEARCH,  // The same: a string that compares, and pays afterwards for what rcx lacks of `string_length`.
+  SIMCLOCK_SITE_CHECK,   // It reads the program's code, to see whether that has changed.
   // Each of the rest is a breakpoint that leads into the kernel.
   SIMCLOCK_SITE_STOP,
   SIMCLOCK_SITE_STALE,  // The program has changed this code.
   SIMCLOCK_SITE_EDGE,   // The instruction reaches into a page that is not in the directory.
   SIMCLOCK_SITE_FAR,    // The instruction is a far branch, which has to run in place.
+  SIMCLOCK_SITE_BREAK,  // A debugger has a hardware breakpoint here.
   SIMCLOCK_SITE_MISS,   // `target` has no translation that this process knows of.
 };
 
@@ -79,7 +86,8 @@ struct simclock_site {
   __u16 offset;  // From `page`.
   __u16 kept;    // A bit for each borrowed register.
   __u32 unearned_work;
-  __u32 kind;
+  __u16 kind;
+  __u16 is_boundary;  // At `code` itself no instruction of the program is half done.
 };
 
 // Translated code is named by its distance from the start of this.
@@ -106,6 +114,7 @@ struct simclock_translations {
 // The payload of SIMCLOCK_TRANSLATE.
 struct simclock_code_page {
   __u64 frame;  // 0 if the page cannot change while it is mapped. Otherwise a number that stands for its memory.
+  __u16 breakpoints[SIMCLOCK_DEBUG_ADDRESSES];  // Each is 0, or 1 more than the offset of a debugger's.
   __u16 entry;
   __u8 is_observed;
   __u8 is_stale;  // What `entry` has no longer matches the page.

@@ -21,6 +21,8 @@ enum simclock_request_kind {
   SIMCLOCK_STDOUT,   // These three get no reply.
   SIMCLOCK_STDERR,
   SIMCLOCK_CONTROL,  // From init.
+  // A program is held up by pages that the host had dropped. It depends on real time, and gets no reply.
+  SIMCLOCK_REMAPPING,
 
   // The payload is a simclock_code_page. The reply's `time` is the page's place in `entries`, or is
   // SIMCLOCK_MAX_CODE_PAGES if the instruction needs the next page.
@@ -67,7 +69,7 @@ struct simclock_request {
   __u64 system_calls;
   __u64 tcp_retransmits;
   __u64 tcp_timeouts;
-  __u64 computed_ns;  // The real time that programs have spent in their own code.
+  __u64 work;         // All that programs' own code has cost, whether or not they paid for it.
   __u64 is_nic_full;  // It can take no packet until it has found memory for the last.
 };
 
@@ -79,7 +81,7 @@ enum simclock_reply_kind {
   SIMCLOCK_IO_ERROR,  // The disk's request fails.
 };
 
-// In picoseconds. While they are 0, programs run in place, for free.
+// In picoseconds. While they are 0, programs pay only a flat price for each call.
 struct simclock_prices {
   __u64 cycle;
   __u64 clock_read;
@@ -96,6 +98,7 @@ struct simclock_reply {
   __u64 time;                     // Where the clock now stands. It is later than was asked only after a pause.
   __u64 free_until;               // The clock may move to any earlier instant without asking.
   __u64 holds_programs;           // Init has orders to obey first.
+  __u64 counts_programs;          // They run as translations, and not in place.
   __u64 writeback;                // Everything is synced this long after the oldest unsynced write. 0 for never.
   __u64 price;                    // In picoseconds, also of a packet that leaves or arrives.
   struct simclock_prices prices;  // From now on.
