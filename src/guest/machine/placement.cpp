@@ -11,6 +11,8 @@ constexpr int kFixedPlace = MAP_FIXED | MAP_FIXED_NOREPLACE;
 
 }  // namespace
 
+// A small hint is mostly there to scatter addresses, but a program that places a large reservation means it. So does
+// one that shares the memory: it keeps pointers there, for other processes to follow.
 bool AddressSpace::must_roam_for(const MapRequest& request) const {
   if (roams_ || request.length > kAllSlots.size()) {
     return false;
@@ -19,7 +21,8 @@ bool AddressSpace::must_roam_for(const MapRequest& request) const {
   if (!fixed && (request.flags & MAP_32BIT) != 0) {
     return !has_low_memory_;
   }
-  return slot().is_surrounded_by(request.address, request.length) ||
+  const bool means_it = request.length >= kGiB || (request.flags & MAP_TYPE) != MAP_PRIVATE;
+  return ((fixed || means_it) && slot().is_surrounded_by(request.address, request.length)) ||
          (!fixed && !find_room(page_ceil(request.length), request.flags));
 }
 
