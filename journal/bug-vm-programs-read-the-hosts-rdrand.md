@@ -41,3 +41,6 @@ moment stood for millions of cache misses.
 
 **Its cost:** real time. In single runs on a busy machine, a shell loop took 1.4 times as long, Open MPI 1.3, `gofmt` 2.5, Perl 3.7, starting Java 4.2 and a loop in node 6.6.
 So a long computation with no call meets `--stuck-timeout` that much sooner.
+
+**Still open:** a single step runs in place under either model, so the host answers an instruction that a debugger steps over. `test_rdrand_repeats_under_a_single_step` is expected
+to fail. No fix was tried. The kernel could step through a translation to the next instruction's start, as it does after [a watchpoint](bug-vm-watchpoints-never-fired.md).

@@ -288,10 +288,17 @@ def test_a_vm_that_reads_scattered_pages_at_random_is_not_called_stuck(simclock)
 
 def test_a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck(simclock):
     """Its clock stands still through the walk. On a host with a high limit on mappings, that is soon over."""
-    program = compile_c(simclock, WALKER, "-DPAGES=80000", "-DALARM=0", "-DCALL=getppid()", "-DREST=0")
+    program = compile_c(
+        simclock, WALKER, "-DPAGES=80000", "-DALARM=0", "-DCALL=page < PAGES - 1 ? getppid() : sleep(1)", "-DREST=0"
+    )
     guest = running(program, memory="1GiB", cpu="free")
-    run = simclock.start({"duration": "60s", "guests": {"box": guest}}, stuck_timeout="15s")
-    wait_for(lambda: run.status is not None or any(line["wall_seconds"] > 25 for line in run.progress), "the timeout")
+    run = simclock.start({"duration": "60s", "guests": {"box": guest}}, stuck_timeout="10s")
+
+    def seconds_of_walking():
+        return [line["wall_seconds"] for line in run.progress if line["virtual_ns"] >= 5e8]
+
+    wait_for(lambda: run.status is not None or seconds_of_walking(), "the walk")
+    wait_for(lambda: run.status is not None or seconds_of_walking()[-1] > seconds_of_walking()[0] + 14, "the timeout")
     assert run.status in (None, 0), run.said
 
 

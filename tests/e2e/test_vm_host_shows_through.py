@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from open_bugs import open_bug, output_of
 from small_programs import compile_c
 from vm_harness import check_conformance
 
@@ -21,6 +22,21 @@ def test_rdrand_repeats(simclock, cpu):
         }"""
     scenario = {"duration": "1s", "guests": {"box": {"kind": "vm", "cpu": cpu, "run": compile_c(simclock, source)}}}
     assert simclock.run(scenario).stdout("box") == simclock.run(scenario).stdout("box") != ""
+
+
+@open_bug("a single step runs in place")
+def test_rdrand_repeats_under_a_single_step(simclock):
+    source = """#include <signal.h>
+        #include <stdio.h>
+        static void on_step(int number) {}
+        int main(void) {
+          unsigned long number;
+          signal(SIGTRAP, on_step);
+          asm volatile("pushf; pushf; orw $0x100, (%%rsp); popf; 1: rdrand %0; jnc 1b; popf" : "=r"(number) : : "cc");
+          printf("%lx", number);
+        }"""
+    guest = {"kind": "vm", "run": compile_c(simclock, source, "-mno-red-zone")}
+    assert output_of(simclock, guest) == output_of(simclock, guest)
 
 
 @on_both_cpus
