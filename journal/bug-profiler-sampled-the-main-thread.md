@@ -14,8 +14,8 @@ thread took every signal, even while it slept.
 **Failed tries and cost.** Asking only the threads on a core starved one of two that shared it: under `cpu: free` the exact timer met the
 same slice every time. Turns ignore weights, so threads of unequal `nice` on one core get equal samples.
 
-**Two leads beside it.** Go's `TestTimeVDSO` still fails. It needs a sample from the few instructions before or after a clock read,
-and a guest takes signals only between bursts. The manual now says so. The three failures of Linux's selftest `posix_timers` are no bug:
+**Two leads beside it.** Go's `TestTimeVDSO` was [mended later](bug-samples-fell-on-whole-nanoseconds.md).
+The three failures of Linux's selftest `posix_timers` are no bug:
 the same three fail on a VM's Linux 6.12.
 
 **Tries at breaking.** By a review of the fix, model-run. Under `cpu: free` a thread that spun for half of the process's time got no sample: it

@@ -107,7 +107,10 @@ Work ModelledComputing::work_in(Duration span) const {
 void ModelledComputing::aim_at_next_timer(Thread& thread, machine::ClockPage& clock) const {
   const Instant now = kernel_.now();
   const Instant timer = kernel_.timers().next_deadline();
-  const auto price_of = [&](Duration span) { return work_in(span) * machine::kNoCorrection / thread.sampler.factor(); };
+  // To the fraction. Whole nanoseconds after a read would fall on the same few instructions every time.
+  const auto price_of = [&](Duration span) {
+    return ((span.count() << kFractionBits) - clock.fraction) / std::max<int64_t>(clock.ns_per_work, 1) + 1;
+  };
   if (thread.step == Step::kClockRead && timer < now + kLongestBurst) {
     thread.budget = std::min(thread.budget, std::max<Work>(price_of(timer - now), 1));
   }
