@@ -20,10 +20,10 @@ A VM's translations now do the same. Between runs its kernel keeps the note in t
 there also notes its place, so that one to an impossible address faults at the branch, and not at that address. Nothing was tried for call sites: the host cannot let a page run and trap its loads
 without protection keys, and `rewrite_calls: false` avoids it.
 
-**Found on the way, and open.** In code that runs in place, `fnstenv` gives the host's record. An AMD host's `xsave` loses that: natively 6 of 200,000 reads gave zero. Under `cpu: free` about 1,000 did, and the
-number depended on where grants ended. Under `modelled` all were right.
-`test_the_last_x87_instructions_address_repeats_in_code_that_runs_in_place` is expected to fail, but may pass on another make of CPU.
-Every stop of the thread loses it: after a system call, all 200,000 gave zero. Keeping it across our own stops would not make it repeat, since the host's switches lose it too. Only
-translating or rewriting `fnstenv` would, which was not tried.
+**Found on the way.** In code that ran in place, `fnstenv` gave the host's record. An AMD host's `xsave` loses that: natively 6 of 200,000 reads gave zero. Under `cpu: free` about 1,000 did, and the
+number depended on where grants ended. Keeping it across our own stops would not make it repeat, since the host's switches lose it too.
+Now a page in which decoding finds `fnstenv` or `fnsave` runs from translations under `free`, and the address is always zero, as in `fxsave`. So it repeats:
+`test_the_last_x87_instructions_address_repeats_in_code_that_runs_in_place`. That it is zero stays open. The right address would need every x87 instruction to be translated, and their bytes are in nearly every page.
+Starting Python, node and Java took about the same CPU time. A loop of `getppid` and six of libm's functions, `fegetround` among them, took 1.2 s and not 0.24, as medians of three on a busy machine.
 
 **Tests.** `test_translation_shows.py`, as expected failures. Those of process guests' own code check their answers natively, and the VM's programs were run natively by hand.

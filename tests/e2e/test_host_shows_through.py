@@ -89,7 +89,6 @@ def test_a_process_can_move_more_read_only_ranges_than_the_host_has_mappings(sim
     assert output_of(simclock, source, *flags, cpu="free", isolate=True) == "all there"
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="some hosts' CPUs forget it when they switch threads")
 def test_the_last_x87_instructions_address_repeats_in_code_that_runs_in_place(simclock):
     source = """int main(void) {
           for (int round = 0; round < 300; ++round) {
@@ -101,3 +100,16 @@ def test_the_last_x87_instructions_address_repeats_in_code_that_runs_in_place(si
           }
         }"""
     assert output_of(simclock, source, cpu="free") == output_of(simclock, source, cpu="free")
+
+
+def test_the_last_x87_instructions_address_is_not_the_hosts_in_generated_code(simclock):
+    source = """#include <string.h>
+        char store[] = {0xd9, 0xe8, 0xd9, 0x37, 0xdb, 0xe3, 0xc3};  // fld1; fnstenv (%rdi); fninit; ret
+        int main(void) {
+          unsigned state[7];
+          void (*code)(unsigned*) = mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+          memcpy(code, store, sizeof store);
+          code(state);
+          printf("%x", state[3]);
+        }"""
+    assert output_of(simclock, source, cpu="free") == "0"

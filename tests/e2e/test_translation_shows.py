@@ -96,6 +96,7 @@ def case(source, cpu, reason, name):
     [
         pytest.param(LAST_X87_ADDRESS, "modelled", id="last x87 address"),
         pytest.param(KEPT_X87_ADDRESS, "modelled", id="kept x87 address"),
+        case(LAST_X87_ADDRESS, "free", "only the host's record follows code that runs in place", "free x87 address"),
         case(OWN_CALL_SITE, "free", "it is rewritten in place", "own call site"),
     ],
 )

@@ -77,7 +77,7 @@ Kind classify(Instruction& instruction, const Decoded& decoded) {
     return Kind::kInterruptReturn;
   }
   if (translation::is_served(decoded) || meta.category == ZYDIS_CATEGORY_SYSCALL || decoded.uses_avx512() ||
-      is_near_eip) {
+      is_near_eip || !translation::x87_site_in(decoded.instruction).empty()) {
     return Kind::kUnsteppable;
   }
   if (meta.branch_type != ZYDIS_BRANCH_TYPE_NONE) {

@@ -150,6 +150,26 @@ uint32_t candidates_in(ByteView code, bool with_cpuid) {
                                       matches(1, kLsl) | (with_cpuid ? matches(1, kCpuid) : 0));
 }
 
+// `fnstenv` or `fnsave`. Their first two bytes are common, as in a comparison and a jump, so decoding must arrive
+// there. Nothing is rewritten for them, so a false find does no harm.
+bool stores_x87_site(ByteView code, size_t site) {
+  constexpr uint8_t kFnstenv = 0xd9, kFnsave = 0xdd, kExtension = 6;
+  if ((code[site] != kFnstenv && code[site] != kFnsave) || site + 1 == code.size() ||
+      code[site + 1] >> 6 == kRegisterOperand || (code[site + 1] >> 3 & 7) != kExtension) {
+    return false;
+  }
+  return std::ranges::any_of(std::array{kRunUp, kRunUp / 2 - 1}, [&](size_t run_up) {
+    for (size_t start = site - std::min(site, run_up); start <= site;) {
+      const std::optional<Decoded> decoded = Decoded::from(code.subspan(start));
+      if (decoded && start + decoded->instruction.raw.prefix_count == site) {
+        return true;
+      }
+      start += decoded ? decoded->instruction.length : 1;
+    }
+    return false;
+  });
+}
+
 std::vector<TelltaleSite> search_file(int descriptor, Range part) {
   void* code = mmap(nullptr, part.size(), PROT_READ, MAP_PRIVATE, descriptor, static_cast<off_t>(part.start));
   if (code == MAP_FAILED) {
@@ -248,6 +268,11 @@ std::vector<TelltaleSite> find_telltale_sites(ByteView code, bool with_cpuid) {
       }
     }
   }
+  for (size_t site = 0; site < code.size(); ++site) {
+    if (stores_x87_site(code, site)) {
+      sites.push_back({site, TelltaleSite::Kind::kUnlikely});
+    }
+  }
   return sites;
 }
 
@@ -260,6 +285,9 @@ void prepare_telltale_rewriting(bool with_cpuid) {
 
 bool may_hold_telltale(ByteView code, size_t starts) {
   for (size_t site = 0; site < starts && site + 1 < code.size(); ++site) {
+    if (!Machine::current().is_timed() && stores_x87_site(code, site)) {
+      return true;
+    }
     if (code[site] != kOpcodeEscape) {
       continue;
     }

@@ -17,7 +17,7 @@ struct TelltaleSite {
   enum class Kind : uint8_t {
     kCertain,
     kLikely,    // It reads as an instruction, but so does too much data.
-    kUnlikely,  // It seems to be data, or a part of another instruction.
+    kUnlikely,  // It seems to be data, or a part of another instruction. Or it is `fnstenv` or `fnsave`.
   };
 
   uint64_t offset : 56;  // Of its opcode.

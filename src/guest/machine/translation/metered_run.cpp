@@ -292,6 +292,8 @@ MeteredRun::Next MeteredRun::on_x87_environment() {
       std::ignore = copy_from_user(address, start);
       context_.x87_site = load<uint32_t>(bytes.data());
     } else {
+      // It misses the code that has run in place, and which that is does not repeat.
+      context_.x87_site = translations_->running_code->is_faithful() ? 0 : context_.x87_site;
       std::copy_n(bytes_of(context_.x87_site).begin(), address.size(), address.begin());
       std::ignore = copy_to_user(start, {bytes.data(), site.size()});
       context_.x87_site = instruction.mnemonic == ZYDIS_MNEMONIC_FNSAVE ? 0 : context_.x87_site;
