@@ -24,8 +24,7 @@ as a process guest's is. `cpu: free` keeps its flat 500 ns.
 
 **Failed tries:** none. Charging each packet as it is handled was not tried, since time cannot pass inside an interrupt. So what the kernel answers by itself leaves at once.
 
-**Still open:** that holds for a process guest too, so a ping's round trip lacks the server's work in both. `test_the_answer_to_a_ping_waits_for_the_work_on_it` is expected
-to fail. No fix was tried.
+**Still open:** that held for a process guest too, and [is mended only for ICMP](bug-answers-left-before-their-work.md).
 
 **Cost:** the timings and digest of every VM without `cpu: free` change. A loop on the clock makes three times as many calls, and takes that much more real time.
 Waking from a sleep now takes 9.6 µs, which `test_the_cpu_tells_only_simulated_time` has to allow for.

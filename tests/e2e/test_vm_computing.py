@@ -216,7 +216,7 @@ def test_a_vm_that_spins_answers_packets_and_timers_on_time(simclock):
     assert float(run.stdout("box")) == pytest.approx(0.02, abs=0.004)  # Linux may let the other task finish its slice.
     times = sorted((row["sent_ns"], row["delivered_ns"]) for row in run.trace())
     assert len(times) == 14
-    assert all(asked[1] == answered[0] for asked, answered in zip(times[::2], times[1::2]))
+    assert [answered[0] - asked[1] for asked, answered in zip(times[::2], times[1::2])] == [1800] * 7  # Its price.
 
 
 @pytest.mark.parametrize(

@@ -73,9 +73,14 @@ void IpLayer::send(IpHeader header, ByteView payload, bool apart) {
 
 MutableByteView IpLayer::emit(IpHeader header, size_t payload_size, bool apart) {
   const size_t size = kIpHeaderBytes + payload_size;
-  charge(&scenario::Profile::packet_sent, header, size);
+  const bool is_held = is_answer(header);
+  if (!is_held) [[likely]] {
+    charge(&scenario::Profile::packet_sent, header, size);
+  }
   MutableByteView packet;
-  if (is_local(header.destination)) {
+  if (is_held) [[unlikely]] {
+    packet = hold_answer(size);
+  } else if (is_local(header.destination)) {
     packet = loop_back(size, header.device);
   } else if (!guest::world().find(header.destination)) [[unlikely]] {
     unroutable_.resize(size);
@@ -89,6 +94,41 @@ MutableByteView IpLayer::emit(IpHeader header, size_t payload_size, bool apart) 
   }
   write_ip_header(header, packet);
   return packet.subspan(kIpHeaderBytes);
+}
+
+// One that waits until a core has woken and taken in the question. TCP's do not:
+// see journal/bug-answers-left-before-their-work.md.
+bool IpLayer::is_answer(const IpHeader& header) const {
+  return header.protocol == IPPROTO_ICMP && kernel_.scheduler().idle() && !is_local(header.destination) &&
+         guest::world().find(header.destination) && kernel_.spec().cpu.model != scenario::Cpu::Model::kFree;
+}
+
+MutableByteView IpLayer::hold_answer(size_t size) {
+  answer_alarm_.set(kernel_.now());
+  return answers_.emplace_back(Answer{Bytes(size)}).packet;
+}
+
+void IpLayer::release_answers() {
+  const Instant now = kernel_.now();
+  const Instant work_ends = std::ranges::max(kernel_.scheduler().cores(), {}, &Core::interrupt_ended).interrupt_ended;
+  for (auto answer = answers_.rbegin(); answer != answers_.rend() && !answer->ready; ++answer) {
+    answer->ready = work_ends;
+  }
+  for (; !answers_.empty() && answers_.front().ready <= now; answers_.pop_front()) {
+    const Bytes& packet = answers_.front().packet;
+    charge(&scenario::Profile::packet_sent, {.protocol = IPPROTO_ICMP}, packet.size());
+    sent.count(packet.size());
+    copy_bytes(packet, kernel_.transmit(uplink_.add(now, packet.size()), packet.size()).data());
+  }
+  answer_alarm_.set(answers_.empty() ? kNever : answers_.front().ready.value_or(now));
+}
+
+void IpLayer::set_powered(bool powered) {
+  powered_ = powered;
+  if (!powered) {
+    answers_.clear();
+    answer_alarm_.cancel();
+  }
 }
 
 void IpLayer::charge(scenario::Price price, const IpHeader& header, size_t size) {

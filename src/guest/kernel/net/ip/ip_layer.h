@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <list>
+#include <optional>
 #include <vector>
 
 #include "base/result.h"
@@ -86,7 +88,7 @@ class IpLayer {
   }
 
   [[nodiscard]] bool powered() const { return powered_; }
-  void set_powered(bool powered) { powered_ = powered; }
+  void set_powered(bool powered);
 
   InterfaceTraffic looped;
   InterfaceTraffic received;
@@ -108,8 +110,16 @@ class IpLayer {
     uint8_t device;
   };
 
+  struct Answer {
+    Bytes packet;
+    std::optional<Instant> ready;  // Known once the event that made it has been given to a core.
+  };
+
   void charge(scenario::Price price, const IpHeader& header, size_t size);
   MutableByteView loop_back(size_t size, uint8_t device);
+  [[nodiscard]] bool is_answer(const IpHeader& header) const;
+  MutableByteView hold_answer(size_t size);
+  void release_answers();
   void serve_line();
   void deliver_looped();
 
@@ -125,6 +135,8 @@ class IpLayer {
   // Delivered from a timer, so that no protocol is entered while it is sending.
   std::vector<Looped> looped_;
   Alarm<&IpLayer::deliver_looped> loop_alarm_{*this};
+  std::list<Answer> answers_;
+  Alarm<&IpLayer::release_answers> answer_alarm_{*this};
   Bytes unroutable_;  // Where the answer to a forged source is written, and left.
 };
 

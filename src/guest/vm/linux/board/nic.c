@@ -1,9 +1,11 @@
 // SPDX-License-Identifier: GPL-2.0
 // eth0: it carries bare IPv4 packets, and stops its queue while the simulated uplink is full.
 #include <linux/if_arp.h>
+#include <linux/ip.h>
 #include <linux/netdevice.h>
 #include <linux/time-internal.h>
 #include <linux/workqueue.h>
+#include <net/sch_generic.h>
 
 #include "board.h"
 
@@ -74,15 +76,36 @@ static int poll_arrivals(struct napi_struct* napi, int budget) {
   return done;
 }
 
+static void stop_queue_for(u64 ns) {
+  netif_stop_queue(device);
+  time_travel_add_event_rel(&room, ns);
+}
+
+// Time cannot pass inside an interrupt. So an ICMP answer goes back to the queue, once, until the work on its question
+// is over.
+static bool puts_off(const struct sk_buff* buffer) {
+  static bool has_waited;
+
+  has_waited = !has_waited && !in_task() && simclock_interrupts_ns_left() > 0 && buffer->protocol == htons(ETH_P_IP) &&
+               ip_hdr(buffer)->protocol == IPPROTO_ICMP &&
+               rcu_dereference_bh(netdev_get_tx_queue(device, 0)->qdisc)->enqueue;
+  return has_waited;
+}
+
 static netdev_tx_t transmit(struct sk_buff* buffer, struct net_device* unused) {
   const u64 now = time_travel_now();
-  const struct simclock_reply* reply = &simclock_ask(SIMCLOCK_SEND, now, buffer->data, buffer->len)->reply;
-  const u64 room_at = reply->time;
+  const struct simclock_reply* reply;
+  u64 room_at;
 
+  if (puts_off(buffer)) {
+    stop_queue_for(simclock_interrupts_ns_left());
+    return NETDEV_TX_BUSY;
+  }
+  reply = &simclock_ask(SIMCLOCK_SEND, now, buffer->data, buffer->len)->reply;
+  room_at = reply->time;
   simclock_owe(reply->price);
   if (room_at > now) {
-    netif_stop_queue(device);
-    time_travel_add_event_rel(&room, room_at - now);
+    stop_queue_for(room_at - now);
   }
   device->stats.tx_packets++;
   device->stats.tx_bytes += buffer->len;
