@@ -25,9 +25,12 @@ known by its path.
 - A mapping holds its file open. As on Linux, that also keeps its `flock`, and the room of a deleted file.
 - `st_blocks`, `SEEK_DATA` and `SEEK_HOLE` go by the disk's record of pages.
 
-**Hard links stay open.** No fix was built, since a right answer is itself the host's own state. The count of links takes in those that no guest can see, such as a backup
+**Hard links stay open.** A right answer is itself the host's own state. The count of links takes in those that no guest can see, such as a backup
 made with `cp -al` in mid-run. Whether two equal files are one differs between hosts with the same packages, as after `rsync` without `-H`, and the scenario's files
 are sent one by one. So either results would depend on placement, or hosts would have to agree on links, and runs that are sound today would fail.
+
+We then built it for process guests, with the host's inode number and count of links, and the test passed. One scenario on the same bytes gave three digests: as it was, after a link was made
+outside the guest's sight, and after the file was replaced by a copy. Without the change it gave one. A made-up inode number would hide the third but not the second, so it was dropped.
 
 **Tests.** `test_file_facts_beside_linux.py`, where that of hard links is an expected failure; `conformance.memory.resident_pages`, `conformance.files.open_names` and
 `conformance.files.holes`. `test_random_uses_of_a_mapped_file_repeat_and_hide_no_data_in_holes` draws calls on a failing disk through two kills and a restore.
