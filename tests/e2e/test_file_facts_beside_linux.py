@@ -129,6 +129,19 @@ def test_the_hosts_hard_links_are_one_file(simclock, shared, kind):
     assert answer_to(simclock, kind, script) == "True 2"
 
 
+@BOTH_KINDS
+@open_bug("a bundle says only whether a file may be run")
+def test_a_scenarios_file_keeps_its_permission_bits(simclock, kind):
+    (simclock.folder / "key").touch(0o600)
+    assert output_of(simclock, {"kind": kind, "run": "stat -c %a key", "files": ["key"]}) == "600"
+
+
+@pytest.mark.parametrize("kind", ["process", pytest.param("vm", marks=open_bug("they are made from the owner's"))])
+def test_a_hosts_file_keeps_its_permission_bits(simclock, shared, kind):
+    (shared / "data").chmod(0o640)
+    assert output_of(simclock, {"kind": kind, "run": f"stat -c %a {shared}/data"}) == "640"
+
+
 def test_proc_counts_the_bytes_that_a_process_writes(simclock):
     script = """
 written = lambda: int(dict(line.split(":") for line in open("/proc/self/io"))["wchar"])
