@@ -21,5 +21,4 @@ its addresses. [It now has 64 TiB](bug-vm-has-too-few-addresses.md), so the test
 
 **Tries at breaking,** by a tester of the fix (model-run): `man`, `apt`'s methods, `ctags` and OpenSSH 9.6 work under their filters. Traps, addresses of calls, an exec in a thread and
 killed threads gave one digest with and without `rewrite_calls`. [Two clock calls](bug-filters-saw-calls-that-linux-keeps-in-the-vdso.md) met the filter wrongly.
-The vsyscall page, `restart_syscall` and `rdtsc` in strict mode were [mended later](bug-filters-missed-calls.md).
-Private hints are an expected failure in `test_remaining_differences.py`.
+The vsyscall page, `restart_syscall` and `rdtsc` in strict mode were [mended later](bug-filters-missed-calls.md). So were [private hints](bug-small-hints-were-ignored.md).

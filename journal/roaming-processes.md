@@ -25,10 +25,8 @@ tried again once, with or without a move. What is granted depends only on the sl
 
 ## Which hints count
 
-Go and V8 pass hints for ordinary mappings, and accept any answer. Honouring those would move every such program out of
-the worker. tcmalloc and ZGC check the answer, and their mappings are large. So a hint counts from 1 GiB up,
-or [if the mapping is shared](bug-open-mpi-5-and-openssh-10-do-not-work.md). A node program
-that uses WebAssembly passes that test too, and moves though it need not.
+At first only those of 1 GiB or more, and then [of shared mappings](bug-open-mpi-5-and-openssh-10-do-not-work.md), so that Go and node would stay in the worker.
+[Now all do](bug-small-hints-were-ignored.md) from 1 TiB up, but for the small closed reservations that those two make.
 
 `RLIMIT_AS` still reads 55 GiB. MariaDB and .NET size their reservations by it, and so stay in the worker.
 

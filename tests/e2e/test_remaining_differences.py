@@ -115,14 +115,21 @@ def test_a_router_says_that_a_ttl_ran_out(simclock):
     assert "Time to live exceeded" in run.stdout("a")
 
 
-@open_bug("a small private hint is ignored, or every Go and node program would leave the worker")
-def test_a_private_mapping_goes_to_the_free_address_that_it_hints_at(simclock):
+@pytest.mark.parametrize(
+    "hint, protection",
+    [
+        ("0x22004000000", "PROT_READ"),
+        pytest.param("0x22004000000", "PROT_NONE", marks=open_bug("every Go and node program would roam")),
+        pytest.param("0xc000000000", "PROT_READ", marks=open_bug("the first TiB is kept for the worker's heap")),
+    ],
+)
+def test_a_private_mapping_goes_to_the_free_address_that_it_hints_at(simclock, hint, protection):
     source = """int main(void) {
-      printf("%p", mmap((void*)0x22004000000, 8192, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+      printf("%p", mmap((void*)HINT, 8192, PROTECTION, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
     }"""
-    program = program_of(simclock, source)
-    check_natively(program, "0x22004000000")
-    assert output_of(simclock, {"run": program}) == "0x22004000000"
+    program = program_of(simclock, source.replace("HINT", hint).replace("PROTECTION", protection))
+    check_natively(program, hint)
+    assert output_of(simclock, {"run": program}) == hint
 
 
 @both_kinds

@@ -11,8 +11,7 @@ constexpr int kFixedPlace = MAP_FIXED | MAP_FIXED_NOREPLACE;
 
 }  // namespace
 
-// A small hint is mostly there to scatter addresses, but a program that places a large reservation means it. So does
-// one that shares the memory: it keeps pointers there, for other processes to follow.
+// Go and V8 reserve their heaps in small closed pieces, with hints that only scatter them. They need not roam for that.
 bool AddressSpace::must_roam_for(const MapRequest& request) const {
   if (roams_ || request.length > kAllSlots.size()) {
     return false;
@@ -21,8 +20,9 @@ bool AddressSpace::must_roam_for(const MapRequest& request) const {
   if (!fixed && (request.flags & MAP_32BIT) != 0) {
     return !has_low_memory_;
   }
-  const bool means_it = request.length >= kGiB || (request.flags & MAP_TYPE) != MAP_PRIVATE;
-  return ((fixed || means_it) && slot().is_surrounded_by(request.address, request.length)) ||
+  const bool only_scatters = request.length < kGiB && request.protection == PROT_NONE &&
+                             (request.flags & (MAP_TYPE | MAP_ANONYMOUS)) == (MAP_PRIVATE | MAP_ANONYMOUS);
+  return ((fixed || !only_scatters) && slot().is_surrounded_by(request.address, request.length)) ||
          (!fixed && !find_room(page_ceil(request.length), request.flags));
 }
 

@@ -11,7 +11,7 @@
 static void check_out_of_reach(char* address) {
   CHECK(!is_readable(address));
   CHECK_ERRNO(getcwd(address, PAGE) == NULL ? -1 : 0, EFAULT);
-  CHECK(mmap(address, PAGE, READ_WRITE, ANONYMOUS, -1, 0) != address);
+  CHECK(mmap(address, PAGE, PROT_NONE, ANONYMOUS, -1, 0) != address);
   CHECK_ERRNO(mprotect(address, PAGE, PROT_NONE), ENOMEM);
   CHECK_ERRNO(madvise(address, PAGE, MADV_DONTNEED), ENOMEM);
   CHECK_ERRNO(mremap(address, PAGE, 2 * PAGE, MREMAP_MAYMOVE), EFAULT);
@@ -21,6 +21,7 @@ static void check_out_of_reach(char* address) {
 
 static void check_refused(char* address) {
   CHECK_ERRNO(mmap(address, PAGE, READ_WRITE, ANONYMOUS | MAP_FIXED, -1, 0), ENOMEM);
+  CHECK(mmap(address, PAGE, READ_WRITE, ANONYMOUS, -1, 0) != address);
   check_out_of_reach(address);
 }
 
@@ -33,7 +34,10 @@ int main(void) {
   check_refused((char*)getauxval(AT_SYSINFO_EHDR) + 2 * PAGE);
   check_refused((char*)0x70000000);
   check_refused((char*)0x400000);
-  char* in_next = mmap((char*)mine + TO_NEXT_GUEST, PAGE, READ_WRITE, ANONYMOUS | MAP_FIXED, -1, 0);
+  // One of the guests gets there by a hint.
+  struct utsname names;
+  const int fixed = uname(&names) == 0 && strcmp(names.nodename, "guest1") == 0 ? 0 : MAP_FIXED;
+  char* in_next = mmap((char*)mine + TO_NEXT_GUEST, PAGE, READ_WRITE, ANONYMOUS | fixed, -1, 0);
   CHECK(in_next == mine + TO_NEXT_GUEST && in_next[0] == 0);
   in_next[0] = 2;
   check_refused((char*)getauxval(AT_SYSINFO_EHDR) + 2 * PAGE);
