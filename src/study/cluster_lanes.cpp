@@ -197,6 +197,12 @@ class ClusterLanes final : public Lanes {
     in_parallel(hosts_.size(), hosts_.size(), [&](size_t host, size_t) {
       has_run[host] = hosts_[host].is_up && cluster::inquire(address_book, host, {}).facts.setup_checksum != 0;
     });
+    // It cannot even be loaded without its key.
+    if (auto json = nlohmann::json::parse(read_file(own_file), nullptr, false);
+        json.is_object() && json["key_file"].is_string() && !fs::exists(json["key_file"].get<std::string>())) {
+      json["key_file"] = file_.key_file.string();
+      write_file_durably(own_file, as_view(json.dump(2) + '\n'));
+    }
     const scenario::ClusterFile own = scenario::load_cluster_file(own_file);
     Cores cores;
     bool has_moved = false;

@@ -159,3 +159,13 @@ def test_an_uplink_counts_no_drop_that_the_trace_gives_to_a_partition(simclock):
     uplink = [row for row in run.trace(format="links") if row["from"] == "a"]
     assert sum(row["drops"] for row in uplink) == traced > 0
     assert sum(row["packets"] for row in uplink) == sum(packet["src"] == "a" for packet in trace) - traced
+
+
+def test_an_unfinished_run_shows_no_row_of_a_link_that_grows_later(simclock):
+    line = {**LINE, "links": [LINE["links"][0] | {"latency": "190ms"}]}
+    with simclock.held_at(2):
+        run = simclock.start({"duration": "3s", "network": line, "guests": {"n": PINGERS}}, hosts=2, cores=1)
+        wait_for(lambda: any(line["saved_until_ns"] >= 1.5e9 for line in run.progress), "some records")
+        early = run.trace(format="links")
+    late = run.wait().trace(format="links")
+    assert len(early) > 20 and [row for row in early if row not in late] == []

@@ -6,6 +6,7 @@ import pytest
 
 from checker.evidence import Evidence
 from checker.outages import guests_lose_what_their_events_say
+from open_bugs import on_the_way, open_bug
 
 RECEIVER = """
 import socket
@@ -150,3 +151,36 @@ def test_a_pause_outlasts_a_kill_and_a_start(simclock, paused_at):
     replies = [int(row["sent_ns"]) for row in run.trace() if row["src"] == "a"]
     assert 2_000_000_000 <= min(sent for sent in replies if sent > 1_000_000_000) < 2_001_000_000
     assert list(guests_lose_what_their_events_say(Evidence(run.dir))) == []
+
+
+def with_and_without_a_last_pause(simclock, trace="headers"):
+    """The receiver answers nothing, so only the packets' fates differ."""
+    sender = SENDER.replace("(1500, 10, 20, 30)", "(10, 20)")
+    guests = {
+        "receiver": {
+            "run": ["python3", "-c", RECEIVER.replace("print(s.recv(9).decode(), flush=True)", "s.recv(9)")],
+            "expect": "running",
+        },
+        "sender": {"start": "1s", "run": ["python3", "-c", sender]},
+    }
+    scenario = {"duration": "100s", "trace": trace, "guests": guests}
+    runs = [
+        simclock.run(scenario | {"events": events})
+        for events in ([], [{"at": "1900ms", "pause": "receiver", "for": "60s"}])
+    ]
+    assert [run.summary["packets"]["dropped"] for run in runs] == [0, 20]
+    return runs
+
+
+@pytest.mark.parametrize("trace, said", [("headers", "guest_paused"), ("off", "10 delivered, 20 dropped")])
+def test_diff_sees_what_a_paused_guest_never_got(simclock, trace, said):
+    plain, paused = with_and_without_a_last_pause(simclock, trace)
+    assert said in simclock("diff", plain.dir, paused.dir, status=1).stdout
+    simclock("diff", paused.dir, paused.dir)
+
+
+@open_bug("a packet is hashed when it is due, before anything knows whether its guest will get it")
+def test_the_digest_sees_what_a_paused_guest_never_got(simclock):
+    with on_the_way():
+        plain, paused = with_and_without_a_last_pause(simclock)
+    assert plain.digest != paused.digest

@@ -14,6 +14,7 @@
 #include "records/analysis/text.h"
 #include "records/store/guest_files.h"
 #include "records/store/guest_output.h"
+#include "records/store/tally.h"
 
 namespace simclock::records {
 namespace {
@@ -182,6 +183,68 @@ std::string report(const SavedRun& a, const SavedRun& b, const std::string& head
                      width, in_b);
 }
 
+struct Receipts {
+  std::vector<Totals> by_guest;
+  bool has_kept_any = false;  // While it was paused.
+};
+
+Receipts receipts_of(const SavedRun& run) {
+  struct Counter final : RecordVisitor {
+    explicit Counter(const SavedRun& run) : tallies(run.guest_count(), Tally(1)), limit(run.manifest.limit()) {}
+    void block(GuestId guest, int64_t interval, const Block& block) override {
+      tallies[guest].add(0, interval, block, limit);
+      has_kept_any |= block.more_kept != 0 || block.kept_and_lost != 0;
+    }
+    std::vector<Tally> tallies;
+    Instant limit;
+    bool has_kept_any = false;
+  } counter(run);
+  const TapeDeck deck = run.open_tapes({});
+  for (TapeReader* tape : deck.tapes()) {
+    tape->read(0, run.manifest.end_interval(), counter);
+  }
+  Receipts receipts{.has_kept_any = counter.has_kept_any};
+  for (const Tally& tally : counter.tallies) {
+    receipts.by_guest.push_back(tally.totals(run.manifest.has_ended()));
+  }
+  return receipts;
+}
+
+// A block counts a packet as delivered once it is due. A pause that never ends, or the run's end, may keep it from the
+// guest after all.
+std::optional<std::string> find_other_fate(const SavedRun& a, const SavedRun& b) {
+  const Receipts of_a = receipts_of(a);
+  const Receipts of_b = receipts_of(b);
+  const auto counts = first_mismatch(of_a.by_guest, of_b.by_guest, [](const Totals& one, const Totals& other) {
+    return one.delivered == other.delivered && one.dropped == other.dropped;
+  });
+  if ((counts || of_a.has_kept_any || of_b.has_kept_any) && a.scenario.trace != TraceLevel::kOff &&
+      b.scenario.trace != TraceLevel::kOff) {
+    const Filter filter{.fates = {Fate::kGuestPaused, Fate::kInFlight}};
+    const auto packets_a = packets_in(a, filter);
+    const auto packets_b = packets_in(b, filter);
+    if (const auto found = first_mismatch(packets_a, packets_b, [](const KeptPacket& one, const KeptPacket& other) {
+          return one.fate == other.fate && same_journey(one, other);
+        })) {
+      const Instant at = earlier_time(found->first, found->second);
+      const auto fate_in = [&](const SavedRun& run, const KeptPacket* packet) {
+        return packet != nullptr && packet->at == at ? describe(run, packet) : "it is delivered";
+      };
+      return report(a, b, fmt::format("The runs part at {} s, in a packet's fate:", seconds_text(at)),
+                    fate_in(a, found->first), fate_in(b, found->second));
+    }
+  }
+  if (!counts) {
+    return std::nullopt;
+  }
+  const auto text = [](const Totals* totals) {
+    return fmt::format("{} delivered, {} dropped", totals->delivered, totals->dropped);
+  };
+  const GuestId guest = counts->first - of_a.by_guest.data();
+  return report(a, b, fmt::format("The runs differ in the fates of packets for {}:", a.name_of(guest)),
+                text(counts->first), text(counts->second));
+}
+
 std::string explain(const SavedRun& a, const SavedRun& b, const BlockDifference& block) {
   const auto packet = first_different_packet(a, b, block.interval);
   const auto line = first_different_line(a, b, block.interval);
@@ -267,6 +330,9 @@ Comparison compare_runs(const SavedRun& a, const SavedRun& b) {
     return {false, explain(a, b, *block)};
   }
   if (a.manifest.end_interval() == b.manifest.end_interval()) {
+    if (auto difference = find_other_fate(a, b)) {
+      return {false, std::move(*difference)};
+    }
     if (auto difference = find_other_process_output(a, b)) {
       return {false, std::move(*difference)};
     }

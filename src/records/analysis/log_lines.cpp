@@ -15,8 +15,6 @@
 namespace simclock::records {
 namespace {
 
-// Output with no newline in it must not fill our memory.
-constexpr size_t kLongestLine = 1 << 20;
 constexpr size_t kBytesInWrite = 1 << 16;
 constexpr size_t kStreams = 3;
 constexpr auto kPollPeriod = 100ms;
@@ -180,8 +178,8 @@ void LogMerger::output(GuestId guest, int64_t /*interval*/, const Output& output
   line.bytes_so_far += output.text.size();
   if (const auto found = line.breaks.find(line.bytes_so_far); found != line.breaks.end() && !line.text.empty()) {
     hold(line, "", found->second);
-  } else if (line.text.size() >= kLongestLine) {
-    hold(line, "", Ending::kCut);
+  } else if (line.text.size() >= longest_line) {
+    hold(line, "", Ending::kLength);
   }
 }
 

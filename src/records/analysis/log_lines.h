@@ -24,7 +24,8 @@ struct LogLines {
   enum class Ending : uint8_t {
     kNewline,
     kEndOfOutput,  // So it is whole only if its program had finished.
-    kCut           // A kill, its writer's death, a program's full buffer or its length.
+    kCut,          // A kill, its writer's death or a program's full buffer.
+    kLength        // The next lines of its stream begin with more of it.
   } ending = Ending::kNewline;
 
   // Calls visit(number, line).
@@ -45,6 +46,9 @@ class LogMerger : private RecordVisitor {
   using Take = std::function<void(const LogLines&)>;
 
   LogMerger(const SavedRun& run, Filter filter, bool with_strace, Take take);
+
+  // Output with no newline in it must not fill our memory, so a longer line is handed over in parts.
+  size_t longest_line = 1 << 20;
 
   // Hands over all lines. One that no newline ends comes at the time of its last write. If a tape is damaged, hands
   // over the whole lines before that and throws DamagedRecords.

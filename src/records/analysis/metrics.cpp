@@ -17,6 +17,7 @@ namespace {
 
 using scenario::Metric;
 
+constexpr size_t kLongestLine = 16 << 20;
 constexpr double kNoNumber = std::numeric_limits<double>::quiet_NaN();
 
 // Such as a time in nanoseconds. On x86-64 a long double holds it exactly.
@@ -66,6 +67,8 @@ class Gauge {
     });
   }
 
+  void note_long_line(GuestId guest, const std::string& name) { long_line_of_ = reads_[guest] ? name : long_line_of_; }
+
   void report(Measurements& measurements) {
     const long double exact = reduce();
     const double figure = measurements.figures[metric_->name] = static_cast<double>(exact);
@@ -82,6 +85,11 @@ class Gauge {
       measurements.warnings.push_back(
           fmt::format("the metric {} leaves out a line that {} never finished, whose number may be cut short",
                       metric_->name, cut_line_of_));
+    }
+    if (!long_line_of_.empty()) {
+      measurements.warnings.push_back(
+          fmt::format("the metric {} leaves out what follows the first {} MiB of a line of {}", metric_->name,
+                      kLongestLine >> 20, long_line_of_));
     }
     if (std::isnan(figure)) {
       measurements.warnings.push_back(
@@ -145,6 +153,7 @@ class Gauge {
   std::vector<long double> values_;
   std::string misread_;
   std::string cut_line_of_;
+  std::string long_line_of_;
 };
 
 }  // namespace
@@ -161,13 +170,30 @@ Measurements measure(const std::vector<Metric>& metrics, const std::filesystem::
   for (const Metric& metric : metrics) {
     gauges.emplace_back(metric, run.guest_count());
   }
-  LogMerger merger(run, {}, false, [&](const LogLines& lines) {
-    const bool is_unfinished = lines.ending == LogLines::Ending::kCut ||
+  std::set<std::pair<GuestId, guest::OutputStream>> in_long_line;
+  LogMerger merger(run, {}, false, [&](LogLines lines) {
+    const bool began_earlier = in_long_line.erase({lines.guest, lines.stream}) > 0;
+    const bool goes_on = lines.ending == LogLines::Ending::kLength;
+    if (goes_on) {
+      in_long_line.emplace(lines.guest, lines.stream);
+    }
+    if (began_earlier) {
+      for (Gauge& gauge : gauges) {
+        gauge.note_long_line(lines.guest, run.name_of(lines.guest));
+      }
+      const size_t end = lines.text.find('\n');
+      if (end == std::string_view::npos) {
+        return;
+      }
+      lines.text.remove_prefix(end + 1);
+    }
+    const bool is_unfinished = goes_on || lines.ending == LogLines::Ending::kCut ||
                                (lines.ending == LogLines::Ending::kEndOfOutput && !finished.contains(lines.guest));
     for (Gauge& gauge : gauges) {
       gauge.read(lines, is_unfinished, run.name_of(lines.guest));
     }
   });
+  merger.longest_line = kLongestLine;
   merger.read_all();
   Measurements measurements;
   for (Gauge& gauge : gauges) {

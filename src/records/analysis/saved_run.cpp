@@ -34,7 +34,11 @@ std::vector<GuestId> guests_called(const std::vector<scenario::Guest>& guests, c
         fmt::format("'{0}' is both a group and a guest; name the group's members, or write '{1}[{2}]' for the guest",
                     pattern, pattern.substr(0, pattern.size() - 1), pattern.back()));
   }
-  return named.empty() ? grouped : named;
+  // Brackets alone are how a guest is told from the group of its name.
+  if (named.empty() || pattern.find_first_of("*?") != std::string::npos) {
+    named.insert(named.end(), grouped.begin(), grouped.end());
+  }
+  return named;
 }
 
 }  // namespace
