@@ -31,3 +31,6 @@ bytes than there are parities, so two files that differ only there have the same
 for one. More parity moves that line, and at a whole copy it is a third copy, which can be damaged too. So the bytes can only come from running again. That gives a log or a
 piece of a run that repeats, but not to `collect`, which runs nothing. It cannot give those of a run with `cpu: measured`, which hold the host's timings, nor a large file, which is an input.
 Each such loss is found by a checksum and named, and all before it is kept. tests/e2e/test_remaining_losses.py has each case, expected to fail.
+
+**Still open,** from a tester of the cluster under faults. A try of `resume --as-new-run` that fails, as the first does when a log is lost, leaves its folder on the hosts, whose links keep the old
+checkpoint's room. A warning names it. No message removes a run from a host, and none was built. `test_a_try_at_a_new_run_that_fails_leaves_nothing_on_the_hosts` is expected to fail.

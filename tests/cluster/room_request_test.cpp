@@ -25,6 +25,17 @@ TEST(StockBook, GuestsThatRepeatTheirPastKeepTheirSizeUntilTheyPassIt) {
   EXPECT_EQ(book.sizes().at(1).file_bytes, 20U);
 }
 
+TEST(StockBook, ADiskThatWasFullForAMomentHasItsRoomAgain) {
+  StockBook book;
+  book.note(0, {.disk_free_bytes = 3000});
+  book.note_lack_of_room_for_records(0);
+  book.note(0, {.disk_free_bytes = 3000});
+  EXPECT_EQ(book.of(0)->disk_free_bytes, 0U);
+  book.note(0, {.disk_free_bytes = 2});
+  book.note(0, {.disk_free_bytes = 3000});
+  EXPECT_EQ(book.of(0)->disk_free_bytes, 2998U);
+}
+
 TEST(StockBook, ACoordinatorThatResumesKnowsTheCheckpointsSizes) {
   StockBook book;
   book.recall({.id = {{}, kStart + 5s}, .sizes = {{0, {100, 200}}, {1, {}}}});

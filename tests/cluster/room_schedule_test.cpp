@@ -60,6 +60,18 @@ TEST(RoomSchedules, NoGuestMovesForACheckpointOnceWorkersHaveFinished) {
   });
 }
 
+TEST(RoomSchedules, AHostThatIsNeededIsTakenBackAlthoughNoCheckpointFits) {
+  uint64_t returns = 0;
+  for_each_seed([&](uint64_t seed) {
+    Schedule schedule(seed, 2);
+    for (Hosts::Host& host : schedule.hosts.all) {
+      host.lacks_room = true;
+    }
+    returns += schedule.hosts.all.size() <= 3 && leave_and_return(schedule, 1, [] {}) ? 1 : 0;
+  });
+  EXPECT_GT(returns, kSchedules / 8);
+}
+
 TEST(RoomSchedules, CopiesPartAgainWhenTheOtherMachineIsBack) {
   uint64_t returns = 0;
   for_each_seed([&](uint64_t seed) {

@@ -133,18 +133,22 @@ def test_old_logs_outlive_every_vote_and_the_summary(simclock, tmp_path, old, ru
         assert left[0] == left[1]
 
 
+def without_ledgers(log):
+    kept = b""
+    while log:
+        length, worker = struct.unpack_from("<QI", log)
+        kept += log[: 16 + length] if worker != 2**32 - 3 else b""
+        log = log[16 + length :]
+    return kept
+
+
 def as_before_0_4_0(run):
     """Takes the votes from a run's local hosts, and the ledgers from their logs."""
     without_votes(run.dir)
     for parity in run.dir.glob("agents/*/runs/*/parity"):
         shutil.rmtree(parity)
     for log in run.dir.glob("agents/*/runs/*/records/*.log"):
-        rest, kept = log.read_bytes(), b""
-        while rest:
-            length, worker = struct.unpack_from("<QI", rest)
-            kept += rest[: 16 + length] if worker != 2**32 - 3 else b""
-            rest = rest[16 + length :]
-        log.write_bytes(kept)
+        log.write_bytes(without_ledgers(log.read_bytes()))
     return run
 
 

@@ -7,9 +7,9 @@ import pytest
 
 from open_bugs import on_the_way, open_bug
 from test_last_copies import pieces_on, spread, stopped_at_a_checkpoint
-from test_released_results import as_before_0_4_0
+from test_released_results import as_before_0_4_0, without_ledgers
 from test_saved_copies import folder_of
-from test_silent_rot import noisy, zero
+from test_silent_rot import collected_from_another_logs_frames, noisy, zero
 
 
 @open_bug("more is destroyed than parity holds")
@@ -56,6 +56,13 @@ def test_a_last_large_file_is_collected_however_much_of_it_is_damaged(simclock):
     assert collected.returncode == 0
 
 
+@open_bug("only the whole log has a checksum that another run's frames lack")
+def test_a_last_copy_that_begins_with_another_logs_frames_shows_none_of_them(simclock):
+    with on_the_way():
+        shown = collected_from_another_logs_frames(simclock, without_ledgers)
+    assert shown == ""
+
+
 @open_bug("nothing says which of its histories was the saved one")
 def test_old_logs_of_a_run_that_does_not_repeat_outlive_every_vote_and_the_summary(simclock):
     with on_the_way():
@@ -63,3 +70,18 @@ def test_old_logs_of_a_run_that_does_not_repeat_outlive_every_vote_and_the_summa
         new = simclock.fresh_path("results")
         shutil.copytree(run.dir / "agents", new / "agents")
     assert simclock("collect", new, run=run.summary["run"], status=None).returncode == 0
+
+
+@open_bug("nothing tells hosts to remove a run")
+def test_a_try_at_a_new_run_that_fails_leaves_nothing_on_the_hosts(simclock, make_rig):
+    with on_the_way():
+        rig = make_rig(2)
+        run = stopped_at_a_checkpoint(rig, spread(cpu="measured"))
+        for host in rig.hosts:
+            shutil.rmtree(folder_of(rig, host, run) / "records")
+            rig.start_agent(host)
+        assert any(
+            "it can be removed" in each
+            for each in rig.resume(run.dir, as_new_run=True, host_timeout="2s").wait(1).warnings
+        )
+    assert os.listdir(rig.data(0) / "runs") == [run.summary["run"]]

@@ -136,3 +136,75 @@ def test_a_last_copy_with_two_bad_blocks_in_a_column_is_mended(simclock):
     shutil.rmtree(run.dir / "records")
     simclock("collect", run.dir)
     assert digest in simclock("verify", run.dir).stdout
+
+
+def with_anothers_log(simclock):
+    """Returns a run, its two copies of a log, and the same log of a run with other output."""
+    runs = [simclock.run(each, hosts=2) for each in (talkers(300), talkers(1) | {"epoch": "2031-01-01T00:00:00Z"})]
+    logs = [sorted(run.dir.glob("agents/*/runs/*/records/*-host0.log")) for run in runs]
+    for name in "records", "guests":
+        shutil.rmtree(runs[0].dir / name)
+    return runs[0], logs[0], logs[1][0]
+
+
+def parity_of(log):
+    return log.parent.with_name("parity") / log.stem
+
+
+@pytest.mark.parametrize("damaged", [0, 1])
+def test_a_copy_with_another_logs_frames_is_not_read_beside_a_sound_one(simclock, damaged):
+    run, copies, other = with_anothers_log(simclock)
+    digest = run.digest
+    shutil.copy(other, copies[damaged])
+    parity_of(copies[damaged]).unlink()
+    simclock("collect", run.dir)
+    assert digest in simclock("verify", run.dir).stdout
+
+
+def collected_from_another_logs_frames(simclock, edit=lambda frames: frames):
+    run, copies, other = with_anothers_log(simclock)
+    copies[0].unlink()
+    parity_of(copies[1]).unlink()
+    copies[1].write_bytes(edit(other.read_bytes()))
+    simclock("collect", run.dir, status=1)
+    return "".join(file.read_text() for file in run.dir.glob("guests/g0/stdout"))
+
+
+def test_a_last_copy_with_another_logs_frames_and_ledger_shows_nothing(simclock):
+    assert collected_from_another_logs_frames(simclock) == ""
+
+
+def test_another_logs_parity_spoils_no_sound_log(simclock):
+    run, copies, other = with_anothers_log(simclock)
+    digest = run.digest
+    for copy in copies:
+        shutil.copy(parity_of(other), parity_of(copy))
+    simclock("collect", run.dir)
+    assert digest in simclock("verify", run.dir).stdout
+
+
+def test_parity_that_a_power_cut_took_is_made_again(simclock, make_rig):
+    rig = make_rig(2)
+    with simclock.held_at(1):
+        run = killed_at_the_gate(rig, talkers())
+    rig.kill_agent(0)
+    logs = list(folder_of(rig, 0, run).glob("records/*host?.log"))
+    shutil.rmtree(folder_of(rig, 0, run) / "parity")
+    rig.start_agent(0)
+    rig.resume(run.dir).wait()
+    rig.kill_agent(1)
+    for log in logs:
+        rot(log, 100)
+    assert rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait().digest == run.digest
+
+
+def test_collect_that_lacks_a_log_claims_no_more_than_it_shows(simclock, make_rig):
+    rig = make_rig(2)
+    with simclock.held_at(1):
+        run = killed_at_the_gate(rig, talkers(2.05))
+    rig.resume(run.dir).wait()
+    for host in rig.hosts:
+        next(folder_of(rig, host, run).glob("records/000001*host0.log")).unlink()
+    again = rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait(1)
+    assert again.summary["saved_until_ns"] <= 2e9
+    again.verify()

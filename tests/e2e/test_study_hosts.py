@@ -15,6 +15,7 @@ import pytest
 
 from disk_faults import DiskFault
 from harness import Run, flags, wait_for
+from open_bugs import on_the_way, open_bug
 from rig import PORT
 from test_secrets import start_cluster
 from test_sharing import ENDLESS, busy_addresses, one_core_hosts
@@ -269,3 +270,40 @@ def test_a_study_takes_the_descriptors_that_its_lanes_need(simclock):
     out = simclock.fresh_path("study")
     study = Run(simclock, out, [*words, "--cores=1", "--seeds=1..4", "--out", out], ["prlimit", "--nofile=12:"]).wait()
     assert [row["status"] for row in rows_of(study)] == ["completed"] * 4
+
+
+def interrupted_study(simclock, start):
+    with simclock.held_at(0.5):
+        study = start()
+        await_saving(study, 1)
+        study.process.send_signal(signal.SIGTERM)
+        return study.wait(1)
+
+
+TICKER = "{duration: 2s, guests: {g: {run: [sh, -c, 'while sleep 0.05; do echo; done'], expect: running}}}"
+
+
+def test_a_study_goes_on_with_a_key_that_was_renamed_and_is_collected_once_moved(simclock, make_rig):
+    rig = make_rig(2)
+    key, cluster = simclock.fresh_path("key"), simclock.fresh_path("cluster")
+    hosts = [f"{rig.address(host)}:{PORT}" for host in rig.hosts]
+    cluster.write_text(json.dumps({"key_file": str(shutil.copy(rig.key, key)), "hosts": hosts}))
+    study = interrupted_study(simclock, lambda: rig.start(TICKER, placement=None, seeds="1", cluster=cluster))
+    key.unlink()
+    cluster.write_text(json.dumps({"key_file": str(rig.key), "hosts": hosts}))
+    rig.resume(study.dir, cluster=None).wait()
+    moved = study.dir.rename(simclock.fresh_path("moved"))
+    rig.collect(moved / "seed-1", cluster=None).wait()
+
+
+@open_bug("a study knows its scenario by its absolute path")
+def test_a_study_that_is_moved_with_its_scenario_is_resumed(simclock):
+    with on_the_way():
+        project = simclock.folder / "project"
+        project.mkdir()
+        (project / "s.yaml").write_text(TICKER)
+        interrupted_study(
+            simclock, lambda: simclock.start(project / "s.yaml", seeds="1", hosts=2, out=project / "study")
+        )
+        moved = project.rename(simclock.folder / "moved")
+    assert simclock("resume", moved / "study", status=None).returncode == 0

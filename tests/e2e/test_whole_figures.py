@@ -304,3 +304,25 @@ def test_a_table_shows_no_noise_of_a_sum_that_0_4_0_took_although_its_scenario_i
         cell = cell_of_a_sum_that_0_4_0_took(simclock, lost="agents", edit=Path.unlink)
         assert abs(float(cell)) < 1e-15
     assert cell == "0"
+
+
+@pytest.mark.parametrize("megabytes", [4, 40])
+def test_a_long_line_is_one_line_for_a_metric(simclock, megabytes):
+    script = f"printf 'v=7 '; yes v=0 | tr '\\n' ' ' | head -c {megabytes}000000; echo; echo w=1 v"
+    metrics = {"lines": {"match": "v", "reduce": "count"}, "v": {"match": "v=([0-9]+)"}}
+    run = simclock.run({"duration": "60s", "guests": {"g": shell(script) | {"cpu": "free"}}, "metrics": metrics})
+    assert run.summary["metrics"] == {"lines": 2, "v": 7}
+    assert any("first 16 MiB of a line" in warning for warning in run.warnings) == (megabytes > 16)
+
+
+def test_a_wildcard_takes_the_groups_beside_the_guests_that_it_matches(simclock):
+    guests = {"dbserver": {"count": 2, "run": "echo hi"}, "webserver": {"run": "echo hi"}}
+    run = simclock.run({"duration": "1s", "guests": guests})
+    assert len(simclock("logs", run.dir, "*server").stdout.splitlines()) == 3
+
+
+def test_an_interrupted_run_lists_the_events_that_have_happened(simclock):
+    guests = {"g": {"count": 2, **shell("while sleep 0.1; do echo; done"), "expect": "any"}}
+    scenario = {"duration": "9s", "guests": guests, "events": [{"at": "1s", "kill": "g0"}, {"at": "5s", "kill": "g1"}]}
+    run = simclock.run(scenario, stop_at="2s", status=1)
+    assert [(event["at_ns"], event["action"]) for event in run.summary["events"]] == [(10**9, "kill")]

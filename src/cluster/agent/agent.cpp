@@ -245,9 +245,12 @@ void Agent::serve_files(Channel& channel, const std::string& id, Duration patien
   while (true) {
     const auto request = hear<ReadRequest>(channel, {});
     while_reassuring(channel, patience, folder, [&](Reassurer& answer) {
-      if (!read_mended(folder, request.name, request.offset, request.length,
-                       [&](ByteView chunk) { answer.send_and_wait(chunk); }) &&
-          request.length > 0) {
+      const auto send = [&](ByteView chunk) { answer.send_and_wait(chunk); };
+      const bool is_sent =
+          request.checksum ? read_if_right(folder, {request.name, request.offset + request.length, *request.checksum},
+                                           request.offset, send, [&] { answer.note_progress(); })
+                           : read_mended(folder, request.name, request.offset, request.length, send);
+      if (!is_sent && request.length > 0) {
         answer.send_and_wait({});
       }
     });

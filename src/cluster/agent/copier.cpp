@@ -154,7 +154,12 @@ void Copier::obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFil
           on_chunk(chunk);
         };
         demand_room(purpose, file.length - offset);
-        const ReadRequest request{file.name, offset, file.length - offset};
+        ReadRequest request{file.name, offset, file.length - offset};
+        // So that parity which is not its own spoils no sound log. A growing one is asked for too often to check it
+        // all.
+        if (purpose == Obtain::Purpose::kKeep && file.name.starts_with(kLogsFolder)) {
+          request.checksum = file.checksum;
+        }
         return is_member ? remote.read(source, request, take, stop) : detour_.read(source, request, take, stop);
       });
     } catch (const NetworkError& error) {

@@ -5,6 +5,7 @@
 
 #include "base/anchored.h"
 #include "base/error.h"
+#include "base/folders.h"
 #include "base/parallel.h"
 #include "cluster/agent/agent.h"
 #include "cluster/agent/hosted_run.h"
@@ -134,7 +135,15 @@ Summary identify_run(ResultsFolder& folder, const Invocation& invocation, const 
 
 // The summary takes the flag's file only once its hosts have shown that they know the run, since no flag undoes that.
 std::string cluster_file_for(const Invocation& invocation, const Summary& summary) {
-  return invocation.cluster_file.empty() ? summary.cluster_file : fs::absolute(invocation.cluster_file).string();
+  if (!invocation.cluster_file.empty()) {
+    return fs::absolute(invocation.cluster_file);
+  }
+  // A study's run has a file of its own beside it, which moves with the study.
+  const fs::path beside = without_dots(fs::absolute(invocation.results)) += ".cluster.yaml";
+  std::error_code ignored;
+  const bool has_moved = fs::path(summary.cluster_file).filename() == beside.filename() &&
+                         !fs::exists(summary.cluster_file, ignored) && fs::exists(beside, ignored);
+  return has_moved ? beside.string() : summary.cluster_file;
 }
 
 // A run that neither the hosts nor the folder know of is a mistake in the command.
@@ -249,8 +258,11 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
     throw;
   }
   Summary result = coordinate(invocation, folder, site, setup, plan_source, gatherer, summary, std::move(beginning));
-  if (resumption.as_new_run && is_repeatable(setup.setup.scenario) && result.run == summary.run) {
-    loss = lost_file_in(result.reason);
+  if (resumption.as_new_run && result.run == summary.run) {
+    loss = is_repeatable(setup.setup.scenario) ? lost_file_in(result.reason) : "";
+    add_warning(result, fmt::format("a try at a new run has left runs/{} in the hosts' data folders; it can be removed",
+                                    site.address_book().run));
+    folder.write(result);
   }
   return result;
 }

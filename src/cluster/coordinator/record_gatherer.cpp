@@ -10,6 +10,7 @@
 #include "base/parallel.h"
 #include "cluster/protocol/election.h"
 #include "cluster/store/log_format.h"
+#include "cluster/store/logged_ledger.h"
 #include "records/store/guest_output.h"
 #include "records/store/tape_file.h"
 #include "scenario/units.h"
@@ -27,8 +28,8 @@ struct OutOfReach : LogUnavailable {
   using LogUnavailable::LogUnavailable;
 };
 
-// Reads on from where the parser stands.
-void read_log(RemoteFiles& remote, HostId host, const StoredFile& log, LogParser& parser,
+// Reads on from where the parser stands. `is_strict`: only from a copy that has the log's checksum.
+void read_log(RemoteFiles& remote, HostId host, const StoredFile& log, bool is_strict, LogParser& parser,
               SightingComparison& host_files, Instant binding_until, const LogParser::OnSegment& on_segment,
               const std::stop_token& stop) {
   const auto on_frame = [&](uint32_t worker, ByteView bytes) {
@@ -39,10 +40,11 @@ void read_log(RemoteFiles& remote, HostId host, const StoredFile& log, LogParser
       host_files.add(logged.host, logged.interval, logged.sightings);
     }
   };
+  const uint64_t from = parser.rewind();
+  const auto on_chunk = [&](ByteView chunk) { parser.feed(chunk, on_frame); };
   try {
-    const uint64_t from = parser.rewind();
-    remote.read(
-        host, {log.name, from, log.length - from}, [&](ByteView chunk) { parser.feed(chunk, on_frame); }, stop);
+    remote.read(host, {log.name, from, log.length - from, is_strict ? std::optional(log.checksum) : std::nullopt},
+                on_chunk, stop);
   } catch (const NetworkError& error) {
     throw OutOfReach(error.what());
   } catch (const records::DamagedRecords&) {
@@ -51,6 +53,27 @@ void read_log(RemoteFiles& remote, HostId host, const StoredFile& log, LogParser
   if (parser.rewind() != log.length) {
     throw LogUnavailable(describe_spoilt_copy(log.name));
   }
+}
+
+// Of a copy that lacks the log's checksum: whether its first ledger shows it to be another log's bytes. A copy that was
+// cut back ends with a ledger of a later epoch.
+bool is_of_another_log(RemoteFiles& remote, HostId host, const StoredFile& log, uint32_t epoch,
+                       const std::stop_token& stop) {
+  std::optional<Epoch> first;
+  LogParser parser(0);
+  const auto on_chunk = [&](ByteView chunk) {
+    parser.feed(
+        chunk, [](uint32_t, ByteView) {},
+        [&](ByteView ledger) { first = first ? first : epoch_of_logged_ledger(ledger); });
+  };
+  try {
+    remote.read(host, {log.name, 0, log.length}, on_chunk, stop);
+  } catch (const NetworkError& error) {
+    throw OutOfReach(error.what());
+  } catch (const records::DamagedRecords&) {
+    // What came before will do.
+  }
+  return first && first->number <= epoch && log.name.find(first->name()) == std::string::npos;
 }
 
 // The later epochs went back to this instant.
@@ -180,7 +203,7 @@ Gathered RecordGatherer::gather(const Gather& request, RemoteFiles& remote, cons
       throw;
     }
   };
-  read_log(remote, request.owner, request.log, parser, host_files_, kNever, on_segment, stop);
+  read_log(remote, request.owner, request.log, false, parser, host_files_, kNever, on_segment, stop);
   return gathered;
 }
 
@@ -192,15 +215,26 @@ void RecordGatherer::read_old_log(const StoredFile& log, uint32_t epoch, Bounds 
   for (WallTime stuck_since = WallClock::now();;) {
     const uint64_t before = parser.rewind();
     bool have_all_answered = true;
-    for (const HostId source : sources.in_order()) {
+    std::vector<HostId> unsound;
+    const auto read_from = [&](HostId source, bool is_strict) {
       try {
-        return read_log(remote, source, log, parser, host_files_, bounds.binding_until, on_segment, stop);
+        if (!is_strict && is_of_another_log(remote, source, log, epoch, stop)) {
+          return false;
+        }
+        read_log(remote, source, log, is_strict, parser, host_files_, bounds.binding_until, on_segment, stop);
+        return true;
       } catch (const OutOfReach&) {
         sources.note_out_of_reach(source);
         have_all_answered = false;
       } catch (const LogUnavailable&) {
-        continue;
+        unsound.push_back(source);
       }
+      return false;
+    };
+    // What a damaged copy gives cannot be taken back, so none is read while there is a sound one.
+    if (std::ranges::any_of(sources.in_order(), [&](HostId source) { return read_from(source, true); }) ||
+        std::ranges::any_of(std::exchange(unsound, {}), [&](HostId source) { return read_from(source, false); })) {
+      return;
     }
     if (parser.rewind() != before) {
       stuck_since = WallClock::now();
@@ -273,7 +307,9 @@ Shown RecordGatherer::publish(const Ledger& ledger) {
     }
   });
   if (!ledger.outcome) {
-    shown_.until = writer_.publish(lacks_segments_ ? writer_.whole_until(ledger.shown_until) : ledger.shown_until);
+    // Only an outcome shows the last part of an interval.
+    const Instant until = records::start_of(records::interval_of(ledger.shown_until));
+    shown_.until = writer_.publish(lacks_segments_ ? writer_.whole_until(until) : ledger.shown_until);
   } else if (!finished_) {
     writer_.finish(ledger.outcome->end, copy_sent_);
     finished_ = true;

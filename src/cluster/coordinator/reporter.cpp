@@ -259,6 +259,11 @@ Summary Reporter::conclude(const Leader& leader, Verdict verdict, const Shown& s
   if (!summary_.ended) {
     summary_.status = verdict.kind == Verdict::Kind::kInterrupted ? "interrupted" : "failed";
     summary_.reason = verdict.reason;
+    try {
+      describe_events(summary_, scenario_, folder_.path());
+    } catch (const std::runtime_error& error) {
+      warn(fmt::format("the events could not be taken: {}", error.what()));
+    }
   }
   if (summary_.hosts > 1 && summary_.copies < 2) {
     add_warning(summary_, "only one host was left, so results past saved_until_ns have a single copy");

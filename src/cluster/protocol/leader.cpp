@@ -14,6 +14,12 @@ namespace {
 
 const Verdict kSuperseded{Verdict::Kind::kSuperseded, "another coordinator has taken over the run"};
 
+// No later checkpoint may fit either, and the next loss would end the run. That is worth going back for.
+bool must_grow_without_checkpoint(const EpochDriver& driver) {
+  constexpr size_t kMembersToSurviveALoss = 3;
+  return driver.lacked_room() && driver.team().members.size() < kMembersToSurviveALoss;
+}
+
 }  // namespace
 
 void Leader::on_connected(HostId host, uint32_t machine, const Vote& vote) {
@@ -387,7 +393,9 @@ void Leader::after_checkpoint(const EpochDriver& driver) {
          driver.lacked_room() ? "interrupted, and a last checkpoint did not fit on the disk" : "interrupted"});
   } else if (const auto host = driver.lacked_room(); moves_to_make_room(driver) && host) {
     recover(host_name(*host), host_name(*host) + ": its disk has no room for a checkpoint", now_);
-  } else if (driver.proposal().ledger.checkpoint.epoch == epoch_ && (wants_new_plan_ || has_hosts_to_add(driver))) {
+  } else if (const bool is_new = driver.proposal().ledger.checkpoint.epoch == epoch_;
+             (is_new && wants_new_plan_) ||
+             ((is_new || must_grow_without_checkpoint(driver)) && has_hosts_to_add(driver))) {
     call_election();
   }
 }

@@ -36,7 +36,9 @@ void StockBook::note(HostId host, Stock stock) {
     known.file_bytes = std::max(size.file_bytes, is_later ? 0 : known.file_bytes);
     sized_at_[guest] = std::max(sized_at_[guest], stock.clock);
   }
-  stock.disk_free_bytes -= std::min(stock.disk_free_bytes, too_little_[host]);
+  // The stock that was too little may have been from before the disk filled.
+  too_little_[host] = std::min(too_little_[host], stock.disk_free_bytes);
+  stock.disk_free_bytes -= too_little_[host];
   stocks_[host] = std::move(stock);
 }
 

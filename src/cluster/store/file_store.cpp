@@ -230,10 +230,15 @@ void FileStore::detach(const std::string& name) const {
 void FileStore::begin_epoch(Epoch epoch) {
   const std::scoped_lock lock(mutex_);
   // The log that a rehearsal of this epoch began goes on as it is.
-  const std::string live = fs::path(kLogsFolder) / epoch.name();
-  std::erase_if(copies_, [&](const std::string& name) { return !name.starts_with(live); });
+  growing_ = fs::path(kLogsFolder) / epoch.name();
+  std::erase_if(copies_, [&](const std::string& name) { return !name.starts_with(growing_); });
   // The epoch before may have ended since a worker met rot in one of them, which changes no stamp.
   std::erase_if(checked_, [](const auto& file) { return file.first.starts_with(kCheckpointsFolder); });
+}
+
+bool FileStore::is_growing(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  return name.starts_with(growing_);
 }
 
 bool FileStore::counts_as_copy(const std::string& name) {
@@ -269,16 +274,37 @@ bool FileStore::reread(const StoredFile& file, const std::stop_token& stop) {
   }
   const fs::path path = folder_ / file.name;
   StreamHash checksum;
+  // Parity is not synced, so a power cut may have taken it. That of a growing log is its writer's.
+  const std::string new_parity = parity_name(file.name) + ".again" + kPartialSuffix;
+  std::optional<ParityWriter> parity;
+  if (gets_parity(file.name) && !is_growing(file.name) && !has_parity_for(folder_, file) &&
+      fits_beside_reserve(folder_, file.length)) {
+    parity.emplace(folder_, new_parity);
+  }
+  std::error_code ignored;
+  const OnExit leave_no_part([&] { fs::remove(folder_ / new_parity, ignored); });
   for (bool readable = true; readable && checksum.length() < file.length;) {
     if (stop.stop_requested()) {
       return false;
     }
     readable = read_copy(path, checksum.length(), std::min(file.length - checksum.length(), kBytesBetweenStops),
-                         [&](ByteView chunk) { checksum.add(chunk); });
+                         [&](ByteView chunk) {
+                           checksum.add(chunk);
+                           if (parity) {
+                             parity->add(chunk);
+                           }
+                         });
   }
   if (checksum.value() != file.checksum) {
     disown(file.name);
     return false;
+  }
+  if (parity) {
+    parity->flush();
+    fs::rename(folder_ / new_parity, folder_ / parity_name(file.name), ignored);
+    if (!stamp_of(path)) {
+      remove(file.name);  // It was pruned meanwhile.
+    }
   }
   // A restore is quicker if packs stay.
   if (file.name.starts_with(kLogsFolder)) {

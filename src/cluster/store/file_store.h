@@ -84,6 +84,7 @@ class FileStore {
   // The longest checked beginning of the file that is no longer than `length`.
   StreamHash recall(const std::string& name, uint64_t length);
   bool remember_if_sound(const StoredFile& file, const StreamHash& checksum);
+  bool is_growing(const std::string& name);
   void disown(const std::string& name);
   void cut_back(const std::string& name, uint64_t length, ByteView ending);
   [[nodiscard]] bool gets_parity(const std::string& name) const;
@@ -92,6 +93,7 @@ class FileStore {
   std::mutex mutex_;
   std::map<std::string, Checked> checked_;
   std::set<std::string> copies_;
+  std::string growing_;  // How the names of this epoch's logs begin.
   std::atomic<uint64_t> being_freed_ = 0;
   std::atomic<bool> guards_pieces_ = false;
 };

@@ -30,7 +30,7 @@ LoggedSightings decode_sightings(uint32_t kind, ByteView bytes) {
                                         {kind == kSightingsFrame ? 4U : 3U});
 }
 
-void LogParser::feed(ByteView bytes, const OnSegment& on_segment) {
+void LogParser::feed(ByteView bytes, const OnSegment& on_segment, const std::function<void(ByteView)>& on_ledger) {
   append(pending_, bytes);
   ByteView rest = pending_;
   while (rest.size() >= sizeof(LogFrame)) {
@@ -44,6 +44,8 @@ void LogParser::feed(ByteView bytes, const OnSegment& on_segment) {
     const ByteView contents = rest.subspan(sizeof frame, frame.length);
     if (frame.worker != kLedgerFrame) {
       on_segment(frame.worker, contents);
+    } else if (on_ledger) {
+      on_ledger(contents);
     }
     rest = rest.subspan(sizeof frame + frame.length);
     offset_ += sizeof frame + frame.length;

@@ -45,7 +45,7 @@ class LogParser {
   explicit LogParser(uint64_t offset) : offset_(offset) {}
 
   // Throws records::DamagedRecords.
-  void feed(ByteView bytes, const OnSegment& on_segment);
+  void feed(ByteView bytes, const OnSegment& on_segment, const std::function<void(ByteView)>& on_ledger = {});
 
   // Forgets any part of a frame, and returns the offset of the first frame that has not been taken.
   uint64_t rewind();

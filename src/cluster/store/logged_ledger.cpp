@@ -45,6 +45,12 @@ std::optional<LogFrame> frame_at(const fs::path& run_folder, const std::string& 
   return frame ? frame : parse(as_view(read_extent(run_folder, log, {at, sizeof(LogFrame)})));
 }
 
+std::optional<LoggedLedger> decode_logged(std::string_view contents) {
+  const auto opened = unseal(kKind, contents);
+  return opened ? std::optional(decode_stored<LoggedLedger>(std::string(opened->payload), opened->format))
+                : std::nullopt;
+}
+
 std::optional<LoggedLedger> last_ledger_in(const fs::path& run_folder, const std::string& log) {
   std::vector<Extent> ledgers;
   uint64_t at = 0;
@@ -56,9 +62,8 @@ std::optional<LoggedLedger> last_ledger_in(const fs::path& run_folder, const std
     at += frame->length;
   }
   for (; !ledgers.empty(); ledgers.pop_back()) {
-    const std::string bytes = read_extent(run_folder, log, ledgers.back());
-    if (const auto opened = unseal(kKind, bytes)) {
-      return decode_stored<LoggedLedger>(std::string(opened->payload), opened->format);
+    if (auto logged = decode_logged(read_extent(run_folder, log, ledgers.back()))) {
+      return logged;
     }
   }
   return std::nullopt;
@@ -69,6 +74,11 @@ std::optional<LoggedLedger> last_ledger_in(const fs::path& run_folder, const std
 Bytes encode_logged_ledger(const fs::path& run_folder, const Ledger& ledger) {
   const std::string sealed = seal(kKind, encode(LoggedLedger{run_folder.filename(), ledger}));
   return {sealed.begin(), sealed.end()};
+}
+
+std::optional<Epoch> epoch_of_logged_ledger(ByteView contents) {
+  const auto logged = decode_logged(as_text(contents));
+  return logged ? std::optional(logged->ledger.version.epoch) : std::nullopt;
 }
 
 Bytes ledger_frame(const fs::path& run_folder, const Ledger& ledger) {

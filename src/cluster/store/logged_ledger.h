@@ -15,7 +15,10 @@ namespace simclock::cluster {
 // The contents of a kLedgerFrame, for a log in this run's folder.
 Bytes encode_logged_ledger(const std::filesystem::path& run_folder, const Ledger& ledger);
 
-// The same with its LogFrame before it.
+// Of such contents. Nothing if they are damaged.
+std::optional<Epoch> epoch_of_logged_ledger(ByteView contents);
+
+// Such contents with their LogFrame before them.
 Bytes ledger_frame(const std::filesystem::path& run_folder, const Ledger& ledger);
 
 // Cuts a log that will never grow again to `length`, and puts `ending` after that if it can.

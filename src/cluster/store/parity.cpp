@@ -11,6 +11,7 @@
 #include "base/disk_wait.h"
 #include "base/file_descriptor.h"
 #include "base/hash.h"
+#include "base/stream_hash.h"
 #include "cluster/protocol/ledger.h"
 #include "cluster/store/disk.h"
 #include "cluster/store/sent_store.h"
@@ -270,6 +271,31 @@ bool read_mended(const fs::path& run_folder, const std::string& name, uint64_t o
     length -= chunk.size();
   }
   return read_copy(file, offset, length, on_chunk);
+}
+
+bool read_if_right(const fs::path& run_folder, const StoredFile& file, uint64_t offset,
+                   const std::function<void(ByteView)>& on_chunk, const std::function<void()>& on_progress) {
+  for (const bool mends : {false, true}) {
+    const auto read_from = [&](uint64_t from, const std::function<void(ByteView)>& take) {
+      return mends ? read_mended(run_folder, file.name, from, file.length - from, take)
+                   : read_copy(path_inside(run_folder, file.name), from, file.length - from, take);
+    };
+    StreamHash checksum;
+    const auto add = [&](ByteView chunk) {
+      checksum.add(chunk);
+      on_progress();
+    };
+    if (offset <= file.length && read_from(0, add) && checksum.value() == file.checksum) {
+      return read_from(offset, on_chunk);
+    }
+  }
+  return false;
+}
+
+bool has_parity_for(const fs::path& run_folder, const StoredFile& file) {
+  const uint64_t last = file.length == 0 ? 0 : (file.length - 1) / kStripeBytes;
+  return load_stripe(run_folder / parity_name(file.name), last)->length >= file.length - last * kStripeBytes &&
+         load_stripe(run_folder / parity_name(file.name), 0)->length >= std::min(file.length, kStripeBytes);
 }
 
 }  // namespace simclock::cluster

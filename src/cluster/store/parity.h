@@ -12,6 +12,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "cluster/protocol/ledger.h"
 
 namespace simclock::cluster {
 
@@ -49,5 +50,13 @@ class ParityWriter {
 // Like read_copy, but blocks that are damaged or cannot be read are mended on the way, where the parity allows.
 bool read_mended(const std::filesystem::path& run_folder, const std::string& name, uint64_t offset, uint64_t length,
                  const std::function<void(ByteView)>& on_chunk);
+
+// Hands over the file from `offset` on, as it is or else mended, but only once that has been seen to have its checksum.
+// Whole frames of another log, or another log's parity, pass every other check. `on_progress` is called meanwhile.
+bool read_if_right(const std::filesystem::path& run_folder, const StoredFile& file, uint64_t offset,
+                   const std::function<void(ByteView)>& on_chunk, const std::function<void()>& on_progress);
+
+// Whether there is a parity file that is long enough for that much of the file.
+bool has_parity_for(const std::filesystem::path& run_folder, const StoredFile& file);
 
 }  // namespace simclock::cluster

@@ -15,9 +15,8 @@
 
 namespace simclock::cluster {
 
-// Comes first in a greeting, and changes whenever any message does that may pass between different builds. Only a host
-// of the run's own build is sent a Join.
-inline constexpr uint32_t kWireVersion = 5;
+// Comes first in a greeting, and changes whenever any message does.
+inline constexpr uint32_t kWireVersion = 6;
 
 // Answered with Facts. The caller may then hang up, or send Join.
 struct Inquiry {
@@ -148,7 +147,9 @@ struct ReadRequest {
   std::string name;
   uint64_t offset = 0;
   uint64_t length = 0;
-  SIMCLOCK_FIELDS(name, offset, length)
+  // Of the file up to the end of those bytes. A host whose copy lacks it, even when mended, then sends nothing.
+  std::optional<uint64_t> checksum;
+  SIMCLOCK_FIELDS(name, offset, length, checksum)
 };
 
 }  // namespace simclock::cluster
