@@ -18,10 +18,12 @@ A change of speed scales what threads owe, and a pause sets that aside.
 The first 0.5 ms of a call's work, which nothing may interrupt, was missed at first: 100 ms at a speed of 0.001 delayed a `munmap` by 511 ms. Now what a core has left of
 such work is scaled and set aside too. Cutting it at 0.5 ms of the slowed time was considered and dropped, since a slow guest would wake its threads too soon.
 
-**Left.** That work is booked as CPU time when it begins. If the CPU speeds up after another core has run, the booking stays, since a clock that may have been read must not go back.
-Nor does it change for interrupts, or for a change of speed during a pause. So CPU time can be wrong by up to 0.5 s for each core, though elapsed time is right (`test_ends_of_events.py`).
-An access link's other
-settings still go by when a packet joins, as the manual says.
+That work was at first still booked as CPU time when it began. A clock that another core might have read could not go back, so after a speed-up CPU time was wrong by up to
+0.5 s for each core. Now a call's work and an interrupt's are booked as they pass, before each step or event. Pages that count as paid during a long wait go by the speed at which they were touched.
+The open test had expected 73.4 ms of CPU time, which was a guess from the case with one thread. It is 81.4 ms, as only one core has to wake: the code before the fix gave 82.9 when no other
+core ran in between, with 1.5 ms for such pages, and 504 when one did.
+
+**Left.** An access link's other settings still go by when a packet joins, as the manual says.
 
 **Tests.** `test_ends_of_events.py`. By hand, the hops of a throttled run from before the fix all matched its trace.
 

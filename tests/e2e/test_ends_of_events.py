@@ -2,7 +2,6 @@
 
 import pytest
 
-from open_bugs import open_bug
 from small_programs import compile_c
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
@@ -128,11 +127,8 @@ SLOW = {"at": "1s", "guest": "b", "set": {"cpu": {"speed": 0.001}}, "for": "100m
         (["1.01"], [SLOW], 0.09, 0.0734),  # The rest went on waking the core.
         (["0.9998"], [SLOW], 0.0999, 0.0999),
         (["0.9998"], [{"at": "1s", "pause": "b", "for": "1s"}], 1, 0),
-        (["1.01"], [SLOW, {"at": "1090ms", "pause": "b", "for": "1s"}], 1.08, None),
-        (["1.01", "watched"], [SLOW], 0.09, None),
-        pytest.param(
-            ["1.01", "watched"], [SLOW], 0.09, 0.0734, marks=open_bug("a clock that was read is not set back")
-        ),
+        (["1.01"], [SLOW, {"at": "1090ms", "pause": "b", "for": "1s"}], 1.08, 0.0634),
+        (["1.01", "watched"], [SLOW], 0.09, 0.0814),  # Its timer rings on its own core, so only one has to wake.
     ],
 )
 def test_the_work_that_nothing_interrupts_follows_events_too(simclock, arguments, events, later, busier):

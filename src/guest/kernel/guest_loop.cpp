@@ -31,7 +31,7 @@ machine::AddressSpace* GuestLoop::advance() {
       return nullptr;
     }
     kernel_.advance_to(next);
-    cpu_.charge_resting_threads();
+    cpu_.book_time();
     if (event <= next) {
       handle_event();
     } else if (machine::AddressSpace* space = cpu_.step(std::min({event, horizon_, dumps.snapshot_due()}))) {

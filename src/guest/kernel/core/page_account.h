@@ -32,7 +32,8 @@ struct PageAccount {
   Instant overdue = kNever;  // Only in a guest whose memory is limited.
 
   Instant last_burst;
-  bool is_growing = false;  // The last count of the whole found pages.
+  uint32_t last_speed = 1000;  // In thousandths, at that burst.
+  bool is_growing = false;     // The last count of the whole found pages.
   Duration last_count{};
   Schedule everywhere{.due{}};
   Schedule in_new_mappings;

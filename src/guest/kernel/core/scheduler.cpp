@@ -109,7 +109,7 @@ Thread* Scheduler::begin_step(Instant now) {
     end_slice(core, now, 0);
     return nullptr;
   }
-  last_stepped_ = stepping_ = &core;
+  stepping_ = &core;
   stepper_ = core.current;
   return &core.current->thread;
 }
@@ -130,6 +130,27 @@ void Scheduler::settle(Instant now) {
   }
 }
 
+void Scheduler::book_kernel_work(Instant now) {
+  const auto take_passed = [now](Duration& ahead, Instant end) {
+    const Duration passed = ahead - std::clamp(end - now, 0ns, ahead);
+    ahead -= passed;
+    return passed;
+  };
+  for (Core& core : cores_) {
+    if (core.work_ahead > 0ns) {
+      const CpuTime passed{.system = take_passed(core.work_ahead, core.work_ends)};
+      if (core.worker != nullptr) {
+        charge(core, core.worker->thread, passed);
+      } else {
+        core.used += passed;
+      }
+    }
+    if (core.interrupts_ahead > 0ns) {
+      core.interrupts += take_passed(core.interrupts_ahead, core.interrupt_ended);
+    }
+  }
+}
+
 void Scheduler::scale_kernel_work(Instant now, int64_t numerator, int64_t denominator) {
   // Returns how much later it has become.
   const auto scale = [&](Instant& instant) {
@@ -139,32 +160,34 @@ void Scheduler::scale_kernel_work(Instant now, int64_t numerator, int64_t denomi
     return added;
   };
   for (Core& core : cores_) {
-    core.work_after_pause = core.work_after_pause * numerator / denominator;
-    core.retimed += scale(core.reached);
-    scale(core.slice_began);
-    scale(core.batch_ends);
+    for (Duration* span : {&core.work_ahead, &core.interrupts_ahead, &core.after_pause.all, &core.after_pause.work,
+                           &core.after_pause.interrupts}) {
+      *span = *span * numerator / denominator;
+    }
+    for (Instant* instant : {&core.reached, &core.slice_began, &core.batch_ends, &core.work_ends}) {
+      scale(*instant);
+    }
     const Duration added_to_interrupts = scale(core.interrupt_ended);
     core.deaf_until += core.deaf_until > now ? added_to_interrupts : 0ns;
-    const CpuTime added{.system = scale(core.work_ends)};
-    // No clock of CPU time may go back, and a thread on another core may have read one.
-    if (core.worker != nullptr && (added.system > 0ns || last_stepped_ == &core)) {
-      core.retimed -= added.system;
-      charge(core, core.worker->thread, added);
-    }
   }
 }
 
 void Scheduler::set_paused(Instant now, bool paused) {
   for (Core& core : cores_) {
     if (paused && core.reached > now) {
-      core.work_after_pause = core.reached - now;
-      core.retimed -= core.work_after_pause;
+      core.after_pause = {core.reached - now, std::exchange(core.work_ahead, 0ns),
+                          std::exchange(core.interrupts_ahead, 0ns)};
       core.reached = core.work_ends = now;
       core.slice_began = std::min(core.slice_began, now);
       core.interrupt_ended = std::min(core.interrupt_ended, now);
-    } else if (!paused && core.work_after_pause > 0ns) {
-      core.retimed += core.work_after_pause;
-      core.reached = std::max(core.reached, now) + std::exchange(core.work_after_pause, 0ns);
+    } else if (!paused && core.after_pause.all > 0ns) {
+      const auto [all, work, interrupts] = std::exchange(core.after_pause, {});
+      core.reached = std::max(core.reached, now);
+      core.work_ahead = work;
+      core.work_ends = core.reached + work;
+      core.reached += all;
+      core.interrupts_ahead += interrupts;
+      core.interrupt_ended = interrupts > 0ns ? core.reached : core.interrupt_ended;
     }
   }
 }
@@ -208,10 +231,9 @@ Instant Scheduler::do_kernel_work(Instant now, Duration work) {
     return do_interrupt(now, work);
   }
   if (stepper_ != nullptr) {
-    account(*stepping_, *stepper_, {.system = work});
-  } else {
-    stepping_->used.system += work;
+    stepper_->runtime += stepper_->weigh(work);
   }
+  stepping_->work_ahead += work;
   stepping_->worker = stepper_;
   stepping_->work_ends = stepping_->reached += work;
   return stepping_->reached;
@@ -227,7 +249,7 @@ Instant Scheduler::do_interrupt(Instant now, Duration work) {
     const Duration gap = std::min(core.reached - core.interrupt_ended, kLongestFlood);
     core.flood = (was_idle ? 0ns : std::max(core.flood - kFloodForAGap * gap, 0ns)) + work;
     core.interrupt_ended = core.reached += waking + work;
-    core.interrupts += work;
+    core.interrupts_ahead += work;
     if (core.flood > kLongestFlood) [[unlikely]] {
       core.deaf_until = core.reached + kLongestFlood;
       core.flood = 0ns;

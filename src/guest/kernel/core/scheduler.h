@@ -20,11 +20,17 @@ struct Core {
   Instant batch_ends = kNever;  // Its slice ends by then: see kBatch.
   CpuTime used;
   Duration interrupts{};
-  // What changes of speed and a pause have added to kernel work that was in those two already. It may be negative.
-  Duration retimed{};
-  Duration work_after_pause{};
-  RunQueueEntry* worker = nullptr;  // Who was charged for the kernel work of its last step.
+  // Kernel work that it has begun joins those two only as it passes, since a change of speed can still alter its
+  // length.
+  Duration work_ahead{};
+  Duration interrupts_ahead{};
+  RunQueueEntry* worker = nullptr;  // Whose step `work_ahead` is of.
   Instant work_ends;
+  struct PutOff {
+    Duration all{};  // With the time that the core takes to wake.
+    Duration work{};
+    Duration interrupts{};
+  } after_pause;
   Duration flood{};  // Its recent interrupts, less what the gaps between them make up for.
   Instant interrupt_ended;
   Instant deaf_until;  // After a flood.
@@ -35,9 +41,7 @@ struct Core {
   bool just_woken = false;   // Its thread has run no code since it slept.
 
   // How long it has been idle in all.
-  [[nodiscard]] Duration idle_until(Instant now) const {
-    return std::max(now, reached).time_since_epoch() - used.total() - interrupts - retimed;
-  }
+  [[nodiscard]] Duration idle_until(Instant now) const { return now.time_since_epoch() - used.total() - interrupts; }
 };
 
 // Shares a guest's cores among its threads, by the rules of Linux's CFS but with one queue for all cores.
@@ -115,6 +119,8 @@ class Scheduler {
   void note_run(Instant now);
   // The current thread spins, and would have used up its slice. So whoever it wakes next takes its core.
   void forfeit_slice() { stepper_->runtime += stepper_->weigh(turns_.period / 2); }
+  // Before each step or event, which may read a CPU clock.
+  void book_kernel_work(Instant now);
   // The running threads pay what they can of their debts by now, so that the rest can be changed.
   void settle(Instant now);
   // The kernel work that cores have begun follows a change of speed, by this ratio of times, and waits out a pause.
@@ -157,7 +163,6 @@ class Scheduler {
   Instant next_step_ = kNever;
   Core* next_core_ = nullptr;
   Core* stepping_ = nullptr;
-  const Core* last_stepped_ = nullptr;
   RunQueueEntry* stepper_ = nullptr;  // It may have left the core by now.
   uint32_t runnable_ = 0;
   uint8_t last_interrupted_ = 0;

@@ -41,7 +41,10 @@ class Cpu {
   void dispatch();
 
   // Before each step or event, which may read a CPU clock.
-  void charge_resting_threads() { resting_.charge(); }
+  void book_time() {
+    kernel_.scheduler().book_kernel_work(kernel_.now());
+    resting_.charge();
+  }
 
   // The guest cannot go on: see FreeComputing::site_to_count.
   [[nodiscard]] bool is_lost() const { return lost_; }

@@ -152,10 +152,11 @@ void note_probed_faults(Process& process, Duration stretch) {
   }
 }
 
-void settle_pages_after_wait(Thread& thread, Speed& speed) {
+void settle_pages_after_wait(Thread& thread, const Speed& speed) {
   Process& process = thread.process();
   PageAccount& account = process.pages;
   const Instant now = thread.kernel().now();
+  Speed speed_then(std::exchange(account.last_speed, speed.thousandths()));
   if (now - std::exchange(account.last_burst, now) < kLongWait || (!account.is_growing && account.debt == 0ns)) {
     return;
   }
@@ -164,7 +165,7 @@ void settle_pages_after_wait(Thread& thread, Speed& speed) {
   const Duration settled = std::min(account.debt, kMostSettledInAWait);
   account.debt -= settled;
   account.next_attention = {};
-  const CpuTime time{.system = speed.scale(settled)};
+  const CpuTime time{.system = speed_then.scale(settled)};
   thread.cpu_time += time;
   process.cpu_time += time;
 }

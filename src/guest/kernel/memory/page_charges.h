@@ -36,7 +36,7 @@ void note_probed_faults(Process& process, Duration stretch);
 }
 
 // Before each burst. What a process touched just before a long wait should not make its next work seem dearer.
-void settle_pages_after_wait(Thread& thread, Speed& speed);
+void settle_pages_after_wait(Thread& thread, const Speed& speed);
 
 // After a call that has changed the process's mappings. `opened` is what it has made ready for first touches.
 void note_mapping_call(Process& process, machine::Range opened = {});
