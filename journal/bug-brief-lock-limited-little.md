@@ -14,9 +14,14 @@ wanted, they meet it again, and so stay brief. For holds of 40 to 570 ns, a spin
 
 **Cost.** Threads that contend or spin on several cores take up to 50 times as many bursts. Such digests change.
 
-**Still open.** Bursts stay long while the cores run different processes, since each change of process takes 4 µs of real time. That case of the test is an expected failure.
-A waiter that neither pauses nor sleeps in that way is not noticed. A hold that needs a correction is still charged only 0.8 to 1.0 of its time under a spin lock,
-and 0.7 in a thread's first milliseconds: the rest of the waiting loop takes a share of the correction. `test_work_under_a_spin_lock_gets_all_of_its_correction` gets 0.85, and is an expected failure.
+**Between processes.** Bursts at first stayed long while the cores ran different processes, since each change of process takes 4 µs of real time. Now they are brief there too, but only after a waiter
+has had an address of shared memory in a register. So two JVMs that contend for their own locks lose no speed. Eight processes at one spin lock take about a real second for each virtual millisecond.
+
+**The rest of the waiting loop.** A hold that needs a correction was charged 0.7 to 1.0 of its time under a spin lock, as the waiting loop's other instructions paid a share of the debt.
+Now only an eighth of them counts towards spot checks, up to 16 cycles for each `pause`. `test_work_under_a_spin_lock_gets_all_of_its_correction` went from 0.85 to over 0.95.
+The first form of this bounded each part of a burst by itself. Where a clock read parts one depends on the grants, so a spinning JVM got another digest across a crash, which `test_spinning.py` caught.
+
+**Still open.** A waiter that neither pauses nor sleeps in that way is not noticed.
 
 **Tries at breaking:** by a tester of the fix, model-run.
 

@@ -2,7 +2,6 @@
 
 import pytest
 
-from open_bugs import open_bug
 from test_unpriced_work import times_of
 
 SOURCE = """
@@ -42,7 +41,7 @@ def share_of_held_time(simclock, hold, spins, forks, calls):
 
 @pytest.mark.parametrize(
     "spins, forks",
-    [(0, 0), (1, 0), pytest.param(1, 1, marks=open_bug("only threads of one process get brief bursts"))],
+    [(0, 0), (1, 0), (1, 1)],
     ids=["mutex", "spin lock", "between processes"],
 )
 def test_cores_take_as_long_as_they_hold_a_lock(simclock, spins, forks):

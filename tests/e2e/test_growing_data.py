@@ -1,6 +1,5 @@
 """A loop's look-ups cost what its data's size makes them cost, also just after that has changed."""
 
-from open_bugs import on_the_way, open_bug
 from small_programs import compile_c
 
 SOURCE = """
@@ -28,10 +27,8 @@ int main(void) {
 }"""
 
 
-@open_bug("the loop keeps the price that it had with less data")
 def test_look_ups_are_dear_as_soon_as_their_data_outgrows_the_caches(simclock):
-    with on_the_way():
-        guest = {"run": compile_c(simclock, SOURCE), "memory": "2GiB"}
-        settled, *at_first = map(int, simclock.run({"duration": "60s", "guests": {"a": guest}}).stdout("a").split())
-        assert settled > 10_000
+    guest = {"run": compile_c(simclock, SOURCE), "memory": "2GiB"}
+    settled, *at_first = map(int, simclock.run({"duration": "60s", "guests": {"a": guest}}).stdout("a").split())
+    assert settled > 10_000
     assert min(at_first) > settled / 2, (settled, at_first)

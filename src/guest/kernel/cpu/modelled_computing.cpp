@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 
 #include "guest/kernel/cpu/shared_locks.h"
@@ -42,6 +43,15 @@ bool has_found_a_lock_taken(const machine::Context& context, const Stop& stop) {
   const machine::Registers& registers = context.registers;
   return context.pauses > 0 || (stop.kind == Stop::Kind::kSyscall && registers.rax == SYS_futex &&
                                 (registers.rsi & FUTEX_CMD_MASK) == FUTEX_WAIT && registers.rdx == 2);
+}
+
+// A thread that waits for a lock has its address at hand.
+bool may_be_of_shared_memory(const machine::Registers& registers, const machine::AddressSpace& memory) {
+  const auto& r = registers;
+  return memory.has_shared_memory() &&
+         std::ranges::any_of(std::array{r.rdi, r.rsi, r.rdx, r.rcx, r.rax, r.rbx, r.rbp, r.r8, r.r9, r.r10, r.r11,
+                                        r.r12, r.r13, r.r14, r.r15},
+                             [&](uint64_t word) { return memory.shared_word(word).has_value(); });
 }
 
 }  // namespace
@@ -93,6 +103,12 @@ Burst ModelledComputing::run(Thread& thread) {
   }
   if (has_found_a_lock_taken(thread.context, stop)) {
     brief_bursts_left_ = kBriefBursts;
+    has_found_lock_ = true;
+  }
+  // Whether a clock read stops depends on the grants, so the registers must not be looked at there.
+  if (stop.kind != Stop::Kind::kClockRead && std::exchange(has_found_lock_, false) &&
+      brief_across_processes_ < kBriefBursts / 2 && may_be_of_shared_memory(thread.context.registers, memory)) {
+    brief_across_processes_ = kBriefBursts;
   }
   sampler.note_work(budget_before - thread.budget, thread.context.pauses);
   return {stop, time_since_last_read(clock, budget_before - thread.budget)};
@@ -129,8 +145,10 @@ Duration ModelledComputing::allowance_for(Thread& thread) {
       is_one_process &= core.current->thread.process().memory == thread.process().memory;
     }
   }
-  // Changing process takes too much real time for these.
-  const Duration usual = brief_bursts_left_ > 0 && is_one_process ? kBriefBurst : kSharedBurst;
+  // Changing process takes much real time, which only a lock between processes is worth.
+  const Duration usual =
+      (is_one_process ? brief_bursts_left_ : brief_across_processes_) > 0 ? kBriefBurst : kSharedBurst;
+  brief_across_processes_ = std::max(brief_across_processes_ - 1, 0);
   brief_bursts_left_ = std::max(brief_bursts_left_ - 1, 0);
   // At random, so that bursts do not all end at the same point of a loop.
   return std::min(end - kernel_.now(),

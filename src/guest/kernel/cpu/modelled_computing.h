@@ -41,6 +41,8 @@ class ModelledComputing {
   uint64_t ns_per_work_ = 0;  // These two have 32 bits of fraction.
   uint64_t work_per_ns_ = 0;
   int32_t brief_bursts_left_ = 0;
+  int32_t brief_across_processes_ = 0;  // The same, since a lock in shared memory was found taken.
+  bool has_found_lock_ = false;         // In any part of this burst.
   Random random_;
   machine::MissPrices miss_prices_;
 };

@@ -125,7 +125,12 @@ bool DearLoops::wants_timing(uint64_t place) const {
                          : known.timings < kTimingsWithNoWait ? kMostSpent
                          : loop_at(place) < loops_.size()     ? kMostSpent * 3 / 4
                                                               : kMostSpent / 2;
-  return now_ >= known.due && spent_on_timing_ < may_spend;
+  return known.is_paid_for || (now_ >= known.due && spent_on_timing_ < may_spend);
+}
+
+void DearLoops::order_timing(uint64_t place, Work payment) {
+  spent_on_timing_ = std::max<Work>(spent_on_timing_ - payment, 0);
+  places_[index_of(place)].is_paid_for = true;
 }
 
 void DearLoops::pay_for_timing(int32_t instructions) { spent_on_timing_ += instructions * kCostOfTimingAnInstruction; }
@@ -134,6 +139,7 @@ void DearLoops::note_timing(const Timing& timing, int64_t usual) {
   auto [place, factor, is_short, is_provisional, is_in_doubt] = timing;
   meet(place);
   Place& known = places_[index_of(place)];
+  known.is_paid_for = false;
   const bool is_in_loop = factor != 0;
   if (is_in_loop && !std::exchange(known.is_in_loop, true)) {
     recent_factor_ = std::max(recent_factor_, kMoreChecksAfterNews * usual);

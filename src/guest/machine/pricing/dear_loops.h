@@ -37,6 +37,8 @@ class DearLoops {
 
   // Whether the code at the place of the last check should now be timed.
   [[nodiscard]] bool wants_timing(uint64_t place) const;
+  // The next check there need not wait for the place's turn.
+  void order_timing(uint64_t place, Work payment);
   void note_timing(const Timing& timing, int64_t usual);
   void pay_for_timing(int32_t instructions);
 
@@ -57,6 +59,7 @@ class DearLoops {
     uint8_t checks = 0;
     uint8_t timings = 0;  // Since one last told something new.
     bool is_in_loop = false;
+    bool is_paid_for = false;  // Its next timing.
     Work due = 0;
   };
 

@@ -201,6 +201,7 @@ void Sampler::attend(const Slot& slot, uint64_t place, Instant now, Change chang
   if (samples.wants_more()) {
     return;
   }
+  const bool begins_long_stretch = until_next_ > 0 && change == Change::kNone;
   const Work passed = samples.gap - until_next_;
   const int64_t earned_by_waiting = (now - std::exchange(samples.last_attended, now)) / kWaitThatEarnsASample;
   samples.saved = std::min(samples.saved + passed + earned_by_waiting * kCostOfASample, kMostSaved);
@@ -235,6 +236,10 @@ void Sampler::attend(const Slot& slot, uint64_t place, Instant now, Change chang
         .is_regular = is_regular, .follows_at_once = has_sampled, .is_of_long_stretch = is_in_long_stretch_};
     samples.begin(place, false);
     observer_ = &samples;
+  } else if (is_in_dear_loop && begins_long_stretch && samples.saved >= kSavedForNewStretch) {
+    // What is known of the loop may be from other data. So what the sample would have cost goes on timing it now.
+    samples.saved -= kCostOfASample;
+    samples.loops.order_timing(place, kCostOfASample);
   }
   until_next_ = samples.gap = observer_ != nullptr ? 0 : std::max(until_regular, kCostOfASample - samples.saved);
 }

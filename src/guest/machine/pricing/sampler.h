@@ -27,6 +27,10 @@ class Sampler {
   // It `was_interrupted` if its last burst used up its budget, and read no clock.
   void begin_burst(const MissPrices& prices, const Slot& slot, uint64_t place, bool was_interrupted, Instant now) {
     prices_ = &prices;
+    // Little of a waiting loop counts towards a check, for the same reason as its pauses do not. Some must, or a check
+    // that was nearly due would keep every burst short.
+    until_check_ +=
+        std::clamp<Work>(std::exchange(beside_pauses_, 0), 0, std::exchange(pauses_, 0) * kRestOfAWait) * 7 / 8;
     // A stop that was made only for a spot check must not make a short loop seem long.
     const bool is_for_check =
         was_interrupted && (is_timing_loop_ || (until_check_ <= 0 && until_stop_ > 0 && observer_ == nullptr));
@@ -60,7 +64,10 @@ class Sampler {
     until_stop_ -= scaled / kNoCorrection;
     stretch_ += scaled / kNoCorrection;
     // Or what it owes for a dear loop under a lock would be paid while it waited for the lock, and hold up no other.
-    until_check_ -= priced - pauses * (kPriceOfAPause * kNoCorrection / factor_);
+    const Work beside_pauses = priced - pauses * (kPriceOfAPause * kNoCorrection / factor_);
+    until_check_ -= beside_pauses;
+    beside_pauses_ += beside_pauses;
+    pauses_ += pauses;
     among_calls_ += priced;
   }
   // The price of what would come to that much. A burst ends soon after its sample, whose finding then counts.
@@ -93,6 +100,9 @@ class Sampler {
   static constexpr uint32_t kCallsInARun = 512;
   static constexpr Work kMostBetweenCloseCalls = kPriceOfASample / 8;
   static constexpr Work kWorthOfACloseCall = 32'000;
+
+  // The most that a loop which waits is taken to do beside each `pause`.
+  static constexpr Work kRestOfAWait = 16 * kWorkPerCycle;
 
   // Until there are samples.
   static constexpr Work kNoCheck = INT64_MAX;
@@ -137,6 +147,8 @@ class Sampler {
   bool is_in_long_stretch_ = false;
   bool is_on_trial_ = false;
   bool is_timing_loop_ = false;  // That is all that the observer is for.
+  uint32_t pauses_ = 0;          // These two are of all the parts of the last burst.
+  Work beside_pauses_ = 0;
   Work stretch_ = 0;
   Work among_calls_ = 0;  // The price of the work in this run of calls.
   Work until_stop_ = kBetweenStops;
