@@ -22,8 +22,18 @@ Natively, on ext4 on a busy machine, for each of 8,000 pages (medians of five):
 **Tests.** `test_the_first_use_of_a_mapped_files_pages_takes_time` and `test_a_cached_page_of_a_mapped_file_faults_once`.
 
 **Failed tries and cost.** None failed. Prices were borrowed rather than added, so that profiles keep their form. The host takes a fault for each 64 KiB that a mapping
-first reads. Still free: faults on programs, libraries and the host's installed files, loads from shared memory, a forked child's faults on what its parent has
-mapped in, and unmapping. PostgreSQL's buffers are shared memory, so this does not mend its figure. `test_the_first_loads_from_an_installed_file_or_shared_memory_take_time` is an expected failure.
+first reads.
+
+**Shared memory and installed files.** Loads from these stayed free at first, and stores to shared memory were [estimated](bug-work-on-many-pages-is-free.md). Now their mappings keep
+`PageTables` too, a forked child and each `shmat` have their own, and the estimate is left to private pages. Tests: `test_the_first_loads_from_an_installed_file_or_shared_memory_take_time` and the three after it.
+
+- Watching every page made 300,000 stores all over 8 GiB take 20 s of real CPU time and not 1, as the host ran out of mappings again and again. So past 4,096 runs of pages only one page in each 1,024th of the file still faults.
+- The translator makes a page read-only in the mapping through which its code is written. That would have opened it to loads, at times that do not repeat, so a closed page is left alone.
+- Drawn stores, loads, calls, holes, truncations, forks and rewritten code in all four kinds of shared memory gave one result under random cuts, isolation, stepping and a restore.
+- Filling shared memory in order takes about twice the real time.
+
+**Still open.** Faults on programs and libraries are free beyond those of the smallest program, which `exec` and `exit` stand for (`test_the_first_use_of_a_programs_own_pages_takes_time`).
+So are a forked child's faults on files on the disk that its parent has mapped in.
 
 `test_the_stores_clients_notice_a_wrong_value` began to fail once this release's prices had changed, and its clients no longer write. A review found the old test wrong: a write may mend the value
 before any client reads it. On 0.4.0 it fails with one of seeds 1 to 8, and the new form with none.

@@ -7,10 +7,15 @@
 
 **Cause.** Only deleting or truncating a file on the disk was charged.
 
-**Fix.** These pay the same quarter of `file_page` for each page. A memfd's pages that were only ever stored to through a mapping
-are not counted.
+**Fix.** These pay the same quarter of `file_page` for each page.
 
-**Test.** `tests/e2e/test_freeing_pages.py`.
+At first a memfd's pages were counted only if a call had written them, and the quarter was rounded down in each call, so that three pages cost nothing. Now `fallocate`'s
+count too, and so do those that [a mapping has used](bug-faults-on-mapped-files-were-nearly-free.md). The price is divided, and not the count.
+
+Unmapping a memfd of 32 MiB cost anything from 0.003 to 12.6 ms, since the estimated faults of filling it were still being paid off. Those are now paid as they come, and
+unmapping costs half of `page_forked` for each page.
+
+**Test.** `tests/e2e/test_freeing_pages.py`, `test_remaining_costs.py`, and `test_unmapping_a_memfd_does_not_pay_for_its_faults`.
 
 **Failed tries and cost.** None. Runs that free such pages have other times and digests than before.
 
@@ -18,10 +23,3 @@ are not counted.
 of a deleted one each cost 1.4 ms, against 7 to 11 natively on a loaded machine. A sparse file, a second truncation and the first of two
 names cost nothing, as natively. Two guests did 400 drawn stores, loads, holes, truncations, forks and drops on files in `/dev/shm`,
 `/run`, memfds and the disk, and one was killed. The digest was the same through five resumes on three agents.
-
-**Still open,** with tests in `tests/e2e/test_remaining_costs.py`:
-
-- A memfd's pages are also freed for nothing if they came from `fallocate`, or from loads through a mapping: 0.015 ms, against 7.
-- The quarter is rounded down in each call, so a call that frees up to three pages pays nothing for them.
-
-**A lead that was not followed.** A tester (model-run) saw the unmapping of a populated memfd of 32 MiB cost anything from 0.003 to 12.6 ms under `modelled`, on 0.4.0 too.

@@ -18,7 +18,7 @@ A fixed limit of 4 MiB for a probe, meant for sparse mappings, left 8 GiB with a
 same value.
 
 **Cost.** Up to 1,024 `mprotect` calls at a fork, and 2,048 more host mappings for a process. It is an estimate: one store can be
-charged for a whole stretch. Reading shared memory is still free.
+charged for a whole stretch. Shared memory has since got [faults of its own](bug-faults-on-mapped-files-were-nearly-free.md) instead.
 
 **Tries at breaking it.** The probes gave one result in every variation under random forks, kills, stores and reads into probed pages, and as a process
 passed 18,000 mappings. So did Redis in `BGSAVE` and PostgreSQL, with 64 MiB of memory and three kills, under `isolate` and across a host's crash.

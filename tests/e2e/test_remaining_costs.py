@@ -2,7 +2,7 @@
 
 import pytest
 
-from open_bugs import on_the_way, open_bug
+from open_bugs import on_the_way
 from small_programs import compile_c
 from test_brief_locks import CHAIN, share_of_held_time
 from test_disk_waits import figures_of
@@ -26,9 +26,9 @@ def test_a_loop_of_iretq_is_stopped_by_its_alarm(simclock, cpu):
     assert run.status == 0
 
 
-@open_bug("only the pages that were written by a call are counted")
 @pytest.mark.parametrize("fill", ["os.posix_fallocate(fd, 0, 32 * MB)", "view[::4096]", "view[::4096] = bytes(8192)"])
-def test_freeing_a_memfds_pages_takes_time_however_they_came(simclock, fill):
+@pytest.mark.parametrize("cpu", ["modelled", "measured"])
+def test_freeing_a_memfds_pages_takes_time_however_they_came(simclock, fill, cpu):
     """Natively it takes about 7 ms."""
     script = f"""
         fd = os.memfd_create("pool")
@@ -37,12 +37,10 @@ def test_freeing_a_memfds_pages_takes_time_however_they_came(simclock, fill):
             {fill}
         report(timed(os.ftruncate, fd, 0))
     """
-    with on_the_way():
-        [took] = figures_of(simclock, script, cpu="modelled")
+    [took] = figures_of(simclock, script, cpu=cpu)
     assert took > 0.0005
 
 
-@open_bug("a quarter of the count of pages is rounded down in each call")
 def test_freeing_a_few_pages_at_a_time_takes_time(simclock):
     script = """
         fd, calls = os.memfd_create("pool"), 1000
@@ -51,14 +49,11 @@ def test_freeing_a_few_pages_at_a_time_takes_time(simclock):
             return timed(lambda: [os.ftruncate(fd, 4096 * pages * left) for left in reversed(range(calls))])
         report(cut(0), cut(3), cut(4))
     """
-    with on_the_way():
-        none, three, four = figures_of(simclock, script, cpu="modelled")
-        assert four - none > 0.0002
+    none, three, four = figures_of(simclock, script, cpu="modelled")
+    assert four - none > 0.0002
     assert three - none > (four - none) / 2
 
 
-@open_bug("the rest of the waiting loop takes a share of the correction")
 def test_work_under_a_spin_lock_gets_all_of_its_correction(simclock):
-    with on_the_way():
-        share = share_of_held_time(simclock, CHAIN.replace("600", "1500"), spins=1, forks=0, calls=1)
+    share = share_of_held_time(simclock, CHAIN.replace("600", "1500"), spins=1, forks=0, calls=1)
     assert share > 0.95

@@ -5,12 +5,16 @@
 namespace simclock::machine {
 namespace {
 
-// Nothing is asked of the host for a shared region's probes, until they are guarded.
-Region shared_region(uint64_t bytes) { return {.range = {1024 * kMiB, 1024 * kMiB + bytes}, .shared = true}; }
+// Only addresses are taken, which are not given back.
+Region vast_region(uint64_t bytes) {
+  const auto start =
+      reinterpret_cast<uint64_t>(mmap(nullptr, bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
+  return {.range = {start, start + bytes}};
+}
 
 TEST(FaultProbes, WritingAllOfAVastMappingIsChargedForAllItsPages) {
   for (const uint64_t mebibytes : {64, 2048, 8192, 65536}) {
-    const Region region = shared_region(mebibytes * kMiB);
+    const Region region = vast_region(mebibytes * kMiB);
     FaultProbes probes;
     probes.add({&region.range, 1});
     for (uint64_t address = region.range.start; address < region.range.end; address += kPageSize) {
@@ -22,7 +26,7 @@ TEST(FaultProbes, WritingAllOfAVastMappingIsChargedForAllItsPages) {
 }
 
 TEST(FaultProbes, OneStoreToAVastMappingIsNoStall) {
-  const Region region = shared_region(65536 * kMiB);
+  const Region region = vast_region(65536 * kMiB);
   FaultProbes probes;
   probes.add({&region.range, 1});
   for (uint64_t address = region.range.start; !probes.on_store(region, address);) {

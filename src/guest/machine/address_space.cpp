@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 #include <utility>
 
 #include "guest/machine/machine.h"
@@ -45,6 +46,18 @@ std::string name_of(const Region& region) {
   }
 }
 
+// As on Linux, a child has faults of its own on shared memory.
+void give_own_page_tables(RegionTable& regions) {
+  std::map<const Mappable*, std::shared_ptr<Mappable>> made;
+  regions.update({0, kUserAddressLimit}, [&](Region& region) {
+    if (region.shared && region.file->is_in_memory()) {
+      std::shared_ptr<Mappable>& own = made[region.file.get()];
+      own = own ? own : region.file->for_child();
+      region.file = own ? own : region.file;
+    }
+  });
+}
+
 }  // namespace
 
 AddressSpace::AddressSpace(HostProcesses& hosts, bool fixed_address)
@@ -84,7 +97,6 @@ Result<uint64_t> AddressSpace::map(const MapRequest& request) {
                       .shared = shared,
                       .may_write = !shared || request.may_write};
   TRY(install(region));
-  probe_shared_memory(region);
   return start;
 }
 
@@ -154,8 +166,7 @@ bool AddressSpace::lift_guard(uint64_t address, PageAccess access) {
   if (region == nullptr) {
     return false;
   }
-  if (access == PageAccess::kStore && (region->protection & PROT_WRITE) != 0 && probes.on_store(*region, address) &&
-      !region->shared) {
+  if (access == PageAccess::kStore && (region->protection & PROT_WRITE) != 0 && probes.on_store(*region, address)) {
     return true;
   }
   if (awaits_page(address, access)) {
@@ -314,7 +325,7 @@ Status AddressSpace::change_protection(Range range, int protection) {
     count_pages(range);
   }
   if ((protection & PROT_EXEC) != 0) {
-    remove_private_probes(range);
+    remove_probes(range);
   }
   note_locks_in(range);
   if (writable) {
@@ -375,7 +386,6 @@ Status AddressSpace::punch_hole(Range range) {
       return Errno{region.file ? EACCES : EINVAL};
     }
     region.file->on_writable();
-    probes.remove(region, region.range.within(range));
     store_watch_.open(region, region.range.within(range));
     expect_stores(region, region.range.within(range));
   }
@@ -438,6 +448,7 @@ Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
   ++lineage_.forks;
   child->regions_ = regions_;
   child->lock_all(MemoryLock::kNone);
+  give_own_page_tables(child->regions_);
   child->store_watch_ = store_watch_;
   child->code_copies = code_copies;
   child->largest_commitment = largest_commitment;
@@ -451,10 +462,6 @@ Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
     if (region.omitted_on_fork || region.wiped_on_fork) {
       child->touched.remove(region.range);
     }
-    // Any probes there are of shared memory, so this leaves the host alone.
-    if (region.omitted_on_fork) {
-      child->probes.remove(region, region.range);
-    }
   }
   hosts_.house_fork(*child);
   return child;
@@ -467,6 +474,8 @@ void AddressSpace::finish_fork() {
       omitted.push_back(region.range);
     } else if (region.wiped_on_fork) {
       madvise(region.range.data(), region.range.size(), MADV_DONTNEED);
+    } else if (region.shared && region.file->is_in_memory()) {
+      StoreWatch::on_mapped(region);
     }
   }
   for (const Range range : omitted) {

@@ -195,10 +195,8 @@ class AddressSpace {
   // Before the host drops them.
   void release_pages(Range range);
   void probe_private_pages();
-  void probe_shared_memory(const Region& region);
   void note_more_regions();
   void remove_probes(Range range);
-  void remove_private_probes(Range range);
   // In a child's own process, before anything else.
   void finish_fork();
   // The one at the start of the range, as far as Linux would have it as one mapping.

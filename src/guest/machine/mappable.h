@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -45,6 +46,9 @@ class Mappable {
     Instant at = Instant::min();
   };
   virtual Fetched fetch(uint64_t /*offset*/, uint64_t length) { return {length}; }
+
+  // For a fork of a shared mapping: the same, but with none of its pages in use. Null if the child may have this one.
+  virtual std::shared_ptr<Mappable> for_child() { return nullptr; }
 
   // A part of a mapping of it gains or loses its lock, or changes under one.
   virtual void on_lock_change() {}

@@ -11,7 +11,6 @@
 
 #include "guest/machine/address_space.h"
 #include "guest/machine/machine.h"
-#include "guest/machine/memory/host_memory.h"
 #include "guest/machine/memory/own_pages.h"
 
 namespace simclock::machine {
@@ -87,7 +86,7 @@ void AddressSpace::release_pages(Range range) {
 }
 
 void AddressSpace::probe_private_pages() {
-  remove_private_probes(kEverywhere);
+  remove_probes(kEverywhere);
   if (!wants_probes(regions_)) {
     return;
   }
@@ -99,18 +98,9 @@ void AddressSpace::probe_private_pages() {
   }
   probes.add(runs);
   for (const Region& region : regions_.all()) {
-    if (!region.shared) {
-      probes.guard(region, region.range);
-    }
-  }
-  hosts_.note_more_mappings();
-}
-
-void AddressSpace::probe_shared_memory(const Region& region) {
-  if (region.shared && region.may_write && region.file->is_in_memory() && wants_probes(regions_)) {
-    probes.add({&region.range, 1});
     probes.guard(region, region.range);
   }
+  hosts_.note_more_mappings();
 }
 
 void AddressSpace::remove_probes(Range range) {
@@ -119,25 +109,10 @@ void AddressSpace::remove_probes(Range range) {
   }
 }
 
-void AddressSpace::remove_private_probes(Range range) {
-  for (const Region& region : regions_.overlapping(range)) {
-    if (!region.shared) {
-      probes.remove(region, region.range.within(range));
-    }
-  }
-}
-
 void AddressSpace::note_more_regions() {
   store_watch_.make_way(regions_);
   if (regions_.size() >= kMostRegionsBesideProbes && probes.host_mappings() > 0) {
     remove_probes(kEverywhere);
-    for (const Region& region : regions_.all()) {
-      // The host joins again what the probes of shared memory had split.
-      if (region.stores_to_file() && region.file->is_in_memory()) {
-        host_memory::protect(region.range, region.protection);
-        guard(region);
-      }
-    }
   }
   hosts_.note_more_mappings();
 }

@@ -87,7 +87,12 @@ void AddressSpace::move_pages(const Region& source, Range moved, uint64_t to) {
     code_copies.drop(moved);
     code_copies.forget(arrived);
     host_memory::move(moved, to);
-    if (is_code_of_a_file(source)) {
+    // It may have been several regions, of which only some were closed to loads.
+    const bool is_watched = source.file && source.file->watches_loads();
+    if (is_watched) {
+      host_memory::protect(arrived, source.protection);
+    }
+    if (is_watched || is_code_of_a_file(source)) {
       guard(regions_.find(to)->over(arrived));
     }
   }

@@ -71,6 +71,11 @@ Status choose_backing(Thread& thread, int descriptor, machine::MapRequest& reque
     request.file = TRY(thread.kernel().files().create_shared_memory(machine::page_ceil(request.length), "/dev/zero"));
     request.offset = 0;
   }
+  // The price of `exec` stands for the faults of the loader's mappings.
+  if (RegularFile* file = request.file ? RegularFile::behind(*request.file) : nullptr;
+      file != nullptr && (request.flags & MAP_DENYWRITE) == 0) {
+    file->price_faults(*request.file);
+  }
   return {};
 }
 

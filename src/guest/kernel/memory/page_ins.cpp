@@ -57,20 +57,27 @@ Duration map_in(Thread& thread, Range range, machine::PageAccess access) {
                      (range.end + kMappedByOneLoad - 1) / kMappedByOneLoad * kMappedByOneLoad};
   Duration price{};
   for (const machine::Region& region : thread.process().memory->regions().overlapping(range)) {
-    MappedReads* reads = region.file ? RegularFile::reads_of(*region.file) : nullptr;
-    if (reads == nullptr) {
+    RegularFile* file = region.file ? RegularFile::behind(*region.file) : nullptr;
+    if (file == nullptr) {
       continue;
     }
     const Range used = region.offsets_of(region.range.within(range));
     const Range part = is_store ? used : region.offsets_of(region.range.within(around));
-    const uint64_t pages =
-        reads->map_in(part.start, RegularFile::behind(*region.file)->bytes_within(part.start, part.size()));
-    if (region.lock == machine::MemoryLock::kOnFault) {
+    const std::optional<uint64_t> added = file->map_in(*region.file, part.start, part.size());
+    if (!added) {
+      continue;
+    }
+    const uint64_t pages = *added;
+    // A page in memory is never clean, so a store to one that is mapped in has no fault.
+    const uint64_t stores =
+        region.file->is_in_memory() ? std::max<uint64_t>(pages, 1) : used.size() / machine::kPageSize;
+    if (MappedReads* reads = RegularFile::reads_of(*region.file);
+        reads != nullptr && region.lock == machine::MemoryLock::kOnFault) {
       reads->pages().disk().cache.lock(reads->pages().touched_by(part.start, part.size()));
     }
     // A private mapping's stores are charged with the process's other pages.
     const uint64_t faults = !is_store       ? (pages * machine::kPageSize + kMappedByOneLoad - 1) / kMappedByOneLoad
-                            : region.shared ? used.size() / machine::kPageSize
+                            : region.shared ? stores
                                             : 0;
     // To map a page takes about as long as to give one back.
     price += kernel.cost_of(&scenario::Profile::page_touched, faults) +

@@ -42,7 +42,10 @@ uint64_t populate_part(Thread& thread, const Region& region, Range part, Populat
       (region.protection & PROT_WRITE) != 0 &&
       (region.shared ? how == Populating::kToWrite && !region.file->is_in_memory() : how != Populating::kToRead);
   if (region.file) {
+    const RegularFile& file = *RegularFile::behind(*region.file);
+    const uint64_t before = file.pages_in_memory().count();
     part.end = find_pages(memory, region, part);
+    thread.kernel().charge(&scenario::Profile::file_page, file.pages_in_memory().count() - before);
     thread.kernel().charge(map_in(thread, part, machine::PageAccess::kLoad));
     part.end = stores ? store_to_pages(part) : part.end;
   }

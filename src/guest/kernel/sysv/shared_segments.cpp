@@ -10,6 +10,7 @@
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/file_system.h"
+#include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/memory/locking.h"
 #include "guest/kernel/sysv/system_v.h"
 #include "guest/machine/address_space.h"
@@ -75,6 +76,15 @@ SyscallResult sys_shmget(Thread& thread, key_t key, uint64_t size, int flags) {
   return size <= segments.by_id.at(id).status.shm_segsz ? SyscallResult{id} : Errno{EINVAL};
 }
 
+// Each attachment has page tables of its own. Its claim keeps a segment that has been removed.
+std::shared_ptr<machine::Mappable> map_anew(const SharedSegment& segment) {
+  const std::shared_ptr<machine::Mappable> contents = segment.attached_contents.lock();
+  RegularFile& file = *RegularFile::behind(*contents);
+  std::shared_ptr<machine::Mappable> mapping = file.map(true, false, contents);
+  file.price_faults(*mapping);
+  return mapping;
+}
+
 SyscallResult sys_shmat(Thread& thread, int id, uint64_t address, int flags) {
   const bool writable = (flags & SHM_RDONLY) == 0;
   SharedSegment& segment = *TRY(live_segments(thread.kernel()).find(thread, id, kIpcRead | (writable ? kIpcWrite : 0)));
@@ -90,7 +100,7 @@ SyscallResult sys_shmat(Thread& thread, int id, uint64_t address, int flags) {
        .length = segment.status.shm_segsz,
        .protection = PROT_READ | (writable ? PROT_WRITE : 0) | ((flags & SHM_EXEC) != 0 ? PROT_EXEC : 0),
        .flags = MAP_SHARED | placement,
-       .file = segment.attached_contents.lock(),
+       .file = map_anew(segment),
        .may_write = writable});
   if (!mapped) {
     return mapped.is(EEXIST) ? Errno{EINVAL} : mapped.error();

@@ -6,7 +6,6 @@
 
 #include "base/hash.h"
 #include "guest/machine/memory/host_memory.h"
-#include "guest/machine/memory/store_watch.h"
 
 namespace simclock::machine {
 namespace {
@@ -45,9 +44,7 @@ void FaultProbes::guard(const Region& region, Range part) const {
     return;
   }
   for (auto probe = pages_.lower_bound(part.start); probe != pages_.end() && probe->first < part.end; ++probe) {
-    if (!region.shared || !StoreWatch::awaits_page(region, probe->first, PageAccess::kLoad)) {
-      host_memory::protect({probe->first, probe->first + kPageSize}, (region.protection & ~PROT_WRITE) | PROT_READ);
-    }
+    host_memory::protect({probe->first, probe->first + kPageSize}, (region.protection & ~PROT_WRITE) | PROT_READ);
   }
 }
 
@@ -64,10 +61,7 @@ bool FaultProbes::on_store(const Region& region, uint64_t address) {
 
 void FaultProbes::remove(const Region& region, Range part) {
   for (auto probe = pages_.lower_bound(part.start); probe != pages_.end() && probe->first < part.end;) {
-    // Shared memory may hold code that another mapping runs. So the translator lets stores through, at their fault.
-    if (!region.shared) {
-      host_memory::protect({probe->first, probe->first + kPageSize}, region.protection);
-    }
+    host_memory::protect({probe->first, probe->first + kPageSize}, region.protection);
     probe = pages_.erase(probe);
   }
 }

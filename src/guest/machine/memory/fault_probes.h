@@ -10,8 +10,8 @@
 namespace simclock::machine {
 
 // Estimates the faults that the host's page tables cannot tell of, since a restore changes what they say: writes after
-// a fork, and first writes to shared memory. Of each stretch of such pages one is a probe, which the host keeps
-// read-only. The first store to it stands for a fault on every page of the stretch.
+// a fork. Of each stretch of such pages one is a probe, which the host keeps read-only. The first store to it stands
+// for a fault on every page of the stretch.
 class FaultProbes {
  public:
   // Spreads probes over the runs, which are in order and have none yet. `guard` puts them in force.

@@ -6,7 +6,9 @@ namespace simclock::machine {
 namespace {
 
 bool continues(const Region& first, const Region& second) {
-  return first.file == second.file && first.leads_into(second);
+  // The host lets loads through where there has been code, and withholds them from the rest.
+  return first.file == second.file && first.leads_into(second) &&
+         (first.ever_code == second.ever_code || !first.file || !first.file->watches_loads());
 }
 
 uint64_t bytes_shown(const Region& region) { return region.kind != RegionKind::kStubs ? region.range.size() : 0; }

@@ -267,8 +267,12 @@ bool SpaceCode::protect(const Region& region, Range page) const {
   for (const AddressSpace* space : space_.spaces_of_guest()) {
     for (const Region& other : space->regions().all()) {
       const Range alias = other.stores_to_file() ? other.addresses_of(region.offsets_of(page)) : Range{};
-      if (!alias.empty() && other.file->inode_number() == region.file->inode_number() &&
-          (space != &space_ || !withhold_stores(other, alias))) {
+      if (alias.empty() || other.file->inode_number() != region.file->inode_number()) {
+        continue;
+      }
+      // A page that is closed even to loads must stay so.
+      if (space != &space_ ||
+          (!StoreWatch::awaits_page(other, alias.start, PageAccess::kLoad) && !withhold_stores(other, alias))) {
         return false;
       }
     }

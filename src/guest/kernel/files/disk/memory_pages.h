@@ -22,6 +22,7 @@ class MemoryPages {
   ~MemoryPages() { room_.used -= held_.count(); }
 
   [[nodiscard]] uint64_t count() const { return held_.count(); }
+  [[nodiscard]] const PageSet& all() const { return held_; }
   [[nodiscard]] bool holds(uint64_t offset, uint64_t length) const {
     return held_.contains(Pages::touched_by(offset, length));
   }

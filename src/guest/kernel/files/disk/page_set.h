@@ -12,6 +12,8 @@ class PageSet {
  public:
   [[nodiscard]] uint64_t count() const { return count_; }
 
+  [[nodiscard]] uint64_t run_count() const { return runs_.iterative_size(); }
+
   [[nodiscard]] uint64_t count_in(Pages pages) const {
     uint64_t found = 0;
     for_each_in(pages, [&](Pages run) { found += run.count(); });

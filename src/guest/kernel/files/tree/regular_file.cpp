@@ -10,6 +10,7 @@
 #include "guest/kernel/core/io_counts.h"
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/files/disk/disk.h"
+#include "guest/kernel/files/disk/page_tables.h"
 #include "guest/kernel/files/storage/host_io.h"
 #include "guest/kernel/files/tree/open_regular_file.h"
 #include "guest/kernel/files/tree/volume.h"
@@ -25,7 +26,7 @@ Result<size_t> count_or(size_t count, Errno error) { return count > 0 ? Result<s
 
 // To free a page takes Linux about a quarter of what it took to add it.
 void charge_for_freeing(Volume& volume, uint64_t pages) {
-  volume.kernel().charge(&scenario::Profile::file_page, pages / 4);
+  volume.kernel().charge(volume.kernel().cost_of(&scenario::Profile::file_page, pages) / 4);
 }
 
 template <class Free>
@@ -49,6 +50,10 @@ class RegularFile::Mapping final : public machine::Mappable {
   }
   ~Mapping() override {
     reads.reset();  // While its file is still there.
+    if (mapped_in) {
+      // To unmap a page takes about half of what forking it does.
+      file_->volume().kernel().charge(&scenario::Profile::page_forked, mapped_in->count() / 2);
+    }
     opened.reset();
     file_->changes_while_mapped_ &= --file_->mappings_ > 0;
     file_->may_be_rewritten_ &= file_->mappings_ > 0;
@@ -87,6 +92,25 @@ class RegularFile::Mapping final : public machine::Mappable {
   [[nodiscard]] bool is_in_memory() const override { return original() == nullptr && file_->mount() != Mount::kDisk; }
   [[nodiscard]] bool is_mapped_for_writing() const override { return file_->is_mapped_for_writing(); }
 
+  std::shared_ptr<Mappable> for_child() override {
+    if (!mapped_in) {
+      return nullptr;
+    }
+    auto child = std::make_shared<Mapping>(file_, may_write_, claim_);
+    child->opened = opened;
+    child->watches_holes = watches_holes;
+    child->mapped_in.emplace();
+    if (writable_) {
+      child->writable_ = true;
+      ++file_->writable_mappings_;
+    }
+    // The host's mapping is there already, and may outlast the parent's.
+    if (scratch_ != nullptr) {
+      child->own_file();
+    }
+    return child;
+  }
+
   void on_lock_change() override {
     if (reads) {
       reads->pages().disk().cache.forget_locks();
@@ -98,11 +122,11 @@ class RegularFile::Mapping final : public machine::Mappable {
     }
   }
   [[nodiscard]] bool watches_stores() const override {
-    return file_->mount() == Mount::kDisk || file_->memory_pages() != nullptr;
+    return file_->mount() == Mount::kDisk || file_->memory_pages() != nullptr || mapped_in;
   }
   [[nodiscard]] bool is_ready_for_stores(uint64_t offset, uint64_t length) const override {
-    if (const MemoryPages* held = file_->memory_pages()) {
-      return held->holds(offset, length);
+    if (file_->mount() != Mount::kDisk) {
+      return is_at_hand(offset, length);
     }
     const Pages pages = file_->pages()->touched_by(offset, length);
     return stored_to.contains(pages) && file_->volume().disk().open_to_stores.contains(pages);
@@ -113,9 +137,15 @@ class RegularFile::Mapping final : public machine::Mappable {
   uint64_t take_room(uint64_t offset, uint64_t length) override { return file_->take_room(offset, length); }
   uint64_t fill_holes(uint64_t offset, uint64_t length) override { return file_->fill_holes(offset, length); }
 
-  [[nodiscard]] bool watches_loads() const override { return reads || watches_holes; }
+  [[nodiscard]] bool watches_loads() const override { return reads || watches_holes || mapped_in; }
   [[nodiscard]] bool is_at_hand(uint64_t offset, uint64_t length) const override {
-    return reads ? reads->is_at_hand(offset, length) : file_->memory_pages()->holds(offset, length);
+    if (reads) {
+      return reads->is_at_hand(offset, length);
+    }
+    const Pages pages = Pages::touched_by(offset, length);
+    const bool sees_holes =
+        file_->takes_room_in_memory() || (!file_->takes_room && mapped_in && !mapped_in->is_thinned());
+    return (!mapped_in || mapped_in->contains(pages)) && (!sees_holes || file_->pages_in_memory().contains(pages));
   }
   [[nodiscard]] uint64_t losses() const override { return file_->volume().disk().losses_of_mapped; }
   Fetched fetch(uint64_t offset, uint64_t length) override {
@@ -124,6 +154,7 @@ class RegularFile::Mapping final : public machine::Mappable {
 
   std::shared_ptr<File> opened;
   std::optional<MappedReads> reads;
+  std::optional<PageTables> mapped_in;  // If it pays for faults but never waits.
   bool watches_holes = false;
   PageSet stored_to;  // As on Linux, each mapping has a first store of its own.
 
@@ -294,6 +325,8 @@ void RegularFile::reserve(uint64_t offset, uint64_t length) {
     own->allocate(offset, length);
     note_step({UndoLog::Kind::kReservation, offset, offset + length});
     mark_changed();
+  } else if (!takes_room) {
+    filled_.add(Pages::touched_by(offset, length));
   }
 }
 
@@ -414,6 +447,8 @@ uint64_t RegularFile::take_room(uint64_t offset, uint64_t length) {
   }
   if (MemoryPages* held = memory_pages()) {
     held->allocate(offset, taken);
+  } else if (pages() == nullptr) {
+    filled_.add(Pages::touched_by(offset, taken));
   } else {
     before_change(offset, offset + taken);
     note_age(offset, taken);
@@ -429,19 +464,20 @@ void RegularFile::after_change() {
 }
 
 void RegularFile::discard(uint64_t offset, uint64_t length) {
-  const uint64_t in_memory = pages_in_memory();
+  const uint64_t in_memory = pages_to_free();
+  presumed_.remove(Pages::covered_by(offset, length));
   filled_.remove(Pages::covered_by(offset, length));
   if (MemoryPages* held = memory_pages()) {
     held->discard(offset, length);
-    if (mappings_ > 0) {
-      ++volume().disk().losses_of_mapped;
-      volume().kernel().machine().watch_stores_again();
-    }
   } else if (FilePages* own = pages()) {
     preserve_room(offset, length);
     free_pages(volume(), [&] { own->discard(own->covered_by(offset, length)); });
   }
-  charge_for_freeing(volume(), in_memory - pages_in_memory());
+  if (has_pages_in_memory() && mappings_ > 0) {
+    ++volume().disk().losses_of_mapped;
+    volume().kernel().machine().watch_stores_again();
+  }
+  charge_for_freeing(volume(), in_memory - pages_to_free());
   watch_stores_again();
 }
 
@@ -464,7 +500,7 @@ void RegularFile::watch_stores_again() {
 }
 
 void RegularFile::on_gone() {
-  charge_for_freeing(volume(), pages_in_memory());
+  charge_for_freeing(volume(), pages_to_free());
   if (pages_) {
     free_pages(volume(), [&] { pages_->release(); });
     note_unsynced();  // So that it hears of a power loss that brings it back.
@@ -480,7 +516,11 @@ void RegularFile::drop_bytes_if_gone() {
 
 bool RegularFile::takes_room_in_memory() const { return takes_room && facts_of(mount()).magic == TMPFS_MAGIC; }
 
-uint64_t RegularFile::pages_in_memory() const { return memory_pages_ ? memory_pages_->count() : filled_.count(); }
+const PageSet& RegularFile::pages_in_memory() const { return memory_pages_ ? memory_pages_->all() : filled_; }
+
+uint64_t RegularFile::pages_to_free() const {
+  return takes_room ? pages_in_memory().count() : std::max(filled_.count(), presumed_.count());
+}
 
 MemoryPages* RegularFile::memory_pages() {
   if (!memory_pages_ && takes_room_in_memory()) {
@@ -504,6 +544,33 @@ void RegularFile::read_on_demand(machine::Mappable& mapping) {
     own.reads.emplace(*pages());
   }
   own.watches_holes = memory_pages() != nullptr;
+}
+
+// Under `cpu: measured`, the host's own faults are in the time. But a file in memory must still learn of its pages.
+void RegularFile::price_faults(machine::Mappable& mapping) {
+  auto& own = dynamic_cast<Mapping&>(mapping);
+  const scenario::Cpu::Model model = volume().kernel().spec().cpu.model;
+  if (model != scenario::Cpu::Model::kFree && !own.reads &&
+      (model == scenario::Cpu::Model::kModelled || own.is_in_memory())) {
+    own.mapped_in.emplace();
+  }
+}
+
+std::optional<uint64_t> RegularFile::map_in(machine::Mappable& mapping, uint64_t offset, uint64_t length) {
+  auto& own = dynamic_cast<Mapping&>(mapping);
+  length = bytes_within(offset, length);
+  if (own.reads) {
+    return own.reads->map_in(offset, length);
+  }
+  if (!own.mapped_in) {
+    return std::nullopt;
+  }
+  const Pages pages = Pages::touched_by(offset, length);
+  uint64_t added = 0;
+  const auto add = [&](Pages run) { added += own.mapped_in->add(run, presumed_); };
+  has_pages_in_memory() ? pages_in_memory().for_each_in(pages, add) : add(pages);
+  own.mapped_in->thin_if_scattered(Pages::touched_by(0, size()).end);
+  return added;
 }
 
 MappedReads* RegularFile::reads_of(machine::Mappable& mapping) {

@@ -63,6 +63,11 @@ class RegularFile final
   static void keep_open(machine::Mappable& mapping, std::shared_ptr<File> file);
   // From now on that mapping of this file waits for each page of the disk as it is used, or takes room in memory.
   void read_on_demand(machine::Mappable& mapping);
+  // From now on the first use of each of that mapping's pages enters the kernel, if the guest pays for it.
+  void price_faults(machine::Mappable& mapping);
+  // Puts those of the pages that it has into that mapping's page tables, and gives how many are new there. Nothing if
+  // the mapping's faults are free.
+  std::optional<uint64_t> map_in(machine::Mappable& mapping, uint64_t offset, uint64_t length);
   // Null unless it waits.
   static MappedReads* reads_of(machine::Mappable& mapping);
   // Makes pages that have their room dirty, and ready for that mapping's stores. Gives the instant until which their
@@ -73,6 +78,8 @@ class RegularFile final
   // Sets a byte for each page from that offset on that is in the guest's memory. They must not be past the end.
   void mark_resident_pages(machine::Mappable& mapping, uint64_t offset, MutableByteView resident);
 
+  // None if it is on the disk.
+  [[nodiscard]] const PageSet& pages_in_memory() const;
   // Null unless it is on the disk.
   FilePages* pages();
   // Null also if it is known to be cached whole, so that reading the host's programs leaves nothing to keep.
@@ -133,7 +140,8 @@ class RegularFile final
   void on_gone() override;
   void drop_bytes_if_gone();
   [[nodiscard]] bool takes_room_in_memory() const;
-  [[nodiscard]] uint64_t pages_in_memory() const;
+  [[nodiscard]] bool has_pages_in_memory() const { return !takes_room || takes_room_in_memory(); }
+  [[nodiscard]] uint64_t pages_to_free() const;
   // Null unless it does.
   MemoryPages* memory_pages();
 
@@ -142,7 +150,8 @@ class RegularFile final
   std::unique_ptr<UndoLog> undo_;  // Only in a guest that is yet to lose power.
   std::optional<FilePages> pages_;
   std::unique_ptr<MemoryPages> memory_pages_;
-  PageSet filled_;  // Of memory that takes no room: the pages that calls have written to or populated.
+  PageSet filled_;    // Of memory that takes no room: its pages, but for those that only unwatched mappings have used.
+  PageSet presumed_;  // What the faults of thinned mappings have stood for: see PageTables.
   uint64_t changes_ = 0;
   ChangeAges ages_;
   uint32_t mappings_ = 0;

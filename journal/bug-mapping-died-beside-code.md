@@ -1,0 +1,13 @@
+# A mapped file's pages were lost to a program once a neighbour had been code
+
+**How it showed.** A program made one page of a mapped file executable, and then writable again. Its first load from another page was killed with `SIGSEGV`, unless the guest had been restored in between.
+
+**Found by:** a tester of guests, and a review of the prices of faults on shared memory (both model-run).
+
+**Cause.** The two regions were joined again, as one that has been code. Loads from such a region are not watched, but the host still withheld them from the part that had not been.
+
+**Fix.** Where loads are watched, the two stay apart. `mremap` can join them too, so it sets the host's protection afresh.
+
+**Test.** `test_pages_that_await_their_first_use_can_be_used_once_a_neighbour_has_been_code`.
+
+**Failed tries and cost.** None failed. `/proc/self/maps` shows two lines there, where Linux has one.
