@@ -35,6 +35,9 @@ first reads.
 **Still open.** Faults on programs and libraries are free beyond those of the smallest program, which `exec` and `exit` stand for (`test_the_first_use_of_a_programs_own_pages_takes_time`).
 So are a forked child's faults on files on the disk that its parent has mapped in.
 
+Watching the loader's mappings as well was built and dropped. It mended a library's data, but not its code or the program's own pages, and charged `/bin/true` 4% twice over, since `exec` stands for those faults.
+Code cannot be watched in this way: it runs from translations that processes share, and when one is made does not repeat.
+
 `test_the_stores_clients_notice_a_wrong_value` began to fail once this release's prices had changed, and its clients no longer write. A review found the old test wrong: a write may mend the value
 before any client reads it. On 0.4.0 it fails with one of seeds 1 to 8, and the new form with none.
 

@@ -18,6 +18,9 @@ It serves for calls, `rdtsc`, the other telltales and faults. The three now take
 **Cost.** Each such trap takes twice the real time. Entering the thread is then left out once too often, which is about 100 ns for each
 call that traps. A clock read is still charged 60 to 200 ns (`test_a_clock_read_costs_about_its_price` is an expected failure), and the faults of fetching generated code are still charged.
 
+Timing an empty burst just before every read, and leaving out that very time and not an average, did not help: a read added 89 to 144 ns, against 90 to 113. So the excess is not drift. It is
+probably the program's own code running cold after each exit.
+
 **Tries at breaking:** a tester of the guest machine found that `int $4` lost its signal, since that comes after its instruction. Only true faults are taken again now
 (`test_timing_a_trap_does_not_lose_its_signal`).
 

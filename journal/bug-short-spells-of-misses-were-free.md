@@ -29,7 +29,11 @@ With 80 or 180 other instructions in a round, a miss went from 10 ns to between 
 
 **Still open.** Loops of over 256 instructions, or with a `rep` string, and spells of under about 25 rounds, are left to the samples. And a loop's first spells
 pass before a check has met and timed one: at 2 µs a request, the first 70 requests were nearly free. Two cases of
-`test_short_spells_of_misses_in_a_long_loop_take_time` are expected failures.
+`test_short_spells_of_misses_in_a_long_loop_take_time` are expected failures. Two mends were built and dropped:
+
+- Following loops of up to 512 instructions. With 400 in a round, a miss was still 16 to 22 ns, and not 150, for the first 3,000 requests, and right only after them. A timing has room for three such rounds.
+- Checking 32 times as often, always. The first ten requests' misses came to 66 ns each, where they were 9, and the later ones were right. But that is still under half, the long loop stayed
+  cheap for 3,600 requests, and Python took 1.4 times the real time.
 
 **Tries at breaking:** 20 random guests with walks, copies, clock reads, signals, forks and threads had no run with another result, under random grants, isolation, stepping and restores. Four
 of them gave one digest on one host, on three and across a host's crash, and the same output beside a new neighbour, on a busy machine. The tests of prices passed with 12 other seeds

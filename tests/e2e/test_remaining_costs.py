@@ -57,3 +57,18 @@ def test_freeing_a_few_pages_at_a_time_takes_time(simclock):
 def test_work_under_a_spin_lock_gets_all_of_its_correction(simclock):
     share = share_of_held_time(simclock, CHAIN.replace("600", "1500"), spins=1, forks=0, calls=1)
     assert share > 0.95
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="chance decides which of its phases the samples meet")
+def test_a_short_pipeline_takes_the_same_work_at_any_speed(simclock):
+    script = "echo $EPOCHREALTIME; seq 300000 | tr 1 2 | sort | md5sum >&2; echo $EPOCHREALTIME"
+    speeds = {f"at{round(speed * 100)}": speed for speed in (0.25, 0.9, 1, 1.05, 1.1, 8)}
+    guests = {
+        name: {"run": [{"command": ["bash", "-c", script]}], "cpu": {"speed": speed}} for name, speed in speeds.items()
+    }
+    with on_the_way():
+        run = simclock.run({"duration": "10s", "guests": guests})
+        times = {name: [float(word) for word in run.stdout(name).split()] for name in speeds}
+        work = [(ended - began) * speeds[name] for name, (began, ended) in times.items()]
+        assert max(work) < 1.5 * min(work)
+    assert max(work) < 1.05 * min(work)
