@@ -30,6 +30,7 @@ first reads.
 - Watching every page made 300,000 stores all over 8 GiB take 20 s of real CPU time and not 1, as the host ran out of mappings again and again. So past 4,096 runs of pages only one page in each 1,024th of the file still faults.
 - The translator makes a page read-only in the mapping through which its code is written. That would have opened it to loads, at times that do not repeat, so a closed page is left alone.
 - Drawn stores, loads, calls, holes, truncations, forks and rewritten code in all four kinds of shared memory gave one result under random cuts, isolation, stepping and a restore.
+- PostgreSQL was thought to be too quick for want of these faults. They added 0.7 µs of system time to a TPC-B request and 10 to a sum of 100,000 rows, under 1% of each, so that guess was wrong.
 - Filling shared memory in order takes about twice the real time.
 
 **Still open.** Faults on programs and libraries are free beyond those of the smallest program, which `exec` and `exit` stand for (`test_the_first_use_of_a_programs_own_pages_takes_time`).
