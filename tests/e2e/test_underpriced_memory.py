@@ -105,7 +105,8 @@ def test_stores_all_over_vast_shared_memory_cost_about_their_faults_and_only_onc
       const long file = memfd_create("", 0), pages = 1 << 18;
       ftruncate(file, pages * 4096);
       volatile char* mapped = mmap(0, pages * 4096, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
-      for (int round = 0; round < 2; ++round) TIME(for (long each = 0; each < 30000; ++each) mapped[each * 7919 % pages * 4096] = 1);
+      for (int round = 0; round < 2; ++round)
+        TIME(for (long each = 0; each < 30000; ++each) mapped[each * 7919 % pages * 4096] = 1);
       TIME(ftruncate(file, 0));
     }}"""
     first, again, freeing = map(float, output_of(simclock, {"run": compile_c(simclock, source, "-w")}).split())
@@ -153,7 +154,8 @@ def test_the_first_use_of_a_programs_own_pages_takes_time(simclock, use, place):
     pages = """asm(".pushsection .text; .globl code, data; code: .fill 500 * 4096, 1, 0xc3;"
                    ".section .rodata; data: .fill 500 * 4096, 1, 1; .popsection");"""
     library = compile_c(simclock, pages, "-shared")
-    found = f'void* all = dlopen("{library}", RTLD_NOW); volatile char *code = dlsym(all, "code"), *data = dlsym(all, "data");'
+    found = f"""void* all = dlopen("{library}", RTLD_NOW);
+        volatile char *code = dlsym(all, "code"), *data = dlsym(all, "data");"""
     source = f"""#include <dlfcn.h>
       {START} {pages * (place == "program")}
       extern volatile char code[], data[];
