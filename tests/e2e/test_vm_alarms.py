@@ -76,3 +76,32 @@ int main(void) {
         {"duration": "1s", "guests": {"box": {"kind": "vm", "run": compile_c(simclock, CLOCKS + source)}}}
     )
     assert float(run.stdout("box")) == pytest.approx(1, rel=0.05)
+
+
+REAL_TIME = """
+#include <fcntl.h>
+#include <sched.h>
+#include <stdio.h>
+#include <time.h>
+int main(void) {
+  const int times = open("times", O_WRONLY | O_CREAT, 0644);
+  if (sched_setscheduler(0, SCHED_FIFO, &(struct sched_param){50}) != 0) return 1;
+  for (struct timespec now; clock_gettime(CLOCK_MONOTONIC, &now) == 0;) {
+    dprintf(times, "%f\\n", now.tv_sec - 100 + now.tv_nsec / 1e9);
+    for (volatile int step = 0; step < 20000; ++step) {}
+  }
+}
+"""
+
+
+@pytest.mark.parametrize("ending", ["end", "pause", "stop"])
+def test_a_busy_real_time_thread_goes_no_further_than_it_may(simclock, ending):
+    process = {"command": compile_c(simclock, REAL_TIME), **({"stop": "20ms"} if ending == "stop" else {})}
+    scenario = {
+        "duration": "20ms" if ending == "end" else "50ms",
+        "end_early": False,
+        "guests": {"box": {"kind": "vm", "user": "root", "expect": "any", "run": [process]}},
+        "events": [{"at": "20ms", "pause": "box"}] if ending == "pause" else [],
+    }
+    last = float((simclock.run(scenario).dir / "guests/box/files/times").read_text().split()[-1])
+    assert 0.019 < last <= (0.0202 if ending == "stop" else 0.02)

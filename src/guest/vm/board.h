@@ -55,8 +55,9 @@ class Board {
   }
   // From the next of those on, nothing but init runs.
   void hold_programs(bool holds) { holds_programs_ = holds; }
+  // Programs are held, or a real-time one would keep the core from init. They have to be let go to die.
   void finish(Instant at) {
-    holds_programs_ = false;
+    holds_programs_ = true;
     resume(SIMCLOCK_FINISH, at, kNever);
   }
 

@@ -24,6 +24,8 @@ using EventKind = scenario::GuestEvent::Kind;
 
 // A kernel that hands back nothing for this long, on a sound disk, never will.
 constexpr Duration kExportPatience = 1h;
+// Init stops programs by its own timer. If it has not after this long, one of them keeps the core from it.
+constexpr Duration kStopPatience = 100us;
 // An endless loop over scattered pages has to be called stuck too. This is the default --stuck-timeout.
 constexpr Duration kLongestSlowedComputing = 2min;
 
@@ -174,7 +176,17 @@ class VmGuest final : public guest::Guest, private Board::Listener {
     const Instant arrival = is_running() && (has_packet_to_take() || has_order_to_give()) ? now_
                             : inbox_.empty()                                              ? kNever
                                                                                           : inbox_.front().due;
-    return std::min(arrival, next_event());
+    return std::min({arrival, next_event(), next_overdue_stop()});
+  }
+  // It may not go by whether the program has started, since that changes within a grant.
+  [[nodiscard]] Instant next_overdue_stop() const {
+    Instant next = kNever;
+    for (const kernel::Services::Service& service : services_.all()) {
+      if (service.stop < kNever - kStopPatience && service.stop + kStopPatience > stops_checked_at_) {
+        next = std::min(next, service.stop + kStopPatience);
+      }
+    }
+    return next;
   }
   [[nodiscard]] Instant next_wakeup() const {
     return std::min(next_input(), is_running() ? std::max(board_->wanted(), now_) : kNever);
@@ -197,6 +209,8 @@ class VmGuest final : public guest::Guest, private Board::Listener {
         apply(*event);
       }
       review(now_);
+    } else if (next_overdue_stop() == now_) {
+      hasten_stops();
     } else if (is_running() && has_order_to_give()) {
       const int64_t order = orders_.front();
       orders_.pop_front();
@@ -219,6 +233,17 @@ class VmGuest final : public guest::Guest, private Board::Listener {
       now_ = std::max(now_, board_->now());
       hidden_load_.add(now_, board_->computed() - computed_);
       computed_ = board_->computed();
+    }
+  }
+
+  // Programs are held until init has obeyed.
+  void hasten_stops() {
+    stops_checked_at_ = now_;
+    const auto is_overdue = [&](const auto& service) {
+      return service.pid != 0 && service.stop <= now_ - kStopPatience;
+    };
+    if (std::ranges::any_of(services_.all(), is_overdue)) {
+      orders_.push_back(kOrderToCatchUp);
     }
   }
 
@@ -353,6 +378,8 @@ class VmGuest final : public guest::Guest, private Board::Listener {
       case InitNotice::Kind::kObeyed:
         --unobeyed_;
         return;
+      case InitNotice::Kind::kAllKilled:
+        return board_->hold_programs(false);
       case InitNotice::Kind::kToldToStop:
         return services_.on_told_to_stop(notice.index);
       case InitNotice::Kind::kExited:
@@ -380,6 +407,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   std::deque<Arrival> inbox_;
   std::deque<Bytes> ring_;
   Instant now_;
+  Instant stops_checked_at_;
   Progress progress_;
   events::Timeline timeline_;
   std::deque<int64_t> orders_;  // They wait through a pause.

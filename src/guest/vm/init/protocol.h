@@ -30,6 +30,8 @@ struct BootPlan {
 // The value of SIMCLOCK_ORDER_SIGNAL: a signal for the scenario's processes, negated, or a step of CLOCK_REALTIME.
 inline int64_t order_to_signal(uint32_t signal) { return -int64_t{signal}; }
 inline int64_t order_to_step(Duration step) { return step.count(); }
+// Or only to do what is due.
+inline constexpr int64_t kOrderToCatchUp = 0;
 
 // One write to the control device: this, then any bytes.
 struct InitNotice {
@@ -40,6 +42,7 @@ struct InitNotice {
     kToldToStop,    //
     kExited,        // `index` is the pid, and `value` the status.
     kObeyed,        // One order.
+    kAllKilled,     // At the end of the run.
     kTrouble,       // The bytes say why init cannot go on.
     kFileBegin,     // `index` is the depth, `value` the mode, and the bytes are its name in its folder.
     kFileId,        // The bytes are its ContentId, if it is a regular file.

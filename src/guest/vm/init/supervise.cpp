@@ -68,6 +68,9 @@ class Supervisor {
   }
 
   void obey(int64_t order) {
+    if (order == kOrderToCatchUp) {
+      act();
+    }
     if (order > 0) {
       timex step{.modes = ADJ_SETOFFSET | ADJ_NANO, .time = {Duration{order} / 1s, (Duration{order} % 1s).count()}};
       check_call(adjtimex(&step), "step the clock");
@@ -132,6 +135,7 @@ void supervise(const scenario::Guest& guest) {
     }
   }
   kill(-1, SIGKILL);
+  notify({InitNotice::Kind::kAllKilled});
   while (wait(nullptr) > 0) {
   }
 }
