@@ -23,6 +23,10 @@ and Redis 2.6 times. Leaving stubs to run in place gained nothing. Beginning a t
 then go back and forth between translations and their own code, at places that depend on the grants, and [the two still differ](bug-translation-shows.md) in the x87 unit's record, which `fegetenv` stores.
 That would let the host into ordinary programs, to keep it out of one that jumps into the middle of an instruction.
 
+**Why there is no third way.** User code cannot ask the host to trap `lsl` or `rdrand`. Changing a hidden one's byte changes the instruction that holds it. A breakpoint register could
+catch the jump, but there are four for thousands of places. Moving the outer instruction to a stub needs certainty that it is code, and a wrong guess damages a table. That leaves not running the page, which is what both tries did.
+`cpu: modelled` does so everywhere, and is right.
+
 **Test.** `tests/conformance/machine/doubtful_pages.c`, `generated_telltales.c` and `tests/e2e/test_host_shows_through.py`.
 
 **Cost.** Of 231,000 pages of installed code, 559 are translated under `free`. Under `measured` 18 are, all in LLVM's libraries. Some are hot. Under `free`,

@@ -26,3 +26,6 @@ GiB before it roams, where it had 56.
 and each signal. The store to the worker's data then faulted. But a Redis run of 2 s had not ended after 60 s, in three tries on a busy machine. Nor was it whole:
 translated code itself writes to the tables, the meter and the switch's state, with the guest's rights, so those pages had to stay open. Protection keys
 would have the same gap. Closing it takes a check before each of the guest's stores, which code that runs in place cannot have. That was not built.
+
+Rights go by page and not by who runs, so every byte that our stubs or translations store to without a system call is open to the guest too. Moving those bytes only changes which wild address hits them.
+Running the kernel in another process would shrink the target to those pages, at the cost of a hand-over of some microseconds for every call, and would not close it.

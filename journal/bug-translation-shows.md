@@ -4,7 +4,8 @@ This is open. [The flags and `ret N`](bug-translated-code-changed-flags.md) are 
 
 **How it shows.** In a process guest:
 
-- Under `cpu: free`, a program that reads its own code sees a rewritten call site.
+- Under `cpu: free` and `measured`, a program that reads its own code sees a rewritten call site.
+- Under `cpu: free`, `fnstenv` gives zero as the last x87 instruction's address.
 - Under `cpu: measured`, `rdrand` gives the host's answers in 40 pages of generated code, though not in four. [A try](bug-doubtful-code-saw-the-host.md) made the times wrong.
 
 In a VM, `fnstenv`, [far returns](bug-vm-stopped-its-clock-after-iret.md), [long searches](bug-vm-long-string-held-off-signals.md)
@@ -17,8 +18,11 @@ and [watchpoints](bug-vm-watchpoints-never-fired.md) are mended.
 **Mended.** In a process guest, `fnstenv` gave zero as the address of the last x87 instruction. A translation of each now notes its address, at the cost of two stores, and
 `fnstenv`, `fnsave`, `fldenv`, `frstor` and `fninit` use that note. The CPU's own record would not do, as it names a translation that a restore drops. `fldenv` and `frstor` now end a block.
 A VM's translations now do the same. Between runs its kernel keeps the note in the thread's saved x87 state, so that it follows forks and signals. Each indirect branch
-there also notes its place, so that one to an impossible address faults at the branch, and not at that address. Nothing was tried for call sites: the host cannot let a page run and trap its loads
-without protection keys, and `rewrite_calls: false` avoids it.
+there also notes its place, so that one to an impossible address faults at the branch, and not at that address.
+
+**A try for call sites.** An x86 page that can be run can be read, unless it has a protection key, which hosts need not have and ours lack. So the choice is to rewrite or not. With no rewriting,
+Redis and its benchmark gave the same digest and took 3.6 s of CPU time and not 1.5, as medians of three on a busy machine. The stand-ins for `xgetbv` and its like would still show.
+So rewriting stays the default, and `rewrite_calls: false` is there for a program that checks its own code.
 
 **Found on the way.** In code that ran in place, `fnstenv` gave the host's record. An AMD host's `xsave` loses that: natively 6 of 200,000 reads gave zero. Under `cpu: free` about 1,000 did, and the
 number depended on where grants ended. Keeping it across our own stops would not make it repeat, since the host's switches lose it too.

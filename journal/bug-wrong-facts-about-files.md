@@ -43,3 +43,6 @@ No hole hid data in 24 random runs against a model, before or after a `kill`.
 `test_mincore_shows_anonymous_memory_that_has_only_been_read` is an expected failure. Asking the host's page tables was built, and passed that test. But a guest that read a page and slept then saw it
 as resident in a plain run and not after a host's crash, so it was dropped. Snapshots, forks and moves would all have to carry such pages, and none of our own reads could add one.
 It also misses a shared page that holds only zeros, which is an expected failure in `test_remaining_memory_differences.py`. [Holes in `/dev/shm`](bug-holes-in-memory-did-not-show.md) are mended.
+
+**A try for shared pages of zeros under `cpu: free`.** Making each first store to shared memory enter the kernel was built, and `mincore` then saw such a page. But every entry has a price, so filling 256 MiB took 33 ms in
+the model whose computing takes none, and 1.7 times the real CPU time. It was dropped.

@@ -35,12 +35,13 @@ def test_lsl_on_memory_does_not_give_the_hosts_core(simclock, cpu):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="too many pages have these bytes by chance")
-def test_lsl_on_memory_inside_another_instruction_does_not_give_the_hosts_core(simclock):
+@pytest.mark.parametrize("cpu", ["free", "measured"])
+def test_lsl_on_memory_inside_another_instruction_does_not_give_the_hosts_core(simclock, cpu):
     source = """// The operand holds `xor %eax, %eax; lsl (%rdi), %eax; sete %al`, and the `ret` serves both.
         asm(".balign 4096; .fill 256, 1, 0x90; outer: movabs $0xc0940f07030fc031, %rax; ret; .balign 4096, 0x90");
         extern char outer[];
         int main(void) { printf("%d", (char)((int (*)(short*))(outer + 2))(&(short){0x7b})); }"""
-    assert output_of(simclock, source, cpu="free") == "0"
+    assert output_of(simclock, source, cpu=cpu) == "0"
 
 
 CHARGED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="translating innocent pages would be charged")

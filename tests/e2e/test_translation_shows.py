@@ -98,6 +98,7 @@ def case(source, cpu, reason, name):
         pytest.param(KEPT_X87_ADDRESS, "modelled", id="kept x87 address"),
         case(LAST_X87_ADDRESS, "free", "only the host's record follows code that runs in place", "free x87 address"),
         case(OWN_CALL_SITE, "free", "it is rewritten in place", "own call site"),
+        case(OWN_CALL_SITE, "measured", "it is rewritten in place", "own measured call site"),
     ],
 )
 def test_a_program_sees_what_it_would_natively(simclock, source, cpu):
