@@ -81,3 +81,9 @@ end.send(memoryview(view)[:9])
         run = simclock.run({"duration": "60s", "guests": guests, "events": events})
         [sent] = [row["sent_ns"] for row in run.trace() if row["src"] == "a"]
     assert sent > 3e9
+
+
+@pytest.mark.parametrize("cpu", ["modelled", "measured"])
+def test_mincore_shows_a_shared_page_of_zeros_where_faults_are_seen(simclock, cpu):
+    script = PRELUDE + CASES["mincore_shows_a_shared_page_of_zeros"]
+    assert output_of(simclock, {"cpu": cpu, "run": python(script)}) == "True"
