@@ -10,11 +10,13 @@
 #include "base/error.h"
 #include "base/folders.h"
 #include "cli/commands.h"
+#include "cli/completed_runs.h"
 #include "cli/options.h"
 #include "cli/results_links.h"
 #include "cli/run_display.h"
 #include "cli/study_commands.h"
 #include "cluster/coordinator/commands.h"
+#include "cluster/results/results_folder.h"
 #include "records/analysis/shadow_layout.h"
 #include "scenario/document/input_log.h"
 #include "scenario/units.h"
@@ -233,7 +235,12 @@ void add_resume(CLI::App& app) {
                                          [&](cluster::RunSettings& settings) { options->timings.apply(settings); }};
     follow(options->existing.results, options->existing.cluster_file, [&](cluster::Invocation invocation) {
       invocation.other_runs = other_runs_of(invocation.results, false);
-      return resume_run(invocation, resumption);
+      const std::optional<cluster::Summary> before = cluster::ResultsFolder(invocation.results).summary();
+      cluster::Summary summary = resume_run(invocation, resumption);
+      if (before && before->status == "completed") {
+        require_results_of_completed_run(invocation.results);
+      }
+      return summary;
     });
   });
 }

@@ -11,6 +11,7 @@
 #include "base/folders.h"
 #include "base/on_exit.h"
 #include "cli/commands.h"
+#include "cli/completed_runs.h"
 #include "cli/results_links.h"
 #include "cli/run_display.h"
 #include "cluster/agent/machine.h"
@@ -336,6 +337,11 @@ void resume_study(const fs::path& folder, const std::function<int()>& interrupts
   std::erase_if(points,
                 [&](const Point& point) { return study::status_of(folder / study.name_of(point)) == "completed"; });
   run_and_tabulate(study, points, folder, interrupts);
+  for (const Point& point : study.points) {
+    if (std::ranges::count(points, point) == 0) {
+      require_results_of_completed_run(folder / study.name_of(point));
+    }
+  }
 }
 
 void keep_out_of_studies(const fs::path& results) try {
