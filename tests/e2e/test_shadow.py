@@ -118,3 +118,32 @@ def test_a_folder_of_hosts_is_not_replaced(simclock):
     (simclock.folder / "mine/hosts/a").mkdir(parents=True)
     run = simclock.run(configuration({"a": []}), out=simclock.folder / "mine", status=2)
     assert "already has hosts/" in run.said and (run.dir / "hosts/a").is_dir()
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3, 4])
+def test_processes_with_one_start_time_each_run_until_they_block(simclock, seed):
+    slow_start = "import os; f = open('data/a', 'w'); os.fsync(f); [os.stat('.') for _ in range(999)]; f.write('kept')"
+    files = [
+        {"path": "mkdir", "args": "data"},
+        {"path": "true", "start_time": 2},
+        {"path": "python3", "args": ["-c", slow_start]},
+        {"path": "cat", "args": "data/a"},
+    ]
+    service = [
+        {"path": "redis-server", "args": "--save ''", "expected_final_state": "running"},
+        {"path": "redis-cli", "args": "ping"},
+    ]
+    run = simclock.run(configuration({"a": files, "b": service}, seed=seed))
+    assert (run.dir / "hosts/a/cat.1003.stdout").read_text() == "kept"
+    assert (run.dir / "hosts/b/redis-cli.1001.stdout").read_text() == "PONG\n"
+
+
+def test_a_process_that_never_blocks_holds_up_the_next_only_briefly(simclock):
+    stopped = {"expected_final_state": {"signaled": "SIGTERM"}}
+    processes = [
+        {"path": "sh", "args": ["-c", "while :; do cd .; done"], "shutdown_time": "50ms", **stopped},
+        {"path": "sleep", "args": "5", "shutdown_time": "1ms", **stopped},
+        {"path": "date", "args": "+%S.%N"},
+    ]
+    run = simclock.run(configuration({"a": processes}))
+    assert 0.01 < float((run.dir / "hosts/a/date.1002.stdout").read_text()) < 0.025

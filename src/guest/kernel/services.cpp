@@ -82,6 +82,11 @@ void Services::on_started(size_t index, int pid) {
   services_[index].pid = pid;
 }
 
+void Services::put_off(size_t index, Instant start) {
+  services_[index].start = start;
+  services_[index].stop = std::max(services_[index].stop, start);
+}
+
 void Services::on_told_to_stop(size_t index) {
   services_[index].stop = kNever;
   services_[index].told_to_stop = true;

@@ -29,6 +29,8 @@ class Services {
   void power_off();
   // A pid of 0 means that it could not start.
   void on_started(size_t index, int pid);
+  // It starts then instead, and is stopped no sooner.
+  void put_off(size_t index, Instant start);
   void on_told_to_stop(size_t index);
   // An event sends it to every process that runs.
   void on_signalled(int signal);

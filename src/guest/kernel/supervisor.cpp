@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "guest/kernel/core/process_table.h"
+#include "guest/kernel/core/thread.h"
 #include "guest/kernel/cpu/cpu.h"
 #include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/file_system.h"
@@ -16,8 +17,21 @@
 #include "guest/world.h"
 
 namespace simclock::kernel {
+namespace {
 
 using EventKind = scenario::GuestEvent::Kind;
+
+// How often a process that waits for its turn looks again.
+constexpr Duration kTurnPeriod = 10us;
+// One that never blocks keeps the next waiting for 20,000 calls, many more than an interpreter makes as it starts.
+constexpr Duration kLongestTurn = 10ms;
+
+// In Shadow, no thread blocks for the disk.
+bool is_busy(const Thread* thread) {
+  return thread->runnable() || thread->step == Step::kPagedIn || thread->on_signal() == OnSignal::kIgnore;
+}
+
+}  // namespace
 
 Supervisor::Supervisor(Kernel& kernel, Cpu& cpu) : kernel_(kernel), cpu_(cpu), services_(kernel.spec()) {
   kernel.processes().init = this;
@@ -37,6 +51,10 @@ void Supervisor::act() {
     kernel_.network().set_paused(paused_);
   }
   for (size_t index = 0; index < services_.all().size() && !paused_; ++index) {
+    if (services_.all()[index].start <= kernel_.now() && waits_for_turn(index)) {
+      // All that wait look at the same instants.
+      services_.put_off(index, kernel_.now() + kTurnPeriod - kernel_.now().time_since_epoch() % kTurnPeriod);
+    }
     if (services_.all()[index].start <= kernel_.now()) {
       start(index);
     }
@@ -113,7 +131,23 @@ void Supervisor::set_paused(bool paused) {
   }
 }
 
+// Shadow starts a host's processes of one instant in the order of its list, and runs each until it blocks. Those after
+// a host's first are the only ones that are wrapped.
+bool Supervisor::waits_for_turn(size_t index) const {
+  const std::vector<scenario::Process>& specs = kernel_.spec().processes;
+  for (size_t earlier = index; !specs[index].wrapped_program.empty() && earlier-- > 0;) {
+    if (specs[earlier].start == specs[index].start) {
+      const Services::Service& service = services_.all()[earlier];
+      const Process* process = service.pid != 0 ? kernel_.processes().find(service.pid) : nullptr;
+      return service.start != kNever || (process != nullptr && kernel_.now() < last_started_ + kLongestTurn &&
+                                         std::ranges::any_of(process->threads(), is_busy));
+    }
+  }
+  return false;
+}
+
 void Supervisor::start(size_t index) {
+  last_started_ = kernel_.now();
   const scenario::Process& spec = kernel_.spec().processes[index];
   const Result<int> pid = spawn_process(kernel_, {AT_FDCWD, spec.program, 0, spec.arguments, spec.environment});
   services_.on_started(index, pid ? *pid : 0);

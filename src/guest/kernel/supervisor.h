@@ -48,6 +48,7 @@ class Supervisor final : private InitProcess {
   void power_on();
   void power_off();
   void set_paused(bool paused);
+  [[nodiscard]] bool waits_for_turn(size_t index) const;
   void start(size_t index);
   void stop(size_t index);
   // Reports settling, and finds the next action.
@@ -62,6 +63,7 @@ class Supervisor final : private InitProcess {
   Cpu& cpu_;
   events::Timeline timeline_;
   Services services_;
+  Instant last_started_;
 };
 
 }  // namespace simclock::kernel
