@@ -108,6 +108,7 @@ class Connection {
   void begin_handshake(Instant now, State state);
   void agree_terms(const Segment& syn);
   void send_syn(Instant now);
+  void repeat_syn(Instant now);
   void on_segment_in_syn_sent(Instant now, const Segment& segment);
   bool on_segment_in_syn_received(Instant now, const Segment& segment);
   void establish(Instant now, const Segment& segment);
@@ -164,6 +165,7 @@ class Connection {
   uint8_t retries_ = 0;  // Of the SYN, and later of keepalive probes.
   bool is_passive_ : 1 = false;
   bool owes_syn_ : 1 = false;
+  bool next_syn_is_copy_ : 1 = false;
   bool is_send_shut_ : 1 = false;
   bool is_receive_shut_ : 1 = false;
   bool is_orphan_ : 1 = false;

@@ -70,6 +70,17 @@ void Connection::send_syn(Instant now) {
   }
   owes_syn_ = !output_.transmit(syn);
   totals_.segments_out += owes_syn_ ? 0 : 1;
+  if (!owes_syn_ && next_syn_is_copy_) {
+    next_syn_is_copy_ = false;
+    ++totals_.segments_resent;
+    output_.count(Incident::kRetransmit);
+  }
+}
+
+// If the last one still waits for room, only one goes.
+void Connection::repeat_syn(Instant now) {
+  next_syn_is_copy_ = next_syn_is_copy_ || !owes_syn_;
+  send_syn(now);
 }
 
 void Connection::on_segment_in_syn_sent(Instant now, const Segment& segment) {
@@ -112,9 +123,7 @@ bool Connection::on_segment_in_syn_received(Instant now, const Segment& segment)
     if (repeats_syn) {
       peer_timestamp_ = segment.timestamp;
       opened_at_ = kNever;  // An answer could now be to either copy.
-      ++totals_.segments_resent;
-      output_.count(Incident::kRetransmit);
-      send_syn(now);
+      repeat_syn(now);
     } else if (segment.has(kSyn)) {
       challenge(now);
     }
@@ -163,12 +172,10 @@ void Connection::on_handshake_timer(Instant now) {
     return;
   }
   ++retries_;
-  ++totals_.segments_resent;
   output_.count(Incident::kTimeout);
-  output_.count(Incident::kRetransmit);
   const Duration wait = kInitialTimeout * (1 << std::clamp(retries_ - steady, 0, 7));
   state_deadline_ = std::min(now + std::min(wait, kMaxTimeout), limit);
-  send_syn(now);
+  repeat_syn(now);
 }
 
 void Connection::on_unreachable(Sequence sequence, Errno error) {

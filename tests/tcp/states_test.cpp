@@ -33,6 +33,21 @@ TEST(Opening, TakesOneRoundTripAndOffersLinuxsDefaults) {
 
 TEST(Opening, AnIdleConnectionIsSmall) { EXPECT_LE(sizeof(Connection), 568); }
 
+TEST(Opening, ASynThatWaitsForRoomIsNotCountedAsSentAgain) {
+  Pair pair;
+  pair.client.has_room = false;
+  pair.client.meddle = lose_all;
+  pair.client.tcp.connect(pair.now);
+  for (const int copies : {0, 1}) {
+    pair.client.has_room = false;
+    pair.run_for(2500ms);
+    pair.client.has_room = true;
+    pair.client.tcp.resume(pair.now);
+    EXPECT_EQ(pair.client.sent.size(), copies + 1U);
+    EXPECT_EQ(pair.client.retransmits, copies);
+  }
+}
+
 TEST(Opening, AClosedPortRefusesAfterOneRoundTrip) {
   Pair pair;
   pair.is_listening = false;

@@ -23,7 +23,7 @@ std::optional<SequenceSpan> SequenceSpan::of(const TracedPacket& packet, GuestId
   if (length <= 0 || tcp.rst != 0) {
     return std::nullopt;
   }
-  return SequenceSpan{.sent = packet.sent,
+  return SequenceSpan{.sent = {packet.sent, packet.turn},
                       .recorded_in = recorded_in,
                       .flow = uint64_t{packet.source} << 32 | uint32_t{tcp.source} << 16 | tcp.dest,
                       .destination = destination,
@@ -61,7 +61,7 @@ bool Retransmissions::Receiver::is_repeat(const SequenceSpan& span) {
   if (span.syn && span.start != sent.first) {
     sent = fresh;  // The ports are in use again.
   }
-  if (std::exchange(sent.last_instant, span.sent) != span.sent) {
+  if (std::exchange(sent.last_sent, span.sent) != span.sent) {
     sent.end_before = sent.end;
   }
   if (static_cast<int32_t>(span.end - sent.end) > 0) {

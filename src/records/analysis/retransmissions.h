@@ -3,6 +3,7 @@
 #include <tsl/robin_map.h>
 
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/hash.h"
@@ -15,7 +16,7 @@ struct SequenceSpan {
   // Nothing for a packet that carries none. It needs the packet's bytes.
   static std::optional<SequenceSpan> of(const TracedPacket& packet, GuestId destination, int64_t recorded_in);
 
-  Instant sent;
+  std::pair<Instant, uint32_t> sent;  // With its turn in that instant.
   int64_t recorded_in;
   uint64_t flow;  // The sender and both ports.
   GuestId destination;
@@ -37,10 +38,9 @@ class Retransmissions {
   struct Sent {
     uint32_t first;
     uint32_t end;
-    // The packets of one instant are not listed in the order of their sending, so each is held against earlier
-    // instants.
+    // Records without turns do not tell the order within an instant, so there each is held against earlier instants.
     uint32_t end_before;
-    Instant last_instant = kNever;
+    std::pair<Instant, uint32_t> last_sent{kNever, 0};
   };
   struct HashOfFlow {
     size_t operator()(uint64_t flow) const { return mix64(flow); }
