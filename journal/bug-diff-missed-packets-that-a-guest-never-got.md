@@ -13,4 +13,4 @@
 **Cost.** One more reading of the blocks, and of the packets if a guest was paused or the counts differ.
 
 **Still open.** The digests stay equal, and differ between a pause with no end and one that outlasts the run, where `diff` also exits with 1. `verify` must go on giving the digests that earlier
-releases saved for such runs, so a change needs a new version of segments, which was not tried. `test_the_digest_sees_what_a_paused_guest_never_got` is expected to fail.
+releases saved for such runs, so a change needs a new version of segments, which was not tried. `test_the_digest_sees_what_a_paused_guest_never_got` and the test after it are expected to fail.

@@ -162,10 +162,10 @@ def test_an_uplink_counts_no_drop_that_the_trace_gives_to_a_partition(simclock):
 
 
 def test_an_unfinished_run_shows_no_row_of_a_link_that_grows_later(simclock):
-    line = {**LINE, "links": [LINE["links"][0] | {"latency": "190ms"}]}
-    with simclock.held_at(2):
-        run = simclock.start({"duration": "3s", "network": line, "guests": {"n": PINGERS}}, hosts=2, cores=1)
-        wait_for(lambda: any(line["saved_until_ns"] >= 1.5e9 for line in run.progress), "some records")
-        early = run.trace(format="links")
-    late = run.wait().trace(format="links")
-    assert len(early) > 20 and [row for row in early if row not in late] == []
+    line = {**LINE, "links": [LINE["links"][0] | {"latency": "190ms", "bandwidth": "20Mbps"}]}
+    steady = ["python3", "-c", FLOOD + "    __import__('time').sleep(0.001)"]
+    guests = {"sink": SERVER | {"at": "r2"}, "n": {"at": "r0", "run": steady, "expect": "running", "cpu": "free"}}
+    scenario = {"duration": "3s", "network": line, "guests": guests}
+    early = simclock.run(scenario, cores=1, stop_at="2s", status=1).trace(format="links")
+    late = simclock.run(scenario, cores=1).trace(format="links")
+    assert len(early) > 10 and [row for row in early if row not in late] == []

@@ -153,7 +153,7 @@ def test_a_pause_outlasts_a_kill_and_a_start(simclock, paused_at):
     assert list(guests_lose_what_their_events_say(Evidence(run.dir))) == []
 
 
-def with_and_without_a_last_pause(simclock, trace="headers"):
+def with_and_without_a_last_pause(simclock, trace="headers", first=()):
     """The receiver answers nothing, so only the packets' fates differ."""
     sender = SENDER.replace("(1500, 10, 20, 30)", "(10, 20)")
     guests = {
@@ -166,9 +166,9 @@ def with_and_without_a_last_pause(simclock, trace="headers"):
     scenario = {"duration": "100s", "trace": trace, "guests": guests}
     runs = [
         simclock.run(scenario | {"events": events})
-        for events in ([], [{"at": "1900ms", "pause": "receiver", "for": "60s"}])
+        for events in (list(first), [{"at": "1900ms", "pause": "receiver", "for": "60s"}])
     ]
-    assert [run.summary["packets"]["dropped"] for run in runs] == [0, 20]
+    assert [run.summary["packets"]["dropped"] for run in runs] == [20 if first else 0, 20]
     return runs
 
 
@@ -184,3 +184,11 @@ def test_the_digest_sees_what_a_paused_guest_never_got(simclock):
     with on_the_way():
         plain, paused = with_and_without_a_last_pause(simclock)
     assert plain.digest != paused.digest
+
+
+@open_bug("a packet that is known to be lost is hashed as dropped, and one that is kept as delivered")
+def test_diff_calls_two_pauses_the_same_that_lose_the_same_packets(simclock):
+    with on_the_way():
+        runs = with_and_without_a_last_pause(simclock, first=[{"at": "1900ms", "pause": "receiver"}])
+        assert runs[0].trace() == runs[1].trace()
+    assert simclock("diff", runs[0].dir, runs[1].dir, status=None).returncode == 0

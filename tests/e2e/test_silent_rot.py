@@ -139,8 +139,9 @@ def test_a_last_copy_with_two_bad_blocks_in_a_column_is_mended(simclock):
 
 
 def with_anothers_log(simclock):
-    """Returns a run, its two copies of a log, and the same log of a run with other output."""
-    runs = [simclock.run(each, hosts=2) for each in (talkers(300), talkers(1) | {"epoch": "2031-01-01T00:00:00Z"})]
+    """Returns a run, its two copies of a log, and the same log of a run with less output."""
+    longer = talkers(1, run=["sh", "-c", "while sleep 0.1; do head -c 9000 /dev/urandom; done"])
+    runs = [simclock.run(each, hosts=2) for each in (longer, talkers(1))]
     logs = [sorted(run.dir.glob("agents/*/runs/*/records/*-host0.log")) for run in runs]
     for name in "records", "guests":
         shutil.rmtree(runs[0].dir / name)
