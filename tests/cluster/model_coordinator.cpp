@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "cluster/coordinator/room_request.h"
 #include "cluster/protocol/lineage.h"
 #include "engine/plan/dealing.h"
@@ -129,6 +130,7 @@ void Coordinator::dial() {
         !unreachable.contains(host) && !hosts_.all[host].disk_full) {
       connection.id = ++network_.connections;
       connection.caller = hosts_.all[host].callers.join();
+      barred_.erase(host);
       leader.on_connected(host, host / 2, hosts_.all[host].disk.vote);
     }
   }
@@ -220,7 +222,11 @@ void Coordinator::drop(HostId host, const std::string&, Duration rest) {
 
 // At random, unless that does not fit.
 engine::Plan Coordinator::plan(const cluster::Hosts& members, const CheckpointManifest& from) {
-  const std::vector<HostId> hosts(members.begin(), members.end());
+  std::vector<HostId> hosts;
+  std::ranges::set_difference(members, barred_, std::back_inserter(hosts));
+  if (hosts.empty()) {
+    throw InputError("no host has a core for guests");
+  }
   engine::Plan plan;
   plan.workers.resize(1 + timeline_.random.below(kGuests));
   for (GuestId guest = 0; guest < kGuests; ++guest) {

@@ -321,7 +321,25 @@ void Hosts::start(HostId host, const Start& order) {
   work->start = order;
   work->clock = order.from.at;
   work->permitted_until = order.permitted_until;
+  const auto is_here = [&](const engine::WorkerSummary& worker) { return worker.host == host; };
+  if (all[host].workers_stall_for > 0s && std::ranges::any_of(order.plan.workers, is_here)) {
+    timeline_.after(all[host].workers_stall_after, [this, host, epoch = work->epoch] { stall_workers(host, epoch); });
+  }
   step(host);
+}
+
+void Hosts::stall_workers(HostId host, Epoch epoch) {
+  auto& work = all[host].work;
+  if (!work || work->epoch != epoch) {
+    return;
+  }
+  work->stopped_since = timeline_.now;
+  timeline_.after(all[host].workers_stall_for, [this, host, epoch, &work] {
+    if (work && work->epoch == epoch) {
+      work->stopped_since.reset();
+      step(host);
+    }
+  });
 }
 
 void Hosts::step(HostId host) {

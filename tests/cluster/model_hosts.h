@@ -81,6 +81,8 @@ class Hosts {
     Duration sync_time{};  // Of a vote.
     std::optional<WallTime> syncing_since;
     WallTime paused_until;
+    Duration workers_stall_for{};  // Once in each epoch.
+    Duration workers_stall_after{};
     std::optional<Work> work;
     std::optional<Work> rehearsal;
   };
@@ -128,6 +130,7 @@ class Hosts {
   void obtain(HostId host, const Obtain& request);
   void rehearse(HostId host, Work& rehearsal, const Order& order);
   void start(HostId host, const Start& order);
+  void stall_workers(HostId host, Epoch epoch);
   void step(HostId host);
   bool may_advance(HostId host);
   void record_interval(HostId host);

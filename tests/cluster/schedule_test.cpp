@@ -125,6 +125,59 @@ TEST(Schedules, SlowDisksCostAFewRecoveriesAtMost) {
   });
 }
 
+TEST(Schedules, AHostWhoseWorkersAlwaysStallCostsThreeStalls) {
+  for_each_seed([](uint64_t seed) {
+    Schedule schedule(seed, 2, false);
+    Hosts::Host& victim = schedule.hosts.all[schedule.any_host()];
+    victim.workers_stall_for = 1h;
+    // With or without progress between the stalls.
+    victim.workers_stall_after = schedule.up_to(300ms);
+    expect_saved_to_the_end(schedule, schedule.coordinators.back());
+    EXPECT_LE(schedule.coordinators.back().leader.recoveries().size(), 3);
+    EXPECT_LT(schedule.timeline.now - WallTime{}, 30s);
+  });
+}
+
+TEST(Schedules, AHostWhoseWorkersStalledGetsGuestsAgainWhenItIsNeeded) {
+  uint64_t returns = 0;
+  for_each_seed([&](uint64_t seed) {
+    Schedule schedule(seed, 2, false);
+    if (schedule.hosts.all.size() > 2) {
+      return;
+    }
+    const Leader& leader = schedule.coordinators.back().leader;
+    const auto has_guests = [&] {
+      return leader.driver() != nullptr &&
+             std::ranges::count(leader.driver()->plan().workers, HostId{0}, &engine::WorkerSummary::host) > 0;
+    };
+    schedule.hosts.all[0].workers_stall_for = 1h;
+    schedule.run_until([&] { return leader.verdict() || leader.recoveries().size() == 3; });
+    if (leader.verdict()) {
+      return;
+    }
+    EXPECT_FALSE(has_guests());
+    schedule.hosts.all[0].workers_stall_for = 0s;
+    schedule.crash(1);
+    schedule.run_until([&] { return leader.verdict() || has_guests(); });
+    EXPECT_TRUE(has_guests());
+    ++returns;
+  });
+  EXPECT_GT(returns, 10);
+}
+
+TEST(Schedules, WorkersThatAreSlowOnEveryHostNeverLeaveTheGuestsWithoutAHost) {
+  for_each_seed([](uint64_t seed) {
+    Schedule schedule(seed, 1, false);
+    for (Hosts::Host& host : schedule.hosts.all) {
+      host.workers_stall_for = 6s;
+      host.workers_stall_after = 200ms;
+    }
+    const Verdict verdict = schedule.finish(schedule.coordinators.back());
+    EXPECT_TRUE(verdict.kind == Verdict::Kind::kEnded || verdict.reason.starts_with("workers keep dying"))
+        << verdict.reason;
+  });
+}
+
 TEST(Schedules, CheckpointsThatDoNotFitCostNoRecovery) {
   uint64_t discards = 0;
   for_each_seed([&](uint64_t seed) {

@@ -311,6 +311,7 @@ void Leader::start_driver(const Election& election, History history) {
   engine::Plan plan;
   try {
     if (!history.ledger.outcome) {
+      avoid_stalling_hosts(team.members, history.manifest);
       plan = rehearsal_ ? rehearsal_->plan() : io_.plan(team.members, history.manifest);
       io_.adopt(team.members, plan);
     }
@@ -388,6 +389,7 @@ bool Leader::has_hosts_to_add(const EpochDriver& driver) const {
 
 // This is the moment when a new epoch costs least.
 void Leader::after_checkpoint(const EpochDriver& driver) {
+  wants_new_plan_ |= std::ranges::any_of(avoided_, [this](HostId host) { return !stalls_.avoids(host, now_); });
   if (interrupted_at_) {
     end({Verdict::Kind::kInterrupted,
          driver.lacked_room() ? "interrupted, and a last checkpoint did not fit on the disk" : "interrupted"});

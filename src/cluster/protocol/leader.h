@@ -79,6 +79,8 @@ class Leader {
   // And can do without it.
   [[nodiscard]] bool has_lost_checkpoint(const Election& election, const History& history) const;
   void on_stall(HostId host, const Stall& stall);
+  // Keeps the next plan off those whose workers keep stalling, if the other members have room for the guests.
+  void avoid_stalling_hosts(const Hosts& members, const CheckpointManifest& from);
   // And for how long they have been.
   [[nodiscard]] std::pair<Hosts, Duration> awaited_voters() const;
   void give_up_on_late_voters();
@@ -125,6 +127,7 @@ class Leader {
   std::map<HostId, WallTime> needed_at_;    // When the run last could not do without a stalled host.
   std::map<HostId, std::string> barred_;    // From having guests, and why.
   std::map<HostId, std::string> refusals_;  // Of those that have not connected since.
+  Hosts avoided_;                           // By the present plan, for their stalls.
   std::optional<Instant> bars_lifted_at_;
   RetryPolicy retries_;
   Shortages shortages_;

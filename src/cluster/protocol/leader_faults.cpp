@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "cluster/protocol/leader.h"
 
 namespace simclock::cluster {
@@ -168,13 +169,39 @@ void Leader::on_stall(HostId host, const Stall& stall) {
   if (stall.lasting < (is_alone ? patience : last_resort)) {
     return;
   }
-  stalls_.convict(host, now_);
+  stalls_.convict(host, stall, now_);
   recoveries_.fault_began(now_ - stall.lasting);
   if (is_worker) {
     restarting_ = host;
     on_trouble(host, {Trouble::Kind::kWorker, stall.describe()});
   } else {
     remove_host(host, stall.describe(), RetryPolicy::kRestAfterLoss);
+  }
+}
+
+void Leader::avoid_stalling_hosts(const Hosts& members, const CheckpointManifest& from) {
+  const auto avoid = [this](Hosts hosts) {
+    avoided_ = std::move(hosts);
+    io_.lift_bars();
+    std::ranges::for_each(barred_, [this](const auto& bar) { io_.bar_from_guests(bar.first); });
+    std::ranges::for_each(avoided_, [this](HostId host) { io_.bar_from_guests(host); });
+  };
+  const auto guests_fit = [&] {
+    try {
+      return io_.least_fill(members, from) <= engine::kFullHost;
+    } catch (const InputError&) {
+      return false;
+    }
+  };
+  Hosts stalling = members;
+  std::erase_if(stalling, [this](HostId host) { return !stalls_.avoids(host, now_); });
+  if (stalling.empty() && avoided_.empty()) {
+    return;
+  }
+  avoid(std::move(stalling));
+  // If most hosts stall, the fault is not their own.
+  if (2 * avoided_.size() > members.size() || !guests_fit()) {
+    avoid({});
   }
 }
 

@@ -31,6 +31,11 @@ void Leader::on_shortage(const Shortage& shortage) {
   }
   const std::string cause = fmt::format("{}: {}", host_name(shortage.host), shortage.reason);
   const Instant shown_until = driver.proposal().ledger.shown_until;
+  // The room of hosts that stall is better than too little.
+  for (const HostId host : avoided_) {
+    stalls_.stop_avoiding(host);
+    shortages_.start_over();
+  }
   const bool is_hopeless = shortages_.is_hopeless(shortage, shown_until);
   if (is_hopeless && is_of_guests && lift_bars(shown_until)) {
     shortages_.start_over();
