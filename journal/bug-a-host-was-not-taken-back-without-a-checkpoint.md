@@ -15,3 +15,6 @@
 **A disk that was full for a moment,** from the same tester. It counted as full for the rest of the command, so a run could fail as `does not fit` beside 3 GB. When records do not fit, the host's last
 figure of free room is taken off all later ones, in case a quota is the cause; but that figure could be from before the disk filled. It now falls to the least that the host reports:
 `StockBook.ADiskThatWasFullForAMomentHasItsRoomAgain`.
+
+**Tries at breaking:** by a tester of the fix, model-run. A host that failed again each time [kept the run at its start](bug-a-failing-host-kept-the-run-at-its-start.md), which is mended. With three disks that were each full
+in turn, a run with `cpu: measured` went on.

@@ -356,7 +356,7 @@ void Hosts::step(HostId host) {
       tell(host, engine::PermitWanted{work->clock + records::kInterval});
     }
   }
-  timeline_.after(30ms, [this, host, epoch = work->epoch] {
+  timeline_.after(time_for_interval, [this, host, epoch = work->epoch] {
     if (const auto& now = all[host].work; now && now->epoch == epoch) {
       later(host, [this, host] { step(host); });
     }

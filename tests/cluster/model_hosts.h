@@ -104,6 +104,7 @@ class Hosts {
   std::vector<Host> all;
   std::set<std::pair<HostId, HostId>> cuts;
   Duration time_to_find_peer_lost{};
+  Duration time_for_interval = 30ms;
   // What the test knows and the protocol does not.
   std::map<std::string, std::vector<WorkerSegment>> log_contents;
   std::map<std::string, std::map<HostId, uint64_t>> ever_synced;

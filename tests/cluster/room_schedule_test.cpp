@@ -72,6 +72,32 @@ TEST(RoomSchedules, AHostThatIsNeededIsTakenBackAlthoughNoCheckpointFits) {
   EXPECT_GT(returns, kSchedules / 8);
 }
 
+// Each of its returns and losses takes the run back to time 0.
+TEST(RoomSchedules, AHostThatFailsWheneverItIsTakenBackDoesNotKeepTheRunAtItsStart) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    Schedule schedule(seed, 2);
+    schedule.hosts.time_for_interval = 5s;  // So that the run outlasts a host's longest probation.
+    for (Hosts::Host& host : schedule.hosts.all) {
+      host.lacks_room = true;
+    }
+    Coordinator& coordinator = schedule.coordinators.back();
+    const auto is_member = [&] {
+      const EpochDriver* driver = coordinator.leader.driver();
+      return driver != nullptr && driver->running() && driver->team().members.contains(1);
+    };
+    uint32_t losses = 0;
+    for (; coordinator.alive() && losses < 30; ++losses) {
+      schedule.crash(1);
+      schedule.run_for(300ms);
+      schedule.hosts.all[1].up = true;
+      schedule.run_until([&] { return is_member() || !coordinator.alive(); });
+    }
+    EXPECT_LT(losses, 30U);
+    EXPECT_EQ(schedule.finish(coordinator).kind, Verdict::Kind::kEnded);
+  }
+}
+
 TEST(RoomSchedules, CopiesPartAgainWhenTheOtherMachineIsBack) {
   uint64_t returns = 0;
   for_each_seed([&](uint64_t seed) {

@@ -103,6 +103,16 @@ TEST(Grants, AreListedFromAFullTrace) {
   EXPECT_EQ(rows[2], "g1,41000000,40000000");
 }
 
+// As those of releases before 0.4.0.
+TEST(SavedRun, AWildcardTakesNoLongerNamesFromResultsThatNameNoGroups) {
+  const ResultsFolder folder(make_story());
+  SavedRun run(folder.path);
+  run.scenario.guests = {{.name = "db1"}, {.name = "db2"}, {.name = "db10"}};
+  EXPECT_EQ(run.select_guests({"db?"}), (std::vector{true, true, false}));
+  EXPECT_EQ(run.select_guests({"*1"}), (std::vector{true, false, false}));
+  EXPECT_EQ(run.select_guests({"d?"}), (std::vector{true, true, true}));
+}
+
 TEST(Trace, SaysWhatWasNotRecorded) {
   EXPECT_THAT([] { text_of(ResultsFolder(make_story()), write_grants_csv); },
               ThrowsMessage<InputError>(HasSubstr("trace: full")));

@@ -395,9 +395,10 @@ void Leader::after_checkpoint(const EpochDriver& driver) {
          driver.lacked_room() ? "interrupted, and a last checkpoint did not fit on the disk" : "interrupted"});
   } else if (const auto host = driver.lacked_room(); moves_to_make_room(driver) && host) {
     recover(host_name(*host), host_name(*host) + ": its disk has no room for a checkpoint", now_);
-  } else if (const bool is_new = driver.proposal().ledger.checkpoint.epoch == epoch_;
-             (is_new && wants_new_plan_) ||
-             ((is_new || must_grow_without_checkpoint(driver)) && has_hosts_to_add(driver))) {
+  } else if (const CheckpointId last = driver.proposal().ledger.checkpoint;
+             (last.epoch == epoch_ && (wants_new_plan_ || has_hosts_to_add(driver))) ||
+             (must_grow_without_checkpoint(driver) && has_hosts_to_add(driver) &&
+              retries_.allows_going_back(last.at, recoveries_.high_water()))) {
     call_election();
   }
 }

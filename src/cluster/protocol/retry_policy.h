@@ -50,8 +50,19 @@ class RetryPolicy {
     return std::max<Duration>(2s, troubles_[host].strike(kRestAfterLoss, 1min, now));
   }
 
+  // Whether to go back to an old checkpoint to take in a host. One that fails each time would keep the run there for
+  // good, so there are only a few tries until the run is twice as far from that checkpoint.
+  bool allows_going_back(Instant checkpoint_at, Instant reached) {
+    const Duration lead = reached - checkpoint_at;
+    if (checkpoint_at != going_back_.to || lead / 2 > going_back_.first_lead) {
+      going_back_ = {checkpoint_at, lead};
+    }
+    return ++going_back_.tries <= kMostTriesGoingBack;
+  }
+
  private:
   static constexpr size_t kMostPairs = 256;
+  static constexpr uint64_t kMostTriesGoingBack = 2;
 
   // While lost work is repeated, only the checkpoint moves.
   void forget_before(const Standing& standing) {
@@ -74,6 +85,11 @@ class RetryPolicy {
   std::map<Fault, uint32_t> counts_;
   std::set<std::pair<HostId, HostId>> cuts_;
   std::map<HostId, Backoff> troubles_;
+  struct {
+    Instant to;
+    Duration first_lead{};
+    uint64_t tries = 0;
+  } going_back_;
 };
 
 }  // namespace simclock::cluster

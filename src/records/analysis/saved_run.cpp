@@ -18,7 +18,7 @@ bool is_in_group(const scenario::Guest& guest, const std::string& pattern) {
                              : fnmatch(pattern.c_str(), guest.group.c_str(), 0) == 0;
 }
 
-// Guests of that name, or else those of that group.
+// Guests of that name, or else those of that group. A wildcard takes both.
 std::vector<GuestId> guests_called(const std::vector<scenario::Guest>& guests, const std::string& pattern) {
   std::vector<GuestId> named;
   std::vector<GuestId> grouped;
@@ -34,8 +34,9 @@ std::vector<GuestId> guests_called(const std::vector<scenario::Guest>& guests, c
         fmt::format("'{0}' is both a group and a guest; name the group's members, or write '{1}[{2}]' for the guest",
                     pattern, pattern.substr(0, pattern.size() - 1), pattern.back()));
   }
-  // Brackets alone are how a guest is told from the group of its name.
-  if (named.empty() || pattern.find_first_of("*?") != std::string::npos) {
+  // Brackets alone are how a guest is told from the group of its name. A group that is only guessed would make db10
+  // one of `db?`.
+  if (named.empty() || (pattern.find_first_of("*?") != std::string::npos && !guests.front().group.empty())) {
     named.insert(named.end(), grouped.begin(), grouped.end());
   }
   return named;

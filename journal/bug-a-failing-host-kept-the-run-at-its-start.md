@@ -1,0 +1,14 @@
+# While no checkpoint fitted, a host that kept failing kept the run at its start
+
+**How it showed.** Three hosts had too little disk for a checkpoint, and one's agent restarted every 8 s. The clock stood at 30 s for 70 s of wall time, in which 0.5.0 reached 127 s.
+No release had this.
+
+**Found by:** a tester of the fix for [a host that was not taken back](bug-a-host-was-not-taken-back-without-a-checkpoint.md) (model-run).
+
+**Cause.** That fix went back to the older checkpoint, here time 0, whenever the host was trusted again, and its next loss went back once more. A host's probation is at most a minute, so no longer run could end.
+
+**Fix.** A run goes back for a host twice, and then not until it is twice as far from that checkpoint. So the work that is repeated is a fixed multiple of the run's.
+
+**Test.** `RoomSchedules.AHostThatFailsWheneverItIsTakenBackDoesNotKeepTheRunAtItsStart`. Its first form passed without the fix, since a modelled run was over within one probation.
+
+**Cost.** While no checkpoint fits, a host that restarts a third time may wait for as long as the run has taken since its checkpoint.
