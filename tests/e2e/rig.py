@@ -127,6 +127,10 @@ class Rig:
         rules = [f"rule {verb} from {self.address(one)} to {self.address(other)} blackhole" for one, other in pairs]
         self._shell("ip -batch - <<END\n" + "\n".join(rules) + "\nEND")
 
+    def limit_frames_to(self, host, most_bytes):
+        """Larger ones vanish, as with a wrong MTU: a token bucket drops what it cannot hold."""
+        self._shell(f"tc qdisc replace dev v{host} root tbf rate 1gbit burst {most_bytes} latency 50ms")
+
     def everyone_but(self, host):
         return [node for node in [*self.hosts, *DESKS] if node != host]
 

@@ -87,6 +87,31 @@ def test_a_host_whose_relay_is_stopped_is_left_out(make_rig):
         ptrace(PTRACE_DETACH, relay, None, None)
 
 
+def test_a_host_that_large_orders_do_not_reach_is_left_out_though_it_is_heard(make_rig):
+    rig = make_rig(3)
+    run = saves_more(rig.start(ENDLESS, **TIMEOUT))
+    # No ledger is so small.
+    rig.limit_frames_to(2, 200)
+    until(run, lambda: "lost host2" in run.said, "it to be lost")
+    # That is how the wait of 24 timeouts for a vote ends.
+    assert "its disk does not answer" not in run.said
+    saves_more(run)
+
+
+def test_a_host_is_taken_back_only_once_large_packets_pass(make_rig):
+    rig = make_rig(3)
+    run = saves_more(rig.start(ENDLESS, checkpoint_every="500ms", **TIMEOUT))
+    rig.kill_agent(2)
+    first_recovery(run)
+    rig.limit_frames_to(2, 1414)
+    rig.start_agent(2)
+    until(run, lambda: "is left out" in run.said or "host2 is back" in run.said, "it to be called")
+    assert "host2 is back" not in run.said
+    rig.limit_frames_to(2, 1 << 20)
+    until(run, lambda: run.hosts[2]["state"] == "member", "it to be taken back")
+    saves_more(run)
+
+
 @pytest.mark.parametrize("files", ["vote", "records", "checkpoints"])
 def test_a_host_whose_syncs_hang_is_left_out(watched_rig, files):
     rig = watched_rig(3, sync_microseconds=0)

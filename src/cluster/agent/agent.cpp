@@ -209,6 +209,8 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
     return;
   }
 
+  // If the Join cannot get through, neither can the word that its sender has given up.
+  break_when_cut_off(channel->descriptor(), kTimeToJoin);
   const auto join = hear<Join>(*channel, {kTimeToJoin});
   const std::string setup_file = receive_setup(*channel, join.setup_bytes);
   Session session{.host = join.host,
@@ -217,7 +219,7 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
   const OnExit give_back([this, number = own_numbers_.add(id, join.host)] { own_numbers_.remove(number); });
   session.caller = run->pick_up();
   const OnExit hang_up([&, caller = session.caller] { run->hang_up(caller); });
-  Joined joined;
+  Joined joined{.ballast = join.ballast};
   try {
     joined.vote = while_reassuring(*channel, patience, folder, [&](Reassurer&) {
       claim_data_folder(data_folder_, use_);

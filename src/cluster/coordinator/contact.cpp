@@ -209,6 +209,7 @@ void enlist(Contact& contact, Join join, const SetupFile& setup, const std::func
   }
   const Patience patience{join.host_timeout, stop};
   join.setup_bytes = contact.facts.setup_checksum == setup.checksum ? 0 : setup.bytes.size();
+  join.ballast.resize(kBallastBytes);
   try {
     say(*contact.channel, join, patience);
     for (size_t sent = 0; sent < join.setup_bytes; sent += kChunkBytes) {

@@ -6,6 +6,8 @@ namespace simclock::cluster {
 namespace {
 
 constexpr Duration kRedialEvery = 250ms;
+// TCP's back-off can make a cut of nearly one timeout last for two.
+constexpr int kTimeoutsToDeliver = 3;
 
 }  // namespace
 
@@ -25,6 +27,8 @@ HostLink::HostLink(const AddressBook& address_book, const SetupFile& setup, Join
 }
 
 void HostLink::take_up(Contact contact) {
+  // Heartbeats do not show that orders arrive: behind a wrong MTU, only the large ones are lost.
+  break_when_undelivered(contact.channel->descriptor(), kTimeoutsToDeliver * join_.host_timeout);
   connection_ = std::make_shared<Duplex>(std::move(contact.channel));
   lane_.post([this, connection = connection_](const std::stop_token& stop) { listen(connection, stop); });
   listener_.on_joined(join_.host, contact);

@@ -120,6 +120,9 @@ struct Facts {
                   core_time, host, founded_as, vote, inventory, setup_checksum, has_lost_vote, lost_ledger, failure)
 };
 
+// More than a jumbo frame. It goes each way at a join, so that a host that exchanges only small packets stays out.
+inline constexpr size_t kBallastBytes = 10'000;
+
 // The run's setup follows in chunks, if `setup_bytes` is not 0. Answered with Joined; then orders and notices flow.
 struct Join {
   HostId host = 0;
@@ -129,8 +132,9 @@ struct Join {
   std::string adopts;                    // Another run, whose records and checkpoints this one starts with.
   bool founds = false;                   // The run is new, and has had no epoch yet.
   std::set<std::string> disputed_steps;  // Of the hosts' ways to the programs.
+  std::string ballast;
 
-  SIMCLOCK_FIELDS(host, addresses, host_timeout, setup_bytes, adopts, founds, disputed_steps)
+  SIMCLOCK_FIELDS(host, addresses, host_timeout, setup_bytes, adopts, founds, disputed_steps, ballast)
 };
 
 struct Joined {
@@ -139,7 +143,8 @@ struct Joined {
   // Of the scenario's large files. If there are any, each is then sent in turn, and the agent answers again.
   std::vector<ContentId> lacking;
   std::optional<Duration> stalled_for;  // Its disk has stood still over those files. The real answer is yet to come.
-  SIMCLOCK_FIELDS(refusal, vote, lacking, stalled_for)
+  std::string ballast;
+  SIMCLOCK_FIELDS(refusal, vote, lacking, stalled_for, ballast)
 };
 
 // Answered with the bytes, in chunks. An empty chunk ends the answer early: the agent does not have them all.

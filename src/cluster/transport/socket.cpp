@@ -102,11 +102,15 @@ Duration least_round_trip(int socket) {
   return std::chrono::microseconds(info.tcpi_min_rtt);
 }
 
+void break_when_undelivered(int socket, Duration limit) {
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, whole_milliseconds(limit));
+}
+
 void break_when_cut_off(int socket, Duration limit) {
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
-  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, whole_milliseconds(limit));
+  break_when_undelivered(socket, limit);
 }
 
 void await_socket(int socket, short events, const Patience& patience) {

@@ -34,6 +34,8 @@ FileDescriptor connect_to(const HostAddress& address, const Patience& patience);
 // The quickest that the kernel has seen on this connection, the one that opened it included.
 Duration least_round_trip(int socket);
 
+// Has the kernel break the connection once what was sent has not arrived for `limit`, whatever comes the other way.
+void break_when_undelivered(int socket, Duration limit);
 // Has the kernel break the connection once the other machine has been unreachable for `limit`, even if nothing is sent.
 void break_when_cut_off(int socket, Duration limit);
 
