@@ -462,25 +462,26 @@ Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
     if (region.omitted_on_fork || region.wiped_on_fork) {
       child->touched.remove(region.range);
     }
+    // It cannot wait for the child's first turn, which a checkpoint may bring forward.
+    if (region.omitted_on_fork) {
+      child->regions_.erase(region.range);
+      child->omitted_.push_back(region.range);
+    }
   }
   hosts_.house_fork(*child);
   return child;
 }
 
 void AddressSpace::finish_fork() {
-  std::vector<Range> omitted;
   for (const Region& region : regions_.all()) {
-    if (region.omitted_on_fork) {
-      omitted.push_back(region.range);
-    } else if (region.wiped_on_fork) {
+    if (region.wiped_on_fork) {
       madvise(region.range.data(), region.range.size(), MADV_DONTNEED);
     } else if (region.shared && region.file->is_in_memory()) {
       StoreWatch::on_mapped(region);
     }
   }
-  for (const Range range : omitted) {
+  for (const Range range : std::exchange(omitted_, {})) {
     host_memory::unmap(range);
-    regions_.erase(range);
   }
 }
 

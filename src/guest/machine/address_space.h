@@ -208,6 +208,7 @@ class AddressSpace {
   bool roams_ = false;
   bool has_shared_memory_ = false;
   RegionTable regions_;
+  std::vector<Range> omitted_;  // By its fork. The host has them until `finish_fork`.
   Lineage lineage_;
   int64_t faults_at_last_count_ = kUnknownFaults;  // Those of its host process.
   GeneratedCodeWatch generated_code_;
