@@ -10,7 +10,8 @@ import subprocess
 
 import pytest
 
-from harness import SIMCLOCK, wait_for
+from disk_faults import DiskFault
+from harness import SIMCLOCK, Run, wait_for
 
 MIB = 1 << 20
 DATA = random.Random(1).randbytes(2 * MIB + 5)
@@ -165,6 +166,19 @@ def test_a_file_that_nobody_has_any_more_is_named(simclock, data):
     resumed = simclock.start_resume(run.dir)
     until_saved(resumed, run.summary["saved_until_ns"] + 10**9)
     assert resumed.status is None and sums_printed(resumed) == {SUM}
+
+
+@pytest.mark.parametrize("call", ["open", "read"])
+def test_a_run_ends_although_the_mount_of_a_sent_file_hangs(simclock, data, call):
+    fault = DiskFault(simclock)
+    out = simclock.fresh_path("results")
+    words = ["run", simclock.scenario_file(holders("sleep 2", duration="3s")), "--cores", 1, "--hosts", 2, "--out", out]
+    with simclock.held_at(1):
+        run = Run(simclock, out, words, fault.wrapper)
+        wait_for(lambda: any(line["virtual_ns"] > 0 for line in run.progress), "the start")
+        fault.begin(call, data)
+    run.wait()
+    assert (out / "guests/a2/files/data").read_bytes() == DATA
 
 
 def test_a_file_that_does_not_fit_is_refused_and_leaves_nothing(simclock, data):

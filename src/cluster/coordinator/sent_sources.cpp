@@ -4,12 +4,36 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <future>
+#include <thread>
+
 #include "base/error.h"
 #include "base/on_exit.h"
 #include "cluster/store/disk.h"
 #include "cluster/store/sent_store.h"
 
 namespace simclock::cluster {
+namespace {
+
+// Nothing interrupts a call to a mount whose server is gone, so a thread is risked on it.
+bool answers_soon(const std::string& path) try {
+  constexpr Duration kPatience = 2s;
+  std::packaged_task<void()> look([path] {
+    if (const int file = open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC); file >= 0) {
+      char first = 0;
+      std::ignore = pread(file, &first, 1, 0);
+      close(file);
+    }
+  });
+  const std::future<void> done = look.get_future();
+  std::thread(std::move(look)).detach();
+  return done.wait_for(kPatience) == std::future_status::ready;
+} catch (const std::system_error&) {
+  return false;
+}
+
+}  // namespace
 
 SentSources::SentSources(const Setup& setup, const AddressBook& address_book)
     : address_book_(address_book), first_run_(address_book.run), paths_(sources_of_sent_files(setup)) {}
@@ -73,13 +97,24 @@ void SentSources::read(size_t source, const ContentId& id, const OnData& on_data
 }
 
 void SentSources::copy(const ContentId& id, const FileDescriptor& into) const {
+  const auto path = paths_.find(id);
+  if (path != paths_.end() && !rests_->originals_are_slow && !answers_soon(path->second)) {
+    rests_->originals_are_slow = true;
+  }
   // The only host that has it may have been silent for just a moment.
   constexpr size_t kRounds = 2;
+  std::vector<size_t> sources;
   for (size_t tries = 0; tries < kRounds * count(); ++tries) {
+    sources.push_back(tries % count());
+  }
+  if (rests_->originals_are_slow) {
+    std::ranges::stable_partition(sources, [](size_t source) { return source > 0; });
+  }
+  for (const size_t source : sources) {
     check_call(ftruncate(into.get(), 0), "cannot empty a guest's file");
     check_call(ftruncate(into.get(), static_cast<off_t>(id.size)), "cannot set the size of a guest's file");
     ContentSummer summer;
-    read(tries % count(), id, [&](uint64_t offset, ByteView bytes) {
+    read(source, id, [&](uint64_t offset, ByteView bytes) {
       if (!is_all_zeros(bytes)) {
         summer.add(offset, bytes);
         into.seek(offset);

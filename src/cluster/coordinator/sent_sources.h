@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -23,7 +24,8 @@ class SentSources {
   [[nodiscard]] size_t count() const;
   // Hands over what this source has for the file, if anything.
   void read(size_t source, const ContentId& id, const OnData& on_data, const std::stop_token& stop = {}) const;
-  // Throws std::runtime_error, with this text, if no source has it.
+  // Once an original has been slow to answer, the hosts come first. Throws std::runtime_error, with this text, if no
+  // source has it.
   void copy(const ContentId& id, const FileDescriptor& into) const;
   [[nodiscard]] std::string describe_lost(const ContentId& id) const;
 
@@ -34,6 +36,7 @@ class SentSources {
     std::mutex mutex;
     std::set<HostId> failed_last;
     std::map<HostId, WallTime> until;
+    std::atomic<bool> originals_are_slow = false;
   };
 
   void read_from(HostId host, const std::string& run, const ContentId& id, const OnData& on_data,
