@@ -179,16 +179,58 @@ def test_diff_sees_what_a_paused_guest_never_got(simclock, trace, said):
     simclock("diff", paused.dir, paused.dir)
 
 
-@open_bug("a packet is hashed when it is due, before anything knows whether its guest will get it")
-def test_the_digest_sees_what_a_paused_guest_never_got(simclock):
-    with on_the_way():
-        plain, paused = with_and_without_a_last_pause(simclock)
+@pytest.mark.parametrize("trace", ["headers", "off"])
+def test_the_digest_sees_what_a_paused_guest_never_got(simclock, trace):
+    plain, paused = with_and_without_a_last_pause(simclock, trace)
     assert plain.digest != paused.digest
+    assert paused.digest in simclock("verify", paused.dir).stdout
+
+
+def with_a_silent_receiver(events):
+    sender = SENDER.replace("(1500, 10, 20, 30)", "(10, 20)")
+    guests = {
+        "receiver": {"run": ["python3", "-c", "print('up')" + RECEIVER.replace("print(", "dict(x=")], "expect": "any"},
+        "sender": {"start": "1s", "run": ["python3", "-c", sender]},
+    }
+    guests["receiver"]["env"] = {"PYTHONUNBUFFERED": "1"}
+    return {"duration": "100s", "guests": guests, "events": events}
+
+
+PICKED_KILL = {"at": "2500ms", "kill": {"last_printed": "^up", "among": ["receiver"]}}
+LAST_PAUSE = {"at": "1900ms", "pause": "receiver", "for": "60s"}
+
+
+def test_the_digest_sees_what_a_picked_kill_destroyed_and_is_the_same_on_two_hosts(simclock):
+    # The two differ only in which burst the pause keeps until the kill.
+    one, both = (with_a_silent_receiver([LAST_PAUSE | {"at": at}, PICKED_KILL]) for at in ("1900ms", "900ms"))
+    runs = [simclock.run(one), simclock.run(both), simclock.run(both, hosts=2)]
+    assert [run.summary["packets"]["dropped"] for run in runs] == [20, 30, 30]
+    assert runs[0].digest != runs[1].digest == runs[2].digest
+
+
+def test_diff_calls_two_pauses_the_same_that_lose_the_same_packets(simclock):
+    runs = with_and_without_a_last_pause(simclock, first=[{"at": "1900ms", "pause": "receiver"}])
+    assert runs[0].trace() == runs[1].trace()
+    assert simclock("diff", runs[0].dir, runs[1].dir, status=None).returncode == 0
+
+
+def test_diff_goes_by_the_fates_whether_or_not_they_were_foreseen(simclock):
+    named, picked, resumed = (
+        simclock.run(with_a_silent_receiver([LAST_PAUSE | {"for": length}, kill]))
+        for length, kill in [
+            ("60s", PICKED_KILL | {"kill": "receiver"}),
+            ("60s", PICKED_KILL),
+            ("500ms", PICKED_KILL),
+        ]
+    )
+    simclock("diff", named.dir, picked.dir)
+    for lost in named, picked:
+        assert "guest_paused" in simclock("diff", lost.dir, resumed.dir, status=1).stdout
 
 
 @open_bug("a packet that is known to be lost is hashed as dropped, and one that is kept as delivered")
-def test_diff_calls_two_pauses_the_same_that_lose_the_same_packets(simclock):
+def test_two_pauses_that_lose_the_same_packets_are_the_same_without_a_trace(simclock):
     with on_the_way():
-        runs = with_and_without_a_last_pause(simclock, first=[{"at": "1900ms", "pause": "receiver"}])
-        assert runs[0].trace() == runs[1].trace()
-    assert simclock("diff", runs[0].dir, runs[1].dir, status=None).returncode == 0
+        runs = with_and_without_a_last_pause(simclock, "off", first=[{"at": "1900ms", "pause": "receiver"}])
+    assert runs[0].digest == runs[1].digest
+    simclock("diff", runs[0].dir, runs[1].dir)

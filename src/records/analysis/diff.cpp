@@ -4,6 +4,7 @@
 #include <re2/re2.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <optional>
 #include <utility>
@@ -44,37 +45,6 @@ Instant earlier_time(const T* a, const T* b) {
   return std::min(a != nullptr ? a->at : kNever, b != nullptr ? b->at : kNever);
 }
 
-struct BlockDifference {
-  int64_t interval = 0;
-  GuestId guest = 0;
-  Stream stream = Stream::kPackets;
-};
-
-std::optional<BlockDifference> first_different_block(const SavedRun& a, const SavedRun& b, int64_t end) {
-  // Each block is entered by both runs, so equal ones cancel.
-  struct Balance final : RecordVisitor {
-    void block(GuestId guest, int64_t interval, const Block& block) override {
-      blocks[{guest, block.stream}] ^= block.fingerprint(interval);
-    }
-    std::map<std::pair<GuestId, Stream>, uint64_t> blocks;
-  } balance;
-  const std::array decks = {a.open_tapes({}), b.open_tapes({})};
-  const auto next = [&] { return std::min(next_interval(decks[0]), next_interval(decks[1])); };
-  for (int64_t interval = next(); interval < end; interval = next()) {
-    for (const TapeDeck& deck : decks) {
-      for (TapeReader* tape : deck.tapes()) {
-        tape->read(0, interval + 1, balance);
-      }
-    }
-    for (const auto& [owner, difference] : std::exchange(balance.blocks, {})) {
-      if (difference != 0) {
-        return BlockDifference{interval, owner.first, owner.second};
-      }
-    }
-  }
-  return std::nullopt;
-}
-
 struct KeptPacket : ShownPacket {
   Bytes kept;
 };
@@ -96,6 +66,74 @@ bool same_journey(const KeptPacket& a, const KeptPacket& b) {
                         std::tie(b.fate, b.arrival, b.delivered, b.dropped_at));
 }
 
+bool same_journey_and_fate(const KeptPacket& a, const KeptPacket& b) { return a.fate == b.fate && same_journey(a, b); }
+
+bool are_traced(const SavedRun& a, const SavedRun& b) {
+  return a.scenario.trace != TraceLevel::kOff && b.scenario.trace != TraceLevel::kOff;
+}
+
+Filter sendings_recorded_in(const SavedRun& a, const SavedRun& b, int64_t interval) {
+  const int64_t lag = std::max(a.manifest.lag, b.manifest.lag);
+  return {.from = start_of(std::max<int64_t>(interval - lag, 0)), .until = start_of(interval + 1)};
+}
+
+struct BlockDifference {
+  int64_t interval = 0;
+  GuestId guest = 0;
+  Stream stream = Stream::kPackets;
+};
+
+// A packet that a pause costs its guest is hashed as dropped if that was known when it came, and else as delivered. So
+// blocks whose hashes differ may hold the same packets with the same fates, which only a trace can show.
+bool differ_only_in_foresight(const SavedRun& a, const SavedRun& b, const BlockDifference& place, const Block& in_a,
+                              const Block& in_b) {
+  if (in_a.dropped == in_b.dropped || in_a.count != in_b.count || in_a.bytes_hash != in_b.bytes_hash ||
+      !are_traced(a, b)) {
+    return false;
+  }
+  const auto packets_of = [&](const SavedRun& run) {
+    auto packets = packets_in(run, sendings_recorded_in(a, b, place.interval));
+    std::erase_if(packets, [&](const KeptPacket& packet) {
+      return packet.destination != place.guest || packet.recorded_in != place.interval;
+    });
+    return packets;
+  };
+  const auto packets_a = packets_of(a);
+  return packets_a.size() == in_a.count && std::ranges::equal(packets_a, packets_of(b), same_journey_and_fate);
+}
+
+std::optional<BlockDifference> first_different_block(const SavedRun& a, const SavedRun& b, int64_t end) {
+  struct Pairs final : RecordVisitor {
+    void block(GuestId guest, int64_t /*interval*/, const Block& block) override {
+      blocks[{guest, block.stream}][side] = block;
+    }
+    size_t side = 0;
+    std::map<std::pair<GuestId, Stream>, std::array<std::optional<Block>, 2>> blocks;
+  } pairs;
+  const std::array decks = {a.open_tapes({}), b.open_tapes({})};
+  const auto next = [&] { return std::min(next_interval(decks[0]), next_interval(decks[1])); };
+  for (int64_t interval = next(); interval < end; interval = next()) {
+    for (pairs.side = 0; pairs.side < decks.size(); ++pairs.side) {
+      for (TapeReader* tape : decks[pairs.side].tapes()) {
+        tape->read(0, interval + 1, pairs);
+      }
+    }
+    // An empty block only counts kept packets, whose fates find_other_fate compares if there are traces.
+    const auto fingerprint = [&](const std::optional<Block>& block) {
+      return block && (block->count > 0 || !are_traced(a, b)) ? block->fingerprint(interval) : 0;
+    };
+    for (const auto& [owner, blocks] : std::exchange(pairs.blocks, {})) {
+      const auto& [in_a, in_b] = blocks;
+      const BlockDifference place{interval, owner.first, owner.second};
+      if (fingerprint(in_a) != fingerprint(in_b) &&
+          !(in_a && in_b && differ_only_in_foresight(a, b, place, *in_a, *in_b))) {
+        return place;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 // One run may have kept payloads and the other not.
 std::optional<size_t> first_different_byte(const KeptPacket& a, const KeptPacket& b) {
   const auto [in_a, in_b] = std::ranges::mismatch(a.kept, b.kept);
@@ -113,11 +151,10 @@ std::string describe(const SavedRun& run, const KeptPacket* packet) {
 }
 
 std::optional<Difference> first_different_packet(const SavedRun& a, const SavedRun& b, int64_t interval) {
-  if (a.scenario.trace == TraceLevel::kOff || b.scenario.trace == TraceLevel::kOff) {
+  if (!are_traced(a, b)) {
     return std::nullopt;
   }
-  const int64_t lag = std::max(a.manifest.lag, b.manifest.lag);
-  const Filter filter{.from = start_of(std::max<int64_t>(interval - lag, 0)), .until = start_of(interval + 1)};
+  const Filter filter = sendings_recorded_in(a, b, interval);
   const auto packets_a = packets_in(a, filter);
   const auto packets_b = packets_in(b, filter);
   const auto found = first_mismatch(packets_a, packets_b, [](const KeptPacket& one, const KeptPacket& other) {
@@ -218,14 +255,11 @@ std::optional<std::string> find_other_fate(const SavedRun& a, const SavedRun& b)
   const auto counts = first_mismatch(of_a.by_guest, of_b.by_guest, [](const Totals& one, const Totals& other) {
     return one.delivered == other.delivered && one.dropped == other.dropped;
   });
-  if ((counts || of_a.has_kept_any || of_b.has_kept_any) && a.scenario.trace != TraceLevel::kOff &&
-      b.scenario.trace != TraceLevel::kOff) {
+  if ((counts || of_a.has_kept_any || of_b.has_kept_any) && are_traced(a, b)) {
     const Filter filter{.fates = {Fate::kGuestPaused, Fate::kInFlight}};
     const auto packets_a = packets_in(a, filter);
     const auto packets_b = packets_in(b, filter);
-    if (const auto found = first_mismatch(packets_a, packets_b, [](const KeptPacket& one, const KeptPacket& other) {
-          return one.fate == other.fate && same_journey(one, other);
-        })) {
+    if (const auto found = first_mismatch(packets_a, packets_b, same_journey_and_fate)) {
       const Instant at = earlier_time(found->first, found->second);
       const auto fate_in = [&](const SavedRun& run, const KeptPacket* packet) {
         return packet != nullptr && packet->at == at ? describe(run, packet) : "it is delivered";

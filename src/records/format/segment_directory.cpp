@@ -75,6 +75,7 @@ Section read_section(uint32_t version, size_t guests, ColumnReader& in, ColumnRe
         block.more_kept = in.signed_number();
         block.kept_and_lost = in.number();
       }
+      block.has_losses_in_digest = version >= kVersionWithLossesInDigest;
       read_packet_figures(block, section.interval, in);
     }
   }

@@ -36,6 +36,7 @@ struct Block {
   // many more it keeps after the interval than before, and how many of them a kill has destroyed in it.
   int64_t more_kept = 0;
   uint64_t kept_and_lost = 0;
+  bool has_losses_in_digest = true;  // Not stored: it follows from the segment's version.
 
   [[nodiscard]] bool is_empty() const { return count == 0 && more_kept == 0 && kept_and_lost == 0; }
 

@@ -17,7 +17,9 @@ inline constexpr uint32_t kFormatVersion = 1;
 // Segments of version 2 may end a file by reference. From this one on, they also have packets' turns and samples'
 // shifts, and count the packets that paused guests keep.
 inline constexpr uint32_t kVersionWithTurns = 3;
-inline constexpr uint32_t kSegmentVersion = kVersionWithTurns;
+// The layout is the same, but the digest covers the kept packets that are lost. Older runs keep the digests they had.
+inline constexpr uint32_t kVersionWithLossesInDigest = 4;
+inline constexpr uint32_t kSegmentVersion = kVersionWithLossesInDigest;
 
 struct SegmentHeader {
   static constexpr std::array<char, 8> kMagic = {'S', 'I', 'M', 'C', 'L', 'O', 'C', 'K'};

@@ -3,10 +3,21 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/hash.h"
 
 namespace simclock::records {
+namespace {
+
+// A block's hash has a kept packet as delivered. Those that are lost are the last that were kept, so a count names
+// them.
+uint64_t fingerprint_of_loss(int64_t interval, uint64_t packets) {
+  const std::array<uint64_t, 2> words = {static_cast<uint64_t>(interval), packets};
+  return packets == 0 ? 0 : hash64(bytes_of(words));
+}
+
+}  // namespace
 
 void Tally::add(GuestId guest, int64_t interval, const Block& block, Instant limit) {
   guest_digests_[guest] += block.fingerprint(interval);
@@ -17,6 +28,10 @@ void Tally::add(GuestId guest, int64_t interval, const Block& block, Instant lim
     dropped_ += block.dropped;
     kept_ += block.more_kept;
     kept_and_lost_ += block.kept_and_lost;
+    if (block.has_losses_in_digest) {
+      kept_by_guest_[guest] += block.more_kept;
+      guest_digests_[guest] += fingerprint_of_loss(interval, block.kept_and_lost);
+    }
     least_lateness_ = std::min(least_lateness_, block.least_lateness);
     most_lateness_ = std::max(most_lateness_, block.most_lateness);
     std::ranges::copy_if(block.overhang, std::back_inserter(in_flight_), [&](Instant due) { return due >= limit; });
@@ -25,6 +40,7 @@ void Tally::add(GuestId guest, int64_t interval, const Block& block, Instant lim
 
 void Tally::merge(const Tally& other) {
   std::ranges::transform(guest_digests_, other.guest_digests_, guest_digests_.begin(), std::plus());
+  std::ranges::transform(kept_by_guest_, other.kept_by_guest_, kept_by_guest_.begin(), std::plus());
   sent_ += other.sent_;
   not_dropped_ += other.not_dropped_;
   dropped_ += other.dropped_;
@@ -40,7 +56,11 @@ void Tally::land_before(Instant limit) {
 }
 
 Totals Tally::totals(bool has_ended) const {
-  const XXH128_hash_t digest = XXH3_128bits(guest_digests_.data(), guest_digests_.size() * sizeof(uint64_t));
+  std::vector<uint64_t> words = guest_digests_;
+  for (size_t guest = 0; has_ended && guest < words.size(); ++guest) {
+    words[guest] += fingerprint_of_loss(kNoInterval, kept_by_guest_[guest]);
+  }
+  const XXH128_hash_t digest = XXH3_128bits(words.data(), words.size() * sizeof(uint64_t));
   return {.digest = fmt::format("{:016x}{:016x}", digest.high64, digest.low64),
           .sent = sent_,
           .delivered = not_dropped_ - in_flight_.size() - kept_ - kept_and_lost_,

@@ -11,7 +11,7 @@ namespace simclock::records {
 // Adds blocks up, in any order, into a run's digest and totals.
 class Tally {
  public:
-  explicit Tally(size_t guests) : guest_digests_(guests) {}
+  explicit Tally(size_t guests) : guest_digests_(guests), kept_by_guest_(guests) {}
 
   // `limit` is RecordsManifest::limit(), which may only grow from call to call.
   void add(GuestId guest, int64_t interval, const Block& block, Instant limit);
@@ -25,6 +25,7 @@ class Tally {
 
  private:
   std::vector<uint64_t> guest_digests_;
+  std::vector<int64_t> kept_by_guest_;  // Those that the digest must cover if the run ends now.
   uint64_t sent_ = 0;
   uint64_t not_dropped_ = 0;
   uint64_t dropped_ = 0;
