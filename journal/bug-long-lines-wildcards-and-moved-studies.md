@@ -14,7 +14,5 @@ by absolute paths.
 
 **Cost.** Up to 16 MiB of memory for each stream that prints no newline.
 
-**Still open.** `resume` refuses a study whose scenario has moved, even with it, until the scenario is put back. No fix was tried. `test_a_study_that_is_moved_with_its_scenario_is_resumed` is expected to fail.
-
 **Tries at breaking:** by a tester of the fix, model-run. In results from before 0.4.0, whose groups are guessed from the guests' names, `db?` now took `db10` too. There a pattern again gives groups only if it matches no guest:
 `SavedRun.AWildcardTakesNoLongerNamesFromResultsThatNameNoGroups`.

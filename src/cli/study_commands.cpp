@@ -231,6 +231,7 @@ PlannedStudy plan_study(const CLI::App& run_command, const ScenarioOptions& opti
   Study study{.build = this_build(),
               .working_folder = fs::current_path(),
               .scenario_file = fs::absolute(options.file),
+              .way_to_scenario = without_dots(options.file).lexically_relative(without_dots(folder)),
               .points = study::combinations(axes),
               .local_hosts = hosts.hosts,
               .cores = hosts.cores,
@@ -320,10 +321,11 @@ void resume_study(const fs::path& folder, const std::function<int()>& interrupts
   LockedFolder locked = lock_study(folder);
   const HeldFolder held(folder, locked.lock);
   const OnExit tidy([&] { remove_unused_folders(std::move(locked)); });
-  const std::optional<Study> found = Study::read(folder);
+  std::optional<Study> found = Study::read(folder);
   if (!found) {
     throw InputError(fmt::format("{} no longer holds a study", folder.string()));
   }
+  found->follow_move(folder);
   const Study& study = *found;
   if (study.build != this_build()) {
     throw InputError("this is a different build of simclock from the one that began the study");

@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/folders.h"
 #include "study/inputs.h"
 
 namespace simclock::study {
@@ -16,9 +17,9 @@ namespace simclock::study {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WarmUp, until_ns, points)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Batch, points, host_arguments, guests, local_hosts, cores, cluster_file,
                                    needs_whole_cluster)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Study, build, working_folder, arguments, scenario_arguments, scenario_file, keys,
-                                   metrics, points, warm_ups, names_may_clash, earlier_batches, host_arguments, guests,
-                                   local_hosts, cores, cluster_file, needs_whole_cluster)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Study, build, working_folder, arguments, scenario_arguments, scenario_file,
+                                   way_to_scenario, keys, metrics, points, warm_ups, names_may_clash, earlier_batches,
+                                   host_arguments, guests, local_hosts, cores, cluster_file, needs_whole_cluster)
 
 namespace {
 
@@ -83,6 +84,7 @@ std::optional<Study> Study::read(const fs::path& folder) {
     auto json = nlohmann::json::parse(read_file(folder / kStudyFile));
     json.emplace("warm_ups", nlohmann::json::array());
     json.emplace("scenario_file", "");
+    json.emplace("way_to_scenario", "");
     json.emplace("earlier_batches", nlohmann::json::array());
     json.emplace("host_arguments", nlohmann::json::array());
     json.emplace("names_may_clash", true);
@@ -151,6 +153,29 @@ void Study::join(const fs::path& folder) {
     warm_ups.insert(warm_ups.begin(), earlier->warm_ups.begin(), earlier->warm_ups.end());
     points.insert(points.begin(), earlier->points.begin(), earlier->points.end());
   }
+}
+
+void Study::follow_move(const fs::path& folder) {
+  std::error_code unreachable;
+  const fs::path moved = without_dots(without_dots(folder) / way_to_scenario);
+  if (way_to_scenario.empty() || fs::exists(scenario_file, unreachable) || !fs::is_regular_file(moved, unreachable)) {
+    return;
+  }
+  const fs::path old_home = without_dots(scenario_file).parent_path();
+  const auto follow = [&](std::string& path) {
+    if (!path.empty() && !fs::exists(path, unreachable)) {
+      const fs::path now = without_dots(moved.parent_path() / without_dots(path).lexically_relative(old_home));
+      path = fs::exists(now, unreachable) ? now.string() : path;
+    }
+  };
+  follow(working_folder);
+  follow(cluster_file);
+  for (Batch& batch : earlier_batches) {
+    follow(batch.cluster_file);
+  }
+  scenario_file = moved;
+  arguments = scenario_arguments;
+  arguments.insert(arguments.begin(), scenario_file);
 }
 
 std::vector<Study> Study::by_command(std::vector<Point> wanted) const {

@@ -47,6 +47,9 @@ struct Study {
 
   [[nodiscard]] std::string name_of(const Point& point) const { return folder_name(keys, point, names_may_clash); }
   [[nodiscard]] std::string name_of(const WarmUp& warm_up) const;
+  // If the scenario's file is gone, and there is one in the same place as seen from `folder`, they were moved together.
+  // Whether that is the same scenario is for the InputBook to say.
+  void follow_move(const std::filesystem::path& folder);
   [[nodiscard]] bool has_begun_in(const std::filesystem::path& folder) const;
   // Such as "vars.timeout=500 seed=3", or "seed 3".
   [[nodiscard]] std::string describe(const Point& point) const;
@@ -57,6 +60,7 @@ struct Study {
   std::vector<std::string> arguments;           // Of `run`, for every run: the scenario's file, and the next.
   std::vector<std::string> scenario_arguments;  // Those that change a result.
   std::string scenario_file;
+  std::string way_to_scenario;  // From the study's folder. Releases up to 0.5.0 wrote none.
   std::vector<std::string> keys;
   std::vector<std::string> metrics;
   std::vector<Point> points;

@@ -15,7 +15,6 @@ import pytest
 
 from disk_faults import DiskFault
 from harness import Run, flags, wait_for
-from open_bugs import on_the_way, open_bug
 from rig import PORT
 from test_secrets import start_cluster
 from test_sharing import ENDLESS, busy_addresses, one_core_hosts
@@ -296,14 +295,29 @@ def test_a_study_goes_on_with_a_key_that_was_renamed_and_is_collected_once_moved
     rig.collect(moved / "seed-1", cluster=None).wait()
 
 
-@open_bug("a study knows its scenario by its absolute path")
 def test_a_study_that_is_moved_with_its_scenario_is_resumed(simclock):
-    with on_the_way():
-        project = simclock.folder / "project"
-        project.mkdir()
-        (project / "s.yaml").write_text(TICKER)
-        interrupted_study(
-            simclock, lambda: simclock.start(project / "s.yaml", seeds="1", hosts=2, out=project / "study")
-        )
-        moved = project.rename(simclock.folder / "moved")
+    project = simclock.folder / "project"
+    project.mkdir()
+    (project / "s.yaml").write_text(TICKER)
+    interrupted_study(simclock, lambda: simclock.start(project / "s.yaml", seeds="1", hosts=2, out=project / "study"))
+    moved = project.rename(simclock.folder / "moved")
     assert simclock("resume", moved / "study", status=None).returncode == 0
+
+
+def test_a_moved_study_starts_its_other_runs_only_from_the_same_files(simclock):
+    project = simclock.folder / "project"
+    project.mkdir()
+    script = "#!/bin/sh\nwhile sleep 0.05; do echo tick; done\n"
+    (project / "tick").write_text(script)
+    (project / "tick").chmod(0o755)
+    (project / "s.yaml").write_text("{duration: 2s, guests: {g: {run: ./tick, expect: running}}}")
+    words = ["run", "s.yaml", "--seeds=1,2", "--hosts=2", "--duration=3s", "--out=study"]
+    one_lane = ["env", "-C", project, "taskset", "-c", str(min(os.sched_getaffinity(0)))]
+    interrupted_study(simclock, lambda: Run(simclock, project / "study", words, one_lane))
+    moved = project.rename(simclock.folder / "moved")
+    assert not (moved / "study/seed-2/summary.json").exists()
+    (moved / "tick").write_text(script + "#")
+    assert "moved/tick has changed" in simclock("resume", moved / "study", status=2).stderr
+    (moved / "tick").write_text(script)
+    simclock("resume", moved / "study")
+    assert json.loads((moved / "study/seed-2/summary.json").read_text())["virtual_seconds"] == 3
