@@ -26,7 +26,10 @@ not called stuck: `test_a_vm_that_reads_scattered_pages_at_random_is_not_called_
 of its own, and at most 65,530 can have one. Whichever are kept, 18% of its 30 million reads are faults.
 
 So the kernel now gives a sign of life every 100 ms of real time in which it has mapped a page again. That alone would keep an endless loop from being called stuck.
-But [such programs are now counted too](bug-vm-programs-read-the-hosts-rdrand.md), and the signs are ignored once the work at one instant would have taken two minutes, which is the default
-`--stuck-timeout`. No test waits for that, since it takes hours. The walk is as slow as before.
+So while those signs come, `--stuck-timeout` runs at a tenth of its speed. The walk is as slow as before.
+
+**Tries at breaking:** by a tester of the fix, model-run. At first the signs stopped the timeout until the work at one instant would have taken two minutes, whatever the timeout was.
+An endless walk with `--stuck-timeout 15s` was still running after four minutes, and would have for hours; 0.5.0 failed it after 15 s. The tenth took that rule's place:
+`test_an_endless_walk_over_scattered_pages_is_called_stuck`. So a walk that does end needs a timeout of a tenth of its length.
 
 `test_a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck` used to ask that the reads take no faults, which no fix can give. It now asks what its name says.

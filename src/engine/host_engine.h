@@ -141,7 +141,9 @@ struct WorkerProgress {
   uint64_t pulse = 0;                   // While this does too, so does the guest's clock.
   std::optional<GuestId> creeping;      // A guest that spins, and whose clock hardly moves.
   Duration crept_for{};                 // Wall time in which it has held its worker.
-  SIMCLOCK_FIELDS(worker, clock, packets_sent, waited, spun, waiting_for, running, grants, pulse, creeping, crept_for)
+  uint64_t host_delays = 0;             // It rises some times a second while only the host makes `running` slow.
+  SIMCLOCK_FIELDS(worker, clock, packets_sent, waited, spun, waiting_for, running, grants, pulse, creeping, crept_for,
+                  host_delays)
 };
 
 // A line of strace.

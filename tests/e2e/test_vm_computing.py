@@ -302,6 +302,14 @@ def test_a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck(simc
     assert run.status in (None, 0), run.said
 
 
+def test_an_endless_walk_over_scattered_pages_is_called_stuck(simclock):
+    """It gets ten times the timeout."""
+    source = WALKER.replace("turn < 30000000; ++turn", ";")
+    program = compile_c(simclock, source, "-DPAGES=80000", "-DALARM=0", "-DCALL=getppid()", "-DREST=0")
+    scenario = {"duration": "60s", "guests": {"box": running(program, memory="1GiB", cpu="free")}}
+    assert "without its clock moving" in simclock.run(scenario, stuck_timeout="2s", status=1).summary["reason"]
+
+
 def test_scattered_pages_that_the_host_can_map_are_read_with_no_fault(simclock):
     """Only stops on the host make the walk slow, and their count does not depend on how quick or busy that is."""
     pages = 20_000
@@ -313,7 +321,7 @@ def test_scattered_pages_that_the_host_can_map_are_read_with_no_fault(simclock):
         assert run.status is None, run.said
         walker = max(kernels_of(run), key=lambda pid: Path(f"/proc/{pid}/maps").read_text().count("vm-memory"))
         # The first touch of a page takes three, and the 30 million reads may take none. Pricing them takes about 20,000.
-        assert pages < status_of(walker, "voluntary_ctxt_switches") < 4 * pages + 60_000
+        assert pages < status_of(walker, "voluntary_ctxt_switches") < 4 * pages + 20_000
     run.wait()
 
 

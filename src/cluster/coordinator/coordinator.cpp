@@ -194,7 +194,7 @@ void Coordinator::stop_if_there() {
 
 void Coordinator::watch_guests() {
   const auto stuck = leader_.driver() != nullptr ? reporter_.board().stuck_guest() : std::nullopt;
-  if (!stuck || stuck->lasting <= setup_.setup.settings.stuck_timeout) {
+  if (!stuck || stuck->blamed <= setup_.setup.settings.stuck_timeout) {
     return;
   }
   stuck_guest_ = stuck->guest;

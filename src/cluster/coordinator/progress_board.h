@@ -21,6 +21,7 @@ struct StuckGuest {
   HostId host = 0;
   GuestId guest = 0;
   Duration lasting{};
+  Duration blamed{};    // As much of that as is not put down to its host.
   bool creeps = false;  // Its clock moves, but only because it is found spinning again and again.
 };
 
@@ -42,7 +43,7 @@ class ProgressBoard {
 
   [[nodiscard]] uint64_t messages_between_hosts() const;
   [[nodiscard]] std::optional<Holdup> holdup() const;
-  // The one that has been for longest.
+  // The one that is most to blame.
   [[nodiscard]] std::optional<StuckGuest> stuck_guest() const;
   // How long each host's workers have waited for other workers, summed over workers and epochs.
   [[nodiscard]] std::map<HostId, Duration> waited() const;
@@ -52,7 +53,9 @@ class ProgressBoard {
     HostId host = 0;
     std::optional<engine::WorkerProgress> last;
     WallTime heard;
+    WallTime delayed_until;
     Duration clock_still_for{};
+    Duration blamed_for{};
     Duration computing_for{};
   };
 

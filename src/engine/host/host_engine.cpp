@@ -169,6 +169,7 @@ HostProgress HostEngine::progress() const {
         .pulse = desk.pulse.load(),
         .creeping = creeping == Desk::kNoGuest ? std::nullopt : std::optional(creeping),
         .crept_for = desk.crept_for.load(),
+        .host_delays = desk.host_delays.load(),
     });
   }
   return progress;

@@ -95,7 +95,7 @@ class GuestPool final : private guest::Sink {
   void settled(Instant at) override;
   void failed(Instant at, std::string_view reason) override;
   void still_running(Instant clock, bool has_spun) override;
-  void held_up_by_host() override { desk_.beat(); }
+  void held_up_by_host() override { Desk::add_to(desk_.host_delays, 1); }
 
   const guest::World& world_;
   const PlanLayout& layout_;

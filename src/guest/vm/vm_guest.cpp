@@ -26,8 +26,6 @@ using EventKind = scenario::GuestEvent::Kind;
 constexpr Duration kExportPatience = 1h;
 // Init stops programs by its own timer. If it has not after this long, one of them keeps the core from it.
 constexpr Duration kStopPatience = 100us;
-// An endless loop over scattered pages has to be called stuck too. This is the default --stuck-timeout.
-constexpr Duration kLongestSlowedComputing = 2min;
 
 // For time that has been recorded already, or that lies past the end.
 class NoSink final : public guest::Sink {
@@ -147,10 +145,6 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   struct Progress {
     Instant horizon;
     uint64_t digest = 0;  // Of all that the VM has sent and printed.
-  };
-  struct Standstill {
-    Instant at = kNever;
-    Duration computed_before{};
   };
   struct Arrival {
     Instant due;
@@ -354,14 +348,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   }
 
   // The host's limit on mappings can make a second's computing last for minutes, and that is no fault of the program.
-  void on_remapping() override {
-    if (standstill_.at != board_->now()) {
-      standstill_ = {board_->now(), board_->computed()};
-    }
-    if (board_->computed() - standstill_.computed_before < kLongestSlowedComputing) {
-      sink_->held_up_by_host();
-    }
-  }
+  void on_remapping() override { sink_->held_up_by_host(); }
 
   void on_notice(Instant at, const InitNotice& notice, ByteView bytes) override {
     switch (notice.kind) {
@@ -414,7 +401,6 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   int unobeyed_ = 0;            // Of the orders that the kernel has.
   guest::Report report_;        // Of earlier boots.
   guest::OpenLines open_lines_;
-  Standstill standstill_;
   NoSink no_sink_;
   guest::Sink* sink_ = &no_sink_;
   std::optional<FileIntake> intake_;
