@@ -15,5 +15,5 @@
 
 **Tries at breaking:** by a review of the fix, model-run. About 70 probes of traps, faults and permissions were compared with Linux's signal, code,
 trap number, error and addresses. Page faults agreed, though their bit for a present page was not compared, and a load from the translations does not
-fault. An x87 exception has trap 19 for 16, an instruction of over 15 bytes is `SIGILL` for `SIGSEGV`, and a single step over `rdtsc` or `cpuid` traps
-one instruction late.
+fault. An x87 exception has trap 19 for 16, an instruction of over 15 bytes is `SIGILL` for `SIGSEGV`, and a single step over `rdtsc` or `cpuid` trapped
+one instruction late, which [has been mended](bug-vm-programs-read-the-hosts-rdrand.md).

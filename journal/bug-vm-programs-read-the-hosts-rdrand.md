@@ -42,5 +42,11 @@ moment stood for millions of cache misses.
 **Its cost:** real time. In single runs on a busy machine, a shell loop took 1.4 times as long, Open MPI 1.3, `gofmt` 2.5, Perl 3.7, starting Java 4.2 and a loop in node 6.6.
 So a long computation with no call meets `--stuck-timeout` that much sooner.
 
-**Still open:** a single step runs in place under either model, so the host answers an instruction that a debugger steps over. `test_rdrand_repeats_under_a_single_step` is expected
-to fail. No fix was tried. The kernel could step through a translation to the next instruction's start, as it does after [a watchpoint](bug-vm-watchpoints-never-fired.md).
+**Tries at breaking the third fix:** by a tester of the fix, model-run. A Perl loop that took 0.5.0 under 6 s on a busy machine was called stuck at a `--stuck-timeout` of 15 s. That is the cost above, and stays:
+more time for translated code would be more time for every spinning VM. VMs of both models that printed `rdrand`, stepped and watched kept their digest and files through two crashes of agents and a `resume`, and free ones through a move.
+The hidden load of a Perl loop was 2 s, as the default model has it. The VMs' tests passed at a load average of 140.
+
+**Fourth fix:** a single step ran in place under either model, so the host answered an instruction that a debugger stepped over. Now the kernel asks the worker whether the
+next instruction tells of the host. If so, it steps through the translation to the start of the program's next, as it does after [a watchpoint](bug-vm-watchpoints-never-fired.md).
+A step over `rdtsc` or `cpuid`, which the kernel answers, now ends there too. The tests are `test_rdrand_repeats_under_a_single_step` and
+`test_a_single_step_is_one_instruction_and_gets_the_guests_answer`. No try failed. Each single step costs one more question to the worker.

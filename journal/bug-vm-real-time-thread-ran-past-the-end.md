@@ -12,3 +12,5 @@ A later `start` still waits for such a thread, as any new process does on one co
 **Test.** `test_a_busy_real_time_thread_goes_no_further_than_it_may`.
 
 **Failed tries and cost.** None failed. A `stop` that init was slow to send, or that fell in a pause, may now come a little sooner.
+
+**Tries at breaking:** by a tester of the fix, model-run. Real-time threads with a `stop` were paused, killed and started again, under both models. Two crashes of agents and a `resume` changed no digest or file.

@@ -22,3 +22,4 @@ By hand, gdb's `watch` and `hbreak` stopped where they do natively, in two threa
 since the host's debug registers are set for each burst.
 
 **Tries at breaking:** by a tester of the fix, model-run. [A watchpoint that was off could end the run](bug-vm-watchpoint-that-was-off-ended-the-run.md).
+By a tester of the second fix, model-run: watched threads kept their digest through crashes of agents and a `resume`, and single steps beside a watchpoint and a breakpoint stop as they do natively.

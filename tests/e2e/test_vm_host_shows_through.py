@@ -1,12 +1,13 @@
 """Instructions with which a VM's program could read its host."""
 
+import subprocess
 from pathlib import Path
 
 import pytest
 
-from open_bugs import open_bug, output_of
+from open_bugs import output_of
 from small_programs import compile_c
-from vm_harness import check_conformance
+from vm_harness import PROGRAMS, check_conformance
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 on_both_cpus = pytest.mark.parametrize("cpu", ["modelled", "free"])
@@ -24,7 +25,6 @@ def test_rdrand_repeats(simclock, cpu):
     assert simclock.run(scenario).stdout("box") == simclock.run(scenario).stdout("box") != ""
 
 
-@open_bug("a single step runs in place")
 def test_rdrand_repeats_under_a_single_step(simclock):
     source = """#include <signal.h>
         #include <stdio.h>
@@ -37,6 +37,15 @@ def test_rdrand_repeats_under_a_single_step(simclock):
         }"""
     guest = {"kind": "vm", "run": compile_c(simclock, source, "-mno-red-zone")}
     assert output_of(simclock, guest) == output_of(simclock, guest)
+
+
+@on_both_cpus
+def test_a_single_step_is_one_instruction_and_gets_the_guests_answer(simclock, tmp_path, cpu):
+    program = compile_c(simclock, (PROGRAMS / "stepped_telltales.c").read_text())
+    guest = {"kind": "vm", "cpu": cpu, "run": program}
+    assert output_of(simclock, guest) == subprocess.check_output(tmp_path / program, text=True).strip()
+    lines = output_of(simclock, {**guest, "run": f"{program} answers"}).splitlines()
+    assert len(lines) > 2 and len(set(lines)) == 1, lines
 
 
 @on_both_cpus

@@ -426,3 +426,9 @@ int main(void) {
 """
     guest = {"kind": "vm", "run": compile_c(simclock, source, f"-DCONTROL={control}L")}
     assert int(simclock.run({"duration": "1s", "guests": {"box": guest}}).stdout("box")) > 1000
+
+
+@pytest.mark.parametrize("kind", ["vm", "process"])
+def test_standard_output_may_be_opened_to_read_as_well(simclock, kind):
+    run = simclock.run(one_vm("echo a 1<>/dev/stdout && echo b 1<>/dev/stderr && cat </dev/stderr", kind=kind))
+    assert (run.stdout("box"), run.stderr("box")) == ("a\n", "b\n")

@@ -71,6 +71,9 @@ void Board::serve() {
       case SIMCLOCK_TRANSLATE:
         kernel_->reply({.time = translator_->translate(load<simclock_code_page>(payload.data()))});
         break;
+      case SIMCLOCK_TELLTALE:
+        kernel_->reply({.time = tells_of_host(payload) ? 1U : 0U});
+        break;
       case SIMCLOCK_PRICE:
         kernel_->reply({}, bytes_of(prices_.value().allow(request.time, load<simclock_spell>(payload.data()),
                                                           *translator_, now())));

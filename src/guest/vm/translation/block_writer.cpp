@@ -62,13 +62,16 @@ x86::Gp register_of(const ZydisDecodedOperand& operand) {
   return operand.size == 64 ? whole : operand.size == 32 ? whole.r32().as<x86::Gp>() : whole.r16();
 }
 
+bool is_xrstor(ZydisMnemonic mnemonic) {
+  return mnemonic == ZYDIS_MNEMONIC_XRSTOR || mnemonic == ZYDIS_MNEMONIC_XRSTOR64;
+}
+
 bool is_xrstor(const GuestInstruction& instruction) {
   constexpr std::string_view kOpcode = "\x0f\xae";
   if (as_text(instruction.bytes()).find(kOpcode) == std::string_view::npos) {
     return false;  // Decoding every instruction would be slow.
   }
-  const ZydisMnemonic mnemonic = machine::Decoded::from(instruction.bytes()).value().instruction.mnemonic;
-  return mnemonic == ZYDIS_MNEMONIC_XRSTOR || mnemonic == ZYDIS_MNEMONIC_XRSTOR64;
+  return is_xrstor(machine::Decoded::from(instruction.bytes()).value().instruction.mnemonic);
 }
 
 // Writes straight into the translations, from one place on. Unless it says so, nothing that it adds changes a flag.
@@ -825,6 +828,12 @@ class Batch {
 };
 
 }  // namespace
+
+bool tells_of_host(ByteView code) {
+  const auto decoded = machine::Decoded::from(code);
+  return decoded && (machine::telltale_of(decoded->instruction) != machine::Telltale::kNone ||
+                     machine::translation::is_absent(decoded->instruction) || is_xrstor(decoded->instruction.mnemonic));
+}
 
 void BlockWriter::start_afresh() {
   memory_.site_count = 0;

@@ -12,6 +12,9 @@ inline constexpr uint64_t kStringPieceBytes = 256 << 10;
 
 using PageEntries = std::span<uint32_t, SIMCLOCK_PAGE_BYTES>;
 
+// Whether the instruction that `code` starts with would, if it ran in place.
+bool tells_of_host(ByteView code);
+
 // Adds machine code, and the sites that explain it, to a VM's translations.
 class BlockWriter {
  public:

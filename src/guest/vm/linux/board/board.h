@@ -41,6 +41,9 @@ bool simclock_nic_is_full(void);
 
 // 0 if the instruction there cannot be fetched.
 unsigned long simclock_translation_of(unsigned long address, bool is_stale, bool is_observed);
+// Whether the instruction there has to run as a translation, or it would tell of the host's CPU.
+bool simclock_is_telltale_at(unsigned long address);
+bool simclock_is_single_stepped(const struct uml_pt_regs* registers);
 bool simclock_is_counted(const struct task_struct* task);
 bool simclock_is_charged(const struct task_struct* task);
 void simclock_owe_for_call(const struct uml_pt_regs* call);
@@ -59,6 +62,7 @@ unsigned long simclock_breakpoints_at(unsigned long address);
 // For a debugger to read: what the host says after a run in place, or else that these were met.
 void simclock_take_debug_status(void);
 void simclock_set_debug_status(unsigned long met);
+#define SIMCLOCK_STEP_MET BIT(14)  // Beside those of the debug registers: a single step has ended.
 // Makes the process's translations stop at the current thread's breakpoints, and at no others.
 void simclock_follow_breakpoints(void);
 

@@ -17,11 +17,16 @@ static const int register_places[] = {HOST_AX, HOST_CX, HOST_DX, HOST_BX, HOST_S
 static bool is_counting, is_watching, is_stepping;
 static s64 granted_work;
 static unsigned long watchpoints_met;
+static unsigned long stepped_telltale;  // Its address, while a single step goes through its translation.
 
-// A debugger's single step has to be the program's own instruction.
+bool simclock_is_single_stepped(const struct uml_pt_regs* registers) {
+  return test_thread_flag(TIF_SINGLESTEP) || (UPT_EFLAGS(registers) & X86_EFLAGS_TF);
+}
+
+// A debugger's single step runs in place, unless the host's answer to it would show.
 static bool should_count(struct uml_pt_regs* registers) {
-  return simclock_is_counted(current) && !test_thread_flag(TIF_SINGLESTEP) &&
-         !(UPT_EFLAGS(registers) & X86_EFLAGS_TF) && UPT_CS(registers) == CODE_SEGMENT_OF_64_BITS;
+  return simclock_is_counted(current) && UPT_CS(registers) == CODE_SEGMENT_OF_64_BITS &&
+         (!simclock_is_single_stepped(registers) || simclock_is_telltale_at(UPT_IP(registers)));
 }
 
 static bool is_translated_code(unsigned long address) {
@@ -43,16 +48,18 @@ void simclock_enter_program(struct uml_pt_regs* registers) {
   is_watching = simclock_arm_watchpoints();
   watchpoints_met = 0;
   simclock_follow_breakpoints();
-  is_stepping = address == thread->far_branch && should_count(registers);
+  is_stepping = address == thread->far_branch && !simclock_is_single_stepped(registers) && should_count(registers);
   if (is_stepping) {
     UPT_EFLAGS(registers) |= X86_EFLAGS_TF | X86_EFLAGS_RF;  // Its translation has seen to any breakpoint.
   }
-  if (should_count(registers) && (!is_across_edge || simclock_translation_of(PAGE_ALIGN(address), false, false))) {
+  if (!is_stepping && should_count(registers) &&
+      (!is_across_edge || simclock_translation_of(PAGE_ALIGN(address), false, false))) {
     simclock_begin_pricing();
     translation = simclock_translation_of(address, address == thread->stale_code, thread->sightings_wanted != 0);
   }
   thread->stale_code = thread->code_across_edge = thread->far_branch = 0;
   is_counting = translation != 0;
+  stepped_telltale = is_counting && simclock_is_single_stepped(registers) ? address : 0;
   if (!is_counting) {
     return;
   }
@@ -89,15 +96,40 @@ static const struct simclock_site* site_of(unsigned long address) {
   return &sites[low];
 }
 
+static bool is_boundary(unsigned long address) {
+  const struct simclock_site* site = site_of(address);
+
+  return site->is_boundary && site->code == address - SIMCLOCK_TRANSLATIONS_AT;
+}
+
+// The host traps after each instruction of the translation, until that comes to the program's next.
+static bool finish_telltale(unsigned long address) {
+  const struct simclock_site* site = site_of(address);
+
+  if (is_watching && site_of(address - 1)->kind != SIMCLOCK_SITE_CHECK) {
+    watchpoints_met |= simclock_watchpoints_met();
+  }
+  if (!is_boundary(address) ||
+      (site->kind != SIMCLOCK_SITE_MISS && simclock_translations->variables.page + site->offset == stepped_telltale)) {
+    return true;
+  }
+  watchpoints_met |= SIMCLOCK_STEP_MET;
+  return false;
+}
+
 // The trap comes straight after the access, and the rest of that instruction's translation is then run step by step.
 int simclock_finish_instruction(struct uml_pt_regs* registers, int signal, int code) {
   const unsigned long address = UPT_IP(registers);
-  const struct simclock_site* site;
+  const bool is_debug_trap = signal == SIGTRAP && (code == TRAP_HWBKPT || code == TRAP_TRACE);
 
+  if (stepped_telltale) {
+    watchpoints_met = is_debug_trap ? watchpoints_met : 0;
+    return is_debug_trap && finish_telltale(address);
+  }
   if (is_counting && watchpoints_met) {
     UPT_EFLAGS(registers) &= ~X86_EFLAGS_TF;
   }
-  if (!is_watching || signal != SIGTRAP || (code != TRAP_HWBKPT && code != TRAP_TRACE)) {
+  if (!is_watching || !is_debug_trap) {
     watchpoints_met = 0;
     return false;
   }
@@ -109,8 +141,7 @@ int simclock_finish_instruction(struct uml_pt_regs* registers, int signal, int c
     watchpoints_met = 0;
     return true;
   }
-  site = site_of(address);
-  if (site->is_boundary && site->code == address - SIMCLOCK_TRANSLATIONS_AT) {
+  if (is_boundary(address)) {
     return false;
   }
   UPT_EFLAGS(registers) |= X86_EFLAGS_TF;
@@ -119,7 +150,7 @@ int simclock_finish_instruction(struct uml_pt_regs* registers, int signal, int c
 
 static int signal_for_watchpoints(int* code) {
   simclock_set_debug_status(watchpoints_met);
-  *code = TRAP_HWBKPT;
+  *code = watchpoints_met & SIMCLOCK_STEP_MET ? TRAP_TRACE : TRAP_HWBKPT;
   return SIGTRAP;
 }
 

@@ -167,6 +167,10 @@ bool simclock_emulate_instruction(struct uml_pt_regs* registers) {
   } else {
     return return_from_interrupt(registers);
   }
+  if (simclock_is_single_stepped(registers)) {
+    simclock_set_debug_status(SIMCLOCK_STEP_MET);
+    simclock_raise_trap(registers, SIGTRAP, TRAP_TRACE);
+  }
   return true;
 }
 

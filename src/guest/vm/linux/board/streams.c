@@ -95,8 +95,14 @@ static ssize_t write_stream(struct kiocb* call, struct iov_iter* from) {
   return total;
 }
 
-static const struct file_operations operations = {
-    .open = stream_open, .flush = close_stream, .write_iter = write_stream, .splice_write = iter_file_splice_write};
+// Some programs open /dev/stdout to read as well.
+static ssize_t read_nothing(struct kiocb* call, struct iov_iter* to) { return 0; }
+
+static const struct file_operations operations = {.open = stream_open,
+                                                  .flush = close_stream,
+                                                  .read_iter = read_nothing,
+                                                  .write_iter = write_stream,
+                                                  .splice_write = iter_file_splice_write};
 
 #define STREAM(label, permissions, request) \
   {                                         \
@@ -108,7 +114,7 @@ static const struct file_operations operations = {
         request                             \
   }
 
-static struct stream streams[] = {STREAM("stdout", 0222, SIMCLOCK_STDOUT), STREAM("stderr", 0222, SIMCLOCK_STDERR),
+static struct stream streams[] = {STREAM("stdout", 0666, SIMCLOCK_STDOUT), STREAM("stderr", 0666, SIMCLOCK_STDERR),
                                   STREAM("control", 0200, SIMCLOCK_CONTROL)};
 
 static int __init add_streams(void) {

@@ -122,6 +122,17 @@ unsigned long simclock_translation_of(unsigned long address, bool is_stale, bool
   return SIMCLOCK_TRANSLATIONS_AT + simclock_translations->entries[number][is_observed][offset_in_page(address)];
 }
 
+bool simclock_is_telltale_at(unsigned long address) {
+  u8 code[SIMCLOCK_LONGEST_INSTRUCTION];
+  struct page* page;
+  size_t size = 0;
+
+  for (; size < sizeof(code) && (page = runnable_page_at(address + size)); ++size) {
+    code[size] = ((const u8*)page_address(page))[offset_in_page(address + size)];
+  }
+  return size != 0 && simclock_ask(SIMCLOCK_TELLTALE, time_travel_now(), code, size)->reply.time != 0;
+}
+
 static void map_on_host(unsigned long at, size_t size, long protection, long flags, long descriptor) {
   if (syscall(__NR_mmap, at, size, protection, flags | HOST_MAP_FLAGS, descriptor, 0L) != at) {
     simclock_host_failed("map a VM's translated code (see ulimit -v)", 0);

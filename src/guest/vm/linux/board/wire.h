@@ -27,6 +27,7 @@ enum simclock_request_kind {
   // The payload is a simclock_code_page. The reply's `time` is the page's place in `entries`, or is
   // SIMCLOCK_MAX_CODE_PAGES if the instruction needs the next page.
   SIMCLOCK_TRANSLATE,
+  SIMCLOCK_TELLTALE,      // The reply's `time` is 1 if the payload starts with an instruction that tells of the host.
   SIMCLOCK_PRICE,         // For the thread that `time` stands for: a simclock_spell, answered by a simclock_allowance.
   SIMCLOCK_THREAD_ENDED,  // That thread has. There is no reply.
   SIMCLOCK_STRING,        // It ran this simclock_string. The reply's `time` is the work beyond that of cached bytes.
