@@ -17,3 +17,6 @@ ask in that way. Only if no host has such a copy are damaged ones read for what 
 **What no fix can do.** If the last copy begins with another run's frames, is damaged further on, and has no ledger before that which gives it away, then it looks just like this run's log with that damage: segments
 do not name their run, and the ledger has one checksum for the whole log. To refuse both would lose the saved records of the usual case. A format that named the run in each frame would help
 only later runs, and was not built. `test_a_last_copy_that_begins_with_another_logs_frames_shows_none_of_them` is expected to fail.
+
+**Tries at breaking:** by a tester of the fix, model-run. Logs that 0.3.0, 0.4.0 and 0.5.0 left after a crash and a `resume` were collected whole: without each host, and with every copy damaged in another place, with and without parity.
+Four runs of `resume --as-new-run` were joined late by hosts with which the old run had gone on. Each had the right digest, also when collected without any one host.

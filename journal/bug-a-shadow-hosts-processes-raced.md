@@ -15,3 +15,5 @@ does not count, since Shadow has none. One that never blocks holds up the next f
 
 **Cost.** A Shadow file with such processes gets another digest. Start times that differ by less than a program's start-up still overlap, since calls
 take time here.
+
+**Tries at breaking:** by a tester of the fix, model-run. 200 processes of one instant started in order. So did those behind 14 that never block, and behind ones that stop or kill themselves. Three hosts gave the same digest.

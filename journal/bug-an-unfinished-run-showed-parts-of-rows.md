@@ -16,3 +16,5 @@ intervals are shown, but the end was not rounded down.
 **Tests.** `test_an_unfinished_run_shows_no_row_of_a_link_that_grows_later`, `test_an_interrupted_run_lists_the_events_that_have_happened` and `test_collect_that_lacks_a_log_claims_no_more_than_it_shows`.
 
 **Cost.** An unfinished run's links stop up to 100 ms sooner than they did.
+
+**Tries at breaking:** by a tester of the fix, model-run. In 21 random scenarios with pauses, kills and links of up to 190 ms, every row and event of a stopped run was also in a whole one under another plan.

@@ -18,3 +18,5 @@ files. `resume` still changes nothing in such a folder: its summary may be the o
 **Wrong guess.** That going on from a torn copy wrote bad records. Every copy whose summary said `running`, and which `resume` completed, verified.
 
 **Cost.** `resume` of a completed run takes as long as `verify`. If the copy's `agents/` is from before the end too, `collect` has only that much.
+
+**Tries at breaking:** by a tester of the fix, model-run. The completed results of every release pass the audit, and `resume` prints what it did before.

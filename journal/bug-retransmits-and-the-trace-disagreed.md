@@ -17,3 +17,5 @@
 the end: it stayed with any duration.
 
 **Cost.** None measured. Records of 0.3.0 and earlier have no turns, and are marked as before.
+
+**Tries at breaking:** by a tester of the fix, model-run. Transfers with 3% loss that 0.3.0, 0.4.0 and 0.5.0 saved have the same trace as before, byte for byte.

@@ -108,7 +108,7 @@ void SentSources::copy(const ContentId& id, const FileDescriptor& into) const {
     sources.push_back(tries % count());
   }
   if (rests_->originals_are_slow) {
-    std::ranges::stable_partition(sources, [](size_t source) { return source > 0; });
+    std::stable_partition(sources.begin(), sources.end(), [](size_t source) { return source > 0; });
   }
   for (const size_t source : sources) {
     check_call(ftruncate(into.get(), 0), "cannot empty a guest's file");
