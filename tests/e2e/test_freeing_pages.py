@@ -2,6 +2,7 @@
 
 import pytest
 
+from small_programs import compile_c
 from test_disk_waits import figures_of
 
 IN_SHM = 'os.open("/dev/shm/old", os.O_RDWR | os.O_CREAT)'
@@ -26,3 +27,25 @@ def test_it_takes_a_part_of_what_writing_them_did(simclock, way):
     """
     writing, freeing = figures_of(simclock, script, cpu="modelled")
     assert writing / 10 < freeing < writing / 3
+
+
+def test_the_pages_that_a_kill_takes_do_not_delay_the_next_start(simclock):
+    source = """
+      #include <stdio.h>
+      #include <stdlib.h>
+      #include <sys/mman.h>
+      #include <time.h>
+      #include <unistd.h>
+      int main(int count, char** words) {
+        struct timespec now;
+        clock_gettime(CLOCK_MONOTONIC, &now);
+        dprintf(1, "%f\\n", now.tv_sec + now.tv_nsec / 1e9);
+        mmap(0, atoi(words[1]) << 20, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+        return sleep(2);
+      }"""
+    program = compile_c(simclock, source)
+    guests = {"small": {"run": f"{program} 1"}, "large": {"run": f"{program} 512"}}
+    events = [{"at": "1s", "kill": list(guests), "for": "1ms"}]
+    run = simclock.run({"duration": "5s", "guests": guests, "events": events})
+    [_, small], [_, large] = (map(float, run.stdout(name).split()) for name in guests)
+    assert large == pytest.approx(small, abs=0.0001)

@@ -122,6 +122,7 @@ void Supervisor::power_off() {
   destroy_all_processes(kernel_);
   kernel_.open_lines().note_kill([this](guest::OutputStream stream) { kernel_.write_output(stream, {}); });
   kernel_.files().lose_power();
+  std::ignore = kernel_.take_charges();  // No kernel has done this work, so it must not hold up the next start.
   services_.power_off();
 }
 
