@@ -37,3 +37,6 @@ The error in timing so short a burst is larger than the burst, so that was dropp
 
 **Tries at breaking the price of `pause`:** by a tester of it, model-run. Three threads spun for a lock and for a timer's signal, on one core and on four. Registers and flags came through each `pause`,
 and a lost host changed no digest. What they were charged was not checked.
+
+**Tries at breaking the locks between processes:** by a tester of the fix, model-run. Four processes took a spin lock and a shared mutex, read clocks as they waited, and had profiling timers, under a pause, a change of speed and a kill.
+The digest was the same through restores, on three hosts, and isolated and traced. Two processes that only poll shared memory with `pause` take about six times the real time of 0.5.0, but are not called stuck.

@@ -15,3 +15,5 @@ none is taken in a dear loop. It had to wait for its next timing, up to 1.3 ms l
 **Failed tries.** Only making the timing due mended two cases of three: regular timings use nearly all that timings earn. Asking for one wherever a sample was refused did no better.
 
 **Cost.** No more instructions are timed than the samples' ration allows. Modelled digests change.
+
+**Tries at breaking:** by a tester of the fix, model-run. Its test passed 21 times on a busy machine, and Java, Go and PostgreSQL kept their digests through restores. No other loop's price was checked.

@@ -36,3 +36,6 @@ Runs that shared a warm-up had their own digests, and four results of 0.4.0 gave
 
 **Tries at breaking the fix for unbroken work:** by a tester of it, model-run. In 90 runs on one to three cores, threads mapped, freed and forked under 50 random pauses and changes of speed,
 some with a kill. Each ended on time, and no clock that they read went back. Two also lost a host, and kept their digests.
+
+**Tries at breaking the booking of CPU time:** by a tester of the fix, model-run. Programs that printed their CPU clocks and the times of their profiling signals, under a pause and a change of speed, printed the same through restores and on three hosts.
+The test's 81.4 ms was checked against the profile: it is the other case's 73.4 ms and one `core_wake` at that speed.

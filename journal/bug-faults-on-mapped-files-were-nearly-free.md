@@ -45,3 +45,7 @@ before any client reads it. On 0.4.0 it fails with one of seeds 1 to 8, and the 
 **Tries at breaking:** by a tester of the fix, model-run. Nothing broke. Thirty-one uses of a fresh mapping, cached and not, shared and private, answered as in a VM: robust and priority locks, stacks
 of threads and signals, `execve`'s strings, direct reads, truncation. Only `process_vm_readv` and `process_vm_writev` were not compared, since neither kind of guest has them. In 24 guests, four threads each drew 500 uses of one file,
 some with little memory and a failing disk, and a restore changed no time or answer. SQLite with `mmap_size` and Java's mapped buffers kept every commit through four kills.
+
+**Tries at breaking the part for shared memory:** by a tester of the fix, model-run. It made [a checkpoint just after a fork](bug-checkpoint-finished-a-fork-early.md) change a result, and [a kill delay the next start](bug-kill-delayed-the-next-start.md).
+Both are mended. PostgreSQL, Java with ZGC and G1, Python's `multiprocessing`, drawn uses of mappings, code run through a second mapping, and scattered stores past the thinning each kept their digest through about 20 restores.
+Go, node and a forking Redis did through 5 to 10. A mix kept its own across two lost hosts and from a shared warm-up. Thirty guests that stored all over large mappings ran in one worker.

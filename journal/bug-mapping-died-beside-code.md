@@ -11,3 +11,5 @@
 **Test.** `test_pages_that_await_their_first_use_can_be_used_once_a_neighbour_has_been_code`.
 
 **Failed tries and cost.** None failed. `/proc/self/maps` shows two lines there, where Linux has one.
+
+**Tries at breaking:** by a tester of the fix, model-run. The script that showed it passes. Ten guests each drew thousands of mappings, protections, moves, holes and forks, with code allowed anywhere. None changed its digest through 20 restores.
