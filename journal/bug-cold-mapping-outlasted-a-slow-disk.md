@@ -21,3 +21,7 @@ as an uplink's does, and gives each request the `bandwidth` and `iops` of its tu
 **Tests.** The last case of the test above, `test_requests_that_are_queued_get_the_speed_of_a_later_event` and `test_a_slow_disk_whose_end_differs_is_not_shared`.
 
 **Cost.** Runs that differ in when a slow disk recovers share a warm-up only until it is slowed. An event whose `last_printed` has yet to pick cannot be foreseen.
+
+**A bug of the second fix.** A tester of it (model-run) found a study's run whose digest was not the one that it has alone. The disk keeps its place among all of its guest's events, but runs had to agree only
+on those of its speed. So a run could inherit a place that was past the disk's recovery in its own list. They must now agree on all the guest's events from the first change of speed to the last.
+The test is `test_a_slow_disk_is_not_shared_if_other_events_differ_before_its_end`.

@@ -16,7 +16,7 @@ Our first guess was that saved state depends only on past events. Reading every 
 | A packet for a paused guest is held or lost according to how the pause ends. | A pause's ending counts from its beginning. |
 | Matching lines are kept under the number of the next pick, 100 ms ahead. | Runs must agree on that number, and part 100 ms sooner. |
 | A link that ever changes has its own random state. Its least delay times drops, and orders the guests. | Runs must agree on those links and delays. |
-| From the first change of its speed, a disk gives queued requests the speeds to come. | All those changes count from the first. |
+| From the first change of its speed, a disk gives queued requests the speeds to come. | All the guest's events up to the last such change count from the first. |
 | A pick or `access.reorder` makes packets wait at the downlink. | Runs must agree on which guests have one. |
 | A packet's whole way, and its fate at a dead guest, may be settled when it is sent. | The warm-up ends the longest possible journey before the runs part. |
 

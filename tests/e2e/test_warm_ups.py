@@ -116,6 +116,27 @@ print(time.time())
     assert check_against_single_runs(simclock, start_study(simclock, scenario).wait(), scenario) >= 3
 
 
+# The warm-up ends when the disk has looked 7 s ahead, which in only some runs is past the other event.
+def test_a_slow_disk_is_not_shared_if_other_events_differ_before_its_end(simclock):
+    script = """
+import os, time
+file = os.open("data", os.O_RDWR | os.O_CREAT)
+os.write(file, b"x" * (16 << 20)), os.fsync(file), os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
+for pause, megabytes in (1.1, range(6)), (2.5, range(6, 16)):
+    time.sleep(pause)
+    for start in megabytes:
+        os.posix_fadvise(file, start << 20, 1 << 20, os.POSIX_FADV_WILLNEED)
+os.pread(file, 16 << 20, 0)
+print(time.time())
+"""
+    events = [
+        {"at": "1s", "for": "8s", "guest": "a", "set": {"disk": {"bandwidth": "1MBps"}}},
+        {"at": "3s..14s", "guest": "a", "set": {"cpu": {"speed": 0.5}}},
+    ]
+    scenario = {"duration": "30s", "guests": {"a": {"run": [sys.executable, "-Sc", script]}}, "events": events}
+    check_against_single_runs(simclock, start_study(simclock, scenario, seeds=8).wait(), scenario)
+
+
 def test_a_warm_up_ends_before_any_packet_that_a_kill_may_meet_is_sent(simclock):
     scenario = scenario_with(simclock, EVENTS["kill for good"], access={"latency": "250ms"})
     assert check_against_single_runs(simclock, start_study(simclock, scenario).wait(), scenario) >= 3

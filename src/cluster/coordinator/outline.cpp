@@ -122,7 +122,8 @@ class Outliner {
     happenings_.resize(first + guest.events.size());
     Prospects prospects;
     bool lands_on_time = false;  // Packets then wait at its downlink, and not in the guest.
-    uint64_t disk_speeds = 0;    // From the first change of its speed, a disk looks ahead to the rest.
+    // From the first change of its speed, a disk looks ahead to the last. It keeps its place among all the events.
+    std::optional<uint64_t> seen_by_disk;
     for (size_t index = guest.events.size(); index-- > 0;) {
       const GuestEvent& event = guest.events[index];
       Happening& happening = happenings_[first + index] = {event.at, hash_of(id, event, prospects, endings[index])};
@@ -134,8 +135,9 @@ class Outliner {
         lands_on_time |= change.sets("access.reorder");
       }
       if (event.changes_settings() && events::DiskForecast::is_changed_by(scenario_.changes[event.value])) {
-        disk_speeds = hash_of(disk_speeds, event, scenario_.changes[event.value]);
-        happening.hash = hash_of(happening.hash, disk_speeds);
+        seen_by_disk = happening.hash = hash_of(happening.hash, seen_by_disk.value_or(0));
+      } else if (seen_by_disk) {
+        seen_by_disk = hash_of(*seen_by_disk, event);
       }
       lands_on_time |= event.pick != scenario::kNoPick;
       prospects.add(event, guest);
