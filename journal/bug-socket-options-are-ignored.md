@@ -44,7 +44,9 @@ That is its persist timer, which runs for two minutes at most and then sends a s
 within 3%. At 15 bytes a second the first three such segments agree, but then Linux sends eight at once, and takes 483 s against our 1,158 s.
 That had three causes, all now copied. Linux dates such a segment by when it was due, so its least round trip falls to one tick, and batches grow. It does not shrink the window for it.
 And its timer runs for 122.88 s, which decides a race with the pacer. With the first alone we took 819 s, with two 579 s, and now 483 s. Of 24 transfers at 1 to 30 bytes a second, 23 are within 1%,
-where 3 were. The other, 30 kB at 24, takes 543 s against 724 s, and was right before. There the pacer and the timer are due within a second or two, and we did not look into which won.
+where 3 were. The other, 30 kB at 24, takes 543 s against 724 s, and was right before. There the pacer and the timer are due within one of the timer's steps of 4.096 s.
+A tester of the fix (model-run) found that our steps fell 0.7 s after a VM's. They now fall together, and 22 transfers, six of them that one at other starting times, agree to 0.1 s.
+Linux's own time for it runs from 181 to 724 s with the instant at which it starts. Only guests that start at time 0 were compared.
 A second tester (model-run) sent 324 datagrams with `IP_PKTINFO` beside a VM, which showed the two differences of sources above.
 
 **Cost.** A pointer in each connection, paid for by packing its options.

@@ -6,7 +6,12 @@
 namespace simclock::tcp {
 namespace {
 
-using SlowTimerStep = std::chrono::duration<int64_t, std::ratio<4096, 1000>>;
+// When Linux fires a timer of minutes. Its ticks count from -300 s at boot, and a guest begins with 100 s of uptime.
+Instant next_slow_step(Instant due) {
+  using Step = std::chrono::duration<int64_t, std::ratio<4096, 1000>>;
+  constexpr Duration kTickZero = 200s;
+  return std::chrono::ceil<Step>(due - kTickZero) + kTickZero;
+}
 
 }  // namespace
 
@@ -250,7 +255,7 @@ void Sender::end_burst(Instant now, bool sent_new) {
   if (alarm_ == Alarm::kNone && has_pending()) {
     // At so slow a pace a race with the pacer decides the batches, so here alone the steps of Linux's timers count.
     const Instant due = paced(now, now + flight_.round_trip.timeout());
-    set_alarm(Alarm::kPersist, pacer_ && due - now == kMaxTimeout ? std::chrono::ceil<SlowTimerStep>(due) : due);
+    set_alarm(Alarm::kPersist, pacer_ && due - now == kMaxTimeout ? next_slow_step(due) : due);
   }
 }
 

@@ -363,6 +363,7 @@ def test_every_pairing_of_devices_and_addresses_is_as_on_linux(simclock):
         (1, 20_000, {"latency": "5ms"}),  # The persist timer sends a segment every two minutes.
         (15, 30_000, {"latency": "5ms"}),  # That makes Linux go on to send a large batch.
         (20, 90_000, {"latency": "5ms"}),
+        (24, 30_000, {"latency": "5ms"}),  # The pacer is due within one step of the persist timer.
         (2_000, 60_000, {"latency": "5ms"}),
         (1_000_000, 3_000_000, {"latency": "10ms"}),
         (20_000_000, 10_000_000, {"latency": "100us"}),
