@@ -26,3 +26,6 @@ It was dropped. Every TCP figure under that model would move, and a VM would hav
 **Still open.** TCP's own answers: a SYN-ACK, a reset, an acknowledgement, and the data that one lets go. `test_the_answer_to_a_syn_waits_for_the_work_on_it` is an expected failure.
 
 **Cost.** Runs with pings or refused datagrams have new digests, and the VM kernel must be built again.
+
+**Tries at breaking:** by a tester of the fix, model-run. Bursts of pings, whole and in fragments, met a slow uplink and a pause in both kinds, and a kill, a slow core and two cores in a process guest. None hung or was answered twice.
+In a flood that keeps a core for over 2 ms, a process guest takes packets in for nothing, so their answers do not wait.

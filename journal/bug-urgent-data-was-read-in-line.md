@@ -23,3 +23,7 @@ Reading showed one more: a VM's uplink dropped a packet's options when it marked
 **Failed tries.** None.
 
 **Cost.** 16 bytes for each connection. A program that insists on `TCP_FASTOPEN_CONNECT` now needs a VM. A process guest still sends neither urgent data nor IP options.
+
+**Tries at breaking:** by a tester of the fix, model-run. The refusal is what Linux 6.12's source does when the sysctl is 0. `curl --tcp-fastopen` still fetches from an nginx that listens with `fastopen=16`.
+By their sources, HAProxy ignores the error, while shadowsocks-libev exits and Pingora fails the connection if they are told to use Fast Open. We ran none of those three.
+The refusal stays, since they would otherwise measure a round trip that they had asked to save.
