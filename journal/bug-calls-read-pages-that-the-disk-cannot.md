@@ -22,9 +22,15 @@ and their kin wait for their bytes first. A stream takes 64 KiB at a time, and g
 A write that waits so keeps its file's turn, as Linux keeps the lock, but gives it up if its process is stopped.
 `test_a_datagram_waits_for_the_disk_to_read_its_bytes` and `test_cold_sources.py` run in a VM too. Every write of a guest that maps a file of its disk now looks up its buffer's regions.
 
-**Still open.** Any other argument in such a page, such as a path or a queue's message, is used at once, and so are the bytes of a write to a file past half the cache's size.
-`test_a_call_waits_for_the_disk_to_read_its_path` is an expected failure. No fix was built for these. To fail the copy and begin the call again is safe only for calls
-that have done nothing before it, and each would have to be checked.
+**Third fix.** A path was still used at once, so a folder appeared a second before its name had been read. The table of calls knows which arguments are strings. Those that begin in
+a mapped file are now read before the call's first attempt, which waits for them. The tests of paths in `test_cold_sources.py` add signals, a kill, a pause, a failing disk and a restore.
+
+**Still open.** Any other argument in such a page, such as a structure or a queue's message, is used at once: its length is known only to its call. So are the bytes of a write to a file past
+half the cache's size. Each has an expected failure in `test_cold_sources.py`.
+
+**A failed try at the large write.** We wrote it 64 KiB at a time as the disk read them, keeping the file's turn. Of 48 MiB at 10 MB/s, the last byte then appeared after 9.5 s, as in a VM, and not after 3.0 s.
+But only writes wait for that turn. An `lseek` on the same descriptor in the middle left a file of 36 MiB, and an `ftruncate` left zeros where Linux leaves an empty file.
+Wrong bytes are worse than early ones, so it was dropped. Every call that changes a file or its position would have to wait for the turn.
 
 **Tries at breaking:** by a tester of the fix, model-run. In 24 guests, threads handed mapped pages to calls, most of them while a fifth of the disk's requests failed.
 None hung, and a restore changed no answer.

@@ -1,6 +1,8 @@
 """Calls that take their bytes from mapped pages which the disk has yet to read. A VM shows what Linux does."""
 
+import errno
 import json
+import signal
 import textwrap
 
 import pytest
@@ -176,7 +178,7 @@ def test_a_write_larger_than_the_cache_waits_for_its_last_page(simclock, kind):
     assert json.loads(run.stdout("a")) == [True, 0]
 
 
-@beside_linux("only the bytes that a call writes or sends are read beforehand")
+@both_kinds
 def test_a_call_waits_for_the_disk_to_read_its_path(simclock, kind):
     script = """
         os.chdir("/dev/shm")
@@ -185,5 +187,85 @@ def test_a_call_waits_for_the_disk_to_read_its_path(simclock, kind):
         in_child(lambda: ctypes.CDLL(None).mkdir(path, 0o700))
         at(2.5)
         report(os.path.exists("folder"))
+    """
+    assert figures_of(simclock, script, kind) == [False]
+
+
+LIBC = """
+        libc = ctypes.CDLL(None, use_errno=True)
+        text_at = lambda offset: ctypes.byref(ctypes.c_char.from_buffer(view, offset))
+        os.chdir("/dev/shm")
+"""
+
+
+# The FIFO makes the call wait a second time, now for a writer.
+@both_kinds
+@pytest.mark.parametrize("sent", ["SIGWINCH", "SIGUSR1", "SIGSTOP"])
+def test_a_signal_does_not_end_the_wait_for_a_path(simclock, sent, kind):
+    script = f"""{LIBC}
+        os.mkfifo("folder"), signal.signal(signal.SIGUSR1, lambda *_: None), signal.siginterrupt(signal.SIGUSR1, False)
+        at(2)
+        child = in_child(lambda: os._exit(libc.open(text_at(2 * MB), os.O_RDONLY) < 0))
+        at(2.3), os.kill(child, signal.{sent}), at(2.4), os.kill(child, signal.SIGCONT)
+        os.open("folder", os.O_WRONLY)
+        report(now(), os.wait()[1])
+    """
+    assert figures_of(simclock, script, kind) == pytest.approx([3, 0], abs=0.05)
+
+
+@both_kinds
+def test_a_call_that_is_killed_while_it_waits_for_its_path_does_nothing(simclock, kind):
+    script = f"""{LIBC}
+        at(2)
+        child = in_child(lambda: libc.mkdir(text_at(2 * MB), 0o700))
+        at(2.5), os.kill(child, signal.SIGKILL), os.wait(), at(4)
+        report(os.path.exists("folder"))
+    """
+    assert figures_of(simclock, script, kind) == [False]
+
+
+@both_kinds
+def test_a_path_that_the_disk_cannot_read_is_a_bad_address(simclock, kind):
+    script = f"""{LIBC}
+        at(2)
+        report(libc.mkdir(text_at(2 * MB), 0o700), ctypes.get_errno(), now() > 3)
+    """
+    assert figures_of(simclock, script, kind, errors="100%") == [-1, errno.EFAULT, True]
+
+
+@both_kinds
+def test_a_signal_that_comes_in_a_pause_waits_for_the_call_and_its_path(simclock, kind):
+    script = f"""{LIBC}
+        reader, writer = os.pipe2(os.O_NONBLOCK)
+        signal.set_wakeup_fd(writer), signal.signal(signal.SIGUSR1, lambda *_: None)
+        at(2)
+        report(libc.mkdir(text_at(2 * MB), 0o700), os.read(reader, 9)[0], round(now()))
+    """
+    scenario = slow_scenario_of(script, kind)
+    scenario["events"] += [{"at": "2.2s", "for": "200ms", "pause": "a"}, {"at": "2.3s", "signal": "a", "with": "SIGUSR1"}]
+    assert json.loads(simclock.run(scenario).stdout("a")) == [0, signal.SIGUSR1, 3]
+
+
+def test_a_restore_while_a_call_waits_for_its_path_changes_nothing(simclock):
+    script = f"""{LIBC}
+        at(2)
+        in_child(lambda: libc.mkdir(text_at(2 * MB), 0o700))
+        for _ in range(300):
+            time.sleep(0.05)
+            report(os.path.exists("folder"))
+    """
+    scenario = slow_scenario_of(script, "process", latency="9s")
+    simclock.check_crash_changes_nothing(scenario, simclock.start(scenario), after=2.5)
+
+
+@beside_linux("only paths and the bytes that a call writes or sends are read beforehand")
+def test_a_call_waits_for_the_disk_to_read_its_structure(simclock, kind):
+    script = f"""{LIBC}
+        open("file", "w").close()
+        before = os.stat("file").st_mtime
+        at(2)
+        in_child(lambda: libc.syscall(132, b"file", text_at(0)))  # utime
+        at(2.5)
+        report(os.stat("file").st_mtime != before)
     """
     assert figures_of(simclock, script, kind) == [False]

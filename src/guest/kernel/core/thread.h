@@ -61,6 +61,7 @@ struct CallState {
   // See files/calls/source_wait.h.
   Instant source_due = kNever;
   size_t readable_source = 0;
+  std::optional<uint8_t> unreadable_strings;  // A bit for each argument, once they have been asked for.
   std::shared_ptr<WriteTurn> write_turn;
   std::optional<SignalSet> saved_mask;  // See use_signal_mask_for_call.
 };

@@ -6,6 +6,7 @@
 #include "base/hash.h"
 #include "guest/kernel/core/call_prices.h"
 #include "guest/kernel/core/process_table.h"
+#include "guest/kernel/files/calls/source_wait.h"
 #include "guest/kernel/memory/page_charges.h"
 #include "guest/kernel/memory/page_ins.h"
 #include "guest/kernel/process/call_filter.h"
@@ -323,20 +324,25 @@ CpuTime Cpu::on_spin(Thread& thread) {
 
 void Cpu::attempt_call(Thread& thread) {
   const machine::Registers& registers = thread.context.registers;
-  const SyscallArguments arguments{registers.rdi, registers.rsi, registers.rdx,
-                                   registers.r10, registers.r8,  registers.r9};
+  SyscallArguments arguments{registers.rdi, registers.rsi, registers.rdx, registers.r10, registers.r8, registers.r9};
   SyscallHandler handler = syscalls.find(registers.rax);
   handler = handler != nullptr ? handler : unknown_call;
-  if (thread.call_filter) [[unlikely]] {
-    const SyscallHandler refusal = refusal_of_call(thread, arguments);
-    handler = refusal != nullptr ? refusal : handler;
-  }
+  // A call that waits for its strings has passed its filter.
+  const SyscallHandler refusal =
+      thread.call_filter && !awaits_source(thread) ? refusal_of_call(thread, arguments) : nullptr;
+  handler = refusal != nullptr ? refusal : handler;
   // It may have written what they wait for. Any sooner, and one could retake a lock before this could wait for it.
   kernel_.scheduler().spinners.notify();
   thread.drop_waits();
   thread.bring_credentials();
   thread.process().memory->borrowed.clear();
   kernel_.machine().serves_call = true;
+  if (refusal == nullptr && waits_for_strings(thread, syscalls.signature(registers.rax), arguments)) [[unlikely]] {
+    kernel_.machine().serves_call = false;
+    thread.sleep();
+    wait_for_borrowed_pages(thread);
+    return;
+  }
   const SyscallResult result =
       traced_ ? attempt_traced(thread, syscalls, handler, registers.rax, arguments) : handler(thread, arguments);
   kernel_.machine().serves_call = false;
