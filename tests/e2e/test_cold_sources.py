@@ -242,7 +242,10 @@ def test_a_signal_that_comes_in_a_pause_waits_for_the_call_and_its_path(simclock
         report(libc.mkdir(text_at(2 * MB), 0o700), os.read(reader, 9)[0], round(now()))
     """
     scenario = slow_scenario_of(script, kind)
-    scenario["events"] += [{"at": "2.2s", "for": "200ms", "pause": "a"}, {"at": "2.3s", "signal": "a", "with": "SIGUSR1"}]
+    scenario["events"] += [
+        {"at": "2.2s", "for": "200ms", "pause": "a"},
+        {"at": "2.3s", "signal": "a", "with": "SIGUSR1"},
+    ]
     assert json.loads(simclock.run(scenario).stdout("a")) == [0, signal.SIGUSR1, 3]
 
 
