@@ -12,4 +12,5 @@
 
 **Cost.** A thread for each large file. After one slow answer, such files come over the network.
 
-**Not covered.** A mount that hangs in the midst of the copy, or while the file is sent to a host that lacks it, still holds the command.
+**Still open.** A mount that hangs in the midst of the copy, or while the file is sent to a host that lacks it, still holds the command. No fix was tried.
+`test_a_run_ends_although_that_mount_hangs_after_its_first_answer` is expected to fail.

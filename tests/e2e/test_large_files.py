@@ -1,5 +1,6 @@
 """Large files are streamed, and equal ones are held once: those that a scenario sends, and those that guests leave."""
 
+import contextlib
 import hashlib
 import os
 import random
@@ -12,6 +13,7 @@ import pytest
 
 from disk_faults import DiskFault
 from harness import SIMCLOCK, Run, wait_for
+from open_bugs import on_the_way, open_bug
 
 MIB = 1 << 20
 DATA = random.Random(1).randbytes(2 * MIB + 5)
@@ -168,8 +170,7 @@ def test_a_file_that_nobody_has_any_more_is_named(simclock, data):
     assert resumed.status is None and sums_printed(resumed) == {SUM}
 
 
-@pytest.mark.parametrize("call", ["open", "read"])
-def test_a_run_ends_although_the_mount_of_a_sent_file_hangs(simclock, data, call):
+def ending_while_the_original_hangs(simclock, data, call):
     fault = DiskFault(simclock)
     out = simclock.fresh_path("results")
     words = ["run", simclock.scenario_file(holders("sleep 2", duration="3s")), "--cores", 1, "--hosts", 2, "--out", out]
@@ -177,8 +178,23 @@ def test_a_run_ends_although_the_mount_of_a_sent_file_hangs(simclock, data, call
         run = Run(simclock, out, words, fault.wrapper)
         wait_for(lambda: any(line["virtual_ns"] > 0 for line in run.progress), "the start")
         fault.begin(call, data)
-    run.wait()
-    assert (out / "guests/a2/files/data").read_bytes() == DATA
+    wait_for(lambda: fault.has_struck, "the call to hang")
+    return run
+
+
+@pytest.mark.parametrize("call", ["open", "read"])
+def test_a_run_ends_although_the_mount_of_a_sent_file_hangs(simclock, data, call):
+    run = ending_while_the_original_hangs(simclock, data, call).wait()
+    assert (run.dir / "guests/a2/files/data").read_bytes() == DATA
+
+
+@open_bug("only the first look at the original has a limit on time")
+def test_a_run_ends_although_that_mount_hangs_after_its_first_answer(simclock, data):
+    with on_the_way():
+        run = ending_while_the_original_hangs(simclock, data, "stat")
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        run.process.wait(6)
+    assert run.status == 0
 
 
 def test_a_file_that_does_not_fit_is_refused_and_leaves_nothing(simclock, data):
