@@ -107,19 +107,29 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 [those that are open](../README.md#known-issues). All the finders were models. A bug whose entry names none was found in the survey of
 0.3.0, by [a check of the promises](promise-checks.md), or by whoever was mending or trying to break the code around it.
 
+- [A damaged last copy lost the run](bug-a-damaged-last-copy-lost-the-run.md)
+- [While no checkpoint fitted, a host that kept failing kept the run at its start](bug-a-failing-host-kept-the-run-at-its-start.md)
+- [While checkpoints did not fit, a host that had restarted was never taken back](bug-a-host-was-not-taken-back-without-a-checkpoint.md)
+- [A hung mount under a large file held a run's ending for good](bug-a-hung-mount-held-the-ending.md)
+- [A copy with another log's frames was collected as the run's](bug-a-log-was-read-without-its-checksum.md)
 - [A relay's message of over 1 GiB killed its agent](bug-a-long-relay-message-killed-an-agent.md)
 - [A move could take a test's fault away](bug-a-move-took-a-tests-fault-away.md)
 - [With `cpu: measured` and `last_printed`, a crash failed the run](bug-a-pick-was-called-a-different-repeat.md)
 - [A rack that was cut off stopped a run for minutes](bug-a-rack-that-is-cut-off-stops-a-run-for-minutes.md)
 - [Disks that lost only their last commit took back what was saved](bug-a-rollback-of-one-commit-went-unseen.md)
+- [A Shadow host's processes with one `start_time` raced](bug-a-shadow-hosts-processes-raced.md)
+- [A study that was moved with its scenario was refused](bug-a-study-that-moved-with-its-scenario-was-refused.md)
 - [The host's timer cleared a guest's ID flag](bug-a-tick-cleared-the-id-flag.md)
-- [A VM's seccomp filter is told an address in the kernel](bug-a-vms-filter-gets-a-kernel-address.md)
+- [A VM could not open its output to read as well](bug-a-vm-could-not-open-its-output-to-read.md)
+- [A VM's seccomp filter was told an address in the kernel](bug-a-vms-filter-gets-a-kernel-address.md)
 - [Records that were never saved bound the epochs after them](bug-abandoned-ending-becomes-the-result.md)
 - [An addition to a study changed the hosts of its waiting runs](bug-addition-changed-the-hosts-of-waiting-runs.md)
 - [An agent aborted when a real-time signal killed its worker](bug-agent-aborts-on-a-real-time-signal.md)
 - [`resume` made two hosts of an agent that was listed twice](bug-agent-listed-twice.md)
 - [A local agent made a moved results folder again](bug-agent-made-a-moved-folder-again.md)
 - [AIO ignored `RWF_APPEND`, so records overwrote each other](bug-aio-ignored-rwf-append.md)
+- [An unfinished run showed parts of rows, no events, or too late an end](bug-an-unfinished-run-showed-parts-of-rows.md)
+- [What a kernel answers by itself left before the work on it had passed (partly open)](bug-answers-left-before-their-work.md)
 - [Gigabytes of messages of one size, and then of another, failed the run](bug-arena-kept-freed-blocks-for-one-size.md)
 - [AVX-512's registers were lost or ignored](bug-avx512-state-was-lost.md)
 - [Background traffic on a link that an event had changed differed after a restore](bug-background-after-a-restore.md)
@@ -137,12 +147,13 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A call got the bytes of a mapped page that the disk failed to read](bug-calls-read-pages-that-the-disk-cannot.md)
 - [The carry flag in a fault's frame depended on the neighbours](bug-carry-flag-depended-on-neighbours.md)
 - [The checker took a killed coordinator's last writes for a broken promise](bug-checker-took-a-ragged-end-for-a-fault.md)
+- [A checkpoint just after a fork could change the result](bug-checkpoint-finished-a-fork-early.md)
 - [A checkpoint took the room that guests' files needed](bug-checkpoint-takes-the-room-of-files.md)
 - [A child process was started without its descriptors](bug-child-started-without-its-descriptors.md)
 - [With standard output closed, progress went into a TLS connection](bug-closed-standard-streams.md)
 - [A window that was closed for lack of memory stayed closed when there was memory again](bug-closed-window-outlasted-the-lack-of-memory.md)
 - [Code that patched its own block ran the old bytes](bug-code-ran-its-old-bytes.md)
-- [A call on a cold mapping stayed slow after the disk had recovered (partly open)](bug-cold-mapping-outlasted-a-slow-disk.md)
+- [A call on a cold mapping stayed slow after the disk had recovered](bug-cold-mapping-outlasted-a-slow-disk.md)
 - [`collect` changed a metric that an earlier release had saved](bug-collect-changed-an-earlier-releases-metric.md)
 - [`collect` counted copies that had rotted](bug-collect-counted-rotten-copies.md)
 - [A `collect` that failed midway left a guest with part of its files](bug-collect-leaves-half-the-files.md)
@@ -158,12 +169,13 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Damage late in a tape hid the start of a log](bug-damage-hid-the-start-of-a-log.md)
 - [An agent's data was open to every user, and it took a folder that another user owned](bug-data-folder-open-to-others.md)
 - [A data folder without hard links failed on large files, and a full one did not name the file](bug-data-folder-without-hard-links.md)
-- [A loop whose data grows again can be charged late](bug-data-that-grows-again-is-charged-late.md)
+- [A loop whose data grew again was charged late](bug-data-that-grows-again-is-charged-late.md)
 - [A blocked Unix datagram sender missed its wake-up](bug-datagram-sender-not-woken.md)
 - [With a kill to come, deleted files filled the host's disk](bug-deleted-files-filled-the-host.md)
 - [Descriptors in flight outlived a kill](bug-descriptors-in-flight-never-close.md)
 - [What root did in `/dev` outlived a `kill`](bug-dev-outlived-a-kill.md)
 - [`/dev/shm` had no size](bug-dev-shm-had-no-size.md)
+- [`diff` and the digest called two runs the same, although one had lost packets](bug-diff-missed-packets-that-a-guest-never-got.md)
 - [A disk that failed as the first workers started refused the run](bug-disk-fault-at-the-start-refused-the-run.md)
 - [A host that was told twice to hold wrote its checkpoint twice](bug-doubled-hold-rewrote-a-checkpoint.md)
 - [Code that could not be rewritten got the host's answers](bug-doubtful-code-saw-the-host.md)
@@ -183,6 +195,8 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Faults on mapped files were nearly free](bug-faults-on-mapped-files-were-nearly-free.md)
 - [Fences and flushes were nearly free](bug-fences-and-flushes-were-nearly-free.md)
 - [Metrics, tables and readers gave figures from part of their input](bug-figures-from-part.md)
+- [A scenario's files lose their permission bits (open)](bug-files-lose-their-permission-bits.md)
+- [seccomp missed `restart_syscall`, the vsyscall page and `rdtsc`](bug-filters-missed-calls.md)
 - [A seccomp filter saw clock calls that Linux keeps in the vDSO](bug-filters-saw-calls-that-linux-keeps-in-the-vdso.md)
 - [A folder that a failed try had made was never synced into its parent](bug-folder-of-a-failed-try-was-never-synced.md)
 - [A guest received datagrams that nobody had sent](bug-fragments-of-two-datagrams-were-joined.md)
@@ -199,6 +213,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [`resume` and `collect` changed files that were hard links of results](bug-hard-links-changed-with-results.md)
 - [A write that was held up landed in the folder that had replaced its own](bug-held-up-write-reached-the-next-folder.md)
 - [A hole made by `MADV_REMOVE` kept its room, and a `kill` undid it](bug-hole-through-a-mapping-kept-its-room.md)
+- [Holes in `/dev/shm` and `/run` did not show, and some stores to them took no room](bug-holes-in-memory-did-not-show.md)
 - [`hops` replayed a guest's packets in the wrong order](bug-hops-in-the-wrong-order.md)
 - [`hops` was wrong for runs of earlier releases](bug-hops-of-earlier-releases.md)
 - [A VM's kernel that the host killed ended the experiment](bug-host-killed-vm-kernel-ended-the-experiment.md)
@@ -220,6 +235,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A folder that was pruned meanwhile cut a host's inventory short](bug-inventory-cut-short.md)
 - [A resumed guest answered its kept packets before the instant's other events](bug-kept-packets-beat-an-instants-events.md)
 - [The cluster's key reached the results](bug-key-reached-results.md)
+- [A kill's lost pages delayed the next start](bug-kill-delayed-the-next-start.md)
 - [A kill undid truncations that were saved, and kept attributes and room that were not](bug-kill-mishandled-sizes-attributes-and-room.md)
 - [Going through memory paid for no bandwidth](bug-large-copies-were-cheaper-than-small-ones.md)
 - [A host that was down as `resume` began was never taken back](bug-late-host-was-refused-for-good.md)
@@ -234,6 +250,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A lock between processes limited nothing on several cores](bug-lock-between-processes-limited-nothing.md)
 - [A lock limited nothing under `cpu: measured`](bug-lock-limited-nothing-when-measured.md)
 - [`mlock` and `madvise` succeeded where Linux refuses](bug-locking-refuses-too-little.md)
+- [Locks on memory had no limit, and held nothing](bug-locks-held-nothing.md)
 - [After a rehearsed recovery no host read its own log again](bug-log-unread-after-rehearsal.md)
 - [Without votes, `collect` stopped short of what was saved](bug-logs-alone-stopped-short.md)
 - [`logs` passed guests' escape codes to a terminal](bug-logs-command-the-terminal.md)
@@ -242,14 +259,17 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A host that went on alone called saved what the other had never heard of](bug-lone-host-saves-an-uncommitted-ledger.md)
 - [A very long host timeout overflowed](bug-long-host-timeout-overflowed.md)
 - [Work on much memory froze every other thread of its core](bug-long-kernel-work-freezes-a-core.md)
+- [A long line was several for a metric, a wildcard dropped groups, and a study held on to old paths](bug-long-lines-wildcards-and-moved-studies.md)
 - [A loop of `iretq` was never stopped](bug-loop-of-iretq-was-never-stopped.md)
 - [A loop of stubs or of returns was never stopped](bug-loops-with-no-stopping-point.md)
 - [Losses that a host reported itself counted against no limit](bug-losses-without-limit.md)
 - [A lost `metrics.json` beside a wrong summary passed `verify`](bug-lost-metrics-file-passed-verify.md)
+- [Parity that a power cut took was never made again](bug-lost-parity-was-never-made-again.md)
 - [A reader with `SO_RCVLOWAT` crawled once its guest's TCP memory was used up](bug-low-water-mark-crawled-without-memory.md)
 - [A flipped bit in an earlier release's manifest gave part of the run](bug-manifest-without-a-checksum.md)
 - [A restore lost what a mapping had stored past a file's end](bug-mapped-bytes-past-the-end-lost-at-restore.md)
 - [Stores to a mapping were never written in the background](bug-mapped-stores-never-written-in-the-background.md)
+- [A mapped file's pages were lost to a program once a neighbour had been code](bug-mapping-died-beside-code.md)
 - [A mapping of a given file never showed later writes](bug-mapping-missed-later-writes.md)
 - [A mapping of a cold file paid for all its pages at once, or never](bug-mapping-pays-for-the-wrong-pages.md)
 - [`cpu: measured` charged twice for a first touch](bug-measured-charged-first-touches-twice.md)
@@ -309,13 +329,16 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [`resume` began a run again on hosts that had never voted in it](bug-resume-began-a-run-again-without-a-majority.md)
 - [`resume` ignored the spares of its cluster file](bug-resume-ignored-its-spares.md)
 - [`resume` kept to the wrong hosts](bug-resume-kept-the-wrong-hosts.md)
+- [`resume` called a copy completed that had only part of the results](bug-resume-passed-off-a-torn-copy.md)
 - [A retired block led back to itself](bug-retired-block-led-to-itself.md)
+- [`tcp.retransmits` was a few more than the trace's retransmissions](bug-retransmits-and-the-trace-disagreed.md)
 - [A host that returned to a lone one gave up its checkpoint before it had the newer one](bug-returning-host-pruned-before-copying.md)
 - [Rewritten code missed later writes to its file](bug-rewritten-code-missed-later-writes.md)
 - [After a rollback of the disks, a summary showed more than it called saved](bug-rolled-back-disks-lowered-the-saved-point.md)
 - [A rotten pack failed a run on two hosts, though the other copy was sound](bug-rotten-pack-of-two-hosts.md)
 - [Routers did not lower a packet's TTL](bug-routers-did-not-lower-a-ttl.md)
 - [A running program's file could be opened for writing](bug-running-program-could-be-written.md)
+- [A profiler's samples after a clock read fell on the same few instructions](bug-samples-fell-on-whole-nanoseconds.md)
 - [One scan evicted the pages that were in use](bug-scan-evicted-the-hot-pages.md)
 - [The setup and the files sent apart were not kept as two sound copies](bug-scenario-files-had-one-copy.md)
 - [Scenarios and flags were silently misread](bug-scenarios-silently-misread.md)
@@ -338,12 +361,14 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Four small faults of studies, `diff` and `run`](bug-small-faults-of-studies-and-diff.md)
 - [Six small faults of the commands](bug-small-faults-of-the-commands.md)
 - [Small files exhausted memory instead of being refused](bug-small-files-exhaust-memory.md)
+- [A small private mapping's hint was ignored](bug-small-hints-were-ignored.md)
 - [Some socket options were accepted and ignored](bug-socket-options-are-ignored.md)
 - [Scattered copies of up to 8 KiB were too cheap](bug-some-memory-work-is-too-cheap.md)
 - [`cpu.speed` did not divide the time of processes that share a core](bug-speed-missed-shared-cores.md)
 - [A spinning thread was charged late or never](bug-spinning-thread-charged-late.md)
 - [Stalled connections exhausted a guest's kernel and aborted its worker](bug-stalled-connections-exhaust-arena.md)
 - [A stalled tunnel, or `localhost` in a cluster file, hung a run](bug-stalled-tunnel-hung-a-run.md)
+- [One host whose workers always stalled held the run for ever longer](bug-stalling-host-held-the-run.md)
 - [A flood just under a core's limit stopped every thread](bug-steady-flood-stops-threads.md)
 - [A stepped branch did not wait for a cold mapped page](bug-stepped-branch-skipped-its-wait.md)
 - [A stop did not interrupt calls](bug-stop-did-not-interrupt-calls.md)
@@ -377,6 +402,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A link that was turned before its program's first start ran the new program](bug-turned-link-runs-another-program.md)
 - [The summary claimed two copies too soon](bug-two-copies-were-claimed-too-soon.md)
 - [An uplink's figures counted drops that the trace gave to a partition](bug-uplink-counted-a-partitions-drops.md)
+- [A VM's urgent data was read in line, and three other options misled](bug-urgent-data-was-read-in-line.md)
 - [A `resume` that reached no host made `verify` fail](bug-verify-fails-after-a-resume-without-hosts.md)
 - [`verify` failed sound runs that had not ended](bug-verify-fails-unfinished-runs.md)
 - [A VM on a slow disk booted into the run](bug-vm-booted-into-the-run.md)
@@ -411,6 +437,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A VM went on running code that `truncate` had cut off](bug-vm-ran-code-that-was-cut-off.md)
 - [A VM ran whatever could be read](bug-vm-ran-data.md)
 - [A VM's random bytes depended on later events](bug-vm-randomness-depended-on-later-events.md)
+- [A VM's real-time thread ran past the end of the run](bug-vm-real-time-thread-ran-past-the-end.md)
 - [A request beside bulk flows took twice as long in a VM](bug-vm-requests-waited-behind-bulk.md)
 - [A signal's frame in a VM overwrote the memory below a small alternate stack](bug-vm-signal-frame-overflowed-its-stack.md)
 - [Signal handlers in a VM changed AVX-512 registers](bug-vm-signal-handlers-changed-registers.md)
@@ -433,9 +460,11 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Faults on forked and shared pages were free](bug-work-on-many-pages-is-free.md)
 - [New workers raced the removal of the last ones' files](bug-workers-raced-the-removal-of-old-files.md)
 - [Workers could run on two kinds of core](bug-workers-ran-on-two-kinds-of-core.md)
+- [A writable page of a file's code missed later writes to the file](bug-writable-code-missed-its-files-writes.md)
 - [`disk.writeback` counted from changes that had been synced](bug-writeback-counted-from-synced-changes.md)
 - [A change of `disk.writeback` passed over the writes before it](bug-writeback-event-ignored-earlier-writes.md)
 - [`disk.writeback` saved some changes early](bug-writeback-saved-changes-early.md)
 - [`disk.writeback` saved changes through a dead disk](bug-writeback-saved-through-a-dead-disk.md)
 - [Guests were told wrong facts about files](bug-wrong-facts-about-files.md)
+- [A host that got only small packets held the run again and again](bug-wrong-mtu-held-the-run.md)
 - [The ZooKeeper example seldom ended with another digest](bug-zookeeper-seldom-has-another-digest.md)
