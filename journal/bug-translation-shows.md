@@ -21,7 +21,8 @@ A VM's translations now do the same. Between runs its kernel keeps the note in t
 there also notes its place, so that one to an impossible address faults at the branch, and not at that address.
 
 **A try for call sites.** An x86 page that can be run can be read, unless it has a protection key, which hosts need not have and ours lack. So the choice is to rewrite or not. With no rewriting,
-Redis and its benchmark gave the same digest and took 3.6 s of CPU time and not 1.5, as medians of three on a busy machine. The stand-ins for `xgetbv` and its like would still show.
+Redis and its benchmark gave the same digest and took 3.6 s of CPU time and not 1.5, as medians of three on a busy machine.
+A tester of this fix (model-run) found that it [hid a spin](bug-loop-of-fnstenv-was-not-seen-to-spin.md). The stand-ins for `xgetbv` and its like would still show.
 So rewriting stays the default, and `rewrite_calls: false` is there for a program that checks its own code.
 
 **Found on the way.** In code that ran in place, `fnstenv` gave the host's record. An AMD host's `xsave` loses that: natively 6 of 200,000 reads gave zero. Under `cpu: free` about 1,000 did, and the

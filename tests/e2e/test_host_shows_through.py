@@ -114,3 +114,22 @@ def test_the_last_x87_instructions_address_is_not_the_hosts_in_generated_code(si
           printf("%x", state[3]);
         }"""
     assert output_of(simclock, source, cpu="free") == "0"
+
+
+def test_a_loop_that_stores_the_x87_environment_is_found_to_spin_and_hides_the_host(simclock):
+    source = """#include <signal.h>
+        static volatile int rang;
+        static void ring(int number) { rang = 1; }
+        int main(void) {
+          unsigned state[7], seen = 0;
+          signal(SIGALRM, ring);
+          alarm(1);
+          while (!rang) {
+            __asm__ volatile("fld1; fstp %%st(0); fnstenv %0; fldenv %0" : "=m"(state));
+            seen |= state[3];
+          }
+          printf("%x", seen);
+        }"""
+    guest = {"run": compile_c(simclock, HEADERS + source), "cpu": "free"}
+    run = simclock.run({"duration": "20s", "guests": {"a": guest}})
+    assert run.stdout("a") == "0" and not run.warnings

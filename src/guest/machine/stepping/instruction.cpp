@@ -77,7 +77,7 @@ Kind classify(Instruction& instruction, const Decoded& decoded) {
     return Kind::kInterruptReturn;
   }
   if (translation::is_served(decoded) || meta.category == ZYDIS_CATEGORY_SYSCALL || decoded.uses_avx512() ||
-      is_near_eip || !translation::x87_site_in(decoded.instruction).empty()) {
+      is_near_eip) {
     return Kind::kUnsteppable;
   }
   if (meta.branch_type != ZYDIS_BRANCH_TYPE_NONE) {
@@ -85,7 +85,10 @@ Kind classify(Instruction& instruction, const Decoded& decoded) {
   }
   // The x87 unit records its instructions' addresses, and a repeated string instruction is many steps.
   instruction.steps_in_place = meta.category == ZYDIS_CATEGORY_STRINGOP || is_x87(decoded.instruction);
-  return Kind::kMovable;
+  if ((decoded.operands[0].actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) != 0) {
+    instruction.stored_x87_site = translation::x87_site_in(decoded.instruction);
+  }
+  return !instruction.stored_x87_site.empty() && instruction.memory.empty() ? Kind::kUnsteppable : Kind::kMovable;
 }
 
 // Of a guest's memory, only the stack is sure to be there.

@@ -52,6 +52,7 @@ struct Instruction {
   // It cannot fault, so it may be moved for good.
   bool is_harmless = false;
   boost::container::static_vector<Operand, 2> memory;
+  Range stored_x87_site;  // Within `memory`, for `fnstenv` and `fnsave`.
   // A jump or call goes to what `memory` holds, or else to this register plus `distance`. A return pops `distance` too.
   uint64_t Registers::*target = nullptr;
   int64_t distance = 0;

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "guest/machine/cpu/host_cpu.h"
@@ -71,6 +72,9 @@ const Instruction* Stepper::peek() {
 
 bool Stepper::step(const Instruction& instruction) {
   ++cost_;
+  if (!instruction.stored_x87_site.empty()) {
+    return store_x87_environment(instruction);
+  }
   if (instruction.steps_in_place) {
     return run_in_place();
   }
@@ -113,6 +117,14 @@ bool Stepper::return_from_interrupt() {
   }
   context_.registers = after;
   return true;
+}
+
+// As in a translation, the host's record of the last x87 instruction gives way to zeros.
+bool Stepper::store_x87_environment(const Instruction& instruction) {
+  static constexpr std::array<uint8_t, sizeof(VectorState)> kZeros{};
+  const Range site = instruction.stored_x87_site;
+  const uint64_t start = instruction.memory[0].place(context_.registers).start + site.start;
+  return run_in_place() && copy_to_user(start, {kZeros.data(), site.size()});
 }
 
 bool Stepper::run_copy(const Instruction& instruction) {

@@ -30,6 +30,7 @@ class Stepper {
  private:
   bool branch(const Instruction& instruction);
   bool return_from_interrupt();
+  bool store_x87_environment(const Instruction& instruction);
   bool run_copy(const Instruction& instruction);
   bool run_in_place();
 

@@ -21,6 +21,8 @@ constexpr Work kLargestBudget = Work{1} << 54;
 // For `cpu: free`, which would else take many minutes to count a loop of `iretq` up to its limit. This is 1,024
 // instructions, which it takes to need 16 ns. No CPU does an `iretq` in that.
 constexpr Work kCountOfAnInterruptReturn = 512 * kWorkPerCycle;
+// The same for `fnstenv` and its like, which need more than 4 ns.
+constexpr Work kCountOfAnX87Environment = kCountOfAnInterruptReturn / 4;
 constexpr uint64_t kPiece = uint64_t{1} << Meter::kPieceBits;
 
 Translations* start_afresh() {
@@ -282,6 +284,7 @@ void MeteredRun::note_x87_site() {
 
 // The address comes first in the site. CPUs differ in when they record the rest, so that is given as zeros.
 MeteredRun::Next MeteredRun::on_x87_environment() {
+  meter.count += translations_->running_code->is_faithful() ? kCountOfAnX87Environment : 0;
   if (const std::optional<Decoded> decoded = decode_again(space_, registers_.rip)) {
     const ZydisDecodedInstruction& instruction = decoded->instruction;
     const Range site = x87_site_in(instruction);
