@@ -45,8 +45,9 @@ bool is_in_arena(uint64_t address, std::span<const uint32_t> slots) {
 }  // namespace
 
 void keep_heap_clear_of_numbers() {
-  // Below the arenas. Neither half of it is a likely number either.
-  constexpr uint64_t kHeap = 0x2a7'9b00'0000;
+  // Neither half of it is a likely number either.
+  constexpr uint64_t kHeap = 0xa7'9b00'0000;
+  static_assert(kHeap + machine::kGiB < machine::kBelowArenas.start, "a process that roams would unmap the heap");
   const uint64_t start = machine::page_ceil(address_of(sbrk(0)));
   heap_gap = {start, start};
   // In steps, since the host would not promise so much memory at once.

@@ -6,7 +6,9 @@
 
 #include "pages.h"
 
-#define TO_NEXT_GUEST (32L << 36)  // The testbed uses every 32nd slot.
+#define GIB (1L << 30)
+#define FIRST_SLOT (4352 * GIB)
+#define TO_NEXT_GUEST (9 * 1228 * GIB)  // The testbed uses every 27th slot.
 
 static void check_out_of_reach(char* address) {
   CHECK(!is_readable(address));
@@ -29,14 +31,18 @@ int main(void) {
   volatile char* mine = map_pages(1);
   mine[0] = 1;
   sleep_ms(1);
+  struct utsname names;
+  int number;
+  CHECK(uname(&names) == 0 && sscanf(names.nodename, "guest%d", &number) == 1);
+  // Else the slots have moved, and no guest is where this looks.
+  CHECK((unsigned long)mine - FIRST_SLOT - number * TO_NEXT_GUEST < 52 * GIB);
   check_out_of_reach((char*)mine + TO_NEXT_GUEST);
-  check_out_of_reach((char*)mine - TO_NEXT_GUEST);
+  check_out_of_reach((char*)mine - (number > 0 ? TO_NEXT_GUEST : 2048 * GIB));
   check_refused((char*)getauxval(AT_SYSINFO_EHDR) + 2 * PAGE);
   check_refused((char*)0x70000000);
   check_refused((char*)0x400000);
   // One of the guests gets there by a hint.
-  struct utsname names;
-  const int fixed = uname(&names) == 0 && strcmp(names.nodename, "guest1") == 0 ? 0 : MAP_FIXED;
+  const int fixed = number == 1 ? 0 : MAP_FIXED;
   char* in_next = mmap((char*)mine + TO_NEXT_GUEST, PAGE, READ_WRITE, ANONYMOUS | fixed, -1, 0);
   CHECK(in_next == mine + TO_NEXT_GUEST && in_next[0] == 0);
   in_next[0] = 2;
