@@ -13,3 +13,5 @@ filter, the vsyscall page's stand-ins make a real call, shown at the entry's add
 **Tests.** `filters_and_restarts`, `filters_and_the_vsyscall_page` and `strict_mode_and_rdtsc` in `conformance.process`, and `test_a_filter_is_shown_this_call`.
 
 **Failed tries and cost.** None failed. Each burst has one more store. The vDSO still answers in strict mode; on Linux that depends on the clock source.
+
+**Tries at breaking,** by a tester of the fix (model-run): the change was read, and its tests passed 20 times on a busy machine. No real program was tried.

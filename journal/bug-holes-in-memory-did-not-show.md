@@ -14,3 +14,6 @@ fetches, the host runs such a page in place, and may store to it only once it ha
 **Failed tries and cost.** None failed. A measured guest pays for one more fault on each such page of code.
 
 **Still open.** [A load takes no room](bug-stores-took-no-room-and-outran-the-disk.md) in a mapping that has been executable.
+
+**Tries at breaking,** by a tester of the fix (model-run): 22,500 drawn steps for each model, in `/dev/shm`, `/run` and memfds, left no data in a hole: stores by three mappings and by children, code, reads into a mapping,
+`sendfile`, holes and truncations. Under `free` and `modelled` a host's crash changed nothing.

@@ -13,3 +13,5 @@ then stop at only three places. The entry of `time.now` was not one.
 Under `cpu: free` computing takes no time, so it gets no samples and that test fails. Under `measured` it had not ended after 40 s on a busy machine, before the fix.
 
 **Wrong guess and cost.** We had blamed the rule that a signal comes only at [a stopping point](../docs/translation.md). That still moves a sample to the end of its straight run of code. Modelled digests change.
+
+**Tries at breaking,** by a tester of the fix (model-run): a program that hashes where 700 samples fall kept its digest through a host's crash.

@@ -17,3 +17,7 @@ Moving every Go program, and changing that scan to allow it, was not worth a hin
 **Still open.** The hint of such a reservation is ignored, if it is under 1 GiB. So is any between low memory and 1 TiB, since the worker's heap may grow there. Both are expected failures of that test.
 
 `conformance.memory.only_its_own` had asserted that a hint at the next guest is ignored. It now does so for a closed reservation, and checks that a hint which is followed takes nothing from that guest.
+
+**Tries at breaking,** by a tester of the fix (model-run): node, WebAssembly, Java 17 and 25, etcd, Chromium and .NET's compiler kept their digests and files through a host's crash. A log of moves showed that only ZGC and
+Chromium roam, for reservations of gigabytes, as before. The crash of the failed try was the tests' own: with their heap below 1 TiB, where the worker's is, `small_stacks` roams and is restored.
+It lies there now, and `conformance.memory.hinted_far_away` roams through restores. `only_its_own` still had the distance between guests of an older layout, so it met no neighbour. It now checks that distance.

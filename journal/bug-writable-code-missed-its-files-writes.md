@@ -11,3 +11,5 @@
 **Tests.** `test_a_page_with_a_telltale_follows_its_file[RWX]` and `test_a_writable_page_of_a_files_code_hides_the_host_and_follows_its_file_afterwards`.
 
 **Failed tries and cost.** None failed. Such a page runs more slowly, which `cpu: measured` charges. Linkers make none by default.
+
+**Tries at breaking,** by a tester of the fix (model-run): a static program's page with `xgetbv` and a counter, which was stored to, read into, forked and made writable by turns, gave one answer under each model.
