@@ -32,7 +32,7 @@ int main(void) {
   mine[0] = 1;
   sleep_ms(1);
   struct utsname names;
-  int number;
+  int number = 0;
   CHECK(uname(&names) == 0 && sscanf(names.nodename, "guest%d", &number) == 1);
   // Else the slots have moved, and no guest is where this looks.
   CHECK((unsigned long)mine - FIRST_SLOT - number * TO_NEXT_GUEST < 52 * GIB);
