@@ -21,7 +21,8 @@ has had an address of shared memory in a register. So two JVMs that contend for 
 Now only an eighth of them counts towards spot checks, up to 16 cycles for each `pause`. `test_work_under_a_spin_lock_gets_all_of_its_correction` went from 0.85 to over 0.95.
 The first form of this bounded each part of a burst by itself. Where a clock read parts one depends on the grants, so a spinning JVM got another digest across a crash, which `test_spinning.py` caught.
 
-**Still open.** A waiter that neither pauses nor sleeps in that way is not noticed. Under `cpu: measured`, four threads with brief holds take 0.45 to 0.58 of the held time
+**Still open.** A waiter that neither pauses nor sleeps in that way is not noticed: eight such threads take 0.4 of the held time
+(`test_cores_take_as_long_as_they_hold_a_lock_that_they_await_without_pause`). Under `cpu: measured`, four threads with brief holds take 0.45 to 0.58 of the held time
 (`test_a_briefly_held_lock_limits_measured_threads`). Alarms after 0.5 to 2.5 µs, and not 2 to 12, gave 3.3 to 5.5, on a busy machine and in one build with a [try at the clock read's price](bug-measured-charged-for-traps.md).
 The error in timing so short a burst is larger than the burst, so that was dropped.
 

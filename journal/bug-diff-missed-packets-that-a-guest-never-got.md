@@ -23,5 +23,6 @@ The other way round, `diff` exited with 1 against a run whose pause had no end, 
 **Still open.** A loss that the scenario foretold is hashed as a drop, without the arrival, and any other as a delivery and a count. So such runs have two digests though their traces are the same, and with `trace: off`
 `diff` has only the hashes and exits with 1. Runs that are saved cannot be mended, since the hashes cannot be undone. For new ones the engine would have to keep every packet of a pause, as if it might end; that was not built.
 `test_two_pauses_that_lose_the_same_packets_are_the_same_without_a_trace` is expected to fail. Two runs that differ only in when they end, with a packet in flight at the first one's end, still have one digest; `diff` tells them apart.
+`test_the_digest_sees_that_a_packet_was_in_flight_at_the_end` is expected to fail too.
 
 **Tries at breaking:** by a tester of the fix, model-run. In 21 random scenarios with pauses, kills and picks, `diff` saw no difference between trace levels or numbers of hosts.

@@ -16,5 +16,7 @@ The cache spares locked pages. It keeps no counts that an exit or a fork could g
 **Failed tries and cost.** None failed. A program that calls `mlockall` now pays for its pages at once, and they count against `memory`. Locks of files that exceed `memory`
 are granted, where Linux would kill; the cache then keeps an eighth of its size for other pages. `SHM_LOCK` is still only a mark.
 
+**Still open.** Those last two, for which no fix was tried. `test_shm_lock_heeds_the_limit_on_locked_memory` and the test after it are expected to fail.
+
 **Tries at breaking,** by a tester of the fix (model-run): `memcached -k`, gpg with limits down to 64 KiB, and Java and Python with `mlockall` ran as in 0.5.0. Under 8 MiB memcached warns and goes on. node aborts after `mlockall`,
 as in 0.5.0. A host's limit of zero changed no digest. Drawn locks, moves, truncations and forks on files near the cache's size lost no byte, under each model.

@@ -13,3 +13,5 @@
 **Failed tries and cost.** None failed. `/proc/self/maps` shows two lines there, where Linux has one.
 
 **Tries at breaking:** by a tester of the fix, model-run. The script that showed it passes. Ten guests each drew thousands of mappings, protections, moves, holes and forks, with code allowed anywhere. None changed its digest through 20 restores.
+
+**Still open.** Those two lines: `test_a_mapping_is_one_line_of_maps_again_once_no_part_of_it_is_code` is expected to fail. No fix was tried.

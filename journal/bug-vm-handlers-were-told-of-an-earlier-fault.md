@@ -17,3 +17,5 @@
 trap number, error and addresses. Page faults agreed, though their bit for a present page was not compared, and a load from the translations does not
 fault. An x87 exception has trap 19 for 16, an instruction of over 15 bytes is `SIGILL` for `SIGSEGV`, and a single step over `rdtsc` or `cpuid` trapped
 one instruction late, which [has been mended](bug-vm-programs-read-the-hosts-rdrand.md).
+
+**Still open.** The x87 exception's number, for which no fix was tried: `test_a_vms_handler_is_told_the_number_of_an_x87_exception` is expected to fail. The long instruction now gives `SIGSEGV`.

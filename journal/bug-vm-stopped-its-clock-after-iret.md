@@ -16,3 +16,6 @@ still checks its segment. Code in a 32-bit segment has no translation, and runs 
 **Failed tries and cost:** none.
 
 **Tries at breaking:** by a review of the fix, model-run. 20,000 `iretq`s under a 30 µs timer each gave the carry flag of their frame.
+
+**Still open.** So code in a 32-bit segment computes for free, and the host answers its `rdrand`, which then does not repeat. No fix was tried: the translator knows only 64-bit code.
+`test_rdrand_repeats_in_a_vms_32_bit_segment` and the test after it are expected to fail.

@@ -46,3 +46,6 @@ It also misses a shared page that holds only zeros, which is an expected failure
 
 **A try for shared pages of zeros under `cpu: free`.** Making each first store to shared memory enter the kernel was built, and `mincore` then saw such a page. But every entry has a price, so filling 256 MiB took 33 ms in
 the model whose computing takes none, and 1.7 times the real CPU time. It was dropped.
+
+Under the other models, such pages are missed only once a mapping's [faults are estimated](bug-faults-on-mapped-files-were-nearly-free.md):
+`test_mincore_shows_very_many_scattered_shared_pages_of_zeros` is expected to fail.

@@ -84,7 +84,7 @@ rolled back, which P22 allows. All 170 reproductions were right, and so was the 
 The second check's two breaches are mended: [the folder that was never synced](bug-folder-of-a-failed-try-was-never-synced.md), and
 [the saved point after a rollback](bug-rolled-back-disks-lowered-the-saved-point.md). Seeds 2086 and 2193 ran once more each, and passed.
 
-Tries by hand found [three things that are open](bug-folder-of-a-failed-try-was-never-synced.md). Two are narrow gaps in P21, seen with
+Tries by hand found [three things that were then open](bug-folder-of-a-failed-try-was-never-synced.md). Two are narrow gaps in P21, seen with
 `strace`: the folder that holds a link on the way to the results is not synced, and nor is a parent that cannot be listed. The third is
 that `..` after a link in `--out` puts results where `verify` does not look, and makes a study call its runs failed.
 
