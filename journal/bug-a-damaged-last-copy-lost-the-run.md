@@ -10,7 +10,8 @@ even emptied the copy. A log was lost to two flipped bits 64 KiB apart.
 
 **Fix.**
 
-- A run that repeats gives up a checkpoint of which a piece is lost, and goes on from time 0, as it does for lack of room. It does so again only once it has shown more.
+- A run that repeats gives up a checkpoint of which a piece is lost, and goes on from time 0, as it does for lack of room. It does so again only once it has shown more, and
+  [only if no host is away](bug-a-repeat-removed-the-only-way-on.md).
 - That repeat was never compared before the old checkpoint, for lack of room either, since the coordinator forgets those hashes. It now reads them from the folder's tapes again.
 - If a log is lost, `resume --as-new-run` starts from time 0, and is compared with the folder. The old id cannot do that, because its ledgers say that the log is saved.
 - Large files have parity, which runs share as they do the file, and holes take no room in it. A worker that meets damage cuts off only the sums. The host is then sent the file
@@ -34,3 +35,8 @@ Each such loss is found by a checksum and named, and all before it is kept. test
 
 **Still open,** from a tester of the cluster under faults. A try of `resume --as-new-run` that fails, as the first does when a log is lost, leaves its folder on the hosts, whose links keep the old
 checkpoint's room. A warning names it. No message removes a run from a host, and none was built. `test_a_try_at_a_new_run_that_fails_leaves_nothing_on_the_hosts` is expected to fail.
+
+**Tries at breaking:** by a tester of the fix, model-run. Two worked: [a repeat while a host was away](bug-a-repeat-removed-the-only-way-on.md), and
+[a new run after a host's file had changed](bug-a-new-run-from-time-0-forgot-the-logs.md). The parity of a piece also stayed for good if its agent died between removing the two, so pruning now
+looks through the parity too. These held: logs and a `setup` that 0.5.0 wrote, mended by its parity; a new run from time 0 among the old run's later logs, which then lost its votes;
+one that was killed as it repeated, and then collected and resumed; three runs that had shared a warm-up; and four runs of Redis, each with five random faults of pieces, agents and the coordinator.

@@ -31,3 +31,7 @@ answer may be another history than the one that was shown. Nor do such logs say 
 
 **Tries at breaking:** A tester of the fix (model-run) stopped 123 runs on 3 to 5 hosts at random instants, many during a recovery or a `resume`. Each then lost what was not synced, every vote and spare, or
 one host, in several mixes; or one host, with damage to every other copy. `collect` always gave all that had been announced. Four runs that 0.4.0 left on a cluster collected alike with and without votes.
+
+A tester of the reading of old logs with `cpu: measured` (model-run) took the last epoch's logs away. An abandoned epoch then passed for the last. `collect` failed, but left that history's records
+in the folder, and refused the right ones as a second history once the logs were back. Such a run is now gathered into `.trial` first, and reaches the folder only if it gives the summary's digest. That reads the logs
+twice, and refuses a summary that lags behind what was saved. `test_old_logs_of_a_run_that_does_not_repeat_outlive_every_vote` has the case.

@@ -12,3 +12,6 @@ and neither is the loss of a large file's or of `setup`'s, which every host has.
 **Test.** `test_parity_that_a_power_cut_took_is_made_again`.
 
 **Cost.** Two reads of 70 KiB for each file and rereading.
+
+**Still open.** `test_a_large_files_parity_is_made_again_while_the_file_is_sound` is expected to fail for damaged and for lost parity. No fix was tried. It would compute all parity again at each rereading.
+A loss takes three faults: of the parity, of its file, and of every other copy.

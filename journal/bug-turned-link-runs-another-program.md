@@ -38,3 +38,5 @@ target, one had to be put back. 0.4.0 went on with every host.
 **Third fix.** A host alone cannot tell that mending from the turn that the second fix refuses. So `resume` reads every host's `ways`, and tells them the steps about which they disagree. The run
 has no version of such a step, apart from what its saved records say, and workers are held to those anyway. A host takes the ways that it finds if only such steps were turned:
 `test_a_host_gets_guests_once_its_link_to_a_program_is_made_like_the_others` and the test after it. It costs `resume` one small reading from each host.
+
+A tester of the third fix (model-run) only read it, and found no way past the saved answers that workers are held to.

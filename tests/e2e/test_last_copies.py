@@ -50,6 +50,12 @@ def rot_pieces(rig, hosts, run):
             continue
 
 
+def restart_a_host_with_guests(rig, run):
+    host = next(host for host in rig.hosts if run.hosts[host]["guests"])
+    rig.kill_agent(host)
+    rig.start_agent(host)
+
+
 def spread(**guest):
     scenario = talkers(**guest)
     for each in scenario["guests"].values():
@@ -62,7 +68,7 @@ def test_a_run_whose_last_pieces_have_rotted_goes_on_from_its_start(simclock, ma
     with simclock.held_at(2):
         run = checkpointed_at_the_gate(rig, spread())
         rot_pieces(rig, rig.hosts, run)
-        rig.kill_agent(next(host for host in rig.hosts if run.hosts[host]["guests"]))
+        restart_a_host_with_guests(rig, run)
     plain = simclock.run(spread())
     assert run.wait().digest == plain.digest and run.everything_guests_left() == plain.everything_guests_left()
     assert run.summary["recoveries"][-1]["resumed_from_ns"] == 0 and run.summary["copies"] == 2
@@ -80,7 +86,7 @@ def test_what_is_repeated_from_the_start_is_compared_with_what_was_shown(simcloc
     with simclock.held_at(2):
         run = checkpointed_at_the_gate(rig, scenario)
         rot_pieces(rig, rig.hosts, run)
-        rig.kill_agent(next(host for host in rig.hosts if run.hosts[host]["guests"]))
+        restart_a_host_with_guests(rig, run)
     assert "guest reader repeated differently" in run.wait(status=1).summary["reason"]
 
 
@@ -99,6 +105,39 @@ def test_resume_goes_on_from_the_start_without_a_sound_piece(simclock, make_rig,
     resumed.verify()
 
 
+def test_a_checkpoint_is_kept_while_a_host_that_may_have_its_pieces_is_away(simclock, make_rig, shared):
+    rig = make_rig(3)
+    scenario = spread(run=["sh", "-c", f"cat {shared}/data; while sleep 0.05; do date; done"])
+    plain = simclock.run(scenario)
+    run = stopped_at_a_checkpoint(rig, scenario)
+    # No repeat from time 0 can succeed now.
+    (shared / "data").write_text("other\n")
+    sound = {piece.relative_to(rig.data(0)) for piece in pieces_on(rig, [0], run)}
+    for host in 1, 2:
+        for piece in sound:
+            if (rig.data(host) / piece).exists():
+                rot(rig.data(host) / piece, 0)
+        rig.start_agent(host)
+    # The first one makes host0 no member.
+    for _ in range(2):
+        assert "both copies of checkpoints/" in rig.resume(run.dir, host_timeout="5s").wait(1).summary["reason"]
+    rig.start_agent(0)
+    assert rig.resume(run.dir, host_timeout="5s").wait().digest == plain.digest
+
+
+@pytest.mark.parametrize("how", ["unlisted", "as a new run"])
+def test_a_run_repeats_from_its_start_without_a_host_that_is_gone_for_good(simclock, make_rig, how):
+    rig = make_rig(3)
+    run = stopped_at_a_checkpoint(rig, spread())
+    rot_pieces(rig, [1, 2], run)
+    for host in 1, 2:
+        rig.start_agent(host)
+    options = {"cluster": rig.cluster_file([1, 2])} if how == "unlisted" else {"as_new_run": True}
+    resumed = rig.resume(run.dir, host_timeout="5s", **options).wait()
+    assert resumed.digest == simclock.run(spread()).digest
+    assert any(FROM_THE_START in warning for warning in resumed.warnings)
+
+
 @pytest.mark.parametrize("lost", [0, 1, 2])
 def test_the_last_pieces_of_a_run_that_does_not_repeat_are_mended(simclock, make_rig, lost):
     rig = make_rig(3)
@@ -108,6 +147,8 @@ def test_the_last_pieces_of_a_run_that_does_not_repeat_are_mended(simclock, make
         zero(piece, 0, min(piece.stat().st_size, 64 << 10))
     others = [host for host in rig.hosts if host != lost]
     for host in others:
+        # As an agent leaves it that dies while it removes an earlier checkpoint.
+        (folder_of(rig, host, run) / "parity/checkpoints/000001-00000000-0000000000100000000").mkdir(parents=True)
         rig.start_agent(host)
     resumed = rig.resume(run.dir, host_timeout="5s").wait()
     assert resumed.summary["recoveries"][-1]["resumed_from_ns"] == 2e9 and resumed.stdout("g0").startswith(shown)
@@ -150,6 +191,31 @@ def test_what_a_new_run_records_again_is_compared_with_the_folder(simclock, make
         shutil.rmtree(folder_of(rig, host, run) / "records")
         rig.start_agent(host)
     assert "repeated differently" in rig.resume(run.dir, as_new_run=True, host_timeout="2s").wait(1).said
+
+
+def without_host0s_log_or_the_file_that_g1_read(simclock, rig, shared):
+    scenario = talkers()
+    scenario["guests"]["g1"]["run"] = ["sh", "-c", f"read word <{shared}/data; sleep 2; echo $word; sleep 9"]
+    with simclock.held_at(1):
+        run = killed_at_the_gate(rig, scenario)
+    for host in rig.hosts:
+        rig.kill_agent(host)
+        (log,) = folder_of(rig, host, run).glob("records/*host0.log")
+        log.unlink()
+        rig.start_agent(host)
+    (shared / "data").write_text("other\n")
+    return run
+
+
+@pytest.mark.parametrize("has_folder", [True, False])
+def test_what_a_new_run_records_again_is_held_to_the_logs_that_are_left(simclock, make_rig, shared, has_folder):
+    rig = make_rig(2)
+    run = without_host0s_log_or_the_file_that_g1_read(simclock, rig, shared)
+    folder = run.dir if has_folder else simclock.fresh_path("results")
+    resumed = rig.resume(folder, run=run.summary["run"], as_new_run=True, host_timeout="5s").wait(1)
+    assert f"{shared}/data" in resumed.summary["reason"]
+    (shared / "data").write_text("sound\n")
+    assert rig.resume(folder).wait().stdout("g1") == "sound\n"
 
 
 @pytest.fixture

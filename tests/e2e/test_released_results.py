@@ -170,6 +170,14 @@ def test_old_logs_of_a_run_that_does_not_repeat_outlive_every_vote(simclock):
     digest, printed = run.digest, run.stdout("g0")
     for name in "records", "guests":
         shutil.rmtree(run.dir / name)
+    # Without the last epoch's logs, the abandoned one must not pass for the run.
+    last_epoch = max(log.name[:6] for log in run.dir.glob("agents/*/runs/*/records/*-host*.log"))
+    last_logs = list(run.dir.glob(f"agents/*/runs/*/records/{last_epoch}-*.log"))
+    for log in last_logs:
+        log.rename(log.with_suffix(".away"))
+    simclock("collect", run.dir, status=1)
+    for log in last_logs:
+        log.with_suffix(".away").rename(log)
     simclock("collect", run.dir)
     assert digest in simclock("verify", run.dir).stdout and run.stdout("g0") == printed
 

@@ -1,12 +1,13 @@
-"""Faults that still cost what was called saved. The journal shows for each that nothing left on the disks can undo it."""
+"""Faults that still cost what was called saved. The journal says for each why it stays."""
 
 import os
 import shutil
 
 import pytest
 
+from disk_faults import rot
 from open_bugs import on_the_way, open_bug
-from test_last_copies import pieces_on, spread, stopped_at_a_checkpoint
+from test_last_copies import pieces_on, spread, stopped_at_a_checkpoint, without_host0s_log_or_the_file_that_g1_read
 from test_released_results import as_before_0_4_0, without_ledgers
 from test_saved_copies import folder_of
 from test_silent_rot import collected_from_another_logs_frames, noisy, zero
@@ -85,3 +86,30 @@ def test_a_try_at_a_new_run_that_fails_leaves_nothing_on_the_hosts(simclock, mak
             for each in rig.resume(run.dir, as_new_run=True, host_timeout="2s").wait(1).warnings
         )
     assert os.listdir(rig.data(0) / "runs") == [run.summary["run"]]
+
+
+@open_bug("only the first command of a new run from time 0 reads the old run's logs")
+def test_a_new_run_from_time_0_is_held_to_the_old_logs_after_a_resume(simclock, make_rig, shared):
+    with on_the_way():
+        rig = make_rig(2)
+        run = without_host0s_log_or_the_file_that_g1_read(simclock, rig, shared)
+        assert f"{shared}/data" in rig.resume(run.dir, as_new_run=True, host_timeout="5s").wait(1).said
+    assert rig.resume(run.dir).wait(None).status == 1
+
+
+@open_bug("parity is made again only if it is missing or short, and only for a log or a piece")
+@pytest.mark.parametrize("harm", ["damaged", "lost"])
+def test_a_large_files_parity_is_made_again_while_the_file_is_sound(simclock, make_rig, harm):
+    with on_the_way():
+        rig = make_rig(2)
+        (simclock.folder / "data").write_bytes(os.urandom(1 << 20))
+        run = stopped_at_a_checkpoint(rig, spread(files=["data"]))
+        (parity,) = folder_of(rig, 0, run).glob("parity/large/*")
+        zero(parity, 0, parity.stat().st_size) if harm == "damaged" else parity.unlink()
+        for host in rig.hosts:
+            rig.start_agent(host)
+        rig.resume(run.dir, host_timeout="5s").wait()
+        rig.kill_agent(1)
+        (simclock.folder / "data").unlink()
+        rot(*folder_of(rig, 0, run).glob("sent/*"), 100)
+    assert rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait(None).status == 0

@@ -6,6 +6,7 @@
 #include "base/anchored.h"
 #include "base/error.h"
 #include "base/folders.h"
+#include "base/on_exit.h"
 #include "base/parallel.h"
 #include "cluster/agent/agent.h"
 #include "cluster/agent/hosted_run.h"
@@ -22,6 +23,7 @@
 #include "cluster/store/parity.h"
 #include "records/analysis/recount.h"
 #include "records/analysis/shadow_layout.h"
+#include "records/store/folder_tree.h"
 #include "scenario/limits.h"
 #include "scenario/units.h"
 
@@ -218,6 +220,25 @@ std::optional<History> choose_seed(const Resumption& resumption, const Setup& se
   return resumption.as_new_run ? std::optional(std::move(chosen)) : std::nullopt;
 }
 
+// One that cannot read its vote, or all of its folder, may still have the last copy of a log.
+Hosts answering_hosts(const std::vector<Contact>& contacts) {
+  Hosts hosts;
+  for (HostId host = 0; host < contacts.size(); ++host) {
+    if (contacts[host].channel || contacts[host].facts.failure) {
+      hosts.insert(host);
+    }
+  }
+  return hosts;
+}
+
+// The seed of a new run that records all of `old` again. `address_book` is for the old run.
+History seed_at_time_0(const History& old, const AddressBook& address_book, const std::vector<Contact>& contacts,
+                       RecordGatherer& gatherer) {
+  LogSources sources(answering_hosts(contacts), 0s);
+  gatherer.recall_remains(old.ledger, address_book, sources);
+  return {.manifest = {.files_read = old.manifest.files_read}};
+}
+
 // Leaves in `summary` what it has learnt, if it throws.
 // `loss`, unless empty, is why a new run must start from time 0. It is set if this try shows that another should.
 Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Resumption& resumption, Summary& summary,
@@ -250,7 +271,9 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
     beginning.seed = choose_seed(resumption, setup.setup, surveyed, gatherer, summary);
     if (!loss.empty() && beginning.seed) {
       add_warning(summary, loss + ", so the new run starts from time 0");
-      beginning.seed = History{.manifest = {.files_read = beginning.seed->manifest.files_read}};
+      AddressBook old_run = site.address_book();
+      old_run.run = beginning.adopts;
+      beginning.seed = seed_at_time_0(*beginning.seed, old_run, surveyed, gatherer);
     }
   } catch (const CannotResume&) {
     gatherer.close();
@@ -294,17 +317,6 @@ void describe_collected(Summary& summary, const Ledger& ledger, const scenario::
   describe_wall_time(summary, summary.wall_seconds);
 }
 
-// One that cannot read its vote, or all of its folder, may still have the last copy of a log.
-Hosts answering_hosts(const std::vector<Contact>& contacts) {
-  Hosts hosts;
-  for (HostId host = 0; host < contacts.size(); ++host) {
-    if (contacts[host].channel || contacts[host].facts.failure) {
-      hosts.insert(host);
-    }
-  }
-  return hosts;
-}
-
 // Returns what is wrong, if saved records are lost.
 std::optional<std::string> gather_saved(RecordGatherer& gatherer, Ledger ledger, Site& site, const Hosts& sources,
                                         const scenario::Scenario& scenario, Summary& summary) {
@@ -337,6 +349,28 @@ std::optional<std::string> gather_saved(RecordGatherer& gatherer, Ledger ledger,
                                scenario::format_duration(promised.time_since_epoch()),
                                scenario::format_duration(shown.until.time_since_epoch()), loss);
   return summary.reason;
+}
+
+// If the last epoch's logs are missing, an abandoned one looks like the last. In a run that does not repeat, its
+// records are of another history, which must not reach the folder.
+void try_guessed_ledger(const Ledger& ledger, const ResultsFolder& folder, Site& site, const Hosts& sources,
+                        const Setup& setup, const Summary& before) {
+  const fs::path trial = folder.path() / ".trial";
+  records::remove_tree(trial);
+  const OnExit tidy([&] {
+    try {
+      records::remove_tree(trial);
+    } catch (const std::runtime_error&) {
+      return;  // It only takes up room.
+    }
+  });
+  RecordGatherer gatherer(trial, setup.scenario);
+  gatherer.take_sent_files_from(std::bind_front(&SentSources::copy, SentSources(setup, site.address_book())));
+  Summary summary = before;
+  gather_saved(gatherer, ledger, site, sources, setup.scenario, summary);
+  if (summary.virtual_seconds != before.virtual_seconds || summary.digest != before.digest) {
+    throw std::runtime_error(kNotTheSummarysLogs);
+  }
 }
 
 // What only a coordinator measures stays as it wrote it, or else at 0.
@@ -438,6 +472,10 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
       }
     }
   };
+  const Hosts sources = answering_hosts(contacts);
+  if (guessed && !is_repeatable(setup.scenario)) {
+    try_guessed_ledger(*guessed, folder, site, sources, setup, before);
+  }
   RecordGatherer gatherer(folder.path(), setup.scenario, {.check = check_in_study});
   gatherer.take_sent_files_from(std::bind_front(&SentSources::copy, SentSources(setup, site.address_book())));
   Ledger ledger = guessed ? *guessed : choose_saved_ledger(votes, gatherer, summary);
@@ -451,7 +489,6 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
     }
   }
   summary.build = build_text(setup.build);
-  const Hosts sources = answering_hosts(contacts);
   std::optional<std::string> failure = gather_saved(gatherer, ledger, site, sources, setup.scenario, summary);
   if (guessed && !failure && !before.digest.empty()) {
     keep_what_only_the_summary_knew(summary, before);

@@ -208,9 +208,9 @@ Gathered RecordGatherer::gather(const Gather& request, RemoteFiles& remote, cons
 }
 
 void RecordGatherer::read_old_log(const StoredFile& log, uint32_t epoch, Bounds bounds, RemoteFiles& remote,
-                                  LogSources& sources, const std::stop_token& stop) {
+                                  LogSources& sources, const OnOldSegment& use, const std::stop_token& stop) {
   LogParser parser(0);
-  const auto on_segment = [&](uint32_t worker, ByteView segment) { take({epoch, worker}, segment, bounds); };
+  const auto on_segment = [&](uint32_t worker, ByteView segment) { use({epoch, worker}, segment, bounds); };
   // Each copy may be damaged in a different place, so go round for as long as any of them gets further.
   for (WallTime stuck_since = WallClock::now();;) {
     const uint64_t before = parser.rewind();
@@ -245,6 +245,35 @@ void RecordGatherer::read_old_log(const StoredFile& log, uint32_t epoch, Bounds 
   throw LogUnavailable(describe_lost_file(log.name));
 }
 
+std::optional<LogUnavailable> RecordGatherer::read_old_logs(const Ledger& ledger, const AddressBook& address_book,
+                                                            LogSources& sources, const OnOldSegment& use,
+                                                            const std::stop_token& stop) {
+  std::vector<RemoteFiles> remotes;
+  std::generate_n(std::back_inserter(remotes), kLogsAtOnce, [&] { return RemoteFiles(address_book); });
+  std::optional<LogUnavailable> lost;
+  for (const EpochLogs& epoch_logs : ledger.logs_by_epoch) {
+    in_parallel(epoch_logs.logs.size(), remotes.size(), [&](size_t item, size_t thread) {
+      try {
+        read_old_log(epoch_logs.logs[item], epoch_logs.epoch, bounds_of(ledger, epoch_logs), remotes[thread], sources,
+                     use, stop);
+      } catch (const LogUnavailable& error) {
+        const std::scoped_lock lock(mutex_);
+        lost = error;
+      }
+    });
+  }
+  return lost;
+}
+
+void RecordGatherer::recall_remains(const Ledger& ledger, const AddressBook& address_book, LogSources& sources) {
+  const auto remember = [this](records::TapeId, ByteView segment, Bounds bounds) {
+    records::check_segment(segment);
+    const std::scoped_lock lock(mutex_);
+    fail_if(found_blocks_.add(segment, bounds.binding_until));
+  };
+  read_old_logs(ledger, address_book, sources, remember, {});
+}
+
 void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_book, LogSources& sources,
                               const std::stop_token& stop) {
   if (const auto conflict = conflict_with(ledger)) {
@@ -256,23 +285,12 @@ void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_b
   }
   checkpoints_epoch_ = ledger.checkpoint.epoch.number;
   blocks_.forget_before(forgotten_until_ = ledger.checkpoint.at);
-  std::vector<RemoteFiles> remotes;
-  std::generate_n(std::back_inserter(remotes), kLogsAtOnce, [&] { return RemoteFiles(address_book); });
-  std::optional<LogUnavailable> lost;
   for (const EpochLogs& epoch_logs : ledger.logs_by_epoch) {
     if (!epoch_logs.logs.empty()) {
       origins_.note(epoch_logs.epoch, epoch_logs.logs.front());
     }
-    in_parallel(epoch_logs.logs.size(), remotes.size(), [&](size_t item, size_t thread) {
-      try {
-        read_old_log(epoch_logs.logs[item], epoch_logs.epoch, bounds_of(ledger, epoch_logs), remotes[thread], sources,
-                     stop);
-      } catch (const LogUnavailable& error) {
-        const std::scoped_lock lock(mutex_);
-        lost = error;
-      }
-    });
   }
+  const auto lost = read_old_logs(ledger, address_book, sources, std::bind_front(&RecordGatherer::take, this), stop);
   withheld_.clear();
   if (lost) {
     lacks_segments_ = true;

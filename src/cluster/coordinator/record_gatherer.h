@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <filesystem>
+#include <functional>
 #include <mutex>
 #include <stdexcept>
 
@@ -50,6 +51,9 @@ class RecordGatherer {
   void catch_up(const Ledger& ledger, const AddressBook& address_book, LogSources& sources,
                 const std::stop_token& stop);
 
+  // Before a new run starts from time 0 in place of that ledger's. It is then held to all that is left of its logs.
+  void recall_remains(const Ledger& ledger, const AddressBook& address_book, LogSources& sources);
+
   // Binds a study's other runs to the host files that the ledger rests on, or throws if one of them came first. Call it
   // before any host hears of the ledger, which cannot be taken back.
   void settle_host_files(const Ledger& ledger) { host_files_.settle(rests_until(ledger)); }
@@ -90,8 +94,13 @@ class RecordGatherer {
   void recall_for_repeat(uint32_t epoch, ByteView segment);
   void fail_if(const std::optional<records::Divergence>& difference) const;
   records::SegmentSummary take(records::TapeId tape, ByteView segment, Bounds bounds);
+  using OnOldSegment = std::function<void(records::TapeId, ByteView, Bounds)>;
+  // Returns what is lost, if anything.
+  std::optional<LogUnavailable> read_old_logs(const Ledger& ledger, const AddressBook& address_book,
+                                              LogSources& sources, const OnOldSegment& use,
+                                              const std::stop_token& stop);
   void read_old_log(const StoredFile& log, uint32_t epoch, Bounds bounds, RemoteFiles& remote, LogSources& sources,
-                    const std::stop_token& stop);
+                    const OnOldSegment& use, const std::stop_token& stop);
 
   std::filesystem::path folder_;
   const scenario::Scenario& scenario_;

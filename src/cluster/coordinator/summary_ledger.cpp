@@ -98,7 +98,7 @@ std::optional<Ledger> ledger_from_summary(const Summary& summary, const Setup& s
 
 void keep_what_only_the_summary_knew(Summary& summary, const Summary& before) {
   if (summary.virtual_seconds == before.virtual_seconds && summary.digest != before.digest) {
-    throw std::runtime_error("the hosts have no vote of the run, and their logs do not give its summary's digest");
+    throw std::runtime_error(kNotTheSummarysLogs);
   }
   if (before.ended) {
     summary.status = before.status;

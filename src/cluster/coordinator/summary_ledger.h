@@ -8,6 +8,9 @@
 
 namespace simclock::cluster {
 
+inline constexpr const char* kNotTheSummarysLogs =
+    "the hosts have no vote of the run, and their logs do not give its summary's digest";
+
 // For when no vote is left, and the logs are from before 0.4.0 and so hold no ledger. This one names all that is sound
 // of the hosts' logs, and goes as far as the summary says was saved. The logs may have records that were abandoned, so
 // the digest must be checked. Without one it goes to kNever, which means as far as the logs are whole; and only for a

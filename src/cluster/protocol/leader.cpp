@@ -23,6 +23,7 @@ bool must_grow_without_checkpoint(const EpochDriver& driver) {
 }  // namespace
 
 void Leader::on_connected(HostId host, uint32_t machine, const Vote& vote) {
+  listed_.insert(host);
   roster_.connect(host, machine, now_);
   barred_.erase(host);
   refusals_.erase(host);
@@ -281,9 +282,7 @@ void Leader::advance_election(const Election& election) {
       std::ranges::any_of(election.votes(), [this](const auto& each) { return belongs_to_rival(each.second); })) {
     return end(kSuperseded);
   }
-  const auto obstacle = !history                                  ? "no majority: no host has this run's data"
-                        : has_lost_checkpoint(election, *history) ? election.obstacle({history->ledger})
-                                                                  : election.obstacle(*history);
+  const auto obstacle = history ? obstacle_to(election, *history) : "no majority: no host has this run's data";
   if (history && history->ledger.version.epoch.number >= epoch_.number) {
     // Records are known by their epoch's number alone.
     highest_epoch_ = history->ledger.version.epoch.number;
@@ -335,6 +334,7 @@ void Leader::start_driver(const Election& election, History history) {
                 .proposal();
   election_.reset();
   awaiting_.clear();
+  damaged_.reset();
   restarting_.reset();
   rounds_seen_ = 0;
   wants_new_plan_ = false;

@@ -26,8 +26,13 @@ class Leader {
   // `vote` is what the host had on its disk when it was reached.
   void on_connected(HostId host, uint32_t machine, const Vote& vote);
 
-  // A host could not be reached, or could not join.
-  void on_refused(HostId host, const std::string& problem) { refusals_[host] = problem; }
+  // A host could not be reached, or could not join. `problem` is empty for a number that no listed host has.
+  void on_refused(HostId host, const std::string& problem) {
+    if (!problem.empty()) {
+      listed_.insert(host);
+    }
+    refusals_[host] = problem;
+  }
 
   // Call one of these once every host has been tried. `seed` is the founding history of a new run, or is taken
   // from another run, less its electorates, to go on under a new id.
@@ -76,8 +81,10 @@ class Leader {
   [[nodiscard]] bool moves_to_make_room(const EpochDriver& driver);
   void give_up_checkpoint(const Election& election, History& history);
   [[nodiscard]] bool can_repeat_from_start(const History& history) const;
+  [[nodiscard]] bool has_searched_enough(size_t voters) const;
   // And can do without it.
   [[nodiscard]] bool has_lost_checkpoint(const Election& election, const History& history) const;
+  [[nodiscard]] std::optional<std::string> obstacle_to(const Election& election, const History& history) const;
   void on_stall(HostId host, const Stall& stall);
   // Keeps the next plan off those whose workers keep stalling, if the other members have room for the guests.
   void avoid_stalling_hosts(const Hosts& members, const CheckpointManifest& from);
@@ -121,6 +128,7 @@ class Leader {
   ProtocolIo& io_;
   WallTime now_;
   WallTime back_at_;  // When this coordinator last woke from being stopped.
+  Hosts listed_;      // Whether they answer or not.
   Roster roster_;
   StallJudge stalls_{policy_.host_timeout};
   std::optional<HostId> restarting_;        // Its worker stalled, and may be past killing.
@@ -133,7 +141,12 @@ class Leader {
   Shortages shortages_;
   bool gives_up_checkpoint_ = false;  // In the next epoch.
   uint32_t moves_for_room_ = 0;       // Since a checkpoint last fitted.
-  std::optional<CheckpointId> damaged_checkpoint_;
+  struct DamagedPiece {
+    CheckpointId checkpoint;
+    std::string name;
+    size_t voters;  // How many had no sound copy.
+  };
+  std::optional<DamagedPiece> damaged_;
   // The last checkpoint that was given up as lost, and how much had been shown then.
   std::optional<std::pair<CheckpointId, Instant>> last_lost_;
   RecoveryLog recoveries_;

@@ -135,7 +135,7 @@ void Leader::on_loss(const EpochDriver::Loss& loss) {
     // One that a later checkpoint does not need is no loss, and the next epoch will not ask for it.
     if (const CheckpointManifest& manifest = driver_->proposal().manifest;
         std::ranges::count(manifest.pieces, loss.file, &StoredFile::name) > 0) {
-      damaged_checkpoint_ = manifest.id;
+      damaged_ = DamagedPiece{manifest.id, loss.file, driver_->team().voters.size()};
     }
     recover("", describe_lost_file(loss.file), now_);
   } else {
@@ -149,12 +149,27 @@ bool Leader::can_repeat_from_start(const History& history) const {
          (!last_lost_ || last_lost_->first == history.manifest.id || last_lost_->second < history.ledger.shown_until);
 }
 
-// A member that is away may bring a piece that nobody claims, which costs less than the repeat.
+// A checkpoint that is given up is removed, and the repeat fails if a host's file that guests read before it has
+// changed. So any host that is away may have the only way on. But a run that has been adopted keeps its own files.
+bool Leader::has_searched_enough(size_t voters) const {
+  return voters == listed_.size() || (adopts_ && reading_ == Reading::kNotAsked);
+}
+
 bool Leader::has_lost_checkpoint(const Election& election, const History& history) const {
-  const auto is_here = [&](HostId host) { return election.votes().contains(host); };
-  return can_repeat_from_start(history) && (damaged_checkpoint_ == history.manifest.id ||
-                                            (std::ranges::all_of(history.ledger.members(), is_here) &&
-                                             election.holdings().first_unclaimed({.manifest = history.manifest})));
+  return can_repeat_from_start(history) &&
+         ((damaged_ && damaged_->checkpoint == history.manifest.id && has_searched_enough(damaged_->voters)) ||
+          (has_searched_enough(election.votes().size()) &&
+           election.holdings().first_unclaimed({.manifest = history.manifest})));
+}
+
+std::optional<std::string> Leader::obstacle_to(const Election& election, const History& history) const {
+  if (has_lost_checkpoint(election, history)) {
+    return election.obstacle({history.ledger});
+  }
+  const auto obstacle = election.obstacle(history);
+  const bool has_nobody_to_ask =
+      damaged_ && damaged_->checkpoint == history.manifest.id && election.votes().size() <= damaged_->voters;
+  return !obstacle && has_nobody_to_ask ? describe_lost_file(damaged_->name) : obstacle;
 }
 
 void Leader::on_stall(HostId host, const Stall& stall) {

@@ -369,12 +369,15 @@ uint64_t FileStore::scratch_bytes() const {
 
 void FileStore::prune(const Pruning& pruning) {
   std::vector<std::string> obsolete;
-  std::error_code error;
-  for (fs::recursive_directory_iterator entry(folder_ / kCheckpointsFolder, error); !error && entry != end(entry);
-       entry.increment(error)) {
-    if (std::string name = entry->path().lexically_relative(folder_); pruning.removes(name)) {
-      obsolete.push_back(std::move(name));
-      entry.disable_recursion_pending();
+  // Parity outlives its piece if the agent dies between the two removals.
+  for (const fs::path& top : {folder_, folder_ / kParityFolder}) {
+    std::error_code error;
+    for (fs::recursive_directory_iterator entry(top / kCheckpointsFolder, error); !error && entry != end(entry);
+         entry.increment(error)) {
+      if (std::string name = entry->path().lexically_relative(top); pruning.removes(name)) {
+        obsolete.push_back(std::move(name));
+        entry.disable_recursion_pending();
+      }
     }
   }
   for (const std::string& name : obsolete) {
