@@ -15,3 +15,5 @@ and neither is the loss of a large file's or of `setup`'s, which every host has.
 
 **Still open.** `test_a_large_files_parity_is_made_again_while_the_file_is_sound` is expected to fail for damaged and for lost parity. No fix was tried. It would compute all parity again at each rereading.
 A loss takes three faults: of the parity, of its file, and of every other copy.
+
+**Tries at breaking:** by a tester of the fix, model-run. With a host's parity removed, or another log's in its place, `resume` and then `collect` without each other host gave every record.
