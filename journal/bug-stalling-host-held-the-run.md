@@ -23,3 +23,6 @@ A host whose own disk stalls is treated as before.
 **Tries at breaking:** 1,500 modelled schedules of two to five hosts, with and without progress between the stalls; the loss of the only other host while one is avoided;
 and slow workers on every host. With real agents and the hung mount, the same 200 timeouts now hold three stalls, and the clock reaches 559 s.
 With each of the host's workers stopped for 280 timeouts, it was tried once more, from a patience of one timeout.
+
+By a tester of the fix, model-run: with two and three real hosts, a guest pinned to the one that stalls, and then another host paused or cut off. The pinned guest moved too,
+and the avoided host got the guests back when it was the last. No safety or liveness check failed in the modelled schedules on 6,000 more seeds.

@@ -127,9 +127,21 @@ class Rig:
         rules = [f"rule {verb} from {self.address(one)} to {self.address(other)} blackhole" for one, other in pairs]
         self._shell("ip -batch - <<END\n" + "\n".join(rules) + "\nEND")
 
-    def limit_frames_to(self, host, most_bytes):
-        """Larger ones vanish, as with a wrong MTU: a token bucket drops what it cannot hold."""
-        self._shell(f"tc qdisc replace dev v{host} root tbf rate 1gbit burst {most_bytes} latency 50ms")
+    def narrow(self, sender, receiver, most_bytes):
+        """Larger packets vanish, as with a wrong MTU: the hub drops them, and its word of that is lost. One way only."""
+        source, target, table = self.address(sender), self.address(receiver), self._table(sender, receiver)
+        self._shell(
+            f"ip rule add iif lo ipproto icmp to {source} blackhole"
+            f" && ip route add {target} dev v{receiver} mtu lock {most_bytes} table {table}"
+            f" && ip rule add from {source} to {target} table {table}"
+        )
+
+    def widen(self, sender, receiver):
+        self._shell(f"ip rule del table {self._table(sender, receiver)}")
+
+    @staticmethod
+    def _table(sender, receiver):
+        return 1000 + 256 * sender + receiver
 
     def everyone_but(self, host):
         return [node for node in [*self.hosts, *DESKS] if node != host]

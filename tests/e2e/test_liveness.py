@@ -11,6 +11,7 @@ import pytest
 
 from checker.evidence import recorded_until
 from harness import children_of, family_of, signal_family, wait_for
+from rig import DESKS
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 TIMEOUT = dict(host_timeout="3s")
@@ -91,10 +92,9 @@ def test_a_host_that_large_orders_do_not_reach_is_left_out_though_it_is_heard(ma
     rig = make_rig(3)
     run = saves_more(rig.start(ENDLESS, **TIMEOUT))
     # No ledger is so small.
-    rig.limit_frames_to(2, 200)
+    rig.narrow(DESKS[0], 2, 200)
     until(run, lambda: "lost host2" in run.said, "it to be lost")
-    # That is how the wait of 24 timeouts for a vote ends.
-    assert "its disk does not answer" not in run.said
+    assert "lost host2: Connection timed out" in run.said
     saves_more(run)
 
 
@@ -103,11 +103,11 @@ def test_a_host_is_taken_back_only_once_large_packets_pass(make_rig):
     run = saves_more(rig.start(ENDLESS, checkpoint_every="500ms", **TIMEOUT))
     rig.kill_agent(2)
     first_recovery(run)
-    rig.limit_frames_to(2, 1414)
+    rig.narrow(DESKS[0], 2, 1400)
     rig.start_agent(2)
     until(run, lambda: "is left out" in run.said or "host2 is back" in run.said, "it to be called")
     assert "host2 is back" not in run.said
-    rig.limit_frames_to(2, 1 << 20)
+    rig.widen(DESKS[0], 2)
     until(run, lambda: run.hosts[2]["state"] == "member", "it to be taken back")
     saves_more(run)
 
