@@ -6,7 +6,11 @@
 
 **Cause.** A bundle says only whether a file may be run. A VM offers to everyone what the host's owner may do, since the host has the last word on who may read.
 
-**No fix was tried.** It was found too late. Bundles would need a new format, and results would then depend on the umask with which a scenario was checked out. A VM would need a way to let every user read
-what it shows as closed. The manual now says what a guest sees, and `chmod` in the guest serves for a key.
+**A fix was tried and dropped.** Two more kinds of bundle entry marked the small files that only their owner may use, so the layout of `setup` stayed as it was. A process guest then saw the key as 0600,
+and `ssh-keygen` took it. But a scenario that works with 0.5.0 failed: made under umask 077, it copies its `app.conf` to `/etc` as root, where another user reads it. The copy inherits the bits,
+so that user got "Permission denied". That file and a key look alike on the host, so no rule about bits serves both; the scenario would have to say which files are private.
+A VM still saw 0644. It would need a way to let every user read what it shows as closed, which was not tried.
+
+The manual says what a guest sees, and `chmod` in the guest serves for a key.
 
 **Tests.** `test_a_scenarios_file_keeps_its_permission_bits`, and the VM's case of `test_a_hosts_file_keeps_its_permission_bits`, are expected failures.
