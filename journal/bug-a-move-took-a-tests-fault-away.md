@@ -16,3 +16,6 @@ assertions are the same.
 
 **Tries at breaking:** a tester of the pinning (model-run) judged it sound, and as strict as before. The failed run's folder bears out the cause: it said that guests were being moved, began a second epoch
 from 600 ms, and ended with no recovery and the right digest. Both cases then passed four times on three busy cores. That a pinned run is never moved among its host's own workers was not shown.
+
+A tester of the single core (model-run) judged that sound too. The second failed run has one worker in its first epoch, two in its second, and no recovery. With both guests on one
+worker every plan has the same bottleneck, so `Balancer::gain_from` finds no gain. Both cases passed five times at a load of 50 to 90.

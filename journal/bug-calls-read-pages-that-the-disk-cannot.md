@@ -34,3 +34,6 @@ Wrong bytes are worse than early ones, so it was dropped. Every call that change
 
 **Tries at breaking:** by a tester of the fix, model-run. In 24 guests, threads handed mapped pages to calls, most of them while a fifth of the disk's requests failed.
 None hung, and a restore changed no answer.
+
+By a tester of the wait for paths, model-run. `execve`, `rename`, a path across two pages, a FIFO with an alarm, a kill and another thread's exit gave a VM's results, and restores
+in the wait changed no digest. If the file is truncated in the wait, a process guest gets `EFAULT` where the VM's call won the race.

@@ -12,3 +12,6 @@ In 0.5.0 that took a reading of the child's `/proc/PID/maps`, which still listed
 **Test.** `test_fork_omissions.py`.
 
 **Failed tries and cost.** None failed. Stopping the child with a signal did not show it, since the child has had a step by then.
+
+**Tries at breaking:** by a tester of the fix, model-run. Children read, mapped over and forked again past omitted parts of private, shared and executable mappings, beside `MADV_WIPEONFORK`.
+Under `modelled` and `free` they did what they do natively, and a host's crash changed no digest.

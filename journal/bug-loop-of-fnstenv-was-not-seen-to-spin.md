@@ -12,3 +12,5 @@
 
 **Failed tries and cost.** With stepping alone the test took over two minutes: the worker carries these instructions out, so few ticks fall in the program, and a counted run looks only every 2²⁴ instructions.
 The loop now takes 3 s, and gives 0.5.0's digest. The first fix's cost stays: two million rounds of `feholdexcept`, `nearbyintl` and `feupdateenv` took 24 s of CPU time under `free`, where they took 1.2 s.
+
+**Tries at breaking:** by a tester of the fix, model-run. Loops of `fstenv` and of the 16-bit form get their alarm, see zeros and repeat. [One of `fnsave` does not get it](bug-loop-of-fnsave-is-called-stuck.md), as in 0.5.0.

@@ -33,3 +33,6 @@ An endless walk with `--stuck-timeout 15s` was still running after four minutes,
 `test_an_endless_walk_over_scattered_pages_is_called_stuck`. So a walk that does end needs a timeout of a tenth of its length.
 
 `test_a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck` used to ask that the reads take no faults, which no fix can give. It now asks what its name says.
+
+By a tester of the tenth, model-run. It makes [the failure of an endless walk late](bug-endless-scattered-walk-is-called-stuck-late.md). The short walk, whose bound is 100,000 stops,
+took 78,829 or 78,830 in four runs on a busy machine, one of them held to a single core.

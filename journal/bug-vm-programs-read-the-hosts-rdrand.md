@@ -50,3 +50,6 @@ The hidden load of a Perl loop was 2 s, as the default model has it. The VMs' te
 next instruction tells of the host. If so, it steps through the translation to the start of the program's next, as it does after [a watchpoint](bug-vm-watchpoints-never-fired.md).
 A step over `rdtsc` or `cpuid`, which the kernel answers, now ends there too. The tests are `test_rdrand_repeats_under_a_single_step` and
 `test_a_single_step_is_one_instruction_and_gets_the_guests_answer`. No try failed. Each single step costs one more question to the worker.
+
+By a tester of the fourth fix, model-run. A debugger stepped over faulting `xsave`, `xrstor` and `xgetbv`, and over `rdrand` before `ud2` and `syscall`. Under both models the
+steps, signals and addresses were the native ones, and a host's crash changed no digest.

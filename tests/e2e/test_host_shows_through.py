@@ -133,3 +133,19 @@ def test_a_loop_that_stores_the_x87_environment_is_found_to_spin_and_hides_the_h
     guest = {"run": compile_c(simclock, HEADERS + source), "cpu": "free"}
     run = simclock.run({"duration": "20s", "guests": {"a": guest}})
     assert run.stdout("a") == "0" and not run.warnings
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search for spins gives up at a wide operand")
+def test_a_loop_that_saves_the_x87_state_is_found_to_spin(simclock):
+    source = """static volatile int rang;
+        static void ring(int number) { rang = 1; }
+        int main(void) {
+          char state[108];
+          signal(SIGALRM, ring);
+          alarm(1);
+          while (!rang) __asm__ volatile("fnsave %0" : "=m"(state));
+          printf("rang");
+        }"""
+    guest = {"run": compile_c(simclock, HEADERS + source), "cpu": "free"}
+    run = simclock.run({"duration": "20s", "guests": {"a": guest}}, stuck_timeout="10s", status=None)
+    assert run.status == 0, run.said

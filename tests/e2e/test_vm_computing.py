@@ -1,5 +1,6 @@
 """A VM's programs pay for their instructions, and cannot tell that they run as translations."""
 
+import re
 import signal
 import subprocess
 from pathlib import Path
@@ -7,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import wait_for
+from open_bugs import on_the_way
 from small_programs import compile_c
 from vm_harness import PROGRAMS, check_conformance, kernels_of, python, status_of, vm
 
@@ -302,12 +304,23 @@ def test_a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck(simc
     assert run.status in (None, 0), run.said
 
 
-def test_an_endless_walk_over_scattered_pages_is_called_stuck(simclock):
-    """It gets ten times the timeout."""
+def why_an_endless_walk_fails(simclock):
     source = WALKER.replace("turn < 30000000; ++turn", ";")
     program = compile_c(simclock, source, "-DPAGES=80000", "-DALARM=0", "-DCALL=getppid()", "-DREST=0")
     scenario = {"duration": "60s", "guests": {"box": running(program, memory="1GiB", cpu="free")}}
-    assert "without its clock moving" in simclock.run(scenario, stuck_timeout="2s", status=1).summary["reason"]
+    return simclock.run(scenario, stuck_timeout="2s", status=1).summary["reason"]
+
+
+def test_an_endless_walk_over_scattered_pages_is_called_stuck(simclock):
+    assert "without its clock moving" in why_an_endless_walk_fails(simclock)
+
+
+# Not strict, since it passes on a host with a high limit on mappings.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the timeout runs at a tenth during the host's faults")
+def test_an_endless_walk_over_scattered_pages_is_called_stuck_on_time(simclock):
+    with on_the_way():
+        reason = why_an_endless_walk_fails(simclock)
+    assert float(re.search(r"computed for ([\d.]+) s without", reason)[1]) < 4
 
 
 def test_scattered_pages_that_the_host_can_map_are_read_with_no_fault(simclock):

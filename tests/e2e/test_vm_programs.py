@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 
+from open_bugs import open_bug, output_of
 from small_programs import compile_c
 from vm_harness import PROGRAMS, compile_into, one_vm, python, vm
 
@@ -432,3 +433,9 @@ int main(void) {
 def test_standard_output_may_be_opened_to_read_as_well(simclock, kind):
     run = simclock.run(one_vm("echo a 1<>/dev/stdout && echo b 1<>/dev/stderr && cat </dev/stderr", kind=kind))
     assert (run.stdout("box"), run.stderr("box")) == ("a\n", "b\n")
+
+
+@pytest.mark.parametrize("kind", ["process", pytest.param("vm", marks=open_bug("a VM has no name server"))])
+def test_a_guests_name_resolves_with_a_final_dot(simclock, kind):
+    guest = vm("for name in a a.; do getent ahostsv4 $name | grep -c '^10.0.0.1 .*STREAM'; done; true", kind=kind)
+    assert output_of(simclock, guest).split() == ["1", "1"]
