@@ -34,7 +34,14 @@ piece of a run that repeats, but not to `collect`, which runs nothing. It cannot
 Each such loss is found by a checksum and named, and all before it is kept. tests/e2e/test_remaining_losses.py has each case, expected to fail.
 
 **Still open,** from a tester of the cluster under faults. A try of `resume --as-new-run` that fails, as the first does when a log is lost, leaves its folder on the hosts, whose links keep the old
-checkpoint's room. A warning names it. No message removes a run from a host, and none was built. `test_a_try_at_a_new_run_that_fails_leaves_nothing_on_the_hosts` is expected to fail.
+checkpoint's room. A warning names it. No message removes a run from a host. `test_a_try_at_a_new_run_that_fails_leaves_nothing_on_the_hosts` is expected to fail.
+
+**A fix for that was built and dropped,** because it removed saved records. If a try failed before its results folder took the new id, its coordinator asked the hosts to remove it. Each did so if
+every file that the try had taken over was still a hard link of the old run's. That freed the room, and its two tests passed 20 times of 20. A tester of the fix (model-run) found that it held for a try that failed
+after saving more, for hosts that were away, for a host that had fetched pieces, and for a second try. Then the tester stopped a try's coordinator with SIGSTOP just after the hosts' first vote, and went on from
+another machine with `resume NEW --cluster FILE --run ID`, with the id from a host's `runs/`. That run saved 3 s more, or completed. When the first coordinator woke, it failed with "another coordinator has taken over
+the run", and had all three hosts remove that run: `collect` found nothing, in 4 runs of 4. With the first coordinator killed instead, or with 0.5.0, `collect` found all of it. A coordinator knows only that it has shown nothing
+itself, and the hosts did not look at files made since. A safe fix needs the hosts to agree that no other coordinator has gone on with the id, including those that missed its epoch. That was not built: the bug costs only room.
 
 **Tries at breaking:** by a tester of the fix, model-run. Two worked: [a repeat while a host was away](bug-a-repeat-removed-the-only-way-on.md), and
 [a new run after a host's file had changed](bug-a-new-run-from-time-0-forgot-the-logs.md). The parity of a piece also stayed for good if its agent died between removing the two, so pruning now
