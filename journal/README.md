@@ -114,8 +114,10 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A copy with another log's frames was collected as the run's](bug-a-log-was-read-without-its-checksum.md)
 - [A relay's message of over 1 GiB killed its agent](bug-a-long-relay-message-killed-an-agent.md)
 - [A move could take a test's fault away](bug-a-move-took-a-tests-fault-away.md)
+- [A new run from time 0 forgot the logs that were left](bug-a-new-run-from-time-0-forgot-the-logs.md)
 - [With `cpu: measured` and `last_printed`, a crash failed the run](bug-a-pick-was-called-a-different-repeat.md)
 - [A rack that was cut off stopped a run for minutes](bug-a-rack-that-is-cut-off-stops-a-run-for-minutes.md)
+- [A repeat from time 0 removed the only way on](bug-a-repeat-removed-the-only-way-on.md)
 - [Disks that lost only their last commit took back what was saved](bug-a-rollback-of-one-commit-went-unseen.md)
 - [A Shadow host's processes with one `start_time` raced](bug-a-shadow-hosts-processes-raced.md)
 - [A study that was moved with its scenario was refused](bug-a-study-that-moved-with-its-scenario-was-refused.md)
@@ -183,6 +185,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Early write-back flooded the disk, and waiting for it returned at once](bug-early-write-back-flooded-the-disk.md)
 - [Emptying old scratch files followed a link](bug-emptying-scratch-followed-a-link.md)
 - [A run was `ended` before its results were whole](bug-ended-before-the-results-were-whole.md)
+- [An endless walk over scattered pages is called stuck late](bug-endless-scattered-walk-is-called-stuck-late.md)
 - [The example of a cut-off etcd leader, and its test, assumed one round of election](bug-etcd-test-assumes-one-round.md)
 - [An even split failed a run whose coordinator reached every host](bug-even-split-runs-out-of-cuts.md)
 - [A throttled link and a slowed CPU outlasted their events](bug-events-outlasted-their-ends.md)
@@ -260,6 +263,8 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A very long host timeout overflowed](bug-long-host-timeout-overflowed.md)
 - [Work on much memory froze every other thread of its core](bug-long-kernel-work-freezes-a-core.md)
 - [A long line was several for a metric, a wildcard dropped groups, and a study held on to old paths](bug-long-lines-wildcards-and-moved-studies.md)
+- [A loop of `fnsave` is called stuck](bug-loop-of-fnsave-is-called-stuck.md)
+- [A loop of `fnstenv` was not seen to spin](bug-loop-of-fnstenv-was-not-seen-to-spin.md)
 - [A loop of `iretq` was never stopped](bug-loop-of-iretq-was-never-stopped.md)
 - [A loop of stubs or of returns was never stopped](bug-loops-with-no-stopping-point.md)
 - [Losses that a host reported itself counted against no limit](bug-losses-without-limit.md)
@@ -429,6 +434,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A VM asked its host for mappings that hosts treat differently](bug-vm-mappings-depended-on-the-host.md)
 - [A VM's program got SIGSEGV at the host's limit on mappings](bug-vm-met-the-hosts-mapping-limit.md)
 - [A VM's cache misses and its kernel's copies were free](bug-vm-misses-and-copies-were-free.md)
+- [A guest's name with a final dot does not resolve in a VM](bug-vm-names-with-a-final-dot.md)
 - [A VM that ran out of memory stopped the clock](bug-vm-out-of-memory-stopped-the-clock.md)
 - [A VM paid for a string again after each signal](bug-vm-paid-for-a-string-again.md)
 - [A VM's programs began with the host's vector registers](bug-vm-programs-began-with-host-registers.md)
