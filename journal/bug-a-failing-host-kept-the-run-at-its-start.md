@@ -12,3 +12,8 @@ No release had this.
 **Test.** `RoomSchedules.AHostThatFailsWheneverItIsTakenBackDoesNotKeepTheRunAtItsStart`. Its first form passed without the fix, since a modelled run was over within one probation.
 
 **Cost.** While no checkpoint fits, a host that restarts a third time may wait for as long as the run has taken since its checkpoint.
+
+**Tries at breaking:** by a tester of the fix, model-run. On two and on three hosts, the first two restarts were each taken back in 3 s. The third took 170 s in a run that had reached 557 s.
+
+**Still open.** That is longer than the minute within which a host should be a member again. Meanwhile a run of two hosts saves nothing, and one of three does not survive another loss.
+`test_a_host_is_taken_back_a_third_time_while_no_checkpoint_fits` is expected to fail. A limit of a minute would bring this bug back, so a mend must add a host without going back. None was tried.

@@ -13,3 +13,6 @@ file leaves it out. `resume --as-new-run` need not wait, since the old run keeps
 **Tests.** `test_a_checkpoint_is_kept_while_a_host_that_may_have_its_pieces_is_away` and the test after it. Two tests of the first fix killed a host for good, and now restart it.
 
 **Cost.** Rot and the loss of a host together need a `resume`, where the repeat would mostly have succeeded by itself.
+
+**Tries at breaking:** by a tester of the fix, model-run. None worked. With every piece rotten, runs on two to four hosts gave the plain run's digest, also with a spare, or with a host that came 3 s late.
+So did eight new runs on one or two of four hosts, seven of them from time 0.

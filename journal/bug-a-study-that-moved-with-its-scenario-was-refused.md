@@ -12,3 +12,6 @@ cluster file that is gone in the same place beside it. The hashes in `inputs.jso
 **Tests.** `test_a_study_that_is_moved_with_its_scenario_is_resumed` and the one after it.
 
 **Cost.** One more key in `study.json`.
+
+**Tries at breaking:** by a tester of the fix, model-run. None worked: a move during a shared warm-up, on a cluster with its file and key, with dots in the paths, `resume` through a link, and more seeds afterwards.
+A sent file that had changed was refused.

@@ -26,3 +26,6 @@ The other way round, `diff` exited with 1 against a run whose pause had no end, 
 `test_the_digest_sees_that_a_packet_was_in_flight_at_the_end` is expected to fail too.
 
 **Tries at breaking:** by a tester of the fix, model-run. In 21 random scenarios with pauses, kills and picks, `diff` saw no difference between trace levels or numbers of hosts.
+
+**Tries at breaking:** by a tester of the fix, model-run. None worked. 144 runs had random pauses and kills, named or picked, and 32 of them were 0.5.0's. In all 576 pairs, `diff` exited with 0 just if traces and
+logs were equal. Digests were the same on three hosts without a trace, and after `collect`; 0.5.0's runs kept theirs.
