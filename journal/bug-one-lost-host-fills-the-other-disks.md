@@ -51,3 +51,7 @@ namespaces. The fabrics' links had 250 µs of latency, because with their own th
 1,695 MiB, twice the mean that an undisturbed run used at 12 s, and they were 44% full at the first fault. Under load, one agent was killed at 9 s, another was wiped at
 11 s, a third was paused for 20 s at 13 s, and two were cut off for 20 s at 15 s. The fullest disk that was sampled was at 86%. The run ended with the undisturbed digest,
 four recoveries, eight members, two copies and no warning, and passed `verify`. It was run once, and not at the example's full size.
+
+A model-run tester repeated that twice for 0.6.0, on disks of 1,634 MiB that were 18% and 49% full at the first fault. The pause stopped only the agent. Both runs ended
+with the undisturbed digest and two copies, and passed `verify`. But both ran out of room, gave up their checkpoint and repeated from the start, which took 83 and 74 s. We
+did not find out whether the smaller disks or this release's changes made that difference.
