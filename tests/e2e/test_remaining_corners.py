@@ -47,7 +47,6 @@ def test_computing_takes_time_in_a_vms_32_bit_segment(simclock, in_32_bits):
     assert int(output_of(simclock, in_32_bits).split()[1]) > 100_000
 
 
-@open_bug("its kernel works the trap out from the signal")
 def test_a_vms_handler_is_told_the_number_of_an_x87_exception(simclock):
     source = """#include <signal.h>
       #include <stdio.h>
@@ -63,6 +62,27 @@ def test_a_vms_handler_is_told_the_number_of_an_x87_exception(simclock):
     program = compile_c(simclock, source)
     check_natively([simclock.folder / program], "16")
     assert output_of(simclock, {"kind": "vm", "run": program}) == "16"
+
+
+@pytest.mark.parametrize(
+    ("last", "trap"), [("divss %xmm1, %xmm0", "19"), ("fwait", "16"), ("fld1", "16"), ("ldmxcsr masked; emms", "16")]
+)
+def test_a_vms_handler_is_told_which_unit_trapped_when_both_have_flags(simclock, last, trap):
+    source = """#include <signal.h>
+      #include <stdio.h>
+      #include <stdlib.h>
+      short unmasked = 0x37b;
+      int flagged = 0x1f01, masked = 0x1f81;
+      static void tell(int number, siginfo_t* info, void* context) {
+        printf("%lld", ((ucontext_t*)context)->uc_mcontext.gregs[REG_TRAPNO]), exit(0);
+      }
+      int main(void) {
+        sigaction(SIGFPE, &(struct sigaction){.sa_sigaction = tell, .sa_flags = SA_SIGINFO}, 0);
+        asm("pxor %xmm0, %xmm0; pxor %xmm1, %xmm1; ldmxcsr flagged; fldcw unmasked; fld1; fldz; fdivrp; LAST");
+      }"""
+    program = compile_c(simclock, source.replace("LAST", last), "-no-pie")
+    check_natively([simclock.folder / program], trap)
+    assert output_of(simclock, {"kind": "vm", "run": program}) == trap
 
 
 @open_bug("a child shares its parent's record of what is mapped in")

@@ -187,13 +187,36 @@ void simclock_hide_host_in_vector_state(struct uml_pt_regs* registers) {
   }
 }
 
-// The host gives only the signal and its code. Which of two traps raised a SIGFPE is a guess.
-static int trap_number_of(int signal, int code) {
-  enum { DIVISION = 0, DEBUG = 1, BREAKPOINT = 3, OPCODE = 6, STACK_SEGMENT = 12, ALIGNMENT = 17, SIMD = 19 };
+static bool is_at_x87_instruction(struct uml_pt_regs* registers) {
+  enum { FWAIT = 0x9b, FIRST_ESCAPE = 0xd8, LAST_ESCAPE = 0xdf };
+  u8 byte;
+
+  for (size_t prefixes = 0; prefixes < SIMCLOCK_LONGEST_INSTRUCTION; ++prefixes) {
+    if (copy_from_user(&byte, (void __user*)UPT_IP(registers) + prefixes, 1)) {
+      return false;
+    }
+    if (!is_ignored_prefix(byte)) {
+      return byte == FWAIT || (byte >= FIRST_ESCAPE && byte <= LAST_ESCAPE);
+    }
+  }
+  return false;
+}
+
+// SSE leaves a flag that is not masked, but that may be an old one. MMX instructions raise x87 exceptions too.
+static bool is_simd_exception(struct uml_pt_regs* registers) {
+  enum { FLAGS = 0x3f, MASKS_SHIFT = 7 };
+  const u32 mxcsr = ((struct _xstate*)registers->fp)->fpstate.mxcsr;
+
+  return (mxcsr & ~(mxcsr >> MASKS_SHIFT) & FLAGS) && !is_at_x87_instruction(registers);
+}
+
+// The host gives only the signal and its code.
+static int trap_number_of(struct uml_pt_regs* registers, int signal, int code) {
+  enum { DIVISION = 0, DEBUG = 1, BREAKPOINT = 3, OPCODE = 6, STACK_SEGMENT = 12, X87 = 16, ALIGNMENT = 17, SIMD = 19 };
 
   switch (signal) {
     case SIGFPE:
-      return code == FPE_INTDIV ? DIVISION : SIMD;
+      return code == FPE_INTDIV ? DIVISION : is_simd_exception(registers) ? SIMD : X87;
     case SIGTRAP:
       return code == SI_KERNEL ? BREAKPOINT : DEBUG;
     case SIGBUS:
@@ -204,7 +227,7 @@ static int trap_number_of(int signal, int code) {
 }
 
 void simclock_raise_trap(struct uml_pt_regs* registers, int signal, int code) {
-  current->thread.arch.faultinfo.trap_no = trap_number_of(signal, code);
+  current->thread.arch.faultinfo.trap_no = trap_number_of(registers, signal, code);
   current->thread.arch.faultinfo.error_code = 0;
   if (code == SI_KERNEL) {
     force_sig(signal);
