@@ -13,9 +13,12 @@ still checks its segment. Code in a 32-bit segment has no translation, and runs 
 
 **Tests:** `test_a_program_still_pays_after_iret`, `test_a_vm_pays_for_the_code_after_a_return` and `test_far_branches_arrive_and_a_loop_of_them_lets_time_pass`.
 
-**Failed tries and cost:** none.
+**Failed tries and cost:** a kernel was built that single-stepped all code in the 32-bit segment, charged half a cycle for each step, and answered a `rdrand`
+without prefixes itself. After a loop of 10,000 turns, `rdrand` then gave the same number in two runs, and the loop took 2,127 ns instead of 25. It was dropped for two reasons.
+The program's `pushf` showed the trap flag, which is a new wrong answer. And a step took 35 to 40 µs on a busy host, so neither of the two tests below,
+with 4 million steps in a run, had ended after 100 s. A fix needs translations of 32-bit code.
 
 **Tries at breaking:** by a review of the fix, model-run. 20,000 `iretq`s under a 30 µs timer each gave the carry flag of their frame.
 
-**Still open.** So code in a 32-bit segment computes for free, and the host answers its `rdrand`, which then does not repeat. No fix was tried: the translator knows only 64-bit code.
+**Still open.** So code in a 32-bit segment computes for free, and the host answers its `rdrand`, which then does not repeat. The translator knows only 64-bit code.
 `test_rdrand_repeats_in_a_vms_32_bit_segment` and the test after it are expected to fail.
