@@ -10,8 +10,7 @@
 
 **Test.** `test_pages_that_await_their_first_use_can_be_used_once_a_neighbour_has_been_code`.
 
-**Failed tries and cost.** None failed. `/proc/self/maps` shows two lines there, where Linux has one.
+**Failed tries and cost.** None failed. At first `/proc/self/maps` showed two lines there, where Linux has one. Now `maps` and `smaps` join the two regions as they list them:
+see `test_a_mapping_is_one_line_of_maps_again_once_no_part_of_it_is_code`.
 
 **Tries at breaking:** by a tester of the fix, model-run. The script that showed it passes. Ten guests each drew thousands of mappings, protections, moves, holes and forks, with code allowed anywhere. None changed its digest through 20 restores.
-
-**Still open.** Those two lines: `test_a_mapping_is_one_line_of_maps_again_once_no_part_of_it_is_code` is expected to fail. No fix was tried.

@@ -1,5 +1,7 @@
 """What locking does to a program's memory and to the cache. A VM shows what Linux does."""
 
+from errno import ENOMEM, EPERM
+
 import pytest
 
 from open_bugs import output_of
@@ -105,6 +107,25 @@ def test_a_small_program_can_lock_all_within_linuxs_usual_limit(simclock, kind):
       printf("%d", getrusage(RUSAGE_SELF, &usage) == 0 && usage.ru_maxrss < 8 << 10);
     }"""
     assert output_of(simclock, {"kind": kind, "run": program_of(simclock, source)}) == "0 1"
+
+
+@BOTH_KINDS
+def test_a_users_locked_segments_count_together_until_they_are_unlocked_or_gone(simclock, kind):
+    source = """#include <errno.h>
+    #include <sys/resource.h>
+    #include <sys/shm.h>
+    void ask(int segment, int command) { printf("%d ", shmctl(segment, command, 0) == 0 ? 0 : errno); }
+    int main(void) {
+      int one = shmget(0, 4097, 0600), other = shmget(0, 4097, 0600);
+      setrlimit(RLIMIT_MEMLOCK, &(struct rlimit){3 * 4096, 3 * 4096});
+      ask(one, SHM_LOCK), ask(one, SHM_LOCK), ask(other, SHM_LOCK);
+      ask(one, SHM_UNLOCK), ask(other, SHM_LOCK), ask(one, SHM_LOCK);
+      ask(other, IPC_RMID), ask(one, SHM_LOCK);
+      setrlimit(RLIMIT_MEMLOCK, &(struct rlimit){0, 0});
+      ask(one, SHM_LOCK), ask(one, SHM_UNLOCK);
+    }"""
+    answers = output_of(simclock, {"kind": kind, "run": program_of(simclock, source)})
+    assert list(map(int, answers.split())) == [0, 0, ENOMEM, 0, 0, ENOMEM, 0, 0, EPERM, 0]
 
 
 def test_files_can_be_used_beside_locks_that_fill_the_cache_and_a_restore_keeps_them(simclock):

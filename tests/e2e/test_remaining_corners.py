@@ -7,7 +7,7 @@ import pytest
 from open_bugs import beside_linux, check_natively, on_the_way, open_bug, output_of
 from small_programs import compile_c
 from test_brief_locks import NOPS, share_of_held_time
-from test_file_facts_beside_linux import answer_to, python
+from test_file_facts_beside_linux import BOTH_KINDS, answer_to, python
 from test_underpriced_memory import seconds_of
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
@@ -122,7 +122,7 @@ print(sum(byte & 1 for byte in resident.raw[::2]))
     assert output_of(simclock, {"kind": kind, "run": python(script)}) == "6000"
 
 
-@beside_linux("the part that has been code is kept apart")
+@BOTH_KINDS
 def test_a_mapping_is_one_line_of_maps_again_once_no_part_of_it_is_code(simclock, kind):
     script = """
 view = mmap.mmap(uncached_file(4), 0)
@@ -133,7 +133,7 @@ print(open("/proc/self/maps").read().count("/data\\n"))
     assert output_of(simclock, {"kind": kind, "run": python(script)}) == "1"
 
 
-@beside_linux("it is only a mark")
+@BOTH_KINDS
 def test_shm_lock_heeds_the_limit_on_locked_memory(simclock, kind):
     script = """
 import resource

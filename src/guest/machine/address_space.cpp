@@ -487,11 +487,16 @@ void AddressSpace::finish_fork() {
 
 std::vector<MappingInfo> AddressSpace::mappings() const {
   std::vector<MappingInfo> list;
+  const Region* last = nullptr;
   for (const Region& region : regions_.all()) {
-    if (region.kind != RegionKind::kStubs) {
+    // The table keeps a file's part that has been code apart from the rest, which Linux does not.
+    if (last != nullptr && region.file && last->file == region.file && last->leads_into(region)) {
+      list.back().end = region.range.end;
+    } else if (region.kind != RegionKind::kStubs) {
       list.push_back({region.range.start, region.range.end, region.protection, region.shared, region.offset,
                       region.file ? region.file->inode_number() : 0, name_of(region)});
     }
+    last = region.kind != RegionKind::kStubs ? &region : nullptr;
   }
   return list;
 }

@@ -66,6 +66,8 @@ bool may_lock_all(Process& process) {
   return bytes <= limit_of(process);
 }
 
+bool may_lock_segments(const Process& process, uint64_t bytes) { return bytes <= limit_of(process); }
+
 bool may_map_more(const Process& process, uint64_t bytes) {
   return process.memory->lock_of_new_mappings == MemoryLock::kNone || may_lock_more(process, bytes);
 }

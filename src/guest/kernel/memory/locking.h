@@ -16,6 +16,8 @@ uint64_t locked_bytes(const Process& process, machine::Range range = machine::kA
 bool may_lock(const Process& process);
 bool may_lock_more(const Process& process, uint64_t bytes, machine::Range known = {});
 bool may_lock_all(Process& process);
+// System V's segments count against the limit by themselves. These are all the bytes that its user would have locked.
+bool may_lock_segments(const Process& process, uint64_t bytes);
 // For a mapping that is about to be made, which mlockall may have ordered to be locked.
 bool may_map_more(const Process& process, uint64_t bytes);
 

@@ -131,6 +131,30 @@ SyscallResult sys_shmdt(Thread& thread, uint64_t address) {
   return Errno{EINVAL};
 }
 
+bool is_locked(const SharedSegment& segment) { return (segment.status.shm_perm.mode & SHM_LOCKED) != 0; }
+
+Status lock_segment(Thread& thread, SharedSegment& segment) {
+  const Process& process = thread.process();
+  if (!may_lock(process)) {
+    return Errno{EPERM};
+  }
+  if (is_locked(segment)) {
+    return {};
+  }
+  uint64_t bytes = machine::page_ceil(segment.status.shm_segsz);
+  for (const auto& [id, other] : thread.kernel().system_v().segments.by_id) {
+    if (is_locked(other) && other.locker == process.credentials.uid) {
+      bytes += machine::page_ceil(other.status.shm_segsz);
+    }
+  }
+  if (!may_lock_segments(process, bytes)) {
+    return Errno{ENOMEM};
+  }
+  segment.locker = process.credentials.uid;
+  segment.permissions().mode |= SHM_LOCKED;
+  return {};
+}
+
 SyscallResult change_segment(Thread& thread, SharedSegment& segment, int command, UserPtr<shmid_ds> status) {
   ipc_perm& permissions = segment.status.shm_perm;
   if (command == IPC_SET) {
@@ -140,8 +164,10 @@ SyscallResult change_segment(Thread& thread, SharedSegment& segment, int command
     permissions.__key = IPC_PRIVATE;
     permissions.mode |= SHM_DEST;
     segment.contents.reset();
+  } else if (command == SHM_LOCK) {
+    TRY(lock_segment(thread, segment));
   } else {
-    permissions.mode = (permissions.mode & ~SHM_LOCKED) | (command == SHM_LOCK ? SHM_LOCKED : 0);
+    permissions.mode &= ~SHM_LOCKED;
   }
   return 0;
 }

@@ -17,6 +17,7 @@ struct SharedSegment {
 
   shmid_ds status{};
   uint64_t inode = 0;
+  uint32_t locker = 0;                          // While it is locked, the real user against whose limit it counts.
   std::shared_ptr<machine::Mappable> contents;  // Null once it is removed: then its mappings alone keep it.
   std::weak_ptr<machine::Mappable> attached_contents;
 };
