@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "cluster/store/disk.h"
 #include "cluster/store/file_store.h"
 #include "support/scratch_folder.h"
 
@@ -68,6 +69,32 @@ TEST_P(ParityTest, DamagedParitySpoilsNoSoundLog) {
   damage(parity_name(name));
   EXPECT_TRUE(read(0, contents.size()) == contents);
   EXPECT_FALSE(read_mended(folder.path, name, 0, contents.size() + 1, [](ByteView) {}));
+}
+
+TEST_P(ParityTest, ARereadingMakesDamagedParityAgainAndLeavesSoundParityAlone) {
+  store.begin_epoch({2, 7});
+  store.sync({name});
+  const auto inode = [this] { return stamp_of(folder.path / parity_name(name)).value_or(FileStamp{}).inode; };
+  const auto before = inode();
+  EXPECT_TRUE(store.reread(first(contents.size()), {}));
+  EXPECT_EQ(inode(), before);
+  const std::string sound = folder.read(parity_name(name));
+  damage(parity_name(name));
+  EXPECT_TRUE(store.reread(first(contents.size()), {}));
+  EXPECT_TRUE(folder.read(parity_name(name)) == sound);
+}
+
+TEST_P(ParityTest, IsNotMadeAgainUnlessBothReadingsAreRight) {
+  damage(parity_name(name));
+  const std::string before = folder.read(parity_name(name));
+  for (const int wrong_reading : {1, 2}) {
+    int readings = 0;
+    EXPECT_FALSE(read_and_renew_parity(folder.path, name, contents.size() + 1, [&](const OnData& on_data) {
+      on_data(0, as_view(contents + "x"));
+      return ++readings != wrong_reading;
+    }));
+    EXPECT_TRUE(folder.read(parity_name(name)) == before);
+  }
 }
 
 TEST_P(ParityTest, MendsAnyTwoBlocksOfAColumn) {

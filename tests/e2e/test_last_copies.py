@@ -257,3 +257,34 @@ def test_a_large_file_is_mended_after_a_guest_has_met_the_damage_in_every_copy(s
         for host in rig.hosts:
             rot(*folder_of(rig, host, run).glob("sent/*"), 100)
     assert run.wait().digest == plain.digest and run.summary["recoveries"]
+
+
+@pytest.mark.parametrize("harm", ["damaged", "lost"])
+def test_a_large_files_parity_is_made_again_while_the_file_is_sound(simclock, make_rig, harm):
+    rig = make_rig(2)
+    (simclock.folder / "data").write_bytes(os.urandom(1 << 20))
+    run = stopped_at_a_checkpoint(rig, spread(files=["data"]))
+    (parity,) = folder_of(rig, 0, run).glob("parity/large/*")
+    zero(parity, 0, parity.stat().st_size) if harm == "damaged" else parity.unlink()
+    for host in rig.hosts:
+        rig.start_agent(host)
+    rig.resume(run.dir, host_timeout="5s").wait()
+    rig.kill_agent(1)
+    (simclock.folder / "data").unlink()
+    rot(*folder_of(rig, 0, run).glob("sent/*"), 100)
+    assert rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait(None).status == 0
+
+
+def test_lost_parity_of_setup_is_made_again_and_a_large_files_sound_parity_stays(simclock, make_rig):
+    rig = make_rig(2)
+    (simclock.folder / "data").write_bytes(os.urandom((2 << 20) + 5))
+    run = stopped_at_a_checkpoint(rig, spread(files=["data"]))
+    parity = folder_of(rig, 0, run) / "parity"
+    (parity / "setup").unlink()
+    (large,) = parity.glob("large/*")
+    before = large.stat()
+    for host in rig.hosts:
+        rig.start_agent(host)
+    rig.resume(run.dir, host_timeout="5s").wait()
+    assert (parity / "setup").read_bytes() == (folder_of(rig, 1, run) / "parity/setup").read_bytes()
+    assert (large.stat().st_ino, large.stat().st_mtime_ns) == (before.st_ino, before.st_mtime_ns)

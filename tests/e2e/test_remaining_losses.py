@@ -95,21 +95,3 @@ def test_a_new_run_from_time_0_is_held_to_the_old_logs_after_a_resume(simclock, 
         run = without_host0s_log_or_the_file_that_g1_read(simclock, rig, shared)
         assert f"{shared}/data" in rig.resume(run.dir, as_new_run=True, host_timeout="5s").wait(1).said
     assert rig.resume(run.dir).wait(None).status == 1
-
-
-@open_bug("parity is made again only if it is missing or short, and only for a log or a piece")
-@pytest.mark.parametrize("harm", ["damaged", "lost"])
-def test_a_large_files_parity_is_made_again_while_the_file_is_sound(simclock, make_rig, harm):
-    with on_the_way():
-        rig = make_rig(2)
-        (simclock.folder / "data").write_bytes(os.urandom(1 << 20))
-        run = stopped_at_a_checkpoint(rig, spread(files=["data"]))
-        (parity,) = folder_of(rig, 0, run).glob("parity/large/*")
-        zero(parity, 0, parity.stat().st_size) if harm == "damaged" else parity.unlink()
-        for host in rig.hosts:
-            rig.start_agent(host)
-        rig.resume(run.dir, host_timeout="5s").wait()
-        rig.kill_agent(1)
-        (simclock.folder / "data").unlink()
-        rot(*folder_of(rig, 0, run).glob("sent/*"), 100)
-    assert rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait(None).status == 0

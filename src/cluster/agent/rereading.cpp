@@ -2,13 +2,19 @@
 
 #include "base/file_descriptor.h"
 #include "cluster/protocol/election.h"
+#include "cluster/store/parity.h"
 #include "cluster/store/sent_store.h"
 
 namespace simclock::cluster {
 namespace {
 
 void reread_scenario(const std::filesystem::path& folder, const Setup& setup, const std::stop_token& stop) {
-  if (!setup_checksum(read_if_there(folder / kSetupFile))) {
+  const std::string stored = read_if_there(folder / kSetupFile);
+  const auto read_setup = [&](const OnData& on_data) {
+    on_data(0, as_view(stored));
+    return setup_checksum(stored).has_value();
+  };
+  if (!read_and_renew_parity(folder, kSetupFile, stored.size(), read_setup)) {
     throw std::runtime_error(describe_spoilt_copy("the run's setup"));
   }
   drop_from_cache(folder / kSetupFile);
@@ -18,7 +24,7 @@ void reread_scenario(const std::filesystem::path& folder, const Setup& setup, co
     }
   });
   for (const auto& [id, source] : sources_of_sent_files(setup)) {
-    if (!sent.holds(id)) {
+    if (!sent.reread(id)) {
       throw std::runtime_error(describe_spoilt_copy(source));
     }
     drop_from_cache(sent.path_of(id));

@@ -273,38 +273,29 @@ bool FileStore::reread(const StoredFile& file, const std::stop_token& stop) {
     return false;
   }
   const fs::path path = folder_ / file.name;
-  StreamHash checksum;
-  // Parity is not synced, so a power cut may have taken it. That of a growing log is its writer's.
-  const std::string new_parity = parity_name(file.name) + ".again" + kPartialSuffix;
-  std::optional<ParityWriter> parity;
-  if (gets_parity(file.name) && !is_growing(file.name) && !has_parity_for(folder_, file) &&
-      fits_beside_reserve(folder_, file.length)) {
-    parity.emplace(folder_, new_parity);
-  }
-  std::error_code ignored;
-  const OnExit leave_no_part([&] { fs::remove(folder_ / new_parity, ignored); });
-  for (bool readable = true; readable && checksum.length() < file.length;) {
-    if (stop.stop_requested()) {
-      return false;
+  bool is_stopped = false;
+  const auto read = [&](const OnData& on_data) {
+    StreamHash checksum;
+    for (bool readable = true; readable && checksum.length() < file.length;) {
+      is_stopped = stop.stop_requested();
+      readable =
+          !is_stopped && read_copy(path, checksum.length(),
+                                   std::min(file.length - checksum.length(), kBytesBetweenStops), [&](ByteView chunk) {
+                                     on_data(checksum.length(), chunk);
+                                     checksum.add(chunk);
+                                   });
     }
-    readable = read_copy(path, checksum.length(), std::min(file.length - checksum.length(), kBytesBetweenStops),
-                         [&](ByteView chunk) {
-                           checksum.add(chunk);
-                           if (parity) {
-                             parity->add(chunk);
-                           }
-                         });
-  }
-  if (checksum.value() != file.checksum) {
-    disown(file.name);
+    return !is_stopped && checksum.value() == file.checksum;
+  };
+  // The parity of a growing log is its writer's.
+  const bool is_right = gets_parity(file.name) && !is_growing(file.name)
+                            ? read_and_renew_parity(folder_, file.name, file.length, read)
+                            : read([](uint64_t, ByteView) {});
+  if (!is_right) {
+    if (!is_stopped) {
+      disown(file.name);
+    }
     return false;
-  }
-  if (parity) {
-    parity->flush();
-    fs::rename(folder_ / new_parity, folder_ / parity_name(file.name), ignored);
-    if (!stamp_of(path)) {
-      remove(file.name);  // It was pruned meanwhile.
-    }
   }
   // A restore is quicker if packs stay.
   if (file.name.starts_with(kLogsFolder)) {

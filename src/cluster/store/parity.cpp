@@ -11,9 +11,11 @@
 #include "base/disk_wait.h"
 #include "base/file_descriptor.h"
 #include "base/hash.h"
+#include "base/on_exit.h"
 #include "base/stream_hash.h"
 #include "cluster/protocol/ledger.h"
 #include "cluster/store/disk.h"
+#include "cluster/store/file_store.h"
 #include "cluster/store/sent_store.h"
 #include "cluster/store/setup.h"
 
@@ -66,6 +68,8 @@ struct ParityStripe {
   std::array<uint8_t, kBlockBytes> last_block{};  // So that its sum can grow without a reading of the file.
   // For each column, a block that is its XOR, and one in which each byte was first doubled for every row after it.
   std::array<uint8_t, kCheckBytes> checks{};
+
+  bool operator==(const ParityStripe&) const = default;
 
   [[nodiscard]] uint64_t checks_in_column() const { return is_weighted != 0 ? 2 : 1; }
   [[nodiscard]] uint64_t row_bytes() const { return kCheckBytes / checks_in_column(); }
@@ -236,6 +240,10 @@ void ParityWriter::skip_to(uint64_t offset) {
 }
 
 void ParityWriter::flush() try {
+  if (only_compares_) {
+    is_stored_ = is_stored_ && (stripe_->length == 0 || *load_stripe(path_, stripes_before_) == *stripe_);
+    return;
+  }
   const DiskWait waiting(path_);
   const uint64_t used =
       stripe_->length < stripe_->row_bytes() ? stripe_->place_of(stripe_->length) + 2 * kBlockBytes : kCheckBytes;
@@ -249,6 +257,7 @@ void ParityWriter::flush() try {
   fs::resize_file(path_, stripes_before_ * sizeof(ParityStripe) + stored.size());
 } catch (const std::system_error&) {
   // The records need the room more, and a failing disk shows when they are written.
+  is_stored_ = false;
 }
 
 bool read_mended(const fs::path& run_folder, const std::string& name, uint64_t offset, uint64_t length,
@@ -292,10 +301,45 @@ bool read_if_right(const fs::path& run_folder, const StoredFile& file, uint64_t 
   return false;
 }
 
-bool has_parity_for(const fs::path& run_folder, const StoredFile& file) {
-  const uint64_t last = file.length == 0 ? 0 : (file.length - 1) / kStripeBytes;
-  return load_stripe(run_folder / parity_name(file.name), last)->length >= file.length - last * kStripeBytes &&
-         load_stripe(run_folder / parity_name(file.name), 0)->length >= std::min(file.length, kStripeBytes);
+bool read_and_renew_parity(const fs::path& run_folder, const std::string& name, uint64_t length,
+                           const std::function<bool(const OnData&)>& read) {
+  uint64_t data_bytes = 0;
+  const auto read_through = [&](ParityWriter& parity) {
+    data_bytes = 0;
+    const bool is_right = read([&](uint64_t offset, ByteView bytes) {
+      parity.skip_to(offset);
+      parity.add(bytes);
+      data_bytes += bytes.size();
+    });
+    parity.skip_to(length);
+    parity.flush();
+    return is_right;
+  };
+  // Sound parity is left alone, since it has reached the disk and other runs may share it.
+  ParityWriter stored(run_folder, parity_name(name));
+  stored.only_compare();
+  const bool is_right = read_through(stored);
+  // The new parity takes less than an eighth, and must leave as much free as that of a file which is sent.
+  if (!is_right || stored.is_stored() || !fits_beside_reserve(run_folder, data_bytes + data_bytes / 8)) {
+    return is_right;
+  }
+  const std::string part = parity_name(name) + ".again" + kPartialSuffix;
+  std::error_code ignored;
+  const auto remove_part = [&] { fs::remove(run_folder / part, ignored); };
+  remove_part();
+  const OnExit leave_no_part(remove_part);
+  ParityWriter renewed(run_folder, part);
+  if (!read_through(renewed)) {
+    return false;
+  }
+  // The old one may still mend most of the file.
+  if (renewed.is_stored()) {
+    fs::rename(run_folder / part, run_folder / parity_name(name), ignored);
+  }
+  if (!stamp_of(run_folder / name)) {
+    fs::remove(run_folder / parity_name(name), ignored);  // It was pruned meanwhile.
+  }
+  return true;
 }
 
 }  // namespace simclock::cluster

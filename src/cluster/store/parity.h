@@ -12,6 +12,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "base/content_id.h"
 #include "cluster/protocol/ledger.h"
 
 namespace simclock::cluster {
@@ -40,7 +41,14 @@ class ParityWriter {
   void skip_to(uint64_t offset);
   void flush();
 
+  // From now on it writes nothing, and compares with what is stored.
+  void only_compare() { only_compares_ = true; }
+  // Whether all that was flushed has been written, or was there already.
+  [[nodiscard]] bool is_stored() const { return is_stored_; }
+
  private:
+  bool only_compares_ = false;
+  bool is_stored_ = true;
   std::filesystem::path run_folder_;
   std::filesystem::path path_;
   uint64_t stripes_before_ = 0;
@@ -56,7 +64,9 @@ bool read_mended(const std::filesystem::path& run_folder, const std::string& nam
 bool read_if_right(const std::filesystem::path& run_folder, const StoredFile& file, uint64_t offset,
                    const std::function<void(ByteView)>& on_chunk, const std::function<void()>& on_progress);
 
-// Whether there is a parity file that is long enough for that much of the file.
-bool has_parity_for(const std::filesystem::path& run_folder, const StoredFile& file);
+// `read` hands over a file's `length` bytes, and says whether those very bytes were right, which is also the result. If
+// they were, and the stored parity is not theirs, it is made again in a second reading, which must be right too.
+bool read_and_renew_parity(const std::filesystem::path& run_folder, const std::string& name, uint64_t length,
+                           const std::function<bool(const OnData&)>& read);
 
 }  // namespace simclock::cluster

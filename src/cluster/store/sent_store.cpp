@@ -144,12 +144,22 @@ bool SentStore::seems_to_hold(const ContentId& id) const {
 }
 
 bool SentStore::holds(const ContentId& id) const {
-  if (checked_.contains(id)) {
-    return true;
-  }
+  return checked_.contains(id) || (read_and_check(id, [](uint64_t, ByteView) {}) && checked_.insert(id).second);
+}
+
+bool SentStore::reread(const ContentId& id) const {
+  return read_and_renew_parity(run_folder_, sent_file_name(id), id.size,
+                               [&](const OnData& on_data) { return read_and_check(id, on_data); });
+}
+
+bool SentStore::read_and_check(const ContentId& id, const OnData& on_data) const {
   ContentSummer summer;
   const auto add_bytes = [&](uint64_t offset, ByteView bytes) {
     summer.add(offset, bytes);
+    // Padding lies between the file and its sums.
+    if (offset < id.size) {
+      on_data(offset, bytes.first(std::min<uint64_t>(bytes.size(), id.size - offset)));
+    }
     on_progress_();
   };
   const auto add_sums = [&](uint64_t offset, ByteView sums) {
@@ -159,8 +169,7 @@ bool SentStore::holds(const ContentId& id) const {
   };
   const uint64_t sums_offset = guest::sums_offset_in(id);
   return seems_to_hold(id) && read_data(path_of(id), 0, sums_offset, add_bytes) && summer.finish(id.size) == id &&
-         read_data(path_of(id), sums_offset, guest::kept_size_of(id), add_sums) && summer.finish(id.size) == id &&
-         checked_.insert(id).second;
+         read_data(path_of(id), sums_offset, guest::kept_size_of(id), add_sums) && summer.finish(id.size) == id;
 }
 
 std::vector<ContentId> SentStore::lacking(std::vector<ContentId> wanted) const {

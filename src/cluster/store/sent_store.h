@@ -32,6 +32,8 @@ class SentStore {
   // Both read every byte.
   [[nodiscard]] bool holds(const ContentId& id) const;
   [[nodiscard]] std::vector<ContentId> lacking(std::vector<ContentId> wanted) const;
+  // Like `holds`, but it always reads, and makes the parity of a sound file again if that is lost or damaged.
+  [[nodiscard]] bool reread(const ContentId& id) const;
 
   // Takes those that any run in this folder of runs holds.
   void borrow(const std::vector<ContentId>& wanted, const std::filesystem::path& runs_folder) const;
@@ -40,6 +42,8 @@ class SentStore {
   void sync(const std::vector<ContentId>& ids) const;
 
  private:
+  [[nodiscard]] bool read_and_check(const ContentId& id, const OnData& on_data) const;
+
   std::filesystem::path run_folder_;
   std::function<void()> on_progress_;
   mutable std::set<ContentId> checked_;
