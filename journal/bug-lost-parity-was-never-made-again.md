@@ -6,14 +6,16 @@
 
 **Cause.** Only a fetch and the growing log wrote parity.
 
-**Fix.** A rereading of an earlier epoch's log, or of a piece, writes it again if it is missing or short, and keeps it if the file had its checksum. Parity that is there but damaged is not noticed,
-and neither is the loss of a large file's or of `setup`'s, which every host has.
+**Fix.** A rereading of an earlier epoch's log, a piece, `setup` or a large file computes the parity of what it reads, and compares that with what is stored. If the file is right and
+they differ, a second reading writes new parity. That replaces the old only if this reading was right too, and all of it was written. The parity of a growing log is left to its writer.
 
-**Test.** `test_parity_that_a_power_cut_took_is_made_again`.
+**Failed try.** The first fix looked only for missing or short parity of a log or a piece. A tester of it showed that a large file was still lost after three faults: of its parity, of the file, and of every other copy.
 
-**Cost.** Two reads of 70 KiB for each file and rereading.
+**Not taken.** Writing all parity at each rereading. That would put unsynced parity in the place of sound parity, and end its sharing between runs.
 
-**Still open.** `test_a_large_files_parity_is_made_again_while_the_file_is_sound` is expected to fail for damaged and for lost parity. No fix was tried. It would compute all parity again at each rereading.
-A loss takes three faults: of the parity, of its file, and of every other copy.
+**Tests.** `test_parity_that_a_power_cut_took_is_made_again`, `test_a_large_files_parity_is_made_again_while_the_file_is_sound`,
+`test_lost_parity_of_setup_is_made_again_and_a_large_files_sound_parity_stays`, and `ParityTest`.
 
-**Tries at breaking:** by a tester of the fix, model-run. With a host's parity removed, or another log's in its place, `resume` and then `collect` without each other host gave every record.
+**Cost.** Each rereading computes parity, and reads a fifteenth more. The time was not measured. Parity in 0.5.0's form is replaced at its first rereading.
+
+**Tries at breaking:** by a tester of the first fix, model-run. With a host's parity removed, or another log's in its place, `resume` and then `collect` without each other host gave every record.

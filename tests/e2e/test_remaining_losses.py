@@ -5,7 +5,6 @@ import shutil
 
 import pytest
 
-from disk_faults import rot
 from open_bugs import on_the_way, open_bug
 from test_last_copies import pieces_on, spread, stopped_at_a_checkpoint, without_host0s_log_or_the_file_that_g1_read
 from test_released_results import as_before_0_4_0, without_ledgers
