@@ -14,7 +14,7 @@ they differ, a second reading writes new parity. That replaces the old only if t
 **Not taken.** Writing all parity at each rereading. That would put unsynced parity in the place of sound parity, and end its sharing between runs.
 
 **Tests.** `test_parity_that_a_power_cut_took_is_made_again`, `test_a_large_files_parity_is_made_again_while_the_file_is_sound`,
-`test_lost_parity_of_setup_is_made_again_and_a_large_files_sound_parity_stays`, and `ParityTest`.
+`test_a_rereading_leaves_a_large_files_sound_parity_alone`, and `ParityTest`. None shows it for `setup`: a test that removed its parity before a `resume` passed without the fix too.
 
 **Cost.** Each rereading computes parity, and reads a fifteenth more. The time was not measured. Parity in 0.5.0's form is replaced at its first rereading.
 

@@ -275,16 +275,14 @@ def test_a_large_files_parity_is_made_again_while_the_file_is_sound(simclock, ma
     assert rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait(None).status == 0
 
 
-def test_lost_parity_of_setup_is_made_again_and_a_large_files_sound_parity_stays(simclock, make_rig):
+def test_a_rereading_leaves_a_large_files_sound_parity_alone(simclock, make_rig):
     rig = make_rig(2)
     (simclock.folder / "data").write_bytes(os.urandom((2 << 20) + 5))
     run = stopped_at_a_checkpoint(rig, spread(files=["data"]))
     parity = folder_of(rig, 0, run) / "parity"
-    (parity / "setup").unlink()
     (large,) = parity.glob("large/*")
     before = large.stat()
     for host in rig.hosts:
         rig.start_agent(host)
     rig.resume(run.dir, host_timeout="5s").wait()
-    assert (parity / "setup").read_bytes() == (folder_of(rig, 1, run) / "parity/setup").read_bytes()
     assert (large.stat().st_ino, large.stat().st_mtime_ns) == (before.st_ino, before.st_mtime_ns)
