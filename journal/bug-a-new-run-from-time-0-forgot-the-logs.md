@@ -13,6 +13,12 @@ lines that had been saved came out differently.
 
 **Cost.** One more reading of the logs.
 
-**Still open.** That knowledge ends with the command, so a `resume` after it goes on with the changed file unless the folder shows a difference:
-`test_a_new_run_from_time_0_is_held_to_the_old_logs_after_a_resume` is expected to fail. Putting the checksums into the first manifest was tried, and changed nothing, since hosts store none for time 0.
-It needs a new field in the ledger. What only the lost log knew is gone in any case.
+**Second fix.** That knowledge ended with the command, so a `resume` after it completed with the changed file unless the folder showed a difference. The checksums, and the answers to look-ups, links and
+listings, now go into the new run's first manifest, which hosts store although it is for time 0. Each manifest hands them to the next. They are marked entries of `files_read`, so no format changes, and other runs store nothing more.
+
+**Test.** `test_a_new_run_from_time_0_is_held_to_the_old_logs_after_a_resume`, with other contents and with another size. It also restarts the agents and makes a second new run. No test resumes from a later checkpoint.
+
+**Failed try.** Putting the checksums into the first manifest had changed nothing by itself, since hosts stored none for time 0. The guess that it needed a new field in the ledger was wrong.
+
+**Limits.** What only the lost log knew is gone. A manifest carries 4,096 files and 16,384 other answers, and nothing is stored before the new run's first commit. A manifest for time 0 that is
+removed passes for one that was never written. The old logs' records are compared only by the first command.

@@ -87,10 +87,17 @@ def test_a_try_at_a_new_run_that_fails_leaves_nothing_on_the_hosts(simclock, mak
     assert os.listdir(rig.data(0) / "runs") == [run.summary["run"]]
 
 
-@open_bug("only the first command of a new run from time 0 reads the old run's logs")
-def test_a_new_run_from_time_0_is_held_to_the_old_logs_after_a_resume(simclock, make_rig, shared):
-    with on_the_way():
-        rig = make_rig(2)
-        run = without_host0s_log_or_the_file_that_g1_read(simclock, rig, shared)
-        assert f"{shared}/data" in rig.resume(run.dir, as_new_run=True, host_timeout="5s").wait(1).said
-    assert rig.resume(run.dir).wait(None).status == 1
+@pytest.mark.parametrize("word", ["other", "of another size"])
+def test_a_new_run_from_time_0_is_held_to_the_old_logs_after_a_resume(simclock, make_rig, shared, word):
+    rig = make_rig(2)
+    run = without_host0s_log_or_the_file_that_g1_read(simclock, rig, shared)
+    (shared / "data").write_text(f"{word}\n")
+    assert f"{shared}/data" in rig.resume(run.dir, as_new_run=True, host_timeout="5s").wait(1).said
+    assert f"{shared}/data" in rig.resume(run.dir).wait(1).said
+    for host in rig.hosts:
+        rig.kill_agent(host)
+        rig.start_agent(host)
+    assert f"{shared}/data" in rig.resume(run.dir).wait(1).said
+    assert f"{shared}/data" in rig.resume(run.dir, as_new_run=True).wait(1).said
+    (shared / "data").write_text("sound\n")
+    assert rig.resume(run.dir).wait().stdout("g1") == "sound\n"

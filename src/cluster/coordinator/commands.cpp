@@ -19,6 +19,7 @@
 #include "cluster/coordinator/study_sharing.h"
 #include "cluster/coordinator/summary_ledger.h"
 #include "cluster/coordinator/warm_up.h"
+#include "cluster/protocol/inherited_versions.h"
 #include "cluster/protocol/lineage.h"
 #include "cluster/store/parity.h"
 #include "records/analysis/recount.h"
@@ -236,7 +237,9 @@ History seed_at_time_0(const History& old, const AddressBook& address_book, cons
                        RecordGatherer& gatherer) {
   LogSources sources(answering_hosts(contacts), 0s);
   gatherer.recall_remains(old.ledger, address_book, sources);
-  return {.manifest = {.files_read = old.manifest.files_read}};
+  Fingerprints files_read = old.manifest.files_read;
+  files_read.merge(gatherer.files_read(kNever));
+  return {.manifest = manifest_that_inherits(files_read, gatherer.answers_given())};
 }
 
 // Leaves in `summary` what it has learnt, if it throws.

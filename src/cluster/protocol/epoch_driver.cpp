@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/protocol/inherited_versions.h"
+
 namespace simclock::cluster {
 namespace {
 
@@ -168,6 +170,7 @@ Start EpochDriver::start_order(const engine::Plan& plan, const History& history)
   Start start{plan, history.manifest.id, history.manifest.network_pieces, files_read_since(history.manifest, kNever),
               team_.counted_sites};
   start.answers_given = team_.io.answers_given();
+  unpack_inherited_versions(start.files_read, start.answers_given);
   for (const StoredFile& piece : history.manifest.pieces) {
     if (engine::pack_at(piece.name)) {
       start.packs.push_back(piece.name);

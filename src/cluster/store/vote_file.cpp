@@ -5,6 +5,7 @@
 #include "base/disk_wait.h"
 #include "base/file_descriptor.h"
 #include "base/serialize.h"
+#include "cluster/protocol/inherited_versions.h"
 #include "cluster/store/disk.h"
 #include "cluster/store/logged_ledger.h"
 #include "cluster/store/sealed.h"
@@ -36,7 +37,7 @@ std::optional<StoredVote> decode_vote(const std::string& file) {
   return opened ? std::optional(decode_stored<StoredVote>(std::string(opened->payload), opened->format)) : std::nullopt;
 }
 
-// The start and the end of a run have no pieces.
+// The start and the end of a run have no pieces. The start has a manifest only to keep inherited versions in.
 bool has_manifest(const CheckpointId& checkpoint) { return kStart < checkpoint.at && checkpoint.at < kNever; }
 
 fs::path manifest_path(const fs::path& folder, const CheckpointId& checkpoint) {
@@ -44,10 +45,11 @@ fs::path manifest_path(const fs::path& folder, const CheckpointId& checkpoint) {
 }
 
 std::optional<CheckpointManifest> load_manifest(const fs::path& folder, const CheckpointId& checkpoint) {
-  if (!has_manifest(checkpoint)) {
+  const fs::path path = manifest_path(folder, checkpoint);
+  if (!has_manifest(checkpoint) && !stamp_of(path)) {
     return CheckpointManifest{.id = checkpoint};
   }
-  const std::string file = read_if_there(manifest_path(folder, checkpoint));
+  const std::string file = read_if_there(path);
   const auto opened = unseal(kManifestKind, file);
   return opened ? std::optional(decode_stored<CheckpointManifest>(std::string(opened->payload), opened->format))
                 : std::nullopt;
@@ -127,7 +129,7 @@ void VoteFile::save(HostId host, Vote vote) {
     const CheckpointManifest& manifest = vote.accepted->manifest;
     const fs::path path = manifest_path(folder_, manifest.id);
     // Without it the vote would not outlive the agent. Rot changes no stamp, so each promise reads it again.
-    if (has_manifest(manifest.id) &&
+    if ((has_manifest(manifest.id) || (manifest.id.at == kStart && has_inherited_versions(manifest))) &&
         (!vote_.accepted || vote_.accepted->manifest.id != manifest.id || stamp_of(path) != manifest_stamp_ ||
          (vote.promised != vote_.promised && !load_manifest(folder_, manifest.id)))) {
       save_manifest(folder_, manifest);
