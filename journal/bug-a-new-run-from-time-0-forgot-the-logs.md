@@ -22,3 +22,7 @@ listings, now go into the new run's first manifest, which hosts store although i
 
 **Limits.** What only the lost log knew is gone. A manifest carries 4,096 files and 16,384 other answers, and nothing is stored before the new run's first commit. A manifest for time 0 that is
 removed passes for one that was never written. The old logs' records are compared only by the first command.
+
+**Tries at breaking:** by a tester of the fix, model-run. Sound new runs, killed twice and resumed from time 0 or from a checkpoint, gave the plain run's digest, also with a VM and with 5,000 files.
+A later `resume` refused a changed link, listing, mode or absent file, and a changed file after all pieces had rotted. Each completed once the change was undone.
+A manifest for time 0 that rots costs its host's vote, as any other does: three hosts went on, and two needed `resume --as-new-run`, which gave the right digest.

@@ -28,3 +28,5 @@ Killing the innocent is worse than the bug. A fix must leave out pages that have
 
 **Tries at breaking,** by a tester of the fix (model-run): `memcached -k`, gpg with limits down to 64 KiB, and Java and Python with `mlockall` ran as in 0.5.0. Under 8 MiB memcached warns and goes on. node aborts after `mlockall`,
 as in 0.5.0. A host's limit of zero changed no digest. Drawn locks, moves, truncations and forks on files near the cache's size lost no byte, under each model.
+
+**Tries at breaking:** by a tester of the fix, model-run. For `SHM_LOCK`, 9,000 drawn locks, removals, attachments, forks and limits gave the same answers as in a VM. A host's crash changed no digest.

@@ -19,3 +19,7 @@ they differ, a second reading writes new parity. That replaces the old only if t
 **Cost.** Each rereading computes parity, and reads a fifteenth more. The time was not measured. Parity in 0.5.0's form is replaced at its first rereading.
 
 **Tries at breaking:** by a tester of the first fix, model-run. With a host's parity removed, or another log's in its place, `resume` and then `collect` without each other host gave every record.
+
+**Tries at breaking:** by a tester of the fix, model-run. In seven runs on three hosts, with large and sparse files and some with `cpu: measured`, parity files were drawn to be removed, cut short or
+overwritten. Then came a `resume` and a host's restart. A block of every copy of each large file was zeroed afterwards, and `collect` without each host still gave the run's digest.
+An eighth run, with a sparse file of 8 GiB, completed, but the tester's time limit cut off its collecting. The new end-to-end tests passed 20 times in a row.

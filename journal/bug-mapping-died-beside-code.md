@@ -14,3 +14,6 @@
 see `test_a_mapping_is_one_line_of_maps_again_once_no_part_of_it_is_code`.
 
 **Tries at breaking:** by a tester of the fix, model-run. The script that showed it passes. Ten guests each drew thousands of mappings, protections, moves, holes and forks, with code allowed anywhere. None changed its digest through 20 restores.
+
+**Tries at breaking:** by a tester of the fix, model-run. For the joining, `maps` and `smaps` listed the same ranges as in a VM through 1,200 drawn calls of `mprotect` and `madvise`, and a host's
+crash changed no digest. Adjacent parts of a file that separate calls of `mmap` made are still two lines where Linux has one, as before the fix.
