@@ -17,3 +17,4 @@ see `test_a_mapping_is_one_line_of_maps_again_once_no_part_of_it_is_code`.
 
 **Tries at breaking:** by a tester of the fix, model-run. For the joining, `maps` and `smaps` listed the same ranges as in a VM through 1,200 drawn calls of `mprotect` and `madvise`, and a host's
 crash changed no digest. Adjacent parts of a file that separate calls of `mmap` made are still two lines where Linux has one, as before the fix.
+No fix was tried for that: `test_adjacent_parts_of_a_file_that_two_calls_mapped_are_one_line_of_maps` is expected to fail.

@@ -65,7 +65,14 @@ def test_a_vms_handler_is_told_the_number_of_an_x87_exception(simclock):
 
 
 @pytest.mark.parametrize(
-    ("last", "trap"), [("divss %xmm1, %xmm0", "19"), ("fwait", "16"), ("fld1", "16"), ("ldmxcsr masked; emms", "16")]
+    ("last", "trap"),
+    [
+        ("divss %xmm1, %xmm0", "19"),
+        ("fwait", "16"),
+        ("fld1", "16"),
+        ("ldmxcsr masked; emms", "16"),
+        pytest.param("emms", "16", marks=open_bug("an MMX instruction is taken for one of SSE")),
+    ],
 )
 def test_a_vms_handler_is_told_which_unit_trapped_when_both_have_flags(simclock, last, trap):
     source = """#include <signal.h>
@@ -128,6 +135,19 @@ def test_a_mapping_is_one_line_of_maps_again_once_no_part_of_it_is_code(simclock
 view = mmap.mmap(uncached_file(4), 0)
 for protection in (mmap.PROT_READ | mmap.PROT_EXEC, mmap.PROT_READ | mmap.PROT_WRITE):
     assert libc.mprotect(ctypes.byref(ctypes.c_char.from_buffer(view)), 4096, protection) == 0
+print(open("/proc/self/maps").read().count("/data\\n"))
+"""
+    assert output_of(simclock, {"kind": kind, "run": python(script)}) == "1"
+
+
+@beside_linux("each call has its own region")
+def test_adjacent_parts_of_a_file_that_two_calls_mapped_are_one_line_of_maps(simclock, kind):
+    script = """
+MAP_FIXED = 0x10
+file = uncached_file(4)
+view = mmap.mmap(file, 0)
+second_page = ctypes.byref(ctypes.c_char.from_buffer(view, 4096))
+libc.mmap(second_page, 4096, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED | MAP_FIXED, file, 4096)
 print(open("/proc/self/maps").read().count("/data\\n"))
 """
     assert output_of(simclock, {"kind": kind, "run": python(script)}) == "1"
