@@ -316,6 +316,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A profiler's signals all went to the main thread](bug-profiler-sampled-the-main-thread.md)
 - [A program behind a link was run as changed, if it changed before its first start](bug-program-behind-a-link-run-as-changed.md)
 - [A running program took the name of another of its links](bug-program-took-another-links-name.md)
+- [Progress went back after a power cut](bug-progress-went-back-after-a-power-cut.md)
 - [A quiet UDP socket was refused beside a TCP upload](bug-quiet-socket-refused-beside-bulk.md)
 - [`no majority` hid why the hosts could not join](bug-reason-hid-why-hosts-were-refused.md)
 - [Records were called saved after a copy of their log had rotted](bug-records-are-saved-onto-a-rotten-log.md)

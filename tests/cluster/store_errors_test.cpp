@@ -161,5 +161,16 @@ TEST_F(StoreErrors, ZerosInTheProgressArePassedOverAndTakenOut) {
   EXPECT_EQ(folder.read("progress.jsonl"), line + line + line);
 }
 
+TEST_F(StoreErrors, TheLastProgressIsFoundBeforeAnyNumberOfZeros) {
+  const std::string lines =
+      to_json_text(ProgressLine{.virtual_ns = 4}, -1) + to_json_text(ProgressLine{.virtual_ns = 5}, -1);
+  for (const size_t zeros : {0, 65'500, 70'000, 3'000'000}) {
+    folder.write("progress.jsonl", lines + std::string(zeros, '\0'));
+    EXPECT_EQ(ResultsFolder(folder.path).last_progress().virtual_ns, 5) << zeros;
+    folder.write("progress.jsonl", std::string(zeros, '\0'));
+    EXPECT_EQ(ResultsFolder(folder.path).last_progress().virtual_ns, 0) << zeros;
+  }
+}
+
 }  // namespace
 }  // namespace simclock::cluster

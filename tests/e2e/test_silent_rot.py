@@ -70,16 +70,18 @@ def test_resume_goes_on_from_last_copies_that_are_damaged(simclock, make_rig, lo
 
 
 def test_damage_that_is_past_mending_gives_an_error_and_no_wrong_records(simclock):
-    run = simclock.run(noisy(), hosts=2)
-    for log in run.dir.glob("agents/*/runs/*/records/*.log"):
+    # How much one segment holds depends on the host. The gate ends one that has output, well before the damage.
+    with simclock.held_at(0.2):
+        run = simclock.start(noisy(), hosts=2)
+        wait_for(lambda: any(line["saved_until_ns"] == 2e8 for line in run.progress), "the gate")
+    for log in run.wait().dir.glob("agents/*/runs/*/records/*.log"):
         zero(log, 3 << 20, 200_000)
     whole = (run.dir / "guests/g0/stdout").read_bytes()
     for name in ["records", "guests"]:
         (run.dir / name).rename(simclock.fresh_path(name))
     assert "both copies of records/" in simclock("collect", run.dir, status=1).stderr
     part = (run.dir / "guests/g0/stdout").read_bytes()
-    # How much one segment holds depends on the host, and the damaged one may be the first.
-    assert len(part) < len(whole) and whole.startswith(part)
+    assert 0 < len(part) < len(whole) and whole.startswith(part)
 
 
 def test_the_parity_of_an_earlier_setup_spoils_no_sound_one(simclock, make_rig):

@@ -214,7 +214,9 @@ std::vector<ProgressLine> ResultsFolder::recent_progress(uint64_t bytes) const {
       // It is being written, or a crash has torn it. No result rests on it.
     }
   }
-  return lines;
+  // A power loss can leave any number of zeros after the last whole line.
+  const bool has_more = stamp_of(path() / kProgress).value_or(FileStamp{}).size > bytes;
+  return lines.empty() && has_more ? recent_progress(2 * bytes + 1) : lines;
 }
 
 void ResultsFolder::reserve_space() const {

@@ -39,7 +39,7 @@ class ResultsFolder {
   [[nodiscard]] std::vector<HostEntry> hosts() const;
   // Empty if it is absent or damaged.
   [[nodiscard]] Usage usage() const;
-  // Up to `bytes` from the end of progress.jsonl, in whole lines.
+  // Up to `bytes` from the end of progress.jsonl, in whole lines. More, if those hold none.
   [[nodiscard]] std::vector<ProgressLine> recent_progress(uint64_t bytes) const;
   [[nodiscard]] ProgressLine last_progress() const;
 
