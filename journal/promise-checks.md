@@ -6,7 +6,8 @@ A second checker, which is not in this repository and shares no code with `tests
 undisturbed, and then on agents that each have their own process, network and small disk, while it hurts them. What guests sent
 and got back, and all that the results folder showed, is recorded and then judged.
 
-There were nine checks, with no breach left out. The sixth was cut short, the eighth had 120 trials, and each of the others had 200 of these kinds.
+There were twelve checks, with no breach left out. The sixth, eleventh and twelfth were cut short, the eighth had 120 trials, the tenth had 80, and each of
+the others had 200 of these kinds.
 
 | trials of each | kind of fault |
 | --- | --- |
@@ -243,6 +244,48 @@ and 8902 on that commit, and 8903 to 8920 on 3fe48dcd, passed too, and are not c
 
 It did not run Corvid, and tried no promise by hand. The README's known issues still break promises, and the trials did not meet them.
 
+## The tenth check
+It was of commit 9f4ce6a2, as work on 0.6.0 began, at a load of about 45 to 95. The checker got new faults of files, disks, links and
+processes, and judged as before. These figures are from a model-run tester's report and logs. Its trials were not run again.
+
+| seeds | faults drawn from | trials | faults | breaches |
+| --- | --- | --- | --- | --- |
+| 10001 to 10066 | All, in every kind of trial | 66 | 283 | 1 |
+| 10067 to 10081 | Damage to hosts' files, and backups | 10; five more were cut off | 40 | 0 |
+| 10101 to 10116 | Refused memory, signals, descriptors, inodes and file size | 4; the rest were stopped | 15 | 1, false |
+
+**1 of 80 trials broke a promise.** In seed 10026 a parity file got another's bytes, and `collect` without one host then had nothing (P18, P37).
+That led to [a log read without its checksum](bug-a-log-was-read-without-its-checksum.md), which is mended but for the case that its entry names.
+The false alarm was seed 10104: the checker's own preloaded library aborts an agent that has no descriptors.
+
+By reading and by scripts, the tester found P14, P16, P21, P24, P25, P32, P33 and P38 broken too. The trials mend each fault of a host within
+14 timeouts, so they cannot see what a lasting one costs, such as [a host that keeps stalling](bug-stalling-host-held-the-run.md) or
+[a wrong MTU](bug-wrong-mtu-held-the-run.md).
+
+## The eleventh and twelfth checks
+They were by a model-run checker that wrote none of the code. It kept seven of the tenth's new faults: damaged and swapped parity, damaged
+`ways`, a stale `founder`, and rot of logs, of checkpoints, and of logs with their parity. No check was changed.
+
+| commit | seeds | load | trials | with VMs | faults | of the seven | breaches |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 7711b9c8 | 11001 to 11055; four were cut off, and not judged | 10 to 80 | 51 | 7 | 195 | 15 | 0 |
+| 2980d7a3 | 12001 to 12170; ten were cut off, and not judged | 10 to 160 | 160 | 25 | 701 | 67 | 0 |
+
+**None of the 211 trials broke a promise,** and none ended in an error. Both checks were stopped at a set time, the twelfth short of its 200 trials.
+Three of its runs could not go on once several of their disks had been rolled back, which P22 allows. The two commits have the same
+program. All 170 reproductions were right on 2980d7a3, in one run beside the trials. Neither check ran Corvid, or tried a promise by hand.
+
+All 21 violations were planted in the record of seed 11024, and each was found. In those of 11004 and 11010, P19's was called a breach of
+P20. Output is held to P19 only where the folder was seen four times in two seconds, so a slow run has less of that check.
+
+Three changes to existing tests were judged.
+
+| commit | verdict |
+| --- | --- |
+| 3cbab747 | Stricter. `tests/checker` as it was before misses three of the six violations that the new test plants. |
+| f550c9ab | The first test of a wrong MTU is stricter, as it insists on the cause. Both narrow one path, and no longer all paths to the host. Both fail on 9f4ce6a2, which lacks the mend. |
+| 1918c634 | The old test of damage past mending was wrong: in 5 of 12 runs the damage left no output to show, rightly. The new one is weaker. In such runs it compares nothing, and it would pass a `collect` that showed nothing from before the damage. |
+
 ## What was added to our own checker
 `tests/e2e/test_promises_under_strain.py` has kinds of fault that those trials lack. Each of its ten tests passed with 20 seeds.
 
@@ -261,7 +304,7 @@ may run on without their coordinator until they miss it, so the rig counts only 
 
 ## What this does not cover
 - The promises that the list marks **no** or **part** had only the tries above. Real older kernels and CPUs (P82) had none.
-- Commits after 6c8029b3, and damage to `parity/` or `founder`. What the fourth and fifth checks tried by hand was not tried again by a later check.
+- Commits after 2980d7a3, and faults of a host that last. What the fourth and fifth checks tried by hand was not tried again by a later check.
 - Real machines. Hosts shared one kernel and one CPU, the trials' disks were in memory, and power cuts were modelled from their syncs.
 - Large runs, but for those six of Corvid, and a real shortage of memory.
 - Rare races. A seed fixes the faults but not their instants, so a seed that passes again proves little by itself.
