@@ -13,3 +13,6 @@ checks of whether a folder holds a false start, read it in the same way.
 **Test.** `StoreErrors.TheLastProgressIsFoundBeforeAnyNumberOfZeros`.
 
 **Cost.** None for a sound file.
+
+**Tries at breaking:** by a tester of the fix, model-run. The script that showed it now goes on from the last line. So did 16 kinds of damage, twice each, among them
+zeros at the edges of 64 KiB, 100 MiB of zeros, torn lines and hard links. If no line survives, the wall time starts from 0.

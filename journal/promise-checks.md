@@ -6,7 +6,7 @@ A second checker, which is not in this repository and shares no code with `tests
 undisturbed, and then on agents that each have their own process, network and small disk, while it hurts them. What guests sent
 and got back, and all that the results folder showed, is recorded and then judged.
 
-There were twelve checks, with no breach left out. The sixth, eleventh and twelfth were cut short, the eighth had 120 trials, the tenth had 80, and each of
+There were fourteen checks, with no breach left out. The sixth and the eleventh to thirteenth were cut short, the eighth had 120 trials, the tenth had 80, and each of
 the others had 200 of these kinds.
 
 | trials of each | kind of fault |
@@ -286,6 +286,21 @@ Three changes to existing tests were judged.
 | f550c9ab | The first test of a wrong MTU is stricter, as it insists on the cause. Both narrow one path, and no longer all paths to the host. Both fail on 9f4ce6a2, which lacks the mend. |
 | 1918c634 | The old test of damage past mending was wrong: in 5 of 12 runs the damage left no output to show, rightly. The new one is weaker. In such runs it compares nothing, and it would pass a `collect` that showed nothing from before the damage. |
 
+That test has since got its old assertion back, with a gate that ends a segment before the damage. The fourteenth check's checker judged it as
+strict as at first, and it passed 20 times of 20.
+
+## The thirteenth and fourteenth checks
+Each was by another model-run checker that wrote none of the code, with the twelfth's faults and checks. The fourteenth came after the last fix.
+
+| commit | seeds | trials | faults | breaches |
+| --- | --- | --- | --- | --- |
+| abd88bd0 | 13001 to 13200; five were cut off, and not judged | 195 | At least 794 | 1, and 1 that was judged false |
+| eaaa3896 | 14001 to 14200 | 200 | 787 | 0 |
+
+Seed 13061 broke P16: [progress went back after a power cut](bug-progress-went-back-after-a-power-cut.md), which is mended. In seed 13002 the
+coordinator was cut off from every host for 14 timeouts, and gave up after 13, as the manual says. The trial expected it to go on. `resume` gave the
+right digest. In each check, five runs could not go on once several of their disks had been rolled back, which P22 allows.
+
 ## What was added to our own checker
 `tests/e2e/test_promises_under_strain.py` has kinds of fault that those trials lack. Each of its ten tests passed with 20 seeds.
 
@@ -304,7 +319,7 @@ may run on without their coordinator until they miss it, so the rig counts only 
 
 ## What this does not cover
 - The promises that the list marks **no** or **part** had only the tries above. Real older kernels and CPUs (P82) had none.
-- Commits after 2980d7a3, and faults of a host that last. What the fourth and fifth checks tried by hand was not tried again by a later check.
+- Faults of a host that last. What the fourth and fifth checks tried by hand was not tried again by a later check.
 - Real machines. Hosts shared one kernel and one CPU, the trials' disks were in memory, and power cuts were modelled from their syncs.
 - Large runs, but for those six of Corvid, and a real shortage of memory.
 - Rare races. A seed fixes the faults but not their instants, so a seed that passes again proves little by itself.
