@@ -8,9 +8,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import SIMCLOCK, Simclock
-from rig import Rig
-from watched_rig import WatchedRig
+from support.harness import SIMCLOCK, Simclock
+from support.rig import Rig
+from support.watched_rig import WatchedRig
 
 FAILED = pytest.StashKey[bool]()
 

@@ -1,0 +1,301 @@
+"""Guests that are large for their hosts' memory and disks."""
+
+import contextlib
+import csv
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+
+from support.disk_faults import DiskFault
+from support.harness import PROGRAMS, Run, flags, live_glob, wait_for
+
+
+@pytest.fixture
+def hoarders(simclock):
+    """hoarders(6, memory=20) is a scenario of six guests on a ring of routers. Sizes are in MiB."""
+    source = PROGRAMS / "hoarder.c"
+    subprocess.run(["gcc", "-O2", source, "-o", simclock.folder / "hoarder"], check=True)
+
+    def scenario(count, memory=0, files=0, later=0, **settings):
+        ring = {"count": count + 1, "between": ["r{{index}}", "r{{(index + 1) % count}}"], "latency": "2ms"}
+        guests = {"count": count, "at": "r{{index}}", "run": f"./hoarder {memory} {files} {later}", "cpu": "free"}
+        network = {"routers": [{"r": {"count": count + 1}}], "links": [ring]}
+        return {"duration": "100s", "network": network, "guests": {"g": {**guests, **settings}}}
+
+    return scenario
+
+
+def small_disks(make_rig, hosts, size):
+    rig = make_rig(hosts)
+    for host in rig.hosts:
+        rig.resize_disk(host, size)
+    return rig
+
+
+@contextlib.contextmanager
+def checkpointed(simclock, rig, scenario):
+    """A run that has a checkpoint of its guests at their first size, and waits for the block to end."""
+    with simclock.held_at(5):
+        run = rig.start(scenario, checkpoint_every="300ms", host_timeout="20s")
+        wait_for(lambda: run.status is not None or any(line["checkpoint_ns"] > 2e9 for line in run.progress), "it")
+        assert run.status is None, run.said
+        yield run
+
+
+def mock_memory(rig, host):
+    """Makes the host a machine of its own. Returns a function that sets how many kilobytes it has free."""
+    meminfo = rig.tool.fresh_path("meminfo")
+    meminfo.write_text("MemAvailable: 9000000 kB\n")
+    script = f'hostname machine{host} && mount --bind {meminfo} /proc/meminfo && exec "$@"'
+    rig.kill_agent(host)
+    rig.start_agent(host, ["unshare", "--uts", "--mount", "sh", "-c", script, "sh"])
+
+    def show_free(kilobytes):
+        with meminfo.open("r+") as file:
+            file.write(f"MemAvailable: {kilobytes:7} kB\n")
+
+    return show_free
+
+
+def states(run):
+    return [host["state"] for host in run.hosts]
+
+
+def test_half_full_disks_survive_a_lost_host(simclock, make_rig, hoarders):
+    scenario = hoarders(30, memory=20)
+    rig = small_disks(make_rig, 6, "400m")
+    with checkpointed(simclock, rig, scenario) as run:
+        rig.kill_agent(2)
+    assert run.wait().digest == simclock.run(scenario).digest
+    assert [recovery["resumed_from_ns"] > 0 for recovery in run.summary["recoveries"]] == [True]
+    assert states(run).count("member") == 5 and run.summary["copies"] == 2
+
+
+def test_guests_whose_files_outgrow_a_disk_are_spread_and_no_host_is_left_out(simclock, make_rig, hoarders):
+    scenario = hoarders(8, files=40)
+    scenario["network"]["links"][0]["latency"] = "5us"
+    run = small_disks(make_rig, 4, "200m").start(scenario, placement="auto", checkpoint_every="1h").wait()
+    assert "is filling its host's disk" in run.summary["recoveries"][0]["cause"]
+    assert states(run) == ["member"] * 4
+    assert run.digest == simclock.run(scenario).digest
+
+
+def test_a_guest_that_outgrows_its_hosts_memory_at_once_moves_and_the_host_stays(simclock, make_rig, hoarders):
+    rig = make_rig(2)
+    mock_memory(rig, 0)(5000)
+    scenario = hoarders(1, memory=200, host=0)
+    with simclock.held_at(5):
+        run = rig.start(scenario)
+        wait_for(lambda: run.status is not None or any(line["epoch"] > 1 for line in run.progress), "the shortage")
+    assert "do not fit in its memory" in run.wait().summary["recoveries"][0]["cause"]
+    assert states(run) == ["member"] * 2 and len(run.summary["recoveries"]) == 1
+
+
+def test_guests_leave_hosts_whose_memory_is_taken_in_mid_run(simclock, make_rig, hoarders):
+    scenario = hoarders(3, memory=50)
+    rig = make_rig(3)
+    mocks = [mock_memory(rig, host) for host in rig.hosts]
+    with checkpointed(simclock, rig, scenario) as run:
+        for show_free in mocks[:2]:
+            show_free(0)
+        wait_for(lambda: run.status is not None or run.hosts[2]["guests"] == 3, "the move")
+    assert run.wait().digest == simclock.run(scenario).digest
+    assert states(run) == ["member"] * 3
+
+
+def test_a_checkpoint_gives_way_to_files(simclock, make_rig, hoarders):
+    scenario = hoarders(1, files=60, later=60)
+    with checkpointed(simclock, small_disks(make_rig, 1, "170m"), scenario) as run:
+        pass
+    assert run.wait().digest == simclock.run(scenario).digest
+    assert any("it was given up" in warning for warning in run.warnings)
+    run.verify()
+
+
+def test_a_checkpoint_gives_way_to_records(simclock, make_rig, hoarders):
+    scenario = hoarders(1, memory=60)
+    script = "sleep 6; for n in $(seq 50); do head -c 1M /dev/urandom; sleep 0.1; done"
+    scenario["guests"]["talker"] = {"at": "r0", "run": ["sh", "-c", script], "cpu": "free"}
+    with checkpointed(simclock, small_disks(make_rig, 1, "110m"), scenario) as run:
+        pass
+    assert "the records would fill its disk" in run.wait().summary["recoveries"][0]["cause"]
+    assert any("it was given up" in warning for warning in run.warnings)
+    assert run.digest == simclock.run(scenario).digest
+
+
+def test_survivors_that_cannot_hold_the_run_say_so_and_keep_it_for_resume(simclock, make_rig, hoarders):
+    scenario = hoarders(3, memory=100)
+    rig = make_rig(3)
+    mocks = [mock_memory(rig, host) for host in rig.hosts]
+
+    def show_free(kilobytes):
+        for mock in mocks:
+            mock(kilobytes)
+
+    with checkpointed(simclock, rig, scenario) as run:
+        # Enough to spare beside one guest, but not beside two.
+        show_free(8000)
+        rig.kill_agent(2)
+        reason = run.wait(status=1).summary["reason"]
+    assert "does not fit on 2 hosts" in reason and "its memory" in reason
+    assert states(run).count("member") == 2
+    show_free(9000000)
+    resumed = rig.resume(run.dir).wait()
+    assert resumed.digest == simclock.run(scenario).digest
+    assert resumed.summary["recoveries"][-1]["resumed_from_ns"] > 0
+
+
+@pytest.mark.parametrize("leftover", ["checkpoints/*/", "scratch/"])
+def test_what_a_crash_left_on_full_disks_does_not_bar_resume(simclock, make_rig, hoarders, leftover):
+    scenario = hoarders(2, memory=5)
+    rig = small_disks(make_rig, 2, "100m")
+    with checkpointed(simclock, rig, scenario) as run:
+        for host in rig.hosts:
+            rig.pause(host)
+        run.process.kill()
+        run.wait(status=None)
+        for host in rig.hosts:
+            rig.kill_agent(host)
+    for host in rig.hosts:
+        folder = live_glob(rig.data(host), "runs/*/" + leftover)[0]
+        subprocess.run(["dd", "if=/dev/zero", f"of={folder}/pack-0.partial", "bs=1M"], capture_output=True)
+        rig.start_agent(host)
+    assert rig.resume(run.dir).wait().digest == simclock.run(scenario).digest
+
+
+def test_a_host_that_missed_the_end_gives_its_room_back(simclock, make_rig, hoarders):
+    rig = make_rig(3)
+    with checkpointed(simclock, rig, hoarders(3, memory=5, files=5)) as run:
+        rig.kill_agent(2)
+    digest = run.wait().digest
+    assert live_glob(rig.data(2), "runs/*/scratch/*") and live_glob(rig.data(2), "runs/*/checkpoints/*/pack-*")
+    rig.start_agent(2)
+    assert not live_glob(rig.data(2), "runs/*/scratch/*")
+    for _ in range(2):
+        assert rig.collect(simclock.fresh_path("collected"), run=run.summary["run"]).wait().digest == digest
+        assert not live_glob(rig.data(2), "runs/*/checkpoints/*/pack-*")
+
+
+def test_a_rehearsal_that_is_called_off_keeps_nothing_that_it_fetched(simclock, make_rig, hoarders):
+    rig = make_rig(4)
+    for host in rig.hosts:
+        mock_memory(rig, host)
+
+    def most_copies():
+        packs = [pack.name for host in rig.hosts for pack in live_glob(rig.data(host), "runs/*/checkpoints/*/pack-*")]
+        return max(map(packs.count, packs))
+
+    with checkpointed(simclock, rig, hoarders(8, memory=10)) as run:
+        rig.pause(1)
+        wait_for(lambda: most_copies() > 2, "a rehearsal to fetch a pack")
+        rig.unpause(1)
+        wait_for(lambda: most_copies() == 2, "the third copies to go", patience=60)
+    assert run.wait().summary["recoveries"] == []
+
+
+def test_new_workers_wait_for_the_room_that_the_last_ones_files_still_take(simclock, make_rig, hoarders):
+    scenario = hoarders(1, files=100)
+    rig = small_disks(make_rig, 1, "170m")
+    fault = DiskFault(simclock).restart_agent(rig, 0)
+    with simclock.held_at(5):
+        run = rig.start(scenario, checkpoint_every="1h", host_timeout="60s")
+        wait_for(lambda: any(line["virtual_ns"] > 2e9 for line in run.progress), "the files")
+        fault.begin("truncate", "*/scratch/000001-*")
+        os.kill(rig.workers(0)[0], signal.SIGKILL)
+        wait_for(lambda: fault.has_struck, "the removal")
+        time.sleep(2)  # How slow the removal is. Workers that do not wait for it fill the disk meanwhile.
+        fault.end()
+    assert len(run.wait().summary["recoveries"]) == 1
+    assert run.digest == simclock.run(scenario).digest
+
+
+def test_new_workers_wait_for_the_room_of_a_file_that_has_only_lost_its_name(simclock, make_rig, hoarders):
+    scenario = hoarders(1, files=100, host=0)
+    rig = small_disks(make_rig, 2, "170m")
+    fault = DiskFault(simclock).restart_agent(rig, 0)
+    with simclock.held_at(5):
+        run = rig.start(scenario, checkpoint_every="1h", host_timeout="1h")
+        wait_for(lambda: any(line["saved_until_ns"] > 2e9 for line in run.progress), "the files")
+        hoard = max(live_glob(rig.data(0), "runs/*/scratch/*/work/guest*/*"), key=os.path.getsize)
+        fault.begin("truncate", "*/scratch/000001-*")
+        rig.pause(1)  # The next epoch waits for its vote.
+        os.kill(rig.workers(0)[0], signal.SIGKILL)
+        wait_for(lambda: fault.has_struck, "the removal")
+        with hoard.open():
+            hoard.unlink()
+            rig.unpause(1)
+            time.sleep(2)  # How slow the removal is.
+        fault.end()
+    assert "is filling" not in str(run.wait().summary["recoveries"])
+    assert run.hosts[0]["guests"] == 1 and run.digest == simclock.run(scenario).digest
+
+
+def test_an_old_file_that_is_still_open_gives_its_room_back(simclock, make_rig, hoarders):
+    scenario = hoarders(1, files=100)
+    rig = small_disks(make_rig, 1, "170m")
+    with contextlib.ExitStack() as dying_process:
+        with simclock.held_at(5):
+            run = rig.start(scenario, checkpoint_every="1h", host_timeout="1h")
+            wait_for(lambda: any(line["virtual_ns"] > 2e9 for line in run.progress), "the files")
+            hoard = max(live_glob(rig.data(0), "runs/*/scratch/*/work/guest*/*"), key=os.path.getsize)
+            dying_process.enter_context(hoard.open())
+            os.kill(rig.workers(0)[0], signal.SIGKILL)
+        assert len(run.wait().summary["recoveries"]) == 1
+    assert run.digest == simclock.run(scenario).digest
+
+
+def test_files_that_scratch_only_links_to_are_not_emptied(simclock, make_rig, hoarders):
+    rig = make_rig(1)
+    kept = simclock.fresh_path("kept")
+    kept.mkdir()
+    (kept / "notes").write_text("mine")
+    with simclock.held_at(5):
+        run = rig.start(hoarders(1), host_timeout="1h")
+        wait_for(lambda: any(line["virtual_ns"] > 2e9 for line in run.progress), "the workers")
+        (epoch,) = live_glob(rig.data(0), "runs/*/scratch/*")
+        (epoch / "folder").symlink_to(kept)
+        (epoch / "file").symlink_to(kept / "notes")
+        link = epoch.with_name("link")
+        link.symlink_to(kept)
+        (epoch / "shared").write_text("ours")
+        (rig.data(0).parent / "shared").hardlink_to(epoch / "shared")
+        os.kill(rig.workers(0)[0], signal.SIGKILL)
+        wait_for(lambda: not epoch.exists() and not link.is_symlink(), "the removal")
+    run.wait()
+    assert (kept / "notes").read_text() == "mine" and (rig.data(0).parent / "shared").read_text() == "ours"
+
+
+def test_a_warm_up_gives_way_to_files(simclock, make_rig, hoarders):
+    scenario = hoarders(1, files=60, later=70)
+    scenario["guests"]["idle"] = {"at": "r0", "run": "sleep 9"}
+    scenario["events"] = [{"at": "7s..8s", "for": "100ms", "pause": "idle"}]
+    rig = small_disks(make_rig, 1, "170m")
+    options = flags({"out": "/run/disk0/study", "vary": "fault_seed=1..2", "cores": 4096})
+    words = ["run", simclock.scenario_file(scenario), *options]
+    study = Run(simclock, rig.data(0).parent / "study", words, rig._inside(0)).wait()
+    assert "it will go on without the shared warm-ups" in study.said
+    alone = simclock.run(scenario, vary="fault_seed=1..2")
+    digests = [[row["digest"] for row in csv.DictReader((each.dir / "runs.csv").open())] for each in (study, alone)]
+    assert digests[0] == digests[1] and len(digests[0]) == 2
+
+
+@pytest.mark.parametrize("settings", [{}, {"host": "{{index}}"}])
+def test_one_small_disk_among_large_ones_does_not_cost_every_checkpoint(simclock, make_rig, hoarders, settings):
+    rig = make_rig(3)
+    rig.resize_disk(2, "64m")
+    scenario = hoarders(3, memory=60, **settings)
+    with simclock.held_at(5):
+        run = rig.start(scenario, checkpoint_every="300ms")
+        wait_for(lambda: run.status is not None or any(line["checkpoint_ns"] == 5e9 for line in run.progress), "it")
+    assert run.wait().digest == simclock.run(scenario, hosts=3).digest
+    assert run.summary["recoveries"][0]["cause"] == "host2: its disk has no room for a checkpoint"
+    assert states(run) == ["member"] * 3 and run.hosts[2]["guests"] == 0
+
+
+def test_close_guests_that_fit_on_one_disk_stay_together_after_a_shortage(make_rig, hoarders):
+    scenario = hoarders(8, files=25, at="r{{index / 4}}", access={"latency": "1us"})
+    run = small_disks(make_rig, 4, "170m").start(scenario, placement="auto", checkpoint_every="1h").wait()
+    assert sorted(host["guests"] for host in run.hosts) == [0, 0, 4, 4]

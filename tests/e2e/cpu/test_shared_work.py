@@ -1,0 +1,35 @@
+"""The price of pages and locks that processes or cores share."""
+
+
+import pytest
+
+from support.held_locks import NOPS, share_of_held_time
+from support.memory_work import seconds_of
+from support.open_bugs import on_the_way, open_bug
+
+pytestmark = pytest.mark.usefixtures("vm_kernel")
+
+
+@open_bug("a child shares its parent's record of what is mapped in")
+def test_a_child_has_faults_of_its_own_on_a_file_on_the_disk(simclock):
+    start = """
+      static char page[4096] = {1};
+      const int file = open("data", O_RDWR | O_CREAT, 0600);
+      for (int each = 0; each < 500; ++each) write(file, page, sizeof page);
+      volatile char* mapped = mmap(0, 500 * 4096, PROT_READ, MAP_SHARED, file, 0);
+      #define USE_ALL for (int each = 0; each < 500; ++each) mapped[each * 4096]
+      USE_ALL;
+      if (fork() != 0) return wait(0) < 0;
+      for (volatile int step = 0; step < 3000000; ++step) {}
+    """
+    first, again = (seconds_of(simclock, start + end) for end in ("TIME(USE_ALL);", "USE_ALL; TIME(USE_ALL);"))
+    assert (first - again) * 1e9 / 500 > 200
+
+
+@open_bug("only `pause` and a mutex's sleep make bursts brief")
+def test_cores_take_as_long_as_they_hold_a_lock_that_they_await_without_pause(simclock):
+    lock = "\n#define pthread_spin_lock(lock) ({ while (__sync_lock_test_and_set(&locks->mutex.__align, 1)) {} })"
+    unlock = "\n#define pthread_spin_unlock(lock) __sync_lock_release(&locks->mutex.__align)"
+    with on_the_way():
+        share = share_of_held_time(simclock, NOPS + lock + unlock, spins=1, forks=0, calls=1)
+    assert share > 0.9

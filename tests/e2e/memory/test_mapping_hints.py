@@ -1,0 +1,25 @@
+"""Where a mapping with a hint goes."""
+
+import pytest
+
+from support.open_bugs import check_natively, open_bug, output_of
+from support.short_programs import program_of
+
+pytestmark = pytest.mark.usefixtures("vm_kernel")
+
+
+@pytest.mark.parametrize(
+    "hint, protection",
+    [
+        ("0x22004000000", "PROT_READ"),
+        pytest.param("0x22004000000", "PROT_NONE", marks=open_bug("every Go and node program would roam")),
+        pytest.param("0xc000000000", "PROT_READ", marks=open_bug("the first TiB is kept for the worker's heap")),
+    ],
+)
+def test_a_private_mapping_goes_to_the_free_address_that_it_hints_at(simclock, hint, protection):
+    source = """int main(void) {
+      printf("%p", mmap((void*)HINT, 8192, PROTECTION, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    }"""
+    program = program_of(simclock, source.replace("HINT", hint).replace("PROTECTION", protection))
+    check_natively(program, hint)
+    assert output_of(simclock, {"run": program}) == hint

@@ -1,0 +1,63 @@
+"""Our TCP against a VM guest's, where round trips are shorter than a tick or packets are reordered."""
+
+import statistics
+
+import pytest
+
+from support.harness import BUILD
+from support.small_programs import c_source, compile_c
+
+FLOW = str(BUILD / "benchmarks/flow")
+DEEP = {"bandwidth": "1Gbps", "queue": "4MB"}
+
+
+def time_over_linuxs(simclock, round_trip_us, link, megabytes, transfers=15, reorder=0, reader=(FLOW, "sink")):
+    def scenario(kind):
+        # With free computing, no price decides which packets are lost.
+        access = {"latency": "2us"}
+        common = {"kind": kind, "cpu": "free", "access": access}
+        sink = {"at": "far", "run": list(reader), "expect": "running", "access": access | {"reorder": reorder}}
+        command = [FLOW, "send", "sink", str(megabytes * 10**6), str(transfers), "0"]
+        sender = {"at": "near", "run": [{"command": command, "start": "100ms"}]}
+        path = {"between": ["near", "far"], "bandwidth": "10Gbps", "latency": f"{round_trip_us // 2 - 4}us", **link}
+        network = {"routers": ["near", "far"], "links": [path]}
+        guests = {"sink": common | sink, "sender": common | sender}
+        return {"duration": "1h", "trace": "off", "network": network, "guests": guests}
+
+    runs = [simclock.start(scenario(kind), cores=1) for kind in ("process", "vm")]
+    # The median, as a rare timeout lasts as long as many transfers.
+    ours, linuxs = (statistics.median(map(float, run.wait().stdout("sender").split())) for run in runs)
+    return ours / linuxs
+
+
+@pytest.mark.parametrize("round_trip_us, loss, megabytes", [(20, "0.3%", 5), (60, "0.1%", 8), (200, "0.3%", 5)])
+def test_transfers_with_loss(simclock, vm_kernel, round_trip_us, loss, megabytes):
+    assert time_over_linuxs(simclock, round_trip_us, {"loss": loss}, megabytes) == pytest.approx(1, abs=0.1)
+
+
+@pytest.mark.parametrize("round_trip_us, megabytes", [(200, 2), (10_000, 1)])
+def test_transfers_with_reordering(simclock, vm_kernel, round_trip_us, megabytes):
+    assert time_over_linuxs(simclock, round_trip_us, DEEP, megabytes, reorder="10%") == pytest.approx(1, abs=0.1)
+
+
+@pytest.mark.parametrize("kilobytes", [20, 25, 30, 40, 50, 70])
+def test_a_short_transfer_through_any_one_shallow_queue(simclock, vm_kernel, kilobytes):
+    link = {"bandwidth": "5Gbps", "queue": f"{kilobytes}KB"}
+    assert time_over_linuxs(simclock, 200, link, 3, transfers=3) == pytest.approx(1, abs=0.1)
+
+
+@pytest.mark.parametrize("kilobytes", [25, 40])
+def test_a_short_transfer_through_a_shallow_queue_on_a_longer_path(simclock, vm_kernel, kilobytes):
+    link = {"bandwidth": "1Gbps", "queue": f"{kilobytes}KB"}
+    assert time_over_linuxs(simclock, 500, link, 4, transfers=3) == pytest.approx(1, abs=0.1)
+
+
+LATE_READER = c_source("network/late_reader.c")
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="half a microsecond decides which segment is lost")
+def test_a_shallow_queue_before_a_reader_that_wakes_late(simclock, vm_kernel):
+    reader = [compile_c(simclock, LATE_READER)]
+    link = {"bandwidth": "5Gbps", "queue": "20KB"}
+    ratios = [time_over_linuxs(simclock, trip, link, 3, transfers=3, reader=reader) for trip in (180, 200)]
+    assert ratios == pytest.approx([1, 1], abs=0.1)

@@ -1,0 +1,87 @@
+"""Checkpoints cost what has changed, and the packs that they share stay sound."""
+
+import contextlib
+import os
+import signal
+
+import pytest
+
+from support.harness import live_glob, wait_for
+from support.recovering import OFTEN, until
+
+HEAP = 32 << 20
+# Both processes hold a heap that cannot be compressed, and keep checking it. Only a page of it changes.
+HOLDER = f"""
+import os, random, time, zlib
+child = os.fork()
+heap = bytearray(random.Random(child == 0).randbytes({HEAP}))
+for turn in range(10**9):
+    heap[turn % 4096] = turn % 251
+    if turn % 50 == 0:
+        print(child == 0, zlib.crc32(memoryview(heap)[4096:]), flush=True)
+    time.sleep(0.1)
+"""
+SCENARIO = {"duration": "1000h", "guests": {"holder": {"run": ["/usr/bin/python3", "-c", HOLDER], "cpu": "free"}}}
+
+
+def packs(run, host="*"):
+    sizes = {}
+    for file in live_glob(run.dir, f"agents/{host}/runs/*/checkpoints/*/pack-*[0-9a-f]"):
+        with contextlib.suppress(OSError):  # Pruned while we looked.
+            sizes[file] = file.stat().st_size
+    return sizes
+
+
+def after_checkpoints(run, count):
+    """Returns the size of every pack that was seen meanwhile."""
+    seen = {}
+    for _ in range(count):
+        last = wait_for(lambda: run.progress, "progress")[-1]["checkpoint_ns"]
+        until(run, lambda line: seen.update(packs(run)) or line["checkpoint_ns"] > last)
+    return seen
+
+
+def holding(simclock):
+    run = simclock.start(SCENARIO, hosts=3, cores=1, host_timeout="1s", **OFTEN)
+    until(run, lambda line: line["checkpoint_ns"] > 1e9)
+    return run, after_checkpoints(run, 3)
+
+
+def heaps_are_whole(run):
+    shown = run.progress[-1]["virtual_ns"]
+    until(run, lambda line: line["saved_until_ns"] > shown + 6e9)
+    return len(set(run.stdout("holder").splitlines()[:-1])) == 2
+
+
+def test_a_heap_that_stays_the_same_is_written_once_also_across_a_recovery(simclock):
+    run, first = holding(simclock)
+    assert 2 * 2 * HEAP < sum(packs(run).values()) < 2.5 * 2 * HEAP + (16 << 20)
+    os.kill(next(host["pid"] for host in run.hosts if host["guests"]), signal.SIGKILL)
+    later = after_checkpoints(run, 10)
+    old = {file.name for file in first}
+    assert sum({file.name: size for file, size in later.items() if file.name not in old}.values()) < HEAP / 2
+    assert run.summary["recoveries"][0]["resumed_from_ns"] > 1e9 and heaps_are_whole(run)
+
+
+def rot(file):
+    with file.open("r+b") as opened:
+        os.pwrite(opened.fileno(), bytes([os.pread(opened.fileno(), 1, 9000)[0] ^ 1]), 9000)
+
+
+@pytest.mark.parametrize("damage", [os.unlink, rot])
+def test_an_old_pack_that_is_lost_is_copied_again_before_it_is_needed(simclock, damage):
+    run, _ = holding(simclock)
+    sizes = packs(run)
+    victim = max(sizes, key=sizes.get)
+    sound = victim.read_bytes()
+    damage(victim)
+    wait_for(lambda: victim.name in str(run.summary["recoveries"]), "the damage to be found")
+    after_checkpoints(run, 2)
+    assert sum(file.read_bytes() == sound for file in packs(run) if file.name == victim.name) >= 2
+    assert heaps_are_whole(run)
+
+
+def test_check_estimates_disk_for_each_copy(simclock):
+    scenario = simclock.scenario_file({"duration": "1s", "guests": {"a": {"count": 10, "run": "true"}}})
+    for hosts, size in [(1, "150 MB"), (3, "300 MB")]:
+        assert f"up to {size} for checkpoints" in simclock("check", scenario, hosts=hosts).stdout

@@ -1,0 +1,60 @@
+"""What the commands say about themselves, and about a run that went wrong."""
+
+import re
+import signal
+import subprocess
+
+import pytest
+
+from support.harness import ROOT, SIMCLOCK, wait_for
+
+
+def test_the_command_reference_names_every_command_and_flag(simclock):
+    reference = (ROOT / "docs/commands.md").read_text()
+    commands = re.findall(r"^  ([a-z][a-z-]+) ", simclock("--help").stdout.split("Examples")[0], re.MULTILINE)
+    assert {"run", "check", "verify"} <= set(commands)
+    for command in commands:
+        assert f"`{command}" in reference
+        for flag in set(re.findall(r"--[a-z][a-z-]+", simclock(command, "--help").stdout)):
+            assert flag in reference, f"{command} {flag}"
+
+
+@pytest.mark.parametrize(
+    "line, offered",
+    [("simclock ve", "verify"), ("simclock run --see", "--seed --seeds"), ("simclock run --placement a", "auto")],
+)
+def test_bash_completes_commands_flags_and_values(line, offered):
+    script = f"""source <("$0" completion bash); COMP_WORDS=({line}); COMP_CWORD={line.count(" ")}
+                 _simclock; echo "${{COMPREPLY[*]}}" """
+    assert subprocess.check_output(["bash", "-c", script, SIMCLOCK], text=True).strip() == offered
+
+
+def test_help_is_a_command_too(simclock):
+    assert simclock("help").stdout == simclock("--help").stdout
+    assert simclock("help", "run").stdout == simclock("run", "--help").stdout
+
+
+def test_a_scenario_may_come_from_standard_input():
+    scenario = "{duration: 1s, guests: {g: {count: 3, run: 'true'}}}"
+    assert "3, running 3 programs" in subprocess.check_output([SIMCLOCK, "check", "-"], input=scenario, text=True)
+
+
+def test_a_failed_run_shows_the_guests_last_errors_as_text(simclock):
+    script = r"printf 'no such \033[2Jfile\n' >&2; exit 3"
+    run = simclock.run({"duration": "1s", "guests": {"g": {"run": ["sh", "-c", script]}}}, status=1)
+    assert run.said.endswith("guests/g/stderr ends with:\n  no such  [2Jfile\n")
+
+
+def test_the_hint_to_resume_can_be_pasted(simclock):
+    endless = "{duration: 3000h, guests: {g: {run: [sh, -c, 'while sleep 0.01; do :; done']}}}"
+    run = simclock.start(endless, out=simclock.folder / "it's $HOME")
+    wait_for(lambda: run.progress, "the run to start")
+    run.process.send_signal(signal.SIGINT)
+    (folder,) = re.findall(r"`simclock resume (.*)`", run.wait(status=1).said)
+    assert subprocess.check_output(f"printf %s {folder}", shell=True, text=True) == str(run.dir)
+
+
+def test_a_group_can_be_named_in_logs(simclock):
+    run = simclock.run("{duration: 1s, guests: {db: {count: 2, run: hostname}, dbx: {run: hostname}}}")
+    assert sorted(line.split()[-1] for line in simclock("logs", run.dir, "db").stdout.splitlines()) == ["db0", "db1"]
+    assert "did you mean 'dbx'?" in simclock("logs", run.dir, "dxb", status=2).stderr

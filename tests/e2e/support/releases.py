@@ -1,0 +1,33 @@
+"""The results that earlier releases wrote."""
+
+import shutil
+import struct
+
+from support.harness import ROOT
+
+RELEASED = ROOT / "tests/e2e/released"
+
+
+def without_votes(folder):
+    for file in [*folder.glob("agents/*/runs/*/vote"), *folder.glob("agents/*/runs/*/ledger")]:
+        file.unlink()
+    return folder
+
+
+def without_ledgers(log):
+    kept = b""
+    while log:
+        length, worker = struct.unpack_from("<QI", log)
+        kept += log[: 16 + length] if worker != 2**32 - 3 else b""
+        log = log[16 + length :]
+    return kept
+
+
+def as_before_0_4_0(run):
+    """Takes the votes from a run's local hosts, and the ledgers from their logs."""
+    without_votes(run.dir)
+    for parity in run.dir.glob("agents/*/runs/*/parity"):
+        shutil.rmtree(parity)
+    for log in run.dir.glob("agents/*/runs/*/records/*.log"):
+        log.write_bytes(without_ledgers(log.read_bytes()))
+    return run

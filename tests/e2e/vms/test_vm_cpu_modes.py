@@ -1,0 +1,53 @@
+"""A VM's 32-bit segments, and its floating-point exceptions."""
+
+import subprocess
+
+import pytest
+
+from support.open_bugs import check_natively, open_bug, output_of
+from support.small_programs import c_source, compile_c
+
+pytestmark = pytest.mark.usefixtures("vm_kernel")
+IN_32_BITS = c_source("memory/in_32_bits.c")
+
+
+@pytest.fixture
+def in_32_bits(simclock):
+    program = compile_c(simclock, IN_32_BITS, "-no-pie")
+    if subprocess.run([program], cwd=simclock.folder, capture_output=True).returncode != 0:
+        pytest.xfail("this host has no 32-bit segment to show it in")
+    return {"kind": "vm", "run": program}
+
+
+@open_bug("it has no translation, and runs in place")
+def test_rdrand_repeats_in_a_vms_32_bit_segment(simclock, in_32_bits):
+    assert output_of(simclock, in_32_bits) == output_of(simclock, in_32_bits)
+
+
+@open_bug("it has no translation, and runs in place")
+def test_computing_takes_time_in_a_vms_32_bit_segment(simclock, in_32_bits):
+    assert int(output_of(simclock, in_32_bits).split()[1]) > 100_000
+
+
+def test_a_vms_handler_is_told_the_number_of_an_x87_exception(simclock):
+    source = c_source("vms/vms_handler_told_number_x87.c")
+    program = compile_c(simclock, source)
+    check_natively([simclock.folder / program], "16")
+    assert output_of(simclock, {"kind": "vm", "run": program}) == "16"
+
+
+@pytest.mark.parametrize(
+    ("last", "trap"),
+    [
+        ("divss %xmm1, %xmm0", "19"),
+        ("fwait", "16"),
+        ("fld1", "16"),
+        ("ldmxcsr masked; emms", "16"),
+        pytest.param("emms", "16", marks=open_bug("an MMX instruction is taken for one of SSE")),
+    ],
+)
+def test_a_vms_handler_is_told_which_unit_trapped_when_both_have_flags(simclock, last, trap):
+    source = c_source("vms/vms_handler_told_which_unit.c")
+    program = compile_c(simclock, source.replace("LAST", last), "-no-pie")
+    check_natively([simclock.folder / program], trap)
+    assert output_of(simclock, {"kind": "vm", "run": program}) == trap
