@@ -61,14 +61,13 @@ struct HostJob {
   std::string scratch_folder;                  // Empty, and the caller's to remove.
   std::vector<int> cpus;                       // The cores that this host's workers may use.
   std::vector<GuestId> traced_guests;
-  std::vector<uint64_t> counted_sites;
   std::optional<RestorePoint> restore;
   Instant hold_at = kNever;          // The workers wait there for release. It is the start of an interval.
   Instant stop_at = kNever;          // The same, but no release takes them past it.
   Instant permitted_until = kNever;  // The workers ask before they pass it.
   Duration beat = 5s;                // How often each link to another host shows that it is alive.
   SIMCLOCK_FIELDS(scenario, plan, host, worker_program, bundle_folder, known_answers, scratch_folder, cpus,
-                  traced_guests, counted_sites, restore, hold_at, stop_at, permitted_until, beat)
+                  traced_guests, restore, hold_at, stop_at, permitted_until, beat)
 };
 
 struct Recorded {
@@ -115,16 +114,14 @@ struct Finished {
 
 struct Broken {
   enum class Cause : uint8_t {
-    kWorkerDied,      // Killed, crashed, or stopped by its host (a full disk): worth repeating.
-    kHostUnfit,       // The host lacks a kernel feature or a resource.
-    kCountingNeeded,  // See guest::CountingNeeded.
+    kWorkerDied,  // Killed, crashed, or stopped by its host (a full disk): worth repeating.
+    kHostUnfit,   // The host lacks a kernel feature or a resource.
     kPeerLink,
   };
   Cause cause = Cause::kWorkerDied;
   std::string reason;
   uint32_t peer = 0;  // For kPeerLink.
-  uint64_t site = 0;  // For kCountingNeeded.
-  SIMCLOCK_FIELDS(cause, reason, peer, site)
+  SIMCLOCK_FIELDS(cause, reason, peer)
 };
 
 using EngineEvent = std::variant<Recorded, Holding, PermitWanted, CheckpointWritten, Finished, Broken>;

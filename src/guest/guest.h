@@ -82,15 +82,6 @@ struct GrantResult {
   Instant latest_read;  // The latest instant that the guest has observed.
 };
 
-// From Guest::run, when a thread has computed for so long that it must be stopped at a place that would repeat. Only
-// a count from its last call can find one. The guest is of no more use: the run has to go back to a checkpoint, with
-// `site` among the World's counted sites.
-struct CountingNeeded : std::runtime_error {
-  CountingNeeded(const std::string& guest, uint64_t call_site)
-      : std::runtime_error("guest " + guest + " has run for long with no system call"), site(call_site) {}
-  uint64_t site;
-};
-
 class Guest {
  public:
   virtual ~Guest() = default;

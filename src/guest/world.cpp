@@ -17,12 +17,8 @@ std::optional<GuestId> look_up(const Map& map, const Key& key) {
 
 }  // namespace
 
-World::World(scenario::Scenario scenario, Folders folders, std::vector<GuestId> traced_guests,
-             CountedSites counted_sites)
-    : scenario_(std::move(scenario)),
-      folders_(std::move(folders)),
-      traced_guests_(std::move(traced_guests)),
-      counted_sites_(std::move(counted_sites)) {
+World::World(scenario::Scenario scenario, Folders folders, std::vector<GuestId> traced_guests)
+    : scenario_(std::move(scenario)), folders_(std::move(folders)), traced_guests_(std::move(traced_guests)) {
   first_address_ = scenario_.guests.empty() ? 0 : scenario_.guests[0].address.value;
   for (GuestId id = 0; id < scenario_.guests.size(); ++id) {
     by_name_.emplace(lower_case(scenario_.guests[id].name), id);

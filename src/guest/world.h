@@ -11,14 +11,6 @@
 
 namespace simclock::guest {
 
-// The system calls after which instructions are counted from the start. They change no result: see CountingNeeded.
-struct CountedSites {
-  std::vector<uint64_t> listed;
-  // Gains a check that counting changes no result, which is no gain to measure. It is off because translated code is
-  // slower; only tests turn it on. See journal/counting-instructions.md.
-  bool all = false;
-};
-
 inline std::string scratch_folder_in(const std::filesystem::path& scratch, GuestId guest) {
   return scratch.native() + "/guest" + std::to_string(guest);
 }
@@ -32,8 +24,7 @@ class World {
     std::filesystem::path scratch;  // Each guest keeps its writes in a subfolder. Nothing in it outlives the worker.
   };
 
-  World(scenario::Scenario scenario, Folders folders, std::vector<GuestId> traced_guests,
-        CountedSites counted_sites = {});
+  World(scenario::Scenario scenario, Folders folders, std::vector<GuestId> traced_guests);
 
   [[nodiscard]] const scenario::Scenario& scenario() const { return scenario_; }
   [[nodiscard]] const Folders& folders() const { return folders_; }
@@ -43,7 +34,6 @@ class World {
   [[nodiscard]] std::optional<GuestId> find(Ipv4Address address) const;
   // Whether `--strace` names this guest.
   [[nodiscard]] bool traces_calls_of(GuestId guest) const;
-  [[nodiscard]] const CountedSites& counted_sites() const { return counted_sites_; }
 
   // For a copy of the worker that only ever runs guests.
   void forget_network() { scenario_.network = {}; }
@@ -52,7 +42,6 @@ class World {
   scenario::Scenario scenario_;
   Folders folders_;
   std::vector<GuestId> traced_guests_;
-  CountedSites counted_sites_;
   std::unordered_map<std::string, GuestId> by_name_;  // In lower case.
   std::unordered_map<uint32_t, GuestId> by_address_;
   // Every packet is looked up, and unless the user chose the addresses they just count up.

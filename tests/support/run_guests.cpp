@@ -29,7 +29,6 @@ namespace fs = std::filesystem;
 constexpr const char* kGuestPath = "/usr/local/bin:/usr/bin:/bin:/usr/sbin";
 constexpr uint32_t kFirstAddress = 0x0a000001;
 constexpr Duration kServerHeadStart = 100ms;
-constexpr int kCountingNeeded = 3;  // A leg's exit status.
 
 // How a run is carried out. None of it may change the result.
 struct Variation {
@@ -37,7 +36,6 @@ struct Variation {
   uint64_t cut_seed = 0;
   bool isolate = false;
   bool rewrite_calls = true;
-  bool count_all = false;
   machine::HostOptions host;
   std::vector<int64_t> restores_ns;
   bool print = false;
@@ -123,35 +121,21 @@ class Runner {
 
  private:
   RunState run_in_new_process(const Variation& variation, RunState state, Instant until) {
-    while (!try_in_new_process(variation, state, until)) {
-      counted_sites_.push_back(decode<uint64_t>(folder_.read("site")));
-    }
-    return decode<RunState>(folder_.read("state"));
-  }
-
-  // Returns false if a site needs counting.
-  bool try_in_new_process(const Variation& variation, RunState& state, Instant until) {
     const fs::path scratch = folder_.path / std::to_string(++legs_);
     fs::create_directory(scratch);
     const pid_t child = fork();
     if (child == 0) {
       prctl(PR_SET_PDEATHSIG, SIGKILL);
-      try {
-        run_leg(variation, state, until, scratch);
-      } catch (const guest::CountingNeeded& need) {
-        std::fprintf(stderr, "%s: going back to count\n", need.what());
-        folder_.write("site", encode(need.site));
-        std::exit(kCountingNeeded);
-      }
+      run_leg(variation, state, until, scratch);
       folder_.write("state", encode(state));
       std::exit(0);
     }
     int status = 0;
-    if (waitpid(child, &status, 0) != child || (status != 0 && status != W_EXITCODE(kCountingNeeded, 0))) {
+    if (waitpid(child, &status, 0) != child || status != 0) {
       throw std::runtime_error(variation.name + ": the worker died, with wait status " + std::to_string(status));
     }
     fs::remove_all(scratch);
-    return status == 0;
+    return decode<RunState>(folder_.read("state"));
   }
 
   void run_leg(const Variation& variation, RunState& state, Instant until, const fs::path& scratch) const {
@@ -161,8 +145,7 @@ class Runner {
     std::vector<GuestId> traced(request_.strace ? scenario.guests.size() : 0);
     std::iota(traced.begin(), traced.end(), 0);
     guest::give_bundle_time(folder_.path / "bundle");
-    const guest::World world(std::move(scenario), {folder_.path / "bundle", scratch}, traced,
-                             {counted_sites_, variation.count_all});
+    const guest::World world(std::move(scenario), {folder_.path / "bundle", scratch}, traced);
     guest::set_world(world);
     guest::sightings::prepare();
     guest::prepare_process_guests(variation.host);
@@ -179,7 +162,6 @@ class Runner {
   const Request& request_;
   ScratchFolder folder_;
   size_t legs_ = 0;
-  std::vector<uint64_t> counted_sites_;
 };
 
 std::vector<Variation> variations_of(const RunState& plain) {
@@ -188,7 +170,6 @@ std::vector<Variation> variations_of(const RunState& plain) {
           {.name = "isolate, and short of room", .cut_seed = 2, .isolate = true, .host = {.forget_translations = true}},
           {.name = "no rewriting", .rewrite_calls = false},
           {.name = "with no nursery, and stepped", .host = {.use_nursery = false, .step_first_grants = true}},
-          {.name = "counted", .count_all = true},
           {.name = "restored", .restores_ns = {length / 4, length / 2, length * 7 / 8}}};
 }
 
@@ -234,7 +215,6 @@ void add_options(CLI::App& app, Request& request) {
   app.add_flag("!--no-rewrite", request.variation.rewrite_calls);
   app.add_flag("!--no-cpuid-faulting", request.variation.host.use_cpuid_faulting, "Act as a host that lacks it");
   app.add_flag("--stepped", request.variation.host.step_first_grants, "Single-step the start of the first grants");
-  app.add_flag("--counted", request.variation.count_all, "Run all code from translations that count instructions");
   app.add_option("--restore-at-ns", request.variation.restores_ns, "Save there, and go on in a new process");
 }
 

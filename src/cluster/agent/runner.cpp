@@ -118,8 +118,7 @@ engine::HostJob Runner::prepare_job() {
                       .worker_program = worker_program(),
                       .bundle_folder = scratch_ / "bundle",
                       .scratch_folder = scratch_ / kWorkFolder,
-                      .traced_guests = setup.settings.traced_guests,
-                      .counted_sites = start_.counted_sites};
+                      .traced_guests = setup.settings.traced_guests};
   job.stop_at = setup.settings.stop_at;
   job.beat = assignment_.session->address_book.host_timeout;
   job.hold_at = start_.hold_at.value_or(kNever);
@@ -379,9 +378,6 @@ void Runner::on_event(const engine::Broken& event) const {
       return assignment_.tell(Trouble{Trouble::Kind::kWorker, event.reason});
     case Cause::kHostUnfit:
       return assignment_.tell(Trouble{Trouble::Kind::kHost, event.reason});
-    case Cause::kCountingNeeded:
-      return assignment_.tell(
-          Trouble{.kind = Trouble::Kind::kCountingNeeded, .reason = event.reason, .site = event.site});
     case Cause::kPeerLink:
       return assignment_.tell(Trouble{Trouble::Kind::kPeer,
                                       fmt::format("lost its link to {}: {}", host_name(event.peer), event.reason),

@@ -374,10 +374,6 @@ void Coordinator::on_notice(HostId host, const Notice& notice) {
   if (const auto* last = std::get_if<LastCalls>(&notice.body)) {
     last_calls_[last->guest] = last->calls;
   }
-  if (const auto* trouble = std::get_if<Trouble>(&notice.body);
-      trouble != nullptr && trouble->kind == Trouble::Kind::kCountingNeeded && notice.epoch == leader_.epoch()) {
-    reporter_.on_counting_needed(trouble->reason);
-  }
   leader_.on_notice(host, notice);
 }
 

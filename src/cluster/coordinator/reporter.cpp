@@ -105,10 +105,6 @@ void Reporter::on_new_id(const std::string& run) {
   folder_.write(summary_);
 }
 
-void Reporter::on_counting_needed(const std::string& reason) {
-  observer_.on_news(reason + ", so the run goes back to its last checkpoint to count instructions");
-}
-
 void Reporter::on_move() { observer_.on_news("the load is uneven, so guests are being moved"); }
 
 void Reporter::on_plan(const Hosts& members, const engine::Plan& plan) {

@@ -34,7 +34,6 @@ class Reporter {
   void warn_at_once(const std::string& warning);
   // The folder is that run's from here on. Returns once that is on disk.
   void on_new_id(const std::string& run);
-  void on_counting_needed(const std::string& reason);
   void on_move();
   void on_plan(const Hosts& members, const engine::Plan& plan);
   void on_heartbeat(HostId host, const Heartbeat& heartbeat, bool stalled);

@@ -301,7 +301,6 @@ void Leader::start_driver(const Election& election, History history) {
       !lift_bars(history.ledger.shown_until)) {
     return await_missing_hosts("no host can run the guests: " + barred_.at(*team.members.begin()));
   }
-  team.counted_sites = counted_sites_;
   roster_.stocks().recall(history.manifest);
   give_up_checkpoint(election, history);
   if (rehearsal_ && !rehearsal_->was_right(team, history)) {

@@ -150,7 +150,6 @@ class Leader {
   // The last checkpoint that was given up as lost, and how much had been shown then.
   std::optional<std::pair<CheckpointId, Instant>> last_lost_;
   RecoveryLog recoveries_;
-  std::vector<uint64_t> counted_sites_;  // They need not be stored: a later coordinator would be told again.
   std::optional<Verdict> verdict_;
 
   std::map<HostId, Vote> votes_at_start_;

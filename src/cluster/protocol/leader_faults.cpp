@@ -28,13 +28,6 @@ bool Leader::keeps_failing(RetryPolicy::Fault fault) { return !retries_.allows(f
 void Leader::on_trouble(HostId host, const Trouble& trouble) {
   const std::string cause = fmt::format("{}: {}", host_name(host), trouble.reason);
   switch (trouble.kind) {
-    case Trouble::Kind::kCountingNeeded:
-      if (std::ranges::find(counted_sites_, trouble.site) == counted_sites_.end()) {
-        counted_sites_.push_back(trouble.site);
-      } else if (keeps_failing(RetryPolicy::Fault::kWorkerDeath)) {
-        return end({Verdict::Kind::kFailed, "workers keep dying, last on " + cause});
-      }
-      return call_election();
     case Trouble::Kind::kShortOfMemory:
       return on_shortage({host, Shortage::Of::kMemory, trouble.reason});
     case Trouble::Kind::kShortOfDisk:

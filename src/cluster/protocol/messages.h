@@ -50,12 +50,11 @@ struct Start {
   CheckpointId from;
   uint32_t network_pieces = 0;
   Fingerprints files_read;  // Guests may be given no other version of these.
-  std::vector<uint64_t> counted_sites;
   std::vector<std::string> packs;
   std::optional<Instant> hold_at;  // In a rehearsal. The workers wait there for a Start without it.
   Instant permitted_until = kNever;
   Fingerprints answers_given;  // Nor other answers than these.
-  SIMCLOCK_FIELDS(plan, from, network_pieces, packs, files_read, counted_sites, hold_at, permitted_until, answers_given)
+  SIMCLOCK_FIELDS(plan, from, network_pieces, packs, files_read, hold_at, permitted_until, answers_given)
 };
 
 // For a host without guests, when the workers want to run up to there. Answered with Present.
@@ -207,12 +206,11 @@ struct Done {
 
 struct Trouble {
   enum class Kind : uint8_t {
-    kWorker,          // A worker died.
-    kHost,            // The host lacks a kernel feature or a resource.
-    kDisk,            // Its disk is full or failing, or its data folder changed under it.
-    kPeer,            // It cannot reach `peer`.
-    kCountingNeeded,  // No fault: see guest::CountingNeeded.
-    kShortOfMemory,   // No fault either: the plan gave it more than it has room for.
+    kWorker,         // A worker died.
+    kHost,           // The host lacks a kernel feature or a resource.
+    kDisk,           // Its disk is full or failing, or its data folder changed under it.
+    kPeer,           // It cannot reach `peer`.
+    kShortOfMemory,  // No fault: the plan gave it more than it has room for.
     kShortOfDisk,
     kShortForRecords,
     kOtherProgram,  // It lacks the run's version of a program or library. It can still vote and keep copies.
@@ -222,8 +220,7 @@ struct Trouble {
   Kind kind = Kind::kWorker;
   std::string reason;
   HostId peer = 0;
-  uint64_t site = 0;
-  SIMCLOCK_FIELDS(kind, reason, peer, site)
+  SIMCLOCK_FIELDS(kind, reason, peer)
 };
 
 // Summed over a host's workers.

@@ -42,8 +42,7 @@ void Rehearsal::on_notice(HostId host, const Notice& notice) {
 }
 
 bool Rehearsal::was_right(const Team& elected, const History& history) const {
-  return !spoilt_ && elected.members == team_.members && elected.counted_sites == start_.counted_sites &&
-         history.manifest.id == manifest_.id && !history.ledger.outcome;
+  return !spoilt_ && elected.members == team_.members && history.manifest.id == manifest_.id && !history.ledger.outcome;
 }
 
 }  // namespace simclock::cluster

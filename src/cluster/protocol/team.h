@@ -17,7 +17,6 @@ struct Team {
   Electorate voters;  // All who promised, members or not.
   Hosts members;
   Hosts runners;  // The members that have guests.
-  std::vector<uint64_t> counted_sites;
 
   void send(HostId host, decltype(Order::body) body) const { io.send(host, {epoch, std::move(body)}); }
 

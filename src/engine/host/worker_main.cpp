@@ -28,8 +28,7 @@ class SocketLine final : public AgentLine {
   exchange.core_scheduler().join(exchange.local_index_of(id));
   raise_descriptor_limit();
 
-  guest::World world(std::move(job.scenario), {job.bundle_folder, job.scratch_folder}, job.traced_guests,
-                     {job.counted_sites});
+  guest::World world(std::move(job.scenario), {job.bundle_folder, job.scratch_folder}, job.traced_guests);
   guest::set_world(world);
   guest::sightings::prepare();
   for (const auto& [kind, path, answer] : std::exchange(job.known_answers, {})) {
@@ -61,8 +60,6 @@ void run_worker(int argument_count, char** arguments, const PrepareGuests& prepa
   SocketLine agent;
   try {
     simulate(std::stoul(arguments[1]), agent, prepare_guests);
-  } catch (const guest::CountingNeeded& need) {
-    agent.report(Broken{.cause = Broken::Cause::kCountingNeeded, .reason = need.what(), .site = need.site});
   } catch (const InputError& error) {
     agent.report(Broken{Broken::Cause::kHostUnfit, error.what()});
   } catch (const std::exception& error) {

@@ -40,9 +40,6 @@ machine::AddressSpace* GuestLoop::advance() {
     const Waiter* spinner = kernel_.scheduler().spinners.first();
     has_spun_ |= std::exchange(first_spinner_, spinner) != spinner && spinner != nullptr;
     cpu_.dispatch();
-    if (cpu_.is_lost()) [[unlikely]] {
-      return nullptr;
-    }
   }
 }
 

@@ -27,9 +27,6 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
   ProcessGuest(GuestId id, Machine& machine)
       : machine_(machine), loop_(loop_of(machine)), endpoints_(loop_.kernel().network().tcp().endpoints()) {
     loop_.cpu().set_traced(world().traces_calls_of(id));
-    if (kernel::FreeComputing* computing = loop_.cpu().free_computing()) {
-      computing->note_counted_sites();
-    }
   }
   ProcessGuest(const ProcessGuest&) = delete;
   ~ProcessGuest() override {
@@ -52,9 +49,6 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
       {
         const Machine::Scope scope(machine_);
         machine_.take_turns([](Machine& machine) { return loop_of(machine).advance(); });
-      }
-      if (loop_.cpu().is_lost()) [[unlikely]] {
-        throw CountingNeeded(loop_.kernel().spec().name, loop_.cpu().free_computing()->site_to_count().value_or(0));
       }
       loop_.kernel().outbox().drain(sink);
       if (loop_.owes_sign_of_life()) [[unlikely]] {

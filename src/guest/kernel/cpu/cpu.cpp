@@ -232,7 +232,7 @@ void Cpu::run_guest_code(Thread& thread, Instant limit) {
   if (burst.stop.kind != machine::Stop::Kind::kClockRead) {
     note_probed_faults(thread.process(), cost.total());
   }
-  if (!lost_ && (!is_free() || burst.stop.kind != machine::Stop::Kind::kClockRead)) {
+  if (!is_free() || burst.stop.kind != machine::Stop::Kind::kClockRead) {
     owe_kernel_work(thread, note_burst(thread, cost.total()));
   }
 }
@@ -267,7 +267,6 @@ CpuTime Cpu::on_stop(Thread& thread, const machine::Stop& stop) {
       kernel_.scheduler().spinners.notify();
       return {};
     default:
-      lost_ = is_free() && free_computing()->site_to_count();
       return {};
   }
 }

@@ -46,9 +46,6 @@ class Cpu {
     resting_.charge();
   }
 
-  // The guest cannot go on: see FreeComputing::site_to_count.
-  [[nodiscard]] bool is_lost() const { return lost_; }
-
   // Whether the worker wants calls traced. It may differ after a restore.
   void set_traced(bool traced) { traced_ = traced; }
   [[nodiscard]] uint64_t system_calls() const { return system_calls_; }
@@ -85,7 +82,6 @@ class Cpu {
   Speed speed_;
   int last_tid_ = 0;
   bool traced_ = false;
-  bool lost_ = false;
   Computing computing_;
   RestingThreads resting_;
   std::array<int, scenario::Cpu::kMaxCores> last_pids_{};  // For each core.

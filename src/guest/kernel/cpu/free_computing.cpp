@@ -5,28 +5,16 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/hash.h"
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/net/socket_list.h"
 #include "guest/kernel/signals/signals.h"
-#include "guest/machine/cpu/host_usage.h"
 #include "guest/machine/stepping/spin_watch.h"
-#include "guest/world.h"
 
 namespace simclock::kernel {
 namespace {
 
-using machine::host_cpu_time;
 using machine::SpinWatch;
 using machine::Stop;
-
-// Eight a cycle at 8 GHz.
-constexpr int64_t kMostInstructionsInANanosecond = 64;
-// The time before a burst's first tick goes unmeasured, and so does that after its last.
-constexpr Duration kBetweenTicks = 12ms;
-constexpr int64_t kUncountedInstructions = FreeComputing::kFreeInstructions / 2;
-constexpr Duration kUncountedTime =
-    Duration{kUncountedInstructions / kMostInstructionsInANanosecond} - 2 * kBetweenTicks;
 
 constexpr uint32_t kSlicesBetweenLooks = 64;
 constexpr int32_t kInstructionsBetweenLooks = 1 << 24;
@@ -34,11 +22,6 @@ constexpr int32_t kInstructionsBetweenLooks = 1 << 24;
 constexpr machine::Work kPriceOfAnInstruction = 4;
 // A process that makes this many calls without using up a slice runs uncounted again.
 constexpr uint32_t kCallsToEndSlicing = 100'000;
-
-// Guests that run one program share their sites, so that a run is repeated once for them all.
-uint64_t site_of(Thread& thread) {
-  return hash64(bytes_of(thread.context.last_call()), thread.process().memory->layout.program_key);
-}
 
 // From a timer or a socket.
 bool expects_signals(const Process& process) {
@@ -53,16 +36,6 @@ bool expects_signals(const Process& process) {
 
 }  // namespace
 
-void FreeComputing::note_counted_sites() {
-  const guest::CountedSites& counted = guest::world().counted_sites();
-  has_counted_sites_ = counted.all || !counted.listed.empty();
-}
-
-bool FreeComputing::follows_counted_site(Thread& thread) const {
-  const guest::CountedSites& counted = guest::world().counted_sites();
-  return counted.all || (std::ranges::count(counted.listed, site_of(thread)) > 0 && !is_alone());
-}
-
 // If so, letting time pass could not end a loop, and the burst can only be a computation or hang on Linux too.
 bool FreeComputing::is_alone() const {
   if (kernel_.processes().init->may_interrupt() || kernel_.scheduler().runnable_count() > 1) {
@@ -73,29 +46,6 @@ bool FreeComputing::is_alone() const {
   }
   return kernel_.timers().next_deadline() == kNever && list_sockets(kernel_.network(), IPPROTO_UDP).empty() &&
          list_sockets(kernel_.network(), IPPROTO_TCP).empty();
-}
-
-// Goes on from a tick.
-Stop FreeComputing::run_while_short(Thread& thread) {
-  std::optional<int64_t> clock;
-  Duration began{};
-  do {
-    sample_real_cpu();
-    if (std::exchange(clock, machine_.clock().now) != machine_.clock().now) {
-      began = host_cpu_time();
-    }
-    if (const Stop stop = machine_.run(*thread.process().memory, thread.context); stop.kind != Stop::Kind::kBusy) {
-      return stop;
-    }
-  } while (clock != machine_.clock().now || host_cpu_time() - began < kUncountedTime);
-  if (is_alone()) {
-    return run_to_its_end(thread);
-  }
-  if (const std::optional<Stop> stop = run_for(thread, kFreeInstructions - kUncountedInstructions)) {
-    return *stop;
-  }
-  site_to_count_ = site_of(thread);
-  return {Stop::Kind::kBusy};
 }
 
 Stop FreeComputing::run_to_its_end(Thread& thread) {

@@ -16,10 +16,6 @@ namespace simclock::kernel {
 // A burst is what a thread runs from one call, clock read or fault to the next. It takes no time, unless it passes
 // kFreeInstructions while something else in the guest could happen. Its process is then sliced: its bursts are
 // counted, and stop after each kSliceCost's worth.
-//
-// That rule is about instructions alone, but counting them is slow, so a burst starts uncounted. Real time shows
-// only that it is still well short of the limit. If it may have reached it, the run must be repeated from its
-// checkpoint, counting what follows that call from the start.
 class FreeComputing {
  public:
   static constexpr int64_t kFreeInstructions = int64_t{1} << 34;
@@ -32,15 +28,8 @@ class FreeComputing {
         speed_(kernel.spec().cpu.speed_thousandths),
         hidden_load_(kernel.spec().cpu.cores) {}
 
-  // kBusy means that the guest cannot go on: see `site_to_count`.
   void set_speed(uint32_t thousandths) { speed_ = Speed(thousandths); }
-  Burst run(Thread& thread) {
-    if (thread.process().sliced_calls_left > 0 || (has_counted_sites_ && follows_counted_site(thread))) [[unlikely]] {
-      return charge_if_sliced(run_counted(thread));
-    }
-    const machine::Stop stop = machine_.run(*thread.process().memory, thread.context);
-    return {stop.kind != machine::Stop::Kind::kBusy ? stop : run_while_short(thread)};
-  }
+  Burst run(Thread& thread) { return charge_if_sliced(run_counted(thread)); }
 
   // What the profile would have charged.
   void note_kernel_work(Duration work) {
@@ -50,16 +39,9 @@ class FreeComputing {
   }
   HiddenLoad& hidden_load() { return hidden_load_; }
 
-  // Reads the World's list, which may differ after a restore.
-  void note_counted_sites();
-  // If set, the guest's state is not one that would repeat, and it must be thrown away.
-  [[nodiscard]] std::optional<uint64_t> site_to_count() const { return site_to_count_; }
-
  private:
-  [[nodiscard]] bool follows_counted_site(Thread& thread) const;
   [[nodiscard]] bool is_alone() const;
 
-  machine::Stop run_while_short(Thread& thread);
   machine::Stop run_to_its_end(Thread& thread);
   machine::Stop run_counted(Thread& thread);
   machine::Stop run_slice(Thread& thread);
@@ -75,8 +57,6 @@ class FreeComputing {
   Kernel& kernel_;
   machine::Machine& machine_;
   Speed speed_;
-  bool has_counted_sites_ = false;
-  std::optional<uint64_t> site_to_count_;
   Duration sampled_{};
   Duration kernel_work_{};  // That hidden_load_ has yet to hear of.
   HiddenLoad hidden_load_;
