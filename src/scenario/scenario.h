@@ -26,6 +26,10 @@ inline constexpr const char* kBundleMount = "/scenario";
 inline constexpr const char* kWorkingFolder = "/home/guest";
 // In the bundle: what guests see as /etc/ld.so.cache, which differs wherever any other package does.
 inline constexpr const char* kBundledLoaderCache = ".ld.so.cache";
+// In the bundle: the folder of the packed images, each under the name of its contents. Guests do not see it.
+inline constexpr const char* kBundledImages = ".images";
+// Among a guest's files in the results, a volume is this and its name.
+inline constexpr const char* kVolumeFolderPrefix = "simclock-volume.";
 
 // What happens in one guest is known on every host this much later.
 inline constexpr Duration kNewsDelay = 100ms;
@@ -167,6 +171,30 @@ struct GuestFile {
   SIMCLOCK_FIELDS(name, bundled)
 };
 
+// Something that is laid over a guest's tree. With neither `bundled` nor `in_memory`, what is there stays.
+struct GuestMount {
+  std::string path;     // Absolute, and through none of the image's links.
+  std::string bundled;  // A file or folder, relative to the bundle.
+  std::string volume;   // The name under which the results get the folder, if they do.
+  bool read_only = false;
+  bool in_memory = false;  // It starts empty at each boot, with this size and these permissions.
+  uint64_t size = 0;       // 0 is half of the guest's memory.
+  uint32_t permissions = 01777;
+  SIMCLOCK_FIELDS(path, bundled, volume, read_only, in_memory, size, permissions)
+};
+
+// Whom a guest's programs start as. It is not root by default, because servers such as PostgreSQL refuse to run as
+// root, and others skip their checks of permissions.
+struct User {
+  uint32_t uid = 1000;
+  uint32_t gid = 1000;
+  std::vector<uint32_t> groups;
+
+  static User root() { return {0, 0}; }
+  bool operator==(const User&) const = default;
+  SIMCLOCK_FIELDS(uid, gid, groups)
+};
+
 struct GuestEvent {
   enum class Kind : uint8_t { kKill, kStart, kPause, kResume, kSignal, kSet, kUnset };
   Instant at;
@@ -264,9 +292,10 @@ struct Guest {
   Disk disk;
   ClockError clock;
   std::optional<uint32_t> host;
-  // Gains uid 0. It is off because servers such as PostgreSQL refuse to run as root, and others skip their checks of
-  // permissions. Turn it on for a program that insists on root. There is no gain to measure, and no journal entry.
-  bool root = false;
+  User user;
+  bool stored_as_root = false;     // What formats up to 4 have in place of `user`. Nothing sets it now.
+  std::string image;               // Relative to the bundle. With none, the guest sees the host's tree.
+  std::vector<GuestMount> mounts;  // By path, so each comes before those inside it.
   // Gains a host process for the guest, so that its wild stores cannot reach another guest. It is off because sharing
   // one is 2.0 to 2.5 times as fast, with the same digest. Turn it on for a program that may corrupt memory. See
   // journal/one-address-space.md and journal/spacing-slots.md.
@@ -292,8 +321,9 @@ struct Guest {
     unequal_uplink->bandwidth = upload;
   }
   SIMCLOCK_FIELDS(name, address, router, access, unequal_uplink, processes, SinceFormat(2, working_folder), files,
-                  events, kind, cpu, congestion, disk, clock, host, root, isolate, SinceFormat(2, captured),
-                  memory_bytes, sysctl, SinceFormat(3, fastest_access), SinceFormat(3, core_at), SinceFormat(4, group))
+                  events, kind, cpu, congestion, disk, clock, host, stored_as_root, isolate, SinceFormat(2, captured),
+                  memory_bytes, sysctl, SinceFormat(3, fastest_access), SinceFormat(3, core_at), SinceFormat(4, group),
+                  SinceFormat(5, user), SinceFormat(5, image), SinceFormat(5, mounts))
 };
 
 // One file that is sent to the hosts. A folder is listed too, before what it holds.

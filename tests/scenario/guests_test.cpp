@@ -76,7 +76,7 @@ guests:
   EXPECT_EQ(std::tuple(guest.congestion, guest.cpu.model), std::tuple(Congestion::kDctcp, Cpu::Model::kMeasured));
   EXPECT_EQ(std::tuple(guest.disk.fsync, guest.disk.bandwidth.bits_per_second), std::tuple(1ms, 800'000'000));
   EXPECT_EQ(std::tuple(guest.clock.offset, guest.clock.drift_ppb), std::tuple(-5ms, 20'000));
-  EXPECT_EQ(std::tuple(guest.host, guest.root, guest.isolate), std::tuple(3U, true, true));
+  EXPECT_EQ(std::tuple(guest.host, guest.user.uid, guest.isolate), std::tuple(3U, 0U, true));
 }
 
 TEST(Guests, CpuTakesAModelCoresAndASpeed) {

@@ -101,7 +101,7 @@ scenario::Scenario make_scenario(const Request& request, const Variation& variat
                              .processes = {process},
                              .cpu = request.cpu,
                              .clock = {.drift_ppb = request.drift_ppb},
-                             .root = request.root,
+                             .user = request.root ? scenario::User::root() : scenario::User{},
                              .isolate = variation.isolate});
   }
   return result;

@@ -68,7 +68,7 @@ scenario::Guest what_init_needs(const scenario::Guest& guest) {
           .processes = guest.processes,
           .files = guest.files,
           .congestion = guest.congestion,
-          .root = guest.root,
+          .user = guest.user,
           .sysctl = guest.sysctl};
 }
 

@@ -120,7 +120,7 @@ void read_hosting(const Field& field, Guest& guest) {
     guest.host = host->integer(0, kMaxHosts - 1);
   }
   if (const auto user = field.find("user")) {
-    guest.root = user->choice<bool>({{"root", true}, {"guest", false}});
+    guest.user = user->choice<bool>({{"root", true}, {"guest", false}}) ? User::root() : User{};
   }
   guest.isolate = field.boolean_or("isolate", false);
   if (const auto kind = field.find("kind")) {

@@ -237,9 +237,8 @@ Result<int> spawn_process(Kernel& kernel, ExecRequest request) {
   process.session = kInitPid;
   kernel.processes().set_parent(process, kInitPid);
   kernel.processes().set_group(process, process.pid);
-  if (kernel.spec().root) {
-    process.credentials = {0, 0, 0, 0, 0, 0, 0, 0};
-  }
+  const auto& [uid, gid, groups] = kernel.spec().user;
+  process.credentials = {uid, uid, uid, gid, gid, gid, uid, gid, groups};
   process.limits = default_limits();
   kernel.files().set_up_process(process);
   if (const Status begun = begin_exec(thread, std::move(request)); !begun) {

@@ -142,7 +142,7 @@ std::string mount_only_the_disk() {
 }
 
 void set_up_files(const BootPlan& plan) {
-  const unsigned owner = plan.guest.root ? 0 : kGuestUser;
+  const unsigned owner = plan.guest.user.uid;
   umask(022);
   enter_staging_folder();
   mount_host("host", "/");

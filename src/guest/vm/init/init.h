@@ -5,8 +5,6 @@
 
 namespace simclock::vm {
 
-inline constexpr unsigned kGuestUser = 1000;
-
 void notify(const InitNotice& notice, ByteView bytes = {});
 
 // Leaves this process in the root that programs see.

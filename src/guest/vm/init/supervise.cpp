@@ -1,4 +1,5 @@
 // Starts and stops the scenario's processes on time. The worker judges how they end.
+#include <grp.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/timex.h>
@@ -21,14 +22,14 @@ constexpr unsigned long kUsualTimerSlackNs = 50'000;
 
 Instant now() { return kStart + WallClock::now().time_since_epoch() - guest::kUptimeAtStart; }
 
-[[noreturn]] void become(const scenario::Process& process, uint32_t index, bool is_root) {
+[[noreturn]] void become(const scenario::Process& process, uint32_t index, const scenario::User& user) {
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
   setsid();
   setpriority(PRIO_PROCESS, 0, 0);
   prctl(PR_SET_TIMERSLACK, kUsualTimerSlackNs);
-  if (is_root || (setgid(kGuestUser) == 0 && setuid(kGuestUser) == 0)) {
+  if (setgroups(user.groups.size(), user.groups.data()) == 0 && setgid(user.gid) == 0 && setuid(user.uid) == 0) {
     execve(process.program.c_str(), pointers_to(process.arguments).data(), pointers_to(process.environment).data());
   }
   notify({InitNotice::Kind::kCannotStart, index, static_cast<uint64_t>(errno)});
@@ -38,7 +39,7 @@ Instant now() { return kStart + WallClock::now().time_since_epoch() - guest::kUp
 class Supervisor {
  public:
   explicit Supervisor(const scenario::Guest& guest)
-      : is_root_(guest.root), processes_(guest.processes), pids_(processes_.size()) {}
+      : user_(guest.user), processes_(guest.processes), pids_(processes_.size()) {}
 
   // Returns when there is next something to do.
   Instant act() {
@@ -88,7 +89,7 @@ class Supervisor {
     processes_[index].start = kNever;
     pids_[index] = check_call(fork(), "fork");
     if (pids_[index] == 0) {
-      become(processes_[index], index, is_root_);
+      become(processes_[index], index, user_);
     }
     notify({InitNotice::Kind::kStarted, index, static_cast<uint64_t>(pids_[index])});
   }
@@ -101,7 +102,7 @@ class Supervisor {
     }
   }
 
-  bool is_root_;
+  scenario::User user_;
   std::vector<scenario::Process> processes_;
   std::vector<pid_t> pids_;
 };

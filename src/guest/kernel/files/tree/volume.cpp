@@ -20,7 +20,7 @@ Volume::Volume(Kernel& kernel)
 
 Volume::~Volume() { root_->clear(); }
 
-uint32_t Volume::user() const { return kernel_.spec().root ? 0 : 1000; }
+uint32_t Volume::user() const { return kernel_.spec().user.uid; }
 
 NodeInfo Volume::new_node(Mount mount, uint32_t mode, uint32_t uid, uint32_t gid) {
   const Duration now = kernel_.realtime();
