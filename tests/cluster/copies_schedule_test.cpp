@@ -27,5 +27,41 @@ TEST(CopySchedules, ARunEndsWithTwoSoundCopiesThoughAHostForgetsWhatItKeeps) {
   });
 }
 
+// The most hosts in a row, round the list, that have no copy of the file.
+size_t longest_gap(const Schedule& schedule, const StoredFile& file) {
+  const size_t hosts = schedule.hosts.all.size();
+  size_t longest = 0;
+  for (size_t step = 0, gap = 0; step < 2 * hosts; ++step) {
+    gap = schedule.hosts.all[step % hosts].up && schedule.hosts.has(step % hosts, file) ? 0 : gap + 1;
+    longest = std::max(longest, gap);
+  }
+  return longest;
+}
+
+TEST(CopySchedules, NoThirdOfTheListHoldsEveryCopyAfterAnyRepairs) {
+  uint64_t packs = 0;
+  for (uint64_t seed = 0; seed < 300 && !HasFailure(); ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    Schedule schedule(seed, 9);
+    const Coordinator& coordinator = schedule.coordinators.back();
+    const size_t hosts = schedule.hosts.all.size();
+    for (const Fault fault : {Fault::kCrash, Fault::kWorkerDies, Fault::kRestart}) {
+      schedule.run_for(schedule.up_to(500ms));
+      schedule.inflict(fault, schedule.any_host());
+      schedule.run_for(1s);
+      schedule.run_until([&] {
+        return !coordinator.alive() ||
+               (coordinator.leader.driver() != nullptr && coordinator.leader.driver()->repaired());
+      });
+      const History history = coordinator.alive() ? coordinator.leader.driver()->proposal() : History{};
+      for (const StoredFile& file : history.files()) {
+        EXPECT_LT(longest_gap(schedule, file), hosts - (hosts + 2) / 3) << file.name;
+      }
+      packs += history.manifest.pieces.size();
+    }
+  }
+  EXPECT_GT(packs, 1000U);
+}
+
 }  // namespace
 }  // namespace simclock::cluster::model

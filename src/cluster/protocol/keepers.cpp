@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <limits>
 #include "base/disk_reserve.h"
 
 namespace simclock::cluster {
@@ -13,7 +14,10 @@ constexpr int64_t kShareForSpareLogs = 16;
 class KeeperChoice {
  public:
   KeeperChoice(const Team& team, const Holdings& holdings, const History& history, const engine::Plan& plan)
-      : team_(team), holdings_(holdings), readers_(readers_of_packs(history.manifest, plan)) {
+      : team_(team),
+        holdings_(holdings),
+        readers_(readers_of_packs(history.manifest, plan)),
+        roomy_(team.roster.stocks().roomy_among(team.members)) {
     const StockBook& stocks = team.roster.stocks();
     std::map<HostId, uint64_t> files;
     for (const engine::WorkerSummary& worker : plan.workers) {
@@ -43,14 +47,24 @@ class KeeperChoice {
     const Hosts holders = members_with(file);
     const auto pack = engine::pack_at(file.name);
     const Hosts readers = pack ? readers_[*pack] : Hosts{};
-    const auto best_of = [&](const Hosts& hosts) {
-      return std::ranges::max(hosts, {}, [&](HostId host) { return std::pair(readers.contains(host), room_[host]); });
+    const auto convenience = [&](HostId host) {
+      using Limits = std::numeric_limits<int64_t>;
+      return !holders.contains(host) ? Limits::min() : readers.contains(host) ? Limits::max() : room_[host];
     };
-    const HostId first = best_of(holders.empty() ? candidates : holders);
-    Hosts keepers{first};
-    if (const Hosts partners = partners_of(first, candidates, file, holders); !partners.empty()) {
-      const Hosts ready = only(partners, [&](HostId host) { return holders.contains(host); });
-      keepers.insert(ready.empty() ? new_keeper(first, partners, file) : best_of(ready));
+    Hosts keepers{std::ranges::max(holders.empty() ? candidates : holders, {},
+                                   [&](HostId host) { return std::pair(convenience(host), room_[host]); })};
+    // A copy that is refused is none.
+    const Hosts fitting = only(candidates, [&](HostId host) {
+      return !keepers.contains(host) && (holders.contains(host) || unseen_bytes(host, file) <= room_[host]);
+    });
+    Hosts roomy = roomy_;
+    // A copy is not moved just for room, which would take more at first.
+    if (candidates != holders) {
+      roomy.insert(holders.begin(), holders.end());
+    }
+    if (const auto next =
+            next_keeper(team_.roster, {keepers, fitting.empty() ? candidates : fitting, roomy, convenience})) {
+      keepers.insert(*next);
     }
     for (const HostId keeper : keepers) {
       room_[keeper] -= holders.contains(keeper) ? 0 : unseen_bytes(keeper, file);
@@ -81,30 +95,10 @@ class KeeperChoice {
     return file.length - (is_seen ? std::min(stock->inventory.at(file.name), file.length) : 0);
   }
 
-  // Room comes before another machine, since a copy that is refused is none.
-  [[nodiscard]] Hosts partners_of(HostId first, const Hosts& candidates, const StoredFile& file,
-                                  const Hosts& holders) const {
-    Hosts partners = only(candidates, [&](HostId host) { return host != first; });
-    const auto narrow_to = [&](auto is_better) {
-      const Hosts better = only(partners, is_better);
-      partners = better.empty() ? partners : better;
-    };
-    narrow_to([&](HostId host) { return holders.contains(host) || unseen_bytes(host, file) <= room_.at(host); });
-    narrow_to([&](HostId host) { return !team_.roster.share_a_machine(host, first); });
-    return partners;
-  }
-
-  // A host's copies stay with one partner, so that few pairs of hosts have both copies of anything.
-  [[nodiscard]] HostId new_keeper(HostId first, const Hosts& partners, const StoredFile& file) const {
-    const auto room_after = [&](HostId host) { return room_.at(host) - unseen_bytes(host, file); };
-    const HostId usual = team_.roster.partner_of(first, partners);
-    const HostId roomiest = std::ranges::max(partners, {}, room_after);
-    return 4 * room_after(usual) >= 3 * room_after(roomiest) ? usual : roomiest;
-  }
-
   const Team& team_;
   const Holdings& holdings_;
   std::map<engine::PackId, Hosts> readers_;
+  Hosts roomy_;
   std::map<HostId, int64_t> room_;
   std::map<HostId, int64_t> spare_logs_;
   Keeping keeping_;

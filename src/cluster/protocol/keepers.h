@@ -10,8 +10,8 @@ struct Keeping {
   Shipment surplus;  // What each may remove once all have done so.
 };
 
-// Every file gets two keepers, on different machines if the members allow. Those that have it come first, and the rest
-// are chosen by the room that their disks have beside the guests of `plan`.
+// Every file gets two keepers. The first has it already, and reads it under `plan` if any does. The other follows the
+// rule of next_keeper, among those whose disks have room for it beside their guests.
 Keeping choose_keepers(const Team& team, const Holdings& holdings, const History& history, const engine::Plan& plan);
 
 // Only makes room: it is for the files that have more than two copies, and has nothing fetched.

@@ -72,28 +72,4 @@ Hosts Roster::reachable_group(Hosts candidates, WallTime now) const {
   }
 }
 
-std::optional<HostId> Roster::idle_partner_of(HostId owner, const Hosts& runners, const Hosts& members) const {
-  std::vector<HostId> idle;
-  std::ranges::copy_if(members, std::back_inserter(idle), [&](HostId host) {
-    return !runners.contains(host) && entries_.at(host).machine != entries_.at(owner).machine;
-  });
-  if (!runners.contains(owner) || idle.size() < runners.size()) {
-    return std::nullopt;
-  }
-  const size_t position = std::distance(runners.begin(), runners.find(owner));
-  return idle[(position * idle.size() / runners.size() + idle.size() / 2) % idle.size()];
-}
-
-HostId Roster::partner_of(HostId owner, const Hosts& members) const {
-  std::vector<HostId> ring(members.upper_bound(owner), members.end());
-  ring.insert(ring.end(), members.begin(), members.lower_bound(owner));
-  std::rotate(ring.begin(), ring.begin() + (std::max<size_t>(ring.size(), 1) - 1) / 2, ring.end());
-  const auto elsewhere =
-      std::ranges::find_if(ring, [&](HostId host) { return entries_.at(host).machine != entries_.at(owner).machine; });
-  if (elsewhere != ring.end()) {
-    return *elsewhere;
-  }
-  return ring.empty() ? owner : ring.front();
-}
-
 }  // namespace simclock::cluster

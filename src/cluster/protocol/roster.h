@@ -38,17 +38,9 @@ class Roster {
 
   [[nodiscard]] StockBook& stocks() { return stocks_; }
   [[nodiscard]] const StockBook& stocks() const { return stocks_; }
-  [[nodiscard]] bool share_a_machine(HostId one, HostId other) const {
-    return entries_.at(one).machine == entries_.at(other).machine;
-  }
-
-  // Who keeps the second copy of what `owner` holds: the member half way round the list, since neighbours often
-  // share a rack, and on another machine if there is one.
-  // `owner` itself if there is no other member.
-  [[nodiscard]] HostId partner_of(HostId owner, const Hosts& members) const;
-  // A member on another machine that has no guests, if there is one for each of the `runners`. Copying then takes
-  // nothing from the hosts that set the pace.
-  [[nodiscard]] std::optional<HostId> idle_partner_of(HostId owner, const Hosts& runners, const Hosts& members) const;
+  // Of a host that has been connected.
+  [[nodiscard]] uint32_t machine_of(HostId host) const { return entries_.at(host).machine; }
+  [[nodiscard]] uint32_t numbers_in_use() const { return entries_.empty() ? 0 : entries_.rbegin()->first + 1; }
 
  private:
   struct Entry {

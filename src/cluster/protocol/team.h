@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cluster/protocol/copy_places.h"
 #include "cluster/protocol/protocol_io.h"
 #include "cluster/protocol/roster.h"
 
@@ -27,16 +28,13 @@ struct Team {
     }
   }
 
-  // One whose disk has room, unless that would put both copies on one machine.
+  // Who keeps the second copy of what `owner` writes; itself if it is alone. If there are enough members without guests
+  // it is best one of those, since copying then takes nothing from the hosts that set the pace.
   [[nodiscard]] HostId partner_of(HostId owner) const {
-    const auto among = [&](const Hosts& hosts) {
-      return roster.idle_partner_of(owner, runners, hosts).value_or(roster.partner_of(owner, hosts));
+    const auto is_idle = [this](HostId host) {
+      return members.size() >= 2 * runners.size() && !runners.contains(host);
     };
-    const HostId usual = among(members);
-    const Hosts roomy = roster.stocks().roomy_among(members);
-    const HostId other = roomy.contains(usual) ? usual : among(roomy);
-    return other == owner || roster.share_a_machine(other, owner) > roster.share_a_machine(usual, owner) ? usual
-                                                                                                         : other;
+    return next_keeper(roster, {{owner}, members, roster.stocks().roomy_among(members), is_idle}).value_or(owner);
   }
   [[nodiscard]] bool keeps_two_copies() const { return members.size() > 1; }
 
