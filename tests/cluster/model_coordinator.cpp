@@ -141,6 +141,9 @@ void Coordinator::tick() {
     return kill();
   }
   leader.tick(timeline_.now);
+  if (const auto clock = hosts_.slowest_clock(leader.epoch())) {
+    leader.on_progress(*clock);
+  }
   dial();
   for (HostId host = 0; host < connections_.size(); ++host) {
     if (hosts_.awake(host) && !unreachable.contains(host)) {

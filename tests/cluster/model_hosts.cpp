@@ -34,6 +34,16 @@ void Hosts::report(HostId host, Trouble::Kind kind, HostId peer) {
   }
 }
 
+std::optional<Instant> Hosts::slowest_clock(Epoch epoch) const {
+  std::optional<Instant> slowest;
+  for (const Host& host : all) {
+    if (host.work && host.work->epoch == epoch && host.work->start) {
+      slowest = std::min(slowest.value_or(kNever), host.work->clock);
+    }
+  }
+  return slowest;
+}
+
 bool Hosts::has(HostId host, const StoredFile& file) const {
   const Disk& disk = all[host].disk;
   return disk.files.contains(file.name) && disk.files.at(file.name) >= file.length && !disk.damaged.contains(file.name);

@@ -98,6 +98,7 @@ class Hosts {
   [[nodiscard]] Stock stock(HostId host) const;
   // What the host says several times a second.
   [[nodiscard]] Notice pulse(HostId host) const;
+  [[nodiscard]] std::optional<Instant> slowest_clock(Epoch epoch) const;
   [[nodiscard]] bool has(HostId host, const StoredFile& file) const;
   [[nodiscard]] bool awake(HostId host) const { return all[host].up && timeline_.now >= all[host].paused_until; }
 

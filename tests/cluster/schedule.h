@@ -63,6 +63,8 @@ class Schedule {
   }
   [[nodiscard]] bool repeatable() const { return policy_.repeatable; }
 
+  // For the next coordinator.
+  void leave_pace_of_checkpoints_open() { policy_.checkpoint_every = 0s; }
   Random& random() { return timeline.random; }
   Duration up_to(Duration most) { return Duration(random().below(most.count())); }
   HostId any_host() { return random().below(hosts.all.size()); }

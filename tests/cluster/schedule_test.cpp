@@ -396,6 +396,46 @@ TEST(Schedules, AnInterruptEndsWithACheckpointThatResumeStartsFrom) {
   });
 }
 
+TEST(Schedules, AnInterruptDoesNotWaitForGuestsThatAreSlowToReachTheCheckpoint) {
+  uint64_t given_up = 0;
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    Schedule schedule(seed, 3);
+    schedule.run_for(schedule.up_to(500ms));
+    schedule.hosts.time_for_interval = 5min;
+    schedule.run_for(schedule.up_to(50ms));
+    Coordinator& coordinator = schedule.coordinators.back();
+    const WallTime began = schedule.timeline.now;
+    coordinator.leader.interrupt();
+    const Verdict verdict = schedule.finish(coordinator);
+    EXPECT_EQ(verdict.kind, Verdict::Kind::kInterrupted);
+    // The model writes a checkpoint as slowly as it runs, and that is waited for.
+    if (verdict.reason != "interrupted") {
+      EXPECT_LT(schedule.timeline.now - began, 16s);
+      ++given_up;
+    }
+  }
+  EXPECT_GT(given_up, 10U);
+}
+
+TEST(Schedules, ARunGetsOnThoughAHostFailsEveryFewSecondsFromItsStart) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    Schedule schedule(seed, 4, false);
+    schedule.hosts.time_for_interval = 300ms;
+    schedule.coordinators.back().kill();
+    schedule.leave_pace_of_checkpoints_open();
+    Coordinator& coordinator = schedule.add_coordinator(true);
+    for (int faults = 0; faults < 40 && coordinator.alive(); ++faults) {
+      schedule.run_for(3s);
+      for (HostId host = 0; host < schedule.hosts.all.size(); ++host) {
+        schedule.hosts.report(host, Trouble::Kind::kWorker);
+      }
+    }
+    EXPECT_EQ(coordinator.leader.verdict().value_or(Verdict{}).kind, Verdict::Kind::kEnded);
+  }
+}
+
 TEST(Schedules, NoRehearsalBeginsWhileAResumeReadsTheLogs) {
   for_each_seed([](uint64_t seed) {
     Schedule schedule(seed, 3);

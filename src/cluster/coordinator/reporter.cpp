@@ -191,6 +191,9 @@ ProgressLine Reporter::describe_now(const Leader& leader) const {
     line.activity = "running";
   }
   blame(line, leader);
+  if (leader.is_interrupted() && !leader.verdict()) {
+    line.note = "interrupted, and taking a last checkpoint" + (line.note.empty() ? "" : "; " + line.note);
+  }
   return line;
 }
 

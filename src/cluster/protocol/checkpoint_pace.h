@@ -28,9 +28,9 @@ class CheckpointPace {
     cost_before_ = std::exchange(cost_, cost.standstill + std::min(2 * cost.copying, computing));
   }
 
-  // Until an epoch's first. After a restore it is cheap, and spares a second fault from repeating the first one's work.
-  [[nodiscard]] Duration first_interval(bool restored) const {
-    return restored && chosen_ == 0s ? kShortest : interval();
+  // Until an epoch's first. After a fault it comes soon, so that the next does not repeat the same work.
+  [[nodiscard]] Duration first_interval(bool recovers) const {
+    return recovers && chosen_ == 0s ? kShortest : interval();
   }
 
   [[nodiscard]] Duration interval() const {

@@ -72,6 +72,10 @@ class EpochDriver {
   // Some host's workers have come to the run's end.
   [[nodiscard]] bool finishing() const { return !outcomes_.empty(); }
   [[nodiscard]] bool holding() const { return round_ && round_->holding(); }
+  // `clock` is the slowest worker's.
+  [[nodiscard]] bool is_short_of_checkpoint(Instant clock) const {
+    return writing_checkpoint() && clock < round_->id().at;
+  }
   [[nodiscard]] bool checkpointing() const { return round_.has_value(); }
   [[nodiscard]] bool writing_checkpoint() const { return round_ && !round_->written(); }
   // Checkpoints that were committed or called off.

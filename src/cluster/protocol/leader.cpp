@@ -259,9 +259,14 @@ void Leader::end(Verdict verdict) {
   }
 }
 
+// Writing one takes as long as the guests are large, which is worth waiting for.
+bool Leader::awaits_last_checkpoint(Duration waited) const {
+  return driver_ && driver_->running() && !(driver_->holding() && waited > kPatienceAfterInterrupt) &&
+         !(driver_->is_short_of_checkpoint(recoveries_.clock()) && waited > kTimeToReachLastCheckpoint);
+}
+
 void Leader::advance() {
-  if (!verdict_ && interrupted_at_ &&
-      (!driver_ || !driver_->running() || (driver_->holding() && now_ > *interrupted_at_ + kPatienceAfterInterrupt))) {
+  if (!verdict_ && interrupted_at_ && !awaits_last_checkpoint(now_ - *interrupted_at_)) {
     end({Verdict::Kind::kInterrupted, "interrupted, and no last checkpoint could be taken"});
   }
   if (!verdict_ && election_) {

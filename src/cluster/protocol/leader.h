@@ -14,6 +14,8 @@ namespace simclock::cluster {
 
 // A guest that never makes a call keeps its worker from holding for a checkpoint, and a host may be slow to join.
 inline constexpr Duration kPatienceAfterInterrupt = 5s;
+// A checkpoint is up to 100 ms ahead, which can take slow guests minutes.
+inline constexpr Duration kTimeToReachLastCheckpoint = 15s;
 // A partition or a reboot often ends within this many host timeouts.
 inline constexpr int kTimeoutsToAwaitSilent = 12;
 
@@ -58,6 +60,7 @@ class Leader {
   [[nodiscard]] const std::optional<Verdict>& verdict() const { return verdict_; }
   [[nodiscard]] const std::vector<Recovery>& recoveries() const { return recoveries_.entries(); }
   [[nodiscard]] const StockBook& stocks() const { return roster_.stocks(); }
+  [[nodiscard]] bool is_interrupted() const { return interrupted_at_.has_value(); }
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   // Whether it has ever won an election, and so knows the run's history.
   [[nodiscard]] bool has_led() const { return latest_.has_value(); }
@@ -110,6 +113,7 @@ class Leader {
   [[nodiscard]] Duration time_to_suspect() const;
   void consider_rehearsing(const EpochDriver& driver);
   void review_rehearsal(const Rehearsal& rehearsal);
+  [[nodiscard]] bool awaits_last_checkpoint(Duration waited) const;
   void call_election();
   void advance();
   void advance_election(const Election& election);

@@ -66,6 +66,7 @@ class RecoveryLog {
     }
   }
 
+  [[nodiscard]] Instant clock() const { return clock_; }
   [[nodiscard]] Instant high_water() const { return high_water_; }
   [[nodiscard]] std::optional<WallTime> clock_moved_at() const { return clock_moved_at_; }
   [[nodiscard]] const std::vector<Recovery>& entries() const { return entries_; }
