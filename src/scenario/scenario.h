@@ -15,6 +15,7 @@
 #include "base/packet.h"
 #include "base/time.h"
 #include "scenario/profile.h"
+#include "scenario/waiting.h"
 
 namespace simclock::scenario {
 
@@ -31,8 +32,6 @@ inline constexpr const char* kBundledImages = ".images";
 // Among a guest's files in the results, a volume is this and its name.
 inline constexpr const char* kVolumeFolderPrefix = "simclock-volume.";
 
-// What happens in one guest is known on every host this much later.
-inline constexpr Duration kNewsDelay = 100ms;
 // A run ends this long after the exit that decides it.
 inline constexpr Duration kEndDelay = kNewsDelay;
 // News of an exit must cross every worker within kEndDelay, and a window uses up part of that.
@@ -83,22 +82,6 @@ struct LinkChange {
   SIMCLOCK_FIELDS(at, link, spec)
 };
 
-// What a `last_printed` looks for.
-struct Watch {
-  std::string pattern;
-  std::vector<GuestId> among;
-  SIMCLOCK_FIELDS(pattern, among)
-};
-
-// Picks the guest that last printed a line for the watch, more than kNewsDelay before `at`.
-struct Pick {
-  Instant at;
-  uint32_t watch = 0;
-  SIMCLOCK_FIELDS(at, watch)
-};
-using PickId = uint32_t;
-inline constexpr PickId kNoPick = ~PickId{0};
-
 // Packets sent in [from, until) between guests on different sides are dropped.
 struct Partition {
   Instant from;
@@ -110,7 +93,9 @@ struct Partition {
   bool one_way = false;
   // A pick and its side. The guest that it picks leaves any side that names it.
   std::vector<std::pair<PickId, uint32_t>> picked;
-  SIMCLOCK_FIELDS(from, until, sides, one_way, SinceFormat(3, picked))
+  Cued cued;
+  Duration length = kForever;  // If it has a cue. Both its instants are then kNever.
+  SIMCLOCK_FIELDS(from, until, sides, one_way, SinceFormat(3, picked), SinceFormat(5, cued), SinceFormat(5, length))
 };
 
 // Traffic with no guests at one port. Link n has ports 2n, from a to b, and 2n + 1.
@@ -126,7 +111,9 @@ struct Network {
   std::vector<std::string> routers;
   std::vector<LinkSpec> specs;
   std::vector<Link> links;
-  std::vector<LinkChange> changes;  // In time order.
+  // In time order. Each spec that `cued_links` may give a link is here too, at kNever, for those who need bounds.
+  std::vector<LinkChange> changes;
+  CuedLinks cued_links;
   std::vector<Partition> partitions;
   Duration reconverge = 50ms;
   // For a spec that stands for a link whose directions differ: the specs from a to b, and back. That spec itself has
@@ -139,7 +126,7 @@ struct Network {
     return specs[found == directions.end() ? spec : port % 2 == 0 ? found->second.first : found->second.second];
   }
   SIMCLOCK_FIELDS(routers, specs, links, changes, partitions, reconverge, SinceFormat(3, directions),
-                  SinceFormat(3, background))
+                  SinceFormat(3, background), SinceFormat(5, cued_links))
 };
 
 struct Expectation {
@@ -154,6 +141,9 @@ struct Expectation {
 };
 
 struct Process {
+  // One of the guest's `run`, the command of its `ready`, or that of an `exec` event.
+  enum class Role : uint8_t { kRun, kCheck, kExec };
+
   std::string program;                   // An absolute path as the guest sees it.
   std::vector<std::string> arguments;    // From argv[0].
   std::vector<std::string> environment;  // All of it, as NAME=value.
@@ -162,7 +152,10 @@ struct Process {
   int stop_signal = 15;
   Expectation expect;
   std::string wrapped_program;  // What messages name, if `program` is only there to start it.
-  SIMCLOCK_FIELDS(program, arguments, environment, start, stop, stop_signal, expect, SinceFormat(2, wrapped_program))
+  Role role = Role::kRun;
+  Restart restart;
+  SIMCLOCK_FIELDS(program, arguments, environment, start, stop, stop_signal, expect, SinceFormat(2, wrapped_program),
+                  SinceFormat(5, role), SinceFormat(5, restart))
 };
 
 struct GuestFile {
@@ -196,16 +189,34 @@ struct User {
 };
 
 struct GuestEvent {
-  enum class Kind : uint8_t { kKill, kStart, kPause, kResume, kSignal, kSet, kUnset };
+  // kRecover starts what a crash has killed, kRelease ends the wait of an `after`, and kMove gives a new address.
+  enum class Kind : uint8_t {
+    kKill,
+    kStart,
+    kPause,
+    kResume,
+    kSignal,
+    kSet,
+    kUnset,
+    kCrash,
+    kRecover,
+    kExec,
+    kRelease,
+    kCorrupt,
+    kMove,
+  };
   Instant at;
   Kind kind = Kind::kKill;
   bool ends_one = false;  // It is the end of one `for`, so other kills or pauses still hold the guest.
   PickId pick = kNoPick;  // If there is one, the event happens only to the guest that it picks.
-  uint32_t value = 0;     // The signal, the place in Scenario::changes, or what a `for` shares with its end.
+  // The signal or address; the place in Scenario::changes, Scenario::corruptions or Guest::processes; or what a `for`
+  // shares with its end.
+  uint32_t value = 0;
+  Cued cued;
 
   [[nodiscard]] bool changes_settings() const { return kind == Kind::kSet || kind == Kind::kUnset; }
   [[nodiscard]] bool is_outage() const { return kind <= Kind::kResume; }
-  SIMCLOCK_FIELDS(at, kind, SinceFormat(3, ends_one), SinceFormat(3, pick), SinceFormat(3, value))
+  SIMCLOCK_FIELDS(at, kind, SinceFormat(3, ends_one), SinceFormat(3, pick), SinceFormat(3, value), SinceFormat(5, cued))
 };
 
 enum class GuestKind : uint8_t { kProcess, kVm };
@@ -252,6 +263,14 @@ struct ClockError {
   SIMCLOCK_FIELDS(offset, drift_ppb)
 };
 
+// How a guest's name server answers.
+struct NameService {
+  Duration latency{};
+  double errors = 0;  // The chance that it answers with a failure.
+  double loss = 0;    // The chance that it does not answer.
+  SIMCLOCK_FIELDS(latency, errors, loss)
+};
+
 // What a `set` event can change of a guest.
 struct GuestSettings {
   Disk disk;
@@ -259,7 +278,8 @@ struct GuestSettings {
   LinkSpec uplink;
   ClockError clock;
   uint32_t speed_thousandths = 0;
-  SIMCLOCK_FIELDS(disk, downlink, uplink, clock, speed_thousandths)
+  NameService dns;
+  SIMCLOCK_FIELDS(disk, downlink, uplink, clock, speed_thousandths, SinceFormat(5, dns))
 };
 
 struct SettingsChange {
@@ -274,6 +294,14 @@ struct SettingsChange {
   SIMCLOCK_FIELDS(keys, values, text)
 };
 
+// What a `corrupt` event does.
+struct Corruption {
+  std::string files;  // A shell's wildcard.
+  uint32_t bits = 1;
+  uint64_t seed = 0;  // From `fault_seed`. All the event's guests share it.
+  SIMCLOCK_FIELDS(files, bits, seed)
+};
+
 struct Guest {
   std::string name;
   std::string group;    // Its key in the scenario. Empty if the run was saved without it.
@@ -285,7 +313,7 @@ struct Guest {
   std::vector<Process> processes;
   std::string working_folder = kWorkingFolder;
   std::vector<GuestFile> files;
-  std::vector<GuestEvent> events;  // In time order.
+  std::vector<GuestEvent> events;  // In time order; then those with a cue, by cue and delay.
   GuestKind kind = GuestKind::kProcess;
   Cpu cpu;
   Congestion congestion = Congestion::kCubic;
@@ -313,9 +341,18 @@ struct Guest {
   // journal/counting-pages.md.
   uint64_t memory_bytes = 0;
   std::map<std::string, std::string> sysctl;
+  Readiness readiness;
+  bool gives_signs = false;  // Some Sign is its init's to give.
+  std::string hostname;      // If it is not `name`.
+  std::vector<std::string> aliases;
+  std::map<std::string, Ipv4Address> own_names;  // That only this guest knows.
+  NameService dns;
 
   [[nodiscard]] const LinkSpec& uplink() const { return unequal_uplink ? *unequal_uplink : access; }
-  [[nodiscard]] GuestSettings first_settings() const { return {disk, access, uplink(), clock, cpu.speed_thousandths}; }
+  [[nodiscard]] const std::string& host_name() const { return hostname.empty() ? name : hostname; }
+  [[nodiscard]] GuestSettings first_settings() const {
+    return {disk, access, uplink(), clock, cpu.speed_thousandths, dns};
+  }
   void set_upload_bandwidth(Bandwidth upload) {
     unequal_uplink = access;
     unequal_uplink->bandwidth = upload;
@@ -323,7 +360,9 @@ struct Guest {
   SIMCLOCK_FIELDS(name, address, router, access, unequal_uplink, processes, SinceFormat(2, working_folder), files,
                   events, kind, cpu, congestion, disk, clock, host, stored_as_root, isolate, SinceFormat(2, captured),
                   memory_bytes, sysctl, SinceFormat(3, fastest_access), SinceFormat(3, core_at), SinceFormat(4, group),
-                  SinceFormat(5, user), SinceFormat(5, image), SinceFormat(5, mounts))
+                  SinceFormat(5, user), SinceFormat(5, image), SinceFormat(5, mounts), SinceFormat(5, readiness),
+                  SinceFormat(5, gives_signs), SinceFormat(5, hostname), SinceFormat(5, aliases),
+                  SinceFormat(5, own_names), SinceFormat(5, dns))
 };
 
 // One file that is sent to the hosts. A folder is listed too, before what it holds.
@@ -370,9 +409,13 @@ struct Scenario {
   std::vector<Watch> watches;
   std::vector<Pick> picks;
   std::vector<SettingsChange> changes;
+  std::vector<Sign> signs;
+  std::vector<Cue> cues;
+  std::vector<Corruption> corruptions;
   SIMCLOCK_FIELDS(duration, seed, window, trace, epoch_seconds, rewrite_calls, ends_early, shadow_folder, network,
                   guests, bundle, warnings, SinceFormat(3, profiles), SinceFormat(3, metrics), SinceFormat(3, watches),
-                  SinceFormat(3, picks), SinceFormat(3, changes))
+                  SinceFormat(3, picks), SinceFormat(3, changes), SinceFormat(5, signs), SinceFormat(5, cues),
+                  SinceFormat(5, corruptions))
 };
 
 }  // namespace simclock::scenario

@@ -88,6 +88,8 @@ void Supervisor::apply(const scenario::GuestEvent& event) {
     case EventKind::kSet:
     case EventKind::kUnset:
       return follow_settings();
+    default:
+      return;
   }
 }
 

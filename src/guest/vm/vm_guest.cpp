@@ -259,6 +259,8 @@ class VmGuest final : public guest::Guest, private Board::Listener {
       case EventKind::kSet:
       case EventKind::kUnset:
         return follow_settings();
+      default:
+        return;
     }
   }
 
