@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <filesystem>
 
+#include "base/cache_folder.h"
 #include "base/error.h"
 #include "base/parallel.h"
 #include "cli/commands.h"
@@ -22,17 +23,7 @@ struct BuildOptions {
   size_t jobs = core_count();
 };
 
-fs::path cache_folder() {
-  if (const char* cache = std::getenv("XDG_CACHE_HOME"); cache != nullptr && *cache != 0) {
-    return fs::absolute(cache);
-  }
-  if (const char* home = std::getenv("HOME"); home != nullptr && *home != 0) {
-    return fs::absolute(home) / ".cache";
-  }
-  throw InputError("the VM kernel is cached under XDG_CACHE_HOME or HOME, and neither is set");
-}
-
-fs::path cached_kernel() { return cache_folder() / "simclock" / ("vm-kernel-" SIMCLOCK_VM_RECIPE); }
+fs::path cached_kernel() { return cache_folder() / ("vm-kernel-" SIMCLOCK_VM_RECIPE); }
 
 void build_kernel(const BuildOptions& options) {
   const fs::path kernel = cached_kernel();

@@ -82,6 +82,12 @@ std::string_view remember(Sighting::Kind kind, std::string_view path, std::strin
   return answer;
 }
 
+MutableByteView make_room(Sighting::Kind kind, std::string_view path, size_t size) {
+  const MutableByteView room(static_cast<uint8_t*>(table->room.allocate(size, alignof(uint64_t))), size);
+  table->answers[key_of(kind, path)] = as_text(room);
+  return room;
+}
+
 bool differs_from_earlier(Sighting::Kind kind, std::string_view path, std::string_view answer) {
   const auto earlier = recall(Sighting::Kind::kEarlier, question_about(kind, path));
   return earlier && load<uint64_t>(as_view(*earlier).data()) != hash64(as_view(answer));

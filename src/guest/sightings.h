@@ -12,6 +12,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/fields.h"
 
 namespace simclock::guest {
@@ -25,9 +26,10 @@ struct Sighting {
     kContents = 3,  // The 8 bytes of its checksum, or kClosed.
     // These are never logged.
     kBlockSums = 4,
-    kSentAs = 5,   // The ContentId of a large file of the scenario.
-    kSecret = 6,   // The SecretMark of the cluster's key, under an empty path.
-    kEarlier = 7,  // The hash of the answer that an earlier epoch gave, under the question_about it.
+    kSentAs = 5,      // The ContentId of a large file of the scenario.
+    kSecret = 6,      // The SecretMark of the cluster's key, under an empty path.
+    kEarlier = 7,     // The hash of the answer that an earlier epoch gave, under the question_about it.
+    kImageIndex = 8,  // Under the name of the image in the bundle.
   };
   static constexpr std::string_view kClosed = "/";
 
@@ -64,6 +66,8 @@ void prepare();
 // Answers last as long as the worker.
 std::optional<std::string_view> recall(Sighting::Kind kind, std::string_view path);
 std::string_view remember(Sighting::Kind kind, std::string_view path, std::string_view answer, bool for_the_log);
+// For a large answer that is not for the log, which the caller writes in place.
+MutableByteView make_room(Sighting::Kind kind, std::string_view path, size_t size);
 // In the log, such an answer would fail the run, which another host may well be able to carry.
 bool differs_from_earlier(Sighting::Kind kind, std::string_view path, std::string_view answer);
 

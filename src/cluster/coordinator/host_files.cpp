@@ -14,6 +14,7 @@
 #include "base/folders.h"
 #include "base/parallel.h"
 #include "cluster/store/disk.h"
+#include "scenario/guest_paths.h"
 
 namespace simclock::cluster {
 namespace {
@@ -56,16 +57,10 @@ std::vector<std::string> loaded_with(const std::string& program) {
   return files;
 }
 
-// A program among a guest's own `files` is a copy of one in the bundle.
+// A program among a guest's own `files` or `mounts` is a copy of one in the bundle.
 std::string origin_of(const fs::path& program, const scenario::Guest& guest) {
-  for (const scenario::GuestFile& file : guest.files) {
-    const fs::path within = program.lexically_relative(fs::path(guest.working_folder) / file.name);
-    if (!within.empty() && *within.begin() != "..") {
-      const fs::path original = fs::path(scenario::kBundleMount) / file.bundled;
-      return within == "." ? original : original / within;
-    }
-  }
-  return program;
+  const auto bundled = scenario::bundled_at(guest, program);
+  return bundled ? scenario::kBundleMount / *bundled : program;
 }
 
 }  // namespace
@@ -73,6 +68,9 @@ std::string origin_of(const fs::path& program, const scenario::Guest& guest) {
 std::vector<std::string> files_taken_from_hosts(const scenario::Scenario& scenario) {
   std::set<std::string> as_guests_see;
   for (const scenario::Guest& guest : scenario.guests) {
+    if (!guest.image.empty()) {
+      continue;
+    }
     for (const scenario::Process& process : guest.processes) {
       as_guests_see.insert(origin_of(process.program, guest));
       if (!process.wrapped_program.empty()) {

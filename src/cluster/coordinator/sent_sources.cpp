@@ -12,6 +12,7 @@
 #include "base/on_exit.h"
 #include "cluster/store/disk.h"
 #include "cluster/store/sent_store.h"
+#include "guest/sent_file.h"
 
 namespace simclock::cluster {
 namespace {
@@ -86,7 +87,8 @@ void SentSources::read(size_t source, const ContentId& id, const OnData& on_data
     if (source > 0) {
       const size_t hosts = address_book_.addresses.size();
       read_from((source - 1) % hosts, source <= hosts ? address_book_.run : first_run_, id, hand_over, stop);
-    } else if (stamp_of(path->second).value_or(FileStamp{}).size == id.size) {
+    } else if (const uint64_t size = stamp_of(path->second).value_or(FileStamp{}).size;
+               size == id.size || size == guest::kept_size_of(id)) {  // A packed image has its sums.
       for_each_data(FileDescriptor::open(path->second, O_RDONLY), id.size, hand_over);
     }
   } catch (const std::runtime_error&) {

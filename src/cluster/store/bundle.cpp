@@ -14,6 +14,7 @@
 #include "base/stream_hash.h"
 #include "cluster/store/disk.h"
 #include "guest/bundle_time.h"
+#include "rootfs/import/cache.h"
 
 namespace simclock::cluster {
 namespace {
@@ -33,6 +34,9 @@ BundleEntry pack(const scenario::BundledFile& file, bool in_setup, const SecretM
   const fs::file_status status = fs::status(file.source);
   if (fs::is_directory(status)) {
     return {file.name, BundleEntry::Kind::kFolder};
+  }
+  if (fs::path(file.name).parent_path() == scenario::kBundledImages) {
+    return {.name = file.name, .sent_as = rootfs::id_of_packed(file.source)};
   }
   const auto input = FileDescriptor::open(file.source, O_RDONLY);
   KeyFinder finder(key);
@@ -99,7 +103,8 @@ std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario, const S
   in_parallel(bundle.size(), kReadersAtOnce, [&](size_t item, size_t) {
     bundle[item] = reading(scenario.bundle[item], [&] { return pack(scenario.bundle[item], in_setup[item], key); });
   });
-  if (std::string cache = read_loader_cache(); !cache.empty()) {
+  const bool uses_hosts = std::ranges::any_of(scenario.guests, &std::string::empty, &scenario::Guest::image);
+  if (std::string cache = read_loader_cache(); !cache.empty() && uses_hosts) {
     bundle.push_back({scenario::kBundledLoaderCache, BundleEntry::Kind::kFile, std::move(cache)});
   }
   return bundle;

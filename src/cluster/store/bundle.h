@@ -25,7 +25,7 @@ struct BundleEntry {
   SIMCLOCK_FIELDS(name, kind, contents, SinceFormat(3, sent_as))
 };
 
-// This machine's, which goes into every bundle. Empty if it has none.
+// This machine's, which goes into the bundle unless every guest has an image. Empty if it has none.
 std::string read_loader_cache();
 
 // Throws InputError if a file cannot be read.

@@ -44,12 +44,32 @@ void Bundle::add_as(const fs::path& source, const fs::path& name) try {
   throw InputError(fmt::format("cannot read {}: {}", error.path1().string(), error.code().message()));
 }
 
+const std::string& Bundle::add_image(const rootfs::Origin& origin) {
+  std::string& name = image_names_[{origin.path, origin.name}];
+  if (name.empty()) {
+    const auto image = rootfs::open_image(origin);
+    name = fs::path(kBundledImages) / image->packed().id.name();
+    // By this a study knows that its runs have one image, without reading it again for each.
+    InputLog::note_meaning(
+        fmt::format("{}\nimage {}", origin.path.lexically_proximate(source_of(".")).string(), origin.name), name);
+    add_entry(image->packed().file.parent_path(), kBundledImages);
+    add_entry(image->packed().file, name);
+    images_.emplace(name, image);
+  }
+  return name;
+}
+
+const rootfs::Image* Bundle::image_of(const Guest& guest) const {
+  return guest.image.empty() ? nullptr : images_.at(guest.image).get();
+}
+
 // What lies below the scenario's folder keeps its path. Anything else is numbered, and keeps only its last part.
 fs::path Bundle::name_for(const std::string& written) {
   const fs::path path(written);
   fs::path name = (path / "").lexically_normal().parent_path();
   const bool climbs = std::find(path.begin(), path.end(), "..") != path.end();
-  if (path.is_relative() && !climbs && !written.starts_with("~/") && !name.empty() && name != ".") {
+  const bool is_taken = !name.empty() && *name.begin() == kBundledImages;
+  if (path.is_relative() && !climbs && !is_taken && !written.starts_with("~/") && !name.empty() && name != ".") {
     return name;
   }
   const bool nameless = !name.has_filename() || name.filename() == ".." || name.filename() == ".";

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "rootfs/import/image.h"
 #include "scenario/scenario.h"
 
 namespace simclock::scenario {
@@ -27,6 +28,10 @@ class Bundle {
   const std::string& add(const std::string& written);
   // The same, under a name of the caller's choice.
   void add_as(const std::filesystem::path& source, const std::filesystem::path& name);
+  // Packs an image, adds that, and returns its name in the bundle. Throws InputError.
+  const std::string& add_image(const rootfs::Origin& origin);
+  // Null if it has none.
+  [[nodiscard]] const rootfs::Image* image_of(const Guest& guest) const;
 
   // Whether all of that file or folder has been added.
   [[nodiscard]] bool has(const std::string& name) const { return whole_.contains(name); }
@@ -39,8 +44,10 @@ class Bundle {
 
   std::filesystem::path scenario_file_;
   std::vector<BundledFile>& files_;
-  std::map<std::string, std::string> names_;              // By what was written.
-  std::map<std::string, std::filesystem::path> sources_;  // By name in the bundle.
+  std::map<std::string, std::string> names_;                                          // By what was written.
+  std::map<std::string, std::filesystem::path> sources_;                              // By name in the bundle.
+  std::map<std::pair<std::filesystem::path, std::string>, std::string> image_names_;  // By origin.
+  std::map<std::string, std::shared_ptr<const rootfs::Image>> images_;                // By name in the bundle.
   std::set<std::string> whole_;
   uint32_t outsiders_ = 0;
 };

@@ -11,6 +11,7 @@
 #include "scenario/guests/members.h"
 #include "scenario/guests/process_reader.h"
 #include "scenario/guests/router_picker.h"
+#include "scenario/guests/tree_reader.h"
 #include "scenario/limits.h"
 #include "scenario/units.h"
 
@@ -20,14 +21,15 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr auto kGuestKeys = std::to_array<std::string_view>(
-    {"count", "at",  "access", "run",  "expect", "start",   "stop", "stop_signal", "env",    "files",  "tcp",
-     "disk",  "cpu", "clock",  "host", "user",   "isolate", "kind", "core_at",     "memory", "sysctl", "members"});
+    {"count",  "at",      "access", "run",    "expect", "start",   "stop",       "stop_signal", "env",     "files",
+     "tcp",    "disk",    "cpu",    "clock",  "host",   "user",    "isolate",    "kind",        "core_at", "memory",
+     "sysctl", "members", "image",  "mounts", "groups", "workdir", "entrypoint", "args"});
 
 int64_t count_of(const Field& group) { return group.integer_or("count", 1, 0, kMaxGuests); }
 
 // A group that --set has made, with nothing to run, is a misspelling of one in the file.
 void refuse_accidental_group(const Field& group, const Field& guests) {
-  if (group.is_from_flag() && !group.find("run")) {
+  if (group.is_from_flag() && !group.find("run") && !group.find("image")) {
     std::vector<std::string_view> known;
     for (const Field& other : guests.entries()) {
       if (!other.is_from_flag()) {
@@ -119,9 +121,6 @@ void read_hosting(const Field& field, Guest& guest) {
   if (const auto host = field.find("host")) {
     guest.host = host->integer(0, kMaxHosts - 1);
   }
-  if (const auto user = field.find("user")) {
-    guest.user = user->choice<bool>({{"root", true}, {"guest", false}}) ? User::root() : User{};
-  }
   guest.isolate = field.boolean_or("isolate", false);
   if (const auto kind = field.find("kind")) {
     guest.kind = kind->choice<GuestKind>({{"process", GuestKind::kProcess}, {"vm", GuestKind::kVm}});
@@ -153,6 +152,11 @@ void read_vm_settings(const Field& field, int64_t epoch_seconds, Guest& guest) {
   constexpr uint64_t kLeastDisk = uint64_t{128} << 20;
   constexpr uint64_t kUsualDisk = uint64_t{16} << 30;
   constexpr uint64_t kMostDisk = uint64_t{1} << 40;
+  for (const char* key : {"image", "mounts"}) {
+    if (const auto refused = field.find(key)) {
+      refused->fail("this key is only for process guests");
+    }
+  }
   guest.memory_bytes = uint64_t{512} << 20;
   field.read("memory", guest.memory_bytes, parse_bytes);
   if (guest.memory_bytes < kLeastMemory) {
@@ -246,6 +250,7 @@ void read_guests(const Field& guests, const Topology& topology, const LinkPatch&
         guest.router = router_picker.place(field, count)[index];
       }
       read_access(field, link_defaults, guest);
+      read_tree(field, bundle, guest);
       guest.files = read_files(field, bundle);
       guest.processes = read_processes(field, guest, programs, Random(seed, "start " + guest.name));
       read_models(field, profiles, guest);

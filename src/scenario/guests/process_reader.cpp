@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <csignal>
 #include <cstring>
 
 #include "scenario/document/budget.h"
+#include "scenario/guests/accounts.h"
 #include "scenario/guests/words.h"
 #include "scenario/units.h"
 
@@ -49,6 +51,35 @@ bool is_one_command(const Field& run) {
   return !items.empty() && all_text && items.front().text().find(' ') == std::string::npos;
 }
 
+// With what Docker adds.
+Environment environment_of(const rootfs::Image& image, const Guest& guest) {
+  Environment environment{{"HOME", Accounts(&image).home_of(guest.user.uid)}, {"HOSTNAME", guest.name}};
+  for (const std::string& entry : image.config().environment) {
+    if (const size_t equals = entry.find('='); equals != std::string::npos) {
+      environment[entry.substr(0, equals)] = entry.substr(equals + 1);
+    }
+  }
+  return environment;
+}
+
+// As in Docker, another entrypoint does not get the image's command.
+std::vector<std::string> command_of(const rootfs::Config& config, const Field& field) {
+  const auto entrypoint = field.find("entrypoint");
+  const auto given = field.find("args");
+  std::vector<std::string> words = entrypoint ? read_words(*entrypoint) : config.entrypoint;
+  if (words == std::vector<std::string>{""}) {
+    words.clear();
+  }
+  std::ranges::copy(given        ? read_words(*given)
+                    : entrypoint ? std::vector<std::string>{}
+                                 : config.command,
+                    std::back_inserter(words));
+  if (words.empty()) {
+    field.require("image").fail("the image gives no command, so the guest needs a `run`");
+  }
+  return words;
+}
+
 }  // namespace
 
 int parse_signal(std::string_view text) {
@@ -56,6 +87,12 @@ int parse_signal(std::string_view text) {
     return static_cast<int>(parse_integer(text, 1, NSIG - 1));
   }
   const std::string_view bare = text.substr(text.starts_with("SIG") ? 3 : 0);
+  // An image that runs systemd stops on SIGRTMIN+3. These are glibc's numbers, as Docker has them.
+  constexpr int kFirstRealTime = 34;
+  if (bare.starts_with("RTMIN+")) {
+    return kFirstRealTime +
+           static_cast<int>(parse_integer(bare.substr(bare.find('+') + 1), 0, NSIG - 1 - kFirstRealTime));
+  }
   for (int signal = 1; signal < NSIG; ++signal) {
     if (const char* name = sigabbrev_np(signal); name != nullptr && bare == name) {
       return signal;
@@ -105,6 +142,9 @@ void complete_process(Process& process, Environment given, const Field& command,
   if (process.stop && *process.stop <= process.start) {
     command.fail("the process would be stopped before it starts");
   }
+  if (const rootfs::Image* image = programs.image_of(guest)) {
+    given.merge(environment_of(*image, guest));
+  }
   given.emplace("HOME", guest.working_folder);
   given.emplace("PATH", kDefaultPath);
   for (const auto& [name, value] : given) {
@@ -121,7 +161,22 @@ void complete_process(Process& process, Environment given, const Field& command,
 
 std::vector<Process> read_processes(const Field& field, const Guest& guest, Programs& programs, Random random) {
   Settings defaults;
+  const rootfs::Image* image = programs.image_of(guest);
+  if (image != nullptr && !image->config().stop_signal.empty() && !field.find("stop_signal")) {
+    defaults.process.stop_signal =
+        field.require("image").blame([&] { return parse_signal(boost::to_upper_copy(image->config().stop_signal)); });
+  }
   defaults.read(field, random);
+  if (image != nullptr && !field.find("run")) {
+    defaults.process.arguments = command_of(image->config(), field);
+    complete_process(defaults.process, std::move(defaults.environment), field.require("image"), guest, programs);
+    return {defaults.process};
+  }
+  for (const char* key : {"entrypoint", "args"}) {
+    if (const auto part = field.find(key)) {
+      part->fail("`run` is the whole command, so give either that or this");
+    }
+  }
   const Field run = field.require("run");
   std::vector<Process> processes;
   for (const Field& item : is_one_command(run) ? std::vector{run} : run.items()) {

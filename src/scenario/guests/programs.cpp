@@ -2,6 +2,7 @@
 
 #include <elf.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -14,6 +15,7 @@
 #include "base/error.h"
 #include "base/folders.h"
 #include "scenario/document/input_log.h"
+#include "scenario/guest_paths.h"
 
 namespace simclock::scenario {
 namespace {
@@ -26,10 +28,6 @@ bool is_file(const fs::path& path) {
 }
 
 bool is_executable(const fs::path& path) { return is_file(path) && access(path.c_str(), X_OK) == 0; }
-
-bool is_within(const fs::path& path, const fs::path& folder) {
-  return std::mismatch(folder.begin(), folder.end(), path.begin(), path.end()).first == folder.end();
-}
 
 // A guest has folders of its own in these places, so it cannot see what the host keeps there.
 bool hidden_from_guests(const fs::path& path) {
@@ -49,55 +47,110 @@ std::optional<fs::path> find_on_path(const std::string& word, const std::string&
   return std::nullopt;
 }
 
-void check_script(const fs::path& script, std::string_view first_line) {
-  first_line.remove_prefix(std::min(first_line.find_first_not_of("#! \t"), first_line.size()));
-  const std::string_view interpreter = first_line.substr(0, first_line.find_first_of(" \t"));
-  if (first_line.ends_with('\r')) {
-    throw InputError(script.string() + " has Windows line endings, so Linux cannot read its #! line");
+// A regular file that a guest can see.
+struct Candidate {
+  std::string name;  // For messages.
+  bool is_executable = false;
+  std::string head;
+};
+
+// Enough for the name of an ELF file's loader.
+constexpr size_t kHeadBytes = 4096;
+
+std::optional<Candidate> on_this_machine(const fs::path& file) {
+  if (!is_file(file)) {
+    return std::nullopt;
   }
-  if (!is_executable(interpreter)) {
-    throw InputError(
-        fmt::format("{} needs the interpreter '{}', which is not installed", script.string(), interpreter));
-  }
+  std::string head(kHeadBytes, '\0');
+  std::ifstream(file, std::ios::binary).read(head.data(), std::ssize(head));
+  return Candidate{file, is_executable(file), head};
 }
 
-void check_runnable(const fs::path& program) {
-  if (!is_executable(program)) {
-    throw InputError(fmt::format("{0} is not executable; run chmod +x {0}", program.string()));
-  }
-  std::string head(256, '\0');
-  std::ifstream(program, std::ios::binary).read(head.data(), std::ssize(head));
-  if (head.starts_with("#!")) {
-    return check_script(program, std::string_view(head.c_str()).substr(0, head.find('\n')));
-  }
-  const auto header = load<Elf64_Ehdr>(as_view(head).data());
-  if (!head.starts_with(ELFMAG) || header.e_ident[EI_CLASS] != ELFCLASS64 || header.e_machine != EM_X86_64) {
-    throw InputError(program.string() + " is neither a readable x86-64 program nor a script that starts with #!");
-  }
-}
-
-// The file on this machine that the guest's `files` put at `in_guest`, if any.
+// The file on this machine that the guest's `files` or `mounts` put at `in_guest`, if any.
 std::optional<fs::path> source_among(const Guest& guest, const fs::path& in_guest, const Bundle& bundle) {
-  for (const GuestFile& file : guest.files) {
-    const fs::path copy = fs::path(guest.working_folder) / file.name;
-    const fs::path& original = bundle.source_of_bundled(file.bundled);
-    const fs::path source = in_guest == copy ? original : original / in_guest.lexically_relative(copy);
-    if (is_within(in_guest, copy) && is_file(source)) {
-      return source;
+  const auto bundled = bundled_at(guest, in_guest);
+  return bundled && bundle.has(*bundled) && is_file(bundle.source_of_bundled(*bundled))
+             ? std::optional(bundle.source_of_bundled(*bundled))
+             : std::nullopt;
+}
+
+std::optional<Candidate> as_guest_sees(const fs::path& written, const Guest& guest, const Bundle& bundle) {
+  const fs::path path = guest.working_folder / written;
+  const rootfs::Image* image = bundle.image_of(guest);
+  if (image == nullptr) {
+    return on_this_machine(source_among(guest, path.lexically_normal(), bundle).value_or(path));
+  }
+  const rootfs::Image::Place place = image->resolve(path);
+  for (const fs::path& in_guest : {image->resolve(path.parent_path()).path / path.filename(), place.path}) {
+    if (bundled_at(guest, in_guest)) {
+      return on_this_machine(source_among(guest, in_guest, bundle).value_or(""));
+    }
+  }
+  if (place.entry == nullptr || !S_ISREG(place.entry->mode)) {
+    return std::nullopt;
+  }
+  std::string head = image->read(*place.entry, kHeadBytes);
+  head.resize(kHeadBytes);
+  return Candidate{path.lexically_normal().string() + " in the image",
+                   (place.entry->mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0, head};
+}
+
+std::string interpreter_of_script(const Candidate& script) {
+  std::string_view line = std::string_view(script.head.c_str()).substr(0, script.head.find('\n'));
+  if (line.ends_with('\r')) {
+    throw InputError(script.name + " has Windows line endings, so Linux cannot read its #! line");
+  }
+  line.remove_prefix(std::min(line.find_first_not_of("#! \t"), line.size()));
+  return std::string(line.substr(0, line.find_first_of(" \t")));
+}
+
+// Nothing if it is static, or its head does not tell.
+std::optional<std::string> loader_of(const Candidate& program) {
+  const ByteView head = as_view(program.head);
+  const auto header = load<Elf64_Ehdr>(head.data());
+  if (!program.head.starts_with(ELFMAG) || header.e_ident[EI_CLASS] != ELFCLASS64 || header.e_machine != EM_X86_64) {
+    throw InputError(program.name + " is neither a readable x86-64 program nor a script that starts with #!");
+  }
+  uint64_t at = header.e_phoff;
+  for (int index = 0; index < header.e_phnum && at <= head.size() - sizeof(Elf64_Phdr); ++index) {
+    const auto segment = load<Elf64_Phdr>(&head[std::exchange(at, at + sizeof(Elf64_Phdr))]);
+    if (segment.p_type == PT_INTERP && segment.p_offset < head.size() &&
+        segment.p_filesz <= head.size() - segment.p_offset) {
+      return program.head.c_str() + segment.p_offset;
     }
   }
   return std::nullopt;
 }
 
+void check_runnable(const Candidate& program, const Guest& guest, const Bundle& bundle) {
+  if (!program.is_executable) {
+    throw InputError(fmt::format("{0} is not executable; run chmod +x {0}", program.name));
+  }
+  const bool is_script = program.head.starts_with("#!");
+  const auto needed = is_script ? interpreter_of_script(program) : loader_of(program);
+  // A loader may be among the scenario's files, which are not all known yet.
+  if (!needed || (!is_script && guest.image.empty()) || is_within(*needed, kBundleMount)) {
+    return;
+  }
+  if (const auto found = as_guest_sees(*needed, guest, bundle); !found || !found->is_executable) {
+    throw InputError(fmt::format("{} needs the {} '{}', which is not {}", program.name,
+                                 is_script ? "interpreter" : "loader", *needed,
+                                 guest.image.empty() ? "installed" : "in the image"));
+  }
+}
+
 }  // namespace
 
 std::string Programs::find(const std::string& word, const std::string& search_path, const Guest& guest) {
+  if (!guest.image.empty()) {
+    return find_with_image(word, search_path, guest);
+  }
   const fs::path in_guest = (fs::path(guest.working_folder) / word).lexically_normal();
   const auto source = source_among(guest, in_guest, bundle_);
   const bool bare = word.find('/') == std::string::npos;
   const std::string question = fmt::format("{}\n{}\n{}", word, search_path, source ? in_guest.string() : "");
   if (source && !(bare && (find_on_path(word, search_path) || is_file(bundle_.source_of(word))))) {
-    check_runnable(*source);
+    check_runnable(*on_this_machine(*source), guest, bundle_);
     InputLog::note_meaning(question, in_guest.string());
     return in_guest.string();
   }
@@ -105,9 +158,35 @@ std::string Programs::find(const std::string& word, const std::string& search_pa
   if (found.empty()) {
     const std::string written = search(word, search_path);
     InputLog::note_meaning(question, written);
+    check_runnable(*on_this_machine(bundle_.source_of(written)), guest, bundle_);
     found = adopt(written);
   }
   return found;
+}
+
+// Nothing that is installed on this machine counts.
+std::string Programs::find_with_image(const std::string& word, const std::string& search_path, const Guest& guest) {
+  const bool bare = word.find('/') == std::string::npos;
+  std::vector<std::string> folders;
+  if (bare) {
+    boost::split(folders, search_path, boost::is_any_of(":"));
+  }
+  folders.emplace_back();
+  for (const std::string& folder : folders) {
+    const fs::path path = fs::path(guest.working_folder) / folder / word;
+    if (const auto found = as_guest_sees(path, guest, bundle_); found && (found->is_executable || folder.empty())) {
+      check_runnable(*found, guest, bundle_);
+      return word.find("..") == std::string::npos ? path.lexically_normal() : path;
+    }
+  }
+  const auto beside = word.starts_with('/') ? std::nullopt : on_this_machine(bundle_.source_of(word));
+  if (!beside) {
+    throw InputError(fmt::format("unknown program '{}': it is not in the image{}{}", word,
+                                 bare ? fmt::format(", on the PATH {}", search_path) : "",
+                                 word.starts_with('/') ? "" : ", nor beside the scenario file"));
+  }
+  check_runnable(*beside, guest, bundle_);
+  return fmt::format("{}/{}", kBundleMount, bundle_.add(word));
 }
 
 std::string Programs::search(const std::string& word, const std::string& search_path) const {
@@ -131,7 +210,6 @@ std::string Programs::search(const std::string& word, const std::string& search_
 
 std::string Programs::adopt(const std::string& written) {
   const fs::path source = bundle_.source_of(written);
-  check_runnable(source);
   // An installed program stays where it is, because it finds its libraries and data from there.
   const bool installed = written.starts_with('/') || written.starts_with("~/");
   if (installed && !hidden_from_guests(source)) {

@@ -18,8 +18,11 @@ class Programs {
 
   // Returns the path that the guest sees, given its PATH and its files. Throws InputError.
   std::string find(const std::string& word, const std::string& search_path, const Guest& guest);
+  // Null if it has none.
+  [[nodiscard]] const rootfs::Image* image_of(const Guest& guest) const { return bundle_.image_of(guest); }
 
  private:
+  std::string find_with_image(const std::string& word, const std::string& search_path, const Guest& guest);
   // Returns it as `adopt` takes it.
   [[nodiscard]] std::string search(const std::string& word, const std::string& search_path) const;
   std::string adopt(const std::string& written);

@@ -65,7 +65,8 @@ CoreDumps::Dump CoreDumps::dump(Process& process, std::string folder, int first_
     const std::string path = file != nullptr ? file->path() : "";
     const bool is_program = region.range.contains(process.memory->layout.code.start) ||
                             (process.executable && file == process.executable->backing_node().get());
-    if (file != nullptr && (is_program || !is_of_the_system(path)) && names.insert(name_in(path)).second) {
+    if (file != nullptr && (is_program || !kernel_.spec().image.empty() || !is_of_the_system(path)) &&
+        names.insert(name_in(path)).second) {
       dump.files.emplace_back(name_in(path), scratch_).second.copy_from(file->contents(), 0, 0, file->size());
       dump.program = is_program ? name_in(path) : dump.program;
     }

@@ -1,12 +1,14 @@
 #include "guest/kernel/files/export.h"
 
 #include <deque>
+#include <set>
 
 #include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/files/tree/special_nodes.h"
 #include "guest/kernel/files/tree/stored_directory.h"
 #include "guest/machine/machine.h"
 #include "guest/sent_file.h"
+#include "scenario/scenario.h"
 
 namespace simclock::kernel {
 namespace {
@@ -49,17 +51,43 @@ void export_node(const Node& node, const std::string& path, guest::FileSink& sin
   in_worker([&] { sink.end(size); });
 }
 
+// Whether all that it holds of the image now lies somewhere else.
+bool was_moved(const StoredDirectory& folder) {
+  const auto* lower = dynamic_cast<const HostDirectory*>(&folder);
+  return lower != nullptr && lower->parent() && lower->lower_layer().in_image() &&
+         lower->attributes().changed != host_file_time() && lower->lower_layer().text() != lower->path();
+}
+
+// What the guest has made or changed below `top`, and the folders that lead there. All of that is loaded.
+std::set<const Node*> find_changes(StoredDirectory& top) {
+  std::set<const Node*> changes;
+  for (const StoredDirectory* folder : top.folders_from_below()) {
+    for (const auto& [name, node] : folder->loaded_entries()) {
+      if (node && node->mount() == folder->mount() &&
+          (node->attributes().changed != host_file_time() || changes.contains(node.get()))) {
+        changes.insert({node.get(), folder});
+      }
+    }
+  }
+  return changes;
+}
+
 // With no recursion, since a guest chooses the depth.
 class TreeExport {
  public:
   TreeExport(StoredDirectory& top, guest::FileSink& sink) : top_(top), sink_(sink) {}
 
-  void run() {
-    export_below(top_, "");
-    for (; !too_deep_.empty(); too_deep_.pop_front()) {
-      const auto& [name, folder] = too_deep_.front();
+  void run(bool only_changes, const std::map<std::string, StoredDirectory*>& volumes) {
+    for (const auto& [name, folder] : volumes) {
+      later_.emplace_back(scenario::kVolumeFolderPrefix + name, folder, true);
+      volumes_.insert(folder);
+    }
+    changes_ = only_changes ? find_changes(top_) : std::set<const Node*>{};
+    export_below(top_, "", !only_changes);
+    for (; !later_.empty(); later_.pop_front()) {
+      const auto& [name, folder, is_whole] = later_.front();
       export_node(*folder, name, sink_);
-      export_below(*folder, name + "/");
+      export_below(*folder, name + "/", is_whole);
     }
   }
 
@@ -68,16 +96,26 @@ class TreeExport {
     StoredDirectory* folder = nullptr;
     size_t prefix_size = 0;
     std::vector<DirectoryEntry> entries;
+    bool is_whole = true;
     size_t next = 0;
   };
 
-  static Level level_of(StoredDirectory& folder, size_t prefix_size) {
+  Level level_of(StoredDirectory& folder, size_t prefix_size, bool is_whole) const {
+    if (!is_whole && !was_moved(folder)) {
+      Level level{&folder, prefix_size, {}, false};
+      for (const auto& [name, node] : folder.loaded_entries()) {
+        if (changes_.contains(node.get())) {
+          level.entries.push_back({name, node->type()});
+        }
+      }
+      return level;
+    }
     auto entries = folder.entries();
     return {&folder, prefix_size, entries ? std::move(*entries) : std::vector<DirectoryEntry>{}};
   }
 
-  void export_below(StoredDirectory& root, std::string path) {
-    for (std::vector<Level> levels{level_of(root, path.size())}; !levels.empty();) {
+  void export_below(StoredDirectory& root, std::string path, bool is_whole) {
+    for (std::vector<Level> levels{level_of(root, path.size(), is_whole)}; !levels.empty();) {
       Level& level = levels.back();
       if (level.next == level.entries.size()) {
         levels.pop_back();
@@ -85,24 +123,25 @@ class TreeExport {
       }
       const DirectoryEntry& entry = level.entries[level.next++];
       const auto node = level.folder->entry(entry.name);
-      if (!node || !(S_ISDIR(entry.type) || S_ISREG(entry.type) || S_ISLNK(entry.type))) {
+      if (!node || volumes_.contains(node->get()) || (*node)->mount() != level.folder->mount() ||
+          !(S_ISDIR(entry.type) || S_ISREG(entry.type) || S_ISLNK(entry.type))) {
         continue;
       }
       path.resize(level.prefix_size);
       path += entry.name;
       auto* subfolder = dynamic_cast<StoredDirectory*>(node->get());
       if (subfolder != nullptr && (levels.size() > kMostExportedLevels || path.size() > kLongestExportedPath)) {
-        move_to_top(*subfolder, path);
+        move_to_top(*subfolder, path, level.is_whole);
         continue;
       }
       export_node(**node, path, sink_);
       if (subfolder != nullptr) {
-        levels.push_back(level_of(*subfolder, (path += '/').size()));
+        levels.push_back(level_of(*subfolder, (path += '/').size(), level.is_whole));
       }
     }
   }
 
-  void move_to_top(StoredDirectory& folder, const std::string& path) {
+  void move_to_top(StoredDirectory& folder, const std::string& path, bool is_whole) {
     std::string name;
     do {
       name = kDeepFolderPrefix + std::to_string(++moved_);
@@ -112,17 +151,22 @@ class TreeExport {
       sink_.contents(0, as_view(name));
       sink_.end(name.size());
     });
-    too_deep_.emplace_back(name, &folder);
+    later_.emplace_back(name, &folder, is_whole);
   }
 
   StoredDirectory& top_;
   guest::FileSink& sink_;
-  std::deque<std::pair<std::string, StoredDirectory*>> too_deep_;
+  std::set<const Node*> changes_;
+  std::set<const Node*> volumes_;
+  std::deque<std::tuple<std::string, StoredDirectory*, bool>> later_;  // To go at the top, and whether whole.
   size_t moved_ = 0;
 };
 
 }  // namespace
 
-void export_folder(StoredDirectory& folder, guest::FileSink& sink) { TreeExport(folder, sink).run(); }
+void export_folders(StoredDirectory& working_folder, bool only_changes,
+                    const std::map<std::string, StoredDirectory*>& volumes, guest::FileSink& sink) {
+  TreeExport(working_folder, sink).run(only_changes, volumes);
+}
 
 }  // namespace simclock::kernel

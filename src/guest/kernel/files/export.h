@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <string>
+
 #include "guest/guest.h"
 
 namespace simclock::kernel {
@@ -12,7 +15,10 @@ inline constexpr size_t kMostExportedLevels = 4096;
 inline constexpr size_t kLongestExportedPath = 64 << 10;
 inline constexpr const char* kDeepFolderPrefix = "simclock-deep.";
 
-// Hands over the folders, regular files and links below `folder`. Calls `sink` inside a Machine::WorkerScope.
-void export_folder(StoredDirectory& folder, guest::FileSink& sink);
+// Hands over the folders, regular files and links below the working folder, and then each volume under its name. With
+// `only_changes`, it leaves out of the first whatever is as the guest got it. Calls `sink` inside a
+// Machine::WorkerScope.
+void export_folders(StoredDirectory& working_folder, bool only_changes,
+                    const std::map<std::string, StoredDirectory*>& volumes, guest::FileSink& sink);
 
 }  // namespace simclock::kernel

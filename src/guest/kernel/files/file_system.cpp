@@ -102,7 +102,14 @@ void FileSystem::save(ByteSink& image) { volume_->scratch().save(image); }
 void FileSystem::restore(ByteSource& image) { volume_->scratch().restore(image); }
 
 void FileSystem::export_files(guest::FileSink& sink) {
-  export_folder(*layout_->working_folder(), sink);
+  const std::vector<scenario::GuestMount>& mounts = volume_->kernel().spec().mounts;
+  std::map<std::string, StoredDirectory*> volumes;
+  for (size_t index = 0; index < mounts.size(); ++index) {
+    if (!mounts[index].volume.empty()) {
+      volumes[mounts[index].volume] = static_cast<StoredDirectory*>(layout_->mounted()[index].get());
+    }
+  }
+  export_folders(*layout_->working_folder(), volume_->has_image(), volumes, sink);
   core_dumps_->export_to(sink);
 }
 

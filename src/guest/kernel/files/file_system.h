@@ -19,7 +19,7 @@ class Process;
 class Thread;
 class Volume;
 
-// A guest's whole file tree: the host's, read-only, under its own writes.
+// A guest's whole file tree: the host's or its image's, read-only, under its own writes.
 class FileSystem {
  public:
   explicit FileSystem(Kernel& kernel);

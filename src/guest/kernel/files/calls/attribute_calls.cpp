@@ -18,6 +18,7 @@ using Times = std::array<timespec, 2>;
 constexpr Times kBothNow{{{0, UTIME_NOW}, {0, UTIME_NOW}}};
 
 Status change_mode(const Credentials& who, Node& node, uint32_t mode) {
+  TRY(node.check_mount_is_writable());
   if (!node.owned_by(who)) {
     return Errno{EPERM};
   }
@@ -43,6 +44,7 @@ SyscallResult sys_fchmod(Thread& thread, int fd, uint32_t mode) {
 }
 
 Status change_owner(const Credentials& who, Node& node, uint32_t uid, uint32_t gid) {
+  TRY(node.check_mount_is_writable());
   Attributes attributes = node.attributes();
   const bool uid_allowed =
       uid == kUnchangedId || (node.owned_by(who) && (uid == attributes.uid || uid == who.file_uid));
@@ -93,6 +95,7 @@ Result<Duration> resolve_time(timespec asked, Duration old, Duration now) {
 Status change_times(Thread& thread, int folder, UserString path, const Times& times, int flags) {
   const bool by_descriptor = !path && folder != AT_FDCWD;
   const auto node = TRY(by_descriptor ? node_of_open_file(thread, folder) : find_node(thread, folder, path, flags));
+  TRY(node->check_mount_is_writable());
   Attributes attributes = node->attributes();
   attributes.accessed = TRY(resolve_time(times[0], attributes.accessed, thread.kernel().realtime()));
   attributes.modified = TRY(resolve_time(times[1], attributes.modified, thread.kernel().realtime()));

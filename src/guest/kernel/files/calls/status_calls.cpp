@@ -139,7 +139,7 @@ struct statfs describe_mount(const Node& node) {
   status.f_ffree = status.f_bfree / 4;
   status.f_fsid = {{static_cast<int>(facts.major), static_cast<int>(facts.minor)}};
   status.f_namelen = NAME_MAX;
-  status.f_flags = kFlagsAreValid | ST_NOATIME;
+  status.f_flags = kFlagsAreValid | ST_NOATIME | (node.check_mount_is_writable() ? 0 : ST_RDONLY);
   return status;
 }
 

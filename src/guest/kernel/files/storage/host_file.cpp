@@ -62,6 +62,7 @@ Result<HostFile> HostFile::open(std::string path, bool bundled, const std::funct
     return Errno{EACCES};
   }
   file.summary_ = load<Summary>(as_view(*known).data());
+  file.part_ = {0, file.summary_.size, file.summary_.checksum};
   file.sums_ = as_view(*known).subspan(sizeof(Summary));
   return file;
 }
@@ -183,19 +184,19 @@ void HostFile::read_unchecked(uint64_t offset, MutableByteView bytes) const {
 }
 
 void HostFile::read(uint64_t offset, MutableByteView bytes) const {
-  if (offset + bytes.size() > summary_.size || !read_checked(offset, bytes)) {
+  if (offset + bytes.size() > size() || !read_checked(part_.at + offset, bytes)) {
     has_changed();
   }
 }
 
 int HostFile::descriptor_for_mapping() const {
-  const descriptor_cache::Key key{kCopyOwner, summary_.checksum};
+  const descriptor_cache::Key key{kCopyOwner, checksum()};
   int copy = descriptor_cache::find(key);
   if (copy < 0) {
     const auto fill = [this](int empty) {
       std::array<uint8_t, kChunkBytes> chunk;
-      for (uint64_t at = 0; at < summary_.size; at += chunk.size()) {
-        const auto bytes = std::span(chunk).first(std::min(chunk.size(), summary_.size - at));
+      for (uint64_t at = 0; at < size(); at += chunk.size()) {
+        const auto bytes = std::span(chunk).first(std::min(chunk.size(), size() - at));
         read(at, bytes);
         if (!write_exactly(empty, at, bytes)) {
           return false;
@@ -203,8 +204,8 @@ int HostFile::descriptor_for_mapping() const {
       }
       return true;
     };
-    copy = guest::open_mapped_copy(guest::world().folders().scratch, summary_.checksum,
-                                   descriptor_cache::path_for_others, fill);
+    copy =
+        guest::open_mapped_copy(guest::world().folders().scratch, checksum(), descriptor_cache::path_for_others, fill);
     if (copy < 0) {
       host_failed("find memory to map", path_);
     }

@@ -29,8 +29,18 @@ class HostFile final : private SummedFile {
   // If it is one of the scenario's large files.
   static std::optional<ContentId> sent_as(std::string_view path);
 
+  // A file within a packed image.
+  struct Part {
+    uint64_t at = 0;
+    uint64_t size = 0;
+    uint64_t checksum = 0;
+  };
+  // From now on it stands for just that.
+  void narrow_to(const Part& part) { part_ = part; }
+
   void read(uint64_t offset, MutableByteView bytes) const;
-  [[nodiscard]] uint64_t checksum() const { return summary_.checksum; }
+  [[nodiscard]] uint64_t size() const { return part_.size; }
+  [[nodiscard]] uint64_t checksum() const { return part_.checksum; }
   // Good until a few more files have been used.
   [[nodiscard]] int descriptor_for_mapping() const;
 
@@ -56,6 +66,7 @@ class HostFile final : private SummedFile {
 
   std::string path_;
   Summary summary_;
+  Part part_;
   ByteView sums_;
 };
 

@@ -13,6 +13,7 @@
 #include "base/secrets.h"
 #include "guest/bundle_time.h"
 #include "guest/kernel/files/storage/host_io.h"
+#include "guest/kernel/files/storage/packed_image.h"
 #include "guest/world.h"
 
 namespace simclock::kernel {
@@ -36,17 +37,41 @@ bool holds_agents_runs(const std::string& path, uint32_t mode) {
                                                   mode_if_offered(path.substr(0, name).append(kRunsFolderMark)) != 0);
 }
 
+uint64_t inode_of(const rootfs::Entry& entry) {
+  // Between the numbers that a guest counts out and those that follow from names.
+  return entry.links > 1 ? uint64_t{1} << 51 | entry.first_name : 0;
+}
+
 }  // namespace
+
+HostPath HostPath::root_of(GuestId guest) {
+  HostPath top = root();
+  if (!guest::world().scenario().guests[guest].image.empty()) {
+    top.source_ = Source::kImage;
+    top.guest_ = guest;
+    top.entry_ = rootfs::Index::kRoot;
+  }
+  return top;
+}
+
+const rootfs::Entry* HostPath::entry() const { return entry_ == kNoEntry ? nullptr : &image_index_of(guest_)[entry_]; }
 
 HostPath HostPath::operator/(std::string_view name) const {
   std::string path;
   path.reserve(path_.size() + 1 + name.size());
   path.append(path_).append("/").append(name);
-  return {bundled_, std::move(path)};
+  HostPath below(source_, std::move(path));
+  below.guest_ = guest_;
+  if (entry_ != kNoEntry) {
+    const rootfs::Index index = image_index_of(guest_);
+    const rootfs::Entry* found = index.find(index[entry_], name);
+    below.entry_ = found != nullptr ? index.number_of(*found) : kNoEntry;
+  }
+  return below;
 }
 
 std::string HostPath::on_this_host() const {
-  if (bundled_) {
+  if (bundled()) {
     return guest::world().folders().bundle.native() + path_;
   }
   return path_.empty() ? "/" : path_;
@@ -55,7 +80,7 @@ std::string HostPath::on_this_host() const {
 // Guests on healthy hosts would soon record the effects of a wrong answer, so the worker ends before it is given.
 // A change moves the time before it shows, so a check that follows a listing vouches for it.
 void HostPath::check_as_unpacked(int descriptor) const {
-  if (!bundled_) {
+  if (on_host()) {
     return;
   }
   struct stat status {};
@@ -71,18 +96,18 @@ Errno HostPath::refusal(std::string_view doing) const {
   if (code != ENOENT && code != EACCES && code != EPERM && code != ENOTDIR && code != ENAMETOOLONG) {
     host_failed(doing, on_this_host());
   }
-  if (bundled_) {
+  if (bundled()) {
     if (path_.empty() || code == EACCES || code == EPERM) {
       host_failed(doing, on_this_host());
     }
-    HostPath(true, path_.substr(0, path_.rfind('/'))).check_as_unpacked();
+    HostPath(Source::kBundle, path_.substr(0, path_.rfind('/'))).check_as_unpacked();
   }
   return Errno{code};
 }
 
 // The host's logs differ on every host, and servers want to append to them, so guests get only their folders.
 bool HostPath::shows(uint32_t mode) const {
-  const bool among_logs = !bundled_ && (path_ == "/var/log" || path_.starts_with("/var/log/"));
+  const bool among_logs = on_host() && (path_ == "/var/log" || path_.starts_with("/var/log/"));
   return S_ISDIR(mode) || S_ISLNK(mode) || (S_ISREG(mode) && !among_logs);
 }
 
@@ -96,22 +121,36 @@ std::string_view HostPath::sight(Sighting::Kind kind, Look look) const {
   if (guest::sightings::differs_from_earlier(kind, path, answer)) {
     end_worker(path + std::string(guest::kIsOtherVersion));
   }
-  return guest::sightings::remember(kind, path, answer, !bundled_);
+  return guest::sightings::remember(kind, path, answer, on_host());
 }
 
 guest::HostFileStatus HostPath::look_up() const {
   struct stat status {};
   if (lstat(on_this_host().c_str(), &status) != 0) {
-    return {.error = errno == EACCES && !bundled_ ? ENOENT : refusal("look at").code};
+    return {.error = errno == EACCES && on_host() ? ENOENT : refusal("look at").code};
   }
   check_as_unpacked();
-  if (!shows(status.st_mode) || (!bundled_ && S_ISDIR(status.st_mode) && holds_agents_runs(path_, status.st_mode))) {
+  if (!shows(status.st_mode) || (on_host() && S_ISDIR(status.st_mode) && holds_agents_runs(path_, status.st_mode))) {
     return {.error = ENOENT};
   }
   return guest::HostFileStatus::of(status);
 }
 
 Result<HostPath::Facts> HostPath::facts() const {
+  if (in_image()) {
+    constexpr int64_t kMostSeconds = Duration::max() / 1s;
+    const rootfs::Entry* found = entry();
+    if (found == nullptr) {
+      return Errno{ENOENT};
+    }
+    return Facts{found->mode,
+                 S_ISDIR(found->mode) ? 0 : found->size,
+                 found->uid,
+                 found->gid,
+                 found->links,
+                 inode_of(*found),
+                 std::chrono::seconds(std::clamp<int64_t>(found->modified, 0, kMostSeconds))};
+  }
   const auto status = load<guest::HostFileStatus>(
       as_view(sight(Sighting::Kind::kStatus, [this] { return std::string(as_text(bytes_of(look_up()))); })).data());
   if (status.error != 0) {
@@ -121,6 +160,9 @@ Result<HostPath::Facts> HostPath::facts() const {
 }
 
 Result<std::string> HostPath::link_target() const {
+  if (in_image()) {
+    return std::string(image_index_of(guest_).target_of(*entry()));
+  }
   return std::string(sight(Sighting::Kind::kLink, [this] {
     std::array<char, PATH_MAX> target;
     const ssize_t size = readlink(on_this_host().c_str(), target.data(), target.size());
@@ -134,7 +176,7 @@ Result<std::string> HostPath::link_target() const {
 std::string HostPath::read_listing() const {
   const FileDescriptor folder(open(on_this_host().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   // A folder that can be read but not entered is closed too.
-  if (!bundled_ && (folder ? faccessat(folder.get(), ".", X_OK, 0) != 0 : errno == EACCES)) {
+  if (on_host() && (folder ? faccessat(folder.get(), ".", X_OK, 0) != 0 : errno == EACCES)) {
     return std::string(Sighting::kClosed);
   }
   if (!folder) {
@@ -150,12 +192,12 @@ std::string HostPath::read_listing() const {
       const auto& entry = *reinterpret_cast<const dirent64*>(batch.data() + at);
       at += entry.d_reclen;
       const std::string_view name = entry.d_name;
-      if (name == "." || name == "..") {
+      if (name == "." || name == ".." || (bundled() && path_.empty() && name == scenario::kBundledImages)) {
         continue;
       }
       const uint32_t type = entry.d_type == DT_UNKNOWN ? (*this / name).look_up().mode & S_IFMT : DTTOIF(entry.d_type);
       const auto is_hidden = [](const std::string& path) { return holds_agents_runs(path, mode_if_offered(path)); };
-      if (shows(type) && (bundled_ || !S_ISDIR(type) || !is_hidden((*this / name).path_))) {
+      if (shows(type) && (bundled() || !S_ISDIR(type) || !is_hidden((*this / name).path_))) {
         names.push_back({std::string(name), type});
       }
     }
@@ -163,22 +205,37 @@ std::string HostPath::read_listing() const {
   check_as_unpacked(folder.get());
   std::ranges::sort(names, {}, &NameAndType::name);
   std::string listing;
-  for (const auto& [name, type] : names) {
-    listing.append(1, static_cast<char>(IFTODT(type))).append(name).push_back('\0');
+  for (const NameAndType& entry : names) {
+    listing.append(1, static_cast<char>(IFTODT(entry.type))).append(entry.name).push_back('\0');
   }
   return listing;
 }
 
 Result<std::vector<NameAndType>> HostPath::list() const {
   std::vector<NameAndType> names;
+  if (in_image()) {
+    const rootfs::Index index = image_index_of(guest_);
+    for (const rootfs::Entry& each :
+         entry_ == kNoEntry ? std::span<const rootfs::Entry>{} : index.entries_in(*entry())) {
+      names.push_back({std::string(index.name_of(each)), each.mode & S_IFMT, inode_of(each)});
+    }
+    return names;
+  }
   for (const auto entry : guest::listed_entries(sight(Sighting::Kind::kListing, [this] { return read_listing(); }))) {
     names.push_back({std::string(entry.substr(1)), static_cast<uint32_t>(DTTOIF(entry.front()))});
   }
   return names;
 }
 
+std::optional<ContentId> HostPath::sent_as() const {
+  return bundled() ? HostFile::sent_as(on_this_host()) : std::nullopt;
+}
+
 Result<HostFile> HostPath::contents() const {
-  return HostFile::open(on_this_host(), bundled_, [this]() -> Result<uint64_t> {
+  if (in_image()) {
+    return file_in_image_of(guest_, *entry());
+  }
+  return HostFile::open(on_this_host(), bundled(), [this]() -> Result<uint64_t> {
     const uint64_t size = TRY(facts()).size;
     check_as_unpacked();
     return size;
@@ -195,7 +252,9 @@ HostFile HostPath::readable_contents() const {
 }
 
 Status HostPath::check_readable() const {
-  TRY(contents());
+  if (!in_image()) {
+    TRY(contents());
+  }
   return {};
 }
 

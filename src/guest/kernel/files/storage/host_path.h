@@ -6,9 +6,14 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/packet.h"
 #include "base/result.h"
 #include "base/time.h"
 #include "guest/kernel/files/storage/host_file.h"
+
+namespace simclock::rootfs {
+struct Entry;
+}
 
 namespace simclock::kernel {
 
@@ -16,23 +21,34 @@ namespace simclock::kernel {
 struct NameAndType {
   std::string name;
   uint32_t type = 0;
+  uint64_t inode = 0;  // As in HostPath::Facts.
 };
 
-// Something in the host's tree or the scenario's bundle. It stays valid when the guest moves to another host.
-// Only folders, regular files and links are seen, and only what is the same on every host is told about them.
-// What is told first holds for the worker's life: if the host can no longer give it, the worker ends.
+// Something in the host's tree, the scenario's bundle or a guest's image. It stays valid when the guest moves to
+// another host. Only folders, regular files and links are seen, and only what is the same on every host is told about
+// them. What is told first holds for the worker's life: if the host can no longer give it, the worker ends.
 class HostPath {
  public:
-  static HostPath root() { return {false, ""}; }
-  static HostPath bundle() { return {true, ""}; }
+  static HostPath root() { return {Source::kHost, ""}; }
+  static HostPath bundle() { return {Source::kBundle, ""}; }
+  // Its image, or else the host's tree.
+  static HostPath root_of(GuestId guest);
   [[nodiscard]] HostPath operator/(std::string_view name) const;
-  [[nodiscard]] bool bundled() const { return bundled_; }
-  // Within the host's tree or the bundle.
+  [[nodiscard]] bool on_host() const { return source_ == Source::kHost; }
+  [[nodiscard]] bool bundled() const { return source_ == Source::kBundle; }
+  [[nodiscard]] bool in_image() const { return source_ == Source::kImage; }
+  // Within the host's tree, the bundle or the image.
   [[nodiscard]] const std::string& text() const { return path_; }
 
   struct Facts {
     uint32_t mode = 0;
     uint64_t size = 0;
+    // Only an image tells the rest.
+    uint32_t uid = 0;
+    uint32_t gid = 0;
+    uint32_t links = 1;
+    uint64_t inode = 0;  // Only for a file with several links.
+    Duration modified = host_file_time();
   };
   // These fail if it is not there. A folder that is closed to the user who runs the worker looks empty, so that a guest
   // can use /root; a file that is closed fails to open.
@@ -41,7 +57,7 @@ class HostPath {
   [[nodiscard]] Result<std::vector<NameAndType>> list() const;
   [[nodiscard]] Status check_readable() const;
 
-  [[nodiscard]] std::optional<ContentId> sent_as() const { return HostFile::sent_as(on_this_host()); }
+  [[nodiscard]] std::optional<ContentId> sent_as() const;
 
   // For a file that has been found readable before, on whichever host.
   void read(uint64_t offset, MutableByteView bytes) const;
@@ -50,7 +66,12 @@ class HostPath {
   [[nodiscard]] int descriptor_for_mapping() const;
 
  private:
-  HostPath(bool bundled, std::string path) : bundled_(bundled), path_(std::move(path)) {}
+  enum class Source : uint8_t { kHost, kBundle, kImage };
+  static constexpr uint32_t kNoEntry = ~uint32_t{0};
+
+  HostPath(Source source, std::string path) : source_(source), path_(std::move(path)) {}
+  // Null if the image has no such name.
+  [[nodiscard]] const rootfs::Entry* entry() const;
   [[nodiscard]] std::string on_this_host() const;
   [[nodiscard]] bool shows(uint32_t mode) const;
   [[nodiscard]] Errno refusal(std::string_view doing) const;
@@ -65,7 +86,9 @@ class HostPath {
   [[nodiscard]] Result<HostFile> contents() const;
   [[nodiscard]] HostFile readable_contents() const;
 
-  bool bundled_;
+  Source source_;
+  GuestId guest_ = 0;  // Whose image it is in, and its number there.
+  uint32_t entry_ = kNoEntry;
   std::string path_;  // Empty, or starts with a slash.
 };
 

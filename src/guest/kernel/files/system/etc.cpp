@@ -59,7 +59,10 @@ constexpr OwnFile kOwnFiles[] = {
     {"ld.so.preload"},
 };
 
-const OwnFile* find_own_file(std::string_view name) {
+const OwnFile* find_own_file(std::string_view name, const HostPath& etc) {
+  if (etc.in_image() && std::ranges::count(kOwnFilesOverImage, name) == 0) {
+    return nullptr;
+  }
   const OwnFile* file = std::ranges::find(kOwnFiles, name, &OwnFile::name);
   return file != std::end(kOwnFiles) ? file : nullptr;
 }
@@ -67,12 +70,12 @@ const OwnFile* find_own_file(std::string_view name) {
 }  // namespace
 
 Result<std::shared_ptr<Node>> EtcDirectory::load(std::string_view name) {
-  if (name == "ld.so.cache") {
+  if (name == "ld.so.cache" && lower_layer().on_host()) {
     if (auto sent = load_host_node(*this, name, HostPath::bundle() / scenario::kBundledLoaderCache)) {
       return sent;
     }
   }
-  const OwnFile* file = find_own_file(name);
+  const OwnFile* file = find_own_file(name, lower_layer());
   if (file == nullptr) {
     return HostDirectory::load(name);
   }
@@ -83,16 +86,17 @@ Result<std::shared_ptr<Node>> EtcDirectory::load(std::string_view name) {
     return std::make_shared<Symlink>(info_for(name, S_IFLNK | 0777), file->link);
   }
   NodeInfo info = info_for(name, S_IFREG | 0644);
-  info.open_to_all = true;
+  info.open_to_all = lower_layer().on_host();
   const std::string text = file->text != nullptr ? file->text : file->generate(volume().kernel());
   return std::make_shared<RegularFile>(info, as_view(text));
 }
 
 Result<std::vector<NameAndType>> EtcDirectory::lower_names() {
   std::vector<NameAndType> names = TRY(HostDirectory::lower_names());
-  std::erase_if(names, [](const NameAndType& entry) { return find_own_file(entry.name) != nullptr; });
+  std::erase_if(names,
+                [this](const NameAndType& entry) { return find_own_file(entry.name, lower_layer()) != nullptr; });
   for (const OwnFile& file : kOwnFiles) {
-    if (!file.hidden()) {
+    if (!file.hidden() && find_own_file(file.name, lower_layer()) != nullptr) {
       names.push_back({std::string(file.name), file.link != nullptr ? uint32_t{S_IFLNK} : S_IFREG});
     }
   }

@@ -4,10 +4,10 @@
 
 namespace simclock::kernel {
 
-// The host's /etc, with the guest's own in place of the files that say which machine this is.
+// The host's or the image's /etc, with the guest's own in place of the files that say which machine this is.
 class EtcDirectory final : public HostDirectory {
  public:
-  explicit EtcDirectory(const NodeInfo& info) : HostDirectory(info, HostPath::root() / "etc") {}
+  using HostDirectory::HostDirectory;
 
  private:
   Result<std::shared_ptr<Node>> load(std::string_view name) override;

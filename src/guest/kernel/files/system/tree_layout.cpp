@@ -44,16 +44,21 @@ class RunDirectory final : public StoredDirectory {
 struct FolderSpec {
   Mount mount = Mount::kDisk;
   uint32_t permissions = 0755;
-  uint32_t owner = 0;
+  bool is_users = false;
 };
+
+NodeInfo folder_info(const StoredDirectory& parent, std::string_view name, FolderSpec spec) {
+  NodeInfo info = parent.info_for(name, S_IFDIR | spec.permissions);
+  info.mount = spec.mount;
+  info.attributes.uid = spec.is_users ? info.volume.user() : 0;
+  info.attributes.gid = spec.is_users ? info.volume.group() : 0;
+  info.open_to_all = info.attributes.uid == 0 && spec.permissions == 0755 && !info.volume.has_image();
+  return info;
+}
 
 template <class T = StoredDirectory, class... Arguments>
 std::shared_ptr<T> put_folder(StoredDirectory& parent, std::string_view name, FolderSpec spec, Arguments... arguments) {
-  NodeInfo info = parent.info_for(name, S_IFDIR | spec.permissions);
-  info.mount = spec.mount;
-  info.attributes.uid = info.attributes.gid = spec.owner;
-  info.open_to_all = spec.owner == 0 && spec.permissions == 0755;
-  auto folder = std::make_shared<T>(info, std::move(arguments)...);
+  auto folder = std::make_shared<T>(folder_info(parent, name, spec), std::move(arguments)...);
   parent.set_entry(name, folder);
   return folder;
 }
@@ -66,6 +71,7 @@ std::shared_ptr<StoredDirectory> make_way(std::shared_ptr<StoredDirectory> folde
     if (!name.empty() && name != ".") {
       const auto found = folder->entry(name);
       const bool exists = found && (*found)->is_folder();
+      spec.mount = folder->mount();
       folder = exists ? (*found)->shared_as<StoredDirectory>() : put_folder(*folder, name, spec);
     }
   }
@@ -78,47 +84,124 @@ std::shared_ptr<T> put_folder_at(Volume& volume, std::string_view path, FolderSp
   return put_folder<T>(*parent, path, spec, std::move(arguments)...);
 }
 
+// The one that is there, or else a new one.
+std::shared_ptr<StoredDirectory> folder_at(Volume& volume, std::string_view path, FolderSpec spec) {
+  const std::shared_ptr<StoredDirectory> parent = make_way(volume.root(), path);
+  const std::string name = std::string(path) + "/";
+  path = name;
+  return make_way(parent, path, spec);
+}
+
 // The copy is made only if the guest changes the file.
-void put_bundled_file(const std::shared_ptr<StoredDirectory>& working_folder, const scenario::GuestFile& file) {
-  std::string_view name = file.name;
-  Volume& volume = working_folder->volume();
-  const auto parent = make_way(name.starts_with('/') ? volume.root() : working_folder, name, {.owner = volume.user()});
-  const auto node = load_host_node(*parent, name, HostPath::bundle() / file.bundled);
+std::shared_ptr<Node> load_bundled(const Directory& folder, std::string_view name, const std::string& bundled) {
+  const auto node = load_host_node(folder, name, HostPath::bundle() / bundled);
   if (!node) {
     errno = node.error().code;
-    host_failed("find the scenario's file", file.bundled);
+    host_failed("find the scenario's file", bundled);
   }
-  parent->set_entry(name, *node);
+  return *node;
+}
+
+void put_bundled_file(const std::shared_ptr<StoredDirectory>& working_folder, const scenario::GuestFile& file) {
+  std::string_view name = file.name;
+  const auto parent =
+      make_way(name.starts_with('/') ? working_folder->volume().root() : working_folder, name, {.is_users = true});
+  parent->set_entry(name, load_bundled(*parent, name, file.bundled));
+}
+
+// It may go into a folder in memory, and is on the disk all the same. So it takes after the root.
+std::shared_ptr<Node> node_to_mount(Volume& volume, size_t index) {
+  const scenario::GuestMount& mount = volume.kernel().spec().mounts[index];
+  StoredDirectory& root = *volume.root();
+  if (mount.in_memory) {
+    return std::make_shared<StoredDirectory>(
+        folder_info(root, mount.path, {mount_of_scenario(index), mount.permissions, true}));
+  }
+  if (!mount.bundled.empty()) {
+    return load_bundled(root, mount.path, mount.bundled);
+  }
+  const auto there = folder_at(volume, mount.path, {.is_users = !volume.has_image()});
+  return there->mount() == Mount::kDisk
+             ? there
+             : std::make_shared<StoredDirectory>(folder_info(root, mount.path, {.is_users = true}));
+}
+
+void put_etc(Volume& volume) {
+  const HostPath etc = HostPath::root_of(volume.kernel().id()) / "etc";
+  const auto folder = put_folder_at<EtcDirectory>(volume, "/etc", {}, etc);
+  if (const auto facts = etc.in_image() ? etc.facts() : Errno{ENOENT}; facts && S_ISDIR(facts->mode)) {
+    folder->restore_attributes(info_from(*volume.root(), "etc", etc, *facts).attributes);
+  }
 }
 
 }  // namespace
 
 TreeLayout::TreeLayout(Volume& volume) : volume_(volume) {
-  put_folder_at<EtcDirectory>(volume, "/etc", {});
+  put_etc(volume);
   put_folder_at<ProcDirectory>(volume, "/proc", {Mount::kProc, 0555});
   put_folder_at<TableDirectory>(volume, "/sys", {Mount::kSys, 0555}, sys_table());
-  renew_memory_mounts();
-  put_folder_at(volume, "/tmp", {.permissions = kSharedFolder});
-  put_folder_at(volume, "/var/tmp", {.permissions = kSharedFolder});
   put_folder_at<HostDirectory>(volume, scenario::kBundleMount, {}, HostPath::bundle());
-  working_folder_ = put_folder_at(volume, volume.kernel().spec().working_folder, {.owner = volume.user()});
-  for (const scenario::GuestFile& file : volume.kernel().spec().files) {
-    put_bundled_file(working_folder_, file);
+  if (!volume.has_image()) {
+    put_folder_at(volume, "/tmp", {.permissions = kSharedFolder});
+    put_folder_at(volume, "/var/tmp", {.permissions = kSharedFolder});
+    put_folder_at(volume, volume.kernel().spec().working_folder, {.is_users = true});
+  } else if (!volume.root()->entry("tmp")) {
+    put_folder_at(volume, "/tmp", {.permissions = kSharedFolder});
   }
+  renew_memory_mounts();
 }
 
 void TreeLayout::renew_memory_mounts() {
-  for (const auto& folder : memory_mounts_) {
-    if (folder) {
-      folder->clear();
+  // They are taken out first, since one on the disk may lie in one that is cleared.
+  for (const std::shared_ptr<Node>& node : mounted_) {
+    if (auto* parent = static_cast<StoredDirectory*>(node->parent().get()); parent != nullptr && !node->deleted()) {
+      const std::string path = node->path();
+      parent->set_entry(path.substr(path.rfind('/') + 1), nullptr);
     }
+  }
+  for (const auto& folder : std::exchange(memory_mounts_, {})) {
+    folder->clear();
   }
   const auto devices = put_folder_at<DeviceDirectory>(volume_, "/dev", {Mount::kDevices});
   null_device_ = *devices->entry("null");
   put_folder(*devices, "pts", {Mount::kDevices});
   put_folder(*devices, "mqueue", {Mount::kDevices, kSharedFolder});
   put_folder(*devices, "shm", {Mount::kSharedMemory, kSharedFolder});
-  memory_mounts_ = {devices, put_folder_at<RunDirectory>(volume_, "/run", {Mount::kRun})};
+  memory_mounts_.push_back(devices);
+  // An image's own has folders that its servers need.
+  if (!volume_.has_image()) {
+    memory_mounts_.push_back(put_folder_at<RunDirectory>(volume_, "/run", {Mount::kRun}));
+  }
+  put_mounts();
+  if (!working_folder_ || working_folder_->mount() != Mount::kDisk) {
+    put_working_folder();
+  }
+}
+
+void TreeLayout::put_mounts() {
+  const std::vector<scenario::GuestMount>& mounts = volume_.kernel().spec().mounts;
+  mounted_.resize(mounts.size());
+  for (size_t index = 0; index < mounts.size(); ++index) {
+    std::shared_ptr<Node>& node = mounted_[index];
+    if (!node || mounts[index].in_memory) {
+      node = node_to_mount(volume_, index);
+      node->make_mount_point(mounts[index].read_only);
+    }
+    if (std::string_view name = mounts[index].path; name != "/") {
+      const auto parent = make_way(volume_.root(), name);
+      parent->set_entry(name, node);
+    }
+    if (mounts[index].in_memory) {
+      memory_mounts_.push_back(node->shared_as<StoredDirectory>());
+    }
+  }
+}
+
+void TreeLayout::put_working_folder() {
+  working_folder_ = folder_at(volume_, volume_.kernel().spec().working_folder, {.is_users = true});
+  for (const scenario::GuestFile& file : volume_.kernel().spec().files) {
+    put_bundled_file(working_folder_, file);
+  }
 }
 
 }  // namespace simclock::kernel

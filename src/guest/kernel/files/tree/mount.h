@@ -8,7 +8,26 @@
 namespace simclock::kernel {
 
 // Which file system a node is on. Only kDisk outlasts a power loss or takes time.
-enum class Mount : uint8_t { kDisk, kProc, kSys, kDevices, kSharedMemory, kRun, kPipes, kSockets, kAnonymous };
+// From kFirstOfScenario on come the guest's `mounts`, of which only those in memory are file systems of their own.
+enum class Mount : uint8_t {
+  kDisk,
+  kProc,
+  kSys,
+  kDevices,
+  kSharedMemory,
+  kRun,
+  kPipes,
+  kSockets,
+  kAnonymous,
+  kFirstOfScenario
+};
+
+constexpr Mount mount_of_scenario(size_t index) {
+  return static_cast<Mount>(static_cast<size_t>(Mount::kFirstOfScenario) + index);
+}
+constexpr size_t index_in_scenario(Mount mount) {
+  return static_cast<size_t>(mount) - static_cast<size_t>(Mount::kFirstOfScenario);
+}
 
 struct MountFacts {
   const char* source;
@@ -30,6 +49,12 @@ inline constexpr std::array<MountFacts, 9> kMounts{{
     {"anon_inodefs", nullptr, "anon_inodefs", ANON_INODE_FS_MAGIC, 0, 14},
 }};
 
-constexpr const MountFacts& facts_of(Mount mount) { return kMounts[static_cast<size_t>(mount)]; }
+constexpr MountFacts facts_of(Mount mount) {
+  constexpr uint32_t kFirstMinor = 24;
+  return mount < Mount::kFirstOfScenario
+             ? kMounts[static_cast<size_t>(mount)]
+             : MountFacts{"tmpfs",     "", "tmpfs",
+                          TMPFS_MAGIC, 0,  kFirstMinor + static_cast<uint32_t>(index_in_scenario(mount))};
+}
 
 }  // namespace simclock::kernel

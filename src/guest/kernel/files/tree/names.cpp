@@ -25,7 +25,7 @@ Status check_can_change(const Process& process, const Place& place) {
   if (sticky && !place.folder->owned_by(process.credentials) && !place.node->owned_by(process.credentials)) {
     return Errno{EPERM};
   }
-  if (place.node->mount() != place.folder->mount()) {
+  if (place.node->mount() != place.folder->mount() || place.node->is_mount_point()) {
     return Errno{EBUSY};
   }
   return {};

@@ -101,6 +101,9 @@ void Node::describe(struct stat& status) const {
 Result<std::shared_ptr<File>> Node::open(Process& /*process*/, int /*flags*/) { return Errno{ENXIO}; }
 
 Status Node::check_access(const Credentials& who, int wanted) const {
+  if ((wanted & W_OK) != 0 && (is_folder() || type() == S_IFREG)) {
+    TRY(check_mount_is_writable());
+  }
   uint32_t granted = attributes_.mode;
   if (who.file_uid == 0 || open_to_all_) {
     granted = R_OK | W_OK | (is_folder() || (attributes_.mode & 0111) != 0 ? X_OK : 0);
@@ -117,6 +120,23 @@ Status Node::check_access(const Credentials& who, int wanted) const {
 
 bool Node::owned_by(const Credentials& who) const {
   return open_to_all_ || who.file_uid == 0 || who.file_uid == attributes_.uid;
+}
+
+void Node::make_mount_point(bool read_only) {
+  is_mount_point_ = true;
+  is_read_only_mount_ = read_only;
+  volume_.has_read_only_mount |= read_only;
+  keep_loaded();
+}
+
+Status Node::check_mount_is_writable() const {
+  for (const Node* node = this; volume_.has_read_only_mount && node != nullptr && node->mount_ == mount_;
+       node = node->parent().get()) {
+    if (node->is_mount_point_) {
+      return node->is_read_only_mount_ ? Errno{EROFS} : Status{};
+    }
+  }
+  return {};
 }
 
 void Node::set_attributes(const Attributes& attributes, uint32_t event) {

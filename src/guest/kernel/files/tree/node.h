@@ -92,6 +92,12 @@ class Node : public std::enable_shared_from_this<Node> {
   [[nodiscard]] virtual Status check_access(const Credentials& who, int wanted) const;
   [[nodiscard]] bool owned_by(const Credentials& who) const;
 
+  // For the top of one of the guest's `mounts`.
+  void make_mount_point(bool read_only);
+  [[nodiscard]] bool is_mount_point() const { return is_mount_point_; }
+  // EROFS if it lies in a mount that is read-only.
+  [[nodiscard]] Status check_mount_is_writable() const;
+
   // A power loss undoes this unless something is synced first.
   // inotify's watchers are told of `event`, unless it is 0.
   void set_attributes(const Attributes& attributes, uint32_t event = IN_ATTRIB);
@@ -142,6 +148,8 @@ class Node : public std::enable_shared_from_this<Node> {
   Mount mount_;
   bool open_to_all_;
   bool pristine_ = false;
+  bool is_mount_point_ = false;
+  bool is_read_only_mount_ = false;
 };
 
 bool is_in_group(const Credentials& who, uint32_t gid);

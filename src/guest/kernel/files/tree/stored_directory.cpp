@@ -15,6 +15,19 @@ StoredDirectory* as_stored_folder(const std::shared_ptr<Node>& node) {
   return node && node->is_folder() ? dynamic_cast<StoredDirectory*>(node.get()) : nullptr;
 }
 
+Result<std::shared_ptr<Node>> make_node(const NodeInfo& info, HostPath path, uint64_t size) {
+  switch (info.attributes.mode & S_IFMT) {
+    case S_IFDIR:
+      return std::make_shared<HostDirectory>(info, std::move(path));
+    case S_IFLNK:
+      return std::make_shared<Symlink>(info, TRY(path.link_target()));
+    case S_IFIFO:
+      return std::make_shared<Fifo>(info);
+    default:
+      return std::make_shared<RegularFile>(info, std::move(path), size);
+  }
+}
+
 }  // namespace
 
 void StoredDirectory::describe(struct stat& status) const {
@@ -36,8 +49,13 @@ Result<std::shared_ptr<Node>> StoredDirectory::entry(std::string_view name) {
     return found->second;
   }
   std::shared_ptr<Node> node = TRY(load(name));
-  node->mark_pristine();
+  const bool was_counted = !node->deleted();  // All the links of an image's file are, from the first that is loaded.
   attach(name, *node);
+  if (was_counted) {
+    node->count_link(-1);
+  } else {
+    node->mark_pristine();
+  }
   entries_.emplace(name, node);
   volume().count_loaded_node();
   return node;
@@ -47,7 +65,7 @@ Result<std::vector<DirectoryEntry>> StoredDirectory::entries() {
   std::vector<DirectoryEntry> listing;
   for (NameAndType& lower : TRY(lower_names())) {
     if (!entries_.contains(lower.name)) {
-      const uint64_t inode = inode_for(lower.name);
+      const uint64_t inode = lower.inode != 0 ? lower.inode : inode_for(lower.name);
       listing.push_back({std::move(lower.name), lower.type, inode});
     }
   }
@@ -132,18 +150,29 @@ Result<std::shared_ptr<Node>> HostDirectory::load(std::string_view name) {
   return load_host_node(*this, name, path_ / name);
 }
 
+NodeInfo info_from(const Directory& folder, std::string_view name, const HostPath& path, const HostPath::Facts& facts) {
+  NodeInfo info = folder.info_for(name, facts.mode);
+  Attributes& attributes = info.attributes;
+  info.open_to_all = !info.volume.has_image();
+  info.inode = facts.inode != 0 ? facts.inode : info.inode;
+  attributes.modified = attributes.accessed = facts.modified;
+  attributes.uid = path.in_image() ? facts.uid : path.bundled() ? info.volume.user() : usual_owner(path.text());
+  attributes.gid = path.in_image() ? facts.gid : path.bundled() ? info.volume.group() : attributes.uid;
+  return info;
+}
+
 Result<std::shared_ptr<Node>> load_host_node(const Directory& folder, std::string_view name, HostPath path) {
   const HostPath::Facts facts = TRY(path.facts());
-  NodeInfo info = folder.info_for(name, facts.mode);
-  info.open_to_all = true;
-  info.attributes.uid = info.attributes.gid = path.bundled() ? folder.volume().user() : usual_owner(path.text());
-  if (S_ISDIR(facts.mode)) {
-    return std::make_shared<HostDirectory>(info, std::move(path));
+  const NodeInfo info = info_from(folder, name, path, facts);
+  if (facts.links == 1) {
+    return make_node(info, std::move(path), facts.size);
   }
-  if (S_ISLNK(facts.mode)) {
-    return std::make_shared<Symlink>(info, TRY(path.link_target()));
+  std::shared_ptr<Node>& node = folder.volume().node_with_links(facts.inode);
+  if (!node) {
+    node = TRY(make_node(info, std::move(path), facts.size));
+    node->count_link(static_cast<int>(facts.links));
   }
-  return std::make_shared<RegularFile>(info, std::move(path), facts.size);
+  return node;
 }
 
 }  // namespace simclock::kernel

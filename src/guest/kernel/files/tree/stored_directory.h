@@ -14,6 +14,7 @@ namespace simclock::kernel {
 // A folder that a guest can change. A subclass may put a lower layer under its entries, which is loaded name by name.
 class StoredDirectory : public Directory {
  public:
+  using Entries = std::map<std::string, std::shared_ptr<Node>, std::less<>>;
   using Directory::Directory;
 
   Result<std::shared_ptr<Node>> find(const Process& /*asker*/, std::string_view name) final { return entry(name); }
@@ -23,6 +24,10 @@ class StoredDirectory : public Directory {
   Result<std::shared_ptr<Node>> entry(std::string_view name);
   // In order of name.
   Result<std::vector<DirectoryEntry>> entries();
+  // Without looking at the lower layer. A name that hides one of that has a null node.
+  [[nodiscard]] const Entries& loaded_entries() const { return entries_; }
+  // This one and all that are loaded below it, each before its parent. They may be too deep for recursion.
+  std::vector<StoredDirectory*> folders_from_below();
 
   // Null removes the name, which must have been looked up. Gives what it replaced. Only link counts follow: names.h has
   // the operations with their checks, times, events and journal.
@@ -38,19 +43,19 @@ class StoredDirectory : public Directory {
   virtual Result<std::vector<NameAndType>> lower_names() { return std::vector<NameAndType>{}; }
 
  private:
-  // This one and all that are loaded below it, each before its parent. They may be too deep for recursion.
-  std::vector<StoredDirectory*> folders_from_below();
   void attach(std::string_view name, Node& node);
   void detach(Node& node);
 
-  std::map<std::string, std::shared_ptr<Node>, std::less<>> entries_;  // Null hides a name of the lower layer.
+  Entries entries_;  // Null hides a name of the lower layer.
   uint32_t subfolders_ = 0;
 };
 
-// A folder whose lower layer is one of the host's.
+// A folder whose lower layer is one of the host's, the scenario's or the image's.
 class HostDirectory : public StoredDirectory {
  public:
   HostDirectory(const NodeInfo& info, HostPath path) : StoredDirectory(info), path_(std::move(path)) {}
+
+  [[nodiscard]] const HostPath& lower_layer() const { return path_; }
 
  protected:
   [[nodiscard]] bool has_lower_layer() const override { return true; }
@@ -60,6 +65,9 @@ class HostDirectory : public StoredDirectory {
  private:
   HostPath path_;
 };
+
+// What `path` is like as `name` in `folder`.
+NodeInfo info_from(const Directory& folder, std::string_view name, const HostPath& path, const HostPath::Facts& facts);
 
 // A node for what the host has at `path`, to go into `folder` as `name`.
 Result<std::shared_ptr<Node>> load_host_node(const Directory& folder, std::string_view name, HostPath path);

@@ -13,14 +13,18 @@ Volume::Volume(Kernel& kernel)
     : kernel_(kernel), scratch_(kernel.id()), disk_(std::make_unique<Disk>(kernel)), write_back_(*this) {
   foresee_power_losses();
   const Duration time = host_file_time();
-  const NodeInfo info{*this, Mount::kDisk, next_inode_number(), {S_IFDIR | 0755, 0, 0, time, time, time}, true};
-  root_ = std::make_shared<HostDirectory>(info, HostPath::root());
+  const NodeInfo info{*this, Mount::kDisk, next_inode_number(), {S_IFDIR | 0755, 0, 0, time, time, time}, !has_image()};
+  root_ = std::make_shared<HostDirectory>(info, HostPath::root_of(kernel.id()));
   root_->count_link(1);
 }
 
 Volume::~Volume() { root_->clear(); }
 
 uint32_t Volume::user() const { return kernel_.spec().user.uid; }
+
+uint32_t Volume::group() const { return kernel_.spec().user.gid; }
+
+bool Volume::has_image() const { return !kernel_.spec().image.empty(); }
 
 NodeInfo Volume::new_node(Mount mount, uint32_t mode, uint32_t uid, uint32_t gid) {
   const Duration now = kernel_.realtime();
@@ -41,9 +45,12 @@ void Volume::drop_unused_nodes_if_many() {
   }
 }
 
-// As on Linux, each may take half of the memory.
+// As on Linux, each may take half of the memory, unless it is given a size.
 MemoryRoom& Volume::memory_room(Mount mount) {
-  return memory_rooms_.try_emplace(mount, MemoryRoom{total_memory(kernel_) / 2 / Pages::kBytesEach}).first->second;
+  const uint64_t given = mount < Mount::kFirstOfScenario ? 0 : kernel_.spec().mounts[index_in_scenario(mount)].size;
+  const uint64_t pages =
+      given > 0 ? (given - 1) / Pages::kBytesEach + 1 : total_memory(kernel_) / 2 / Pages::kBytesEach;
+  return memory_rooms_.try_emplace(mount, MemoryRoom{pages}).first->second;
 }
 
 std::unique_ptr<PendingSync> Volume::begin_sync_of_all() {

@@ -38,6 +38,11 @@ class Volume final {
   FileHandles& handles() { return handles_; }
   // The uid and gid with which the guest's programs start.
   [[nodiscard]] uint32_t user() const;
+  [[nodiscard]] uint32_t group() const;
+  [[nodiscard]] bool has_image() const;
+  // The one node for all the names of a file of the image. Null until it is set.
+  std::shared_ptr<Node>& node_with_links(uint64_t inode) { return nodes_with_links_[inode]; }
+  bool has_read_only_mount = false;
 
   uint64_t next_inode_number() { return next_inode_++; }
   // For a node that is made now.
@@ -77,6 +82,7 @@ class Volume final {
   Journal journal_;
   FileHandles handles_;
   std::shared_ptr<StoredDirectory> root_;
+  std::map<uint64_t, std::shared_ptr<Node>> nodes_with_links_;
 };
 
 }  // namespace simclock::kernel

@@ -1,0 +1,148 @@
+#include "rootfs/import/cache.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+
+#include <set>
+
+#include "base/cache_folder.h"
+#include "base/error.h"
+#include "base/folders.h"
+#include "base/on_exit.h"
+#include "base/stream_hash.h"
+#include "rootfs/import/folder_walk.h"
+#include "rootfs/import/packer.h"
+
+namespace simclock::rootfs {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Raise it whenever an image would be packed differently.
+constexpr uint64_t kFormat = 1;
+// A run that has been loaded may be yet to send it.
+constexpr Duration kKeptAtLeast = 1h;
+constexpr Duration kKeptUnused = 30 * 24h;
+
+// A note's file is this and then the origin's path. Its own time is that of the last use.
+struct Note {
+  uint64_t origin_stamp = 0;
+  ContentId id;
+};
+
+uint64_t stamp_of(const fs::path& origin) {
+  StreamHash stamp;
+  const auto add = [&](const std::string& name, const struct stat& status) {
+    stamp.add(as_view(name));
+    stamp.add(bytes_of(std::array<uint64_t, 2>{status.st_ino, static_cast<uint64_t>(status.st_size)}));
+    stamp.add(bytes_of(std::array{status.st_mtim, status.st_ctim}));
+  };
+  const struct stat top = status_of(origin);
+  add("", top);
+  if (S_ISDIR(top.st_mode)) {
+    walk_folder(origin, add);
+  } else if (!S_ISREG(top.st_mode)) {
+    throw InputError("it is neither a file nor a folder");
+  }
+  return stamp.value();
+}
+
+// Any later write moves it, so damage is found without reading gigabytes.
+const fs::file_time_type kPackedTime = std::chrono::file_clock::from_sys(std::chrono::sys_seconds(946'684'800s));
+
+class Cache {
+ public:
+  Cache() {
+    // An image may hold secrets.
+    make_folders(notes_.parent_path().parent_path());
+    make_folders(notes_, S_IRWXU);
+    make_folders(packed_, S_IRWXU);
+  }
+
+  Packed find_or_pack(const Origin& origin) const {
+    const uint64_t stamp = stamp_of(origin.path);
+    const std::string path = fs::canonical(origin.path);
+    const fs::path note_file = notes_ / fmt::format("{:016x}", hash64(as_view(path + '\0' + origin.name), kFormat));
+    // The runs of a study start together, and one packs while the others wait.
+    const auto turn = FileDescriptor::open(note_file, O_RDWR | O_CREAT);
+    check_call(flock(turn.get(), LOCK_EX), "cannot lock " + note_file.string());
+    Note note;
+    if (turn.read_fully(mutable_bytes_of(note)) != sizeof note || note.origin_stamp != stamp || !holds(note.id)) {
+      drop_unused();
+      note = {stamp, pack(origin, note_file)};
+    }
+    turn.seek(0);
+    turn.write_all(as_view(std::string(as_text(bytes_of(note))) + path));
+    return {file_of(note.id), note.id};
+  }
+
+ private:
+  [[nodiscard]] fs::path file_of(const ContentId& id) const { return packed_ / id.name(); }
+
+  [[nodiscard]] bool holds(const ContentId& id) const {
+    std::error_code absent;
+    return fs::last_write_time(file_of(id), absent) == kPackedTime;
+  }
+
+  [[nodiscard]] ContentId pack(const Origin& origin, const fs::path& note_file) const {
+    const fs::path part = (packed_ / note_file.filename()) += ".part";
+    const fs::path scratch = (packed_ / note_file.filename()) += ".tar";
+    const OnExit tidy([&] {
+      unlink(part.c_str());
+      unlink(scratch.c_str());
+    });
+    const ContentId id = pack_image(origin, part, scratch);
+    fs::last_write_time(part, kPackedTime);
+    fs::rename(part, file_of(id));
+    return id;
+  }
+
+  // Others do the same meanwhile, so whatever cannot be read or removed is passed over.
+  void drop_unused() const {
+    const auto age_of = [](const fs::path& file) {
+      struct stat status {};
+      return std::chrono::seconds(stat(file.c_str(), &status) == 0 ? time(nullptr) - status.st_ctime : 0);
+    };
+    std::error_code ignored;
+    std::set<fs::path> wanted;
+    for (const fs::path& file : fs::directory_iterator(notes_)) {
+      const FileDescriptor input(open(file.c_str(), O_RDONLY | O_CLOEXEC));
+      std::array<uint8_t, sizeof(Note) + PATH_MAX + 1> bytes{};
+      const bool is_whole = input && input.read_fully(bytes) > sizeof(Note);
+      const bool has_origin = is_whole && fs::exists(reinterpret_cast<const char*>(&bytes[sizeof(Note)]), ignored);
+      if (age_of(file) > (has_origin ? kKeptUnused : kKeptAtLeast) && !is_locked(file)) {
+        fs::remove(file, ignored);
+      } else {
+        wanted.insert(file_of(load<Note>(bytes.data()).id));
+      }
+    }
+    for (const fs::path& file : fs::directory_iterator(packed_)) {
+      if (!wanted.contains(file) && age_of(file) > kKeptAtLeast) {
+        fs::remove(file, ignored);
+      }
+    }
+  }
+
+  fs::path notes_ = cache_folder() / "images/notes";
+  fs::path packed_ = cache_folder() / "images/packed";
+};
+
+}  // namespace
+
+Packed find_or_pack(const Origin& origin) try {
+  return Cache().find_or_pack(origin);
+} catch (const std::system_error& error) {
+  throw InputError(fmt::format("cannot pack it into {}: {}; XDG_CACHE_HOME chooses another folder",
+                               cache_folder().string(), error.what()));
+}
+
+ContentId id_of_packed(const fs::path& file) {
+  const std::string name = file.filename();
+  constexpr size_t kDigits = 16;
+  return {.size = std::stoull(name.substr(2 * kDigits + 1)),
+          .low = std::stoull(name.substr(kDigits, kDigits), nullptr, kDigits),
+          .high = std::stoull(name.substr(0, kDigits), nullptr, kDigits)};
+}
+
+}  // namespace simclock::rootfs

@@ -1,0 +1,23 @@
+#pragma once
+
+// Packed images are kept under the names of their contents, each with notes of the origins that gave it.
+
+#include <filesystem>
+
+#include "base/content_id.h"
+#include "rootfs/import/origin.h"
+
+namespace simclock::rootfs {
+
+struct Packed {
+  std::filesystem::path file;
+  ContentId id;
+};
+
+// Packs the image, unless that has been done since it last changed. Throws InputError.
+Packed find_or_pack(const Origin& origin);
+
+// For a file that find_or_pack gave.
+ContentId id_of_packed(const std::filesystem::path& file);
+
+}  // namespace simclock::rootfs

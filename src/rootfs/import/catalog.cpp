@@ -1,0 +1,102 @@
+#include "rootfs/import/catalog.h"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <set>
+
+#include "base/error.h"
+#include "rootfs/import/manifest.h"
+
+namespace simclock::rootfs {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string stem_of(const fs::path& path) {
+  const std::set<fs::path> endings{".tar", ".gz", ".tgz", ".zst", ".xz", ".bz2", ".oci"};
+  fs::path name = path.filename();
+  while (endings.contains(name.extension())) {
+    name = name.stem();
+  }
+  return name;
+}
+
+struct Catalog {
+  explicit Catalog(const fs::path& folder) {
+    std::error_code error;
+    const std::set<fs::path> paths(fs::directory_iterator(folder, error), {});
+    if (error) {
+      throw InputError(fmt::format("cannot read {}: {}", folder.string(), error.message()));
+    }
+    for (const fs::path& path : paths) {
+      try {
+        if (fs::is_directory(path, error) || fs::is_regular_file(path, error)) {
+          add(path);
+        }
+      } catch (const InputError& failure) {
+        if (stem_of(path) != path.filename() || fs::is_directory(path)) {
+          unreadable.push_back(fmt::format("none from {} ({})", path.filename().string(), failure.what()));
+        }
+      }
+    }
+  }
+
+  void add(const fs::path& path) {
+    const Parts parts(path);
+    if (!has_manifests(parts)) {
+      if (fs::is_directory(path)) {
+        by_file.emplace(usual_name(stem_of(path)), Origin{path});
+      }
+      return;
+    }
+    for (const Manifest& manifest : read_manifests(parts)) {
+      if (manifest.names.empty()) {
+        by_file.emplace(usual_name(stem_of(path)), Origin{path});
+      }
+      for (const std::string& name : manifest.names) {
+        const bool may_be_tag = name.find_first_of(":/") == std::string::npos;
+        (may_be_tag ? by_file : named)
+            .emplace(usual_name(may_be_tag ? stem_of(path) + ":" + name : name), Origin{path, name});
+        if (may_be_tag) {
+          untagged.emplace(usual_name(name), Origin{path, name});
+        }
+      }
+    }
+  }
+
+  std::map<std::string, Origin> named;
+  std::map<std::string, Origin> by_file;   // A file's name has no slash, so it stands for the last part of a name.
+  std::map<std::string, Origin> untagged;  // What looked like a tag may be a name.
+  std::vector<std::string> unreadable;
+};
+
+}  // namespace
+
+std::optional<Origin> find_image(const fs::path& folder, std::string_view name) {
+  const Catalog catalog(folder);
+  // A digest after the tag is that of a registry's copy, which `docker save` does not keep.
+  const std::string whole = usual_name(name.substr(0, name.find('@')));
+  for (const auto& [origins, key] : {std::pair{&catalog.named, whole},
+                                     {&catalog.by_file, whole.substr(whole.rfind('/') + 1)},
+                                     {&catalog.untagged, whole}}) {
+    if (const auto found = origins->find(key); found != origins->end()) {
+      return found->second;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<std::string> names_in(const fs::path& folder) {
+  Catalog catalog(folder);
+  catalog.named.merge(catalog.by_file);
+  std::vector<std::string> names;
+  names.reserve(catalog.named.size() + catalog.unreadable.size());
+  for (const auto& [name, origin] : catalog.named) {
+    names.push_back(name);
+  }
+  names.insert(names.end(), catalog.unreadable.begin(), catalog.unreadable.end());
+  return names;
+}
+
+}  // namespace simclock::rootfs

@@ -1,0 +1,22 @@
+#pragma once
+
+// The images among the archives and layouts that lie in a folder. Failures throw InputError.
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "rootfs/import/origin.h"
+
+namespace simclock::rootfs {
+
+// `name` is NAME:TAG, with Docker's defaults. An image that has no name, or only a tag, is called as its file or
+// folder is, without .tar and the like.
+std::optional<Origin> find_image(const std::filesystem::path& folder, std::string_view name);
+
+// For a message. It also says which archives could not be read, and why.
+std::vector<std::string> names_in(const std::filesystem::path& folder);
+
+}  // namespace simclock::rootfs

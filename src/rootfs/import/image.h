@@ -1,0 +1,44 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "rootfs/import/cache.h"
+#include "rootfs/import/config.h"
+#include "rootfs/index.h"
+
+namespace simclock::rootfs {
+
+// A packed image, for the reader of a scenario to look into.
+class Image {
+ public:
+  explicit Image(Packed packed);
+
+  [[nodiscard]] const Packed& packed() const { return packed_; }
+  [[nodiscard]] const Config& config() const { return config_; }
+
+  struct Place {
+    std::filesystem::path path;    // Absolute, and through no link.
+    const Entry* entry = nullptr;  // Null if nothing is there.
+    bool is_below_file = false;
+  };
+  // Where a path from the root leads. It follows links up to and including the last.
+  [[nodiscard]] Place resolve(const std::filesystem::path& path) const;
+  // Up to `most` bytes of a regular file.
+  [[nodiscard]] std::string read(const Entry& file, uint64_t most) const;
+
+ private:
+  [[nodiscard]] std::string read_bytes(uint64_t offset, uint64_t size) const;
+
+  Packed packed_;
+  FileDescriptor file_;
+  std::string index_;
+  Config config_;
+};
+
+// Throws InputError, naming the origin.
+std::shared_ptr<const Image> open_image(const Origin& origin);
+
+}  // namespace simclock::rootfs

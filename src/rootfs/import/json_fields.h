@@ -1,0 +1,23 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+namespace simclock::rootfs {
+
+using Json = nlohmann::json;
+
+// Tools write null for what they leave out. A value of another type throws Json::exception.
+template <class T = Json>
+T field(const Json& object, const char* key) {
+  return object.is_null() || object.value(key, Json()).is_null() ? T{} : object.at(key).get<T>();
+}
+
+// From a configuration or a descriptor's `platform`.
+inline std::string platform_in(const Json& object) {
+  const auto system = field<std::string>(object, "os");
+  const auto architecture = field<std::string>(object, "architecture");
+  return (system.empty() ? "linux" : system) + "/" + (architecture.empty() ? "amd64" : architecture);
+}
+
+}  // namespace simclock::rootfs

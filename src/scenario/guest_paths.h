@@ -1,0 +1,35 @@
+#pragma once
+
+// What a guest's `files` and `mounts` put where.
+
+#include <algorithm>
+#include <filesystem>
+#include <optional>
+
+#include "scenario/scenario.h"
+
+namespace simclock::scenario {
+
+// Or is that folder itself. It goes by the text alone.
+inline bool is_within(const std::filesystem::path& path, const std::filesystem::path& folder) {
+  return std::mismatch(folder.begin(), folder.end(), path.begin(), path.end()).first == folder.end();
+}
+
+// Where in the bundle a guest's absolute path leads, if it lies among what the guest is given. It may not exist.
+inline std::optional<std::filesystem::path> bundled_at(const Guest& guest, const std::filesystem::path& path) {
+  std::optional<std::filesystem::path> found;
+  const auto consider = [&](const std::filesystem::path& place, const std::filesystem::path& bundled) {
+    if (!bundled.empty() && is_within(path, place)) {
+      found = path == place ? bundled : bundled / path.lexically_relative(place);
+    }
+  };
+  for (const GuestMount& mount : guest.mounts) {
+    consider(mount.path, mount.bundled);
+  }
+  for (const GuestFile& file : guest.files) {
+    consider(std::filesystem::path(guest.working_folder) / file.name, file.bundled);
+  }
+  return found;
+}
+
+}  // namespace simclock::scenario

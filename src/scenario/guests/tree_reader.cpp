@@ -1,0 +1,216 @@
+#include "scenario/guests/tree_reader.h"
+
+#include <fmt/format.h>
+#include <linux/limits.h>
+#include <sys/stat.h>
+
+#include <charconv>
+
+#include "scenario/document/budget.h"
+#include "scenario/guest_paths.h"
+#include "scenario/guests/accounts.h"
+#include "scenario/units.h"
+
+namespace simclock::scenario {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMostMounts = 200;
+
+// PATH, PATH:NAME as skopeo and umoci write it, or a map.
+rootfs::Origin read_origin(const Field& field, const Bundle& bundle) {
+  if (field.is_map()) {
+    field.allow_keys({"from", "name"});
+    const auto name = field.find("name");
+    return {bundle.source_of(field.require("from").text()), name ? name->text() : ""};
+  }
+  const std::string written = field.text();
+  const auto exists = [&](const std::string& path) {
+    std::error_code unreachable;
+    return !path.empty() && (fs::exists(bundle.source_of(path), unreachable) || unreachable);
+  };
+  if (exists(written)) {
+    return {bundle.source_of(written)};
+  }
+  for (size_t colon = 0; (colon = written.find(':', colon + 1)) != std::string::npos;) {
+    if (exists(written.substr(0, colon))) {
+      return {bundle.source_of(written.substr(0, colon)), written.substr(colon + 1)};
+    }
+  }
+  field.fail(
+      fmt::format("there is no file or folder '{}'. Images are not fetched: save one with `docker save -o "
+                  "FILE NAME`, and give that file",
+                  written));
+}
+
+fs::path parse_guest_path(std::string_view text) {
+  const fs::path path = (fs::path(text) / "").lexically_normal().parent_path();
+  if (!path.is_absolute()) {
+    throw InputError(fmt::format("'{}' is not an absolute path, such as /var/lib/db", text));
+  }
+  const auto is_too_long = [](const fs::path& step) { return step.native().size() > NAME_MAX; };
+  if (text.size() > PATH_MAX / 2 || std::any_of(path.begin(), path.end(), is_too_long)) {
+    throw InputError(fmt::format("a path may have at most {} bytes, and each name in it {}", PATH_MAX / 2, NAME_MAX));
+  }
+  return path;
+}
+
+void refuse_special_place(const fs::path& path) {
+  for (const char* own : {"/proc", "/sys", "/dev", kBundleMount}) {
+    if (is_within(path, own) && !is_within(path, "/dev/shm")) {
+      throw InputError(fmt::format("{} is the guest's own, so nothing can be put at {}", own, path.string()));
+    }
+  }
+}
+
+// Where a path leads, through the links of the image or else of this machine. A file replaces a link in its place.
+fs::path place_for(const fs::path& path, bool is_folder, const rootfs::Image* image) {
+  refuse_special_place(path);
+  const fs::path folder = is_folder ? path : path.parent_path();
+  fs::path place;
+  if (image != nullptr) {
+    const rootfs::Image::Place found = image->resolve(folder);
+    if (found.is_below_file || (found.entry != nullptr && !S_ISDIR(found.entry->mode))) {
+      throw InputError(fmt::format("the image has a file where the folder {} would be", folder.string()));
+    }
+    place = found.path;
+  } else if (std::error_code closed; (place = fs::weakly_canonical(folder, closed)).empty()) {
+    place = folder;
+  }
+  place = is_folder ? place : place / path.filename();
+  refuse_special_place(place);
+  return place;
+}
+
+uint32_t parse_permissions(std::string_view text) {
+  constexpr int kOctal = 8;
+  uint32_t bits = 0;
+  const auto [end, error] = std::from_chars(text.begin() + (text.starts_with("0o") ? 2 : 0), text.end(), bits, kOctal);
+  if (error != std::errc{} || end != text.end() || bits > ALLPERMS) {
+    throw InputError(fmt::format("'{}' is not a mode in octal, such as 1777", text));
+  }
+  return bits;
+}
+
+std::string parse_volume_name(std::string_view text) {
+  constexpr size_t kLongest = 200;
+  const auto is_plain = [](unsigned char each) {
+    return std::isalnum(each) != 0 || std::strchr("_.-", each) != nullptr;
+  };
+  if (text.empty() || text.size() > kLongest || !std::ranges::all_of(text, is_plain)) {
+    throw InputError(fmt::format("a volume's name has up to {} letters, digits and any of _.-", kLongest));
+  }
+  return std::string(text);
+}
+
+GuestMount read_mount(const Field& entry, Bundle& bundle, const rootfs::Image* image) {
+  GuestMount mount;
+  if (entry.is_map() && entry.boolean_or("tmpfs", false)) {
+    entry.allow_keys({"tmpfs", "size", "mode", "read_only"});
+    mount.in_memory = true;
+    entry.read("size", mount.size, parse_bytes);
+    entry.read("mode", mount.permissions, parse_permissions);
+  } else if (entry.is_map()) {
+    entry.allow_keys({"from", "volume", "read_only", "tmpfs"});
+    entry.read("volume", mount.volume, parse_volume_name);
+  }
+  mount.read_only = entry.is_map() && entry.boolean_or("read_only", false);
+  if (const auto source = entry.is_map() ? entry.find("from") : entry) {
+    mount.bundled = source->as([&](const std::string& written) { return bundle.add(written); });
+  }
+  const bool is_folder = mount.bundled.empty() || fs::is_directory(bundle.source_of_bundled(mount.bundled));
+  const std::string written = entry.expanded_key();
+  mount.path = entry.blame([&] { return place_for(parse_guest_path(written), is_folder, image); });
+  const bool changes_contents = mount.in_memory || !mount.bundled.empty() || !mount.volume.empty();
+  if (!changes_contents && !mount.read_only) {
+    entry.fail("give a file or folder, or one of: from, volume, tmpfs, read_only");
+  }
+  if (changes_contents && mount.path == "/") {
+    entry.fail("/ can only be made `read_only`; `image` gives a guest another root");
+  }
+  if (!is_folder && !mount.volume.empty()) {
+    entry.fail("a volume begins from a folder, and this is a file");
+  }
+  const rootfs::Entry* covered = image != nullptr ? image->resolve(mount.path).entry : nullptr;
+  if (!is_folder && covered != nullptr && S_ISDIR(covered->mode)) {
+    entry.fail(fmt::format("this is a file, and the image has a folder at {}", mount.path));
+  }
+  entry.blame([&] { Budget::spend(sizeof mount + mount.path.size() + mount.bundled.size()); });
+  return mount;
+}
+
+// Something must not be put into what an outer mount makes a file.
+void refuse_place_below_file(const fs::path& folder, const Guest& guest, const Bundle& bundle) {
+  for (fs::path above = folder; above != "/"; above = above.parent_path()) {
+    const auto bundled = bundled_at(guest, above);
+    if (bundled && bundle.has(*bundled) && !fs::is_directory(bundle.source_of_bundled(*bundled))) {
+      throw InputError(fmt::format("a mount makes {} a file, so it cannot hold anything", above.string()));
+    }
+  }
+}
+
+void read_mounts(const Field& field, Bundle& bundle, Guest& guest) {
+  std::map<fs::path, std::pair<GuestMount, Field>> by_path;
+  std::set<std::string> volumes;
+  for (const Field& entry : field.entries_of("mounts")) {
+    const GuestMount mount = read_mount(entry, bundle, bundle.image_of(guest));
+    if (!by_path.try_emplace(mount.path, mount, entry).second) {
+      entry.fail(fmt::format("two mounts lead to {}", mount.path));
+    }
+    if (!mount.volume.empty() && !volumes.insert(mount.volume).second) {
+      entry.fail(fmt::format("the volume '{}' is mounted twice", mount.volume));
+    }
+    if (by_path.size() > kMostMounts) {
+      entry.fail(fmt::format("this makes more mounts than a guest's limit of {}", kMostMounts));
+    }
+  }
+  for (const auto& [path, read] : by_path) {
+    read.second.blame([&, &path = path] { refuse_place_below_file(path.parent_path(), guest, bundle); });
+    guest.mounts.push_back(read.first);
+  }
+}
+
+void read_user(const Field& field, const rootfs::Image* image, Guest& guest) {
+  const Accounts accounts(image);
+  const auto parse_user = std::bind_front(&Accounts::user, &accounts);
+  if (const auto user = field.find("user")) {
+    guest.user = user->as(parse_user);
+  } else if (image != nullptr) {
+    const std::string& own = image->config().user;
+    guest.user = field.require("image").blame([&] { return parse_user(own.empty() ? "0" : own); });
+  }
+  for (const Field& group : field.items_of("groups")) {
+    guest.user.groups.push_back(group.as(std::bind_front(&Accounts::group, &accounts)));
+  }
+  std::vector<uint32_t>& groups = guest.user.groups;
+  std::ranges::sort(groups);
+  groups.erase(std::unique(groups.begin(), groups.end()), groups.end());
+}
+
+}  // namespace
+
+void read_tree(const Field& field, Bundle& bundle, Guest& guest) {
+  const auto image = field.find("image");
+  if (image) {
+    const rootfs::Origin origin = read_origin(*image, bundle);
+    guest.image = image->blame([&] { return bundle.add_image(origin); });
+  }
+  for (const char* key : {"workdir", "entrypoint", "args"}) {
+    if (const auto misplaced = image ? std::nullopt : field.find(key)) {
+      misplaced->fail("this key is only for a guest with an `image`");
+    }
+  }
+  read_user(field, bundle.image_of(guest), guest);
+  read_mounts(field, bundle, guest);
+  if (image) {
+    const auto given = field.find("workdir");
+    const std::string written = given ? given->text() : "/" + bundle.image_of(guest)->config().working_folder;
+    given.value_or(*image).blame([&] {
+      guest.working_folder = place_for(parse_guest_path(written), true, bundle.image_of(guest));
+      refuse_place_below_file(guest.working_folder, guest, bundle);
+    });
+  }
+}
+
+}  // namespace simclock::scenario
