@@ -18,7 +18,15 @@ char Process::state_letter() const {
   if (stopped) {
     return 'T';
   }
-  return std::ranges::any_of(threads_, &Thread::runnable) ? 'R' : 'S';
+  return std::ranges::any_of(threads_, &Thread::runnable) ? 'R' : threads_.front()->state_letter();
+}
+
+Switches Process::switches() const {
+  Switches all = switches_of_ended_threads;
+  for (const Thread* thread : threads_) {
+    all += thread->switches();
+  }
+  return all;
 }
 
 }  // namespace simclock::kernel

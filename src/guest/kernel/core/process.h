@@ -92,6 +92,8 @@ class Process {
   Instant started;
   CpuTime children_cpu_time;  // Of those that it has waited for.
   IoCounts io{};              // With theirs.
+  Switches children_switches;
+  Switches switches_of_ended_threads;
   ProcessSignals signals;
   std::unique_ptr<ProcessTimers> timers;  // Null until it sets one.
 
@@ -111,8 +113,9 @@ class Process {
   // In order of creation.
   [[nodiscard]] const std::list<Thread*>& threads() const { return threads_; }
   [[nodiscard]] bool zombie() const { return threads_.empty(); }
-  // The state's letter in /proc: R, S, T or Z.
+  // The state's letter in /proc: R, D, S, T or Z.
   [[nodiscard]] char state_letter() const;
+  [[nodiscard]] Switches switches() const;
 
  private:
   friend class ProcessTable;

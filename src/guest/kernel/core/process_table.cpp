@@ -92,6 +92,7 @@ void ProcessTable::remove(Thread& thread) {
   // Closing the call's file may send signals, so it goes while the lists are whole.
   thread.end_call();
   const auto entry = threads_.extract(thread.tid());
+  thread.process().switches_of_ended_threads += thread.switches();
   thread.process().threads_.erase(entry.mapped().place);
 }
 

@@ -28,6 +28,14 @@ int32_t weight_of(const SchedulingSettings& settings);
 // CPU time divided by the thread's weight, with 16 bits of fraction. Whoever has had the least is next.
 using VirtualRuntime = __int128_t;
 
+// Why a thread has no use for a core. All but the first count as load, as on Linux.
+enum class Sleep : uint8_t {
+  kInterruptible,
+  kSpinning,  // On Linux it would be running: see cpu/resting_threads.h.
+  kForChild,  // After vfork.
+  kForDisk,
+};
+
 // A thread, as the scheduler knows it.
 class RunQueueEntry
     : public boost::intrusive::set_base_hook<boost::intrusive::optimize_size<true>,
@@ -55,6 +63,10 @@ class RunQueueEntry
   State state = State::kNew;
   uint8_t batches_awaited = 0;
   uint8_t core = 0;  // The one that it has, or last had.
+  Sleep sleep = Sleep::kInterruptible;
+  Instant waits_since;  // For a core, while it is queued.
+  Duration waited{};
+  Switches switches;
 
  private:
   static constexpr int32_t kUsualStride = 1 << 16;

@@ -18,6 +18,9 @@ void charge(Core& core, Thread& thread, const CpuTime& time) {
 void account(Core& core, RunQueueEntry& entry, const CpuTime& time) {
   charge(core, entry.thread, time);
   entry.runtime += entry.weigh(time.total());
+  if (entry.settings().nice > 0) [[unlikely]] {
+    core.niced += time.user;
+  }
 }
 
 // The core's thread pays what it owes with the time that has passed.
@@ -54,7 +57,13 @@ void Scheduler::set_up(size_t cores, const Turns& turns, Random random) {
   random_ = random;
 }
 
-void Scheduler::add(RunQueueEntry& entry) {
+const LoadAverage::Loads& Scheduler::load_averages(Instant now) {
+  load_.pass_until(now, runnable_ + sleeping_load_);
+  return load_.loads();
+}
+
+void Scheduler::add(RunQueueEntry& entry, Instant now) {
+  end_sleep(entry, now);
   // A child waits out its parent's turn, so that making threads gains nobody a larger share.
   if (std::exchange(entry.state, State::kWoken) == State::kNew) {
     raise_least_runtimes();
@@ -64,7 +73,27 @@ void Scheduler::add(RunQueueEntry& entry) {
   woken_.push_back(&entry);
 }
 
+void Scheduler::put_to_sleep(RunQueueEntry& entry, Sleep sleep, Instant now) {
+  remove(entry, now);
+  entry.sleep = sleep;
+  entry.switches.voluntary += sleep != Sleep::kSpinning ? 1 : 0;
+  sleeping_load_ += sleep != Sleep::kInterruptible ? 1 : 0;
+  if (Core& core = cores_[entry.core]; sleep == Sleep::kForDisk && core.disk_waiters++ == 0) {
+    core.disk_wait_so_far -= core.truly_idle_until(now);
+  }
+}
+
+void Scheduler::end_sleep(RunQueueEntry& entry, Instant now) {
+  load_.pass_until(now, runnable_ + sleeping_load_);
+  const Sleep sleep = std::exchange(entry.sleep, Sleep::kInterruptible);
+  sleeping_load_ -= sleep != Sleep::kInterruptible ? 1 : 0;
+  if (Core& core = cores_[entry.core]; sleep == Sleep::kForDisk && --core.disk_waiters == 0) {
+    core.disk_wait_so_far += core.truly_idle_until(now);
+  }
+}
+
 void Scheduler::remove(RunQueueEntry& entry, Instant now) {
+  load_.pass_until(now, runnable_ + sleeping_load_);
   if (entry.state == State::kRunning) [[likely]] {
     Core& core = cores_[entry.core];
     catch_up(core, now);
@@ -73,6 +102,7 @@ void Scheduler::remove(RunQueueEntry& entry, Instant now) {
     has_vacancy_ = true;
   } else if (entry.state == State::kQueued) {
     queue_.erase(queue_.iterator_to(entry));
+    entry.waited += std::max(now - entry.waits_since, 0ns);
   } else {
     woken_.erase(std::ranges::find(woken_, &entry));
   }
@@ -84,6 +114,7 @@ void Scheduler::forget(RunQueueEntry& entry, Instant now) {
   if (entry.runnable()) {
     remove(entry, now);
   }
+  end_sleep(entry, now);
   stepper_ = stepper_ == &entry ? nullptr : stepper_;
   for (Core& core : cores_) {
     core.worker = core.worker == &entry ? nullptr : core.worker;
@@ -98,7 +129,7 @@ void Scheduler::change_settings(RunQueueEntry& entry, const SchedulingSettings& 
   entry.set_settings(settings);
   if (entry.state == State::kQueued || (entry.state == State::kRunning && !entry.may_use(entry.core))) {
     remove(entry, now);
-    add(entry);
+    add(entry, now);
   }
 }
 
@@ -242,6 +273,7 @@ Instant Scheduler::do_kernel_work(Instant now, Duration work) {
 // What Linux would drop unseen in a flood, we take in for nothing. The sockets' buffers then overflow instead.
 Instant Scheduler::do_interrupt(Instant now, Duration work) {
   Core& core = core_for_interrupt();
+  ++interrupt_count_;
   const Duration waking = time_to_wake(core, now);
   const bool was_idle = core.current == nullptr && core.reached < now;
   catch_up(core, now);
@@ -279,6 +311,7 @@ Core& Scheduler::core_for_interrupt() {
 void Scheduler::place_woken(Instant now, Instant ready) {
   raise_least_runtimes();
   for (RunQueueEntry* entry : woken_) {
+    entry->waits_since = ready;
     keep_in_range(*entry, least_runtime_for(*entry));
     Core* core = queue_.empty() ? idle_core_for(*entry, ready) : nullptr;
     if (core == nullptr) {
@@ -387,6 +420,8 @@ void Scheduler::give(Core& core, RunQueueEntry& entry, Instant now, Instant read
     queue_.erase(queue_.iterator_to(entry));
   }
   if (RunQueueEntry* displaced = std::exchange(core.current, &entry)) {
+    displaced->waits_since = core.reached;
+    ++displaced->switches.involuntary;
     enqueue(*displaced);
     has_vacancy_ = true;  // It may be allowed a core that this one was not.
   }
@@ -395,6 +430,7 @@ void Scheduler::give(Core& core, RunQueueEntry& entry, Instant now, Instant read
   entry.state = State::kRunning;
   entry.core = index_of(core);
   core.slice_began = core.reached = std::max(core.reached, ready + waking);
+  entry.waited += std::max(core.reached - entry.waits_since, 0ns);
   core.batch_ends = kNever;
   core.just_woken = false;
   core.owes_switch = entry.owed.total() == 0ns;

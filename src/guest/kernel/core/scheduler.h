@@ -1,11 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <span>
 #include <utility>
 
 #include "base/random.h"
 #include "base/time.h"
+#include "guest/kernel/core/load_average.h"
 #include "guest/kernel/core/run_queue.h"
 #include "guest/kernel/core/wait_queue.h"
 
@@ -37,11 +39,22 @@ struct Core {
   // Of its thread and those that wait for it, but it never goes back. Each core has its own, since a thread with a core
   // to itself may lag far behind those that share one, or run far ahead of them.
   VirtualRuntime least_runtime = 0;
-  bool owes_switch = false;  // Its thread has yet to pay for getting it.
-  bool just_woken = false;   // Its thread has run no code since it slept.
+  bool owes_switch = false;   // Its thread has yet to pay for getting it.
+  bool just_woken = false;    // Its thread has run no code since it slept.
+  uint32_t disk_waiters = 0;  // The threads that left it to wait for the disk.
+  Duration niced{};           // The part of `used.user` that went to threads with a nice value above 0.
+  // Its idle time with any disk waiters. While it has some, this is less by its idle time when the first came.
+  Duration disk_wait_so_far{};
 
   // How long it has been idle in all.
   [[nodiscard]] Duration idle_until(Instant now) const { return now.time_since_epoch() - used.total() - interrupts; }
+  // The same, if its thread has yet to be charged for the time that has passed.
+  [[nodiscard]] Duration truly_idle_until(Instant now) const {
+    return idle_until(now) - std::clamp(now - reached, 0ns, current != nullptr ? current->owed.total() : 0ns);
+  }
+  [[nodiscard]] Duration disk_wait_until(Instant now) const {
+    return disk_wait_so_far + (disk_waiters > 0 ? truly_idle_until(now) : 0ns);
+  }
 };
 
 // Shares a guest's cores among its threads, by the rules of Linux's CFS but with one queue for all cores.
@@ -86,6 +99,8 @@ class Scheduler {
   [[nodiscard]] uint64_t all_cores() const { return ~uint64_t{0} >> (64 - cores_.size()); }
   [[nodiscard]] size_t runnable_count() const { return runnable_; }
   [[nodiscard]] uint64_t context_switches() const { return context_switches_; }
+  [[nodiscard]] uint64_t interrupt_count() const { return interrupt_count_; }
+  const LoadAverage::Loads& load_averages(Instant now);
 
   // Whether this is outside any thread's step.
   [[nodiscard]] bool idle() const { return stepper_ == nullptr; }
@@ -93,8 +108,8 @@ class Scheduler {
   Thread& current() { return stepper_->thread; }
 
   // It gets a core or a place in the queue once the present step or event is over.
-  void add(RunQueueEntry& entry);
-  void remove(RunQueueEntry& entry, Instant now);
+  void add(RunQueueEntry& entry, Instant now);
+  void put_to_sleep(RunQueueEntry& entry, Sleep sleep, Instant now);
   // Its thread is ending.
   void forget(RunQueueEntry& entry, Instant now);
   void change_settings(RunQueueEntry& entry, const SchedulingSettings& settings, Instant now);
@@ -128,6 +143,7 @@ class Scheduler {
   void set_paused(Instant now, bool paused);
   // A thread that rests from a spin would have used this much of an idle core.
   void note_spin(size_t core, Duration span) { cores_[core].used.user += span; }
+  void note_niced_spin(size_t core, Duration span) { cores_[core].niced += span; }
   // Ends a step or an event, in which the kernel did that much work. Woken threads start after it.
   void dispatch(Instant now, Duration kernel_work);
 
@@ -146,6 +162,8 @@ class Scheduler {
   Core& core_for_interrupt();
   [[nodiscard]] Duration time_to_wake(const Core& core, Instant now) const;
 
+  void remove(RunQueueEntry& entry, Instant now);
+  void end_sleep(RunQueueEntry& entry, Instant now);
   Instant do_kernel_work(Instant now, Duration work);
   Instant do_interrupt(Instant now, Duration work);
   void place_woken(Instant now, Instant ready);
@@ -165,6 +183,7 @@ class Scheduler {
   Core* stepping_ = nullptr;
   RunQueueEntry* stepper_ = nullptr;  // It may have left the core by now.
   uint32_t runnable_ = 0;
+  uint32_t sleeping_load_ = 0;
   uint8_t last_interrupted_ = 0;
   bool yielding_ = false;
   bool has_vacancy_ = false;
@@ -172,6 +191,8 @@ class Scheduler {
   Costs costs_;
   Duration switch_work_{};
   uint64_t context_switches_ = 0;
+  uint64_t interrupt_count_ = 0;
+  LoadAverage load_;
   Random random_;
   boost::container::small_vector<RunQueueEntry*, 2> woken_;
   boost::container::small_vector<Core, 1> cores_;

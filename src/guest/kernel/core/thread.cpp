@@ -43,7 +43,27 @@ void Thread::sleep() {
     alarm_.set(due);
   }
   kernel_.scheduler().last_sleeper = this;
-  park();
+  kernel_.scheduler().put_to_sleep(run_entry_, kind_of_sleep(), kernel_.now());
+}
+
+Sleep Thread::kind_of_sleep() const {
+  if (step != Step::kCall) {
+    return step == Step::kSpun ? Sleep::kSpinning : Sleep::kForDisk;
+  }
+  if (call.source_due == kNever && on_signal_ != OnSignal::kIgnore) {
+    return Sleep::kInterruptible;
+  }
+  return call.awaits_child ? Sleep::kForChild : Sleep::kForDisk;
+}
+
+char Thread::state_letter() const {
+  const Sleep sleep = run_entry_.sleep;
+  return runnable() || sleep == Sleep::kSpinning ? 'R' : sleep == Sleep::kInterruptible ? 'S' : 'D';
+}
+
+Duration Thread::time_in_run_queue() const {
+  const bool is_queued = run_entry_.state == RunQueueEntry::State::kQueued;
+  return run_entry_.waited + (is_queued ? std::max(kernel_.now() - run_entry_.waits_since, 0ns) : 0ns);
 }
 
 bool Thread::sleep_again() {

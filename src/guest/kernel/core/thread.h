@@ -52,6 +52,7 @@ struct CallState {
   OnStop on_stop = OnStop::kWaitOn;
   bool was_stopped = false;   // Since its last attempt, and the call has yet to end for that.
   bool was_resumed = false;   // Linux would have left it for a stop or a signal, and entered it again.
+  bool awaits_child = false;  // After vfork.
   Instant deadline = kNever;  // Set it on the first attempt: the thread is woken then.
   TimeBase deadline_base{};
   int64_t progress = 0;                      // If a signal ends the call and this is positive, it is the result.
@@ -132,15 +133,19 @@ class Thread {
   [[nodiscard]] bool runnable() const { return run_entry_.runnable(); }
   void wake() {
     if (!runnable()) {
-      kernel_.scheduler().add(run_entry_);
+      kernel_.scheduler().add(run_entry_, kernel_.now());
     }
   }
+  // The state's letter in /proc, unless its process is stopped: R, D or S.
+  [[nodiscard]] char state_letter() const;
+  [[nodiscard]] const Switches& switches() const { return run_entry_.switches; }
+  [[nodiscard]] Duration time_in_run_queue() const;
   // Leaves the core until one of its reasons to wake comes about.
   void sleep();
   // Does that if the thread was woken in vain and its call can tell. Returns whether it did.
   bool sleep_again();
   // Leaves the core until it is woken by name.
-  void park() { kernel_.scheduler().remove(run_entry_, kernel_.now()); }
+  void park() { kernel_.scheduler().put_to_sleep(run_entry_, Sleep::kInterruptible, kernel_.now()); }
   // Its next step waits until it has had a core for that long.
   void owe(const CpuTime& time) { run_entry_.owed += time; }
   // For a change of speed, by this ratio of times.
@@ -196,6 +201,7 @@ class Thread {
     Thread& thread;
   };
 
+  [[nodiscard]] Sleep kind_of_sleep() const;
   void restore_credentials();
 
   // What every call touches comes first, to share cache lines.

@@ -6,12 +6,6 @@
 namespace simclock::kernel {
 namespace {
 
-// The core's account lacks what its thread has paid off since its last step.
-Duration idle_time(const Core& core, Instant now) {
-  const Duration owed = core.current != nullptr ? core.current->owed.total() : 0ns;
-  return core.idle_until(now) - std::clamp(now - core.reached, 0ns, owed);
-}
-
 // Shares out some cores by weight, except that no thread can use more than one.
 class Shares {
  public:
@@ -56,7 +50,7 @@ void RestingThreads::add(Thread& thread) {
     best = is_open && counts[core] < counts[best] ? core : best;
   }
   if (counts[best] == 0) {
-    left_idle_[best] = idle_time(cores[best], kernel_.now());
+    left_idle_[best] = cores[best].truly_idle_until(kernel_.now());
   }
   thread.spin.core = best;
   resting_.push_back(thread.spin);
@@ -66,7 +60,7 @@ void RestingThreads::set_paused(bool paused) {
   charge();
   is_paused_ = paused;
   for (const SpinRecord& spin : resting_) {
-    left_idle_[spin.core] = idle_time(kernel_.scheduler().cores()[spin.core], kernel_.now());
+    left_idle_[spin.core] = kernel_.scheduler().cores()[spin.core].truly_idle_until(kernel_.now());
   }
 }
 
@@ -98,7 +92,7 @@ void RestingThreads::charge_all() {
   int64_t pooled_cores = 0;
   for (size_t core = 0; core < scheduler.cores().size(); ++core) {
     if (on_core[core] > 0) {
-      const Duration idle = std::max(idle_time(scheduler.cores()[core], kernel_.now()) - left_idle_[core], 0ns);
+      const Duration idle = std::max(scheduler.cores()[core].truly_idle_until(kernel_.now()) - left_idle_[core], 0ns);
       scheduler.note_spin(core, idle);
       given_ns_[pool_of(core)] += idle.count();
       ++pooled_cores;
@@ -117,6 +111,7 @@ void RestingThreads::charge_all() {
     const int64_t place = std::exchange(places[pool], places[pool] + parts);
     const auto due_of = [&](__int128 given) { return static_cast<int64_t>((given * parts + place) / all_parts[pool]); };
     const Duration share{due_of(given_ns_[pool]) - due_of(given_before[pool])};
+    scheduler.note_niced_spin(spin.core, spin.thread.scheduling().nice > 0 ? share : 0ns);
     spin.thread.cpu_time.user += share;
     spin.thread.process().cpu_time.user += share;
   }

@@ -134,6 +134,7 @@ SyscallResult await_release(Thread& parent) {
     return parent.call.progress;
   }
   parent.wait_on(child->exit_waiters);
+  parent.call.awaits_child = true;
   return parent.block(OnSignal::kIgnore);
 }
 

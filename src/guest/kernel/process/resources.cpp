@@ -56,11 +56,14 @@ SyscallResult sys_setrlimit(Thread& thread, uint32_t resource, UserPtr<rlimit> w
 SyscallResult sys_getrusage(Thread& thread, int whose, UserPtr<rusage> result) {
   switch (whose) {
     case RUSAGE_SELF:
-      return result.write(usage_of(thread.process().cpu_time, count_page_use(thread.process())));
+      return result.write(
+          usage_of(thread.process().cpu_time, count_page_use(thread.process()), thread.process().switches()));
     case RUSAGE_CHILDREN:
-      return result.write(usage_of(thread.process().children_cpu_time, thread.process().pages.childrens));
+      return result.write(usage_of(thread.process().children_cpu_time, thread.process().pages.childrens,
+                                   thread.process().children_switches));
     case RUSAGE_THREAD:
-      return result.write(usage_of(thread.cpu_time, {.peak_bytes = count_page_use(thread.process()).peak_bytes}));
+      return result.write(
+          usage_of(thread.cpu_time, {.peak_bytes = count_page_use(thread.process()).peak_bytes}, thread.switches()));
     default:
       return Errno{EINVAL};
   }
@@ -90,12 +93,14 @@ std::array<rlimit, RLIM_NLIMITS> default_limits() {
   return limits;
 }
 
-rusage usage_of(const CpuTime& cpu_time, const PageUse& pages) {
+rusage usage_of(const CpuTime& cpu_time, const PageUse& pages, const Switches& switches) {
   rusage usage{};
   usage.ru_utime = to_timeval(cpu_time.user);
   usage.ru_stime = to_timeval(cpu_time.system);
   usage.ru_maxrss = static_cast<long>(pages.peak_bytes / machine::kKiB);
   usage.ru_minflt = static_cast<long>(pages.faults);
+  usage.ru_nvcsw = static_cast<long>(switches.voluntary);
+  usage.ru_nivcsw = static_cast<long>(switches.involuntary);
   return usage;
 }
 

@@ -48,6 +48,8 @@ SyscallResult sys_sysinfo(Thread& thread, UserPtr<struct sysinfo> result) {
   struct sysinfo info;
   std::memset(&info, 0, sizeof info);
   info.uptime = std::chrono::ceil<std::chrono::seconds>(thread.kernel().monotonic()).count();
+  std::ranges::transform(thread.kernel().scheduler().load_averages(thread.kernel().now()), info.loads,
+                         [](uint64_t load) { return load << (SI_LOAD_SHIFT - LoadAverage::kFractionBits); });
   info.totalram = total_memory(thread.kernel());
   info.freeram = info.totalram - used_memory(thread.kernel());
   info.procs = static_cast<uint16_t>(thread.kernel().processes().thread_count());

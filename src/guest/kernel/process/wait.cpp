@@ -35,6 +35,7 @@ struct ChildChange {
   siginfo_t info{};  // si_pid is 0 if no child has changed yet.
   CpuTime cpu_time;
   PageUse pages;
+  Switches switches;
 };
 
 std::optional<int> status_to_report(const Process& child, const WaitRequest& request) {
@@ -50,6 +51,7 @@ void take_change(Process& parent, Process& child) {
   processes.forget_change(child);
   if (child.zombie()) {
     parent.children_cpu_time += child.cpu_time + child.children_cpu_time;
+    parent.children_switches += child.switches() + child.children_switches;
     parent.pages.childrens = parent.pages.childrens.with(child.pages.own).with(child.pages.childrens);
     std::ranges::transform(parent.io, child.io, parent.io.begin(), std::plus{});
     processes.remove(child);
@@ -61,7 +63,8 @@ Result<ChildChange> collect_change(Process& parent, const WaitRequest& request) 
   for (Process* child : processes.changed_children_of(parent.pid, request.pid)) {
     if (const std::optional<int> status = request.selects(*child) ? status_to_report(*child, request) : std::nullopt) {
       const ChildChange change{*status, make_child_info(*child, *status), child->cpu_time + child->children_cpu_time,
-                               count_page_use(*child).with(child->pages.childrens)};
+                               count_page_use(*child).with(child->pages.childrens),
+                               child->switches() + child->children_switches};
       if (!request.has(WNOWAIT)) {
         take_change(parent, *child);
       }
@@ -93,7 +96,7 @@ SyscallResult sys_wait4(Thread& thread, int pid, UserPtr<int> status, uint32_t o
     return request.has(WNOHANG) ? SyscallResult{0} : await_change(thread);
   }
   TRY(status.write_if_set(change.status));
-  TRY(usage.write_if_set(usage_of(change.cpu_time, change.pages)));
+  TRY(usage.write_if_set(usage_of(change.cpu_time, change.pages, change.switches)));
   return change.info.si_pid;
 }
 
@@ -125,7 +128,7 @@ SyscallResult sys_waitid(Thread& thread, int kind, int id, UserPtr<siginfo_t> re
     const bool nonblocking = kind == P_PIDFD && thread.descriptors().find(id)->nonblocking();
     return nonblocking ? SyscallResult{Errno{EAGAIN}} : await_change(thread);
   }
-  TRY(usage.write_if_set(usage_of(change.cpu_time, change.pages)));
+  TRY(usage.write_if_set(usage_of(change.cpu_time, change.pages, change.switches)));
   return result.write_if_set(change.info.si_pid != 0 ? change.info : make_signal_info(0, 0));
 }
 

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "guest/kernel/core/kernel.h"
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/files/system/text.h"
 #include "guest/machine/cpu_model.h"
 
@@ -12,15 +13,22 @@ namespace {
 struct CoreTimes {
   CpuTime used;
   Duration interrupts{};
+  Duration niced{};
   Duration idle{};
+  Duration disk_wait{};
+  uint32_t disk_waiters = 0;
 
   void add(const Kernel& kernel, const Core& core) {
     used += core.used;
     interrupts += core.interrupts;
-    idle += core.idle_until(kernel.now()) + guest::kUptimeAtStart;
+    niced += core.niced;
+    disk_wait += core.disk_wait_until(kernel.now());
+    disk_waiters += core.disk_waiters;
+    idle += core.truly_idle_until(kernel.now()) - core.disk_wait_until(kernel.now()) + guest::kUptimeAtStart;
   }
   [[nodiscard]] std::string ticks() const {
-    return format(" %ld 0 %ld %ld 0 0 %ld 0 0 0\n", used.user / kClockTick, used.system / kClockTick, idle / kClockTick,
+    return format(" %ld %ld %ld %ld %ld 0 %ld 0 0 0\n", std::max(used.user - niced, 0ns) / kClockTick,
+                  niced / kClockTick, used.system / kClockTick, idle / kClockTick, disk_wait / kClockTick,
                   interrupts / kClockTick);
   }
 };
@@ -52,18 +60,31 @@ std::string proc_cpuinfo(const Subject& about) {
   return text;
 }
 
+std::string proc_loadavg(const Subject& about) {
+  Kernel& kernel = about.kernel;
+  std::string text;
+  for (const uint64_t load : kernel.scheduler().load_averages(kernel.now())) {
+    const uint64_t rounded = (load * 200 + (1 << LoadAverage::kFractionBits)) >> (LoadAverage::kFractionBits + 1);
+    text += format("%lu.%02lu ", rounded / 100, rounded % 100);
+  }
+  return text + format("%zu/%zu %d\n", kernel.scheduler().runnable_count(), kernel.processes().thread_count(),
+                       kernel.processes().last_pid());
+}
+
 std::string proc_stat(const Subject& about) {
   Kernel& kernel = about.kernel;
   const Scheduler& scheduler = kernel.scheduler();
-  std::string text = "cpu " + times_of_all_cores(kernel).ticks();
+  const CoreTimes all = times_of_all_cores(kernel);
+  std::string text = "cpu " + all.ticks();
   for (size_t index = 0; index < scheduler.cores().size(); ++index) {
     CoreTimes times;
     times.add(kernel, scheduler.cores()[index]);
     text += format("cpu%zu", index) + times.ticks();
   }
-  return text + format("intr 0\nctxt %lu\nbtime %ld\nprocesses %d\nprocs_running %zu\nprocs_blocked 0\n",
-                       scheduler.context_switches(), (kernel.realtime() - kernel.monotonic()) / 1s,
-                       kernel.processes().last_pid(), scheduler.runnable_count());
+  return text + format("intr %lu\nctxt %lu\nbtime %ld\nprocesses %d\nprocs_running %zu\nprocs_blocked %u\n",
+                       scheduler.interrupt_count(), scheduler.context_switches(),
+                       (kernel.realtime() - kernel.monotonic()) / 1s, kernel.processes().last_pid(),
+                       scheduler.runnable_count(), all.disk_waiters);
 }
 
 std::string proc_uptime(const Subject& about) {

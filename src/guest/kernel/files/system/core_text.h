@@ -10,6 +10,7 @@
 namespace simclock::kernel {
 
 std::string proc_cpuinfo(const Subject& about);
+std::string proc_loadavg(const Subject& about);
 std::string proc_stat(const Subject& about);
 std::string proc_uptime(const Subject& about);
 

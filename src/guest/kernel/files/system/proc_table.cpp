@@ -18,12 +18,6 @@ namespace {
 
 using Kind = TableEntry::Kind;
 
-std::string load_average(const Subject& about) {
-  const ProcessTable& processes = about.kernel.processes();
-  return format("0.00 0.00 0.00 %zu/%zu %d\n", about.kernel.scheduler().runnable_count(), processes.thread_count(),
-                processes.last_pid());
-}
-
 std::string memory_info(const Subject& about) {
   const uint64_t total = total_memory(about.kernel);
   const uint64_t used = used_memory(about.kernel);
@@ -73,7 +67,7 @@ constexpr TableEntry kTable[] = {
     {"cpuinfo", proc_cpuinfo},
     {"diskstats", " 254       0 vda 0 0 0 0 0 0 0 0 0 0 0\n"},
     {"filesystems", "nodev\tsysfs\nnodev\ttmpfs\nnodev\tproc\nnodev\tdevtmpfs\n\text4\n"},
-    {"loadavg", load_average},
+    {"loadavg", proc_loadavg},
     {"meminfo", memory_info},
     {"mounts", "self/mounts", Kind::kLink},
     {"net/arp", "IP address       HW type     Flags       HW address            Mask     Device\n"},

@@ -66,7 +66,7 @@ char state_of(const Subject& about) {
   if (about.thread == nullptr || about.process.stopped) {
     return about.process.state_letter();
   }
-  return about.thread->runnable() ? 'R' : 'S';
+  return about.thread->state_letter();
 }
 
 struct SignalSets {
@@ -133,7 +133,18 @@ std::string statm(const Subject& about) {
 }
 
 const char* state_name(char letter) {
-  return letter == 'R' ? "running" : letter == 'S' ? "sleeping" : letter == 'T' ? "stopped" : "zombie";
+  switch (letter) {
+    case 'R':
+      return "running";
+    case 'D':
+      return "disk sleep";
+    case 'S':
+      return "sleeping";
+    case 'T':
+      return "stopped";
+    default:
+      return "zombie";
+  }
 }
 
 std::string identity_lines(const Subject& about) {
@@ -168,6 +179,7 @@ std::string status(const Subject& about) {
   const MemoryUse use = memory_use(about.process);
   const Thread* thread = thread_of(about);
   const SignalSets signals = signal_sets(about);
+  const Switches switches = thread != nullptr ? thread->switches() : about.process.switches();
   const uint64_t cores = scheduling_of(about).affinity & about.kernel.scheduler().all_cores();
   const uint64_t capabilities = about.process.credentials.privileged() ? 0x1ffffffffff : 0;
   return identity_lines(about) + size_line("VmPeak", use.mapped) + size_line("VmSize", use.mapped) +
@@ -183,8 +195,9 @@ std::string status(const Subject& about) {
          format("Seccomp:\t%d\nCpus_allowed:\t",
                 thread != nullptr && thread->call_filter ? thread->call_filter->mode() : 0) +
          core_mask(about.kernel, cores) + "\nCpus_allowed_list:\t" + core_list(cores) +
-         "\nMems_allowed:\t1\nMems_allowed_list:\t0\n"
-         "voluntary_ctxt_switches:\t0\nnonvoluntary_ctxt_switches:\t0\n";
+         "\nMems_allowed:\t1\nMems_allowed_list:\t0\n" +
+         format("voluntary_ctxt_switches:\t%lu\nnonvoluntary_ctxt_switches:\t%lu\n", switches.voluntary,
+                switches.involuntary);
 }
 
 std::string mapping_line(const MappingInfo& mapping) {
@@ -309,8 +322,14 @@ std::string children(const Subject& about) {
 }
 
 std::string command_name(const Subject& about) { return name_of(about) + "\n"; }
+// As on Linux, a process's are those of its first thread.
 std::string schedule_statistics(const Subject& about) {
-  return format("%ld 0 0\n", cpu_time_of(about).total().count());
+  const Thread* thread = thread_of(about);
+  const Switches switches = thread != nullptr ? thread->switches() : about.process.switches();
+  const bool is_running = thread == &about.kernel.scheduler().current();
+  return format("%ld %ld %lu\n", (thread != nullptr ? thread->cpu_time : about.process.cpu_time).total().count(),
+                thread != nullptr ? thread->time_in_run_queue().count() : 0,
+                switches.voluntary + switches.involuntary + (is_running ? 1 : 0));
 }
 std::shared_ptr<Node> executable(const Subject& about) {
   return about.process.executable ? about.process.executable->node()->shared_from_this() : nullptr;
