@@ -13,4 +13,4 @@
 
 **Wrong guess.** One sender was not enough, since its sends take virtual time.
 
-**Cost.** A look-up each time that a link is read. It was not measured. Both agents still hold the whole message in memory.
+**Cost.** A look-up each time that a link is read. It was not measured. [The backlog itself](bug-a-relay-held-any-backlog.md) was bounded later.

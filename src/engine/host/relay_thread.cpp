@@ -4,6 +4,8 @@
 #include <sys/epoll.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "base/serialize.h"
 
@@ -17,6 +19,8 @@ constexpr auto kSpinTime = 200us;
 // A host that is silent to all is left out by the coordinator well before that.
 constexpr int kMostSilentBeats = 5;
 constexpr int kLooksPerBeat = 4;
+// A message of one byte asks its receiver to send no more for now, or to go on. An empty one is a beat.
+constexpr size_t kRequestBytes = 1;
 
 // Linux likes to wake a thread on its waker's core, where the waker is about to spin.
 void keep_off(const std::vector<int>& cpus) {
@@ -88,7 +92,9 @@ void RelayThread::run() {
   const Relay::Send send = [this](uint32_t host, ByteView message) { this->send(host, message); };
   for (uint32_t seen = desk.calls.load(); !stopping_; seen = desk.calls.load()) {
     desk.beat();
-    relay_.tell_peers(send);
+    if (may_tell_peers()) {
+      relay_.tell_peers(send);
+    }
     const auto called = [&] { return desk.calls.load() != seen; };
     bool heard = false;
     if (may_spin_) {
@@ -110,8 +116,40 @@ void RelayThread::send(uint32_t host, ByteView message) {
   PeerLink& link = *links_.at(host);
   MessageParts::split(message, [&](ByteView part) { link.send(part); });
   messages_sent_ += message.empty() ? 0 : 1;
-  if (!link.flush()) {
+  if (link.flush()) {
+    unflushed_bytes_.erase(host);
+  } else {
+    unflushed_bytes_[host] += message.size();
     watch(EPOLL_CTL_MOD, host, EPOLLIN | EPOLLOUT);
+  }
+}
+
+// Otherwise the workers' rings fill, and they wait. They go on taking packets, so every inbox still empties.
+bool RelayThread::may_tell_peers() const {
+  return held_by_.empty() &&
+         std::ranges::all_of(unflushed_bytes_, [](const auto& link) { return link.second <= Relay::kLongestBacklog; });
+}
+
+void RelayThread::ask_peers_to_hold(bool hold) {
+  if (std::exchange(peers_hold_, hold) != hold) {
+    for (const auto& [host, link] : links_) {
+      send(host, bytes_of(static_cast<uint8_t>(hold)));
+    }
+  }
+}
+
+void RelayThread::post(uint32_t host, Bytes message) {
+  if (message.empty()) {
+    silent_beats_.try_emplace(host);
+  } else if (message.size() > kRequestBytes) {
+    inbox_bytes_ += message.size();
+    inbox_.push_back({host, std::move(message)});
+    // At once, since a link is read for as long as anything comes.
+    ask_peers_to_hold(inbox_bytes_ > Relay::kLongestBacklog);
+  } else if (message.front() != 0) {
+    held_by_.insert(host);
+  } else {
+    held_by_.erase(host);
   }
 }
 
@@ -157,6 +195,8 @@ void RelayThread::hear_inbox() {
       std::erase_if(inbox_, [&](const Letter& later) { return later.host == letter.host; });
     }
   }
+  inbox_bytes_ = 0;
+  ask_peers_to_hold(false);
 }
 
 bool RelayThread::poll_links(int timeout_ms) {
@@ -178,6 +218,7 @@ void RelayThread::serve(uint32_t host, uint32_t events) {
   PeerLink& link = *links_.at(host);
   try {
     if ((events & EPOLLOUT) != 0 && link.flush()) {
+      unflushed_bytes_.erase(host);
       watch(EPOLL_CTL_MOD, host, EPOLLIN);
     }
     // On a slow line, one message may take several beats.
@@ -185,10 +226,8 @@ void RelayThread::serve(uint32_t host, uint32_t events) {
       beats->second = 0;
     }
     link.receive([&, &parts = parts_[host]](ByteView part) {
-      if (auto message = parts.add(part); message && message->empty()) {
-        silent_beats_.try_emplace(host);
-      } else if (message) {
-        inbox_.push_back({host, std::move(*message)});
+      if (auto message = parts.add(part)) {
+        post(host, std::move(*message));
       }
     });
   } catch (const std::exception& error) {

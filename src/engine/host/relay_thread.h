@@ -41,6 +41,9 @@ class RelayThread {
   // These two only send what is left to send, and put what has come in the inbox.
   void serve(uint32_t host, uint32_t events);
   bool poll_links(int timeout_ms);
+  void post(uint32_t host, Bytes message);
+  void ask_peers_to_hold(bool hold);
+  [[nodiscard]] bool may_tell_peers() const;
   void hear_inbox();
   // Returns whether anything came.
   bool serve_links(int timeout_ms);
@@ -58,7 +61,12 @@ class RelayThread {
   std::map<uint32_t, int> silent_beats_;  // Of each host whose relay is known to run. Another may be slow to start.
   std::set<uint32_t> broken_;
   std::map<uint32_t, MessageParts> parts_;
-  std::deque<Letter> inbox_;  // No host can send more than its lookahead lets it.
+  // A backlog waits in the guests that send it, where it counts against the host's memory and is held only once.
+  std::deque<Letter> inbox_;
+  size_t inbox_bytes_ = 0;  // Since it was last empty.
+  bool peers_hold_ = false;
+  std::set<uint32_t> held_by_;
+  std::map<uint32_t, size_t> unflushed_bytes_;  // At most, on each link that has any.
   std::atomic<bool> expects_beats_{false};
   std::atomic<bool> stopping_{false};
   std::atomic<uint64_t> messages_sent_{0};

@@ -3,6 +3,7 @@
 
 #include "engine/sync/relay.h"
 
+#include <algorithm>
 #include <map>
 #include <stdexcept>
 
@@ -226,11 +227,13 @@ void Relay::pass_on(ByteView packets) {
     if (worker == kNoWorker || exchange_.local_index_of(worker) == exchange_.relay() || header.size > kMtu) {
       throw std::runtime_error("another host sent a packet that does not belong here");
     }
-    exchange_.send(exchange_.relay(), exchange_.local_index_of(worker), take(packets, sizeof header + header.size),
-                   [&] {
-                     while_stuck_();
-                     collect_packets();
-                   });
+    exchange_.send(
+        exchange_.relay(), exchange_.local_index_of(worker), take(packets, sizeof header + header.size), [&] {
+          while_stuck_();
+          if (std::ranges::all_of(peers_, [](const Peer& peer) { return peer.message.size() < kLongestBacklog; })) {
+            collect_packets();
+          }
+        });
   }
 }
 

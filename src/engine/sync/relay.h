@@ -16,6 +16,9 @@ class Relay {
  public:
   using Send = std::function<void(uint32_t host, ByteView message)>;
 
+  // The most bytes that should wait at any one place between two hosts' workers.
+  static constexpr size_t kLongestBacklog = 16 << 20;
+
   // `while_stuck` is called while a worker's ring is full. It may throw to give up.
   Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const PlanLayout& layout, Grid grid,
         std::function<void()> while_stuck);
