@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "cluster/transport/channel.h"
 #include "records/analysis/text.h"
 #include "scenario/document/spelling.h"
 
@@ -111,6 +112,7 @@ int main(int argc, char** argv) {
   using namespace simclock::cli;
   try {
     fill_closed_standard_streams();
+    simclock::cluster::shut_out_openssl_configuration();
     return run_command(argc, argv);
   } catch (const CommandFailed&) {
     return kExitFailed;

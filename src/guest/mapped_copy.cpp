@@ -23,6 +23,15 @@ bool has_name(int descriptor, const std::string& name) {
          std::string_view(shown.data()).starts_with(expected);
 }
 
+// A VM's kernel is run from its copy. Linux refuses the flag for that before 6.3, where it is not needed, and where
+// vm.memfd_noexec is 2. A copy without it can still be mapped.
+int create_runnable(const std::string& name) {
+  constexpr unsigned kFlags = MFD_CLOEXEC | MFD_ALLOW_SEALING;
+  constexpr unsigned kMfdExec = 0x10;
+  const int runnable = memfd_create(name.c_str(), kFlags | kMfdExec);
+  return runnable >= 0 ? runnable : memfd_create(name.c_str(), kFlags);
+}
+
 int open_for_reading(const FileDescriptor& file) {
   return open(fmt::format("/proc/self/fd/{}", file.get()).c_str(), O_RDONLY | O_CLOEXEC);
 }
@@ -58,7 +67,7 @@ int open_mapped_copy(const std::filesystem::path& scratch, uint64_t checksum, st
   if (const int shared = open_shared(note, name); shared >= 0) {
     return shared;
   }
-  const FileDescriptor made(memfd_create(name.c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  const FileDescriptor made(create_runnable(name));
   if (!made || !fill(made.get()) || fcntl(made.get(), F_ADD_SEALS, kSeals) != 0) {
     return -1;
   }

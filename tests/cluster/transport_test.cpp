@@ -42,6 +42,28 @@ TEST_F(ChannelTest, CarriesMessagesOfAnySizeWithoutBlocking) {
   EXPECT_TRUE(received == sent);
 }
 
+TEST_F(ChannelTest, RenewsItsKeysWhileBothEndsSendMoreThanTheSocketsHold) {
+  const std::array ends{dial("the right key"), answered.get()};
+  const uint64_t messages = 3 * Channel::kRecordsForAKey;
+  std::array<uint64_t, 2> sent{};
+  std::array<uint64_t, 2> received{};
+  Bytes message(200);
+  while (received != std::array{messages, messages}) {
+    for (size_t end = 0; end < 2; ++end) {
+      // A message that finds the socket clear is a record of its own.
+      for (; ends[end]->flush() && sent[end] < messages; ++sent[end]) {
+        std::memcpy(message.data(), &sent[end], sizeof(uint64_t));
+        ends[end]->send(message);
+      }
+    }
+    for (size_t end = 0; end < 2; ++end) {
+      ends[end]->receive([&](ByteView got) { ASSERT_EQ(load<uint64_t>(got.data()), received[end]++); });
+    }
+  }
+  EXPECT_GE(ends[0]->keys_renewed(), 2U);
+  EXPECT_GE(ends[1]->keys_renewed(), 2U);
+}
+
 TEST_F(ChannelTest, CarriesCompressedMessagesAmongPlainOnes) {
   const auto caller = dial("the right key");
   const auto callee = answered.get();

@@ -7,10 +7,10 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <sstream>
 
 #include "base/disk_reserve.h"
 #include "base/hash.h"
+#include "cluster/agent/control_groups.h"
 #include "cluster/store/disk.h"
 #include "scenario/units.h"
 
@@ -20,25 +20,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kThisProgram = "/proc/self/exe";
-
-void apply_control_groups(Capacity& capacity) {
-  const std::string groups = read_if_offered("/proc/self/cgroup");
-  const size_t unified = groups.find("0::/");
-  if (unified == std::string::npos) {
-    return;
-  }
-  const fs::path root = "/sys/fs/cgroup";
-  const size_t start = unified + 4;
-  fs::path group = root / groups.substr(start, groups.find('\n', start) - start);
-  for (; group != root.parent_path(); group = group.parent_path()) {
-    capacity.memory_bytes = std::min(capacity.memory_bytes, memory_left_in(group).value_or(capacity.memory_bytes));
-    uint64_t quota = 0;
-    uint64_t period = 0;
-    if (std::istringstream(read_if_offered(group / "cpu.max")) >> quota >> period && period > 0) {
-      capacity.cores = std::clamp<uint64_t>(quota / period, 1, capacity.cores);
-    }
-  }
-}
 
 // The first page holds the linker's hash of the whole program, and reading all 60 MB would double a small run's time.
 uint64_t build_of(const fs::path& program) {
@@ -61,19 +42,6 @@ std::vector<int> allowed_cpus() {
   return cpus;
 }
 
-std::optional<uint64_t> memory_left_in(const fs::path& control_group) {
-  const auto limit = number_in(control_group / "memory.max");
-  if (!limit) {
-    return std::nullopt;
-  }
-  // What Linux cannot drop to make room. Much of guests' memory is in shared files, which do not count as `anon`.
-  uint64_t used = 0;
-  for (const char* kind : {"anon ", "shmem ", "pagetables "}) {
-    used += number_in(control_group / "memory.stat", kind).value_or(0);
-  }
-  return *limit - std::min(*limit, used);
-}
-
 Capacity measure_capacity(const fs::path& data_folder) {
   // Machines that were cloned while running share a boot id.
   const std::string identity =
@@ -87,7 +55,7 @@ Capacity measure_capacity(const fs::path& data_folder) {
                     .memory_bytes = number_in("/proc/meminfo", "MemAvailable:").value_or(0) * 1024,
                     .disk_bytes = error ? 0 : space.available,
                     .descriptors = descriptors.rlim_cur};
-  apply_control_groups(capacity);
+  apply_control_groups(capacity, read_if_offered("/proc/self/cgroup"), "/sys/fs/cgroup");
   return capacity;
 }
 
@@ -127,15 +95,5 @@ std::optional<std::string> find_defect() {
 fs::path worker_program() { return fs::read_symlink(kThisProgram).parent_path() / "simclock-worker"; }
 
 uint64_t build_id() { return mix64(build_of(kThisProgram)) ^ build_of(worker_program()); }
-
-std::optional<uint64_t> number_in(const fs::path& file, const std::string& label) {
-  const std::string text = read_if_offered(file);
-  const size_t found = text.find(label);
-  uint64_t number = 0;
-  if (found == std::string::npos || !(std::istringstream(text.substr(found + label.size())) >> number)) {
-    return std::nullopt;
-  }
-  return number;
-}
 
 }  // namespace simclock::cluster

@@ -14,9 +14,6 @@ namespace simclock::cluster {
 // The cores that this process may run on.
 std::vector<int> allowed_cpus();
 
-// Nothing if the group has no limit.
-std::optional<uint64_t> memory_left_in(const std::filesystem::path& control_group);
-
 // Control groups' limits included.
 Capacity measure_capacity(const std::filesystem::path& data_folder);
 
@@ -35,8 +32,5 @@ std::filesystem::path worker_program();
 
 // Equal only where this program and its worker are both the same.
 uint64_t build_id();
-
-// The number after `label` in a file such as /proc/meminfo.
-std::optional<uint64_t> number_in(const std::filesystem::path& file, const std::string& label = "");
 
 }  // namespace simclock::cluster

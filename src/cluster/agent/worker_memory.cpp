@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "cluster/agent/machine.h"
 #include "cluster/store/disk.h"
 
 namespace simclock::cluster {

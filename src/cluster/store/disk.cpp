@@ -9,6 +9,8 @@
 #include <map>
 #include <mutex>
 
+#include <sstream>
+
 #include "base/disk_reserve.h"
 #include "base/disk_wait.h"
 #include "base/error.h"
@@ -102,6 +104,16 @@ std::string read_if_there(const fs::path& file) {
 
 std::string read_if_offered(const fs::path& file) {
   return tolerating(is_refusal, [&] { return read_file(file); });
+}
+
+std::optional<uint64_t> number_in(const fs::path& file, const std::string& label) {
+  const std::string text = read_if_offered(file);
+  const size_t found = text.find(label);
+  uint64_t number = 0;
+  if (found == std::string::npos || !(std::istringstream(text.substr(found + label.size())) >> number)) {
+    return std::nullopt;
+  }
+  return number;
 }
 
 bool read_range(const fs::path& file, uint64_t offset, uint64_t length, const std::function<void(ByteView)>& on_chunk) {

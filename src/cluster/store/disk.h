@@ -48,6 +48,8 @@ std::string read_if_there(const std::filesystem::path& file);
 
 // For the system's own files. Empty if it is absent or closed to this user, or its process has ended.
 std::string read_if_offered(const std::filesystem::path& file);
+// The number after `label` in a file such as /proc/meminfo.
+std::optional<uint64_t> number_in(const std::filesystem::path& file, const std::string& label = "");
 
 // Hands over `length` bytes from `offset` in chunks. Returns false if the file is absent or ends before.
 bool read_range(const std::filesystem::path& file, uint64_t offset, uint64_t length,

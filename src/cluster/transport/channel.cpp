@@ -30,8 +30,6 @@ unsigned copy_key(SSL* tls, unsigned char* to) {
 SSL_CTX* make_context() {
   // OpenSSL writes to sockets without MSG_NOSIGNAL.
   std::signal(SIGPIPE, SIG_IGN);
-  // The machine's configuration could weaken or break the link, and exit handlers would race with our threads.
-  OPENSSL_init_ssl(OPENSSL_INIT_NO_LOAD_CONFIG | OPENSSL_INIT_NO_ATEXIT, nullptr);
   SSL_CTX* context = SSL_CTX_new(TLS_method());
   ensure(context != nullptr, "OpenSSL cannot start");
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
@@ -82,6 +80,11 @@ std::string describe_failure(int kind) {
 }
 
 }  // namespace
+
+void shut_out_openssl_configuration() {
+  // Its exit handlers would race with our threads.
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_LOAD_CONFIG | OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
 
 std::unique_ptr<Channel> Channel::dial(const HostAddress& address, const Key& key, const Patience& patience) {
   auto channel = std::make_unique<Channel>(connect_to(address, patience), key);
@@ -158,10 +161,24 @@ bool Channel::flush() {
       return false;
     }
     unsent_from_ += written;
+    renew_key_if_due();
   }
   unsent_.clear();
   unsent_from_ = 0;
   return true;
+}
+
+// OpenSSL reads nothing until the update has gone out, so two ends that began one on full sockets would wait for ever.
+void Channel::renew_key_if_due() {
+  pollfd room{socket_.get(), POLLOUT};
+  if (++records_with_key_ >= kRecordsForAKey && poll(&room, 1, 0) == 1 &&
+      SSL_key_update(tls_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+    records_with_key_ = 0;
+    ++keys_renewed_;
+    if (const int result = call_afresh(SSL_do_handshake, tls_.get()); result != 1) {
+      blocked_on(result);
+    }
+  }
 }
 
 bool Channel::read_more() {

@@ -13,6 +13,10 @@ struct ssl_st;
 
 namespace simclock::cluster {
 
+// The machine's configuration could weaken or break a link, and OpenSSL reads it at its first use, even for a hash.
+// So a program calls this before anything else.
+void shut_out_openssl_configuration();
+
 // Messages over TLS 1.3, with the cluster's key as the pre-shared key, so that each end has proved that it has the key
 // before a message is read. For one thread at a time. Failures throw NetworkError.
 class Channel final : public engine::PeerLink {
@@ -41,7 +45,12 @@ class Channel final : public engine::PeerLink {
   // The view is good until the next call.
   ByteView await_message(const Patience& patience);
 
+  // RFC 8446 (5.5) allows an AES-GCM key about 24 million full records.
+  static constexpr uint64_t kRecordsForAKey = 1 << 16;
+  [[nodiscard]] uint64_t keys_renewed() const { return keys_renewed_; }
+
  private:
+  void renew_key_if_due();
   void shake_hands(const Patience& patience);
   // Returns the poll event that a TLS call is waiting for; 0 if it failed for good, with the cause in broken_.
   short blocked_on(int result);
@@ -57,6 +66,8 @@ class Channel final : public engine::PeerLink {
   std::string decompressed_;
   Bytes unsent_;
   size_t unsent_from_ = 0;
+  uint64_t records_with_key_ = 0;
+  uint64_t keys_renewed_ = 0;
   Bytes received_;
   size_t received_from_ = 0;
   size_t received_until_ = 0;
