@@ -8,6 +8,8 @@
 
 **Fix.** igraph is given small numbers in place of the ids, which are put back afterwards. An id of more than 64 bits is refused as such.
 
+**Since.** [Our own reader](bug-input-was-misread.md) has replaced igraph, and with it the stand-in numbers.
+
 **Test.** `ImportedGraph.GmlIdsMayBeAsLargeAsOpenStreetMaps`. 12 drawn Shadow graphs with such ids ran with the right delays.
 
 **Failed tries and cost.** None failed. Each GML file is scanned once more.

@@ -48,7 +48,8 @@ lookaheads included, only to read their predicted slowdowns. `Planner::sketch` s
 
 igraph reads both GML and GraphML, with their attributes. Its shared library also loads BLAS, LAPACK, GLPK and Fortran's
 runtime, in every command and every agent. An empty program started in 1.7 ms of wall time alone, 8.6 ms with
-`libigraph.so` and 4.2 ms with only libxml2 (medians of 41), so we link igraph's archive and take just its readers.
+`libigraph.so` and 4.2 ms with only libxml2 (medians of 41), so we linked igraph's archive and took just its readers.
+Both were later [replaced](bug-input-was-misread.md).
 
 ## Choices where a file could mean two things
 

@@ -99,14 +99,38 @@ TEST(ImportedGraph, GmlIdsMayBeAsLargeAsOpenStreetMaps) {
     folder.write("g.gml", nodes + more + " ]");
     return folder.error(importing("{file: g.gml}"));
   };
-  EXPECT_THAT(error_with("edge [ source 0 target 1 ]"), HasSubstr("Unknown target node id"));
-  EXPECT_THAT(error_with("node [ id 4294967295 ]"), HasSubstr("Duplicate node id"));
+  EXPECT_THAT(error_with("edge [ source 0 target 1 ]"), HasSubstr("no node has the id 1"));
+  EXPECT_THAT(error_with("node [ id 4294967295 ]"), HasSubstr("two nodes have the id 4294967295"));
   EXPECT_THAT(error_with("node [ id 1e3 ] edge [ source 1000target 0.0 ]"), IsEmpty());
   EXPECT_THAT(error_with("node [ id 18446744073709551616 ]"), HasSubstr("more than 64 bits"));
-  EXPECT_THAT(error_with("node [ id 1.5 ]"), HasSubstr("Non-integer node id"));
-  EXPECT_THAT(error_with("edge [ source 1e-5000 target 4294967295 ]"), HasSubstr("Non-integer node id 1e-5000"));
-  EXPECT_THAT(error_with("node [ id 7.000000000000000000000000001 ]"), HasSubstr("Non-integer node id"));
+  EXPECT_THAT(error_with("node [ id 1.5 ]"), HasSubstr("1.5 is not a whole number"));
+  EXPECT_THAT(error_with("edge [ source 1e-5000 target 4294967295 ]"), HasSubstr("1e-5000 is not a whole number"));
+  EXPECT_THAT(error_with("node [ id 7.000000000000000000000000001 ]"), HasSubstr("not a whole number"));
   EXPECT_THAT(error_with("node [ id 0.70e1 ] node [ id 80e-1 ] edge [ source 0e-5000 target 7 ]"), IsEmpty());
+}
+
+TEST(ImportedGraph, GmlIsReadAsOtherToolsWriteIt) {
+  const Folder folder;
+  folder.write("g.gml", R"(Creator "yEd" graph [  # a comment, with [ and "
+    edge [ source "a" target b latency 2. loss 1.E-05 weight +INF bandwidth .5 ]  # before its nodes
+    node [ id "a" label "Malm&#246;" x NAN ] node [ id "b" label "Z&uuml;rich &#x26; AT&T; #1" graphics [ x -INF ] ] ])");
+  const Scenario scenario = folder.load(importing("{file: g.gml, units: {latency: ms, bandwidth: Gbps}}", "isp.a"));
+  EXPECT_THAT(links_between(scenario, "isp.Malmö", "isp.Zürich & AT&T; #1"),
+              ElementsAre(LinkSpec{.bandwidth{500'000'000}, .latency = 2ms, .loss = 0.00001}));
+}
+
+TEST(ImportedGraph, BadGmlIsRefusedWithItsLine) {
+  const Folder folder;
+  for (const auto& [text, cause] : std::map<std::string, std::string>{{"node [ id 1 ]", "ends before a ]"},
+                                                                      {"node [ id 1 x ms ] ]", "needs double quotes"},
+                                                                      {"node [ label \"a ] ]", "not closed"},
+                                                                      {"node [ id 1 id 2 ] ]", "given twice"},
+                                                                      {"edge [ source 0 ] ]", "a source and a target"},
+                                                                      {"node [ x 1,5 ] ]", "',5' is neither"},
+                                                                      {"] graph [ ]", "a second graph"}}) {
+    folder.write("g.gml", "graph [ node [ id 0 ]\n" + text);
+    EXPECT_THAT(folder.error(importing("{file: g.gml}")), testing::AllOf(HasSubstr("line 2"), HasSubstr(cause)));
+  }
 }
 
 TEST(ImportedGraph, GraphMlNumbersNeedAUnit) {
@@ -149,7 +173,7 @@ TEST(ImportedGraph, AnEdgesLengthWinsOverCoordinates) {
       links_between(folder.load(importing("{file: g.gml}")), "isp.0", "isp.1"),
       ElementsAre(LinkSpec{.latency = 7'502'500ns}, LinkSpec{.latency = 100us}, LinkSpec{.latency = 5'003'772ns}));
   folder.write("g.gml", "graph [ node [ id 0 ] node [ id 1 ] edge [ source 0 target 1 dist -4 ] ]");
-  EXPECT_THAT(folder.error(importing("{file: g.gml}")), HasSubstr("nodes 1 and 0: '-4' is not a length in km"));
+  EXPECT_THAT(folder.error(importing("{file: g.gml}")), HasSubstr("nodes 0 and 1: '-4' is not a length in km"));
 }
 
 TEST(ImportedGraph, ADrawingsCoordinatesAreNeverTakenForDegrees) {
