@@ -71,6 +71,36 @@ events:
   }
 }
 
+TEST(Document, AWordInBracketsMayStartWithAColonOrQuestionMark) {
+  const Process process =
+      Folder()
+          .load(kHeader + R"(guests: {g: {env: {PORT: :80, "A" :1}, run: [echo, :8080,::1, ?x, # a note
+        :y, "a, :b", "\u00e9", c :d]}})")
+          .guests.at(0)
+          .processes.at(0);
+  EXPECT_THAT(process.arguments, ElementsAre("echo", ":8080", "::1", "?x", ":y", "a, :b", "é", "c :d"));
+  EXPECT_THAT(process.environment, testing::IsSupersetOf({"PORT=:80", "A=1"}));
+  const auto words = [](const std::string& list) { return kHeader + "guests: {g: {run: [echo, " + list + "]}}"; };
+  EXPECT_THAT(Folder().load(words(R"("\uFDD0, :a")")).guests[0].processes[0].arguments,
+              ElementsAre("echo", "\ufdd0, :a"));
+  for (const char* needs_quotes : {"*.log", "@file", "%s", "host:"}) {
+    EXPECT_THAT(Folder().error(words(needs_quotes)), HasSubstr("quotes")) << needs_quotes;
+  }
+}
+
+TEST(Document, ATagIsHonouredOrRefused) {
+  const auto with_value = [](const std::string& value) {
+    return kHeader + "guests:\n  g:\n    run: env\n    env:\n      A: " + value + "\n";
+  };
+  for (const char* value :
+       {"!ENV X", "!!binary aGk=", "! false", "!include [a]", "!!set {a}", "!!null x", "!reset a"}) {
+    EXPECT_THAT(Folder().error(with_value(value)), HasSubstr("s.yaml:6: the YAML tag !")) << value;
+  }
+  EXPECT_THAT(Folder().load(with_value("!!str null")).guests[0].processes[0].environment, testing::Contains("A=null"));
+  EXPECT_EQ(Folder().load(kHeader + "guests: !!map {g: {count: !!null , run: !!python/tuple [env]}}").guests[0].name,
+            "g");
+}
+
 TEST(Document, OverridesReplaceWhatTheFileSays) {
   const Scenario scenario = Folder().load(
       kClean, {.seed = 9,

@@ -176,5 +176,20 @@ TEST(Bundle, RefusesAFolderThatHoldsItself) {
   EXPECT_THAT(folder.error(kHeader + "guests: {g: {run: sleep 1, files: [data]}}"), HasSubstr("symbolic links"));
 }
 
+TEST(Guests, ANameThatWouldResolveElsewhereIsRefused) {
+  const auto error = [](const std::string& name) {
+    return Folder().error(kHeader + "guests: {'" + name + "': {run: env}}");
+  };
+  for (const char* name :
+       {"0x10", "0XA.1", "10.0x1", "7", "IP6-localhost", "ip6-loopback", "db.localhost", "1.0.0.10.in-addr.arpa"}) {
+    EXPECT_THAT(error(name), testing::HasSubstr("would not resolve")) << name;
+  }
+  EXPECT_THAT(error("db."), testing::HasSubstr("between two parts"));
+  EXPECT_THAT(error("a..b"), testing::HasSubstr("between two parts"));
+  for (const char* name : {"0xg", "1e5", "beef", "localhost2", "db.eu"}) {
+    EXPECT_EQ(error(name), "");
+  }
+}
+
 }  // namespace
 }  // namespace simclock::scenario

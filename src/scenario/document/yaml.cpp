@@ -1,9 +1,12 @@
 #include "scenario/document/yaml.h"
 
 #include <fmt/format.h>
+#include <re2/re2.h>
 #include <yaml.h>
 
 #include <algorithm>
+#include <array>
+#include <boost/algorithm/string/replace.hpp>
 #include <map>
 #include <new>
 #include <utility>
@@ -27,14 +30,74 @@ bool is_bare_template(const DocumentNode& key, const DocumentNode& value) {
          value.kind == Kind::kNull;
 }
 
+// Inside [] or {}, libyaml takes a : or ? that starts a word for punctuation, as YAML 1.1 does, and so refuses
+// [--listen, :8080]. It is shown stand-ins there: two of the noncharacters that Unicode keeps for a program's own use.
+// See journal/bug-input-was-misread.md.
+class LeadingMarks {
+ public:
+  explicit LeadingMarks(std::string& text) {
+    static const RE2 kOwnStandInOrUtf16(R"(\xef\xb7[\x90\x91]|(?i:\\u(0000)?fdd[01])|\x00)", RE2::Latin1);
+    static const RE2 kColon(before_a_word(":"), RE2::Latin1);
+    static const RE2 kQuestionMark(before_a_word("\\?"), RE2::Latin1);
+    if (!RE2::PartialMatch(text, kOwnStandInOrUtf16)) {
+      hidden_ = RE2::GlobalReplace(&text, kColon, "\\1\ufdd0\\2");
+      hidden_ += RE2::GlobalReplace(&text, kQuestionMark, "\\1\ufdd1\\2");
+    }
+  }
+
+  void restore_in(std::string& value) const {
+    if (hidden_ > 0) {
+      boost::replace_all(value, "\ufdd0", ":");
+      boost::replace_all(value, "\ufdd1", "?");
+    }
+  }
+
+ private:
+  static std::string before_a_word(const std::string& mark) {
+    return R"(((?:[\[{,]|:\s)(?:\s|#[^\n]*\n)*))" + mark + R"(([^\s,\[\]{}]))";
+  }
+
+  int hidden_ = 0;
+};
+
+// Those that only say what the value plainly is. PyYAML's dump writes those of Python.
+bool changes_nothing(std::string_view tag, Kind kind) {
+  constexpr std::string_view kStandard = "tag:yaml.org,2002:";
+  constexpr auto kOfScalars = std::to_array<std::string_view>(
+      {"str", "int", "float", "bool", "timestamp", "merge", "python/str", "python/unicode"});
+  const std::string_view name = tag.starts_with(kStandard) ? tag.substr(kStandard.size()) : "";
+  switch (kind) {
+    case Kind::kNull:
+      return name == "null";
+    case Kind::kScalar:
+      return std::ranges::count(kOfScalars, name) > 0;
+    case Kind::kList:
+      return name == "seq" || name == "python/tuple";
+    case Kind::kMap:
+      break;
+  }
+  return name == "map";
+}
+
+void apply_tag(const std::string& tag, DocumentNode& node) {
+  if (tag == YAML_NULL_TAG && node.kind == Kind::kScalar && spells_null(node.text)) {
+    node.kind = Kind::kNull;
+  }
+  if (!tag.empty() && !changes_nothing(tag, node.kind)) {
+    node.origin.fail(
+        fmt::format("the YAML tag {} has no meaning here; if it is part of the text, put quotes around that",
+                    boost::replace_first_copy(tag, "tag:yaml.org,2002:", "!!")));
+  }
+}
+
 class YamlReader {
  public:
-  YamlReader(const std::string& text, Origin start, const AnchorEditor& edit_anchor)
-      : text_(text), start_(std::move(start)), edit_anchor_(edit_anchor) {
+  YamlReader(std::string text, Origin start, const AnchorEditor& edit_anchor)
+      : text_(std::move(text)), marks_(text_), start_(std::move(start)), edit_anchor_(edit_anchor) {
     if (yaml_parser_initialize(&parser_) == 0) {
       throw std::bad_alloc();
     }
-    yaml_parser_set_input_string(&parser_, reinterpret_cast<const unsigned char*>(text.data()), text.size());
+    yaml_parser_set_input_string(&parser_, reinterpret_cast<const unsigned char*>(text_.data()), text_.size());
   }
   YamlReader(const YamlReader&) = delete;
   ~YamlReader() {
@@ -102,28 +165,41 @@ class YamlReader {
     if (line.find("\u00a0") != std::string_view::npos) {
       return "; the line holds a no-break space, which YAML does not take for a space";
     }
-    return line.find("{{") == std::string_view::npos ? "" : "; try quotes around the value that holds {{...}}";
+    if (line.find("{{") != std::string_view::npos) {
+      return "; try quotes around the value that holds {{...}}";
+    }
+    if (RE2::PartialMatch({line.data(), line.size()}, R"(:[,\]}])")) {
+      return "; inside [] or {}, put a space after a key's ':', or quotes around text that ends with one";
+    }
+    return RE2::PartialMatch({line.data(), line.size()}, R"([\s\[{,][*&%@`|>])")
+               ? "; text that starts with one of * & % @ ` | > needs quotes"
+               : "";
   }
 
   DocumentNode read_value(int depth) {
     DocumentNode node{.origin = origin_at(event_.start_mark.line)};
     count(node, depth);
     std::string anchor;
+    std::string tag;
     switch (event_.type) {
       case YAML_ALIAS_EVENT:
         return copy_of_anchor(node.origin, depth);
       case YAML_SEQUENCE_START_EVENT:
         anchor = view_of(event_.data.sequence_start.anchor);
+        tag = view_of(event_.data.sequence_start.tag);
         read_list(node, depth);
         break;
       case YAML_MAPPING_START_EVENT:
         anchor = view_of(event_.data.mapping_start.anchor);
+        tag = view_of(event_.data.mapping_start.tag);
         read_map(node, depth);
         break;
       default:
         anchor = view_of(event_.data.scalar.anchor);
+        tag = view_of(event_.data.scalar.tag);
         read_scalar(node);
     }
+    apply_tag(tag, node);
     if (!anchor.empty()) {
       if (edit_anchor_) {
         edit_anchor_(path_, node);
@@ -145,6 +221,7 @@ class YamlReader {
   void read_scalar(DocumentNode& node) const {
     const auto& scalar = event_.data.scalar;
     node.text.assign(reinterpret_cast<const char*>(scalar.value), scalar.length);
+    marks_.restore_in(node.text);
     node.kind = scalar.plain_implicit != 0 && spells_null(node.text) ? Kind::kNull : Kind::kScalar;
     check_text(node.origin, node.text);
   }
@@ -181,7 +258,7 @@ class YamlReader {
     const std::string name(view_of(event_.data.alias.anchor));
     const auto found = anchors_.find(name);
     if (found == anchors_.end()) {
-      use.fail(fmt::format("*{0} has no &{0} before it", name));
+      use.fail(fmt::format("*{0} has no &{0} before it; text that starts with * needs quotes", name));
     }
     count_all(found->second, depth);
     return found->second;
@@ -200,7 +277,8 @@ class YamlReader {
     }
   }
 
-  const std::string& text_;
+  std::string text_;
+  LeadingMarks marks_;
   Origin start_;
   const AnchorEditor& edit_anchor_;
   std::vector<std::string> path_;

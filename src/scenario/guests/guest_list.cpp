@@ -1,6 +1,8 @@
 #include "scenario/guests/guest_list.h"
 
+#include <arpa/inet.h>
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
@@ -23,7 +25,12 @@ void check_host_name(const std::string& lower_case, const Field& written) {
         "a guest's name is its host name: up to 63 letters, digits, '-', '_' and '.', starting with neither '-' nor "
         "'.'");
   }
-  if (lower_case == "localhost" || lower_case.find_first_not_of("0123456789.") == std::string::npos) {
+  if (lower_case.ends_with('.') || lower_case.find("..") != std::string::npos) {
+    written.fail("in a host name, each '.' must stand between two parts");
+  }
+  // Resolvers answer for these themselves, and read numbers in any base as an address.
+  static const RE2 kTaken(R"([\d.]+|(.*\.)?localhost|ip6-(localhost|loopback)|.*\.(in-addr|ip6)\.arpa)");
+  if (in_addr address{}; RE2::FullMatch(lower_case, kTaken) || inet_aton(lower_case.c_str(), &address) != 0) {
     written.fail(fmt::format("'{}' would not resolve to this guest, since it already means an address", lower_case));
   }
 }
