@@ -15,6 +15,8 @@ inline bool is_within(const std::filesystem::path& path, const std::filesystem::
   return std::mismatch(folder.begin(), folder.end(), path.begin(), path.end()).first == folder.end();
 }
 
+inline bool is_bundled_image(const std::filesystem::path& name) { return name.parent_path() == kBundledImages; }
+
 // Where in the bundle a guest's absolute path leads, if it lies among what the guest is given. It may not exist.
 inline std::optional<std::filesystem::path> bundled_at(const Guest& guest, const std::filesystem::path& path) {
   std::optional<std::filesystem::path> found;

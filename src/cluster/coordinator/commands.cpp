@@ -14,6 +14,7 @@
 #include "cluster/coordinator/coordinator.h"
 #include "cluster/coordinator/copy_count.h"
 #include "cluster/coordinator/history_choice.h"
+#include "cluster/coordinator/kept_images.h"
 #include "cluster/coordinator/library_names.h"
 #include "cluster/coordinator/site.h"
 #include "cluster/coordinator/study_sharing.h"
@@ -72,6 +73,7 @@ Summary start_in(ResultsFolder& folder, const Invocation& invocation, const std:
   invocation.approve(setup);
   const fs::path& cluster_file = invocation.cluster_file;
   if (cluster_file.empty()) {
+    link_kept_images(folder.path(), setup, site.address_book());
     share_sent_files_in_study(folder.path(), setup, site.address_book());
   }
   History founding = founding_history(setup.hosts);

@@ -15,6 +15,7 @@
 #include "cluster/store/disk.h"
 #include "guest/bundle_time.h"
 #include "rootfs/import/cache.h"
+#include "scenario/guest_paths.h"
 
 namespace simclock::cluster {
 namespace {
@@ -35,7 +36,7 @@ BundleEntry pack(const scenario::BundledFile& file, bool in_setup, const SecretM
   if (fs::is_directory(status)) {
     return {file.name, BundleEntry::Kind::kFolder};
   }
-  if (fs::path(file.name).parent_path() == scenario::kBundledImages) {
+  if (scenario::is_bundled_image(file.name)) {
     return {.name = file.name, .sent_as = rootfs::id_of_packed(file.source)};
   }
   const auto input = FileDescriptor::open(file.source, O_RDONLY);

@@ -185,25 +185,27 @@ void SentStore::borrow(const std::vector<ContentId>& wanted, const fs::path& run
     const SentStore other(run->path(), on_progress_);
     std::erase_if(missing, [&](const ContentId& id) {
       try {
-        if (run->path() == run_folder_ || !other.holds(id)) {
-          return false;
-        }
-        const DiskWait waiting(path_of(id));
-        fs::create_directories(run_folder_ / kSentFolder);
-        fs::remove(path_of(id));
-        fs::create_hard_link(other.path_of(id), path_of(id));
-        const std::string parity = parity_name(sent_file_name(id));
-        make_folders_for(run_folder_, parity);
-        // That run may have none, and one that is here is of the same bytes.
-        std::error_code ignored;
-        fs::create_hard_link(run->path() / parity, run_folder_ / parity, ignored);
+        return run->path() != run_folder_ && other.holds(id) && link_from(other, id) && checked_.insert(id).second;
       } catch (const std::system_error&) {
-        // That run is being removed, or the file system has no links. The file is then sent.
-        return false;
+        return false;  // That run is being removed.
       }
-      return checked_.insert(id).second;
     });
   }
+}
+
+bool SentStore::link_from(const SentStore& other, const ContentId& id) const try {
+  const DiskWait waiting(path_of(id));
+  fs::create_directories(run_folder_ / kSentFolder);
+  fs::remove(path_of(id));
+  fs::create_hard_link(other.path_of(id), path_of(id));
+  const std::string parity = parity_name(sent_file_name(id));
+  make_folders_for(run_folder_, parity);
+  // That run may have none, and one that is here is of the same bytes.
+  std::error_code ignored;
+  fs::create_hard_link(other.run_folder_ / parity, run_folder_ / parity, ignored);
+  return true;
+} catch (const std::system_error&) {
+  return false;
 }
 
 void SentStore::receive(const ContentId& id, const std::function<void(const OnData&)>& source) const {

@@ -37,6 +37,8 @@ class SentStore {
 
   // Takes those that any run in this folder of runs holds.
   void borrow(const std::vector<ContentId>& wanted, const std::filesystem::path& runs_folder) const;
+  // Shares another store's file and its parity, unread. False if the file system cannot link the two.
+  bool link_from(const SentStore& other, const ContentId& id) const;
   // Keeps what `source` hands over, if that is the file.
   void receive(const ContentId& id, const std::function<void(const OnData&)>& source) const;
   void sync(const std::vector<ContentId>& ids) const;

@@ -114,18 +114,18 @@ class Cache {
       if (age_of(file) > (has_origin ? kKeptUnused : kKeptAtLeast) && !is_locked(file)) {
         fs::remove(file, ignored);
       } else {
-        wanted.insert(file_of(load<Note>(bytes.data()).id));
+        wanted.insert(load<Note>(bytes.data()).id.name());
       }
     }
-    for (const fs::path& file : fs::directory_iterator(packed_)) {
-      if (!wanted.contains(file) && age_of(file) > kKeptAtLeast) {
+    for (const fs::path& file : fs::recursive_directory_iterator(packed_)) {
+      if (!wanted.contains(file.filename()) && fs::is_regular_file(file, ignored) && age_of(file) > kKeptAtLeast) {
         fs::remove(file, ignored);
       }
     }
   }
 
   fs::path notes_ = cache_folder() / "images/notes";
-  fs::path packed_ = cache_folder() / "images/packed";
+  fs::path packed_ = packed_folder();
 };
 
 }  // namespace
@@ -136,6 +136,8 @@ Packed find_or_pack(const Origin& origin) try {
   throw InputError(fmt::format("cannot pack it into {}: {}; XDG_CACHE_HOME chooses another folder",
                                cache_folder().string(), error.what()));
 }
+
+fs::path packed_folder() { return cache_folder() / "images/packed"; }
 
 ContentId id_of_packed(const fs::path& file) {
   const std::string name = file.filename();

@@ -17,6 +17,9 @@ struct Packed {
 // Packs the image, unless that has been done since it last changed. Throws InputError.
 Packed find_or_pack(const Origin& origin);
 
+// Others may keep files about an image anywhere below it, under the same name. They go when the image does.
+std::filesystem::path packed_folder();
+
 // For a file that find_or_pack gave.
 ContentId id_of_packed(const std::filesystem::path& file);
 

@@ -106,16 +106,19 @@ std::string parse_volume_name(std::string_view text) {
 
 GuestMount read_mount(const Field& entry, Bundle& bundle, const rootfs::Image* image) {
   GuestMount mount;
-  if (entry.is_map() && entry.boolean_or("tmpfs", false)) {
-    entry.allow_keys({"tmpfs", "size", "mode", "read_only"});
-    mount.in_memory = true;
+  if (entry.is_map()) {
+    entry.allow_keys({"from", "volume", "read_only", "tmpfs", "size", "mode"});
+    mount.in_memory = entry.boolean_or("tmpfs", false);
+    mount.read_only = entry.boolean_or("read_only", false);
+    for (const char* key : mount.in_memory ? std::array{"from", "volume"} : std::array{"size", "mode"}) {
+      if (const auto misplaced = entry.find(key)) {
+        misplaced->fail(mount.in_memory ? "this key is not for a tmpfs" : "this key is only for `tmpfs: true`");
+      }
+    }
     entry.read("size", mount.size, parse_bytes);
     entry.read("mode", mount.permissions, parse_permissions);
-  } else if (entry.is_map()) {
-    entry.allow_keys({"from", "volume", "read_only", "tmpfs"});
     entry.read("volume", mount.volume, parse_volume_name);
   }
-  mount.read_only = entry.is_map() && entry.boolean_or("read_only", false);
   if (const auto source = entry.is_map() ? entry.find("from") : entry) {
     mount.bundled = source->as([&](const std::string& written) { return bundle.add(written); });
   }

@@ -1,0 +1,53 @@
+#include "cluster/coordinator/kept_images.h"
+
+#include <sys/stat.h>
+
+#include "base/parallel.h"
+#include "cluster/agent/agent.h"
+#include "cluster/coordinator/local_agents.h"
+#include "cluster/coordinator/sent_sources.h"
+#include "rootfs/import/cache.h"
+#include "scenario/guest_paths.h"
+
+namespace simclock::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool on_one_file_system(const fs::path& one, const fs::path& other) {
+  struct stat first {};
+  struct stat second {};
+  return stat(one.c_str(), &first) == 0 && stat(other.c_str(), &second) == 0 && first.st_dev == second.st_dev;
+}
+
+}  // namespace
+
+void link_kept_images(const fs::path& results, const Setup& setup, const AddressBook& address_book) try {
+  std::vector<ContentId> images;
+  for (const BundleEntry& entry : setup.bundle) {
+    if (entry.sent_as && scenario::is_bundled_image(entry.name)) {
+      images.push_back(*entry.sent_as);
+    }
+  }
+  if (images.empty() || !on_one_file_system(results, rootfs::packed_folder())) {
+    return;
+  }
+  const SentSources sources(setup, address_book);
+  in_parallel(setup.hosts, setup.hosts, [&](size_t host, size_t) {
+    const fs::path folder = rootfs::packed_folder() / std::to_string(host);
+    fs::create_directories(folder);
+    const FileDescriptor turn = take_turn_at(folder);
+    const SentStore kept(folder);
+    const SentStore own(run_folder(LocalAgents::data_folder(results, host), address_book.run));
+    for (const ContentId& id : images) {
+      if (!kept.seems_to_hold(id)) {
+        kept.receive(id, [&](const OnData& on_data) { sources.read(0, id, on_data); });
+      }
+      own.link_from(kept, id);
+    }
+  });
+} catch (const std::system_error&) {
+  // The agents ask for what they lack, and say what is wrong.
+}
+
+}  // namespace simclock::cluster
