@@ -47,7 +47,7 @@ std::string_view closest(std::string_view name, std::span<const std::string_view
 }  // namespace
 
 std::string unknown_name(std::string_view what, std::string_view name, std::span<const std::string_view> known) {
-  constexpr size_t kMostListed = 24;
+  constexpr size_t kMostListed = 48;  // Enough for the keys of a guest.
   std::string complaint = fmt::format("unknown {} '{}'", what, name);
   if (const std::string_view meant = closest(name, known); !meant.empty()) {
     return fmt::format("{}; did you mean '{}'?", complaint, meant);
