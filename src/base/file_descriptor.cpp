@@ -1,14 +1,12 @@
 #include "base/file_descriptor.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
 #include <cerrno>
-#include <thread>
 
 #include "base/anchored.h"
 #include "base/disk_wait.h"
@@ -125,35 +123,11 @@ void detach_from_hard_links(const std::filesystem::path& path) {
   sync_path(std::filesystem::absolute(path).parent_path());
 }
 
-FileDescriptor take_turn_at(const std::filesystem::path& path) {
-  auto turn = FileDescriptor::open(path, O_RDONLY);
-  // The other may be copying or reading large files.
-  if (!lock_within(turn, 1h)) {
-    throw std::runtime_error("another command keeps " + path.string() + " locked");
-  }
-  return turn;
-}
-
 void sync_path(const std::filesystem::path& path) {
   const DiskWait waiting(path);
   if (fsync(FileDescriptor::open(path, O_RDONLY).get()) != 0) {
     throw_errno("cannot sync " + path.string());
   }
-}
-
-bool is_locked(const std::filesystem::path& path) {
-  return flock(FileDescriptor::open(path, O_RDONLY).get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
-}
-
-bool lock_within(const FileDescriptor& file, Duration patience) {
-  const WallTime deadline = WallClock::now() + patience;
-  while (flock(file.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
-    if (WallClock::now() > deadline) {
-      return false;
-    }
-    std::this_thread::sleep_for(5ms);
-  }
-  return true;
 }
 
 void raise_descriptor_limit() {

@@ -64,18 +64,8 @@ void write_file_durably(const std::filesystem::path& path, ByteView contents);
 // what they have. A file that is missing stays so.
 void detach_from_hard_links(const std::filesystem::path& path);
 
-// Waits for an exclusive flock on a file or folder, which lasts as long as the result. Throws std::runtime_error if
-// another process keeps it for an hour.
-FileDescriptor take_turn_at(const std::filesystem::path& path);
-
 // Flushes a file's contents, or a folder's entries, to disk.
 void sync_path(const std::filesystem::path& path);
-
-// Whether anyone holds an exclusive flock on it. Finding out takes a shared one for an instant.
-bool is_locked(const std::filesystem::path& path);
-
-// Takes an exclusive flock. False if another process has kept it for all of `patience`.
-[[nodiscard]] bool lock_within(const FileDescriptor& file, Duration patience);
 
 // Lets this process open as many as it may.
 void raise_descriptor_limit();

@@ -177,39 +177,44 @@ std::optional<LockedFolder> make_and_lock_folder(const fs::path& folder, Duratio
   std::optional<LockedFolder> locked;
   despite_removals([&] {
     std::vector<fs::path> made = make_folders(folder);
-    auto lock = FileDescriptor::open(folder, O_RDONLY | O_DIRECTORY);
-    if (!lock_within(lock, patience)) {
+    auto lock = FolderLock::take(folder, patience);
+    if (!lock) {
       return;
     }
-    if (!is_still_at(lock, folder)) {
+    if (!is_still_at(lock->folder(), folder)) {
       throw std::system_error(ENOENT, std::generic_category(), "cannot lock " + folder.string());
     }
     sync_way_to(folder);
     // Those that only lead to an older folder, through `..`, must stay for as long as it does.
-    if (!made.empty() && !is_still_at(lock, made.back())) {
+    if (!made.empty() && !is_still_at(lock->folder(), made.back())) {
       made.clear();
     }
-    locked = {std::move(lock), std::move(made)};
+    locked.emplace(std::move(*lock), std::move(made));
   });
   return locked;
 }
 
-void remove_unused_folders(LockedFolder folder) {
+void remove_unused_folders(LockedFolder folder) try {
   // If it was moved, what is at its path now is another's.
   std::error_code gone;
   if (folder.made.empty() ||
-      !fs::equivalent("/proc/self/fd/" + std::to_string(folder.lock.get()), folder.made.back(), gone)) {
+      !fs::equivalent("/proc/self/fd/" + std::to_string(folder.lock.folder().get()), folder.made.back(), gone)) {
     return;
   }
-  folder.lock = {};
+  if (!std::move(folder.lock).remove_folder()) {
+    return;
+  }
+  folder.made.pop_back();
   std::ranges::reverse(folder.made);
   for (const fs::path& made : folder.made) {
-    const FileDescriptor lock(open(made.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     // `status` may hold it for an instant.
-    if (!lock || !lock_within(lock, 50ms) || rmdir(made.c_str()) != 0) {
+    if (auto lock = holds_nothing(made) ? FolderLock::take(made, 50ms) : std::nullopt;
+        !lock || !std::move(*lock).remove_folder()) {
       return;
     }
   }
+} catch (const std::system_error&) {
+  // It only leaves an empty folder.
 }
 
 }  // namespace simclock

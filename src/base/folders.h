@@ -9,7 +9,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/file_descriptor.h"
+#include "base/folder_lock.h"
 
 namespace simclock {
 
@@ -52,11 +52,11 @@ class HeldFolder {
 };
 
 struct LockedFolder {
-  FileDescriptor lock;
+  FolderLock lock;
   std::vector<std::filesystem::path> made;  // Outermost first.
 };
 
-// Makes the folder if need be, takes an exclusive flock on it, and syncs the way to it. Nothing if another process
+// Makes the folder if need be, locks it, and syncs the way to it. Nothing if another process
 // has kept the lock for all of `patience`.
 std::optional<LockedFolder> make_and_lock_folder(const std::filesystem::path& folder, Duration patience);
 

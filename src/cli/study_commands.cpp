@@ -85,17 +85,14 @@ void note_arguments(Study& study, const CLI::App& command) {
 }
 
 // Two commands would each start the other's runs, or drop them from the study's file.
-LockedFolder lock_study(const fs::path& folder) {
-  std::optional<LockedFolder> locked;
-  try {
-    locked = make_and_lock_folder(folder, 1s);
-  } catch (const std::system_error& error) {
-    throw InputError(fmt::format("cannot make {}: {}", folder.string(), error.code().message()));
-  }
+LockedFolder lock_study(const fs::path& folder) try {
+  std::optional<LockedFolder> locked = make_and_lock_folder(folder, 1s);
   if (!locked) {
     throw InputError(fmt::format("another command is running the study in {}", folder.string()));
   }
   return std::move(*locked);
+} catch (const std::system_error& error) {
+  throw InputError(fmt::format("cannot make {}: {}", folder.string(), error.code().message()));
 }
 
 // A study's folder may have come from anyone, and each run looks after what is inside its own.
@@ -135,7 +132,7 @@ struct Earlier {
 void take_back(const Study& study, const std::vector<Point>& asked, const Earlier& earlier, const fs::path& folder) {
   if (std::ranges::any_of(asked, [&](const Point& point) {
         const anchored::Path run(folder / study.name_of(point));
-        return fs::exists(run.get()) && !fs::is_empty(run.get());
+        return fs::exists(run.get()) && !(fs::is_directory(run.get()) && holds_nothing(run.get()));
       })) {
     return;
   }
@@ -286,7 +283,7 @@ void start_study(PlannedStudy planned, const fs::path& folder, const std::functi
     cluster::require_room_below(folder / study.name_of(point));
   }
   LockedFolder locked = lock_study(folder);
-  const HeldFolder held(folder, locked.lock);
+  const HeldFolder held(folder, locked.lock.folder());
   const OnExit tidy([&] { remove_unused_folders(std::move(locked)); });
   if (std::error_code closed; fs::exists(folder / "summary.json", closed)) {
     throw InputError(fmt::format("{} already holds a run; choose another --out", folder.string()));
@@ -319,7 +316,7 @@ void start_study(PlannedStudy planned, const fs::path& folder, const std::functi
 void resume_study(const fs::path& folder, const std::function<int()>& interrupts) {
   // Until then another command may be adding runs.
   LockedFolder locked = lock_study(folder);
-  const HeldFolder held(folder, locked.lock);
+  const HeldFolder held(folder, locked.lock.folder());
   const OnExit tidy([&] { remove_unused_folders(std::move(locked)); });
   std::optional<Study> found = Study::read(folder);
   if (!found) {

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/file_descriptor.h"
+#include "base/folder_lock.h"
 #include "base/parallel.h"
 #include "records/analysis/audit/audit.h"
 #include "report/events.h"
@@ -86,7 +87,7 @@ Json optional_document(const std::filesystem::path& path) {
 std::filesystem::path write_report(const std::filesystem::path& results) {
   SavedRun run(results);
   // Two reports would each rename the other's unfinished files.
-  const FileDescriptor turn = take_turn_at(records::records_folder(results));
+  const auto turn = FolderLock::take_turn(results);
   const records::Audit audit = records::audit(run);
   Json data{{"run", run_facts(run, audit.totals)},
             {"summary", optional_document(results / "summary.json")},

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/anchored.h"
-#include "base/file_descriptor.h"
+#include "base/folder_lock.h"
 #include "cluster/protocol/ledger.h"
 #include "cluster/results/results_folder.h"
 #include "study/study.h"
@@ -67,8 +67,8 @@ void clear_false_start(const fs::path& results) {
     return set_aside(results);
   }
   folder.remove_run();
-  if (fs::is_empty(place.get())) {
-    anchored::remove(results);
+  if (fs::is_directory(place.get()) && holds_nothing(place.get())) {
+    anchored::remove_all(results);
   }
 }
 

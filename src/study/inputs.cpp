@@ -9,6 +9,7 @@
 #include "base/content_id.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/folder_lock.h"
 #include "base/folders.h"
 #include "base/hash.h"
 #include "cluster/agent/traits.h"
@@ -140,7 +141,7 @@ Inputs InputBook::read() const try {
 }
 
 std::optional<fs::path> InputBook::enter(const Inputs& inputs) const {
-  const FileDescriptor turn = fs::exists(folder_ / kStudyFile) ? take_turn_at(folder_ / kStudyFile) : FileDescriptor();
+  const auto turn = fs::exists(folder_ / kStudyFile) ? std::optional(FolderLock::take_turn(folder_)) : std::nullopt;
   Inputs known = read();
   bool has_grown = known.traits.empty() && !inputs.traits.empty();
   if (has_grown) {

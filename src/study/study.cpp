@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/folder_lock.h"
 #include "base/folders.h"
 #include "study/inputs.h"
 
@@ -112,7 +113,7 @@ void Study::write(const fs::path& folder) const {
 void Study::join(const fs::path& folder) {
   for (const Point& point : points) {
     if (const fs::path run = folder / name_of(point);
-        is_there(run) && !(fs::is_directory(fs::symlink_status(run)) && fs::is_empty(run))) {
+        is_there(run) && !(fs::is_directory(fs::symlink_status(run)) && holds_nothing(run))) {
       throw InputError(fmt::format("{} already holds a run; `simclock resume` goes on with a study", run.string()));
     }
   }

@@ -10,6 +10,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/file_descriptor.h"
+#include "base/folder_lock.h"
 #include "records/analysis/text.h"
 #include "study/old_sums.h"
 
@@ -178,7 +179,7 @@ std::string aligned(const StudyTable& table) {
 
 fs::path write_tables(const Study& study, const StudyTable& table, const fs::path& folder) {
   // Two commands would each rename the other's unfinished files.
-  const FileDescriptor turn = take_turn_at(folder / kStudyFile);
+  const auto turn = FolderLock::take_turn(folder);
   std::string runs;
   append_csv(runs, table.heading);
   for (const StudyTable::Row& row : table.rows) {

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/on_exit.h"
 #include "base/parallel.h"
+#include "base/secrets.h"
 #include "cluster/agent/hosted_run.h"
 #include "cluster/agent/machine.h"
 #include "cluster/agent/rereading.h"
@@ -90,6 +91,17 @@ std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined
   return cause;
 }
 
+FolderLock lock_data_folder(const fs::path& folder, FolderUse use) try {
+  claim_data_folder(fs::absolute(folder), use);
+  std::optional<FolderLock> lock = FolderLock::take_by(folder, kRunsFolderMark, kTimeToDie);
+  if (!lock) {
+    throw InputError(fmt::format("another agent is using {}", folder.string()));
+  }
+  return std::move(*lock);
+} catch (const std::system_error& error) {
+  throw InputError(fmt::format("cannot use {} as a data folder: {}", folder.string(), error.code().message()));
+}
+
 }  // namespace
 
 fs::path run_folder(const fs::path& data_folder, const std::string& run) {
@@ -97,17 +109,12 @@ fs::path run_folder(const fs::path& data_folder, const std::string& run) {
 }
 
 Agent::Agent(const fs::path& data_folder, const Key& key, Log log, FolderUse use)
-    : data_folder_(fs::absolute(data_folder)), use_(use), key_(key), log_(std::move(log)) {
+    : data_folder_(fs::absolute(data_folder)),
+      use_(use),
+      key_(key),
+      log_(std::move(log)),
+      folder_lock_(lock_data_folder(data_folder, use)) {
   raise_descriptor_limit();
-  try {
-    claim_data_folder(data_folder_, use_);
-    folder_lock_ = FileDescriptor::open(data_folder_, O_RDONLY | O_DIRECTORY);
-  } catch (const std::system_error& error) {
-    throw InputError(fmt::format("cannot use {} as a data folder: {}", data_folder.string(), error.code().message()));
-  }
-  if (!lock_within(folder_lock_, kTimeToDie)) {
-    throw InputError(fmt::format("another agent is using {}", data_folder.string()));
-  }
   // The workers of the last agent died with it, and their run may never call again.
   std::error_code ignored;
   for (fs::directory_iterator run(data_folder_ / "runs", ignored); run != end(run); run.increment(ignored)) {

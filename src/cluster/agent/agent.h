@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/folder_lock.h"
 #include "cluster/agent/bookings.h"
 #include "cluster/agent/data_folder.h"
 #include "cluster/agent/own_numbers.h"
@@ -46,7 +47,7 @@ class Agent {
   Key key_;
   Log log_;
   uint64_t instance_ = random_id();
-  FileDescriptor folder_lock_;
+  FolderLock folder_lock_;
   Strangers strangers_;
   Bookings bookings_;
   OwnNumbers own_numbers_;

@@ -1,20 +1,14 @@
 #include "cluster/coordinator/study_sharing.h"
 
-#include <fcntl.h>
-
+#include "base/folder_lock.h"
 #include "base/parallel.h"
 #include "cluster/agent/agent.h"
 #include "cluster/coordinator/local_agents.h"
 #include "cluster/coordinator/sent_sources.h"
 
 namespace simclock::cluster {
-namespace {
 
 namespace fs = std::filesystem;
-
-constexpr Duration kTimeToAwaitOtherRun = 10min;
-
-}  // namespace
 
 void share_sent_files_in_study(const fs::path& results, const Setup& setup, const AddressBook& address_book) try {
   const fs::path study = fs::absolute(results).parent_path();
@@ -23,10 +17,7 @@ void share_sent_files_in_study(const fs::path& results, const Setup& setup, cons
     return;
   }
   // Runs start together, so the first puts the files in place itself while the others wait.
-  const auto turn = FileDescriptor::open(study / "study.json", O_RDONLY);
-  if (!lock_within(turn, kTimeToAwaitOtherRun)) {
-    return;
-  }
+  const auto turn = FolderLock::take_turn(study);
   const SentSources sources(setup, address_book);
   in_parallel(setup.hosts, setup.hosts, [&](size_t host, size_t) {
     const auto folder_in = [&](const fs::path& run) {

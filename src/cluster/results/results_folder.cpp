@@ -118,7 +118,11 @@ void require_room_below(const fs::path& results) {
   }
 }
 
-ResultsFolder::~ResultsFolder() { remove_unused_folders(std::move(locked_)); }
+ResultsFolder::~ResultsFolder() {
+  if (locked_) {
+    remove_unused_folders(std::move(*locked_));
+  }
+}
 
 void ResultsFolder::lock() try {
   if (std::error_code closed; !fs::exists(path_ / kSummary, closed)) {
@@ -130,8 +134,7 @@ void ResultsFolder::lock() try {
   if (!locked) {
     throw InputError(fmt::format("another simclock command is working on the run in {}", path_.string()));
   }
-  locked_ = std::move(*locked);
-  held_.emplace(path_, locked_.lock);
+  held_.emplace(path_, locked_.emplace(std::move(*locked)).lock.folder());
   check_call(access(path_.c_str(), W_OK), "cannot write");
 } catch (const std::system_error& error) {
   throw InputError(fmt::format("cannot write results to {}: {}", path_.string(), error.code().message()));

@@ -59,7 +59,7 @@ class ResultsFolder {
  private:
   std::filesystem::path as_given_;
   std::filesystem::path path_;
-  LockedFolder locked_;
+  std::optional<LockedFolder> locked_;
   std::optional<HeldFolder> held_;
   FileDescriptor progress_;
 };

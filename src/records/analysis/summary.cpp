@@ -3,6 +3,7 @@
 #include <cmath>
 #include <thread>
 
+#include "base/folder_lock.h"
 #include "records/analysis/text.h"
 #include "records/store/json_file.h"
 #include "records/store/manifest.h"

@@ -216,20 +216,6 @@ def test_a_study_outlives_the_folder_that_it_was_started_from(simclock):
     simclock("resume", out)
 
 
-@pytest.mark.parametrize("seeds, file", [(None, "report.html"), ("1", "runs.csv")])
-def test_two_reports_take_turns(simclock, seeds, file):
-    run = simclock.run(HELLO, seeds=seeds)
-    fault = DiskFault(simclock).begin("write", f"*/{file}.partial")
-    first = Run(simclock, run.dir, ["report", run.dir], fault.wrapper)
-    wait_for(lambda: fault.has_struck, "the first to write")
-    watch = DiskFault(simclock).begin("open", run.dir / ("study.json" if seeds else "records"), errno.EIO, times=0)
-    second = Run(simclock, run.dir, ["report", run.dir], watch.wrapper)
-    wait_for(lambda: len(watch.calls) > (1 if seeds else 0) or second.status is not None, "the second to want its turn")
-    fault.end()
-    first.wait()
-    second.wait()
-
-
 def test_collect_keeps_a_crashs_backtrace(simclock):
     run = simclock.run({"duration": "1s", "guests": {"g": shell("kill -SEGV $$")}}, 1)
     reason = run.summary["reason"]

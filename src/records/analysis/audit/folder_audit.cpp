@@ -12,6 +12,7 @@
 #include <optional>
 
 #include "base/content_id.h"
+#include "base/folder_lock.h"
 #include "records/analysis/summary.h"
 #include "records/store/folder_tree.h"
 #include "records/store/guest_files.h"
