@@ -2,9 +2,10 @@
 
 Each folder of `released/` has the results of its scenario as one release saved them: `format-1` is from 0.1.0,
 `format-1-agents-2` from 0.2.0 and `format-1-agents-3` from 0.3.0, as is the one that names 0.3.0's commit, from a clean
-build of it. `format-1-agents-4` is from 0.4.0, and `format-1-agents-4-parity` from 0.5.0. `full` has `trace: full`, and
-`recovered` has headers only and a host crash. `expected` is what that release printed from them. `uncollected` has runs
-as the hosts' disks held them, without the guests' checkpoints. Never write them again.
+build of it. `format-1-agents-4` is from 0.4.0, `format-1-agents-4-parity` from 0.5.0 and `format-1-agents-4-segments-4`
+from 0.6.0. `full` has `trace: full`, and `recovered` has headers only and a host crash. `expected` is what that release
+printed from them. `uncollected` has runs as the hosts' disks held them, without the guests' checkpoints. Never write
+them again.
 """
 
 import csv
@@ -182,3 +183,16 @@ def test_hops_are_as_they_were_or_left_out_if_the_trace_does_not_vouch_for_them(
     assert len(untold) + sum(row["hop"] == "0" for row in rows) == sum(row["hop"] == "0" for row in printed)
     chosen = simclock("trace", folder / "crowded", format="hops", guest="client1").stdout
     assert list(csv.DictReader(chosen.splitlines())) == [row for row in rows if "client1" in (row["src"], row["dst"])]
+
+
+def test_fates_that_are_now_hashed_otherwise_keep_their_digest_and_names(simclock):
+    """`fates` has the results of `fates.yaml`."""
+    folder = RELEASED / "format-1-agents-4-segments-4"
+    assert (
+        json.loads((folder / "fates/summary.json").read_text())["digest"] in simclock("verify", folder / "fates").stdout
+    )
+    for format in "csv", "hops":
+        assert (
+            simclock("trace", folder / "fates", format=format).stdout
+            == (folder / f"expected/fates.{format}").read_text()
+        )
