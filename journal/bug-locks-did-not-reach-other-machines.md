@@ -15,7 +15,7 @@ with `EBADF`. Any error but `EWOULDBLOCK` counted as success.
 | A lock file named after the folder's inode | Each crash and each copy would leave another name. |
 | **One byte of `.lock`, at the folder's inode number** | A copy locks another byte. NFS gives every client the server's inode numbers. |
 
-The holder removes the file before it lets go, so a refused command leaves nothing. Whoever gets a lock therefore opens the name again, and starts
+A holder that made the file removes it before it lets go, so a refused command changes nothing. Whoever gets a lock therefore opens the name again, and starts
 over if that is another file. An agent locks the mark beside its `runs`, which stays, so that a disk with no inodes left does not keep it from
 starting. The `flock` on the folder stays as well: it costs nothing, and no `rm` can undo it.
 

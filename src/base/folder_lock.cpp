@@ -76,7 +76,7 @@ FolderLock::FolderLock(const fs::path& folder, std::string_view name, bool is_la
 
 // The name goes while the lock is held, so whoever gets the lock next sees that it has the wrong file.
 void FolderLock::give_up_file() {
-  if (file_ && !is_lasting_) {
+  if (file_ && removes_file_) {
     struct stat opened {};
     struct stat named {};
     if (fstat(file_.get(), &opened) == 0 &&
@@ -94,7 +94,11 @@ bool FolderLock::remove_folder() && {
 }
 
 bool FolderLock::try_to_lock_file() {
-  FileDescriptor file = open_in(folder_, path_, O_RDWR | O_CREAT);
+  FileDescriptor file = open_in(folder_, path_, O_RDWR);
+  const bool is_new = !file && is_gone(errno);
+  if (is_new) {
+    file = open_in(folder_, path_, O_RDWR | O_CREAT);
+  }
   if (!file && is_lasting_ && (errno == EROFS || errno == ENOSPC || errno == EDQUOT)) {
     return !is_file_locked(folder_, path_);
   }
@@ -111,6 +115,7 @@ bool FolderLock::try_to_lock_file() {
     return false;
   }
   file_ = std::move(file);
+  removes_file_ = is_new && !is_lasting_;
   return true;
 }
 

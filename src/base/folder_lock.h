@@ -40,6 +40,7 @@ class FolderLock {
 
   std::filesystem::path path_;  // The file's.
   bool is_lasting_;
+  bool removes_file_ = false;  // Only if it made it, so that a command that is refused changes nothing.
   FileDescriptor folder_;
   FileDescriptor file_;
 };

@@ -36,7 +36,6 @@ def test_another_machine_sees_that_a_run_is_live(simclock, nfs):
         run.wait(None)
         wait_for(lambda: "interrupted" in simclock("status", run.dir, status=None).stdout, "the lock to go")
     simclock("resume", run.dir)
-    assert not (run.dir / ".lock").exists()
 
 
 def test_another_machine_sees_that_a_study_is_live(simclock, nfs):
@@ -45,7 +44,7 @@ def test_another_machine_sees_that_a_study_is_live(simclock, nfs):
         await_output(study.dir / "seed-1")
         assert "No command is running it" not in simclock("status", study.dir).stdout
         assert "another command is running the study" in simclock("resume", study.dir, status=2).stderr
-    study.wait()
+    assert not list(study.wait().dir.glob("**/.lock"))
 
 
 def test_agents_on_two_machines_do_not_share_a_data_folder(simclock, nfs):

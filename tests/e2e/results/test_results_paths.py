@@ -195,7 +195,7 @@ def test_a_run_that_is_killed_before_it_has_stored_anything_leaves_its_folder_to
     wait_for(lambda: fault.has_struck and (out / "agents/host0/runs").exists(), "the file to be read")
     first.process.kill()
     first.process.wait()
-    assert os.listdir(out) == ["agents"]
+    assert sorted(os.listdir(out)) == [".lock", "agents"]
     simclock.run(scenario, out=out).verify()
 
 
