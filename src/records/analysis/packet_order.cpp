@@ -131,10 +131,18 @@ class Collector final : public RecordVisitor {
   std::vector<decltype(buckets)::node_type> retired_;
 };
 
+// Within an instant, a guest may answer what it gets, so that comes first and in the order of its link. What it sends
+// is in the order of sending, which its receivers' records do not keep for a packet that is dropped or overtaken.
+auto place_of(const ShownPacket& packet, const PacketQuery& query) {
+  const bool is_own = !query.as_captured || query.filter.has(packet.source);
+  return std::tuple(packet.at, is_own, is_own ? packet.source : 0, packet.destination, is_own ? packet.turn : 0,
+                    packet.recorded_in, packet.ordinal);
+}
+
 class Merger {
  public:
   Merger(const SavedRun& run, const PacketQuery& query, size_t tapes)
-      : pauses_(pauses_of(run)), retransmissions_(run.guest_count()) {
+      : query_(query), pauses_(pauses_of(run)), retransmissions_(run.guest_count()) {
     while (collectors_.size() < tapes) {
       collectors_.push_back(std::make_unique<Collector>(run.manifest, query, pauses_));
     }
@@ -146,9 +154,8 @@ class Merger {
     for (int64_t interval = earliest(); interval < end; interval = earliest()) {
       mark_retransmissions(interval);
       gather(interval);
-      tbb::parallel_sort(batch_, [](const ShownPacket& a, const ShownPacket& b) {
-        return std::tie(a.at, a.source, a.destination, a.recorded_in, a.ordinal) <
-               std::tie(b.at, b.source, b.destination, b.recorded_in, b.ordinal);
+      tbb::parallel_sort(batch_, [this](const ShownPacket& a, const ShownPacket& b) {
+        return place_of(a, query_) < place_of(b, query_);
       });
       if (!batch_.empty()) {
         take(batch_);
@@ -188,6 +195,7 @@ class Merger {
     }
   }
 
+  const PacketQuery& query_;
   std::vector<guest::Pauses> pauses_;
   std::vector<std::unique_ptr<Collector>> collectors_;
   std::vector<ShownPacket> batch_;
