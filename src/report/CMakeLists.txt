@@ -1,6 +1,4 @@
 simclock_library(report LINKS simclock_record_analysis simclock_scenario)
-# GCC 12 sees an uninitialised value in the edge iterator of Boost 1.74, where there is none.
-set_source_files_properties(topology_map.cpp PROPERTIES COMPILE_OPTIONS -Wno-maybe-uninitialized)
 
 # A page is one file that works offline, so its styles and scripts are built in.
 find_file(CHART_JS chart.min.js PATHS /usr/share/javascript/chart.js REQUIRED)

@@ -13,6 +13,7 @@
 #include "records/analysis/past_events.h"
 #include "records/analysis/port_samples.h"
 #include "records/analysis/text.h"
+#include "report/background_use.h"
 #include "report/time_axis.h"
 
 namespace simclock::report {
@@ -55,11 +56,16 @@ class Samples {
         samples.add(interval, sample);
       }
     });
+    samples.add_background_alone();
   }
 
  private:
   Samples(const SavedRun& run, Take take)
-      : ports_(run.scenario), take_(std::move(take)), sampled_until_(ports_.count()) {
+      : ports_(run.scenario),
+        take_(std::move(take)),
+        sampled_until_(ports_.count()),
+        background_(run.scenario),
+        limit_(run.manifest.limit()) {
     const scenario::Network& network = run.scenario.network;
     for (const scenario::LinkChange& change : network.changes) {
       for (const PortId port : {2 * change.link, 2 * change.link + 1}) {
@@ -97,6 +103,31 @@ class Samples {
            from,
            start,
            {sample.packets, sample.bytes, sample.drops, sample.peak_queue_bytes, use_since(from)}});
+    if (background_.ports().contains(sample.port)) {
+      add_background(sample.port, start, start, use_since(from));
+    }
+  }
+
+  // Over the intervals that start from `first` to `last`, in all of which it is alike.
+  void add_background(PortId port, Instant first, Instant last, double guests_use = 0) {
+    const double use = guests_use + background_.mean(port, first, std::min(first + records::kInterval, limit_));
+    take_({port, first, last, {.peak_use = std::min(use, 1.0)}});
+  }
+
+  void add_background_alone() {
+    const auto floor_of = [](Instant at) { return records::start_of(records::interval_of(at)); };
+    for (const auto& [port, shares] : background_.ports()) {
+      for (auto step = shares.begin(); step != shares.end() && step->first < limit_; ++step) {
+        const Instant until = std::next(step) == shares.end() ? limit_ : std::min(std::next(step)->first, limit_);
+        const Instant first = floor_of(step->first);
+        const Instant last = floor_of(until - 1ns);
+        add_background(port, first, first);
+        add_background(port, last, last);
+        if (last - first > records::kInterval) {
+          add_background(port, first + records::kInterval, last - records::kInterval);
+        }
+      }
+    }
   }
 
   // The bits that it could have sent.
@@ -119,6 +150,8 @@ class Samples {
   PortNumbering ports_;
   Take take_;
   std::vector<Instant> sampled_until_;
+  BackgroundUse background_;
+  Instant limit_;
   std::map<std::pair<PortId, Instant>, Bandwidth> bandwidths_;  // From each change on.
 };
 
@@ -170,7 +203,7 @@ std::string ports_csv(const SavedRun& run, const std::vector<PortTotals>& ports)
   const PortNumbering numbering(run.scenario);
   std::string text = "port,from,to,bits_per_second,packets,bytes,drops,peak_queue_bytes,peak_use\n";
   for (PortId port = 0; port < ports.size(); ++port) {
-    if (const PortTotals& totals = ports[port]; totals.packets + totals.drops > 0) {
+    if (const PortTotals& totals = ports[port]; totals.packets + totals.drops > 0 || totals.peak_use > 0) {
       fmt::format_to(std::back_inserter(text), "{},{},{},{},{},{},{},{},{:.6f}\n", port,
                      records::csv_field(numbering.far_name(port ^ 1)), records::csv_field(numbering.far_name(port)),
                      numbering.spec(port).bandwidth.bits_per_second, totals.packets, totals.bytes, totals.drops,
@@ -182,7 +215,9 @@ std::string ports_csv(const SavedRun& run, const std::vector<PortTotals>& ports)
 
 Json link_figures(const SavedRun& run, const std::vector<PortTotals>& ports) {
   const TimeAxis axis(run.manifest.limit(), records::kInterval);
-  Json json{{"bin", in_seconds(axis.width())}, {"series", Json::object()}};
+  Json json{{"bin", in_seconds(axis.width())},
+            {"series", Json::object()},
+            {"has_background", !run.scenario.network.background.empty()}};
   std::map<PortId, std::vector<PortTotals>> series;
   for (const auto& [name, top] : {std::pair{"busiest", top_ports(ports, &PortTotals::peak_use)},
                                   {"deepest", top_ports(ports, &PortTotals::peak_queue_bytes)},

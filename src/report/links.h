@@ -14,7 +14,7 @@ struct PortTotals {
   uint64_t bytes = 0;
   uint64_t drops = 0;
   uint64_t peak_queue_bytes = 0;
-  double peak_use = 0;  // The share of its bandwidth that it used in its busiest interval.
+  double peak_use = 0;  // The share of its bandwidth that it used in its busiest interval, with background traffic.
 
   void add(const PortTotals& other);
 };

@@ -1,14 +1,10 @@
 #include "report/topology_map.h"
 
-#include <boost/graph/adjacency_list.hpp>
-#include <boost/graph/circle_layout.hpp>
-#include <boost/graph/connected_components.hpp>
-#include <boost/graph/kamada_kawai_spring_layout.hpp>
-#include <boost/graph/topology.hpp>
 #include <map>
 #include <nlohmann/json.hpp>
 
 #include "network/port_id.h"
+#include "report/map_layout.h"
 #include "report/router_groups.h"
 #include "report/time_axis.h"
 
@@ -17,7 +13,6 @@ namespace {
 
 using Json = nlohmann::json;
 using GroupPair = std::pair<uint32_t, uint32_t>;
-using Plane = boost::square_topology<>;
 
 constexpr size_t kGuestsNamed = 4;
 
@@ -32,37 +27,6 @@ struct Edge {
   Duration latency = kForever;
   PortTotals load;
 };
-
-// Distances on the page follow hop counts, which opens rings and stars out better than latencies would.
-std::vector<Plane::point_type> lay_out(size_t nodes, const std::map<GroupPair, Edge>& edges) {
-  constexpr double kLengthBetweenIslands = 2;
-  constexpr size_t kMovesPerNode = 400;
-  boost::adjacency_list<boost::vecS, boost::vecS, boost::undirectedS, boost::no_property,
-                        boost::property<boost::edge_weight_t, double>>
-      graph(nodes);
-  for (const auto& [ends, edge] : edges) {
-    add_edge(ends.first, ends.second, 1.0, graph);
-  }
-  std::vector<size_t> islands(nodes);
-  connected_components(graph, islands.data());
-  for (size_t node = 0, joined = 1; node < nodes; ++node) {
-    if (islands[node] == joined) {
-      add_edge(0, node, kLengthBetweenIslands, graph);
-      ++joined;
-    }
-  }
-  std::vector<Plane::point_type> places(nodes);
-  circle_graph_layout(graph, places.data(), 1.0);
-  if (nodes > 2) {
-    // The library's own test of convergence can fail to end, so moves are counted as well.
-    const auto done = [moves = size_t{0}, nodes](double force, size_t, const auto&, bool whole_graph) mutable {
-      return ++moves > kMovesPerNode * nodes || !(force > 1e-5) || (!whole_graph && moves % 8 == 0);
-    };
-    kamada_kawai_spring_layout(graph, places.data(), get(boost::edge_weight, graph), Plane(), boost::side_length(2.0),
-                               done);
-  }
-  return places;
-}
 
 // Both directions. Packets cross each link of a span in turn, so they are counted at the first alone.
 PortTotals load_on(const Span& span, const std::vector<PortTotals>& ports) {
@@ -124,7 +88,12 @@ Json topology_map(const scenario::Scenario& scenario, const std::vector<PortTota
     edge.load.add(load_on(span, ports));
   }
 
-  const auto places = lay_out(nodes.size(), edges);
+  std::vector<std::vector<uint32_t>> neighbours(nodes.size());
+  for (const auto& [ends, edge] : edges) {
+    neighbours[ends.first].push_back(ends.second);
+    neighbours[ends.second].push_back(ends.first);
+  }
+  const std::vector<Place> places = lay_out(neighbours);
   Json json{{"kind", groups.kind},
             {"routers", network.routers.size()},
             {"links", network.links.size()},
@@ -133,8 +102,8 @@ Json topology_map(const scenario::Scenario& scenario, const std::vector<PortTota
   for (size_t at = 0; at < nodes.size(); ++at) {
     const Node& node = nodes[at];
     json["nodes"].push_back({{"name", groups.names[at]},
-                             {"x", places[at][0]},
-                             {"y", places[at][1]},
+                             {"x", places[at].real()},
+                             {"y", places[at].imag()},
                              {"routers", node.routers},
                              {"guests", node.guests.size()},
                              {"first_guests", std::span(node.guests).first(std::min(node.guests.size(), kGuestsNamed))},

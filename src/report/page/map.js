@@ -2,7 +2,7 @@
 // The topology. Zooming moves the dots apart and keeps their size, so more labels fit.
 
 const loadColours = [
-  ["idle", "#d5dae3", (load) => load.bytes === 0 && load.drops === 0],
+  ["idle", "#d5dae3", (load) => load.peak_use === 0 && load.bytes === 0 && load.drops === 0],
   ["dropped packets", "#c2372d", (load) => load.drops > 0],
   ["peak under 10%", "#7fb0e6", (load) => load.peak_use < 0.1],
   ["10% to 60%", "#1f62b7", (load) => load.peak_use < 0.6],

@@ -26,7 +26,7 @@ function trafficSection({ bin, packets, bytes, drops, round_trips: roundTrips })
   ];
 }
 
-function linksSection({ bin, series, busiest, deepest, lossiest }) {
+function linksSection({ bin, series, busiest, deepest, lossiest, has_background }) {
   const name = ({ from, to }) => `${from} → ${to}`;
   const overTime = (ports, key) => ports.filter(({ port }) => series[port]).slice(0, 5)
     .map((port) => ({ label: name(port), named: true, points: overBins(bin, series[port.port][key]) }));
@@ -53,6 +53,8 @@ function linksSection({ bin, series, busiest, deepest, lossiest }) {
     portCard("Busiest links", busiest, ["port", "bandwidth", "use", "bytes"]),
     portCard("Deepest queues", deepest, ["port", "queue", "wait", "drops"]),
     lossiest.length > 0 && portCard("Where packets were dropped", lossiest, ["port", "bandwidth", "use", "queue", "drops"], true),
+    has_background && element("p", { class: "note wide" }, "Use includes background traffic, at the rate that the scenario gives it. ",
+      "Bytes and drops are the guests' alone, and a queue is seen only when a guest's packet joins it."),
     element("p", { class: "note wide" }, "links.csv, beside this page, has these totals for every link. ",
       element("code", {}, "simclock trace --format links"), " has them over time."),
   ];

@@ -1,0 +1,1 @@
+simclock_unit_tests(report LINKS simclock_report)
