@@ -25,6 +25,10 @@ using Ending = LogLines::Ending;
 
 size_t index_of(GuestId guest, const Output& output) { return guest * kStreams + static_cast<size_t>(output.stream); }
 
+std::filesystem::path file_of(const SavedRun& run, GuestId guest, guest::OutputStream stream) {
+  return guest_folder(run.folder, run.name_of(guest)) / name_of(stream);
+}
+
 }  // namespace
 
 // Finds the places where a guest's output breaks off: before each kill, where its writer died, and at its end.
@@ -77,8 +81,7 @@ class LogMerger::BreakFinder final : public RecordVisitor {
   void leave_lines_open(Instant damage) {
     for (const Stream* stream : undecided_) {
       const size_t index = stream - streams_.data();
-      const auto file = guest_folder(merger_.run_.folder, merger_.run_.name_of(index / kStreams)) /
-                        name_of(static_cast<guest::OutputStream>(index % kStreams));
+      const auto file = file_of(merger_.run_, index / kStreams, static_cast<guest::OutputStream>(index % kStreams));
       if (std::error_code gone;
           stream->next_kill >= damage && std::filesystem::file_size(file, gone) != stream->bytes) {
         merger_.open_[index].breaks.erase(stream->bytes);
@@ -214,12 +217,23 @@ void write_logs(const SavedRun& run, const Filter& filter, bool with_strace, boo
   };
   std::string prefix;
   bool is_past_damage = false;
+  std::string doubtful;
   LogMerger merger(run, filter, with_strace, [&](const LogLines& lines) {
     prefix.clear();
     fmt::format_to(std::back_inserter(prefix), FMT_COMPILE("{:>14} {:<{}} {} "), seconds_text(lines.at),
                    run.name_of(lines.guest), width, name_of(lines.stream));
-    lines.for_each([&](uint64_t /*number*/, std::string_view line) { text.append(prefix).append(line) += '\n'; });
-    if (text.size() >= kBytesInWrite && !is_past_damage) {
+    const auto add_to = [&](std::string& to) {
+      lines.for_each([&](uint64_t /*number*/, std::string_view line) { to.append(prefix).append(line) += '\n'; });
+    };
+    if (is_past_damage) {
+      add_to(doubtful);
+    }
+    // Its guest's file would have shown that a line is whole. With none, these are the guest's last known words.
+    if (std::error_code gone;
+        !is_past_damage || !std::filesystem::exists(file_of(run, lines.guest, lines.stream), gone)) {
+      add_to(text);
+    }
+    if (text.size() >= kBytesInWrite) {
       flush();
     }
   });
@@ -227,16 +241,15 @@ void write_logs(const SavedRun& run, const Filter& filter, bool with_strace, boo
     try {
       merger.read_all();
     } catch (const DamagedRecords& error) {
-      flush();
-      // They may go on in the damaged part, so they must not pass for lines of the log.
       is_past_damage = true;
       merger.finish();
-      if (text.empty()) {
+      flush();
+      if (doubtful.empty()) {
         throw;
       }
-      text.pop_back();
-      std::ranges::replace(text, '\0', ' ');
-      throw DamagedRecords(fmt::format("{}\nThese lines had begun, and may go on:\n{}", error.what(), text));
+      doubtful.pop_back();
+      std::ranges::replace(doubtful, '\0', ' ');
+      throw DamagedRecords(fmt::format("{}\nThese lines had begun, and may go on:\n{}", error.what(), doubtful));
     }
     return flush();
   }

@@ -16,7 +16,6 @@ from support.disk_faults import DiskFault, rot
 from support.harness import Run, signal_family, wait_for
 from support.local_cluster import start_cluster
 from support.mishaps import killed
-from support.open_bugs import on_the_way, open_bug
 from support.printing import shell
 from support.releases import RELEASED
 from support.small_scenarios import HELLO, SHADOW
@@ -356,14 +355,11 @@ def test_a_line_that_may_go_on_in_the_damage_is_quoted_with_the_error(simclock):
     assert "bye" in whole.splitlines()[0] and shown.stderr.splitlines()[-1] == whole.splitlines()[0]
 
 
-@open_bug("only the guest's file says that no more of the line follows")
 def test_last_words_before_damage_are_shown_although_the_guests_files_are_gone(simclock):
-    with on_the_way():
-        run = damaged_after_last_words(simclock)[0]
-        shutil.rmtree(run.dir / "guests")
-        shown = simclock("logs", run.dir, status=1).stdout
-        assert "first" in shown
-    assert "bye" in shown
+    run = damaged_after_last_words(simclock)[0]
+    shutil.rmtree(run.dir / "guests")
+    shown = simclock("logs", run.dir, status=1).stdout
+    assert "first" in shown and "bye" in shown
 
 
 def test_a_refused_study_leaves_no_folder(simclock, make_rig):
