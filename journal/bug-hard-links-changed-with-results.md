@@ -11,7 +11,7 @@ names. A file that needs no change is not copied, so Shadow's layout keeps its l
 **Tests.** In tests/e2e/test_keeping_files.py: `collect_changes_no_file_that_is_a_hard_link`,
 `resume_changes_no_result_in_a_copy` and `shadows_layout_follows_output`. The first two failed before the fix.
 
-**Cost.** The time and room for one copy of each such file. Links to results that are made while a command runs still follow it.
+**Cost.** The time and room for one copy of each such file.
 
 **Tries at breaking it.** A run that was interrupted or killed, and a study, were copied with `cp -al`, and both sides were
 resumed, the run's in either order. Neither changed the other. A kill, `ENOSPC` or `EIO` at the sync of the first copy lost

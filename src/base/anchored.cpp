@@ -1,5 +1,7 @@
 #include "base/anchored.h"
 
+#include <sys/stat.h>
+
 #include <atomic>
 #include <mutex>
 #include <string>
@@ -59,6 +61,12 @@ Path::Path(const fs::path& path) : path_(path) {
   if (folder_) {
     path_ =
         "/proc/self/fd/" + std::to_string(folder_->get()) + '/' + (longest < text.size() ? text.substr(longest) : ".");
+  }
+}
+
+void create_private_directory(const fs::path& path) {
+  if (mkdir(Path(path).c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+    throw fs::filesystem_error("cannot create directories", path, std::error_code(errno, std::generic_category()));
   }
 }
 

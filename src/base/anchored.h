@@ -28,6 +28,9 @@ class Path {
   std::filesystem::path path_;
 };
 
+// One that only its owner can enter. If it is there already, it keeps its mode.
+void create_private_directory(const std::filesystem::path& path);
+
 // As in std::filesystem.
 bool create_directories(const std::filesystem::path& path);
 void rename(const std::filesystem::path& from, const std::filesystem::path& to);

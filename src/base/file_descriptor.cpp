@@ -16,11 +16,11 @@
 namespace simclock {
 namespace {
 
-void write_then_rename(const std::filesystem::path& path, ByteView contents, bool sync) {
+void write_then_rename(const std::filesystem::path& path, ByteView contents, bool sync, unsigned mode = 0644) {
   const auto partial = path.string() + ".partial";
   // What has that name may be a link to some other file.
   unlink(anchored::Path(partial).c_str());
-  const auto file = FileDescriptor::open(partial, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW);
+  const auto file = FileDescriptor::open(partial, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW, mode);
   file.write_all(contents);
   if (sync && fsync(file.get()) != 0) {
     throw_errno("cannot sync " + path.string());
@@ -101,8 +101,12 @@ std::string read_file(const std::filesystem::path& path) {
 void replace_file(const std::filesystem::path& path, ByteView contents) { write_then_rename(path, contents, false); }
 
 void write_file_durably(const std::filesystem::path& path, ByteView contents) {
+  write_file_durably_with_mode(path, contents, 0644);
+}
+
+void write_file_durably_with_mode(const std::filesystem::path& path, ByteView contents, unsigned mode) {
   const DiskWait waiting(path);
-  write_then_rename(path, contents, true);
+  write_then_rename(path, contents, true, mode);
   sync_path(std::filesystem::absolute(path).parent_path());
 }
 

@@ -59,6 +59,7 @@ void replace_file(const std::filesystem::path& path, ByteView contents);
 
 // After a crash the file holds its old contents or all of the new ones.
 void write_file_durably(const std::filesystem::path& path, ByteView contents);
+void write_file_durably_with_mode(const std::filesystem::path& path, ByteView contents, unsigned mode);
 
 // Call it before changing a file in place. If that has other hard links, it is replaced with a copy, so that they keep
 // what they have. A file that is missing stays so.

@@ -97,7 +97,10 @@ std::filesystem::path write_report(const std::filesystem::path& results) {
   if (audit[records::Check::kWhole].problems == 0) {
     add_figures(run, data);
   }
-  return write_page(kPage, results, data);
+  // It quotes guests' output, so it is for those who may read the records.
+  const auto of_records =
+      static_cast<unsigned>(std::filesystem::status(records::records_folder(results)).permissions());
+  return write_page(kPage, results, data, 0600 | (of_records & 0044));
 }
 
 }  // namespace simclock::report

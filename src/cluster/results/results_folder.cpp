@@ -265,12 +265,12 @@ void ResultsFolder::mend_progress() const {
 
 void ResultsFolder::append(const ProgressLine& line) {
   const fs::path file = path() / kProgress;
-  if (!progress_) {
+  if (!has_mended_progress_) {
     mend_progress();
-    detach_from_hard_links(file);
-    progress_ = FileDescriptor::open(file, O_WRONLY | O_CREAT | O_APPEND);
+    has_mended_progress_ = true;
   }
-  progress_.write_all(as_view(to_json_text(line, -1)));
+  detach_from_hard_links(file);
+  FileDescriptor::open(file, O_WRONLY | O_CREAT | O_APPEND).write_all(as_view(to_json_text(line, -1)));
 }
 
 }  // namespace simclock::cluster

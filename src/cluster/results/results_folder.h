@@ -61,7 +61,7 @@ class ResultsFolder {
   std::filesystem::path path_;
   std::optional<LockedFolder> locked_;
   std::optional<HeldFolder> held_;
-  FileDescriptor progress_;
+  bool has_mended_progress_ = false;
 };
 
 }  // namespace simclock::cluster

@@ -110,6 +110,7 @@ void add_shadow_layout(const scenario::Scenario& scenario, const fs::path& resul
   if (scenario.shadow_folder.empty() || !fs::exists(results / "guests")) {
     return;
   }
+  anchored::create_private_directory(results / "hosts");
   std::optional<SavedRun> run;
   for (const scenario::Guest& guest : scenario.guests) {
     const fs::path theirs = results / "hosts" / guest.name;

@@ -44,12 +44,9 @@ fs::path OutputAppender::path_of(const Owner& owner) const {
   return guest_folder(results_.path(), guests_[owner.first]) / name_of(owner.second);
 }
 
-fs::path OutputAppender::path_to_change(const Owner& owner) {
+fs::path OutputAppender::path_to_change(const Owner& owner) const {
   fs::path path = path_of(owner);
-  if (bool& is_detached = lengths_[owner].is_detached; !is_detached) {
-    detach_from_hard_links(path);
-    is_detached = true;
-  }
+  detach_from_hard_links(path);
   return path;
 }
 

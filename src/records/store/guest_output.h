@@ -42,12 +42,11 @@ class OutputAppender {
     uint64_t found = 0;  // In the file from an earlier time.
     uint64_t flushed = 0;
     bool has_differed = false;
-    bool is_detached = false;
   };
 
   [[nodiscard]] std::filesystem::path path_of(const Owner& owner) const;
   // Its path, once no other name leads to the file. Until something differs, hard links to it may stay.
-  std::filesystem::path path_to_change(const Owner& owner);
+  [[nodiscard]] std::filesystem::path path_to_change(const Owner& owner) const;
   void write(const Owner& owner, ByteView text);
 
   HeldFolder results_;

@@ -56,7 +56,6 @@ struct ResultsWriter::State final : RecordVisitor {
     std::optional<SegmentHeader> last;
     std::map<uint64_t, Bytes> early;  // By sequence number: segments that came before their turn.
     Instant run_end = kNever;
-    bool is_detached = false;
 
     [[nodiscard]] uint64_t held() const { return last ? last->sequence + 1 : 0; }
   };
@@ -99,10 +98,7 @@ struct ResultsWriter::State final : RecordVisitor {
   void append(TapeId id, ByteView bytes) {
     SegmentFile segment(bytes);
     admit(id, segment, [&](uint64_t offset) {
-      if (bool& is_detached = tapes[id].is_detached; !is_detached) {
-        detach_from_hard_links(path_of(id));
-        is_detached = true;
-      }
+      detach_from_hard_links(path_of(id));
       // Not O_APPEND: a write that failed may have left part of a segment.
       const auto file = FileDescriptor::open(path_of(id), O_WRONLY | O_CREAT);
       file.seek(offset);
@@ -199,6 +195,7 @@ struct ResultsWriter::State final : RecordVisitor {
       const bool durably = manifest.saved_until > kStart;
       write_manifest(folder(), manifest, [&](const fs::path& path, ByteView text) {
         const fs::path next = path.string() + ".next";
+        anchored::remove(next);  // It may be a hard link of another folder's manifest.
         FileDescriptor::open(next, O_WRONLY | O_CREAT | O_TRUNC).write_all(text);
         if (durably) {
           unsynced.insert({next, records_folder(folder())});
@@ -306,7 +303,10 @@ struct ResultsWriter::State final : RecordVisitor {
 };
 
 ResultsWriter::ResultsWriter(const fs::path& folder, const scenario::Scenario& scenario) {
-  anchored::create_directories(records_folder(folder));
+  anchored::create_directories(folder);
+  // A guest may print or leave any secret that it was sent, has read from its host or has made.
+  anchored::create_private_directory(records_folder(folder));
+  anchored::create_private_directory(folder / "guests");
   state_ = std::make_unique<State>(folder, scenario);
   describe_run(folder, scenario, state_->manifest);
   state_->unsynced.insert(folder);

@@ -144,6 +144,20 @@ def test_resume_changes_no_result_in_a_copy_made_of_hard_links(simclock):
     assert [file for file, contents in before.items() if file.read_bytes() != contents] == []
 
 
+def test_a_live_run_changes_no_result_in_a_copy_made_of_hard_links(simclock):
+    scenario = {"duration": "5s", "guests": {"g": {"run": ["sh", "-c", "echo one; sleep 3; echo two"]}}}
+    copy = simclock.fresh_path("copy")
+    with simclock.held_at(2):
+        run = simclock.start(scenario, hosts=2)
+        wait_for(lambda: any(line["saved_until_ns"] == 2e9 for line in run.progress), "the gate")
+        copy.mkdir()
+        for file in [run.dir / "progress.jsonl", run.dir / "guests/g/stdout", *run.dir.glob("records/*.tape")]:
+            os.link(file, copy / file.name)
+    run.wait().verify()
+    assert (copy / "stdout").read_text() == "one\n" and run.stdout("g") == "one\ntwo\n"
+    assert [file.name for file in copy.iterdir() if file.stat().st_nlink > 1] == []
+
+
 def test_shadows_layout_follows_output_that_collect_mends(simclock):
     run = simclock.run(SHADOW, hosts=2)
     theirs = run.dir / "hosts/server/echo.1000.stdout"
