@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "base/folder_lock.h"
 #include "base/parallel.h"
 #include "cluster/agent/agent.h"
 #include "cluster/coordinator/local_agents.h"
@@ -36,7 +37,7 @@ void link_kept_images(const fs::path& results, const Setup& setup, const Address
   in_parallel(setup.hosts, setup.hosts, [&](size_t host, size_t) {
     const fs::path folder = rootfs::packed_folder() / std::to_string(host);
     fs::create_directories(folder);
-    const FileDescriptor turn = take_turn_at(folder);
+    const auto turn = FolderLock::take_turn(folder);
     const SentStore kept(folder);
     const SentStore own(run_folder(LocalAgents::data_folder(results, host), address_book.run));
     for (const ContentId& id : images) {
