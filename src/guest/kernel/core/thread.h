@@ -59,6 +59,7 @@ struct CallState {
   uint32_t stage = 0;                        // The handler's own.
   std::shared_ptr<File> file;                // Holds the file open while the call waits, as Linux does.
   std::shared_ptr<GuestDiskWait> disk_wait;  // See files/calls/disk_wait.h.
+  Instant held_until = Instant::min();       // It has had its effect, and returns no sooner.
   // See files/calls/source_wait.h.
   Instant source_due = kNever;
   size_t readable_source = 0;

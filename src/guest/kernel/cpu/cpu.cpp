@@ -345,6 +345,7 @@ void Cpu::attempt_call(Thread& thread) {
   const SyscallResult result =
       traced_ ? attempt_traced(thread, syscalls, handler, registers.rax, arguments) : handler(thread, arguments);
   kernel_.machine().serves_call = false;
+  const Instant held_until = thread.call.held_until;
   if (thread.step != Step::kCall) [[unlikely]] {
     thread.end_call();
   } else if (!result.blocked()) {
@@ -357,8 +358,9 @@ void Cpu::attempt_call(Thread& thread) {
       thread.sleep();
     }
   }
-  if (const auto& memory = thread.process().memory; memory && !memory->borrowed.empty()) [[unlikely]] {
-    wait_for_borrowed_pages(thread);
+  if (const auto& memory = thread.process().memory;
+      memory && (!memory->borrowed.empty() || held_until != Instant::min())) [[unlikely]] {
+    wait_for_borrowed_pages(thread, held_until);
   }
 }
 

@@ -292,7 +292,8 @@ bool waits_to_sync(Thread& thread, Range range) {
     }
     begun_until = static_cast<int64_t>(part.end);
     const uint64_t offset = std::min(region.over(part).offset, RegularFile::kLargestSize);
-    if (waits_for_disk(thread, GuestDiskWait::for_sync(*file, offset, part.size()), kStored)) {
+    if (waits_for_disk(thread, GuestDiskWait::for_sync(*file, GuestDiskWait::Synced::kData, offset, part.size()),
+                       kStored)) {
       return true;
     }
   }

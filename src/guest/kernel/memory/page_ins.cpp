@@ -117,8 +117,8 @@ bool wait_for_page(Thread& thread, uint64_t address, bool is_store) {
   return true;
 }
 
-void wait_for_borrowed_pages(Thread& thread) {
-  Instant answered = Instant::min();
+void wait_for_borrowed_pages(Thread& thread, Instant held_until) {
+  Instant answered = held_until;
   for (const auto [range, access, fetched] : std::exchange(thread.process().memory->borrowed, {})) {
     answered = std::max(answered, fetched);
     thread.kernel().charge(map_in(thread, range, access));

@@ -12,8 +12,8 @@ namespace simclock::kernel {
 // it has no room.
 bool wait_for_page(Thread& thread, uint64_t address, bool is_store);
 // After an attempt at a call that has used such pages. If the call is over, the thread waits for them before it
-// returns.
-void wait_for_borrowed_pages(Thread& thread);
+// returns, and at least until that instant.
+void wait_for_borrowed_pages(Thread& thread, Instant held_until = Instant::min());
 // Puts pages that have been fetched into the page tables, and gives the price of the faults that would.
 Duration map_in(Thread& thread, machine::Range range, machine::PageAccess access);
 

@@ -36,24 +36,28 @@ std::vector<Pages> mapped_pages_of(Thread& thread, const std::vector<machine::Ra
 
 }  // namespace
 
-GuestDiskWait GuestDiskWait::for_sync(Node& node, uint64_t offset, uint64_t length) {
-  if (node.mount() != Mount::kDisk) {
-    return {};
-  }
-  GuestDiskWait wait{{.flush = true}, std::make_shared<PendingSync>(node.volume())};
-  if (auto* file = dynamic_cast<RegularFile*>(&node); file != nullptr && file->has_unsynced_changes()) {
-    wait.sync->cover(*file, offset, length);
-    wait.work.to_write = file->pages()->touched_by(offset, length);
+GuestDiskWait GuestDiskWait::for_sync(Node& node, Synced what, uint64_t offset, uint64_t length) {
+  GuestDiskWait wait;
+  if (node.mount() == Mount::kDisk) {
+    wait.sync = node.volume().begin_sync(node, what == Synced::kData, offset, length, wait.work);
   }
   return wait;
 }
 
+GuestDiskWait GuestDiskWait::for_sync_of_all(Volume& volume) {
+  GuestDiskWait wait;
+  wait.sync = volume.begin_sync_of_all(wait.work);
+  return wait;
+}
+
 GuestDiskWait GuestDiskWait::after_write(OpenRegularFile& file, int flags) {
-  const bool syncs = (file.status_flags & O_DSYNC) != 0 || (flags & (RWF_DSYNC | RWF_SYNC)) != 0;
+  const bool syncs_all = (file.status_flags & O_SYNC) == O_SYNC || (flags & RWF_SYNC) != 0;
+  const bool syncs = syncs_all || (file.status_flags & O_DSYNC) != 0 || (flags & RWF_DSYNC) != 0;
   GuestDiskWait wait{file.take_work_of_writes(syncs)};
   if (const Pages written = wait.work.to_write; wait.work.flush) {
-    const uint64_t offset = file.file().pages()->offset_of(written.first);
-    wait.sync = for_sync(file.file(), offset, written.count() * Pages::kBytesEach).sync;
+    RegularFile& node = file.file();
+    wait.sync = node.volume().begin_sync(node, !syncs_all, node.pages()->offset_of(written.first),
+                                         written.count() * Pages::kBytesEach, wait.work);
   }
   return wait;
 }

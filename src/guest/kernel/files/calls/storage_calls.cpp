@@ -74,6 +74,7 @@ SyscallResult sys_fallocate(Thread& thread, int fd, int mode, int64_t offset, in
 
 SyscallResult zero_unless(bool waits, Thread& thread) { return waits ? block_or_fail(thread) : SyscallResult(0); }
 
+template <GuestDiskWait::Synced kWhat>
 SyscallResult sys_fsync(Thread& thread, int fd) {
   if (thread.call.retried) {
     return zero_unless(still_waits_for_disk(thread), thread);
@@ -83,14 +84,13 @@ SyscallResult sys_fsync(Thread& thread, int fd) {
     return Errno{EINVAL};
   }
   hold_file(thread, fd);
-  return zero_unless(waits_for_disk(thread, GuestDiskWait::for_sync(*node), kStored), thread);
+  return zero_unless(waits_for_disk(thread, GuestDiskWait::for_sync(*node, kWhat), kStored), thread);
 }
 
 SyscallResult sys_sync(Thread& thread) {
   Volume& volume = thread.kernel().files().volume();
-  return zero_unless(thread.call.retried
-                         ? still_waits_for_disk(thread)
-                         : waits_for_disk(thread, {Disk::sync_of_all(), volume.begin_sync_of_all()}, kStored),
+  return zero_unless(thread.call.retried ? still_waits_for_disk(thread)
+                                         : waits_for_disk(thread, GuestDiskWait::for_sync_of_all(volume), kStored),
                      thread);
 }
 
@@ -106,7 +106,14 @@ uint64_t length_or_rest(int64_t length) {
   return length != 0 ? std::min<uint64_t>(length, FilePages::kMostBytes) : FilePages::kMostBytes;
 }
 
-// It promises nothing about a power loss, but it gives the disk its work early, so that a later fsync is shorter.
+void write_early(RegularFile& file, uint64_t offset, uint64_t length) {
+  if (OrderedData* data = file.ordered_data(); data != nullptr && offset < FilePages::kMostBytes) {
+    const Pages pages = Pages::touched_by(offset, length);
+    data->write_early(pages.first * Pages::kBytesEach, pages.count() * Pages::kBytesEach);
+  }
+}
+
+// It saves nothing by itself, but it gives the disk its work early, so that a later fsync is shorter.
 SyscallResult sys_sync_file_range(Thread& thread, int fd, int64_t offset, int64_t length, uint32_t flags) {
   if (still_waits_for_disk(thread)) {
     return block_or_fail(thread);
@@ -132,7 +139,7 @@ SyscallResult sys_sync_file_range(Thread& thread, int fd, int64_t offset, int64_
     }
     thread.call.progress = flag;
     if (flag == SYNC_FILE_RANGE_WRITE) {
-      disk.start_writing(pages);
+      write_early(open->file(), offset, length_or_rest(length));
     }
     const DiskWork work = flag == SYNC_FILE_RANGE_WRITE ? DiskWork{.awaits_room = true} : disk.started_writes(pages);
     if (waits_for_disk(thread, {work}, kStored)) {
@@ -146,10 +153,9 @@ void follow_advice(OpenRegularFile& open, uint64_t offset, uint64_t length, int 
   RegularFile& file = open.file();
   if (advice == POSIX_FADV_DONTNEED) {
     // Dirty pages are sent to the disk, and stay for now.
-    const FilePages& pages = *file.pages();
     const uint64_t reach = offset + length >= file.size() ? FilePages::kMostBytes : length;
     file.drop_clean_pages(offset, reach);
-    pages.disk().start_writing(pages.touched_by(offset, length));
+    write_early(file, offset, length);
   } else if (advice == POSIX_FADV_WILLNEED) {
     if (const FilePages* pages = file.pages_to_read()) {
       pages->prefetch(offset, length);
@@ -191,8 +197,8 @@ void add_storage_calls(SyscallTable& table) {
   table.add<sys_truncate>(SYS_truncate);
   table.add<sys_ftruncate>(SYS_ftruncate);
   table.add<sys_fallocate>(SYS_fallocate);
-  table.add<sys_fsync>(SYS_fsync);
-  table.add<sys_fsync>(SYS_fdatasync);
+  table.add<sys_fsync<GuestDiskWait::Synced::kAll>>(SYS_fsync);
+  table.add<sys_fsync<GuestDiskWait::Synced::kData>>(SYS_fdatasync);
   table.add<sys_sync>(SYS_sync);
   table.add<sys_syncfs>(SYS_syncfs);
   table.add<sys_sync_file_range>(SYS_sync_file_range);

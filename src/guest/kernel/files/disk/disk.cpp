@@ -103,6 +103,7 @@ Instant Disk::advance(DiskWork& work) {
   if (!work.to_write.empty()) {
     take_runs_to_write(work, cache.dirty(), std::exchange(work.to_write, {}));
   }
+  work.is_behind_others |= queue_.drained_at() > kernel_.now() + std::max(settings().latency, kTurn / 2);
   const Instant turn_ends = std::max(kernel_.now(), queue_.drained_at()) + kTurn;
   while (work.has_transfers()) {
     if (queue_.drained_at() >= turn_ends) {
@@ -110,8 +111,15 @@ Instant Disk::advance(DiskWork& work) {
     }
     submit_one(work);
   }
+  if (work.flush && work.commits && work.is_behind_others && work.answered > kernel_.now()) {
+    return work.answered;
+  }
   if (std::exchange(work.flush, false)) {
-    work.answered = std::max(work.answered, queue_.flush(kernel_.now()));
+    const Instant flushed = queue_.flush(kernel_.now());
+    if (work.commits) {
+      journal_writes_.add(kernel_.now(), queue_.drained_at(), settings().latency, flushed);
+    }
+    work.answered = std::max(work.answered, flushed);
     work.failed = queue_.fails();
   }
   return work.answered;
@@ -274,7 +282,7 @@ DiskWork Disk::started_writes(Pages pages) const {
   return work;
 }
 
-DiskWork Disk::sync_of_all() { return {.to_write = kAllPages, .flush = true}; }
+DiskWork Disk::sync_of_all() { return {.to_write = kAllPages, .flush = true, .commits = true}; }
 
 uint64_t Disk::add_dirty(Pages pages) {
   if (cache.dirty().count() == 0) {
@@ -326,6 +334,7 @@ void Disk::lose_power() {
   cache.drop(kAllPages);
   queue_.lose_power();
   reads_ = writes_ = {};
+  journal_writes_ = {};
   started_ = {};
   background_.clear();
   background_runs_ = false;

@@ -8,6 +8,7 @@
 #include "guest/kernel/core/timer.h"
 #include "guest/kernel/files/disk/disk_queue.h"
 #include "guest/kernel/files/disk/disk_work.h"
+#include "guest/kernel/files/disk/journal_writes.h"
 #include "guest/kernel/files/disk/page_cache.h"
 
 namespace simclock::kernel {
@@ -46,6 +47,7 @@ class Disk final : private Timer {
   // Gives how many dirty pages the writer must now see written, so that it cannot outrun the disk.
   uint64_t add_dirty(Pages pages);
   static DiskWork sync_of_all();
+  [[nodiscard]] const JournalWrites& journal_writes() const { return journal_writes_; }
 
   [[nodiscard]] uint64_t size_in_pages() const { return queue_.settings().size / Pages::kBytesEach; }
   [[nodiscard]] uint64_t free_pages() const {
@@ -96,6 +98,7 @@ class Disk final : private Timer {
   DiskQueue queue_;
   InFlight reads_;  // Their pages are in the cache already.
   InFlight writes_;
+  JournalWrites journal_writes_;
   std::list<DiskWork> background_;
   PageSet started_;  // To be written as soon as the disk has time.
   uint64_t started_cursor_ = 0;

@@ -13,6 +13,10 @@ uint64_t cut_to_fit(uint64_t offset, uint64_t length) {
   return std::min(length, FilePages::kMostBytes - std::min(offset, FilePages::kMostBytes));
 }
 
+Novelty novelty(bool of_data, bool of_room) {
+  return of_room ? Novelty::kDataAndRoom : of_data ? Novelty::kData : Novelty::kNone;
+}
+
 }  // namespace
 
 FilePages::FilePages(Disk& disk, uint64_t given_bytes)
@@ -67,13 +71,17 @@ void FilePages::discard(Pages pages) {
   filled_.remove(pages);
 }
 
-void FilePages::note_data(Pages pages) {
-  disk_.allocated.add(pages);
-  disk_.with_data.add(pages);
-  filled_.add(pages);
+Novelty FilePages::novelty_of(uint64_t offset, uint64_t length) const {
+  const Pages pages = touched_by(offset, length);
+  return novelty(!disk_.with_data.contains(pages), !filled_.contains(pages));
 }
 
-void FilePages::note_write(uint64_t offset, uint64_t length, DiskWork& work) {
+Novelty FilePages::note_data(Pages pages) {
+  disk_.allocated.add(pages);
+  return novelty(disk_.with_data.add(pages) > 0, filled_.add(pages) > 0);
+}
+
+Novelty FilePages::note_write(uint64_t offset, uint64_t length, DiskWork& work) {
   // A page that is written in part has to be read first.
   for (const uint64_t edge : {offset, offset + length}) {
     if (edge % kPage != 0) {
@@ -81,14 +89,16 @@ void FilePages::note_write(uint64_t offset, uint64_t length, DiskWork& work) {
       work.answered = std::max(work.answered, disk_.advance(fetch));
     }
   }
-  note_data(touched_by(offset, length));
+  const Novelty added = note_data(touched_by(offset, length));
   work.backlog_pages += disk_.add_dirty(touched_by(offset, length));
+  return added;
 }
 
-void FilePages::note_direct_write(uint64_t offset, uint64_t length, DiskWork& work) {
-  note_data(touched_by(offset, length));
+Novelty FilePages::note_direct_write(uint64_t offset, uint64_t length, DiskWork& work) {
   disk_.cache.drop(touched_by(offset, length));
   work.direct_bytes += length;
+  // Its pages get their places at once.
+  return std::min(note_data(touched_by(offset, length)), Novelty::kData);
 }
 
 DiskWork FilePages::direct_read(uint64_t offset, uint64_t length) const {

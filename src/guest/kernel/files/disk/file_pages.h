@@ -10,6 +10,9 @@ namespace simclock::kernel {
 
 class Disk;
 
+// What a write brings that its pages did not have.
+enum class Novelty : uint8_t { kNone, kData, kDataAndRoom };
+
 // One file's share of the disk and of its cache.
 class FilePages {
  public:
@@ -25,6 +28,10 @@ class FilePages {
   [[nodiscard]] Pages touched_by(uint64_t offset, uint64_t length) const;
   [[nodiscard]] Pages covered_by(uint64_t offset, uint64_t length) const;
   [[nodiscard]] Pages all() const { return touched_by(0, kMostBytes); }
+  // For pages that are counted from the file's start.
+  [[nodiscard]] Pages on_disk(Pages own) const {
+    return own.empty() ? Pages{} : Pages{first_page_ + own.first, first_page_ + own.end};
+  }
   [[nodiscard]] uint64_t offset_of(uint64_t page) const { return (page - first_page_) * Pages::kBytesEach; }
 
   // These go by the pages that hold data or are reserved. The last two give an offset at or past that one.
@@ -38,8 +45,9 @@ class FilePages {
   // Makes a hole of them.
   void discard(Pages pages);
   // Each adds to `work` what the writer must wait for.
-  void note_write(uint64_t offset, uint64_t length, DiskWork& work);
-  void note_direct_write(uint64_t offset, uint64_t length, DiskWork& work);
+  Novelty note_write(uint64_t offset, uint64_t length, DiskWork& work);
+  Novelty note_direct_write(uint64_t offset, uint64_t length, DiskWork& work);
+  [[nodiscard]] Novelty novelty_of(uint64_t offset, uint64_t length) const;
   // Gives the instant until which their writer is held back.
   Instant note_stores(uint64_t offset, uint64_t length);
   [[nodiscard]] DiskWork direct_read(uint64_t offset, uint64_t length) const;
@@ -57,10 +65,7 @@ class FilePages {
   uint32_t mappings_that_wait = 0;  // See MappedReads.
 
  private:
-  [[nodiscard]] Pages on_disk(Pages own) const {
-    return own.empty() ? Pages{} : Pages{first_page_ + own.first, first_page_ + own.end};
-  }
-  void note_data(Pages pages);
+  Novelty note_data(Pages pages);
 
   Disk& disk_;
   uint64_t first_page_;

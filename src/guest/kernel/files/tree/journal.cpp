@@ -6,6 +6,10 @@
 
 namespace simclock::kernel {
 
+std::optional<Duration> Journal::oldest_change() const {
+  return first_changes_.empty() ? std::nullopt : std::optional(first_changes_.begin()->second);
+}
+
 void Journal::note_entry(StoredDirectory& folder, std::string_view name, std::shared_ptr<Node> before) {
   if (folder.is_at_risk() && entries_since_mark_.emplace(&folder, name).second) {
     changes_.emplace_back(EntryChange{folder.shared_as<StoredDirectory>(), std::string(name), std::move(before)});
@@ -13,7 +17,7 @@ void Journal::note_entry(StoredDirectory& folder, std::string_view name, std::sh
 }
 
 void Journal::note_attributes(Node& node) {
-  if (node.is_at_risk() && std::exchange(node.journalled_after_mark, marks_) != marks_) {
+  if (std::exchange(node.changed_in, running_) != running_ && node.is_at_risk()) {
     changes_.emplace_back(AttributeChange{node.weak_from_this(), node.attributes()});
   }
 }
@@ -32,13 +36,14 @@ void Journal::note_step(RegularFile& file, UndoLog::Mark step) {
 }
 
 Journal::Position Journal::mark() {
-  ++marks_;
   entries_since_mark_.clear();
-  return first_ + changes_.size();
+  return {first_ + changes_.size(), running_++};
 }
 
 void Journal::commit(Position until) {
-  for (; first_ < until; ++first_, changes_.pop_front()) {
+  committed_ = std::max(committed_, until.transaction);
+  first_changes_.erase(first_changes_.begin(), first_changes_.upper_bound(committed_));
+  for (; first_ < until.changes; ++first_, changes_.pop_front()) {
     if (const auto* step = std::get_if<FileStep>(&changes_.front())) {
       if (const std::shared_ptr<RegularFile> file = step->file.lock()) {
         file->finish_step(step->step);
@@ -64,7 +69,10 @@ void Journal::undo(const ExtendedAttributeChange& change) {
 }
 
 void Journal::roll_back() {
-  first_ = mark();
+  const Position end = mark();
+  first_ = end.changes;
+  committed_ = end.transaction;
+  first_changes_.clear();
   for (; !changes_.empty(); changes_.pop_back()) {
     std::visit([](const auto& change) { undo(change); }, changes_.back());
   }

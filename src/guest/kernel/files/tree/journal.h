@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -19,10 +20,19 @@ class RegularFile;
 class StoredDirectory;
 
 // The changes to names, attributes, sizes and room that a power loss would undo. As on ext4 they reach the disk in
-// order, and syncing any file commits all that were made before it began.
+// order, in transactions: a sync that needs any of them commits all that were made before it began.
 class Journal {
  public:
-  using Position = uint64_t;
+  struct Position {
+    uint64_t changes = 0;
+    Transaction transaction = 0;
+  };
+
+  // These do not depend on the kills to come, unlike what is kept for undoing. Times are by CLOCK_MONOTONIC.
+  [[nodiscard]] Transaction running() const { return running_; }
+  [[nodiscard]] bool has_committed(Transaction transaction) const { return transaction <= committed_; }
+  void note_change(Duration now) { first_changes_.try_emplace(running_, now); }
+  [[nodiscard]] std::optional<Duration> oldest_change() const;
 
   void note_entry(StoredDirectory& folder, std::string_view name, std::shared_ptr<Node> before);
   // Call these two before the change.
@@ -31,7 +41,7 @@ class Journal {
   // The commit finishes that step of the file's undo log.
   void note_step(RegularFile& file, UndoLog::Mark step);
 
-  // Where a sync that begins now may commit to.
+  // Ends the running transaction, and gives where a sync that begins now may commit to.
   Position mark();
   void commit(Position until);
   void roll_back();
@@ -63,9 +73,11 @@ class Journal {
   static void undo(const FileStep& /*step*/) {}  // Its file rolls itself back.
 
   std::deque<std::variant<EntryChange, AttributeChange, ExtendedAttributeChange, FileStep>> changes_;
-  Position first_ = 0;
-  // No commit ends between two marks, so only the first change of each thing there is kept.
-  uint64_t marks_ = 1;
+  uint64_t first_ = 0;
+  Transaction running_ = 1;
+  Transaction committed_ = 0;
+  std::map<Transaction, Duration> first_changes_;
+  // A transaction is committed whole, so only the first change of each thing in it is kept.
   std::set<std::pair<const StoredDirectory*, std::string>> entries_since_mark_;
 };
 

@@ -192,6 +192,10 @@ Status move_name(const Process& process, const Place& from, const Place& to, uin
   if (to.node && !exchange) {
     TRY(check_can_replace(process, *to.node, *from.node));
   }
+  if (const auto* file = dynamic_cast<RegularFile*>(from.node.get());
+      file != nullptr && file->ordered_data() != nullptr && to.node && !exchange) {
+    file->ordered_data()->note_replacement();
+  }
   from.node->change_open_names(name_of(from), name_of(to));
   if (to.node) {
     to.node->change_open_names(name_of(to), exchange ? name_of(from) : name_of(to, true));

@@ -146,15 +146,14 @@ void Node::set_attributes(const Attributes& attributes, uint32_t event) {
   announce(event);
 }
 
-void Node::mark_modified() {
-  mark_changed();
+void Node::mark_modified(Change change) {
+  mark_changed(change);
   attributes_.modified = attributes_.changed;
 }
 
-void Node::mark_changed() {
+void Node::mark_changed(Change change) {
   if (mount_ == Mount::kDisk) {
-    volume_.journal().note_attributes(*this);
-    volume_.write_back().note_change();
+    volume_.note_change(*this, change);
   }
   attributes_.changed = volume_.kernel().realtime();
   pristine_ = false;

@@ -25,6 +25,9 @@ struct NodeExtras;
 
 inline constexpr uint64_t kBlockBytes = 4096;
 
+// The number of one of the journal's.
+using Transaction = uint64_t;
+
 struct Attributes {
   uint32_t mode = 0;
   uint32_t uid = 0;
@@ -102,8 +105,10 @@ class Node : public std::enable_shared_from_this<Node> {
   // inotify's watchers are told of `event`, unless it is 0.
   void set_attributes(const Attributes& attributes, uint32_t event = IN_ATTRIB);
   void restore_attributes(const Attributes& attributes) { attributes_ = attributes; }
-  void mark_modified();
-  void mark_changed();
+  // A change of nothing but times waits for the journal only once in a tick of Linux's clock.
+  enum class Change : uint8_t { kAny, kOnlyTimes };
+  void mark_modified(Change change = Change::kAny);
+  void mark_changed(Change change = Change::kAny);
   // Whether it could be dropped and loaded again with no guest the wiser.
   [[nodiscard]] bool pristine() const { return pristine_ && !extras_; }
   void mark_pristine() { pristine_ = true; }
@@ -112,7 +117,8 @@ class Node : public std::enable_shared_from_this<Node> {
   // Whether a power loss is yet to come that would undo its changes.
   [[nodiscard]] bool is_at_risk() const;
   // For the journal.
-  uint64_t journalled_after_mark = 0;
+  Transaction changed_in = 0;
+  Instant changed_at = Instant::min();
 
   // Locks, watches and extended attributes, which few nodes have.
   NodeExtras& extras();

@@ -20,6 +20,12 @@ Status check_size_limit(Thread& thread, uint64_t size) {
   return {};
 }
 
+OpenRegularFile::~OpenRegularFile() {
+  if (OrderedData* data = static_cast<RegularFile&>(*backing_node()).ordered_data()) {
+    data->note_close();
+  }
+}
+
 Status OpenRegularFile::check_alignment(const UserBuffer& buffer, uint64_t offset) {
   const bool direct = is_direct() && file().mount() == Mount::kDisk;
   if (direct && (offset % kSectorBytes != 0 || !buffer.aligned_to(kSectorBytes))) {
@@ -67,11 +73,13 @@ Result<size_t> OpenRegularFile::write_at(Thread& thread, UserBuffer& buffer, uin
 }
 
 void OpenRegularFile::note_write(FilePages& pages, uint64_t offset, size_t count) {
+  OrderedData& data = *file().ordered_data();
   if (is_direct()) {
-    pages.note_direct_write(offset, count, work_of_writes_);
+    data.note_new_pages(Pages::touched_by(offset, count), pages.note_direct_write(offset, count, work_of_writes_));
+    data.note_direct_write(offset, count);
     count_io(file().volume().kernel(), kBytesToDisk, count);
   } else {
-    pages.note_write(offset, count, work_of_writes_);
+    data.note_new_pages(Pages::touched_by(offset, count), pages.note_write(offset, count, work_of_writes_));
   }
   const Pages written = pages.touched_by(offset, count);
   Pages& all = work_of_writes_.to_write;

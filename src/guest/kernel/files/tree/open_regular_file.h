@@ -15,6 +15,7 @@ class OpenRegularFile final : public SeekableFile {
 
   OpenRegularFile(std::shared_ptr<Node> node, int flags, FileClaims::Claim claim = {})
       : SeekableFile(std::move(node), flags), claim_(std::move(claim)) {}
+  ~OpenRegularFile() override;
 
   Result<size_t> write(Thread& thread, UserBuffer& buffer) override;
   Result<size_t> read_at(Thread& thread, UserBuffer& buffer, uint64_t offset) override;

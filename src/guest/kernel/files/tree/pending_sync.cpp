@@ -4,9 +4,6 @@
 
 namespace simclock::kernel {
 
-PendingSync::PendingSync(Volume& volume)
-    : volume_(volume), position_(volume.journal().mark()), began_(volume.write_back().mark()) {}
-
 PendingSync::~PendingSync() {
   for (const auto& [file, sync] : files_) {
     file->abandon_sync(sync);
@@ -19,9 +16,15 @@ void PendingSync::cover(RegularFile& file, uint64_t offset, uint64_t length) {
   }
 }
 
+void PendingSync::cover_journal(DiskWork& work) {
+  work.commits = true;
+  position_ = volume_.begin_commit(work);
+}
+
 void PendingSync::finish() {
-  volume_.journal().commit(position_);
-  volume_.write_back().note_commit(began_);
+  if (position_) {
+    volume_.finish_commit(*position_);
+  }
   for (const auto& [file, sync] : std::exchange(files_, {})) {
     file->finish_sync(sync);
   }

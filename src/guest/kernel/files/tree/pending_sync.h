@@ -1,31 +1,32 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
 #include "guest/kernel/files/tree/journal.h"
 #include "guest/kernel/files/tree/regular_file.h"
-#include "guest/kernel/files/tree/write_back.h"
 
 namespace simclock::kernel {
 
-// What a sync will save once the disk has done its work: the journal and some files' bytes, as they are when it is
-// made. If it is destroyed unfinished, it saves nothing.
+// What a sync will save once the disk has done its work: some files' bytes and perhaps the journal, as they are when it
+// is made. If it is destroyed unfinished, it saves nothing.
 class PendingSync {
  public:
-  explicit PendingSync(Volume& volume);
+  explicit PendingSync(Volume& volume) : volume_(volume) {}
   PendingSync(const PendingSync&) = delete;
   ~PendingSync();
 
   void cover(RegularFile& file, uint64_t offset = 0, uint64_t length = RegularFile::kLargestSize);
+  // Call it last. The commit takes along what has been written early, and `work` gains what it waits for.
+  void cover_journal(DiskWork& work);
   void finish();
 
  private:
   Volume& volume_;
-  Journal::Position position_;
-  WriteBack::Mark began_;
-  std::vector<std::pair<std::shared_ptr<RegularFile>, RegularFile::Sync>> files_;
+  std::optional<Journal::Position> position_;
+  std::vector<std::pair<std::shared_ptr<RegularFile>, FileSync>> files_;
 };
 
 }  // namespace simclock::kernel

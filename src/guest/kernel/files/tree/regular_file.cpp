@@ -169,7 +169,11 @@ class RegularFile::Mapping final : public machine::Mappable {
 };
 
 RegularFile::RegularFile(const NodeInfo& info, ByteView bytes)
-    : Node(info), seals(F_SEAL_SEAL), contents_(info.volume.scratch(), bytes), was_given_(!bytes.empty()) {}
+    : Node(info),
+      seals(F_SEAL_SEAL),
+      contents_(info.volume.scratch(), bytes),
+      was_given_(!bytes.empty()),
+      made_in_(was_given_ ? 0 : info.volume.journal().running()) {}
 
 RegularFile::RegularFile(const NodeInfo& info, HostPath original, uint64_t size)
     : Node(info), seals(F_SEAL_SEAL), contents_(info.volume.scratch(), std::move(original), size), was_given_(true) {}
@@ -244,6 +248,7 @@ Result<size_t> RegularFile::write(uint64_t offset, UserBuffer& buffer) {
   if ((seals & kWriteSeals) != 0 || ((seals & F_SEAL_GROW) != 0 && offset + wanted > size())) {
     return Errno{EPERM};
   }
+  const uint64_t old_size = size();
   std::array<uint8_t, kChunkBytes> chunk;
   size_t done = 0;
   while (done < wanted) {
@@ -264,7 +269,8 @@ Result<size_t> RegularFile::write(uint64_t offset, UserBuffer& buffer) {
     filled_.add(Pages::touched_by(offset, done));
   }
   if (done > 0) {
-    after_change();
+    after_change(ordered_data_ && ordered_data_->note_write(offset, done, old_size) ? Change::kAny
+                                                                                    : Change::kOnlyTimes);
   }
   return count_or(done, Errno{EFAULT});
 }
@@ -287,6 +293,9 @@ Status RegularFile::resize(uint64_t size) {
     note_step({UndoLog::Kind::kResize, size, size < old_size ? kLargestSize : size});
   }
   mark_modified();
+  if (mount() == Mount::kDisk) {
+    changing_data().note_size();
+  }
   announce(IN_MODIFY);
   return {};
 }
@@ -387,8 +396,17 @@ void RegularFile::note_age(uint64_t offset, uint64_t length) {
   }
 }
 
+OrderedData& RegularFile::changing_data() {
+  if (!ordered_data_) {
+    pages();
+    ordered_data_ = std::make_unique<OrderedData>(*this, made_in_);
+  }
+  return *ordered_data_;
+}
+
 void RegularFile::note_unsynced() {
   ++changes_;
+  changing_data();
   if (!is_linked()) {
     volume().note_unsynced(*this);
   }
@@ -452,14 +470,16 @@ uint64_t RegularFile::take_room(uint64_t offset, uint64_t length) {
   } else {
     before_change(offset, offset + taken);
     note_age(offset, taken);
+    ordered_data_->note_write(offset, taken, offset + taken);
+    ordered_data_->note_new_pages(Pages::touched_by(offset, taken), pages()->novelty_of(offset, taken));
     pages()->allocate(offset, taken);
   }
-  mark_modified();
+  mark_modified(Change::kOnlyTimes);
   return taken;
 }
 
-void RegularFile::after_change() {
-  mark_modified();
+void RegularFile::after_change(Change change) {
+  mark_modified(change);
   announce_use(IN_MODIFY);
 }
 
@@ -486,7 +506,16 @@ void RegularFile::drop_clean_pages(uint64_t offset, uint64_t length) {
   free_pages(volume(), [&] { own.disk().cache.drop_clean(own.covered_by(offset, length)); });
 }
 
+void RegularFile::note_growth(uint64_t size) {
+  if (undo_) {
+    volume().journal().note_step(*this, undo_->begin({UndoLog::Kind::kGrowth, 0, size}, contents_));
+  }
+}
+
 void RegularFile::note_step(UndoLog::Step step) {
+  if (ordered_data_) {
+    ordered_data_->note_layout_change();
+  }
   if (undo_) {
     volume().journal().note_step(*this, undo_->begin(step, contents_));
     watch_stores_again();
@@ -504,6 +533,7 @@ void RegularFile::on_gone() {
   if (pages_) {
     free_pages(volume(), [&] { pages_->release(); });
     note_unsynced();  // So that it hears of a power loss that brings it back.
+    ordered_data_->note_gone();
     drop_bytes_if_gone();
   }
 }
@@ -512,6 +542,10 @@ void RegularFile::drop_bytes_if_gone() {
   if (undo_ && is_gone() && mappings_ == 0) {
     undo_->drop_unsynced_bytes(contents_);
   }
+}
+
+bool RegularFile::needs_commit_for_data() const {
+  return !volume().journal().has_committed(ordered_data_ ? ordered_data_->layout_changed_in() : made_in_);
 }
 
 bool RegularFile::takes_room_in_memory() const { return takes_room && facts_of(mount()).magic == TMPFS_MAGIC; }
@@ -634,7 +668,8 @@ bool RegularFile::is_installed() const {
          });
 }
 
-RegularFile::Sync RegularFile::begin_sync(uint64_t offset, uint64_t length) {
+FileSync RegularFile::begin_sync(uint64_t offset, uint64_t length) {
+  ordered_data_->note_sync(offset, length);
   // The sync does not cover the next store, so that must be seen.
   volume().disk().open_to_stores.remove(pages()->touched_by(offset, length));
   watch_stores_again();
@@ -649,7 +684,7 @@ RegularFile::Sync RegularFile::begin_sync(uint64_t offset, uint64_t length) {
           .is_whole = offset == 0 && length >= kLargestSize};
 }
 
-void RegularFile::finish_sync(const Sync& sync) {
+void RegularFile::finish_sync(const FileSync& sync) {
   finish_step(sync.step);
   ages_.finish_sync(sync.ages, sync.pages);
   if (sync.is_whole && sync.changes == changes_ && !is_mapped_for_writing()) {
@@ -658,7 +693,7 @@ void RegularFile::finish_sync(const Sync& sync) {
   drop_bytes_if_gone();
 }
 
-void RegularFile::abandon_sync(const Sync& sync) {
+void RegularFile::abandon_sync(const FileSync& sync) {
   ages_.abandon_sync(sync.ages);
   if (undo_) {
     undo_->abandon(sync.step);
@@ -680,6 +715,7 @@ void RegularFile::lose_unsynced_changes() {
   if (undo_) {
     undo_->roll_back(contents_, std::bind_front(&FilePages::restore_room, &own));
   }
+  ordered_data_->lose_power();
   contents_.clear_tail();
 }
 

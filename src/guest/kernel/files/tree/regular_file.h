@@ -13,7 +13,9 @@
 #include "guest/kernel/files/storage/undo_log.h"
 #include "guest/kernel/files/tree/change_ages.h"
 #include "guest/kernel/files/tree/file_claims.h"
+#include "guest/kernel/files/tree/file_sync.h"
 #include "guest/kernel/files/tree/node.h"
+#include "guest/kernel/files/tree/ordered_data.h"
 #include "guest/kernel/files/user_buffer.h"
 #include "guest/machine/mappable.h"
 
@@ -88,19 +90,18 @@ class RegularFile final
   [[nodiscard]] bool is_installed() const;
 
   // For PendingSync and the journal.
-  struct Sync {
-    UndoLog::Mark step = 0;
-    uint64_t changes = 0;  // How many it had seen.
-    ChangeAges::Mark ages = 0;
-    Pages pages;  // From the file's start.
-    bool is_whole = false;
-  };
   [[nodiscard]] bool has_unsynced_changes() const { return is_linked(); }
   // By CLOCK_MONOTONIC, no unsynced byte is older. Nothing if there is none.
   [[nodiscard]] std::optional<Duration> unsynced_since() const { return ages_.oldest(); }
-  Sync begin_sync(uint64_t offset, uint64_t length);
-  void finish_sync(const Sync& sync);
-  void abandon_sync(const Sync& sync);
+  // Null until it has been changed, and unless it is on the disk.
+  [[nodiscard]] OrderedData* ordered_data() const { return ordered_data_.get(); }
+  // Whether fdatasync must commit the journal, once it has begun.
+  [[nodiscard]] bool needs_commit_for_data() const;
+  FileSync begin_sync(uint64_t offset, uint64_t length);
+  void finish_sync(const FileSync& sync);
+  void abandon_sync(const FileSync& sync);
+  // The running transaction makes it that long.
+  void note_growth(uint64_t size);
   void finish_step(UndoLog::Mark step);
   void lose_unsynced_changes();
 
@@ -123,6 +124,7 @@ class RegularFile final
   void before_change(uint64_t start, uint64_t end);
   // Unlike that, it must come at instants that repeat.
   void note_age(uint64_t offset, uint64_t length);
+  OrderedData& changing_data();
   void note_unsynced();
   void add_writable_mapping();
   void drop_writable_mapping();
@@ -131,7 +133,7 @@ class RegularFile final
   uint64_t fill_holes(uint64_t offset, uint64_t length);
   // For whole pages. Those past the end have none.
   uint64_t room_within(uint64_t offset, uint64_t length);
-  void after_change();
+  void after_change(Change change = Change::kAny);
   void preserve_room(uint64_t offset, uint64_t length);
   void discard(uint64_t offset, uint64_t length);
   // After a change that the journal saves.
@@ -146,9 +148,11 @@ class RegularFile final
   MemoryPages* memory_pages();
 
   Contents contents_;
-  bool was_given_;                 // It began with bytes. In memory those take no room, and would be taken for holes.
+  bool was_given_;  // It began with bytes. In memory those take no room, and would be taken for holes.
+  Transaction made_in_ = 0;
   std::unique_ptr<UndoLog> undo_;  // Only in a guest that is yet to lose power.
   std::optional<FilePages> pages_;
+  std::unique_ptr<OrderedData> ordered_data_;
   std::unique_ptr<MemoryPages> memory_pages_;
   PageSet filled_;    // Of memory that takes no room: its pages, but for those that only unwatched mappings have used.
   PageSet presumed_;  // What the faults of thinned mappings have stood for: see PageTables.

@@ -3,11 +3,20 @@
 #include <algorithm>
 
 #include "guest/kernel/core/kernel.h"
+#include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/tree/pending_sync.h"
 #include "guest/kernel/memory/guest_memory.h"
 
 namespace simclock::kernel {
+namespace {
+
+// ext4 commits a transaction of this age unasked. Here that is left to the next sync.
+constexpr Duration kCommitAge = 5s;
+// Linux takes a file's times from a clock that moves this seldom, and journals them only if they differ.
+constexpr Duration kTick = 1ms;
+
+}  // namespace
 
 Volume::Volume(Kernel& kernel)
     : kernel_(kernel), scratch_(kernel.id()), disk_(std::make_unique<Disk>(kernel)), write_back_(*this) {
@@ -53,12 +62,64 @@ MemoryRoom& Volume::memory_room(Mount mount) {
   return memory_rooms_.try_emplace(mount, MemoryRoom{pages}).first->second;
 }
 
-std::unique_ptr<PendingSync> Volume::begin_sync_of_all() {
+void Volume::note_change(Node& node, Node::Change change) {
+  journal_.note_attributes(node);
+  journal_.note_change(kernel_.monotonic());
+  write_back_.note_change();
+  const Instant now = kernel_.now();
+  if (change == Node::Change::kOnlyTimes &&
+      now.time_since_epoch() / kTick == node.changed_at.time_since_epoch() / kTick) {
+    return;
+  }
+  // Until then it stays in that commit, so that other threads wait too.
+  const Instant written = disk_->journal_writes().written_at(now, node.changed_at);
+  if (written <= now) {
+    node.changed_at = now;
+  } else if (!kernel_.scheduler().idle() && kernel_.scheduler().current().step == Step::kCall) {
+    Instant& held_until = kernel_.scheduler().current().call.held_until;
+    held_until = std::max(held_until, written);
+  }
+}
+
+std::unique_ptr<PendingSync> Volume::begin_sync(Node& node, bool only_data, uint64_t offset, uint64_t length,
+                                                DiskWork& work) {
+  auto sync = std::make_unique<PendingSync>(*this);
+  work.flush = true;
+  auto* file = dynamic_cast<RegularFile*>(&node);
+  if (file != nullptr && file->has_unsynced_changes()) {
+    sync->cover(*file, offset, length);
+    work.to_write = file->pages()->touched_by(offset, length);
+  }
+  const std::optional<Duration> oldest = journal_.oldest_change();
+  if (file == nullptr || file->needs_commit_for_data() || (!only_data && !journal_.has_committed(node.changed_in)) ||
+      (oldest && kernel_.monotonic() - *oldest >= kCommitAge)) {
+    sync->cover_journal(work);
+  }
+  return sync;
+}
+
+std::unique_ptr<PendingSync> Volume::begin_sync_of_all(DiskWork& work) {
   auto sync = std::make_unique<PendingSync>(*this);
   for (RegularFile& file : unsynced_) {
     sync->cover(file);
   }
+  sync->cover_journal(work);
+  work = Disk::sync_of_all();
   return sync;
+}
+
+Journal::Position Volume::begin_commit(DiskWork& work) {
+  for (OrderedData& data : ordered_) {
+    data.begin_commit(work);
+  }
+  return journal_.mark();
+}
+
+void Volume::finish_commit(Journal::Position until) {
+  journal_.commit(until);
+  for (auto next = ordered_.begin(); next != ordered_.end();) {
+    (next++)->finish_commit(until.transaction);
+  }
 }
 
 std::optional<Duration> Volume::oldest_unsynced_bytes() const {
@@ -87,6 +148,9 @@ void Volume::lose_unsynced_changes() {
   journal_.roll_back();
   while (!unsynced_.empty()) {
     unsynced_.front().lose_unsynced_changes();
+  }
+  while (!ordered_.empty()) {
+    ordered_.front().lose_power();
   }
   disk_->lose_power();
 }

@@ -54,7 +54,15 @@ class Volume final {
   void count_loaded_node() { ++loaded_nodes_; }
   void drop_unused_nodes_if_many();
 
-  std::unique_ptr<PendingSync> begin_sync_of_all();
+  // Before a node of the disk changes. The call that changes it waits if the journal is writing it.
+  void note_change(Node& node, Node::Change change);
+  // Each fills in `work`. A node's sync is as fdatasync's if `only_data`, and of some whole pages.
+  std::unique_ptr<PendingSync> begin_sync(Node& node, bool only_data, uint64_t offset, uint64_t length, DiskWork& work);
+  std::unique_ptr<PendingSync> begin_sync_of_all(DiskWork& work);
+  // For PendingSync and OrderedData.
+  Journal::Position begin_commit(DiskWork& work);
+  void finish_commit(Journal::Position until);
+  void add_to_commits(OrderedData& data) { ordered_.push_back(data); }
   // By CLOCK_MONOTONIC.
   [[nodiscard]] std::optional<Duration> oldest_unsynced_bytes() const;
 
@@ -79,6 +87,7 @@ class Volume final {
   size_t loaded_nodes_ = 0;
   size_t drop_after_ = kLoadsBetweenDrops;
   FileList unsynced_;
+  boost::intrusive::list<OrderedData, boost::intrusive::constant_time_size<false>> ordered_;
   Journal journal_;
   FileHandles handles_;
   std::shared_ptr<StoredDirectory> root_;

@@ -14,17 +14,10 @@ WriteBack::WriteBack(Volume& volume) : Timer(volume.kernel().timers(), TimeBase:
 
 WriteBack::~WriteBack() = default;
 
-void WriteBack::note_change() {
-  uncommitted_.try_emplace(next_mark_, volume_.kernel().monotonic());
-  count_from_now_at_latest();
-}
-
-void WriteBack::note_commit(Mark began) { uncommitted_.erase(uncommitted_.begin(), uncommitted_.upper_bound(began)); }
-
 bool WriteBack::skip_synced_changes() {
   std::optional<Duration> oldest = volume_.oldest_unsynced_bytes();
-  if (!uncommitted_.empty()) {
-    oldest = std::min(oldest.value_or(Duration::max()), uncommitted_.begin()->second);
+  if (const auto uncommitted = volume_.journal().oldest_change()) {
+    oldest = std::min(oldest.value_or(Duration::max()), *uncommitted);
   }
   if (oldest && oldest <= oldest_change_) {
     return false;
@@ -33,7 +26,7 @@ bool WriteBack::skip_synced_changes() {
   return true;
 }
 
-void WriteBack::count_from_now_at_latest() {
+void WriteBack::note_change() {
   if (!oldest_change_) {
     oldest_change_ = volume_.kernel().monotonic();
     schedule();
@@ -57,14 +50,14 @@ void WriteBack::on_expiry() {
       return schedule();
     }
     oldest_change_.reset();
-    sync_ = volume_.begin_sync_of_all();
-    work_ = Disk::sync_of_all();
+    work_ = {};
+    sync_ = volume_.begin_sync_of_all(work_);
   }
   if (const Instant next = volume_.disk().advance(work_); next > now) {
     return set(next);
   }
   if (work_.failed) {
-    count_from_now_at_latest();
+    note_change();
   } else {
     sync_->finish();
   }
@@ -74,7 +67,6 @@ void WriteBack::on_expiry() {
 
 void WriteBack::lose_power() {
   cancel();
-  uncommitted_.clear();
   oldest_change_.reset();
   sync_.reset();
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 
@@ -18,19 +17,12 @@ class WriteBack final : private Timer {
   explicit WriteBack(Volume& volume);
   ~WriteBack() override;
 
-  // Where a sync begins.
-  using Mark = uint64_t;
-
   void note_change();
-  Mark mark() { return next_mark_++; }
-  // Any sync saves all the names and attributes from before its beginning.
-  void note_commit(Mark began);
   // Call this when the setting may have changed. A new delay holds for earlier changes too.
   void schedule();
   void lose_power();
 
  private:
-  void count_from_now_at_latest();
   // Passes over the changes that programs have synced themselves. Returns whether there were any.
   bool skip_synced_changes();
   void on_expiry() override;
@@ -39,9 +31,6 @@ class WriteBack final : private Timer {
   std::optional<Duration> oldest_change_;  // By CLOCK_MONOTONIC, of those since the last sync of ours began.
   std::unique_ptr<PendingSync> sync_;      // While one is under way, with its work.
   DiskWork work_;
-  Mark next_mark_ = 0;
-  // The time of the first change to names or attributes before each mark, until that is committed.
-  std::map<Mark, Duration> uncommitted_;
 };
 
 }  // namespace simclock::kernel
