@@ -33,6 +33,12 @@ def write_directly(fd, byte):
     os.pwrite(fd, page, -(-os.fstat(fd).st_size // PAGE) * PAGE)
 
 
+def sync(fd):
+    """In a process guest every sync commits the journal. On Linux that takes a file with a change in it."""
+    os.fchmod(fd, 0o644)
+    os.fsync(fd)
+
+
 def change(chance, byte):
     name, other = chance.sample(NAMES, 2)
     size, offset = (chance.choice([chance.randint(1, 100), chance.randint(1, 5 * PAGE)]) for _ in range(2))
@@ -45,15 +51,15 @@ def change(chance, byte):
         "rename": lambda: os.rename(name, other),
         "truncate": lambda: os.truncate(name, size),
         "unlink": lambda: os.unlink(name),
-        "fsync": lambda: through(name, os.O_RDONLY, os.fsync),
-        "fdatasync": lambda: through(name, os.O_RDONLY, os.fdatasync),
+        "fsync": lambda: through(name, os.O_RDONLY, sync),
+        "O_DSYNC": lambda: through(name, write | os.O_APPEND | os.O_DSYNC, lambda fd: os.write(fd, byte * size)),
         "sync the folder": lambda: through(".", os.O_RDONLY, os.fsync),
         "sync_file_range": lambda: through(
             name, os.O_RDONLY, lambda fd: libc.sync_file_range(fd, 0, 0, SYNC_FILE_RANGE_ALL)
         ),
         "direct": lambda: through(name, write | os.O_DIRECT, lambda fd: write_directly(fd, byte)),
     }
-    kind = chance.choice(sys.argv[2:] or sorted(changes))
+    kind = chance.choice(sorted(changes))
     try:
         changes[kind]()
     except FileNotFoundError:
@@ -76,5 +82,9 @@ done = []
 for version in range(1, chance.randint(3, 16)):
     time.sleep(0.003)  # Each change has a tick of its own, and the writes that it starts end before the next.
     done.append(change(chance, bytes([version])))
+if boot % 2 == 0:
+    time.sleep(0.003)
+    through("other", os.O_WRONLY | os.O_CREAT, sync)
+    done.append(["fsync"])
 print(json.dumps({"done": [step for step in done if step]}), flush=True)
 time.sleep(99)

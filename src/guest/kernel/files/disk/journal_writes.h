@@ -22,6 +22,8 @@ class JournalWrites {
         latest_, {latest_.begins, begins, std::min(std::max(begins, drained_at) + latency, flushed), flushed});
   }
 
+  [[nodiscard]] Instant last_began() const { return latest_.begins; }
+
   // When an inode that was last changed at that instant can be changed again.
   [[nodiscard]] Instant written_at(Instant now, Instant changed_at) const {
     const Commit& commit = latest_.begins <= now ? latest_ : earlier_;

@@ -71,7 +71,7 @@ void UndoLog::apply(const Step& step, Layer& layer) {
     for (const auto& [pages, room] : parts_in(layer.room, touched)) {
       layer.room.add({pages, kAllocated});
     }
-  } else if (step.kind != Kind::kGrowth && step.start < step.end) {
+  } else if (step.start < step.end) {
     free_saved(layer, FileRange(step.start, step.end));
     layer.bytes.erase(FileRange(step.start, step.end));
     layer.room.erase(FileRange((step.start + kPage - 1) / kPage * kPage, step.end / kPage * kPage));
@@ -90,7 +90,7 @@ void UndoLog::finish(Mark mark) {
   if (step.kind == Kind::kResize) {
     synced_size_ = size;
     last_finished_resize_ = mark;
-  } else if (step.kind <= Kind::kGrowth && mark > last_finished_resize_ && step.start < size) {
+  } else if (step.kind == Kind::kSync && mark > last_finished_resize_ && step.start < size) {
     synced_size_ = std::max(synced_size_, std::min(size, step.end));
   }
   abandon(mark);

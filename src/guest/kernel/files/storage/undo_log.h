@@ -20,9 +20,8 @@ using RoomVisitor = std::function<void(uint64_t start, uint64_t end, uint8_t roo
 // finishes, and steps may overlap. So the log has a layer for the changes before each unfinished step.
 class UndoLog {
  public:
-  // Growth saves only that the file reaches the step's end.
-  enum class Kind : uint8_t { kSync, kGrowth, kResize, kHole, kReservation };
-  // All but the first two begin just after their change, and finish before any step that began later.
+  enum class Kind : uint8_t { kSync, kResize, kHole, kReservation };
+  // All but syncs begin just after their change, and finish before any step that began later.
   struct Step {
     Kind kind = Kind::kSync;
     uint64_t start = 0;

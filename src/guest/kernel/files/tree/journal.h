@@ -20,7 +20,7 @@ class RegularFile;
 class StoredDirectory;
 
 // The changes to names, attributes, sizes and room that a power loss would undo. As on ext4 they reach the disk in
-// order, in transactions: a sync that needs any of them commits all that were made before it began.
+// order, in transactions: syncing any file commits all that were made before it began.
 class Journal {
  public:
   struct Position {

@@ -29,16 +29,11 @@ uint64_t OrderedData::end_of_last_page() const {
 void OrderedData::note_layout_change() { layout_changed_in_ = running(); }
 
 bool OrderedData::note_write(uint64_t offset, uint64_t length, uint64_t old_size) {
-  if (!written_directly_.empty()) {
-    written_directly_ -= FileRange(offset, offset + length);
+  const bool does = offset + length > old_size && std::max(offset, old_size) < placed_end_;
+  if (does) {
+    note_layout_change();
   }
-  if (offset + length <= old_size || std::max(offset, old_size) >= placed_end_) {
-    return false;
-  }
-  size_for_journal_ = std::min(offset + length, placed_end_);
-  layout_changed_in_ = running();
-  join_next_commit();
-  return true;
+  return does;
 }
 
 void OrderedData::note_new_pages(Pages pages, Novelty novelty) {
@@ -63,8 +58,6 @@ void OrderedData::note_size() {
   new_pages_ = new_pages_.within(Pages::touched_by(0, size));
   has_unplaced_pages_ &= !new_pages_.empty();
   written_directly_ -= FileRange(size, UINT64_MAX);
-  size_for_journal_ = size;
-  join_next_commit();
 }
 
 void OrderedData::note_sync(uint64_t offset, uint64_t length) {
@@ -125,11 +118,8 @@ void OrderedData::note_gone() {
 }
 
 void OrderedData::begin_commit(DiskWork& work) {
-  if (const uint64_t size = std::exchange(size_for_journal_, 0); size > 0) {
-    file_.note_growth(size);
-  }
   for (const FileRange& range : std::exchange(written_directly_, {})) {
-    early_writes_.push_back({file_.begin_sync(range.lower(), range.upper() - range.lower()), running()});
+    early_writes_.push_back({file_.begin_sync(range.lower(), range.upper() - range.lower()), running(), true});
   }
   const FilePages& pages = *file_.pages();
   for (EarlyWrite& write : early_writes_) {
@@ -149,7 +139,7 @@ void OrderedData::finish_commit(Transaction transaction) {
     }
     return write.transaction <= transaction;
   });
-  if (early_writes_.empty() && written_directly_.empty() && size_for_journal_ == 0) {
+  if (early_writes_.empty() && written_directly_.empty()) {
     unlink();
   }
 }
@@ -160,7 +150,6 @@ void OrderedData::lose_power() {
   written_directly_.clear();
   new_pages_ = {};
   has_unplaced_pages_ = is_being_rewritten_ = false;
-  size_for_journal_ = 0;
   placed_end_ = end_of_last_page();
 }
 

@@ -15,7 +15,7 @@ class RegularFile;
 
 // ext4's rules for how one file's bytes depend on the journal, and the journal's commits on them. ext4 gives a new page
 // its place only as it writes it, and that, with the size that covers it, is a change for the journal. So a sync of new
-// pages must commit, and any commit saves the pages that a program has had written early.
+// pages must write the journal, and any commit saves the pages that a program has had written early.
 //
 // What Linux would write by itself, for its age or for lack of memory, does not count: see journal/power-loss.md.
 // It is on its volume's list while a commit may have something of it to save.
@@ -67,9 +67,8 @@ class OrderedData
   Pages new_pages_;  // Counted from the file's start. They include all that have had data for the first time.
   bool has_unplaced_pages_ = false;
   bool is_being_rewritten_ = false;
-  // Up to here an append needs no new place, so the journal has the new size at once, without the bytes.
+  // Up to here an append needs no new place, so it changes the journal at once.
   uint64_t placed_end_ = 0;
-  uint64_t size_for_journal_ = 0;
   FileRanges written_directly_;
   std::list<EarlyWrite> early_writes_;
 };

@@ -16,15 +16,10 @@ void PendingSync::cover(RegularFile& file, uint64_t offset, uint64_t length) {
   }
 }
 
-void PendingSync::cover_journal(DiskWork& work) {
-  work.commits = true;
-  position_ = volume_.begin_commit(work);
-}
+void PendingSync::cover_journal(DiskWork& work) { position_ = volume_.begin_commit(work); }
 
 void PendingSync::finish() {
-  if (position_) {
-    volume_.finish_commit(*position_);
-  }
+  volume_.finish_commit(position_);
   for (const auto& [file, sync] : std::exchange(files_, {})) {
     file->finish_sync(sync);
   }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <utility>
 #include <vector>
 
@@ -10,7 +9,7 @@
 
 namespace simclock::kernel {
 
-// What a sync will save once the disk has done its work: some files' bytes and perhaps the journal, as they are when it
+// What a sync will save once the disk has done its work: some files' bytes and the journal, as they are when it
 // is made. If it is destroyed unfinished, it saves nothing.
 class PendingSync {
  public:
@@ -25,7 +24,7 @@ class PendingSync {
 
  private:
   Volume& volume_;
-  std::optional<Journal::Position> position_;
+  Journal::Position position_;
   std::vector<std::pair<std::shared_ptr<RegularFile>, FileSync>> files_;
 };
 

@@ -470,7 +470,6 @@ uint64_t RegularFile::take_room(uint64_t offset, uint64_t length) {
   } else {
     before_change(offset, offset + taken);
     note_age(offset, taken);
-    ordered_data_->note_write(offset, taken, offset + taken);
     ordered_data_->note_new_pages(Pages::touched_by(offset, taken), pages()->novelty_of(offset, taken));
     pages()->allocate(offset, taken);
   }
@@ -504,12 +503,6 @@ void RegularFile::discard(uint64_t offset, uint64_t length) {
 void RegularFile::drop_clean_pages(uint64_t offset, uint64_t length) {
   const FilePages& own = *pages();
   free_pages(volume(), [&] { own.disk().cache.drop_clean(own.covered_by(offset, length)); });
-}
-
-void RegularFile::note_growth(uint64_t size) {
-  if (undo_) {
-    volume().journal().note_step(*this, undo_->begin({UndoLog::Kind::kGrowth, 0, size}, contents_));
-  }
 }
 
 void RegularFile::note_step(UndoLog::Step step) {

@@ -95,13 +95,11 @@ class RegularFile final
   [[nodiscard]] std::optional<Duration> unsynced_since() const { return ages_.oldest(); }
   // Null until it has been changed, and unless it is on the disk.
   [[nodiscard]] OrderedData* ordered_data() const { return ordered_data_.get(); }
-  // Whether fdatasync must commit the journal, once it has begun.
+  // Whether Linux would have to write the journal for an fdatasync that has begun.
   [[nodiscard]] bool needs_commit_for_data() const;
   FileSync begin_sync(uint64_t offset, uint64_t length);
   void finish_sync(const FileSync& sync);
   void abandon_sync(const FileSync& sync);
-  // The running transaction makes it that long.
-  void note_growth(uint64_t size);
   void finish_step(UndoLog::Mark step);
   void lose_unsynced_changes();
 

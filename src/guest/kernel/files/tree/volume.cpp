@@ -11,7 +11,7 @@
 namespace simclock::kernel {
 namespace {
 
-// ext4 commits a transaction of this age unasked. Here that is left to the next sync.
+// ext4 commits this often unasked. Here that is left to the next sync.
 constexpr Duration kCommitAge = 5s;
 // Linux takes a file's times from a clock that moves this seldom, and journals them only if they differ.
 constexpr Duration kTick = 1ms;
@@ -90,11 +90,11 @@ std::unique_ptr<PendingSync> Volume::begin_sync(Node& node, bool only_data, uint
     sync->cover(*file, offset, length);
     work.to_write = file->pages()->touched_by(offset, length);
   }
-  const std::optional<Duration> oldest = journal_.oldest_change();
-  if (file == nullptr || file->needs_commit_for_data() || (!only_data && !journal_.has_committed(node.changed_in)) ||
-      (oldest && kernel_.monotonic() - *oldest >= kCommitAge)) {
-    sync->cover_journal(work);
-  }
+  // Every sync saves the journal, but only those that Linux would write it for take that time.
+  work.commits = file == nullptr || file->needs_commit_for_data() ||
+                 (!only_data && !journal_.has_committed(node.changed_in)) ||
+                 (journal_.oldest_change() && disk_->journal_writes().last_began() + kCommitAge <= kernel_.now());
+  sync->cover_journal(work);
   return sync;
 }
 
