@@ -15,6 +15,8 @@ namespace fs = std::filesystem;
 
 // A worker may have thousands of descriptors, so they are listed again only after a change by this share of its size.
 constexpr uint64_t kShareThatIsNews = 32;
+// Or as soon as listing takes no more than this share of the time, since a file also grows by writes that map nothing.
+constexpr int kShareOfTime = 50;
 
 uint64_t resident_bytes(pid_t worker, const char* kind) {
   return number_in(fmt::format("/proc/{}/status", worker), kind).value_or(0) * 1024;
@@ -22,7 +24,8 @@ uint64_t resident_bytes(pid_t worker, const char* kind) {
 
 }  // namespace
 
-WorkerMemory::Listing WorkerMemory::list_memory_files(pid_t worker, uint64_t mapped_bytes) {
+WorkerMemory::Listing WorkerMemory::list_memory_files(pid_t worker, uint64_t mapped_bytes, int64_t workers) {
+  const WallTime began = WallClock::now();
   Listing listing{.mapped_bytes = mapped_bytes};
   std::error_code gone;
   for (fs::directory_iterator entry(fmt::format("/proc/{}/fd", worker), gone); entry != fs::directory_iterator();
@@ -33,6 +36,7 @@ WorkerMemory::Listing WorkerMemory::list_memory_files(pid_t worker, uint64_t map
       listing.file_bytes += status.st_blocks * S_BLKSIZE;
     }
   }
+  listing.stale_at = began + (WallClock::now() - began) * kShareOfTime * workers;
   return listing;
 }
 
@@ -44,8 +48,8 @@ uint64_t WorkerMemory::measure(std::span<const pid_t> workers) {
     const uint64_t mapped = resident_bytes(worker, "RssShmem:");
     Listing& listing = listings_[worker];
     const uint64_t change = std::max(mapped, listing.mapped_bytes) - std::min(mapped, listing.mapped_bytes);
-    if (change > (own + listing.file_bytes) / kShareThatIsNews) {
-      listing = list_memory_files(worker, mapped);
+    if (change > (own + listing.file_bytes) / kShareThatIsNews || WallClock::now() >= listing.stale_at) {
+      listing = list_memory_files(worker, mapped, std::ssize(workers));
     }
     bytes += own;
     files.insert(listing.files.begin(), listing.files.end());

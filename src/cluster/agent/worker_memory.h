@@ -6,6 +6,8 @@
 #include <map>
 #include <span>
 
+#include "base/time.h"
+
 namespace simclock::cluster {
 
 // What workers hold in memory. Linux counts a shared page once for each mapping of it, and every guest maps the same
@@ -19,10 +21,11 @@ class WorkerMemory {
   struct Listing {
     uint64_t mapped_bytes = 0;  // As Linux counted them then.
     uint64_t file_bytes = 0;
+    WallTime stale_at;
     std::map<ino_t, uint64_t> files;
   };
 
-  static Listing list_memory_files(pid_t worker, uint64_t mapped_bytes);
+  static Listing list_memory_files(pid_t worker, uint64_t mapped_bytes, int64_t workers);
 
   std::map<pid_t, Listing> listings_;
 };

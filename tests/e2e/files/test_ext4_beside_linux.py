@@ -69,7 +69,7 @@ SPINNING = {"bandwidth": "100MBps", "latency": "8ms", "fsync": "20ms"}
 
 def test_writes_wait_behind_a_commit_about_as_long_as_on_linux(simclock):
     shutil.copy(PROGRAMS / "files/changes_beside_syncs.py", simclock.folder)
-    bulk = "dd if=/dev/zero of=/tmp/big bs=1M count=30 conv=fsync status=none"
+    bulk = {"command": "dd if=/dev/zero of=/tmp/big bs=1M count=25 conv=fsync status=none", "start": "500ms"}
     shapes = {
         "append-beside-bulk": (SLOW, "append fdatasync log", [bulk]),
         "append": (SPINNING, "append fdatasync log", []),

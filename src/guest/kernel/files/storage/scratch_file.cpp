@@ -22,9 +22,10 @@ namespace {
 
 constexpr size_t kMostGatheredBytes = 16 << 10;
 constexpr size_t kLargestGatheredWrite = 2 << 10;
-// Of the files that are kept in memory with no mapping. The latest is kept whatever its size.
+// Of the files that are kept in memory with no mapping. The latest is kept for a while whatever its size.
 constexpr size_t kMostLatelyMapped = 8;
 constexpr uint64_t kMostLatelyMappedBytes = 256 << 20;
+constexpr uint64_t kLargeBytes = 4 << 20;
 // A checkpoint reads a stretch only if it has changed.
 constexpr uint64_t kStretchBytes = 1 << 20;
 constexpr SummedBlock kZeros{};
@@ -89,6 +90,10 @@ void ScratchFile::read_unchecked(uint64_t offset, MutableByteView bytes) const {
 
 void ScratchFile::write(uint64_t offset, ByteView bytes) {
   size_ = std::max(size_, offset + bytes.size());
+  if (is_in_memory() && mappings_ == 0 && outgrows_memory(bytes.size())) {
+    std::erase(folder_.lately_mapped_, this);
+    move_to_disk();
+  }
   if (is_in_memory() || bytes.size() > kLargestGatheredWrite) {
     catch_up();
     write_through(offset, bytes);
@@ -302,6 +307,18 @@ void ScratchFile::drop_mapping() {
   }
 }
 
+bool ScratchFile::outgrows_memory(uint64_t more_bytes) {
+  const uint64_t before = std::exchange(bytes_written_, bytes_written_ + more_bytes);
+  if (before / kLargeBytes == bytes_written_ / kLargeBytes) {
+    return false;
+  }
+  struct stat status {};
+  if (fstat(descriptor(), &status) != 0) {
+    host_failed("measure", path());
+  }
+  return 2 * bytes_written_ >= static_cast<uint64_t>(status.st_blocks) * S_BLKSIZE;
+}
+
 void ScratchFile::move_to_memory() {
   const MemoryFiles::Handle memory = folder_.memory_files_.create(size_);
   for_each_chunk(0, size_, [&](uint64_t offset, ByteView bytes) { write_to_memory(memory, offset, bytes); });
@@ -336,6 +353,11 @@ std::string ScratchFolder::path() const { return guest::world().scratch_folder_o
 
 void ScratchFolder::note_unmapped(ScratchFile& file) {
   lately_mapped_.push_back(&file);
+  file.idle_rounds_ = 0;
+  file.bytes_written_ = 0;
+  if (file.size() >= kLargeBytes) {
+    on_large_unmapped();
+  }
   uint64_t bytes = 0;
   for (const ScratchFile* each : lately_mapped_) {
     bytes += each->size();
@@ -345,6 +367,19 @@ void ScratchFolder::note_unmapped(ScratchFile& file) {
     lately_mapped_.front()->move_to_disk();
     lately_mapped_.erase(lately_mapped_.begin());
   }
+}
+
+bool ScratchFolder::put_back_idle_files() {
+  const auto is_large = [](const ScratchFile* file) { return file->size() >= kLargeBytes; };
+  std::erase_if(lately_mapped_, [&](ScratchFile* file) {
+    if (!is_large(file) || file->idle_rounds_++ < file->patience_) {
+      return false;
+    }
+    file->patience_ *= 2;
+    file->move_to_disk();
+    return true;
+  });
+  return std::ranges::any_of(lately_mapped_, is_large);
 }
 
 void ScratchFolder::close_descriptors() const {

@@ -70,6 +70,8 @@ class ScratchFile final
   // Writes out what the folder has gathered for this file, if anything.
   void catch_up() const;
 
+  // Whether an unmapped file in memory has since been given as many bytes as it would have to copy to leave.
+  bool outgrows_memory(uint64_t more_bytes);
   void move_to_memory();
   void move_to_disk();
   void remove_from_disk();
@@ -81,6 +83,11 @@ class ScratchFile final
   bool is_on_disk_ = false;     // The host's file is made by the first write.
   MemoryFiles::Handle memory_;  // A restore replaces it.
   uint32_t mappings_ = 0;
+  // Since its last mapping went:
+  uint32_t idle_rounds_ = 0;
+  uint64_t bytes_written_ = 0;
+  // It doubles whenever the file has been put back, so that one which is mapped now and then is seldom copied.
+  uint32_t patience_ = 1;
 };
 
 // A guest's subfolder of the worker's scratch folder. It is made when first needed.
@@ -91,6 +98,9 @@ class ScratchFolder {
   // The contents of every file, for a checkpoint.
   void save(ByteSink& image) const;
   void restore(ByteSource& image);
+  // After this is called, call the next now and then, until it says that no large file is left to wait for.
+  std::function<void()> on_large_unmapped = [] {};
+  bool put_back_idle_files();
   // The guest is leaving this worker.
   void close_descriptors() const;
 

@@ -19,7 +19,11 @@ constexpr Duration kTick = 1ms;
 }  // namespace
 
 Volume::Volume(Kernel& kernel)
-    : kernel_(kernel), scratch_(kernel.id()), disk_(std::make_unique<Disk>(kernel)), write_back_(*this) {
+    : kernel_(kernel),
+      scratch_(kernel.id()),
+      idle_files_(kernel, scratch_),
+      disk_(std::make_unique<Disk>(kernel)),
+      write_back_(*this) {
   foresee_power_losses();
   const Duration time = host_file_time();
   const NodeInfo info{*this, Mount::kDisk, next_inode_number(), {S_IFDIR | 0755, 0, 0, time, time, time}, !has_image()};
@@ -60,6 +64,14 @@ MemoryRoom& Volume::memory_room(Mount mount) {
   const uint64_t pages =
       given > 0 ? (given - 1) / Pages::kBytesEach + 1 : total_memory(kernel_) / 2 / Pages::kBytesEach;
   return memory_rooms_.try_emplace(mount, MemoryRoom{pages}).first->second;
+}
+
+uint64_t Volume::pages_in_memory_rooms() const {
+  uint64_t pages = 0;
+  for (const auto& [mount, room] : memory_rooms_) {
+    pages += room.used;
+  }
+  return pages;
 }
 
 void Volume::note_change(Node& node, Node::Change change) {

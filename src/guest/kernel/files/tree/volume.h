@@ -10,6 +10,7 @@
 #include "guest/kernel/files/disk/memory_pages.h"
 #include "guest/kernel/files/storage/scratch_file.h"
 #include "guest/kernel/files/tree/file_handles.h"
+#include "guest/kernel/files/tree/idle_files.h"
 #include "guest/kernel/files/tree/journal.h"
 #include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/files/tree/stored_directory.h"
@@ -35,6 +36,7 @@ class Volume final {
   WriteBack& write_back() { return write_back_; }
   // For a mount that is held in memory.
   MemoryRoom& memory_room(Mount mount);
+  [[nodiscard]] uint64_t pages_in_memory_rooms() const;
   FileHandles& handles() { return handles_; }
   // The uid and gid with which the guest's programs start.
   [[nodiscard]] uint32_t user() const;
@@ -79,6 +81,7 @@ class Volume final {
 
   Kernel& kernel_;
   ScratchFolder scratch_;
+  IdleFiles idle_files_;
   std::unique_ptr<Disk> disk_;
   std::map<Mount, MemoryRoom> memory_rooms_;
   WriteBack write_back_;
