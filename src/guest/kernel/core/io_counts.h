@@ -8,7 +8,7 @@ namespace simclock::kernel {
 class Kernel;
 class Thread;
 
-// The lines of /proc/PID/io, in its order.
+// The lines of /proc/PID/io, in its order, and one more.
 enum IoCount : uint8_t {
   kBytesRead,
   kBytesWritten,
@@ -16,9 +16,12 @@ enum IoCount : uint8_t {
   kWriteCalls,
   kBytesFromDisk,
   kBytesToDisk,
-  kBytesCancelled
+  kBytesCancelled,
+  kMajorFaults,
 };
-using IoCounts = std::array<uint64_t, kBytesCancelled + 1>;
+using IoCounts = std::array<uint64_t, kMajorFaults + 1>;
+
+IoCounts sum_of(const IoCounts& one, const IoCounts& other);
 
 void count_io(Thread& thread, IoCount what, uint64_t amount = 1);
 // For the thread whose step it is, if any.

@@ -91,7 +91,8 @@ class Process {
   std::array<rlimit, RLIM_NLIMITS> limits{};
   Instant started;
   CpuTime children_cpu_time;  // Of those that it has waited for.
-  IoCounts io{};              // With theirs.
+  IoCounts io{};
+  IoCounts children_io{};
   Switches children_switches;
   Switches switches_of_ended_threads;
   ProcessSignals signals;

@@ -7,6 +7,9 @@
 #include <vector>
 
 #include "guest/kernel/core/process_table.h"
+#include "guest/kernel/files/disk/disk.h"
+#include "guest/kernel/files/file_system.h"
+#include "guest/kernel/files/tree/volume.h"
 #include "guest/kernel/memory/buffer_memory.h"
 #include "guest/kernel/signals/signals.h"
 #include "guest/machine/address_space.h"
@@ -88,6 +91,22 @@ uint64_t total_memory(const Kernel& kernel) {
 
 uint64_t used_memory(Kernel& kernel) {
   return std::min(bytes_held_by(holders_of_memory(kernel)) + kernel.buffers().bytes(), total_memory(kernel));
+}
+
+MemoryShares share_out_memory(Kernel& kernel) {
+  Volume& volume = kernel.files().volume();
+  uint64_t left = total_memory(kernel);
+  const auto take = [&](uint64_t bytes) {
+    bytes = std::min(bytes, left);
+    left -= bytes;
+    return bytes;
+  };
+  MemoryShares shares{.total = left};
+  shares.used = take(used_memory(kernel));
+  shares.in_memory_files = take(volume.pages_in_memory_rooms() * Pages::kBytesEach);
+  shares.cached = take(volume.disk().cache.count() * Pages::kBytesEach);
+  shares.free = left;
+  return shares;
 }
 
 void enforce_memory_limit(Kernel& kernel) {

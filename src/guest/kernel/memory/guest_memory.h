@@ -15,6 +15,16 @@ namespace simclock::kernel {
 [[nodiscard]] uint64_t total_memory(const Kernel& kernel);
 [[nodiscard]] uint64_t used_memory(Kernel& kernel);
 
+// In bytes, for /proc/meminfo and sysinfo. The last four add up to the first.
+struct MemoryShares {
+  uint64_t total = 0;
+  uint64_t used = 0;
+  uint64_t in_memory_files = 0;  // Those of /dev/shm and /run.
+  uint64_t cached = 0;
+  uint64_t free = 0;
+};
+[[nodiscard]] MemoryShares share_out_memory(Kernel& kernel);
+
 // While the guest is over its limit, kills the process that holds most, as Linux's OOM killer does.
 void enforce_memory_limit(Kernel& kernel);
 

@@ -6,7 +6,9 @@
 #include <utility>
 
 #include "guest/kernel/files/disk/disk.h"
+#include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/tree/regular_file.h"
+#include "guest/kernel/files/tree/volume.h"
 #include "guest/machine/address_space.h"
 
 namespace simclock::kernel {
@@ -112,6 +114,9 @@ bool wait_for_page(Thread& thread, uint64_t address, bool is_store) {
     }
     // Spares the host a second fault, whose time a measured guest would be charged.
     memory.lift_guard(address, access);
+  } else {
+    count_io(thread, kMajorFaults);
+    ++thread.kernel().files().volume().disk().major_faults;
   }
   sleep_until(thread, answered);
   return true;

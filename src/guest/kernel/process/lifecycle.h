@@ -41,6 +41,6 @@ void destroy_all_processes(Kernel& kernel);
 
 // What a process starts with.
 std::array<rlimit, RLIM_NLIMITS> default_limits();
-rusage usage_of(const CpuTime& cpu_time, const PageUse& pages, const Switches& switches);
+rusage usage_of(const CpuTime& cpu_time, const PageUse& pages, const Switches& switches, const IoCounts& io);
 
 }  // namespace simclock::kernel

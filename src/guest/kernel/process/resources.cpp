@@ -56,14 +56,14 @@ SyscallResult sys_setrlimit(Thread& thread, uint32_t resource, UserPtr<rlimit> w
 SyscallResult sys_getrusage(Thread& thread, int whose, UserPtr<rusage> result) {
   switch (whose) {
     case RUSAGE_SELF:
-      return result.write(
-          usage_of(thread.process().cpu_time, count_page_use(thread.process()), thread.process().switches()));
+      return result.write(usage_of(thread.process().cpu_time, count_page_use(thread.process()),
+                                   thread.process().switches(), thread.process().io));
     case RUSAGE_CHILDREN:
       return result.write(usage_of(thread.process().children_cpu_time, thread.process().pages.childrens,
-                                   thread.process().children_switches));
+                                   thread.process().children_switches, thread.process().children_io));
     case RUSAGE_THREAD:
-      return result.write(
-          usage_of(thread.cpu_time, {.peak_bytes = count_page_use(thread.process()).peak_bytes}, thread.switches()));
+      return result.write(usage_of(thread.cpu_time, {.peak_bytes = count_page_use(thread.process()).peak_bytes},
+                                   thread.switches(), thread.io));
     default:
       return Errno{EINVAL};
   }
@@ -93,12 +93,16 @@ std::array<rlimit, RLIM_NLIMITS> default_limits() {
   return limits;
 }
 
-rusage usage_of(const CpuTime& cpu_time, const PageUse& pages, const Switches& switches) {
+rusage usage_of(const CpuTime& cpu_time, const PageUse& pages, const Switches& switches, const IoCounts& io) {
+  constexpr uint64_t kBlock = 512;
   rusage usage{};
   usage.ru_utime = to_timeval(cpu_time.user);
   usage.ru_stime = to_timeval(cpu_time.system);
   usage.ru_maxrss = static_cast<long>(pages.peak_bytes / machine::kKiB);
   usage.ru_minflt = static_cast<long>(pages.faults);
+  usage.ru_majflt = static_cast<long>(io[kMajorFaults]);
+  usage.ru_inblock = static_cast<long>(io[kBytesFromDisk] / kBlock);
+  usage.ru_oublock = static_cast<long>(io[kBytesToDisk] / kBlock);
   usage.ru_nvcsw = static_cast<long>(switches.voluntary);
   usage.ru_nivcsw = static_cast<long>(switches.involuntary);
   return usage;

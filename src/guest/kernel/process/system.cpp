@@ -50,8 +50,10 @@ SyscallResult sys_sysinfo(Thread& thread, UserPtr<struct sysinfo> result) {
   info.uptime = std::chrono::ceil<std::chrono::seconds>(thread.kernel().monotonic()).count();
   std::ranges::transform(thread.kernel().scheduler().load_averages(thread.kernel().now()), info.loads,
                          [](uint64_t load) { return load << (SI_LOAD_SHIFT - LoadAverage::kFractionBits); });
-  info.totalram = total_memory(thread.kernel());
-  info.freeram = info.totalram - used_memory(thread.kernel());
+  const MemoryShares memory = share_out_memory(thread.kernel());
+  info.totalram = memory.total;
+  info.freeram = memory.free;
+  info.sharedram = memory.in_memory_files;
   info.procs = static_cast<uint16_t>(thread.kernel().processes().thread_count());
   info.mem_unit = 1;
   return result.write(info);

@@ -36,6 +36,7 @@ struct ChildChange {
   CpuTime cpu_time;
   PageUse pages;
   Switches switches;
+  IoCounts io{};
 };
 
 std::optional<int> status_to_report(const Process& child, const WaitRequest& request) {
@@ -53,7 +54,7 @@ void take_change(Process& parent, Process& child) {
     parent.children_cpu_time += child.cpu_time + child.children_cpu_time;
     parent.children_switches += child.switches() + child.children_switches;
     parent.pages.childrens = parent.pages.childrens.with(child.pages.own).with(child.pages.childrens);
-    std::ranges::transform(parent.io, child.io, parent.io.begin(), std::plus{});
+    parent.children_io = sum_of(parent.children_io, sum_of(child.io, child.children_io));
     processes.remove(child);
   }
 }
@@ -62,9 +63,12 @@ Result<ChildChange> collect_change(Process& parent, const WaitRequest& request) 
   const ProcessTable& processes = parent.kernel().processes();
   for (Process* child : processes.changed_children_of(parent.pid, request.pid)) {
     if (const std::optional<int> status = request.selects(*child) ? status_to_report(*child, request) : std::nullopt) {
-      const ChildChange change{*status, make_child_info(*child, *status), child->cpu_time + child->children_cpu_time,
+      const ChildChange change{*status,
+                               make_child_info(*child, *status),
+                               child->cpu_time + child->children_cpu_time,
                                count_page_use(*child).with(child->pages.childrens),
-                               child->switches() + child->children_switches};
+                               child->switches() + child->children_switches,
+                               sum_of(child->io, child->children_io)};
       if (!request.has(WNOWAIT)) {
         take_change(parent, *child);
       }
@@ -96,7 +100,7 @@ SyscallResult sys_wait4(Thread& thread, int pid, UserPtr<int> status, uint32_t o
     return request.has(WNOHANG) ? SyscallResult{0} : await_change(thread);
   }
   TRY(status.write_if_set(change.status));
-  TRY(usage.write_if_set(usage_of(change.cpu_time, change.pages, change.switches)));
+  TRY(usage.write_if_set(usage_of(change.cpu_time, change.pages, change.switches, change.io)));
   return change.info.si_pid;
 }
 
@@ -128,7 +132,7 @@ SyscallResult sys_waitid(Thread& thread, int kind, int id, UserPtr<siginfo_t> re
     const bool nonblocking = kind == P_PIDFD && thread.descriptors().find(id)->nonblocking();
     return nonblocking ? SyscallResult{Errno{EAGAIN}} : await_change(thread);
   }
-  TRY(usage.write_if_set(usage_of(change.cpu_time, change.pages, change.switches)));
+  TRY(usage.write_if_set(usage_of(change.cpu_time, change.pages, change.switches, change.io)));
   return result.write_if_set(change.info.si_pid != 0 ? change.info : make_signal_info(0, 0));
 }
 

@@ -116,6 +116,7 @@ Instant Disk::advance(DiskWork& work) {
   }
   if (std::exchange(work.flush, false)) {
     const Instant flushed = queue_.flush(kernel_.now());
+    statistics.add(DiskStatistics::kFlush, kernel_.now(), flushed, 0);
     if (work.commits) {
       journal_writes_.add(kernel_.now(), queue_.drained_at(), settings().latency, flushed);
     }
@@ -148,7 +149,7 @@ void Disk::submit_one(DiskWork& work) {
   } else if (work.direct_bytes > 0) {
     const uint64_t bytes = std::min(work.direct_bytes, Pages::kPerGroup * Pages::kBytesEach);
     work.direct_bytes -= bytes;
-    if (!transfer(work, bytes)) {
+    if (!transfer(work, work.direct_bytes_are_read ? DiskStatistics::kRead : DiskStatistics::kWrite, bytes)) {
       fail(work);
     }
   } else {
@@ -156,8 +157,9 @@ void Disk::submit_one(DiskWork& work) {
   }
 }
 
-std::optional<Instant> Disk::transfer(DiskWork& work, uint64_t bytes) {
+std::optional<Instant> Disk::transfer(DiskWork& work, DiskStatistics::Kind kind, uint64_t bytes) {
   const Instant answered = queue_.transfer(kernel_.now(), bytes);
+  statistics.add(kind, kernel_.now(), answered, bytes);
   work.answered = std::max(work.answered, answered);
   return queue_.fails() ? std::nullopt : std::optional(answered);
 }
@@ -168,7 +170,7 @@ bool Disk::write(DiskWork& work, Pages run) {
     return true;
   }
   started_.remove(run);
-  const std::optional<Instant> answered = transfer(work, run.count() * Pages::kBytesEach);
+  const std::optional<Instant> answered = transfer(work, DiskStatistics::kWrite, run.count() * Pages::kBytesEach);
   if (answered) {
     cache.mark_clean(run);
     writes_.add(kernel_.now(), run, *answered);
@@ -220,7 +222,7 @@ void Disk::read(DiskWork& work) {
     if (Thread* reader = kernel_.processes().find_thread(work.reader)) {
       count_io(*reader, kBytesFromDisk, absent.count() * Pages::kBytesEach);
     }
-    const std::optional<Instant> answered = transfer(work, absent.count() * Pages::kBytesEach);
+    const std::optional<Instant> answered = transfer(work, DiskStatistics::kRead, absent.count() * Pages::kBytesEach);
     if (!answered) {
       return fail(work);
     }
@@ -335,6 +337,8 @@ void Disk::lose_power() {
   queue_.lose_power();
   reads_ = writes_ = {};
   journal_writes_ = {};
+  statistics = {};
+  major_faults = 0;
   started_ = {};
   background_.clear();
   background_runs_ = false;

@@ -7,6 +7,7 @@
 
 #include "guest/kernel/core/timer.h"
 #include "guest/kernel/files/disk/disk_queue.h"
+#include "guest/kernel/files/disk/disk_statistics.h"
 #include "guest/kernel/files/disk/disk_work.h"
 #include "guest/kernel/files/disk/journal_writes.h"
 #include "guest/kernel/files/disk/page_cache.h"
@@ -46,6 +47,8 @@ class Disk final : private Timer {
 
   // Gives how many dirty pages the writer must now see written, so that it cannot outrun the disk.
   uint64_t add_dirty(Pages pages);
+  [[nodiscard]] uint64_t background_limit() const { return cache.capacity() / 10; }
+  [[nodiscard]] uint64_t dirty_limit() const { return cache.capacity() / 5; }
   static DiskWork sync_of_all();
   [[nodiscard]] const JournalWrites& journal_writes() const { return journal_writes_; }
 
@@ -59,6 +62,8 @@ class Disk final : private Timer {
   [[nodiscard]] uint32_t power_losses() const { return power_losses_; }
 
   PageCache cache;
+  DiskStatistics statistics;  // Since the last boot.
+  uint64_t major_faults = 0;
   PageSet with_data;  // The rest of a file is holes, which take no time to read.
   PageSet allocated;
   PageSet mapped;  // Of files whose mappings wait for their pages.
@@ -83,7 +88,7 @@ class Disk final : private Timer {
   void start_background();
   void submit_one(DiskWork& work);
   // Gives the instant of the answer, unless the request fails.
-  std::optional<Instant> transfer(DiskWork& work, uint64_t bytes);
+  std::optional<Instant> transfer(DiskWork& work, DiskStatistics::Kind kind, uint64_t bytes);
   // False if the request fails.
   bool write(DiskWork& work, Pages run);
   void write_started();
@@ -91,8 +96,6 @@ class Disk final : private Timer {
   [[nodiscard]] bool has_room_for_started() const;
   void write_backlog(DiskWork& work);
   void read(DiskWork& work);
-  [[nodiscard]] uint64_t background_limit() const { return cache.capacity() / 10; }
-  [[nodiscard]] uint64_t dirty_limit() const { return cache.capacity() / 5; }
 
   Kernel& kernel_;
   DiskQueue queue_;

@@ -103,7 +103,9 @@ Novelty FilePages::note_direct_write(uint64_t offset, uint64_t length, DiskWork&
 
 DiskWork FilePages::direct_read(uint64_t offset, uint64_t length) const {
   const Pages pages = touched_by(offset, length);
-  return {.to_write = pages, .direct_bytes = std::min(length, disk_.with_data.count_in(pages) * kPage)};
+  return {.to_write = pages,
+          .direct_bytes = std::min(length, disk_.with_data.count_in(pages) * kPage),
+          .direct_bytes_are_read = true};
 }
 
 void FilePages::prefetch(uint64_t offset, uint64_t length) const {

@@ -20,6 +20,7 @@ class PageCache {
 
   [[nodiscard]] uint64_t capacity() const { return capacity_; }
   [[nodiscard]] uint64_t count() const { return count_; }
+  [[nodiscard]] uint64_t active_count() const { return active_count_; }
   [[nodiscard]] const PageSet& dirty() const { return dirty_; }
   [[nodiscard]] bool has_overflowed() const { return has_overflowed_; }
 

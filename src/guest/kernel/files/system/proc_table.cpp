@@ -5,10 +5,10 @@
 #include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/system/core_text.h"
+#include "guest/kernel/files/system/storage_text.h"
 #include "guest/kernel/files/system/tables.h"
 #include "guest/kernel/files/system/text.h"
 #include "guest/kernel/files/tree/volume.h"
-#include "guest/kernel/memory/guest_memory.h"
 #include "guest/kernel/net/proc_net.h"
 #include "guest/kernel/sysv/proc_sysvipc.h"
 #include "guest/machine/layout.h"
@@ -17,19 +17,6 @@ namespace simclock::kernel {
 namespace {
 
 using Kind = TableEntry::Kind;
-
-std::string memory_info(const Subject& about) {
-  const uint64_t total = total_memory(about.kernel);
-  const uint64_t used = used_memory(about.kernel);
-  std::string text =
-      size_line("MemTotal", total) + size_line("MemFree", total - used) + size_line("MemAvailable", total - used);
-  for (const char* name : {"Buffers", "Cached", "SwapCached", "Active", "Inactive", "SwapTotal", "SwapFree", "Dirty",
-                           "Writeback", "Mapped", "Shmem", "Slab", "SReclaimable", "Committed_AS"}) {
-    text += size_line(name, 0);
-  }
-  return text + size_line("AnonPages", used) + size_line("CommitLimit", total / 2) +
-         "HugePages_Total:       0\nHugePages_Free:        0\n" + size_line("Hugepagesize", 2 << 20);
-}
 
 std::string uuid_from(Random& random) {
   const uint64_t high = random.next();
@@ -65,10 +52,10 @@ constexpr TableEntry kTable[] = {
     {"cgroups", "#subsys_name\thierarchy\tnum_cgroups\tenabled\n"},
     {"cmdline", "root=/dev/vda\n"},
     {"cpuinfo", proc_cpuinfo},
-    {"diskstats", " 254       0 vda 0 0 0 0 0 0 0 0 0 0 0\n"},
+    {"diskstats", proc_diskstats},
     {"filesystems", "nodev\tsysfs\nnodev\ttmpfs\nnodev\tproc\nnodev\tdevtmpfs\n\text4\n"},
     {"loadavg", proc_loadavg},
-    {"meminfo", memory_info},
+    {"meminfo", proc_meminfo},
     {"mounts", "self/mounts", Kind::kLink},
     {"net/arp", "IP address       HW type     Flags       HW address            Mask     Device\n"},
     {"net/dev", proc_net_dev},
@@ -94,6 +81,7 @@ constexpr TableEntry kTable[] = {
     {"net/udp", proc_net_udp},
     {"net/udp6", proc_net_udp6},
     {"net/unix", proc_net_unix},
+    {"partitions", proc_partitions},
     {"self", self, Kind::kLink},
     {"stat", proc_stat},
     {"swaps", "Filename\t\t\t\tType\t\tSize\t\tUsed\t\tPriority\n"},
@@ -170,7 +158,7 @@ constexpr TableEntry kTable[] = {
     {"thread-self", thread_self, Kind::kLink},
     {"uptime", proc_uptime},
     {"version", version},
-    {"vmstat", "pgpgin 0\npgpgout 0\npswpin 0\npswpout 0\npgfault 0\npgmajfault 0\n"},
+    {"vmstat", proc_vmstat},
 };
 
 }  // namespace

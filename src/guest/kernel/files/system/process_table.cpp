@@ -113,7 +113,10 @@ std::string stat_line(const Subject& about) {
   constexpr SignalSet kOldSignals = 0x7fffffff;
   return format("%d (%s) %c %d %d %d ", id_of(about), name_of(about).c_str(), state_of(about), process.parent_pid,
                 process.group, process.session) +
-         terminal_fields(process) + format(" 4194304 %lu %lu 0 0 ", use.pages.faults, process.pages.childrens.faults) +
+         terminal_fields(process) +
+         format(" 4194304 %lu %lu %lu %lu ", use.pages.faults, process.pages.childrens.faults,
+                (about.thread != nullptr ? about.thread->io : process.io)[kMajorFaults],
+                process.children_io[kMajorFaults]) +
          tick_fields(cpu_time_of(about)) + tick_fields(process.children_cpu_time) +
          format("%d %d %zu 0 %ld ", scheduling.priority > 0 ? -1 - scheduling.priority : 20 + scheduling.nice,
                 scheduling.nice, process.threads().size(), started / kClockTick) +
@@ -167,9 +170,10 @@ std::string identity_lines(const Subject& about) {
 std::string io_counts(const Subject& about) {
   static constexpr std::array kNames{
       "rchar", "wchar", "syscr", "syscw", "read_bytes", "write_bytes", "cancelled_write_bytes"};
-  const IoCounts& counts = about.thread != nullptr ? about.thread->io : about.process.io;
+  const IoCounts counts =
+      about.thread != nullptr ? about.thread->io : sum_of(about.process.io, about.process.children_io);
   std::string text;
-  for (size_t line = 0; line < counts.size(); ++line) {
+  for (size_t line = 0; line < kNames.size(); ++line) {
     text += format("%s: %lu\n", kNames[line], counts[line]);
   }
   return text;

@@ -2,6 +2,7 @@
 
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/files/system/core_text.h"
+#include "guest/kernel/files/system/storage_text.h"
 #include "guest/kernel/files/system/tables.h"
 #include "guest/kernel/files/system/text.h"
 #include "guest/kernel/memory/guest_memory.h"
@@ -41,6 +42,9 @@ std::string memory_limit(const Subject& about) {
 }
 
 constexpr TableEntry kTable[] = {
+    {"block/vda/dev", "254:0\n"},
+    {"block/vda/size", block_size},
+    {"block/vda/stat", block_stat},
     {"class/net/eth0/address", hardware_address},
     {"class/net/eth0/ifindex", "2\n"},
     {"class/net/eth0/mtu", "1500\n"},

@@ -1,0 +1,44 @@
+#include "guest/kernel/files/disk/disk_statistics.h"
+
+#include <algorithm>
+
+namespace simclock::kernel {
+
+void DiskStatistics::add(Kind kind, Instant now, Instant answered, uint64_t bytes) {
+  std::list<Request>& latest = latest_[kind];
+  if (kind == kFlush && !latest.empty() && latest.back().answered == answered) {
+    return;  // One flush serves several syncs.
+  }
+  while (!latest.empty() && latest.front().answered <= now) {
+    latest.pop_front();
+  }
+  latest.push_back({now, answered, bytes});
+  Totals& totals = submitted_[kind];
+  totals = {totals.requests + 1, totals.bytes + bytes, totals.time + (answered - now)};
+  const Instant idle_from = std::max(now, busy_until_);
+  busy_until_ = std::max(idle_from, answered);
+  busy_ += busy_until_ - idle_from;
+}
+
+DiskStatistics::Totals DiskStatistics::answered(Kind kind, Instant now) const {
+  Totals totals = submitted_[kind];
+  for (const Request& request : latest_[kind]) {
+    if (request.answered > now) {
+      totals = {totals.requests - 1, totals.bytes - request.bytes,
+                totals.time - (request.answered - request.submitted)};
+    }
+  }
+  return totals;
+}
+
+DiskStatistics::Totals DiskStatistics::in_flight(Kind kind, Instant now) const {
+  Totals totals;
+  for (const Request& request : latest_[kind]) {
+    if (request.answered > now) {
+      totals = {totals.requests + 1, totals.bytes + request.bytes, totals.time + (now - request.submitted)};
+    }
+  }
+  return totals;
+}
+
+}  // namespace simclock::kernel

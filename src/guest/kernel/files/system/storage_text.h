@@ -1,0 +1,19 @@
+#pragma once
+
+// The files that tell of a guest's memory, its page cache and its disk. A figure that is not counted is left out.
+
+#include <string>
+
+#include "guest/kernel/files/system/table_directory.h"
+
+namespace simclock::kernel {
+
+std::string proc_meminfo(const Subject& about);
+std::string proc_vmstat(const Subject& about);
+std::string proc_diskstats(const Subject& about);
+std::string proc_partitions(const Subject& about);
+// Those of /sys/block/vda.
+std::string block_stat(const Subject& about);
+std::string block_size(const Subject& about);
+
+}  // namespace simclock::kernel
