@@ -42,11 +42,11 @@ def all_costs(programs: Path) -> list[Cost]:
     return [
         workload("system call", "call", 10**7, guests()),
         workload("system call, x87 in use", "call-after-x87", 3 * 10**6, guests()),
-        workload("system call, trapped", "call", 300_000, guests("--no-rewrite")),
+        workload("system call, measured", "call", 300_000, guests("--cpu", "measured")),
         workload("system call, native", "call", 3 * 10**6, []),
         workload("clock read", "clock", 10**8, guests()),
         workload("rdtsc", "rdtsc", 10**7, guests()),
-        workload("rdtsc, trapped", "rdtsc", 300_000, guests("--no-rewrite")),
+        workload("rdtsc, measured", "rdtsc", 300_000, guests("--cpu", "measured")),
         workload("thread switch", "threads", 5 * 10**6, guests()),
         workload("process switch", "processes", 200_000, guests()),
         workload("mmap, touch, munmap", "map", 200_000, guests()),

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-"""What the default CPU model costs in CPU time, beside guests whose code runs in place.
-
-For starting, those have `cpu: free`. For computing they have `cpu: measured`, since `free` counts long computations too.
-"""
+"""What the default CPU model costs in CPU time, beside `cpu: measured`, whose code runs in place."""
 
 import statistics
 import subprocess
@@ -106,7 +103,7 @@ def comparisons(runner: str, folder: Path) -> Iterator[tuple[str, Command, Comma
             yield f"starting: {copies} x {name}", [runner, "--cpu", "modelled", *guests], [
                 runner,
                 "--cpu",
-                "free",
+                "measured",
                 *guests,
             ]
 

@@ -33,7 +33,7 @@ class BareMachine : public testing::Test {
 
   void SetUp() override {
     prepare_once();
-    machine_ = &Machine::create(kSlot, {});
+    machine_ = &Machine::create(kSlot, {.execution = Execution::kCounted});
   }
   void TearDown() override { Machine::destroy(*machine_); }
 

@@ -28,7 +28,7 @@ TEST(Layout, NoAddressOfASlotIsAPowerOfTwoFromAnothersMemory) {
     others.push_back({Slot(number).vdso().start, Slot(number).arena().end});
   }
   for (uint32_t number = 0; number < guest::kSlotCount; ++number) {
-    const Range slot{Slot(number).user().start, Slot(number).stubs().end};
+    const Range slot{Slot(number).user().start, Slot(number).user().start + kProgramBytes};
     for (const Range other : others) {
       for (uint64_t offset = 1; offset < kUserAddressLimit; offset *= 2) {
         ASSERT_TRUE(other.within({slot.start + offset, slot.end + offset}).empty()) << number << " + " << offset;

@@ -85,7 +85,7 @@ class MeteredRunTest : public BareMachine {
  protected:
   void SetUp() override {
     prepare_once();
-    machine_ = &Machine::create(kSlot, {.metered = true});
+    machine_ = &Machine::create(kSlot, {.execution = Execution::kPriced});
     space_ = new_space().get();
     code_ = map(*space_, kPageSize, PROT_READ | PROT_WRITE | PROT_EXEC);
     stack_ = map(*space_, kPageSize);

@@ -35,7 +35,6 @@ struct Variation {
   std::string name = "as asked";
   uint64_t cut_seed = 0;
   bool isolate = false;
-  bool rewrite_calls = true;
   machine::HostOptions host;
   std::vector<int64_t> restores_ns;
   bool print = false;
@@ -81,9 +80,7 @@ std::string make_visible(const fs::path& program, const fs::path& bundle) {
 }
 
 scenario::Scenario make_scenario(const Request& request, const Variation& variation, const fs::path& bundle) {
-  scenario::Scenario result{.duration = Duration{static_cast<int64_t>(request.seconds * 1e9)},
-                            .seed = request.seed,
-                            .rewrite_calls = variation.rewrite_calls};
+  scenario::Scenario result{.duration = Duration{static_cast<int64_t>(request.seconds * 1e9)}, .seed = request.seed};
   for (uint32_t index = 0; index < request.commands.size() * request.copies; ++index) {
     const std::vector<std::string>& command = request.commands[index / request.copies];
     const bool server = index < request.servers;
@@ -168,8 +165,7 @@ std::vector<Variation> variations_of(const RunState& plain) {
   const int64_t length = to_ns(plain.last_settled);
   return {{.name = "random cuts", .cut_seed = 1},
           {.name = "isolate, and short of room", .cut_seed = 2, .isolate = true, .host = {.forget_translations = true}},
-          {.name = "no rewriting", .rewrite_calls = false},
-          {.name = "with no nursery, and stepped", .host = {.use_nursery = false, .step_first_grants = true}},
+          {.name = "with no nursery, and observed", .host = {.use_nursery = false, .observe_first_grants = true}},
           {.name = "restored", .restores_ns = {length / 4, length / 2, length * 7 / 8}}};
 }
 
@@ -212,9 +208,7 @@ void add_options(CLI::App& app, Request& request) {
   app.add_flag("--variations", request.check_variations, "Run again in each of the ways below, and compare hashes");
   app.add_option("--cuts", request.variation.cut_seed, "End grants at random instants, from this seed");
   app.add_flag("--isolate", request.variation.isolate);
-  app.add_flag("!--no-rewrite", request.variation.rewrite_calls);
-  app.add_flag("!--no-cpuid-faulting", request.variation.host.use_cpuid_faulting, "Act as a host that lacks it");
-  app.add_flag("--stepped", request.variation.host.step_first_grants, "Single-step the start of the first grants");
+  app.add_flag("--observed", request.variation.host.observe_first_grants, "Observe the start of the first grants");
   app.add_option("--restore-at-ns", request.variation.restores_ns, "Save there, and go on in a new process");
 }
 

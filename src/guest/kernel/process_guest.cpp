@@ -19,6 +19,13 @@ using machine::Machine;
 // With timestamps. Such a packet seldom wakes a program.
 constexpr size_t kBareAckBytes = 52;
 
+machine::Execution execution_for(scenario::Cpu::Model model) {
+  using Model = scenario::Cpu::Model;
+  return model == Model::kModelled ? machine::Execution::kPriced
+         : model == Model::kFree   ? machine::Execution::kCounted
+                                   : machine::Execution::kInPlace;
+}
+
 GuestLoop& loop_of(Machine& machine) { return *static_cast<GuestLoop*>(machine.root); }
 
 // The worker's handle on a guest. It lives on the worker's heap, and holds nothing that a checkpoint needs.
@@ -136,10 +143,7 @@ std::unique_ptr<Guest> start_process_guest(GuestId id, uint32_t slot) {
   const scenario::Scenario& scenario = world().scenario();
   Machine& machine =
       Machine::create(slot, {.isolate = scenario.guests[id].isolate,
-                             .rewrite_calls = scenario.rewrite_calls,
-                             .stop_when_busy = true,
-                             .learn_working_set = scenario.guests[id].cpu.repeats(),
-                             .metered = scenario.guests[id].cpu.model == scenario::Cpu::Model::kModelled,
+                             .execution = execution_for(scenario.guests[id].cpu.model),
                              .chance = Random(scenario.seed, scenario.guests[id].name + " rdrand").next()});
   {
     const Machine::Scope scope(machine);

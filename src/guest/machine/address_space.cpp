@@ -11,7 +11,6 @@
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/memory/own_pages.h"
 #include "guest/machine/memory/snapshot.h"
-#include "guest/machine/telltales/sites.h"
 #include "guest/machine/translation/space_code.h"
 
 namespace simclock::machine {
@@ -21,7 +20,6 @@ using translation::SpaceCode;
 
 constexpr int kAccessBits = PROT_READ | PROT_WRITE | PROT_EXEC;
 constexpr int kProtSem = 8;
-constexpr uint8_t kTrapsBeforeRewrite = 6;
 
 bool fits_address_space(uint64_t address, uint64_t length) {
   return Range{0, kUserAddressLimit}.contains(address, length);
@@ -101,9 +99,6 @@ Result<uint64_t> AddressSpace::map(const MapRequest& request) {
 }
 
 Status AddressSpace::install(Region region) {
-  if (kLowMemory.contains(region.range.start) && regions_.is_free(kLowStubs)) {
-    TRY(install({.range = kLowStubs, .protection = kCodeProtection, .kind = RegionKind::kStubs}));
-  }
   const Range range = region.range;
   note_locks_in(range);
   release_pages(region.range);
@@ -133,7 +128,6 @@ void AddressSpace::map_again(uint64_t inode_number) {
     for (const Region& region : concerns.space.regions().all()) {
       if (concerns(region)) {
         SpaceCode::forget(concerns.space, region.range);
-        concerns.space.code_copies.drop(region.range);
         map_keeping_own_pages(region);
         concerns.space.guard(region);
       }
@@ -145,10 +139,6 @@ void AddressSpace::map_again(uint64_t inode_number) {
 }
 
 void AddressSpace::guard(const Region& region) const {
-  if (Machine::current().runs_code_in_place()) {
-    rewrite_telltales(region, code_copies);
-    generated_code_.on_mapped(region);
-  }
   StoreWatch::on_mapped(region);
   probes.guard(region, region.range);
   expect_stores(region, region.range);
@@ -161,7 +151,6 @@ void AddressSpace::expect_stores(const Region& region, Range part) const {
 }
 
 bool AddressSpace::lift_guard(uint64_t address, PageAccess access) {
-  const bool is_fetch = access == PageAccess::kFetch;
   const Region* region = regions_.find(address);
   if (region == nullptr) {
     return false;
@@ -174,9 +163,7 @@ bool AddressSpace::lift_guard(uint64_t address, PageAccess access) {
   }
   if (const Range opened = store_watch_.on_fault(regions_, *region, address, access); !opened.empty()) {
     probes.guard(*region, opened);
-  } else if (Machine::current().runs_code_in_place()
-                 ? !generated_code_.on_fault(store_watch_, regions_, *region, address, is_fetch)
-                 : !SpaceCode::on_store_fault(*this, *region, address)) {
+  } else if (access != PageAccess::kStore || !SpaceCode::on_store_fault(*this, *region, address)) {
     return false;
   }
   hosts_.note_more_mappings();
@@ -328,15 +315,10 @@ Status AddressSpace::change_protection(Range range, int protection) {
     remove_probes(range);
   }
   note_locks_in(range);
-  if (writable) {
-    code_copies.drop(range);
-    code_copies.forget(range);
-  }
   SpaceCode::forget(*this, range);
   host_memory::protect(range, protection);
   regions_.update(range, [&](Region& region) {
-    // Code may have been rewritten.
-    region.ever_writable |= writable || (region.protection & PROT_EXEC) != 0;
+    region.ever_writable |= writable;
     region.ever_code |= (protection & PROT_EXEC) != 0;
     region.protection = protection;
     guard(region);
@@ -450,7 +432,6 @@ Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
   child->lock_all(MemoryLock::kNone);
   give_own_page_tables(child->regions_);
   child->store_watch_ = store_watch_;
-  child->code_copies = code_copies;
   child->largest_commitment = largest_commitment;
   count_pages();
   touched.share_with(child->touched);
@@ -492,11 +473,11 @@ std::vector<MappingInfo> AddressSpace::mappings() const {
     // The table keeps a file's part that has been code apart from the rest, which Linux does not.
     if (last != nullptr && region.file && last->file == region.file && last->leads_into(region)) {
       list.back().end = region.range.end;
-    } else if (region.kind != RegionKind::kStubs) {
+    } else {
       list.push_back({region.range.start, region.range.end, region.protection, region.shared, region.offset,
                       region.file ? region.file->inode_number() : 0, name_of(region)});
     }
-    last = region.kind != RegionKind::kStubs ? &region : nullptr;
+    last = &region;
   }
   return list;
 }
@@ -509,12 +490,6 @@ std::optional<SharedWord> AddressSpace::shared_word(uint64_t address) const {
     return std::nullopt;
   }
   return SharedWord{region->file->inode_number(), region->offset + address - region->range.start};
-}
-
-bool AddressSpace::count_trap(uint64_t address) {
-  uint8_t& count = trap_counts_[(address * 0x9e3779b97f4a7c15) >> 56];
-  count = (count + 1) % kTrapsBeforeRewrite;
-  return count == 0;
 }
 
 bool AddressSpace::cannot_split_for(Range range) const {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -16,8 +15,6 @@
 #include "guest/machine/memory/store_watch.h"
 #include "guest/machine/memory/touched_pages.h"
 #include "guest/machine/processes/host_processes.h"
-#include "guest/machine/rewriting/code_copies.h"
-#include "guest/machine/telltales/generated_code.h"
 
 namespace simclock::machine {
 
@@ -142,12 +139,11 @@ class AddressSpace {
   ProgramLayout layout;
   TouchedPages touched;
   std::vector<Loan> borrowed;  // By the call that is being served. See `borrow`.
-  FaultProbes probes;  // Only a metered guest has any. The real time that another takes includes the host's faults.
+  FaultProbes probes;          // Only under Execution::kPriced.
   MemoryLock lock_of_new_mappings = MemoryLock::kNone;
   uint64_t largest_commitment = kGuestRamBytes;  // The most that one request may ask for.
 
   // The rest are for this folder alone.
-  mutable CodeCopies code_copies;
   // For a region that the host has just mapped or given a new protection: withholds the accesses that we must see.
   void guard(const Region& region) const;
   // For a page fault. Returns whether `guard` was the cause, so that the access should be tried again.
@@ -169,8 +165,6 @@ class AddressSpace {
   void map_again(uint64_t inode_number);
   // Maps a region with no check of whose addresses they are.
   Status install(Region region);
-  // Counts a trap at a call site, roughly, and says when it has earned a rewrite.
-  bool count_trap(uint64_t address);
   // Visits runs that hold every written page that `touched` lacks. They may hold some that it has, too.
   // `holder` is the host process that has its pages, or 0 for this one.
   void for_each_uncounted(Range range, int holder, const std::function<void(Range)>& visit) const;
@@ -211,9 +205,7 @@ class AddressSpace {
   std::vector<Range> omitted_;  // By its fork. The host has them until `finish_fork`.
   Lineage lineage_;
   int64_t faults_at_last_count_ = kUnknownFaults;  // Those of its host process.
-  GeneratedCodeWatch generated_code_;
   StoreWatch store_watch_;
-  std::array<uint8_t, 256> trap_counts_{};
 };
 
 }  // namespace simclock::machine

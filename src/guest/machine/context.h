@@ -36,7 +36,7 @@ struct alignas(64) VectorState {
 };
 
 // A stopped thread's whole CPU state. It lives in the arena, and a copy of it starts a clone.
-// After a system call `rip` is just past the guest's own `syscall` instruction, rewritten or not.
+// After a system call `rip` is just past the `syscall` instruction.
 class Context {
  public:
   static constexpr size_t kWideStateBytes = 1600;
@@ -44,10 +44,7 @@ class Context {
   Context();
 
   Registers registers{};
-
-  // Names the place of its last system call, alike in every slot.
-  [[nodiscard]] uint64_t last_call() const { return last_call_; }
-  void note_call() { last_call_ = registers.rip << 32 | static_cast<uint32_t>(registers.rsp); }
+  uint32_t steps_to_find_spin = 0;  // Unless 0, a look of this many is due.
 
   // The vector and x87 state as a signal frame holds it: the same bytes on every host, however the thread stopped.
   // It is an xsave area, so the frame aligns it to 64 bytes and sets UC_FP_XSTATE.
@@ -69,19 +66,13 @@ class Context {
 
  private:
   friend class HostCpu;
-  friend class SpinWatch;
 
   // Gives unused components their initial values, and decides `extended_`.
   void settle_vector_state();
 
   // switch.S knows the offsets of these.
-  uint64_t stopped_at_ = 0;  // While `rip` is still this, the thread goes on at `resume_at_`, in a stub.
-  uint64_t resume_at_ = 0;
   bool extended_ = false;  // Otherwise only `xmm` and `mxcsr` count, and the rest is in its initial state.
   bool has_wide_state_ = false;
-  bool spin_check_due_ = false;
-  uint32_t busy_ticks_ = 0;
-  uint64_t last_call_ = 0;
   VectorState vector_;
   Bytes wide_state_;  // AVX-512 registers, for a program that uses them without asking.
 

@@ -12,8 +12,8 @@
 #include "guest/machine/cpu/traps.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
+#include "guest/machine/observers/working_set.h"
 #include "guest/machine/processes/spawning.h"
-#include "guest/machine/stepping/working_set.h"
 #include "guest/machine/translation/emitter.h"
 
 namespace simclock::machine {
@@ -40,8 +40,8 @@ void prepare_host(const HostOptions& options, const std::function<void()>& shed)
   host_memory::prepare();
   translation::Emitter::prepare(translation::Translations::prepare(options.forget_translations));
   HostProcesses::prepare();
-  install_traps(options.use_cpuid_faulting);
-  if (options.step_first_grants) {
+  install_traps();
+  if (options.observe_first_grants) {
     working_set::trace_first_wakes();
   }
   if (options.use_nursery) {

@@ -2,12 +2,12 @@
 
 // Where everything lies in a host process. From the bottom up:
 //
-//   low memory   a fixed-address executable, and its stubs
+//   low memory   a fixed-address executable
 //   0x60200000   translated code
 //   0x70000000   the worker's code, data and heap
 //   1 TiB        nothing, but for a process that roams
 //   below 4 TiB  the packed arenas
-//   4 TiB        the slots, unevenly spaced. In each: the break, mappings, the stack, stubs, a gap, the vDSO, the arena
+//   4 TiB        the slots, unevenly spaced. In each: the break, mappings, the stack, a gap, the vDSO, the arena
 //   124 TiB      the worker's own mappings and stack
 
 #include <algorithm>
@@ -66,11 +66,8 @@ static_assert(guest::kSlotCount * kPackedArenaBytes <= kPackedArenas.size());
 inline constexpr Range kSlotsAndPackedArenas{kPackedArenas.start, kAllSlots.end};
 inline constexpr Range kBelowArenas{1024 * kGiB, kPackedArenas.start};
 inline constexpr uint64_t kVdsoBytes = 2 * kPageSize;
-inline constexpr uint64_t kStubBytes = 128 * kKiB;
 
 inline constexpr Range kLowMemory{0x10000, 0x60000000};
-inline constexpr Range kLowStubs{kLowMemory.end, kLowMemory.end + kStubBytes};
-inline constexpr Range kLowMemoryAndStubs{kLowMemory.start, kLowStubs.end};
 inline constexpr Range kTranslations{0x60200000, 0x70000000};
 
 class Slot {
@@ -91,9 +88,8 @@ class Slot {
     return {start, start + kPackedArenaBytes};
   }
   [[nodiscard]] constexpr Range vdso() const { return {arena().start - kVdsoBytes, arena().start}; }
-  [[nodiscard]] constexpr Range stubs() const { return {base_ + kProgramBytes - kStubBytes, base_ + kProgramBytes}; }
   // What the guest may map and unmap.
-  [[nodiscard]] constexpr Range user() const { return {base_, stubs().start - kPageSize}; }
+  [[nodiscard]] constexpr Range user() const { return {base_, base_ + kProgramBytes - kPageSize}; }
   // All that belongs to one process.
   [[nodiscard]] constexpr Range process() const { return {base_, arena().start}; }
   // Where the other slots would be, in a host process that has none of them; and what lies below them all.
@@ -125,11 +121,5 @@ class Slot {
 };
 
 static_assert(Slot(guest::kSlotCount - 1).whole().end <= kAllSlots.end);
-
-// The stubs that a 32-bit jump from this code can hope to reach.
-constexpr Range stubs_near(Slot slot, uint64_t code) { return code < kLowStubs.end ? kLowStubs : slot.stubs(); }
-constexpr bool is_stub(Slot slot, uint64_t address) { return stubs_near(slot, address).contains(address); }
-// Their last page is kept for the Stepper.
-constexpr Range scratch_page(Range stubs) { return {stubs.end - kPageSize, stubs.end}; }
 
 }  // namespace simclock::machine

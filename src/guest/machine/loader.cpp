@@ -48,8 +48,7 @@ class StackWriter {
   uint64_t position_;
 };
 
-Status map_runtime(AddressSpace& space) {
-  TRY(space.install({.range = space.slot().stubs(), .protection = kCodeProtection, .kind = RegionKind::kStubs}));
+Status map_vdso(AddressSpace& space) {
   return space.install({.range = space.slot().vdso(), .protection = kCodeProtection, .kind = RegionKind::kVdso});
 }
 
@@ -119,7 +118,7 @@ void grow_stack(AddressSpace& space, uint64_t limit_bytes) {
 
 Result<Context> load_program(AddressSpace& space, const Program& program) {
   const ElfFile elf = TRY(ElfFile::read(*program.executable));
-  TRY(map_runtime(space));
+  TRY(map_vdso(space));
   TRY(map_stack(space, program.stack_bytes, elf.wants_executable_stack()));
   const LoadedElf executable = TRY(elf.load(space, program.executable));
   space.layout.program_key = hash64(as_view(program.path));

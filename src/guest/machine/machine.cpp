@@ -115,7 +115,8 @@ Machine::WorkerScope::WorkerScope() : outer_(std::exchange(Arena::current, nullp
 Machine::WorkerScope::~WorkerScope() { Arena::current = outer_; }
 
 void Machine::take_turns(AddressSpace* (*loop)(Machine&)) {
-  just_woken_ = options_.learn_working_set;
+  // Learning what to prefetch takes real time, so it is not for a guest that is charged that.
+  just_woken_ = options_.execution != Execution::kInPlace;
   cold_ = ++grants_in_worker - last_grant_ > kGrantsUntilCold;
   last_grant_ = grants_in_worker;
   hosts_.take_turns(*this, loop);

@@ -24,10 +24,6 @@ struct Decoded;
 enum class Exit : uint32_t;
 class Sampler;
 
-namespace translation {
-class MeteredRun;
-}
-
 // What guest code reads the time from without entering the kernel: the vDSO, and `rdtsc` (1 GHz, from `monotonic`).
 // A read adds `read_cost` to `now`, and the time of any metered work since the last read, and answers from the new
 // value, unless that would reach `limit`. Then the thread stops as kClockRead, with the page untouched.
@@ -59,8 +55,8 @@ struct Stop {
     kSyscall,    // The number is in rax.
     kClockRead,  // The read has not happened. Resuming the thread repeats it.
     kFault,      // The thread's own SIGSEGV, SIGBUS, SIGFPE, SIGILL or SIGTRAP.
-    kSpin,       // It is in a loop that was shown to change nothing, stopped at a point that is the same on every run.
-    kBusy,       // It has computed for a stretch of real time. Only in a guest that asked for such stops.
+    kSpin,       // It is in a loop that was shown to change nothing, which `address` names.
+    kBusy,       // It has computed in place until a tick.
     kAlarm,      // A Machine::Alarm has rung.
     kCounted,    // It has used up its budget.
   };
@@ -71,6 +67,8 @@ struct Stop {
   uint64_t error = 0;
   uint64_t trap = 0;
   bool awaits_page = false;  // It is no error: the page is of a file, and is not ready for the access.
+
+  static Stop spinning(uint64_t loop) { return {.kind = Kind::kSpin, .address = loop}; }
 
   [[nodiscard]] bool is_store() const { return (error & 0x02) != 0; }
 };
@@ -85,11 +83,10 @@ void ensure_fixed_layout(char** argv);
 // For tests.
 struct HostOptions {
   bool use_nursery = true;  // False forks the worker itself for every host process, as is done for a large guest.
-  bool use_cpuid_faulting = true;  // False acts as a host that lacks it.
-  // Steps through the start of the first hundred, as if learning a working set. That gains a check that stepping
-  // changes no result, which is no gain to measure. It is off because steps are slow; only tests turn it on. See
+  // Observes the start of the first hundred, as if learning a working set. That gains a check that an observer
+  // changes no result, which is no gain to measure. It is off because it is slow; only tests turn it on. See
   // journal/single-steps.md.
-  bool step_first_grants = false;
+  bool observe_first_grants = false;
   // Drops them all a few times, as if they had filled their room. That gains a check of a rare path, which is no gain
   // to measure. It is off because it wastes work; only tests turn it on. See journal/translating-always.md.
   bool forget_translations = false;
@@ -102,16 +99,20 @@ struct HostOptions {
 void prepare_host(
     const HostOptions& options = {}, const std::function<void()>& shed = [] {});
 
+// How a guest's code is run.
+enum class Execution : uint8_t {
+  kPriced,   // From translations, whose count is its price.
+  kCounted,  // From translations, whose count only tells how long a loop has run.
+  kInPlace,  // As it is, since its real time is its price. The host's CPU shows through, and nothing repeats.
+};
+
 // One guest's slot: its arena, address spaces and host processes. The Machine itself lives in the arena.
 class Machine {
  public:
   struct Options {
     bool isolate = false;
-    bool rewrite_calls = true;
-    bool stop_when_busy = false;    // A kBusy stop for every kTick of computing. Resuming at once leaves no trace.
-    bool learn_working_set = true;  // It takes real time, so not for a guest that is charged that.
-    bool metered = false;           // All its code goes through run_metered.
-    uint64_t chance = 0;            // Seeds `rdrand`.
+    Execution execution = Execution::kPriced;
+    uint64_t chance = 0;  // Seeds `rdrand`.
   };
 
   // The real CPU time from one sample, and one look by the watchdog, to the next.
@@ -173,18 +174,18 @@ class Machine {
   [[nodiscard]] bool needs_warming() const { return just_woken_; }
   void warm_up(const AddressSpace& space, Instant now);
 
-  // Runs guest code until it stops. `space` has the turn.
+  // Runs guest code in place until it stops. `space` has the turn.
   Stop run(AddressSpace& space, Context& context);
-  // The same for a budget, as in `run_metered`, but leaving the thread just as `run` would. First it looks for a spin,
-  // if `look_steps` is not 0.
-  Stop run_counted(AddressSpace& space, Context& context, Work budget, size_t look_steps);
-  // For a metered guest. Runs its code, and subtracts the price from `budget`, which may go negative. It stops as `run`
-  // does, but never as kSpin or kBusy; or as kCounted, at the first stopping point that finds
-  // the budget used up. Where it stops and what it charges follow from the guest's own execution alone.
+  // Runs it from translations, and subtracts the price from `budget`, which may go negative. It stops for a call, a
+  // clock read or a fault; or as kCounted, at the first stopping point that finds the budget used up. Where it stops
+  // and what it charges follow from the guest's own execution alone.
   // The caller will multiply the price by the sampler's factor. That is not meant for strings' lengths, so those are
   // divided by it.
   Stop run_metered(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer = nullptr,
                    Sampler* sampler = nullptr);
+  // Runs about that many instructions, or the context's `steps_to_find_spin` if more, in search of a spin. Nothing
+  // means that the thread is still computing.
+  std::optional<Stop> look_for_spin(AddressSpace& space, Context& context, uint32_t steps);
 
   // A file that watches stores has to hear of them afresh, from every space.
   void watch_stores_again() { hosts_.watch_stores_again(); }
@@ -198,11 +199,13 @@ class Machine {
 
   // Null if the host process that has the turn holds none.
   [[nodiscard]] AddressSpace* space_with_turn() const { return hosts_.space_with_turn(); }
-  [[nodiscard]] bool runs_code_in_place() const { return !options_.metered; }
-  // Whether it is charged the real time that its code takes.
-  [[nodiscard]] bool is_timed() const { return !options_.learn_working_set; }
-  // For such a guest: the real time since this was last called that `run` has spent on the host's traps.
-  Duration take_time_in_traps() { return std::exchange(time_in_traps_, 0ns); }
+  [[nodiscard]] Execution execution() const { return options_.execution; }
+  struct Traps {
+    Duration time{};         // Real time, with that of entering the thread before each.
+    bool ended_run = false;  // Whether the last of them was the stop.
+  };
+  // The host's traps that `run` has met since this was last called.
+  Traps take_traps() { return std::exchange(traps_, {}); }
   ClockPage& clock() { return clock_; }
   // Adds what any grant touches of the machine.
   void trace_footprint(Footprint& footprint);
@@ -221,14 +224,10 @@ class Machine {
  private:
   Machine(Slot slot, const Options& options, ClockPage& clock);
 
-  // Deals with what the kernel need not see. Nothing means that the thread goes on.
-  std::optional<Stop> handle_exit(AddressSpace& space, Context& context, Exit exit);
+  // These deal with what the kernel need not see. Nothing means that the thread goes on.
   std::optional<Stop> handle_timed_exit(AddressSpace& space, Context& context, Exit exit);
-  std::optional<Stop> run_on(translation::MeteredRun& run, AddressSpace& space, Context& context);
-  std::optional<Stop> run_translated_for_a_while(AddressSpace& space, Context& context);
-  std::optional<Stop> on_tick(Context& context) const;
+  std::optional<Stop> handle_exit(AddressSpace& space, Context& context, Exit exit);
   std::optional<Stop> handle_signal(AddressSpace& space, Context& context);
-  Stop handle_trapped_call(AddressSpace& space, Context& context) const;
   std::optional<Stop> handle_fault(AddressSpace& space, Context& context);
   // For the one at `rip`, which it steps over unless it returns a stop.
   std::optional<Stop> answer_telltale(const AddressSpace& space, Context& context, const Decoded& telltale);
@@ -243,7 +242,7 @@ class Machine {
   bool on_huge_pages_ = false;
   bool traced_ = false;
   uint32_t last_grant_ = 0;
-  Duration time_in_traps_{};
+  Traps traps_;
   int64_t ticks_ = 0;
   HostProcesses hosts_;
 };

@@ -25,9 +25,6 @@ class Mappable {
 
   // Only for a host file that can never change.
   [[nodiscard]] virtual std::optional<uint64_t> checksum() const { return std::nullopt; }
-  // A page that we rewrite is a copy, which would miss the file's changes. So it refuses once it has changed while
-  // mapped, and if it has allowed any it calls Machine::map_again before the first such change.
-  virtual bool allow_rewriting() { return true; }
   // Once it is marked, it must call Machine::forget_changed_code when it is written to, or is mapped to be written to.
   virtual void mark_as_translated() {}
   [[nodiscard]] virtual bool is_translated() const { return false; }

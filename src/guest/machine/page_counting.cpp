@@ -21,13 +21,10 @@ constexpr Range kEverywhere{0, kUserAddressLimit};
 constexpr size_t kMostRegionsBesideProbes = kMaxRegions / 4;
 
 bool wants_probes(const RegionTable& regions) {
-  return !Machine::current().runs_code_in_place() && regions.size() < kMostRegionsBesideProbes;
+  return Machine::current().execution() == Execution::kPriced && regions.size() < kMostRegionsBesideProbes;
 }
 
-// We write to a file's code ourselves, at times that need not repeat.
-bool is_counted(const Region& region) {
-  return !region.shared && (region.protection & PROT_WRITE) != 0 && !(region.file && region.ever_code);
-}
+bool is_counted(const Region& region) { return !region.shared && (region.protection & PROT_WRITE) != 0; }
 
 int64_t faults_of_this_process() {
   rusage usage{};
@@ -81,7 +78,6 @@ void AddressSpace::release_pages(Range range) {
     count_pages();
   }
   touched.remove(range);
-  code_copies.forget(range);
   remove_probes(range);
 }
 

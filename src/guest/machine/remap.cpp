@@ -7,7 +7,6 @@
 
 #include "guest/machine/address_space.h"
 #include "guest/machine/memory/host_memory.h"
-#include "guest/machine/telltales/sites.h"
 
 namespace simclock::machine {
 namespace {
@@ -84,15 +83,10 @@ void AddressSpace::move_pages(const Region& source, Range moved, uint64_t to) {
     madvise(moved.data(), moved.size(), MADV_DONTNEED);
   } else {
     const Range arrived{to, to + moved.size()};
-    code_copies.drop(moved);
-    code_copies.forget(arrived);
     host_memory::move(moved, to);
     // It may have been several regions, of which only some were closed to loads.
-    const bool is_watched = source.file && source.file->watches_loads();
-    if (is_watched) {
+    if (source.file && source.file->watches_loads()) {
       host_memory::protect(arrived, source.protection);
-    }
-    if (is_watched || is_code_of_a_file(source)) {
       guard(regions_.find(to)->over(arrived));
     }
   }

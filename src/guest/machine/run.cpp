@@ -9,10 +9,8 @@
 #include "guest/machine/cpu/traps.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
-#include "guest/machine/rewriting/call_sites.h"
-#include "guest/machine/stepping/spin_watch.h"
-#include "guest/machine/stepping/working_set.h"
-#include "guest/machine/telltales/sites.h"
+#include "guest/machine/observers/spin_finder.h"
+#include "guest/machine/observers/working_set.h"
 #include "guest/machine/telltales/telltale.h"
 #include "guest/machine/telltales/vsyscall.h"
 #include "guest/machine/translation/metered_run.h"
@@ -22,17 +20,16 @@ namespace simclock::machine {
 namespace {
 
 constexpr uint64_t kPageTrap = 14;
-constexpr uint64_t kRdtscSize = 2;
 constexpr uint16_t kSyscallInstruction = 0x050f;
 // Linux leaves the flags in r11, but CPUs disagree on some of those after a shift or a multiplication.
 constexpr uint64_t kR11AfterCall = 0x246;
 
+// The worker takes about as long over an instruction that it carries out as the CPU does over this many. Counted as
+// one, a loop of them would take hours to seem long.
+constexpr Work kCountOfAServedInstruction = 1024 * kWorkOfAnInstruction;
+
 Stop call_stop(Context& context, Stop::Kind kind) {
   context.registers.r11 = kR11AfterCall;
-  SpinWatch::note_progress(context);
-  if (kind == Stop::Kind::kSyscall) {
-    context.note_call();
-  }
   return {kind};
 }
 
@@ -67,28 +64,24 @@ Stop describe_fault(const AddressSpace& space, const CaughtSignal& caught) {
 std::optional<uint64_t> site_of_trap(const Registers& registers, Exit exit) {
   const CaughtSignal& caught = HostCpu::caught();
   if (exit != Exit::kSignal) {
-    return exit == Exit::kIntact ? std::optional(registers.rip - kRdtscSize) : std::nullopt;
+    return std::nullopt;
   }
   if (caught.signal == SIGSYS && caught.address == registers.rip) {
     return registers.rip - sizeof kSyscallInstruction;
   }
-  // Others, such as `int $4`, come after their instruction. A fetch may lead to translations, which do the program's
-  // work.
-  const bool is_fault =
-      caught.signal == SIGILL ||
-      (caught.signal == SIGSEGV &&
-       (caught.trap == kProtectionTrap || (caught.trap == kPageTrap && caught.access() != PageAccess::kFetch)));
+  // Others, such as `int $4`, come after their instruction.
+  const bool is_fault = caught.signal == SIGILL ||
+                        (caught.signal == SIGSEGV && (caught.trap == kProtectionTrap || caught.trap == kPageTrap));
   return is_fault ? std::optional(registers.rip) : std::nullopt;
 }
 
-// Nothing means that the thread spins.
-std::optional<Exit> resume(const AddressSpace& space, Context& context, bool traced) {
-  if (SpinWatch::is_due(context)) [[unlikely]] {
-    if (const auto [spins, exit] = SpinWatch::look(space, context); spins || exit) {
-      return exit;
-    }
+Stop trapped_call(Context& context) {
+  const uint64_t site = context.registers.rip - sizeof kSyscallInstruction;
+  if (load<uint16_t>(reinterpret_cast<const uint8_t*>(site)) != kSyscallInstruction) {
+    context.registers.rip = site;  // `int $0x80`: as on a Linux without 32-bit calls.
+    return kProtectionFault;
   }
-  return traced ? working_set::trace(space, context) : HostCpu::resume(context);
+  return call_stop(context, Stop::Kind::kSyscall);
 }
 
 }  // namespace
@@ -106,11 +99,7 @@ void Machine::prefetch_working_set() const { working_set::prefetch_known(last_pr
 
 Stop Machine::run(AddressSpace& space, Context& context) {
   for (;;) {
-    const std::optional<Exit> exit = resume(space, context, traced_);
-    if (!exit) [[unlikely]] {
-      return {Stop::Kind::kSpin};
-    }
-    if (const auto stop = is_timed() ? handle_timed_exit(space, context, *exit) : handle_exit(space, context, *exit)) {
+    if (const std::optional<Stop> stop = handle_timed_exit(space, context, HostCpu::resume(context))) {
       return *stop;
     }
   }
@@ -131,78 +120,62 @@ std::optional<Stop> Machine::handle_timed_exit(AddressSpace& space, Context& con
     return handle_exit(space, context, exit);
   }
   const std::optional<Stop> stop = handle_exit(space, context, exit);
-  time_in_traps_ += host_cpu_time() - began + delivery;
+  traps_ = {traps_.time + host_cpu_time() - began + delivery, stop.has_value()};
   return stop;
-}
-
-Stop Machine::run_counted(AddressSpace& space, Context& context, Work budget, size_t look_steps) {
-  const auto [spins, exit] = look_steps > 0 ? SpinWatch::look(space, context, look_steps) : SpinWatch::Finding{};
-  if (spins) {
-    return {Stop::Kind::kSpin};
-  }
-  std::optional<Stop> stop = exit ? handle_exit(space, context, *exit) : std::nullopt;
-  translation::MeteredRun run(space, context, budget, nullptr);
-  while (!stop || stop->kind == Stop::Kind::kBusy) {
-    stop = run_on(run, space, context);
-  }
-  return *stop;
 }
 
 Stop Machine::run_metered(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer,
                           Sampler* sampler) {
+  using End = translation::MeteredRun::End;
   working_set::Tracer tracer(space);
-  translation::MeteredRun run(space, context, budget, observer == nullptr && traced_ ? &tracer : observer, sampler);
+  translation::MeteredRun run(space, context, budget, observer == nullptr && traced_ ? &tracer : observer, sampler,
+                              execution() == Execution::kCounted ? kCountOfAServedInstruction : 0);
   for (;;) {
-    if (const std::optional<Stop> stop = run_on(run, space, context)) {
+    const End end = run.resume();
+    ticks_ += take_translated_ticks();
+    switch (end) {
+      case End::kSyscall:
+        return call_stop(context, Stop::Kind::kSyscall);
+      case End::kClockRead:
+        return call_stop(context, Stop::Kind::kClockRead);
+      case End::kBudgetUsed:
+        return {Stop::Kind::kCounted};
+      case End::kFault:
+        return describe_fault(space, run.fault());
+      case End::kTelltale:
+        break;
+    }
+    // Our answer would disagree with those that such a guest has had from the host.
+    if (execution() == Execution::kInPlace) {
+      return {Stop::Kind::kBusy};
+    }
+    if (const std::optional<Stop> stop = answer_telltale(space, context, run.telltale())) {
       return *stop;
     }
   }
 }
 
-std::optional<Stop> Machine::run_on(translation::MeteredRun& run, AddressSpace& space, Context& context) {
-  using End = translation::MeteredRun::End;
-  const End end = run.resume();
-  ticks_ += take_translated_ticks();
-  switch (end) {
-    case End::kSyscall:
-      return call_stop(context, Stop::Kind::kSyscall);
-    case End::kClockRead:
-      return call_stop(context, Stop::Kind::kClockRead);
-    case End::kBudgetUsed:
-      return Stop{Stop::Kind::kCounted};
-    case End::kTelltale:
-      return answer_telltale(space, context, run.telltale());
-    case End::kInStub: {
-      const std::optional<Exit> exit = HostCpu::step(context);
-      return exit ? handle_exit(space, context, *exit) : std::nullopt;
+std::optional<Stop> Machine::look_for_spin(AddressSpace& space, Context& context, uint32_t steps) {
+  steps = std::max(steps, std::exchange(context.steps_to_find_spin, 0));
+  SpinFinder finder(context, steps);
+  while (finder.wants_more()) {
+    Work budget = SpinFinder::kShortestLook * kWorkOfAnInstruction;
+    if (const Stop stop = run_metered(space, context, budget, &finder); stop.kind != Stop::Kind::kCounted) {
+      return stop.kind != Stop::Kind::kBusy ? std::optional(stop) : std::nullopt;
     }
-    case End::kFault:
-      break;
   }
-  const bool bad_instruction = run.fault().signal == SIGILL || run.fault().trap == kProtectionTrap;
-  if (const auto displaced = bad_instruction && runs_code_in_place()
-                                 ? find_displaced_instruction(space, context.registers.rip)
-                                 : std::nullopt) {
-    context.registers.rip = *displaced;
-    return std::nullopt;
-  }
-  return describe_fault(space, run.fault());
+  const std::optional<uint64_t> loop = finder.spin();
+  // It may well still be spinning when it is next run, and a look as long as this one will show that at once.
+  context.steps_to_find_spin = loop ? steps : 0;
+  return loop ? std::optional(Stop::spinning(*loop)) : std::nullopt;
 }
 
-[[gnu::always_inline]] inline std::optional<Stop> Machine::handle_exit(AddressSpace& space, Context& context,
-                                                                       Exit exit) {
+std::optional<Stop> Machine::handle_exit(AddressSpace& space, Context& context, Exit exit) {
   switch (exit) {
     case Exit::kCall:
       return call_stop(context, Stop::Kind::kSyscall);
     case Exit::kClockRead:
       return call_stop(context, Stop::Kind::kClockRead);
-    case Exit::kIntact:
-      SpinWatch::note_progress(context);
-      if (const auto stop = answer_rdtsc(context.registers)) {
-        context.registers.rip -= kRdtscSize;
-        return stop;
-      }
-      return std::nullopt;
     case Exit::kSignal:
       return handle_signal(space, context);
     default:
@@ -210,40 +183,15 @@ std::optional<Stop> Machine::run_on(translation::MeteredRun& run, AddressSpace& 
   }
 }
 
-std::optional<Stop> Machine::on_tick(Context& context) const {
-  SpinWatch::note_tick(context);
-  return options_.stop_when_busy ? std::optional{Stop{Stop::Kind::kBusy}} : std::nullopt;
-}
-
-std::optional<Stop> Machine::run_translated_for_a_while(AddressSpace& space, Context& context) {
-  constexpr Work kAWhile = 20'000 * kWorkPerCycle;
-  const int64_t ticks_before = ticks_;
-  const Stop stop = run_counted(space, context, kAWhile, 0);
-  if (stop.kind != Stop::Kind::kCounted) {
-    return stop;
-  }
-  return ticks_ != ticks_before ? on_tick(context) : std::nullopt;
-}
-
 std::optional<Stop> Machine::handle_signal(AddressSpace& space, Context& context) {
   const int signal = HostCpu::caught().signal;
   if (signal == kTickSignal) {
     ++ticks_;
-    return on_tick(context);
+    return Stop{Stop::Kind::kBusy};
   }
   if (signal == kAlarmSignal) {
     return Stop{Stop::Kind::kAlarm};
   }
-  // Whether this happens does not repeat, so it must not hide a spin.
-  if (const CaughtSignal& caught = HostCpu::caught();
-      signal == SIGSEGV && caught.trap == kPageTrap && caught.access() == PageAccess::kFetch) {
-    if (const Region* region = space.regions().find(caught.address);
-        region != nullptr && (GeneratedCodeWatch::covers(*region) || is_code_of_a_file(*region))) {
-      return space.lift_guard(caught.address, PageAccess::kFetch) ? std::nullopt
-                                                                  : run_translated_for_a_while(space, context);
-    }
-  }
-  SpinWatch::note_progress(context);
   // At SIGSYS the host has already returned from the vsyscall page, and names the entry where a fault has its address.
   Registers& registers = context.registers;
   if (const auto stand_in =
@@ -253,45 +201,22 @@ std::optional<Stop> Machine::handle_signal(AddressSpace& space, Context& context
     registers.rip = *stand_in;
     return std::nullopt;
   }
-  return signal == SIGSYS ? handle_trapped_call(space, context) : handle_fault(space, context);
-}
-
-Stop Machine::handle_trapped_call(AddressSpace& space, Context& context) const {
-  const uint64_t site = context.registers.rip - sizeof kSyscallInstruction;
-  if (load<uint16_t>(reinterpret_cast<const uint8_t*>(site)) != kSyscallInstruction) {
-    context.registers.rip = site;  // `int $0x80`: as on a Linux without 32-bit calls.
-    return kProtectionFault;
-  }
-  if (options_.rewrite_calls && space.count_trap(site)) {
-    rewrite_call_site(space, site, context.registers.rax);
-  }
-  return call_stop(context, Stop::Kind::kSyscall);
+  return signal == SIGSYS ? trapped_call(context) : handle_fault(space, context);
 }
 
 std::optional<Stop> Machine::handle_fault(AddressSpace& space, Context& context) {
-  Registers& registers = context.registers;
   const CaughtSignal& caught = HostCpu::caught();
   if (caught.signal == SIGSEGV && caught.trap == kPageTrap && space.lift_guard(caught.address, caught.access())) {
     return std::nullopt;
   }
-  const bool bad_instruction = caught.signal == SIGILL || caught.trap == kProtectionTrap;
-  if (!bad_instruction || space.regions().find(registers.rip) == nullptr) {
-    return describe_fault(space, caught);
+  // The host traps the time-stamp counter, since time is the one thing that even this guest must get from us.
+  const uint64_t address = context.registers.rip;
+  if (caught.trap == kProtectionTrap && space.regions().find(address) != nullptr) {
+    if (const auto decoded = Decoded::from(code_at(address)); decoded && reads_clock(decoded->instruction)) {
+      return answer_telltale(space, context, *decoded);
+    }
   }
-  if (const std::optional<uint64_t> displaced = find_displaced_instruction(space, registers.rip)) {
-    registers.rip = *displaced;
-    return std::nullopt;
-  }
-  const std::optional<Decoded> telltale = decode_telltale(code_at(registers.rip));
-  if (!telltale) {
-    return describe_fault(space, caught);
-  }
-  if (telltale_of(telltale->instruction) == Telltale::kRdtsc && telltale->instruction.length == kRdtscSize &&
-      options_.rewrite_calls && space.count_trap(registers.rip)) {
-    rewrite_rdtsc_site(space, registers.rip);
-    return std::nullopt;
-  }
-  return answer_telltale(space, context, *telltale);
+  return describe_fault(space, caught);
 }
 
 }  // namespace simclock::machine

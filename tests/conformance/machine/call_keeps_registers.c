@@ -1,5 +1,5 @@
 // A system call changes only rax, rcx and r11, even when other threads run meanwhile with other values in every
-// register. As a guest, the site first traps and is then rewritten.
+// register.
 #include <fenv.h>
 #include <pthread.h>
 

@@ -1,4 +1,4 @@
-// Code may jump to any instruction of a call site that has been used often enough to be rewritten.
+// Code may jump to any instruction of a call site that has been used often.
 #include <sys/syscall.h>
 
 #include "check.h"

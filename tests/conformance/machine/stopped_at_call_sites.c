@@ -1,4 +1,4 @@
-// Threads that wait in a call while its site is rewritten go on, restart, unwind and are cancelled as ever.
+// Threads that wait in a call while others use its site go on, restart, unwind and are cancelled as ever.
 #include <execinfo.h>
 #include <pthread.h>
 #include <ucontext.h>

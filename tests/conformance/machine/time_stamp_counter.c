@@ -1,4 +1,4 @@
-// rdtsc counts the monotonic clock's nanoseconds and changes only rax and rdx, trapped or rewritten.
+// rdtsc counts the monotonic clock's nanoseconds and changes only rax and rdx.
 // guest-only: a real counter has its own rate
 // guest-options: --drift-ppb 20000
 #include <x86intrin.h>

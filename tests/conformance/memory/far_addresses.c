@@ -7,7 +7,7 @@
 #define FAR ((char*)0x234500000000)
 #define TERABYTE (1L << 40)
 
-// A system call from code in that memory, often enough for the call to be rewritten.
+// A system call from code in that memory.
 static void check_runs_code(char* memory) {
   const unsigned char get_pid[] = {0xb8, 39, 0, 0, 0, 0x0f, 0x05, 0xc3};
   memcpy(memory, get_pid, sizeof get_pid);

@@ -94,7 +94,6 @@ static void answers(void) {
   answer(SYS_clock_gettime, SECCOMP_RET_ERRNO | EIO);
   answer(SYS_getppid, SECCOMP_RET_TRAP | 7);
   sigaction(SIGSYS, &(struct sigaction){.sa_sigaction = on_trap, .sa_flags = SA_SIGINFO}, NULL);
-  // Often enough for the sites of the calls to be rewritten.
   for (int round = 0; round < 20; ++round) {
     CHECK_ERRNO(getsid(0), EPERM);
     CHECK_ERRNO(getpgid(0), ENOSYS);

@@ -1,4 +1,4 @@
-// Strict mode forbids rdtsc to its own thread alone, also at a site that has been rewritten.
+// Strict mode forbids rdtsc to its own thread alone, also at a site that others have used.
 #include <linux/seccomp.h>
 #include <pthread.h>
 #include <sys/prctl.h>

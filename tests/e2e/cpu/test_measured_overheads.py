@@ -53,14 +53,14 @@ int main(void) {
 """
 
 
-def costs_of(simclock, work, **settings):
+def costs_of(simclock, work):
     guest = {"run": compile_c(simclock, START + BATCHES, f"-DWORK={work}"), "cpu": "measured"}
-    return map(int, simclock.run({"duration": "60s", "guests": {"a": guest}, **settings}).stdout("a").split())
+    return map(int, simclock.run({"duration": "60s", "guests": {"a": guest}}).stdout("a").split())
 
 
 @pytest.mark.parametrize("work, price", [("getppid()", 156), ("__rdtsc()", 25)])
 def test_a_trap_costs_little_more_than_its_price(simclock, work, price):
-    alone, added = costs_of(simclock, work, rewrite_calls=False)
+    alone, added = costs_of(simclock, work)
     # The host's trap takes a microsecond or more. To leave it out once too often would take that from the computing.
     assert price <= alone < price + 400
     assert added > price - 400

@@ -107,5 +107,4 @@ def test_the_scenario_ends_loops_by_stop_by_kill_and_by_its_own_end(simclock, cp
     run = simclock.run(scenario, cores=3)
     assert run.progress[-1]["virtual_ns"] < 200 * MS
     assert 0.02 <= float(run.stdout("stopped")) % 100 < 0.021
-    # The two plain loops follow the same call.
-    assert run.said.count("goes back to its last checkpoint") <= (2 if cpu == "free" else 0)
+    assert "goes back" not in run.said

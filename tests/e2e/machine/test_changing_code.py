@@ -1,4 +1,4 @@
-"""A file's code, which simclock rewrites or translates, while the program moves it, writes to it and changes the file."""
+"""A file's code, which simclock translates, while the program moves it, writes to it and changes the file."""
 
 import pytest
 
@@ -15,7 +15,7 @@ def run(address):
     return result
 """
 
-# Each routine pushes its second byte, does something that gets rewritten, and returns that byte.
+# Each routine pushes its second byte, does something that the worker has to answer, and returns that byte.
 SHUFFLE = """
 PAGES, draw = 4, random.Random(1)
 ROUTINES = {
@@ -156,7 +156,7 @@ def test_a_restore_keeps_the_room_of_generated_code(simclock, cpu):
     simclock.check_crash_changes_nothing(scenario, simclock.start(scenario))
 
 
-@pytest.mark.parametrize("cpu", ["free", "measured"])
+@pytest.mark.parametrize("cpu", ["modelled", "free"])
 def test_a_writable_page_of_a_files_code_hides_the_host_and_follows_its_file_afterwards(simclock, cpu):
     script = """
 fd = os.memfd_create("code")

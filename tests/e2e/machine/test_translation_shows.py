@@ -1,8 +1,8 @@
-"""Ways in which a program can tell that its code was translated or rewritten."""
+"""Ways in which a program can tell that its code was translated."""
 
 import pytest
 
-from support.open_bugs import check_natively, open_bug, output_of
+from support.open_bugs import check_natively, output_of
 from support.small_programs import c_source, compile_c
 
 HEADERS = '#include "translation_shows.h"\n'
@@ -16,18 +16,14 @@ POPPED_WORD = c_source("machine/popped_word.c")
 OWN_CALL_SITE = c_source("machine/own_call_site.c")
 
 
-def case(source, cpu, reason, name):
-    return pytest.param(source, cpu, marks=open_bug(reason), id=name)
-
-
 @pytest.mark.parametrize(
     "source, cpu",
     [
         pytest.param(LAST_X87_ADDRESS, "modelled", id="last x87 address"),
         pytest.param(KEPT_X87_ADDRESS, "modelled", id="kept x87 address"),
-        case(LAST_X87_ADDRESS, "free", "only the host's record follows code that runs in place", "free x87 address"),
-        case(OWN_CALL_SITE, "free", "it is rewritten in place", "own call site"),
-        case(OWN_CALL_SITE, "measured", "it is rewritten in place", "own measured call site"),
+        pytest.param(LAST_X87_ADDRESS, "free", id="free x87 address"),
+        pytest.param(OWN_CALL_SITE, "free", id="own call site"),
+        pytest.param(OWN_CALL_SITE, "measured", id="own measured call site"),
     ],
 )
 def test_a_program_sees_what_it_would_natively(simclock, source, cpu):
@@ -49,8 +45,7 @@ def test_translations_leave_flags_and_the_stack_alone(simclock, source, kind):
     assert output_of(simclock, {"kind": kind, "run": program}) == "1"
 
 
-@pytest.mark.parametrize("pages", [4, pytest.param(40, marks=open_bug("only the first 16 pages are looked at"))])
-def test_measured_generated_code_gets_the_seeded_stream(simclock, pages):
+def test_free_generated_code_gets_the_seeded_stream(simclock):
     source = """int main(void) {
       for (int page = 0; page < PAGES; ++page) {
         long (*code)(void) = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -59,9 +54,9 @@ def test_measured_generated_code_gets_the_seeded_stream(simclock, pages):
         printf("%lx ", code());
       }
     }"""
-    program = compile_c(simclock, HEADERS + source, f"-DPAGES={pages}")
-    measured, modelled = (output_of(simclock, {"run": program, "cpu": cpu}) for cpu in ("measured", "modelled"))
-    assert measured == modelled
+    program = compile_c(simclock, HEADERS + source, "-DPAGES=40")
+    free, modelled = (output_of(simclock, {"run": program, "cpu": cpu}) for cpu in ("free", "modelled"))
+    assert free == modelled
 
 
 @pytest.mark.usefixtures("vm_kernel")

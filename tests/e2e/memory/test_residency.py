@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.open_bugs import on_the_way, open_bug, output_of
+from support.open_bugs import on_the_way, output_of
 from support.python_guests import python
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
@@ -57,9 +57,7 @@ print(os.lseek(file, 0, os.SEEK_HOLE) == 0)
 
 @pytest.mark.parametrize("kind", ["vm", "process"])
 @pytest.mark.parametrize("name", CASES)
-def test_what_a_program_is_told(simclock, request, name, kind):
-    if (name, kind) == ("mincore_shows_a_shared_page_of_zeros", "process"):
-        request.applymarker(open_bug("stores to shared memory are not seen"))
+def test_what_a_program_is_told(simclock, name, kind):
     # Only root may lock all of Python.
     user = {"user": "root"} if name == "mlockall_populates" else {}
     guest = {"kind": kind, "cpu": "free", "memory": "128MiB", "run": python(PRELUDE + CASES[name]), **user}

@@ -24,7 +24,7 @@ namespace {
 using scenario::Profile;
 
 // How long a spinning thread rests if no other makes a call. It doubles while the thread stays in the same loop, since
-// finding it there again takes milliseconds of real time.
+// finding it there again takes far more real time than that.
 constexpr Duration kFirstSpinRest = 1us;
 constexpr Duration kLongestSpinRest = 1h;
 
@@ -261,7 +261,7 @@ CpuTime Cpu::on_stop(Thread& thread, const machine::Stop& stop) {
       // A handler that returns to the fault without curing it is a loop, and a loop must let time pass.
       return cost_of_entering(&Profile::call);
     case machine::Stop::Kind::kSpin:
-      return on_spin(thread);
+      return on_spin(thread, stop.address);
     case machine::Stop::Kind::kCounted:
       last_progress_ = kernel_.now();
       kernel_.scheduler().spinners.notify();
@@ -297,10 +297,10 @@ bool Cpu::must_compete_for_a_core() const {
          scheduler.runnable_count() + resting_.count() > scheduler.cores().size();
 }
 
-CpuTime Cpu::on_spin(Thread& thread) {
+CpuTime Cpu::on_spin(Thread& thread, uint64_t loop) {
   Scheduler& scheduler = kernel_.scheduler();
   SpinRecord& spin = thread.spin;
-  const uint64_t fingerprint = hash64(bytes_of(thread.context.registers), thread.calls);
+  const uint64_t fingerprint = hash64(bytes_of(loop), thread.calls);
   if (fingerprint == spin.fingerprint) {
     spin.rest = std::min(2 * spin.rest, kLongestSpinRest);
     if (must_compete_for_a_core()) {

@@ -67,7 +67,7 @@ class Cpu {
   void on_fault(Thread& thread, const machine::Stop& fault);
   void owe_kernel_work(Thread& thread, Duration work);
   [[nodiscard]] bool must_compete_for_a_core() const;
-  CpuTime on_spin(Thread& thread);
+  CpuTime on_spin(Thread& thread, uint64_t loop);
 
   void attempt_call(Thread& thread);
   void interrupt_call(Thread& thread);

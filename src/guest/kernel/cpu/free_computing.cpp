@@ -8,19 +8,19 @@
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/net/socket_list.h"
 #include "guest/kernel/signals/signals.h"
-#include "guest/machine/stepping/spin_watch.h"
+#include "guest/machine/observers/spin_finder.h"
 
 namespace simclock::kernel {
 namespace {
 
-using machine::SpinWatch;
+using machine::SpinFinder;
 using machine::Stop;
 
 constexpr uint32_t kSlicesBetweenLooks = 64;
-constexpr int32_t kInstructionsBetweenLooks = 1 << 24;
-// Work is counted in usual instructions.
-constexpr machine::Work kPriceOfAnInstruction = 4;
-// A process that makes this many calls without using up a slice runs uncounted again.
+// A look for a spin takes as long as some tens of thousands of instructions.
+constexpr machine::Work kWorkBeforeFirstLook = machine::kWorkOfAnInstruction << 20;
+constexpr int32_t kInstructionsBetweenLooks = 1 << 22;
+// A process that makes this many calls without using up a slice is no longer sliced.
 constexpr uint32_t kCallsToEndSlicing = 100'000;
 
 // From a timer or a socket.
@@ -48,47 +48,59 @@ bool FreeComputing::is_alone() const {
          list_sockets(kernel_.network(), IPPROTO_TCP).empty();
 }
 
-Stop FreeComputing::run_to_its_end(Thread& thread) {
+Stop FreeComputing::run_until_a_look(Thread& thread) {
+  // Which clock reads stop depends on the grants, so this count goes on across them.
+  if (thread.step != Step::kClockRead) {
+    thread.budget = kWorkBeforeFirstLook;
+  }
+  return machine_.run_metered(*thread.process().memory, thread.context, thread.budget);
+}
+
+Burst FreeComputing::run(Thread& thread) {
+  const bool is_usual = thread.process().sliced_calls_left == 0 && thread.context.steps_to_find_spin == 0;
+  if (is_usual) [[likely]] {
+    if (const Stop stop = run_until_a_look(thread); stop.kind != Stop::Kind::kCounted) [[likely]] {
+      sample_real_cpu();
+      return {stop};
+    }
+  }
+  // From here on, the burst ends at its next clock read under any grants.
   stop_next_clock_read(machine_.clock(), kernel_.now());
-  for (;;) {
-    sample_real_cpu();
-    if (const Stop stop = machine_.run(*thread.process().memory, thread.context); stop.kind != Stop::Kind::kBusy) {
+  thread.budget = kWorkBeforeFirstLook;
+  const Stop stop = thread.process().sliced_calls_left > 0 ? run_slice(thread) : run_long(thread);
+  if (stop.kind != Stop::Kind::kCounted) {
+    return {stop};
+  }
+  thread.process().sliced_calls_left = kCallsToEndSlicing;
+  // Such a thread is probably waiting for another.
+  kernel_.scheduler().yield();
+  return {stop, speed_.scale(kSliceCost)};
+}
+
+Stop FreeComputing::run_long(Thread& thread) {
+  constexpr uint32_t kFreeParts = kFreeInstructions / kInstructionsBetweenLooks;
+  for (uint32_t part = 1; part <= kFreeParts || is_alone(); ++part) {
+    const Stop stop = count(thread, kInstructionsBetweenLooks, SpinFinder::steps_for_look(part));
+    if (stop.kind != Stop::Kind::kCounted) {
+      stop.kind == Stop::Kind::kSpin ? forget_real_cpu() : sample_real_cpu();
       return stop;
     }
   }
-}
-
-Stop FreeComputing::run_counted(Thread& thread) {
-  if (thread.process().sliced_calls_left > 0) {
-    return run_slice(thread);
-  }
-  if (const std::optional<Stop> stop = run_for(thread, kFreeInstructions)) {
-    return *stop;
-  }
-  if (is_alone()) {
-    return run_to_its_end(thread);
-  }
-  // Any spin that an uncounted run could have found must be found here too.
-  const Stop stop = count(thread, kInstructionsInASlice, 2 * SpinWatch::kLongestLook);
-  if (stop.kind == Stop::Kind::kCounted) {
-    thread.process().sliced_calls_left = kCallsToEndSlicing;
-    kernel_.warn(thread.process().name +
-                 " ran 17 billion instructions with no system call, in no virtual time; after that its long "
-                 "computations took time");
-  }
   forget_real_cpu();
-  return stop;
+  kernel_.warn(thread.process().name +
+               " ran 17 billion instructions with no system call, in no virtual time; after that its long "
+               "computations took time");
+  return {Stop::Kind::kCounted};
 }
 
 Stop FreeComputing::run_slice(Thread& thread) {
   uint32_t& slices = thread.bursts_with_no_call;
   const bool look_is_due = slices > 0 && slices % kSlicesBetweenLooks == 0;
   const Stop stop =
-      count(thread, kInstructionsInASlice, look_is_due ? SpinWatch::steps_for_look(slices / kSlicesBetweenLooks) : 0);
+      count(thread, kInstructionsInASlice, look_is_due ? SpinFinder::steps_for_look(slices / kSlicesBetweenLooks) : 0);
   forget_real_cpu();
   if (stop.kind == Stop::Kind::kCounted) {
     ++slices;
-    thread.process().sliced_calls_left = kCallsToEndSlicing;
   } else if (stop.kind != Stop::Kind::kSpin) {
     slices = 0;
     thread.process().sliced_calls_left -= stop.kind == Stop::Kind::kSyscall ? 1 : 0;
@@ -96,30 +108,13 @@ Stop FreeComputing::run_slice(Thread& thread) {
   return stop;
 }
 
-std::optional<Stop> FreeComputing::run_for(Thread& thread, int64_t instructions) {
-  for (uint32_t part = 0; part < instructions / kInstructionsBetweenLooks; ++part) {
-    const Stop stop = count(thread, kInstructionsBetweenLooks, part > 0 ? SpinWatch::steps_for_look(part) : 0);
-    if (stop.kind != Stop::Kind::kCounted) {
-      sample_real_cpu();
-      return stop;
-    }
+Stop FreeComputing::count(Thread& thread, int32_t instructions, uint32_t look_steps) {
+  machine::AddressSpace& memory = *thread.process().memory;
+  if (const std::optional<Stop> stop = machine_.look_for_spin(memory, thread.context, look_steps)) {
+    return *stop;
   }
-  return std::nullopt;
-}
-
-Stop FreeComputing::count(Thread& thread, int32_t instructions, size_t look_steps) {
-  stop_next_clock_read(machine_.clock(), kernel_.now());
-  return machine_.run_counted(*thread.process().memory, thread.context, instructions * kPriceOfAnInstruction,
-                              look_steps);
-}
-
-// Such a thread is probably waiting for another.
-Burst FreeComputing::charge_if_sliced(const Stop& stop) {
-  if (stop.kind != Stop::Kind::kCounted) {
-    return {stop};
-  }
-  kernel_.scheduler().yield();
-  return {stop, speed_.scale(kSliceCost)};
+  machine::Work budget = instructions * machine::kWorkOfAnInstruction;
+  return machine_.run_metered(memory, thread.context, budget);
 }
 
 void FreeComputing::sample_real_cpu() {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
 #include "base/time.h"
 #include "guest/kernel/core/thread.h"
@@ -14,8 +13,8 @@ namespace simclock::kernel {
 // `cpu: free`: code takes no time. This decides when a thread that makes no call must give up the core.
 //
 // A burst is what a thread runs from one call, clock read or fault to the next. It takes no time, unless it passes
-// kFreeInstructions while something else in the guest could happen. Its process is then sliced: its bursts are
-// counted, and stop after each kSliceCost's worth.
+// kFreeInstructions while something else in the guest could happen. Its process is then sliced: its bursts
+// stop after each kSliceCost's worth.
 class FreeComputing {
  public:
   static constexpr int64_t kFreeInstructions = int64_t{1} << 34;
@@ -29,7 +28,7 @@ class FreeComputing {
         hidden_load_(kernel.spec().cpu.cores) {}
 
   void set_speed(uint32_t thousandths) { speed_ = Speed(thousandths); }
-  Burst run(Thread& thread) { return charge_if_sliced(run_counted(thread)); }
+  Burst run(Thread& thread);
 
   // What the profile would have charged.
   void note_kernel_work(Duration work) {
@@ -42,13 +41,12 @@ class FreeComputing {
  private:
   [[nodiscard]] bool is_alone() const;
 
-  machine::Stop run_to_its_end(Thread& thread);
-  machine::Stop run_counted(Thread& thread);
+  machine::Stop run_until_a_look(Thread& thread);
+  // Looks for a spin every so often. kCounted means that the process has to be sliced.
+  machine::Stop run_long(Thread& thread);
   machine::Stop run_slice(Thread& thread);
-  // Nothing if the burst is still going after that many.
-  std::optional<machine::Stop> run_for(Thread& thread, int64_t instructions);
-  machine::Stop count(Thread& thread, int32_t instructions, size_t look_steps);
-  Burst charge_if_sliced(const machine::Stop& stop);
+  // After a look of so many steps.
+  machine::Stop count(Thread& thread, int32_t instructions, uint32_t look_steps);
   void sample_real_cpu();
   void note_hidden_work(Duration work);
   // For time that was charged, or spent in finding a spin.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/random.h"
 #include "guest/kernel/core/thread.h"
@@ -18,6 +19,7 @@ class MeasuredComputing {
   void set_speed(uint32_t thousandths) { speed_ = Speed(thousandths); }
 
  private:
+  std::optional<machine::Stop> look_for_spin(Thread& thread);
   Burst run_timed(Thread& thread, Duration began);
   Burst run_briefly(Thread& thread);
   void time_an_empty_burst(Thread& thread);
@@ -25,7 +27,8 @@ class MeasuredComputing {
   Kernel& kernel_;
   Speed speed_;
   Random random_;
-  Duration overhead_;
+  Duration timing_;           // What two readings of the CPU clock show with nothing between them.
+  Duration overhead_;         // The same round an empty burst.
   Duration cost_of_alarm_{};  // Of setting it, on average.
   Duration undercharged_{};   // Noise makes some bursts seem to take less than nothing.
   uint32_t clock_reads_ = 0;

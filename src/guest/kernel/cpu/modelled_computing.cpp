@@ -9,7 +9,7 @@
 
 #include "guest/kernel/cpu/shared_locks.h"
 #include "guest/kernel/cpu/speed.h"
-#include "guest/machine/stepping/spin_watch.h"
+#include "guest/machine/observers/spin_finder.h"
 #include "guest/world.h"
 
 namespace simclock::kernel {
@@ -166,7 +166,7 @@ Stop ModelledComputing::run_looking_for_spin(Thread& thread) {
                              std::min(size_t{thread.bursts_with_no_call} / kBurstsForEachStep, kLongestLook));
   const Stop stop =
       kernel_.machine().run_metered(*thread.process().memory, thread.context, thread.budget, &finder, &thread.sampler);
-  return stop.kind == Stop::Kind::kCounted && finder.found_spin() ? Stop{Stop::Kind::kSpin} : stop;
+  return stop.kind == Stop::Kind::kCounted && finder.spin() ? Stop::spinning(*finder.spin()) : stop;
 }
 
 }  // namespace simclock::kernel

@@ -170,8 +170,8 @@ void write_with_turn(void* context) {
   const auto& [space, notes, file] = *static_cast<Job*>(context);
   std::vector<const Region*> regions;
   for (const Region& region : space.regions().all()) {
-    // The stubs are ours, and the header can count only so many segments.
-    if (region.kind != machine::RegionKind::kStubs && regions.size() + 2 < PN_XNUM) {
+    // The header can count only so many segments.
+    if (regions.size() + 2 < PN_XNUM) {
       regions.push_back(&region);
     }
   }

@@ -22,7 +22,7 @@ using machine::RegionKind;
 Range lockable_part(const AddressSpace& memory, const Region& region) {
   constexpr uint64_t kFirstStackBytes = 132 * machine::kKiB;
   if (region.kind != RegionKind::kStack) {
-    return region.kind == RegionKind::kVdso || region.kind == RegionKind::kStubs ? Range{} : region.range;
+    return region.kind == RegionKind::kVdso ? Range{} : region.range;
   }
   std::vector<Range> touched;
   memory.touched.append_runs_in(region.range, touched);

@@ -11,7 +11,6 @@
 #include <utility>
 
 #include "base/error.h"
-#include "guest/machine/cpu/traps.h"
 #include "guest/machine/cpu_model.h"
 #include "guest/machine/layout.h"
 
@@ -27,7 +26,6 @@ constexpr uint64_t kConstantFlags = 0x202;
 
 // Where this host's xsave puts the three AVX-512 components. All empty if it has none.
 std::array<Range, 3> wide_parts;
-constexpr size_t kMaskBytes = 64, kTopHalvesBytes = 512;
 using WideState = std::array<uint8_t, Context::kWideStateBytes>;
 
 constexpr WideState kInitialWideState{};
@@ -63,9 +61,8 @@ bool catch_wide_state(const uint8_t* image) {
 void HostCpu::prepare() {
 #pragma GCC diagnostic push
 #pragma GCC diagnostic ignored "-Winvalid-offsetof"
-  static_assert(offsetof(Context, stopped_at_) == 160 && offsetof(Context, extended_) == 176 &&
-                offsetof(Context, vector_) == 192 && offsetof(SwitchState, in_guest) == 56 &&
-                offsetof(SwitchState, wide_image) == 104);
+  static_assert(offsetof(Context, extended_) == 164 && offsetof(Context, vector_) == 192 &&
+                offsetof(SwitchState, in_guest) == 48 && offsetof(SwitchState, wide_image) == 56);
 #pragma GCC diagnostic pop
   if (!host_covers_cpu_model()) {
     throw InputError("this host's CPU is too old: guests need x86-64-v3 (AVX2, BMI2, FMA) with AES and PCLMULQDQ");
@@ -74,8 +71,6 @@ void HostCpu::prepare() {
     throw InputError("this host does not allow the FSGSBASE instructions, which need Linux 5.9 or later");
   }
   asm("rdfsbase %0" : "=r"(simclock_switch.worker_fs_base));
-  simclock_switch.call_entry = simclock_call_entry;
-  simclock_switch.intact_entry = simclock_intact_entry;
   simclock_switch.can_ask_state_in_use = (host_cpuid(0xd, 1).eax & 4) != 0;
   find_wide_parts();
 }
@@ -84,24 +79,11 @@ const CaughtSignal& HostCpu::caught() { return caught_signal; }
 
 uint64_t HostCpu::as_guest_flags(uint64_t flags) { return (flags & kGuestFlags) | kConstantFlags; }
 
-std::optional<Exit> HostCpu::step(Context& context) {
-  Exit exit{};
-  do {
-    context.registers.rflags |= kTrapFlag;
-    exit = resume(context);
-    context.registers.rflags &= ~kTrapFlag;
-  } while (exit == Exit::kSignal && (caught_signal.signal == kTickSignal || caught_signal.signal == kAlarmSignal));
-  const bool stepped = exit == Exit::kSignal && caught_signal.signal == SIGTRAP && caught_signal.code == TRAP_TRACE;
-  return stepped ? std::nullopt : std::optional{exit};
-}
-
 void HostCpu::leave_by_signal(const siginfo_t& info, const ucontext_t& frame) {
   Context& context = *simclock_switch.context;
   const greg_t* saved = frame.uc_mcontext.gregs;
   std::memcpy(&context.registers, saved, offsetof(Registers, fs_base));
   context.registers.rflags = as_guest_flags(context.registers.rflags);
-  context.stopped_at_ = 0;
-  context.resume_at_ = 0;
 
   const auto* image = reinterpret_cast<const uint8_t*>(frame.uc_mcontext.fpregs);
   std::memcpy(static_cast<void*>(&context.vector_), image, sizeof context.vector_);
@@ -123,11 +105,6 @@ Exit HostCpu::resume(Context& context) {
   return exit;
 }
 
-bool HostCpu::has_zmm_top_halves(const Context& context) {
-  return context.has_wide_state_ &&
-         std::memcmp(&context.wide_state_[kMaskBytes], kInitialWideState.data(), kTopHalvesBytes) != 0;
-}
-
 Exit HostCpu::resume_unusual(Context& context) {
   if (context.registers.gs_base != simclock_switch.gs_base) {
     simclock_switch.gs_base = context.registers.gs_base;
@@ -137,7 +114,7 @@ Exit HostCpu::resume_unusual(Context& context) {
     context.vector_.components = VectorState::kSse;
   }
   if (!std::exchange(context.has_wide_state_, false) || !simclock_switch.has_avx512) {
-    return simclock_enter(&context, resume_address(context), &context.vector_, kModelComponents);
+    return simclock_enter(&context, context.registers.rip, &context.vector_, kModelComponents);
   }
   alignas(64) std::array<uint8_t, kPageSize> image;
   std::memcpy(image.data(), &context.vector_, sizeof context.vector_);
@@ -147,7 +124,7 @@ Exit HostCpu::resume_unusual(Context& context) {
     std::memcpy(&image[part.start], from, part.size());
     from += part.size();
   }
-  return simclock_enter(&context, resume_address(context), image.data(), kModelComponents | kWideComponents);
+  return simclock_enter(&context, context.registers.rip, image.data(), kModelComponents | kWideComponents);
 }
 
 void HostCpu::finish_unusual(Context& context, Exit exit) {

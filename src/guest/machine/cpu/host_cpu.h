@@ -4,7 +4,6 @@
 #include <ucontext.h>
 
 #include <cstdint>
-#include <optional>
 
 #include "guest/machine/context.h"
 #include "guest/machine/cpu/switch.h"
@@ -32,32 +31,19 @@ struct CaughtSignal {
 class HostCpu {
  public:
   static constexpr uint64_t kTrapFlag = 0x100;
-  static constexpr uint64_t kTrappingFlags = kTrapFlag | 0x40000;  // With the alignment check.
 
   // Throws InputError if the CPU cannot do all that guests are told it can.
   static void prepare();
 
-  // Makes `rip` the address at which the thread will really go on, which may be in a stub.
-  static void settle_rip(Context& context) {
-    context.registers.rip = resume_address(context);
-    context.stopped_at_ = context.resume_at_ = 0;
-  }
-
-  static bool has_zmm_top_halves(const Context& context);
-
-  // Runs the thread until it leaves by a stub, the vDSO or a signal.
+  // Runs the thread until it leaves by a jump to the worker or a signal.
   static Exit resume(Context& context);
 
   // For translated code. Keeping AVX-512's registers takes time, so it is done only if any such code uses them.
   static Exit resume_at(Context& context, uint64_t address, bool keep_wide_state) {
     context.registers.rip = address;
-    const Exit exit = keep_wide_state || context.has_wide_state_ ? resume(context) : enter(context);
-    context.stopped_at_ = context.resume_at_ = 0;
-    return exit;
+    return keep_wide_state || context.has_wide_state_ ? resume(context) : enter(context);
   }
 
-  // Runs one instruction under the trap flag. Nothing means that it ran, and the thread is still in its code.
-  static std::optional<Exit> step(Context& context);
   // What of these a program can set.
   static uint64_t as_guest_flags(uint64_t flags);
 
@@ -67,9 +53,6 @@ class HostCpu {
   static const CaughtSignal& caught();
 
  private:
-  static uint64_t resume_address(const Context& context) {
-    return context.registers.rip == context.stopped_at_ ? context.resume_at_ : context.registers.rip;
-  }
   static Exit finish(Context& context, Exit exit) {
     if (exit == Exit::kIntact) {
       context.registers.rcx = simclock_switch.guest_rcx;
@@ -85,7 +68,7 @@ class HostCpu {
         [[unlikely]] {
       return finish(context, resume_unusual(context));
     }
-    return finish(context, simclock_enter(&context, resume_address(context), nullptr, 0));
+    return finish(context, simclock_enter(&context, context.registers.rip, nullptr, 0));
   }
   static Exit resume_unusual(Context& context);
   static void finish_unusual(Context& context, Exit exit);

@@ -8,10 +8,10 @@
 #define WORKER_FS_BASE simclock_switch + 16(%rip)
 #define RESUME_ADDRESS simclock_switch + 24(%rip)
 #define GUEST_STACK simclock_switch + 32(%rip)
-#define IN_GUEST simclock_switch + 56(%rip)
-#define CAN_ASK_STATE_IN_USE simclock_switch + 57(%rip)
-#define HAS_AVX512 simclock_switch + 58(%rip)
-#define WIDE_IMAGE simclock_switch + 104(%rip)
+#define IN_GUEST simclock_switch + 48(%rip)
+#define CAN_ASK_STATE_IN_USE simclock_switch + 49(%rip)
+#define HAS_AVX512 simclock_switch + 50(%rip)
+#define WIDE_IMAGE simclock_switch + 56(%rip)
 
 // Context.
 #define RDI 64
@@ -21,9 +21,7 @@
 #define RIP 128
 #define RFLAGS 136
 #define FS_BASE 144
-#define STOPPED_AT 160
-#define RESUME_AT 168
-#define EXTENDED 176
+#define EXTENDED 164
 #define VECTOR 192
 #define MXCSR VECTOR + 24
 #define XMM VECTOR + 160
@@ -138,7 +136,6 @@ function \name
   mov %rsp, GUEST_STACK
   mov WORKER_STACK, %rsp
   pushfq
-  push %r11
   mov CONTEXT, %r11
   each_register store, %r11
   mov $\exit, %r8d
@@ -153,8 +150,6 @@ entry simclock_intact_entry, 2
 entry simclock_call_entry, 0
 .Lsave_rest:
   mov %rcx, RIP(%r11)
-  mov %rcx, STOPPED_AT(%r11)
-  popq RESUME_AT(%r11)
   mov GUEST_STACK, %rax
   mov %rax, RSP(%r11)
   pop %rax

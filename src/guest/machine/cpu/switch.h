@@ -11,7 +11,7 @@
 
 namespace simclock::machine {
 
-// How guest code left. kIntact is by a stub that keeps every register: one for `rdtsc`, or the Stepper's.
+// How guest code left. The first two are from the vDSO, run in place. kIntact is from translated code.
 enum class Exit : uint32_t { kCall, kClockRead, kIntact, kSignal, kUnresumable };
 
 // One for each host process.
@@ -21,17 +21,15 @@ struct alignas(64) SwitchState {
   uint64_t worker_fs_base;
   uint64_t resume_address;
   uint64_t guest_stack;
-  void (*call_entry)();  // Stubs jump through this, or `intact_entry`.
   uint64_t gs_base;
   uint8_t in_guest;  // Also the selector of Syscall User Dispatch.
   bool can_ask_state_in_use;
   bool has_avx512;
-  void (*intact_entry)();
-  uint64_t guest_rcx;  // A stub that leaves by `intact_entry` puts these two here first.
+  uint8_t* wide_image;  // If set, leaving by an entry saves the AVX-512 registers there, as xsave lays them out.
+  uint64_t guest_rcx;   // Code that leaves by simclock_intact_entry puts these two here first.
   uint64_t guest_r11;
   uint64_t copy_fault_address;  // Where and how simclock_copy last failed.
   int copy_fault_signal;
-  uint8_t* wide_image;  // If set, leaving by a stub saves the AVX-512 registers there, as xsave lays them out.
 };
 
 }  // namespace simclock::machine
@@ -46,7 +44,7 @@ simclock::machine::Exit simclock_enter(simclock::machine::Context* context, uint
 extern const char simclock_enter_end[];
 // Makes simclock_enter return, from a signal handler.
 [[noreturn]] void simclock_leave(simclock::machine::Exit exit);
-// Guest code jumps to these with its `rip` in rcx, and where to go on in r11.
+// Guest code jumps to these with its `rip` in rcx. They lose r11.
 void simclock_call_entry();
 void simclock_clock_entry();
 void simclock_intact_entry();

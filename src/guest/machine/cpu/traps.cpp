@@ -1,6 +1,5 @@
 #include "guest/machine/cpu/traps.h"
 
-#include <asm/prctl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
@@ -14,10 +13,8 @@
 
 #include "base/error.h"
 #include "guest/machine/cpu/host_cpu.h"
-#include "guest/machine/cpu_model.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
-#include "guest/machine/telltales/sites.h"
 #include "guest/machine/telltales/telltale.h"
 #include "guest/machine/telltales/vsyscall.h"
 
@@ -43,9 +40,8 @@ Range between(const void* start, const void* end) {
 
 Range worker_code() { return between(__executable_start, etext); }
 
-bool is_in_stubs_or_vdso(uint64_t address) {
-  const Slot slot = Slot::holding(reinterpret_cast<uint64_t>(simclock_switch.context));
-  return kLowStubs.contains(address) || Range{slot.stubs().start, slot.vdso().end}.contains(address);
+bool is_in_vdso(uint64_t address) {
+  return Slot::holding(reinterpret_cast<uint64_t>(simclock_switch.context)).vdso().contains(address);
 }
 
 // Both are under a second.
@@ -62,35 +58,20 @@ void ring_again() {
   }
 }
 
-bool set_cpuid_allowed(bool allowed) { return syscall(SYS_arch_prctl, ARCH_SET_CPUID, allowed ? 1 : 0) == 0; }
-
-// The traps catch the worker's own libraries too. They get true answers, slowly.
+// The trap on the time-stamp counter catches the worker's own libraries too. They get true answers, slowly.
 bool emulate_for_worker(greg_t* registers) {
   const auto decoded = Decoded::from({reinterpret_cast<const uint8_t*>(registers[REG_RIP]), kLongestInstruction});
-  if (!decoded) {
+  if (!decoded || !reads_clock(decoded->instruction)) {
     return false;
   }
-  const Telltale kind = telltale_of(decoded->instruction);
-  if (kind == Telltale::kCpuid) {
-    set_cpuid_allowed(true);
-    const CpuidAnswer answer = host_cpuid(registers[REG_RAX], registers[REG_RCX]);
-    set_cpuid_allowed(false);
-    registers[REG_RAX] = answer.eax;
-    registers[REG_RBX] = answer.ebx;
-    registers[REG_RCX] = answer.ecx;
-    registers[REG_RDX] = answer.edx;
-  } else if (kind == Telltale::kRdtsc || kind == Telltale::kRdtscp) {
-    prctl(PR_SET_TSC, PR_TSC_ENABLE);
-    unsigned cpu = 0;
-    const uint64_t count = __rdtscp(&cpu);
-    prctl(PR_SET_TSC, PR_TSC_SIGSEGV);
-    registers[REG_RAX] = static_cast<uint32_t>(count);
-    registers[REG_RDX] = static_cast<uint32_t>(count >> 32);
-    if (kind == Telltale::kRdtscp) {
-      registers[REG_RCX] = cpu;
-    }
-  } else {
-    return false;
+  prctl(PR_SET_TSC, PR_TSC_ENABLE);
+  unsigned cpu = 0;
+  const uint64_t count = __rdtscp(&cpu);
+  prctl(PR_SET_TSC, PR_TSC_SIGSEGV);
+  registers[REG_RAX] = static_cast<uint32_t>(count);
+  registers[REG_RDX] = static_cast<uint32_t>(count >> 32);
+  if (telltale_of(decoded->instruction) == Telltale::kRdtscp) {
+    registers[REG_RCX] = cpu;
   }
   registers[REG_RIP] += decoded->instruction.length;
   return true;
@@ -107,7 +88,7 @@ bool recover_in_worker(const siginfo_t& info, greg_t* registers, bool on_guests_
   if (between(reinterpret_cast<const void*>(simclock_enter), simclock_enter_end).contains(address)) {
     simclock_leave(Exit::kUnresumable);
   }
-  if (info.si_signo == SIGTRAP && on_guests_behalf) {  // A guest stepped itself through a stub.
+  if (info.si_signo == SIGTRAP && on_guests_behalf) {  // A guest stepped itself through the vDSO.
     registers[REG_EFL] &= ~static_cast<greg_t>(HostCpu::kTrapFlag);
     return true;
   }
@@ -150,7 +131,7 @@ void handle_signal(int signal, const siginfo_t* info, ucontext_t* frame, bool gu
     translated_ticks += signal == kTickSignal ? 1 : 0;
     return;
   }
-  if (is_timer && (!in_guest || is_in_stubs_or_vdso(address))) {
+  if (is_timer && (!in_guest || is_in_vdso(address))) {
     return;
   }
   if (in_guest && (is_timer || !sent_from_outside)) {
@@ -186,10 +167,9 @@ void set_alarm(Duration first, Duration period) {
 
 int take_translated_ticks() { return translated_ticks != 0 ? translated_ticks.exchange(0) : 0; }
 
-void install_traps(bool use_cpuid_faulting) {
+void install_traps() {
   install_handlers();
   arm_this_process();
-  prepare_telltale_rewriting(!use_cpuid_faulting || !set_cpuid_allowed(false));
   trap_vsyscalls();
   if (prctl(PR_SET_TSC, PR_TSC_SIGSEGV) != 0) {
     throw InputError("this host does not let rdtsc be trapped");

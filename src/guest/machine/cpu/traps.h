@@ -19,7 +19,7 @@ void set_alarm(Duration first, Duration period);
 int take_translated_ticks();
 
 // Once for each worker. Throws InputError if the host lacks a feature.
-void install_traps(bool use_cpuid_faulting);
+void install_traps();
 // Turns on Syscall User Dispatch and the tick, which a new host process does not inherit.
 void arm_this_process();
 

@@ -88,7 +88,7 @@ void map_shared(Range arena) {
 }  // namespace
 
 void prepare() {
-  require_free(kLowMemoryAndStubs);
+  require_free(kLowMemory);
   require_free(kSlotsAndPackedArenas);
   if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < kSharedFileBytes) {
     throw InputError("guests need an unlimited file size (ulimit -f)");
@@ -182,13 +182,6 @@ void move(Range from, uint64_t to) {
   move({from.start + half, from.end}, to + half);
 }
 
-void overwrite(uint64_t address, ByteView bytes, int protection) {
-  const Range pages{page_floor(address), page_ceil(address + bytes.size())};
-  protect(pages, PROT_READ | PROT_WRITE);
-  std::memcpy(reinterpret_cast<void*>(address), bytes.data(), bytes.size());
-  protect(pages, protection);
-}
-
 size_t count_mappings() {
   std::ifstream maps("/proc/self/maps");
   if (!maps) {
@@ -218,7 +211,7 @@ void check_bus_error(const Region* region, uint64_t address) {
 
 // madvise reports the holes in these ranges as an error, but still does the rest.
 void exclude_guests_from_fork() {
-  madvise(kLowMemoryAndStubs.data(), kLowMemoryAndStubs.size(), MADV_DONTFORK);
+  madvise(kLowMemory.data(), kLowMemory.size(), MADV_DONTFORK);
   madvise(kAllSlots.data(), kAllSlots.size(), MADV_DONTFORK);
 }
 

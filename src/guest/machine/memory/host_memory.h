@@ -38,8 +38,6 @@ Status map(const Region& region);
 void unmap(Range range);
 void protect(Range range, int protection);
 void move(Range from, uint64_t to);
-// Writes into private pages that have this protection, which need not allow it.
-void overwrite(uint64_t address, ByteView bytes, int protection);
 
 // How many mappings this process has, and may have.
 size_t count_mappings();

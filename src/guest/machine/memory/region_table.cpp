@@ -11,8 +11,6 @@ bool continues(const Region& first, const Region& second) {
          (first.ever_code == second.ever_code || !first.file || !first.file->watches_loads());
 }
 
-uint64_t bytes_shown(const Region& region) { return region.kind != RegionKind::kStubs ? region.range.size() : 0; }
-
 }  // namespace
 
 Region Region::over(Range other) const {
@@ -55,7 +53,7 @@ void RegionTable::insert(Region region) {
   const Range range = region.range;
   remove_regions(range);
   gaps_.remove(range);
-  mapped_bytes_ += bytes_shown(region);
+  mapped_bytes_ += region.range.size();
   regions_.emplace(range.end, std::move(region));
   merge_around(range);
 }
@@ -101,7 +99,7 @@ void RegionTable::remove_regions(Range range) {
   split_at(range.start);
   split_at(range.end);
   for (const Region& region : overlapping(range)) {
-    mapped_bytes_ -= bytes_shown(region);
+    mapped_bytes_ -= region.range.size();
   }
   regions_.erase(regions_.upper_bound(range.start), regions_.upper_bound(range.end));
 }

@@ -16,7 +16,7 @@ namespace simclock::machine {
 
 inline constexpr uint8_t kCodeProtection = PROT_READ | PROT_EXEC;
 
-enum class RegionKind : uint8_t { kPlain, kHeap, kStack, kVdso, kStubs };
+enum class RegionKind : uint8_t { kPlain, kHeap, kStack, kVdso };
 enum class OnFork : uint8_t { kOmit, kWipe };
 enum class MemoryLock : uint8_t { kNone, kOnFault, kWhole };
 
@@ -31,7 +31,7 @@ struct Region {
   bool wiped_on_fork = false;
   bool shared = false;
   bool may_write = true;
-  bool ever_writable = false;  // If not, and it is not code, it has no pages of its own to save.
+  bool ever_writable = false;  // If not, it has no pages of its own to save.
   bool ever_code = false;
 
   // The same mapping over another range, which may reach past its end.
@@ -70,7 +70,6 @@ class RegionTable {
     return gaps_.find_room(length, ceiling);
   }
   [[nodiscard]] size_t size() const { return regions_.size(); }
-  // What the program has mapped, so without our stubs.
   [[nodiscard]] uint64_t mapped_bytes() const { return mapped_bytes_; }
 
   // Replaces whatever was there.

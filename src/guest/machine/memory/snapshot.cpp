@@ -17,9 +17,7 @@
 namespace simclock::machine {
 namespace {
 
-bool may_have_own_pages(const Region& region) {
-  return !region.shared && (region.ever_writable || (region.protection & PROT_EXEC) != 0);
-}
+bool may_have_own_pages(const Region& region) { return !region.shared && region.ever_writable; }
 
 void save_region(const Region& region, OwnPages& pages, const std::function<PageKind(uint64_t)>& kind_of,
                  ByteSink& image) {
@@ -162,7 +160,7 @@ void save_private_pages(const AddressSpace& space, Family* family, ByteSink& ima
 }
 
 void map_keeping_own_pages(const Region& region) {
-  if (region.shared || !region.ever_writable) {
+  if (!may_have_own_pages(region)) {
     return map_afresh(region);
   }
   const auto spare =

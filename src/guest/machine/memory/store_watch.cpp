@@ -41,6 +41,9 @@ bool is_at_hand(const Region& region, Range part) {
   return !StoreWatch::watches_loads(region) || region.file->is_at_hand(region.over(part).offset, part.size());
 }
 
+// It can still be run, if it is code.
+int without_stores(const Region& region) { return PROT_READ | (region.protection & PROT_EXEC); }
+
 bool reaches_file(const Region& region, PageAccess access) { return region.shared && access == PageAccess::kStore; }
 
 bool is_ready(const Region& region, Range part, PageAccess access) {
@@ -63,7 +66,7 @@ void StoreWatch::on_mapped(const Region& region) {
   if (watches_loads(region)) {
     host_memory::protect(region.range, PROT_NONE);
   } else if (watches_stores(region)) {
-    host_memory::protect(region.range, PROT_READ);
+    host_memory::protect(region.range, without_stores(region));
   }
 }
 
@@ -94,20 +97,8 @@ void StoreWatch::let_through(const Region& region, Range part, PageAccess access
   if (reaches_file(region, access)) {
     return open(region, part);
   }
-  host_memory::protect(part, region.shared ? PROT_READ : region.protection);
+  host_memory::protect(part, region.shared ? without_stores(region) : region.protection);
   ++opened_to_loads_;
-}
-
-void StoreWatch::let_run(const RegionTable& regions, const Region& region, uint64_t address) {
-  note_opening(regions);
-  const Range page = stretch_round(region, address, kPageSize);
-  if (is_ready(region, page, PageAccess::kStore)) {
-    open(region, page);
-    host_memory::protect(page, region.protection);
-  } else {
-    host_memory::protect(page, kCodeProtection);
-    ++opened_to_loads_;
-  }
 }
 
 void StoreWatch::note_opening(const RegionTable& regions) {
@@ -150,7 +141,7 @@ void StoreWatch::close_to_stores(const Region& region) const {
 
 void StoreWatch::open(const Region& region, Range part) {
   region.file->before_store(region.over(part).offset, part.size());
-  host_memory::protect(part, watches_stores(region) ? PROT_READ | PROT_WRITE : region.protection);
+  host_memory::protect(part, region.protection);
   opened_to_stores_.push_back(region.offsets_of(part));
 }
 

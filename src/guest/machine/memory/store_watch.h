@@ -14,8 +14,7 @@ namespace simclock::machine {
 // at all. One for each address space.
 //
 // Only what is ready for an access is ever opened to it. So a guest cannot tell what is open, and all of it may be
-// closed again at any time. The host never runs a mapping whose stores are watched: its code runs from translations,
-// unless `let_run` is called.
+// closed again at any time.
 class StoreWatch {
  public:
   static bool watches_loads(const Region& region);
@@ -28,8 +27,6 @@ class StoreWatch {
   Range on_fault(const RegionTable& regions, const Region& region, uint64_t address, PageAccess access);
   // Lets the access through in that part, whether or not it is ready, until `on_mapped` closes it.
   void let_through(const Region& region, Range part, PageAccess access);
-  // Lets the host run that page of a mapping whose stores are watched, and store to it too if it is ready.
-  void let_run(const RegionTable& regions, const Region& region, uint64_t address);
   // Announces stores to this part of a shared region, and lets them through.
   void open(const Region& region, Range part);
   // If `round` is new, what was opened must fault again.

@@ -56,7 +56,7 @@ void ask_host_if_due() {
 // Calls `act` for each range outside the slot that the calling process's space may use.
 void for_each_outlying_range(Slot slot, void (*act)(Range)) {
   if (HostProcesses::has_low_memory(slot)) {
-    act(kLowMemoryAndStubs);
+    act(kLowMemory);
   }
   for (const Range side : slot.surroundings()) {
     if (HostProcesses::holds_roamer() && !side.empty()) {

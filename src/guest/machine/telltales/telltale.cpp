@@ -1,9 +1,5 @@
 #include "guest/machine/telltales/telltale.h"
 
-#include <algorithm>
-
-#include "guest/machine/layout.h"
-
 namespace simclock::machine {
 
 Telltale telltale_of(const ZydisDecodedInstruction& instruction) {
@@ -42,20 +38,6 @@ Telltale telltale_of(const ZydisDecodedInstruction& instruction) {
     default:
       return Telltale::kNone;
   }
-}
-
-std::optional<Decoded> decode_telltale(ByteView code) {
-  std::array<uint8_t, kLongestInstruction> restored{};
-  code = code.first(std::min(code.size(), restored.size()));
-  std::ranges::copy(code, restored.begin());
-  // No prefix has either value, so the first of them is the opcode's start.
-  auto* opcode = std::ranges::find_first_of(restored, std::array{kOpcodeEscape, kTelltaleStandIn});
-  if (opcode == restored.end()) {
-    return std::nullopt;
-  }
-  *opcode = kOpcodeEscape;
-  const std::optional<Decoded> decoded = Decoded::from({restored.data(), code.size()});
-  return decoded && telltale_of(decoded->instruction) != Telltale::kNone ? decoded : std::nullopt;
 }
 
 }  // namespace simclock::machine

@@ -1,9 +1,8 @@
 #pragma once
 
-// A telltale is an instruction that would tell a guest of the real machine. We answer it in the CPU's place.
+// A telltale is an instruction that would tell a guest of the real machine. In translated code, we answer it.
 
 #include <cstdint>
-#include <optional>
 
 #include "guest/machine/decoded.h"
 
@@ -25,11 +24,9 @@ enum class Telltale : uint8_t {
 
 Telltale telltale_of(const ZydisDecodedInstruction& instruction);
 
-// Each one's opcode starts with this escape. Where the CPU cannot be made to trap it, `hlt` takes the escape's place.
-inline constexpr uint8_t kOpcodeEscape = 0x0f;
-inline constexpr uint8_t kTelltaleStandIn = 0xf4;
-
-// The telltale that `code` starts with, or that a stand-in there has replaced.
-std::optional<Decoded> decode_telltale(ByteView code);
+inline bool reads_clock(const ZydisDecodedInstruction& instruction) {
+  const Telltale kind = telltale_of(instruction);
+  return kind == Telltale::kRdtsc || kind == Telltale::kRdtscp;
+}
 
 }  // namespace simclock::machine

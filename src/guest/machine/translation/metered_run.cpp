@@ -18,11 +18,6 @@ using Kind = Departure::Kind;
 
 // The count's top byte must give its sign.
 constexpr Work kLargestBudget = Work{1} << 54;
-// For `cpu: free`, which would else take many minutes to count a loop of `iretq` up to its limit. This is 1,024
-// instructions, which it takes to need 16 ns. No CPU does an `iretq` in that.
-constexpr Work kCountOfAnInterruptReturn = 512 * kWorkPerCycle;
-// The same for `fnstenv` and its like, which need more than 4 ns.
-constexpr Work kCountOfAnX87Environment = kCountOfAnInterruptReturn / 4;
 constexpr uint64_t kPiece = uint64_t{1} << Meter::kPieceBits;
 
 Translations* start_afresh() {
@@ -36,13 +31,14 @@ uint64_t base_of(uint16_t module) { return Translations::tables().bases[module].
 }  // namespace
 
 MeteredRun::MeteredRun(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer,
-                       Sampler* sampler)
+                       Sampler* sampler, Work price_of_serving)
     : space_(space),
       context_(context),
       registers_(context.registers),
       budget_(budget),
       observer_(observer),
       sampler_(sampler),
+      price_of_serving_(price_of_serving),
       translations_(Translations::existing()) {
   if (translations_ == nullptr) [[unlikely]] {
     translations_ = start_afresh();
@@ -204,8 +200,7 @@ MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed) {
   registers_.rflags &= ~HostCpu::kTrapFlag;
   Module* module = translations_->running_code->module_at(registers_.rip);
   if (module == nullptr) {
-    return translations_->running_code->is_faithful() && is_stub(space_.slot(), registers_.rip) ? end(End::kInStub)
-                                                                                                : fail_to_fetch();
+    return fail_to_fetch();
   }
   const auto offset = static_cast<int64_t>(registers_.rip - base_of(module->number));
   const Mode mode = stepping_ || piece_ ? Mode::kSingle : observer_ != nullptr ? Mode::kObserved : Mode::kLinked;
@@ -250,6 +245,8 @@ bool MeteredRun::make_room() {
 MeteredRun::Next MeteredRun::on_served() {
   served_ = decode_again(space_, registers_.rip);
   if (served_ && telltale_of(served_->instruction) != Telltale::kNone) {
+    // A clock read that meets the horizon is run again.
+    meter.count += reads_clock(served_->instruction) ? 0 : price_of_serving_;
     return end(End::kTelltale);
   }
   if (!served_ && is_too_long(space_, registers_.rip)) {
@@ -266,12 +263,10 @@ MeteredRun::Next MeteredRun::on_served() {
     return fail(*fault);
   }
   stepping_ &= !sets_flags;
-  if (served_->instruction.mnemonic == ZYDIS_MNEMONIC_IRETQ) {
-    meter.count += translations_->running_code->is_faithful() ? kCountOfAnInterruptReturn : 0;
-    // It is a branch, so a loop may have no other place to stop.
-    if (!traps && meter.count >= kMostPending) {
-      return end(End::kBudgetUsed);
-    }
+  meter.count += price_of_serving_;
+  // It is a branch, so a loop may have no other place to stop.
+  if (served_->instruction.mnemonic == ZYDIS_MNEMONIC_IRETQ && !traps && meter.count >= kMostPending) {
+    return end(End::kBudgetUsed);
   }
   return traps ? end_step() : start();
 }
@@ -284,7 +279,7 @@ void MeteredRun::note_x87_site() {
 
 // The address comes first in the site. CPUs differ in when they record the rest, so that is given as zeros.
 MeteredRun::Next MeteredRun::on_x87_environment() {
-  meter.count += translations_->running_code->is_faithful() ? kCountOfAnX87Environment : 0;
+  meter.count += price_of_serving_;
   if (const std::optional<Decoded> decoded = decode_again(space_, registers_.rip)) {
     const ZydisDecodedInstruction& instruction = decoded->instruction;
     const Range site = x87_site_in(instruction);
@@ -295,8 +290,6 @@ MeteredRun::Next MeteredRun::on_x87_environment() {
       std::ignore = copy_from_user(address, start);
       context_.x87_site = load<uint32_t>(bytes.data());
     } else {
-      // It misses the code that has run in place, and which that is does not repeat.
-      context_.x87_site = translations_->running_code->is_faithful() ? 0 : context_.x87_site;
       std::copy_n(bytes_of(context_.x87_site).begin(), address.size(), address.begin());
       std::ignore = copy_to_user(start, {bytes.data(), site.size()});
       context_.x87_site = instruction.mnemonic == ZYDIS_MNEMONIC_FNSAVE ? 0 : context_.x87_site;

@@ -18,11 +18,12 @@ namespace simclock::machine::translation {
 // this depends on which translations exist or on how they are linked.
 class MeteredRun {
  public:
-  enum class End : uint8_t { kSyscall, kClockRead, kBudgetUsed, kFault, kTelltale, kInStub };
+  enum class End : uint8_t { kSyscall, kClockRead, kBudgetUsed, kFault, kTelltale };
 
   // Subtracts what has run from the budget when it is destroyed. `sampler` is as for Machine::run_metered.
-  MeteredRun(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer,
-             Sampler* sampler = nullptr);
+  // `price_of_serving` is added for each instruction that the worker has to carry out, but for clock reads.
+  MeteredRun(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer, Sampler* sampler,
+             Work price_of_serving);
   MeteredRun(const MeteredRun&) = delete;
   ~MeteredRun();
 
@@ -75,6 +76,7 @@ class MeteredRun {
   Work& budget_;
   InstructionObserver* observer_;
   Sampler* sampler_;
+  Work price_of_serving_;
   Translations* translations_;
   bool stepping_ = false;       // The guest's trap flag is set, but not the CPU's.
   std::optional<Piece> piece_;  // While one is being run.

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/hash.h"
-#include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/translation/emitter.h"
 #include "guest/machine/translation/file_identity.h"
@@ -23,9 +22,7 @@ uint64_t key_of(const AddressSpace& space) { return mix64(reinterpret_cast<uint6
 
 uint64_t hash_of(Range range) { return hash64({range.data(), range.size()}); }
 
-bool is_runnable(const Region* region) {
-  return region != nullptr && (region->protection & PROT_EXEC) != 0 && region->kind != RegionKind::kStubs;
-}
+bool is_runnable(const Region* region) { return region != nullptr && (region->protection & PROT_EXEC) != 0; }
 
 bool takes_stores_from_elsewhere(const Region& region) {
   return region.shared || (region.file && region.file->is_mapped_for_writing());
@@ -45,7 +42,6 @@ bool holds_only_file(const Region& region) {
 SpaceCode::SpaceCode(Translations& translations, const AddressSpace& space)
     : attachments_(&translations.pool),
       suspects_(&translations.pool),
-      is_faithful_(Machine::current().runs_code_in_place()),
       translations_(translations),
       space_(space),
       pages_(&translations.pool) {}
@@ -179,7 +175,7 @@ Module* SpaceCode::attach_file(const Region& region) {
   // Translations can reach low memory directly, which is worth having a module for each address there.
   const auto fixed_base = kLowMemory.contains(region.range.start) ? std::optional(region.range.start) : std::nullopt;
   // A module has one base, so a second mapping of the same bytes gets another module.
-  for (uint64_t key = mix64(*identity ^ fixed_base.value_or(0) ^ (is_faithful_ ? 1 : 0));; key = mix64(key + 1)) {
+  for (uint64_t key = mix64(*identity ^ fixed_base.value_or(0));; key = mix64(key + 1)) {
     Module*& module = translations_.file_modules[key];
     if (module == nullptr) {
       module = &translations_.add_module();
@@ -251,7 +247,7 @@ void SpaceCode::begin_watch(uint64_t address, Page& page) {
   } else {
     const bool has_room = protected_runs_ < most_protected_runs() || is_protected(address - kPageSize) ||
                           is_protected(address + kPageSize);
-    const bool faults = !is_faithful_ && has_room && page.quick_stores < kMostQuickStores && protect(region, range);
+    const bool faults = has_room && page.quick_stores < kMostQuickStores && protect(region, range);
     set_state(address, page, faults ? Page::State::kProtected : Page::State::kSelfChecking);
   }
 }

@@ -23,7 +23,7 @@ class SpaceCode {
     return translations.running_space == &space ? *translations.running_code : switch_to(translations, space);
   }
 
-  // These need no turn, and cost little for a space that is not metered.
+  // These need no turn, and cost little for a space that has no translations.
   // The mapping or protection of the range is changing.
   static void forget(const AddressSpace& space, Range range);
   // The space is ending, or is moving to another host process.
@@ -35,8 +35,6 @@ class SpaceCode {
 
   SpaceCode(Translations& translations, const AddressSpace& space);
 
-  // For a guest that mostly runs in place, and must not be able to tell.
-  [[nodiscard]] bool is_faithful() const { return is_faithful_; }
   // Null if the address cannot be run.
   Module* module_at(uint64_t address);
   // For a new block of a changeable module.
@@ -86,7 +84,6 @@ class SpaceCode {
   std::pmr::vector<Attachment> attachments_;
   std::pmr::vector<uint64_t> suspects_;
   uint32_t seed_ = 0;
-  bool is_faithful_;
   Translations& translations_;
   const AddressSpace& space_;
   std::pmr::map<uint64_t, Page> pages_;

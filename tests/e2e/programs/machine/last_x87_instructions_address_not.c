@@ -7,5 +7,5 @@ int main(void) {
   void (*code)(unsigned*) = mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   memcpy(code, store, sizeof store);
   code(state);
-  printf("%x", state[3]);
+  printf("%d", state[3] == (unsigned)(long)code);
 }

@@ -55,8 +55,7 @@ class RegularFile::Mapping final : public machine::Mappable {
       file_->volume().kernel().charge(&scenario::Profile::page_forked, mapped_in->count() / 2);
     }
     opened.reset();
-    file_->changes_while_mapped_ &= --file_->mappings_ > 0;
-    file_->may_be_rewritten_ &= file_->mappings_ > 0;
+    --file_->mappings_;
     if (writable_) {
       file_->drop_writable_mapping();
     }
@@ -86,7 +85,6 @@ class RegularFile::Mapping final : public machine::Mappable {
   [[nodiscard]] std::optional<uint64_t> checksum() const override {
     return original() != nullptr ? std::optional(original()->checksum()) : std::nullopt;
   }
-  bool allow_rewriting() override { return file_->may_be_rewritten_ = !file_->changes_while_mapped_; }
   void mark_as_translated() override { file_->is_translated_ |= original() == nullptr; }
   [[nodiscard]] bool is_translated() const override { return file_->is_translated_; }
   [[nodiscard]] bool is_in_memory() const override { return original() == nullptr && file_->mount() != Mount::kDisk; }
@@ -372,11 +370,8 @@ void RegularFile::leave_original() {
 
 void RegularFile::before_change(uint64_t start, uint64_t end) {
   pages();  // While it is still known what came from the host.
-  changes_while_mapped_ = mappings_ > 0;
   if (mappings_ > 0 && contents_.original() != nullptr) [[unlikely]] {
     leave_original();
-  } else if (std::exchange(may_be_rewritten_, false)) [[unlikely]] {
-    volume().kernel().machine().map_again(inode());
   }
   if (is_translated_) [[unlikely]] {
     volume().kernel().machine().forget_changed_code(inode(), {start, end});
@@ -573,12 +568,11 @@ void RegularFile::read_on_demand(machine::Mappable& mapping) {
   own.watches_holes = memory_pages() != nullptr;
 }
 
-// Under `cpu: measured`, the host's own faults are in the time. But a file in memory must still learn of its pages.
+// Only `cpu: modelled` charges for faults by their number. But a file in memory must still learn of its pages.
 void RegularFile::price_faults(machine::Mappable& mapping) {
   auto& own = dynamic_cast<Mapping&>(mapping);
   const scenario::Cpu::Model model = volume().kernel().spec().cpu.model;
-  if (model != scenario::Cpu::Model::kFree && !own.reads &&
-      (model == scenario::Cpu::Model::kModelled || own.is_in_memory())) {
+  if (!own.reads && (model == scenario::Cpu::Model::kModelled || own.is_in_memory())) {
     own.mapped_in.emplace();
   }
 }

@@ -160,8 +160,6 @@ class RegularFile final
   uint32_t writable_mappings_ = 0;
   uint32_t mappings_that_may_write_ = 0;  // Those too that mprotect could make writable.
   bool is_translated_ = false;
-  bool may_be_rewritten_ = false;
-  bool changes_while_mapped_ = false;
 };
 
 }  // namespace simclock::kernel

@@ -1,4 +1,4 @@
-#include "guest/machine/stepping/working_set.h"
+#include "guest/machine/observers/working_set.h"
 
 #include <algorithm>
 #include <bit>
@@ -6,9 +6,7 @@
 #include <vector>
 
 #include "base/prefetch.h"
-#include "guest/machine/cpu/host_cpu.h"
 #include "guest/machine/machine.h"
-#include "guest/machine/stepping/stepper.h"
 
 namespace simclock::machine::working_set {
 namespace {
@@ -64,16 +62,6 @@ class Lesson {
     }
   }
 
-  // Code is shared between guests and so is warm, but each has page tables of its own for it. One line fetches the
-  // entries of eight pages.
-  void note_code(Slot slot, uint64_t address) {
-    const Machine::WorkerScope scope;
-    const uint64_t start = slot.whole().start;
-    const uint64_t offset = address - start;
-    const uint64_t stretch = offset / kCacheLine / kLinesBehindALineOfEntries;
-    note(slot, first_code_.try_emplace(stretch, offset).first->second + start);
-  }
-
   // In the order in which they are first needed.
   [[nodiscard]] std::vector<uint32_t> recurring_lines() const {
     std::vector<std::pair<size_t, uint32_t>> by_step;
@@ -99,7 +87,6 @@ class Lesson {
 
   size_t trace_ = 0;
   std::unordered_map<uint32_t, Use> uses_;
-  std::unordered_map<uint64_t, uint64_t> first_code_;
 };
 
 struct Program {
@@ -189,29 +176,6 @@ void Tracer::see(const SeenInstruction& sighting, const Registers& registers) {
   for (const SeenInstruction::Access& access : sighting.accesses) {
     lesson.note(space_.slot(), access.place.address(registers));
   }
-}
-
-Exit trace(const AddressSpace& space, Context& context) {
-  Stepper stepper(space, context);
-  Lesson* lesson = program_of(space).lesson.get();
-  while (lesson != nullptr && lesson->steps < kMostStepsInATrace) {
-    const Instruction* next = stepper.peek();
-    if (next == nullptr) {
-      break;
-    }
-    lesson->note_code(space.slot(), context.registers.rip);
-    lesson->note(space.slot(), context.registers.rsp);
-    for (const Instruction::Operand& operand : next->memory) {
-      lesson->note(space.slot(), operand.place(context.registers).start);
-    }
-    const size_t cost_before = stepper.cost();
-    if (!stepper.step(*next)) {
-      break;
-    }
-    lesson->steps += stepper.cost() - cost_before;
-  }
-  const std::optional<Exit> stop = stepper.stop();
-  return stop ? *stop : HostCpu::resume(context);
 }
 
 }  // namespace simclock::machine::working_set

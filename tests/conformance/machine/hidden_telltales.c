@@ -1,5 +1,4 @@
-// A page of a file's code that may hold an instruction which tells of the host is never run by the host itself. That
-// has to last through all that opens the page again, and the program's bytes have to stay as they are.
+// An instruction that tells of the host gets the guest's answer even inside another, whatever is done to its page.
 // guest-only: Linux gives the core
 
 #include <sys/mman.h>
@@ -9,13 +8,12 @@
 enum { kPage = 4096, kNoSuchSegment = 12345 };
 
 __asm__(
-    ".pushsection .text.doubtful, \"ax\"\n"
+    ".pushsection .text.hidden, \"ax\"\n"
     ".balign 4096\n"
     "pages: .fill 4096, 1, 0x90\n"
     "limit_of: mov $12345, %eax; lsl (%rdi), %eax; ret\n"
     "spin: fld1; fstp %st(0); cmpl $0, (%rdi); je spin; ret\n"
     "outer: movabs $0x9090c3d0010fc931, %rax; ret\n"
-    // This move is rewritten once the call after it has been made often.
     ".org pages + 2 * 4096 - 5, 0x90\n"
     "mov $39, %eax\n"
     "1: syscall; ret\n"
@@ -29,7 +27,6 @@ int get_pid(void);
 void spin(volatile int* until);
 
 static volatile int has_rung;
-// In data, or the page of the checks would be doubtful too, and they would run all the rest from translations.
 static volatile long operand = (long)0x9090c3d0010fc931;
 
 static void on_alarm(int number) { has_rung = number; }
