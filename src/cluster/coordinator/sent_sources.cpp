@@ -5,11 +5,10 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <future>
-#include <thread>
 
 #include "base/error.h"
 #include "base/on_exit.h"
+#include "cluster/coordinator/risky_reading.h"
 #include "cluster/store/disk.h"
 #include "cluster/store/sent_store.h"
 #include "guest/sent_file.h"
@@ -17,21 +16,15 @@
 namespace simclock::cluster {
 namespace {
 
-// Nothing interrupts a call to a mount whose server is gone, so a thread is risked on it.
-bool answers_soon(const std::string& path) try {
-  constexpr Duration kPatience = 2s;
-  std::packaged_task<void()> look([path] {
-    if (const int file = open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC); file >= 0) {
-      char first = 0;
-      std::ignore = pread(file, &first, 1, 0);
-      close(file);
-    }
-  });
-  const std::future<void> done = look.get_future();
-  std::thread(std::move(look)).detach();
-  return done.wait_for(kPatience) == std::future_status::ready;
-} catch (const std::system_error&) {
-  return false;
+constexpr Duration kPatienceWithOriginal = 2s;
+constexpr Duration kLastPatienceWithOriginal = 60s;
+
+void read_original(const std::string& path, const ContentId& id, const OnData& on_data) {
+  // A packed image has its sums.
+  if (const uint64_t size = stamp_of(path).value_or(FileStamp{}).size;
+      size == id.size || size == guest::kept_size_of(id)) {
+    for_each_data(FileDescriptor::open(path, O_RDONLY), id.size, on_data);
+  }
 }
 
 }  // namespace
@@ -40,7 +33,7 @@ SentSources::SentSources(const Setup& setup, const AddressBook& address_book)
     : address_book_(address_book), first_run_(address_book.run), paths_(sources_of_sent_files(setup)) {}
 
 size_t SentSources::count() const {
-  return 1 + address_book_.addresses.size() * (address_book_.run == first_run_ ? 1 : 2);
+  return 2 + address_book_.addresses.size() * (address_book_.run == first_run_ ? 1 : 2);
 }
 
 void SentSources::read_from(HostId host, const std::string& run, const ContentId& id, const OnData& on_data,
@@ -84,12 +77,13 @@ void SentSources::read(size_t source, const ContentId& id, const OnData& on_data
     is_taking = false;
   };
   try {
-    if (source > 0) {
+    const bool is_last = source + 1 == count();
+    if (source > 0 && !is_last) {
       const size_t hosts = address_book_.addresses.size();
       read_from((source - 1) % hosts, source <= hosts ? address_book_.run : first_run_, id, hand_over, stop);
-    } else if (const uint64_t size = stamp_of(path->second).value_or(FileStamp{}).size;
-               size == id.size || size == guest::kept_size_of(id)) {  // A packed image has its sums.
-      for_each_data(FileDescriptor::open(path->second, O_RDONLY), id.size, hand_over);
+    } else if (is_last || !rests_->originals_are_slow) {
+      rests_->originals_are_slow = !read_at_risk(std::bind_front(read_original, path->second, id), hand_over,
+                                                 is_last ? kLastPatienceWithOriginal : kPatienceWithOriginal, stop);
     }
   } catch (const std::runtime_error&) {
     if (is_taking) {
@@ -99,24 +93,13 @@ void SentSources::read(size_t source, const ContentId& id, const OnData& on_data
 }
 
 void SentSources::copy(const ContentId& id, const FileDescriptor& into) const {
-  const auto path = paths_.find(id);
-  if (path != paths_.end() && !rests_->originals_are_slow && !answers_soon(path->second)) {
-    rests_->originals_are_slow = true;
-  }
   // The only host that has it may have been silent for just a moment.
   constexpr size_t kRounds = 2;
-  std::vector<size_t> sources;
   for (size_t tries = 0; tries < kRounds * count(); ++tries) {
-    sources.push_back(tries % count());
-  }
-  if (rests_->originals_are_slow) {
-    std::stable_partition(sources.begin(), sources.end(), [](size_t source) { return source > 0; });
-  }
-  for (const size_t source : sources) {
     check_call(ftruncate(into.get(), 0), "cannot empty a guest's file");
     check_call(ftruncate(into.get(), static_cast<off_t>(id.size)), "cannot set the size of a guest's file");
     ContentSummer summer;
-    read(source, id, [&](uint64_t offset, ByteView bytes) {
+    read(tries % count(), id, [&](uint64_t offset, ByteView bytes) {
       if (!is_all_zeros(bytes)) {
         summer.add(offset, bytes);
         into.seek(offset);
@@ -132,8 +115,10 @@ void SentSources::copy(const ContentId& id, const FileDescriptor& into) const {
 
 std::string SentSources::describe_lost(const ContentId& id) const {
   const auto path = paths_.find(id);
-  return fmt::format("{} has changed or gone since the run began, and no host that answers has a sound copy",
-                     path == paths_.end() ? sent_file_name(id) : path->second);
+  return fmt::format("{} {}, and no host that answers has a sound copy",
+                     path == paths_.end() ? sent_file_name(id) : path->second,
+                     rests_->originals_are_slow ? "cannot be read, since its file system does not answer"
+                                                : "has changed or gone since the run began");
 }
 
 }  // namespace simclock::cluster

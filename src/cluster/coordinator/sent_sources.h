@@ -16,7 +16,8 @@ namespace simclock::cluster {
 
 // Where a coordinator finds the scenario's large files: first where the scenario named them, then on each host. Any of
 // those may have changed or gone, so whoever takes a file checks it. If the address book is given a new run's id, the
-// hosts' folders for the old one come last. Any thread may call it.
+// hosts' folders for the old one follow. An original that is slow to answer is left for the last source, which waits
+// longer. Any thread may call it.
 class SentSources {
  public:
   SentSources(const Setup& setup, const AddressBook& address_book);
@@ -24,8 +25,7 @@ class SentSources {
   [[nodiscard]] size_t count() const;
   // Hands over what this source has for the file, if anything.
   void read(size_t source, const ContentId& id, const OnData& on_data, const std::stop_token& stop = {}) const;
-  // Once an original has been slow to answer, the hosts come first. Throws std::runtime_error, with this text, if no
-  // source has it.
+  // Throws std::runtime_error, with this text, if no source has it.
   void copy(const ContentId& id, const FileDescriptor& into) const;
   [[nodiscard]] std::string describe_lost(const ContentId& id) const;
 

@@ -1,6 +1,5 @@
 """Large files are streamed, and equal ones are held once: those that a scenario sends, and those that guests leave."""
 
-import contextlib
 import hashlib
 import os
 import random
@@ -13,7 +12,6 @@ import pytest
 
 from support.disk_faults import DiskFault
 from support.harness import SIMCLOCK, Run, wait_for
-from support.open_bugs import on_the_way, open_bug
 
 MIB = 1 << 20
 DATA = random.Random(1).randbytes(2 * MIB + 5)
@@ -182,19 +180,10 @@ def ending_while_the_original_hangs(simclock, data, call):
     return run
 
 
-@pytest.mark.parametrize("call", ["open", "read"])
+@pytest.mark.parametrize("call", ["stat", "open", "read"])
 def test_a_run_ends_although_the_mount_of_a_sent_file_hangs(simclock, data, call):
     run = ending_while_the_original_hangs(simclock, data, call).wait()
     assert (run.dir / "guests/a2/files/data").read_bytes() == DATA
-
-
-@open_bug("only the first look at the original has a limit on time")
-def test_a_run_ends_although_that_mount_hangs_after_its_first_answer(simclock, data):
-    with on_the_way():
-        run = ending_while_the_original_hangs(simclock, data, "stat")
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        run.process.wait(6)
-    assert run.status == 0
 
 
 def test_a_file_that_does_not_fit_is_refused_and_leaves_nothing(simclock, data):
