@@ -27,6 +27,50 @@ TEST(CopySchedules, ARunEndsWithTwoSoundCopiesThoughAHostForgetsWhatItKeeps) {
   });
 }
 
+// With `folder_too`, nothing is left of it.
+void lose_a_log_everywhere(Schedule& schedule, const std::string& log, bool folder_too) {
+  for (Hosts::Host& host : schedule.hosts.all) {
+    if (schedule.random().chance(0.5)) {
+      host.disk.files.erase(log);
+    } else {
+      host.disk.damaged.insert(log);
+    }
+  }
+  if (folder_too) {
+    schedule.hosts.folder.damaged.insert(log);
+  }
+}
+
+TEST(CopySchedules, ALogThatNoHostHasComesBackFromTheResultsFolderOrIsNamed) {
+  for_each_seed([](uint64_t seed) {
+    Schedule schedule(seed, 2);
+    schedule.run_until([&] { return schedule.audit.saved_until() > kStart; });
+    const StoredFile log = schedule.hosts.all[0].disk.vote.accepted.value_or(History{}).ledger.logs().at(0);
+    const bool is_resumed = seed % 2 == 0;
+    const bool folder_too = seed % 3 == 0;
+    if (is_resumed) {
+      schedule.heal();
+    } else {
+      for (HostId host = 0; host < schedule.hosts.all.size(); ++host) {
+        schedule.inflict(Fault::kWorkerDies, host);
+      }
+      // Until then a host may still add to the log, which in the model makes it whole.
+      const auto has_stopped = [](const Hosts::Host& host) { return host.disk.vote.promised.number > 1; };
+      schedule.run_until([&] { return std::ranges::all_of(schedule.hosts.all, has_stopped); });
+    }
+    lose_a_log_everywhere(schedule, log.name, folder_too);
+    Coordinator& coordinator = is_resumed ? schedule.add_coordinator() : schedule.coordinators.back();
+    if (folder_too) {
+      EXPECT_EQ(schedule.finish(coordinator).reason.rfind(describe_lost_file(log.name), 0), 0U);
+      return;
+    }
+    expect_saved_to_the_end(schedule, coordinator);
+    const auto has_it = [&](HostId each) { return schedule.hosts.has(each, log); };
+    EXPECT_GE(std::ranges::count_if(coordinator.leader.driver()->team().members, has_it), 2);
+    EXPECT_EQ(coordinator.leader.driver()->count_copies().value_or(CopyCount{}).hosts, 2U);
+  });
+}
+
 // The most hosts in a row, round the list, that have no copy of the file.
 size_t longest_gap(const Schedule& schedule, const StoredFile& file) {
   const size_t hosts = schedule.hosts.all.size();

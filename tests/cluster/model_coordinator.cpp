@@ -273,6 +273,7 @@ void Coordinator::gather(const Gather& request) {
     if (!hosts_.has(request.owner, request.log)) {
       return leader.lose(request.owner, "its log is damaged");
     }
+    hosts_.folder.files[request.log.name] = request.log.length;
     const std::vector<WorkerSegment>& log = hosts_.log_contents.at(request.log.name);
     leader.on_gathered(
         {request.epoch, request.owner, request.log, {log.begin() + request.from, log.begin() + request.log.length}});

@@ -92,6 +92,7 @@ class Coordinator final : private ProtocolIo {
   void take_back_plan() override {}
   void adopt(const cluster::Hosts& /*members*/, const engine::Plan& /*plan*/) override {}
   void gather(const Gather& request) override;
+  bool folder_holds(const StoredFile& log) override { return hosts_.has(kResultsFolder, log); }
   void catch_up(const Ledger& ledger) override;
   [[nodiscard]] Fingerprints files_read(Instant /*before*/) const override { return {}; }
   [[nodiscard]] Fingerprints answers_given() const override { return {}; }

@@ -45,7 +45,7 @@ std::optional<Instant> Hosts::slowest_clock(Epoch epoch) const {
 }
 
 bool Hosts::has(HostId host, const StoredFile& file) const {
-  const Disk& disk = all[host].disk;
+  const Disk& disk = host == kResultsFolder ? folder : all[host].disk;
   return disk.files.contains(file.name) && disk.files.at(file.name) >= file.length && !disk.damaged.contains(file.name);
 }
 
@@ -140,7 +140,8 @@ void Hosts::carry_out(HostId host, uint64_t connection, const Order& order, cons
   if (all[host].disk_full) {
     return reply({order.epoch, Trouble{Trouble::Kind::kDisk, "full"}});
   }
-  if (std::holds_alternative<Prepare>(order.body)) {
+  if (std::holds_alternative<Prepare>(order.body) &&
+      !(work && work->connection == connection && work->epoch == order.epoch)) {
     if (work && work->connection != connection) {
       work->reply({order.epoch, Outbid{}});
     }
@@ -272,7 +273,7 @@ void Hosts::obtain(HostId host, const Obtain& request) {
     std::vector<HostId> sources = wanted.sources;
     sources.insert(sources.end(), wanted.outsiders.begin(), wanted.outsiders.end());
     const auto reachable = [&](HostId source) {
-      return all[source].up &&
+      return (source == kResultsFolder || all[source].up) &&
              (std::ranges::count(wanted.outsiders, source) > 0 || !cuts.contains(std::minmax(host, source)));
     };
     if (!has(host, wanted.file) &&

@@ -103,6 +103,7 @@ class Hosts {
   [[nodiscard]] bool awake(HostId host) const { return all[host].up && timeline_.now >= all[host].paused_until; }
 
   std::vector<Host> all;
+  Disk folder;  // The results folder, which all coordinators share.
   std::set<std::pair<HostId, HostId>> cuts;
   Duration time_to_find_peer_lost{};
   Duration time_for_interval = 30ms;

@@ -174,23 +174,25 @@ TEST_F(VoteFileTest, ARollBackUnderTheAgentCostsTheVoteForGood) {
 TEST(LogParser, GivesTheSameSegmentsHoweverTheBytesAreCutAndStopsAtDamage) {
   Bytes log;
   for (const auto& [worker, text] : {std::pair{3U, "first"}, {0U, "the second"}}) {
-    append(log, bytes_of(LogFrame::of(worker, std::strlen(text))));
+    append(log, bytes_of(LogFrame::of("log", worker, std::strlen(text))));
     append(log, as_view(text));
   }
   std::vector<std::string> seen;
-  const auto on_segment = [&](uint32_t worker, ByteView bytes) {
-    seen.push_back(std::to_string(worker).append(as_text(bytes)));
+  const auto on_segment = [&](const LogFrame& frame, ByteView bytes) {
+    seen.push_back(std::to_string(frame.worker).append(as_text(bytes)));
   };
-  LogParser parser(100);
+  LogParser parser("log", FrameAge::kPresent, 100);
   for (const uint8_t byte : log) {
     parser.feed(bytes_of(byte), on_segment);
   }
   EXPECT_THAT(seen, ElementsAre("3first", "0the second"));
   EXPECT_EQ(parser.rewind(), 100 + log.size());
 
+  EXPECT_THROW(LogParser("another", FrameAge::kAny).feed(log, on_segment), records::DamagedRecords);
+
   const size_t second = sizeof(LogFrame) + 5;
   log[second + offsetof(LogFrame, worker)] = 1;
-  LogParser other(0);
+  LogParser other("log", FrameAge::kPresent);
   EXPECT_THROW(other.feed(log, on_segment), records::DamagedRecords);
   EXPECT_EQ(other.rewind(), second);
 }

@@ -190,6 +190,9 @@ Facts Agent::gather_facts(HostedRun& run, const fs::path& folder, const Inquiry&
   if (inquiry.run_has_ended) {
     run.remove_checkpoints();
   }
+  if (inquiry.run_is_abandoned) {
+    run.remove_unless_voted();
+  }
   run.describe(facts);
   if (!facts.vote.accepted) {
     const VoteFile on_disk(folder);

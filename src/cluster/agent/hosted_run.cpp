@@ -69,6 +69,18 @@ void HostedRun::remove_checkpoints() {
   }
 }
 
+void HostedRun::remove_unless_voted() {
+  const std::scoped_lock lock(mutex_);
+  if (vote_file_.vote().accepted || vote_file_.lost_ledger()) {
+    return;
+  }
+  stop_work();
+  storing_setup_ = {};
+  janitor_.drain();
+  const DiskWait waiting(store_.folder());
+  fs::remove_all(store_.folder());
+}
+
 Vote HostedRun::vote() {
   const std::scoped_lock lock(mutex_);
   if (!work_) {
@@ -147,6 +159,10 @@ void HostedRun::handle(const std::shared_ptr<const Session>& session, Order orde
 }
 
 void HostedRun::prepare(const Assignment& assignment) {
+  // An epoch is begun once. Its workers would else be stopped, and could be started a second time.
+  if (work_ && work_->assignment.session == assignment.session && work_->assignment.epoch == assignment.epoch) {
+    return;
+  }
   if (work_ && work_->assignment.session != assignment.session) {
     work_->assignment.session->tell(assignment.epoch, Outbid{});
   }

@@ -24,6 +24,8 @@ class HostedRun {
   [[nodiscard]] Vote vote();
   // Of a run that ended while this host was left out. The manifest stays, as part of the vote.
   void remove_checkpoints();
+  // All of the run, unless this host has ever accepted a ledger of it.
+  void remove_unless_voted();
 
   // Numbers a connection that is about to join. Call hang_up when it has ended.
   uint64_t pick_up();

@@ -94,6 +94,14 @@ void describe_shown(Summary& summary, const Shown& shown) {
   summary.saved_until_ns = std::min(std::max(summary.saved_until_ns, to_ns(shown.saved_until)), to_ns(shown.until));
 }
 
+void describe_copies(Summary& summary, const Ledger& ledger, const std::optional<CopyCount>& count) {
+  // Hosts that were rolled back, or that a new run has begun afresh on, lack some of what was saved.
+  const bool lacks_some = to_ns(ledger.saved_until) < summary.saved_until_ns || (count && count->hosts < 2);
+  summary.copies = lacks_some ? 1 : ledger.copies();
+  const uint32_t machines = summary.cluster_file.empty() ? 1 : count ? count->machines : summary.machines_with_copies;
+  summary.machines_with_copies = summary.copies == 1 ? 1 : std::min(machines, summary.copies);
+}
+
 void describe_recoveries(Summary& summary, const std::vector<Recovery>& recoveries) {
   summary.recoveries.clear();
   for (const Recovery& each : recoveries) {

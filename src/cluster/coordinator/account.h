@@ -3,6 +3,7 @@
 // How what a run has agreed on and shown goes into summary.json and usage.json.
 
 #include "cluster/coordinator/record_gatherer.h"
+#include "cluster/protocol/copy_count.h"
 #include "cluster/results/documents.h"
 
 namespace simclock::cluster {
@@ -11,6 +12,8 @@ namespace simclock::cluster {
 bool add_warning(Summary& summary, const std::string& warning);
 void describe_scenario(Summary& summary, const scenario::Scenario& scenario);
 void describe_shown(Summary& summary, const Shown& shown);
+// The one place that says how many copies there are. `count` is missing while they have not been counted.
+void describe_copies(Summary& summary, const Ledger& ledger, const std::optional<CopyCount>& count);
 void describe_recoveries(Summary& summary, const std::vector<Recovery>& recoveries);
 void describe_wall_time(Summary& summary, double wall_seconds);
 // Sets the status too. For when the outcome is committed and all its records are shown.

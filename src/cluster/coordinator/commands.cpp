@@ -12,15 +12,15 @@
 #include "cluster/agent/hosted_run.h"
 #include "cluster/agent/machine.h"
 #include "cluster/coordinator/coordinator.h"
-#include "cluster/coordinator/copy_count.h"
+#include "cluster/coordinator/copy_survey.h"
 #include "cluster/coordinator/history_choice.h"
 #include "cluster/coordinator/kept_images.h"
 #include "cluster/coordinator/library_names.h"
+#include "cluster/coordinator/seed_choice.h"
 #include "cluster/coordinator/site.h"
 #include "cluster/coordinator/study_sharing.h"
 #include "cluster/coordinator/summary_ledger.h"
 #include "cluster/coordinator/warm_up.h"
-#include "cluster/protocol/inherited_versions.h"
 #include "cluster/protocol/lineage.h"
 #include "cluster/store/parity.h"
 #include "records/analysis/recount.h"
@@ -174,80 +174,8 @@ void name_run_in(const ResultsFolder& folder, const Summary& summary) {
   }
 }
 
-// Any other host without a ledger proves nothing, since the run may have gone on while it was not there.
-History founding_history_among(const std::vector<Contact>& contacts, uint32_t hosts) {
-  History founding = founding_history(hosts);
-  for (auto& [host, disk] : founding.ledger.electorates.front()) {
-    const auto founder = std::ranges::find_if(
-        contacts, [seat = host](const Contact& each) { return each.channel && each.facts.founded_as == seat; });
-    disk = founder != contacts.end() ? founder->facts.vote.disk : random_id();
-  }
-  return founding;
-}
-
-// Returns what to found the run on, unless it goes on from the hosts' own ledgers. Throws CannotResume.
-std::optional<History> choose_seed(const Resumption& resumption, const Setup& setup,
-                                   const std::vector<Contact>& contacts, const RecordGatherer& gatherer,
-                                   Summary& summary) {
-  const std::map<HostId, Vote> votes = votes_of(contacts);
-  std::optional<History> history = resumption.as_new_run ? choose_history(votes, gatherer) : newest_history(votes);
-  if (const auto orphans = history ? std::nullopt : find_orphaned_records(contacts)) {
-    if (!resumption.as_new_run) {
-      throw CannotResume(
-          "no majority: " + *orphans +
-          ". `collect` gathers what a vote still names, and `resume --as-new-run` starts again beside them");
-    }
-    add_warning(summary, *orphans + ". The new run starts from time 0");
-  }
-  if (!history && !resumption.as_new_run) {
-    // The first coordinator was stopped before its first commit, unless the folder knows better.
-    const bool are_all_here = summary.cluster_file.empty() && votes.size() >= setup.hosts;
-    History founding = are_all_here ? founding_history(setup.hosts) : founding_history_among(contacts, setup.hosts);
-    const bool may_found = gatherer.last_epoch() == 0 && summary.virtual_seconds == 0 && summary.saved_until_ns == 0;
-    return may_found && !lacking_quorum(founding.ledger, votes) ? std::optional(std::move(founding)) : std::nullopt;
-  }
-  History chosen = std::move(history).value_or(History{});
-  if (!resumption.as_new_run && lacking_quorum(chosen.ledger, votes)) {
-    return std::nullopt;  // The leader says which hosts are missing.
-  }
-  if (const auto conflict = gatherer.conflict_with(chosen.ledger)) {
-    throw CannotResume(*conflict);
-  }
-  if (const auto forgotten = find_forgotten_records(chosen.ledger, summary)) {
-    if (!is_repeatable(setup.scenario)) {
-      throw CannotResume(*forgotten + ". With `cpu: measured` they cannot be recorded again");
-    }
-    add_warning(summary, *forgotten + ". The run goes back, and records them again");
-  }
-  chosen.ledger.electorates.clear();
-  return resumption.as_new_run ? std::optional(std::move(chosen)) : std::nullopt;
-}
-
-// One that cannot read its vote, or all of its folder, may still have the last copy of a log.
-Hosts answering_hosts(const std::vector<Contact>& contacts) {
-  Hosts hosts;
-  for (HostId host = 0; host < contacts.size(); ++host) {
-    if (contacts[host].channel || contacts[host].facts.failure) {
-      hosts.insert(host);
-    }
-  }
-  return hosts;
-}
-
-// The seed of a new run that records all of `old` again. `address_book` is for the old run.
-History seed_at_time_0(const History& old, const AddressBook& address_book, const std::vector<Contact>& contacts,
-                       RecordGatherer& gatherer) {
-  LogSources sources(answering_hosts(contacts), 0s);
-  gatherer.recall_remains(old.ledger, address_book, sources);
-  Fingerprints files_read = old.manifest.files_read;
-  files_read.merge(gatherer.files_read(kNever));
-  return {.manifest = manifest_that_inherits(files_read, gatherer.answers_given())};
-}
-
 // Leaves in `summary` what it has learnt, if it throws.
-// `loss`, unless empty, is why a new run must start from time 0. It is set if this try shows that another should.
-Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Resumption& resumption, Summary& summary,
-                  std::string& loss) {
+Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Resumption& resumption, Summary& summary) {
   Site site(cluster_file_for(invocation, summary), folder.path(), summary.hosts, summary.run);
   const std::vector<Contact> surveyed = site.survey_run();
   Setup stored = fetch_known_setup(folder, site, surveyed);
@@ -257,6 +185,7 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
   }
   resumption.adjust(stored.settings);
   const SetupFile setup(std::move(stored), site.address_book());
+  const AddressBook as_found = site.address_book();
   Coordinator::Beginning beginning{.disputed_steps = site.fetch_disputed_steps(surveyed)};
   if (resumption.as_new_run) {
     // The folder keeps the old id until the new run has shown that it can go on.
@@ -273,26 +202,13 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
   name_run_in(folder, summary);
   RecordGatherer gatherer(folder.path(), setup.setup.scenario, with_library_names(invocation.other_runs, setup.setup));
   try {
-    beginning.seed = choose_seed(resumption, setup.setup, surveyed, gatherer, summary);
-    if (!loss.empty() && beginning.seed) {
-      add_warning(summary, loss + ", so the new run starts from time 0");
-      AddressBook old_run = site.address_book();
-      old_run.run = beginning.adopts;
-      beginning.seed = seed_at_time_0(*beginning.seed, old_run, surveyed, gatherer);
-    }
+    beginning.seed = choose_seed({setup.setup, as_found, surveyed, gatherer}, resumption.as_new_run, summary);
   } catch (const CannotResume&) {
     gatherer.close();
     describe_shown(summary, gatherer.shown());
     throw;
   }
-  Summary result = coordinate(invocation, folder, site, setup, plan_source, gatherer, summary, std::move(beginning));
-  if (resumption.as_new_run && result.run == summary.run) {
-    loss = is_repeatable(setup.setup.scenario) ? lost_file_in(result.reason) : "";
-    add_warning(result, fmt::format("a try at a new run has left runs/{} in the hosts' data folders; it can be removed",
-                                    site.address_book().run));
-    folder.write(result);
-  }
-  return result;
+  return coordinate(invocation, folder, site, setup, plan_source, gatherer, summary, std::move(beginning));
 }
 
 // A summary lags behind the records if its coordinator died.
@@ -312,7 +228,6 @@ void describe_collected(Summary& summary, const Ledger& ledger, const scenario::
   if (summary.recoveries.empty()) {
     describe_recoveries(summary, ledger.recoveries);
   }
-  summary.copies = ledger.copies();
   if (ledger.outcome && whole) {
     describe_outcome(summary, *ledger.outcome, scenario);
   } else if (summary.status == "running") {
@@ -432,11 +347,7 @@ Summary resume_run(const Invocation& invocation, const Resumption& resumption) {
     return summary;
   }
   try {
-    std::string loss;
-    summary = resume_in(folder, invocation, resumption, summary, loss);
-    if (!loss.empty()) {
-      summary = resume_in(folder, invocation, resumption, summary, loss);
-    }
+    summary = resume_in(folder, invocation, resumption, summary);
   } catch (const CannotResume& error) {
     describe_folder(summary, folder.path());
     summary.status = "failed";
@@ -510,9 +421,10 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
     }
     add_warning(summary, fmt::format("the events and metrics could not be taken: {}", error.what()));
   }
-  if (const auto single_copy = find_single_copy(ledger, setup, site.address_book(), sources)) {
-    add_warning(summary, *single_copy);
-    summary.copies = 1;
+  const auto survey = survey_copies(ledger, setup, site.address_book(), contacts);
+  describe_copies(summary, ledger, survey ? std::optional(survey->count) : std::nullopt);
+  if (survey && survey->shortage) {
+    add_warning(summary, *survey->shortage);
   }
   if (const auto other = find_other_history(ledger, votes, is_repeatable(setup.scenario))) {
     add_warning(summary, *other);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include <atomic>
 #include "base/disk_reserve.h"
 #include "base/folders.h"
 #include "base/parallel.h"
@@ -131,6 +132,22 @@ void release_checkpoints(const AddressBook& address_book, const std::vector<Cont
       }
     }
   });
+}
+
+bool abandon_run(const AddressBook& address_book, const Hosts& hosts) {
+  std::atomic<bool> is_gone = true;
+  in_parallel(hosts.size(), hosts.size(), [&](size_t item, size_t) {
+    try {
+      const auto channel = address_book.call(*std::next(hosts.begin(), item), Inquiry{.run_is_abandoned = true}, {});
+      if (const auto facts = hear<Facts>(*channel, {address_book.host_timeout});
+          facts.failure || !facts.inventory.empty()) {
+        is_gone = false;
+      }
+    } catch (const NetworkError&) {
+      is_gone = false;
+    }
+  });
+  return is_gone;
 }
 
 Fingerprints usual_fingerprints(const std::vector<Contact>& contacts) {

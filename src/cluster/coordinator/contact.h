@@ -46,6 +46,9 @@ std::vector<Contact> survey(const AddressBook& address_book, const std::vector<s
 // Tells the hosts that missed the run's end, and can now be reached, that they may remove their checkpoints.
 void release_checkpoints(const AddressBook& address_book, const std::vector<Contact>& contacts);
 
+// Has them remove a run of which no ledger was ever proposed. Returns whether all have.
+bool abandon_run(const AddressBook& address_book, const Hosts& hosts);
+
 // What most of the hosts have, so that it is the odd one out that gets named.
 Fingerprints usual_fingerprints(const std::vector<Contact>& contacts);
 Traits usual_traits(const std::vector<Contact>& contacts);

@@ -50,6 +50,7 @@ auto Coordinator::while_reporting(Work work) {
 Summary Coordinator::run(Beginning beginning, const std::function<int()>& interrupts) {
   adopts_ = !beginning.adopts.empty();
   if (!enlist_unless_interrupted(beginning, interrupts)) {
+    remove_failed_try();
     return reporter_.conclude(leader_, {Verdict::Kind::kInterrupted, "interrupted"}, gatherer_.shown());
   }
   connect(beginning);
@@ -63,6 +64,7 @@ Summary Coordinator::run(Beginning beginning, const std::function<int()>& interr
   Verdict verdict = leader_.verdict().value_or(Verdict{});
   links_.clear();
   readers_.clear();
+  remove_failed_try();
   if (verdict.kind == Verdict::Kind::kUnfit) {
     throw InputError(verdict.reason);
   }
@@ -85,6 +87,15 @@ Summary Coordinator::run(Beginning beginning, const std::function<int()>& interr
     attempt([this, guest = *stuck_guest_] { gatherer_.add_unsaved_calls(guest, last_calls_[guest]); });
   }
   return reporter_.conclude(leader_, verdict, gatherer_.shown());
+}
+
+// Once a ledger of a new run has been proposed, another coordinator may have gone on from it.
+void Coordinator::remove_failed_try() {
+  if (adopts_ && !caught_up_ &&
+      (has_proposed_ || !while_reporting([this] { return abandon_run(address_book_, asked_to_join_); }))) {
+    reporter_.warn(fmt::format("a try at a new run has left runs/{} in the hosts' data folders; it can be removed",
+                               address_book_.run));
+  }
 }
 
 Join Coordinator::join_of(HostId host, const Beginning& beginning) const {
@@ -114,6 +125,7 @@ void Coordinator::enlist_all(Beginning& beginning, const std::stop_token& stop) 
   for (HostId host = 0; host < contacts.size(); ++host) {
     if (contacts[host].channel) {
       numbers_.assign(host, contacts[host].facts);
+      asked_to_join_.insert(host);
     }
   }
   std::mutex mutex;
@@ -122,7 +134,7 @@ void Coordinator::enlist_all(Beginning& beginning, const std::stop_token& stop) 
     const std::scoped_lock lock(mutex);
     const std::optional<History> history = newest_history(joined.votes(), beginning.seed);
     return stall > address_book_.host_timeout && history && !history->ledger.electorates.empty() &&
-           !joined.obstacle(*history);
+           !joined.obstacle(*history, [](const StoredFile&) { return false; });
   };
   in_parallel(contacts.size(), contacts.size(), [&](size_t host, size_t) {
     Contact& contact = contacts[host];
@@ -241,6 +253,7 @@ void Coordinator::send(HostId host, const Order& order) {
       commit != nullptr && gatherer_.has_host_files_to_settle(commit->ledger)) {
     while_reporting([&] { gatherer_.settle_host_files(commit->ledger); });
   }
+  has_proposed_ |= std::holds_alternative<Commit>(order.body);
   links_[host].send(order);
 }
 
@@ -284,12 +297,14 @@ void Coordinator::pass_on_part(HostId host, const PartWanted& wanted) {
   Reader& reader = reader_of(wanted.source);
   reader.lane.post([this, &reader, host, wanted, epoch = leader_.epoch()](const std::stop_token& stop) {
     FilePart part{wanted.id};
+    const auto on_chunk = [&](ByteView chunk) { part.bytes += as_text(chunk); };
     try {
-      reader.remote.read(
-          wanted.source, {wanted.name, wanted.offset, wanted.length},
-          [&](ByteView chunk) { part.bytes += as_text(chunk); }, stop);
+      wanted.source == kResultsFolder
+          ? gatherer_.logs().read(wanted.name, wanted.offset, wanted.length, on_chunk)
+          : reader.remote.read(wanted.source, {wanted.name, wanted.offset, wanted.length}, on_chunk, stop);
     } catch (const std::exception& error) {
-      part.failure = error.what();
+      // A folder that cannot be read is like a damaged copy, and not like a host that may come back.
+      part.failure = wanted.source == kResultsFolder ? std::nullopt : std::optional<std::string>(error.what());
     }
     mailbox_.post([this, host, order = Order{epoch, std::move(part)}] { send(host, order); });
   });
@@ -313,8 +328,13 @@ void Coordinator::gather(const Gather& request) {
   });
 }
 
+bool Coordinator::folder_holds(const StoredFile& log) {
+  return while_reporting([&] { return gatherer_.logs().holds(log); });
+}
+
 void Coordinator::catch_up(const Ledger& ledger) {
-  const Hosts sources = hosts_of(leader_.driver()->team().voters);
+  Hosts sources = hosts_of(leader_.driver()->team().voters);
+  sources.insert(kResultsFolder);
   publisher_->post([this, ledger, sources](const std::stop_token& stop) {
     try {
       LogSources log_sources(sources, kTimeoutsToAwaitSilent * address_book_.host_timeout);
@@ -348,6 +368,7 @@ void Coordinator::publish(const Ledger& ledger) {
 }
 
 void Coordinator::on_joined(HostId host, const Contact& contact) {
+  asked_to_join_.insert(host);
   plan_source_.note_host(host, contact.facts);
   reporter_.on_joined(host, contact.facts);
   leader_.on_connected(host, plan_source_.machine_of(host), contact.joined.vote);

@@ -44,6 +44,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   void enlist_all(Beginning& beginning, const std::stop_token& stop);
   void connect(Beginning& beginning);
   void loop(const std::function<int()>& interrupts);
+  void remove_failed_try();
   void interrupt();
   void watch_guests();
   void stop_if_there();
@@ -66,6 +67,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   void take_back_plan() override;
   void adopt(const Hosts& members, const engine::Plan& plan) override;
   void gather(const Gather& request) override;
+  bool folder_holds(const StoredFile& log) override;
   void catch_up(const Ledger& ledger) override;
   [[nodiscard]] Fingerprints files_read(Instant before) const override { return gatherer_.files_read(before); }
   [[nodiscard]] Fingerprints answers_given() const override { return gatherer_.answers_given(); }
@@ -87,6 +89,8 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   Balancer balancer_;
   WallTime next_review_;
   bool adopts_ = false;
+  Hosts asked_to_join_;
+  bool has_proposed_ = false;
   bool is_stopping_ = false;
   std::optional<Ledger> committed_;
   bool caught_up_ = false;

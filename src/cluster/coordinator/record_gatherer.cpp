@@ -28,46 +28,20 @@ struct OutOfReach : LogUnavailable {
   using LogUnavailable::LogUnavailable;
 };
 
-// Reads on from where the parser stands. `is_strict`: only from a copy that has the log's checksum.
-void read_log(RemoteFiles& remote, HostId host, const StoredFile& log, bool is_strict, LogParser& parser,
-              SightingComparison& host_files, Instant binding_until, const LogParser::OnSegment& on_segment,
-              const std::stop_token& stop) {
-  const auto on_frame = [&](uint32_t worker, ByteView bytes) {
-    if (worker != kSightingsFrame && worker != kUndatedSightingsFrame) {
-      return on_segment(worker, bytes);
-    }
-    if (const LoggedSightings logged = decode_sightings(worker, bytes); logged.interval < binding_until) {
-      host_files.add(logged.host, logged.interval, logged.sightings);
-    }
-  };
-  const uint64_t from = parser.rewind();
-  const auto on_chunk = [&](ByteView chunk) { parser.feed(chunk, on_frame); };
-  try {
-    remote.read(host, {log.name, from, log.length - from, is_strict ? std::optional(log.checksum) : std::nullopt},
-                on_chunk, stop);
-  } catch (const NetworkError& error) {
-    throw OutOfReach(error.what());
-  } catch (const records::DamagedRecords&) {
-    // Reported below, like a copy that is cut short.
-  }
-  if (parser.rewind() != log.length) {
-    throw LogUnavailable(describe_spoilt_copy(log.name));
-  }
-}
-
-// Of a copy that lacks the log's checksum: whether its first ledger shows it to be another log's bytes. A copy that was
-// cut back ends with a ledger of a later epoch.
+// Of a copy that lacks the log's checksum: whether its first ledger shows it to be another log's bytes, which the
+// frames of earlier formats do not. A copy that was cut back ends with a ledger of a later epoch.
 bool is_of_another_log(RemoteFiles& remote, HostId host, const StoredFile& log, uint32_t epoch,
                        const std::stop_token& stop) {
   std::optional<Epoch> first;
-  LogParser parser(0);
-  const auto on_chunk = [&](ByteView chunk) {
-    parser.feed(
-        chunk, [](uint32_t, ByteView) {},
-        [&](ByteView ledger) { first = first ? first : epoch_of_logged_ledger(ledger); });
+  LogParser parser(log.name, FrameAge::kAny);
+  const auto on_frame = [&](const LogFrame& frame, ByteView contents) {
+    if (const auto ledger = first || frame.worker != kLedgerFrame ? std::nullopt : decode_logged_ledger(contents)) {
+      first = ledger->version.epoch;
+    }
   };
   try {
-    remote.read(host, {log.name, 0, log.length}, on_chunk, stop);
+    remote.read(
+        host, {log.name, 0, log.length}, [&](ByteView chunk) { parser.feed(chunk, on_frame); }, stop);
   } catch (const NetworkError& error) {
     throw OutOfReach(error.what());
   } catch (const records::DamagedRecords&) {
@@ -91,6 +65,7 @@ RecordGatherer::RecordGatherer(const std::filesystem::path& folder, const scenar
       writer_(folder, scenario),
       found_(writer_.manifest()),
       origins_(folder),
+      logs_(folder, repeatable_),
       blocks_(scenario),
       host_files_(std::move(others)),
       shown_{.until = writer_.shown_until(), .saved_until = found_.on_two_hosts_until, .totals = writer_.totals()} {}
@@ -183,13 +158,47 @@ records::SegmentSummary RecordGatherer::take(records::TapeId tape, ByteView segm
   return summary;
 }
 
+void RecordGatherer::read_log(Reading& reading, RemoteFiles& remote, HostId source, bool is_strict,
+                              const std::stop_token& stop) {
+  const StoredFile& log = reading.log;
+  LogParser& parser = reading.parser;
+  const auto on_frame = [&](const LogFrame& frame, ByteView contents) {
+    if (frame.has_segment()) {
+      reading.on_segment(frame.worker, contents);
+    } else if (frame.has_sightings()) {
+      if (const auto logged = decode_sightings(frame.worker, contents); logged.interval < reading.binding_until) {
+        host_files_.add(logged.host, logged.interval, logged.sightings);
+      }
+    }
+    if (reading.is_outlined) {
+      logs_.add(log.name, parser.offset(), frame, contents);
+    }
+  };
+  const uint64_t from = parser.rewind();
+  const auto on_chunk = [&](ByteView chunk) { parser.feed(chunk, on_frame); };
+  try {
+    if (source != kResultsFolder) {
+      remote.read(source, {log.name, from, log.length - from, is_strict ? std::optional(log.checksum) : std::nullopt},
+                  on_chunk, stop);
+    } else if (logs_.holds(log)) {
+      logs_.read(log.name, from, log.length - from, on_chunk);
+    }
+  } catch (const NetworkError& error) {
+    throw OutOfReach(error.what());
+  } catch (const records::DamagedRecords&) {
+    // Reported below, like a copy that is cut short.
+  }
+  if (parser.rewind() != log.length) {
+    throw LogUnavailable(describe_spoilt_copy(log.name));
+  }
+}
+
 Gathered RecordGatherer::gather(const Gather& request, RemoteFiles& remote, const std::stop_token& stop) {
   Gathered gathered{request.epoch, request.owner, request.log};
   if (request.from == 0) {
     const std::scoped_lock lock(mutex_);
     origins_.note(request.epoch.number, request.log);
   }
-  LogParser parser(request.from);
   const auto on_segment = [&](uint32_t worker, ByteView segment) {
     try {
       recall_for_repeat(request.epoch.number, segment);
@@ -203,14 +212,16 @@ Gathered RecordGatherer::gather(const Gather& request, RemoteFiles& remote, cons
       throw;
     }
   };
-  read_log(remote, request.owner, request.log, false, parser, host_files_, kNever, on_segment, stop);
+  Reading reading{
+      .log = request.log, .parser = {request.log.name, FrameAge::kPresent, request.from}, .on_segment = on_segment};
+  read_log(reading, remote, request.owner, false, stop);
   return gathered;
 }
 
-void RecordGatherer::read_old_log(const StoredFile& log, uint32_t epoch, Bounds bounds, RemoteFiles& remote,
-                                  LogSources& sources, const OnOldSegment& use, const std::stop_token& stop) {
-  LogParser parser(0);
-  const auto on_segment = [&](uint32_t worker, ByteView segment) { use({epoch, worker}, segment, bounds); };
+void RecordGatherer::read_old_log(Reading reading, uint32_t epoch, RemoteFiles& remote, LogSources& sources,
+                                  const std::stop_token& stop) {
+  const StoredFile& log = reading.log;
+  LogParser& parser = reading.parser;
   // Each copy may be damaged in a different place, so go round for as long as any of them gets further.
   for (WallTime stuck_since = WallClock::now();;) {
     const uint64_t before = parser.rewind();
@@ -218,10 +229,10 @@ void RecordGatherer::read_old_log(const StoredFile& log, uint32_t epoch, Bounds 
     std::vector<HostId> unsound;
     const auto read_from = [&](HostId source, bool is_strict) {
       try {
-        if (!is_strict && is_of_another_log(remote, source, log, epoch, stop)) {
+        if (!is_strict && (source == kResultsFolder || is_of_another_log(remote, source, log, epoch, stop))) {
           return false;
         }
-        read_log(remote, source, log, is_strict, parser, host_files_, bounds.binding_until, on_segment, stop);
+        read_log(reading, remote, source, is_strict, stop);
         return true;
       } catch (const OutOfReach&) {
         sources.note_out_of_reach(source);
@@ -245,17 +256,23 @@ void RecordGatherer::read_old_log(const StoredFile& log, uint32_t epoch, Bounds 
   throw LogUnavailable(describe_lost_file(log.name));
 }
 
-std::optional<LogUnavailable> RecordGatherer::read_old_logs(const Ledger& ledger, const AddressBook& address_book,
-                                                            LogSources& sources, const OnOldSegment& use,
-                                                            const std::stop_token& stop) {
+std::optional<LogUnavailable> RecordGatherer::read_old_logs(
+    const Ledger& ledger, const AddressBook& address_book, LogSources& sources, bool are_outlined,
+    const std::function<void(records::TapeId, ByteView, Bounds)>& use, const std::stop_token& stop) {
   std::vector<RemoteFiles> remotes;
   std::generate_n(std::back_inserter(remotes), kLogsAtOnce, [&] { return RemoteFiles(address_book); });
   std::optional<LogUnavailable> lost;
   for (const EpochLogs& epoch_logs : ledger.logs_by_epoch) {
+    const Bounds bounds = bounds_of(ledger, epoch_logs);
+    const FrameAge age = epoch_logs.frames_name_their_log ? FrameAge::kPresent : FrameAge::kAny;
+    const auto on_segment = [&](uint32_t worker, ByteView segment) {
+      use({epoch_logs.epoch, worker}, segment, bounds);
+    };
     in_parallel(epoch_logs.logs.size(), remotes.size(), [&](size_t item, size_t thread) {
+      const StoredFile& log = epoch_logs.logs[item];
       try {
-        read_old_log(epoch_logs.logs[item], epoch_logs.epoch, bounds_of(ledger, epoch_logs), remotes[thread], sources,
-                     use, stop);
+        read_old_log({log, {log.name, age}, bounds.binding_until, are_outlined, on_segment}, epoch_logs.epoch,
+                     remotes[thread], sources, stop);
       } catch (const LogUnavailable& error) {
         const std::scoped_lock lock(mutex_);
         lost = error;
@@ -271,7 +288,7 @@ void RecordGatherer::recall_remains(const Ledger& ledger, const AddressBook& add
     const std::scoped_lock lock(mutex_);
     fail_if(found_blocks_.add(segment, bounds.binding_until));
   };
-  read_old_logs(ledger, address_book, sources, remember, {});
+  read_old_logs(ledger, address_book, sources, false, remember, {});
 }
 
 void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_book, LogSources& sources,
@@ -290,7 +307,8 @@ void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_b
       origins_.note(epoch_logs.epoch, epoch_logs.logs.front());
     }
   }
-  const auto lost = read_old_logs(ledger, address_book, sources, std::bind_front(&RecordGatherer::take, this), stop);
+  const auto lost =
+      read_old_logs(ledger, address_book, sources, !ledger.outcome, std::bind_front(&RecordGatherer::take, this), stop);
   withheld_.clear();
   if (lost) {
     lacks_segments_ = true;
@@ -300,6 +318,9 @@ void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_b
 
 Shown RecordGatherer::publish(const Ledger& ledger) {
   settle_host_files(ledger);
+  if (!ledger.outcome && ledger.shown_until > shown().until) {
+    logs_.secure(ledger);
+  }
   const std::scoped_lock lock(mutex_);
   std::erase_if(withheld_, [&](const Withheld& each) {
     const bool is_final = each.tape.epoch == ledger.checkpoint.epoch.number && each.from < ledger.checkpoint.at;
@@ -332,6 +353,7 @@ Shown RecordGatherer::publish(const Ledger& ledger) {
     writer_.finish(ledger.outcome->end, copy_sent_);
     finished_ = true;
     shown_.until = ledger.outcome->end;
+    logs_.remove_all();
   }
   // Disks that were rolled back may be behind what the folder knows to have been saved.
   shown_.saved_until = std::min(writer_.manifest().on_two_hosts_until, shown_.until);

@@ -9,6 +9,7 @@
 #include "cluster/coordinator/log_sources.h"
 #include "cluster/coordinator/sighting_comparison.h"
 #include "cluster/protocol/protocol_io.h"
+#include "cluster/results/folder_logs.h"
 #include "cluster/results/tape_origins.h"
 #include "cluster/store/setup.h"
 #include "cluster/transport/address_book.h"
@@ -45,6 +46,8 @@ class RecordGatherer {
   [[nodiscard]] std::optional<std::string> conflict_with(const Ledger& ledger) const;
   // The highest that the folder had records of when it was opened.
   [[nodiscard]] uint32_t last_epoch() const { return found_.tapes.empty() ? 0 : found_.tapes.rbegin()->first.epoch; }
+
+  [[nodiscard]] FolderLogs& logs() { return logs_; }
 
   // Both throw LogUnavailable; catch_up only after it has read all else.
   Gathered gather(const Gather& request, RemoteFiles& remote, const std::stop_token& stop);
@@ -94,13 +97,23 @@ class RecordGatherer {
   void recall_for_repeat(uint32_t epoch, ByteView segment);
   void fail_if(const std::optional<records::Divergence>& difference) const;
   records::SegmentSummary take(records::TapeId tape, ByteView segment, Bounds bounds);
-  using OnOldSegment = std::function<void(records::TapeId, ByteView, Bounds)>;
+  // One log, as far as it has been read.
+  struct Reading {
+    const StoredFile& log;
+    LogParser parser;
+    Instant binding_until = kNever;
+    bool is_outlined = true;
+    std::function<void(uint32_t worker, ByteView segment)> on_segment;
+  };
+  // Reads on from where the parser stands. `is_strict`: only from a copy that has the log's checksum.
+  void read_log(Reading& reading, RemoteFiles& remote, HostId source, bool is_strict, const std::stop_token& stop);
+  void read_old_log(Reading reading, uint32_t epoch, RemoteFiles& remote, LogSources& sources,
+                    const std::stop_token& stop);
   // Returns what is lost, if anything.
   std::optional<LogUnavailable> read_old_logs(const Ledger& ledger, const AddressBook& address_book,
-                                              LogSources& sources, const OnOldSegment& use,
+                                              LogSources& sources, bool are_outlined,
+                                              const std::function<void(records::TapeId, ByteView, Bounds)>& use,
                                               const std::stop_token& stop);
-  void read_old_log(const StoredFile& log, uint32_t epoch, Bounds bounds, RemoteFiles& remote, LogSources& sources,
-                    const OnOldSegment& use, const std::stop_token& stop);
 
   std::filesystem::path folder_;
   const scenario::Scenario& scenario_;
@@ -110,6 +123,7 @@ class RecordGatherer {
   records::CopySentFile copy_sent_;
   records::RecordsManifest found_;  // What the folder held when it was opened.
   TapeOrigins origins_;
+  FolderLogs logs_;
   records::BlockIndex blocks_;
   SightingComparison host_files_;
   // The folder may have records that the hosts' ledger lacks, and readers prefer them to their repeats.

@@ -61,6 +61,7 @@ Reporter::Reporter(ResultsFolder& folder, const scenario::Scenario& scenario, Su
   summary_.hosts = hosts_.size();
   const bool shows_single_copy = summary_.copies == 1 && summary_.virtual_seconds > 0;
   summary_.copies = shows_single_copy ? 1 : std::min<size_t>(hosts_.size(), 2);
+  summary_.machines_with_copies = summary_.cluster_file.empty() ? 1 : summary_.machines_with_copies;
   describe_scenario(summary_, scenario_);
   write_summary_in_background();
   folder_.reserve_space();
@@ -133,7 +134,7 @@ void Reporter::on_heartbeat(HostId host, const Heartbeat& heartbeat, bool stalle
 
 void Reporter::on_shown(const Ledger& ledger, const Shown& shown) {
   describe_shown(summary_, shown);
-  summary_.copies = ledger.copies();
+  shown_ledger_ = ledger;
   summary_.checkpoint_ns = ledger.outcome ? summary_.checkpoint_ns : to_ns(ledger.checkpoint.at);
   outcome_ = ledger.outcome;
   summary_is_stale_ = !outcome_;
@@ -225,6 +226,10 @@ void Reporter::write_summary_in_background() {
 void Reporter::refresh_summary(const Leader& leader) {
   summary_.epoch = leader.epoch().number;
   summary_.messages_between_hosts = earlier_messages_ + board_.messages_between_hosts();
+  if (shown_ledger_) {
+    describe_copies(summary_, *shown_ledger_,
+                    leader.driver() != nullptr ? leader.driver()->count_copies() : std::nullopt);
+  }
   if (leader.has_led()) {
     describe_recoveries(summary_, leader.recoveries());
   }
@@ -264,10 +269,12 @@ Summary Reporter::conclude(const Leader& leader, Verdict verdict, const Shown& s
       warn(fmt::format("the events could not be taken: {}", error.what()));
     }
   }
-  if (summary_.hosts > 1 && summary_.copies < 2) {
+  refresh_summary(leader);
+  if (tells_of_lost_log(verdict.reason)) {
+    describe_copies(summary_, {}, CopyCount{0, 0});
+  } else if (summary_.hosts > 1 && shown_ledger_ && shown_ledger_->copies() < 2) {
     add_warning(summary_, "only one host was left, so results past saved_until_ns have a single copy");
   }
-  refresh_summary(leader);
   summary_written_ = {};
   try {
     folder_.append(last_line_ = describe_now(leader));

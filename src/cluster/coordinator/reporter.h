@@ -64,6 +64,7 @@ class Reporter {
   ProgressBoard board_;
   ProgressLine last_line_;
   bool summary_is_stale_ = true;
+  std::optional<Ledger> shown_ledger_;
   std::optional<Outcome> outcome_;
   std::map<std::string, Usage::Host> usage_;
   Hosts rejected_;

@@ -20,14 +20,16 @@ struct SoundPart {
 SoundPart read_sound_part(RemoteFiles& remote, HostId host, const std::string& name, uint64_t length) {
   SoundPart part{{name}};
   StreamHash checksum;
-  LogParser parser(0);
-  const auto on_frame = [&](uint32_t worker, ByteView bytes) {
-    if (worker == kSightingsFrame || worker == kUndatedSightingsFrame) {
-      decode_sightings(worker, bytes);
-    } else {
+  LogParser parser(name, FrameAge::kAny);
+  const auto on_frame = [&](const LogFrame& frame, ByteView bytes) {
+    if (frame.has_sightings()) {
+      decode_sightings(frame.worker, bytes);
+    } else if (frame.has_segment()) {
       part.from = std::min(part.from, records::check_segment(bytes).from);
+    } else {
+      return;
     }
-    checksum.add(bytes_of(LogFrame::of(worker, bytes.size())));
+    checksum.add(bytes_of(frame));
     checksum.add(bytes);
   };
   try {
@@ -37,7 +39,7 @@ SoundPart read_sound_part(RemoteFiles& remote, HostId host, const std::string& n
   } catch (const records::DamagedRecords&) {
     // Likewise.
   }
-  // The parser passes over ledgers, and a log that has one is not of those releases.
+  // A log that has a ledger is not of those releases.
   if (checksum.length() == parser.rewind()) {
     part.log = {name, checksum.length(), checksum.value()};
   }

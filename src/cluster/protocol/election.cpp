@@ -20,12 +20,15 @@ void Election::forget(HostId host) {
   holdings_.forget(host);
 }
 
-std::optional<std::string> Election::obstacle(const History& history) const {
+std::optional<std::string> Election::obstacle(const History& history,
+                                              const std::function<bool(const StoredFile&)>& folder_holds) const {
   if (auto reason = lacking_quorum(history.ledger, votes_)) {
     return reason;
   }
-  if (const auto file = holdings_.first_unclaimed(history)) {
-    return describe_lost_file(*file);
+  for (const StoredFile& file : holdings_.unclaimed(history.files())) {
+    if (!file.name.starts_with(kLogsFolder) || !folder_holds(file)) {
+      return describe_lost_file(file.name);
+    }
   }
   return std::nullopt;
 }
@@ -61,9 +64,8 @@ std::string describe_spoilt_copy(const std::string& name) {
 
 std::string describe_lost_file(const std::string& name) { return kBeforeLostFile + name + kAfterLostFile; }
 
-std::string lost_file_in(const std::string& reason) {
-  const size_t end = reason.find(kAfterLostFile);
-  return reason.starts_with(kBeforeLostFile) && end != std::string::npos ? reason.substr(0, end) + kAfterLostFile : "";
+bool tells_of_lost_log(const std::string& reason) {
+  return reason.starts_with(std::string(kBeforeLostFile) + kLogsFolder);
 }
 
 }  // namespace simclock::cluster

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include <functional>
 #include "cluster/protocol/holdings.h"
 
 namespace simclock::cluster {
@@ -17,7 +18,8 @@ class Election {
   [[nodiscard]] const Holdings& holdings() const { return holdings_; }
 
   // Why the run cannot go on from `history` with those who have promised, if it cannot.
-  [[nodiscard]] std::optional<std::string> obstacle(const History& history) const;
+  [[nodiscard]] std::optional<std::string> obstacle(const History& history,
+                                                    const std::function<bool(const StoredFile&)>& folder_holds) const;
 
  private:
   std::map<HostId, Vote> votes_;
@@ -29,7 +31,7 @@ std::optional<std::string> lacking_quorum(const Ledger& ledger, const std::map<H
 
 std::string describe_spoilt_copy(const std::string& name);
 std::string describe_lost_file(const std::string& name);
-// That description, if a run's reason begins with one; or empty.
-std::string lost_file_in(const std::string& reason);
+// Whether a run's reason begins with that description of a log.
+bool tells_of_lost_log(const std::string& reason);
 
 }  // namespace simclock::cluster

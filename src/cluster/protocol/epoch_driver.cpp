@@ -44,6 +44,7 @@ EpochDriver::EpochDriver(Team team, const Policy& policy, History inherited, eng
   for (const engine::WorkerSummary& worker : plan_.workers) {
     team_.runners.insert(worker.host);
   }
+  found_copies_ = count_found_copies(inherited.ledger);
   awaits_pruning_ = counts_on_pruning(inherited);
   // Nothing is shown before a commit, so the workers need not wait for this epoch's first.
   restore_.send(team_, Obtain::Purpose::kRestore, holdings_.to_restore(team_, inherited.manifest, plan_));
@@ -55,7 +56,9 @@ void EpochDriver::propose_members(History inherited, WallTime now) {
   Ledger& ledger = inherited.ledger;
   // A host that returns to a lone one may have the only other copy of all that was saved. It would give that up with
   // its own ledger, so it must first have what the new one names.
-  if (team_.keeps_two_copies() && (ledger.members().size() == 1 || ledger.saved_until < ledger.shown_until)) {
+  // And a run that goes on from another must not exist before it has that one's files, so that a try can be removed.
+  if (ledger.electorates.empty() ||
+      (team_.keeps_two_copies() && (ledger.members().size() == 1 || ledger.saved_until < ledger.shown_until))) {
     committer_.withhold();
   }
   const Electorate voters = electorate_of(team_);
@@ -70,7 +73,7 @@ void EpochDriver::propose_members(History inherited, WallTime now) {
   ledger.electorates.push_back(voters);
   if (!ledger.outcome) {
     std::erase_if(ledger.logs_by_epoch, [](const EpochLogs& epoch_logs) { return epoch_logs.logs.empty(); });
-    ledger.logs_by_epoch.push_back({team_.epoch.number, ledger.checkpoint.at, {}, ledger.final_until()});
+    ledger.logs_by_epoch.push_back({team_.epoch.number, ledger.checkpoint.at, {}, ledger.final_until(), true});
   }
   committer_.propose(std::move(inherited), now);
 }

@@ -5,6 +5,7 @@
 #include "cluster/protocol/checkpoint_pace.h"
 #include "cluster/protocol/checkpoint_round.h"
 #include "cluster/protocol/committer.h"
+#include "cluster/protocol/copy_count.h"
 #include "cluster/protocol/holdings.h"
 #include "cluster/protocol/live_logs.h"
 #include "cluster/protocol/log_patrol.h"
@@ -67,6 +68,8 @@ class EpochDriver {
   [[nodiscard]] bool has_committed() const { return has_committed_; }
   // Every file that it inherited has been checked, and is on as many members as it can be.
   [[nodiscard]] bool repaired() const { return repair_.done() && logs_.recopied(); }
+  // Of the logs. Nothing while there are none, or while a host that is away may have some that are being made again.
+  [[nodiscard]] std::optional<CopyCount> count_copies() const;
   [[nodiscard]] const std::optional<std::string>& short_of_copies() const { return patrol_.short_of_copies(); }
   [[nodiscard]] bool running() const { return started_; }
   // Some host's workers have come to the run's end.
@@ -89,6 +92,7 @@ class EpochDriver {
   void propose_members(History inherited, WallTime now);
   void start_when_restored(const History& history, WallTime now);
   [[nodiscard]] Fingerprints files_read_since(const CheckpointManifest& manifest, Instant before) const;
+  [[nodiscard]] std::optional<CopyCount> count_found_copies(const Ledger& inherited) const;
   void begin_repair(const History& history);
   [[nodiscard]] bool counts_on_pruning(const History& history) const;
   void advance_room(WallTime now);
@@ -111,7 +115,9 @@ class EpochDriver {
   RollCall roll_call_;
   Delivery restore_;
   Delivery repair_;
-  Shipment surplus_;  // To be shed once the repair is done.
+  std::map<std::string, Hosts> keepers_;   // Of each file that it is for.
+  std::optional<CopyCount> found_copies_;  // As the epoch began.
+  Shipment surplus_;                       // To be shed once the repair is done.
   bool awaits_pruning_ = false;
   Delivery pruned_;
   bool is_cramped_ = false;

@@ -28,6 +28,7 @@ void EpochDriver::dismiss(HostId host, WallTime now) {
   logs_.replace_partner(host);
   patrol_.start_over();
   repair_ = {};
+  found_copies_.reset();
   surplus_.clear();
   holdings_ = {};
   unlisted_ = team_.members;

@@ -10,6 +10,38 @@ void EpochDriver::begin_repair(const History& history) {
   Keeping keeping = choose_keepers(team_, holdings_, history, plan_);
   surplus_ = std::move(keeping.surplus);
   repair_.send(team_, Obtain::Purpose::kKeep, keeping.kept);
+  keepers_.clear();
+  for (const auto& [host, files] : keeping.kept) {
+    for (const Wanted& wanted : files) {
+      keepers_[wanted.file.name].insert(host);
+    }
+  }
+}
+
+std::optional<CopyCount> EpochDriver::count_found_copies(const Ledger& inherited) const {
+  if (inherited.logs().empty() || !std::ranges::includes(hosts_of(team_.voters), inherited.members())) {
+    return std::nullopt;
+  }
+  CopyCount count;
+  for (const StoredFile& log : inherited.logs()) {
+    const std::vector<HostId> holders = holdings_.holders(log);
+    count.add_file({holders.begin(), holders.end()}, std::bind_front(&Roster::machine_of, &team_.roster));
+  }
+  return count;
+}
+
+std::optional<CopyCount> EpochDriver::count_copies() const {
+  const std::vector<StoredFile> logs = proposal().ledger.logs();
+  if (!repaired() || logs.empty()) {
+    return found_copies_;
+  }
+  std::map<std::string, Hosts> keepers = logs_.keepers();
+  keepers.insert(keepers_.begin(), keepers_.end());
+  CopyCount count;
+  for (const StoredFile& log : logs) {
+    count.add_file(keepers[log.name], std::bind_front(&Roster::machine_of, &team_.roster));
+  }
+  return count;
 }
 
 std::optional<Shortage> EpochDriver::refusal() const {

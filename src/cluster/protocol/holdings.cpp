@@ -36,13 +36,9 @@ std::vector<HostId> Holdings::holders(const StoredFile& file) const {
   return found;
 }
 
-std::optional<std::string> Holdings::first_unclaimed(const History& history) const {
-  for (const StoredFile& file : history.files()) {
-    if (holders(file).empty()) {
-      return file.name;
-    }
-  }
-  return std::nullopt;
+std::vector<StoredFile> Holdings::unclaimed(std::vector<StoredFile> files) const {
+  std::erase_if(files, [this](const StoredFile& file) { return !holders(file).empty(); });
+  return files;
 }
 
 void Holdings::add_to(Shipment& shipment, const Team& team, HostId target, const StoredFile& file) const {
@@ -51,6 +47,9 @@ void Holdings::add_to(Shipment& shipment, const Team& team, HostId target, const
     if (holder != target) {
       (team.members.contains(holder) ? wanted.sources : wanted.outsiders).push_back(holder);
     }
+  }
+  if (file.name.starts_with(kLogsFolder)) {
+    wanted.outsiders.push_back(kResultsFolder);
   }
   shipment[target].push_back(std::move(wanted));
 }

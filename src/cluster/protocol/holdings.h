@@ -19,12 +19,13 @@ class Holdings {
   void forget(HostId host) { inventories_.erase(host); }
 
   [[nodiscard]] std::vector<HostId> holders(const StoredFile& file) const;
-  [[nodiscard]] std::optional<std::string> first_unclaimed(const History& history) const;
+  [[nodiscard]] std::vector<StoredFile> unclaimed(std::vector<StoredFile> files) const;
 
   // What each host must have before its workers can restore `manifest` under `plan`.
   [[nodiscard]] Shipment to_restore(const Team& team, const CheckpointManifest& manifest,
                                     const engine::Plan& plan) const;
-  // Has `target` check the file, or fetch it from the others that claim it.
+  // Has `target` check the file, or fetch it from the others that claim it. The last source of a log is the results
+  // folder.
   void add_to(Shipment& shipment, const Team& team, HostId target, const StoredFile& file) const;
 
  private:

@@ -152,14 +152,15 @@ bool Leader::has_lost_checkpoint(const Election& election, const History& histor
   return can_repeat_from_start(history) &&
          ((damaged_ && damaged_->checkpoint == history.manifest.id && has_searched_enough(damaged_->voters)) ||
           (has_searched_enough(election.votes().size()) &&
-           election.holdings().first_unclaimed({.manifest = history.manifest})));
+           !election.holdings().unclaimed(history.manifest.pieces).empty()));
 }
 
 std::optional<std::string> Leader::obstacle_to(const Election& election, const History& history) const {
+  const auto folder_holds = std::bind_front(&ProtocolIo::folder_holds, &io_);
   if (has_lost_checkpoint(election, history)) {
-    return election.obstacle({history.ledger});
+    return election.obstacle({history.ledger}, folder_holds);
   }
-  const auto obstacle = election.obstacle(history);
+  const auto obstacle = election.obstacle(history, folder_holds);
   const bool has_nobody_to_ask =
       damaged_ && damaged_->checkpoint == history.manifest.id && election.votes().size() <= damaged_->voters;
   return !obstacle && has_nobody_to_ask ? describe_lost_file(damaged_->name) : obstacle;

@@ -4,7 +4,9 @@
 
 namespace simclock::cluster {
 
-std::string host_name(HostId host) { return fmt::format("host{}", host); }
+std::string host_name(HostId host) {
+  return host == kResultsFolder ? "the results folder" : fmt::format("host{}", host);
+}
 
 std::string host_names(const Hosts& hosts) {
   std::string names;

@@ -22,6 +22,9 @@ namespace simclock::cluster {
 using HostId = uint32_t;
 using Hosts = std::set<HostId>;
 
+// In place of a host, as a source of logs: the coordinator's results folder.
+inline constexpr HostId kResultsFolder = ~HostId{0};
+
 std::string host_name(HostId host);
 // With commas between them.
 std::string host_names(const Hosts& hosts);
@@ -106,9 +109,10 @@ struct EpochLogs {
   std::vector<StoredFile> logs;
   // How far the run was final when this epoch began. What earlier ones recorded from there on counts for nothing.
   Instant takes_over_at = kNever;
+  bool frames_name_their_log = false;
 
   bool operator==(const EpochLogs&) const = default;
-  SIMCLOCK_FIELDS(epoch, from, logs, SinceFormat(4, takes_over_at))
+  SIMCLOCK_FIELDS(epoch, from, logs, SinceFormat(4, takes_over_at), SinceFormat(5, frames_name_their_log))
 };
 
 struct Recovery {

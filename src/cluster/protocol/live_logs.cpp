@@ -81,6 +81,14 @@ bool LiveLogs::have_notes_gathered() const {
                              [](const auto& log) { return log.second.gathered.length >= log.second.noted_until; });
 }
 
+std::map<std::string, Hosts> LiveLogs::keepers() const {
+  std::map<std::string, Hosts> keepers;
+  for (const auto& [owner, log] : logs_) {
+    keepers[log.written.name] = {owner, log.partner.value_or(owner)};
+  }
+  return keepers;
+}
+
 std::vector<StoredFile> LiveLogs::secured() const {
   std::vector<StoredFile> files;
   for (const auto& [owner, log] : logs_) {

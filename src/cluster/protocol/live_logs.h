@@ -32,6 +32,8 @@ class LiveLogs {
   [[nodiscard]] bool have_notes_gathered() const;
 
   [[nodiscard]] std::vector<StoredFile> secured() const;
+  // Of each log.
+  [[nodiscard]] std::map<std::string, Hosts> keepers() const;
 
  private:
   struct Log {

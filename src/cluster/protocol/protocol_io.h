@@ -65,6 +65,8 @@ class ProtocolIo {
   virtual void adopt(const Hosts& members, const engine::Plan& plan) = 0;
   // Answered by Leader::on_gathered, unless a later epoch begins first.
   virtual void gather(const Gather& request) = 0;
+  // Whether hosts can be refilled with the log from the results folder.
+  virtual bool folder_holds(const StoredFile& log) = 0;
   // Reads the records of earlier coordinators. Answered by Leader::on_caught_up.
   virtual void catch_up(const Ledger& ledger) = 0;
   // Checksums of the hosts' files that guests have been seen to read.

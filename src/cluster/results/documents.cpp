@@ -28,9 +28,9 @@ SIMCLOCK_JSON_KEYS(Summary::Tcp, retransmits, timeouts)
 SIMCLOCK_JSON_KEYS(Summary::Event, at_ns, action, guests, text)
 SIMCLOCK_JSON_KEYS(Summary::Recovery, lost, cause, at_ns, resumed_from_ns, wall_seconds)
 SIMCLOCK_JSON_KEYS(Summary, run, status, reason, digest, virtual_seconds, wall_seconds, slowdown, guests, routers,
-                   hosts, packets, lateness_ns, tcp, messages_between_hosts, saved_until_ns, copies, recoveries,
-                   warnings, metrics, events, events_after_end, ended, duration_ns, checkpoint_ns, epoch, build,
-                   cluster_file)
+                   hosts, packets, lateness_ns, tcp, messages_between_hosts, saved_until_ns, copies,
+                   machines_with_copies, recoveries, warnings, metrics, events, events_after_end, ended, duration_ns,
+                   checkpoint_ns, epoch, build, cluster_file)
 SIMCLOCK_JSON_KEYS(HostEntry, name, address, data_dir, guests, workers, state, pid)
 SIMCLOCK_JSON_KEYS(ProgressLine, wall_seconds, virtual_ns, saved_until_ns, packets, checkpoint_ns, epoch, activity,
                    held_by_host, held_by_guest, note)

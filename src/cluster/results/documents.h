@@ -63,6 +63,7 @@ struct Summary {
   uint64_t messages_between_hosts = 0;
   int64_t saved_until_ns = 0;
   uint32_t copies = 0;
+  uint32_t machines_with_copies = 0;  // The fewest that hold any part of the results; 0 if that is not known.
   std::vector<Recovery> recoveries;
   std::vector<std::string> warnings;
   std::map<std::string, Figure> metrics;

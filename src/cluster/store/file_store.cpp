@@ -384,7 +384,7 @@ void FileStore::cut_back(const std::string& name, uint64_t length, ByteView endi
   const std::scoped_lock lock(mutex_);
   const auto checked = checked_.find(name);
   const bool was_as_checked = checked != checked_.end() && checked->second.stamp == stamp_of(folder_ / name);
-  end_log_at(folder_ / name, length, ending);
+  end_log_at(folder_, name, length, ending);
   if (was_as_checked && checked->second.prefix.length() <= length) {
     checked->second.stamp = stamp_of(folder_ / name).value_or(FileStamp{});
   }
@@ -402,7 +402,7 @@ void FileStore::drop_abandoned_records(const Ledger& ledger) try {
     }
   }
   // The cut takes the last ledgers from the logs, and until this epoch has logs no others hold one.
-  const Bytes ending = ledger.has_no_logs_yet() ? ledger_frame(folder_, ledger) : Bytes{};
+  const Bytes ending = ledger.has_no_logs_yet() ? encode_logged_ledger(folder_, ledger) : Bytes{};
   const std::string first_live = fs::path(kLogsFolder) / ledger.version.epoch.name();
   for (const fs::path& path : list_folder(folder_ / kLogsFolder)) {
     const std::string name = path.lexically_relative(folder_);

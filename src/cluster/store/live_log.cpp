@@ -51,7 +51,7 @@ bool LiveLog::try_to_reclaim() try {
 
 void LiveLog::write(const Frame& frame) {
   const DiskWait waiting(path_);
-  const LogFrame header = LogFrame::of(frame.worker, frame.bytes.size());
+  const LogFrame header = LogFrame::of(name_, frame.worker, frame.bytes.size());
   // A write that fails may leave part of a frame, and nothing may follow that.
   as_left_.reset();
   for (const ByteView part : {bytes_of(header), ByteView(frame.bytes)}) {

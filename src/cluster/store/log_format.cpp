@@ -8,10 +8,24 @@
 
 namespace simclock::cluster {
 
-LogFrame LogFrame::of(uint32_t worker, uint64_t length) {
-  LogFrame frame{length, worker};
-  frame.check = static_cast<uint32_t>(hash64(bytes_of(frame).first(offsetof(LogFrame, check))));
-  return frame;
+namespace {
+
+uint32_t check_of(const LogFrame& frame, uint64_t seed) {
+  return static_cast<uint32_t>(hash64(bytes_of(frame).first(offsetof(LogFrame, check)), seed));
+}
+
+}  // namespace
+
+LogFrame LogFrame::of(std::string_view log, uint32_t worker, uint64_t length) {
+  return {length, worker, check_of({length, worker}, hash64(as_view(log)))};
+}
+
+std::optional<LogFrame> LogFrame::from(ByteView bytes) {
+  return bytes.size() < sizeof(LogFrame) ? std::nullopt : std::optional(load<LogFrame>(bytes.data()));
+}
+
+bool LogFrame::is_of(std::string_view log, FrameAge age) const {
+  return check == of(log, worker, length).check || (age == FrameAge::kAny && check == check_of(*this, 0));
 }
 
 Bytes encode_sightings(const LoggedSightings& logged) {
@@ -30,23 +44,18 @@ LoggedSightings decode_sightings(uint32_t kind, ByteView bytes) {
                                         {kind == kSightingsFrame ? 4U : 3U});
 }
 
-void LogParser::feed(ByteView bytes, const OnSegment& on_segment, const std::function<void(ByteView)>& on_ledger) {
+void LogParser::feed(ByteView bytes, const OnFrame& on_frame) {
   append(pending_, bytes);
   ByteView rest = pending_;
   while (rest.size() >= sizeof(LogFrame)) {
     const auto frame = load<LogFrame>(rest.data());
-    if (!frame.is_sound()) {
+    if (!frame.is_of(log_, age_)) {
       throw records::DamagedRecords("a log's frame is damaged");
     }
     if (rest.size() - sizeof frame < frame.length) {
       break;
     }
-    const ByteView contents = rest.subspan(sizeof frame, frame.length);
-    if (frame.worker != kLedgerFrame) {
-      on_segment(frame.worker, contents);
-    } else if (on_ledger) {
-      on_ledger(contents);
-    }
+    on_frame(frame, rest.subspan(sizeof frame, frame.length));
     rest = rest.subspan(sizeof frame + frame.length);
     offset_ += sizeof frame + frame.length;
   }

@@ -35,9 +35,9 @@ std::string read_extent(const fs::path& run_folder, const std::string& log, Exte
 }
 
 std::optional<LogFrame> frame_at(const fs::path& run_folder, const std::string& log, uint64_t at) {
-  const auto parse = [](ByteView header) {
-    const bool is_sound = header.size() == sizeof(LogFrame) && load<LogFrame>(header.data()).is_sound();
-    return is_sound ? std::optional(load<LogFrame>(header.data())) : std::nullopt;
+  const auto parse = [&](ByteView header) {
+    const auto frame = LogFrame::from(header);
+    return frame && frame->is_of(log, FrameAge::kAny) ? frame : std::nullopt;
   };
   // Mending reads far more than a frame's header.
   std::optional<LogFrame> frame;
@@ -69,6 +69,13 @@ std::optional<LoggedLedger> last_ledger_in(const fs::path& run_folder, const std
   return std::nullopt;
 }
 
+Bytes ledger_frame(const std::string& log, ByteView contents) {
+  Bytes frame;
+  append(frame, bytes_of(LogFrame::of(log, kLedgerFrame, contents.size())));
+  append(frame, contents);
+  return frame;
+}
+
 }  // namespace
 
 Bytes encode_logged_ledger(const fs::path& run_folder, const Ledger& ledger) {
@@ -76,20 +83,14 @@ Bytes encode_logged_ledger(const fs::path& run_folder, const Ledger& ledger) {
   return {sealed.begin(), sealed.end()};
 }
 
-std::optional<Epoch> epoch_of_logged_ledger(ByteView contents) {
-  const auto logged = decode_logged(as_text(contents));
-  return logged ? std::optional(logged->ledger.version.epoch) : std::nullopt;
+std::optional<Ledger> decode_logged_ledger(ByteView contents) {
+  auto logged = decode_logged(as_text(contents));
+  return logged ? std::optional(std::move(logged->ledger)) : std::nullopt;
 }
 
-Bytes ledger_frame(const fs::path& run_folder, const Ledger& ledger) {
-  const Bytes contents = encode_logged_ledger(run_folder, ledger);
-  Bytes frame;
-  append(frame, bytes_of(LogFrame::of(kLedgerFrame, contents.size())));
-  append(frame, contents);
-  return frame;
-}
-
-void end_log_at(const fs::path& log, uint64_t length, ByteView ending) {
+void end_log_at(const fs::path& run_folder, const std::string& name, uint64_t length, ByteView ledger) {
+  const fs::path log = run_folder / name;
+  const Bytes ending = ledger.empty() ? Bytes{} : ledger_frame(name, ledger);
   const DiskWait waiting(log);
   try {
     const auto file = FileDescriptor::open(log, O_WRONLY);
@@ -107,20 +108,20 @@ void end_logs_with(const FileStore& store, const Ledger& ledger) try {
   if (!(ledger.outcome || ledger.has_no_logs_yet()) || !ledger.proves_its_standing() || ledger.logs().empty()) {
     return;
   }
-  const Bytes ending = ledger_frame(store.folder(), ledger);
-  const fs::path own_log = store.folder() / kLogsFolder / (ledger.version.epoch.name() + "-start.log");
+  const Bytes ending = encode_logged_ledger(store.folder(), ledger);
+  const fs::path own_log = fs::path(kLogsFolder) / (ledger.version.epoch.name() + "-start.log");
   if (!ledger.outcome) {
-    return write_file_durably(own_log, ending);
+    return write_file_durably(store.folder() / own_log, ledger_frame(own_log, ending));
   }
   for (const StoredFile& log : ledger.logs_by_epoch.back().logs) {
     const fs::path path = path_inside(store.folder(), log.name);
     if (const auto stamp = stamp_of(path); stamp && stamp->size >= log.length) {
       store.detach(log.name);
-      end_log_at(path, log.length, ending);
+      end_log_at(store.folder(), log.name, log.length, ending);
       sync_or_forget(path);
     }
   }
-  fs::remove(own_log);
+  fs::remove(store.folder() / own_log);
 } catch (const std::system_error&) {
   // What is saved of the logs has not been touched.
 }

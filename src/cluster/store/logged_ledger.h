@@ -16,13 +16,11 @@ namespace simclock::cluster {
 Bytes encode_logged_ledger(const std::filesystem::path& run_folder, const Ledger& ledger);
 
 // Of such contents. Nothing if they are damaged.
-std::optional<Epoch> epoch_of_logged_ledger(ByteView contents);
+std::optional<Ledger> decode_logged_ledger(ByteView contents);
 
-// Such contents with their LogFrame before them.
-Bytes ledger_frame(const std::filesystem::path& run_folder, const Ledger& ledger);
-
-// Cuts a log that will never grow again to `length`, and puts `ending` after that if it can.
-void end_log_at(const std::filesystem::path& log, uint64_t length, ByteView ending);
+// Cuts a log that will never grow again to `length`, and puts a frame with those contents after that if it can, unless
+// they are empty.
+void end_log_at(const std::filesystem::path& run_folder, const std::string& name, uint64_t length, ByteView ledger);
 
 // For a ledger that the growing logs cannot take. One whose epoch has no logs yet gets a log of its own, since the
 // older ones may be shared with another run. One that proves the end takes the place of that, and becomes the end of

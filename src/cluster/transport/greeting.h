@@ -23,8 +23,9 @@ struct Inquiry {
   std::vector<std::string> files;        // To take fingerprints of.
   std::optional<HostAddress> neighbour;  // To measure the round trip to.
   bool time_cores = false;
-  bool run_has_ended = false;  // Its end is saved on two hosts, so no checkpoint is needed.
-  SIMCLOCK_FIELDS(files, neighbour, time_cores, run_has_ended)
+  bool run_has_ended = false;     // Its end is saved on two hosts, so no checkpoint is needed.
+  bool run_is_abandoned = false;  // No ledger of it was ever proposed, so its folder may go.
+  SIMCLOCK_FIELDS(files, neighbour, time_cores, run_has_ended, run_is_abandoned)
 };
 
 // The connection is then one of the epoch's links between hosts.

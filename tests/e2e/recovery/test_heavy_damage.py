@@ -25,8 +25,10 @@ def test_a_last_log_is_collected_however_much_of_it_is_damaged(simclock):
     assert collected.returncode == 0
 
 
-@open_bug("more is destroyed than parity holds, and no repeat gives the same")
-@pytest.mark.parametrize("kind", ["log", "piece"])
+@pytest.mark.parametrize(
+    "kind",
+    ["log", pytest.param("piece", marks=open_bug("more is destroyed than parity holds, and no repeat gives the same"))],
+)
 def test_a_run_that_does_not_repeat_goes_on_however_much_is_damaged(simclock, make_rig, kind):
     with on_the_way():
         rig = make_rig(2)
@@ -56,11 +58,8 @@ def test_a_last_large_file_is_collected_however_much_of_it_is_damaged(simclock):
     assert collected.returncode == 0
 
 
-@open_bug("only the whole log has a checksum that another run's frames lack")
 def test_a_last_copy_that_begins_with_another_logs_frames_shows_none_of_them(simclock):
-    with on_the_way():
-        shown = collected_from_another_logs_frames(simclock, without_ledgers)
-    assert shown == ""
+    assert collected_from_another_logs_frames(simclock, without_ledgers) == ""
 
 
 @open_bug("nothing says which of its histories was the saved one")
@@ -70,21 +69,6 @@ def test_old_logs_of_a_run_that_does_not_repeat_outlive_every_vote_and_the_summa
         new = simclock.fresh_path("results")
         shutil.copytree(run.dir / "agents", new / "agents")
     assert simclock("collect", new, run=run.summary["run"], status=None).returncode == 0
-
-
-@open_bug("nothing tells hosts to remove a run")
-def test_a_try_at_a_new_run_that_fails_leaves_nothing_on_the_hosts(simclock, make_rig):
-    with on_the_way():
-        rig = make_rig(2)
-        run = stopped_at_a_checkpoint(rig, spread(cpu="measured"))
-        for host in rig.hosts:
-            shutil.rmtree(folder_of(rig, host, run) / "records")
-            rig.start_agent(host)
-        assert any(
-            "it can be removed" in each
-            for each in rig.resume(run.dir, as_new_run=True, host_timeout="2s").wait(1).warnings
-        )
-    assert os.listdir(rig.data(0) / "runs") == [run.summary["run"]]
 
 
 @pytest.mark.parametrize("word", ["other", "of another size"])

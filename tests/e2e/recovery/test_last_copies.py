@@ -12,6 +12,7 @@ from support.harness import wait_for
 from support.host_folders import folder_of, killed_at_the_gate
 from support.lost_copies import (
     checkpointed_at_the_gate,
+    forget_outlines,
     pieces_on,
     spread,
     stopped_at_a_checkpoint,
@@ -146,6 +147,7 @@ def test_a_new_run_records_again_what_no_log_has(simclock, make_rig, damage, has
         (log,) = folder_of(rig, host, run).glob("records/*host0.log")
         zero(log, 0, 100) if damage == "zeros" else log.unlink()
         rig.start_agent(host)
+    forget_outlines(run)
     folder = run.dir if has_folder else simclock.fresh_path("results")
     resumed = rig.resume(folder, run=old_id, as_new_run=True, host_timeout="2s").wait()
     assert resumed.digest == simclock.run(talkers(), hosts=2).digest and resumed.summary["run"] != old_id
@@ -154,7 +156,8 @@ def test_a_new_run_records_again_what_no_log_has(simclock, make_rig, damage, has
     assert rig.collect(simclock.fresh_path("results"), run=resumed.summary["run"]).wait().digest == resumed.digest
 
 
-def test_what_a_new_run_records_again_is_compared_with_the_folder(simclock, make_rig):
+@pytest.mark.parametrize("is_refilled", [False, True])
+def test_what_a_new_run_records_again_is_compared_with_the_folder(simclock, make_rig, is_refilled):
     rig = make_rig(2)
     with simclock.held_at(2):
         run = rig.start({"duration": "3s", "guests": {"reader": unrepeatable(simclock)}}, checkpoint_every="1h")
@@ -164,7 +167,11 @@ def test_what_a_new_run_records_again_is_compared_with_the_folder(simclock, make
     for host in rig.hosts:
         rig.kill_agent(host)
         shutil.rmtree(folder_of(rig, host, run) / "records")
+        for piece in pieces_on(rig, [host], run):
+            piece.unlink()
         rig.start_agent(host)
+    if not is_refilled:
+        forget_outlines(run)
     assert "repeated differently" in rig.resume(run.dir, as_new_run=True, host_timeout="2s").wait(1).said
 
 

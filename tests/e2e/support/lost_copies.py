@@ -32,6 +32,12 @@ def pieces_on(rig, hosts, run):
     return [Path(file) for file in found if os.path.basename(file).startswith(("pack-", "network-"))]
 
 
+def forget_outlines(run):
+    """The results folder can then give no log back."""
+    for outline in run.dir.glob("records/*.outline"):
+        outline.unlink()
+
+
 def spread(**guest):
     scenario = talkers(**guest)
     for each in scenario["guests"].values():
@@ -49,5 +55,6 @@ def without_host0s_log_or_the_file_that_g1_read(simclock, rig, shared):
         (log,) = folder_of(rig, host, run).glob("records/*host0.log")
         log.unlink()
         rig.start_agent(host)
+    forget_outlines(run)
     (shared / "data").write_text("other\n")
     return run

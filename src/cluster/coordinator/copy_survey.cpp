@@ -1,0 +1,90 @@
+#include "cluster/coordinator/copy_survey.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <mutex>
+
+#include "base/parallel.h"
+#include "cluster/transport/wire.h"
+
+namespace simclock::cluster {
+namespace {
+
+std::map<HostId, SoundCopies> ask(const AddressBook& address_book, const std::vector<HostId>& hosts,
+                                  const CopyCheck& request) {
+  std::mutex mutex;
+  std::map<HostId, SoundCopies> answers;
+  in_parallel(hosts.size(), hosts.size(), [&](size_t item, size_t) {
+    try {
+      auto answer = hear<SoundCopies>(*address_book.call(hosts[item], request, {}), {address_book.host_timeout});
+      const std::scoped_lock lock(mutex);
+      answers.emplace(hosts[item], std::move(answer));
+    } catch (const NetworkError&) {
+      // Like a host that never answered.
+    }
+  });
+  return answers;
+}
+
+}  // namespace
+
+Hosts answering_hosts(const std::vector<Contact>& contacts) {
+  Hosts hosts;
+  for (HostId host = 0; host < contacts.size(); ++host) {
+    if (contacts[host].channel || contacts[host].facts.failure) {
+      hosts.insert(host);
+    }
+  }
+  return hosts;
+}
+
+std::optional<CopySurvey> survey_copies(const Ledger& ledger, const Setup& setup, const AddressBook& address_book,
+                                        const std::vector<Contact>& contacts) {
+  const Hosts members = ledger.members();
+  const Hosts hosts = answering_hosts(contacts);
+  if (members.size() < 2 || !std::ranges::includes(hosts, members)) {
+    return std::nullopt;
+  }
+  const CopyCheck request{ledger.logs(), sent_apart(setup.bundle)};
+  const std::map<HostId, SoundCopies> answers = ask(address_book, {hosts.begin(), hosts.end()}, request);
+  if (!std::ranges::all_of(members, [&](HostId host) { return answers.contains(host); })) {
+    return std::nullopt;
+  }
+  CopySurvey survey;
+  const auto count = [&](const std::string& name, const std::string& shown_as) {
+    Hosts holders;
+    for (const auto& [host, sound] : answers) {
+      if (sound.names.contains(name)) {
+        holders.insert(host);
+      }
+    }
+    survey.count.add_file(holders, [&](HostId host) { return contacts[host].facts.capacity.machine; });
+    if (holders.size() < 2 && !survey.shortage) {
+      survey.shortage = holders.empty() ? fmt::format("no host still has a copy of {} that is whole", shown_as)
+                                        : fmt::format("only {} still has a copy of {}", host_names(holders), shown_as);
+    }
+  };
+  for (const StoredFile& log : request.logs) {
+    count(log.name, log.name);
+  }
+  for (const auto& [id, source] : sources_of_sent_files(setup)) {
+    count(sent_file_name(id), source);
+  }
+  count(kSetupFile, "the run's setup");
+  return survey;
+}
+
+bool any_host_gives(const StoredFile& log, const AddressBook& address_book, const std::vector<Contact>& contacts) {
+  return std::ranges::any_of(answering_hosts(contacts), [&](HostId host) {
+    try {
+      // It checks all of the log before it sends the last byte.
+      return contacts[host].facts.inventory.contains(log.name) &&
+             RemoteFiles(address_book).read(host, {log.name, log.length - 1, 1, log.checksum}, [](ByteView) {}, {});
+    } catch (const NetworkError&) {
+      return false;
+    }
+  });
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cluster/coordinator/contact.h"
+#include "cluster/protocol/copy_count.h"
+
+// What hosts have of a run while no epoch is under way.
+namespace simclock::cluster {
+
+// One that cannot read its vote, or all of its folder, may still have the last copy of a log.
+Hosts answering_hosts(const std::vector<Contact>& contacts);
+
+struct CopySurvey {
+  CopyCount count;
+  std::optional<std::string> shortage;  // Names a file of which fewer than two have a sound copy.
+};
+
+// Has the hosts read all that the ledger's results rest on. Nothing is known unless all its members answer.
+std::optional<CopySurvey> survey_copies(const Ledger& ledger, const Setup& setup, const AddressBook& address_book,
+                                        const std::vector<Contact>& contacts);
+
+// Whether any of them can give the whole log, mended if need be.
+bool any_host_gives(const StoredFile& log, const AddressBook& address_book, const std::vector<Contact>& contacts);
+
+}  // namespace simclock::cluster

@@ -1,0 +1,133 @@
+#include "cluster/coordinator/seed_choice.h"
+
+#include <algorithm>
+
+#include "base/parallel.h"
+#include "cluster/coordinator/account.h"
+#include "cluster/coordinator/copy_survey.h"
+#include "cluster/coordinator/history_choice.h"
+#include "cluster/coordinator/site.h"
+#include "cluster/protocol/election.h"
+#include "cluster/protocol/inherited_versions.h"
+#include "cluster/protocol/lineage.h"
+#include "cluster/transport/key.h"
+
+namespace simclock::cluster {
+namespace {
+
+constexpr size_t kLogsAtOnce = 16;
+
+// Any other host without a ledger proves nothing, since the run may have gone on while it was not there.
+History founding_history_among(const std::vector<Contact>& contacts, uint32_t hosts) {
+  History founding = founding_history(hosts);
+  for (auto& [host, disk] : founding.ledger.electorates.front()) {
+    const auto founder = std::ranges::find_if(
+        contacts, [seat = host](const Contact& each) { return each.channel && each.facts.founded_as == seat; });
+    disk = founder != contacts.end() ? founder->facts.vote.disk : random_id();
+  }
+  return founding;
+}
+
+// The first coordinator was stopped before its first commit, unless the folder knows better.
+std::optional<History> found_again(const Remains& remains, const Summary& summary) {
+  const std::map<HostId, Vote> votes = votes_of(remains.contacts);
+  const uint32_t hosts = remains.setup.hosts;
+  const bool are_all_here = summary.cluster_file.empty() && votes.size() >= hosts;
+  History founding = are_all_here ? founding_history(hosts) : founding_history_among(remains.contacts, hosts);
+  const bool may_found =
+      remains.gatherer.last_epoch() == 0 && summary.virtual_seconds == 0 && summary.saved_until_ns == 0;
+  return may_found && !lacking_quorum(founding.ledger, votes) ? std::optional(std::move(founding)) : std::nullopt;
+}
+
+// Says which log neither a host nor the folder has, if any.
+std::optional<std::string> find_lost_log(const Remains& remains, const Ledger& ledger) {
+  const std::vector<StoredFile> logs = ledger.logs();
+  std::vector<uint8_t> is_lost(logs.size());
+  in_parallel(logs.size(), kLogsAtOnce, [&](size_t item, size_t) {
+    const bool is_there =
+        any_host_gives(logs[item], remains.address_book, remains.contacts) || remains.gatherer.logs().holds(logs[item]);
+    is_lost[item] = is_there ? 0 : 1;
+  });
+  const size_t first = std::ranges::find(is_lost, 1) - is_lost.begin();
+  return first < logs.size() ? std::optional(describe_lost_file(logs[first].name)) : std::nullopt;
+}
+
+// For a new run that records all of `old` again.
+History seed_at_time_0(const Remains& remains, const History& old) {
+  RecordGatherer& gatherer = remains.gatherer;
+  LogSources sources(answering_hosts(remains.contacts), 0s);
+  gatherer.recall_remains(old.ledger, remains.address_book, sources);
+  Fingerprints files_read = old.manifest.files_read;
+  files_read.merge(gatherer.files_read(kNever));
+  return {.manifest = manifest_that_inherits(files_read, gatherer.answers_given())};
+}
+
+// Gives a run that repeats the records that the folder shows, if those reach further than its own.
+void take_folders_ledger(const Remains& remains, History& seed) {
+  std::optional<Ledger> shown = remains.gatherer.logs().last_ledger(remains.gatherer.shown().until);
+  if (!shown || shown->shown_until <= seed.ledger.shown_until || find_lost_log(remains, *shown)) {
+    return;
+  }
+  if (seed.manifest.id > shown->checkpoint || have_parted(seed.ledger, *shown)) {
+    seed.manifest = {};
+  }
+  seed.ledger = std::move(*shown);
+  seed.ledger.checkpoint = seed.manifest.id;
+}
+
+// The folder takes a new run's id once the hosts have its logs, so those should hold all that was called saved.
+void complete_new_run(const Remains& remains, History& seed, Summary& summary) {
+  const bool repeats = is_repeatable(remains.setup.scenario);
+  if (const auto loss = find_lost_log(remains, seed.ledger)) {
+    if (!repeats) {
+      summary.copies = 1;
+      throw CannotResume(*loss);
+    }
+    add_warning(summary, *loss + ", so the new run starts from time 0");
+    seed = seed_at_time_0(remains, seed);
+  }
+  if (repeats && !seed.ledger.outcome) {
+    take_folders_ledger(remains, seed);
+  }
+  seed.ledger.electorates.clear();
+}
+
+}  // namespace
+
+std::optional<History> choose_seed(const Remains& remains, bool as_new_run, Summary& summary) {
+  const std::map<HostId, Vote> votes = votes_of(remains.contacts);
+  std::optional<History> history = as_new_run ? choose_history(votes, remains.gatherer) : newest_history(votes);
+  if (const auto orphans = history ? std::nullopt : find_orphaned_records(remains.contacts)) {
+    if (!as_new_run) {
+      throw CannotResume(
+          "no majority: " + *orphans +
+          ". `collect` gathers what a vote still names, and `resume --as-new-run` starts again beside them");
+    }
+    add_warning(summary, *orphans + ". The new run starts from time 0");
+  }
+  if (!history && !as_new_run) {
+    return found_again(remains, summary);
+  }
+  History chosen = std::move(history).value_or(History{});
+  if (!as_new_run && lacking_quorum(chosen.ledger, votes)) {
+    return std::nullopt;  // The leader says which hosts are missing.
+  }
+  if (const auto conflict = remains.gatherer.conflict_with(chosen.ledger)) {
+    throw CannotResume(*conflict);
+  }
+  if (const auto forgotten = find_forgotten_records(chosen.ledger, summary)) {
+    summary.copies = 1;
+    if (!is_repeatable(remains.setup.scenario)) {
+      throw CannotResume(*forgotten + ". With `cpu: measured` they cannot be recorded again");
+    }
+    add_warning(summary, *forgotten + ". The run goes back, and records them again");
+  }
+  if (!as_new_run) {
+    return std::nullopt;
+  }
+  complete_new_run(remains, chosen, summary);
+  summary.copies = to_ns(chosen.ledger.saved_until) < summary.saved_until_ns ? 1 : summary.copies;
+  return chosen;
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <optional>
+
+#include "cluster/coordinator/contact.h"
+#include "cluster/coordinator/record_gatherer.h"
+#include "cluster/results/documents.h"
+
+namespace simclock::cluster {
+
+// What a `resume` has found, before it disturbs any host.
+struct Remains {
+  const Setup& setup;
+  const AddressBook& address_book;
+  const std::vector<Contact>& contacts;
+  RecordGatherer& gatherer;
+};
+
+// What to found the run on, unless it goes on from the hosts' own ledgers. It adds warnings to the summary, and takes
+// back its claim of two copies if the hosts lack what was saved. Throws CannotResume.
+std::optional<History> choose_seed(const Remains& remains, bool as_new_run, Summary& summary);
+
+}  // namespace simclock::cluster

@@ -1,0 +1,158 @@
+#include "cluster/results/folder_logs.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "base/anchored.h"
+#include "base/file_descriptor.h"
+#include "cluster/store/disk.h"
+#include "cluster/store/logged_ledger.h"
+#include "cluster/transport/key.h"
+#include "records/format/damaged_records.h"
+#include "records/format/stream_hash.h"
+#include "records/store/folder_tree.h"
+#include "records/store/manifest.h"
+
+namespace simclock::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kOutline = ".outline";
+constexpr const char* kLedgers = ".ledgers";
+
+std::string outline_of(const std::string& log) { return fs::path(log).filename().replace_extension(kOutline); }
+
+uint32_t epoch_of(const std::string& log) {
+  const std::string name = outline_of(log);
+  uint32_t number = 0;
+  std::from_chars(name.data(), name.data() + name.size(), number);
+  return number;
+}
+
+}  // namespace
+
+fs::path FolderLogs::path_of(const std::string& name) const { return records::records_folder(results_.path()) / name; }
+
+// A later command writes the same bytes to the same places, which mends them and cannot spoil a last copy.
+void FolderLogs::write(const std::string& name, uint64_t offset, const LogFrame& frame, ByteView contents) {
+  const fs::path path = path_of(name);
+  if (offset == 0) {
+    detach_from_hard_links(path);
+    unsynced_.insert(path.parent_path());
+  }
+  const auto file = FileDescriptor::open(path, O_WRONLY | O_CREAT);
+  file.seek(offset);
+  file.write_all(bytes_of(frame));
+  file.write_all(contents);
+  unsynced_.insert(path);
+  lengths_[name] = offset + sizeof frame + contents.size();
+}
+
+void FolderLogs::add(const std::string& log, uint64_t offset, const LogFrame& frame, ByteView contents) {
+  const std::scoped_lock lock(mutex_);
+  const std::string name = outline_of(log);
+  write(name, offset == 0 ? 0 : lengths_[name], frame, is_in_tape(frame) ? ByteView{} : contents);
+}
+
+void FolderLogs::secure(const Ledger& ledger) {
+  std::unique_lock lock(mutex_);
+  // A file of its own, since another command's may end in the middle of a frame.
+  ledgers_ = ledgers_.empty() ? fmt::format("{:016x}{}", random_id(), kLedgers) : ledgers_;
+  const Bytes contents = encode_logged_ledger({}, ledger);
+  write(ledgers_, lengths_[ledgers_], LogFrame::of(ledgers_, kLedgerFrame, contents.size()), contents);
+  const std::set<fs::path> paths = std::exchange(unsynced_, {});
+  lock.unlock();
+  records::sync_all({paths.begin(), paths.end()});
+}
+
+void FolderLogs::remove_all() {
+  const std::scoped_lock lock(mutex_);
+  for (const fs::path& file : list_folder(path_of(""))) {
+    if (file.extension() == kOutline || file.extension() == kLedgers) {
+      anchored::remove(file);
+    }
+  }
+  unsynced_.clear();
+}
+
+bool FolderLogs::holds(const StoredFile& log) {
+  const std::pair key(log.name, log.length);
+  if (const std::scoped_lock lock(mutex_); checked_.contains(key)) {
+    return checked_.at(key);
+  }
+  StreamHash checksum;
+  const bool is_sound =
+      read(log.name, 0, log.length, [&](ByteView chunk) { checksum.add(chunk); }) && checksum.value() == log.checksum;
+  const std::scoped_lock lock(mutex_);
+  return checked_[key] = is_sound;
+}
+
+FolderLogs::Place FolderLogs::place_before(const std::string& log, uint64_t offset) {
+  const std::scoped_lock lock(mutex_);
+  const std::map<uint64_t, Place>& places = places_[log];
+  const auto later = places.upper_bound(offset);
+  return later == places.begin() ? Place{} : std::prev(later)->second;
+}
+
+bool FolderLogs::read(const std::string& log, uint64_t offset, uint64_t length,
+                      const std::function<void(ByteView)>& on_chunk) {
+  const uint64_t end = offset + length;
+  const fs::path outline = path_of(outline_of(log));
+  // Of `size` bytes that the log has at `in_log`, hands over those that were asked for.
+  const auto copy = [&](uint64_t in_log, uint64_t size, const fs::path& file, uint64_t in_file) {
+    const uint64_t from = std::max(in_log, offset);
+    const uint64_t until = std::min(in_log + size, end);
+    return from >= until || read_copy(file, in_file + from - in_log, until - from, on_chunk);
+  };
+  Place place = place_before(log, offset);
+  while (place.in_log < end) {
+    std::optional<LogFrame> frame;
+    read_copy(outline, place.in_outline, sizeof(LogFrame), [&](ByteView header) { frame = LogFrame::from(header); });
+    if (!frame || !frame->is_of(log, FrameAge::kPresent)) {
+      return false;
+    }
+    const uint64_t in_tape = is_in_tape(*frame) ? frame->length : 0;
+    const uint64_t outlined = sizeof(LogFrame) + frame->length - in_tape;
+    uint64_t& tape_offset = place.in_tapes[frame->worker];
+    if (!copy(place.in_log, outlined, outline, place.in_outline) ||
+        !copy(place.in_log + outlined, in_tape, path_of(records::TapeId{epoch_of(log), frame->worker}.file_name()),
+              tape_offset)) {
+      return false;
+    }
+    if (place.in_log + outlined + in_tape > end) {
+      break;
+    }
+    place.in_log += outlined + in_tape;
+    place.in_outline += outlined;
+    tape_offset += in_tape;
+  }
+  const std::scoped_lock lock(mutex_);
+  places_[log][place.in_log] = place;
+  return true;
+}
+
+std::optional<Ledger> FolderLogs::last_ledger(Instant shown_until) const {
+  std::optional<Ledger> last;
+  const auto consider = [&](const LogFrame&, ByteView contents) {
+    auto ledger = decode_logged_ledger(contents);
+    if (ledger && records::interval_of(ledger->shown_until) <= records::interval_of(shown_until) &&
+        (!last || std::tie(ledger->shown_until, ledger->version) > std::tie(last->shown_until, last->version))) {
+      last = std::move(ledger);
+    }
+  };
+  for (const fs::path& file : list_folder(path_of(""))) {
+    LogParser parser(file.filename(), FrameAge::kPresent);
+    try {
+      const uint64_t size = file.extension() == kLedgers ? stamp_of(file).value_or(FileStamp{}).size : 0;
+      read_copy(file, 0, size, [&](ByteView chunk) { parser.feed(chunk, consider); });
+    } catch (const records::DamagedRecords&) {
+      // A power loss has torn its end.
+    }
+  }
+  return last;
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+
+#include "base/folders.h"
+#include "cluster/protocol/ledger.h"
+#include "cluster/store/log_format.h"
+
+namespace simclock::cluster {
+
+// Makes a results folder one more copy of each log, from which hosts can be refilled. The tapes have nearly all of a
+// log's bytes, so only its *outline* is kept beside them: the log, less those segments. The ledgers that the folder has
+// shown are kept too. All of it goes when the run has ended.
+// Any thread may call it. Errors in writing throw std::system_error.
+class FolderLogs {
+ public:
+  // The tapes of a run that does not repeat lack what a later epoch has replaced, so its outlines leave nothing out.
+  FolderLogs(const std::filesystem::path& results, bool tapes_have_all)
+      : results_(results), tapes_have_all_(tapes_have_all) {}
+
+  // Takes each log's frames in order, from its first. `offset` is the frame's in the log.
+  void add(const std::string& log, uint64_t offset, const LogFrame& frame, ByteView contents);
+  // Call it before the folder shows what the ledger adds. Returns once that and the outlines are on disk.
+  void secure(const Ledger& ledger);
+  void remove_all();
+
+  // Whether it gives the log with the right checksum. It reads all of it, but only the first time.
+  bool holds(const StoredFile& log);
+  // Returns false if it lacks some of the bytes. It does not check them.
+  bool read(const std::string& log, uint64_t offset, uint64_t length, const std::function<void(ByteView)>& on_chunk);
+  // The newest that goes no further than what the folder shows.
+  [[nodiscard]] std::optional<Ledger> last_ledger(Instant shown_until) const;
+
+ private:
+  // The start of a frame.
+  struct Place {
+    uint64_t in_log = 0;
+    uint64_t in_outline = 0;
+    std::map<uint32_t, uint64_t> in_tapes;  // By worker.
+  };
+
+  [[nodiscard]] std::filesystem::path path_of(const std::string& name) const;
+  [[nodiscard]] bool is_in_tape(const LogFrame& frame) const { return tapes_have_all_ && frame.has_segment(); }
+  void write(const std::string& name, uint64_t offset, const LogFrame& frame, ByteView contents);
+  Place place_before(const std::string& log, uint64_t offset);
+
+  HeldFolder results_;
+  bool tapes_have_all_;
+  std::mutex mutex_;
+  std::map<std::string, uint64_t> lengths_;  // Of what this object has written to each file.
+  std::set<std::filesystem::path> unsynced_;
+  std::string ledgers_;
+  std::map<std::pair<std::string, uint64_t>, bool> checked_;
+  // Where readings have ended. A log is asked for in many parts, and each would else walk it from its start.
+  std::map<std::string, std::map<uint64_t, Place>> places_;
+};
+
+}  // namespace simclock::cluster
