@@ -99,7 +99,10 @@ Result<FileServer::Answer> FileServer::answer_about(const simclock_request& requ
                                                   : HostPath::Facts{S_IFDIR | 0755};
   if (request.kind == SIMCLOCK_FILE_STATUS) {
     const auto modified = static_cast<uint64_t>(kernel::host_file_time() / 1s);
-    return Answer{0, copy_of(bytes_of(simclock_file_status{facts.mode, facts.size, modified}))};
+    // The host has the last word on who may read, so what its owner may do is offered to everyone.
+    const uint64_t access = ((facts.mode & S_IRUSR) != 0 ? 0444 : 0) | ((facts.mode & S_IXUSR) != 0 ? 0111 : 0);
+    const uint64_t mode = (facts.mode & S_IFMT) | access | S_IWUSR;
+    return Answer{0, copy_of(bytes_of(simclock_file_status{mode, facts.size, modified}))};
   }
   if (request.kind == SIMCLOCK_FILE_OPEN && S_ISREG(facts.mode)) {
     return open(path, place);

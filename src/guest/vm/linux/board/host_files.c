@@ -33,12 +33,12 @@ int simclock_stat_file(const char* path, struct hostfs_stat* status, int unused)
   const struct simclock_file_status* told = (const void*)answer->payload;
   const struct hostfs_timespec time = {.tv_sec = told->modified};
   const u64 size = S_ISDIR(told->mode) ? PAGE_SIZE : told->size;
-  // The host has the last word on who may read, so what its owner may do is offered to everyone.
-  const unsigned int access = (told->mode & S_IRUSR ? S_IRUGO : 0) | (told->mode & S_IXUSR ? S_IXUGO : 0);
 
-  *status = (struct hostfs_stat){.ino = number_for(path),
-                                 .mode = (told->mode & S_IFMT) | access | S_IWUSR,
-                                 .nlink = 1,
+  *status = (struct hostfs_stat){.ino = told->inode ?: number_for(path),
+                                 .mode = told->mode,
+                                 .nlink = told->links ?: 1,
+                                 .uid = told->uid,
+                                 .gid = told->gid,
                                  .size = size,
                                  .atime = time,
                                  .mtime = time,

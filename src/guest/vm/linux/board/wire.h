@@ -61,6 +61,9 @@ struct simclock_file_status {
   __u64 mode;
   __u64 size;
   __u64 modified;  // In seconds since 1970.
+  __u64 uid, gid;
+  __u64 links;  // 0 means 1.
+  __u64 inode;  // With 0, one follows from the path.
 };
 
 struct simclock_request {
@@ -102,5 +105,6 @@ struct simclock_reply {
   __u64 counts_programs;          // They run as translations, and not in place.
   __u64 writeback;                // Everything is synced this long after the oldest unsynced write. 0 for never.
   __u64 price;                    // In picoseconds, also of a packet that leaves or arrives.
+  __u64 acts_at;                  // The stack may not have the packet that arrives before this.
   struct simclock_prices prices;  // From now on.
 };
