@@ -14,7 +14,10 @@ namespace simclock {
 // A guest's position in the scenario.
 using GuestId = uint32_t;
 
-inline constexpr size_t kMtu = 1500;
+inline constexpr size_t kEthernetMtu = 1500;
+// The range of `network.mtu`: the least that tunnels leave, and what most switches carry.
+inline constexpr size_t kLeastMtu = 1280;
+inline constexpr size_t kLargestMtu = 9216;
 inline constexpr size_t kIpHeaderBytes = 20;
 // Ethernet's preamble, header, checksum and gap.
 inline constexpr size_t kLinkOverheadBytes = 38;

@@ -26,6 +26,7 @@ World::World(scenario::Scenario scenario, Folders folders, std::vector<GuestId> 
     if (id == consecutive_ && scenario_.guests[id].address.value == first_address_ + id) {
       ++consecutive_;
     }
+    may_damage_packets_ |= scenario_.guests[id].kind == scenario::GuestKind::kVm;
   }
 }
 

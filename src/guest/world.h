@@ -34,9 +34,13 @@ class World {
   [[nodiscard]] std::optional<GuestId> find(Ipv4Address address) const;
   // Whether `--strace` names this guest.
   [[nodiscard]] bool traces_calls_of(GuestId guest) const;
+  // Links never damage a packet, but a VM can, as with `tc`.
+  [[nodiscard]] bool may_damage_packets() const { return may_damage_packets_; }
 
   // For a copy of the worker that only ever runs guests.
-  void forget_network() { scenario_.network = {}; }
+  void forget_topology() {
+    scenario_.network = {.mtu = scenario_.network.mtu, .receive_delay = scenario_.network.receive_delay};
+  }
 
  private:
   scenario::Scenario scenario_;
@@ -47,6 +51,7 @@ class World {
   // Every packet is looked up, and unless the user chose the addresses they just count up.
   uint32_t first_address_ = 0;
   GuestId consecutive_ = 0;
+  bool may_damage_packets_ = false;
 };
 
 // Set once, before the first guest is made.

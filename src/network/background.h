@@ -15,7 +15,7 @@ using BackgroundRates = std::map<Instant, int64_t>;
 // and only as far back as the queue could remember.
 class Background {
  public:
-  explicit Background(const BackgroundRates& rates) : rates_(rates) {}
+  Background(const BackgroundRates& rates, size_t mtu) : rates_(rates), mtu_(mtu) {}
 
   // The stretch begins at `drawn_until`, and lasts until `latest` or the next change of rate. The link stays as it is
   // that long, and has sent all that it holds now by `emptied`. Skips what the queue will have forgotten by the end.
@@ -31,6 +31,7 @@ class Background {
 
  private:
   const BackgroundRates& rates_;
+  size_t mtu_;
   Instant stretch_end_;
   int64_t rate_ = 0;
   std::optional<int64_t> peak_rate_;

@@ -37,7 +37,7 @@ Port::Port(const scenario::Scenario& scenario, const LinkHistory& history, const
     extras_->network = &scenario.network;
     extras_->id = id;
     if (background != nullptr) {
-      extras_->background.emplace(*background);
+      extras_->background.emplace(*background, scenario.network.mtu);
     }
   }
 }
@@ -100,7 +100,7 @@ void Port::draw_background_by_peak_rate(Instant now) {
 void Port::draw_stretch(Extras& queue) {
   while (const auto comes = queue.background->draw(queue.random)) {
     uint64_t backlog = 0;
-    join(*comes, kMtu, backlog);
+    join(*comes, queue.network->mtu, backlog);
   }
 }
 

@@ -18,7 +18,7 @@ constexpr size_t lines_for(size_t packet_size) { return (sizeof(Transit) + packe
 struct Pool {
   HugePages pages{size_t{4} << 30};  // Beyond these, it goes on in the heap.
   std::pmr::monotonic_buffer_resource memory{pages.bytes().data(), pages.bytes().size()};
-  std::array<std::vector<void*>, lines_for(kMtu) + 1> spare;
+  std::array<std::vector<void*>, lines_for(kLargestMtu) + 1> spare;
 };
 thread_local Pool pool;
 

@@ -7,15 +7,15 @@
 
 namespace simclock::scenario {
 
-void LongestJourney::SlowestLink::add(const LinkSpec& spec) {
-  constexpr double kLargestOnTheLink = kMtu + kLinkOverheadBytes;
+void LongestJourney::SlowestLink::add(const LinkSpec& spec, size_t mtu) {
+  const auto largest_on_the_link = static_cast<double>(mtu + kLinkOverheadBytes);
   // A limit in bytes leaves out each packet's overhead, so the smallest packets take longest.
   constexpr double kMostForAByte = static_cast<double>(kIpHeaderBytes + kLinkOverheadBytes) / kIpHeaderBytes;
   const double queued =
-      static_cast<double>(spec.queue.amount) * (spec.queue.in_packets ? kLargestOnTheLink : kMostForAByte);
+      static_cast<double>(spec.queue.amount) * (spec.queue.in_packets ? largest_on_the_link : kMostForAByte);
   latency_ = std::max(latency_, spec.latency + spec.jitter);
   reorder_delay_ = std::max(reorder_delay_, spec.reorder_delay);
-  bytes_ = std::max(bytes_, queued + 2 * kLargestOnTheLink);
+  bytes_ = std::max(bytes_, queued + 2 * largest_on_the_link);
   bits_a_second_ = std::min(bits_a_second_, spec.bandwidth.bits_per_second);
 }
 
@@ -34,16 +34,16 @@ LongestJourney::LongestJourney(const Scenario& scenario)
 }
 
 void LongestJourney::add(GuestId guest, const GuestSettings& settings) {
-  access_links_[guest].add(settings.downlink);
-  access_links_[guest].add(settings.uplink);
+  access_links_[guest].add(settings.downlink, network_.mtu);
+  access_links_[guest].add(settings.uplink, network_.mtu);
   slowest_access_link_ = std::max(slowest_access_link_, access_links_[guest].seconds());
 }
 
 void LongestJourney::add(const LinkChange& change) {
   SlowestLink& link = links_[change.link];
   all_links_ -= link.seconds();
-  link.add(network_.spec_towards(change.spec, 0));
-  link.add(network_.spec_towards(change.spec, 1));
+  link.add(network_.spec_towards(change.spec, 0), network_.mtu);
+  link.add(network_.spec_towards(change.spec, 1), network_.mtu);
   all_links_ += link.seconds();
   slowest_link_ = std::max(slowest_link_, link.seconds());
 }

@@ -22,7 +22,7 @@ class LongestJourney {
   // The worst of all the states that a link has been in.
   class SlowestLink {
    public:
-    void add(const LinkSpec& spec);
+    void add(const LinkSpec& spec, size_t mtu);
     // From joining a full queue to arriving.
     [[nodiscard]] double seconds() const;
 

@@ -120,13 +120,18 @@ struct Network {
   // the lesser latency, the greater bandwidth and the mean route cost, and is down if either is.
   std::map<uint32_t, std::pair<uint32_t, uint32_t>> directions;
   std::vector<BackgroundLoad> background;
+  uint32_t mtu = kEthernetMtu;
+  // No guest acts on a packet sooner than this after its NIC has got it, whatever its CPU and its events. So nothing
+  // that a packet causes leaves sooner. See journal/bug-answers-left-before-their-work.md.
+  Duration receive_delay = 1800ns;
 
   [[nodiscard]] const LinkSpec& spec_towards(uint32_t spec, uint32_t port) const {
     const auto found = directions.find(spec);
     return specs[found == directions.end() ? spec : port % 2 == 0 ? found->second.first : found->second.second];
   }
   SIMCLOCK_FIELDS(routers, specs, links, changes, partitions, reconverge, SinceFormat(3, directions),
-                  SinceFormat(3, background), SinceFormat(5, cued_links))
+                  SinceFormat(3, background), SinceFormat(5, cued_links), SinceFormat(5, mtu),
+                  SinceFormat(5, receive_delay))
 };
 
 struct Expectation {

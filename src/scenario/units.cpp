@@ -231,7 +231,7 @@ QueueSize parse_queue_size(std::string_view text) {
   const Quantity quantity = split_quantity(tidied).value_or(Quantity{});
   if (names(quantity.unit, "packet") || names(quantity.unit, "pkt") || quantity.unit == "p") {
     const std::string_view number(tidied.data(), quantity.unit.data());
-    return {whole_number<uint64_t>(number, 0, kMaxQueueBytes / kMtu), true};
+    return {whole_number<uint64_t>(number, 0, kMaxQueueBytes / kEthernetMtu), true};
   }
   const uint64_t bytes = parse_bytes(text);
   if (bytes > kMaxQueueBytes) {

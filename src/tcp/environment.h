@@ -45,7 +45,7 @@ struct Identity {
   uint16_t remote_port = 0;
   Sequence initial_sequence;
   uint32_t timestamp_offset = 0;  // Keep it the same for a pair of addresses, or a reused port pair may be refused.
-  uint32_t mtu = kMtu;
+  uint32_t mtu = kEthernetMtu;
 };
 
 // Linux's numbers, as TCP_INFO and /proc/net/tcp show them.

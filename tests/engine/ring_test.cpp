@@ -11,7 +11,7 @@ namespace {
 
 class RingTest : public ::testing::Test {
  protected:
-  static size_t size_of(uint32_t number) { return kIpHeaderBytes + number * 97 % (kMtu - kIpHeaderBytes + 1); }
+  static size_t size_of(uint32_t number) { return kIpHeaderBytes + number * 97 % (kLargestMtu - kIpHeaderBytes + 1); }
 
   bool push(uint32_t number) {
     const Bytes contents(size_of(number), number);

@@ -37,7 +37,7 @@ TEST(Uplink, ALargePacketWaitsLongerForRoomThanASmallOne) {
   }
   EXPECT_EQ(uplink.room_at(kStart, 50), kStart);
   EXPECT_EQ(uplink.room_at(kStart, kSize), at_ns(1000));
-  EXPECT_EQ(uplink.room_at(kStart, kMtu), at_ns(2000));
+  EXPECT_EQ(uplink.room_at(kStart, kEthernetMtu), at_ns(2000));
 }
 
 TEST(Uplink, WithNoQueueThereIsRoomOnlyWhenIdle) {

@@ -11,7 +11,7 @@ namespace simclock::network {
 namespace {
 
 // A full-sized packet takes 1 ms.
-constexpr Bandwidth kBandwidth{8 * (kMtu + kLinkOverheadBytes) * 1000};
+constexpr Bandwidth kBandwidth{8 * (kEthernetMtu + kLinkOverheadBytes) * 1000};
 
 class BusyLink {
  public:
@@ -47,7 +47,7 @@ class BusyLink {
   std::optional<LinkHistory> history_;
   events::Picks picks_{{}, {}};
   std::optional<Port> port_;
-  Bytes packet_ = Bytes(kMtu);
+  Bytes packet_ = Bytes(kEthernetMtu);
 };
 
 struct Figures {

@@ -63,7 +63,7 @@ class End final : public Output {
 // Two connections joined by a simulated path. The server listens until a SYN comes.
 class Pair {
  public:
-  explicit Pair(const Options& client_options = {}, const Options& server_options = {}, uint32_t mtu = kMtu);
+  explicit Pair(const Options& client_options = {}, const Options& server_options = {}, uint32_t mtu = kEthernetMtu);
 
   void open();
   void run_for(Duration duration);

@@ -86,7 +86,7 @@ void spoil_path(End& end, Random& random, uint32_t mtu) {
 
 void transfer_at_random(uint64_t seed, bool runs_out_of_memory) {
   Random random(seed, "transfer");
-  const uint32_t mtu = random.chance(0.1) ? 65536 : kMtu;
+  const uint32_t mtu = random.chance(0.1) ? 65536 : kEthernetMtu;
   const Options client_options = random_options(random);
   Pair pair(client_options, random_options(random), mtu);
   Copier up(pair.client, random.below(500'000), random);

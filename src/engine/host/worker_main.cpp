@@ -36,7 +36,7 @@ class SocketLine final : public AgentLine {
   }
   const GuestFactory make_guest = prepare_guests([&] {
     std::exchange(job, {});
-    world.forget_network();
+    world.forget_topology();
     malloc_trim(0);
   });
   auto layout = decode<PlanLayout>(std::exchange(job.plan.details, {}));

@@ -224,7 +224,7 @@ void Relay::pass_on(ByteView packets) {
     ByteView rest = packets;
     const auto header = load<network::Transit>(take(rest, sizeof(network::Transit)).data());
     const WorkerId worker = header.port < layout_.ports.size() ? layout_.ports[header.port].worker : kNoWorker;
-    if (worker == kNoWorker || exchange_.local_index_of(worker) == exchange_.relay() || header.size > kMtu) {
+    if (worker == kNoWorker || exchange_.local_index_of(worker) == exchange_.relay() || header.size > kLargestMtu) {
       throw std::runtime_error("another host sent a packet that does not belong here");
     }
     exchange_.send(

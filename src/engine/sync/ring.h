@@ -16,8 +16,8 @@ class Ring {
  public:
   static constexpr size_t kCapacity = 1 << 20;
   // A packet that starts near the end runs on into spare room instead of wrapping.
-  static constexpr size_t kBytes = kCapacity + 4096;
-  static_assert(kCapacity + sizeof(network::Transit) + kMtu <= kBytes);
+  static constexpr size_t kBytes = kCapacity + (12 << 10);
+  static_assert(kCapacity + sizeof(network::Transit) + kLargestMtu <= kBytes);
 
   // Positions count bytes from the first lap on. They lie apart from the packets, as a reader polls dozens together.
   struct Positions {

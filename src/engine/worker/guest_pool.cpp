@@ -179,7 +179,8 @@ void GuestPool::receive(network::Transit& packet) {
 }
 
 void GuestPool::transmit(Instant sent, Instant departed, ByteView packet) {
-  ensure(packet.size() >= kIpHeaderBytes && packet.size() <= kMtu, "a guest sent a packet of an impossible size");
+  ensure(packet.size() >= kIpHeaderBytes && packet.size() <= kLargestMtu,
+         "a guest sent a packet of an impossible size");
   Member& sender = members_[running_];
   const auto destination = world_.find(Ipv4Address{ntohl(load<iphdr>(packet.data()).daddr)});
   ensure(destination && *destination != sender.id, "a guest sent a packet that is for no other guest");

@@ -2,7 +2,7 @@
 
 #include "guest/kernel/crash/core_dumps.h"
 #include "guest/kernel/files/file_system.h"
-#include "guest/kernel/net/network_stack.h"
+#include "guest/kernel/net/ip/ip_layer.h"
 #include "guest/kernel/net/tcp/tcp_protocol.h"
 
 namespace simclock::kernel {
@@ -63,7 +63,7 @@ void GuestLoop::handle_event() {
   if (supervisor_.next_action() <= kernel_.now()) [[unlikely]] {
     supervisor_.act();
   } else if (inbox_.next_due() <= kernel_.now()) {
-    receive_packet();
+    move_packet_on();
   } else {
     kernel_.timers().fire_next();
   }
@@ -84,16 +84,42 @@ void GuestLoop::anticipate_packets() {
   }
 }
 
-void GuestLoop::receive_packet() {
+void GuestLoop::move_packet_on() {
+  switch (inbox_.next_step()) {
+    case Inbox::Step::kKeep:
+      return inbox_.keep();
+    case Inbox::Step::kBeginWork:
+      return begin_work_on(inbox_.next());
+    case Inbox::Step::kEndWork:
+      return end_work_on(inbox_.next());
+  }
+}
+
+// The core is charged first, and the protocols get the packet once that is over. So whatever it causes leaves no
+// sooner.
+void GuestLoop::begin_work_on(const Inbox::Entry& entry) {
+  if (FreeComputing* computing = cpu_.free_computing()) {
+    computing->hidden_load().note_packet();
+  }
+  kernel_.network().ip().charge_for_arrival(entry.packet);
+  cpu_.dispatch();
+  const Scheduler& scheduler = kernel_.scheduler();
+  const uint8_t core = scheduler.latest_interrupted();
+  const Instant ends = std::max(entry.due + receive_delay_, scheduler.cores()[core].interrupt_ended);
+  inbox_.begin_work({kernel_.now(), ends, core});
+}
+
+void GuestLoop::end_work_on(const Inbox::Entry& entry) {
   if (anticipated_ == 0) {
     anticipate_packets();
   }
   --anticipated_;
-  if (FreeComputing* computing = cpu_.free_computing()) {
-    computing->hidden_load().note_packet();
-  }
-  kernel_.network().receive(inbox_.front());
-  inbox_.pop();
+  kernel_.scheduler().go_on_with_interrupt(entry.work.core);
+  IpLayer& ip = kernel_.network().ip();
+  ip.time_in_work = kernel_.now() - entry.work.began;
+  kernel_.network().receive(entry.packet);
+  ip.time_in_work = 0ns;
+  inbox_.end_work();
 }
 
 }  // namespace simclock::kernel

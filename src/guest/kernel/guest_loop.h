@@ -3,9 +3,10 @@
 #include "base/coarse_clock.h"
 #include "guest/guest.h"
 #include "guest/kernel/core/kernel.h"
-#include "guest/kernel/core/mailbox.h"
 #include "guest/kernel/cpu/cpu.h"
+#include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/supervisor.h"
+#include "guest/world.h"
 
 namespace simclock::kernel {
 
@@ -44,7 +45,9 @@ class GuestLoop {
  private:
   void handle_event();
   void anticipate_packets();
-  void receive_packet();
+  void move_packet_on();
+  void begin_work_on(const Inbox::Entry& entry);
+  void end_work_on(const Inbox::Entry& entry);
 
   static constexpr Duration kBetweenSignsOfLife = 40ms;
 
@@ -53,9 +56,10 @@ class GuestLoop {
   bool has_spun_ = false;                  // Since the last.
   const Waiter* first_spinner_ = nullptr;  // Only ever compared.
   Instant next_wakeup_;
-  Inbox inbox_;
   size_t anticipated_ = 0;  // How many of its first packets have had their connections fetched.
   Kernel kernel_;
+  Inbox& inbox_ = kernel_.network().inbox();
+  Duration receive_delay_ = guest::world().scenario().network.receive_delay;
   Cpu cpu_;
   Supervisor supervisor_;
 };

@@ -50,6 +50,7 @@ void Board::resume(simclock_reply_kind kind, Instant at, Instant limit, ByteView
                   .counts_programs = prices_ ? 1U : 0U,
                   .writeback = writeback_ == kForever ? 0 : static_cast<uint64_t>(writeback_.count()),
                   .price = kind == SIMCLOCK_PACKET ? price_of(&scenario::Profile::packet_received, payload) : 0,
+                  .acts_at = to_uptime(last_packet_due_ + guest::world().scenario().network.receive_delay),
                   .prices = kernel_prices_ ? kernel_prices_->fixed() : simclock_prices{}},
                  payload);
   serve();
@@ -142,7 +143,7 @@ void Board::send(ByteView packet) {
     }
     listener_.on_packet(now(), uplink_.add(now(), packet.size()), packet);
   }
-  kernel_->reply({.time = to_uptime(uplink_.room_at(now(), kMtu)), .price = price});
+  kernel_->reply({.time = to_uptime(uplink_.room_at(now(), guest::world().scenario().network.mtu)), .price = price});
 }
 
 void Board::answer_cpuid(ByteView registers) {

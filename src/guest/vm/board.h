@@ -42,7 +42,11 @@ class Board {
   void boot_until(Instant instant);
   // Each puts the clock at `at`, and lets the kernel run on until it wants to reach `limit` or beyond.
   void advance(Instant at, Instant limit) { resume(SIMCLOCK_GO, at, limit); }
-  void deliver(Instant at, Instant limit, ByteView packet) { resume(SIMCLOCK_PACKET, at, limit, packet); }
+  // The NIC got the packet at `due`, which is earlier if it had to keep it.
+  void deliver(Instant at, Instant limit, Instant due, ByteView packet) {
+    last_packet_due_ = due;
+    resume(SIMCLOCK_PACKET, at, limit, packet);
+  }
   // An order for init: see init/protocol.h.
   void order(Instant at, Instant limit, int64_t order) { resume(SIMCLOCK_ORDER, at, limit, bytes_of(order)); }
   void change_disk(const scenario::Disk& settings);
@@ -93,6 +97,7 @@ class Board {
   simclock_request latest_{};
   std::optional<ThreadPrices> prices_;
   std::optional<KernelPrices> kernel_prices_;
+  Instant last_packet_due_;
   Duration writeback_ = kForever;
   Duration told_writeback_ = kForever;
   bool holds_programs_ = false;

@@ -3,6 +3,7 @@
 #include "guest/kernel/core/call_prices.h"
 #include "guest/kernel/core/scheduler.h"
 #include "guest/kernel/net/ip/ip_header.h"
+#include "guest/world.h"
 
 namespace simclock::vm {
 namespace {
@@ -37,7 +38,8 @@ KernelPrices::KernelPrices(const Profile& profile)
              .exec = count(profile.exec),
              .exit = count(profile.exit),
              .longest_flood = count(kernel::Scheduler::kLongestFlood),
-             .flood_for_a_gap = kernel::Scheduler::kFloodForAGap} {}
+             .flood_for_a_gap = kernel::Scheduler::kFloodForAGap},
+      packets_(guest::world().scenario().network.mtu) {}
 
 uint64_t KernelPrices::of_call(uint64_t number) const { return count(profile_.*kernel::price_of_call(number)); }
 

@@ -49,6 +49,7 @@ std::vector<std::string> command_line(const scenario::Guest& guest, uint64_t see
           "time-travel=inf-cpu",
           fmt::format("time-travel-start={}", real_time_at_boot.count()),
           fmt::format("disk_bytes={}", guest.disk.size),
+          fmt::format("mtu={}", guest::world().scenario().network.mtu),
           "root=/dev/root",
           "rootfstype=hostfs",
           fmt::format("rootflags={}", kHostBootFolder),

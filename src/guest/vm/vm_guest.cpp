@@ -211,13 +211,13 @@ class VmGuest final : public guest::Guest, private Board::Listener {
       ++unobeyed_;
       board_->order(now_, limit_within(horizon), order);
     } else if (is_running() && has_packet_to_take()) {
-      const Bytes packet = std::move(ring_.front());
+      const Arrival arrival = std::move(ring_.front());
       ring_.pop_front();
       hidden_load_.note_packet();
-      board_->deliver(now_, limit_within(horizon), packet);
+      board_->deliver(now_, limit_within(horizon), arrival.due, arrival.packet);
     } else if (next_input() == now_) {
       if (board_) {
-        ring_.push_back(std::move(inbox_.front().packet));
+        ring_.push_back(std::move(inbox_.front()));
       }
       inbox_.pop_front();
     } else {
@@ -394,7 +394,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   InputLog log_;
   std::unique_ptr<Board> board_;  // While the power is on.
   std::deque<Arrival> inbox_;
-  std::deque<Bytes> ring_;
+  std::deque<Arrival> ring_;
   Instant now_;
   Instant stops_checked_at_;
   Progress progress_;

@@ -69,7 +69,7 @@ class Replay {
       const ShownPacket& first = packets[next];
       for (; next < packets.size() && packets[next].sent == first.sent && packets[next].source == first.source;
            ++next) {
-        require(packets[next].bytes.size() >= kIpHeaderBytes && packets[next].size <= kMtu,
+        require(packets[next].bytes.size() >= kIpHeaderBytes && packets[next].size <= kLargestMtu,
                 "a packet has an impossible size");
         burst.push_back(&packets[next]);
       }
@@ -214,7 +214,7 @@ class Replay {
   std::vector<Uplink> uplinks_;
   std::priority_queue<Moving, std::vector<Moving>, std::greater<>> moving_;
   std::deque<Followed> followed_;
-  std::array<uint8_t, kMtu> blank_{};
+  std::array<uint8_t, kLargestMtu> blank_{};
 };
 
 }  // namespace

@@ -153,6 +153,9 @@ Json network_json(const Network& network) {
   json["links"] = links;
   json["changes"] = std::move(changes);
   json["partitions"] = std::move(partitions);
+  if (network.mtu != kEthernetMtu) {
+    json["mtu"] = network.mtu;
+  }
   if (network.reconverge != Network{}.reconverge) {
     json["reconverge_ns"] = network.reconverge.count();
   }
@@ -176,6 +179,7 @@ Network network_from(const Json& json, const Scenario& run) {
   for (const Json& spec : json.at("specs")) {
     network.specs.push_back(spec_from(spec));
   }
+  network.mtu = json.value("mtu", network.mtu);
   network.reconverge = duration_from(json.value("reconverge_ns", Json(network.reconverge.count())));
   for (const Json& entry : json.value("directions", Json::array())) {
     const auto spec = [&](size_t place) { return index_from(entry.at(place), network.specs.size()); };

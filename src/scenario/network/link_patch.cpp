@@ -11,7 +11,8 @@ namespace {
 QueueSize parse_queue(std::string_view text) {
   const QueueSize size = parse_queue_size(text);
   // A bare 100 could mean either, and taken as bytes it would quietly drop nearly everything.
-  if (size.amount != 0 && size.amount < kMtu && text.find_first_not_of("0123456789") == std::string_view::npos) {
+  if (size.amount != 0 && size.amount < kEthernetMtu &&
+      text.find_first_not_of("0123456789") == std::string_view::npos) {
     throw InputError(fmt::format("write '{0} packets' or '{0}B'", text));
   }
   return size;

@@ -25,6 +25,14 @@ void mark_overridden_settings(const Field& parent, IsOverridden is_overridden) {
   }
 }
 
+Duration parse_receive_delay(std::string_view text) {
+  const Duration delay = parse_duration(text);
+  if (delay > 1ms) {
+    throw InputError(fmt::format("{} is more than the limit of 1ms; to slow a link, set its `latency`", text));
+  }
+  return delay;
+}
+
 class NetworkReader {
  public:
   NetworkReader(const std::filesystem::path& scenario_file, const LinkPatch& defaults, Topology& topology,
@@ -151,7 +159,9 @@ std::pair<std::string, std::string> read_link_ends(const Field& ends) {
 
 LinkPatch read_network(const Field& network, const std::filesystem::path& scenario_file, Topology& topology,
                        std::vector<std::string>& warnings) {
-  network.allow_keys({"link", "routers", "fabrics", "links", "reconverge", "background"});
+  network.allow_keys({"link", "routers", "fabrics", "links", "reconverge", "background", "mtu", "receive_delay"});
+  topology.network().mtu = network.integer_or("mtu", kEthernetMtu, kLeastMtu, kLargestMtu);
+  network.read("receive_delay", topology.network().receive_delay, parse_receive_delay);
   network.read("reconverge", topology.network().reconverge, parse_duration);
   const LinkPatch defaults = read_link_patch_of(network, "link");
   NetworkReader reader(scenario_file, defaults, topology, warnings);

@@ -133,6 +133,7 @@ def test_misuse_is_named(simclock, link, network, cause):
 def test_a_segment_that_is_sent_twice_at_one_instant_is_a_retransmission_once(simclock):
     """A SYN that comes twice is answered twice."""
     far = {"at": "b", "run": "redis-server --protected-mode no", "expect": "running", "access": {"duplicate": 1}}
+    far["cpu"] = "free"  # Or each copy would wait for the work on it.
     guests = {"far": far, "near": {"at": "a", "run": "redis-cli -h far ping", "start": "1s"}}
     run = simclock.run(two_routers(guests, {"latency": "1ms"}))
     first, second = [row for row in run.trace() if row["src"] == "far"][:2]

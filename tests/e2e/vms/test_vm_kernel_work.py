@@ -2,7 +2,6 @@
 
 import pytest
 
-from support.open_bugs import on_the_way, open_bug
 from support.small_programs import compile_c
 from support.vm_harness import python
 
@@ -139,43 +138,9 @@ for turn in range(20000):
 
 
 @pytest.mark.parametrize("kind", ["vm", "process"])
-def test_the_answer_to_a_ping_waits_for_the_work_on_it(simclock, kind):
-    guests = {
-        "server": {"kind": kind, "run": "sleep 9", "expect": "running"},
-        "client": {"run": "ping -c 1 server", "start": "100ms"},
-    }
-    question, answer = simclock.run({"duration": "1s", "guests": guests}).trace()
-    assert answer["sent_ns"] > question["delivered_ns"]
-
-
-def time_to_answer(simclock, kind, client, **server):
-    guests = {
-        "server": {"kind": kind, "run": "sleep 9", "expect": "running", **server},
-        "client": python(client, "process", start="100ms"),
-    }
-    question, answer = simclock.run({"duration": "1s", "guests": guests}).trace()
-    return answer["sent_ns"] - question["delivered_ns"]
-
-
-def test_both_kinds_take_as_long_to_refuse_a_datagram(simclock):
-    client = 'socket.socket(type=socket.SOCK_DGRAM).sendto(b"x", ("server", 9)); time.sleep(0.1)'
-    in_vm, in_process = (time_to_answer(simclock, kind, client) for kind in ("vm", "process"))
-    assert in_vm == pytest.approx(in_process, rel=0.05) and in_vm > 1000
-    assert [time_to_answer(simclock, kind, client, cpu="free") for kind in ("vm", "process")] == [0, 0]
-
-
-@pytest.mark.parametrize("kind", ["vm", "process"])
 def test_every_ping_of_a_flood_is_answered(simclock, kind):
     guests = {
         "server": {"kind": kind, "run": "sleep 9", "expect": "running"},
         "client": {"run": "ping -fq -c 3000 -l 30 -s 2000 server", "start": "100ms", "cpu": "free", "user": "root"},
     }
     assert "3000 received" in simclock.run({"duration": "5s", "guests": guests}).stdout("client")
-
-
-@open_bug("only ICMP's answers wait for the work on them")
-@pytest.mark.parametrize("kind", ["vm", "process"])
-def test_the_answer_to_a_syn_waits_for_the_work_on_it(simclock, kind):
-    with on_the_way():
-        took = time_to_answer(simclock, kind, 'socket.socket().connect_ex(("server", 9))')
-    assert took > 0

@@ -90,7 +90,7 @@ class Chatter final : public guest::Guest {
     if (is_mute_) {
       return;
     }
-    Bytes packet(28 + (is_terse_ || state_.random.chance(0.5) ? 0 : state_.random.below(kMtu - 27)));
+    Bytes packet(28 + (is_terse_ || state_.random.chance(0.5) ? 0 : state_.random.below(kEthernetMtu - 27)));
     const iphdr header{.ihl = 5,
                        .version = 4,
                        .tos = IPTOS_ECN_ECT0,

@@ -27,34 +27,6 @@ void ByteQueue::make_room(size_t count) {
   tail_ = used;
 }
 
-void Inbox::push(Instant due, ByteView packet) {
-  const Header header{due, packet.size()};
-  uint8_t* room = queue_.push(sizeof header + packet.size());
-  std::memcpy(room, &header, sizeof header);
-  std::memcpy(room + sizeof header, packet.data(), packet.size());
-  next_due_ = std::min(next_due_, due);
-}
-
-ByteView Inbox::front() const { return {queue_.front() + sizeof(Header), load<Header>(queue_.front()).size}; }
-
-void Inbox::pop() {
-  queue_.pop(sizeof(Header) + front().size());
-  next_due_ = queue_.empty() ? kNever : load<Header>(queue_.front()).due;
-}
-
-size_t Inbox::peek(Instant limit, std::span<ByteView> packets) const {
-  size_t count = 0;
-  for (size_t offset = 0; offset < queue_.size() && count < packets.size();) {
-    const auto header = load<Header>(queue_.front() + offset);
-    if (header.due >= limit) {
-      break;
-    }
-    packets[count++] = {queue_.front() + offset + sizeof header, header.size};
-    offset += sizeof header + header.size;
-  }
-  return count;
-}
-
 MutableByteView Outbox::add(const Header& header) {
   uint8_t* room = queue_.push(sizeof header + header.size);
   std::memcpy(room, &header, sizeof header);

@@ -19,6 +19,7 @@ class ByteQueue {
   [[nodiscard]] bool empty() const { return head_ == tail_; }
   [[nodiscard]] size_t size() const { return tail_ - head_; }
   [[nodiscard]] const uint8_t* front() const { return bytes_.data() + head_; }
+  uint8_t* front() { return bytes_.data() + head_; }
 
   uint8_t* push(size_t count) {
     if (count > bytes_.size() - tail_) {
@@ -36,26 +37,6 @@ class ByteQueue {
   size_t head_ = 0;
   size_t tail_ = 0;
   size_t recent_size_ = 0;  // What the next block should hold, so that a busy queue need not grow each time.
-};
-
-// Packets that the NIC is yet to get, in time order.
-class Inbox {
- public:
-  void push(Instant due, ByteView packet);
-  [[nodiscard]] Instant next_due() const { return next_due_; }
-  [[nodiscard]] ByteView front() const;
-  void pop();
-  // Fills `packets` with the first that are due before `limit`, and gives how many there were.
-  size_t peek(Instant limit, std::span<ByteView> packets) const;
-
- private:
-  struct Header {
-    Instant due;
-    size_t size;
-  };
-
-  Instant next_due_ = kNever;
-  ByteQueue queue_;
 };
 
 // What the guest has produced in this grant, for its Sink.

@@ -14,15 +14,16 @@ using scenario::Profile;
 // segment, or a bare acknowledgement that answers one, pays only its share. On the loopback a train is one packet.
 scenario::Picoseconds PacketPrices::of(const Profile& prices, scenario::Price price, uint8_t protocol, size_t size) {
   constexpr size_t kBareAcknowledgementBytes = 52;
-  if (protocol == IPPROTO_TCP && size == kMtu) {
+  constexpr size_t kTrainBytes = Profile::kSegmentsInATrain * kEthernetMtu;
+  if (protocol == IPPROTO_TCP && size == mtu_) {
     unanswered_segments_ = std::min(unanswered_segments_ + 1, Profile::kSegmentsInATrain);
-    return prices.*price / Profile::kSegmentsInATrain + prices.packet_offloaded;
+    return prices.*price * mtu_ / kTrainBytes + prices.packet_offloaded * mtu_ / kEthernetMtu;
   }
   if (protocol == IPPROTO_TCP && size <= kBareAcknowledgementBytes && unanswered_segments_ > 0) {
     --unanswered_segments_;
-    return prices.*price / Profile::kSegmentsInATrain;
+    return prices.*price * mtu_ / kTrainBytes;
   }
-  return prices.*price + prices.packet_offloaded * (size / kMtu);
+  return prices.*price + prices.packet_offloaded * (size / kEthernetMtu);
 }
 
 }  // namespace simclock::kernel

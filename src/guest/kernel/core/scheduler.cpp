@@ -242,6 +242,7 @@ void Scheduler::dispatch(Instant now, Duration kernel_work) {
   }
   kernel_work += std::exchange(switch_work_, 0ns) + (woken_.empty() ? 0ns : costs_.wake_up);
   const Instant ready = kernel_work > 0ns ? do_kernel_work(now, kernel_work) : now;
+  interrupt_goes_on_ = nullptr;
   if (!woken_.empty()) {
     place_woken(now, ready);
   }
@@ -272,9 +273,10 @@ Instant Scheduler::do_kernel_work(Instant now, Duration work) {
 
 // What Linux would drop unseen in a flood, we take in for nothing. The sockets' buffers then overflow instead.
 Instant Scheduler::do_interrupt(Instant now, Duration work) {
-  Core& core = core_for_interrupt();
-  ++interrupt_count_;
-  const Duration waking = time_to_wake(core, now);
+  interrupt_count_ += interrupt_goes_on_ == nullptr ? 1 : 0;
+  Core& core = interrupt_goes_on_ != nullptr ? *interrupt_goes_on_ : core_for_interrupt();
+  const Duration waking = interrupt_goes_on_ != nullptr ? 0ns : time_to_wake(core, now);
+  latest_interrupted_ = index_of(core);
   const bool was_idle = core.current == nullptr && core.reached < now;
   catch_up(core, now);
   if (now >= core.deaf_until) {
@@ -302,8 +304,8 @@ Core& Scheduler::core_for_interrupt() {
     best = core.current == nullptr && (best == nullptr || core.reached < best->reached) ? &core : best;
   }
   if (best == nullptr) {
-    last_interrupted_ = last_interrupted_ + 1U < cores_.size() ? last_interrupted_ + 1 : 0;
-    best = &cores_[last_interrupted_];
+    last_disturbed_ = last_disturbed_ + 1U < cores_.size() ? last_disturbed_ + 1 : 0;
+    best = &cores_[last_disturbed_];
   }
   return *best;
 }

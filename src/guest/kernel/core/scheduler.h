@@ -144,6 +144,9 @@ class Scheduler {
   // A thread that rests from a spin would have used this much of an idle core.
   void note_spin(size_t core, Duration span) { cores_[core].used.user += span; }
   void note_niced_spin(size_t core, Duration span) { cores_[core].niced += span; }
+  [[nodiscard]] uint8_t latest_interrupted() const { return latest_interrupted_; }
+  // The present event's work is the rest of an interrupt that this core has woken for already.
+  void go_on_with_interrupt(uint8_t core) { interrupt_goes_on_ = &cores_[core]; }
   // Ends a step or an event, in which the kernel did that much work. Woken threads start after it.
   void dispatch(Instant now, Duration kernel_work);
 
@@ -182,9 +185,11 @@ class Scheduler {
   Core* next_core_ = nullptr;
   Core* stepping_ = nullptr;
   RunQueueEntry* stepper_ = nullptr;  // It may have left the core by now.
+  Core* interrupt_goes_on_ = nullptr;
   uint32_t runnable_ = 0;
   uint32_t sleeping_load_ = 0;
-  uint8_t last_interrupted_ = 0;
+  uint8_t latest_interrupted_ = 0;
+  uint8_t last_disturbed_ = 0;  // While all are busy, they take interrupts in turn.
   bool yielding_ = false;
   bool has_vacancy_ = false;
   Turns turns_ = kLinuxTurns;

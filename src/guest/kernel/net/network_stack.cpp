@@ -3,11 +3,7 @@
 #include <netinet/in.h>
 #include <netinet/udp.h>
 
-#include <utility>
-#include <vector>
-
 #include "base/checksum.h"
-#include "guest/guest.h"
 #include "guest/kernel/net/inet/icmp.h"
 #include "guest/kernel/net/inet/udp.h"
 #include "guest/kernel/net/ip/ip_layer.h"
@@ -15,11 +11,11 @@
 #include "guest/kernel/net/ip/reassembler.h"
 #include "guest/kernel/net/tcp/tcp_protocol.h"
 #include "guest/kernel/net/unix/passed_files.h"
+#include "guest/world.h"
 
 namespace simclock::kernel {
 namespace {
 
-// Links never damage a packet, but ids wrap, and then the remains of a lost datagram can join a later one.
 bool has_right_checksum(const IpPacket& packet) {
   const auto& [header, payload, options] = packet;
   const bool has_one = header.protocol == IPPROTO_UDP
@@ -35,7 +31,7 @@ struct NetworkStack::Parts {
   explicit Parts(Kernel& owner) : kernel(owner), ip(owner), tcp(owner, ip), udp(owner), icmp(owner) {}
 
   Kernel& kernel;
-  bool paused = false;
+  bool meets_damage = guest::world().may_damage_packets();
   IpLayer ip;
   TcpProtocol tcp;
   UdpProtocol udp;
@@ -43,7 +39,6 @@ struct NetworkStack::Parts {
   UnixNames unix_names;
   PassedFiles passed_files{kernel, unix_names.all_sockets()};
   Reassembler reassembler;
-  std::vector<Bytes> receive_ring;  // Fills only during a pause.
 };
 
 NetworkStack::NetworkStack(Kernel& kernel) : parts_(std::make_unique<Parts>(kernel)) {}
@@ -58,25 +53,26 @@ void NetworkStack::receive(ByteView packet, uint8_t device) {
   if (!parts_->ip.powered()) {
     return;
   }
-  if (parts_->paused) {
-    parts_->receive_ring.emplace_back(packet.begin(), packet.end());
-    return;
-  }
   std::optional<IpPacket> parsed = parse_ip_packet(packet);
   if (!parsed || !parts_->ip.is_local(parsed->header.destination)) {
+    return;
+  }
+  if (parts_->meets_damage &&
+      checksum_finish(checksum_add(packet.first(kIpHeaderBytes + parsed->options.size()), 0)) != 0) {
     return;
   }
   parsed->header.device = device;
   if (!parts_->ip.is_local(parsed->header.source)) {
     parts_->ip.received.count(packet.size());
   }
-  parts_->ip.charge_for_arrival(parsed->header, packet.size());
   Bytes options;
   if (!parsed->options.empty()) [[unlikely]] {
     parsed->options = options = record_arrival(parsed->options, parsed->header.destination, parts_->kernel.realtime());
   }
   if (parsed->header.is_fragment()) {
     receive_fragment(*parsed);
+  } else if (parts_->meets_damage) [[unlikely]] {
+    dispatch_if_sound(*parsed);
   } else {
     dispatch(*parsed);
   }
@@ -88,11 +84,17 @@ void NetworkStack::receive_fragment(const IpPacket& fragment) {
     header.more_fragments = false;
     header.fragment_offset = 0;
     header.largest_fragment = whole->largest_fragment;
-    if (has_right_checksum({header, whole->payload})) {
-      dispatch({header, whole->payload, whole->options});
-    } else if (header.protocol == IPPROTO_UDP) {
-      ++parts_->ip.counters.udp_wrong_checksums;
-    }
+    // Ids wrap, and then the remains of a lost datagram can join a later one.
+    dispatch_if_sound({header, whole->payload, whole->options});
+  }
+}
+
+void NetworkStack::dispatch_if_sound(const IpPacket& packet) {
+  if (has_right_checksum(packet)) {
+    dispatch(packet);
+  } else {
+    ProtocolCounters& counters = parts_->ip.counters;
+    ++(packet.header.protocol == IPPROTO_UDP ? counters.udp_wrong_checksums : counters.tcp_wrong_checksums);
   }
 }
 
@@ -115,14 +117,7 @@ void NetworkStack::set_powered(bool powered) {
     tcp().drop_connections();
     parts_->passed_files.close_all();
     parts_->reassembler = {};
-    parts_->receive_ring = {};
-  }
-}
-
-void NetworkStack::set_paused(bool paused) {
-  parts_->paused = paused;
-  for (const Bytes& packet : std::exchange(parts_->receive_ring, {})) {
-    receive(packet);
+    inbox_.lose_power();
   }
 }
 

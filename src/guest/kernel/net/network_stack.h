@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/footprint.h"
+#include "guest/kernel/net/ip/inbox.h"
 
 namespace simclock::kernel {
 
@@ -23,7 +24,8 @@ class NetworkStack {
   explicit NetworkStack(Kernel& kernel);
   ~NetworkStack();
 
-  // The NIC has got a packet, at the kernel's present instant.
+  Inbox& inbox() { return inbox_; }
+  // Gives the protocols a packet that has been paid for.
   void receive(ByteView packet, uint8_t device = 0);  // See IpHeader::device.
   // Adds what any packet touches.
   void trace_footprint(Footprint& footprint) const;
@@ -33,7 +35,7 @@ class NetworkStack {
   void set_powered(bool powered);
   // While paused, the NIC queues what comes, which guest::Reception has limited. The kernel holds back the timers
   // itself.
-  void set_paused(bool paused);
+  void set_paused(bool paused) { inbox_.set_paused(paused); }
 
   [[nodiscard]] uint64_t tcp_retransmits() const;
   [[nodiscard]] uint64_t tcp_timeouts() const;
@@ -49,9 +51,11 @@ class NetworkStack {
   struct Parts;
 
   void receive_fragment(const IpPacket& fragment);
+  void dispatch_if_sound(const IpPacket& packet);
   void dispatch(const IpPacket& packet);
 
   std::unique_ptr<Parts> parts_;
+  Inbox inbox_;
 };
 
 }  // namespace simclock::kernel

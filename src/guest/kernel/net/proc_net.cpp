@@ -127,6 +127,8 @@ std::string proc_net_snmp(const Subject& about) {
                         {"InSegs", counted.tcp_received},
                         {"OutSegs", counted.tcp_sent - std::min(counted.tcp_sent, network.tcp_retransmits())},
                         {"RetransSegs", network.tcp_retransmits()},
+                        {"InErrs", counted.tcp_wrong_checksums},
+                        {"InCsumErrors", counted.tcp_wrong_checksums},
                         {"OutRsts", counted.tcp_resets_sent}}) +
          counter_lines("Udp", kUdpNames,
                        {{"InDatagrams", counted.udp_read},

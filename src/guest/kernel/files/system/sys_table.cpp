@@ -17,6 +17,8 @@ std::string link_speed(const Subject& about) {
   return format("%lu\n", about.kernel.spec().access.bandwidth.bits_per_second / 1'000'000);
 }
 
+std::string link_mtu(const Subject& about) { return format("%zu\n", about.kernel.network().ip().mtu()); }
+
 std::string hardware_address(const Subject& about) {
   const auto bytes = interfaces_of(about.kernel.spec().address).back().hardware_address;
   return format("%02x:%02x:%02x:%02x:%02x:%02x\n", bytes[0], bytes[1], bytes[2], bytes[3], bytes[4], bytes[5]);
@@ -47,7 +49,7 @@ constexpr TableEntry kTable[] = {
     {"block/vda/stat", block_stat},
     {"class/net/eth0/address", hardware_address},
     {"class/net/eth0/ifindex", "2\n"},
-    {"class/net/eth0/mtu", "1500\n"},
+    {"class/net/eth0/mtu", link_mtu},
     {"class/net/eth0/operstate", "up\n"},
     {"class/net/eth0/speed", link_speed},
     {"class/net/eth0/statistics/rx_bytes", counter<&IpLayer::received, &InterfaceTraffic::bytes>},

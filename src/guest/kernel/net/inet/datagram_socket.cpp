@@ -23,7 +23,7 @@ bool DatagramSocket::enqueue(std::list<Received>& queue, Received received) {
 void DatagramSocket::deliver(const IpHeader& header, uint16_t source_port, ByteView payload, ByteView ip_options) {
   if (enqueue(datagrams_, {.header = header,
                            .peer = {header.source, source_port},
-                           .realtime = kernel_.realtime(),
+                           .realtime = ip().arrival_time(),
                            .drops_before = drops_,
                            .payload = {payload.begin(), payload.end()},
                            .ip_options = {ip_options.begin(), ip_options.end()}})) {
@@ -39,7 +39,7 @@ void DatagramSocket::report(const IcmpError& error, uint16_t destination_port, B
   const InetAddress destination{error.quoted.header.destination, destination_port};
   if (wants_errors(destination.host)) {
     enqueue(errors_,
-            {error.header, destination, kernel_.realtime(), 0, {payload.begin(), payload.end()}, error.problem});
+            {error.header, destination, ip().arrival_time(), 0, {payload.begin(), payload.end()}, error.problem});
   } else if (flow_.remote.host == kAnyAddress || !error.problem.is_hard()) {
     return;
   }
@@ -204,7 +204,7 @@ Result<size_t> DatagramSocket::send(Thread&, UserBuffer& buffer, const Outgoing&
 // one that has little queued itself does not wait for the sake of others.
 bool DatagramSocket::finds_room(Ipv4Address destination, size_t size) {
   if (room_.was_told || ip().has_room(destination, size) ||
-      unsent_.leave_room(kernel_.now(), std::min(kIpHeaderBytes + size, kMtu), buffer_size(option::kSendBuffer),
+      unsent_.leave_room(kernel_.now(), std::min(kIpHeaderBytes + size, ip().mtu()), buffer_size(option::kSendBuffer),
                          ip().uplink())) {
     return true;
   }
@@ -322,7 +322,7 @@ Result<SocketAddress> DatagramSocket::peer_address() const {
 }
 
 Events DatagramSocket::poll() {
-  const bool has_room = finds_room(flow_.remote.host, kMtu);
+  const bool has_room = finds_room(flow_.remote.host, ip().mtu());
   return events_if(!datagrams_.empty(), kReadable) | events_if(has_room, kWritableInAnyBand) |
          events_if(error_ != 0 || !errors_.empty(), EPOLLERR) | events_if(receive_shut_, kReadable | EPOLLRDHUP) |
          events_if(receive_shut_ && send_shut_, EPOLLHUP);

@@ -3,6 +3,8 @@
 #include <net/if.h>
 #include <net/if_arp.h>
 
+#include "guest/world.h"
+
 namespace simclock::kernel {
 
 std::array<Interface, 2> interfaces_of(Ipv4Address address) {
@@ -14,7 +16,7 @@ std::array<Interface, 2> interfaces_of(Ipv4Address address) {
            {kEthernetIndex,
             "eth0",
             address,
-            kMtu,
+            guest::world().scenario().network.mtu,
             kWorking | IFF_BROADCAST | IFF_MULTICAST,
             ARPHRD_ETHER,
             {kLocallyAdministered, 0, octet(0), octet(1), octet(2), octet(3)}}}};

@@ -9,8 +9,6 @@
 namespace simclock::kernel {
 namespace {
 
-constexpr size_t kFragmentUnit = 8;
-
 std::optional<IpPacket> parse(ByteView bytes, bool may_be_cut) {
   if (bytes.size() < kIpHeaderBytes) {
     return std::nullopt;

@@ -9,6 +9,8 @@
 
 namespace simclock::kernel {
 
+// Every fragment but the last carries a multiple of this.
+inline constexpr size_t kFragmentUnit = 8;
 inline constexpr uint8_t kDefaultTtl = 64;
 inline constexpr size_t kMaxIpPacketBytes = 65535;
 inline constexpr uint8_t kEcnBits = 3;

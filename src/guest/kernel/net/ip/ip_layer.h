@@ -1,8 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <list>
-#include <optional>
 #include <vector>
 
 #include "base/result.h"
@@ -39,6 +37,7 @@ struct ProtocolCounters {
   uint64_t tcp_connections_reset = 0;
   uint64_t tcp_resets_sent = 0;
   uint64_t tcp_listen_overflows = 0;
+  uint64_t tcp_wrong_checksums = 0;
   uint64_t udp_read = 0;
   uint64_t udp_sent = 0;
   uint64_t udp_no_ports = 0;
@@ -55,8 +54,9 @@ class IpLayer {
   [[nodiscard]] bool is_local(Ipv4Address address) const { return address == address_ || is_loopback(address); }
   [[nodiscard]] bool is_broadcast(Ipv4Address address) const;
   [[nodiscard]] bool is_group(Ipv4Address address) const { return is_multicast(address) || is_broadcast(address); }
+  [[nodiscard]] size_t mtu() const { return mtu_; }
   [[nodiscard]] size_t mtu_to(Ipv4Address destination) const {
-    return is_local(destination) ? kMaxIpPacketBytes : kMtu;
+    return is_local(destination) ? kMaxIpPacketBytes : mtu();
   }
   // The source address to use for a socket that is bound to `bound`, and to `device` unless that is 0.
   [[nodiscard]] Result<Ipv4Address> source_for(Ipv4Address destination, Ipv4Address bound, int device) const;
@@ -69,7 +69,7 @@ class IpLayer {
 
   // A sender that can wait asks first, and joins the line if there is no room or others wait. Sending never fails.
   bool has_room(Ipv4Address destination, size_t payload_size) {
-    const size_t size = std::min(kIpHeaderBytes + payload_size, kMtu);
+    const size_t size = std::min(kIpHeaderBytes + payload_size, mtu());
     return is_local(destination) || ((line_.empty() || serving_line_) && uplink_.has_room(kernel_.now(), size));
   }
   // The waiter is taken out of the line and told, once.
@@ -83,13 +83,14 @@ class IpLayer {
   void send(IpHeader header, ByteView payload, bool apart = false);
 
   // For a packet that has come from the link or the loopback.
-  void charge_for_arrival(const IpHeader& header, size_t size) {
-    charge(&scenario::Profile::packet_received, header, size);
-  }
+  void charge_for_arrival(ByteView packet);
+  // The real time at which the kernel began to work on the packet that the protocols now have.
+  [[nodiscard]] Duration arrival_time() const { return kernel_.realtime() - time_in_work; }
 
   [[nodiscard]] bool powered() const { return powered_; }
-  void set_powered(bool powered);
+  void set_powered(bool powered) { powered_ = powered; }
 
+  Duration time_in_work{};  // Zero, unless the protocols have a packet from the link.
   InterfaceTraffic looped;
   InterfaceTraffic received;
   InterfaceTraffic sent;
@@ -110,23 +111,16 @@ class IpLayer {
     uint8_t device;
   };
 
-  struct Answer {
-    Bytes packet;
-    std::optional<Instant> ready;  // Known once the event that made it has been given to a core.
-  };
-
-  void charge(scenario::Price price, const IpHeader& header, size_t size);
+  void charge(scenario::Price price, uint8_t protocol, size_t size);
   MutableByteView loop_back(size_t size, uint8_t device);
-  [[nodiscard]] bool is_answer(const IpHeader& header) const;
-  MutableByteView hold_answer(size_t size);
-  void release_answers();
   void serve_line();
   void deliver_looped();
 
   Kernel& kernel_;
   Ipv4Address address_;
   uint16_t next_id_ = 0;
-  PacketPrices packet_prices_;
+  uint16_t mtu_;
+  PacketPrices packet_prices_{mtu_};
   bool powered_ = true;
   bool serving_line_ = false;
   Uplink uplink_;
@@ -135,8 +129,6 @@ class IpLayer {
   // Delivered from a timer, so that no protocol is entered while it is sending.
   std::vector<Looped> looped_;
   Alarm<&IpLayer::deliver_looped> loop_alarm_{*this};
-  std::list<Answer> answers_;
-  Alarm<&IpLayer::release_answers> answer_alarm_{*this};
   Bytes unroutable_;  // Where the answer to a forged source is written, and left.
 };
 

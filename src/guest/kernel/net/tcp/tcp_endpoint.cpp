@@ -95,9 +95,9 @@ void TcpEndpoint::take(const tcp::Segment& segment, bool has_memory) {
   }
   arrivals_->forget_before(connection_.bytes_read());
   if (connection_.bytes_received() > before) {
-    arrivals_->add(before, connection_.bytes_received(), protocol_.kernel().realtime());
+    arrivals_->add(before, connection_.bytes_received(), protocol_.ip().arrival_time());
   } else if (connection_.has_fin() && !had_fin) {
-    arrivals_->add_end(protocol_.kernel().realtime());
+    arrivals_->add_end(protocol_.ip().arrival_time());
   }
 }
 

@@ -49,6 +49,8 @@ bool simclock_is_charged(const struct task_struct* task);
 void simclock_owe_for_call(const struct uml_pt_regs* call);
 // How long the core is still busy with work that was no thread's.
 u64 simclock_interrupts_ns_left(void);
+// It pays nothing to wake for work that begins now.
+void simclock_keep_core_awake(void);
 void simclock_charge_run(const struct simclock_run* run);
 // Asks for the current thread's first allowance, unless it has one.
 void simclock_begin_pricing(void);

@@ -12,13 +12,15 @@
 #include "board.h"
 
 static u64 interrupts_end;
-static u64 program_left_at;
+static u64 awake_at;
 
 u64 simclock_interrupts_ns_left(void) { return interrupts_end - min(interrupts_end, time_travel_now()); }
 
+void simclock_keep_core_awake(void) { awake_at = time_travel_now(); }
+
 // A core that has only just become idle is not yet asleep.
 static u64 ns_to_wake(u64 now) {
-  const u64 idle_since = max(interrupts_end, program_left_at);
+  const u64 idle_since = max(interrupts_end, awake_at);
 
   return simclock_is_charged(current) ? 0 : min(now - min(now, idle_since), simclock_prices.core_wake / PSEC_PER_NSEC);
 }
@@ -109,7 +111,7 @@ void simclock_owe_for_switch(const struct task_struct* from, struct task_struct*
   static pid_t last_process;
 
   if (simclock_is_charged(from)) {
-    program_left_at = time_travel_now();
+    simclock_keep_core_awake();
   }
   if (simclock_is_charged(to)) {
     to->thread.arch.unpaid_kernel_time +=

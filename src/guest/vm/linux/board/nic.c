@@ -1,22 +1,27 @@
 // SPDX-License-Identifier: GPL-2.0
 // eth0: it carries bare IPv4 packets, and stops its queue while the simulated uplink is full.
 #include <linux/if_arp.h>
-#include <linux/ip.h>
+#include <linux/moduleparam.h>
 #include <linux/netdevice.h>
 #include <linux/time-internal.h>
 #include <linux/workqueue.h>
-#include <net/sch_generic.h>
 
 #include "board.h"
 
 static struct net_device* device;
 static struct napi_struct poller;
-static struct sk_buff_head arrivals;  // It has no limit, so nothing is lost between the wire and the stack.
+// They have no limit, so nothing is lost between the wire and the stack.
+static struct sk_buff_head arrivals;
+static struct sk_buff_head in_work;  // The core has been charged for these.
 
-static void on_arrival(struct time_travel_event* event) { napi_schedule(&poller); }
+static unsigned int network_mtu = ETH_DATA_LEN;
+core_param(mtu, network_mtu, uint, 0);
+
+static void on_packet_due(struct time_travel_event* event) { napi_schedule(&poller); }
 static void on_room(struct time_travel_event* event) { netif_wake_queue(device); }
 
-static struct time_travel_event arrival = {.fn = on_arrival};
+static struct time_travel_event arrival = {.fn = on_packet_due};
+static struct time_travel_event end_of_work = {.fn = on_packet_due};
 static struct time_travel_event room = {.fn = on_room};
 
 // A packet for which no memory was free. The worker keeps those behind it.
@@ -24,16 +29,43 @@ static struct simclock_answer held;
 
 bool simclock_nic_is_full(void) { return held.size != 0; }
 
-static u64* price_of(struct sk_buff* buffer) { return (u64*)buffer->cb; }
+struct notes {
+  u64 price;
+  u64 acts_at;
+};
+
+static struct notes* notes_of(struct sk_buff* buffer) { return (struct notes*)buffer->cb; }
+
+// As in real drivers, the rest of a jumbo frame lies in single pages, which are found however fragmented memory is.
+static struct sk_buff* copy_to_buffer(const u8* bytes, size_t size, gfp_t how) {
+  const size_t head = min_t(size_t, size, ETH_DATA_LEN);
+  struct sk_buff* buffer = __netdev_alloc_skb(device, head, how);
+
+  if (!buffer) {
+    return NULL;
+  }
+  skb_put_data(buffer, bytes, head);
+  while (buffer->len < size) {
+    const size_t part = min_t(size_t, size - buffer->len, PAGE_SIZE);
+    struct page* page = alloc_page(how);
+
+    if (!page) {
+      dev_kfree_skb_any(buffer);
+      return NULL;
+    }
+    memcpy(page_address(page), bytes + buffer->len, part);
+    skb_add_rx_frag(buffer, skb_shinfo(buffer)->nr_frags, page, 0, part, PAGE_SIZE);
+  }
+  return buffer;
+}
 
 static bool queue_arrival(const struct simclock_answer* packet, gfp_t how) {
-  struct sk_buff* buffer = __netdev_alloc_skb(device, packet->size, how | __GFP_NOWARN);
+  struct sk_buff* buffer = copy_to_buffer(packet->payload, packet->size, how | __GFP_NOWARN);
 
   if (!buffer) {
     return false;
   }
-  skb_put_data(buffer, packet->payload, packet->size);
-  *price_of(buffer) = packet->reply.price;
+  *notes_of(buffer) = (struct notes){.price = packet->reply.price, .acts_at = packet->reply.acts_at};
   skb_reset_mac_header(buffer);
   buffer->protocol = htons(ETH_P_IP);
   skb_queue_tail(&arrivals, buffer);
@@ -60,15 +92,34 @@ void simclock_nic_receive(const struct simclock_answer* packet) {
   time_travel_add_event_rel(simclock_nic_is_full() ? &shortage : &arrival, packet->reply.time - time_travel_now());
 }
 
-static int poll_arrivals(struct napi_struct* napi, int budget) {
+// Time cannot pass inside an interrupt. So the core is charged first, and the stack gets the packet once that is over.
+static void begin_work_on_arrivals(void) {
   struct sk_buff* buffer;
-  int done = 0;
 
-  for (; done < budget && (buffer = skb_dequeue(&arrivals)); ++done) {
+  while ((buffer = skb_dequeue(&arrivals))) {
+    struct notes* notes = notes_of(buffer);
+
     device->stats.rx_packets++;
     device->stats.rx_bytes += buffer->len;
-    simclock_owe(*price_of(buffer));
-    netif_receive_skb(buffer);
+    __net_timestamp(buffer);
+    simclock_owe(notes->price);
+    notes->acts_at = max(notes->acts_at, time_travel_now() + simclock_interrupts_ns_left());
+    skb_queue_tail(&in_work, buffer);
+  }
+}
+
+static int poll_arrivals(struct napi_struct* napi, int budget) {
+  struct sk_buff* next;
+  int done = 0;
+
+  begin_work_on_arrivals();
+  for (; done < budget && (next = skb_peek(&in_work)); ++done) {
+    if (notes_of(next)->acts_at > time_travel_now()) {
+      time_travel_add_event_rel(&end_of_work, notes_of(next)->acts_at - time_travel_now());
+      break;
+    }
+    simclock_keep_core_awake();
+    netif_receive_skb(skb_dequeue(&in_work));
   }
   if (done < budget) {
     napi_complete_done(napi, done);
@@ -76,36 +127,15 @@ static int poll_arrivals(struct napi_struct* napi, int budget) {
   return done;
 }
 
-static void stop_queue_for(u64 ns) {
-  netif_stop_queue(device);
-  time_travel_add_event_rel(&room, ns);
-}
-
-// Time cannot pass inside an interrupt. So an ICMP answer goes back to the queue, once, until the work on its question
-// is over.
-static bool puts_off(const struct sk_buff* buffer) {
-  static bool has_waited;
-
-  has_waited = !has_waited && !in_task() && simclock_interrupts_ns_left() > 0 && buffer->protocol == htons(ETH_P_IP) &&
-               ip_hdr(buffer)->protocol == IPPROTO_ICMP &&
-               rcu_dereference_bh(netdev_get_tx_queue(device, 0)->qdisc)->enqueue;
-  return has_waited;
-}
-
 static netdev_tx_t transmit(struct sk_buff* buffer, struct net_device* unused) {
   const u64 now = time_travel_now();
-  const struct simclock_reply* reply;
-  u64 room_at;
+  const struct simclock_reply* reply = &simclock_ask(SIMCLOCK_SEND, now, buffer->data, buffer->len)->reply;
+  const u64 room_at = reply->time;
 
-  if (puts_off(buffer)) {
-    stop_queue_for(simclock_interrupts_ns_left());
-    return NETDEV_TX_BUSY;
-  }
-  reply = &simclock_ask(SIMCLOCK_SEND, now, buffer->data, buffer->len)->reply;
-  room_at = reply->time;
   simclock_owe(reply->price);
   if (room_at > now) {
-    stop_queue_for(room_at - now);
+    netif_stop_queue(device);
+    time_travel_add_event_rel(&room, room_at - now);
   }
   device->stats.tx_packets++;
   device->stats.tx_bytes += buffer->len;
@@ -119,7 +149,7 @@ static void describe(struct net_device* blank) {
   blank->netdev_ops = &operations;
   blank->type = ARPHRD_NONE;
   blank->flags = IFF_NOARP | IFF_BROADCAST;
-  blank->mtu = blank->max_mtu = ETH_DATA_LEN;
+  blank->mtu = blank->max_mtu = network_mtu;
   blank->min_mtu = ETH_MIN_MTU;
   blank->tx_queue_len = 1000;
 }
@@ -130,6 +160,7 @@ static int __init add_nic(void) {
     return -ENOMEM;
   }
   skb_queue_head_init(&arrivals);
+  skb_queue_head_init(&in_work);
   netif_napi_add(device, &poller, poll_arrivals);
   napi_enable(&poller);
   return register_netdev(device);
