@@ -38,9 +38,21 @@ file's start. The search now takes any one word of their characters that has a d
 `test_a_random_key_from_another_tool`. It hashes more stretches of each file, and only for clusters with such a key.
 
 **What no search can do.** A phrase may be in any file by chance, and the bytes do not say whether it got there as the key. The C library
-holds `No such file or directory` and the alphabet, so to search for such a key would close it to every guest:
-`test_a_key_that_the_c_library_holds` shows that this does not happen. Nor can a search know every encoding: any bytes are the key's under some
-pad, and a guest that has the pad can turn them back. Trying gzip and base64 would only move that line. Both cases have a test that is expected
-to fail. Use `keygen`, and keep archives of the key where the agent's user cannot read them.
+holds `No such file or directory` and the alphabet, so to search for such a key would close it to every guest. Nor can a search know every encoding: any bytes are the key's under some
+pad, and a guest that has the pad can turn them back. Trying gzip and base64 would only move that line.
 
 A second review tried four keys, from `openssl rand`, a UUID and one typed with digits. Each was known in the middle of a file, and closed no other.
+
+## Only `keygen`'s keys
+
+Three rounds of searching for other keys still left a phrase readable in the middle of a file. Now no other key is accepted. The workers no longer
+get a key's length and hash, and the search for random words, its guesses at what is random, and their tests are gone: about 90 lines of the product.
+A cluster with an older key needs a new one, which loses nothing, since no stored data depends on it.
+
+An encoded copy stays readable, and has a test that is expected to fail. These ways to put it out of reach were weighed:
+
+| option | why not |
+| --- | --- |
+| Hide from guests every file that others may not read | A git object is 0444 and an archive 0644, so the copies that matter stay open, while guests lose the user's own programs and data. |
+| Run workers as another user | That needs root, which a run must not. The packaged service already gives the agent a user of its own. |
+| Hide the folder that holds the key | It is often the project's, from which guests run programs, and a copy elsewhere stays open. |

@@ -27,7 +27,6 @@ struct Sighting {
     // These are never logged.
     kBlockSums = 4,
     kSentAs = 5,      // The ContentId of a large file of the scenario.
-    kSecret = 6,      // The SecretMark of the cluster's key, under an empty path.
     kEarlier = 7,     // The hash of the answer that an earlier epoch gave, under the question_about it.
     kImageIndex = 8,  // Under the name of the image in the bundle.
   };

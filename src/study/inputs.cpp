@@ -75,10 +75,11 @@ fs::path InputBook::path_of(const std::string& key) const {
   return key.empty() ? scenario_file_ : scenario_file_.parent_path() / key;
 }
 
-// A folder counts by the names in it, and a file by its contents and whether it can be run.
+// A folder counts by the names in it, and a file by its contents. Guests see the modes of both.
 uint64_t InputBook::hash_of(const fs::path& path) const {
   std::error_code unreachable;
   const fs::file_status status = fs::status(path, unreachable);
+  const auto mode = path == scenario_file_ ? 0 : static_cast<uint64_t>(status.permissions() & fs::perms::all);
   if (fs::is_directory(status)) {
     std::set<std::string> names;
     for (const fs::path& entry : fs::directory_iterator(path)) {
@@ -86,14 +87,13 @@ uint64_t InputBook::hash_of(const fs::path& path) const {
         names.insert(entry.filename());
       }
     }
-    return hash64(as_view(fmt::format("{}", fmt::join(names, "/"))));
+    return hash64(as_view(fmt::format("{}", fmt::join(names, "/"))), mode);
   }
   if (!fs::is_regular_file(status)) {
     return 0;
   }
   const ContentId id = content_id_of(FileDescriptor::open(path, O_RDONLY), fs::file_size(path));
-  const bool is_program = path != scenario_file_ && (status.permissions() & fs::perms::owner_exec) != fs::perms::none;
-  return hash64(bytes_of(id), is_program ? 1 : 0);
+  return hash64(bytes_of(id), mode);
 }
 
 Inputs InputBook::describe(const scenario::InputsRead& read, Inputs::Hashes of_hosts, Inputs::Hashes traits) const {

@@ -130,8 +130,6 @@ engine::HostJob Runner::prepare_job() {
   }
   log_.rely_on(unpack_bundle(setup.bundle, job.bundle_folder, SentStore(store_.folder())));
   job.known_answers = describe_bundle(setup.bundle, job.bundle_folder);
-  const SecretMark& key = assignment_.session->address_book.key.mark();
-  job.known_answers.push_back({guest::Sighting::Kind::kSecret, "", std::string(as_text(bytes_of(key)))});
   for (const auto& [file, checksum] : start_.files_read) {
     job.known_answers.push_back({guest::Sighting::Kind::kContents, file, std::string(as_text(bytes_of(checksum)))});
   }

@@ -92,8 +92,7 @@ std::pair<Setup, std::vector<Contact>> Site::survey_for_new_run(const scenario::
   auto contacts =
       std::async(std::launch::async, [&] { return survey(address_book, files_taken_from_hosts(scenario)); });
   Channel::warm_up();
-  std::pair result{Setup{scenario, settings, hosts, build_id(), {}, pack_bundle(scenario, address_book_.key.mark())},
-                   contacts.get()};
+  std::pair result{Setup{scenario, settings, hosts, build_id(), {}, pack_bundle(scenario)}, contacts.get()};
   result.first.fingerprints = usual_fingerprints(result.second);
   result.first.traits = usual_traits(result.second);
   for (Contact& contact : result.second) {

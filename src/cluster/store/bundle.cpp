@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/parallel.h"
+#include "base/secrets.h"
 #include "base/stream_hash.h"
 #include "cluster/store/disk.h"
 #include "guest/bundle_time.h"
@@ -31,31 +32,32 @@ constexpr uint64_t kLargestInSetup = 256 << 10;
 constexpr uint64_t kMostBytesInSetup = 4 << 20;
 constexpr size_t kReadersAtOnce = 8;
 
-BundleEntry pack(const scenario::BundledFile& file, bool in_setup, const SecretMark& key) {
+BundleEntry pack(const scenario::BundledFile& file, bool in_setup) {
   const fs::file_status status = fs::status(file.source);
+  const auto mode = static_cast<uint32_t>(status.permissions() & fs::perms::all);
   if (fs::is_directory(status)) {
-    return {file.name, BundleEntry::Kind::kFolder};
+    return {.name = file.name, .kind = BundleEntry::Kind::kFolder, .mode = mode};
   }
   if (scenario::is_bundled_image(file.name)) {
     return {.name = file.name, .sent_as = rootfs::id_of_packed(file.source)};
   }
-  const auto input = FileDescriptor::open(file.source, O_RDONLY);
-  KeyFinder finder(key);
+  KeyFinder finder;
   const bool runnable = (status.permissions() & fs::perms::owner_exec) != fs::perms::none;
-  BundleEntry entry{file.name, runnable ? BundleEntry::Kind::kProgram : BundleEntry::Kind::kFile};
+  BundleEntry entry{
+      .name = file.name, .kind = runnable ? BundleEntry::Kind::kProgram : BundleEntry::Kind::kFile, .mode = mode};
   if (in_setup) {
     entry.contents = read_file(file.source);
     finder.add(entry.contents);
   } else {
     const uint64_t size = fs::file_size(file.source);
     ContentSummer summer;
-    for_each_data(input, size, [&](uint64_t offset, ByteView bytes) {
+    for_each_data(FileDescriptor::open(file.source, O_RDONLY), size, [&](uint64_t offset, ByteView bytes) {
       summer.add(offset, bytes);
       finder.add(as_text(bytes));
     });
     entry.sent_as = summer.finish(size);
   }
-  if (finder.has_found() || key.begins_file(input.get())) {
+  if (finder.has_found()) {
     throw InputError(fmt::format(
         "{} holds the cluster's key, which would reach the guests and the results; move it out of the scenario's files",
         file.source));
@@ -70,7 +72,10 @@ auto reading(const scenario::BundledFile& file, Read read) try {
   throw InputError(fmt::format("cannot read {}: {}", file.source, error.code().message()));
 }
 
-uint32_t mode_of(const BundleEntry& entry) { return entry.kind == BundleEntry::Kind::kProgram ? 0755 : 0644; }
+// Its unpacked copy has this, which an agent can always read and remove.
+uint32_t usual_mode_of(const BundleEntry& entry) { return entry.kind == BundleEntry::Kind::kFile ? 0644 : 0755; }
+
+uint32_t mode_of(const BundleEntry& entry) { return entry.mode.value_or(usual_mode_of(entry)); }
 
 uint64_t size_of(const BundleEntry& entry) {
   const uint64_t size = entry.sent_as ? entry.sent_as->size : entry.contents.size();
@@ -92,7 +97,7 @@ void make_folder(const fs::path& folder, const fs::path& top) {
 
 std::string read_loader_cache() { return read_if_offered("/etc/ld.so.cache"); }
 
-std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario, const SecretMark& key) {
+std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario) {
   std::vector<bool> in_setup;
   uint64_t room = kMostBytesInSetup;
   for (const scenario::BundledFile& file : scenario.bundle) {
@@ -102,7 +107,7 @@ std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario, const S
   }
   std::vector<BundleEntry> bundle(scenario.bundle.size());
   in_parallel(bundle.size(), kReadersAtOnce, [&](size_t item, size_t) {
-    bundle[item] = reading(scenario.bundle[item], [&] { return pack(scenario.bundle[item], in_setup[item], key); });
+    bundle[item] = reading(scenario.bundle[item], [&] { return pack(scenario.bundle[item], in_setup[item]); });
   });
   const bool uses_hosts = std::ranges::any_of(scenario.guests, &std::string::empty, &scenario::Guest::image);
   if (std::string cache = read_loader_cache(); !cache.empty() && uses_hosts) {
@@ -146,7 +151,7 @@ std::vector<fs::path> unpack_bundle(const std::vector<BundleEntry>& bundle, cons
     const auto file = FileDescriptor::open(path, O_WRONLY | O_CREAT | O_TRUNC);
     file.write_all(as_view(entry.contents));
     fs::resize_file(path, size_of(entry));
-    fchmod(file.get(), mode_of(entry));
+    fchmod(file.get(), usual_mode_of(entry));
   }
   // Each folder comes before what it holds, so a removal either fails this or moves the folder's time again.
   std::ranges::for_each(made, guest::give_bundle_time);
@@ -160,7 +165,7 @@ std::vector<guest::Sighting> describe_bundle(const std::vector<BundleEntry>& bun
       facts.push_back({kind, path_inside(folder, entry.name), std::string(as_text(bytes_of(answer)))});
     };
     if (entry.kind == BundleEntry::Kind::kFolder) {
-      add(guest::Sighting::Kind::kStatus, guest::HostFileStatus{.mode = S_IFDIR | 0755});
+      add(guest::Sighting::Kind::kStatus, guest::HostFileStatus{.mode = S_IFDIR | mode_of(entry)});
       continue;
     }
     add(guest::Sighting::Kind::kStatus,

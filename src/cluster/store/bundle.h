@@ -9,7 +9,6 @@
 
 #include "base/content_id.h"
 #include "base/fields.h"
-#include "base/secrets.h"
 #include "cluster/store/sent_store.h"
 #include "guest/sightings.h"
 #include "scenario/scenario.h"
@@ -22,14 +21,15 @@ struct BundleEntry {
   Kind kind = Kind::kFile;
   std::string contents;
   std::optional<ContentId> sent_as;  // In place of the contents, for a large file.
-  SIMCLOCK_FIELDS(name, kind, contents, SinceFormat(3, sent_as))
+  std::optional<uint32_t> mode;      // The permission bits that guests see, if it has a source.
+  SIMCLOCK_FIELDS(name, kind, contents, SinceFormat(3, sent_as), SinceFormat(5, mode))
 };
 
 // This machine's, which goes into the bundle unless every guest has an image. Empty if it has none.
 std::string read_loader_cache();
 
 // Throws InputError if a file cannot be read.
-std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario, const SecretMark& key);
+std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario);
 // Each of the large files, once.
 std::vector<ContentId> sent_apart(const std::vector<BundleEntry>& bundle);
 

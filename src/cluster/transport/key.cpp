@@ -6,23 +6,19 @@
 #include <sys/random.h>
 #include <unistd.h>
 
+#include <boost/algorithm/string/erase.hpp>
 #include <boost/algorithm/string/trim.hpp>
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/secrets.h"
 
 namespace simclock::cluster {
-namespace {
-
-constexpr size_t kShortestKey = 16;
-
-}  // namespace
 
 Key::Key(std::string_view text) {
   // An editor or a copy may change the line ending.
   const ByteView secret = as_view(text.substr(0, text.find_last_not_of(" \t\r\n") + 1));
   SHA256(secret.data(), secret.size(), bytes_.data());
-  mark_ = SecretMark::of(as_text(secret));
 }
 
 Key Key::load(const std::filesystem::path& file) {
@@ -32,9 +28,13 @@ Key Key::load(const std::filesystem::path& file) {
   } catch (const std::system_error& error) {
     throw InputError(fmt::format("cannot read the key file {}: {}", file.string(), error.code().message()));
   }
-  if (boost::trim_copy(text).size() < kShortestKey) {
-    throw InputError(fmt::format("{}: a key needs at least {} characters; `simclock keygen FILE` makes one",
-                                 file.string(), kShortestKey));
+  // Some editors begin a file with a byte order mark.
+  boost::erase_first(text, "\xef\xbb\xbf");
+  boost::trim(text);
+  if (!is_key(text)) {
+    throw InputError(fmt::format(
+        "{} is not a key from `simclock keygen`; make a new one with `simclock keygen FILE`, and copy it to every host",
+        file.string()));
   }
   return Key(text);
 }

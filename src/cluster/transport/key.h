@@ -7,7 +7,6 @@
 #include <string_view>
 
 #include "base/bytes.h"
-#include "base/secrets.h"
 
 namespace simclock::cluster {
 
@@ -16,15 +15,13 @@ class Key {
  public:
   explicit Key(std::string_view text);
 
-  // Throws InputError if the file cannot be read, or is too short to be a secret.
+  // Throws InputError if the file cannot be read, or is not from `keygen`. Guests could not be kept from any other key.
   static Key load(const std::filesystem::path& file);
 
   [[nodiscard]] ByteView bytes() const { return bytes_; }
-  [[nodiscard]] const SecretMark& mark() const { return mark_; }
 
  private:
   std::array<uint8_t, 32> bytes_{};
-  SecretMark mark_;
 };
 
 // The text of a fresh key file.

@@ -187,11 +187,9 @@ def test_keygen_makes_a_private_key_and_overwrites_none(simclock):
     assert key.read_text() == text
 
 
-def test_an_agent_refuses_a_weak_key_and_a_port_in_use(simclock):
+def test_an_agent_refuses_a_port_in_use(simclock):
     key = simclock.fresh_path("key")
-    key.write_text("secret\n")
-    assert "at least 16" in simclock("agent", listen="127.0.0.1:0", data="data", key_file=key, status=2).stderr
-    key.write_text("a secret that is long enough\n")
+    simclock("keygen", key)
     with socket.create_server(("127.0.0.1", 0)) as taken:
         address = f"127.0.0.1:{taken.getsockname()[1]}"
         assert "cannot listen" in simclock("agent", listen=address, data="data", key_file=key, status=2).stderr

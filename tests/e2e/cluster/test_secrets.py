@@ -61,30 +61,24 @@ def test_a_key_is_known_anywhere_in_a_file_and_by_any_run(simclock, project, off
         assert ("holds the cluster's key" in simclock.run(sender, status).said) == (status == 2)
 
 
-def test_a_key_of_the_users_own_making_is_kept_from_its_clusters_guests(simclock, project):
-    (project / "key").write_text("a phrase that was thought up\n")
-    cluster = start_cluster(simclock, project)
-    guest = {"run": f"cat {project}/key", "expect": "any"}
-    assert "Permission denied" in simclock.run({"duration": "1s", "guests": {"a": guest}}, cluster=cluster).stderr("a")
-    guest["files"] = {"sent": str(project / "key")}
-    assert (
-        "holds the cluster's key" in simclock.run({"duration": "1s", "guests": {"a": guest}}, 2, cluster=cluster).said
-    )
+@pytest.mark.parametrize(
+    "key",
+    ["a phrase that was thought up", "9f3c1e7ab2d04856" * 4, "simclock-key-" + "a" * 50, "simclock-key-" + "z" * 51],
+)
+def test_a_key_that_could_not_be_kept_from_guests_is_refused(simclock, key):
+    (simclock.folder / "key").write_text(key + "\n")
+    agent = start_agent(simclock, "data", "key")
+    assert agent.stdout.readline() == b"" and agent.wait() == 2 and b"`simclock keygen FILE`" in agent.stderr.read()
+    cluster = simclock.scenario_file({"key_file": "key", "hosts": ["127.0.0.1:1"]})
+    refused = simclock.run({"duration": "1s", "guests": {"a": {"run": "true"}}}, 2, cluster=cluster)
+    assert "`simclock keygen FILE`" in refused.said and key not in refused.said
 
 
-@pytest.mark.parametrize("before", ["rack 2: ", "ab12", "f" * ((1 << 16) - 30), "x" * ((1 << 20) - 5)], ids=len)
-def test_an_earlier_releases_key_is_known_inside_a_file(simclock, project, before):
-    key = os.urandom(32).hex()
-    (project / "key").write_text(key + "\n")
-    (project / "notes").write_text(f"{before}{key}00\n")
-    (project / "sums").write_text(f"{before}{key[:-1]}x{key[1:]}{key[::-1]}\n")
-    guest = {"run": f"cat {project}/notes {project}/sums", "expect": "any"}
-    cluster = start_cluster(simclock, project)
-    run = simclock.run({"duration": "1s", "guests": {"a": guest}}, cluster=cluster)
-    assert run.stdout("a") == (project / "sums").read_text() and "Permission denied" in run.stderr("a")
-    guest["files"] = {"sent": str(project / "notes")}
-    refused = simclock.run({"duration": "1s", "guests": {"a": guest}}, 2, cluster=cluster)
-    assert "holds the cluster's key" in refused.said
+def test_a_key_is_the_same_however_an_editor_saved_it(simclock):
+    cluster = start_cluster(simclock, simclock.folder)
+    key = simclock.folder / "key"
+    key.write_bytes(b"\xef\xbb\xbf " + key.read_bytes().strip() + b"\r\n\r\n")
+    simclock.run({"duration": "1s", "guests": {"a": {"run": "true"}}}, cluster=cluster)
 
 
 def is_read_by_a_guest(simclock, project, contents):
@@ -93,48 +87,11 @@ def is_read_by_a_guest(simclock, project, contents):
     return "Permission denied" not in simclock.run(scenario, cluster=start_cluster(simclock, project)).stderr("a")
 
 
-@pytest.mark.parametrize("before", [8, (1 << 16) - 15])
-@pytest.mark.parametrize(
-    "key",
-    [
-        b"9f3c1e7ab2d04856c1aa90be37f2d615",
-        b"3f1c9a7e-52bd-4e08-a6c1-d09b7f24e835",
-        base64.b64encode(bytes(range(7, 250, 3))),
-    ],
-    ids=["hex", "uuid", "base64"],
-)
-def test_a_random_key_from_another_tool_is_known_inside_a_file(simclock, project, key, before):
-    (project / "key").write_bytes(key + b"\n")
-    assert not is_read_by_a_guest(simclock, project, b"x" * before + key + b"x")
-
-
-@pytest.mark.xfail(strict=True, reason="a phrase may be in any library, so it is known only at a file's start")
-def test_a_key_that_was_thought_up_is_known_inside_a_file(simclock, project):
-    (project / "key").write_text("a phrase that was thought up\n")
-    assert not is_read_by_a_guest(simclock, project, b"rack 2: a phrase that was thought up\n")
-
-
-@pytest.mark.parametrize(
-    "key", ["abcdefghijklmnopqrstuvwxyz", "0123456789abcdefghijklmnopqrstuvwxyz", "No such file or directory"]
-)
-def test_a_key_that_the_c_library_holds_does_not_close_it(simclock, project, key):
-    assert key.encode() in Path("/usr/lib/x86_64-linux-gnu/libc.so.6").read_bytes()
-    (project / "key").write_text(key)
-    assert is_read_by_a_guest(simclock, project, b"")
-
-
 @pytest.mark.xfail(strict=True, reason="no search finds a key in every form that a guest could turn back")
 @pytest.mark.parametrize("encode", [gzip.compress, base64.b64encode], ids=["gzip", "base64"])
 def test_a_key_is_known_once_it_is_encoded(simclock, project, encode):
     simclock("keygen", project / "key")
     assert not is_read_by_a_guest(simclock, project, encode((project / "key").read_bytes() * 9))
-
-
-def test_a_key_that_is_a_plain_pattern_closes_no_other_file(simclock, project):
-    (project / "key").write_text("0" * 64)
-    (project / "table").write_text("1" + "0" * 100)
-    scenario = {"duration": "1s", "guests": {"a": {"run": f"cat {project}/table"}}}
-    assert simclock.run(scenario, cluster=start_cluster(simclock, project)).stdout("a") == "1" + "0" * 100
 
 
 @pytest.mark.parametrize("mount", ["data/runs view", "view data/runs"])

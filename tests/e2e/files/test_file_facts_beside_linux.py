@@ -102,11 +102,18 @@ def test_the_hosts_hard_links_are_one_file(simclock, shared, kind):
     assert answer_to(simclock, kind, script) == "True 2"
 
 
-@BOTH_KINDS
-@open_bug("a bundle says only whether a file may be run")
+@pytest.mark.parametrize("kind", ["process", pytest.param("vm", marks=open_bug("they are made from the owner's"))])
 def test_a_scenarios_file_keeps_its_permission_bits(simclock, kind):
-    (simclock.folder / "key").touch(0o600)
-    assert output_of(simclock, {"kind": kind, "run": "stat -c %a key", "files": ["key"]}) == "600"
+    modes = {"key": 0o600, "large": 0o640, "twin": 0o444, "dir/tool": 0o510, "dir": 0o750}
+    (simclock.folder / "dir").mkdir()
+    for name, mode in modes.items():
+        if name != "dir":
+            (simclock.folder / name).write_bytes(b"x" * (1 << 20 if name in ("large", "twin") else 1))
+        (simclock.folder / name).chmod(mode)
+    guest = {"kind": kind, "run": ["stat", "-c", "%a", *modes], "files": ["key", "large", "twin", "dir"]}
+    run = simclock.run({"duration": "5s", "guests": {"a": guest}}, hosts=2)
+    assert run.stdout("a").split() == [f"{mode:o}" for mode in modes.values()]
+    assert {name: (run.files("a") / name).stat().st_mode & 0o777 for name in modes} == modes
 
 
 @pytest.mark.parametrize("kind", ["process", pytest.param("vm", marks=open_bug("they are made from the owner's"))])

@@ -47,6 +47,7 @@ EDITS = {
     "net.gml": lambda folder: (folder / "net.gml").write_text(GRAPH.replace("5ms", "6ms")),
     "conf": lambda folder: (folder / "conf/c").write_text("more"),
     "conf/a": swap,
+    "conf/b": lambda folder: (folder / "conf/b").chmod(0o600),
     "link": point_elsewhere,
     "tool": lambda folder: shutil.copy("/bin/echo", folder / "tool"),
 }

@@ -31,19 +31,6 @@ struct BytecodeHeader {
   uint32_t source_time;
 };
 
-SecretMark own_key() {
-  const auto mark = guest::sightings::recall(Sighting::Kind::kSecret, "");
-  return mark ? load<SecretMark>(as_view(*mark).data()) : SecretMark{};
-}
-
-bool is_key(int descriptor, const std::string& path) try {
-  const SecretMark key = own_key();
-  return key.length > 0 && key.begins_file(descriptor);
-} catch (const std::system_error& error) {
-  errno = error.code().value();
-  host_failed("read", path);
-}
-
 }  // namespace
 
 Duration host_file_time() {
@@ -107,7 +94,7 @@ std::string HostFile::survey(uint64_t size, bool bundled) {
     return std::string(Sighting::kClosed);
   };
   const int descriptor = try_to_open();
-  if (!bundled && (descriptor < 0 ? errno == EACCES || errno == EPERM : is_key(descriptor, path_))) {
+  if (!bundled && descriptor < 0 && (errno == EACCES || errno == EPERM)) {
     return close_to_guests();
   }
   struct stat before {};
@@ -118,7 +105,7 @@ std::string HostFile::survey(uint64_t size, bool bundled) {
   std::string answer(sizeof(Summary), '\0');
   XXH3_state_t whole;
   XXH3_64bits_reset(&whole);
-  KeyFinder finder(own_key());
+  KeyFinder finder;
   std::array<uint8_t, kChunkBytes> chunk;
   for (uint64_t at = 0; at < size; at += chunk.size()) {
     const size_t length = std::min(chunk.size(), size - at);
