@@ -15,5 +15,6 @@ void add_file_syscalls(SyscallTable& table);
 void add_ipc_syscalls(SyscallTable& table);
 void add_poll_syscalls(SyscallTable& table);
 void add_net_syscalls(SyscallTable& table);
+void add_ring_syscalls(SyscallTable& table);
 
 }  // namespace simclock::kernel

@@ -30,6 +30,7 @@ class Kernel;
 class ProcessTimers;
 class Terminal;
 class Thread;
+class RingWork;
 struct AsyncIoContexts;
 struct PathContext;
 
@@ -73,13 +74,15 @@ class Process {
   std::shared_ptr<DescriptorTable> descriptors;
   CpuTime cpu_time;
   int last_tid_given_a_core = 0;
-  bool stopped = false;            // By SIGSTOP or its like.
+  bool stopped = false;  // By SIGSTOP or its like.
+  bool has_ring_work = false;
   uint32_t sliced_calls_left = 0;  // Unless 0, it is sliced: see FreeComputing.
   PageAccount pages;
   std::shared_ptr<PathContext> paths;
   std::shared_ptr<File> executable;           // Open, so that it keeps the name by which it was started.
   std::shared_ptr<Terminal> terminal;         // See controlling_terminal.
   std::shared_ptr<AsyncIoContexts> async_io;  // Null until io_setup.
+  std::shared_ptr<RingWork> ring_work;        // Null until it uses an io_uring.
 
   int pid = 0;
   int parent_pid = 0;  // Only the ProcessTable sets these two.

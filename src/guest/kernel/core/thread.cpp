@@ -2,6 +2,7 @@
 
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/machine/loader.h"
+#include "guest/machine/machine.h"
 
 namespace simclock::kernel {
 
@@ -19,9 +20,31 @@ void Thread::Wait::on_events(Events happened) {
   }
 }
 
+Thread::Aside::Aside(Thread& thread, CallState& call, WaitTaker& waits)
+    : thread_(thread),
+      call_(call),
+      wait_again_(thread.wait_again_),
+      on_signal_(thread.on_signal_),
+      served_call_(std::exchange(thread.kernel_.machine().serves_call, true)) {
+  std::swap(thread.call, call);
+  thread.wait_taker_ = &waits;
+}
+
+Thread::Aside::~Aside() {
+  std::swap(thread_.call, call_);
+  thread_.wait_taker_ = nullptr;
+  thread_.wait_again_ = wait_again_;
+  thread_.on_signal_ = on_signal_;
+  thread_.kernel_.machine().serves_call = served_call_;
+}
+
 void Thread::wait_on(WaitQueue& queue, Events events) {
+  events |= EPOLLERR | EPOLLHUP | kFileGone;
+  if (wait_taker_ != nullptr) [[unlikely]] {
+    return wait_taker_->take_wait(queue, events);
+  }
   Wait& wait = first_wait_.is_linked() ? more_waits_.emplace_front(*this) : first_wait_;
-  wait.events = events | EPOLLERR | EPOLLHUP | kFileGone;
+  wait.events = events;
   queue.add(wait);
 }
 
@@ -36,12 +59,16 @@ void Thread::trace_footprint(Footprint& footprint) const {
   footprint.add(call.file.get(), 2 * kCacheLine);
 }
 
-void Thread::sleep() {
-  const bool awaits_source = call.source_due != kNever;
-  alarm_.follow(awaits_source ? TimeBase::kTrue : call.deadline_base);
-  if (const Instant due = awaits_source ? call.source_due : call.deadline; alarm_.deadline() != due) {
-    alarm_.set(due);
+void CallState::set_alarm(Timer& alarm) const {
+  const bool awaits_source = source_due != kNever;
+  alarm.follow(awaits_source ? TimeBase::kTrue : deadline_base);
+  if (const Instant due = awaits_source ? source_due : deadline; alarm.deadline() != due) {
+    alarm.set(due);
   }
+}
+
+void Thread::sleep() {
+  call.set_alarm(alarm_);
   kernel_.scheduler().last_sleeper = this;
   kernel_.scheduler().put_to_sleep(run_entry_, kind_of_sleep(), kernel_.now());
 }

@@ -66,6 +66,18 @@ struct CallState {
   std::optional<uint8_t> unreadable_strings;  // A bit for each argument, once they have been asked for.
   std::shared_ptr<WriteTurn> write_turn;
   std::optional<SignalSet> saved_mask;  // See use_signal_mask_for_call.
+
+  // For the next attempt that time alone makes due.
+  void set_alarm(Timer& alarm) const;
+};
+
+// Takes the reasons to wake of a call that is not a thread's own.
+class WaitTaker {
+ public:
+  virtual void take_wait(WaitQueue& queue, Events events) = 0;
+
+ protected:
+  ~WaitTaker() = default;
 };
 
 // What a thread does when it next has the core.
@@ -101,6 +113,22 @@ class Thread {
   [[nodiscard]] const Process& process() const { return process_; }
   DescriptorTable& descriptors() { return *process_.descriptors; }
   [[nodiscard]] int tid() const { return tid_; }
+
+  // While one of these lives, the thread makes an attempt at another call, and its own stays as it was.
+  class Aside {
+   public:
+    Aside(Thread& thread, CallState& call, WaitTaker& waits);
+    Aside(const Aside&) = delete;
+    Aside& operator=(const Aside&) = delete;
+    ~Aside();
+
+   private:
+    Thread& thread_;
+    CallState& call_;
+    bool (*wait_again_)(Thread&);
+    OnSignal on_signal_;
+    bool served_call_;
+  };
 
   // Adds a reason to wake. All are dropped when the attempt ends without blocking, or the thread wakes.
   void wait_on(WaitQueue& queue, Events events = kAnyEvent);
@@ -213,6 +241,7 @@ class Thread {
   std::forward_list<Wait> more_waits_;
   Alarm alarm_{*this};
   bool (*wait_again_)(Thread&) = nullptr;
+  WaitTaker* wait_taker_ = nullptr;
   int tid_;
   OnSignal on_signal_ = OnSignal::kRestart;
   bool signal_pending_ = false;

@@ -16,6 +16,7 @@
 #include "guest/kernel/signals/signals.h"
 #include "guest/kernel/syscall_groups.h"
 #include "guest/kernel/trace/call_trace.h"
+#include "guest/kernel/uring/ring_work.h"
 #include "guest/world.h"
 
 namespace simclock::kernel {
@@ -54,6 +55,7 @@ void register_syscalls() {
   add_ipc_syscalls(syscalls);
   add_poll_syscalls(syscalls);
   add_net_syscalls(syscalls);
+  add_ring_syscalls(syscalls);
 }
 
 Cpu::Computing Cpu::computing_for(Kernel& kernel) {
@@ -131,7 +133,7 @@ machine::AddressSpace* Cpu::step(Instant limit) {
     thread.park();
     return nullptr;
   }
-  if (std::exchange(last_tid_, thread.tid()) != thread.tid() && thread.sleep_again()) {
+  if (std::exchange(last_tid_, thread.tid()) != thread.tid() && !process.has_ring_work && thread.sleep_again()) {
     return nullptr;
   }
   if (process.memory && !process.memory->has_turn()) [[unlikely]] {
@@ -147,6 +149,9 @@ machine::AddressSpace* Cpu::step(Instant limit) {
   // A woken call is attempted before the switch has passed, which saves a step.
   if ((kernel_.scheduler().pay_for_switch() || refills_caches) && thread.step != Step::kCall) {
     return nullptr;
+  }
+  if (process.has_ring_work && !process.exit_status) [[unlikely]] {
+    process.ring_work->run(thread);
   }
   switch (thread.step) {
     case Step::kRun:
@@ -166,10 +171,13 @@ machine::AddressSpace* Cpu::step(Instant limit) {
       break;
     case Step::kLoad:
       finish_exec(thread);
-      break;
+      return nullptr;
     case Step::kExit:
       exit(thread);
-      break;
+      return nullptr;
+  }
+  if (process.has_ring_work && !thread.runnable()) [[unlikely]] {
+    process.ring_work->wake_a_thread(thread.tid());
   }
   return nullptr;
 }

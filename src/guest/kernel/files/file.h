@@ -60,6 +60,8 @@ class File {
   virtual Result<std::shared_ptr<machine::Mappable>> mappable(int /*protection*/, bool /*shared*/) {
     return Errno{ENODEV};
   }
+  // Where in that an offset of mmap's leads.
+  [[nodiscard]] virtual Result<uint64_t> offset_to_map(uint64_t offset) const { return offset; }
   // `status` comes zeroed.
   void describe(struct stat& status) const;
   // Asked only while it has no backing node.

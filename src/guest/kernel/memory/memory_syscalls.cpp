@@ -53,6 +53,7 @@ Status choose_backing(Thread& thread, int descriptor, machine::MapRequest& reque
   const bool shared = (request.flags & MAP_TYPE) != MAP_PRIVATE;
   if ((request.flags & MAP_ANONYMOUS) == 0) {
     File* file = TRY(thread.descriptors().get(descriptor));
+    request.offset = TRY(file->offset_to_map(request.offset));
     request.file = TRY(file->mappable(request.protection, shared));
     auto* regular = dynamic_cast<RegularFile*>(file->node());
     if (regular != nullptr && request.file) {

@@ -22,6 +22,7 @@ namespace {
 void release_resources(Process& process) {
   process.timers.reset();
   process.async_io.reset();
+  process.ring_work.reset();
   if (process.terminal) {
     process.terminal->release(process);
   }

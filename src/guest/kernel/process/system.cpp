@@ -83,9 +83,8 @@ void add_system_syscalls(SyscallTable& table) {
   table.add<sys_sysinfo>(SYS_sysinfo);
   table.add<sys_getrandom>(SYS_getrandom);
   // Many kernels are built without these, so programs try them and do without. They deserve no warning.
-  for (const int number :
-       {SYS_rseq, SYS_io_uring_setup, SYS_io_uring_enter, SYS_io_uring_register, SYS_futex_waitv,
-        SYS_landlock_create_ruleset, SYS_perf_event_open, SYS_userfaultfd, SYS_kcmp, SYS_keyctl, SYS_io_pgetevents}) {
+  for (const int number : {SYS_rseq, SYS_futex_waitv, SYS_landlock_create_ruleset, SYS_perf_event_open, SYS_userfaultfd,
+                           SYS_kcmp, SYS_keyctl, SYS_io_pgetevents}) {
     table.add<sys_fail<ENOSYS>>(number);
   }
   // A guest is like a container with no privilege over its machine.

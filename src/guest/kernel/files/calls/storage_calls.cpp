@@ -37,7 +37,7 @@ SyscallResult sys_ftruncate(Thread& thread, int fd, int64_t size) {
 }
 
 SyscallResult sys_fallocate(Thread& thread, int fd, int mode, int64_t offset, int64_t length) {
-  File& any = *TRY(thread.descriptors().get(fd));
+  File& any = *TRY(file_of_call(thread, fd));
   if (offset < 0 || length <= 0) {
     return Errno{EINVAL};
   }
@@ -79,7 +79,7 @@ SyscallResult sys_fsync(Thread& thread, int fd) {
   if (thread.call.retried) {
     return zero_unless(still_waits_for_disk(thread), thread);
   }
-  Node* node = node_to_sync(*TRY(thread.descriptors().get(fd)));
+  Node* node = node_to_sync(*TRY(file_of_call(thread, fd)));
   if (node == nullptr) {
     return Errno{EINVAL};
   }
@@ -167,7 +167,7 @@ void follow_advice(OpenRegularFile& open, uint64_t offset, uint64_t length, int 
 }
 
 SyscallResult sys_fadvise64(Thread& thread, int fd, int64_t offset, int64_t length, int advice) {
-  File& file = *TRY(thread.descriptors().get(fd));
+  File& file = *TRY(file_of_call(thread, fd));
   if (is_fifo(file)) {
     return Errno{ESPIPE};
   }
@@ -181,7 +181,7 @@ SyscallResult sys_fadvise64(Thread& thread, int fd, int64_t offset, int64_t leng
 }
 
 SyscallResult sys_readahead(Thread& thread, int fd, int64_t offset, int64_t length) {
-  File& file = *TRY(thread.descriptors().get(fd));
+  File& file = *TRY(file_of_call(thread, fd));
   if (!file.open_for_reading()) {
     return Errno{EBADF};
   }

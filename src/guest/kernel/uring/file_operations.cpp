@@ -1,0 +1,108 @@
+// Requests that open, close, name and sync files.
+
+#include <sys/syscall.h>
+
+#include "guest/kernel/files/calls/calls.h"
+#include "guest/kernel/uring/operations.h"
+#include "guest/kernel/uring/ring.h"
+
+namespace simclock::kernel {
+namespace {
+
+using Entry = const io_uring_sqe&;
+
+uint64_t fd_of(Entry entry) { return static_cast<uint64_t>(entry.fd); }
+
+Status keep_path(RingRequest& request, __u64& address) {
+  const std::string path = TRY(read_path({address}));
+  address = TRY(request.keep(as_view(std::string_view(path.c_str(), path.size() + 1))));
+  return {};
+}
+
+Status keep_one_path(Thread&, RingRequest& request) {
+  return request.has_flag(IOSQE_FIXED_FILE) ? Errno{EBADF} : keep_path(request, request.entry.addr);
+}
+
+Status keep_two_paths(Thread& thread, RingRequest& request) {
+  TRY(keep_one_path(thread, request));
+  return keep_path(request, request.entry.addr2);
+}
+
+Status keep_path_and_how(Thread& thread, RingRequest& request) {
+  request.entry.addr2 = TRY(request.keep(request.entry.addr2, request.entry.len));
+  return keep_one_path(thread, request);
+}
+
+Status keep_epoll_event(Thread&, RingRequest& request) {
+  if (request.entry.len != EPOLL_CTL_DEL) {
+    request.entry.addr = TRY(request.keep(request.entry.addr, sizeof(epoll_event)));
+  }
+  return {};
+}
+
+template <int kCall, SyscallArguments (*kArguments)(Entry)>
+SyscallResult call(Thread& thread, RingRequest& request) {
+  return make_call(thread, kCall, kArguments(request.entry));
+}
+
+template <int kCall, SyscallArguments (*kArguments)(Entry)>
+SyscallResult open(Thread& thread, RingRequest& request) {
+  return place_new_file(thread, request, call<kCall, kArguments>(thread, request));
+}
+
+SyscallArguments to_open(Entry entry) { return {fd_of(entry), entry.addr, entry.open_flags, entry.len}; }
+SyscallArguments to_open_how(Entry entry) { return {fd_of(entry), entry.addr, entry.addr2, entry.len}; }
+SyscallArguments to_make_socket(Entry entry) { return {fd_of(entry), entry.off, entry.len}; }
+SyscallArguments to_stat(Entry entry) { return {fd_of(entry), entry.addr, entry.statx_flags, entry.len, entry.addr2}; }
+SyscallArguments to_sync_range(Entry entry) { return {fd_of(entry), entry.off, entry.len, entry.sync_range_flags}; }
+SyscallArguments to_allocate(Entry entry) { return {fd_of(entry), entry.len, entry.off, entry.addr}; }
+SyscallArguments to_advise_file(Entry entry) { return {fd_of(entry), entry.off, entry.len, entry.fadvise_advice}; }
+SyscallArguments to_advise_memory(Entry entry) { return {entry.addr, entry.len, entry.fadvise_advice}; }
+SyscallArguments to_move(Entry entry) { return {fd_of(entry), entry.addr, entry.len, entry.addr2, entry.rename_flags}; }
+SyscallArguments to_unlink(Entry entry) { return {fd_of(entry), entry.addr, entry.unlink_flags}; }
+SyscallArguments to_make_folder(Entry entry) { return {fd_of(entry), entry.addr, entry.len}; }
+SyscallArguments to_make_symlink(Entry entry) { return {entry.addr, fd_of(entry), entry.addr2}; }
+SyscallArguments to_control_epoll(Entry entry) { return {fd_of(entry), entry.len, entry.off, entry.addr}; }
+SyscallArguments to_shut_down(Entry entry) { return {fd_of(entry), entry.len}; }
+
+SyscallResult sync(Thread& thread, RingRequest& request) {
+  TRY(check_flags(request.entry.fsync_flags, IORING_FSYNC_DATASYNC));
+  return make_call(thread, request.entry.fsync_flags != 0 ? SYS_fdatasync : SYS_fsync, {fd_of(request.entry)});
+}
+
+SyscallResult close(Thread& thread, RingRequest& request) {
+  Entry entry = request.entry;
+  if (request.has_flag(IOSQE_FIXED_FILE)) {
+    return Errno{EBADF};
+  }
+  if (entry.file_index != 0) {
+    return entry.fd != 0 ? Errno{EINVAL} : request.ring.files.close(entry.file_index);
+  }
+  const bool is_ring = !thread.call.retried && dynamic_cast<Ring*>(thread.descriptors().find(entry.fd)) != nullptr;
+  return is_ring ? Errno{EBADF} : make_call(thread, SYS_close, {fd_of(entry)});
+}
+
+}  // namespace
+
+void add_file_operations(Operations& table) {
+  constexpr uint8_t kNeedsFile = Operation::kNeedsFile;
+  table[IORING_OP_OPENAT] = {open<SYS_openat, to_open>, keep_one_path};
+  table[IORING_OP_OPENAT2] = {open<SYS_openat2, to_open_how>, keep_path_and_how};
+  table[IORING_OP_SOCKET] = {open<SYS_socket, to_make_socket>};
+  table[IORING_OP_CLOSE] = {close};
+  table[IORING_OP_SHUTDOWN] = {call<SYS_shutdown, to_shut_down>, nullptr, kNeedsFile};
+  table[IORING_OP_FSYNC] = {sync, nullptr, kNeedsFile};
+  table[IORING_OP_SYNC_FILE_RANGE] = {call<SYS_sync_file_range, to_sync_range>, nullptr, kNeedsFile};
+  table[IORING_OP_FALLOCATE] = {call<SYS_fallocate, to_allocate>, nullptr, kNeedsFile};
+  table[IORING_OP_FADVISE] = {call<SYS_fadvise64, to_advise_file>, nullptr, kNeedsFile};
+  table[IORING_OP_MADVISE] = {call<SYS_madvise, to_advise_memory>};
+  table[IORING_OP_STATX] = {call<SYS_statx, to_stat>, keep_one_path};
+  table[IORING_OP_RENAMEAT] = {call<SYS_renameat2, to_move>, keep_two_paths};
+  table[IORING_OP_LINKAT] = {call<SYS_linkat, to_move>, keep_two_paths};
+  table[IORING_OP_SYMLINKAT] = {call<SYS_symlinkat, to_make_symlink>, keep_two_paths};
+  table[IORING_OP_UNLINKAT] = {call<SYS_unlinkat, to_unlink>, keep_one_path};
+  table[IORING_OP_MKDIRAT] = {call<SYS_mkdirat, to_make_folder>, keep_one_path};
+  table[IORING_OP_EPOLL_CTL] = {call<SYS_epoll_ctl, to_control_epoll>, keep_epoll_event};
+}
+
+}  // namespace simclock::kernel

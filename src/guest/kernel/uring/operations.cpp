@@ -1,0 +1,45 @@
+#include "guest/kernel/uring/operations.h"
+
+#include "guest/kernel/core/call_prices.h"
+#include "guest/kernel/files/descriptor_table.h"
+#include "guest/kernel/uring/ring.h"
+
+namespace simclock::kernel {
+namespace {
+
+// Like the table of calls, these are the same in every worker, and constant once guests exist.
+constinit Operations operations;
+constinit const SyscallTable* syscalls = nullptr;
+
+}  // namespace
+
+void set_up_operations(const SyscallTable& calls) {
+  syscalls = &calls;
+  add_file_operations(operations);
+  add_transfer_operations(operations);
+  add_control_operations(operations);
+}
+
+const Operation* find_operation(uint8_t opcode) {
+  return opcode < operations.size() && operations[opcode].attempt != nullptr ? &operations[opcode] : nullptr;
+}
+
+SyscallResult make_call(Thread& thread, int number, const SyscallArguments& arguments) {
+  // Its submission has paid what entering the kernel would have.
+  if (Kernel& kernel = thread.kernel(); !thread.call.retried) {
+    kernel.charge(std::max(kernel.cost_of(price_of_call(number)) - kernel.cost_of(&scenario::Profile::call), 0ns));
+  }
+  return syscalls->find(number)(thread, arguments);
+}
+
+SyscallResult place_new_file(Thread& thread, const RingRequest& request, SyscallResult descriptor) {
+  if (descriptor.blocked() || descriptor.value() < 0 || request.entry.file_index == 0) {
+    return descriptor;
+  }
+  const int number = static_cast<int>(descriptor.value());
+  std::shared_ptr<File> file = TRY(thread.descriptors().share_any(number));
+  TRY(thread.descriptors().close(thread.process(), number));
+  return request.ring.files.install(request.entry.file_index, std::move(file));
+}
+
+}  // namespace simclock::kernel

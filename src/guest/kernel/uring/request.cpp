@@ -1,0 +1,76 @@
+#include "guest/kernel/uring/request.h"
+
+#include "guest/kernel/files/descriptor_table.h"
+#include "guest/kernel/uring/operations.h"
+#include "guest/kernel/uring/ring.h"
+#include "guest/kernel/uring/ring_work.h"
+
+namespace simclock::kernel {
+
+RingRequest::RingRequest(Ring& its_ring, Thread& submitter, uint64_t its_id, const io_uring_sqe& its_entry)
+    : Timer(submitter.kernel().timers()),
+      ring(its_ring),
+      work(RingWork::of(submitter.process())),
+      id(its_id),
+      entry(its_entry),
+      submitter_tid_(submitter.tid()) {}
+
+Result<uint64_t> RingRequest::keep(ByteView bytes) {
+  const size_t start = kept_.size();
+  if (start + bytes.size() > RingWork::kStageBytes) {
+    return Errno{EINVAL};
+  }
+  append(kept_, bytes);
+  kept_.resize((kept_.size() + 7) / 8 * 8);
+  return TRY(work.stage()) + start;
+}
+
+Result<uint64_t> RingRequest::keep(uint64_t address, size_t size) {
+  if (size > RingWork::kStageBytes) {
+    return Errno{EINVAL};
+  }
+  Bytes bytes(size);
+  TRY(machine::copy_from_user(bytes, address));
+  return keep(bytes);
+}
+
+void RingRequest::Wait::on_events(Events happened) {
+  if ((happened & events) != 0) {
+    request.make_ready();
+  }
+}
+
+void RingRequest::take_wait(WaitQueue& queue, Events events) { queue.add(waits_.emplace_front(*this, events)); }
+
+void RingRequest::make_ready() {
+  if (!std::exchange(is_ready_, true)) {
+    work.add(ring, id, submitter_tid_);
+  }
+}
+
+SyscallResult RingRequest::attempt(Thread& thread) {
+  is_ready_ = false;
+  waits_.clear();
+  const Thread::Aside aside(thread, call_, *this);
+  const SyscallResult result = call_operation(thread);
+  if (result.blocked()) {
+    thread.call.retried = true;
+    is_uninterruptible_ = thread.on_signal() == OnSignal::kIgnore;
+    thread.call.set_alarm(*this);
+  }
+  return result;
+}
+
+// The file is looked up only now, since an earlier request of its chain may have opened it.
+SyscallResult RingRequest::call_operation(Thread& thread) {
+  if (operation->has(Operation::kNeedsFile) && !file) {
+    file = TRY(has_flag(IOSQE_FIXED_FILE) ? ring.files.share(entry.fd) : thread.descriptors().share(entry.fd));
+    thread.call.file = file;
+  }
+  if (!kept_.empty()) {
+    TRY(machine::copy_to_user(TRY(work.stage()), kept_));
+  }
+  return operation->attempt(thread, *this);
+}
+
+}  // namespace simclock::kernel

@@ -1,0 +1,183 @@
+#include "guest/kernel/uring/resources.h"
+
+#include <bit>
+
+#include "guest/kernel/core/thread.h"
+#include "guest/kernel/files/descriptor_table.h"
+#include "guest/kernel/uring/ring.h"
+#include "guest/machine/address_space.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr uint32_t kMostFiles = 1 << 20;
+constexpr uint32_t kMostRegisteredBuffers = 1 << 14;
+constexpr uint64_t kLargestRegisteredBuffer = 1 << 30;
+constexpr uint32_t kBufferIds = 1 << 16;
+
+}  // namespace
+
+Status RegisteredFiles::set_up(Thread& thread, UserPtr<int> descriptors, uint32_t count) {
+  if (!empty() || count == 0) {
+    return Errno{empty() ? EINVAL : EBUSY};
+  }
+  if (count > std::min<uint64_t>(kMostFiles, thread.process().limits[RLIMIT_NOFILE].rlim_cur)) {
+    return Errno{EMFILE};
+  }
+  slots_.resize(count);
+  for (uint32_t slot = 0; descriptors && slot < count; ++slot) {
+    if (const Status done = put(thread, slot, descriptors + slot); !done) {
+      clear();
+      return done;
+    }
+  }
+  return {};
+}
+
+Status RegisteredFiles::put(Thread& thread, uint32_t slot, UserPtr<int> descriptor) {
+  const int number = TRY(descriptor.read());
+  if (number == IORING_REGISTER_FILES_SKIP) {
+    return {};
+  }
+  std::shared_ptr<File> file = number == -1 ? nullptr : TRY(thread.descriptors().share(number));
+  // A ring that held a ring might never be closed.
+  if (dynamic_cast<Ring*>(file.get()) != nullptr) {
+    return Errno{EBADF};
+  }
+  slots_[slot] = std::move(file);
+  return {};
+}
+
+Result<uint32_t> RegisteredFiles::update(Thread& thread, uint32_t first, UserPtr<int> descriptors, uint32_t count) {
+  if (empty() || count == 0 || uint64_t{first} + count > slots_.size()) {
+    return Errno{empty() ? ENXIO : EINVAL};
+  }
+  for (uint32_t done = 0; done < count; ++done) {
+    if (const Status changed = put(thread, first + done, descriptors + done); !changed) {
+      return done > 0 ? Result<uint32_t>(done) : changed.error();
+    }
+  }
+  return count;
+}
+
+Result<std::shared_ptr<File>> RegisteredFiles::share(uint32_t slot) const {
+  return slot < slots_.size() && slots_[slot] ? Result<std::shared_ptr<File>>(slots_[slot]) : Errno{EBADF};
+}
+
+Result<int> RegisteredFiles::install(uint32_t file_index, std::shared_ptr<File> file) {
+  const bool chooses = file_index == IORING_FILE_INDEX_ALLOC;
+  const size_t slot = chooses ? std::ranges::find(slots_, nullptr) - slots_.begin() : file_index - 1;
+  if (slot >= slots_.size()) {
+    return Errno{chooses ? ENFILE : empty() ? ENXIO : EINVAL};
+  }
+  slots_[slot] = std::move(file);
+  return chooses ? static_cast<int>(slot) : 0;
+}
+
+Status RegisteredFiles::close(uint32_t file_index) {
+  if (file_index > slots_.size()) {
+    return Errno{empty() ? ENXIO : EINVAL};
+  }
+  return std::exchange(slots_[file_index - 1], nullptr) ? Status{} : Errno{EBADF};
+}
+
+Status RegisteredBuffers::set_up(Thread& thread, UserPtr<iovec> buffers, uint32_t count) {
+  if (!empty() || count == 0 || count > kMostRegisteredBuffers) {
+    return Errno{empty() ? EINVAL : EBUSY};
+  }
+  std::vector<machine::Range> ranges;
+  for (uint32_t index = 0; index < count; ++index) {
+    const iovec buffer = TRY((buffers + index).read());
+    const auto start = reinterpret_cast<uint64_t>(buffer.iov_base);
+    const machine::Range range = ranges.emplace_back(machine::Range{start, start + buffer.iov_len});
+    const bool is_sound =
+        buffer.iov_len > 0 && buffer.iov_len <= kLargestRegisteredBuffer && range.end > start &&
+        thread.process().memory->is_mapped({machine::page_floor(start), machine::page_ceil(range.end)});
+    if (!is_sound && range.end != 0) {
+      return Errno{EFAULT};
+    }
+  }
+  buffers_ = std::move(ranges);
+  return {};
+}
+
+Status RegisteredBuffers::check(uint16_t index, uint64_t address, uint64_t length) const {
+  const bool fits = index < buffers_.size() && address >= buffers_[index].start && address <= buffers_[index].end &&
+                    length <= buffers_[index].end - address;
+  return fits ? Status{} : Errno{EFAULT};
+}
+
+Status ProvidedBuffers::provide(uint16_t group, io_uring_buf first, uint32_t count) {
+  if (count == 0 || count > kBufferIds) {
+    return Errno{E2BIG};
+  }
+  Group& buffers = groups_[group];
+  if (buffers.ring || first.bid + count > kBufferIds) {
+    return Errno{EINVAL};
+  }
+  for (; count > 0; --count, first.addr += first.len, ++first.bid) {
+    buffers.listed.push_back(first);
+  }
+  return {};
+}
+
+Result<uint32_t> ProvidedBuffers::remove(uint16_t group, uint32_t most) {
+  const auto found = groups_.find(group);
+  if (most == 0 || found == groups_.end() || found->second.ring) {
+    return Errno{most > 0 && found == groups_.end() ? ENOENT : EINVAL};
+  }
+  std::deque<io_uring_buf>& listed = found->second.listed;
+  const uint32_t count = std::min<size_t>(most, listed.size());
+  listed.erase(listed.begin(), listed.begin() + count);
+  return count;
+}
+
+Status ProvidedBuffers::add_ring(const io_uring_buf_reg& ring) {
+  // Later kernels have flags in the padding.
+  if (ring.pad != 0 || ring.ring_addr % machine::kPageSize != 0 || !std::has_single_bit(ring.ring_entries) ||
+      ring.ring_entries >= kBufferIds) {
+    return Errno{EINVAL};
+  }
+  TRY(UserPtr<io_uring_buf>{ring.ring_addr}.read());
+  Group& group = groups_[ring.bgid];
+  if (group.ring || !group.listed.empty()) {
+    return Errno{EEXIST};
+  }
+  group = {.ring = {ring.ring_addr}, .ring_entries = ring.ring_entries};
+  return {};
+}
+
+Status ProvidedBuffers::remove_ring(uint16_t group) {
+  const auto found = groups_.find(group);
+  if (found == groups_.end() || !found->second.ring) {
+    return Errno{found == groups_.end() ? ENOENT : EINVAL};
+  }
+  groups_.erase(found);
+  return {};
+}
+
+Result<io_uring_buf> ProvidedBuffers::next(uint16_t group) const {
+  const auto found = groups_.find(group);
+  if (found == groups_.end()) {
+    return Errno{ENOBUFS};
+  }
+  const Group& buffers = found->second;
+  if (!buffers.ring) {
+    return buffers.listed.empty() ? Errno{ENOBUFS} : Result<io_uring_buf>(buffers.listed.front());
+  }
+  // A ring's tail lies in the spare field of its first entry.
+  if (TRY(buffers.ring.read()).resv == buffers.ring_head) {
+    return Errno{ENOBUFS};
+  }
+  return (buffers.ring + buffers.ring_head % buffers.ring_entries).read();
+}
+
+void ProvidedBuffers::take_next(uint16_t group) {
+  if (Group& buffers = groups_.at(group); buffers.ring) {
+    ++buffers.ring_head;
+  } else {
+    buffers.listed.pop_front();
+  }
+}
+
+}  // namespace simclock::kernel
