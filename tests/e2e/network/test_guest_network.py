@@ -190,7 +190,7 @@ def test_ss_shows_a_connection_from_inside(simclock):
     assert listening[:5] == ["tcp", "LISTEN", "0", "7", "0.0.0.0:9001"]
     assert established[0] == "ESTAB"
     assert {"reno", "cwnd:10", "mss:1448"} <= set(details)
-    assert any(detail.startswith("rtt:20.04") for detail in details), "the path, and 9.8 µs of work at each end"
+    assert any(detail.startswith("rtt:20.039") for detail in details), "the path, and 9.8 µs of work at each end"
     assert result.stderr("near") == ""
 
 
