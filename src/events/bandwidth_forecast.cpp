@@ -5,7 +5,7 @@ namespace simclock::events {
 BandwidthForecast::BandwidthForecast(const scenario::Scenario& scenario, GuestId guest, bool is_uplink,
                                      const Timeline& timeline)
     : ahead_(timeline), guest_(guest), is_uplink_(is_uplink) {
-  ahead_.forget_coming_picks(scenario, guest);
+  ahead_.forget_coming_decisions(scenario, guest);
   review(scenario);
 }
 

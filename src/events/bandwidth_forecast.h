@@ -5,7 +5,7 @@
 namespace simclock::events {
 
 // The bandwidth that one direction of a guest's access link will have when a packet that queues now starts to be sent.
-// An event whose pick is still open cannot be foreseen, so it reaches only the packets that join after it.
+// An event whose pick or cue is still open cannot be foreseen, so it reaches only the packets that join after it.
 class BandwidthForecast {
  public:
   // Make a new one after each `set` event and each end of one, with `timeline` just past that.

@@ -6,7 +6,7 @@ namespace simclock::events {
 
 DiskForecast::DiskForecast(const scenario::Scenario& scenario, GuestId guest, Timeline timeline)
     : ahead_(std::move(timeline)), settings_(ahead_.settings(scenario, guest).disk), guest_(guest) {
-  ahead_.forget_coming_picks(scenario, guest);
+  ahead_.forget_coming_decisions(scenario, guest);
 }
 
 const scenario::Disk& DiskForecast::at(const scenario::Scenario& scenario, Instant starts) {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/utf8.h"
+
 namespace simclock::events {
 namespace {
 
@@ -12,22 +14,34 @@ constexpr size_t kLongestLine = 64 << 10;
 
 }  // namespace
 
-OutputWatcher::OutputWatcher(const scenario::Scenario& scenario)
+OutputWatcher::OutputWatcher(const scenario::Scenario& scenario, const Decisions& decisions, Post post)
     : scenario_(scenario),
-      picks_(picks_by_watch(scenario)),
+      decisions_(decisions),
+      post_(std::move(post)),
       watches_of_(scenario.watches.empty() ? 0 : scenario.guests.size()) {
-  for (uint32_t watch = 0; watch < scenario.watches.size(); ++watch) {
-    patterns_.push_back(std::make_unique<RE2>(scenario.watches[watch].pattern, RE2::Quiet));
-    for (const GuestId guest : scenario.watches[watch].among) {
-      watches_of_[guest].push_back(watch);
+  for (std::vector<PickId>& picks : picks_by_watch(scenario)) {
+    const scenario::Watch& watch = scenario.watches[watches_.size()];
+    std::unique_ptr<RE2>& pattern = patterns_[watch.pattern];
+    if (!pattern) {
+      pattern = std::make_unique<RE2>(watch.pattern, RE2::Quiet);
+    }
+    for (const GuestId guest : watch.among) {
+      watches_of_[guest].push_back(watches_.size());
+    }
+    watches_.push_back({pattern.get(), std::move(picks)});
+  }
+  for (scenario::SignId id = 0; id < scenario.signs.size(); ++id) {
+    if (const scenario::Sign& sign = scenario.signs[id]; sign.watch != scenario::Sign::kNoWatch) {
+      watches_[sign.watch].sign = id;
+    } else {
+      signs_by_note_[{sign.guest, kSignNotes.at(static_cast<size_t>(sign.kind))}] = id;
     }
   }
 }
 
 OutputWatcher::~OutputWatcher() = default;
 
-void OutputWatcher::read(GuestId guest, Instant at, bool is_error_stream, ByteView text, WatchedOutput& so_far,
-                         const std::function<void(PickId, LineSighting)>& on_match) const {
+void OutputWatcher::read(GuestId guest, Instant at, bool is_error_stream, ByteView text, WatchedOutput& so_far) const {
   std::string& line = so_far.open_lines[is_error_stream ? 1 : 0];
   if (text.empty()) {
     line.clear();
@@ -39,16 +53,45 @@ void OutputWatcher::read(GuestId guest, Instant at, bool is_error_stream, ByteVi
       return;
     }
     rest.remove_prefix(end + 1);
-    for (const uint32_t watch : watches_of_[guest]) {
-      const auto pick = std::ranges::upper_bound(picks_[watch], at + scenario::kNewsDelay, {},
-                                                 [&](PickId each) { return scenario_.picks[each].at; });
-      if (pick != picks_[watch].end() && RE2::PartialMatch(line, *patterns_[watch])) {
-        Instant& last = so_far.last_matches[*pick];
-        last = std::max(last, at);
-        on_match(*pick, LineSighting::of(guest, at));
+    read_line(guest, at, line, so_far);
+    line.clear();
+  }
+}
+
+void OutputWatcher::read_line(GuestId guest, Instant at, const std::string& line, WatchedOutput& so_far) const {
+  std::optional<std::string> text;  // As metrics see it: no part of a pattern matches a byte that is not UTF-8.
+  for (const uint32_t index : watches_of_[guest]) {
+    const Watch& watch = watches_[index];
+    if (const auto topic = topic_of(watch, at, so_far)) {
+      if (!text) {
+        text = valid_utf8(line);
+      }
+      if (RE2::PartialMatch(*text, *watch.pattern)) {
+        post(*topic, watch.sign ? Sighting::for_sign(at) : Sighting::for_pick(guest, at), so_far);
       }
     }
-    line.clear();
+  }
+}
+
+std::optional<Topic> OutputWatcher::topic_of(const Watch& watch, Instant at, const WatchedOutput& so_far) const {
+  if (watch.sign) {
+    return so_far.news.contains(*watch.sign) ? std::nullopt : watch.sign;
+  }
+  const auto pick = std::ranges::upper_bound(watch.picks, at + scenario::kNewsDelay, {},
+                                             [&](PickId each) { return decisions_.instant_of_pick(each); });
+  return pick == watch.picks.end() ? std::nullopt : std::optional<Topic>(scenario_.signs.size() + *pick);
+}
+
+void OutputWatcher::read_note(GuestId guest, Instant at, std::string_view note, WatchedOutput& so_far) const {
+  if (const auto sign = signs_by_note_.find({guest, note}); sign != signs_by_note_.end()) {
+    post(sign->second, Sighting::for_sign(at), so_far);
+  }
+}
+
+void OutputWatcher::post(Topic topic, Sighting sighting, WatchedOutput& so_far) const {
+  if (Sighting& best = so_far.news[topic]; best < sighting) {
+    best = sighting;
+    post_(topic, sighting);
   }
 }
 

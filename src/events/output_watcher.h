@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "events/picks.h"
+#include "events/decisions.h"
 
 namespace re2 {
 class RE2;
@@ -18,27 +18,43 @@ namespace simclock::events {
 // What the watches have made of one guest's output so far.
 struct WatchedOutput {
   std::array<std::string, 2> open_lines;  // Of standard output and error.
-  std::map<PickId, Instant> last_matches;
-  SIMCLOCK_FIELDS(open_lines, last_matches)
+  std::map<Topic, Sighting> news;
+  SIMCLOCK_FIELDS(open_lines, news)
 };
 
-// Matches guests' lines against the patterns of `last_printed`. A line counts from the write that ends it.
+// Turns what guests print, and what their inits note, into news. A line counts from the write that ends it.
 // Workers use it as the run goes, and readers of the records again afterwards.
 class OutputWatcher {
  public:
-  explicit OutputWatcher(const scenario::Scenario& scenario);
+  using Post = std::function<void(Topic, Sighting)>;
+
+  // `decisions` must know each cue that has fallen by the time of the output.
+  OutputWatcher(const scenario::Scenario& scenario, const Decisions& decisions, Post post);
   ~OutputWatcher();
 
   [[nodiscard]] bool watches(GuestId guest) const { return !watches_of_.empty() && !watches_of_[guest].empty(); }
-  // Calls `on_match` with the first pick that each matching line counts for.
-  void read(GuestId guest, Instant at, bool is_error_stream, ByteView text, WatchedOutput& so_far,
-            const std::function<void(PickId, LineSighting)>& on_match) const;
+  void read(GuestId guest, Instant at, bool is_error_stream, ByteView text, WatchedOutput& so_far) const;
+  void read_note(GuestId guest, Instant at, std::string_view note, WatchedOutput& so_far) const;
 
  private:
+  struct Watch {
+    const re2::RE2* pattern = nullptr;
+    std::vector<PickId> picks;
+    std::optional<scenario::SignId> sign;
+  };
+
+  void read_line(GuestId guest, Instant at, const std::string& line, WatchedOutput& so_far) const;
+  // The first pick that a line of this instant counts for, or the sign if the guest has yet to give it.
+  [[nodiscard]] std::optional<Topic> topic_of(const Watch& watch, Instant at, const WatchedOutput& so_far) const;
+  void post(Topic topic, Sighting sighting, WatchedOutput& so_far) const;
+
   const scenario::Scenario& scenario_;
-  std::vector<std::vector<PickId>> picks_;  // By watch, like patterns_.
-  std::vector<std::unique_ptr<re2::RE2>> patterns_;
+  const Decisions& decisions_;
+  Post post_;
+  std::map<std::string, std::unique_ptr<re2::RE2>> patterns_;
+  std::vector<Watch> watches_;
   std::vector<std::vector<uint32_t>> watches_of_;  // By guest.
+  std::map<std::pair<GuestId, std::string_view>, scenario::SignId> signs_by_note_;
 };
 
 }  // namespace simclock::events

@@ -43,81 +43,160 @@ void apply(const scenario::SettingsChange& change, GuestSettings& to) {
   copy("cpu.speed", from.speed_thousandths, to.speed_thousandths);
 }
 
+CueId cue_of(const GuestEvent& event) { return event.cued.cue; }
+
 }  // namespace
 
-bool Timeline::may_start_again(const scenario::Guest& guest) const {
-  return std::ranges::count(std::span(guest.events).subspan(next_), Kind::kStart, &GuestEvent::kind) > 0;
+std::span<const GuestEvent> cued_events(const scenario::Guest& guest) {
+  if (guest.events.empty() || !guest.events.back().cued) {
+    return {};
+  }
+  return {std::ranges::partition_point(guest.events, [](const GuestEvent& event) { return !event.cued; }),
+          guest.events.end()};
 }
 
-void Timeline::note_picked(PickId pick) {
-  if (const auto place = std::ranges::lower_bound(picked_by_, pick); place == picked_by_.end() || *place != pick) {
-    picked_by_.insert(place, pick);
+bool starts_programs(const GuestEvent& event) {
+  return event.kind == Kind::kStart || event.kind == Kind::kRecover || event.kind == Kind::kExec;
+}
+
+bool Timeline::is_to_come(const GuestEvent& event, const scenario::Guest& guest) const {
+  const auto cue = cues_.find(event.cued.cue);
+  return cue == cues_.end() ||
+         coming_.contains({cue->second + event.cued.delay, &event - std::to_address(guest.events.end())});
+}
+
+bool Timeline::has_more(const scenario::Guest& guest) const {
+  const std::span<const GuestEvent> cued = cued_events(guest);
+  return next_at(guest) != kNever ||
+         std::ranges::any_of(cued, [&](const GuestEvent& event) { return is_to_come(event, guest); });
+}
+
+bool Timeline::may_start_programs(const scenario::Guest& guest) const {
+  return std::ranges::any_of(std::span(guest.events).subspan(next_), [&](const GuestEvent& event) {
+    return starts_programs(event) && is_to_come(event, guest);
+  });
+}
+
+void Timeline::note_cue(const scenario::Guest& guest, CueId cue, Instant at) {
+  if (cues_.try_emplace(cue, at).second) {
+    for (const GuestEvent& event : std::ranges::equal_range(cued_events(guest), cue, {}, cue_of)) {
+      coming_.insert({at + event.cued.delay, &event - std::to_address(guest.events.end())});
+    }
   }
 }
 
-void Timeline::forget_coming_picks(const scenario::Scenario& scenario, GuestId guest) {
-  const Instant reached = next_ == 0 ? Instant::min() : scenario.guests[guest].events[next_ - 1].at;
-  std::erase_if(picked_by_, [&](PickId pick) { return scenario.picks[pick].at > reached; });
+void Timeline::hear_cues(const scenario::Guest& guest, const Decisions& decisions, Instant known_until) {
+  const std::span<const GuestEvent> events = cued_events(guest);
+  for (auto event = events.begin(); event != events.end();
+       event = std::ranges::upper_bound(event, events.end(), event->cued.cue, {}, cue_of)) {
+    if (const Instant at = decisions.instant_of_cue(event->cued.cue); at <= known_until && at != kNever) {
+      note_cue(guest, event->cued.cue, at);
+    }
+  }
+}
+
+void Timeline::forget_coming_decisions(const scenario::Scenario& scenario, GuestId guest) {
+  std::erase_if(cues_, [&](const auto& cue) { return cue.second > reached_; });
+  std::erase_if(coming_, [&](const Coming& coming) {
+    return !cues_.contains(scenario.guests[guest].events.end()[coming.place].cued.cue);
+  });
+  std::erase_if(picked_by_, [&](PickId id) {
+    const scenario::Pick& pick = scenario.picks[id];
+    const auto cue = cues_.find(pick.cued.cue);
+    return (cue == cues_.end() ? pick.at : cue->second + pick.cued.delay) > reached_;
+  });
+}
+
+const GuestEvent& Timeline::peek(const scenario::Guest& guest) const {
+  return next_fixed_at(guest) == next_at(guest) ? guest.events[next_] : guest.events.end()[coming_.begin()->place];
 }
 
 std::optional<GuestEvent> Timeline::take(const scenario::Guest& guest) {
   if (std::exchange(owes_pause_, false)) {
-    return GuestEvent{.at = guest.events[next_ - 1].at, .kind = Kind::kPause};
+    return GuestEvent{.at = reached_, .kind = Kind::kPause};
   }
-  const GuestEvent& event = guest.events[next_++];
-  const bool is_ours = event.pick == scenario::kNoPick || std::ranges::binary_search(picked_by_, event.pick);
+  GuestEvent event = peek(guest);
+  event.at = reached_ = next_at(guest);
+  if (event.cued) {
+    coming_.erase(coming_.begin());
+  } else {
+    ++next_;
+  }
+  const bool is_ours = event.pick == scenario::kNoPick || picked_by_.contains(event.pick);
   return is_ours && has_effect(event) ? std::optional(event) : std::nullopt;
 }
 
-std::optional<GuestEvent> Timeline::take(const scenario::Scenario& scenario, GuestId guest, const Picks& picks,
+std::optional<GuestEvent> Timeline::take(const scenario::Scenario& scenario, GuestId guest, const Decisions& decisions,
                                          Instant known_until) {
-  const PickId pick = owes_pause_ ? scenario::kNoPick : scenario.guests[guest].events[next_].pick;
-  if (pick != scenario::kNoPick && scenario.picks[pick].at <= known_until && picks.guest_of(pick) == guest) {
+  const PickId pick = owes_pause_ ? scenario::kNoPick : peek(scenario.guests[guest]).pick;
+  if (pick != scenario::kNoPick && decisions.instant_of_pick(pick) <= known_until &&
+      decisions.guest_of(pick) == guest) {
     note_picked(pick);
   }
   return take(scenario.guests[guest]);
 }
 
 bool Timeline::has_effect(const GuestEvent& event) {
-  if (event.is_outage()) {
-    const bool changes_state = holds_.apply(event);
-    owes_pause_ = changes_state && event.kind == Kind::kStart && holds_.is_paused();
-    return changes_state;
+  switch (event.kind) {
+    case Kind::kSet:
+      changes_.push_back(event.value);
+      return true;
+    case Kind::kUnset:
+      return std::erase(changes_, event.value) > 0;
+    case Kind::kSignal:
+    case Kind::kExec:
+      return !holds_.is_off();
+    case Kind::kRelease:
+    case Kind::kCorrupt:
+    case Kind::kMove:
+      return true;
+    default:
+      const bool changes_state = holds_.apply(event);
+      owes_pause_ = changes_state && event.kind == Kind::kStart && holds_.is_paused();
+      return changes_state;
   }
-  if (event.kind == Kind::kSet) {
-    changes_.push_back(event.value);
-    return true;
-  }
-  return event.kind == Kind::kUnset ? std::erase(changes_, event.value) > 0 : !holds_.is_off();
 }
 
 GuestSettings Timeline::settings(const scenario::Scenario& scenario, GuestId guest) const {
   GuestSettings settings = scenario.guests[guest].first_settings();
   for (const uint32_t change : changes_) {
+    const Duration offset = settings.clock.offset;
     apply(scenario.changes[change], settings);
+    // Cues may fall in any order, and a clock never goes back.
+    settings.clock.offset = std::max(settings.clock.offset, offset);
   }
   return settings;
 }
 
-std::vector<GuestEvent> events_that_happen(const scenario::Scenario& scenario, GuestId guest, const Picks& picks,
-                                           Instant known_until) {
+std::vector<GuestEvent> events_that_happen(const scenario::Scenario& scenario, GuestId guest,
+                                           const Decisions& decisions, Instant known_until) {
   std::vector<GuestEvent> events;
-  for (Timeline timeline; timeline.next_at(scenario.guests[guest]) != kNever;) {
-    if (const auto event = timeline.take(scenario, guest, picks, known_until)) {
+  Timeline timeline;
+  timeline.hear_cues(scenario.guests[guest], decisions, known_until);
+  while (timeline.next_at(scenario.guests[guest]) != kNever) {
+    if (const auto event = timeline.take(scenario, guest, decisions, known_until)) {
       events.push_back(*event);
     }
   }
   return events;
 }
 
-void ForeseenOutages::foresee(Instant now, const scenario::Scenario& scenario, GuestId guest, const Picks& picks) {
-  good_until_ = Instant::max();
+void ForeseenOutages::foresee(Instant now, const scenario::Scenario& scenario, GuestId guest,
+                              const Decisions& decisions) {
+  has_cues_ = std::ranges::any_of(cued_events(scenario.guests[guest]), &GuestEvent::is_outage);
+  version_ = decisions.version();
+  // Only a resume before the end keeps packets.
+  const Instant last = kStart + scenario.duration - 1ns;
+  good_until_ = has_cues_ && now < last ? last : Instant::max();
   for (const GuestEvent& event : scenario.guests[guest].events) {
-    if (event.pick != scenario::kNoPick && event.is_outage() && scenario.picks[event.pick].at > now) {
-      good_until_ = std::min(good_until_, scenario.picks[event.pick].at);
+    const Instant decided_at = has_cues_                         ? decisions.instant_of(event.at, event.cued)
+                               : event.pick != scenario::kNoPick ? decisions.instant_of_pick(event.pick)
+                                                                 : now;
+    if (event.is_outage() && decided_at > now) {
+      good_until_ = std::min(good_until_, decided_at);
     }
   }
-  events_ = events_that_happen(scenario, guest, picks, now);
+  events_ = events_that_happen(scenario, guest, decisions, now);
   std::erase_if(events_, [&](const GuestEvent& event) { return !event.is_outage() || event.at >= good_until_; });
   if (good_until_ != Instant::max()) {
     events_.push_back({.at = good_until_, .kind = Kind::kResume});

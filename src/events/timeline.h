@@ -1,69 +1,109 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
-#include "events/picks.h"
+#include "events/decisions.h"
 #include "scenario/events/holds.h"
 
 namespace simclock::events {
 
-// Goes through one guest's events in order. Kills and pauses that overlap merge, and an event with a pick happens only
-// if that picked this guest. Each call is handed the guest's part of the scenario, which an arena may not keep.
+// Goes through one guest's events in order. Kills and pauses that overlap merge, an event with a pick happens only if
+// that picked this guest, and one with a cue only once that has fallen. At one instant, those with no cue come first.
+// Each call is handed the guest's part of the scenario, which an arena may not keep.
 class Timeline {
  public:
   [[nodiscard]] Instant next_at(const scenario::Guest& guest) const {
-    return owes_pause_ ? guest.events[next_ - 1].at : next_ < guest.events.size() ? guest.events[next_].at : kNever;
+    return owes_pause_ ? reached_ : std::min(next_fixed_at(guest), coming_.empty() ? kNever : coming_.begin()->at);
   }
-  [[nodiscard]] bool may_start_again(const scenario::Guest& guest) const;
+  // Neither depends on how early it hears of a cue.
+  [[nodiscard]] bool has_more(const scenario::Guest& guest) const;
+  [[nodiscard]] bool may_start_programs(const scenario::Guest& guest) const;
 
-  // Call it before the pick's instant is taken.
-  void note_picked(PickId pick);
-  [[nodiscard]] const std::vector<PickId>& picked_by() const { return picked_by_; }
+  // Call them before their instants are taken.
+  void note_picked(PickId pick) { picked_by_.insert(pick); }
+  void note_cue(const scenario::Guest& guest, CueId cue, Instant at);
+  [[nodiscard]] const std::set<PickId>& picked_by() const { return picked_by_; }
+  [[nodiscard]] const std::map<CueId, Instant>& cues() const { return cues_; }
   // Those after the last event that it took. Whether they are known yet depends on the placement.
-  void forget_coming_picks(const scenario::Scenario& scenario, GuestId guest);
+  void forget_coming_decisions(const scenario::Scenario& scenario, GuestId guest);
 
-  // Moves past the next event, and gives it unless it changes nothing.
+  // Moves past the next event, and gives it, with its instant, unless it changes nothing.
   std::optional<scenario::GuestEvent> take(const scenario::Guest& guest);
-  // The same, for those who can ask whom a pick has picked. Picks after `known_until` count as another guest's.
-  std::optional<scenario::GuestEvent> take(const scenario::Scenario& scenario, GuestId guest, const Picks& picks,
-                                           Instant known_until);
+
+  // For those who can ask what has been decided. Cues after `known_until` count as open, and picks as another guest's.
+  void hear_cues(const scenario::Guest& guest, const Decisions& decisions, Instant known_until);
+  std::optional<scenario::GuestEvent> take(const scenario::Scenario& scenario, GuestId guest,
+                                           const Decisions& decisions, Instant known_until);
 
   // The guest's own, under the `set` events that hold now.
   [[nodiscard]] scenario::GuestSettings settings(const scenario::Scenario& scenario, GuestId guest) const;
 
  private:
+  // An event whose cue has fallen.
+  struct Coming {
+    Instant at;
+    // From the end of the guest's events, since a checkpoint may be restored under more or fewer that have no cue.
+    std::ptrdiff_t place = 0;
+
+    auto operator<=>(const Coming&) const = default;  // NOLINT(modernize-use-nullptr): clang 14 errs.
+  };
+
+  [[nodiscard]] Instant next_fixed_at(const scenario::Guest& guest) const {
+    return next_ < guest.events.size() ? guest.events[next_].at : kNever;
+  }
+  [[nodiscard]] const scenario::GuestEvent& peek(const scenario::Guest& guest) const;
+  [[nodiscard]] bool is_to_come(const scenario::GuestEvent& event, const scenario::Guest& guest) const;
   bool has_effect(const scenario::GuestEvent& event);
 
-  size_t next_ = 0;
+  size_t next_ = 0;  // Among those with no cue.
+  Instant reached_ = Instant::min();
   scenario::Holds holds_;
-  bool owes_pause_ = false;        // A guest starts unpaused, so a pause that still holds is given again.
-  std::vector<PickId> picked_by_;  // Sorted.
+  bool owes_pause_ = false;  // A guest starts unpaused, so a pause that still holds is given again.
+  std::set<PickId> picked_by_;
+  std::map<CueId, Instant> cues_;
+  std::set<Coming> coming_;
   std::vector<uint32_t> changes_;  // In Scenario::changes, oldest first.
 };
 
-// The events that happen to a guest, as far as the picks up to `known_until` tell.
+// The last of a guest's events: those that have a cue.
+std::span<const scenario::GuestEvent> cued_events(const scenario::Guest& guest);
+
+// Whether the run has yet to decide something that bears on the packets for its guest.
+inline bool is_left_open(const scenario::GuestEvent& event) {
+  return event.pick != scenario::kNoPick || (event.cued && (event.is_outage() || event.changes_settings()));
+}
+
+// While such an event is to come, the run does not end early.
+bool starts_programs(const scenario::GuestEvent& event);
+
+// The events that happen to a guest, as far as the decisions up to `known_until` tell.
 std::vector<scenario::GuestEvent> events_that_happen(const scenario::Scenario& scenario, GuestId guest,
-                                                     const Picks& picks, Instant known_until);
+                                                     const Decisions& decisions, Instant known_until);
 
 // A guest's kills, starts, pauses and resumes, as they can be foreseen at an instant. Nothing can be told past the
-// first of them whose pick is still open. A resume stands in its place, so that a paused guest keeps its packets.
+// first of them whose pick is still open, nor past the present if any has a cue. A resume stands in the place of what
+// is not known, so that a paused guest keeps its packets.
 class ForeseenOutages {
  public:
   // `now` never decreases.
   std::span<const scenario::GuestEvent> at(Instant now, const scenario::Scenario& scenario, GuestId guest,
-                                           const Picks& picks) {
-    if (now >= good_until_) [[unlikely]] {
-      foresee(now, scenario, guest, picks);
+                                           const Decisions& decisions) {
+    if (now >= good_until_ || (has_cues_ && version_ != decisions.version())) [[unlikely]] {
+      foresee(now, scenario, guest, decisions);
     }
     return events_;
   }
 
  private:
-  void foresee(Instant now, const scenario::Scenario& scenario, GuestId guest, const Picks& picks);
+  void foresee(Instant now, const scenario::Scenario& scenario, GuestId guest, const Decisions& decisions);
 
   Instant good_until_ = Instant::min();
+  bool has_cues_ = false;
+  uint32_t version_ = 0;
   std::vector<scenario::GuestEvent> events_;
 };
 

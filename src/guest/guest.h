@@ -27,7 +27,8 @@ inline constexpr size_t kReceiveRingPackets = 1024;
 // It could not hold many more: a process may have 65,530 mappings, and a server takes about 150.
 inline constexpr uint32_t kSlotCount = 300;
 
-enum class OutputStream : uint8_t { kStdout, kStderr, kStrace };
+// Only the records know the last as a stream: see Sink::note.
+enum class OutputStream : uint8_t { kStdout, kStderr, kStrace, kNotes };
 
 // Takes what a guest produces, in the worker's own process and on the worker's own heap.
 // Each kind of item comes in time order, and the items do not depend on where grants were cut.
@@ -39,6 +40,8 @@ class Sink {
   virtual void transmit(Instant sent, Instant departed, ByteView packet) = 0;
   // No text means that the line so far breaks off, since its writer has died of a signal or the guest was killed.
   virtual void output(Instant at, OutputStream stream, ByteView text) = 0;
+  // From the guest's init: one of events::kSignNotes, or a restart.
+  virtual void note(Instant /*at*/, std::string_view /*text*/) {}
   // From `at` on, no awaited process runs and nothing waits to start. Called once at most.
   virtual void settled(Instant at) = 0;
   // A process ended against its `expect`, or the guest cannot go on.
@@ -90,12 +93,14 @@ class Guest {
   // Returns when the NIC will really get it: later than `due` only if the guest's clock has passed that.
   virtual Instant deliver(Instant due, ByteView packet) = 0;
 
-  // A grant: does everything that happens strictly before `horizon`. A new or restored guest may be given any horizon,
+  // A grant: does everything that happens strictly before `horizon`. A guest may be given any horizon,
   // even one in its past, just to learn its next wake-up.
   virtual GrantResult run(Instant horizon, Sink& sink) = 0;
 
   // A `last_printed` has picked this guest. Told before any grant past that pick's instant, and maybe again.
   virtual void note_picked(uint32_t /*pick*/) {}
+  // A cue of some of its events falls at `at`. Told in the same way, and followed by a grant of no time.
+  virtual void note_cue(uint32_t /*cue*/, Instant /*at*/) {}
 
   // Hints, which only ask the cache for memory. A grant is near:
   virtual void warm_up() {}

@@ -7,9 +7,9 @@ namespace simclock::network {
 // One direction of a guest's access link that events change.
 class AccessLink {
  public:
-  AccessLink(const scenario::Scenario& scenario, const events::Picks& picks, GuestId guest, bool is_uplink)
+  AccessLink(const scenario::Scenario& scenario, const events::Decisions& decisions, GuestId guest, bool is_uplink)
       : scenario_(scenario),
-        picks_(picks),
+        decisions_(decisions),
         guest_(guest),
         is_uplink_(is_uplink),
         forecast_(scenario, guest, is_uplink) {
@@ -18,8 +18,9 @@ class AccessLink {
 
   // For a packet that joins the queue now, and starts to be sent at `starts`. Neither ever decreases.
   const scenario::LinkSpec& at(Instant now, Instant starts) {
+    timeline_.hear_cues(scenario_.guests[guest_], decisions_, now);
     while (timeline_.next_at(scenario_.guests[guest_]) <= now) {
-      if (const auto event = timeline_.take(scenario_, guest_, picks_, now); event && event->changes_settings()) {
+      if (const auto event = timeline_.take(scenario_, guest_, decisions_, now); event && event->changes_settings()) {
         review();
         forecast_ = {scenario_, guest_, is_uplink_, timeline_};
       }
@@ -35,7 +36,7 @@ class AccessLink {
   }
 
   const scenario::Scenario& scenario_;
-  const events::Picks& picks_;
+  const events::Decisions& decisions_;
   GuestId guest_;
   bool is_uplink_;
   events::Timeline timeline_;

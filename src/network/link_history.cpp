@@ -43,12 +43,12 @@ const BackgroundRates* LinkHistory::background(PortId port) const {
   return found == background_.end() ? nullptr : &found->second;
 }
 
-std::unique_ptr<AccessLink> LinkHistory::changing_access(PortId port, const events::Picks& picks) const {
+std::unique_ptr<AccessLink> LinkHistory::changing_access(PortId port, const events::Decisions& decisions) const {
   if (!numbering_.is_access(port) || !scenario_.guests[numbering_.guest_of(port)].fastest_access) {
     return nullptr;
   }
   const GuestId guest = numbering_.guest_of(port);
-  return std::make_unique<AccessLink>(scenario_, picks, guest, port == numbering_.uplink(guest));
+  return std::make_unique<AccessLink>(scenario_, decisions, guest, port == numbering_.uplink(guest));
 }
 
 Duration LinkHistory::least_delay(PortId port) const {

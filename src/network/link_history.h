@@ -23,7 +23,7 @@ class LinkHistory {
   // Null if it has none.
   [[nodiscard]] const BackgroundRates* background(PortId port) const;
   // Null unless it is part of an access link that events change.
-  [[nodiscard]] std::unique_ptr<AccessLink> changing_access(PortId port, const events::Picks& picks) const;
+  [[nodiscard]] std::unique_ptr<AccessLink> changing_access(PortId port, const events::Decisions& decisions) const;
 
   // No packet ever gets from this port's queue to the far end sooner. At least 1 ns.
   [[nodiscard]] Duration least_delay(PortId port) const;

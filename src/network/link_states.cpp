@@ -10,6 +10,8 @@ namespace {
 
 using scenario::LinkId;
 
+Duration cost_of(const scenario::LinkSpec& spec) { return spec.down ? kForever : spec.route_cost(); }
+
 // Follows the links' latencies, and remembers every state in which it has been asked for a number.
 class StateNumberer {
  public:
@@ -17,7 +19,7 @@ class StateNumberer {
       : network_(network), all_up_(initial_latencies(network)), last_numbered_(all_up_) {}
 
   void set(LinkId link, uint32_t spec) {
-    const Duration latency = network_.specs[spec].down ? kForever : network_.specs[spec].route_cost();
+    const Duration latency = cost_of(network_.specs[spec]);
     const bool was_unusual = unusual_.erase(link) > 0;
     if (latency != all_up_[link]) {
       unusual_[link] = latency;
@@ -60,18 +62,46 @@ LinkStates::LinkStates(const scenario::Scenario& scenario) {
 }
 
 void LinkStates::list_states(const scenario::Network& network) {
+  const scenario::CuedLinks& cued = network.cued_links;
+  std::map<std::vector<Duration>, uint32_t> variant_numbers;
+  std::vector<const std::vector<uint32_t>*> variant_specs;
+  for (const scenario::CuedLinks::State& state : cued.states) {
+    std::vector<Duration> costs;
+    for (const uint32_t spec : state.specs) {
+      costs.push_back(cost_of(network.specs[spec]));
+    }
+    const auto [known, is_new] = variant_numbers.try_emplace(std::move(costs), variant_specs.size());
+    variant_of_.push_back(known->second);
+    if (is_new) {
+      variant_specs.push_back(&state.specs);
+    }
+  }
+
   StateNumberer links(network);
+  const auto number = [&] {
+    const StateId state = links.number(changes_);
+    if (variant_specs.size() > 1 && variants_.try_emplace(state, variant_specs.size()).second) {
+      // Backwards, which leaves the links as they were.
+      for (size_t variant = variant_specs.size(); variant-- > 0;) {
+        for (size_t place = 0; place < cued.links.size(); ++place) {
+          links.set(cued.links[place], (*variant_specs[variant])[place]);
+        }
+        variants_[state][variant] = links.number(changes_);
+      }
+    }
+    return state;
+  };
   links.number(changes_);
   for (LinkId link = 0; link < network.links.size(); ++link) {
     links.set(link, network.links[link].spec);
   }
-  in_force_from_[kStart] = links.number(changes_);
-  for (size_t next = 0; next < network.changes.size();) {
+  in_force_from_[kStart] = number();
+  for (size_t next = 0; next < network.changes.size() && network.changes[next].at != kNever;) {
     const Instant at = network.changes[next].at;
     for (; next < network.changes.size() && network.changes[next].at == at; ++next) {
       links.set(network.changes[next].link, network.changes[next].spec);
     }
-    in_force_from_[at + network.reconverge] = links.number(changes_);
+    in_force_from_[at + network.reconverge] = number();
   }
 }
 

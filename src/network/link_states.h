@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/fields.h"
+#include "network/cued_links.h"
 #include "scenario/scenario.h"
 
 namespace simclock::network {
@@ -26,8 +27,12 @@ class LinkStates {
   explicit LinkStates(const scenario::Scenario& scenario);
 
   [[nodiscard]] StateId count() const { return changes_.size(); }
+  // With the links that have cues as they are at first.
   [[nodiscard]] StateId at(Instant sent) const {
     return count() == 1 ? kAllLinksUp : std::prev(in_force_from_.upper_bound(sent))->second;
+  }
+  [[nodiscard]] StateId at(Instant sent, CuedLinkStates& cued) const {
+    return count() == 1 || variants_.empty() ? at(sent) : variants_.at(at(sent))[variant_of_[cued.routed_at(sent)]];
   }
   // How a state differs from the one numbered before it.
   [[nodiscard]] const std::vector<Change>& changes(StateId state) const { return changes_[state]; }
@@ -35,7 +40,7 @@ class LinkStates {
     return state == kAllLinksUp || islands_[state][part_of_[a]] == islands_[state][part_of_[b]];
   }
 
-  SIMCLOCK_FIELDS(changes_, in_force_from_, part_of_, islands_)
+  SIMCLOCK_FIELDS(changes_, in_force_from_, part_of_, islands_, SinceFormat(5, variant_of_), SinceFormat(5, variants_))
 
  private:
   void list_states(const scenario::Network& network);
@@ -43,6 +48,10 @@ class LinkStates {
 
   std::vector<std::vector<Change>> changes_;
   std::map<Instant, StateId> in_force_from_;
+  // By the state of the links that have cues: which of their ways to differ for routing it has. The first has the
+  // first.
+  std::vector<uint32_t> variant_of_;
+  std::map<StateId, std::vector<StateId>> variants_;
   std::vector<uint32_t> part_of_;               // By guest. Guests in one part are joined by links that never change.
   std::vector<std::vector<uint32_t>> islands_;  // By state and part: equal for parts that can reach each other.
 };

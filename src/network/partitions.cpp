@@ -4,7 +4,7 @@
 
 namespace simclock::network {
 
-Partitions::Partitions(const scenario::Scenario& scenario, const events::Picks& picks) : picks_(picks) {
+Partitions::Partitions(const scenario::Scenario& scenario, const events::Decisions& decisions) : decisions_(decisions) {
   if (!scenario.network.partitions.empty()) {
     by_guest_.resize(scenario.guests.size());
   }
@@ -22,9 +22,17 @@ Partitions::Partitions(const scenario::Scenario& scenario, const events::Picks& 
   }
 }
 
+std::pair<Instant, Instant> Partitions::span_of(const scenario::Partition& partition) const {
+  if (!partition.cued) {
+    return {partition.from, partition.until};
+  }
+  const Instant from = decisions_.instant_of(partition.from, partition.cued);
+  return {from, from + std::min(partition.length, kNever - from)};
+}
+
 std::optional<uint32_t> Partitions::side_of(GuestId guest, const scenario::Partition& partition) const {
   for (const Membership& each : by_guest_[guest]) {
-    if (each.partition == &partition && (each.pick == scenario::kNoPick || picks_.guest_of(each.pick) == guest)) {
+    if (each.partition == &partition && (each.pick == scenario::kNoPick || decisions_.guest_of(each.pick) == guest)) {
       return each.side;
     }
   }
@@ -37,7 +45,7 @@ bool Partitions::separate(GuestId source, GuestId destination, Instant sent) con
   }
   return std::ranges::any_of(by_guest_[source], [&](const Membership& membership) {
     const scenario::Partition& partition = *membership.partition;
-    if (sent < partition.from || sent >= partition.until) {
+    if (const auto [from, until] = span_of(partition); sent < from || sent >= until) {
       return false;
     }
     const auto from = side_of(source, partition);

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "events/picks.h"
+#include "events/decisions.h"
 #include "scenario/scenario.h"
 
 namespace simclock::network {
@@ -11,9 +11,11 @@ namespace simclock::network {
 // The scenario's partitions between guests.
 class Partitions {
  public:
-  Partitions(const scenario::Scenario& scenario, const events::Picks& picks);
+  Partitions(const scenario::Scenario& scenario, const events::Decisions& decisions);
 
   [[nodiscard]] bool separate(GuestId source, GuestId destination, Instant sent) const;
+  // When it begins and ends, as far as is known.
+  [[nodiscard]] std::pair<Instant, Instant> span_of(const scenario::Partition& partition) const;
   // Empty if it is on no side. The partition must have begun.
   [[nodiscard]] std::optional<uint32_t> side_of(GuestId guest, const scenario::Partition& partition) const;
 
@@ -24,7 +26,7 @@ class Partitions {
     scenario::PickId pick;
   };
 
-  const events::Picks& picks_;
+  const events::Decisions& decisions_;
   std::vector<std::vector<Membership>> by_guest_;  // Of one partition, those by a pick come first.
 };
 

@@ -18,11 +18,12 @@ bool is_simple(const scenario::LinkSpec& spec) {
 
 }  // namespace
 
-Port::Port(const scenario::Scenario& scenario, const LinkHistory& history, const events::Picks& picks, PortId id) {
+Port::Port(const scenario::Scenario& scenario, const LinkHistory& history, const events::Decisions& decisions,
+           PortId id) {
   const PortNumbering numbering(scenario);
   const auto changes = history.changes(id);
   const scenario::LinkSpec& spec = history.first_spec(id);
-  std::unique_ptr<AccessLink> access = history.changing_access(id, picks);
+  std::unique_ptr<AccessLink> access = history.changing_access(id, decisions);
   const BackgroundRates* background = history.background(id);
   if (changes.empty() && !access && background == nullptr && is_simple(spec)) {
     kilobits_a_second_ = spec.bandwidth.bits_per_second / 1000;
@@ -36,9 +37,19 @@ Port::Port(const scenario::Scenario& scenario, const LinkHistory& history, const
     extras_->access = std::move(access);
     extras_->network = &scenario.network;
     extras_->id = id;
+    if (std::ranges::binary_search(scenario.network.cued_links.links, id / 2)) {
+      extras_->cued = std::make_unique<CuedLink>(scenario.network, decisions, id / 2);
+    }
     if (background != nullptr) {
       extras_->background.emplace(*background, scenario.network.mtu);
     }
+  }
+}
+
+void Port::Extras::hear_cues(Instant sent) {
+  if (cued && cued->hear(sent)) [[unlikely]] {
+    changes = cued->changes();
+    spec = &network->spec_towards(network->links[id / 2].spec, id);
   }
 }
 
@@ -104,7 +115,8 @@ void Port::draw_stretch(Extras& queue) {
   }
 }
 
-Port::Outcome Port::send_slowly(Instant now, MutableByteView packet, Extras& queue) {
+Port::Outcome Port::send_slowly(Instant now, Instant sent, MutableByteView packet, Extras& queue) {
+  queue.hear_cues(sent);
   if (queue.background) {
     draw_background(now, queue);
   }
@@ -180,6 +192,7 @@ PortState Port::save(PortId id) const {
   PortState state{.id = id, .busy_until = busy_until_};
   if (extras_) {
     state.background_until = extras_->background ? extras_->background->drawn_until : kStart;
+    state.heard_until = extras_->cued ? extras_->cued->heard_until() : kStart;
     state.last_arrival = extras_->last_arrival;
     state.waiting.assign(extras_->waiting.begin(), extras_->waiting.end());
     state.random = std::bit_cast<decltype(state.random)>(extras_->random);
@@ -192,6 +205,9 @@ void Port::restore(const PortState& state, const LinkHistory& history) {
   extras(history, state.id).last_arrival = state.last_arrival;
   if (extras_->background) {
     extras_->background->drawn_until = state.background_until;
+  }
+  if (extras_->cued) {
+    extras_->cued->restore(state.heard_until);
   }
   extras_->random = std::bit_cast<Random>(state.random);
   for (const auto& [starts, size] : state.waiting) {

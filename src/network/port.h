@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "network/cued_links.h"
 #include "network/link_history.h"
 
 namespace simclock::network {
@@ -18,7 +19,8 @@ struct PortState {
   std::vector<std::pair<Instant, uint32_t>> waiting;
   std::array<uint8_t, sizeof(Random)> random{};
   Instant background_until;
-  SIMCLOCK_FIELDS(id, busy_until, last_arrival, waiting, random, background_until)
+  Instant heard_until;
+  SIMCLOCK_FIELDS(id, busy_until, last_arrival, waiting, random, background_until, heard_until)
 };
 
 // One direction of a link: a drop-tail queue, a transmitter and the wire. The queue is first in, first out, so a
@@ -32,16 +34,16 @@ class Port {
     uint32_t queued_bytes = 0;  // Waiting once it had joined, itself included.
   };
 
-  Port(const scenario::Scenario& scenario, const LinkHistory& history, const events::Picks& picks, PortId id);
+  Port(const scenario::Scenario& scenario, const LinkHistory& history, const events::Decisions& decisions, PortId id);
 
   // `now` never decreases. Marks the packet if the queue is past its ECN threshold. The port has no room to remember
-  // `history` and `id`, which are those that it was made with.
-  Outcome send(Instant now, MutableByteView packet, const LinkHistory& history, PortId id) {
+  // `history` and `id`, which are those that it was made with. The packet left its guest's kernel at `sent`.
+  Outcome send(Instant now, const Instant& sent, MutableByteView packet, const LinkHistory& history, PortId id) {
     if (now >= busy_until_ && is_plain()) [[likely]] {
       busy_until_ = now + link_time({uint64_t{kilobits_a_second_} * 1000}, packet.size());
       return {busy_until_ + plain_latency()};
     }
-    return send_slowly(now, packet, extras(history, id));
+    return send_slowly(now, sent, packet, extras(history, id));
   }
 
   // Only to replay a run of 0.3.0 or earlier: called before each send, it draws the background traffic as they did.
@@ -84,7 +86,9 @@ class Port {
     PortId id = 0;
     std::optional<Background> background;
     std::unique_ptr<AccessLink> access;
+    std::unique_ptr<CuedLink> cued;
 
+    void hear_cues(Instant sent);
     void forget_started(Instant now);
     void add_waiting(Instant starts, uint32_t size);
   };
@@ -93,7 +97,7 @@ class Port {
   // a packet which need not queue reads nothing else.
   [[nodiscard]] bool is_plain() const { return kilobits_a_second_ != 0; }
   [[nodiscard]] const scenario::LinkSpec& spec() const { return *extras_->spec; }
-  Outcome send_slowly(Instant now, MutableByteView packet, Extras& queue);
+  Outcome send_slowly(Instant now, Instant sent, MutableByteView packet, Extras& queue);
   // Takes the packet in, unless it gives a fate. `backlog` is then what the ECN threshold counts of those ahead.
   Fate join(Instant now, size_t size, uint64_t& backlog);
   Outcome carry_slowly(Instant sent, Instant departed, size_t size, Extras& queue);

@@ -176,7 +176,7 @@ void Recorder::kept_packet_gone(uint32_t local, bool is_lost) {
 
 void Recorder::output(uint32_t local, Instant at, guest::OutputStream stream, ByteView text) {
   OpenGuest& guest = state_->guests[local];
-  if (stream != guest::OutputStream::kStrace) {
+  if (stream == guest::OutputStream::kStdout || stream == guest::OutputStream::kStderr) {
     add_output(stream == guest::OutputStream::kStdout ? guest.standard_output : guest.standard_error, at, text);
   }
   state_->items.write(Output{local, stream, at, text}, state_->columns);

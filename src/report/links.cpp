@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "network/access_link.h"
+#include "network/cued_links.h"
 #include "network/port_id.h"
 #include "records/analysis/past_events.h"
 #include "records/analysis/port_samples.h"
@@ -67,23 +68,23 @@ class Samples {
         background_(run.scenario),
         limit_(run.manifest.limit()) {
     const scenario::Network& network = run.scenario.network;
-    for (const scenario::LinkChange& change : network.changes) {
+    const events::Decisions decisions = records::decisions_of(run);
+    for (const scenario::LinkChange& change : network::link_changes(network, decisions)) {
       for (const PortId port : {2 * change.link, 2 * change.link + 1}) {
         bandwidths_[{port, change.at}] = network.spec_towards(change.spec, port).bandwidth;
       }
     }
-    const events::Picks picks = records::picks_of(run);
     for (GuestId guest = 0; guest < run.guest_count(); ++guest) {
       if (run.scenario.guests[guest].fastest_access) {
-        follow_access_link(run, picks, guest);
+        follow_access_link(run, decisions, guest);
       }
     }
   }
 
-  void follow_access_link(const SavedRun& run, const events::Picks& picks, GuestId guest) {
+  void follow_access_link(const SavedRun& run, const events::Decisions& decisions, GuestId guest) {
     for (const PortId port : {ports_.uplink(guest), ports_.downlink(guest)}) {
-      network::AccessLink link(run.scenario, picks, guest, port == ports_.uplink(guest));
-      for (const scenario::GuestEvent& event : run.scenario.guests[guest].events) {
+      network::AccessLink link(run.scenario, decisions, guest, port == ports_.uplink(guest));
+      for (const scenario::GuestEvent& event : events::events_that_happen(run.scenario, guest, decisions, kNever)) {
         if (event.at < run.manifest.limit()) {
           bandwidths_[{port, event.at}] = link.at(event.at, event.at).bandwidth;
         }

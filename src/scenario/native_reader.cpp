@@ -101,14 +101,17 @@ Scenario read_native_scenario(const Document& document, const std::filesystem::p
   Bundle bundle(file, scenario.bundle);
   GuestList guest_list(scenario.guests);
   ProfileFiles profiles(file, scenario.profiles);
-  read_guests(guests, topology, link_defaults, bundle, profiles, scenario.seed, scenario.epoch_seconds, guest_list);
+  Programs programs(bundle);
+  CueReader cues(scenario, guest_list);
+  read_guests(guests, topology, link_defaults, bundle, profiles, scenario.seed, scenario.epoch_seconds, programs, cues,
+              guest_list);
   guest_list.check_connected(topology);
   if (overrides.hosts) {
     guest_list.check_hosts(*overrides.hosts);
   }
   uint64_t fault_seed = scenario.seed;
   root.read("fault_seed", fault_seed, parse_seed);
-  read_events(root.items_of("events"), fault_seed, guest_list, topology, scenario);
+  read_events(root.items_of("events"), fault_seed, guest_list, topology, cues, programs, scenario);
   if (const auto background = network ? network->find("background") : std::nullopt) {
     read_background(*background, topology);
   }

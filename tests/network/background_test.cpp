@@ -30,22 +30,22 @@ class BusyLink {
   std::optional<double> probe(Instant at) {
     if (!port_) {
       history_.emplace(sketch.scenario);
-      port_.emplace(sketch.scenario, *history_, picks_, 0);
+      port_.emplace(sketch.scenario, *history_, decisions_, 0);
     }
-    const Port::Outcome outcome = port_->send(at, packet_, *history_, 0);
+    const Port::Outcome outcome = port_->send(at, at, packet_, *history_, 0);
     return outcome.fate == Fate::kDelivered ? std::optional(in_seconds(outcome.arrival - at) * 1000 - 1) : std::nullopt;
   }
 
   void save_and_restore() {
     const PortState state = port_.value().save(0);
-    port_.emplace(sketch.scenario, history_.value(), picks_, 0).restore(state, *history_);
+    port_.emplace(sketch.scenario, history_.value(), decisions_, 0).restore(state, *history_);
   }
 
   testing::Sketch sketch;
 
  private:
   std::optional<LinkHistory> history_;
-  events::Picks picks_{{}, {}};
+  events::Decisions decisions_;
   std::optional<Port> port_;
   Bytes packet_ = Bytes(kEthernetMtu);
 };

@@ -23,7 +23,7 @@ class PortTest : public ::testing::Test {
   Port& port() {
     if (!port_) {
       history_.emplace(sketch_.scenario);
-      port_.emplace(sketch_.scenario, *history_, picks_, 0);
+      port_.emplace(sketch_.scenario, *history_, decisions_, 0);
     }
     return *port_;
   }
@@ -33,12 +33,12 @@ class PortTest : public ::testing::Test {
     packet_[0] = 0x45;
     packet_[1] = tos;
     Port& sender = port();
-    return sender.send(at_ns(at), packet_, *history_, 0);
+    return sender.send(at_ns(at), at_ns(at), packet_, *history_, 0);
   }
 
   testing::Sketch sketch_;
   std::optional<LinkHistory> history_;
-  events::Picks picks_{{}, {}};
+  events::Decisions decisions_;
   std::optional<Port> port_;
   Bytes packet_;
 };

@@ -261,8 +261,8 @@ TEST(Partitions, SeparateOnlyDifferentSidesWhileInForce) {
     sketch.guest(0);
   }
   sketch.scenario.network.partitions = {{at_ns(10), at_ns(20), {{0}, {1, 2}}}, {at_ns(30), kNever, {{0}, {1}}, true}};
-  const events::Picks picks(sketch.scenario, {});
-  const Partitions partitions(sketch.scenario, picks);
+  const events::Decisions decisions(sketch.scenario, {});
+  const Partitions partitions(sketch.scenario, decisions);
   EXPECT_TRUE(partitions.separate(2, 0, at_ns(10)));
   EXPECT_FALSE(partitions.separate(2, 0, at_ns(20)));
   EXPECT_FALSE(partitions.separate(1, 2, at_ns(15)));

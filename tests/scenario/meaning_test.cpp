@@ -179,9 +179,9 @@ TEST(Holds, ThatWereCutShortEndNoLaterOne) {
           kThree +
           fmt::format("events: [{{at: 1s, {0}: {2}, for: 3s}}, {{at: 2s, {1}: db0}}, {{at: 3s, {0}: db0, for: 5s}}]",
                       fault, cure, whom));
-      const events::Picks picks(scenario, [](PickId) { return events::LineSighting::of(0, kStart); });
+      const events::Decisions decisions(scenario, [](PickId) { return events::Sighting::for_pick(0, kStart); });
       std::vector<std::pair<Duration, Kind>> happened;
-      for (const GuestEvent& event : events::events_that_happen(scenario, 0, picks, kNever)) {
+      for (const GuestEvent& event : events::events_that_happen(scenario, 0, decisions, kNever)) {
         happened.emplace_back(event.at - kStart, event.kind);
       }
       EXPECT_THAT(happened, ElementsAre(Pair(1s, hold), Pair(2s, release), Pair(3s, hold), Pair(8s, release))) << whom;

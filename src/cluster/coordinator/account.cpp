@@ -9,6 +9,7 @@
 #include "records/analysis/metrics.h"
 #include "records/analysis/past_events.h"
 #include "records/analysis/summary.h"
+#include "records/store/run_description.h"
 
 namespace simclock::cluster {
 namespace {
@@ -46,12 +47,15 @@ bool must_finish(const scenario::Guest& guest) {
            !process.stop;
   };
   return std::ranges::all_of(guest.processes, must_succeed) &&
-         std::ranges::count(guest.events, scenario::GuestEvent::Kind::kSignal, &scenario::GuestEvent::kind) == 0;
+         std::ranges::none_of(guest.events, [](const scenario::GuestEvent& event) {
+           return event.kind == scenario::GuestEvent::Kind::kSignal || event.kind == scenario::GuestEvent::Kind::kCrash;
+         });
 }
 
 // Starts, resumes and the like mostly end what an earlier event began, and a run need not wait for that.
 void note_events_after_end(Summary& summary, const std::vector<records::PastEvent>& events, Instant end) {
-  constexpr std::array kFaults{"kill", "pause", "signal", "set", "partition", "link", "nobody"};
+  constexpr std::array kFaults{"kill", "pause",  "signal", "set",  "partition",
+                               "link", "nobody", "crash",  "exec", "corrupt"};
   const auto is_missed = [&](const records::PastEvent& event) {
     return event.at >= end && std::ranges::count(kFaults, event.action) > 0;
   };
@@ -173,19 +177,22 @@ void describe_metrics(Summary& summary, const scenario::Scenario& scenario, cons
 
 void describe_events(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results) {
   const bool has_events =
-      !scenario.network.changes.empty() || !scenario.network.partitions.empty() ||
+      !scenario.network.changes.empty() || !scenario.network.partitions.empty() || records::may_restart(scenario) ||
       std::ranges::any_of(scenario.guests, [](const scenario::Guest& guest) { return !guest.events.empty(); });
   if (!has_events || summary.virtual_seconds == 0) {
     return;
   }
   const records::SavedRun run(results);
   summary.events.clear();
-  const events::Picks picks = records::picks_of(run);
+  const records::History history = records::history_of(run);
   if (run.manifest.complete) {
-    note_events_after_end(summary, records::past_events(scenario, picks, kStart + scenario.duration),
+    note_events_after_end(summary, records::past_events(scenario, history, kStart + scenario.duration),
                           run.manifest.limit());
+    for (const std::string& wait : records::open_waits(scenario, history.decisions, run.manifest.limit())) {
+      add_warning(summary, wait);
+    }
   }
-  for (const records::PastEvent& event : records::past_events(scenario, picks, run.manifest.limit())) {
+  for (const records::PastEvent& event : records::past_events(scenario, history, run.manifest.limit())) {
     summary.events.push_back({to_ns(event.at), event.action, {}, event.text});
     for (const GuestId guest : event.guests) {
       summary.events.back().guests.push_back(scenario.guests[guest].name);

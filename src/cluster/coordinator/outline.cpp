@@ -9,7 +9,7 @@
 #include "base/hash.h"
 #include "base/serialize.h"
 #include "events/disk_forecast.h"
-#include "events/picks.h"
+#include "events/timeline.h"
 #include "network/link_history.h"
 #include "records/format/interval.h"
 #include "scenario/longest_journey.h"
@@ -40,14 +40,14 @@ struct Prospects {
 
   void add(const GuestEvent& event, const scenario::Guest& guest) {
     kill |= event.kind == Kind::kKill;
-    start |= event.kind == Kind::kStart;
+    start |= events::starts_programs(event);
     interrupt |= guest.cpu.model == scenario::Cpu::Model::kFree;
   }
   SIMCLOCK_FIELDS(kill, start, interrupt)
 };
 
 // What a paused guest is sent is held or lost according to how the pause will end.
-std::vector<uint64_t> hash_endings_of_pauses(const std::vector<GuestEvent>& events) {
+std::vector<uint64_t> hash_endings_of_pauses(std::span<const GuestEvent> events) {
   std::vector<uint64_t> endings(events.size());
   size_t first = 0;
   int64_t pauses = 0;
@@ -115,21 +115,42 @@ class Outliner {
     return hash_of(network.specs[spec], network.spec_towards(spec, 0), network.spec_towards(spec, 1));
   }
 
+  [[nodiscard]] uint64_t hash_event(const GuestEvent& event) const {
+    return event.changes_settings()       ? hash_of(event, scenario_.changes[event.value])
+           : event.kind == Kind::kCorrupt ? hash_of(event, scenario_.corruptions[event.value])
+                                          : hash_of(event);
+  }
+
+  // A cue may fall at any time, so its events count from the start. From one that changes settings, the guest's disk
+  // and link look ahead at all its others.
+  void add_cued_events(GuestId id) {
+    const std::span<const GuestEvent> cued = events::cued_events(scenario_.guests[id]);
+    const bool looks_ahead = std::ranges::any_of(cued, &GuestEvent::changes_settings);
+    for (const GuestEvent& event : looks_ahead ? scenario_.guests[id].events : cued) {
+      add_from_the_start(id, hash_event(event));
+      if (event.kind == Kind::kSet) {
+        happenings_.push_back({kStart, 0, &scenario_.changes[event.value].values, nullptr, id});
+      }
+    }
+  }
+
   void add_guest_events(GuestId id) {
     const scenario::Guest& guest = scenario_.guests[id];
-    const std::vector<uint64_t> endings = hash_endings_of_pauses(guest.events);
+    add_cued_events(id);
+    const auto fixed = std::span(guest.events).first(guest.events.size() - events::cued_events(guest).size());
+    const std::vector<uint64_t> endings = hash_endings_of_pauses(fixed);
     const size_t first = happenings_.size();
-    happenings_.resize(first + guest.events.size());
+    happenings_.resize(first + fixed.size());
     Prospects prospects;
     bool lands_on_time = false;  // Packets then wait at its downlink, and not in the guest.
     // From the first change of its speed, a disk looks ahead to the last. It keeps its place among all the events.
     std::optional<uint64_t> seen_by_disk;
-    for (size_t index = guest.events.size(); index-- > 0;) {
+    for (size_t index = fixed.size(); index-- > 0;) {
       const GuestEvent& event = guest.events[index];
-      Happening& happening = happenings_[first + index] = {event.at, hash_of(id, event, prospects, endings[index])};
+      Happening& happening =
+          happenings_[first + index] = {event.at, hash_of(id, hash_event(event), prospects, endings[index])};
       if (event.kind == Kind::kSet) {
         const scenario::SettingsChange& change = scenario_.changes[event.value];
-        happening.hash = hash_of(happening.hash, change);
         happening.settings = &change.values;
         happening.guest = id;
         lands_on_time |= change.sets("access.reorder");
@@ -152,15 +173,16 @@ class Outliner {
       add_from_the_start(pick_or_none(0));
       for (size_t index = 0; index < picks.size(); ++index) {
         const scenario::Pick& pick = scenario_.picks[picks[index]];
-        happenings_.push_back({pick.at, hash_of(pick, picks[index], pick_or_none(index + 1))});
+        happenings_.push_back({pick.cued ? kStart : pick.at, hash_of(pick, picks[index], pick_or_none(index + 1))});
       }
     }
   }
 
   void add_partitions() {
     for (const scenario::Partition& partition : scenario_.network.partitions) {
-      const uint64_t hash = hash_of(partition.from, partition.sides, partition.one_way, partition.picked);
-      happenings_.push_back({partition.from, hash});
+      const uint64_t hash = hash_of(partition.from, partition.sides, partition.one_way, partition.picked,
+                                    partition.cued, partition.length);
+      happenings_.push_back({partition.cued ? kStart : partition.from, hash});
       if (partition.until != kNever) {
         happenings_.push_back({partition.until, hash});
       }
@@ -173,7 +195,11 @@ class Outliner {
     const scenario::Network& network = scenario_.network;
     std::map<scenario::LinkId, Duration> least_latencies;
     for (const scenario::LinkChange& change : network.changes) {
-      happenings_.push_back({change.at, hash_of(change.link, hash_spec(change.spec)), nullptr, &change});
+      // Links that have cues name their specs by number.
+      const bool is_cued = change.at == kNever;
+      happenings_.push_back({is_cued ? kStart : change.at,
+                             hash_of(change.link, hash_spec(change.spec), is_cued ? change.spec : 0), nullptr,
+                             &change});
       Duration& least = least_latencies.try_emplace(change.link, network.specs[network.links[change.link].spec].latency)
                             .first->second;
       least = std::min(least, network.specs[change.spec].latency);
@@ -217,6 +243,7 @@ class Outliner {
     rest.network.background.clear();
     rest.picks.clear();
     rest.changes.clear();
+    rest.corruptions.clear();
     rest.warnings.clear();
     add_from_the_start(rest);
   }

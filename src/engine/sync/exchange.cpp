@@ -40,7 +40,7 @@ Exchange::Descriptors Exchange::create(const Plan& plan, uint32_t host, std::spa
     throw_errno("cannot make the workers' shared memory");
   }
   const Exchange view(plan, host, descriptors);
-  std::construct_at(view.header_);
+  std::uninitialized_default_construct_n(view.header_, 1);
   std::uninitialized_default_construct_n(view.boards_, plan.workers.size());
   std::uninitialized_default_construct_n(view.desks_, local_count);
   std::construct_at(view.cores_, cpus, sharing);

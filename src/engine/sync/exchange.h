@@ -84,8 +84,8 @@ class Exchange {
   // Moves a board's clock on, and wakes the workers that were waiting for that.
   void publish_clock(WorkerId worker, Instant clock);
   void publish_news(WorkerId worker, const News& news);
-  void publish_sighting(scenario::PickId pick, events::LineSighting sighting) {
-    header_->news_version += header_->sightings.post(pick, sighting) ? 1 : 0;
+  void publish_sighting(events::Topic topic, events::Sighting sighting) {
+    header_->news_version += header_->sightings.post(topic, sighting) ? 1 : 0;
   }
   SightingBoard& sightings() { return header_->sightings; }
   [[nodiscard]] uint32_t news_version() const { return header_->news_version.load(); }

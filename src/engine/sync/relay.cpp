@@ -18,8 +18,8 @@ struct Header {
 };
 
 struct SightingItem {
-  uint64_t pick;
-  events::LineSighting sighting;
+  uint64_t topic;
+  events::Sighting sighting;
 };
 
 // News is passed on for third parties too, so that it is never overtaken by an idle_until that came by another way.
@@ -148,9 +148,9 @@ bool Relay::is_due(const Peer& peer, const Snapshot& now) const {
 uint64_t Relay::add_sightings(Peer& peer) {
   uint64_t added = 0;
   peer.sightings.resize(exchange_.sightings().end());
-  for (scenario::PickId pick = 0; pick < peer.sightings.size(); ++pick) {
-    if (const SightingItem item{pick, exchange_.sightings().read(pick)}; item.sighting != peer.sightings[pick]) {
-      peer.sightings[pick] = item.sighting;
+  for (events::Topic topic = 0; topic < peer.sightings.size(); ++topic) {
+    if (const SightingItem item{topic, exchange_.sightings().read(topic)}; item.sighting != peer.sightings[topic]) {
+      peer.sightings[topic] = item.sighting;
       append(peer.message, bytes_of(item));
       ++added;
     }
@@ -190,8 +190,8 @@ void Relay::hear(uint32_t host, ByteView message) {
   pass_on(take(message, header.packet_bytes));
   for (uint64_t left = header.sightings; left > 0; --left) {
     const auto item = load<SightingItem>(take(message, sizeof(SightingItem)).data());
-    if (item.pick < scenario::kMaxPicks) {
-      exchange_.publish_sighting(item.pick, item.sighting);
+    if (item.topic < SightingBoard::kMaxTopics) {
+      exchange_.publish_sighting(item.topic, item.sighting);
     }
   }
   while (!message.empty()) {

@@ -43,7 +43,7 @@ class Relay {
     Instant interval = kNotStarted;
     Outlook outlook;
     std::vector<News> news;
-    std::vector<events::LineSighting> sightings;
+    std::vector<events::Sighting> sightings;
     uint32_t news_version = 0;
   };
   struct Snapshot {

@@ -29,6 +29,9 @@ class SentPackets {
     }
   }
 
+  // A cue may fall at `due`, and wake guests anywhere. Their workers may not have heard of that yet.
+  void add_news(Instant due) { distant_.emplace(due, due); }
+
   Outlook outlook(Instant clock, Instant next_event) {
     pass(clock);
     return {clock, sent_until_, distant_.empty() ? next_event : std::min(next_event, distant_.top().first)};

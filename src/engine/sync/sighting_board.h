@@ -3,24 +3,26 @@
 #include <array>
 #include <atomic>
 
-#include "events/picks.h"
+#include "events/decisions.h"
 #include "scenario/limits.h"
 
 namespace simclock::engine {
 
-// For each pick, the last line that a host has heard of, in shared memory. An entry only grows, so workers and the
-// relay may post in any order, and like all news it is final by the time that any worker may reach the pick.
+// For each topic, the best news that a host has heard, in shared memory that begins as zeros. An entry only grows, so
+// workers and the relay may post in any order, and like all news it is final by the time that any worker may need it.
 class SightingBoard {
  public:
+  static constexpr events::Topic kMaxTopics = scenario::kMaxSigns + scenario::kMaxPicks;
+
   // Returns whether it was news.
-  bool post(scenario::PickId pick, events::LineSighting sighting);
-  events::LineSighting read(scenario::PickId pick);
-  // No pick from this one on has an entry.
-  [[nodiscard]] scenario::PickId end() const { return end_.load(); }
+  bool post(events::Topic topic, events::Sighting sighting);
+  events::Sighting read(events::Topic topic);
+  // No topic from this one on has an entry.
+  [[nodiscard]] events::Topic end() const { return end_.load(); }
 
  private:
-  std::atomic<scenario::PickId> end_{0};
-  std::array<__uint128_t, scenario::kMaxPicks> entries_{};
+  std::atomic<events::Topic> end_{0};
+  std::array<__uint128_t, kMaxTopics> entries_;  // Not written, so that the pages of unused topics cost nothing.
 };
 
 }  // namespace simclock::engine

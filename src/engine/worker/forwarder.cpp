@@ -18,11 +18,12 @@ constexpr size_t kInboundLead = 4;
 constexpr size_t kPortsThatStayCached = 128;
 constexpr Duration kSoon = 200ns;
 
-// What becomes of a packet may hang on a pick, which is not known ahead of the horizon; or a later one may overtake it.
+// What becomes of a packet may hang on a pick or a cue, which is not known ahead of the horizon; or a later one may
+// overtake it.
 bool must_land_on_time(const scenario::Scenario& scenario, const scenario::Guest& guest) {
   return guest.access.reorder > 0 || std::ranges::any_of(guest.events, [&](const scenario::GuestEvent& event) {
-           return event.pick != scenario::kNoPick || (event.kind == scenario::GuestEvent::Kind::kSet &&
-                                                      scenario.changes[event.value].sets("access.reorder"));
+           return events::is_left_open(event) || (event.kind == scenario::GuestEvent::Kind::kSet &&
+                                                  scenario.changes[event.value].sets("access.reorder"));
          });
 }
 
@@ -39,17 +40,18 @@ void lower_ttl(Transit& packet) {
 }  // namespace
 
 Forwarder::Forwarder(const scenario::Scenario& scenario, const PlanLayout& layout, WorkerId worker,
-                     const events::Picks& picks, Exits& exits)
+                     const events::Decisions& decisions, Exits& exits)
     : scenario_(scenario),
       layout_(layout),
       exits_(exits),
       numbering_(scenario),
       history_(scenario),
-      partitions_(scenario, picks),
+      partitions_(scenario, decisions),
+      cued_links_(scenario.network, decisions),
       forwarding_table_(scenario, layout, worker),
       is_own_guest_(scenario.guests.size()) {
   for (const auto& [id, table_entry] : forwarding_table_.take_ports()) {
-    ports_.push_back({{scenario, history_, picks, id}, layout.ports[id].offset, table_entry, id});
+    ports_.push_back({{scenario, history_, decisions, id}, layout.ports[id].offset, table_entry, id});
     ++port_counts_[static_cast<size_t>(table_entry.stage)];
     if (table_entry.is_downlink) {
       is_own_guest_[numbering_.guest_of(id)] = true;
@@ -93,8 +95,8 @@ void Forwarder::launch(GuestId source, GuestId destination, Instant sent, Instan
   is_outbound_urgent_ = is_outbound_urgent_ || is_own_guest_[destination] || launched_.size() >= 2 * kBatch;
 }
 
-void Forwarder::choose_routes(Transit& packet, GuestId destination) const {
-  const network::StateId state = layout_.link_states.at(packet.sent);
+void Forwarder::choose_routes(Transit& packet, GuestId destination) {
+  const network::StateId state = layout_.link_states.at(packet.sent, cued_links_);
   if (!layout_.link_states.connects(state, packet.source, destination)) {
     packet.fate = Fate::kNoRoute;
     return;
@@ -301,7 +303,7 @@ void Forwarder::travel(const Event& event, Instant until) {
     note_joining(local, packet.at);
     network::Port& port = ports_[local].port;
     const Instant joined = packet.at;
-    apply(port.send(packet.at, packet.bytes(), history_, ports_[local].id), local, packet);
+    apply(port.send(packet.at, packet.sent, packet.bytes(), history_, ports_[local].id), local, packet);
     foreseen_until_ = std::max({foreseen_until_, joined, port.busy_until()});
   }
 }

@@ -38,8 +38,8 @@ class Forwarder {
     ~Exits() = default;
   };
 
-  Forwarder(const scenario::Scenario& scenario, const PlanLayout& layout, WorkerId worker, const events::Picks& picks,
-            Exits& exits);
+  Forwarder(const scenario::Scenario& scenario, const PlanLayout& layout, WorkerId worker,
+            const events::Decisions& decisions, Exits& exits);
   Forwarder(const Forwarder&) = delete;
   Forwarder& operator=(const Forwarder&) = delete;
   ~Forwarder();
@@ -104,7 +104,7 @@ class Forwarder {
   void land(uint32_t downlink, network::OwnedTransit packet);
   void hand_over(network::Transit& packet);
   [[nodiscard]] bool has_cold_ports(Stage stage) const;
-  void choose_routes(network::Transit& packet, GuestId destination) const;
+  void choose_routes(network::Transit& packet, GuestId destination);
   void set_off();
   void run_due(Stage stage, Instant until, Instant draw_until);
   void draw(Stage stage, Instant until);
@@ -131,6 +131,7 @@ class Forwarder {
   network::PortNumbering numbering_;
   network::LinkHistory history_;
   network::Partitions partitions_;
+  network::CuedLinkStates cued_links_;
   ForwardingTable forwarding_table_;
   std::vector<bool> is_own_guest_;
   std::vector<LocalPort> ports_;

@@ -2,7 +2,6 @@
 
 #include <netinet/ip.h>
 
-#include <numeric>
 #include <utility>
 
 #include "base/coarse_clock.h"
@@ -20,14 +19,15 @@ News news_from(std::span<const GuestStatus> statuses) {
 }
 
 GuestPool::GuestPool(const guest::World& world, const PlanLayout& layout, WorkerId worker, size_t guest_count,
-                     Exchange& exchange, const events::Picks& picks, Forwarder& forwarder, records::Recorder& recorder,
-                     std::function<void()> relieve_recorder)
+                     Exchange& exchange, const events::Decisions& decisions, Forwarder& forwarder,
+                     records::Recorder& recorder, std::function<void()> relieve_recorder,
+                     events::OutputWatcher::Post post_news)
     : world_(world),
       layout_(layout),
       worker_(worker),
       exchange_(exchange),
       desk_(exchange.desk(exchange.local_index_of(worker))),
-      picks_(picks),
+      decisions_(decisions),
       forwarder_(forwarder),
       recorder_(recorder),
       relieve_recorder_(std::move(relieve_recorder)),
@@ -36,12 +36,15 @@ GuestPool::GuestPool(const guest::World& world, const PlanLayout& layout, Worker
       creep_watches_(guest_count),
       local_by_rank_(layout.order.guests.size()),
       outages_(guest_count),
-      watcher_(world.scenario()),
-      picks_to_come_(world.scenario().picks.size()),
+      watcher_(world.scenario(), decisions, std::move(post_news)),
       wakeups_(guest_count) {
-  std::iota(picks_to_come_.begin(), picks_to_come_.end(), 0);
-  std::ranges::sort(picks_to_come_, std::greater{},
-                    [&](scenario::PickId pick) { return world.scenario().picks[pick].at; });
+  for (scenario::PickId id = 0; id < world.scenario().picks.size(); ++id) {
+    if (const scenario::Pick& pick = world.scenario().picks[id]; pick.cued) {
+      cued_picks_.emplace(pick.cued.cue, id);
+    } else {
+      expect({pick.at, true, id});
+    }
+  }
 }
 
 void GuestPool::add(GuestStatus status, std::unique_ptr<guest::Guest> guest) {
@@ -50,6 +53,9 @@ void GuestPool::add(GuestStatus status, std::unique_ptr<guest::Guest> guest) {
   Desk::add_to(desk_.packets_sent, status.sends.count);
   members_.push_back(
       {std::move(guest), status.sends, status.guest, !world_.scenario().guests[status.guest].events.empty()});
+  for (const scenario::GuestEvent& event : events::cued_events(world_.scenario().guests[status.guest])) {
+    waiting_for_[event.cued.cue].insert(running_);
+  }
   statuses_.push_back(std::move(status));
   wakeups_.set(running_, members_.back().guest->run(kStart, *this).next_wakeup);
 }
@@ -80,19 +86,50 @@ bool GuestPool::warm_next_to_wake(Instant soon) {
   return false;
 }
 
-void GuestPool::tell_the_picked(Instant horizon) {
-  for (; !picks_to_come_.empty(); picks_to_come_.pop_back()) {
-    next_pick_at_ = world_.scenario().picks[picks_to_come_.back()].at;
-    if (next_pick_at_ >= horizon) {
-      return;
-    }
-    if (const auto picked = picks_.guest_of(picks_to_come_.back())) {
-      if (const auto member = std::ranges::find(members_, *picked, &Member::id); member != members_.end()) {
-        member->guest->note_picked(picks_to_come_.back());
-      }
+void GuestPool::expect(Decision decision) {
+  to_tell_.insert(decision);
+  next_decision_at_ = to_tell_.begin()->at;
+}
+
+void GuestPool::expect_cues(const std::vector<scenario::CueId>& cues) {
+  for (const scenario::CueId cue : cues) {
+    ensure(decisions_.instant_of_cue(cue) >= told_until_, "news came too late");
+    if (waiting_for_.contains(cue)) {
+      expect({decisions_.instant_of_cue(cue), false, cue});
     }
   }
-  next_pick_at_ = Instant::max();
+}
+
+void GuestPool::tell_decisions(Instant horizon) {
+  while (!to_tell_.empty() && to_tell_.begin()->at < horizon) {
+    const Decision decision = to_tell_.extract(to_tell_.begin()).value();
+    decision.is_pick ? tell_pick(decision.id) : tell_cue(decision.id);
+  }
+  next_decision_at_ = to_tell_.empty() ? kNever : to_tell_.begin()->at;
+}
+
+// It comes again for each later instant that it was once expected at.
+void GuestPool::tell_cue(scenario::CueId cue) {
+  const auto waiting = waiting_for_.extract(cue);
+  if (!waiting) {
+    return;
+  }
+  for (const uint32_t local : waiting.mapped()) {
+    members_[local].guest->note_cue(cue, decisions_.instant_of_cue(cue));
+    running_ = local;
+    wakeups_.set(local, std::min(wakeups_.at(local), members_[local].guest->run(kStart, *this).next_wakeup));
+  }
+  for (auto [pick, end] = cued_picks_.equal_range(cue); pick != end; ++pick) {
+    expect({decisions_.instant_of_pick(pick->second), true, pick->second});
+  }
+}
+
+void GuestPool::tell_pick(scenario::PickId pick) {
+  if (const auto picked = decisions_.guest_of(pick)) {
+    if (const auto member = std::ranges::find(members_, *picked, &Member::id); member != members_.end()) {
+      member->guest->note_picked(pick);
+    }
+  }
 }
 
 void GuestPool::grant(uint32_t local, Instant horizon) {
@@ -122,7 +159,7 @@ void GuestPool::follow_kept_packets(uint32_t local, Instant horizon) {
        ++status.kept_recorded) {
     recorder_.packet_kept(local);
   }
-  const guest::Pauses pauses(outages_[local].at(horizon - 1ns, world_.scenario(), status.guest, picks_));
+  const guest::Pauses pauses(outages_[local].at(horizon - 1ns, world_.scenario(), status.guest, decisions_));
   uint32_t gone = 0;
   for (; gone < status.kept_recorded; ++gone) {
     const Fate fate = pauses.fate_of(status.kept[gone], horizon);
@@ -156,7 +193,7 @@ void GuestPool::receive(network::Transit& packet) {
   if (members_[local].has_events && !packet.dropped()) [[unlikely]] {
     const scenario::Scenario& scenario = world_.scenario();
     const Instant due = grid_.point_from(packet.at);
-    record.fate = statuses_[local].reception.admit(outages_[local].at(due, scenario, members_[local].id, picks_),
+    record.fate = statuses_[local].reception.admit(outages_[local].at(due, scenario, members_[local].id, decisions_),
                                                    kStart + scenario.duration, due);
     if (record.fate == Fate::kDelivered && statuses_[local].reception.is_paused() && due < kStart + scenario.duration) {
       statuses_[local].kept.push_back(due);
@@ -194,14 +231,19 @@ void GuestPool::output(Instant at, guest::OutputStream stream, ByteView text) {
   recorder_.output(running_, at, stream, text);
   count_recorded(text.size());
   if (stream != guest::OutputStream::kStrace && watcher_.watches(members_[running_].id)) {
-    watcher_.read(members_[running_].id, at, stream == guest::OutputStream::kStderr, text, statuses_[running_].watched,
-                  [&](scenario::PickId pick, events::LineSighting seen) { exchange_.publish_sighting(pick, seen); });
+    watcher_.read(members_[running_].id, at, stream == guest::OutputStream::kStderr, text, statuses_[running_].watched);
   }
   if (stream == guest::OutputStream::kStrace) {
     exchange_.call_ring(exchange_.local_index_of(worker_)).add(members_[running_].id, at, text);
   } else {
     creep_watches_[running_].note_output();
   }
+}
+
+void GuestPool::note(Instant at, std::string_view text) {
+  recorder_.output(running_, at, guest::OutputStream::kNotes, as_view(text));
+  count_recorded(text.size());
+  watcher_.read_note(members_[running_].id, at, text, statuses_[running_].watched);
 }
 
 void GuestPool::still_running(Instant clock, bool has_spun) {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "engine/host_engine.h"
@@ -49,18 +51,22 @@ using GuestFactory = std::function<std::unique_ptr<guest::Guest>(GuestId id, uin
 class GuestPool final : private guest::Sink {
  public:
   GuestPool(const guest::World& world, const PlanLayout& layout, WorkerId worker, size_t guest_count,
-            Exchange& exchange, const events::Picks& picks, Forwarder& forwarder, records::Recorder& recorder,
-            std::function<void()> relieve_recorder);
+            Exchange& exchange, const events::Decisions& decisions, Forwarder& forwarder, records::Recorder& recorder,
+            std::function<void()> relieve_recorder, events::OutputWatcher::Post post_news);
 
   void add(GuestStatus status, std::unique_ptr<guest::Guest> guest);
 
-  [[nodiscard]] Instant next_wakeup() const { return wakeups_.first().at; }
+  // News has given these an instant, or an earlier one.
+  void expect_cues(const std::vector<scenario::CueId>& cues);
+
+  [[nodiscard]] Instant next_wakeup() const { return std::min(wakeups_.first().at, next_decision_at_); }
   // Grants every guest that has anything to do the time up to `horizon`.
   void run(Instant horizon) {
-    if (next_pick_at_ < horizon) [[unlikely]] {
-      tell_the_picked(horizon);
+    told_until_ = horizon;
+    if (next_decision_at_ < horizon) [[unlikely]] {
+      tell_decisions(horizon);
     }
-    while (next_wakeup() < horizon) {
+    while (wakeups_.first().at < horizon) {
       grant(wakeups_.first().guest, horizon);
     }
   }
@@ -85,13 +91,26 @@ class GuestPool final : private guest::Sink {
     Instant warmed_for = kNever;  // A wake-up.
   };
 
-  void tell_the_picked(Instant horizon);
+  // One that some of the guests may have to be told of.
+  struct Decision {
+    Instant at;
+    bool is_pick;
+    uint32_t id;
+
+    auto operator<=>(const Decision&) const = default;  // NOLINT(modernize-use-nullptr): clang 14 errs.
+  };
+
+  void expect(Decision decision);
+  void tell_decisions(Instant horizon);
+  void tell_cue(scenario::CueId cue);
+  void tell_pick(scenario::PickId pick);
   void grant(uint32_t local, Instant horizon);
   void follow_kept_packets(uint32_t local, Instant horizon);
   void count_recorded(size_t bytes);
 
   void transmit(Instant sent, Instant departed, ByteView packet) override;
   void output(Instant at, guest::OutputStream stream, ByteView text) override;
+  void note(Instant at, std::string_view text) override;
   void settled(Instant at) override;
   void failed(Instant at, std::string_view reason) override;
   void still_running(Instant clock, bool has_spun) override;
@@ -102,7 +121,7 @@ class GuestPool final : private guest::Sink {
   WorkerId worker_;
   Exchange& exchange_;
   Desk& desk_;
-  const events::Picks& picks_;
+  const events::Decisions& decisions_;
   Forwarder& forwarder_;
   records::Recorder& recorder_;
   std::function<void()> relieve_recorder_;  // Called often enough that no round can make a segment too large.
@@ -116,8 +135,11 @@ class GuestPool final : private guest::Sink {
   std::vector<uint32_t> local_by_rank_;
   std::vector<events::ForeseenOutages> outages_;
   events::OutputWatcher watcher_;
-  std::vector<scenario::PickId> picks_to_come_;  // The first is last.
-  Instant next_pick_at_ = Instant::min();
+  std::map<scenario::CueId, std::set<uint32_t>> waiting_for_;  // Those who have yet to be told of it.
+  std::multimap<scenario::CueId, scenario::PickId> cued_picks_;
+  std::set<Decision> to_tell_;
+  Instant next_decision_at_ = kNever;
+  Instant told_until_ = Instant::min();
   WakeQueue wakeups_;
   uint32_t running_ = 0;
   WallTime heard_at_;  // When the running guest began its grant, or last gave a sign of life.

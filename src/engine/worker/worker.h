@@ -48,6 +48,7 @@ class Worker final : private Forwarder::Exits {
   void look_around();
   void receive_packets();
   void read_news();
+  void post_news(events::Topic topic, events::Sighting sighting);
   void obey_orders();
   void take_checkpoint(const WorkerCommand& order);
   void finish();
@@ -65,7 +66,7 @@ class Worker final : private Forwarder::Exits {
   Lookahead own_lookahead_;
   Instant began_at_;
   records::Recorder recorder_;
-  events::Picks picks_;
+  events::Decisions decisions_;
   Forwarder forwarder_;
   GuestPool guests_;
   SegmentCutter segments_;

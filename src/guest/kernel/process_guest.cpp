@@ -72,6 +72,11 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
     loop_.supervisor().note_picked(pick);
   }
 
+  void note_cue(uint32_t cue, Instant at) override {
+    const Machine::Scope scope(machine_);
+    loop_.supervisor().note_cue(cue, at);
+  }
+
   void warm_up() override {
     if (!std::exchange(is_warm_, true)) {
       footprint_.prefetch();
@@ -112,14 +117,14 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
     if (const auto warning = computing != nullptr ? computing->hidden_load().warning() : std::nullopt) {
       warnings.push_back(*warning);
     }
-    return {.system_calls = loop_.cpu().system_calls(),
-            .tcp_retransmits = kernel.network().tcp_retransmits(),
-            .tcp_timeouts = kernel.network().tcp_timeouts(),
-            .kernel_bytes = machine_.arena_bytes(),
-            .real_cpu = Duration{machine_.real_cpu_ns()},
-            .warnings = std::move(warnings),
-            .unmet_expectations = loop_.supervisor().unmet_expectations(),
-            .has_finished = loop_.supervisor().have_finished()};
+    Report report{.system_calls = loop_.cpu().system_calls(),
+                  .tcp_retransmits = kernel.network().tcp_retransmits(),
+                  .tcp_timeouts = kernel.network().tcp_timeouts(),
+                  .kernel_bytes = machine_.arena_bytes(),
+                  .real_cpu = Duration{machine_.real_cpu_ns()},
+                  .warnings = std::move(warnings)};
+    loop_.supervisor().add_to(report);
+    return report;
   }
 
  private:

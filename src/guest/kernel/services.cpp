@@ -1,143 +1,392 @@
 #include "guest/kernel/services.h"
 
-#include <sys/wait.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <cstring>
 #include <utility>
 
-#include "guest/kernel/process/lifecycle.h"
+#include "guest/kernel/expectations.h"
 #include "guest/kernel/signals/signals.h"
+#include "guest/world.h"
 
 namespace simclock::kernel {
 namespace {
 
-using Expected = scenario::Expectation::Kind;
+using EventKind = scenario::GuestEvent::Kind;
+using Role = scenario::Process::Role;
+using Sign = scenario::Sign::Kind;
 
 // Guests that start together must not read the same clock: Raft members seed their timers from it.
 constexpr Duration kStartJitter = 100us;
-// A shell reports death by a signal as this plus its number.
-constexpr int kShellSignalBase = 128;
+// A handler may report a signal, or tidy up, and then die of it. A process that lives longer has survived it.
+constexpr Duration kTimeToDieOfASignal = 500ms;
+// These ask a process to leave, which may take it any time.
+constexpr std::array kRequestsToLeave{SIGTERM, SIGINT, SIGQUIT};
 
-bool meets(const scenario::Process& spec, int status, bool told_to_stop) {
-  const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
-  const int code = signal != 0 ? kShellSignalBase + signal : WEXITSTATUS(status);
-  const bool excused = told_to_stop && spec.expect.excused_by_stop;
-  const bool stopped_as_told = excused && signal == spec.stop_signal;
-  switch (spec.expect.kind) {
-    case Expected::kExitStatus:
-      return code == spec.expect.value || (stopped_as_told && spec.expect.value == 0);
-    case Expected::kSignal:
-      return signal == spec.expect.value;
-    case Expected::kRunning:
-      return excused;
-    case Expected::kAny:
-      break;
-  }
-  return true;
-}
-
-uint64_t bit_of(int signal) { return signal >= 1 && signal < NSIG ? uint64_t{1} << (signal - 1) : 0; }
-
-// It died of such a signal, or left in good order after one that asks for that.
-bool ended_by_event(int status, uint64_t signals_sent) {
-  const uint64_t causes = WIFSIGNALED(status)        ? bit_of(WTERMSIG(status))
-                          : WEXITSTATUS(status) == 0 ? bit_of(SIGTERM) | bit_of(SIGINT) | bit_of(SIGQUIT)
-                                                     : bit_of(WEXITSTATUS(status) - kShellSignalBase);
-  return (causes & signals_sent) != 0;
-}
-
-std::string describe(const scenario::Expectation& expect) {
-  if (expect.kind == Expected::kRunning) {
-    return "it to keep running";
-  }
-  return expect.kind == Expected::kSignal ? "death by " + signal_name(expect.value)
-                                          : "exit status " + std::to_string(expect.value);
-}
-
-std::string name_of(const scenario::Process& spec) {
-  const std::string& program = spec.wrapped_program.empty() ? spec.program : spec.wrapped_program;
-  return program.substr(program.rfind('/') + 1);
+const scenario::GuestEvent* release_of(const scenario::Guest& spec) {
+  const auto release = std::ranges::find(spec.events, EventKind::kRelease, &scenario::GuestEvent::kind);
+  return release == spec.events.end() ? nullptr : &*release;
 }
 
 }  // namespace
 
-void Services::power_on(const scenario::Guest& spec, Instant now, Random& random) {
-  for (size_t index = 0; index < services_.size(); ++index) {
-    const scenario::Process& process = spec.processes[index];
-    if (!process.stop || *process.stop > now) {
-      const Instant start = std::max(process.start, now) + Duration{random.below(kStartJitter.count())};
-      services_[index] = {.start = start, .stop = std::max(process.stop.value_or(kNever), start)};
+Services::Services(Init& init, const scenario::Guest& spec)
+    : init_(init), services_(spec.processes.size()), is_held_(release_of(spec) != nullptr) {
+  if (const auto check = std::ranges::find(spec.processes, Role::kCheck, &scenario::Process::role);
+      check != spec.processes.end()) {
+    check_ = check - spec.processes.begin();
+  }
+}
+
+void Services::power_on() {
+  is_powered_ = true;
+  if (!is_held_) {
+    launch();
+  }
+}
+
+void Services::launch() {
+  for (size_t process = 0; process < services_.size(); ++process) {
+    if (is_run(process)) {
+      schedule(process, init_.now());
     }
   }
 }
 
+void Services::schedule(size_t process, Instant earliest) {
+  const scenario::Process& spec = spec_of(process);
+  if (!spec.stop || *spec.stop > earliest) {
+    Service& service = services_[process];
+    service.start = std::max(spec.start, earliest) + Duration{init_.random().below(kStartJitter.count())};
+    service.stop = std::max(spec.stop.value_or(kNever), service.start);
+  }
+}
+
 void Services::power_off() {
-  std::ranges::fill(services_, Service{});
-  has_one_died_ = false;
-}
-
-void Services::on_started(size_t index, int pid) {
-  services_[index].start = kNever;
-  services_[index].pid = pid;
-}
-
-void Services::put_off(size_t index, Instant start) {
-  services_[index].start = start;
-  services_[index].stop = std::max(services_[index].stop, start);
-}
-
-void Services::on_told_to_stop(size_t index) {
-  services_[index].stop = kNever;
-  services_[index].told_to_stop = true;
-}
-
-void Services::on_signalled(int signal) {
+  set_paused(false);
   for (Service& service : services_) {
-    service.signals_sent |= service.pid != 0 ? bit_of(signal) : 0;
+    const Restarts before = service.restarts;
+    service = {};
+    service.restarts.own_failures = before.own_failures;
+    service.restarts.last_own_failure = before.last_own_failure;
+  }
+  is_powered_ = false;
+  has_one_died_ = false;
+  checking_since_ = kNever;
+  failed_checks_ = 0;
+}
+
+void Services::set_paused(bool paused) {
+  if (paused_at_ != kNever) {
+    paused_for_ += init_.now() - paused_at_;
+  }
+  paused_at_ = paused ? init_.now() : kNever;
+}
+
+void Services::apply(const scenario::GuestEvent& event) {
+  switch (event.kind) {
+    case EventKind::kSignal:
+      return signal_all(static_cast<int>(event.value));
+    case EventKind::kCrash:
+      return crash(event.value != 0);
+    case EventKind::kRecover:
+      return recover();
+    case EventKind::kExec:
+      return schedule(event.value, init_.now());
+    default:
+      return release();
   }
 }
 
-std::optional<std::string> Services::on_exit(const scenario::Guest& spec, int pid, int status) {
-  const auto service = std::ranges::find(services_, pid, &Service::pid);
-  if (service == services_.end()) {
-    return std::nullopt;
+void Services::release() {
+  is_held_ = false;
+  if (!is_powered_) {
+    return;
   }
-  const scenario::Process& process = spec.processes[service - services_.begin()];
-  const Service ended = std::exchange(*service, {});
-  has_one_died_ |= WIFSIGNALED(status) || bit_of(WEXITSTATUS(status) - kShellSignalBase) != 0;
-  if (meets(process, status, ended.told_to_stop) || ended_by_event(status, ended.signals_sent)) {
-    return std::nullopt;
+  launch();
+  for (size_t process = 0; process < services_.size(); ++process) {
+    if (is_run(process) && !is_due_to_start(process) && spec_of(process).expect.awaited()) {
+      init_.fail(describe_unmet(spec_of(process), "was still waiting for its `after` at its `stop`"));
+    }
   }
-  return name_of(process) + " " + describe_exit(status) + ", but the scenario expects " + describe(process.expect);
 }
 
-bool Services::is_settled(const scenario::Guest& spec) const {
-  for (size_t index = 0; index < services_.size(); ++index) {
-    if (services_[index].start != kNever || (services_[index].pid != 0 && spec.processes[index].expect.awaited())) {
+void Services::signal_all(int signal) {
+  for (size_t process = 0; process < services_.size(); ++process) {
+    if (services_[process].runs && is_run(process)) {
+      services_[process].signals_sent[signal] = kNever;
+      init_.signal(process, signal);
+    }
+  }
+}
+
+void Services::on_signal_caught(size_t process, int signal) {
+  const auto sent = services_[process].signals_sent.find(signal);
+  if (sent != services_[process].signals_sent.end() && std::ranges::count(kRequestsToLeave, signal) == 0) {
+    sent->second = time_awake() + kTimeToDieOfASignal;
+  }
+}
+
+void Services::crash(bool keeps_down) {
+  for (size_t process = 0; process < services_.size(); ++process) {
+    Service& service = services_[process];
+    const bool is_between_runs = service.start != kNever && service.started_at != kNever && is_run(process);
+    if (service.runs || is_between_runs) {
+      service.is_crashed = true;
+      service.is_kept_down |= keeps_down;
+      service.is_recalled = false;
+    }
+    if (is_between_runs && keeps_down) {
+      service.start = kNever;
+      service.restarts.pending.reset();
+    }
+  }
+  init_.kill_all();
+}
+
+void Services::recover() {
+  for (size_t process = 0; process < services_.size(); ++process) {
+    Service& service = services_[process];
+    if (service.is_crashed && is_run(process) && !service.told_to_stop) {
+      service.is_kept_down = false;
+      service.is_recalled = service.runs;
+      if (!service.runs) {
+        schedule(process, init_.now());
+      }
+    }
+  }
+}
+
+Instant Services::next_action() const {
+  Instant next = kNever;
+  if (paused_at_ == kNever) {
+    for (const Service& service : services_) {
+      next = std::min({next, service.start, service.stop, service.sweep});
+    }
+  }
+  return next;
+}
+
+void Services::act() {
+  const Instant now = init_.now();
+  for (size_t process = 0; process < services_.size() && paused_at_ == kNever; ++process) {
+    Service& service = services_[process];
+    if (service.sweep <= now) {
+      sweep(process);
+    }
+    if (service.start <= now) {
+      service.start = init_.turn_of(process);
+      service.stop = std::max(service.stop, service.start);
+    }
+    if (service.start <= now) {
+      start(process);
+    }
+    if (service.stop <= now) {
+      stop(process);
+    }
+  }
+  review();
+}
+
+void Services::start(size_t process) {
+  Service& service = services_[process];
+  service = {.stop = process == check_ ? init_.now() + init_.spec().readiness.timeout : service.stop,
+             .started_at = init_.now(),
+             .runs = true,
+             .restarts = service.restarts};
+  if (const auto status = std::exchange(service.restarts.pending, std::nullopt)) {
+    init_.note(fmt::format("{}{} {}", events::kRestartNote, name_of(spec_of(process)), describe_exit(*status)));
+  }
+  if (is_run(process) && check_ && checking_since_ == kNever) {
+    checking_since_ = init_.now();
+    schedule_check();
+  }
+  if (all_that_run([](const Service& each) { return each.started_at != kNever; })) {
+    give(Sign::kStarted);
+  }
+  init_.start(process);
+}
+
+void Services::stop(size_t process) {
+  Service& service = services_[process];
+  service.stop = kNever;
+  service.told_to_stop = true;
+  if (service.runs && process == check_) {
+    init_.kill_group(process);
+  } else if (service.runs) {
+    init_.signal(process, spec_of(process).stop_signal);
+  }
+}
+
+// A guest with one process is as a container, all of which ends with that process.
+void Services::sweep(size_t process) {
+  services_[process].sweep = kNever;
+  if (std::ranges::count(init_.spec().processes, Role::kRun, &scenario::Process::role) > 1) {
+    return init_.kill_group(process);
+  }
+  for (Service& service : services_) {
+    service.is_crashed |= service.runs;
+  }
+  init_.kill_all();
+}
+
+void Services::on_cannot_start(size_t process, int error) {
+  if (process != check_) {
+    init_.fail("cannot run " + spec_of(process).program + ": " + strerrordesc_np(error));
+  }
+}
+
+// An event has killed it, or it has left in good order after a signal that asks for that.
+bool Services::is_excused(const Service& service, int status) const {
+  const auto was_sent = [&](int signal) {
+    const auto sent = service.signals_sent.find(signal);
+    return sent != service.signals_sent.end() && time_awake() <= sent->second;
+  };
+  return (service.is_crashed && fatal_signal(status) == SIGKILL) ||
+         (status == 0 ? std::ranges::any_of(kRequestsToLeave, was_sent) : was_sent(fatal_signal(status)));
+}
+
+void Services::on_exit(size_t process, int status) {
+  Service& service = services_[process];
+  service.runs = false;
+  service.stop = kNever;
+  if (process == check_) {
+    return on_check_end(status);
+  }
+  const scenario::Process& spec = spec_of(process);
+  has_one_died_ |= fatal_signal(status) != 0;
+  const bool is_own_doing = !is_excused(service, status);
+  if (service.is_recalled) {
+    schedule(process, init_.now() + kLeastReaction);
+  } else if (!restart_by_policy(process, status, is_own_doing)) {
+    service.has_succeeded = has_succeeded(spec, status, service.told_to_stop);
+    if (is_own_doing && !meets_expectation(spec, status, service.told_to_stop)) {
+      init_.fail(describe_unmet(spec, describe_exit(status)));
+    }
+    if (all_that_run([](const Service& each) { return each.has_succeeded; })) {
+      give(Sign::kCompleted);
+    }
+  }
+  review();
+}
+
+bool Services::restart_by_policy(size_t process, int status, bool is_own_doing) {
+  Service& service = services_[process];
+  if (service.told_to_stop || service.is_kept_down) {
+    return false;
+  }
+  if (const auto wait =
+          service.restarts.after_exit(spec_of(process).restart, status, init_.now() - service.started_at)) {
+    schedule(process, init_.now() + *wait);
+  }
+  if (service.start == kNever) {
+    return false;
+  }
+  service.sweep = init_.now() + kLeastReaction;
+  service.restarts.pending = status;
+  if (is_own_doing && status != 0) {
+    ++service.restarts.own_failures;
+    service.restarts.last_own_failure = status;
+  }
+  return true;
+}
+
+void Services::schedule_check() {
+  const scenario::Readiness& readiness = init_.spec().readiness;
+  if (!signs_given_[static_cast<size_t>(Sign::kReady)]) {
+    const bool is_starting = init_.now() < checking_since_ + readiness.start_period;
+    services_[*check_].start = init_.now() + (is_starting ? readiness.start_interval : readiness.every);
+  }
+}
+
+void Services::on_check_end(int status) {
+  const scenario::Readiness& readiness = init_.spec().readiness;
+  const Service& check = services_[*check_];
+  last_check_ = status;
+  if (status == 0) {
+    return give(Sign::kReady);
+  }
+  if (check.started_at >= checking_since_ + readiness.start_period && ++failed_checks_ == readiness.retries) {
+    init_.fail(fmt::format("it is not ready after {} checks in a row; in the last, {} {}", failed_checks_,
+                           name_of(spec_of(*check_)),
+                           check.told_to_stop ? "took longer than its `timeout`" : describe_exit(status)));
+  }
+  schedule_check();
+}
+
+void Services::on_listening(uint16_t port) {
+  if (port == init_.spec().readiness.port) {
+    give(Sign::kReady);
+  }
+}
+
+void Services::give(Sign sign) {
+  if (!std::exchange(signs_given_[static_cast<size_t>(sign)], true) && init_.spec().gives_signs) {
+    init_.note(events::kSignNotes[static_cast<size_t>(sign)]);
+  }
+}
+
+bool Services::all_that_run(bool (*is_so)(const Service&)) const {
+  for (size_t process = 0; process < services_.size(); ++process) {
+    if (is_run(process) && !is_so(services_[process])) {
       return false;
     }
   }
   return true;
 }
 
-bool Services::have_finished() const { return !has_one_died_ && std::ranges::none_of(services_, &Service::pid); }
-
-std::vector<std::string> Services::unmet_expectations(const scenario::Guest& spec) const {
-  std::vector<std::string> unmet;
-  for (size_t index = 0; index < services_.size(); ++index) {
-    const scenario::Process& process = spec.processes[index];
-    const bool waiting = services_[index].start != kNever;
-    if ((waiting && process.expect.kind != Expected::kAny) || (services_[index].pid != 0 && process.expect.awaited())) {
-      unmet.push_back(name_of(process) + (waiting ? " had not started" : " was still running") +
-                      " at the end, but the scenario expects " + describe(process.expect));
+void Services::review() {
+  if (has_settled_ || (is_held_ && is_powered_)) {
+    return;
+  }
+  for (size_t process = 0; process < services_.size(); ++process) {
+    const Service& service = services_[process];
+    const bool is_waited_for = spec_of(process).expect.awaited();
+    if (process != check_ &&
+        (service.runs ? is_waited_for : service.start != kNever && (is_waited_for || !service.restarts.pending))) {
+      return;
     }
   }
-  return unmet;
+  if (!init_.timeline().may_start_programs(init_.spec())) {
+    has_settled_ = true;
+    init_.settle();
+  }
 }
 
-std::string describe_failed_start(const scenario::Process& spec, int error) {
-  return "cannot run " + spec.program + ": " + strerrordesc_np(error);
+void Services::add_to(guest::Report& report) const {
+  report.has_finished = !has_one_died_;
+  for (size_t process = 0; process < services_.size(); ++process) {
+    const Service& service = services_[process];
+    const scenario::Process& spec = spec_of(process);
+    const auto unmet = [&](const std::string& what) {
+      report.unmet_expectations.push_back(describe_unmet(spec, what));
+    };
+    if (process == check_) {
+      if (last_check_.value_or(0) != 0) {
+        report.warnings.push_back("it never got ready; in its last check, " + name_of(spec) + " " +
+                                  describe_exit(*last_check_));
+      }
+      continue;
+    }
+    report.has_finished &= !service.runs;
+    if (is_held_ && is_powered_ && is_run(process) && spec.expect.awaited()) {
+      unmet("was still waiting at the end for " +
+            guest::world().scenario().cues[release_of(init_.spec())->cued.cue].text);
+    } else if (service.start != kNever && service.restarts.pending && spec.expect.awaited()) {
+      unmet(describe_exit(*service.restarts.pending) + " and had not started again at the end");
+    } else if (service.start != kNever && !service.restarts.pending &&
+               spec.expect.kind != scenario::Expectation::Kind::kAny) {
+      unmet("had not started at the end");
+    } else if (service.runs && spec.expect.awaited()) {
+      unmet("was still running at the end");
+    }
+    if (const uint32_t failures = service.restarts.own_failures; failures > 0) {
+      report.warnings.push_back(fmt::format("`restart` has hidden {} failure{} of {}, which last {}", failures,
+                                            failures == 1 ? "" : "s", name_of(spec),
+                                            describe_exit(service.restarts.last_own_failure)));
+    }
+  }
 }
 
 }  // namespace simclock::kernel

@@ -1,54 +1,129 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/random.h"
-#include "scenario/scenario.h"
+#include "events/timeline.h"
+#include "guest/guest.h"
+#include "guest/kernel/restarts.h"
 
 namespace simclock::kernel {
 
-// Where each of a guest's `run` processes stands, and whether it ended as the scenario expects. It runs nothing itself,
-// so process guests and VMs share it. Each call is handed the guest's part of the scenario, which an arena may not
-// keep.
+// The mind of a guest's init: when each of the scenario's processes starts, stops and starts again, whether the guest
+// is ready, and whether a process ended as the scenario expects. It runs nothing itself, so process guests and VMs
+// share it. Processes go by their places in scenario::Guest::processes.
 class Services {
  public:
+  // What carries its orders out.
+  class Init {
+   public:
+    // Asked each time, since an arena may keep no pointer into the scenario.
+    [[nodiscard]] virtual const scenario::Guest& spec() const = 0;
+    [[nodiscard]] virtual const events::Timeline& timeline() const = 0;
+    [[nodiscard]] virtual Instant now() const = 0;
+    virtual Random& random() = 0;
+
+    // A process that is due may have to wait until then.
+    [[nodiscard]] virtual Instant turn_of(size_t /*process*/) const { return now(); }
+    virtual void start(size_t process) = 0;
+    virtual void signal(size_t process, int signal) = 0;
+    // With SIGKILL: a process and its group, even once it has gone; and all that the guest has.
+    virtual void kill_group(size_t process) = 0;
+    virtual void kill_all() = 0;
+
+    // As guest::Sink has them.
+    virtual void note(std::string_view text) = 0;
+    virtual void settle() = 0;
+    virtual void fail(std::string_view reason) = 0;
+
+   protected:
+    ~Init() = default;
+  };
+
+  // A VM runs on for up to this long after it has told of an exit, so nothing that follows from one comes sooner.
+  static constexpr Duration kLeastReaction = 1ms;
+
+  Services(Init& init, const scenario::Guest& spec);
+
+  void power_on();
+  void power_off();
+  void set_paused(bool paused);
+  // One that is about the guest's processes: kSignal, kCrash, kRecover, kExec or kRelease.
+  void apply(const scenario::GuestEvent& event);
+
+  [[nodiscard]] Instant next_action() const;
+  // Does what is due. Call it after events too.
+  void act();
+
+  // An exit follows.
+  void on_cannot_start(size_t process, int error);
+  // A signal that it was sent does not kill it outright.
+  void on_signal_caught(size_t process, int signal);
+  void on_exit(size_t process, int status);
+  // On an address that other guests can reach.
+  void on_listening(uint16_t port);
+
+  [[nodiscard]] bool is_due_to_start(size_t process) const { return services_[process].start != kNever; }
+  [[nodiscard]] bool has_settled() const { return has_settled_; }
+  // As if the run were to end now.
+  void add_to(guest::Report& report) const;
+
+ private:
   struct Service {
     Instant start = kNever;  // While it waits to start.
     Instant stop = kNever;   // While it waits to be stopped.
-    int pid = 0;             // While it runs.
+    Instant sweep = kNever;  // While what it has left behind waits to be killed.
+    Instant started_at = kNever;
+    bool runs = false;
     bool told_to_stop = false;
-    uint64_t signals_sent = 0;  // By events: a bit for each, from the lowest.
+    bool has_succeeded = false;
+    bool is_crashed = false;              // A crash has killed it, or is about to.
+    bool is_kept_down = false;            // Until the end of a crash.
+    bool is_recalled = false;             // The crash has ended before it had died.
+    std::map<int, Instant> signals_sent;  // By events, with until when each may be the cause of its end.
+    Restarts restarts;
   };
 
-  explicit Services(const scenario::Guest& spec) : services_(spec.processes.size()) {}
+  [[nodiscard]] const scenario::Process& spec_of(size_t process) const { return init_.spec().processes[process]; }
+  [[nodiscard]] bool is_run(size_t process) const { return spec_of(process).role == scenario::Process::Role::kRun; }
+  [[nodiscard]] bool all_that_run(bool (*is_so)(const Service&)) const;
+  // The present, less the time spent in pauses.
+  [[nodiscard]] Instant time_awake() const { return std::min(init_.now(), paused_at_) - paused_for_; }
 
-  void power_on(const scenario::Guest& spec, Instant now, Random& random);
-  void power_off();
-  // A pid of 0 means that it could not start.
-  void on_started(size_t index, int pid);
-  // It starts then instead, and is stopped no sooner.
-  void put_off(size_t index, Instant start);
-  void on_told_to_stop(size_t index);
-  // An event sends it to every process that runs.
-  void on_signalled(int signal);
-  // Gives the reason to fail the run, if there is one. Other pids are ignored.
-  std::optional<std::string> on_exit(const scenario::Guest& spec, int pid, int status);
+  void launch();
+  // Unless its `stop` has passed by then.
+  void schedule(size_t process, Instant earliest);
+  void release();
+  void signal_all(int signal);
+  void crash(bool keeps_down);
+  void recover();
+  void start(size_t process);
+  void stop(size_t process);
+  void sweep(size_t process);
+  [[nodiscard]] bool is_excused(const Service& service, int status) const;
+  bool restart_by_policy(size_t process, int status, bool is_own_doing);
+  void schedule_check();
+  void on_check_end(int status);
+  void give(scenario::Sign::Kind sign);
+  void review();
 
-  [[nodiscard]] std::span<const Service> all() const { return services_; }
-  [[nodiscard]] bool is_settled(const scenario::Guest& spec) const;
-  // None runs, and none has died of a signal: so what they printed is all that they meant to.
-  [[nodiscard]] bool have_finished() const;
-  // If the run were to end now.
-  [[nodiscard]] std::vector<std::string> unmet_expectations(const scenario::Guest& spec) const;
-
- private:
+  Init& init_;
   std::vector<Service> services_;
+  std::optional<size_t> check_;
+  std::optional<int> last_check_;  // Its status.
+  Instant checking_since_ = kNever;
+  uint32_t failed_checks_ = 0;
+  Instant paused_at_ = kNever;
+  Duration paused_for_{};
+  bool is_powered_ = false;
+  bool is_held_ = false;  // By its `after`.
+  bool has_settled_ = false;
   bool has_one_died_ = false;  // Of a signal, since the power came on.
+  std::array<bool, events::kSignNotes.size()> signs_given_{};
 };
-
-std::string describe_failed_start(const scenario::Process& spec, int error);
 
 }  // namespace simclock::kernel

@@ -1,6 +1,7 @@
 #include "guest/kernel/supervisor.h"
 
 #include <fcntl.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 
@@ -33,10 +34,16 @@ bool is_busy(const Thread* thread) {
 
 }  // namespace
 
-Supervisor::Supervisor(Kernel& kernel, Cpu& cpu) : kernel_(kernel), cpu_(cpu), services_(kernel.spec()) {
+Supervisor::Supervisor(Kernel& kernel, Cpu& cpu)
+    : kernel_(kernel), cpu_(cpu), services_(*this, kernel.spec()), last_pids_(kernel.spec().processes.size()) {
   kernel.processes().init = this;
   kernel.network().ip().follow(timeline_);
   power_on();
+}
+
+void Supervisor::note_cue(scenario::CueId cue, Instant at) {
+  timeline_.note_cue(spec(), cue, at);
+  next_action_ = std::min(next_action_, timeline_.next_at(spec()));
 }
 
 void Supervisor::act() {
@@ -50,20 +57,9 @@ void Supervisor::act() {
   if (paused_ != was_paused) {
     kernel_.network().set_paused(paused_);
   }
-  for (size_t index = 0; index < services_.all().size() && !paused_; ++index) {
-    if (services_.all()[index].start <= kernel_.now() && waits_for_turn(index)) {
-      // All that wait look at the same instants.
-      services_.put_off(index, kernel_.now() + kTurnPeriod - kernel_.now().time_since_epoch() % kTurnPeriod);
-    }
-    if (services_.all()[index].start <= kernel_.now()) {
-      start(index);
-    }
-    if (services_.all()[index].stop <= kernel_.now()) {
-      stop(index);
-    }
-  }
+  services_.act();
   resuming_ = (was_paused || resuming_) && !paused_;
-  review();
+  foresee();
 }
 
 void Supervisor::finish_resuming() {
@@ -83,22 +79,14 @@ void Supervisor::apply(const scenario::GuestEvent& event) {
     case EventKind::kPause:
     case EventKind::kResume:
       return set_paused(event.kind == EventKind::kPause && powered_);
-    case EventKind::kSignal:
-      return signal_services(static_cast<int>(event.value));
     case EventKind::kSet:
     case EventKind::kUnset:
       return follow_settings();
-    default:
+    case EventKind::kCorrupt:
+    case EventKind::kMove:
       return;
-  }
-}
-
-void Supervisor::signal_services(int signal) {
-  services_.on_signalled(signal);
-  for (const Services::Service& service : services_.all()) {
-    if (service.pid != 0) {
-      kernel_.processes().send_signal(service.pid, signal);
-    }
+    default:
+      return services_.apply(event);
   }
 }
 
@@ -114,7 +102,7 @@ void Supervisor::follow_settings() {
 void Supervisor::power_on() {
   powered_ = true;
   kernel_.hostname = kernel_.spec().name;
-  services_.power_on(kernel_.spec(), kernel_.now(), kernel_.random());
+  services_.power_on();
 }
 
 void Supervisor::power_off() {
@@ -125,12 +113,14 @@ void Supervisor::power_off() {
   kernel_.open_lines().note_kill([this](guest::OutputStream stream) { kernel_.write_output(stream, {}); });
   kernel_.files().lose_power();
   std::ignore = kernel_.take_charges();  // No kernel has done this work, so it must not hold up the next start.
+  running_.clear();
   services_.power_off();
 }
 
 void Supervisor::set_paused(bool paused) {
   if (std::exchange(paused_, paused) != paused) {
     cpu_.set_paused(paused);
+    services_.set_paused(paused);
   }
 }
 
@@ -140,52 +130,70 @@ bool Supervisor::waits_for_turn(size_t index) const {
   const std::vector<scenario::Process>& specs = kernel_.spec().processes;
   for (size_t earlier = index; !specs[index].wrapped_program.empty() && earlier-- > 0;) {
     if (specs[earlier].start == specs[index].start) {
-      const Services::Service& service = services_.all()[earlier];
-      const Process* process = service.pid != 0 ? kernel_.processes().find(service.pid) : nullptr;
-      return service.start != kNever || (process != nullptr && kernel_.now() < last_started_ + kLongestTurn &&
-                                         std::ranges::any_of(process->threads(), is_busy));
+      const Process* process = kernel_.processes().find(last_pids_[earlier]);
+      return services_.is_due_to_start(earlier) ||
+             (process != nullptr && kernel_.now() < last_started_ + kLongestTurn &&
+              std::ranges::any_of(process->threads(), is_busy));
     }
   }
   return false;
 }
 
-void Supervisor::start(size_t index) {
-  last_started_ = kernel_.now();
-  const scenario::Process& spec = kernel_.spec().processes[index];
-  const Result<int> pid = spawn_process(kernel_, {AT_FDCWD, spec.program, 0, spec.arguments, spec.environment});
-  services_.on_started(index, pid ? *pid : 0);
+// All that wait look at the same instants.
+Instant Supervisor::turn_of(size_t process) const {
+  return waits_for_turn(process) ? now() + kTurnPeriod - now().time_since_epoch() % kTurnPeriod : now();
+}
+
+void Supervisor::start(size_t process) {
+  last_started_ = now();
+  const scenario::Process& wanted = spec().processes[process];
+  const Result<int> pid = spawn_process(kernel_, {AT_FDCWD, wanted.program, 0, wanted.arguments, wanted.environment});
+  last_pids_[process] = pid ? *pid : 0;
   if (!pid) {
-    kernel_.outbox().add_failure(kernel_.now(), describe_failed_start(spec, pid.error().code));
+    services_.on_cannot_start(process, pid.error().code);
+    return services_.on_exit(process, W_EXITCODE(1, 0));
+  }
+  running_[*pid] = process;
+  if (wanted.role == scenario::Process::Role::kCheck) {
+    kernel_.files().discard_output(*kernel_.processes().find(*pid));
   }
 }
 
-void Supervisor::stop(size_t index) {
-  services_.on_told_to_stop(index);
-  if (const int pid = services_.all()[index].pid; pid != 0) {
-    kernel_.processes().send_signal(pid, kernel_.spec().processes[index].stop_signal);
+void Supervisor::signal(size_t process, int signal) {
+  if (const Process* target = kernel_.processes().find(last_pids_[process])) {
+    if (disposition_of(*target, signal) != Disposition::kTerminate) {
+      services_.on_signal_caught(process, signal);
+    }
+    kernel_.processes().send_signal(target->pid, signal);
+  }
+}
+
+void Supervisor::kill_group(size_t process) {
+  if (const int pid = last_pids_[process]; pid != 0) {
+    kernel_.processes().send_signal(-pid, SIGKILL);
+    if (running_.contains(pid)) {
+      kernel_.processes().send_signal(pid, SIGKILL);
+    }
+  }
+}
+
+void Supervisor::kill_all() {
+  for (const Process* process : kernel_.processes().all()) {
+    kernel_.processes().send_signal(process->pid, SIGKILL);
   }
 }
 
 void Supervisor::on_child_exit(int pid, int status) {
-  if (const auto failure = services_.on_exit(kernel_.spec(), pid, status)) {
-    kernel_.outbox().add_failure(kernel_.now(), *failure);
+  if (const auto ended = running_.extract(pid)) {
+    services_.on_exit(ended.mapped(), status);
+    foresee();
   }
-  review();
 }
 
-void Supervisor::review() {
-  if (!settled_ && services_.is_settled(kernel_.spec()) && !timeline_.may_start_again(kernel_.spec())) {
-    settled_ = true;
-    kernel_.outbox().add_settled(kernel_.now());
-  }
-  foresee();
+bool Supervisor::may_interrupt() const {
+  return services_.has_settled() || next_action_ != kNever || timeline_.has_more(spec());
 }
 
-void Supervisor::foresee() {
-  next_action_ = timeline_.next_at(kernel_.spec());
-  for (const Services::Service& service : services_.all()) {
-    next_action_ = paused_ ? next_action_ : std::min({next_action_, service.start, service.stop});
-  }
-}
+void Supervisor::foresee() { next_action_ = std::min(timeline_.next_at(spec()), services_.next_action()); }
 
 }  // namespace simclock::kernel

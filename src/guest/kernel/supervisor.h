@@ -1,10 +1,11 @@
 #pragma once
 
-#include <string>
+#include <map>
 #include <vector>
 
 #include "events/timeline.h"
 #include "guest/kernel/core/kernel.h"
+#include "guest/kernel/core/mailbox.h"
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/services.h"
 
@@ -12,13 +13,14 @@ namespace simclock::kernel {
 
 class Cpu;
 
-// A guest's init. It starts and stops the scenario's processes, judges how they end, and carries out the guest's
-// events: power loss, power on, pauses, signals and changes of its settings.
-class Supervisor final : private InitProcess {
+// A process guest's init. It carries out the orders of its Services, and the guest's events: power loss, power on,
+// pauses and changes of its settings.
+class Supervisor final : private InitProcess, private Services::Init {
  public:
   Supervisor(Kernel& kernel, Cpu& cpu);
 
   void note_picked(scenario::PickId pick) { timeline_.note_picked(pick); }
+  void note_cue(scenario::CueId cue, Instant at);
 
   // When it next has something to do.
   [[nodiscard]] Instant next_action() const { return next_action_; }
@@ -32,37 +34,44 @@ class Supervisor final : private InitProcess {
   [[nodiscard]] bool resuming() const { return resuming_; }
   void finish_resuming();
 
-  // If the run were to end now.
-  [[nodiscard]] bool have_finished() const { return services_.have_finished(); }
-  [[nodiscard]] std::vector<std::string> unmet_expectations() const {
-    return services_.unmet_expectations(kernel_.spec());
-  }
+  // As if the run were to end now.
+  void add_to(guest::Report& report) const { services_.add_to(report); }
 
  private:
   void on_child_exit(int pid, int status) override;
-  [[nodiscard]] bool may_interrupt() const override { return settled_ || next_action_ != kNever; }
+  void on_listening(uint16_t port) override { services_.on_listening(port); }
+  [[nodiscard]] bool may_interrupt() const override;
+
+  [[nodiscard]] const scenario::Guest& spec() const override { return kernel_.spec(); }
+  [[nodiscard]] const events::Timeline& timeline() const override { return timeline_; }
+  [[nodiscard]] Instant now() const override { return kernel_.now(); }
+  Random& random() override { return kernel_.random(); }
+  [[nodiscard]] Instant turn_of(size_t process) const override;
+  void start(size_t process) override;
+  void signal(size_t process, int signal) override;
+  void kill_group(size_t process) override;
+  void kill_all() override;
+  void note(std::string_view text) override { kernel_.outbox().add_note(now(), text); }
+  void settle() override { kernel_.outbox().add_settled(now()); }
+  void fail(std::string_view reason) override { kernel_.outbox().add_failure(now(), reason); }
 
   void apply(const scenario::GuestEvent& event);
-  void signal_services(int signal);
   void follow_settings();
   void power_on();
   void power_off();
   void set_paused(bool paused);
   [[nodiscard]] bool waits_for_turn(size_t index) const;
-  void start(size_t index);
-  void stop(size_t index);
-  // Reports settling, and finds the next action.
-  void review();
 
   Instant next_action_;
   bool paused_ = false;
   bool resuming_ = false;
   bool powered_ = false;
-  bool settled_ = false;
   Kernel& kernel_;
   Cpu& cpu_;
   events::Timeline timeline_;
   Services services_;
+  std::map<int, size_t> running_;  // The scenario's processes, by pid.
+  std::vector<int> last_pids_;
   Instant last_started_;
 };
 

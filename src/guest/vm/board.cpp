@@ -2,6 +2,7 @@
 
 #include "guest/guest.h"
 #include "guest/kernel/net/ip/ip_header.h"
+#include "guest/kernel/services.h"
 #include "guest/machine/cpu_model.h"
 #include "guest/world.h"
 
@@ -10,6 +11,7 @@ namespace {
 
 // A VM reports this often even when it is given no limit, as at the end of the run.
 constexpr Duration kLongestSilence = 1ms;
+static_assert(kLongestSilence <= kernel::Services::kLeastReaction);
 
 uint64_t to_uptime(Instant instant) { return to_ns(instant + guest::kUptimeAtStart); }
 Instant from_uptime(uint64_t uptime) {

@@ -70,7 +70,8 @@ scenario::Guest what_init_needs(const scenario::Guest& guest) {
           .files = guest.files,
           .congestion = guest.congestion,
           .user = guest.user,
-          .sysctl = guest.sysctl};
+          .sysctl = guest.sysctl,
+          .readiness = guest.readiness};
 }
 
 }  // namespace

@@ -24,8 +24,6 @@ using EventKind = scenario::GuestEvent::Kind;
 
 // A kernel that hands back nothing for this long, on a sound disk, never will.
 constexpr Duration kExportPatience = 1h;
-// Init stops programs by its own timer. If it has not after this long, one of them keeps the core from it.
-constexpr Duration kStopPatience = 100us;
 
 // For time that has been recorded already, or that lies past the end.
 class NoSink final : public guest::Sink {
@@ -35,14 +33,14 @@ class NoSink final : public guest::Sink {
   void failed(Instant /*at*/, std::string_view /*reason*/) override {}
 };
 
-class VmGuest final : public guest::Guest, private Board::Listener {
+class VmGuest final : public guest::Guest, private Board::Listener, private kernel::Services::Init {
  public:
   explicit VmGuest(GuestId id)
       : id_(id),
         spec_(guest::world().scenario().guests[id]),
         random_(guest::world().scenario().seed, spec_.name),
         settings_(spec_.first_settings()),
-        services_(spec_),
+        services_(*this, spec_),
         uplink_(spec_.uplink()),
         folder_(id),
         log_(folder_.path() / "input") {
@@ -73,12 +71,18 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   }
 
   void note_picked(uint32_t pick) override { timeline_.note_picked(pick); }
+  void note_cue(uint32_t cue, Instant at) override { timeline_.note_cue(spec_, cue, at); }
 
   void save(ByteSink& image) override {
     image.write(bytes_of(Progress{progress_.horizon, fingerprint()}));
     image.write(bytes_of(timeline_.picked_by().size()));
     for (const scenario::PickId pick : timeline_.picked_by()) {
       image.write(bytes_of(pick));
+    }
+    image.write(bytes_of(timeline_.cues().size()));
+    for (const auto& [cue, at] : timeline_.cues()) {
+      image.write(bytes_of(cue));
+      image.write(bytes_of(at));
     }
     log_.save(image);
   }
@@ -91,6 +95,14 @@ class VmGuest final : public guest::Guest, private Board::Listener {
     for (scenario::PickId pick = 0; picks > 0; --picks) {
       image.read(mutable_bytes_of(pick));
       note_picked(pick);
+    }
+    size_t cues = 0;
+    image.read(mutable_bytes_of(cues));
+    for (scenario::CueId cue = 0; cues > 0; --cues) {
+      Instant at;
+      image.read(mutable_bytes_of(cue));
+      image.read(mutable_bytes_of(at));
+      note_cue(cue, at);
     }
     InputLog::read(image, [&](Instant due, ByteView packet) {
       run(std::min(due, saved.horizon), no_sink_);
@@ -129,8 +141,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   guest::Report report() override {
     guest::Report report = report_;
     if (!is_over_) {
-      report.unmet_expectations = services_.unmet_expectations(spec_);
-      report.has_finished = services_.have_finished();
+      services_.add_to(report);
       if (board_) {
         board_->add_counts_to(report);
       }
@@ -170,18 +181,9 @@ class VmGuest final : public guest::Guest, private Board::Listener {
     const Instant arrival = is_running() && (has_packet_to_take() || has_order_to_give()) ? now_
                             : inbox_.empty()                                              ? kNever
                                                                                           : inbox_.front().due;
-    return std::min({arrival, next_event(), next_overdue_stop()});
+    return std::min({arrival, next_event(), next_service()});
   }
-  // It may not go by whether the program has started, since that changes within a grant.
-  [[nodiscard]] Instant next_overdue_stop() const {
-    Instant next = kNever;
-    for (const kernel::Services::Service& service : services_.all()) {
-      if (service.stop < kNever - kStopPatience && service.stop + kStopPatience > stops_checked_at_) {
-        next = std::min(next, service.stop + kStopPatience);
-      }
-    }
-    return next;
-  }
+  [[nodiscard]] Instant next_service() const { return std::max(services_.next_action(), now_); }
   [[nodiscard]] Instant next_wakeup() const {
     return std::min(next_input(), is_running() ? std::max(board_->wanted(), now_) : kNever);
   }
@@ -202,9 +204,11 @@ class VmGuest final : public guest::Guest, private Board::Listener {
       if (const auto event = std::exchange(has_booted_, true) ? timeline_.take(spec_) : first_start) {
         apply(*event);
       }
-      review(now_);
-    } else if (next_overdue_stop() == now_) {
-      hasten_stops();
+      if (next_event() != now_) {
+        services_.act();
+      }
+    } else if (next_service() == now_) {
+      services_.act();
     } else if (is_running() && has_order_to_give()) {
       const int64_t order = orders_.front();
       orders_.pop_front();
@@ -230,21 +234,10 @@ class VmGuest final : public guest::Guest, private Board::Listener {
     }
   }
 
-  // Programs are held until init has obeyed.
-  void hasten_stops() {
-    stops_checked_at_ = now_;
-    const auto is_overdue = [&](const auto& service) {
-      return service.pid != 0 && service.stop <= now_ - kStopPatience;
-    };
-    if (std::ranges::any_of(services_.all(), is_overdue)) {
-      orders_.push_back(kOrderToCatchUp);
-    }
-  }
-
   void apply(const scenario::GuestEvent& event) {
     switch (event.kind) {
       case EventKind::kStart:
-        services_.power_on(spec_, now_, random_);
+        services_.power_on();
         return boot();
       case EventKind::kKill:
         open_lines_.note_kill([this](OutputStream stream) { on_output(now_, stream, {}); });
@@ -252,15 +245,15 @@ class VmGuest final : public guest::Guest, private Board::Listener {
       case EventKind::kPause:
       case EventKind::kResume:
         is_paused_ = event.kind == EventKind::kPause && board_;
-        return;
-      case EventKind::kSignal:
-        services_.on_signalled(static_cast<int>(event.value));
-        return orders_.push_back(order_to_signal(event.value));
+        return services_.set_paused(is_paused_);
       case EventKind::kSet:
       case EventKind::kUnset:
         return follow_settings();
-      default:
+      case EventKind::kCorrupt:
+      case EventKind::kMove:
         return;
+      default:
+        return services_.apply(event);
     }
   }
 
@@ -279,10 +272,6 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   void boot() {
     scenario::Guest timed = spec_;
     timed.clock = settings_.clock;
-    for (size_t index = 0; index < timed.processes.size(); ++index) {
-      timed.processes[index].start = services_.all()[index].start;
-      timed.processes[index].stop = services_.all()[index].stop;
-    }
     is_ready_ = false;
     power_on(timed, VmFolder::Purpose::kRun);
     board_->boot_until(now_);
@@ -331,11 +320,27 @@ class VmGuest final : public guest::Guest, private Board::Listener {
     services_.power_off();
   }
 
-  void review(Instant at) {
-    if (!is_settled_ && services_.is_settled(spec_) && !timeline_.may_start_again(spec_)) {
-      is_settled_ = true;
-      sink_->settled(at);
+  [[nodiscard]] const scenario::Guest& spec() const override { return spec_; }
+  [[nodiscard]] const events::Timeline& timeline() const override { return timeline_; }
+  [[nodiscard]] Instant now() const override { return board_ ? std::max(now_, board_->now()) : now_; }
+  Random& random() override { return random_; }
+  // Programs are held until init has obeyed.
+  void order(Order::Kind kind, size_t process = 0, int signal = 0) {
+    orders_.push_back(Order{static_cast<uint32_t>(process), static_cast<uint16_t>(signal), kind}.encoded());
+  }
+  void start(size_t process) override { order(Order::Kind::kStart, process); }
+  void signal(size_t process, int signal) override { order(Order::Kind::kSignal, process, signal); }
+  void kill_group(size_t process) override { order(Order::Kind::kKillGroup, process); }
+  void kill_all() override { order(Order::Kind::kKillAll); }
+  void note(std::string_view text) override { sink_->note(now(), text); }
+  void settle() override { sink_->settled(now()); }
+  void fail(std::string_view reason) override { sink_->failed(now(), reason); }
+
+  [[nodiscard]] size_t process_of(const InitNotice& notice) const {
+    if (notice.index >= spec_.processes.size()) {
+      throw VmFailure("a program wrote to /dev/simclock/control");
     }
+    return notice.index;
   }
 
   void on_packet(Instant sent, Instant departed, ByteView packet) override {
@@ -352,30 +357,26 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   // The host's limit on mappings can make a second's computing last for minutes, and that is no fault of the program.
   void on_remapping() override { sink_->held_up_by_host(); }
 
-  void on_notice(Instant at, const InitNotice& notice, ByteView bytes) override {
+  void on_notice(Instant /*at*/, const InitNotice& notice, ByteView bytes) override {
     switch (notice.kind) {
       case InitNotice::Kind::kTrouble:
         throw VmFailure(std::string(as_text(bytes)));
       case InitNotice::Kind::kCannotStart:
-        return sink_->failed(at, kernel::describe_failed_start(spec_.processes.at(notice.index), notice.value));
+        return services_.on_cannot_start(process_of(notice), notice.value);
       case InitNotice::Kind::kReady:
         is_ready_ = true;
         return;
-      case InitNotice::Kind::kStarted:
-        services_.on_started(notice.index, notice.value);
-        return review(at);
       case InitNotice::Kind::kObeyed:
         --unobeyed_;
         return;
       case InitNotice::Kind::kAllKilled:
         return board_->hold_programs(false);
-      case InitNotice::Kind::kToldToStop:
-        return services_.on_told_to_stop(notice.index);
+      case InitNotice::Kind::kCatches:
+        return services_.on_signal_caught(process_of(notice), notice.value);
+      case InitNotice::Kind::kListening:
+        return services_.on_listening(notice.value);
       case InitNotice::Kind::kExited:
-        if (const auto failure = services_.on_exit(spec_, notice.index, notice.value)) {
-          sink_->failed(at, *failure);
-        }
-        return review(at);
+        return services_.on_exit(process_of(notice), notice.value);
       default:
         if (!intake_) {
           throw VmFailure("a program wrote to /dev/simclock/control");
@@ -396,7 +397,6 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   std::deque<Arrival> inbox_;
   std::deque<Arrival> ring_;
   Instant now_;
-  Instant stops_checked_at_;
   Progress progress_;
   events::Timeline timeline_;
   std::deque<int64_t> orders_;  // They wait through a pause.
@@ -411,7 +411,6 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   bool is_ready_ = false;
   bool has_booted_ = false;
   bool is_paused_ = false;
-  bool is_settled_ = false;
   bool has_failed_ = false;
   bool is_over_ = false;
 };

@@ -53,12 +53,13 @@ class Replay {
         is_of_earlier_engine_(is_of_earlier_engine),
         filter_(filter),
         take_(std::move(take)),
-        picks_(picks_of(run)),
+        decisions_(decisions_of(run)),
         numbering_(scenario_),
         history_(scenario_),
-        partitions_(scenario_, picks_),
+        partitions_(scenario_, decisions_),
         order_(network::order_guests(scenario_)),
         states_(scenario_),
+        cued_links_(scenario_.network, decisions_),
         routes_(scenario_, order_, states_),
         ports_(numbering_.count()),
         uplinks_(scenario_.guests.size()) {}
@@ -102,6 +103,7 @@ class Replay {
     Instant at;
     PortId came_from;
     GuestId source;
+    Instant sent;
     Instant departed;
     GuestId destination;
     uint32_t flow;
@@ -123,7 +125,7 @@ class Replay {
 
   network::Port& port(PortId id) {
     if (!ports_[id]) {
-      ports_[id].emplace(scenario_, history_, picks_, id);
+      ports_[id].emplace(scenario_, history_, decisions_, id);
     }
     return *ports_[id];
   }
@@ -132,7 +134,7 @@ class Replay {
     const PortId id = numbering_.uplink(sent.source);
     Uplink& uplink = uplinks_[sent.source];
     if (!uplink.changing) {
-      uplink.changing = history_.changing_access(id, picks_);
+      uplink.changing = history_.changing_access(id, decisions_);
     }
     const Instant starts = std::max(sent.sent, uplink.idle_at);
     uplink.idle_at =
@@ -141,10 +143,11 @@ class Replay {
     Moving packet{sent.sent,
                   id,
                   sent.source,
+                  sent.sent,
                   uplink.idle_at,
                   sent.destination,
                   network::flow_hash(sent.bytes, scenario_.seed),
-                  states_.at(sent.sent),
+                  states_.at(sent.sent, cued_links_),
                   sent.size,
                   nullptr};
     // With a route, this fate means that its TTL ran out.
@@ -175,7 +178,8 @@ class Replay {
     if (is_of_earlier_engine_) {
       next.draw_background_by_peak_rate(packet.at);
     }
-    const network::Port::Outcome outcome = next.send(packet.at, std::span(blank_).first(packet.size), history_, id);
+    const network::Port::Outcome outcome =
+        next.send(packet.at, packet.sent, std::span(blank_).first(packet.size), history_, id);
     const bool was_sent = outcome.fate == Fate::kDelivered || outcome.fate == Fate::kLoss;
     const scenario::LinkSpec& spec = next.present_spec(history_, id);
     go_on(packet, id, was_sent ? next.busy_until() - link_time(spec.bandwidth, packet.size) : packet.at, outcome);
@@ -203,12 +207,13 @@ class Replay {
   bool is_of_earlier_engine_;
   const Filter& filter_;
   std::function<void(const Journey&)> take_;
-  events::Picks picks_;
+  events::Decisions decisions_;
   network::PortNumbering numbering_;
   network::LinkHistory history_;
   network::Partitions partitions_;
   network::GuestOrder order_;
   network::LinkStates states_;
+  network::CuedLinkStates cued_links_;
   network::RouteTable routes_;
   std::vector<std::optional<network::Port>> ports_;
   std::vector<Uplink> uplinks_;

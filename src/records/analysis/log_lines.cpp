@@ -36,10 +36,10 @@ class LogMerger::BreakFinder final : public RecordVisitor {
  public:
   explicit BreakFinder(LogMerger& merger) : merger_(merger), streams_(merger.open_.size()) {
     const SavedRun& run = merger.run_;
-    const events::Picks picks = picks_of(run);
+    const events::Decisions decisions = decisions_of(run);
     for (GuestId guest = 0; guest < run.guest_count(); ++guest) {
       std::set<Instant>& kills = kills_.emplace_back();
-      for (const auto& event : events::events_that_happen(run.scenario, guest, picks, run.manifest.limit())) {
+      for (const auto& event : events::events_that_happen(run.scenario, guest, decisions, run.manifest.limit())) {
         if (event.kind == scenario::GuestEvent::Kind::kKill && event.at < run.manifest.limit()) {
           kills.insert(event.at);
         }

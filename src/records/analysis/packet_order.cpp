@@ -30,10 +30,10 @@ std::vector<guest::Pauses> pauses_of(const SavedRun& run) {
       run.has_old_segments()) {
     return {};
   }
-  const events::Picks picks = picks_of(run);
+  const events::Decisions decisions = decisions_of(run);
   std::vector<guest::Pauses> pauses;
   for (GuestId guest = 0; guest < run.guest_count(); ++guest) {
-    pauses.emplace_back(events::ForeseenOutages().at(run.manifest.limit() - 1ns, run.scenario, guest, picks));
+    pauses.emplace_back(events::ForeseenOutages().at(run.manifest.limit() - 1ns, run.scenario, guest, decisions));
   }
   return pauses;
 }

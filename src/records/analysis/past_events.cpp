@@ -8,8 +8,10 @@
 
 #include "events/output_watcher.h"
 #include "events/timeline.h"
+#include "network/cued_links.h"
 #include "network/partitions.h"
 #include "records/store/run_description.h"
+#include "scenario/name_list.h"
 #include "scenario/units.h"
 
 namespace simclock::records {
@@ -19,66 +21,115 @@ using scenario::GuestEvent;
 using scenario::Scenario;
 using Kind = GuestEvent::Kind;
 
-class SightingCollector final : public RecordVisitor {
+// Hears the news as the workers did.
+class HistoryReader final : public RecordVisitor {
  public:
-  explicit SightingCollector(const Scenario& scenario)
-      : sightings(scenario.picks.size()), watcher_(scenario), so_far_(scenario.guests.size()) {}
+  explicit HistoryReader(const Scenario& scenario)
+      : scenario_(scenario),
+        news_(std::make_shared<std::vector<events::Sighting>>(scenario.signs.size() + scenario.picks.size())),
+        history_{{scenario, [news = news_](events::Topic topic) { return (*news)[topic]; }}},
+        watcher_(scenario, history_.decisions,
+                 [this](events::Topic topic, events::Sighting seen) {
+                   (*news_)[topic] = std::max((*news_)[topic], seen);
+                   has_new_signs_ |= topic < scenario_.signs.size();
+                 }),
+        so_far_(scenario.guests.size()) {}
 
+  // What has fallen by an interval follows from those before it.
+  History read(const SavedRun& run, bool needs_tapes) && {
+    history_.decisions.refresh();
+    if (needs_tapes) {
+      TapeDeck deck = run.open_tapes({.outputs = true});
+      for (int64_t interval = next_interval(deck); interval < run.manifest.end_interval();
+           interval = next_interval(deck)) {
+        for (TapeReader* tape : deck.tapes()) {
+          tape->read(0, interval + 1, *this);
+        }
+        if (std::exchange(has_new_signs_, false)) {
+          history_.decisions.refresh();
+        }
+      }
+    }
+    for (scenario::PickId pick = 0; pick < scenario_.picks.size(); ++pick) {
+      std::ignore = history_.decisions.guest_of(pick);
+    }
+    std::ranges::stable_sort(history_.restarts, {}, &PastEvent::guests);
+    return std::move(history_);
+  }
+
+ private:
   void output(GuestId guest, int64_t /*interval*/, const Output& output) override {
     if (output.stream != guest::OutputStream::kStrace && watcher_.watches(guest)) {
-      watcher_.read(
-          guest, output.at, output.stream == guest::OutputStream::kStderr, output.text, so_far_[guest],
-          [&](scenario::PickId pick, events::LineSighting seen) { sightings[pick] = std::max(sightings[pick], seen); });
+      watcher_.read(guest, output.at, output.stream == guest::OutputStream::kStderr, output.text, so_far_[guest]);
     }
   }
 
-  std::vector<events::LineSighting> sightings;
+  void note(GuestId guest, Instant at, std::string_view text) override {
+    watcher_.read_note(guest, at, text, so_far_[guest]);
+    if (text.starts_with(events::kRestartNote)) {
+      history_.restarts.push_back(
+          {at,
+           "restart",
+           {guest},
+           fmt::format("Restarted on {}: {}", scenario_.guests[guest].name, text.substr(events::kRestartNote.size()))});
+    }
+  }
 
- private:
+  const Scenario& scenario_;
+  std::shared_ptr<std::vector<events::Sighting>> news_;
+  History history_;
   events::OutputWatcher watcher_;
   std::vector<events::WatchedOutput> so_far_;
+  bool has_new_signs_ = false;
 };
 
-std::string list_of(const Scenario& scenario, const std::vector<GuestId>& guests) {
-  constexpr size_t kMostNamed = 4;
-  std::vector<std::string_view> names;
-  for (size_t at = 0; at < std::min(guests.size(), kMostNamed); ++at) {
-    names.emplace_back(scenario.guests[guests[at]].name);
-  }
-  return fmt::format("{}{}", fmt::join(names, ", "),
-                     guests.size() > kMostNamed ? fmt::format(" and {} more", guests.size() - kMostNamed) : "");
-}
-
-std::string describe(const Scenario& scenario, Kind kind, uint32_t value, const std::string& guests) {
+// The words before and after the names of the guests that it hit.
+std::pair<std::string, std::string> describe(const Scenario& scenario, GuestId guest, const GuestEvent& event) {
   static constexpr std::array kVerbs = {"Killed", "Started", "Paused", "Resumed"};
-  if (kind == Kind::kSignal) {
-    const char* name = sigabbrev_np(static_cast<int>(value));
-    return name != nullptr ? fmt::format("Sent SIG{} to {}", name, guests)
-                           : fmt::format("Sent signal {} to {}", value, guests);
+  switch (event.kind) {
+    case Kind::kSignal:
+      if (const char* name = sigabbrev_np(static_cast<int>(event.value))) {
+        return {fmt::format("Sent SIG{} to", name), ""};
+      }
+      return {fmt::format("Sent signal {} to", event.value), ""};
+    case Kind::kSet:
+    case Kind::kUnset:
+      return {fmt::format("{} {} on", event.kind == Kind::kSet ? "Set" : "Undid", scenario.changes[event.value].text),
+              ""};
+    case Kind::kCrash:
+      return {"Crashed", ""};
+    case Kind::kExec:
+      return {fmt::format("Ran `{}` on", fmt::join(scenario.guests[guest].processes[event.value].arguments, " ")), ""};
+    case Kind::kRelease:
+      return {"Let", " start, after waiting for " + scenario.cues[event.cued.cue].text};
+    case Kind::kCorrupt:
+      return {fmt::format("Corrupted {} on", scenario.corruptions[event.value].files), ""};
+    case Kind::kMove:
+      return {"Gave", " the address " + Ipv4Address{event.value}.text()};
+    default:
+      return {kVerbs.at(static_cast<size_t>(event.kind)), ""};
   }
-  if (kind == Kind::kSet || kind == Kind::kUnset) {
-    return fmt::format("{} {} on {}", kind == Kind::kSet ? "Set" : "Undid", scenario.changes[value].text, guests);
-  }
-  return fmt::format("{} {}", kVerbs.at(static_cast<size_t>(kind)), guests);
 }
 
-void add_guest_events(const Scenario& scenario, const events::Picks& picks, Instant until,
+void add_guest_events(const Scenario& scenario, const events::Decisions& decisions, Instant until,
                       std::vector<PastEvent>& past) {
-  std::map<std::tuple<Instant, Kind, uint32_t>, std::vector<GuestId>> together;
+  std::map<std::tuple<Instant, Kind, uint32_t, std::pair<std::string, std::string>>, std::vector<GuestId>> together;
   for (GuestId guest = 0; guest < scenario.guests.size(); ++guest) {
-    for (const GuestEvent& event : events::events_that_happen(scenario, guest, picks, until)) {
-      together[{event.at, event.kind, event.value}].push_back(guest);
+    for (GuestEvent event : events::events_that_happen(scenario, guest, decisions, until)) {
+      event.kind = event.kind == Kind::kRecover ? Kind::kStart : event.kind;
+      const uint32_t value = event.kind == Kind::kExec ? 0 : event.value;
+      together[{event.at, event.kind, value, describe(scenario, guest, event)}].push_back(guest);
     }
   }
   for (const auto& [event, guests] : together) {
-    const auto [at, kind, value] = event;
+    const auto& [at, kind, value, words] = event;
     past.push_back({at, kGuestEventNames.at(static_cast<size_t>(kind)), guests,
-                    describe(scenario, kind, value, list_of(scenario, guests))});
+                    fmt::format("{} {}{}", words.first, list_of(scenario, guests), words.second)});
   }
 }
 
-void add_partitions(const Scenario& scenario, const events::Picks& picks, std::vector<PastEvent>& past) {
-  const network::Partitions partitions(scenario, picks);
+void add_partitions(const Scenario& scenario, const events::Decisions& decisions, std::vector<PastEvent>& past) {
+  const network::Partitions partitions(scenario, decisions);
   for (const auto& partition : scenario.network.partitions) {
     std::vector<std::vector<GuestId>> sides(partition.sides.size());
     for (GuestId guest = 0; guest < scenario.guests.size(); ++guest) {
@@ -93,14 +144,15 @@ void add_partitions(const Scenario& scenario, const events::Picks& picks, std::v
       lists.push_back(list_of(scenario, side));
     }
     const std::string what = fmt::format("{}", fmt::join(lists, " | "));
-    past.push_back(
-        {partition.from, "partition", all, (partition.one_way ? "One-way partition: " : "Partition: ") + what});
-    past.push_back({partition.until, "heal", all, "Partition healed: " + what});
+    past.push_back({partitions.span_of(partition).first, "partition", all,
+                    (partition.one_way ? "One-way partition: " : "Partition: ") + what});
+    past.push_back({partitions.span_of(partition).second, "heal", all, "Partition healed: " + what});
   }
 }
 
-void add_link_changes(const scenario::Network& network, std::vector<PastEvent>& past) {
-  for (const auto& change : network.changes) {
+void add_link_changes(const scenario::Network& network, const events::Decisions& decisions,
+                      std::vector<PastEvent>& past) {
+  for (const auto& change : network::link_changes(network, decisions)) {
     const scenario::Link& link = network.links[change.link];
     const auto describe_direction = [&](uint32_t port) {
       const scenario::LinkSpec& spec = network.spec_towards(change.spec, port);
@@ -118,12 +170,12 @@ void add_link_changes(const scenario::Network& network, std::vector<PastEvent>& 
   }
 }
 
-void add_empty_picks(const Scenario& scenario, const events::Picks& picks, std::vector<PastEvent>& past) {
+void add_empty_picks(const Scenario& scenario, const events::Decisions& decisions, std::vector<PastEvent>& past) {
   for (scenario::PickId pick = 0; pick < scenario.picks.size(); ++pick) {
-    if (!picks.guest_of(pick)) {
+    if (!decisions.guest_of(pick)) {
       const scenario::Watch& watch = scenario.watches[scenario.picks[pick].watch];
       past.push_back(
-          {scenario.picks[pick].at,
+          {decisions.instant_of_pick(pick),
            "nobody",
            {},
            fmt::format("Picked nobody: none of {} had printed '{}'", list_of(scenario, watch.among), watch.pattern)});
@@ -131,33 +183,72 @@ void add_empty_picks(const Scenario& scenario, const events::Picks& picks, std::
   }
 }
 
+// What the cue waits for, and who of several is behind.
+std::string describe_wait(const Scenario& scenario, const scenario::Cue& cue, const events::Decisions& decisions) {
+  std::vector<GuestId> behind;
+  for (const scenario::SignId sign : cue.signs) {
+    if (decisions.instant_of_sign(sign) == kNever) {
+      behind.push_back(scenario.signs[sign].guest);
+    }
+  }
+  return cue.signs.size() == 1 ? cue.text : fmt::format("{} ({} had not)", cue.text, list_of(scenario, behind));
+}
+
 }  // namespace
 
-events::Picks picks_of(const SavedRun& run) {
-  SightingCollector collector(run.scenario);
-  if (!run.scenario.picks.empty()) {
-    TapeDeck deck = run.open_tapes({.outputs = true});
-    for (int64_t interval = next_interval(deck); interval < run.manifest.end_interval();
-         interval = next_interval(deck)) {
-      for (TapeReader* tape : deck.tapes()) {
-        tape->read(0, interval + 1, collector);
+events::Decisions decisions_of(const SavedRun& run) {
+  return HistoryReader(run.scenario).read(run, !run.scenario.picks.empty() || !run.scenario.cues.empty()).decisions;
+}
+
+History history_of(const SavedRun& run) {
+  const Scenario& scenario = run.scenario;
+  return HistoryReader(scenario).read(run, !scenario.picks.empty() || !scenario.cues.empty() || may_restart(scenario));
+}
+
+std::vector<std::string> open_waits(const Scenario& scenario, const events::Decisions& decisions, Instant end) {
+  constexpr size_t kMostTold = 10;
+  std::vector<std::vector<GuestId>> held(scenario.cues.size());
+  std::vector<bool> has_events(scenario.cues.size());
+  std::vector<GuestId> delayed;
+  for (GuestId guest = 0; guest < scenario.guests.size(); ++guest) {
+    for (const GuestEvent& event : events::cued_events(scenario.guests[guest])) {
+      if (event.kind != Kind::kRelease) {
+        has_events[event.cued.cue] = true;
+      } else if (decisions.instant_of_cue(event.cued.cue) == kNever) {
+        held[event.cued.cue].push_back(guest);
+      } else if (decisions.instant_of(event.at, event.cued) >= end) {
+        delayed.push_back(guest);
       }
     }
   }
-  events::Picks picks(run.scenario,
-                      [sightings = std::move(collector.sightings)](scenario::PickId pick) { return sightings[pick]; });
-  for (scenario::PickId pick = 0; pick < run.scenario.picks.size(); ++pick) {
-    std::ignore = picks.guest_of(pick);
+  std::vector<std::string> waits;
+  for (scenario::CueId cue = 0; cue < scenario.cues.size() && waits.size() < kMostTold; ++cue) {
+    if (decisions.instant_of_cue(cue) != kNever) {
+      continue;
+    }
+    const std::string what = describe_wait(scenario, scenario.cues[cue], decisions);
+    if (!held[cue].empty()) {
+      waits.push_back(fmt::format("{} never started: still waiting for {}", list_of(scenario, held[cue]), what));
+    }
+    // A cue that no guest has is a partition's or a link's.
+    if (has_events[cue] || held[cue].empty()) {
+      waits.push_back("an event never happened: its `when` was still waiting for " + what);
+    }
   }
-  return picks;
+  if (!delayed.empty()) {
+    waits.push_back(list_of(scenario, delayed) + " never started: the run ended before the wait of `after` did");
+  }
+  return waits;
 }
 
-std::vector<PastEvent> past_events(const Scenario& scenario, const events::Picks& picks, Instant until) {
+std::vector<PastEvent> past_events(const Scenario& scenario, const History& history, Instant until) {
+  const events::Decisions& decisions = history.decisions;
   std::vector<PastEvent> past;
-  add_guest_events(scenario, picks, until, past);
-  add_partitions(scenario, picks, past);
-  add_link_changes(scenario.network, past);
-  add_empty_picks(scenario, picks, past);
+  add_guest_events(scenario, decisions, until, past);
+  add_partitions(scenario, decisions, past);
+  add_link_changes(scenario.network, decisions, past);
+  add_empty_picks(scenario, decisions, past);
+  past.insert(past.end(), history.restarts.begin(), history.restarts.end());
   std::erase_if(past, [&](const PastEvent& event) { return event.at >= until; });
   std::ranges::stable_sort(past, {}, &PastEvent::at);
   return past;

@@ -3,23 +3,35 @@
 #include <string>
 #include <vector>
 
-#include "events/picks.h"
+#include "events/decisions.h"
 #include "records/analysis/saved_run.h"
 
 namespace simclock::records {
 
-// Whom each `last_printed` picked, worked out again from the saved output. Threads may share it.
-events::Picks picks_of(const SavedRun& run);
+// Whom each `last_printed` picked and when each cue fell, worked out again from the saved output and the notes of the
+// guests' inits. Threads may share it.
+events::Decisions decisions_of(const SavedRun& run);
 
 // An event as it happened.
 struct PastEvent {
   Instant at;
-  std::string action;           // kill, start, pause, resume, signal, set, unset, partition, heal, link or nobody.
+  std::string action;           // As docs/events.md lists them.
   std::vector<GuestId> guests;  // Of a partition, side after side.
   std::string text;
 };
 
+// What the scenario alone does not tell of a run's events.
+struct History {
+  events::Decisions decisions;
+  std::vector<PastEvent> restarts;
+};
+History history_of(const SavedRun& run);
+
+// For people: who was still waiting at the run's end, and for what.
+std::vector<std::string> open_waits(const scenario::Scenario& scenario, const events::Decisions& decisions,
+                                    Instant end);
+
 // In time order, up to `until`. The scenario must have its network.
-std::vector<PastEvent> past_events(const scenario::Scenario& scenario, const events::Picks& picks, Instant until);
+std::vector<PastEvent> past_events(const scenario::Scenario& scenario, const History& history, Instant until);
 
 }  // namespace simclock::records

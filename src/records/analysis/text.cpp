@@ -4,35 +4,8 @@
 #include <netinet/in.h>
 
 #include <boost/algorithm/string/replace.hpp>
-#include <boost/locale/utf.hpp>
-#include <utility>
 
 namespace simclock::records {
-namespace {
-
-// Replaces each byte that begins no character of UTF-8, or one that `keeps` turns down.
-template <class Keeps, class Replace>
-std::string rewritten(std::string_view text, Keeps keeps, Replace replace) {
-  using Utf8 = boost::locale::utf::utf_traits<char>;
-  std::string result;
-  for (const char* at = text.begin(); at != text.end();) {
-    const char* next = at;
-    if (const auto letter = Utf8::decode(next, text.end());
-        boost::locale::utf::is_valid_codepoint(letter) && keeps(letter)) {
-      result.append(std::exchange(at, next), next);
-    } else {
-      result += replace(static_cast<uint8_t>(*at++));
-    }
-  }
-  return result;
-}
-
-}  // namespace
-
-std::string valid_utf8(std::string_view text) {
-  return rewritten(
-      text, [](uint32_t) { return true; }, [](uint8_t) { return "\uFFFD"; });
-}
 
 std::string harmless(std::string_view text) {
   return rewritten(

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "base/time.h"
+#include "base/utf8.h"
 
 namespace simclock::records {
 
@@ -12,9 +13,6 @@ std::string seconds_text(Instant at);
 
 // tcp, udp, icmp, or the number.
 std::string protocol_name(uint8_t protocol);
-
-// With U+FFFD for each byte that is not UTF-8.
-std::string valid_utf8(std::string_view text);
 
 // With \xNN for each byte that could command a terminal. Tabs and newlines stay.
 std::string harmless(std::string_view text);

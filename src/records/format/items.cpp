@@ -16,7 +16,7 @@ void ItemCoder::write(const Output& output, ColumnWriters& columns) {
 }
 
 Output ItemCoder::read_output(size_t guests, ColumnReaders& columns) {
-  constexpr uint64_t kStreams = static_cast<uint64_t>(guest::OutputStream::kStrace) + 1;
+  constexpr uint64_t kStreams = static_cast<uint64_t>(guest::OutputStream::kNotes) + 1;
   ColumnReader& in = columns[kOutputs];
   const Output output{.local = static_cast<uint32_t>(in.number_below(guests)),
                       .stream = static_cast<guest::OutputStream>(in.number_below(kStreams)),

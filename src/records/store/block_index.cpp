@@ -55,6 +55,11 @@ BlockIndex::BlockIndex(const scenario::Scenario& scenario) {
       measured_.insert(guest);
     }
   }
+  for (GuestId guest = 0; guest < scenario.guests.size() && !measured_.empty(); ++guest) {
+    if (!scenario.guests[guest].events.empty() && scenario.guests[guest].events.back().cued) {
+      picked_from_[guest] = kStart;
+    }
+  }
   for (const scenario::Pick& pick : measured_.empty() ? std::vector<scenario::Pick>{} : scenario.picks) {
     for (const GuestId guest : scenario.watches.at(pick.watch).among) {
       Instant& first = picked_from_.try_emplace(guest, kNever).first->second;

@@ -70,7 +70,8 @@ class BlockIndex {
 
   std::map<GuestId, History> guests_;
   std::set<GuestId> measured_;
-  std::map<GuestId, Instant> picked_from_;  // Beside a measured guest, a pick may go another way in the repeat.
+  std::map<GuestId, Instant>
+      picked_from_;  // Beside a measured guest, a pick or a cue may go another way in the repeat.
   int64_t first_kept_ = 0;
 };
 

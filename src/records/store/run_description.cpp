@@ -17,6 +17,9 @@ using scenario::Scenario;
 // In the order of scenario::TraceLevel.
 constexpr std::array kTraceLevels = {"off", "headers", "full"};
 
+// In the order of scenario::Sign::Kind.
+constexpr std::array kSignNames = {"started", "ready", "completed", "printed"};
+
 template <class Enum, class Names>
 Enum from_name(const Json& name, const Names& names) {
   const auto found = std::find(names.begin(), names.end(), name.get<std::string>());
@@ -27,6 +30,26 @@ Enum from_name(const Json& name, const Names& names) {
 uint32_t index_from(const Json& number, size_t count) {
   require(number.get<uint64_t>() < count, "it refers to something that is not there");
   return number;
+}
+
+void add_cue(scenario::Cued cued, Json& json) {
+  if (cued) {
+    json.update({{"cue", cued.cue}, {"delay_ns", cued.delay.count()}});
+  }
+}
+
+scenario::Cued cued_from(const Json& json, const Scenario& run) {
+  return json.contains("cue")
+             ? scenario::Cued{index_from(json.at("cue"), run.cues.size()), duration_from(json.at("delay_ns"))}
+             : scenario::Cued{};
+}
+
+std::vector<uint32_t> indexes_from(const Json& numbers, size_t count) {
+  std::vector<uint32_t> indexes;
+  for (const Json& number : numbers) {
+    indexes.push_back(index_from(number, count));
+  }
+  return indexes;
 }
 
 Json to_json(const LinkSpec& spec) {
@@ -67,10 +90,20 @@ LinkSpec spec_from(const Json& json) {
           .duplicate = json.value("duplicate", 0.0)};
 }
 
+bool has_restart(const scenario::Guest& guest) {
+  return std::ranges::any_of(guest.processes, [](const scenario::Process& process) {
+    return process.restart.policy != scenario::Restart::Policy::kNever;
+  });
+}
+
 Json to_json(const scenario::Guest& guest) {
   Json events = Json::array();
   for (const auto& event : guest.events) {
     events.push_back({{"at_ns", to_ns(event.at)}, {"kind", kGuestEventNames.at(static_cast<size_t>(event.kind))}});
+    add_cue(event.cued, events.back());
+    if (event.kind == scenario::GuestEvent::Kind::kExec) {
+      events.back()["command"] = guest.processes.at(event.value).arguments;
+    }
     if (event.ends_one) {
       events.back()["ends_one"] = true;
     }
@@ -88,6 +121,9 @@ Json to_json(const scenario::Guest& guest) {
             {"uplink", to_json(guest.uplink())},
             {"measured_cpu", !guest.cpu.repeats()},
             {"events", std::move(events)}};
+  if (has_restart(guest)) {
+    json["restarts"] = true;
+  }
   if (!guest.group.empty()) {
     json["group"] = guest.group;
   }
@@ -113,7 +149,16 @@ scenario::Guest guest_from(const Json& json, const Scenario& run) {
                             event.contains("pick") ? index_from(event.at("pick"), run.picks.size()) : scenario::kNoPick,
                             kind == Kind::kSet || kind == Kind::kUnset
                                 ? index_from(event.at("value"), run.changes.size())
-                                : event.value("value", 0U)});
+                                : event.value("value", 0U),
+                            cued_from(event, run)});
+    if (kind == Kind::kExec) {
+      guest.events.back().value = guest.processes.size();
+      guest.processes.push_back({.arguments = event.at("command"), .role = scenario::Process::Role::kExec});
+    }
+    require(kind != Kind::kCorrupt || guest.events.back().value < run.corruptions.size(), "a corruption is not there");
+  }
+  if (json.value("restarts", false)) {
+    guest.processes.push_back({.restart = {scenario::Restart::Policy::kAlways}});
   }
   if (json.contains("fastest_access")) {
     guest.fastest_access = spec_from(json.at("fastest_access"));
@@ -128,6 +173,37 @@ Json array_of(const std::vector<T>& items) {
     array.push_back(to_json(item));
   }
   return array;
+}
+
+Json to_json(const scenario::CuedLinks& cued) {
+  Json json{{"links", cued.links}};
+  for (const scenario::CuedLinks::Track& track : cued.tracks) {
+    Json& added = json["tracks"].emplace_back();
+    add_cue({track.cue}, added);
+    for (const Duration step : track.steps) {
+      added["steps_ns"].push_back(step.count());
+    }
+  }
+  for (const scenario::CuedLinks::State& state : cued.states) {
+    json["states"].push_back({{"specs", state.specs}, {"next", state.next}});
+  }
+  return json;
+}
+
+scenario::CuedLinks cued_links_from(const Json& json, const Network& network, const Scenario& run) {
+  scenario::CuedLinks cued{indexes_from(json.at("links"), network.links.size())};
+  for (const Json& track : json.at("tracks")) {
+    cued.tracks.push_back({cued_from(track, run).cue});
+    std::ranges::transform(track.at("steps_ns"), std::back_inserter(cued.tracks.back().steps), duration_from);
+  }
+  for (const Json& state : json.at("states")) {
+    cued.states.push_back({indexes_from(state.at("specs"), network.specs.size()),
+                           indexes_from(state.at("next"), json.at("states").size())});
+    require(state.at("specs").size() == cued.links.size() && state.at("next").size() == cued.tracks.size(),
+            "a state of the links is not whole");
+  }
+  require(!cued.states.empty(), "the links have no state");
+  return cued;
 }
 
 Json network_json(const Network& network) {
@@ -145,6 +221,10 @@ Json network_json(const Network& network) {
                           {"until_ns", to_ns(partition.until)},
                           {"sides", partition.sides},
                           {"one_way", partition.one_way}});
+    add_cue(partition.cued, partitions.back());
+    if (partition.length != kForever) {
+      partitions.back()["length_ns"] = partition.length.count();
+    }
     if (!partition.picked.empty()) {
       partitions.back()["picked"] = partition.picked;
     }
@@ -155,6 +235,9 @@ Json network_json(const Network& network) {
   json["partitions"] = std::move(partitions);
   if (network.mtu != kEthernetMtu) {
     json["mtu"] = network.mtu;
+  }
+  if (!network.cued_links.links.empty()) {
+    json["cued_links"] = to_json(network.cued_links);
   }
   if (network.reconverge != Network{}.reconverge) {
     json["reconverge_ns"] = network.reconverge.count();
@@ -204,6 +287,8 @@ Network network_from(const Json& json, const Scenario& run) {
     network.partitions.push_back({instant_from(partition.at("from_ns")), instant_from(partition.at("until_ns")),
                                   partition.at("sides"), partition.at("one_way")});
     scenario::Partition& added = network.partitions.back();
+    added.cued = cued_from(partition, run);
+    added.length = partition.contains("length_ns") ? duration_from(partition.at("length_ns")) : kForever;
     for (const auto& side : added.sides) {
       require(std::ranges::all_of(side, [&](GuestId guest) { return guest < run.guests.size(); }),
               "a partition's guest is not there");
@@ -211,6 +296,9 @@ Network network_from(const Json& json, const Scenario& run) {
     for (const Json& pick : partition.value("picked", Json::array())) {
       added.picked.emplace_back(index_from(pick.at(0), run.picks.size()), index_from(pick.at(1), added.sides.size()));
     }
+  }
+  if (json.contains("cued_links")) {
+    network.cued_links = cued_links_from(json.at("cued_links"), network, run);
   }
   return network;
 }
@@ -222,6 +310,19 @@ void add_picks_and_changes(const Scenario& scenario, Json& json) {
   }
   for (const scenario::Pick& pick : scenario.picks) {
     json["picks"].push_back({{"at_ns", to_ns(pick.at)}, {"watch", pick.watch}});
+    add_cue(pick.cued, json["picks"].back());
+  }
+  for (const scenario::Sign& sign : scenario.signs) {
+    json["signs"].push_back({{"kind", kSignNames.at(static_cast<size_t>(sign.kind))}, {"guest", sign.guest}});
+    if (sign.watch != scenario::Sign::kNoWatch) {
+      json["signs"].back()["watch"] = sign.watch;
+    }
+  }
+  for (const scenario::Cue& cue : scenario.cues) {
+    json["cues"].push_back({{"signs", cue.signs}, {"text", cue.text}});
+  }
+  for (const scenario::Corruption& corruption : scenario.corruptions) {
+    json["corruptions"].push_back({{"files", corruption.files}, {"bits", corruption.bits}});
   }
   for (const scenario::SettingsChange& change : scenario.changes) {
     json["changes"].push_back({{"text", change.text},
@@ -233,13 +334,24 @@ void add_picks_and_changes(const Scenario& scenario, Json& json) {
 
 void read_picks_and_changes(const Json& json, Scenario& run) {
   for (const Json& watch : json.value("watches", Json::array())) {
-    run.watches.push_back({watch.at("pattern")});
-    for (const Json& guest : watch.at("among")) {
-      run.watches.back().among.push_back(index_from(guest, json.at("guests").size()));
-    }
+    run.watches.push_back({watch.at("pattern"), indexes_from(watch.at("among"), json.at("guests").size())});
+  }
+  for (const Json& sign : json.value("signs", Json::array())) {
+    run.signs.push_back(
+        {from_name<scenario::Sign::Kind>(sign.at("kind"), kSignNames),
+         index_from(sign.at("guest"), json.at("guests").size()),
+         sign.contains("watch") ? index_from(sign.at("watch"), run.watches.size()) : scenario::Sign::kNoWatch});
+    require(sign.contains("watch") || run.signs.back().kind != scenario::Sign::Kind::kPrinted, "a sign has no pattern");
+  }
+  for (const Json& cue : json.value("cues", Json::array())) {
+    run.cues.push_back({indexes_from(cue.at("signs"), run.signs.size()), cue.at("text")});
+  }
+  for (const Json& corruption : json.value("corruptions", Json::array())) {
+    run.corruptions.push_back({corruption.at("files"), corruption.at("bits")});
   }
   for (const Json& pick : json.value("picks", Json::array())) {
-    run.picks.push_back({instant_from(pick.at("at_ns")), index_from(pick.at("watch"), run.watches.size())});
+    run.picks.push_back(
+        {instant_from(pick.at("at_ns")), index_from(pick.at("watch"), run.watches.size()), cued_from(pick, run)});
   }
   for (const Json& change : json.value("changes", Json::array())) {
     run.changes.push_back({change.at("keys"),
@@ -256,6 +368,8 @@ void write_if_changed(const std::filesystem::path& path, ByteView contents) {
 }
 
 }  // namespace
+
+bool may_restart(const Scenario& scenario) { return std::ranges::any_of(scenario.guests, has_restart); }
 
 void describe_run(const std::filesystem::path& results, const Scenario& scenario, RecordsManifest& manifest) {
   Json run{{"duration_ns", scenario.duration.count()}, {"seed", scenario.seed},

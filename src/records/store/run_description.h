@@ -12,7 +12,11 @@
 namespace simclock::records {
 
 // In the order of scenario::GuestEvent::Kind.
-inline constexpr std::array kGuestEventNames = {"kill", "start", "pause", "resume", "signal", "set", "unset"};
+inline constexpr std::array kGuestEventNames = {"kill",  "start",   "pause", "resume",  "signal",  "set", "unset",
+                                                "crash", "recover", "exec",  "release", "corrupt", "move"};
+
+// Whether a process has a `restart`. What read_run returns tells that too.
+bool may_restart(const scenario::Scenario& scenario);
 
 // Writes both files, and puts their checksums in `manifest`.
 void describe_run(const std::filesystem::path& results, const scenario::Scenario& scenario, RecordsManifest& manifest);

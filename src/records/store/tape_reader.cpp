@@ -129,7 +129,8 @@ void TapeReader::read_section(int64_t interval, bool shown, RecordVisitor& visit
   }
   for (uint64_t i = 0; wanted_.outputs && i < section.outputs; ++i) {
     if (const Output output = items.read_output(guests.size(), columns); shows(output.local)) {
-      visitor.output(guests[output.local], interval, output);
+      output.stream == guest::OutputStream::kNotes ? visitor.note(guests[output.local], output.at, as_text(output.text))
+                                                   : visitor.output(guests[output.local], interval, output);
     }
   }
   for (uint64_t i = 0; wanted_.grants && i < section.grants; ++i) {

@@ -27,6 +27,8 @@ class RecordVisitor {
   virtual ~RecordVisitor() = default;
   virtual void packets(GuestId /*destination*/, int64_t /*interval*/, std::span<const TracedPacket> /*packets*/) {}
   virtual void output(GuestId /*guest*/, int64_t /*interval*/, const Output& /*output*/) {}
+  // From the guest's init. It comes with the output.
+  virtual void note(GuestId /*guest*/, Instant /*at*/, std::string_view /*text*/) {}
   virtual void grant(GuestId /*guest*/, const Grant& /*grant*/) {}
   virtual void port(int64_t /*interval*/, const PortSample& /*sample*/) {}
   virtual void block(GuestId /*guest*/, int64_t /*interval*/, const Block& /*block*/) {}

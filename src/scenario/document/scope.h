@@ -12,6 +12,7 @@ namespace simclock::scenario {
 class Scope {
  public:
   Scope() = default;
+  explicit Scope(const Scope* outer) : outer_(outer) {}
   // For copy number `index` of something that has a `count`. `outer` must outlive it.
   Scope(const Scope* outer, int64_t index, int64_t count);
 

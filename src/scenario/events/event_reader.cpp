@@ -25,9 +25,19 @@ using Kind = GuestEvent::Kind;
 constexpr uint64_t kBytesOfAnOccurrence = 2 * sizeof(GuestAction);
 
 struct Span {
-  Instant from;
-  Instant until = kNever;
+  Moment from;
+  Duration length = kForever;
 };
+
+bool has_pick(const Field& targets) {
+  return targets.is_map() ? targets.find("last_printed").has_value()
+                          : targets.is_list() && std::ranges::any_of(targets.items(), has_pick);
+}
+
+Field action_of(const Field& event) {
+  return event.require_one_of(
+      {"kill", "start", "pause", "resume", "partition", "link", "guest", "signal", "crash", "exec", "corrupt"});
+}
 
 void refuse_key(const Field& event, std::string_view key, const Field& action) {
   if (const auto misplaced = event.find(key)) {
@@ -37,21 +47,22 @@ void refuse_key(const Field& event, std::string_view key, const Field& action) {
 
 class EventReader {
  public:
-  EventReader(GuestList& guest_list, Topology& topology, Scenario& scenario)
-      : guest_list_(guest_list), topology_(topology), scenario_(scenario) {}
+  EventReader(GuestList& guest_list, Topology& topology, CueReader& cues, Programs& programs, Scenario& scenario)
+      : guest_list_(guest_list), topology_(topology), cues_(cues), programs_(programs), scenario_(scenario) {}
 
   void read(const Field& event, Random random) {
-    event.allow_keys({"at", "for", "count", "every", "kill", "start", "pause", "resume", "partition", "one_way", "link",
-                      "set", "guest", "signal", "with"});
+    event.allow_keys({"at",    "when",   "delay",     "for",     "count",  "every",   "kill",  "start",
+                      "pause", "resume", "partition", "one_way", "link",   "set",     "guest", "signal",
+                      "with",  "crash",  "exec",      "command", "expect", "corrupt", "files", "bits"});
     random_ = random;
     if (const auto every = event.find("every"); every && !event.find("count")) {
       every->fail("'every' needs a 'count' of occurrences");
     }
-    Instant from;
+    Moment from;
     for_each_copy(event, event.integer_or("count", 1, 0, kMaxEvents), [&](const Field& copy, int64_t index) {
       const auto every = copy.find("every");
-      from = every && index > 0 ? from + draw_duration(*every) : kStart + draw_duration(copy.require("at"));
-      if (from > kStart + kMaxDuration) {
+      from = every && index > 0 ? from + draw_duration(*every) : read_moment(copy);
+      if (from.offset > kMaxDuration) {
         copy.fail("this goes on past the limit of " + format_duration(kMaxDuration));
       }
       copy.blame([] { Budget::spend(kBytesOfAnOccurrence); });
@@ -61,43 +72,77 @@ class EventReader {
 
   void finish() {
     apply_guest_actions(std::move(guest_actions_), scenario_);
-    apply_link_faults(link_faults_, topology_);
+    const auto apply = [&] { apply_link_faults(link_faults_, topology_); };
+    last_cued_link_ ? last_cued_link_->blame(apply) : apply();
   }
 
  private:
-  void read_occurrence(const Field& event, Instant from) {
-    const Field action =
-        event.require_one_of({"kill", "start", "pause", "resume", "partition", "link", "guest", "signal"});
-    const auto length = event.find("for");
-    const Span span{from, length ? from + draw_duration(*length) : kNever};
-    if (length && span.until == from) {
-      length->fail("it must be longer than 0");
+  Moment read_moment(const Field& event) {
+    const auto when = event.find("when");
+    const auto delay = event.find("delay");
+    if (!when) {
+      if (delay) {
+        delay->fail("a 'delay' counts from a 'when'");
+      }
+      return {kNoCue, draw_duration(event.require("at"))};
     }
+    refuse_key(event, "at", *when);
+    const CueId cue = cues_.read_when(*when, [&](const Field& who) { return read_targets(who, std::nullopt).guests; });
+    // Lines count for a pick until kNewsDelay before it, and a guest must know as it prints whether that time is past.
+    return {cue, std::max(delay ? draw_duration(*delay) : 0ns, has_pick(action_of(event)) ? kNewsDelay : 0ns)};
+  }
+
+  void read_occurrence(const Field& event, Moment from) {
+    const Field action = action_of(event);
     const std::string& verb = action.key();
-    if (verb != "partition" && verb != "link") {
-      refuse_key(event, "one_way", action);
-    }
-    if (verb != "link" && verb != "guest") {
-      refuse_key(event, "set", action);
-    }
-    if (verb != "signal") {
-      refuse_key(event, "with", action);
+    const auto only_for = [&](std::string_view key, std::initializer_list<std::string_view> verbs) {
+      if (std::ranges::count(verbs, verb) == 0) {
+        refuse_key(event, key, action);
+      }
+    };
+    only_for("for", {"link", "partition", "guest", "kill", "pause", "crash"});
+    only_for("one_way", {"partition", "link"});
+    only_for("set", {"link", "guest"});
+    only_for("with", {"signal"});
+    only_for("command", {"exec"});
+    only_for("expect", {"exec"});
+    only_for("files", {"corrupt"});
+    only_for("bits", {"corrupt"});
+    const auto length = event.find("for");
+    const Span span{from, length ? draw_duration(*length) : kForever};
+    if (length && span.length == 0ns) {
+      length->fail("it must be longer than 0");
     }
     if (verb == "link") {
       read_link_fault(action, event.require("set"), event.boolean_or("one_way", false), span);
     } else if (verb == "partition") {
       read_partition(action, event.boolean_or("one_way", false), span);
-    } else if (verb == "guest") {
+    } else {
+      read_guest_action(event, action, span);
+    }
+  }
+
+  void read_guest_action(const Field& event, const Field& action, Span span) {
+    const std::string& verb = action.key();
+    const bool is_temporary = span.length != kForever;
+    if (verb == "guest") {
       // A list that grows takes up to three times its size.
       event.blame([] { Budget::spend(3 * sizeof(SettingsChange)); });
-      scenario_.changes.push_back(read_settings_change(event.require("set"), length.has_value()));
+      scenario_.changes.push_back(read_settings_change(event.require("set"), is_temporary));
       add_guest_action(action, span, Kind::kSet, Kind::kUnset, scenario_.changes.size() - 1);
     } else if (verb == "kill") {
-      add_guest_action(action, span, Kind::kKill, Kind::kStart, length ? ++temporary_holds_ : 0);
+      add_guest_action(action, span, Kind::kKill, Kind::kStart, is_temporary ? ++temporary_holds_ : 0);
     } else if (verb == "pause") {
-      add_guest_action(action, span, Kind::kPause, Kind::kResume, length ? ++temporary_holds_ : 0);
+      add_guest_action(action, span, Kind::kPause, Kind::kResume, is_temporary ? ++temporary_holds_ : 0);
+    } else if (verb == "crash") {
+      add_guest_action(action, span, Kind::kCrash, Kind::kRecover, is_temporary ? ++temporary_holds_ : 0);
+    } else if (verb == "exec") {
+      add_guest_action(action, span, Kind::kExec, Kind::kExec);
+      read_commands(event, guest_actions_.back());
+    } else if (verb == "corrupt") {
+      read_corruption(event);
+      add_guest_action(action, span, Kind::kCorrupt, Kind::kCorrupt, scenario_.corruptions.size() - 1);
     } else {
-      refuse_key(event, "for", action);
       const Kind kind = verb == "signal" ? Kind::kSignal : verb == "start" ? Kind::kStart : Kind::kResume;
       add_guest_action(action, span, kind, kind, kind == Kind::kSignal ? event.require("with").as(parse_signal) : 0);
     }
@@ -105,11 +150,41 @@ class EventReader {
 
   void add_guest_action(const Field& action, Span span, Kind kind, Kind undoing, uint32_t value = 0) {
     const Targets targets = read_targets(action, span.from);
-    guest_actions_.push_back({{.at = span.from, .kind = kind, .value = value}, targets, action});
-    if (span.until != kNever) {
+    const auto add = [&](Moment at, Kind what, bool ends_one) {
       guest_actions_.push_back(
-          {{.at = span.until, .kind = undoing, .ends_one = true, .value = value}, targets, action});
+          {{.at = at.fixed(), .kind = what, .ends_one = ends_one, .value = value, .cued = at.cued()}, targets, action});
+    };
+    add(span.from, kind, false);
+    if (span.length != kForever) {
+      add(span.from + span.length, undoing, true);
     }
+  }
+
+  // Each guest that an `exec` may hit gets a process for it.
+  void read_commands(const Field& event, GuestAction& action) {
+    const Field command = event.require("command");
+    Expectation expect;
+    event.read("expect", expect, parse_expectation);
+    action.targets.for_each_candidate(scenario_, [&](GuestId id, PickId /*pick*/) {
+      Guest& guest = scenario_.guests[id];
+      if (action.values.try_emplace(id, guest.processes.size()).second) {
+        Scope scope(event.scope());
+        scope.define("name", guest.name);
+        scope.define("ip", guest.address.text());
+        add_further_process(command.within(scope), Process::Role::kExec, expect, guest, programs_);
+        guest_list_.count_process(guest.processes.back(), command);
+      }
+    });
+  }
+
+  void read_corruption(const Field& event) {
+    constexpr int64_t kMostBits = 1'000'000;
+    const Field files = event.require("files");
+    if (files.text().empty()) {
+      files.fail("write which files, such as /var/lib/db/*.log");
+    }
+    scenario_.corruptions.push_back(
+        {files.text(), static_cast<uint32_t>(event.integer_or("bits", 1, 1, kMostBits)), random_.next()});
   }
 
   // A draw that leaves another side empty would cut nobody off, so it is made again.
@@ -121,8 +196,13 @@ class EventReader {
     const size_t picks_before = scenario_.picks.size();
     for (int draw = 0; draw < kMostDraws; ++draw) {
       scenario_.picks.resize(picks_before);
-      if (Partition partition{.from = span.from, .until = span.until, .one_way = one_way};
-          read_sides(action, partition)) {
+      Partition partition{.from = span.from.fixed(), .one_way = one_way, .cued = span.from.cued()};
+      if (partition.cued) {
+        partition.length = span.length;
+      } else if (span.length != kForever) {
+        partition.until = partition.from + span.length;
+      }
+      if (read_sides(action, span.from, partition)) {
         topology_.network().partitions.push_back(std::move(partition));
         return;
       }
@@ -132,13 +212,13 @@ class EventReader {
 
   // A guest that is named twice is refused, unless it was drawn by chance: then it leaves any side that names it.
   // Returns false if that has emptied one.
-  bool read_sides(const Field& action, Partition& partition) {
+  bool read_sides(const Field& action, Moment from, Partition& partition) {
     const std::vector<Field> sides = action.items();
     std::set<GuestId> drawn;
     std::map<GuestId, size_t> drawn_for;
     for (const Field& side : sides) {
       side.blame([] { Budget::spend(3 * sizeof(std::vector<GuestId>)); });
-      Targets targets = read_targets(side, partition.from, &drawn);
+      Targets targets = read_targets(side, from, &drawn);
       for (const PickId pick : targets.picks) {
         partition.picked.emplace_back(pick, partition.sides.size());
       }
@@ -167,11 +247,14 @@ class EventReader {
 
   void read_link_fault(const Field& action, const Field& set, bool one_way, Span span) {
     const LinkPatch settings = read_link_patch(set, {"down"});
+    if (span.from.cue != kNoCue) {
+      last_cued_link_ = action;
+    }
     for (const Path& path : read_paths(action)) {
       count_touched(action, path.hops);
       for (uint32_t hop = 0; hop < path.hops; ++hop) {
         link_faults_.push_back({span.from,
-                                span.until,
+                                span.length,
                                 path.first + hop,
                                 settings.for_hop(hop, path.hops),
                                 {!one_way || !path.is_backwards, !one_way || path.is_backwards}});
@@ -190,7 +273,7 @@ class EventReader {
 
   // Guests, groups, draws such as {any: db}, and picks, which need the event's time. In order, and none twice.
   // Draws avoid the guests in `drawn`, and add theirs to it.
-  Targets read_targets(const Field& field, std::optional<Instant> at, std::set<GuestId>* drawn = nullptr) {
+  Targets read_targets(const Field& field, std::optional<Moment> at, std::set<GuestId>* drawn = nullptr) {
     const std::set<GuestId> taken = drawn != nullptr ? *drawn : std::set<GuestId>{};
     Targets targets;
     std::vector<GuestId>& guests = targets.guests;
@@ -212,12 +295,12 @@ class EventReader {
     return targets;
   }
 
-  PickId read_pick(const Field& pick, std::optional<Instant> at) {
+  PickId read_pick(const Field& pick, std::optional<Moment> at) {
     pick.allow_keys({"last_printed", "among"});
     if (!at) {
-      pick.fail("'last_printed' cannot stand inside 'any' or 'among'");
+      pick.fail("'last_printed' cannot stand inside 'any', 'among' or 'when'");
     }
-    if (*at <= kStart + kNewsDelay) {
+    if (at->fixed() <= kStart + kNewsDelay) {
       pick.fail("it goes by what was printed until 100ms before 'at', so 'at' must be later than 100ms");
     }
     if (scenario_.picks.size() == kMaxPicks) {
@@ -226,11 +309,11 @@ class EventReader {
     const Field pattern = pick.require("last_printed");
     pattern.as(compile_pattern);
     Watch watch{pattern.text(), read_targets(pick.require("among"), std::nullopt).guests};
-    const auto [known, fresh] = watches_.try_emplace({watch.pattern, watch.among}, scenario_.watches.size());
+    const auto [known, fresh] = watches_.try_emplace({watch.pattern, watch.among, at->cue}, scenario_.watches.size());
     if (fresh) {
       scenario_.watches.push_back(std::move(watch));
     }
-    scenario_.picks.push_back({*at, known->second});
+    scenario_.picks.push_back({at->fixed(), known->second, at->cued()});
     return scenario_.picks.size() - 1;
   }
 
@@ -268,20 +351,23 @@ class EventReader {
 
   GuestList& guest_list_;
   Topology& topology_;
+  CueReader& cues_;
+  Programs& programs_;
   Scenario& scenario_;
-  std::map<std::pair<std::string, std::vector<GuestId>>, uint32_t> watches_;
+  std::map<std::tuple<std::string, std::vector<GuestId>, CueId>, uint32_t> watches_;
   Random random_;
   uint32_t temporary_holds_ = 0;
   int64_t touched_ = 0;
   std::vector<GuestAction> guest_actions_;
   std::vector<LinkFault> link_faults_;
+  std::optional<Field> last_cued_link_;
 };
 
 }  // namespace
 
 void read_events(const std::vector<Field>& events, uint64_t seed, GuestList& guest_list, Topology& topology,
-                 Scenario& scenario) {
-  EventReader reader(guest_list, topology, scenario);
+                 CueReader& cues, Programs& programs, Scenario& scenario) {
+  EventReader reader(guest_list, topology, cues, programs, scenario);
   for (size_t i = 0; i < events.size(); ++i) {
     reader.read(events[i], Random(seed, fmt::format("event {}", i)));
   }

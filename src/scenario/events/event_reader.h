@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "scenario/document/field.h"
+#include "scenario/events/cue_reader.h"
 #include "scenario/guests/guest_list.h"
 #include "scenario/network/topology.h"
 
@@ -10,6 +11,6 @@ namespace simclock::scenario {
 
 // Reads a scenario's `events` into its guests and network. `seed` decides whatever they leave to chance.
 void read_events(const std::vector<Field>& events, uint64_t seed, GuestList& guest_list, Topology& topology,
-                 Scenario& scenario);
+                 CueReader& cues, Programs& programs, Scenario& scenario);
 
 }  // namespace simclock::scenario

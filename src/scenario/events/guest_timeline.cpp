@@ -1,7 +1,9 @@
 #include "scenario/events/guest_timeline.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <map>
+#include <tuple>
 
 #include "scenario/events/holds.h"
 #include "scenario/events/settings_change.h"
@@ -11,67 +13,118 @@ namespace {
 
 using Kind = GuestEvent::Kind;
 
+bool is_a_hold(const GuestEvent& event) {
+  return event.is_outage() || event.kind == Kind::kCrash || event.kind == Kind::kRecover;
+}
+
+auto order_of(const GuestEvent& event) { return std::tuple(event.at, event.cued); }
+
 // In time order, so that runs which differ only later give their earlier ones the same numbers.
 void renumber_holds(std::vector<GuestAction>& actions) {
   std::map<uint32_t, uint32_t> numbers;
   for (GuestAction& action : actions) {
-    if (action.event.is_outage() && action.event.value != 0) {
+    if (is_a_hold(action.event) && action.event.value != 0) {
       action.event.value = numbers.try_emplace(action.event.value, numbers.size() + 1).first->second;
     }
   }
 }
 
-template <class Visit>
-void for_each_candidate(const GuestAction& action, const Scenario& scenario, Visit visit) {
-  for (const GuestId guest : action.targets.guests) {
-    visit(guest, kNoPick);
+void admit_corruption(const Guest& guest) {
+  throw InputError(fmt::format("the files of {} cannot be corrupted: that is not supported", guest.name));
+}
+
+// Takes one guest's events in order.
+class EventList {
+ public:
+  // For every event, before any is added.
+  void expect(const GuestEvent& event) {
+    depends_on_the_run_ |= is_a_hold(event) && (event.pick != kNoPick || event.cued);
+    may_crash_ |= event.kind == Kind::kCrash;
+    may_be_killed_ |= event.kind == Kind::kKill;
+    may_be_paused_ |= event.kind == Kind::kPause;
   }
-  for (const PickId pick : action.targets.picks) {
-    for (const GuestId guest : scenario.watches[scenario.picks[pick].watch].among) {
-      visit(guest, pick);
+
+  // Returns whether it may have an effect.
+  bool add(GuestEvent event, std::vector<GuestEvent>& events) {
+    if (!event.is_outage()) {
+      const bool has_effect = !is_a_hold(event) || depends_on_the_run_ || holds_.apply(event);
+      if (has_effect || event.ends_one) {
+        events.push_back(event);
+      }
+      return has_effect;
     }
+    bool has_effect = depends_on_the_run_ ? may_undo_something(event) : holds_.apply(event);
+    if (has_effect) {
+      // What is left of merged kills or pauses never overlaps.
+      events.push_back(event);
+      events.back().value = depends_on_the_run_ ? event.value : 0;
+    }
+    if (event.kind == Kind::kStart && !event.ends_one && may_crash_) {
+      event.kind = Kind::kRecover;
+      has_effect |= add(event, events);
+    }
+    return has_effect;
   }
+
+ private:
+  // One with a pick is for whichever of several guests turns out to need it.
+  [[nodiscard]] bool may_undo_something(const GuestEvent& event) const {
+    return !event.cued || event.pick != kNoPick ||
+           (event.kind == Kind::kStart ? may_be_killed_ : event.kind != Kind::kResume || may_be_paused_);
+  }
+
+  Holds holds_;
+  bool depends_on_the_run_ = false;
+  bool may_crash_ = false;
+  bool may_be_killed_ = false;
+  bool may_be_paused_ = false;
+};
+
+template <class Visit>
+void for_each_event(const GuestAction& action, const Scenario& scenario, Visit visit) {
+  action.targets.for_each_candidate(scenario, [&](GuestId guest, PickId pick) {
+    GuestEvent event = action.event;
+    event.pick = pick;
+    event.value = action.values.empty() ? event.value : action.values.at(guest);
+    visit(guest, event);
+  });
 }
 
 }  // namespace
 
 void apply_guest_actions(std::vector<GuestAction> actions, Scenario& scenario) {
-  std::ranges::stable_sort(actions, {}, [](const GuestAction& action) { return action.event.at; });
+  std::ranges::stable_sort(actions, {}, [](const GuestAction& action) { return order_of(action.event); });
   renumber_holds(actions);
-  std::vector<bool> depends_on_picks(scenario.guests.size());
+  std::vector<EventList> lists(scenario.guests.size());
   for (const GuestAction& action : actions) {
-    for_each_candidate(action, scenario, [&](GuestId guest, PickId pick) {
-      depends_on_picks[guest] = depends_on_picks[guest] || (pick != kNoPick && action.event.is_outage());
-    });
+    for_each_event(action, scenario, [&](GuestId guest, const GuestEvent& event) { lists[guest].expect(event); });
   }
-  std::vector<Holds> holds(scenario.guests.size());
   for (const GuestAction& action : actions) {
     bool named_any = false;
     bool changed_any = false;
-    for_each_candidate(action, scenario, [&](GuestId id, PickId pick) {
+    for_each_event(action, scenario, [&](GuestId id, const GuestEvent& event) {
       Guest& guest = scenario.guests[id];
-      GuestEvent event = action.event;
-      event.pick = pick;
       if (event.kind == Kind::kSet) {
-        action.written.blame([&] { admit_change(scenario.changes[event.value], scenario, guest); });
+        action.written.blame([&] { admit_change(event, scenario, guest); });
+      } else if (event.kind == Kind::kCorrupt) {
+        action.written.blame([&] { admit_corruption(guest); });
       }
       named_any = true;
-      if (!event.is_outage() || depends_on_picks[id] || holds[id].apply(event)) {
-        // What is left of merged kills or pauses never overlaps.
-        event.value = event.is_outage() && !depends_on_picks[id] ? 0 : event.value;
-        guest.events.push_back(event);
-        changed_any = true;
-      }
+      changed_any |= lists[id].add(event, guest.events);
     });
     if (changed_any || action.event.ends_one || !named_any) {
       continue;
     }
     if (action.event.kind == Kind::kStart) {
-      action.written.fail("it has not been killed at that time; to begin late, give the guest or process a 'start'");
+      action.written.fail(
+          "it has not been killed at that time; to begin late, give the guest or process a 'start', or an 'after'");
     }
     if (action.event.kind == Kind::kResume) {
       action.written.fail("it is not paused at that time");
     }
+  }
+  for (Guest& guest : scenario.guests) {
+    std::ranges::stable_sort(guest.events, {}, order_of);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "scenario/document/field.h"
@@ -11,15 +12,29 @@ namespace simclock::scenario {
 struct Targets {
   std::vector<GuestId> guests;
   std::vector<PickId> picks;
+
+  // With the pick that it hangs on, or kNoPick.
+  template <class Visit>
+  void for_each_candidate(const Scenario& scenario, Visit visit) const {
+    for (const GuestId guest : guests) {
+      visit(guest, kNoPick);
+    }
+    for (const PickId pick : picks) {
+      for (const GuestId guest : scenario.watches[scenario.picks[pick].watch].among) {
+        visit(guest, pick);
+      }
+    }
+  }
 };
 
 struct GuestAction {
   GuestEvent event;
   Targets targets;
-  Field written;  // For messages only: its scope is gone.
+  Field written;                       // For messages only: its scope is gone.
+  std::map<GuestId, uint32_t> values;  // If the event's differs from guest to guest.
 };
 
-// Fills in each guest's events. Where no pick can change it, kills or pauses that overlap are merged already.
+// Adds to each guest's events. Where the run cannot change it, kills or pauses that overlap are merged already.
 // Throws InputError for a `start` or `resume` that has nothing to undo, and for a change that a guest cannot take.
 void apply_guest_actions(std::vector<GuestAction> actions, Scenario& scenario);
 

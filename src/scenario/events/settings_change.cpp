@@ -12,9 +12,11 @@
 namespace simclock::scenario {
 namespace {
 
-Duration furthest_clock_offset(const Scenario& scenario, const Guest& guest) {
+// Only events of one cue come in an order that is known.
+Duration furthest_clock_offset(const Scenario& scenario, const Guest& guest, CueId cue) {
   const auto last_step = std::find_if(guest.events.rbegin(), guest.events.rend(), [&](const GuestEvent& event) {
-    return event.kind == GuestEvent::Kind::kSet && scenario.changes[event.value].sets("clock.offset");
+    return event.kind == GuestEvent::Kind::kSet && event.cued.cue == cue &&
+           scenario.changes[event.value].sets("clock.offset");
   });
   return last_step == guest.events.rend() ? guest.clock.offset : scenario.changes[last_step->value].values.clock.offset;
 }
@@ -61,7 +63,8 @@ SettingsChange read_settings_change(const Field& set, bool is_temporary) {
   return change;
 }
 
-void admit_change(const SettingsChange& change, const Scenario& scenario, Guest& guest) {
+void admit_change(const GuestEvent& event, const Scenario& scenario, Guest& guest) {
+  const SettingsChange& change = scenario.changes[event.value];
   for (const char* key : {"disk.size", "clock.drift", "cpu.speed"}) {
     if (guest.kind == GuestKind::kVm && change.sets(key)) {
       throw InputError(fmt::format("{} is of kind: vm, so its {} cannot change", guest.name, key));
@@ -71,7 +74,7 @@ void admit_change(const SettingsChange& change, const Scenario& scenario, Guest&
   if (guest.kind == GuestKind::kVm && change.sets("disk.writeback") && values.disk.writeback < kWritebackOfVm) {
     throw InputError(fmt::format("{}: {}", guest.name, kWritebackOfVmIsFixed));
   }
-  if (change.sets("clock.offset") && values.clock.offset < furthest_clock_offset(scenario, guest)) {
+  if (change.sets("clock.offset") && values.clock.offset < furthest_clock_offset(scenario, guest, event.cued.cue)) {
     throw InputError(fmt::format("this would move {}'s clock back; an offset may only grow", guest.name));
   }
   if (std::ranges::any_of(change.keys, [](const std::string& key) { return key.starts_with("access."); })) {

@@ -59,12 +59,21 @@ void GuestList::add(Guest guest, const Field& written) {
 }
 
 void GuestList::count_size(const Guest& guest, const Field& written) {
-  processes_ += std::ssize(guest.processes);
-  for (const Process& process : guest.processes) {
-    command_bytes_ += bytes_in(process) - sizeof process;
-  }
   command_bytes_ += guest.files.size() * sizeof(GuestFile);
-  if (guests_.size() >= kMaxGuests || processes_ > kMaxProcesses || command_bytes_ > kMaxCommandBytes) {
+  for (const Process& process : guest.processes) {
+    count_process(process, written);
+  }
+  check_limits(guests_.size() + 1, written);
+}
+
+void GuestList::count_process(const Process& process, const Field& written) {
+  ++processes_;
+  command_bytes_ += bytes_in(process) - sizeof process;
+  check_limits(guests_.size(), written);
+}
+
+void GuestList::check_limits(size_t guests, const Field& written) const {
+  if (guests > kMaxGuests || processes_ > kMaxProcesses || command_bytes_ > kMaxCommandBytes) {
     written.fail(fmt::format("this passes a limit: {} guests, {} processes, or {} of commands and environments",
                              kMaxGuests, kMaxProcesses, format_bytes(kMaxCommandBytes)));
   }

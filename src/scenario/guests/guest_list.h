@@ -19,6 +19,8 @@ class GuestList {
   [[nodiscard]] Ipv4Address next_address() const;
   // `written` is the entry that describes it, whose key is its group. Refuses a name or address that is taken.
   void add(Guest guest, const Field& written);
+  // One that a guest gets later.
+  void count_process(const Process& process, const Field& written);
   // A group may be empty, and still be named by events.
   void add_group(const std::string& name) { groups_[name]; }
 
@@ -33,6 +35,7 @@ class GuestList {
 
  private:
   void count_size(const Guest& guest, const Field& written);
+  void check_limits(size_t guests, const Field& written) const;
 
   std::vector<Guest>& guests_;
   std::vector<Field> written_;          // For messages only: their scopes are gone.

@@ -21,9 +21,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr auto kGuestKeys = std::to_array<std::string_view>(
-    {"count",  "at",      "access", "run",    "expect", "start",   "stop",       "stop_signal", "env",     "files",
-     "tcp",    "disk",    "cpu",    "clock",  "host",   "user",    "isolate",    "kind",        "core_at", "memory",
-     "sysctl", "members", "image",  "mounts", "groups", "workdir", "entrypoint", "args"});
+    {"count",   "at",      "access",     "run",    "expect", "start",   "stop",  "stop_signal",
+     "env",     "files",   "tcp",        "disk",   "cpu",    "clock",   "host",  "user",
+     "isolate", "kind",    "core_at",    "memory", "sysctl", "members", "image", "mounts",
+     "groups",  "workdir", "entrypoint", "args",   "ready",  "after",   "delay", "restart"});
 
 int64_t count_of(const Field& group) { return group.integer_or("count", 1, 0, kMaxGuests); }
 
@@ -232,9 +233,9 @@ void define_group_counts(const Field& guests, Scope& scope) {
 }
 
 void read_guests(const Field& guests, const Topology& topology, const LinkPatch& link_defaults, Bundle& bundle,
-                 ProfileFiles& profiles, uint64_t seed, int64_t epoch_seconds, GuestList& guest_list) {
+                 ProfileFiles& profiles, uint64_t seed, int64_t epoch_seconds, Programs& programs, CueReader& cues,
+                 GuestList& guest_list) {
   RouterPicker router_picker(topology);
-  Programs programs(bundle);
   for (const Field& group : guests.entries()) {
     const int64_t count = count_of(group);
     const std::vector<RouterId> routers = router_picker.place(group, count);
@@ -253,6 +254,7 @@ void read_guests(const Field& guests, const Topology& topology, const LinkPatch&
       read_tree(field, bundle, guest);
       guest.files = read_files(field, bundle);
       guest.processes = read_processes(field, guest, programs, Random(seed, "start " + guest.name));
+      cues.read_guest(field, guest, programs, Random(seed, "delay " + guest.name));
       read_models(field, profiles, guest);
       read_hosting(field, guest);
       if (guest.kind == GuestKind::kVm) {
@@ -263,6 +265,7 @@ void read_guests(const Field& guests, const Topology& topology, const LinkPatch&
       guest_list.add(std::move(guest), group);
     }
   }
+  cues.order_guests();
 }
 
 }  // namespace simclock::scenario

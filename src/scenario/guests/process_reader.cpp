@@ -17,29 +17,34 @@ namespace {
 
 bool starts_with_digit(std::string_view text) { return text.find_first_of("0123456789") == 0; }
 
-Expectation parse_expectation(std::string_view text) {
-  using Kind = Expectation::Kind;
-  if (text == "running" || text == "any") {
-    return {text == "any" ? Kind::kAny : Kind::kRunning};
+Restart parse_restart(std::string_view text) {
+  using Policy = Restart::Policy;
+  constexpr std::string_view kLimited = "on-failure:";
+  if (text.starts_with(kLimited)) {
+    return {Policy::kOnFailure, static_cast<uint32_t>(parse_integer(text.substr(kLimited.size()), 1, UINT32_MAX))};
   }
-  if (text.starts_with("SIG")) {
-    return {Kind::kSignal, parse_signal(text)};
+  if (text != "always" && text != "on-failure" && text != "never") {
+    throw InputError(fmt::format("'{}' is none of: always, on-failure, on-failure:N, never", text));
   }
-  if (!starts_with_digit(text)) {
-    throw InputError(fmt::format("'{}' is none of: running, any, an exit status, a signal such as SIGTERM", text));
-  }
-  return {Kind::kExitStatus, static_cast<int>(parse_integer(text, 0, 255))};
+  return {text == "always" ? Policy::kAlways : text == "never" ? Policy::kNever : Policy::kOnFailure};
 }
 
 struct Settings {
   Process process;
   Environment environment;
+  bool has_expect = false;
 
   void read(const Field& field, Random& random) {
     field.read("start", process.start, [&](std::string_view text) { return draw_duration(text, random); });
     field.read("stop", process.stop, parse_duration);
     field.read("stop_signal", process.stop_signal, parse_signal);
+    field.read("restart", process.restart, parse_restart);
     field.read("expect", process.expect, parse_expectation);
+    has_expect |= field.find("expect").has_value();
+    if (!has_expect) {
+      const bool never_ends = process.restart.policy == Restart::Policy::kAlways;
+      process.expect.kind = never_ends ? Expectation::Kind::kRunning : Expectation::Kind::kExitStatus;
+    }
     read_environment(field.entries_of("env"), environment);
   }
 };
@@ -53,7 +58,7 @@ bool is_one_command(const Field& run) {
 
 // With what Docker adds.
 Environment environment_of(const rootfs::Image& image, const Guest& guest) {
-  Environment environment{{"HOME", Accounts(&image).home_of(guest.user.uid)}, {"HOSTNAME", guest.name}};
+  Environment environment{{"HOME", Accounts(&image).home_of(guest.user.uid)}, {"HOSTNAME", guest.host_name()}};
   for (const std::string& entry : image.config().environment) {
     if (const size_t equals = entry.find('='); equals != std::string::npos) {
       environment[entry.substr(0, equals)] = entry.substr(equals + 1);
@@ -81,6 +86,20 @@ std::vector<std::string> command_of(const rootfs::Config& config, const Field& f
 }
 
 }  // namespace
+
+Expectation parse_expectation(std::string_view text) {
+  using Kind = Expectation::Kind;
+  if (text == "running" || text == "any") {
+    return {text == "any" ? Kind::kAny : Kind::kRunning};
+  }
+  if (text.starts_with("SIG")) {
+    return {Kind::kSignal, parse_signal(text)};
+  }
+  if (!starts_with_digit(text)) {
+    throw InputError(fmt::format("'{}' is none of: running, any, an exit status, a signal such as SIGTERM", text));
+  }
+  return {Kind::kExitStatus, static_cast<int>(parse_integer(text, 0, 255))};
+}
 
 int parse_signal(std::string_view text) {
   if (starts_with_digit(text)) {
@@ -159,6 +178,21 @@ void complete_process(Process& process, Environment given, const Field& command,
   }
 }
 
+void add_further_process(const Field& command, Process::Role role, Expectation expect, Guest& guest,
+                         Programs& programs) {
+  if (guest.processes.empty()) {
+    command.fail(fmt::format("{} has no process whose environment this could take", guest.name));
+  }
+  Environment environment;
+  for (const std::string& entry : guest.processes.front().environment) {
+    const size_t equals = entry.find('=');
+    environment[entry.substr(0, equals)] = entry.substr(equals + 1);
+  }
+  Process process{.arguments = read_words(command), .expect = expect, .role = role};
+  complete_process(process, std::move(environment), command, guest, programs);
+  guest.processes.push_back(std::move(process));
+}
+
 std::vector<Process> read_processes(const Field& field, const Guest& guest, Programs& programs, Random random) {
   Settings defaults;
   const rootfs::Image* image = programs.image_of(guest);
@@ -182,7 +216,7 @@ std::vector<Process> read_processes(const Field& field, const Guest& guest, Prog
   for (const Field& item : is_one_command(run) ? std::vector{run} : run.items()) {
     Settings settings = defaults;
     if (item.is_map()) {
-      item.allow_keys({"command", "start", "stop", "stop_signal", "expect", "env"});
+      item.allow_keys({"command", "start", "stop", "stop_signal", "expect", "env", "restart"});
       settings.read(item, random);
     }
     const Field command = item.is_map() ? item.require("command") : item;

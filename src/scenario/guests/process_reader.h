@@ -13,9 +13,13 @@ namespace simclock::scenario {
 
 using Environment = std::map<std::string, std::string>;
 
-// The processes in the `run` of a guest that has its files. Its own env, start, stop, stop_signal and expect are their
-// defaults. A `start` that is a range is drawn from `random`.
+// The processes in the `run` of a guest that has its files. Its own env, start, stop, stop_signal, expect and restart
+// are their defaults. A `start` that is a range is drawn from `random`.
 std::vector<Process> read_processes(const Field& field, const Guest& guest, Programs& programs, Random random);
+
+// Adds one that is not of the guest's `run`, with the environment of the first that is.
+void add_further_process(const Field& command, Process::Role role, Expectation expect, Guest& guest,
+                         Programs& programs);
 
 // Adds the names and values of a map.
 void read_environment(const std::vector<Field>& entries, Environment& environment);
@@ -26,6 +30,9 @@ void complete_process(Process& process, Environment given, const Field& command,
 
 // A string to split, or a list of words.
 std::vector<std::string> read_words(const Field& command);
+
+// An `expect`. Throws InputError.
+Expectation parse_expectation(std::string_view text);
 
 // SIGTERM, TERM or 15. Throws InputError.
 int parse_signal(std::string_view text);

@@ -171,6 +171,14 @@ class Spreader {
 void add_background_loads(std::span<const BackgroundFlow> flows, Network& network) {
   Spreader spreader(network);
   const std::set<uint32_t> narrow = spreader.find_narrow_ports(flows);
+  for (const LinkId link : network.cued_links.links) {
+    if (narrow.contains(2 * link) || narrow.contains(2 * link + 1)) {
+      throw InputError(fmt::format(
+          "an event with 'when' changes the link from {} to {}, which may hold back this traffic on its way to further "
+          "links; their loads must be known before the run, so give that event an 'at'",
+          network.routers[network.links[link].a], network.routers[network.links[link].b]));
+    }
+  }
   std::vector<const BackgroundFlow*> held_back;
   for (const BackgroundFlow& flow : flows) {
     if (std::ranges::any_of(flow.steps, [&](const Step& step) { return narrow.contains(step.port); })) {

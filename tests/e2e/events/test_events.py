@@ -1,29 +1,12 @@
 """Events that follow the run, signals, and changes of one guest's settings."""
 
 import json
-import subprocess
-import textwrap
 
 import pytest
 from pytest import approx
 
-from support.harness import SIMCLOCK
+from support.eventful import KINDS, SECOND, happened, python
 from support.small_programs import c_source, compile_c
-
-SECOND = 1_000_000_000
-KINDS = ["process", "vm"]
-
-
-def python(script, kind="process", **keys):
-    if kind == "vm":
-        subprocess.run([SIMCLOCK, "build-vm-kernel"], check=True, stdout=subprocess.DEVNULL)
-    start = "import errno, json, os, socket, sys, time\nuntil = lambda t: time.sleep(100 + t - time.monotonic())\n"
-    return {"kind": kind, "run": ["/usr/bin/python3", "-uc", start + textwrap.dedent(script)], **keys}
-
-
-def happened(run, action):
-    return [(event["at_ns"] / SECOND, *event["guests"]) for event in run.summary["events"] if event["action"] == action]
-
 
 ETCD = (
     "etcd --name {{name}} --listen-peer-urls http://{{ip}}:2380 --initial-advertise-peer-urls http://{{name}}:2380"

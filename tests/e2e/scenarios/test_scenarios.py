@@ -126,6 +126,7 @@ def test_the_schema_has_just_the_keys_that_the_reader_knows(simclock):
     # The least that must stand beside the unknown key for the reader to get that far.
     beside = {"units": {"file": "g.gml"}, "link": {"fat_tree": 2}, "set": {"link": ["a", "b"]}}
     beside |= {"guest": {"set": {"cpu": {"speed": 1}}}, "signal": {"with": "HUP"}}
+    beside |= {"exec": {"command": "true"}, "corrupt": {"files": "*"}, "by": {"printed": "x"}}
     objects = list(keyed_objects(SCHEMA))
     assert len(objects) > 25
     for path, keys in objects:
@@ -136,7 +137,7 @@ def test_the_schema_has_just_the_keys_that_the_reader_knows(simclock):
                 neighbours = {"guest": "g"}
             value = [value, value] if step == 0 else {step: value, **neighbours}
             if step != 0 and depth == (2 if path[1:2] == (0,) else 1) and path[0] == "events":
-                value["at"] = "1s"
+                value |= {"kill": "g"} if step == "when" else {"at": "1s"}
             if depth == 2 and path[0] == "guests":
                 value.setdefault("run", "true")
         scenario = simclock.scenario_file({"duration": "1s", "guests": {"g": {"run": "true"}}, **value})

@@ -33,6 +33,7 @@ for turn in range(100000):
 """
 LINKS = [{"between": list(ends), "latency": "9ms"} for ends in ("ab", "ac", "bd", "cd")]
 LEADER = {"last_printed": "leading", "among": "db"}
+LEADING = {"printed": "leading", "by": "db"}
 LATE = {"at": "1s..1.15s", "for": "20ms..150ms"}
 EVENTS = {
     "kill": [LATE | {"kill": {"any": "db"}}],
@@ -44,6 +45,13 @@ EVENTS = {
     "signal": [{"at": "1s..1.3s", "signal": {"any": "db"}, "with": "SIGUSR1"}],
     "set": [LATE | {"guest": "db1", "set": {"access": {"latency": "1ms", "loss": "30%"}, "cpu": {"speed": 0.5}}}],
     "last_printed": [LATE | {"kill": LEADER}, {"at": "1.16s..1.3s", "partition": [LEADER, "far"]}],
+    "crash": [LATE | {"crash": "db0"}, {"at": "1.16s..1.3s", "exec": "far", "command": "echo here"}],
+    "after cues": [
+        {"when": LEADING, "delay": "50ms", "for": "80ms", "kill": LEADER},
+        {"when": LEADING, "delay": "1s", "for": "80ms", "pause": "far"},
+        {"when": LEADING, "delay": "600ms", "for": "500ms", "link": ["a", "b"], "set": {"down": True}},
+        LATE | {"kill": "db1"},
+    ],
 }
 
 
@@ -89,6 +97,12 @@ def test_a_warm_up_is_shared_on_several_hosts(simclock, settings):
     scenario = scenario_with(simclock, EVENTS["kill"], **settings)
     study = start_study(simclock, scenario, hosts=3, checkpoint_every="50ms").wait()
     assert check_against_single_runs(simclock, study, scenario) >= 3
+
+
+def test_runs_whose_cued_events_differ_share_nothing(simclock):
+    events = [{"when": LEADING, "delay": "100ms..300ms", "partition": ["db", "far"]}, LATE | {"kill": "db0"}]
+    scenario = scenario_with(simclock, events)
+    assert check_against_single_runs(simclock, start_study(simclock, scenario, seeds=3).wait(), scenario) == 0
 
 
 def test_a_pause_whose_end_differs_is_not_shared(simclock):

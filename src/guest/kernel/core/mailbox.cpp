@@ -47,6 +47,8 @@ void Outbox::add_output(Instant at, guest::OutputStream stream, ByteView text) {
   full_at_ = stream == guest::OutputStream::kStrace ? 1 : full_at_;
 }
 
+void Outbox::add_note(Instant at, std::string_view text) { add({.at = at, .kind = Kind::kNote}, as_view(text)); }
+
 void Outbox::add_settled(Instant at) { add({.at = at, .kind = Kind::kSettled}); }
 
 void Outbox::add_failure(Instant at, std::string_view reason) {
@@ -64,6 +66,9 @@ void Outbox::drain(guest::Sink& sink) {
         break;
       case Kind::kOutput:
         sink.output(header.at, header.stream, contents);
+        break;
+      case Kind::kNote:
+        sink.note(header.at, as_text(contents));
         break;
       case Kind::kSettled:
         sink.settled(header.at);

@@ -44,6 +44,7 @@ class Outbox {
  public:
   MutableByteView add_packet(Instant sent, Instant departed, size_t size);
   void add_output(Instant at, guest::OutputStream stream, ByteView text);
+  void add_note(Instant at, std::string_view text);
   void add_settled(Instant at);
   void add_failure(Instant at, std::string_view reason);
 
@@ -55,7 +56,7 @@ class Outbox {
  private:
   static constexpr size_t kFullBytes = 64 << 10;
 
-  enum class Kind : uint8_t { kPacket, kOutput, kSettled, kFailure };
+  enum class Kind : uint8_t { kPacket, kOutput, kNote, kSettled, kFailure };
   struct Header {
     Instant at;
     Instant departed;

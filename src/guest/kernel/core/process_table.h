@@ -10,10 +10,12 @@
 
 namespace simclock::kernel {
 
-// Hears of the exits of init's children.
+// Hears of the exits of init's children, and of what may make the guest ready.
 class InitProcess {
  public:
   virtual void on_child_exit(int pid, int status) = 0;
+  // On a TCP port that other guests can reach.
+  virtual void on_listening(uint16_t port) = 0;
   // Whether the scenario, or the run's end, is yet to do anything to the guest.
   [[nodiscard]] virtual bool may_interrupt() const = 0;
 

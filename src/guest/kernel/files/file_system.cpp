@@ -24,12 +24,18 @@ void FileSystem::set_up_process(Process& process) {
   process.paths = std::make_shared<PathContext>(PathContext{volume_->root(), layout_->working_folder()});
   process.descriptors = std::make_shared<DescriptorTable>();
   DescriptorTable& table = *process.descriptors;
-  table.replace(process, STDIN_FILENO, layout_->open_null_device(process), false);
+  table.replace(process, STDIN_FILENO, layout_->open_null_device(process, O_RDONLY), false);
   const auto output = [&](guest::OutputStream stream) {
     return std::make_shared<OutputFile>(stream, next_inode_number(), volume_->user());
   };
   table.replace(process, STDOUT_FILENO, output(guest::OutputStream::kStdout), false);
   table.replace(process, STDERR_FILENO, output(guest::OutputStream::kStderr), false);
+}
+
+void FileSystem::discard_output(Process& process) {
+  for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) {
+    process.descriptors->replace(process, descriptor, layout_->open_null_device(process, O_WRONLY), false);
+  }
 }
 
 void FileSystem::copy_paths(const Process& parent, Process& child) {

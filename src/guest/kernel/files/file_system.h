@@ -27,6 +27,7 @@ class FileSystem {
 
   // Gives one of the scenario's processes its working folder, its umask and descriptors 0 to 2.
   void set_up_process(Process& process);
+  void discard_output(Process& process);
   // Gives a forked child a copy of its parent's working folder and umask.
   static void copy_paths(const Process& parent, Process& child);
   // Drops the process's record locks. Called as it exits, before its descriptors go.

@@ -2,6 +2,7 @@
 
 // What the worker and a VM's init program tell each other.
 
+#include <bit>
 #include <map>
 #include <string>
 #include <vector>
@@ -20,27 +21,36 @@ inline constexpr const char* kHostBootFolder = "boot";
 inline constexpr const char* kHostBundleFolder = "bundle";
 
 struct BootPlan {
-  scenario::Guest guest;  // Its processes have the times of this boot, and kNever if they are not to start.
+  scenario::Guest guest;
   std::map<std::string, std::string> etc_files;
   bool is_disk_blank = false;
   bool only_exports = false;  // It hands back the files on the disk at once.
   SIMCLOCK_FIELDS(guest, etc_files, is_disk_blank, only_exports)
 };
 
-// The value of SIMCLOCK_ORDER_SIGNAL: a signal for the scenario's processes, negated, or a step of CLOCK_REALTIME.
-inline int64_t order_to_signal(uint32_t signal) { return -int64_t{signal}; }
+// The value of SIMCLOCK_ORDER_SIGNAL is one of these, negated, or else a step of CLOCK_REALTIME.
+struct Order {
+  // As kernel::Services::Init has them.
+  enum class Kind : uint8_t { kStart = 1, kSignal, kKillGroup, kKillAll };
+
+  uint32_t process = 0;
+  uint16_t signal = 0;
+  Kind kind = Kind::kStart;
+  uint8_t zero = 0;
+
+  [[nodiscard]] int64_t encoded() const { return -std::bit_cast<int64_t>(*this); }
+  static Order decode(int64_t order) { return std::bit_cast<Order>(-order); }
+};
 inline int64_t order_to_step(Duration step) { return step.count(); }
-// Or only to do what is due.
-inline constexpr int64_t kOrderToCatchUp = 0;
 
 // One write to the control device: this, then any bytes.
 struct InitNotice {
   enum class Kind : uint32_t {
     kReady,         // Programs can start.
-    kStarted,       // `value` is the pid.
-    kCannotStart,   // `value` is the errno.
-    kToldToStop,    //
-    kExited,        // `index` is the pid, and `value` the status.
+    kCannotStart,   // `index` is the process, and `value` the errno.
+    kCatches,       // The same, with a signal that it is sent.
+    kExited,        // The same, with its status.
+    kListening,     // `value` is the port.
     kObeyed,        // One order.
     kAllKilled,     // At the end of the run.
     kTrouble,       // The bytes say why init cannot go on.

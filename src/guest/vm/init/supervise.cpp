@@ -1,4 +1,5 @@
-// Starts and stops the scenario's processes on time. The worker judges how they end.
+// Starts and signals the scenario's processes as the worker orders, and tells it what becomes of them.
+#include <fcntl.h>
 #include <grp.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -8,10 +9,13 @@
 
 #include <algorithm>
 #include <csignal>
+#include <map>
+#include <utility>
 
 #include "base/child_process.h"
 #include "guest/guest.h"
 #include "guest/vm/init/init.h"
+#include "guest/vm/init/proc_files.h"
 #include "guest/vm/linux/board/wire.h"
 
 namespace simclock::vm {
@@ -27,6 +31,11 @@ Instant now() { return kStart + WallClock::now().time_since_epoch() - guest::kUp
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
   setsid();
+  if (process.role == scenario::Process::Role::kCheck) {
+    const int null = open("/dev/null", O_WRONLY | O_CLOEXEC);
+    dup2(null, STDOUT_FILENO);
+    dup2(null, STDERR_FILENO);
+  }
   setpriority(PRIO_PROCESS, 0, 0);
   prctl(PR_SET_TIMERSLACK, kUsualTimerSlackNs);
   if (setgroups(user.groups.size(), user.groups.data()) == 0 && setgid(user.gid) == 0 && setuid(user.uid) == 0) {
@@ -39,72 +48,80 @@ Instant now() { return kStart + WallClock::now().time_since_epoch() - guest::kUp
 class Supervisor {
  public:
   explicit Supervisor(const scenario::Guest& guest)
-      : user_(guest.user), processes_(guest.processes), pids_(processes_.size()) {}
+      : guest_(guest), last_pids_(guest.processes.size()), awaited_port_(guest.readiness.port) {}
 
-  // Returns when there is next something to do.
-  Instant act() {
-    Instant next = kNever;
+  // Linux tells nobody of a listen(), so init looks: often at first, and then less, so that a guest that never gets
+  // ready can still be idle. Returns when to look again.
+  Instant look_for_listener() {
+    constexpr int kLooksInTheTimeSoFar = 100;
     const Instant present = now();
-    for (uint32_t index = 0; index < processes_.size(); ++index) {
-      scenario::Process& process = processes_[index];
-      if (process.start <= present) {
-        start(index);
+    if (awaited_port_ != 0 && present >= next_look_) {
+      next_look_ = present + std::clamp<Duration>((present - last_start_) / kLooksInTheTimeSoFar, 1ms, 100ms);
+      if (is_listening(awaited_port_)) {
+        notify({InitNotice::Kind::kListening, 0, std::exchange(awaited_port_, 0)});
       }
-      if (process.stop.value_or(kNever) <= present) {
-        stop(index);
-      }
-      next = std::min({next, process.start, process.stop.value_or(kNever)});
     }
-    return next;
+    return awaited_port_ != 0 ? next_look_ : kNever;
   }
 
   void reap() {
     int status = 0;
     for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {
-      if (const auto service = std::ranges::find(pids_, pid); service != pids_.end()) {
-        *service = 0;
-        notify({InitNotice::Kind::kExited, static_cast<uint32_t>(pid), static_cast<uint64_t>(status)});
+      if (const auto ended = running_.extract(pid)) {
+        notify({InitNotice::Kind::kExited, ended.mapped(), static_cast<uint64_t>(status)});
       }
     }
   }
 
   void obey(int64_t order) {
-    if (order == kOrderToCatchUp) {
-      act();
-    }
     if (order > 0) {
       timex step{.modes = ADJ_SETOFFSET | ADJ_NANO, .time = {Duration{order} / 1s, (Duration{order} % 1s).count()}};
       check_call(adjtimex(&step), "step the clock");
-    }
-    for (const pid_t pid : pids_) {
-      if (pid != 0 && order < 0) {
-        kill(pid, static_cast<int>(-order));
-      }
+    } else {
+      obey(Order::decode(order));
     }
     notify({InitNotice::Kind::kObeyed});
   }
 
  private:
-  void start(uint32_t index) {
-    processes_[index].start = kNever;
-    pids_[index] = check_call(fork(), "fork");
-    if (pids_[index] == 0) {
-      become(processes_[index], index, user_);
-    }
-    notify({InitNotice::Kind::kStarted, index, static_cast<uint64_t>(pids_[index])});
-  }
-
-  void stop(uint32_t index) {
-    processes_[index].stop.reset();
-    if (pids_[index] != 0) {
-      notify({InitNotice::Kind::kToldToStop, index});
-      kill(pids_[index], processes_[index].stop_signal);
+  void obey(const Order& order) {
+    switch (order.kind) {
+      case Order::Kind::kStart:
+        return start(order.process);
+      case Order::Kind::kSignal:
+        return signal(order.process, order.signal);
+      case Order::Kind::kKillGroup:
+        kill(-last_pids_[order.process], SIGKILL);
+        return signal(order.process, SIGKILL);
+      case Order::Kind::kKillAll:
+        kill(-1, SIGKILL);
     }
   }
 
-  scenario::User user_;
-  std::vector<scenario::Process> processes_;
-  std::vector<pid_t> pids_;
+  void start(uint32_t process) {
+    const pid_t pid = last_pids_[process] = check_call(fork(), "fork");
+    if (pid == 0) {
+      become(guest_.processes[process], process, guest_.user);
+    }
+    running_[pid] = process;
+    next_look_ = last_start_ = now();
+  }
+
+  void signal(uint32_t process, int signal) {
+    if (const pid_t pid = last_pids_[process]; running_.contains(pid)) {
+      if (catches(pid, signal)) {
+        notify({InitNotice::Kind::kCatches, process, static_cast<uint64_t>(signal)});
+      }
+      kill(pid, signal);
+    }
+  }
+
+  const scenario::Guest& guest_;
+  std::vector<pid_t> last_pids_;
+  std::map<pid_t, uint32_t> running_;
+  uint16_t awaited_port_;
+  Instant last_start_;
+  Instant next_look_ = kNever;
 };
 
 }  // namespace
@@ -125,8 +142,7 @@ void supervise(const scenario::Guest& guest) {
   Supervisor supervisor(guest);
   for (int signal = 0; signal != SIGPWR;) {
     supervisor.reap();
-    const Instant next = supervisor.act();
-    const Duration wait = std::max(next - now(), Duration::zero());
+    const Duration wait = std::max(supervisor.look_for_listener() - now(), Duration::zero());
     const timespec timeout{wait / 1s, (wait % 1s).count()};
     siginfo_t info{};
     signal = sigtimedwait(&awaited, &info, &timeout);

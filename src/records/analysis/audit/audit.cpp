@@ -22,15 +22,14 @@ class Auditor {
  public:
   explicit Auditor(SavedRun& run)
       : run_(run),
-        picks_({}, {}),
         guests_(run.guest_count()),
-        streams_([&] { return StreamAudit(run_, picks_, guests_, findings_); }) {}
+        streams_([&] { return StreamAudit(run_, decisions_, guests_, findings_); }) {}
 
   Audit run() {
     side_by_side({[&] { noting_damage([&] { run_.load_network(); }); },
                   [&] {
                     noting_damage([&] {
-                      picks_ = picks_of(run_);
+                      decisions_ = decisions_of(run_);
                       read_tapes();
                     });
                   }});
@@ -76,8 +75,13 @@ class Auditor {
     }
     for (GuestId guest = 0; guest < guests_.size(); ++guest) {
       for (const scenario::GuestEvent& event : run_.scenario.guests[guest].events) {
-        if (event.pick != scenario::kNoPick && run_.scenario.picks.at(event.pick).at >= run_.manifest.saved_until) {
-          guests_[guest].unsettled_from = std::min(guests_[guest].unsettled_from, event.at);
+        if (event.pick != scenario::kNoPick && decisions_.instant_of_pick(event.pick) >= run_.manifest.saved_until) {
+          guests_[guest].unsettled_from =
+              std::min(guests_[guest].unsettled_from, decisions_.instant_of(event.at, event.cued));
+        }
+        // Its cue may have fallen after the records' end, and before the last of their packets arrived.
+        if (event.cued && event.is_outage() && !run_.manifest.has_ended()) {
+          guests_[guest].unsettled_from = std::min(guests_[guest].unsettled_from, run_.manifest.saved_until);
         }
       }
     }
@@ -145,7 +149,7 @@ class Auditor {
   }
 
   SavedRun& run_;
-  events::Picks picks_;
+  events::Decisions decisions_;
   Findings findings_;
   std::vector<GuestAudit> guests_;
   tbb::enumerable_thread_specific<StreamAudit> streams_;

@@ -22,9 +22,14 @@ void OutputDigest::add(ByteView text) {
   size_ += text.size();
 }
 
-StreamAudit::StreamAudit(const SavedRun& run, const events::Picks& picks, std::vector<GuestAudit>& guests,
+StreamAudit::StreamAudit(const SavedRun& run, const events::Decisions& decisions, std::vector<GuestAudit>& guests,
                          Findings& findings)
-    : tally(guests.size()), balances(guests.size()), run_(run), picks_(picks), guests_(guests), findings_(findings) {
+    : tally(guests.size()),
+      balances(guests.size()),
+      run_(run),
+      decisions_(decisions),
+      guests_(guests),
+      findings_(findings) {
   for (const auto& guest : run.scenario.guests) {
     const scenario::LinkSpec up = guest.fastest_access.value_or(guest.uplink());
     const scenario::LinkSpec down = guest.fastest_access.value_or(guest.access);
@@ -70,7 +75,7 @@ void StreamAudit::packets(GuestId destination, int64_t interval, std::span<const
 
 void StreamAudit::check_reception(GuestId destination, const TracedPacket& packet) {
   GuestAudit& guest = guests_[destination];
-  const guest::Reception::Events events = guest.all_outages.at(kNever, run_.scenario, destination, picks_);
+  const guest::Reception::Events events = guest.all_outages.at(kNever, run_.scenario, destination, decisions_);
   const bool was_at_odds = guest.lost_some && guest.took_too_many;
   if (packet.fate == Fate::kGuestOff || packet.fate == Fate::kGuestPaused) {
     guest.lost_some = true;
@@ -80,7 +85,7 @@ void StreamAudit::check_reception(GuestId destination, const TracedPacket& packe
     }
   } else if (!events.empty() && !packet.dropped() && packet.delivered < guest.unsettled_from) {
     guest.took_too_many |=
-        guest.reception.admit(guest.foreseen_outages.at(packet.delivered, run_.scenario, destination, picks_),
+        guest.reception.admit(guest.foreseen_outages.at(packet.delivered, run_.scenario, destination, decisions_),
                               kStart + run_.scenario.duration, packet.delivered) != Fate::kDelivered;
   }
   if (!was_at_odds && guest.lost_some && guest.took_too_many) {

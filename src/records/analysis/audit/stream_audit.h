@@ -56,7 +56,8 @@ struct SendBalance {
 
 class StreamAudit final : public RecordVisitor {
  public:
-  StreamAudit(const SavedRun& run, const events::Picks& picks, std::vector<GuestAudit>& guests, Findings& findings);
+  StreamAudit(const SavedRun& run, const events::Decisions& decisions, std::vector<GuestAudit>& guests,
+              Findings& findings);
 
   void packets(GuestId destination, int64_t interval, std::span<const TracedPacket> packets) override;
   void output(GuestId guest, int64_t interval, const Output& output) override;
@@ -81,7 +82,7 @@ class StreamAudit final : public RecordVisitor {
   [[nodiscard]] bool matches(const Block& stored, const Block& rebuilt) const;
 
   const SavedRun& run_;
-  const events::Picks& picks_;
+  const events::Decisions& decisions_;
   std::vector<GuestAudit>& guests_;
   Findings& findings_;
   std::vector<Access> uplinks_;

@@ -14,7 +14,7 @@ class TreeLayout {
   explicit TreeLayout(Volume& volume);
 
   [[nodiscard]] const std::shared_ptr<StoredDirectory>& working_folder() const { return working_folder_; }
-  std::shared_ptr<File> open_null_device(Process& process) { return *null_device_->open(process, O_RDONLY); }
+  std::shared_ptr<File> open_null_device(Process& process, int flags) { return *null_device_->open(process, flags); }
   // For each of the guest's `mounts`.
   [[nodiscard]] const std::vector<std::shared_ptr<Node>>& mounted() const { return mounted_; }
   // /dev, /run and whatever else is in memory become as they were at the start.

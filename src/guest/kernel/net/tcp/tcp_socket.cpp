@@ -1,4 +1,5 @@
 #include "guest/kernel/net/tcp/tcp_socket.h"
+#include "guest/kernel/core/process_table.h"
 
 #include "base/prefetch.h"
 #include "guest/kernel/core/thread.h"
@@ -145,6 +146,9 @@ Status TcpSocket::listen(Thread&, uint32_t backlog) {
       return Errno{EADDRINUSE};
     }
     listener_ = std::make_unique<Listener>();
+    if (overlap(flow_.local.host, ip().address()) && overlap(versions(), IpVersions::k4)) {
+      kernel_.processes().init->on_listening(flow_.local.port);
+    }
   }
   listener_->backlog = backlog;
   error_ = 0;

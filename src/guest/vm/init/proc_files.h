@@ -1,0 +1,17 @@
+#pragma once
+
+// What init learns of the programs from /proc.
+
+#include <sys/types.h>
+
+#include <cstdint>
+
+namespace simclock::vm {
+
+// Whether the process has a handler for the signal, or ignores it.
+bool catches(pid_t pid, int signal);
+
+// Whether some TCP socket listens on the port, at an address that other guests can reach.
+bool is_listening(uint16_t port);
+
+}  // namespace simclock::vm
