@@ -98,6 +98,33 @@ TEST(RoomSchedules, AHostThatFailsWheneverItIsTakenBackDoesNotKeepTheRunAtItsSta
   }
 }
 
+TEST(RoomSchedules, AHostThatRestartsSeveralTimesInALongRunIsSoonTakenBackEachTime) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    Schedule schedule(seed, 2);
+    if (schedule.hosts.all.size() > 3) {
+      continue;
+    }
+    schedule.hosts.time_for_interval = 5s;
+    for (Hosts::Host& host : schedule.hosts.all) {
+      host.lacks_room = true;
+    }
+    const Leader& leader = schedule.coordinators.back().leader;
+    schedule.run_for(1min);
+    for (int restart = 0; restart < 6; ++restart) {
+      schedule.crash(1);
+      schedule.run_for(1s);
+      schedule.hosts.all[1].up = true;
+      const WallTime returned = schedule.timeline.now;
+      schedule.run_until([&] {
+        return leader.verdict() || (leader.driver() != nullptr && leader.driver()->running() &&
+                                    leader.driver()->team().members.contains(1));
+      });
+      EXPECT_LT(schedule.timeline.now - returned, 30s) << restart;
+    }
+  }
+}
+
 TEST(RoomSchedules, CopiesPartAgainWhenTheOtherMachineIsBack) {
   uint64_t returns = 0;
   for_each_seed([&](uint64_t seed) {

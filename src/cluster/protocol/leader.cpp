@@ -374,6 +374,7 @@ void Leader::advance_driver(EpochDriver& driver) {
     recoveries_.resumed_from(ledger.outcome ? ledger.outcome->end : ledger.checkpoint.at);
   }
   driver.advance(now_, reading_ == Reading::kCaughtUp, recoveries_.entries());
+  retries_.note_standing(driver.team().members.size(), standing().shown_until);
   if (const auto file = driver.short_of_copies()) {
     const std::string cause = fmt::format("fewer than two hosts have read a sound copy of {}", *file);
     keeps_failing(RetryPolicy::Fault::kLoss) ? end({Verdict::Kind::kFailed, cause}) : recover("", cause, now_);
@@ -402,7 +403,7 @@ void Leader::after_checkpoint(const EpochDriver& driver) {
   } else if (const CheckpointId last = driver.proposal().ledger.checkpoint;
              (last.epoch == epoch_ && (wants_new_plan_ || has_hosts_to_add(driver))) ||
              (must_grow_without_checkpoint(driver) && has_hosts_to_add(driver) &&
-              retries_.allows_going_back(last.at, recoveries_.high_water()))) {
+              retries_.allows_going_back(now_ - epoch_began_, driver.team().members.size(), standing().shown_until))) {
     call_election();
   }
 }

@@ -50,19 +50,23 @@ class RetryPolicy {
     return std::max<Duration>(2s, troubles_[host].strike(kRestAfterLoss, 1min, now));
   }
 
-  // Whether to go back to an old checkpoint to take in a host. One that fails each time would keep the run there for
-  // good, so there are only a few tries until the run is twice as far from that checkpoint.
-  bool allows_going_back(Instant checkpoint_at, Instant reached) {
-    const Duration lead = reached - checkpoint_at;
-    if (checkpoint_at != going_back_.to || lead / 2 > going_back_.first_lead) {
-      going_back_ = {checkpoint_at, lead};
+  // Whether an epoch of that age may go back to an old checkpoint to take in a host. One that fails each time would
+  // keep the run there for good, so the wait doubles without limit, until the run gets further with the host.
+  bool allows_going_back(Duration age, size_t members, Instant shown_until) {
+    if (age < going_back_.wait) {
+      return false;
     }
-    return ++going_back_.tries <= kMostTriesGoingBack;
+    going_back_ = {2 * going_back_.wait, members, shown_until};
+    return true;
+  }
+  void note_standing(size_t members, Instant shown_until) {
+    if (members > going_back_.members && shown_until > going_back_.shown_until) {
+      going_back_ = {};
+    }
   }
 
  private:
   static constexpr size_t kMostPairs = 256;
-  static constexpr uint64_t kMostTriesGoingBack = 2;
 
   // While lost work is repeated, only the checkpoint moves.
   void forget_before(const Standing& standing) {
@@ -86,9 +90,9 @@ class RetryPolicy {
   std::set<std::pair<HostId, HostId>> cuts_;
   std::map<HostId, Backoff> troubles_;
   struct {
-    Instant to;
-    Duration first_lead{};
-    uint64_t tries = 0;
+    Duration wait = kRestAfterLoss;
+    size_t members = 0;  // Before the last try.
+    Instant shown_until;
   } going_back_;
 };
 
