@@ -95,6 +95,7 @@ std::shared_ptr<const Setup> HostedRun::join(const Join& join, const std::string
   storing_setup_ = {};
   fs::create_directory(folder);
   fs::create_directory(folder / kLogsFolder);
+  joined_folder_ = inode_of(folder);
   // This folder too may be mounted elsewhere. Results may lie on a file system without modes.
   std::error_code ignored;
   fs::permissions(folder, fs::perms{kRunsFolderMode}, ignored);
@@ -184,7 +185,7 @@ void HostedRun::prepare(const Assignment& assignment) {
 
 void HostedRun::save(const Assignment& assignment, Vote vote) {
   const DiskWait waiting(store_.folder());
-  if (vote_file_.void_if_tampered()) {
+  if (vote_file_.void_if_tampered(joined_folder_)) {
     throw std::runtime_error("its data folder was removed, damaged or rolled back");
   }
   vote_file_.save(assignment.session->host, std::move(vote));

@@ -73,6 +73,7 @@ class HostedRun {
   std::mutex mutex_;
   FileStore store_;
   VoteFile vote_file_;
+  std::optional<uint64_t> joined_folder_;   // Its inode, at the last join.
   std::shared_future<void> storing_setup_;  // If it fails, so does every commit until the next join.
   MailboxThread janitor_;                   // Removing gigabytes must not hold up a vote.
   std::unique_ptr<Work> work_;

@@ -44,6 +44,16 @@ auto tolerating(bool (*is_tolerated)(int), Read read) -> decltype(read()) {
   }
 }
 
+// All zeros if it is absent.
+struct stat status_of(const fs::path& path) {
+  const DiskWait waiting(path);
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0 && !is_absence(errno)) {
+    throw_errno("cannot look at " + path.string());
+  }
+  return status;
+}
+
 FileDescriptor open_if_there(const fs::path& file) {
   const DiskWait waiting(file);
   return tolerating(is_absence, [&] { return FileDescriptor::open(file, O_RDONLY); });
@@ -84,12 +94,13 @@ bool is_fault_of_disk(const std::exception& error) {
   return is_bad_medium(code) || is_detached(code) || is_lack_of_room(*failure) || code == ENOENT || code == EROFS;
 }
 
+std::optional<uint64_t> inode_of(const fs::path& path) {
+  const struct stat status = status_of(path);
+  return status.st_mode != 0 ? std::optional(status.st_ino) : std::nullopt;
+}
+
 std::optional<FileStamp> stamp_of(const fs::path& file) {
-  const DiskWait waiting(file);
-  struct stat status {};
-  if (stat(file.c_str(), &status) != 0 && !is_absence(errno)) {
-    throw_errno("cannot look at " + file.string());
-  }
+  const struct stat status = status_of(file);
   if (!S_ISREG(status.st_mode)) {
     return std::nullopt;
   }

@@ -43,6 +43,9 @@ bool is_fault_of_disk(const std::exception& error);
 // Nothing if it is absent, or no regular file.
 std::optional<FileStamp> stamp_of(const std::filesystem::path& file);
 
+// Of a file or folder. Nothing if it is absent.
+std::optional<uint64_t> inode_of(const std::filesystem::path& path);
+
 // Empty if it is absent.
 std::string read_if_there(const std::filesystem::path& file);
 

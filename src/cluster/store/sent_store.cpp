@@ -195,7 +195,7 @@ void SentStore::borrow(const std::vector<ContentId>& wanted, const fs::path& run
 
 bool SentStore::link_from(const SentStore& other, const ContentId& id) const try {
   const DiskWait waiting(path_of(id));
-  fs::create_directories(run_folder_ / kSentFolder);
+  fs::create_directory(run_folder_ / kSentFolder);
   fs::remove(path_of(id));
   fs::create_hard_link(other.path_of(id), path_of(id));
   const std::string parity = parity_name(sent_file_name(id));
@@ -211,7 +211,7 @@ bool SentStore::link_from(const SentStore& other, const ContentId& id) const try
 void SentStore::receive(const ContentId& id, const std::function<void(const OnData&)>& source) const {
   // A coordinator that has been replaced may still be sending. Then one of the two is asked to send again.
   const fs::path part = path_of(id) += ".part";
-  fs::create_directories(part.parent_path());
+  fs::create_directory(part.parent_path());
   const std::string parity = parity_name(sent_file_name(id));
   const std::string new_parity = parity + ".part";
   const auto remove_parts = [&] {

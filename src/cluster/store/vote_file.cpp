@@ -158,8 +158,11 @@ void VoteFile::save(HostId host, Vote vote) {
   }
 }
 
-bool VoteFile::void_if_tampered() {
+bool VoteFile::void_if_tampered(std::optional<uint64_t> folder_inode) {
   const std::string found = read_if_there(folder_ / kVoteFile);
+  if (folder_inode && inode_of(folder_) != folder_inode) {
+    return true;
+  }
   if (found == unconfirmed_) {
     // A save failed after its rename, as when the folder could not be opened to sync it. That is a crash's outcome too.
     sync_path(folder_);

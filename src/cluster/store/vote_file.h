@@ -30,8 +30,9 @@ class VoteFile {
   void save(HostId host, Vote vote);
 
   // If the file is not as this object left it, the folder was removed or rolled back: gives up the vote for good, and
-  // returns true.
-  bool void_if_tampered();
+  // returns true. But if the folder no longer has that inode, another has taken its path, and that one's vote is left
+  // alone.
+  bool void_if_tampered(std::optional<uint64_t> folder_inode = std::nullopt);
 
  private:
   [[nodiscard]] std::vector<std::filesystem::path> lost_votes() const;

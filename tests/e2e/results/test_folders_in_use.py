@@ -8,6 +8,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -423,6 +424,29 @@ def test_nor_do_they_as_their_workers_start(simclock, call, pattern):
     out.rename(simclock.folder / "moved")
     fault.end()
     assert "was moved or removed" in run.wait(1).said and not out.exists()
+
+
+def test_local_agents_leave_the_votes_alone_in_a_backup_that_takes_their_folders_place(simclock):
+    out, backup, fault = simclock.folder / "out", simclock.folder / "backup", DiskFault(simclock)
+    words = ["run", simclock.scenario_file(talkers()), "--hosts", "2", "--host-timeout", "1h", "--out", out]
+    with simclock.held_at(1) as gate:
+        run = Run(simclock, out, [*words, "--checkpoint-every", "1h"], fault.wrapper)
+        wait_for(lambda: any(line["saved_until_ns"] == 1e9 for line in run.progress), "the gate")
+        shutil.copytree(out, backup, ignore=shutil.ignore_patterns("scratch", "*.partial", ".lock"))
+        gate.move_to(2 * 10**9)
+        wait_for(lambda: run.progress[-1]["saved_until_ns"] == 2e9, "the gate")
+        fault.begin("open", "*/runs/*/vote")
+    wait_for(lambda: sum(what == "hit" for what, _ in fault.calls) == 2, "both agents to look at their votes")
+    # Or it would see the change first, and end them.
+    run.process.send_signal(signal.SIGSTOP)
+    votes = {vote.relative_to(backup): vote.read_bytes() for vote in backup.glob("agents/*/runs/*/vote")}
+    out.rename(simclock.folder / "moved")
+    backup.rename(out)
+    fault.end()
+    time.sleep(0.5)
+    run.process.send_signal(signal.SIGCONT)
+    run.wait(1)
+    assert {vote.relative_to(out): vote.read_bytes() for vote in out.glob("agents/*/runs/*/vote*")} == votes
 
 
 def test_a_refused_addition_leaves_no_inputs_in_a_study(simclock, make_rig):
