@@ -33,8 +33,8 @@ for one. More parity moves that line, and at a whole copy it is a third copy, wh
 piece of a run that repeats, but not to `collect`, which runs nothing. It cannot give those of a run with `cpu: measured`, which hold the host's timings, nor a large file, which is an input.
 Each such loss is found by a checksum and named, and all before it is kept. tests/e2e/test_remaining_losses.py has each case, expected to fail.
 
-**Still open,** from a tester of the cluster under faults. A try of `resume --as-new-run` that fails, as the first does when a log is lost, leaves its folder on the hosts, whose links keep the old
-checkpoint's room. A warning names it. No message removes a run from a host. `test_a_try_at_a_new_run_that_fails_leaves_nothing_on_the_hosts` is expected to fail.
+**Open until [hosts were refilled](refilling-hosts.md),** from a tester of the cluster under faults. A try of `resume --as-new-run` that fails, as the first does when a log is lost, leaves its folder on the hosts, whose links keep the old
+checkpoint's room. A warning names it. No message removes a run from a host.
 
 **A fix for that was built and dropped,** because it removed saved records. If a try failed before its results folder took the new id, its coordinator asked the hosts to remove it. Each did so if
 every file that the try had taken over was still a hard link of the old run's. That freed the room, and its two tests passed 20 times of 20. A tester of the fix (model-run) found that it held for a try that failed

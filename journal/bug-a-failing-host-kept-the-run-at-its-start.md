@@ -15,5 +15,9 @@ No release had this.
 
 **Tries at breaking:** by a tester of the fix, model-run. On two and on three hosts, the first two restarts were each taken back in 3 s. The third took 170 s in a run that had reached 557 s.
 
-**Still open.** That is longer than the minute within which a host should be a member again. Meanwhile a run of two hosts saves nothing, and one of three does not survive another loss.
-`test_a_host_is_taken_back_a_third_time_while_no_checkpoint_fits` is expected to fail. A limit of a minute would bring this bug back, so a mend must add a host without going back. None was tried.
+**Second fix.** The wait is now of wall time. It starts at 250 ms, and doubles without limit for as long as the run gets no further with the host. So the run's stretches alone still grow until it
+ends, and a return waits over a minute only after eight in a row that were in vain. `RoomSchedules.AHostThatRestartsSeveralTimesInALongRunIsSoonTakenBackEachTime` and
+`test_a_host_is_taken_back_again_and_again_while_no_checkpoint_fits` show it.
+
+**Not built: adding a member without a restore.** A host without guests must be able to stop the clock, and workers that began without permits cannot be given a limit later. Its loss, or any trouble in its first copying,
+would also have to cost no going back, down to a lone host. Without all that, the limit above would be needed anyway.

@@ -20,3 +20,6 @@ only later runs, and was not built. `test_a_last_copy_that_begins_with_another_l
 
 **Tries at breaking:** by a tester of the fix, model-run. Logs that 0.3.0, 0.4.0 and 0.5.0 left after a crash and a `resume` were collected whole: without each host, and with every copy damaged in another place, with and without parity.
 Four runs of `resume --as-new-run` were joined late by hosts with which the old run had gone on. Each had the right digest, also when collected without any one host.
+
+**Frames that name their log.** A last copy that held another run's frames, with no ledger among them, was still shown. Each frame's check is now seeded with the log's name, which has its coordinator's random number. A ledger
+says whether an epoch's logs are of that kind, so an older release's frames are damage in them too. `test_a_last_copy_that_begins_with_another_logs_frames_shows_none_of_them` shows it.

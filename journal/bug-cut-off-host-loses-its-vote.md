@@ -15,4 +15,4 @@ and no copies, and syncs each ledger.
 ended with a witness, gave no second history and lost no commit. Nor did 18 such storms on three to five real agents. Asking
 what would be left without each host found that a lone host could call too much saved, which is a bug of its own. With orders
 doubled and reordered as well, which a connection cannot do, two schedules in about 4,000 broke the model's audit of packs;
-their cause was not traced.
+[a doubled hold](bug-doubled-hold-rewrote-a-checkpoint.md) was the cause.

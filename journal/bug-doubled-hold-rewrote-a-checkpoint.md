@@ -14,3 +14,7 @@ then stopped at "a checkpoint builds on a pack that the last one does not have".
 
 **Tries at breaking it.** Real agents were patched to take every `Hold` and `EndHold` twice, and again once the checkpoint was
 written. Runs on 2 and 3 hosts, and on 4 with a crash, verified and had the undisturbed digest.
+
+**Another of the kind.** 20,000 new storms of cuts, restarts and rivals broke no audit of packs, but at least three broke that of records. A second copy of a `Prepare` stopped the host's workers, and a second `Start`
+then had them record the same time again. A real agent would have refused to make its log twice, but would have stopped its workers too. An epoch is now begun once on each connection, and all 20,000 pass.
+`Schedules.APrepareThatComesAgainDoesNotStartTheWorkersAgain` has it.

@@ -31,3 +31,6 @@ found 4.5 s; two more tries went alike. The second ledger moves that gap from a 
 **Tries at breaking:** the third ledger, by a review of the fix, model-run. Sixteen runs on two hosts, or three and then two, with syncs of 15 ms. The coordinator
 and the second host were killed at random, in either order, and the run was resumed on the first, in its folder or a new one. The saved point never
 went back, and `collect` from either host alone reached it. Its tests passed 20 times of 20 on a busy machine.
+
+**The commit more is no wrong answer.** A host proves a commit only once both have synced its records and its first ledger, so no later history can lack it. `CollectWatch` asserts that at every step, for every set of
+hosts. Cutting `collect` back to what was surely announced was weighed. It would lose announced records if that host's disk were rolled back by one ledger, which is promised to be harmless. No number of rounds closes the gap.
