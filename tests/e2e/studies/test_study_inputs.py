@@ -316,7 +316,7 @@ def test_a_run_that_loses_the_race_for_a_files_version_commits_nothing_of_its_ow
         study = Run(simclock, out, words, fault.wrapper)
         progress = out / "seed-1/progress.jsonl"
         wait_for(lambda: progress.exists() and '"saved_until_ns":1000000000' in progress.read_text(), "the gate")
-        fault.begin("open", out / "study.json")
+        fault.begin("open", out)  # As taking a turn does first.
     wait_for(lambda: fault.has_struck, "its turn to enter")
     shutil.copy(winner.dir / "inputs.json", out)
     fault.end()
@@ -350,7 +350,7 @@ def test_a_run_reports_progress_while_it_waits_for_its_turn_in_a_study(simclock,
     with simclock.held_at(1):
         study = Run(simclock, out, words, fault.wrapper)
         wait_for(lambda: any(line["saved_until_ns"] == 1e9 for line in read_progress(out / "seed-1")), "the gate")
-        fault.begin("open", out / "study.json")
+        fault.begin("open", out)  # As taking a turn does first.
     wait_for(lambda: fault.has_struck, "its turn to enter")
     lines = len(read_progress(out / "seed-1"))
     wait_for(lambda: len(read_progress(out / "seed-1")) > lines + 2, "more progress", patience=60)
