@@ -2,7 +2,9 @@
 
 #include <sys/mman.h>
 
-#include "base/error.h"
+#include <stdexcept>
+
+#include "base/sparse_memory.h"
 
 namespace simclock {
 
@@ -10,7 +12,7 @@ HugePages::HugePages(size_t size) {
   void* start =
       mmap(nullptr, size + kPageBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (start == MAP_FAILED) {
-    throw_errno("cannot reserve memory for packets");
+    throw std::runtime_error("cannot reserve memory for packets: " + cause_of_refused_memory());
   }
   mapping_ = {static_cast<uint8_t*>(start), size + kPageBytes};
   bytes_ = mapping_.subspan(-reinterpret_cast<uintptr_t>(start) % kPageBytes, size);

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/sparse_memory.h"
 
 namespace simclock::guest {
 
@@ -61,9 +62,10 @@ void prepare() {
   if (table != nullptr) {
     return;
   }
-  void* memory = mmap(nullptr, kRoomBytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  const FileDescriptor file = make_sparse_memory_file("simclock-sightings", kRoomBytes);
+  void* memory = mmap(nullptr, kRoomBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   if (memory == MAP_FAILED) {
-    throw InputError("guests need unlimited virtual memory (ulimit -v)");
+    throw InputError(cause_of_refused_memory());
   }
   madvise(memory, kRoomBytes, MADV_DONTDUMP);
   table = new (memory) Table;

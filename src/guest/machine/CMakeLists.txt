@@ -12,6 +12,7 @@ simclock_library(machine RECURSE LINKS simclock_base Zydis libasmjit.a)
 target_compile_definitions(simclock_machine PRIVATE ASMJIT_STATIC)
 
 # Arenas hold pointers to code, so the code must be at one address in every worker, clear of guests (see layout.h).
+# Only position-independent code can lie above 4 GiB. Given an address, the linker still makes it a fixed executable.
 # Only the C library and Zydis, which Debian has no archive of, are shared. No arena may point into those.
-target_link_options(simclock_machine INTERFACE -no-pie -static-libstdc++ -static-libgcc
-                    LINKER:-Ttext-segment=0x70000000,-z,now)
+target_link_options(simclock_machine INTERFACE -pie -static-libstdc++ -static-libgcc
+                    LINKER:-Ttext-segment=0x160600000,-z,now)

@@ -5,7 +5,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <filesystem>
+#include <string>
 
 #include "base/error.h"
 #include "guest/machine/cpu/host_cpu.h"
@@ -18,21 +20,35 @@
 
 namespace simclock::machine {
 
+namespace {
+
+// Containers often forbid a change of personality. With the most randomisation, one start in four leaves the way clear.
+bool may_draw_addresses_again() {
+  constexpr const char* kDraws = "SIMCLOCK_ADDRESS_DRAWS";
+  constexpr int kMostDraws = 100;
+  const char* earlier = std::getenv(kDraws);
+  const int draws = earlier != nullptr ? std::atoi(earlier) : 0;
+  return draws < kMostDraws && setenv(kDraws, std::to_string(draws + 1).c_str(), 1) == 0;
+}
+
+}  // namespace
+
 void ensure_fixed_layout(char** argv) {
   // The host puts mappings below the room that it keeps for the stack.
   constexpr rlim_t kLargestWorkerStack = kGiB;
   rlimit stack{};
   getrlimit(RLIMIT_STACK, &stack);
   const int persona = personality(0xffffffff);
-  const bool randomisation_stopped =
-      (persona & ADDR_NO_RANDOMIZE) == 0 && personality(persona | ADDR_NO_RANDOMIZE) >= 0;
-  if (stack.rlim_cur <= kLargestWorkerStack && !randomisation_stopped) {
+  const int wanted = (persona | ADDR_NO_RANDOMIZE) & ~ADDR_COMPAT_LAYOUT;
+  const bool has_new_persona = persona != wanted && personality(wanted) >= 0;
+  if (stack.rlim_cur <= kLargestWorkerStack && !has_new_persona &&
+      !(persona != wanted && host_memory::is_in_guests_way() && may_draw_addresses_again())) {
     return;
   }
   stack.rlim_cur = std::min(stack.rlim_cur, kLargestWorkerStack);
   setrlimit(RLIMIT_STACK, &stack);
   execv(std::filesystem::read_symlink("/proc/self/exe").c_str(), argv);
-  throw_errno("starting again without address randomisation");
+  throw_errno("starting again with another address layout");
 }
 
 void prepare_host(const HostOptions& options, const std::function<void()>& shed) {

@@ -3,12 +3,15 @@
 // Where everything lies in a host process. From the bottom up:
 //
 //   low memory   a fixed-address executable
-//   0x60200000   translated code
-//   0x70000000   the worker's code, data and heap
-//   1 TiB        nothing, but for a process that roams
+//   0x60200000   the tables that translated code only reads
+//   0xef000000   translated code
+//   5.5 GiB      the tables that it writes, then the worker's code, data and heap
+//   64 GiB       nothing, but for a process that roams
 //   below 4 TiB  the packed arenas
 //   4 TiB        the slots, unevenly spaced. In each: the break, mappings, the stack, a gap, the vDSO, the arena
 //   124 TiB      the worker's own mappings and stack
+//
+// Truncated pointers and small numbers lead into the first 4 GiB, so nothing of ours can be written there.
 
 #include <algorithm>
 #include <array>
@@ -64,11 +67,16 @@ inline constexpr uint64_t kPackedArenaBytes = 644 * kKiB;
 inline constexpr Range kPackedArenas{kAllSlots.start - 2 * kGiB, kAllSlots.start};
 static_assert(guest::kSlotCount * kPackedArenaBytes <= kPackedArenas.size());
 inline constexpr Range kSlotsAndPackedArenas{kPackedArenas.start, kAllSlots.end};
-inline constexpr Range kBelowArenas{1024 * kGiB, kPackedArenas.start};
+inline constexpr Range kBelowArenas{64 * kGiB, kPackedArenas.start};
+inline constexpr Range kGuestsHighAddresses{kBelowArenas.start, kAllSlots.end};
 inline constexpr uint64_t kVdsoBytes = 2 * kPageSize;
 
 inline constexpr Range kLowMemory{0x10000, 0x60000000};
-inline constexpr Range kTranslations{0x60200000, 0x70000000};
+// Translated code has 32-bit addresses. It indexes the lookups by a signed 32-bit address, and reaches the tables and
+// the worker's data by a signed 32-bit distance. Those lie just past where a carry out of a low address leads.
+inline constexpr Range kLookups{0x60200000, 0x60400000};
+inline constexpr Range kTranslations{0xef000000, 0xfec00000};
+inline constexpr Range kTables{0x1'6020'0000, 0x1'6040'0000};
 
 class Slot {
  public:

@@ -76,8 +76,8 @@ struct Stop {
 inline constexpr uint64_t kProtectionTrap = 13;
 inline constexpr Stop kProtectionFault{Stop::Kind::kFault, SIGSEGV, SI_KERNEL, 0, 0, kProtectionTrap};
 
-// Call it first in main. If address randomisation or a huge stack limit could put the worker's own mappings among the
-// slots, it turns them off and executes the program again.
+// Call it first in main. If address randomisation, the legacy layout or a huge stack limit could put the worker's own
+// mappings among the slots, it turns them off and executes the program again.
 void ensure_fixed_layout(char** argv);
 
 // For tests.

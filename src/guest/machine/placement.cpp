@@ -8,6 +8,8 @@ namespace simclock::machine {
 namespace {
 
 constexpr int kFixedPlace = MAP_FIXED | MAP_FIXED_NOREPLACE;
+// The JVM tries hints below this for its heap, and does as well without them.
+constexpr uint64_t kLowestHintWorthRoaming = 1024 * kGiB;
 
 }  // namespace
 
@@ -22,7 +24,8 @@ bool AddressSpace::must_roam_for(const MapRequest& request) const {
   }
   const bool only_scatters = request.length < kGiB && request.protection == PROT_NONE &&
                              (request.flags & (MAP_TYPE | MAP_ANONYMOUS)) == (MAP_PRIVATE | MAP_ANONYMOUS);
-  return ((fixed || !only_scatters) && slot().is_surrounded_by(request.address, request.length)) ||
+  const bool needs_place = fixed || (!only_scatters && request.address >= kLowestHintWorthRoaming);
+  return (needs_place && slot().is_surrounded_by(request.address, request.length)) ||
          (!fixed && !find_room(page_ceil(request.length), request.flags));
 }
 

@@ -39,7 +39,7 @@ int main(void) {
   check_out_of_reach((char*)mine + TO_NEXT_GUEST);
   check_out_of_reach((char*)mine - (number > 0 ? TO_NEXT_GUEST : 2048 * GIB));
   check_refused((char*)getauxval(AT_SYSINFO_EHDR) + 2 * PAGE);
-  check_refused((char*)0x70000000);
+  check_refused((char*)0x160600000);
   check_refused((char*)0x400000);
   // One of the guests gets there by a hint.
   const int fixed = number == 1 ? 0 : MAP_FIXED;
@@ -47,7 +47,7 @@ int main(void) {
   CHECK(in_next == mine + TO_NEXT_GUEST && in_next[0] == 0);
   in_next[0] = 2;
   check_refused((char*)getauxval(AT_SYSINFO_EHDR) + 2 * PAGE);
-  check_refused((char*)0x70000000);
+  check_refused((char*)0x160600000);
   sleep_ms(1);
   CHECK_EQ(mine[0], 1);
   return 0;

@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.small_programs import address_in_worker, c_source, compile_c
+from support.small_programs import c_source, compile_c
 
 HEADERS = '#include "host_shows_through.h"\n'
 
@@ -12,16 +12,9 @@ def output_of(simclock, source, *flags, **keys):
     return simclock.run({"duration": "20s", "guests": {"a": guest}}, cores=1, status=None).stdout("a")
 
 
-def workers_data():
-    return address_in_worker("__data_start")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="guests' code runs in the worker's address space")
-@pytest.mark.parametrize("address", [workers_data, lambda: 0x60200000], ids=["worker's data", "translator's tables"])
-def test_a_wild_store_faults(simclock, address):
-    source = """static void on_fault(int number) { _exit(write(1, "fault", 5) != 5); }
-        int main(void) { signal(SIGSEGV, on_fault); __sync_fetch_and_add((volatile char*)ADDRESS, 0); }"""
-    assert output_of(simclock, source, f"-DADDRESS={address()}", isolate=True) == "fault"
+@pytest.mark.parametrize("keys", [{}, {"isolate": True}, {"cpu": "measured"}], ids=str)
+def test_a_store_through_a_truncated_pointer_faults(simclock, keys):
+    assert output_of(simclock, c_source("machine/low_stores.c"), **keys) == "done"
 
 
 @pytest.mark.parametrize("cpu", ["modelled", "free"])

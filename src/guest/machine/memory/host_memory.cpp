@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -14,6 +13,7 @@
 #include <string>
 
 #include "base/error.h"
+#include "base/sparse_memory.h"
 #include "guest/machine/arena.h"
 #include "guest/machine/cpu/switch.h"
 #include "guest/machine/translation/meter.h"
@@ -27,7 +27,7 @@ void fail_on_host(const char* doing) {
   Arena::current = nullptr;
   std::string message = std::string("the host refused to ") + doing + ": " + std::strerror(error);
   if (error == ENOMEM) {
-    message += " (it is short of memory, or this worker has reached vm.max_map_count; use more cores or hosts)";
+    message += " (" + cause_of_refused_memory() + ")";
   }
   fatal(message);
 }
@@ -47,13 +47,29 @@ off_t file_offset(uint64_t arena_address) {
   return static_cast<off_t>((slot.number() + 1) * kArenaBytes + arena_address - slot.arena().start);
 }
 
-void require_free(Range range) {
+// Gives 0 or an errno.
+int try_to_map(Range range) {
   const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE;
   if (mmap(range.data(), range.size(), PROT_NONE, flags, -1, 0) != range.data()) {
-    throw InputError(errno == ENOMEM ? "guests need unlimited virtual memory (ulimit -v)"
-                                     : "the addresses that guests need are taken or forbidden (vm.mmap_min_addr)");
+    return errno;
   }
   munmap(range.data(), range.size());
+  return 0;
+}
+
+void require_free(Range range) {
+  const int error = try_to_map(range);
+  if (error == ENOMEM) {
+    throw InputError(cause_of_refused_memory());
+  }
+  if (error == EEXIST) {
+    throw InputError(
+        "this host puts libraries at the addresses that guests need: its address layout must not be the legacy one "
+        "(vm.legacy_va_layout)");
+  }
+  if (error != 0) {
+    throw InputError("this host forbids the low addresses that guests need (vm.mmap_min_addr may be 65536 at most)");
+  }
 }
 
 void write_vdso() {
@@ -87,16 +103,13 @@ void map_shared(Range arena) {
 
 }  // namespace
 
+bool is_in_guests_way() { return try_to_map(kGuestsHighAddresses) == EEXIST; }
+
 void prepare() {
   require_free(kLowMemory);
-  require_free(kSlotsAndPackedArenas);
-  if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < kSharedFileBytes) {
-    throw InputError("guests need an unlimited file size (ulimit -f)");
-  }
-  shared_file = memfd_create("simclock-arenas", MFD_CLOEXEC);
-  if (shared_file < 0 || ftruncate(shared_file, kSharedFileBytes) != 0) {
-    throw_errno("making the guests' shared memory");
-  }
+  require_free(kGuestsHighAddresses);
+  static const FileDescriptor file = make_sparse_memory_file("simclock-arenas", kSharedFileBytes);
+  shared_file = file.get();
   write_vdso();
   map_shared(kPackedArenas);
 }

@@ -17,6 +17,8 @@ namespace simclock::machine {
 
 namespace host_memory {
 
+// Whether this process has anything at the addresses of the slots, or those that guests may roam to.
+bool is_in_guests_way();
 // Checks that the slots are free, and makes the file that holds the arenas and the vDSO.
 void prepare();
 

@@ -67,9 +67,8 @@ x86::Mem at(const T& variable) {
 }
 
 template <class T, size_t size>
-x86::Mem entry_of(const std::array<T, size>& table, const x86::Gp& index, int skipped = 0) {
-  return x86::ptr_abs(reinterpret_cast<uint64_t>(table.data() + skipped), index, std::countr_zero(sizeof(T)),
-                      sizeof(T));
+x86::Mem entry_of(const std::array<T, size>& table, const x86::Gp& index) {
+  return x86::ptr_abs(reinterpret_cast<uint64_t>(table.data()), index, std::countr_zero(sizeof(T)), sizeof(T));
 }
 
 inline bool fits_32_bits(int64_t value) { return value == static_cast<int32_t>(value); }
@@ -99,7 +98,7 @@ inline void index_first_table(CodeWriter& a, Lookup lookup) {
 
 inline x86::Mem landing_for_r10(CodeWriter& a, Lookup lookup) {
   index_first_table(a, lookup);
-  return entry_of(Translations::tables().first[lookup], rcx);
+  return entry_of(Translations::lookups().first[lookup], rcx);
 }
 
 // The branches that test rcx, and not the flags, are all short. This gives them a way on that costs the straight path

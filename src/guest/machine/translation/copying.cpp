@@ -2,6 +2,7 @@
 
 #include <nmmintrin.h>
 
+#include <algorithm>
 #include <cstring>
 #include <utility>
 
@@ -90,14 +91,18 @@ void Emitter::add_copy(const TranslatedBlock& block, const GuestInstruction& ins
   assembler.put(bytes);
 }
 
+// With 32-bit addressing, a distance from translated code wraps round to low memory.
 bool Emitter::add_copy_in_reach(const TranslatedBlock& block, const GuestInstruction& instruction) {
-  const auto distance = static_cast<int64_t>(instruction.target() - (here() + instruction.size));
-  if (!module_->fixed_base || !fits_32_bits(distance)) {
+  constexpr uint8_t kNarrowAddresses = 0x67;
+  const size_t size = instruction.size + 1;
+  if (!module_->fixed_base || !kLowMemory.contains(instruction.target()) || size > kLongestInstruction) {
     return false;
   }
-  auto code = instruction.code;
-  std::memcpy(&code[instruction.modrm_at + 1], &distance, sizeof(int32_t));
-  add_copy(block, instruction, {code.data(), instruction.size});
+  std::array<uint8_t, kLongestInstruction> code{kNarrowAddresses};
+  std::ranges::copy(instruction.bytes(), &code[1]);
+  const auto distance = static_cast<uint32_t>(instruction.target() - (here() + size));
+  std::memcpy(&code[1 + instruction.modrm_at + 1], &distance, sizeof distance);
+  add_copy(block, instruction, {code.data(), size});
   return true;
 }
 

@@ -34,7 +34,6 @@ void Emitter::aim(CodeAddress site, CodeAddress target) { assembler.patch(site, 
 void Emitter::add_routines() {
   CodeWriter& a = assembler;
   Routines& routines = translations_.routines;
-  Tables& tables = Translations::tables();
   const Elsewhere hot(translations_.lanes[0].end);
   routines.leave = a.here();
   spill_rcx(a);
@@ -49,31 +48,33 @@ void Emitter::add_routines() {
   routines.look_up = a.here();
   a.jmp(landing_for_r10(a, kByJump));
 
-  tables.returns.fill(routines.return_miss);
+  Translations::tables().returns.fill(routines.return_miss);
   for (const Lookup lookup : {kByJump, kByCall}) {
     routines.miss[lookup] = a.here();
     add_miss_routine(lookup);
-    tables.first[lookup].fill(routines.miss[lookup]);
-    tables.second[lookup].fill(routines.miss[lookup]);
+    Translations::writable_lookups().first[lookup].fill(routines.miss[lookup]);
+    Translations::writable_lookups().second[lookup].fill(routines.miss[lookup]);
   }
 }
 
 // Promotes the second table's landing and tries it. If that is the one that has just failed, it leaves.
 void Emitter::add_miss_routine(Lookup lookup) {
   CodeWriter& a = assembler;
-  const Tables& tables = Translations::tables();
+  const Lookups& lookups = Translations::lookups();
   a.mov(at(meter.scratch), r10);
   a.mov(at(meter.spare), rax);
   hash_r10(a);
   a.rorx(x86::eax, ecx, 16);
   a.movzx(x86::eax, x86::ax);
-  a.mov(x86::eax, entry_of(tables.second[lookup], rax));
+  a.mov(x86::eax, entry_of(lookups.second[lookup], rax));
   index_first_table(a, lookup);
-  a.mov(r10, entry_of(tables.first[lookup], rcx));
-  a.mov(entry_of(tables.first[lookup], rcx), rax);
+  a.mov(r10, reinterpret_cast<uint64_t>(Translations::writable_lookups().first[lookup].data()));
+  a.lea(r10, x86::ptr(r10, rcx, std::countr_zero(sizeof(uint64_t))));
+  a.mov(rcx, entry_of(lookups.first[lookup], rcx));
+  a.mov(x86::ptr(r10), rax);
   a.mov(at(meter.landing), rax);
-  a.not_(r10);
-  a.lea(rcx, x86::ptr(rax, r10, 0, 1));
+  a.not_(rcx);
+  a.lea(rcx, x86::ptr(rax, rcx, 0, 1));
   a.mov(r10, at(meter.scratch));
   a.mov(rax, at(meter.spare));
   constexpr uint32_t kIndirectJumpBytes = 6;

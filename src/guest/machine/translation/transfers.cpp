@@ -6,10 +6,18 @@
 namespace simclock::machine::translation {
 namespace {
 
+// The entry for the stack pointer plus `offset`. The table lies beyond any displacement, so the index takes it there.
+x86::Mem entry_of_returns(CodeWriter& a, const x86::Gp& scratch, int offset) {
+  constexpr int kShift = std::countr_zero(sizeof(CodeAddress));
+  const auto entry = reinterpret_cast<uint64_t>(Translations::tables().returns.data() + offset);
+  a.mov(scratch.r32(), kTables.start >> kShift);
+  a.mov(scratch.r16(), x86::sp);
+  return x86::ptr_abs(entry - kTables.start, scratch, kShift, sizeof(CodeAddress));
+}
+
 // Returns the end of the address that is stored, which is not yet known.
 CodeAddress note_return(CodeWriter& a, const x86::Gp& scratch) {
-  a.movzx(scratch.r32(), x86::sp);
-  a.mov(entry_of(Translations::tables().returns, scratch), 0);
+  a.mov(entry_of_returns(a, scratch, 0), 0);
   return a.here();
 }
 
@@ -154,8 +162,7 @@ void Emitter::add_return(const TranslatedBlock& block, const GuestInstruction& i
     a.jmp(Imm(block.mode == Mode::kLinked ? translations_.routines.look_up : translations_.routines.leave_computed));
     return;
   }
-  a.movzx(ecx, x86::sp);
-  a.mov(ecx, entry_of(Translations::tables().returns, rcx, 8));
+  a.mov(ecx, entry_of_returns(a, rcx, 8));
   a.mov(x86::ptr(rsp), rcx);
   add_to_count(pending);
   a.ret();

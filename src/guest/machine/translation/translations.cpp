@@ -2,19 +2,21 @@
 
 #include <nmmintrin.h>
 #include <sys/mman.h>
-#include <unistd.h>
 
 #include <algorithm>
 
 #include "base/error.h"
-#include "base/file_descriptor.h"
+#include "base/sparse_memory.h"
 #include "guest/machine/memory/host_memory.h"
 
 namespace simclock::machine::translation {
 namespace {
 
 constexpr uint64_t kHeapBytes = 8 * kGiB;
-constexpr uint64_t kFileBytes = kTranslations.size() + kHeapBytes;
+// The file holds the code, the lookups, the tables and the heap.
+constexpr uint64_t kLookupsInFile = kTranslations.size();
+constexpr uint64_t kTablesInFile = kLookupsInFile + kLookups.size();
+constexpr uint64_t kFileBytes = kTablesInFile + kTables.size() + kHeapBytes;
 // More than one visit to the translator can use.
 constexpr uint64_t kRoomForCode = kMiB;
 constexpr uint64_t kRoomInHeap = kGiB;
@@ -25,15 +27,19 @@ constexpr size_t kMostDepartures = Translations::kDepartureCode.size() / Transla
 
 constexpr size_t kDeparturesOfAShortGeneration = 700;
 
+Range writable;
 Range heap;
 uint32_t short_generations = 0;
 
-void map_shared(Range range, int protection, int flags, int file, uint64_t offset) {
-  if (mmap(range.data(), range.size(), protection, MAP_SHARED | MAP_NORESERVE | flags, file,
-           static_cast<off_t>(offset)) == MAP_FAILED) {
+// Anywhere, if the range starts at 0.
+Range map_shared(Range range, int protection, int file, uint64_t offset) {
+  void* start = mmap(range.data(), range.size(), protection, MAP_SHARED | (range.start != 0 ? MAP_FIXED_NOREPLACE : 0),
+                     file, static_cast<off_t>(offset));
+  if (start == MAP_FAILED) {
     fail_on_host("map room for translated code");
   }
-  madvise(range.data(), range.size(), MADV_DONTDUMP);
+  madvise(start, range.size(), MADV_DONTDUMP);
+  return {reinterpret_cast<uint64_t>(start), reinterpret_cast<uint64_t>(start) + range.size()};
 }
 
 uint64_t huge_page_ceil(uint64_t address) { return (address + kHugePageSize - 1) / kHugePageSize * kHugePageSize; }
@@ -42,21 +48,19 @@ uint64_t huge_page_ceil(uint64_t address) { return (address + kHugePageSize - 1)
 
 uint8_t* Translations::prepare(bool fill_up_early) {
   short_generations = fill_up_early ? 8 : 0;
-  static_assert(sizeof(Tables) <= kTables.size());
+  static_assert(sizeof(Tables) <= kTables.size() && sizeof(Lookups) <= kLookups.size());
   // It stays open, since that is how the agent finds a worker's shared memory.
-  static const FileDescriptor file(memfd_create("simclock-translations", MFD_CLOEXEC));
-  if (!file || ftruncate(file.get(), kFileBytes) != 0) {
-    throw_errno("making room for translated code");
-  }
-  map_shared(kTranslations, PROT_READ | PROT_EXEC, MAP_FIXED_NOREPLACE, file.get(), 0);
-  host_memory::protect(kTables, PROT_READ | PROT_WRITE);
-  const auto room = reinterpret_cast<uint64_t>(host_memory::allocate(kFileBytes, MAP_PRIVATE | MAP_NORESERVE));
-  const Range writable{room, room + kFileBytes};
-  map_shared(writable, PROT_READ | PROT_WRITE, MAP_FIXED, file.get(), 0);
+  static const FileDescriptor file = make_sparse_memory_file("simclock-translations", kFileBytes);
+  map_shared(kTranslations, PROT_READ | PROT_EXEC, file.get(), 0);
+  map_shared(kLookups, PROT_READ, file.get(), kLookupsInFile);
+  map_shared(kTables, PROT_READ | PROT_WRITE, file.get(), kTablesInFile);
+  writable = map_shared({0, kFileBytes}, PROT_READ | PROT_WRITE, file.get(), 0);
   heap = {writable.end - kHeapBytes, writable.end};
   instance_ = reinterpret_cast<Translations**>(heap.data());
   return writable.data();
 }
+
+Lookups& Translations::writable_lookups() { return *reinterpret_cast<Lookups*>(writable.data() + kLookupsInFile); }
 
 Translations& Translations::start_afresh() {
   const uint32_t generation = existing() != nullptr ? existing()->generation_ + 1 : 0;
@@ -112,7 +116,9 @@ bool Translations::is_nearly_full() const {
 
 void Translations::prepare_pages() {
   if (hot_end > on_huge_pages_up_to_ && departures.size() >= kDeparturesWorthHugePages) {
-    host_memory::use_huge_pages({on_huge_pages_up_to_, hot_end});
+    for (const Range range : {kLookups, kTables, Range{on_huge_pages_up_to_, hot_end}}) {
+      host_memory::use_huge_pages(range);
+    }
     on_huge_pages_up_to_ = huge_page_ceil(hot_end);
   }
 }
@@ -139,8 +145,8 @@ const FaultOrigin& Translations::origin_of(CodeAddress code) const {
 
 [[gnu::target("sse4.2")]] void Translations::add_landing(Lookup lookup, uint64_t target, CodeAddress landing) {
   const uint32_t hash = _mm_crc32_u32(tables().seed, target);
-  tables().first[lookup][(lookup == kByCall ? hash : target) % Tables::kEntries] = landing;
-  tables().second[lookup][hash / Tables::kEntries] = landing;
+  writable_lookups().first[lookup][(lookup == kByCall ? hash : target) % Lookups::kEntries] = landing;
+  writable_lookups().second[lookup][hash / Lookups::kEntries] = landing;
 }
 
 }  // namespace simclock::machine::translation

@@ -23,7 +23,7 @@ namespace simclock::machine::translation {
 
 class SpaceCode;
 
-// An address in translated code. All of it lies below 2 GiB.
+// An address in translated code. All of it lies below 4 GiB.
 using CodeAddress = uint32_t;
 
 template <class Key, class Value>
@@ -131,9 +131,16 @@ struct FaultOrigin {
 
 enum Lookup : uint8_t { kByJump, kByCall };
 
-// What translated code looks things up in. No entry is trusted: the code that it leads to checks that it is wanted.
-struct Tables {
+// Landings, by two hashes of the target. No entry is trusted: the code that it leads to checks that it is wanted.
+struct Lookups {
   static constexpr size_t kEntries = 1 << 16;
+
+  std::array<std::array<uint64_t, kEntries>, 2> first;
+  std::array<std::array<CodeAddress, kEntries>, 2> second;
+};
+
+// What translated code looks up that changes all the time.
+struct Tables {
   static constexpr size_t kMostModules = 15000;
   // No address that can be run is this far from its negation.
   static constexpr uint64_t kAbsent = uint64_t{1} << 63;
@@ -146,11 +153,8 @@ struct Tables {
 
   alignas(64) uint32_t seed;
   std::array<Base, kMostModules> bases;
-  // By the low bits of the stack pointer before a call.
-  std::array<CodeAddress, kEntries + 16> returns;
-  // Landings, by two hashes of the target.
-  std::array<std::array<uint64_t, kEntries>, 2> first;
-  std::array<std::array<CodeAddress, kEntries>, 2> second;
+  // Landings too, by the low bits of the stack pointer before a call.
+  std::array<CodeAddress, Lookups::kEntries + 16> returns;
 };
 
 // Instructions that differ only in their displacements and immediates.
@@ -212,8 +216,7 @@ struct Lane {
 // No checkpoint holds any of it, and no result depends on what it holds.
 class Translations {
  public:
-  static constexpr Range kTables{kTranslations.start, kTranslations.start + kHugePageSize};
-  static constexpr Range kHotCode{kTables.end, kTables.end + 160 * kMiB};
+  static constexpr Range kHotCode{kTranslations.start, kTranslations.start + 160 * kMiB};
   static constexpr Range kColdCode{kHotCode.end, kHotCode.end + 32 * kMiB};
   static constexpr Range kDepartureCode{kColdCode.end, kTranslations.end};
   static constexpr uint32_t kDepartureBytes = 16;
@@ -226,6 +229,9 @@ class Translations {
   // Drops all that there is. The caller must make the routines.
   static Translations& start_afresh();
   static Tables& tables() { return *reinterpret_cast<Tables*>(kTables.data()); }
+  static const Lookups& lookups() { return *reinterpret_cast<const Lookups*>(kLookups.data()); }
+  // In the second mapping.
+  static Lookups& writable_lookups();
 
   [[nodiscard]] bool is_nearly_full() const;
   // Puts the tables and the hot code on huge pages, once there is enough to be worth it.
@@ -259,7 +265,7 @@ class Translations {
   static inline Translations** instance_ = &none_;
   Heap heap_;
   uint32_t generation_;
-  uint64_t on_huge_pages_up_to_ = kTables.start;
+  uint64_t on_huge_pages_up_to_ = kHotCode.start;
 
  public:
   std::pmr::unsynchronized_pool_resource pool;
