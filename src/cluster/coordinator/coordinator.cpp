@@ -206,7 +206,7 @@ void Coordinator::stop_if_there() {
 
 void Coordinator::watch_guests() {
   const auto stuck = leader_.driver() != nullptr ? reporter_.board().stuck_guest() : std::nullopt;
-  if (!stuck || stuck->blamed <= setup_.setup.settings.stuck_timeout) {
+  if (!stuck || stuck->lasting <= setup_.setup.settings.stuck_timeout) {
     return;
   }
   stuck_guest_ = stuck->guest;
@@ -214,9 +214,11 @@ void Coordinator::watch_guests() {
   const std::string deed = stuck->creeps ? fmt::format("has spun for {} while its clock only crept", lasting)
                                          : fmt::format("computed for {} without its clock moving", lasting);
   const scenario::Guest& guest = setup_.setup.scenario.guests.at(stuck->guest);
-  const char* advice = guest.kind == scenario::GuestKind::kVm
-                           ? "; if it waits in a loop or uses much memory, give it `cpu: modelled`"
-                           : "; if it waits in a loop, give it a `stop` time or `cpu: modelled`";
+  const char* advice =
+      stuck->lacks_mappings
+          ? "; its scattered memory makes it slow, which a higher vm.max_map_count on the host would end"
+      : guest.kind == scenario::GuestKind::kVm ? "; if it waits in a loop or uses much memory, give it `cpu: modelled`"
+                                               : "; if it waits in a loop, give it a `stop` time or `cpu: modelled`";
   leader_.end({Verdict::Kind::kFailed, fmt::format("guest {} on {} {}. If it is just slow, raise --stuck-timeout{}",
                                                    guest.name, host_name(stuck->host), deed, advice)});
 }

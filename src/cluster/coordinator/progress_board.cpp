@@ -7,9 +7,9 @@ namespace {
 
 // Longer gaps between heartbeats are the host's doing, and are not held against a guest.
 constexpr Duration kLongestGap = 500ms;
+// A host that is short of mappings is heard of several times a second, unless it is very busy too.
+constexpr Duration kDelayLasts = 5s;
 constexpr Duration kWorthNaming = 500ms;
-// A guest that its host makes slow gets more time, but an endless loop has to be called stuck too.
-constexpr int kHostDelayDiscount = 10;
 
 }  // namespace
 
@@ -32,11 +32,10 @@ void ProgressBoard::update(HostId host, const engine::HostProgress& progress, bo
     const Duration gap = stalled ? 0s : std::min<Duration>(now - worker.heard, kLongestGap);
     worker.computing_for = same_grant ? worker.computing_for + gap : 0s;
     if (worker.last && news.host_delays != worker.last->host_delays) {
-      worker.delayed_until = now + kLongestGap;
+      worker.delayed_until = now + kDelayLasts;
     }
     const bool is_still = same_grant && news.pulse == worker.last->pulse;
     worker.clock_still_for = is_still ? worker.clock_still_for + gap : 0s;
-    worker.blamed_for = is_still ? worker.blamed_for + gap / (now < worker.delayed_until ? kHostDelayDiscount : 1) : 0s;
     worker.last = news;
     worker.heard = now;
   }
@@ -87,15 +86,15 @@ std::optional<Holdup> ProgressBoard::holdup() const {
 
 std::optional<StuckGuest> ProgressBoard::stuck_guest() const {
   std::optional<StuckGuest> worst;
-  const auto consider = [&](HostId host, std::optional<GuestId> guest, Duration lasting, Duration blamed, bool creeps) {
-    if (guest && (!worst || blamed > worst->blamed)) {
-      worst = {host, *guest, lasting, blamed, creeps};
+  const auto consider = [&](const Worker& worker, std::optional<GuestId> guest, Duration lasting, bool creeps) {
+    if (guest && (!worst || lasting > worst->lasting)) {
+      worst = {worker.host, *guest, lasting, creeps, worker.heard < worker.delayed_until};
     }
   };
   for (const Worker& worker : workers_) {
     if (worker.last) {
-      consider(worker.host, worker.last->running, worker.clock_still_for, worker.blamed_for, false);
-      consider(worker.host, worker.last->creeping, worker.last->crept_for, worker.last->crept_for, true);
+      consider(worker, worker.last->running, worker.clock_still_for, false);
+      consider(worker, worker.last->creeping, worker.last->crept_for, true);
     }
   }
   return worst;

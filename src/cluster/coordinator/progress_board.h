@@ -21,8 +21,8 @@ struct StuckGuest {
   HostId host = 0;
   GuestId guest = 0;
   Duration lasting{};
-  Duration blamed{};    // As much of that as is not put down to its host.
-  bool creeps = false;  // Its clock moves, but only because it is found spinning again and again.
+  bool creeps = false;          // Its clock moves, but only because it is found spinning again and again.
+  bool lacks_mappings = false;  // It is a VM that keeps faulting, since its host will not map all its pages.
 };
 
 // What the workers' heartbeats add up to.
@@ -55,7 +55,6 @@ class ProgressBoard {
     WallTime heard;
     WallTime delayed_until;
     Duration clock_still_for{};
-    Duration blamed_for{};
     Duration computing_for{};
   };
 

@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 
 from support.harness import PROGRAMS, wait_for
-from support.open_bugs import on_the_way
 from support.small_programs import c_source, compile_c
 from support.vm_harness import check_conformance, kernels_of, python, status_of, vm
 
@@ -236,39 +235,14 @@ def test_a_vm_that_reads_scattered_pages_at_random_is_not_called_stuck(simclock)
     simclock.run({"duration": "60s", "guests": {"box": guest}}, stuck_timeout="15s")
 
 
-def test_a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck(simclock):
-    """Its clock stands still through the walk. On a host with a high limit on mappings, that is soon over."""
-    program = compile_c(
-        simclock, WALKER, "-DPAGES=80000", "-DALARM=0", "-DCALL=page < PAGES - 1 ? getppid() : sleep(1)", "-DREST=0"
-    )
-    guest = running(program, memory="1GiB", cpu="free")
-    run = simclock.start({"duration": "60s", "guests": {"box": guest}}, stuck_timeout="10s")
-
-    def seconds_of_walking():
-        return [line["wall_seconds"] for line in run.progress if line["virtual_ns"] >= 5e8]
-
-    wait_for(lambda: run.status is not None or seconds_of_walking(), "the walk")
-    wait_for(lambda: run.status is not None or seconds_of_walking()[-1] > seconds_of_walking()[0] + 14, "the timeout")
-    assert run.status in (None, 0), run.said
-
-
-def why_an_endless_walk_fails(simclock):
-    source = WALKER.replace("turn < 30000000; ++turn", ";")
-    program = compile_c(simclock, source, "-DPAGES=80000", "-DALARM=0", "-DCALL=getppid()", "-DREST=0")
-    scenario = {"duration": "60s", "guests": {"box": running(program, memory="1GiB", cpu="free")}}
-    return simclock.run(scenario, stuck_timeout="2s", status=1).summary["reason"]
-
-
-def test_an_endless_walk_over_scattered_pages_is_called_stuck(simclock):
-    assert "without its clock moving" in why_an_endless_walk_fails(simclock)
-
-
-# Not strict, since it passes on a host with a high limit on mappings.
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the timeout runs at a tenth during the host's faults")
 def test_an_endless_walk_over_scattered_pages_is_called_stuck_on_time(simclock):
-    with on_the_way():
-        reason = why_an_endless_walk_fails(simclock)
-    assert float(re.search(r"computed for ([\d.]+) s without", reason)[1]) < 4
+    pages = 80_000
+    source = WALKER.replace("turn < 30000000; ++turn", ";")
+    program = compile_c(simclock, source, f"-DPAGES={pages}", "-DALARM=0", "-DCALL=getppid()", "-DREST=0")
+    scenario = {"duration": "60s", "guests": {"box": running(program, memory="1GiB", cpu="free")}}
+    reason = simclock.run(scenario, stuck_timeout="3s", status=1).summary["reason"]
+    assert float(re.search(r"computed for ([\d.]+) s without its clock moving", reason)[1]) < 5
+    assert ("vm.max_map_count" in reason) == (int(Path("/proc/sys/vm/max_map_count").read_text()) < pages)
 
 
 def test_scattered_pages_that_the_host_can_map_are_read_with_no_fault(simclock):

@@ -19,14 +19,10 @@ def in_32_bits(simclock):
     return {"kind": "vm", "run": program}
 
 
-@open_bug("it has no translation, and runs in place")
-def test_rdrand_repeats_in_a_vms_32_bit_segment(simclock, in_32_bits):
-    assert output_of(simclock, in_32_bits) == output_of(simclock, in_32_bits)
-
-
-@open_bug("it has no translation, and runs in place")
-def test_computing_takes_time_in_a_vms_32_bit_segment(simclock, in_32_bits):
-    assert int(output_of(simclock, in_32_bits).split()[1]) > 100_000
+@pytest.mark.parametrize("cpu", ["modelled", "free"])
+def test_a_program_that_enters_a_32_bit_segment_fails_its_vm_by_name(simclock, in_32_bits, cpu):
+    run = simclock.run({"duration": "10s", "guests": {"box": {**in_32_bits, "cpu": cpu}}}, status=1)
+    assert f"{in_32_bits['run'][2:]} has entered a 32-bit code segment" in run.said and run.stdout("box") == ""
 
 
 def test_a_vms_handler_is_told_the_number_of_an_x87_exception(simclock):

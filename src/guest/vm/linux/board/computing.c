@@ -10,6 +10,7 @@
 
 #define SYSTEM_CALL_STOP (SIGTRAP | 0x80)
 #define CODE_SEGMENT_OF_64_BITS 0x33
+#define CODE_SEGMENT_OF_32_BITS 0x23
 #define SIGHTING_BYTES ((s64)sizeof(struct simclock_sighting))
 
 static const int register_places[] = {HOST_AX, HOST_CX, HOST_DX, HOST_BX, HOST_SP, HOST_BP, HOST_SI, HOST_DI};
@@ -44,6 +45,10 @@ void simclock_enter_program(struct uml_pt_regs* registers) {
   const bool is_across_edge = address == thread->code_across_edge;
   unsigned long translation = 0;
 
+  // The translator knows only 64-bit code. In place it would be free, and the host would answer its `rdrand`.
+  if ((u16)UPT_CS(registers) == CODE_SEGMENT_OF_32_BITS) {
+    panic("%s has entered a 32-bit code segment, which simclock cannot run", current->comm);
+  }
   thread->interventions_seen = simclock_interventions;
   is_watching = simclock_arm_watchpoints();
   watchpoints_met = 0;
