@@ -45,7 +45,8 @@ bool is_in_arena(uint64_t address, std::span<const uint32_t> slots) {
 }  // namespace
 
 void keep_heap_clear_of_numbers() {
-  // Its low half is no likely number. Nor does a stale pointer whose low bytes are cleared, as in padding, lead into it.
+  // Its low half is no likely number. Nor does a stale pointer whose low bytes are cleared, as in padding, lead into
+  // it.
   constexpr uint64_t kHeap = 0xd'9b10'0000;
   static_assert(kHeap + machine::kGiB < machine::kBelowArenas.start, "a process that roams would unmap the heap");
   const uint64_t start = machine::page_ceil(address_of(sbrk(0)));
