@@ -21,6 +21,7 @@ UNITS = {
     "reordering": "Median completion time (ms)",
     "sharing": "Goodput (Mbit/s)",
     "incast": "Completion time (ms)",
+    "drawn-incast": "Geometric mean of a round (ms)",
     "outage": "Time of the retry (s)",
 }
 

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "tcp/timer_wheel.h"
+
 namespace simclock::tcp {
 namespace {
 
@@ -89,7 +91,7 @@ void AckPolicy::decide(Instant now, Duration round_trip, Duration receivers_roun
   const Duration delay = is_merging() ? std::min<Duration>(std::min(round_trip, receivers_round_trip) / 20, 1ms) + 100us
                                       : std::clamp(std::min<Duration>(delay_, round_trip), kMinDelay, kMaxDelay);
   is_due_ |= !is_merging() && deadline_ <= now + delay / 4;
-  deadline_ = is_due_ ? kNever : std::min(deadline_, now + delay);
+  deadline_ = is_due_ ? kNever : std::min(deadline_, is_merging() ? now + delay : on_timer_wheel(now, now + delay));
 }
 
 }  // namespace simclock::tcp

@@ -107,11 +107,15 @@ bool Batcher::on_sent(uint32_t size) {
   return !is_batch_begun_ || first_ == 0;
 }
 
-bool Batcher::end_burst() {
+bool Batcher::end_burst(bool is_refused) {
   const bool awaited = awaits_wider_window_;
-  awaits_wider_window_ = is_batch_begun_ = false;
+  awaits_wider_window_ = false;
   burst_ = Burst::kUsual;
-  batch_left_ = 0;
+  // On Linux the rest of the batch would wait in the interface's queue, and leave as soon as there is room.
+  if (!is_refused) {
+    is_batch_begun_ = false;
+    batch_left_ = 0;
+  }
   return awaited;
 }
 

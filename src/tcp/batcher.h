@@ -29,15 +29,18 @@ class Batcher {
   [[nodiscard]] uint32_t room_in_block(uint32_t block_size, bool may_add_block) const;
   // `goes_on` if the same write has more to add.
   void on_write(uint32_t count, uint32_t block_size, uint32_t largest_peer_window, bool goes_on);
+  // The next burst is one batch, which does not wait.
+  void hurry_one_batch() { burst_ = Burst::kOneBatch; }
   // False if it is better to wait.
   bool start_batch(Instant now, const Situation& situation);
   // Of new data. True if the segment ends its batch.
   bool on_sent(uint32_t size);
   // True if the burst ended to wait for a wider congestion window.
-  bool end_burst();
+  bool end_burst(bool is_refused);
 
   [[nodiscard]] uint32_t blocks() const { return (first_ != 0 ? 1 : 0) + (later_ ? later_->size() : 0); }
   [[nodiscard]] bool is_between_batches() const { return batch_left_ == 0; }
+  [[nodiscard]] bool is_batch_begun() const { return is_batch_begun_; }
   [[nodiscard]] bool next_ends_batch() const { return is_batch_begun_ && batch_left_ == 1; }
 
  private:

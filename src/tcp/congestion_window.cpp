@@ -44,6 +44,7 @@ void CongestionWindow::on_feedback(const Feedback& feedback) {
 }
 
 void CongestionWindow::grow(const Feedback& feedback) {
+  validated_at_ = feedback.now;  // As on Linux, so a window does not decay while acknowledgements come.
   if (!is_in_use()) {
     return;
   }

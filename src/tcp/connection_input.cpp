@@ -92,6 +92,9 @@ bool Connection::on_ack(Instant now, const Segment& segment) {
   }
   last_heard_at_ = now;
   retries_ = soft_error_ = 0;
+  if (segment.payload.size() < receiver_.acks().full_size()) {
+    receiver_.window().note_echo(segment.timestamp_echo);
+  }
   sender_.on_ack(now, segment, echoed_at(now, segment), terms_);
   if (is_send_shut_ && state_ != State::kFinWait2 && sender_.is_fin_acknowledged()) {
     on_fin_acknowledged(now);

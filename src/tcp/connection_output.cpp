@@ -54,6 +54,7 @@ void Connection::send_data(Instant now) {
     return;
   }
   bool sent_new = false;
+  bool is_refused = false;
   while (const auto transmission = sender_.next(now, options_, receiver_.sack_bytes(terms_))) {
     const bool is_copy = transmission->copy_of.has_value();
     Segment segment = make_segment(now, kAck);
@@ -64,6 +65,7 @@ void Connection::send_data(Instant now) {
       segment.ecn = Ecn::kCapable;
     }
     if (!transmit(segment)) {
+      is_refused = true;
       break;
     }
     sender_.on_sent(now, *transmission);
@@ -80,7 +82,7 @@ void Connection::send_data(Instant now) {
       sent_new = true;
     }
   }
-  sender_.end_burst(now, sent_new);
+  sender_.end_burst(now, sent_new, is_refused);
 }
 
 void Connection::send_ack(Instant now) {

@@ -30,6 +30,7 @@ struct AckReport {
   bool marked = false;        // ECN-Echo.
   bool can_send_new = false;
   bool covers_copy = false;
+  bool is_timed_in_order = false;  // RACK has taken a round trip from its cumulative part.
   Sequence acknowledged_from;
   Range duplicate_block;  // DSACK.
   // When the segments that it covers were sent, leaving out any that was sent twice.

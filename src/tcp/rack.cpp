@@ -2,17 +2,18 @@
 
 namespace simclock::tcp {
 
-void Rack::on_delivered(Instant now, const SentSegment& segment, const RoundTrip& round_trip) {
+bool Rack::on_delivered(Instant now, const SentSegment& segment, const RoundTrip& round_trip, bool takes_sample) {
   const Duration sample = now - segment.sent_at;
   if (segment.ever_resent && sample < round_trip.minimum()) {
-    return;  // Too soon for the copy: it was the original that arrived.
+    return false;  // Too soon for the copy: it was the original that arrived.
   }
-  latest_sample_ = sample;
+  latest_sample_ = takes_sample ? sample : latest_sample_;
   has_news_ = true;
   if (!is_overtaken(segment)) {
     newest_sent_at_ = segment.sent_at;
     newest_end_ = segment.range.end;
   }
+  return true;
 }
 
 bool Rack::is_overtaken(const SentSegment& segment) const {

@@ -15,7 +15,8 @@ inline constexpr uint32_t kDuplicateThreshold = 3;
 // follow.
 class Rack {
  public:
-  void on_delivered(Instant now, const SentSegment& segment, const RoundTrip& round_trip);
+  // False if the segment tells nothing.
+  bool on_delivered(Instant now, const SentSegment& segment, const RoundTrip& round_trip, bool takes_sample);
   void on_resent(Instant now, Scoreboard::Number number) { copies_.push_back({now, number}); }
   void on_reordering() { has_seen_reordering_ = true; }
   void on_needless_copy(Range outstanding);

@@ -20,6 +20,7 @@ class Reassembly {
   void note_duplicate(Range range) { duplicate_ = range; }
 
   [[nodiscard]] bool has_holes() const { return !ranges_.empty(); }
+  [[nodiscard]] size_t holes() const { return ranges_.size(); }
   [[nodiscard]] uint32_t block_count() const { return recent_.size() + (duplicate_ ? 1 : 0); }
   void report(Segment& segment, uint32_t most_blocks) const;
   void on_reported() { duplicate_.reset(); }

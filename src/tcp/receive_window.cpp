@@ -8,8 +8,15 @@ namespace {
 
 constexpr uint32_t kMaxBuffer = 6 << 20;
 constexpr uint32_t kWhole = 256;
-// Linux charges the buffer for a packet's whole allocation, which is about this much more than its payload.
-constexpr uint32_t kOverheadPerSegment = 728;
+
+// Linux charges the buffer for a packet's whole allocation. A VM's NIC adds whole pages for the rest of a jumbo frame.
+uint32_t memory_for_segment(uint32_t size) {
+  constexpr uint32_t kOverhead = 728;
+  constexpr uint32_t kUsualSize = kEthernetMtu - kIpHeaderBytes - kHeaderBytes - kTimestampOptionBytes;
+  constexpr uint32_t kPage = 4096;
+  const bool is_jumbo = size > kUsualSize + kTimestampOptionBytes && size < kLargestMtu;
+  return kOverhead + (is_jumbo ? kUsualSize + (size - kUsualSize + kPage - 1) / kPage * kPage : size);
+}
 
 uint32_t clamped(uint32_t window, const Options& options) {
   return options.window_clamp != 0 ? std::min(window, options.window_clamp) : window;
@@ -46,14 +53,14 @@ void ReceiveWindow::apply(const Options& options) {
 }
 
 uint64_t ReceiveWindow::payload_share() const {
-  return std::max(kWhole * segment_size_ / (segment_size_ + kOverheadPerSegment), 1U);
+  return std::max(kWhole * segment_size_ / memory_for_segment(segment_size_), 1U);
 }
 
 // A segment that is joined to the one before it needs no record of its own.
 uint32_t ReceiveWindow::free_beside(uint32_t held) const {
   constexpr uint64_t kRecordBytes = 256;
   const uint64_t joined = held - std::min<uint32_t>(held, segment_size_);
-  const uint32_t used = held - joined * kRecordBytes / (segment_size_ + kOverheadPerSegment);
+  const uint32_t used = held - joined * kRecordBytes / memory_for_segment(segment_size_);
   return capacity_ - std::min(used, capacity_);
 }
 

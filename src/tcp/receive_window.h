@@ -22,6 +22,8 @@ class ReceiveWindow {
   bool on_data(uint32_t size, uint32_t held);
   // Only the first segment to echo a timestamp tells the round trip.
   void add_round_trip(Duration sample, uint32_t echo);
+  // A segment that is not full tells nothing.
+  void note_echo(uint32_t echo) { last_echo_ = echo; }
   // After data in order. `offered` is the window that the peer was last told.
   void time_window(Instant now, Sequence next, uint32_t offered);
   void on_read(Instant now, uint32_t count, const Options& options);

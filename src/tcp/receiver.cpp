@@ -34,8 +34,12 @@ bool Receiver::on_data(Instant now, const Segment& segment, const Terms& terms, 
   }
   const uint32_t before = unread();
   const bool is_early = segment.sequence > next_;
+  uint32_t uncharged = 0;
   if (is_early) {
+    // Linux grows the window before it charges the buffer for a segment that begins a block.
+    const size_t blocks = reassembly().holes();
     take_early(segment);
+    uncharged = reassembly_->holes() > blocks ? segment.payload.size() : 0;
   } else {
     take_in_order(segment);
     if (!segment.payload.empty()) {
@@ -47,7 +51,7 @@ bool Receiver::on_data(Instant now, const Segment& segment, const Terms& terms, 
     acks_.on_data_beside_holes(terms.sack);
   }
   // Without SACK, a changed window would keep the peer from seeing a duplicate.
-  if ((terms.sack || !is_early) && window_.on_data(segment.payload.size(), held())) {
+  if ((terms.sack || !is_early) && window_.on_data(segment.payload.size(), held() - std::min(uncharged, held()))) {
     acks_.on_window_growth();
   }
   return unread() != before;

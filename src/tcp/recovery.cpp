@@ -23,8 +23,10 @@ void LossRecovery::on_resent(Instant now, Scoreboard::Number number) {
   }
 }
 
-void LossRecovery::on_delivered(Instant now, const SentSegment& segment) {
-  rack_.on_delivered(now, segment, flight_.round_trip);
+void LossRecovery::on_delivered(Instant now, const SentSegment& segment, AckReport& ack) {
+  // Linux takes the SACK blocks first, so what is acknowledged in order has the last word on the round trip.
+  const bool is_timed = rack_.on_delivered(now, segment, flight_.round_trip, !(ack.sacked && ack.is_timed_in_order));
+  ack.is_timed_in_order |= is_timed && !ack.sacked;
   const bool fills_hole = highest_delivered_ && segment.range.end < *highest_delivered_;
   if (!fills_hole) {
     highest_delivered_ = segment.range.end;
@@ -197,6 +199,7 @@ void LossRecovery::detect_losses(Instant now, bool advanced) {
 void LossRecovery::on_suspects_due(Instant now) {
   const uint32_t before = in_flight();
   detect_losses(now, false);
+  suspects_due_ = kNever;
   if (in_flight() != before && phase_ != Phase::kRecovering) {
     start_recovering(false);
     reduce_in_proportion(1, false);
@@ -231,7 +234,6 @@ void LossRecovery::on_timeout(Instant now, bool is_repeated) {
   owes_reduction_notice_ = true;
   phase_ = Phase::kTimedOut;
   episode_end_ = flight_.outstanding.end;
-  suspects_due_ = kNever;
   probe_.reset();
 }
 

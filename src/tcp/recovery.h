@@ -22,8 +22,8 @@ class LossRecovery {
   [[nodiscard]] bool has_probe_out() const { return probe_.has_value(); }
   // F-RTO wants new data sent, to learn whether the timeout was real.
   [[nodiscard]] bool prefers_new_data() const { return prefers_new_data_; }
-  // When on_suspects_due() should be called, or kNever.
-  [[nodiscard]] Instant suspects_due() const { return suspects_due_; }
+  // When on_suspects_due() should be called, if the last acknowledgement has left any. Otherwise kNever.
+  Instant take_suspects_due() { return std::exchange(suspects_due_, kNever); }
   // When the data now at the front was first sent again, or kNever.
   [[nodiscard]] Instant first_resent_at() const { return first_resent_at_; }
   // Whether the next new segment should carry CWR.
@@ -34,7 +34,7 @@ class LossRecovery {
   void on_sent_new();
   void on_resent(Instant now, Scoreboard::Number number);
   void on_probe(bool is_copy) { probe_ = {flight_.outstanding.end, is_copy}; }
-  void on_delivered(Instant now, const SentSegment& segment);
+  void on_delivered(Instant now, const SentSegment& segment, AckReport& ack);
   void on_ack(Instant now, const AckReport& ack, uint32_t segment_size);
   void on_suspects_due(Instant now);
   void on_timeout(Instant now, bool is_repeated);

@@ -36,7 +36,8 @@ class RoundTrip {
   [[nodiscard]] Duration minimum() const { return minimum_; }
   [[nodiscard]] uint8_t backoff() const { return backoff_; }
   [[nodiscard]] Duration timeout() const {
-    const Duration base = is_known() ? smoothed() + Microseconds(margin_) : kInitialTimeout;
+    const Duration base =
+        is_known() ? std::chrono::ceil<std::chrono::milliseconds>(smoothed() + Microseconds(margin_)) : kInitialTimeout;
     return std::min(base * (int64_t{1} << backoff_), kMaxTimeout);
   }
 

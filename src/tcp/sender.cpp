@@ -4,16 +4,6 @@
 #include <bit>
 
 namespace simclock::tcp {
-namespace {
-
-// When Linux fires a timer of minutes. Its ticks count from -300 s at boot, and a guest begins with 100 s of uptime.
-Instant next_slow_step(Instant due) {
-  using Step = std::chrono::duration<int64_t, std::ratio<4096, 1000>>;
-  constexpr Duration kTickZero = 200s;
-  return std::chrono::ceil<Step>(due - kTickZero) + kTickZero;
-}
-
-}  // namespace
 
 void Sender::start(Instant now, const Terms& terms, const Segment& from_peer, Duration sample, bool had_losses) {
   agreed_size_ = terms.send_size;
@@ -40,7 +30,7 @@ void Sender::discard() {
   flight_.board = {};
   flight_.outstanding.begin = flight_.outstanding.end;
   is_finished_ = false;
-  set_alarm(Alarm::kNone, kNever);
+  clear_alarm();
 }
 
 void Sender::limit_pace(uint64_t limit, uint32_t segments_sent) {
@@ -124,6 +114,11 @@ std::optional<Sender::Transmission> Sender::next(Instant now, const Options& opt
       return Transmission{board[board.end() - 1].range, board.end() - 1};
     }
     if (!waits_for_pacer(now)) {
+      // A probe of new data is a whole batch, if the window has room for one.
+      if (in_flight() < flight_.window.size()) {
+        batcher_.hurry_one_batch();
+        start_batch(now);
+      }
       return fresh;
     }
     exemption_ = Exemption::kNone;
@@ -162,7 +157,8 @@ std::optional<Sender::Transmission> Sender::next_new(const Options& options, uin
   }
   const uint32_t full_size = std::min(segment_size(), agreed_size_ - option_bytes);
   uint32_t size = std::min(unsent(), full_size);
-  if (exemption_ == Exemption::kPersist && window_left() != 0) {
+  // A batch that has begun is cut at the very edge of the window.
+  if ((exemption_ == Exemption::kPersist || batcher_.is_batch_begun()) && window_left() != 0) {
     size = std::min(size, window_left());
   }
   const bool with_fin = is_finished_ && size == unsent();
@@ -206,7 +202,7 @@ void Sender::on_sent(Instant now, const Transmission& transmission) {
     flight_.board.mark_resent(*transmission.copy_of, now);
     recovery().on_resent(now, *transmission.copy_of);
     if (*transmission.copy_of == flight_.board.first() && alarm_ != Alarm::kSuspects && timeouts_ == 0) {
-      set_alarm(Alarm::kRetransmit, paced(now, timeout_of_first()));
+      set_alarm(Alarm::kRetransmit, now, paced(now, timeout_of_first()));
     }
   }
   if (exemption_ == Exemption::kTailProbe) {
@@ -240,12 +236,12 @@ void Sender::on_sent_new(Instant now, Range range) {
   }
 }
 
-void Sender::end_burst(Instant now, bool sent_new) {
+void Sender::end_burst(Instant now, bool sent_new, bool is_refused) {
   if (pacer_) [[unlikely]] {
     pacer_->end_burst();
   }
   CongestionWindow& window = flight_.window;
-  const bool is_limit = batcher_.end_burst() || (in_flight() >= window.size() && (sent_new || has_pending()));
+  const bool is_limit = batcher_.end_burst(is_refused) || (in_flight() >= window.size() && (sent_new || has_pending()));
   // Linux does not review the window for a segment that a timer has sent ahead of the pace.
   if ((sent_new && !(pacer_ && pacer_->is_ahead(now))) || is_limit) {
     window.note_use(outstanding(), flight_.board.size(), is_limit);
@@ -255,7 +251,7 @@ void Sender::end_burst(Instant now, bool sent_new) {
   if (alarm_ == Alarm::kNone && has_pending()) {
     // At so slow a pace a race with the pacer decides the batches, so here alone the steps of Linux's timers count.
     const Instant due = paced(now, now + flight_.round_trip.timeout());
-    set_alarm(Alarm::kPersist, pacer_ && due - now == kMaxTimeout ? next_slow_step(due) : due);
+    set_alarm(Alarm::kPersist, now, pacer_ && due - now == kMaxTimeout ? next_slow_step(due) : due);
   }
 }
 

@@ -11,6 +11,7 @@
 #include "tcp/pacer.h"
 #include "tcp/recovery.h"
 #include "tcp/terms.h"
+#include "tcp/timer_wheel.h"
 
 namespace simclock::tcp {
 
@@ -51,7 +52,7 @@ class Sender {
   std::optional<Transmission> next(Instant now, const Options& options, uint32_t option_bytes);
   void fill(const Transmission& transmission, Segment& segment) const;
   void on_sent(Instant now, const Transmission& transmission);
-  void end_burst(Instant now, bool sent_new);
+  void end_burst(Instant now, bool sent_new, bool is_refused);
 
   // The segment acknowledges nothing that is unsent. `echoed_at` is when its echoed timestamp was made, or kNever.
   void on_ack(Instant now, const Segment& segment, Instant echoed_at, const Terms& terms);
@@ -115,9 +116,13 @@ class Sender {
   void note_delivery(Instant now, const SentSegment& segment, AckReport& ack);
   Duration measure(Instant now, const AckReport& ack);
 
-  void set_alarm(Alarm alarm, Instant deadline) {
+  void set_alarm(Alarm alarm, Instant now, Instant due) {
     alarm_ = alarm;
-    deadline_ = deadline;
+    deadline_ = on_timer_wheel(now, due);
+  }
+  void clear_alarm() {
+    alarm_ = Alarm::kNone;
+    deadline_ = kNever;
   }
   void await_ack(Instant now, Instant timeout_at);
   void rearm_after_ack(Instant now, const AckReport& ack);

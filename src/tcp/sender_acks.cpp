@@ -27,7 +27,7 @@ void Sender::on_ack(Instant now, const Segment& segment, Instant echoed_at, cons
   unanswered_probes_ = 0;
   if (outstanding().empty() && segment.sack_count == 0) {
     if (alarm_ == Alarm::kPersist && window_changed && window_left() >= std::min(unsent(), segment_size())) {
-      set_alarm(Alarm::kNone, kNever);
+      clear_alarm();
     }
     return;
   }
@@ -126,7 +126,7 @@ void Sender::note_delivery(Instant now, const SentSegment& segment, AckReport& a
     ack.newest_sent_at = segment.sent_at;
   }
   if (recovery_) {
-    recovery_->on_delivered(now, segment);
+    recovery_->on_delivered(now, segment, ack);
   }
 }
 

@@ -28,27 +28,28 @@ void Sender::await_ack(Instant now, Instant timeout_at) {
   const bool may_probe = !recovery_ || ((phase() == Phase::kOpen || phase() == Phase::kReducing) &&
                                         !recovery_->has_probe_out() && exemption_ == Exemption::kNone);
   if (!has_sack_ || !may_probe) {
-    set_alarm(Alarm::kRetransmit, paced(now, timeout_at));
+    set_alarm(Alarm::kRetransmit, now, paced(now, timeout_at));
     return;
   }
   // The acknowledgement of a lone segment may be delayed.
   const Duration wait = 2 * flight_.round_trip.smoothed() + (flight_.board.size() == 1 ? kMinTimeout : kSlack);
   const Instant due = flight_.round_trip.is_known() ? std::min(now + wait, timeout_at) : timeout_at;
-  set_alarm(Alarm::kTailProbe, paced(now, due));
+  set_alarm(Alarm::kTailProbe, now, paced(now, due));
 }
 
 void Sender::rearm_after_ack(Instant now, const AckReport& ack) {
   if (ack.advanced) {
     exemption_ = Exemption::kNone;
   }
+  const Instant suspects_due = recovery_ ? recovery_->take_suspects_due() : kNever;
   if (flight_.board.empty()) {
-    set_alarm(Alarm::kNone, kNever);
-  } else if (recovery_ && recovery_->suspects_due() != kNever) {
-    set_alarm(Alarm::kSuspects, recovery_->suspects_due() + kSlack);
+    clear_alarm();
+  } else if (suspects_due != kNever) {
+    set_alarm(Alarm::kSuspects, now, suspects_due + kSlack);
   } else if (ack.advanced) {
     await_ack(now, now + flight_.round_trip.timeout());
-  } else if (alarm_ == Alarm::kSuspects || (alarm_ == Alarm::kTailProbe && phase() >= Phase::kRecovering)) {
-    set_alarm(Alarm::kRetransmit, paced(now, std::max(timeout_of_first(), now)));
+  } else if (alarm_ == Alarm::kTailProbe && phase() >= Phase::kRecovering) {
+    set_alarm(Alarm::kRetransmit, now, paced(now, timeout_of_first()));
   }
   if (peer_window_ == 0 && timeouts_ != 0) {
     stalled_since_ = now;  // The peer is alive, and has only taken back its window.
@@ -64,11 +65,11 @@ Sender::TimerResult Sender::on_timer(Instant now, const Options& options, bool i
     case Alarm::kTailProbe:
       recovery();
       exemption_ = Exemption::kTailProbe;
-      set_alarm(Alarm::kRetransmit, paced(now, now + flight_.round_trip.timeout()));
+      set_alarm(Alarm::kRetransmit, now, paced(now, now + flight_.round_trip.timeout()));
       break;
     case Alarm::kSuspects:
       recovery().on_suspects_due(now);
-      rearm_after_ack(now, {});
+      set_alarm(Alarm::kRetransmit, now, paced(now, timeout_of_first()));
       break;
     case Alarm::kNone:
       break;
@@ -94,7 +95,7 @@ Sender::TimerResult Sender::on_retransmit_timer(Instant now, const Options& opti
   const bool is_thin = options.thin_linear_timeouts && !is_finished_ && flight_.board.size() < kThinSegments;
   is_thin&& timeouts_ <= kThinTimeouts ? flight_.round_trip.forget_backoff() : flight_.round_trip.back_off();
   const Instant user_limit = std::max(stalled_since_ + user_timeout(options), now + 1ms);
-  set_alarm(Alarm::kRetransmit, std::min(now + flight_.round_trip.timeout(), user_limit));
+  set_alarm(Alarm::kRetransmit, now, std::min(now + flight_.round_trip.timeout(), user_limit));
   return TimerResult::kTimedOut;
 }
 
@@ -106,7 +107,7 @@ Sender::TimerResult Sender::on_persist_timer(Instant now, const Options& options
     if (pacer_) {
       pacer_->exempt_next();
     }
-    set_alarm(Alarm::kNone, kNever);
+    clear_alarm();
     return TimerResult::kContinue;
   }
   if (persist_backoff_ == 0) {
@@ -119,7 +120,7 @@ Sender::TimerResult Sender::on_persist_timer(Instant now, const Options& options
   ++unanswered_probes_;
   persist_backoff_ = std::min<uint8_t>(persist_backoff_ + 1, kMaxBackoff);
   const Duration wait = std::min(flight_.round_trip.timeout() * (1 << persist_backoff_), kMaxTimeout);
-  set_alarm(Alarm::kPersist, std::min(now + wait, stalled_since_ + user_timeout(options)));
+  set_alarm(Alarm::kPersist, now, std::min(now + wait, stalled_since_ + user_timeout(options)));
   return TimerResult::kProbeWindow;
 }
 

@@ -88,21 +88,33 @@ TEST_F(Losses, ALostCopyNeedsNoTimeout) {
 
 TEST_F(Losses, AHoleWithOneSegmentBehindItWaitsAQuarterOfARoundTrip) {
   transfer(2, lose_data({1}));
-  EXPECT_THAT(times_of_segment(1), ElementsAre(100, 114));
+  EXPECT_THAT(times_of_segment(1), ElementsAre(100, 116));
 }
 
 TEST_F(Losses, ALostTailIsProbedAfterTwoRoundTrips) {
   transfer(10, lose_data({8, 9, 10}));
-  EXPECT_THAT(times_of_segment(10), ElementsAre(100, 132));
-  EXPECT_THAT(times_of_segment(8), ElementsAre(100, 142));
+  EXPECT_THAT(times_of_segment(10), ElementsAre(100, 133));
+  EXPECT_THAT(times_of_segment(8), ElementsAre(100, 143));
   EXPECT_EQ(client.timeouts, 0);
+}
+
+TEST_F(Losses, AnAcknowledgementThatAlsoAdvancesJudgesByItsOlderSegment) {
+  // The third comes in order and is not acknowledged, the fourth is lost, and the fifth is sent 5 ms later.
+  open();
+  server.tcp.set_quick_ack(now, false);
+  client.meddle = lose_data({4});
+  ASSERT_TRUE(client.send(segments(4)));
+  run_for(5ms);
+  ASSERT_TRUE(client.send(segments(1)));
+  run_for(1s);
+  EXPECT_THAT(times_of_segment(4), ElementsAre(100, 121)) << "and not at 115, when the fifth's SACK comes";
 }
 
 TEST_F(Losses, ATimeoutRestartsFromOneSegment) {
   transfer(10, lose_data({1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}));
-  EXPECT_THAT(times_of_segment(1), ElementsAre(100, 332));
-  EXPECT_THAT(times_of_segment(3), ElementsAre(100, 342));
-  EXPECT_THAT(times_of_segment(4), ElementsAre(100, 352));
+  EXPECT_THAT(times_of_segment(1), ElementsAre(100, 336));
+  EXPECT_THAT(times_of_segment(3), ElementsAre(100, 346));
+  EXPECT_THAT(times_of_segment(4), ElementsAre(100, 356));
   EXPECT_EQ(client.timeouts, 1);
 }
 

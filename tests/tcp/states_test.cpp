@@ -160,7 +160,7 @@ TEST_F(Closing, AnOrphanWaitsSixtySecondsForTheFin) {
   client.tcp.close(now);
   run_for(60s);
   EXPECT_EQ(client.tcp.state(), State::kFinWait2);
-  run_for(50ms);
+  run_for(51ms);
   EXPECT_EQ(client.tcp.state(), State::kClosed);
 }
 

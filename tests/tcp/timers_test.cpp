@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 #include <poll.h>
 
+#include <linux/tcp.h>
+
 #include "tcp/pair.h"
 
 namespace simclock::tcp {
@@ -19,8 +21,8 @@ TEST_F(Timers, RetransmissionBacksOffAndGivesUpAfterFifteenMinutes) {
   client.meddle = lose_all;
   ASSERT_TRUE(client.send("x"));
   run_for(7s);
-  // The first copy is a tail probe.
-  EXPECT_THAT(client.times(any), ElementsAre(100, 310, 520, 940, 1780, 3460, 6820));
+  // The first copy is a tail probe. Waits of under half a second end on a step of 8 ms.
+  EXPECT_THAT(client.times(any), ElementsAre(100, 312, 528, 952, 1792, 3472, 6832));
   run_for(920s);
   EXPECT_EQ(client.tcp.state(), State::kEstablished);
   run_for(10s);
@@ -32,7 +34,7 @@ TEST_F(Timers, AUserTimeoutCountsFromTheFirstCopy) {
   set({.user_timeout_ms = 3000});
   client.meddle = lose_all;
   ASSERT_TRUE(client.send("x"));
-  run_for(3209ms);
+  run_for(3211ms);
   EXPECT_EQ(client.tcp.state(), State::kEstablished);
   run_for(1ms);
   EXPECT_EQ(client.tcp.take_error(), ETIMEDOUT);
@@ -57,7 +59,7 @@ TEST_F(Timers, AClosedWindowIsProbedForEverAndALostUpdateIsSurvived) {
   const auto times = client.times([](const Sent& sent) { return sent.size == 0; });
   ASSERT_GT(times.size(), 30);
   const auto probe = std::ranges::find(client.sent, 0U, &Sent::size);
-  EXPECT_EQ(probe[2].at - probe[1].at, 2 * (probe[1].at - probe[0].at));
+  EXPECT_EQ(probe[3].at - probe[2].at, 2 * (probe[2].at - probe[1].at));
   EXPECT_EQ(times[30] - times[29], 120'000);
   EXPECT_EQ(client.tcp.poll(), 0);
 
@@ -127,7 +129,21 @@ TEST_F(Timers, InADialogueTheAnswerCarriesTheAcknowledgement) {
   }
   run_for(1s);
   EXPECT_THAT(server.times(any), ElementsAre(105, 105, 115, 125));
-  EXPECT_THAT(client.times(any), ElementsAre(100, 110, 110, 120, 170)) << "the last answer waits 40 ms";
+  EXPECT_THAT(client.times(any), ElementsAre(100, 110, 110, 120, 171)) << "the last answer waits 40 ms, and a tick";
+}
+
+TEST_F(Timers, AWindowDoesNotDecayWhileAcknowledgementsCome) {
+  server.program = [&] { static_cast<void>(server.receive()); };
+  const auto window = [&] { return client.info<tcp_info>().tcpi_snd_cwnd; };
+  ASSERT_TRUE(client.send(segments(30)));
+  run_for(100ms);
+  const uint32_t grown = window();
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_TRUE(client.send(segments(2)));
+    run_for(100ms);
+  }
+  EXPECT_GT(grown, 20);
+  EXPECT_EQ(window(), grown);
 }
 
 TEST_F(Timers, NagleMeetsTheDelayedAcknowledgement) {
@@ -136,7 +152,7 @@ TEST_F(Timers, NagleMeetsTheDelayedAcknowledgement) {
   run_for(1s);
   set({.no_delay = true});
   ASSERT_TRUE(client.send("d") && client.send("e"));
-  EXPECT_THAT(client.times(has_data), ElementsAre(100, 150, 1100, 1100));
+  EXPECT_THAT(client.times(has_data), ElementsAre(100, 151, 1100, 1100));
 }
 
 TEST_F(Timers, ACorkHoldsAShortSegmentUntilItIsPulledOrOneTimeoutPasses) {
@@ -147,7 +163,7 @@ TEST_F(Timers, ACorkHoldsAShortSegmentUntilItIsPulledOrOneTimeoutPasses) {
   run_for(800ms);
   ASSERT_TRUE(client.send("b", true));
   run_for(1s);
-  EXPECT_THAT(client.times(has_data), ElementsAre(100, 200, 1210));
+  EXPECT_THAT(client.times(has_data), ElementsAre(100, 200, 1216));
 }
 
 TEST_F(Timers, AFullOutputDelaysSegmentsButLosesNone) {

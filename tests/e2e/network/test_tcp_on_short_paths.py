@@ -55,7 +55,6 @@ def test_a_short_transfer_through_a_shallow_queue_on_a_longer_path(simclock, vm_
 LATE_READER = c_source("network/late_reader.c")
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="half a microsecond decides which segment is lost")
 def test_a_shallow_queue_before_a_reader_that_wakes_late(simclock, vm_kernel):
     reader = [compile_c(simclock, LATE_READER)]
     link = {"bandwidth": "5Gbps", "queue": "20KB"}

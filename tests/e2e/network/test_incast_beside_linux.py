@@ -1,0 +1,49 @@
+"""Servers answer one client all at once through a shallow queue, as process guests and as VMs."""
+
+import math
+import random
+import statistics
+
+import pytest
+
+from support.harness import BUILD
+
+pytestmark = pytest.mark.usefixtures("vm_kernel")
+
+FLOW = str(BUILD / "benchmarks/flow")
+
+
+def logs_of_rounds(simclock, servers, size, queue, rounds, cpu="modelled", mtu=1500):
+    """For process guests, and for VMs. A round takes its bytes' time, a probe's wait or a timeout, hence logarithms."""
+
+    def scenario(kind):
+        access = {"bandwidth": "1Gbps", "latency": "25us", "jitter": "5us", "queue": f"{queue}B"}
+        common = {"kind": kind, "cpu": cpu, "access": access, "memory": "128MiB"}
+        asking = [FLOW, "gather", str(size), str(rounds), *(f"server{index}" for index in range(servers))]
+        guests = {
+            "server": {**common, "count": servers, "run": [FLOW, "answer", str(size)]},
+            "client": {**common, "start": "100ms", "run": asking},
+        }
+        return {"duration": "1h", "trace": "off", "network": {"mtu": mtu}, "guests": guests}
+
+    runs = [simclock.start(scenario(kind), cores=1) for kind in ("process", "vm")]
+    return [[math.log(float(line)) for line in run.wait().stdout("client").split()] for run in runs]
+
+
+def test_an_incast_whose_every_round_waits_for_a_probe(simclock):
+    ours, linuxs = map(statistics.median, logs_of_rounds(simclock, 16, 16384, 44_000, rounds=61))
+    assert math.exp(ours - linuxs) == pytest.approx(1, abs=0.1)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_drawn_incasts(simclock, seed):
+    """So few rounds leave something to chance, which is allowed for. `benchmarks/accuracy` has many more."""
+    chance = random.Random(seed)
+    servers, size = chance.randint(4, 12), chance.randint(8000, 32000)
+    queue = max(int(servers * size * chance.uniform(0.1, 0.4)), 20_000)
+    rounds = 20_000_000 // (servers * size)
+    ours, linuxs = logs_of_rounds(
+        simclock, servers, size, queue, rounds, ("modelled", "free")[seed % 2], 9000 if seed == 3 else 1500
+    )
+    error = math.sqrt((statistics.variance(ours) + statistics.variance(linuxs)) / rounds)
+    assert abs(statistics.mean(ours) - statistics.mean(linuxs)) < max(math.log(1.1), 2 * error)
