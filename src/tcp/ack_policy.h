@@ -41,6 +41,7 @@ class AckPolicy {
   [[nodiscard]] bool is_due() const { return is_due_; }
   [[nodiscard]] bool is_merging() const { return merged_ != 0; }
   [[nodiscard]] bool is_dialogue() const { return is_dialogue_; }
+  [[nodiscard]] uint8_t quick_acks() const { return quick_acks_; }
   [[nodiscard]] Instant deadline() const { return deadline_; }
   [[nodiscard]] Instant last_data_at() const { return last_data_at_; }
   [[nodiscard]] Duration delay() const { return delay_; }

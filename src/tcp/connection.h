@@ -6,6 +6,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "tcp/environment.h"
+#include "tcp/listing.h"
 #include "tcp/options.h"
 #include "tcp/receiver.h"
 #include "tcp/segment.h"
@@ -97,6 +98,7 @@ class Connection {
   [[nodiscard]] uint32_t segment_size() const { return sender_.segment_size(); }
   // Linux's struct tcp_info, as bytes, since <linux/tcp.h> and <netinet/tcp.h> cannot meet in one file.
   [[nodiscard]] Bytes info(Instant now) const;
+  [[nodiscard]] Listing listing(Instant now) const;
 
  private:
   [[nodiscard]] bool is_opening() const { return tcp::is_opening(state_); }
@@ -113,6 +115,7 @@ class Connection {
   bool on_segment_in_syn_received(Instant now, const Segment& segment);
   void establish(Instant now, const Segment& segment);
   void choose_congestion_control();
+  [[nodiscard]] Duration handshake_timeout() const;
   void on_handshake_timer(Instant now);
 
   // connection_input.cpp

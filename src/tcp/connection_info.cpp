@@ -70,6 +70,7 @@ Bytes Connection::info(Instant now) const {
   if (is_opening()) {
     info.tcpi_retransmits = retries_;
     info.tcpi_unacked = 1;
+    info.tcpi_rto = handshake_timeout() / 1us;
   } else {
     describe(terms_, info);
     describe(now, sender_, info);
@@ -88,6 +89,30 @@ Bytes Connection::info(Instant now) const {
   info.tcpi_data_segs_out = totals_.data_segments_out;
   info.tcpi_data_segs_in = totals_.data_segments_in;
   return to_bytes(info);
+}
+
+Listing Connection::listing(Instant now) const {
+  using enum Listing::Timer;
+  const bool is_ending = state_ == State::kTimeWait || (state_ == State::kFinWait2 && is_orphan_);
+  const bool is_sending = sender_.deadline() != kNever;
+  const Instant due = is_sending ? sender_.deadline() : state_deadline_;
+  const Listing::Timer other_timer = is_opening() ? kRetransmit : is_ending ? kTimeWait : kKeepalive;
+  const Flight& flight = sender_.flight();
+  const uint32_t threshold = flight.window.threshold();
+  return {.timer = due == kNever             ? kNone
+                   : !is_sending             ? other_timer
+                   : sender_.is_persisting() ? kPersist
+                                             : kRetransmit,
+          .time_left = due == kNever ? 0ns : std::max(due - now, 0ns),
+          .timeouts = is_opening() ? retries_ : sender_.timeouts(),
+          .unanswered_probes = is_opening() || is_ending ? 0U : retries_ + sender_.unanswered_probes(),
+          .has_more = !is_ending && !(is_passive_ && is_opening()),
+          .timeout = is_opening() ? handshake_timeout() : flight.round_trip.timeout(),
+          .ack_delay = receiver_.acks().delay(),
+          .quick_acks = receiver_.acks().quick_acks(),
+          .is_dialogue = receiver_.acks().is_dialogue(),
+          .window = is_opening() && retries_ != 0 ? 1 : flight.window.size(),
+          .threshold = threshold == CongestionWindow::kNoThreshold ? -1 : static_cast<int32_t>(threshold)};
 }
 
 Bytes idle_info(uint8_t state, uint64_t pace_limit, uint32_t accept_queue, uint32_t backlog) {

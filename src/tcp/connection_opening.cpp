@@ -160,6 +160,11 @@ void Connection::choose_congestion_control() {
   sender_.use(lacks_marks ? Congestion::kReno : options_.congestion);
 }
 
+Duration Connection::handshake_timeout() const {
+  const int doublings = std::clamp(retries_ - (is_passive_ ? 0 : kSteadySynRetries), 0, 7);
+  return std::min<Duration>(kInitialTimeout * (1 << doublings), kMaxTimeout);
+}
+
 void Connection::on_handshake_timer(Instant now) {
   const uint8_t steady = is_passive_ ? 0 : kSteadySynRetries;
   const bool has_user_timeout = !is_passive_ && options_.user_timeout_ms != 0 && opened_at_ != kNever;
@@ -173,8 +178,7 @@ void Connection::on_handshake_timer(Instant now) {
   }
   ++retries_;
   output_.count(Incident::kTimeout);
-  const Duration wait = kInitialTimeout * (1 << std::clamp(retries_ - steady, 0, 7));
-  state_deadline_ = std::min(now + std::min(wait, kMaxTimeout), limit);
+  state_deadline_ = std::min(now + handshake_timeout(), limit);
   repeat_syn(now);
 }
 

@@ -57,6 +57,7 @@ class Sender {
   // The segment acknowledges nothing that is unsent. `echoed_at` is when its echoed timestamp was made, or kNever.
   void on_ack(Instant now, const Segment& segment, Instant echoed_at, const Terms& terms);
   [[nodiscard]] Instant deadline() const { return deadline_; }
+  [[nodiscard]] bool is_persisting() const { return alarm_ == Alarm::kPersist; }
   TimerResult on_timer(Instant now, const Options& options, bool is_orphan);
   // When a segment that pacing holds back may go.
   [[nodiscard]] Instant pacing_deadline() const { return pacer_ ? pacer_->deadline() : kNever; }

@@ -129,3 +129,13 @@ for _ in range(18):
     linux, own = told_to_both_kinds(simclock, receiver, sender, access)
     assert all("(6, '0" in line or "(6, '4" in line for line in linux[2:]) and len(linux) == 18
     assert own == linux
+
+
+@pytest.mark.parametrize(
+    "call, said, unsaid",
+    [("s.send(b'x', socket.MSG_OOB)", "urgent data", "Fast Open"), ("s.setsockopt(6, 30, 1)", "Fast Open", "urgent")],
+)
+def test_the_warning_says_which_is_missing(simclock, call, said, unsaid):
+    script = f"import socket, contextlib\nwith socket.socket() as s, contextlib.suppress(OSError): {call}"
+    run = simclock.run({"duration": "9s", "guests": {"box": {"run": ["/usr/bin/python3", "-c", script]}}})
+    assert said in str(run.warnings) and unsaid not in str(run.warnings)

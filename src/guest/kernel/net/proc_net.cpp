@@ -15,6 +15,7 @@
 #include "guest/kernel/net/socket_list.h"
 #include "guest/kernel/net/unix/unix_names.h"
 #include "guest/kernel/net/unix/unix_socket.h"
+#include "tcp/connection.h"
 
 namespace simclock::kernel {
 namespace {
@@ -25,20 +26,34 @@ std::string address_text(sa_family_t family, InetAddress address) {
                             : format("%08X:%04X", words[0], address.port);
 }
 
+// Times are in hundredths of a second.
+std::string last_tcp_columns(const tcp::Listing& listing) {
+  return !listing.has_more
+             ? ""
+             : format(" %ld %ld %u %u %d", listing.timeout / 10ms, listing.ack_delay / 10ms,
+                      2 * listing.quick_acks + (listing.is_dialogue ? 1 : 0), listing.window, listing.threshold);
+}
+
+// The two columns after the inode are a count of references and a pointer, which Linux hides too.
 std::string socket_table(const Subject& about, sa_family_t family, int protocol) {
   std::string text = family == AF_INET6
                          ? "  sl  local_address                         remote_address                        "
                          : "  sl  local_address rem_address   ";
-  text += "st tx_queue rx_queue tr tm->when retrnsmt   uid  timeout inode\n";
+  text += "st tx_queue rx_queue tr tm->when retrnsmt   uid  timeout inode";
+  text += protocol == IPPROTO_TCP ? "\n" : " ref pointer drops\n";
   int line = 0;
   for (const SocketSummary& socket : list_sockets(about.kernel.network(), protocol)) {
     if (socket.family != family) {
       continue;
     }
-    text +=
-        format("%4d: %s %s %02X %08X:%08X 00:00000000 00000000 %5u        0 %u 1 0 0\n", line++,
-               address_text(family, socket.flow.local).c_str(), address_text(family, socket.flow.remote).c_str(),
-               socket.state, socket.state == TCP_LISTEN ? 0 : socket.unsent, socket.unread, socket.uid, socket.inode);
+    const tcp::Listing listing =
+        socket.connection != nullptr ? socket.connection->listing(about.kernel.own_now()) : tcp::Listing{};
+    text += format("%4d: %s %s %02X %08X:%08X %02X:%08lX %08X %5u %8u %u 1 0000000000000000", line++,
+                   address_text(family, socket.flow.local).c_str(), address_text(family, socket.flow.remote).c_str(),
+                   socket.state, socket.state == TCP_LISTEN ? 0 : socket.unsent, socket.unread,
+                   static_cast<unsigned>(listing.timer), listing.time_left / 10ms, listing.timeouts, socket.uid,
+                   listing.unanswered_probes, socket.inode);
+    text += (protocol == IPPROTO_TCP ? last_tcp_columns(listing) : format(" %u", socket.drops)) + "\n";
   }
   return text;
 }

@@ -43,8 +43,9 @@ std::vector<SocketSummary> list_datagram_sockets(const PortTable& ports) {
   std::vector<SocketSummary> list;
   for (const InetSocket* socket : ports.sockets()) {
     const uint8_t state = socket->flow().remote.port != 0 ? TCP_ESTABLISHED : TCP_CLOSE;
-    const uint32_t unread = static_cast<const DatagramSocket*>(socket)->buffered_cost();
-    list.push_back({socket->kind().family, socket->flow(), state, unread, 0, socket->inode(), socket->uid()});
+    const auto& datagrams = static_cast<const DatagramSocket&>(*socket);
+    list.push_back({socket->kind().family, socket->flow(), state, static_cast<uint32_t>(datagrams.buffered_cost()),
+                    static_cast<uint32_t>(datagrams.unsent_cost()), socket->inode(), socket->uid(), datagrams.drops()});
   }
   return list;
 }

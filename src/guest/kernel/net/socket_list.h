@@ -24,6 +24,7 @@ struct SocketSummary {
   uint32_t unsent = 0;  // For a listener, its backlog.
   uint32_t inode = 0;   // Zero if no socket holds the connection.
   uint32_t uid = 0;
+  uint32_t drops = 0;  // Datagrams that found its buffer full.
   const tcp::Connection* connection = nullptr;
 };
 

@@ -8,6 +8,8 @@
 
 namespace simclock::kernel {
 
+size_t DatagramSocket::unsent_cost() const { return unsent_.cost_at(kernel_.now()); }
+
 bool DatagramSocket::enqueue(std::list<Received>& queue, Received received) {
   const size_t cost = buffer_cost(received.payload.size());
   if (buffered_cost_ > 0 && buffered_cost_ + cost > buffer_size(option::kReceiveBuffer)) {

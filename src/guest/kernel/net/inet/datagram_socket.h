@@ -18,6 +18,8 @@ class DatagramSocket : public InetSocket {
   void report(const IcmpError& error, uint16_t destination_port, ByteView payload);
 
   [[nodiscard]] size_t buffered_cost() const { return buffered_cost_; }
+  [[nodiscard]] size_t unsent_cost() const;
+  [[nodiscard]] uint32_t drops() const { return drops_; }
 
   Status connect(Thread& thread, const SocketAddress& address) override;
   Status shutdown(bool receiving, bool sending) override;

@@ -25,6 +25,14 @@ class UnsentDatagrams {
     return cost_ < buffer_size && uplink.fits(datagrams_.size() + 1, bytes_ + ip_bytes);
   }
 
+  [[nodiscard]] size_t cost_at(Instant now) const {
+    size_t cost = 0;
+    for (const auto& [leaves, ip_bytes] : datagrams_) {
+      cost += leaves > now ? buffer_cost(ip_bytes) : 0;
+    }
+    return cost;
+  }
+
  private:
   void forget_sent(Instant now) {
     for (; !datagrams_.empty() && datagrams_.front().first <= now; datagrams_.pop_front()) {

@@ -16,19 +16,26 @@ using netlink::Reply;
 
 void add_socket(Reply& reply, const Process& asker, const SocketSummary& socket, uint8_t extensions) {
   const Flow& flow = socket.flow;
-  inet_diag_msg message{.idiag_family = static_cast<uint8_t>(socket.family),
-                        .idiag_state = socket.state,
-                        .id = {.idiag_sport = htons(flow.local.port),
-                               .idiag_dport = htons(flow.remote.port),
-                               .idiag_cookie = {socket.inode}},
-                        .idiag_rqueue = socket.unread,
-                        .idiag_wqueue = socket.unsent,
-                        .idiag_uid = socket.uid,
-                        .idiag_inode = socket.inode};
+  const tcp::Listing listing =
+      socket.connection != nullptr ? socket.connection->listing(asker.kernel().own_now()) : tcp::Listing{};
+  const bool is_resending = listing.timer == tcp::Listing::Timer::kRetransmit;
+  inet_diag_msg message{
+      .idiag_family = static_cast<uint8_t>(socket.family),
+      .idiag_state = socket.state,
+      .idiag_timer = static_cast<uint8_t>(listing.timer),
+      .idiag_retrans = static_cast<uint8_t>(is_resending ? listing.timeouts : listing.unanswered_probes),
+      .id = {.idiag_sport = htons(flow.local.port),
+             .idiag_dport = htons(flow.remote.port),
+             .idiag_cookie = {socket.inode}},
+      .idiag_expires = static_cast<uint32_t>(listing.time_left / 1ms),
+      .idiag_rqueue = socket.unread,
+      .idiag_wqueue = socket.unsent,
+      .idiag_uid = socket.uid,
+      .idiag_inode = socket.inode};
   std::ranges::copy(address_words(socket.family, flow.local.host), message.id.idiag_src);
   std::ranges::copy(address_words(socket.family, flow.remote.host), message.id.idiag_dst);
   reply.begin(SOCK_DIAG_BY_FAMILY, bytes_of(message));
-  if (socket.connection == nullptr || socket.connection->state() == tcp::State::kTimeWait) {
+  if (socket.connection == nullptr || !listing.has_more) {
     return;
   }
   const auto wants = [extensions](int attribute) { return (extensions >> (attribute - 1) & 1) != 0; };

@@ -206,14 +206,22 @@ Result<SocketAddress> TcpSocket::peer_address() const {
   return name(flow_.remote);
 }
 
-Errno TcpSocket::refuse_urgent_data_or_fast_open() {
-  kernel_.warn("TCP urgent data and Fast Open are not supported");
+Errno TcpSocket::refuse_urgent_data() {
+  kernel_.warn(
+      "a program's send of TCP urgent data (MSG_OOB) failed, where Linux's would not; if it matters, use kind: vm");
+  return {EOPNOTSUPP};
+}
+
+Errno TcpSocket::refuse_fast_open() {
+  kernel_.warn(
+      "TCP Fast Open is off, as with net.ipv4.tcp_fastopen=0; programs then connect as usual, which costs one round "
+      "trip");
   return {EOPNOTSUPP};
 }
 
 Result<size_t> TcpSocket::send(Thread& thread, UserBuffer& buffer, const Outgoing& message) {
   if ((message.flags & (MSG_OOB | MSG_FASTOPEN)) != 0) [[unlikely]] {
-    return refuse_urgent_data_or_fast_open();
+    return (message.flags & MSG_OOB) != 0 ? refuse_urgent_data() : refuse_fast_open();
   }
   if (!endpoint_) {
     return error_or(EPIPE);

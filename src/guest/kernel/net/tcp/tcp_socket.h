@@ -65,7 +65,8 @@ class TcpSocket final : public InetSocket {
   Status connect_outcome();
   // For a call that finds no connection.
   Errno error_or(int code) { return {error_ != 0 ? take_error() : code}; }
-  Errno refuse_urgent_data_or_fast_open();
+  Errno refuse_urgent_data();
+  Errno refuse_fast_open();
   Result<size_t> receive_urgent(UserBuffer& buffer, Incoming& message);
   Result<size_t> receive_before_mark(tcp::Sink& sink, size_t size, Incoming& message);
   // For a read of `count` bytes that ended at this place in the stream.

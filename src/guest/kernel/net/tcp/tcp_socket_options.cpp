@@ -42,7 +42,7 @@ Status TcpSocket::set_option(int level, int name, ByteView value) {
   } else {
     TRY(level == SOL_TCP ? check_tcp_option(name, TRY(option_value<int>(value)), endpoint_ || listener_) : Status{});
     if (level == SOL_TCP && name == TCP_FASTOPEN_CONNECT) {
-      return refuse_urgent_data_or_fast_open();
+      return refuse_fast_open();
     }
     TRY(InetSocket::set_option(level, name, value));
     if (level == SOL_SOCKET && name == SO_RCVLOWAT) {
