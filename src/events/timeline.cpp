@@ -40,6 +40,9 @@ void apply(const scenario::SettingsChange& change, GuestSettings& to) {
   copy("access.upload", from.uplink.bandwidth, to.uplink.bandwidth);
   copy("clock.offset", from.clock.offset, to.clock.offset);
   copy("clock.drift", from.clock.drift_ppb, to.clock.drift_ppb);
+  copy("dns.latency", from.dns.latency, to.dns.latency);
+  copy("dns.errors", from.dns.errors, to.dns.errors);
+  copy("dns.loss", from.dns.loss, to.dns.loss);
   copy("cpu.speed", from.speed_thousandths, to.speed_thousandths);
 }
 

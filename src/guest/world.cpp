@@ -2,27 +2,30 @@
 
 #include <algorithm>
 
-#include "base/ascii.h"
-
 namespace simclock::guest {
 namespace {
 
 const World* the_world = nullptr;
 
-template <class Map, class Key>
-std::optional<GuestId> look_up(const Map& map, const Key& key) {
-  const auto found = map.find(key);
-  return found == map.end() ? std::nullopt : std::optional{found->second};
+std::vector<NameBook::Entry> names_in(const scenario::Scenario& scenario) {
+  std::vector<NameBook::Entry> entries;
+  for (const scenario::Guest& guest : scenario.guests) {
+    NameBook::Entry& entry = entries.emplace_back(NameBook::Entry{{guest.name}, {guest.address}});
+    std::ranges::copy(guest.aliases, std::back_inserter(entry.names));
+    std::ranges::copy(guest.later_addresses, std::back_inserter(entry.addresses));
+  }
+  return entries;
 }
 
 }  // namespace
 
 World::World(scenario::Scenario scenario, Folders folders, std::vector<GuestId> traced_guests)
-    : scenario_(std::move(scenario)), folders_(std::move(folders)), traced_guests_(std::move(traced_guests)) {
+    : scenario_(std::move(scenario)),
+      folders_(std::move(folders)),
+      traced_guests_(std::move(traced_guests)),
+      names_(names_in(scenario_)) {
   first_address_ = scenario_.guests.empty() ? 0 : scenario_.guests[0].address.value;
   for (GuestId id = 0; id < scenario_.guests.size(); ++id) {
-    by_name_.emplace(lower_case(scenario_.guests[id].name), id);
-    by_address_.emplace(scenario_.guests[id].address.value, id);
     if (id == consecutive_ && scenario_.guests[id].address.value == first_address_ + id) {
       ++consecutive_;
     }
@@ -32,11 +35,9 @@ World::World(scenario::Scenario scenario, Folders folders, std::vector<GuestId> 
 
 std::string World::scratch_folder_of(GuestId guest) const { return scratch_folder_in(folders_.scratch, guest); }
 
-std::optional<GuestId> World::find(std::string_view name) const { return look_up(by_name_, lower_case(name)); }
-
 std::optional<GuestId> World::find(Ipv4Address address) const {
   const GuestId offset = address.value - first_address_;
-  return offset < consecutive_ ? offset : look_up(by_address_, address.value);
+  return offset < consecutive_ ? offset : names_.find(address);
 }
 
 bool World::traces_calls_of(GuestId guest) const { return std::ranges::count(traced_guests_, guest) > 0; }

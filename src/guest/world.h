@@ -3,10 +3,10 @@
 #include <filesystem>
 #include <optional>
 #include <string_view>
-#include <unordered_map>
 #include <vector>
 
 #include "base/packet.h"
+#include "guest/name_book.h"
 #include "scenario/scenario.h"
 
 namespace simclock::guest {
@@ -29,8 +29,8 @@ class World {
   [[nodiscard]] const scenario::Scenario& scenario() const { return scenario_; }
   [[nodiscard]] const Folders& folders() const { return folders_; }
   [[nodiscard]] std::string scratch_folder_of(GuestId guest) const;
-  // In any case, as host names are.
-  [[nodiscard]] std::optional<GuestId> find(std::string_view name) const;
+  [[nodiscard]] const NameBook& names() const { return names_; }
+  // The guest that has it at any time.
   [[nodiscard]] std::optional<GuestId> find(Ipv4Address address) const;
   // Whether `--strace` names this guest.
   [[nodiscard]] bool traces_calls_of(GuestId guest) const;
@@ -46,8 +46,7 @@ class World {
   scenario::Scenario scenario_;
   Folders folders_;
   std::vector<GuestId> traced_guests_;
-  std::unordered_map<std::string, GuestId> by_name_;  // In lower case.
-  std::unordered_map<uint32_t, GuestId> by_address_;
+  NameBook names_;
   // Every packet is looked up, and unless the user chose the addresses they just count up.
   uint32_t first_address_ = 0;
   GuestId consecutive_ = 0;

@@ -194,7 +194,8 @@ struct User {
 };
 
 struct GuestEvent {
-  // kRecover starts what a crash has killed, kRelease ends the wait of an `after`, and kMove gives a new address.
+  // kRecover starts what a crash has killed, kRelease ends the wait of an `after`, and kMove, which every guest has,
+  // tells of a new address.
   enum class Kind : uint8_t {
     kKill,
     kStart,
@@ -347,10 +348,11 @@ struct Guest {
   uint64_t memory_bytes = 0;
   std::map<std::string, std::string> sysctl;
   Readiness readiness;
-  bool gives_signs = false;  // Some Sign is its init's to give.
-  std::string hostname;      // If it is not `name`.
-  std::vector<std::string> aliases;
-  std::map<std::string, Ipv4Address> own_names;  // That only this guest knows.
+  bool gives_signs = false;                                    // Some Sign is its init's to give.
+  std::string hostname;                                        // If it is not `name`.
+  std::vector<std::string> aliases;                            // With `hostname` among them.
+  std::vector<std::pair<std::string, std::string>> own_names;  // For its /etc/hosts, with their addresses.
+  std::vector<Ipv4Address> later_addresses;                    // That events give it.
   NameService dns;
 
   [[nodiscard]] const LinkSpec& uplink() const { return unequal_uplink ? *unequal_uplink : access; }
@@ -367,7 +369,7 @@ struct Guest {
                   memory_bytes, sysctl, SinceFormat(3, fastest_access), SinceFormat(3, core_at), SinceFormat(4, group),
                   SinceFormat(5, user), SinceFormat(5, image), SinceFormat(5, mounts), SinceFormat(5, readiness),
                   SinceFormat(5, gives_signs), SinceFormat(5, hostname), SinceFormat(5, aliases),
-                  SinceFormat(5, own_names), SinceFormat(5, dns))
+                  SinceFormat(5, own_names), SinceFormat(5, later_addresses), SinceFormat(5, dns))
 };
 
 // One file that is sent to the hosts. A folder is listed too, before what it holds.

@@ -20,7 +20,7 @@ class NameServerTest : public ::testing::Test {
   }
 
   std::string ask(const char* name, int type) {
-    const Bytes reply = answer_query(world_, query(name, type)).value_or(Bytes{});
+    const Bytes reply = server_.answer(book_, query(name, type)).value_or(Bytes{});
     ns_msg message;
     ns_rr record;
     if (ns_initparse(reply.data(), static_cast<int>(reply.size()), &message) != 0) {
@@ -37,8 +37,8 @@ class NameServerTest : public ::testing::Test {
     return text.data();
   }
 
-  guest::World world_{
-      {.guests = {{.name = "db0", .address = {0x0a000001}}, {.name = "Web", .address = {0x0a000102}}}}, {}, {}};
+  guest::NameBook book_{{{{"db0"}, {{0x0a000001}, {0x0a000007}}}, {{"Web"}, {{0x0a000102}}}}};
+  NameServer server_{{}, {}};
 };
 
 TEST_F(NameServerTest, KnowsEachGuestInAnyCase) {
@@ -59,10 +59,30 @@ TEST_F(NameServerTest, TellsAMissingRecordFromAMissingName) {
   EXPECT_EQ(ask("db0.example.org", ns_t_a), "no such name");
 }
 
+TEST_F(NameServerTest, FollowsAGuestToItsNewAddress) {
+  EXPECT_EQ(ask("7.0.0.10.in-addr.arpa", ns_t_ptr), "no such name");
+  server_.state.note_move(book_, {0x0a000007});
+  EXPECT_EQ(ask("db0", ns_t_a), "10.0.0.7");
+  EXPECT_EQ(ask("7.0.0.10.in-addr.arpa", ns_t_ptr), "db0");
+  EXPECT_EQ(ask("1.0.0.10.in-addr.arpa", ns_t_ptr), "no such name");
+}
+
+TEST_F(NameServerTest, GivesAsManyOfASharedNamesAddressesAsFit) {
+  std::vector<guest::NameBook::Entry> guests;
+  for (uint32_t guest = 0; guest < 600; ++guest) {
+    guests.push_back({{"db" + std::to_string(guest), "db"}, {{0x0a000001 + guest}}});
+  }
+  const Bytes reply = server_.answer(guest::NameBook(guests), query("db", ns_t_a)).value_or(Bytes{});
+  ns_msg message;
+  ASSERT_EQ(ns_initparse(reply.data(), static_cast<int>(reply.size()), &message), 0);
+  EXPECT_LE(reply.size(), NS_PACKETSZ);
+  EXPECT_EQ(ns_msg_count(message, ns_s_an), 30);
+}
+
 TEST_F(NameServerTest, ACutQuestionGetsAFormatError) {
   const Bytes whole = query("db0", ns_t_a);
   for (size_t size = 0; size < whole.size(); ++size) {
-    const std::optional<Bytes> reply = answer_query(world_, ByteView(whole).first(size));
+    const std::optional<Bytes> reply = server_.answer(book_, ByteView(whole).first(size));
     ASSERT_EQ(reply.has_value(), size >= sizeof(HEADER));
     EXPECT_TRUE(!reply || load<HEADER>(reply->data()).rcode == ns_r_formerr);
   }

@@ -11,6 +11,7 @@
 #include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/tree/volume.h"
+#include "guest/kernel/net/inet/udp.h"
 #include "guest/kernel/net/ip/ip_layer.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/process/lifecycle.h"
@@ -83,8 +84,9 @@ void Supervisor::apply(const scenario::GuestEvent& event) {
     case EventKind::kUnset:
       return follow_settings();
     case EventKind::kCorrupt:
-    case EventKind::kMove:
       return;
+    case EventKind::kMove:
+      return names().note_move(guest::world().names(), {event.value});
     default:
       return services_.apply(event);
   }
@@ -97,11 +99,15 @@ void Supervisor::follow_settings() {
   kernel_.files().volume().write_back().schedule();
   kernel_.network().ip().follow(timeline_);
   cpu_.follow(settings.speed_thousandths);
+  names().settings = settings.dns;
 }
+
+NameServer::State& Supervisor::names() { return kernel_.network().udp().name_server().state; }
 
 void Supervisor::power_on() {
   powered_ = true;
-  kernel_.hostname = kernel_.spec().name;
+  kernel_.hostname = kernel_.spec().host_name();
+  kernel_.network().ip().set_address(names().address_of(guest::world().names(), kernel_.id()));
   services_.power_on();
 }
 

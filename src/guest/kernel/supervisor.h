@@ -7,6 +7,7 @@
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/core/mailbox.h"
 #include "guest/kernel/core/process_table.h"
+#include "guest/kernel/net/inet/name_server.h"
 #include "guest/kernel/services.h"
 
 namespace simclock::kernel {
@@ -57,6 +58,7 @@ class Supervisor final : private InitProcess, private Services::Init {
 
   void apply(const scenario::GuestEvent& event);
   void follow_settings();
+  NameServer::State& names();
   void power_on();
   void power_off();
   void set_paused(bool paused);

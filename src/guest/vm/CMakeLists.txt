@@ -1,7 +1,7 @@
 # linux/ is the guest kernel's own part; init/ is the first program in a VM; the rest drives VMs from the worker,
 # where translation/ rewrites their programs so that they count their instructions.
 file(GLOB init_sources CONFIGURE_DEPENDS init/*.cpp)
-add_executable(simclock-vm-init ${init_sources})
+add_executable(simclock-vm-init ${init_sources} ../kernel/net/inet/name_server.cpp)
 target_link_libraries(simclock-vm-init PRIVATE simclock_base)
 target_link_options(simclock-vm-init PRIVATE -static -s -Wl,--gc-sections)
 

@@ -22,12 +22,22 @@ fs::path empty_folder_for(GuestId id) {
 }
 
 std::map<std::string, std::string> etc_files(const scenario::Guest& own) {
-  std::string hosts = "127.0.0.1 localhost\n::1 ip6-localhost ip6-loopback\n";
+  const bool has_server = has_name_server(own);
+  std::string hosts = kernel::hosts_text(own);
   for (const scenario::Guest& guest : guest::world().scenario().guests) {
-    hosts += guest.address.text() + " " + guest.name + "\n";
+    // Its own host name has a line already.
+    std::vector<std::string> names{guest.name};
+    std::ranges::copy(guest.aliases, std::back_inserter(names));
+    std::erase_if(names, [&](const std::string& name) {
+      return (guest.name == own.name && name == own.host_name()) ||
+             std::ranges::count(own.own_names, name, [](const auto& line) { return line.first; }) > 0;
+    });
+    if (!has_server && !names.empty()) {
+      hosts += fmt::format("{}\t{}\n", guest.address.text(), fmt::join(names, " "));
+    }
   }
   return {{"hosts", hosts},
-          {"hostname", own.name + "\n"},
+          {"hostname", own.host_name() + "\n"},
           {"passwd", kernel::passwd_text()},
           {"group", kernel::group_text()},
           {"shadow", kernel::shadow_text()},
@@ -35,8 +45,9 @@ std::map<std::string, std::string> etc_files(const scenario::Guest& own) {
           {"machine-id", fmt::format("{:032x}\n", own.address.value)},
           {"localtime", kernel::localtime_text()},
           {"timezone", "Etc/UTC\n"},
-          {"resolv.conf", ""},
-          {"nsswitch.conf", "passwd: files\ngroup: files\nhosts: files\n"}};
+          {"host.conf", "multi on\n"},
+          {"resolv.conf", has_server ? "nameserver " + kernel::kNameServer.host.text() + "\n" : ""},
+          {"nsswitch.conf", fmt::format("passwd: files\ngroup: files\nhosts: files{}\n", has_server ? " dns" : "")}};
 }
 
 // Guests can read the command line, and its length moves their memory, so it names nothing of this host's.
@@ -71,10 +82,22 @@ scenario::Guest what_init_needs(const scenario::Guest& guest) {
           .congestion = guest.congestion,
           .user = guest.user,
           .sysctl = guest.sysctl,
-          .readiness = guest.readiness};
+          .readiness = guest.readiness,
+          .hostname = guest.hostname};
 }
 
 }  // namespace
+
+bool has_name_server(const scenario::Guest& guest) {
+  const auto changes_names = [](const scenario::GuestEvent& event) {
+    const auto is_of_names = [](const std::string& key) { return key.starts_with("dns."); };
+    return event.kind == scenario::GuestEvent::Kind::kMove ||
+           (event.changes_settings() &&
+            std::ranges::any_of(guest::world().scenario().changes[event.value].keys, is_of_names));
+  };
+  return guest.dns.latency > 0ns || guest.dns.errors > 0 || guest.dns.loss > 0 ||
+         std::ranges::any_of(guest.events, changes_names);
+}
 
 VmFolder::VmFolder(GuestId id)
     : path_(empty_folder_for(id)), disk_(path_ / "disk", guest::world().scenario().guests[id].disk.size) {}
@@ -84,16 +107,20 @@ VmFolder::~VmFolder() {
   fs::remove_all(path_, ignored);
 }
 
-VmFolder::Boot VmFolder::boot(const scenario::Guest& guest, uint64_t seed, Purpose purpose) {
+VmFolder::Boot VmFolder::boot(const scenario::Guest& guest, const kernel::NameServer::State& names, uint64_t seed,
+                              Purpose purpose) {
   fs::remove_all(path_ / "running");
   const int kernel = (kernel::HostPath::bundle() / guest::kBundledVmKernel).descriptor_for_mapping();
   auto translator = std::make_unique<Translator>();
-  return {std::make_unique<KernelProcess>(kernel::descriptor_cache::path_for_others(kernel), command_line(guest, seed),
-                                          path_, disk_.descriptor(), translator->file()),
-          std::move(translator),
-          FileServer({what_init_needs(guest), etc_files(guest), std::exchange(is_disk_blank_, false),
-                      purpose == Purpose::kExport}),
-          disk_, kernel::DiskQueue(scenario::Disk{}, Random(seed, "disk"))};
+  return {
+      std::make_unique<KernelProcess>(kernel::descriptor_cache::path_for_others(kernel), command_line(guest, seed),
+                                      path_, disk_.descriptor(), translator->file()),
+      std::move(translator),
+      FileServer({what_init_needs(guest), etc_files(guest), std::exchange(is_disk_blank_, false),
+                  purpose == Purpose::kExport,
+                  has_name_server(guest) ? std::optional(BootPlan::Names{guest::world().names().entries(), names, seed})
+                                         : std::nullopt}),
+      disk_, kernel::DiskQueue(scenario::Disk{}, Random(seed, "disk"))};
 }
 
 }  // namespace simclock::vm

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "guest/kernel/files/disk/disk_queue.h"
+#include "guest/kernel/net/inet/name_server.h"
 #include "guest/vm/disk_file.h"
 #include "guest/vm/file_server.h"
 #include "guest/vm/kernel_process.h"
@@ -11,6 +12,9 @@
 #include "scenario/scenario.h"
 
 namespace simclock::vm {
+
+// If not, it has all names in /etc/hosts, and its programs are free to use port 53.
+bool has_name_server(const scenario::Guest& guest);
 
 // A VM's place on the host, which outlasts its boots: its disk, and its kernel's working folder.
 class VmFolder {
@@ -32,7 +36,7 @@ class VmFolder {
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   // `guest` holds the processes' times for this boot. The disk is a sound and quick one until it is changed.
-  Boot boot(const scenario::Guest& guest, uint64_t seed, Purpose purpose);
+  Boot boot(const scenario::Guest& guest, const kernel::NameServer::State& names, uint64_t seed, Purpose purpose);
 
  private:
   std::filesystem::path path_;

@@ -1,6 +1,7 @@
 #include "guest/vm/vm_guest.h"
 
 #include <array>
+#include <cmath>
 #include <deque>
 #include <functional>
 
@@ -250,8 +251,10 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
       case EventKind::kUnset:
         return follow_settings();
       case EventKind::kCorrupt:
-      case EventKind::kMove:
         return;
+      case EventKind::kMove:
+        names_.note_move(guest::world().names(), {event.value});
+        return order(Order::Kind::kMove, event.value);
       default:
         return services_.apply(event);
     }
@@ -261,6 +264,12 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     const Duration offset_before = settings_.clock.offset;
     settings_ = timeline_.settings(guest::world().scenario(), id_);
     uplink_.follow(id_, timeline_);
+    names_.settings = settings_.dns;
+    if (has_name_server(spec_)) {
+      order(Order::Kind::kNamesLatency, settings_.dns.latency / 1us);
+      order(Order::Kind::kNamesErrors, std::lround(settings_.dns.errors * Order::kCertain));
+      order(Order::Kind::kNamesLoss, std::lround(settings_.dns.loss * Order::kCertain));
+    }
     if (board_) {
       board_->change_disk(settings_.disk);
     }
@@ -272,6 +281,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   void boot() {
     scenario::Guest timed = spec_;
     timed.clock = settings_.clock;
+    timed.address = names_.address_of(guest::world().names(), id_);
     is_ready_ = false;
     power_on(timed, VmFolder::Purpose::kRun);
     board_->boot_until(now_);
@@ -284,7 +294,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   }
 
   void power_on(const scenario::Guest& guest, VmFolder::Purpose purpose) {
-    board_ = std::make_unique<Board>(folder_.boot(guest, random_.next(), purpose), id_, uplink_,
+    board_ = std::make_unique<Board>(folder_.boot(guest, names_, random_.next(), purpose), id_, uplink_,
                                      static_cast<Listener&>(*this));
   }
 
@@ -325,8 +335,10 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   [[nodiscard]] Instant now() const override { return board_ ? std::max(now_, board_->now()) : now_; }
   Random& random() override { return random_; }
   // Programs are held until init has obeyed.
-  void order(Order::Kind kind, size_t process = 0, int signal = 0) {
-    orders_.push_back(Order{static_cast<uint32_t>(process), static_cast<uint16_t>(signal), kind}.encoded());
+  void order(Order::Kind kind, size_t subject = 0, int signal = 0) {
+    if (board_) {
+      orders_.push_back(Order{static_cast<uint32_t>(subject), static_cast<uint16_t>(signal), kind}.encoded());
+    }
   }
   void start(size_t process) override { order(Order::Kind::kStart, process); }
   void signal(size_t process, int signal) override { order(Order::Kind::kSignal, process, signal); }
@@ -389,6 +401,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   const scenario::Guest& spec_;
   Random random_;
   scenario::GuestSettings settings_;
+  kernel::NameServer::State names_{spec_.dns};
   kernel::Services services_;
   kernel::Uplink uplink_;
   VmFolder folder_;

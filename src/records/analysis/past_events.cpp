@@ -116,6 +116,12 @@ void add_guest_events(const Scenario& scenario, const events::Decisions& decisio
   std::map<std::tuple<Instant, Kind, uint32_t, std::pair<std::string, std::string>>, std::vector<GuestId>> together;
   for (GuestId guest = 0; guest < scenario.guests.size(); ++guest) {
     for (GuestEvent event : events::events_that_happen(scenario, guest, decisions, until)) {
+      // Every guest hears of a move.
+      if (const scenario::Guest& own = scenario.guests[guest];
+          event.kind == Kind::kMove && own.address.value != event.value &&
+          std::ranges::count(own.later_addresses, Ipv4Address{event.value}) == 0) {
+        continue;
+      }
       event.kind = event.kind == Kind::kRecover ? Kind::kStart : event.kind;
       const uint32_t value = event.kind == Kind::kExec ? 0 : event.value;
       together[{event.at, event.kind, value, describe(scenario, guest, event)}].push_back(guest);

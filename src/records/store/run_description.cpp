@@ -121,6 +121,9 @@ Json to_json(const scenario::Guest& guest) {
             {"uplink", to_json(guest.uplink())},
             {"measured_cpu", !guest.cpu.repeats()},
             {"events", std::move(events)}};
+  for (const Ipv4Address address : guest.later_addresses) {
+    json["later_addresses"].push_back(address.text());
+  }
   if (has_restart(guest)) {
     json["restarts"] = true;
   }
@@ -156,6 +159,9 @@ scenario::Guest guest_from(const Json& json, const Scenario& run) {
       guest.processes.push_back({.arguments = event.at("command"), .role = scenario::Process::Role::kExec});
     }
     require(kind != Kind::kCorrupt || guest.events.back().value < run.corruptions.size(), "a corruption is not there");
+  }
+  for (const Json& address : json.value("later_addresses", Json::array())) {
+    guest.later_addresses.push_back({inet_network(address.get<std::string>().c_str())});
   }
   if (json.value("restarts", false)) {
     guest.processes.push_back({.restart = {scenario::Restart::Policy::kAlways}});

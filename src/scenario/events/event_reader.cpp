@@ -4,13 +4,16 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "base/random.h"
 #include "scenario/document/budget.h"
 #include "scenario/events/guest_timeline.h"
 #include "scenario/events/link_timeline.h"
+#include "scenario/events/ranges.h"
 #include "scenario/events/settings_change.h"
+#include "scenario/guests/name_reader.h"
 #include "scenario/guests/process_reader.h"
 #include "scenario/limits.h"
 #include "scenario/network/network_reader.h"
@@ -51,9 +54,9 @@ class EventReader {
       : guest_list_(guest_list), topology_(topology), cues_(cues), programs_(programs), scenario_(scenario) {}
 
   void read(const Field& event, Random random) {
-    event.allow_keys({"at",    "when",   "delay",     "for",     "count",  "every",   "kill",  "start",
-                      "pause", "resume", "partition", "one_way", "link",   "set",     "guest", "signal",
-                      "with",  "crash",  "exec",      "command", "expect", "corrupt", "files", "bits"});
+    event.allow_keys({"at",     "when",      "delay",   "for",     "count", "every", "kill",   "start", "pause",
+                      "resume", "partition", "one_way", "link",    "set",   "guest", "signal", "with",  "crash",
+                      "exec",   "command",   "expect",  "corrupt", "files", "bits",  "address"});
     random_ = random;
     if (const auto every = event.find("every"); every && !event.find("count")) {
       every->fail("'every' needs a 'count' of occurrences");
@@ -103,6 +106,7 @@ class EventReader {
     only_for("for", {"link", "partition", "guest", "kill", "pause", "crash"});
     only_for("one_way", {"partition", "link"});
     only_for("set", {"link", "guest"});
+    only_for("address", {"kill", "start"});
     only_for("with", {"signal"});
     only_for("command", {"exec"});
     only_for("expect", {"exec"});
@@ -120,6 +124,9 @@ class EventReader {
     } else {
       read_guest_action(event, action, span);
     }
+    if (const auto address = event.find("address")) {
+      read_moves(*address);
+    }
   }
 
   void read_guest_action(const Field& event, const Field& action, Span span) {
@@ -128,7 +135,9 @@ class EventReader {
     if (verb == "guest") {
       // A list that grows takes up to three times its size.
       event.blame([] { Budget::spend(3 * sizeof(SettingsChange)); });
-      scenario_.changes.push_back(read_settings_change(event.require("set"), is_temporary));
+      scenario_.changes.emplace_back();
+      with_ranges_drawn(event.require("set"), random_,
+                        [&](const Field& set) { scenario_.changes.back() = read_settings_change(set, is_temporary); });
       add_guest_action(action, span, Kind::kSet, Kind::kUnset, scenario_.changes.size() - 1);
     } else if (verb == "kill") {
       add_guest_action(action, span, Kind::kKill, Kind::kStart, is_temporary ? ++temporary_holds_ : 0);
@@ -175,6 +184,30 @@ class EventReader {
         guest_list_.count_process(guest.processes.back(), command);
       }
     });
+  }
+
+  // For the start that has just been added. Every guest's name server is told, just before it.
+  void read_moves(const Field& address) {
+    const GuestAction start = guest_actions_.back();
+    if (start.event.kind != Kind::kStart) {
+      address.fail("a guest comes back with it, so it goes with a 'start', or with a 'kill' that has a 'for'");
+    }
+    if (!start.targets.picks.empty()) {
+      address.fail("all guests must know ahead whose address this is, so it cannot go with 'last_printed'");
+    }
+    Targets everyone{std::vector<GuestId>(scenario_.guests.size())};
+    std::iota(everyone.guests.begin(), everyone.guests.end(), 0);
+    guest_actions_.pop_back();
+    for (const GuestId guest : start.targets.guests) {
+      count_touched(address, std::ssize(everyone.guests));
+      const Ipv4Address given = address.text() == "new" ? guest_list_.next_address() : address.as(parse_address);
+      guest_list_.add_address(guest, given, address);
+      guest_actions_.push_back(
+          {{.at = start.event.at, .kind = Kind::kMove, .value = given.value, .cued = start.event.cued},
+           everyone,
+           address});
+    }
+    guest_actions_.push_back(start);
   }
 
   void read_corruption(const Field& event) {
@@ -246,7 +279,8 @@ class EventReader {
   }
 
   void read_link_fault(const Field& action, const Field& set, bool one_way, Span span) {
-    const LinkPatch settings = read_link_patch(set, {"down"});
+    LinkPatch settings;
+    with_ranges_drawn(set, random_, [&](const Field& drawn) { settings = read_link_patch(drawn, {"down"}); });
     if (span.from.cue != kNoCue) {
       last_cued_link_ = action;
     }

@@ -6,6 +6,7 @@
 
 #include "scenario/guests/cpu_reader.h"
 #include "scenario/guests/disk_reader.h"
+#include "scenario/guests/name_reader.h"
 #include "scenario/network/link_patch.h"
 #include "scenario/units.h"
 
@@ -24,7 +25,7 @@ Duration furthest_clock_offset(const Scenario& scenario, const Guest& guest, Cue
 }  // namespace
 
 SettingsChange read_settings_change(const Field& set, bool is_temporary) {
-  set.allow_keys({"disk", "access", "clock", "cpu"});
+  set.allow_keys({"disk", "access", "clock", "cpu", "dns"});
   SettingsChange change;
   GuestSettings& values = change.values;
   if (const auto disk = set.find("disk")) {
@@ -45,6 +46,9 @@ SettingsChange read_settings_change(const Field& set, bool is_temporary) {
   if (const auto cpu = set.find("cpu")) {
     cpu->allow_keys({"speed"});
     cpu->read("speed", values.speed_thousandths, parse_speed);
+  }
+  if (const auto dns = set.find("dns")) {
+    read_name_service(*dns, values.dns);
   }
   for (const Field& part : set.entries()) {
     for (const Field& setting : part.entries()) {

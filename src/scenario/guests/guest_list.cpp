@@ -1,57 +1,58 @@
 #include "scenario/guests/guest_list.h"
 
-#include <arpa/inet.h>
 #include <fmt/format.h>
-#include <re2/re2.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "scenario/document/budget.h"
+#include "scenario/guests/name_reader.h"
 #include "scenario/guests/process_reader.h"
 #include "scenario/limits.h"
 #include "scenario/units.h"
 
 namespace simclock::scenario {
-namespace {
 
-constexpr uint32_t kFirstAddress = 0x0a000001;
+Ipv4Address GuestList::next_address() {
+  while (reserved_.contains(next_address_) || by_address_.contains(next_address_)) {
+    ++next_address_;
+  }
+  return {next_address_};
+}
 
-void check_host_name(const std::string& lower_case, const Field& written) {
-  constexpr size_t kLongestName = 63;
-  if (lower_case.empty() || lower_case.size() > kLongestName || lower_case.find_first_of("-.") == 0 ||
-      lower_case.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-_.") != std::string::npos) {
-    written.fail(
-        "a guest's name is its host name: up to 63 letters, digits, '-', '_' and '.', starting with neither '-' nor "
-        "'.'");
-  }
-  if (lower_case.ends_with('.') || lower_case.find("..") != std::string::npos) {
-    written.fail("in a host name, each '.' must stand between two parts");
-  }
-  // Resolvers answer for these themselves, and read numbers in any base as an address.
-  static const RE2 kTaken(R"([\d.]+|(.*\.)?localhost|ip6-(localhost|loopback)|.*\.(in-addr|ip6)\.arpa)");
-  if (in_addr address{}; RE2::FullMatch(lower_case, kTaken) || inet_aton(lower_case.c_str(), &address) != 0) {
-    written.fail(fmt::format("'{}' would not resolve to this guest, since it already means an address", lower_case));
+void GuestList::take_address(Ipv4Address address, GuestId id, const Field& written) {
+  if (const auto [other, fresh] = by_address_.emplace(address.value, id); !fresh) {
+    written.fail(fmt::format("duplicate address: '{}' already has {}", guests_[other->second].name, address.text()));
   }
 }
 
-}  // namespace
+void GuestList::add_address(GuestId id, Ipv4Address address, const Field& written) {
+  if (const auto owner = by_address_.find(address.value); owner == by_address_.end() || owner->second != id) {
+    take_address(address, id, written);
+    guests_[id].later_addresses.push_back(address);
+  }
+}
 
-Ipv4Address GuestList::next_address() const { return {static_cast<uint32_t>(kFirstAddress + guests_.size())}; }
+void GuestList::check_aliases() const {
+  for (GuestId id = 0; id < guests_.size(); ++id) {
+    for (const std::string& alias : guests_[id].aliases) {
+      if (const auto other = ids_.find(boost::to_lower_copy(alias)); other != ids_.end()) {
+        written_[id].fail(
+            fmt::format("{} cannot also be called '{}', which is another guest's name", guests_[id].name, alias));
+      }
+    }
+  }
+}
 
 void GuestList::add(Guest guest, const Field& written) {
-  const std::string lower_case = boost::to_lower_copy(guest.name);
-  check_host_name(lower_case, written);
+  const std::string lower_case = check_host_name(guest.name, written);
   count_size(guest, written);
   const auto id = static_cast<GuestId>(guests_.size());
   if (const auto [other, fresh] = ids_.emplace(lower_case, id); !fresh) {
     written.fail(fmt::format("duplicate name: '{}' already makes a guest called '{}'", written_[other->second].key(),
                              guests_[other->second].name));
   }
-  if (const auto [other, fresh] = by_address_.emplace(guest.address.value, id); !fresh) {
-    written.fail(
-        fmt::format("duplicate address: '{}' already has {}", guests_[other->second].name, guest.address.text()));
-  }
+  take_address(guest.address, id, written);
   guest.group = written.key();
   groups_[guest.group].push_back(id);
   guests_.push_back(std::move(guest));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -15,8 +16,11 @@ class GuestList {
  public:
   explicit GuestList(std::vector<Guest>& guests) : guests_(guests) {}
 
-  // The address of the next guest to be added.
-  [[nodiscard]] Ipv4Address next_address() const;
+  // The first, from 10.0.0.1, that no guest has or has reserved.
+  [[nodiscard]] Ipv4Address next_address();
+  void reserve(Ipv4Address address) { reserved_.insert(address.value); }
+  // One that an event gives the guest. Refuses one that another has at any time.
+  void add_address(GuestId id, Ipv4Address address, const Field& written);
   // `written` is the entry that describes it, whose key is its group. Refuses a name or address that is taken.
   void add(Guest guest, const Field& written);
   // One that a guest gets later.
@@ -28,12 +32,15 @@ class GuestList {
   [[nodiscard]] std::vector<GuestId> named(const std::string& name) const;
   [[nodiscard]] std::vector<Guest>& guests() const { return guests_; }
 
+  // Refuses an alias that is another guest's name.
+  void check_aliases() const;
   // Refuses guests that no route could ever join.
   void check_connected(const Topology& topology) const;
   // Refuses a `host` that the run does not have.
   void check_hosts(uint32_t hosts) const;
 
  private:
+  void take_address(Ipv4Address address, GuestId id, const Field& written);
   void count_size(const Guest& guest, const Field& written);
   void check_limits(size_t guests, const Field& written) const;
 
@@ -42,6 +49,8 @@ class GuestList {
   std::map<std::string, GuestId> ids_;  // By lower-case name, since name look-up ignores case.
   std::map<std::string, std::vector<GuestId>> groups_;
   std::map<uint32_t, GuestId> by_address_;
+  std::set<uint32_t> reserved_;
+  uint32_t next_address_ = 0x0a000001;
   int64_t processes_ = 0;
   uint64_t command_bytes_ = 0;
 };

@@ -9,6 +9,7 @@
 #include "scenario/guests/cpu_reader.h"
 #include "scenario/guests/disk_reader.h"
 #include "scenario/guests/members.h"
+#include "scenario/guests/name_reader.h"
 #include "scenario/guests/process_reader.h"
 #include "scenario/guests/router_picker.h"
 #include "scenario/guests/tree_reader.h"
@@ -21,10 +22,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr auto kGuestKeys = std::to_array<std::string_view>(
-    {"count",   "at",      "access",     "run",    "expect", "start",   "stop",  "stop_signal",
-     "env",     "files",   "tcp",        "disk",   "cpu",    "clock",   "host",  "user",
-     "isolate", "kind",    "core_at",    "memory", "sysctl", "members", "image", "mounts",
-     "groups",  "workdir", "entrypoint", "args",   "ready",  "after",   "delay", "restart"});
+    {"count",  "at",      "access",   "run",     "expect", "start",   "stop",       "stop_signal", "env",     "files",
+     "tcp",    "disk",    "cpu",      "clock",   "host",   "user",    "isolate",    "kind",        "core_at", "memory",
+     "sysctl", "members", "image",    "mounts",  "groups", "workdir", "entrypoint", "args",        "ready",   "after",
+     "delay",  "restart", "hostname", "aliases", "names",  "dns",     "address"});
 
 int64_t count_of(const Field& group) { return group.integer_or("count", 1, 0, kMaxGuests); }
 
@@ -210,6 +211,26 @@ void read_access(const Field& field, const LinkPatch& link_defaults, Guest& gues
   }
 }
 
+// All the addresses that are written, before any other is given out.
+std::map<std::string, Ipv4Address> read_fixed_addresses(const Field& guests, GuestList& guest_list) {
+  std::map<std::string, Ipv4Address> addresses;
+  for (const Field& group : guests.entries()) {
+    const auto has_address = [](const Field& field) { return field.node().find("address") != nullptr; };
+    if (!has_address(group) && std::ranges::none_of(group.entries_of("members"), has_address)) {
+      continue;
+    }
+    const int64_t count = count_of(group);
+    const Members members(group, count);
+    for (int64_t index = 0; index < count; ++index) {
+      const Scope scope(group.scope(), index, count);
+      if (const auto address = members.settings_of(index).within(scope).find("address")) {
+        guest_list.reserve(addresses[name_of_copy(group, index)] = address->as(parse_address));
+      }
+    }
+  }
+  return addresses;
+}
+
 }  // namespace
 
 void define_group_counts(const Field& guests, Scope& scope) {
@@ -236,13 +257,15 @@ void read_guests(const Field& guests, const Topology& topology, const LinkPatch&
                  ProfileFiles& profiles, uint64_t seed, int64_t epoch_seconds, Programs& programs, CueReader& cues,
                  GuestList& guest_list) {
   RouterPicker router_picker(topology);
+  const std::map<std::string, Ipv4Address> fixed = read_fixed_addresses(guests, guest_list);
   for (const Field& group : guests.entries()) {
     const int64_t count = count_of(group);
     const std::vector<RouterId> routers = router_picker.place(group, count);
     const Members members(group, count);
     guest_list.add_group(group.key());
     for (int64_t index = 0; index < count; ++index) {
-      Guest guest{.name = name_of_copy(group, index), .address = guest_list.next_address(), .router = routers[index]};
+      Guest guest{.name = name_of_copy(group, index), .router = routers[index]};
+      guest.address = fixed.contains(guest.name) ? fixed.at(guest.name) : guest_list.next_address();
       Scope scope(group.scope(), index, count);
       scope.define("name", guest.name);
       scope.define("ip", guest.address.text());
@@ -251,6 +274,7 @@ void read_guests(const Field& guests, const Topology& topology, const LinkPatch&
         guest.router = router_picker.place(field, count)[index];
       }
       read_access(field, link_defaults, guest);
+      read_names(field, guest);
       read_tree(field, bundle, guest);
       guest.files = read_files(field, bundle);
       guest.processes = read_processes(field, guest, programs, Random(seed, "start " + guest.name));
@@ -265,6 +289,7 @@ void read_guests(const Field& guests, const Topology& topology, const LinkPatch&
       guest_list.add(std::move(guest), group);
     }
   }
+  guest_list.check_aliases();
   cues.order_guests();
 }
 

@@ -8,6 +8,7 @@
 
 #include "scenario/document/input_file.h"
 #include "scenario/guests/guest_list.h"
+#include "scenario/guests/name_reader.h"
 #include "scenario/limits.h"
 #include "scenario/shadow/graph_model.h"
 #include "scenario/shadow/host_programs.h"
@@ -22,16 +23,6 @@ constexpr std::string_view kOneGigabitSwitch = R"(graph [
 constexpr uint32_t kFirstShadowAddress = 0x0b000001;
 
 using Keys = std::initializer_list<std::string_view>;
-
-Ipv4Address parse_address(const std::string& text) {
-  in_addr address{};
-  const bool valid = inet_pton(AF_INET, text.c_str(), &address) == 1;
-  const uint32_t value = ntohl(address.s_addr);
-  if (!valid || value >> 24 == 0 || value >> 24 == IN_LOOPBACKNET || IN_EXPERIMENTAL(value)) {
-    throw InputError(fmt::format("'{}' is not an IPv4 address that a host can have", text));
-  }
-  return {value};
-}
 
 struct ShadowHost {
   std::string name;

@@ -23,6 +23,10 @@ guests:
   client:
     at: a
     env: {WHO: "{{name}} {{ip}} {{db.count / 2}}"}
+    after: {db: started}
+    ready: {command: "true", every: 1s}
+    restart: "on-failure:3"
+    aliases: [asker]
     files: {copy: graph.gml}
     run:
       - {command: "echo 'a b' \"c\"", start: 1s, stop: 2s, stop_signal: INT, expect: SIGINT}
@@ -34,3 +38,7 @@ events:
   - {at: 15s, partition: [[db0], [db1, client]], for: 5s, one_way: true}
   - {at: 20s, link: [eu0, hub1], set: {loss: 5%, latency: 1ms}, for: 1s}
   - {at: 21s, link: any, set: {down: true}}
+  - {when: {ready: client}, delay: 0s..1s, crash: db0, for: 1s}
+  - {when: {printed: "a b", by: client}, link: [a, hub0], set: {latency: 1ms..2ms}, for: 1s}
+  - {at: 22s, exec: db0, command: "echo {{name}}", expect: any}
+  - {at: 23s, kill: client, for: 1s, address: new}

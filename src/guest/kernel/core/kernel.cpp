@@ -23,7 +23,7 @@ constexpr size_t kMaxWarnings = 100;
 
 Kernel::Kernel(GuestId id, machine::Machine& machine) : id_(id), profile_(spec().cpu.profile), machine_(machine) {
   const scenario::Scenario& scenario = guest::world().scenario();
-  hostname = spec().name;
+  hostname = spec().host_name();
   clocks_ = {.monotonic_offset = guest::kUptimeAtStart,
              .realtime_offset = std::chrono::seconds{scenario.epoch_seconds} + spec().clock.offset,
              .drift_ppb = spec().clock.drift_ppb};

@@ -76,6 +76,22 @@ constexpr std::string_view kServiceFolders[] = {"/etc", "/run", "/var/cache", "/
 
 }  // namespace
 
+std::string hosts_text(const scenario::Guest& guest) {
+  std::string text = "127.0.0.1\tlocalhost\n::1\tip6-localhost ip6-loopback\n";
+  for (const auto& [name, address] : guest.own_names) {
+    text += fmt::format("{}\t{}\n", address, name);
+  }
+  // The file outlives a power loss, and an address may not.
+  if (guest.later_addresses.empty()) {
+    // `hostname -f` is the first name, and a short one must resolve too.
+    const std::string& name = guest.host_name();
+    const size_t dot = guest.hostname.find('.');
+    text += fmt::format("{}\t{}{}\n", guest.address.text(), name,
+                        dot == std::string::npos ? "" : " " + name.substr(0, dot));
+  }
+  return text;
+}
+
 std::string passwd_text() {
   std::string text;
   for (const Account& user : kAccounts) {

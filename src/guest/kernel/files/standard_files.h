@@ -7,8 +7,12 @@
 #include <string>
 #include <string_view>
 
+#include "scenario/scenario.h"
+
 namespace simclock::kernel {
 
+// With the names that the guest knows with no name server.
+std::string hosts_text(const scenario::Guest& guest);
 std::string passwd_text();
 std::string shadow_text();
 std::string group_text();

@@ -99,7 +99,7 @@ std::string proc_net_route(const Subject& about) {
     return format("eth0\t%08X\t00000000\t0001\t0\t0\t0\t%08X\t0\t0\t0\n", htonl(network.value), htonl(mask));
   };
   return "Iface\tDestination\tGateway \tFlags\tRefCnt\tUse\tMetric\tMask\t\tMTU\tWindow\tIRTT\n" +
-         route(kAnyAddress, 0) + route(network_of(about.kernel.spec().address), kNetmask);
+         route(kAnyAddress, 0) + route(network_of(about.kernel.network().ip().address()), kNetmask);
 }
 
 std::string proc_net_snmp(const Subject& about) {

@@ -11,7 +11,7 @@ void notify(const InitNotice& notice, ByteView bytes = {});
 void set_up_files(const BootPlan& plan);
 void set_up_network(const scenario::Guest& guest);
 // Returns when the run is over, with every program gone.
-void supervise(const scenario::Guest& guest);
+void supervise(const BootPlan& plan);
 // For a boot that runs no program. Returns the path of the working folder.
 std::string mount_only_the_disk();
 void export_folder(const std::string& path);

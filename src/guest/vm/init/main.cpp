@@ -31,7 +31,7 @@ void run() {
   set_up_files(plan);
   set_up_network(plan.guest);
   notify({InitNotice::Kind::kReady});
-  supervise(plan.guest);
+  supervise(plan);
   export_folder(scenario::kWorkingFolder);
 }
 

@@ -27,7 +27,7 @@ void set_sysctl(const std::string& name, const std::string& value) {
 // What process guests have, where Linux's own value differs or depends on the size of its memory.
 std::map<std::string, std::string> default_sysctls(const scenario::Guest& guest) {
   constexpr std::array kCongestionNames = {"cubic", "reno", "dctcp"};
-  return {{"kernel.hostname", guest.name},
+  return {{"kernel.hostname", guest.host_name()},
           {"fs.file-max", "2097152"},
           {"net.core.rmem_max", "4194304"},
           {"net.core.wmem_max", "4194304"},

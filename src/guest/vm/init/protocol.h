@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/fields.h"
+#include "guest/kernel/net/inet/name_server.h"
 #include "scenario/scenario.h"
 
 namespace simclock::vm {
@@ -21,19 +22,37 @@ inline constexpr const char* kHostBootFolder = "boot";
 inline constexpr const char* kHostBundleFolder = "bundle";
 
 struct BootPlan {
+  struct Names {
+    std::vector<guest::NameBook::Entry> guests;
+    kernel::NameServer::State state;
+    uint64_t seed = 0;
+    SIMCLOCK_FIELDS(guests, state, seed)
+  };
+
   scenario::Guest guest;
   std::map<std::string, std::string> etc_files;
   bool is_disk_blank = false;
-  bool only_exports = false;  // It hands back the files on the disk at once.
-  SIMCLOCK_FIELDS(guest, etc_files, is_disk_blank, only_exports)
+  bool only_exports = false;   // It hands back the files on the disk at once.
+  std::optional<Names> names;  // If init is to serve them.
+  SIMCLOCK_FIELDS(guest, etc_files, is_disk_blank, only_exports, names)
 };
 
 // The value of SIMCLOCK_ORDER_SIGNAL is one of these, negated, or else a step of CLOCK_REALTIME.
 struct Order {
-  // As kernel::Services::Init has them.
-  enum class Kind : uint8_t { kStart = 1, kSignal, kKillGroup, kKillAll };
+  // The first four are as kernel::Services::Init has them, and the rest change kernel::NameServer::State.
+  enum class Kind : uint8_t {
+    kStart = 1,
+    kSignal,
+    kKillGroup,
+    kKillAll,
+    kNamesLatency,
+    kNamesErrors,
+    kNamesLoss,
+    kMove
+  };
+  static constexpr double kCertain = 1e9;
 
-  uint32_t process = 0;
+  uint32_t subject = 0;  // A process; or microseconds, a share of kCertain, or an address.
   uint16_t signal = 0;
   Kind kind = Kind::kStart;
   uint8_t zero = 0;

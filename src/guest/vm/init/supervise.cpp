@@ -15,6 +15,7 @@
 #include "base/child_process.h"
 #include "guest/guest.h"
 #include "guest/vm/init/init.h"
+#include "guest/vm/init/name_service.h"
 #include "guest/vm/init/proc_files.h"
 #include "guest/vm/linux/board/wire.h"
 
@@ -47,8 +48,14 @@ Instant now() { return kStart + WallClock::now().time_since_epoch() - guest::kUp
 
 class Supervisor {
  public:
-  explicit Supervisor(const scenario::Guest& guest)
-      : guest_(guest), last_pids_(guest.processes.size()), awaited_port_(guest.readiness.port) {}
+  explicit Supervisor(const BootPlan& plan)
+      : guest_(plan.guest),
+        last_pids_(guest_.processes.size()),
+        awaited_port_(guest_.readiness.port),
+        names_(plan.names) {}
+
+  // Returns when there is next something to do.
+  Instant act() { return std::min(look_for_listener(), names_ ? names_->serve(now()) : kNever); }
 
   // Linux tells nobody of a listen(), so init looks: often at first, and then less, so that a guest that never gets
   // ready can still be idle. Returns when to look again.
@@ -87,14 +94,17 @@ class Supervisor {
   void obey(const Order& order) {
     switch (order.kind) {
       case Order::Kind::kStart:
-        return start(order.process);
+        return start(order.subject);
       case Order::Kind::kSignal:
-        return signal(order.process, order.signal);
+        return signal(order.subject, order.signal);
       case Order::Kind::kKillGroup:
-        kill(-last_pids_[order.process], SIGKILL);
-        return signal(order.process, SIGKILL);
+        kill(-last_pids_[order.subject], SIGKILL);
+        return signal(order.subject, SIGKILL);
       case Order::Kind::kKillAll:
         kill(-1, SIGKILL);
+        return;
+      default:
+        names_.value().obey(order);
     }
   }
 
@@ -120,13 +130,14 @@ class Supervisor {
   std::vector<pid_t> last_pids_;
   std::map<pid_t, uint32_t> running_;
   uint16_t awaited_port_;
+  std::optional<NameService> names_;
   Instant last_start_;
   Instant next_look_ = kNever;
 };
 
 }  // namespace
 
-void supervise(const scenario::Guest& guest) {
+void supervise(const BootPlan& plan) {
   const rlimit open_files{kOpenFiles, kOpenFiles};
   check_call(setrlimit(RLIMIT_NOFILE, &open_files), "raise the limit on open files");
   // Not real-time: the kernel then has no way to let a dying thread finish what init's wait() spins on.
@@ -135,14 +146,15 @@ void supervise(const scenario::Guest& guest) {
   sigset_t awaited;
   sigemptyset(&awaited);
   sigaddset(&awaited, SIGCHLD);
+  sigaddset(&awaited, SIGIO);
   sigaddset(&awaited, SIGPWR);
   sigaddset(&awaited, SIMCLOCK_ORDER_SIGNAL);
   sigprocmask(SIG_BLOCK, &awaited, nullptr);
 
-  Supervisor supervisor(guest);
+  Supervisor supervisor(plan);
   for (int signal = 0; signal != SIGPWR;) {
     supervisor.reap();
-    const Duration wait = std::max(supervisor.look_for_listener() - now(), Duration::zero());
+    const Duration wait = std::max(supervisor.act() - now(), Duration::zero());
     const timespec timeout{wait / 1s, (wait % 1s).count()};
     siginfo_t info{};
     signal = sigtimedwait(&awaited, &info, &timeout);

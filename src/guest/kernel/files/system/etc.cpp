@@ -11,12 +11,9 @@
 namespace simclock::kernel {
 namespace {
 
-std::string hostname(Kernel& kernel) { return kernel.spec().name + "\n"; }
+std::string hostname(Kernel& kernel) { return kernel.spec().host_name() + "\n"; }
 
-std::string hosts(Kernel& kernel) {
-  return "127.0.0.1\tlocalhost\n::1\tip6-localhost ip6-loopback\n" + kernel.spec().address.text() + "\t" +
-         hostname(kernel);
-}
+std::string hosts(Kernel& kernel) { return hosts_text(kernel.spec()); }
 
 std::string machine_id(Kernel& kernel) {
   Random random = identity_stream(kernel, "machine-id");

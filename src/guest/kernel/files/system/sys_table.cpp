@@ -20,7 +20,7 @@ std::string link_speed(const Subject& about) {
 std::string link_mtu(const Subject& about) { return format("%zu\n", about.kernel.network().ip().mtu()); }
 
 std::string hardware_address(const Subject& about) {
-  const auto bytes = interfaces_of(about.kernel.spec().address).back().hardware_address;
+  const auto bytes = interfaces_of(about.kernel.network().ip().address()).back().hardware_address;
   return format("%02x:%02x:%02x:%02x:%02x:%02x\n", bytes[0], bytes[1], bytes[2], bytes[3], bytes[4], bytes[5]);
 }
 

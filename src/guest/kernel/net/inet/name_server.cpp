@@ -23,7 +23,6 @@ struct Question {
   size_t end = 0;  // Its place in the message.
 };
 
-// A name has at most one record here.
 struct Record {
   uint16_t type;
   Bytes data;
@@ -67,27 +66,30 @@ Record name_record(std::string_view name) {
   return record;
 }
 
-std::optional<Record> look_up_reversed(const guest::World& world, const std::string& reversed_address) {
+std::vector<Record> look_up_reversed(const guest::NameBook& book, const NameServer::State& state,
+                                     const std::string& reversed_address) {
   in_addr reversed{};
   if (inet_pton(AF_INET, reversed_address.c_str(), &reversed) != 1) {
-    return std::nullopt;
+    return {};
   }
   const Ipv4Address address{le32toh(reversed.s_addr)};
-  if (const std::optional<GuestId> id = world.find(address)) {
-    return name_record(world.scenario().guests[*id].name);
+  if (const std::optional<GuestId> id = book.find(address); id && state.address_of(book, *id) == address) {
+    return {name_record(book.entries()[*id].names.front())};
   }
-  return address == kLoopbackAddress ? std::optional(name_record(kLocalName)) : std::nullopt;
+  return address == kLoopbackAddress ? std::vector{name_record(kLocalName)} : std::vector<Record>{};
 }
 
-std::optional<Record> look_up(const guest::World& world, const std::string& name) {
+// All are of one type.
+std::vector<Record> look_up(const guest::NameBook& book, const NameServer::State& state, const std::string& name) {
   const std::string folded = lower_case(name);
   if (folded.ends_with(kReverseZone)) {
-    return look_up_reversed(world, folded.substr(0, folded.size() - kReverseZone.size()));
+    return look_up_reversed(book, state, folded.substr(0, folded.size() - kReverseZone.size()));
   }
-  if (const std::optional<GuestId> id = world.find(name)) {
-    return address_record(world.scenario().guests[*id].address);
+  std::vector<Record> records;
+  for (const GuestId guest : book.find(name)) {
+    records.push_back(address_record(state.address_of(book, guest)));
   }
-  return folded == kLocalName ? std::optional(address_record(kLoopbackAddress)) : std::nullopt;
+  return folded == kLocalName ? std::vector{address_record(kLoopbackAddress)} : records;
 }
 
 void append_answer(Bytes& message, const Record& record) {
@@ -100,8 +102,8 @@ void append_answer(Bytes& message, const Record& record) {
 
 }  // namespace
 
-std::optional<Bytes> answer_query(const guest::World& world, ByteView query) {
-  if (query.size() < sizeof(HEADER) || load<HEADER>(query.data()).qr) {
+std::optional<Bytes> NameServer::answer(const guest::NameBook& book, ByteView query) {
+  if (query.size() < sizeof(HEADER) || load<HEADER>(query.data()).qr || random_.chance(state.settings.loss)) {
     return std::nullopt;
   }
   const auto asked = load<HEADER>(query.data());
@@ -110,11 +112,20 @@ std::optional<Bytes> answer_query(const guest::World& world, ByteView query) {
   Bytes reply(query.begin(), query.begin() + (question ? question->end : sizeof header));
   if (!question || asked.opcode != ns_o_query) {
     header.rcode = question ? ns_r_notimpl : ns_r_formerr;
-  } else if (const std::optional<Record> record = look_up(world, question->name); !record) {
+  } else if (random_.chance(state.settings.errors)) {
+    header.rcode = ns_r_servfail;
+  } else if (std::vector<Record> records = look_up(book, state, question->name); records.empty()) {
     header.rcode = ns_r_nxdomain;
-  } else if (question->type == record->type || question->type == ns_t_any) {
-    header.ancount = htons(1);
-    append_answer(reply, *record);
+  } else if (question->type == records.front().type || question->type == ns_t_any) {
+    // As Docker's does, it varies the order. Nothing serves TCP, so what does not fit a datagram is left out.
+    std::rotate(records.begin(), records.begin() + random_.below(records.size()), records.end());
+    const size_t room = (NS_PACKETSZ - std::min<size_t>(reply.size(), NS_PACKETSZ)) /
+                        (sizeof kPointerToQuestion + NS_RRFIXEDSZ + records.front().data.size());
+    records.resize(std::min(records.size(), room));
+    header.ancount = htons(records.size());
+    for (const Record& record : records) {
+      append_answer(reply, record);
+    }
   }
   header.qdcount = htons(question ? 1 : 0);
   std::memcpy(reply.data(), &header, sizeof header);

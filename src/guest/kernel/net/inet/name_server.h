@@ -1,19 +1,45 @@
 #pragma once
 
-// Every guest has a name server of its own, which knows all guests and takes no time. A hosts file would be read line
-// by line at each lookup, and some resolvers ignore it.
-
+#include <map>
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/random.h"
 #include "guest/kernel/net/inet/inet_address.h"
-#include "guest/world.h"
+#include "guest/name_book.h"
+#include "scenario/scenario.h"
 
 namespace simclock::kernel {
 
 inline constexpr InetAddress kNameServer{{0x7f000035}, 53};
 
-// Gives nothing for a message that is no query.
-std::optional<Bytes> answer_query(const guest::World& world, ByteView query);
+// Every guest has a name server of its own, which knows all guests. A hosts file would be read line by line at each
+// lookup, and some resolvers ignore it. No I/O, so a VM's init runs one too. Each call is handed the book, which an
+// arena may not keep.
+class NameServer {
+ public:
+  // What events change.
+  struct State {
+    scenario::NameService settings;
+    std::map<GuestId, Ipv4Address> moved;  // Those that no longer have their first address.
+    SIMCLOCK_FIELDS(settings, moved)
+
+    void note_move(const guest::NameBook& book, Ipv4Address address) { moved[book.find(address).value()] = address; }
+    [[nodiscard]] Ipv4Address address_of(const guest::NameBook& book, GuestId guest) const {
+      const auto found = moved.find(guest);
+      return found == moved.end() ? book.entries()[guest].addresses.front() : found->second;
+    }
+  };
+
+  NameServer(State first, Random random) : state(std::move(first)), random_(random) {}
+
+  // To be sent after the settings' latency. Gives nothing for a query that is lost, or a message that is none.
+  std::optional<Bytes> answer(const guest::NameBook& book, ByteView query);
+
+  State state;
+
+ private:
+  Random random_;
+};
 
 }  // namespace simclock::kernel

@@ -6,7 +6,6 @@
 
 #include "base/checksum.h"
 #include "guest/kernel/net/inet/icmp.h"
-#include "guest/kernel/net/inet/name_server.h"
 #include "guest/kernel/net/ip/ip_layer.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/world.h"
@@ -28,6 +27,11 @@ void write_udp_header(const Flow& flow, MutableByteView datagram) {
 }
 
 }  // namespace
+
+UdpProtocol::UdpProtocol(Kernel& kernel)
+    : kernel_(kernel),
+      name_server_({kernel.spec().dns}, Random(guest::world().scenario().seed, "dns " + kernel.spec().name)),
+      slow_answers_(kernel) {}
 
 void UdpProtocol::receive(const IpPacket& packet) {
   if (packet.payload.size() < sizeof(udphdr)) {
@@ -66,12 +70,23 @@ void UdpProtocol::deliver_to_group(int interface, const IpHeader& header, const 
 }
 
 void UdpProtocol::answer_name_query(const Flow& flow, ByteView query) {
-  if (const std::optional<Bytes> answer = answer_query(guest::world(), query)) {
+  if (const std::optional<Bytes> answer = name_server_.answer(guest::world().names(), query)) {
     Bytes datagram(sizeof(udphdr));
     append(datagram, *answer);
     write_udp_header(flow, datagram);
-    kernel_.network().ip().send({flow.local.host, flow.remote.host, IPPROTO_UDP}, datagram);
+    slow_answers_.due.emplace(kernel_.now() + name_server_.state.settings.latency,
+                              std::pair(flow, std::move(datagram)));
+    slow_answers_.on_expiry();
   }
+}
+
+void UdpProtocol::SlowAnswers::on_expiry() {
+  for (; !due.empty() && due.begin()->first <= kernel.now(); due.erase(due.begin())) {
+    if (const auto& [flow, datagram] = due.begin()->second; kernel.network().ip().powered()) {
+      kernel.network().ip().send({flow.local.host, flow.remote.host, IPPROTO_UDP}, datagram);
+    }
+  }
+  set(due.empty() ? kNever : due.begin()->first);
 }
 
 void UdpProtocol::report(const IcmpError& error) {

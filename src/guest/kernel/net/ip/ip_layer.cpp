@@ -36,8 +36,12 @@ Result<Ipv4Address> IpLayer::source_for(Ipv4Address destination, Ipv4Address bou
   return bound;
 }
 
+bool IpLayer::is_anothers(Ipv4Address destination) const {
+  return guest::world().find(destination).value_or(kernel_.id()) != kernel_.id();
+}
+
 Status IpLayer::check_reachable(Ipv4Address destination) const {
-  if (is_local(destination) || guest::world().find(destination)) {
+  if (is_local(destination) || is_anothers(destination)) {
     return {};
   }
   return Errno{network_of(destination) == network_of(address_) ? EHOSTUNREACH : ENETUNREACH};
@@ -82,7 +86,7 @@ MutableByteView IpLayer::emit(IpHeader header, size_t payload_size, bool apart) 
   MutableByteView packet;
   if (is_local(header.destination)) {
     packet = loop_back(size, header.device);
-  } else if (!guest::world().find(header.destination)) [[unlikely]] {
+  } else if (!is_anothers(header.destination)) [[unlikely]] {
     unroutable_.resize(size);
     packet = unroutable_;
   } else {

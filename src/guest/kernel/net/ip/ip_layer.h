@@ -51,6 +51,8 @@ class IpLayer {
   explicit IpLayer(Kernel& kernel);
 
   [[nodiscard]] Ipv4Address address() const { return address_; }
+  // While the power is off.
+  void set_address(Ipv4Address address) { address_ = address; }
   [[nodiscard]] bool is_local(Ipv4Address address) const { return address == address_ || is_loopback(address); }
   [[nodiscard]] bool is_broadcast(Ipv4Address address) const;
   [[nodiscard]] bool is_group(Ipv4Address address) const { return is_multicast(address) || is_broadcast(address); }
@@ -111,6 +113,8 @@ class IpLayer {
     uint8_t device;
   };
 
+  // Not an address that this guest has had, or will have.
+  [[nodiscard]] bool is_anothers(Ipv4Address destination) const;
   void charge(scenario::Price price, uint8_t protocol, size_t size);
   MutableByteView loop_back(size_t size, uint8_t device);
   void serve_line();

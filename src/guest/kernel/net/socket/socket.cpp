@@ -10,6 +10,8 @@
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/signal_owner.h"
+#include "guest/kernel/net/ip/ip_layer.h"
+#include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/net/socket/interface_ioctls.h"
 
 namespace simclock::kernel {
@@ -72,7 +74,7 @@ SyscallResult Socket::ioctl(Thread&, uint32_t request, uint64_t argument) {
       }
       return UserPtr<int>{argument}.write(is_at_urgent_mark() ? 1 : 0);
     default:
-      return interface_ioctl(kernel_.spec().address, request, argument);
+      return interface_ioctl(kernel_.network().ip().address(), request, argument);
   }
 }
 

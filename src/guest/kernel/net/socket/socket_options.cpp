@@ -5,6 +5,8 @@
 #include "guest/kernel/core/clocks.h"
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/net/ip/interfaces.h"
+#include "guest/kernel/net/ip/ip_layer.h"
+#include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/net/socket/socket.h"
 
 namespace simclock::kernel {
@@ -161,7 +163,8 @@ Result<Bytes> Socket::get_socket_option(int name) {
       return option_bytes(ucred{0, ~uid_t{0}, ~gid_t{0}});
     case SO_BINDTODEVICE: {
       const int64_t index = options_[option::kDeviceIndex];
-      const std::string_view device = index == 0 ? "" : interfaces_of(kernel_.spec().address).at(index - 1).name;
+      const std::string_view device =
+          index == 0 ? "" : interfaces_of(kernel_.network().ip().address()).at(index - 1).name;
       return Bytes(device.begin(), device.end() + (device.empty() ? 0 : 1));
     }
     default:
@@ -192,7 +195,7 @@ Result<Bytes> Socket::get_plain_option(int level, int name) const {
 }
 
 Status Socket::bind_to_device(std::string_view name) {
-  const auto interfaces = interfaces_of(kernel_.spec().address);
+  const auto interfaces = interfaces_of(kernel_.network().ip().address());
   const auto* found = std::ranges::find(interfaces, name, &Interface::name);
   if (found == interfaces.end() && !name.empty()) {
     return Errno{ENODEV};
