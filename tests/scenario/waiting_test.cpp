@@ -26,7 +26,7 @@ TEST(Waiting, BadInputIsRefusedWithItsCause) {
       {with_guests("a: {<<: *g, after: [a]}"), "a cycle, so none of it could start: a waits for a"},
       {with_guests("z: {<<: *g, after: a}, a: {<<: *g, after: b}, b: {<<: *g, after: {c: started}}, "
                    "c: {<<: *g, count: 2, after: a}"),
-       "a waits for b, which waits for c0, which waits for a"},
+       "c0 waits for a, which waits for b, which waits for c0"},
       {with_guests("a: {<<: *g, after: [bb]}, b: *g"), "unknown guest or group 'bb'"},
       {with_guests("a: {<<: *g, after: {b: healthy}}, b: *g"), "unknown condition 'healthy'"},
       {with_guests("a: {<<: *g, delay: 1s}"), "counts from the end of an 'after'"},
