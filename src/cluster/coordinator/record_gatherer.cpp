@@ -318,7 +318,8 @@ void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_b
 
 Shown RecordGatherer::publish(const Ledger& ledger) {
   settle_host_files(ledger);
-  if (!ledger.outcome && ledger.shown_until > shown().until) {
+  // A ledger that was only guessed from the logs knows of no commit, and no run may be founded on it.
+  if (ledger.last_commit && !ledger.outcome && ledger.shown_until > shown().until) {
     logs_.secure(ledger);
   }
   const std::scoped_lock lock(mutex_);
