@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "scenario/document/assignments.h"
 #include "scenario/document/field.h"
 #include "scenario/document/node.h"
 
@@ -12,14 +13,10 @@ namespace simclock::scenario {
 // A parsed YAML file, with --set's assignments applied.
 class Document {
  public:
-  struct Assignment {
-    std::string path;  // Its steps are joined by dots.
-    std::string value;
-    Origin origin;
-  };
-
   Document(const std::string& text, const std::filesystem::path& file,
            const std::vector<std::string>& assignments = {});
+  // Of a tree that has been made in some other way.
+  Document(DocumentNode root, std::vector<Assignment> applied);
   Document(const Document&) = delete;
 
   // With no scope, {{...}} is ordinary text.

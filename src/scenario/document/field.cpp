@@ -14,6 +14,9 @@ namespace {
 using Kind = DocumentNode::Kind;
 
 std::string path_of(const DocumentNode& node) {
+  if (node.written_as != nullptr) {
+    return path_of(*node.written_as);
+  }
   if (node.parent == nullptr) {
     return "";
   }
@@ -111,7 +114,7 @@ std::vector<Field> Field::items_of(std::string_view key) const {
 
 std::string Field::expand(const std::string& written) const {
   return blame([&] {
-    std::string expanded = scope_ == nullptr ? written : scope_->expand(written);
+    std::string expanded = scope_ == nullptr || node_->is_literal ? written : scope_->expand(written);
     Budget::spend(expanded.capacity());
     return expanded;
   });

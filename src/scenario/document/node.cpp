@@ -21,8 +21,28 @@ const DocumentNode* DocumentNode::find(std::string_view child_key) const {
   return kind == Kind::kMap && found != children.end() ? &*found : nullptr;
 }
 
+DocumentNode* DocumentNode::find(std::string_view child_key) {
+  const DocumentNode* found = std::as_const(*this).find(child_key);
+  return found == nullptr ? nullptr : &children[found - children.data()];
+}
+
 void DocumentNode::inherit_overriding() const {
   is_overridden = !children.empty() && std::ranges::all_of(children, &DocumentNode::is_overridden);
+}
+
+void link_parents(DocumentNode& top) {
+  for (DocumentNode& child : top.children) {
+    child.parent = &top;
+    link_parents(child);
+  }
+}
+
+uint64_t bytes_in(const DocumentNode& node) {
+  uint64_t bytes = sizeof node + node.key.size() + node.text.size();
+  for (const DocumentNode& child : node.children) {
+    bytes += bytes_in(child);
+  }
+  return bytes;
 }
 
 void resolve_keys(DocumentNode& map) {

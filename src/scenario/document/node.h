@@ -21,21 +21,32 @@ struct Origin {
 // A YAML value with its aliases and merge keys resolved.
 struct DocumentNode {
   enum class Kind : uint8_t { kNull, kScalar, kList, kMap };
+  // Compose's tags !override and !reset, for a value that is laid over another.
+  enum class Merging : uint8_t { kUsual, kOverride, kReset };
 
   Kind kind = Kind::kNull;
+  Merging merging = Merging::kUsual;
   bool anchored = false;
+  bool is_unquoted = false;
+  bool is_literal = false;             // A {{ in its key or text starts no template.
   mutable bool was_sought = false;     // By its key, through a Field.
   mutable bool is_overridden = false;  // For all that it could apply to, as by every member of a group; or ignored.
   std::string key;                     // If the parent is a map.
   std::string text;
   std::vector<DocumentNode> children;
   Origin origin;
-  const DocumentNode* parent = nullptr;  // Set by Document.
+  const DocumentNode* parent = nullptr;      // Set by link_parents.
+  const DocumentNode* written_as = nullptr;  // What messages name, if this was translated from another language.
 
   [[nodiscard]] const DocumentNode* find(std::string_view child_key) const;
+  [[nodiscard]] DocumentNode* find(std::string_view child_key);
   // It is overridden if it has children and they all are.
   void inherit_overriding() const;
 };
+
+void link_parents(DocumentNode& top);
+// With all that it holds.
+uint64_t bytes_in(const DocumentNode& node);
 
 // What every reader of a document does. Each throws InputError.
 // Refuses repeated keys, and replaces each `<<` by those entries of its maps that nothing overrides.

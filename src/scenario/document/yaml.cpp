@@ -79,7 +79,11 @@ bool changes_nothing(std::string_view tag, Kind kind) {
   return name == "map";
 }
 
-void apply_tag(const std::string& tag, DocumentNode& node) {
+void apply_tag(const std::string& tag, Tags known, DocumentNode& node) {
+  if (known == Tags::kOfCompose && (tag == "!reset" || tag == "!override")) {
+    node.merging = tag == "!reset" ? DocumentNode::Merging::kReset : DocumentNode::Merging::kOverride;
+    return;
+  }
   if (tag == YAML_NULL_TAG && node.kind == Kind::kScalar && spells_null(node.text)) {
     node.kind = Kind::kNull;
   }
@@ -92,8 +96,8 @@ void apply_tag(const std::string& tag, DocumentNode& node) {
 
 class YamlReader {
  public:
-  YamlReader(std::string text, Origin start, const AnchorEditor& edit_anchor)
-      : text_(std::move(text)), marks_(text_), start_(std::move(start)), edit_anchor_(edit_anchor) {
+  YamlReader(std::string text, Origin start, const AnchorEditor& edit_anchor, Tags tags)
+      : text_(std::move(text)), marks_(text_), start_(std::move(start)), edit_anchor_(edit_anchor), tags_(tags) {
     if (yaml_parser_initialize(&parser_) == 0) {
       throw std::bad_alloc();
     }
@@ -199,7 +203,7 @@ class YamlReader {
         tag = view_of(event_.data.scalar.tag);
         read_scalar(node);
     }
-    apply_tag(tag, node);
+    apply_tag(tag, tags_, node);
     if (!anchor.empty()) {
       if (edit_anchor_) {
         edit_anchor_(path_, node);
@@ -222,7 +226,8 @@ class YamlReader {
     const auto& scalar = event_.data.scalar;
     node.text.assign(reinterpret_cast<const char*>(scalar.value), scalar.length);
     marks_.restore_in(node.text);
-    node.kind = scalar.plain_implicit != 0 && spells_null(node.text) ? Kind::kNull : Kind::kScalar;
+    node.is_unquoted = scalar.plain_implicit != 0;
+    node.kind = node.is_unquoted && spells_null(node.text) ? Kind::kNull : Kind::kScalar;
     check_text(node.origin, node.text);
   }
 
@@ -281,6 +286,7 @@ class YamlReader {
   LeadingMarks marks_;
   Origin start_;
   const AnchorEditor& edit_anchor_;
+  Tags tags_;
   std::vector<std::string> path_;
   yaml_parser_t parser_{};
   yaml_event_t event_{};
@@ -290,9 +296,9 @@ class YamlReader {
 
 }  // namespace
 
-DocumentNode parse_yaml(const std::string& text, const Origin& start, const AnchorEditor& edit_anchor) {
+DocumentNode parse_yaml(const std::string& text, const Origin& start, const AnchorEditor& edit_anchor, Tags tags) {
   std::optional<DocumentNode> json = parse_json(text, start);
-  return json ? std::move(*json) : YamlReader(text, start, edit_anchor).read_stream();
+  return json ? std::move(*json) : YamlReader(text, start, edit_anchor, tags).read_stream();
 }
 
 }  // namespace simclock::scenario

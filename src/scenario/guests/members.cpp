@@ -65,21 +65,6 @@ bool has_fixed_count(const Field& group) {
   return !count || count->is_fixed();
 }
 
-void link_children(DocumentNode& node) {
-  for (DocumentNode& child : node.children) {
-    child.parent = &node;
-    link_children(child);
-  }
-}
-
-uint64_t bytes_in(const DocumentNode& node) {
-  uint64_t bytes = sizeof node + node.key.size() + node.text.size();
-  for (const DocumentNode& child : node.children) {
-    bytes += bytes_in(child);
-  }
-  return bytes;
-}
-
 // The copy's own entries keep their first parents, so errors say whether the group or the member gave a key.
 DocumentNode merged(const DocumentNode& group, DocumentNode member) {
   DocumentNode settings{.kind = group.kind, .key = group.key, .origin = group.origin, .parent = group.parent};
@@ -93,7 +78,7 @@ DocumentNode merged(const DocumentNode& group, DocumentNode member) {
     spell_out_cpu(member);
   }
   lay_over(settings, member);
-  std::ranges::for_each(settings.children, link_children);
+  std::ranges::for_each(settings.children, link_parents);
   return settings;
 }
 
