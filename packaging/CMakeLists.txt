@@ -15,6 +15,7 @@ install(
   DESTINATION share/simclock/examples
   USE_SOURCE_PERMISSIONS
   PATTERN bin EXCLUDE
+  PATTERN *.tar EXCLUDE
   PATTERN CMakeLists.txt EXCLUDE)
 install(DIRECTORY ../docs ../journal DESTINATION share/doc/simclock)
 install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/simclock)
