@@ -103,6 +103,8 @@ void add_scenario_options(CLI::App& command, ScenarioOptions& options) {
       ->allow_extra_args(false);
   command.add_option("--template-directory", options.shadow_template, "For a Shadow configuration, as in Shadow")
       ->type_name("DIR");
+  command.add_option("--images", overrides.images, "For a Compose file, the folder that holds its images")
+      ->type_name("DIR");
 }
 
 void add_host_options(CLI::App& command, ClusterOptions& options) {

@@ -29,7 +29,7 @@ struct ScenarioOptions {
   [[nodiscard]] scenario::Scenario load(const ClusterOptions& hosts) const;
 };
 
-// SCENARIO, --seed, --duration, --window, --set and --template-directory.
+// SCENARIO, --seed, --duration, --window, --set, --template-directory and --images.
 void add_scenario_options(CLI::App& command, ScenarioOptions& options);
 
 struct ClusterOptions {

@@ -74,7 +74,7 @@ void note_arguments(Study& study, const CLI::App& command) {
       const std::string flag = fmt::format("{}={}", option->get_name(), value);
       if (option->get_positional()) {
         study.arguments.push_back(value);
-      } else if (is_one_of({"seed", "duration", "window", "set", "template-directory"})) {
+      } else if (is_one_of({"seed", "duration", "window", "set", "template-directory", "images"})) {
         study.arguments.push_back(flag);
         study.scenario_arguments.push_back(flag);
       } else {

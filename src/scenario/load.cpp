@@ -1,5 +1,6 @@
 #include "scenario/load.h"
 
+#include "scenario/compose/compose_reader.h"
 #include "scenario/document/budget.h"
 #include "scenario/document/input_file.h"
 #include "scenario/longest_journey.h"
@@ -21,15 +22,7 @@ void refuse_overridden_assignments(const Field& root, const Overrides& overrides
   refuse(overrides.window.has_value(), root.find("window"), "--window");
 }
 
-}  // namespace
-
-Scenario load_scenario(const std::filesystem::path& file, const Overrides& overrides) {
-  return parse_scenario(read_input_file(file == "-" ? "/dev/stdin" : file), file, overrides);
-}
-
-Scenario parse_scenario(const std::string& text, const std::filesystem::path& file, const Overrides& overrides) {
-  const Budget budget;
-  const Document document(text, file, overrides.assignments);
+Scenario read_document(const Document& document, const std::filesystem::path& file, const Overrides& overrides) {
   Scenario scenario =
       is_shadow_config(document) ? read_shadow_config(document, file) : read_native_scenario(document, file, overrides);
   document.refuse_idle_assignments();
@@ -39,6 +32,26 @@ Scenario parse_scenario(const std::string& text, const std::filesystem::path& fi
   scenario.window = overrides.window.value_or(scenario.window);
   document.root().blame([&] { check_longest_journey(scenario); });
   return scenario;
+}
+
+}  // namespace
+
+Scenario load_scenario(const std::filesystem::path& file, const Overrides& overrides) {
+  return parse_scenario(read_input_file(file == "-" ? "/dev/stdin" : file), file, overrides);
+}
+
+Scenario parse_scenario(const std::string& text, const std::filesystem::path& file, const Overrides& overrides) {
+  const Budget budget;
+  if (compose::is_compose_file(text, file)) {
+    const compose::Translation translation(text, file, overrides);
+    Scenario scenario = read_document(translation.native(), file, overrides);
+    scenario.warnings.insert(scenario.warnings.begin(), translation.warnings().begin(), translation.warnings().end());
+    return scenario;
+  }
+  if (!overrides.images.empty()) {
+    throw InputError("--images is only for a Compose file; a scenario's `image` gives a path");
+  }
+  return read_document(Document(text, file, overrides.assignments), file, overrides);
 }
 
 }  // namespace simclock::scenario

@@ -17,6 +17,7 @@ struct Overrides {
   std::optional<Duration> window;
   std::optional<uint32_t> hosts;         // How many the run has, if that is known.
   std::vector<std::string> assignments;  // Each is KEY=VALUE, such as guests.db.count=30.
+  std::filesystem::path images;          // Where a Compose file's images are. Empty if not given.
 };
 
 // The file - is standard input. Throws InputError, naming the file, line and cause.

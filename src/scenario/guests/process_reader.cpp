@@ -203,7 +203,10 @@ std::vector<Process> read_processes(const Field& field, const Guest& guest, Prog
   defaults.read(field, random);
   if (image != nullptr && !field.find("run")) {
     defaults.process.arguments = command_of(image->config(), field);
-    complete_process(defaults.process, std::move(defaults.environment), field.require("image"), guest, programs);
+    const auto given =
+        field.find(field.find("entrypoint") || !image->config().entrypoint.empty() ? "entrypoint" : "args");
+    complete_process(defaults.process, std::move(defaults.environment), given.value_or(field.require("image")), guest,
+                     programs);
     return {defaults.process};
   }
   for (const char* key : {"entrypoint", "args"}) {

@@ -1,0 +1,193 @@
+#include "scenario/compose/process_keys.h"
+
+#include <fmt/format.h>
+#include <re2/re2.h>
+
+#include <bitset>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <cmath>
+
+#include "scenario/compose/command_words.h"
+#include "scenario/compose/env_file.h"
+#include "scenario/compose/native_nodes.h"
+#include "scenario/document/input_file.h"
+#include "scenario/document/input_log.h"
+#include "scenario/guests/process_reader.h"
+#include "scenario/limits.h"
+
+namespace simclock::scenario::compose {
+namespace {
+
+namespace fs = std::filesystem;
+
+void translate_command(Service& service, KeyRules& rules) {
+  for (const auto& [key, native] : {std::pair{"entrypoint", "entrypoint"}, {"command", "args"}}) {
+    const auto command = service.field.find(key);
+    if (!command || own_key(service.field, "run")) {
+      continue;
+    }
+    const CommandWords split = command->is_list() ? CommandWords{read_words(*command)} : command->as(split_command);
+    if (!split.dropped.empty()) {
+      rules.warn(*command, fmt::format("as in Docker Compose, no shell runs this, so '{:.40}' is left out; use sh -c",
+                                       split.dropped));
+    }
+    service.add(list_node(*command, native, split.words));
+  }
+}
+
+Values read_env_files(const Field& service, const fs::path& file, const Variables& variables, KeyRules& rules) {
+  Values values;
+  for (const Field& entry : service.items_of("env_file")) {
+    rules.sort(entry, {.read = {"path", "required", "format"}});
+    const fs::path path = path_beside(file, entry.require("path").text());
+    if (std::error_code unreachable; !entry.boolean_or("required", true) && !fs::exists(path, unreachable)) {
+      InputLog::note_absence(path);
+      continue;
+    }
+    const auto given = entry.find("format");
+    const EnvFormat format = given ? given->choice<EnvFormat>({{"raw", EnvFormat::kRaw}}) : EnvFormat::kUsual;
+    entry.blame([&] { read_env_file(path, variables, values, format); });
+  }
+  return values;
+}
+
+void translate_environment(Service& service, const fs::path& file, Variables variables, KeyRules& rules) {
+  DocumentNode env = map_node(service.field, "env");
+  Values own;
+  for (const Field& entry : service.field.entries_of("environment")) {
+    const bool is_inherited = entry.node().kind == DocumentNode::Kind::kNull;
+    if (const auto value = is_inherited ? variables.find(entry.key()) : entry.text()) {
+      env.children.push_back(text_node(entry, entry.key(), *value));
+      own.emplace(entry.key(), *value);
+    }
+  }
+  variables.add(own);
+  const auto environment = service.field.find("environment");
+  for (const auto& [name, value] : read_env_files(service.field, file, variables, rules)) {
+    if (!environment || environment->node().find(name) == nullptr) {
+      env.children.push_back(text_node(service.field.require("env_file"), name, value));
+    }
+  }
+  service.add(std::move(env));
+}
+
+double parse_cpus(const std::string& text) {
+  double cpus = 0;
+  if (!RE2::FullMatch(text, R"((\d+\.?\d*|\.\d+))", &cpus)) {
+    throw InputError(fmt::format("'{}' is not a number of CPUs, such as 2 or 0.5", text));
+  }
+  return cpus;
+}
+
+double count_cpuset(const std::string& text) {
+  static const RE2 kRange(R"((\d+)(?:-(\d+))?(?:,|$))");
+  std::bitset<kMaxCores> chosen;
+  for (re2::StringPiece rest(text); !rest.empty();) {
+    uint16_t first = 0;
+    std::string last;
+    if (!RE2::Consume(&rest, kRange, &first, &last) || last.size() > 4 ||
+        std::max<int>(first, last.empty() ? 0 : std::stoi(last)) >= kMaxCores) {
+      throw InputError(fmt::format("'{}' is not a set of CPUs, such as 0-3 or 0,2", text));
+    }
+    for (int cpu = first; cpu <= (last.empty() ? first : std::stoi(last)); ++cpu) {
+      chosen.set(cpu);
+    }
+  }
+  return static_cast<double>(chosen.count());
+}
+
+// A quota of 1.5 CPUs becomes two cores at three quarters of the speed, which do as much work in a second.
+void translate_cpus(Service& service, const std::optional<Field>& limits) {
+  constexpr int64_t kUsualPeriod = 100'000;
+  const Field& field = service.field;
+  std::optional<std::pair<double, Field>> least;
+  const auto offer = [&](const std::optional<Field>& limit, const auto& parse) {
+    if (const double cpus = limit ? limit->as(parse) : 0; cpus > 0 && (!least || cpus < least->first)) {
+      least.emplace(cpus, *limit);
+    }
+  };
+  offer(field.find("cpus"), parse_cpus);
+  offer(limits ? limits->find("cpus") : std::nullopt, parse_cpus);
+  offer(field.find("cpuset"), count_cpuset);
+  offer(field.find("cpu_quota"), [&](const std::string& text) {
+    return text == "-1"
+               ? 0
+               : parse_cpus(text) / static_cast<double>(field.integer_or("cpu_period", kUsualPeriod, 1, INT32_MAX));
+  });
+  if (!least) {
+    return;
+  }
+  const auto& [cpus, source] = *least;
+  const double cores = std::ceil(cpus);
+  DocumentNode cpu = map_node(source, "cpu", {text_node(source, "cores", fmt::format("{:.0f}", cores))});
+  if (cpus != cores) {
+    cpu.children.push_back(text_node(source, "speed", fmt::format("{:.3f}", cpus / cores)));
+  }
+  service.add(std::move(cpu));
+}
+
+void translate_limits(Service& service, KeyRules& rules) {
+  const auto deploy = service.field.find("deploy");
+  const auto resources = deploy ? deploy->find("resources") : std::nullopt;
+  const auto limits = resources ? resources->find("limits") : std::nullopt;
+  if (resources) {
+    rules.sort(*resources, {.read = {"limits", "reservations"}});
+  }
+  if (const auto reserved = resources ? resources->find("reservations") : std::nullopt) {
+    rules.sort(*reserved, {.ignored = {"cpus", "memory", "generic_resources"},
+                           .refused = {{"devices", "a guest has none of the host's devices"}}});
+  }
+  if (limits) {
+    rules.sort(*limits, {.read = {"cpus", "memory"}, .ignored = {"pids"}});
+  }
+  translate_cpus(service, limits);
+  const auto memory = limits && limits->find("memory") ? limits->find("memory") : service.field.find("mem_limit");
+  const uint64_t bytes = memory && memory->text() != "-1" ? memory->as(parse_size) : 0;
+  if (const auto other = service.field.find("mem_limit"); other && bytes > 0 && other->as(parse_size) != bytes) {
+    other->fail("deploy.resources.limits.memory gives another limit");
+  }
+  if (bytes > 0) {
+    service.add(text_node(*memory, "memory", std::to_string(bytes)));
+  }
+}
+
+void translate_sysctls(Service& service, KeyRules& rules) {
+  const auto sysctls = service.field.find("sysctls");
+  const auto kind = own_key(service.field, "kind");
+  if (sysctls && kind && kind->text() == "vm") {
+    DocumentNode settings = map_node(*sysctls, "sysctl");
+    for (const Field& setting : sysctls->entries()) {
+      settings.children.push_back(renamed(setting, setting.key()));
+    }
+    service.add(std::move(settings));
+  } else if (sysctls) {
+    rules.ignore(*sysctls);
+  }
+}
+
+}  // namespace
+
+void translate_process(Service& service, const fs::path& file, const Variables& variables, KeyRules& rules) {
+  const Field& field = service.field;
+  translate_command(service, rules);
+  translate_environment(service, file, variables, rules);
+  for (const auto& [key, native] : {std::pair{"user", "user"}, {"working_dir", "workdir"}}) {
+    if (const auto value = field.find(key); value && !value->text().empty()) {
+      service.add(renamed(*value, native));
+    }
+  }
+  if (const auto signal = field.find("stop_signal")) {
+    service.add(text_node(*signal, "stop_signal", boost::to_upper_copy(signal->text())));
+  }
+  if (const auto groups = field.find("group_add")) {
+    DocumentNode list = list_node(*groups, "groups", {});
+    for (const Field& group : groups->items()) {
+      list.children.push_back(renamed(group, ""));
+    }
+    service.add(std::move(list));
+  }
+  translate_limits(service, rules);
+  translate_sysctls(service, rules);
+}
+
+}  // namespace simclock::scenario::compose

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "scenario/document/field.h"
+
+namespace simclock::scenario::compose {
+
+// One that the run has, and the group of guests that it becomes.
+struct Service {
+  Field field;
+  DocumentNode guest;
+  std::optional<Field> replicas;  // If it has any, its guests are numbered.
+  std::optional<int64_t> count;   // Unknown if a template decides it.
+
+  [[nodiscard]] const std::string& name() const { return field.key(); }
+  [[nodiscard]] bool may_be_several() const { return count.value_or(2) > 1; }
+  void add(DocumentNode key) { guest.children.push_back(std::move(key)); }
+};
+
+}  // namespace simclock::scenario::compose

@@ -1,0 +1,105 @@
+"""Compose files, run with images that are made from busybox."""
+
+import csv
+import signal
+
+import pytest
+
+from support.harness import wait_for
+from support.images import busybox_layer, convert, file, folder, make_layout
+
+SHOP = """
+name: shop
+x-app: &app {image: "lab/shop:${TAG:?}", init: true}
+services:
+  setup: {<<: *app, command: sleep 1}
+  web:
+    <<: *app
+    user: app
+    restart: always
+    deploy: {replicas: 2}
+    depends_on: {setup: {condition: service_completed_successfully}}
+    volumes: [./pages:/www:ro]
+    healthcheck: {test: wget -qO- localhost:8080, interval: 500ms, retries: 3}
+  customer:
+    <<: *app
+    hostname: till
+    extra_hosts: [bank=192.168.7.7]
+    networks: {default: {ipv4_address: 172.30.0.50}}
+    depends_on: {web: {condition: service_healthy}}
+    environment: {VISITS: "${VISITS:-20}"}
+    secrets: [pin]
+    configs: [{source: motto, target: /etc/motto}]
+    volumes: [bags:/bags]
+    command:
+      - sh
+      - -c
+      - |
+        hostname; hostname -i; cat /run/secrets/pin /etc/motto; grep bank /etc/hosts | cut -c1-11
+        for visit in $$(seq $$VISITS); do wget -qO- shop-web-2:8080 >>/bags/bag || echo closed; sleep 0.2; done
+        echo visits $$VISITS
+    x-simclock: {expect: 0}
+networks: {default: {ipam: {config: [{subnet: 172.30.0.0/24}]}}}
+volumes: {bags: }
+secrets: {pin: {file: pin.txt}}
+configs: {motto: {file: motto}}
+x-simclock:
+  duration: 60s
+  events: [{when: {started: customer}, delay: 1s, crash: web1}]
+  metrics: {visits: {from: customer, match: "visits ([0-9]+)"}}
+"""
+
+
+@pytest.fixture
+def shop(simclock):
+    more = [folder("bags"), file("bags/bag", "empty\n")]
+    layout = make_layout(simclock, busybox_layer(), more, cmd=["sh", "-c", "date +%s; exec httpd -f -p 8080 -h /www"])
+    for name in "images", "pages":
+        (simclock.folder / name).mkdir()
+    convert(simclock, layout, "docker-archive", name="lab/shop:7").rename(simclock.folder / "images/saved.tar")
+    for name, text in {
+        ".env": "TAG=7\n",
+        "pin.txt": "1234\n",
+        "motto": "{{buy}} 7\n",
+        "pages/index.html": "apple\n",
+        "c.yaml": SHOP,
+    }.items():
+        (simclock.folder / name).write_text(text)
+    return simclock.folder / "c.yaml"
+
+
+def test_a_project_runs_alike_on_any_hosts_and_through_a_crash(simclock, shop):
+    run = simclock.run(shop, images="images")
+    said = run.stdout("customer").splitlines()
+    assert said[:5] == ["till", "172.30.0.50", "1234", "{{buy}} 7", "192.168.7.7"]
+    bag = (run.files("customer") / "simclock-volume.bags/bag").read_text().split()
+    assert bag == ["empty"] + ["apple"] * (20 - said.count("closed")) and said.count("closed") <= 1
+    first, second = (int(line) % 100 for line in run.stdout("web1").split())
+    assert (first, second, run.stdout("web0").count("\n")) == (1, 2, 1)
+    assert run.summary["virtual_seconds"] < 7 and run.warnings == []
+    assert simclock.run(shop, images="images", hosts=3).digest == run.digest
+    simclock.check_crash_changes_nothing(shop, run, images="images")
+
+
+def test_a_run_is_resumed(simclock, shop):
+    plain = simclock.run(shop, images="images")
+    with simclock.held_at(3):
+        run = simclock.start(shop, images="images", hosts=2, checkpoint_every="50ms")
+        wait_for(lambda: any(line["checkpoint_ns"] >= 2e9 for line in run.progress), "a checkpoint")
+        run.process.send_signal(signal.SIGKILL)
+        run.wait(status=None)
+    assert simclock.start_resume(run.dir).wait().digest == plain.digest
+
+
+def test_a_study_varies_variables_and_notices_when_the_shell_changes_one(simclock, shop, monkeypatch):
+    study = ["run", shop, "--images", "images", "--out", "study", "--cores", "2"]
+    simclock(*study, "--vary", "env.VISITS=1,2")
+    with (simclock.folder / "study/runs.csv").open() as table:
+        assert [(row["env.VISITS"], row["visits"]) for row in csv.DictReader(table)] == [("1", "1"), ("2", "2")]
+    monkeypatch.setenv("COMPOSE_PROJECT_NAME", "mall")
+    assert "COMPOSE_PROJECT_NAME" in simclock(*study, "--vary", "env.VISITS=3,4", status=2).stderr
+
+
+def test_a_service_that_stays_unhealthy_fails_the_run(simclock, shop):
+    run = simclock.run(shop, images="images", set="services.web.healthcheck.test=false", status=1)
+    assert "web" in run.summary["reason"] and run.stdout("customer") == ""
