@@ -5,7 +5,7 @@ import pytest
 
 from support.held_locks import NOPS, share_of_held_time
 from support.memory_work import seconds_of
-from support.open_bugs import on_the_way, open_bug
+from support.open_bugs import open_bug
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 
@@ -26,10 +26,8 @@ def test_a_child_has_faults_of_its_own_on_a_file_on_the_disk(simclock):
     assert (first - again) * 1e9 / 500 > 200
 
 
-@open_bug("only `pause` and a mutex's sleep make bursts brief")
-def test_cores_take_as_long_as_they_hold_a_lock_that_they_await_without_pause(simclock):
+@pytest.mark.parametrize("forks", [0, 1], ids=["threads", "processes"])
+def test_cores_take_as_long_as_they_hold_a_lock_that_they_await_without_pause(simclock, forks):
     lock = "\n#define pthread_spin_lock(lock) ({ while (__sync_lock_test_and_set(&locks->mutex.__align, 1)) {} })"
     unlock = "\n#define pthread_spin_unlock(lock) __sync_lock_release(&locks->mutex.__align)"
-    with on_the_way():
-        share = share_of_held_time(simclock, NOPS + lock + unlock, spins=1, forks=0, calls=1)
-    assert share > 0.9
+    assert share_of_held_time(simclock, NOPS + lock + unlock, spins=1, forks=forks, calls=1) > 0.9

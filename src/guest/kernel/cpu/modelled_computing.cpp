@@ -7,6 +7,7 @@
 #include <array>
 #include <bit>
 
+#include "base/hash.h"
 #include "guest/kernel/cpu/shared_locks.h"
 #include "guest/kernel/cpu/speed.h"
 #include "guest/machine/observers/spin_finder.h"
@@ -17,6 +18,7 @@ namespace {
 
 using machine::Stop;
 using machine::Work;
+using Wait = machine::Context::Wait;
 
 constexpr int kFractionBits = 32;
 constexpr uint64_t kPicosecondsInANanosecond = 1000;
@@ -52,6 +54,20 @@ bool may_be_of_shared_memory(const machine::Registers& registers, const machine:
          std::ranges::any_of(std::array{r.rdi, r.rsi, r.rdx, r.rcx, r.rax, r.rbx, r.rbp, r.r8, r.r9, r.r10, r.r11,
                                         r.r12, r.r13, r.r14, r.r15},
                              [&](uint64_t word) { return memory.shared_word(word).has_value(); });
+}
+
+// A thread that spins with no `pause` is stopped twice running with the same registers. This gives the kind of wait
+// that has just ended. One that lasts for ever is no lock, and is not worth brief bursts.
+Wait follow_bare_wait(machine::Context& context, const Stop& stop, const machine::AddressSpace& memory) {
+  const ByteView general = bytes_of(context.registers).first(offsetof(machine::Registers, rflags));
+  const uint32_t state = stop.kind == Stop::Kind::kCounted ? hash64(general) | 1 : 0;
+  if (std::exchange(context.state_at_last_stop, state) != state || state == 0) {
+    return std::exchange(context.wait, Wait::kNone);
+  }
+  if (context.wait == Wait::kNone) {
+    context.wait = may_be_of_shared_memory(context.registers, memory) ? Wait::kOnSharedMemory : Wait::kOnOwnMemory;
+  }
+  return Wait::kNone;
 }
 
 }  // namespace
@@ -101,17 +117,30 @@ Burst ModelledComputing::run(Thread& thread) {
   if (stop.kind != Stop::Kind::kSpin) {
     in_a_row = stop.kind == Stop::Kind::kCounted && clock.now == clock_before ? in_a_row + 1 : 0;
   }
+  look_for_locks(thread, stop);
+  sampler.note_work(budget_before - thread.budget, thread.context.pauses);
+  return {stop, time_since_last_read(clock, budget_before - thread.budget)};
+}
+
+void ModelledComputing::look_for_locks(Thread& thread, const Stop& stop) {
   if (has_found_a_lock_taken(thread.context, stop)) {
     brief_bursts_left_ = kBriefBursts;
     has_found_lock_ = true;
   }
   // Whether a clock read stops depends on the grants, so the registers must not be looked at there.
-  if (stop.kind != Stop::Kind::kClockRead && std::exchange(has_found_lock_, false) &&
-      brief_across_processes_ < kBriefBursts / 2 && may_be_of_shared_memory(thread.context.registers, memory)) {
+  if (stop.kind == Stop::Kind::kClockRead) {
+    return;
+  }
+  const machine::AddressSpace& memory = *thread.process().memory;
+  if (std::exchange(has_found_lock_, false) && brief_across_processes_ < kBriefBursts / 2 &&
+      may_be_of_shared_memory(thread.context.registers, memory)) {
     brief_across_processes_ = kBriefBursts;
   }
-  sampler.note_work(budget_before - thread.budget, thread.context.pauses);
-  return {stop, time_since_last_read(clock, budget_before - thread.budget)};
+  if (kernel_.machine().clock().cores > 1) {
+    const Wait ended = follow_bare_wait(thread.context, stop, memory);
+    brief_bursts_left_ = ended != Wait::kNone ? kBriefBursts : brief_bursts_left_;
+    brief_across_processes_ = ended == Wait::kOnSharedMemory ? kBriefBursts : brief_across_processes_;
+  }
 }
 
 Work ModelledComputing::work_in(Duration span) const {

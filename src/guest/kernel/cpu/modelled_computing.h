@@ -33,6 +33,7 @@ class ModelledComputing {
  private:
   [[nodiscard]] machine::Work work_in(Duration span) const;
   void aim_at_next_timer(Thread& thread, machine::ClockPage& clock) const;
+  void look_for_locks(Thread& thread, const machine::Stop& stop);
   Duration allowance_for(Thread& thread);
   [[nodiscard]] bool is_time_to_look(const Thread& thread) const;
   machine::Stop run_looking_for_spin(Thread& thread);
