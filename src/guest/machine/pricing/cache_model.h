@@ -59,7 +59,7 @@ class CacheModel {
 
  private:
   static constexpr int kLineBits = 6, kPageBits = 12, kSpanBits = 16;
-  static constexpr uint32_t kSpansOfADoubt = 2;
+  static constexpr uint32_t kSpansOfADoubt = 4;
 
   struct Stride {
     bool follows(uint64_t address) {

@@ -49,7 +49,7 @@ class LoopTiming {
   }
 
  private:
-  static constexpr int32_t kLongestRound = 512;
+  static constexpr int32_t kLongestRound = 256;
   static constexpr int32_t kWarmingRounds = 6;
   static constexpr int32_t kFewestRounds = 20;
   // A sample has room for fewer long rounds than those, so they go by their instructions.
