@@ -41,3 +41,15 @@ and a lost host changed no digest. What they were charged was not checked.
 
 **Tries at breaking the locks between processes:** by a tester of the fix, model-run. Four processes took a spin lock and a shared mutex, read clocks as they waited, and had profiling timers, under a pause, a change of speed and a kill.
 The digest was the same through restores, on three hosts, and isolated and traced. Two processes that only poll shared memory with `pause` take about six times the real time of 0.5.0, but are not called stuck.
+
+**Waiters with no `pause`.** A thread that is stopped twice running with the same registers is waiting. When it then moves on, bursts become brief. Doing so while it still waited would have slowed every poller
+that waits for long. It costs one hash for each burst that uses up its budget, on several cores only, and no sample. Eight cores took this share of the held time, with a call between holds:
+
+| Waiting by | 130 ns hold | The same, between processes | 500 ns hold that needs a correction |
+| --- | --- | --- | --- |
+| `xchg` | 0.42, now 0.97 | 0.55, now 1.04 | 0.32, now 0.62 |
+| A load, then `cmpxchg` | 0.42, now 0.79 | 0.53, now 0.87 | 0.29, now 0.54 |
+| `xchg`, counting its rounds | 0.42 still | 0.56 still | 0.33 still |
+
+At first the lock between processes stayed at 0.55: by the time a wait has ended, its address has left the registers. So that is noted when the wait begins.
+A waiter that counts is not found. To a stop it looks like any loop with one index, and brief bursts after each of those would slow numerical code many times over.

@@ -1,5 +1,7 @@
 # Code that could not be rewritten got the host's answers
 
+The mechanism that this describes has gone: see [Running `cpu: free` from translations](translating-free.md).
+
 **How it showed.** Under `cpu: free` and `measured`, `lsl` on memory gave the number of the host's core. A jump into the middle of an
 instruction whose operand held `rdrand` gave the host's random numbers, and another digest in each run.
 

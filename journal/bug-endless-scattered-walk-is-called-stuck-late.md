@@ -1,6 +1,7 @@
 # An endless walk over scattered pages is called stuck late
 
-**Open.**
+**Mended since,** by taking the tenth away. The two walks cannot be told apart, so the choice was which to serve. A user who sets `--stuck-timeout` now gets it, as for any other slow guest, and the failure names
+`vm.max_map_count`. The cost is that a walk which ends needs a timeout as long as itself. Its test, which asked for the leniency, went. What follows is from before.
 
 **How it shows.** A VM with `cpu: free` loops for ever, with no call, over more scattered pages than the host will map. The run fails and names it, but only after about ten
 times `--stuck-timeout`, which by default is 20 minutes. The promise is one timeout, which 0.5.0 kept. No result is wrong. Raising `vm.max_map_count` avoids it, and so does the default model.

@@ -1,6 +1,6 @@
 # A loop of `fnsave` is called stuck
 
-**Open.**
+**Mended since.** The one search for spins that [is left](translating-free.md) reads operands of any width, and the test passes. What follows is from before.
 
 **How it shows.** Under `cpu: free`, a loop that runs `fnsave` until its alarm rings does not get the alarm, and after `--stuck-timeout` the run fails. 0.5.0 does not give it the alarm either.
 

@@ -1,5 +1,7 @@
 # Rewritten code missed later writes to its file
 
+The mechanism that this describes has gone: see [Running `cpu: free` from translations](translating-free.md).
+
 **How it showed.** Without `cpu: modelled`, a privately mapped page of code went on running its old bytes after its file was changed.
 
 **Found by:** a tester of [the fix for mappings of given files](bug-mapping-missed-later-writes.md) (model-run).

@@ -43,3 +43,15 @@ Of the 25 programs in `docs/accuracy.md`, these prices and those of streams and 
 others by more than a sixth. The ratios there are the earlier ones, scaled by the guests' times then and now, since the machine was not quiet.
 
 **Tries at breaking** the latest fix, by a tester of the fix, model-run: with longer loops followed, Java, Go and node gave digests that were the same on one host and on three, isolated, and with a host killed.
+
+**A further attempt, without more sampling, failed.** The long loops have a second cause: the caches' model lets off a program's first 46 spans, and a timing of such a loop meets only three. These are
+nanoseconds a miss in the first three of 20 batches, where about 150 is right, and the instructions that were observed in all:
+
+| | 10 requests a batch, 80 in a round | 200 requests, 400 in a round | 200 requests, 1,000 in a round |
+| --- | --- | --- | --- |
+| As it is | 9, 134, 159; 133,000 | 16, 16, 18; 108,000 | 30, 30, 31; 271,000 |
+| Showing the model the pointers in the registers at each spot check, which observes nothing | 9, 9, 9; 57,000 | 16, 16, 18; 108,000 | 30, 30, 31; 260,000 |
+| Loops of up to 512, timed again after two new spans | 9, 92, 147; 135,000 | 39, 23, 114; 478,000 | 30, 30, 31; 297,000 |
+
+The registers held an index and not a pointer, so they taught the model nothing, and the first case even lost its misses. The second mend ("Follow loops of up to 512 instructions, and doubt sooner") only moves the edge, at four times the sampling.
+Nothing can help the first batch of ten: it is priced at about 25 µs, so fewer than one check meets the loop.

@@ -21,3 +21,6 @@ Moving every Go program, and changing that scan to allow it, was not worth a hin
 **Tries at breaking,** by a tester of the fix (model-run): node, WebAssembly, Java 17 and 25, etcd, Chromium and .NET's compiler kept their digests and files through a host's crash. A log of moves showed that only ZGC and
 Chromium roam, for reservations of gigabytes, as before. The crash of the failed try was the tests' own: with their heap below 1 TiB, where the worker's is, `small_stacks` roams and is restored.
 It lies there now, and `conformance.memory.hinted_far_away` roams through restores. `only_its_own` still had the distance between guests of an older layout, so it met no neighbour. It now checks that distance.
+
+**Go's `-race`** needs its heap at 768 GiB, and gave up with "too many address space collisions". A process that roams now owns the addresses from 64 GiB, and such a program has roamed already for its shadow memory.
+A mere hint below 1 TiB still moves no process, since every JVM gives some. The tests' heap moved to 54 GiB. Test: `test_go_finds_races_in_a_guest`.

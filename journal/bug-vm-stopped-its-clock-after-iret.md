@@ -22,3 +22,6 @@ with 4 million steps in a run, had ended after 100 s. A fix needs translations o
 
 **Still open.** So code in a 32-bit segment computes for free, and the host answers its `rdrand`, which then does not repeat. The translator knows only 64-bit code.
 `test_rdrand_repeats_in_a_vms_32_bit_segment` and the test after it are expected to fail.
+
+**Since then** a VM stops as soon as a program is about to run in the 32-bit segment, and the run fails and names the program. The check is where the kernel enters a program, so it covers far branches,
+`sigreturn` and debuggers alike. Test: `test_a_program_that_enters_a_32_bit_segment_fails_its_vm_by_name`.

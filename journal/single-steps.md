@@ -1,5 +1,7 @@
 # Single steps: finding spin loops, and learning what to prefetch
 
+The mechanism that this describes has gone: see [Running `cpu: free` from translations](translating-free.md).
+
 ## Spin loops
 A thread that waits on memory makes no call, so it never gives up the core to the thread that it waits for. Switching
 away after some real time would end that, but where the thread stopped would then differ from run to run. We may switch

@@ -1,5 +1,7 @@
 # Instructions that tell of the host
 
+The mechanism that this describes has gone: see [Running `cpu: free` from translations](translating-free.md).
+
 ## The problem
 
 `time()` through the vsyscall page gave the real date, and `xgetbv` gave 231 where `cpuid` promised 7. We had assumed that

@@ -78,6 +78,8 @@ rewritten, the short block lived on, while a restored run made a longer one at a
 The first translator and Capstone are gone. `cpu: free` still runs in place, with rewritten call sites, single steps and the return to a checkpoint: translating would cost it 14% on Corvid, and
 twice the time to start. Its long loops now use this translator, reading the file's original bytes. Long computations there got cheaper (Python 5.6 s from 10.5, Java 21 from 37), but a bare counting loop takes about three times as long to find, since the old translator unrolled it.
 
+`free` has [since been translated](translating-free.md) too.
+
 ## What is left
 
 Translations are for one worker, not one host, and are not kept between runs.

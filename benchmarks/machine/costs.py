@@ -20,8 +20,8 @@ class Cost:
 
 
 def all_costs(programs: Path) -> list[Cost]:
-    def guests(*options: object) -> Command:
-        return [str(programs / "run-guests"), "--cpu", "free", *map(str, options), "--"]
+    def guests(*options: object, cpu: str = "free") -> Command:
+        return [str(programs / "run-guests"), "--cpu", cpu, *map(str, options), "--"]
 
     def counted(name: str, count: int, command: Callable[[int], Command]) -> Cost:
         return Cost(name, count, command(count), command(0))
@@ -42,11 +42,11 @@ def all_costs(programs: Path) -> list[Cost]:
     return [
         workload("system call", "call", 10**7, guests()),
         workload("system call, x87 in use", "call-after-x87", 3 * 10**6, guests()),
-        workload("system call, measured", "call", 300_000, guests("--cpu", "measured")),
+        workload("system call, measured", "call", 300_000, guests(cpu="measured")),
         workload("system call, native", "call", 3 * 10**6, []),
         workload("clock read", "clock", 10**8, guests()),
         workload("rdtsc", "rdtsc", 10**7, guests()),
-        workload("rdtsc, measured", "rdtsc", 300_000, guests("--cpu", "measured")),
+        workload("rdtsc, measured", "rdtsc", 300_000, guests(cpu="measured")),
         workload("thread switch", "threads", 5 * 10**6, guests()),
         workload("process switch", "processes", 200_000, guests()),
         workload("mmap, touch, munmap", "map", 200_000, guests()),

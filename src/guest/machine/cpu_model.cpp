@@ -33,7 +33,7 @@ CpuidAnswer name_part(uint32_t part) {
   return name[part];
 }
 
-// `xsave` writes what the host has, whatever we say, so the sizes leave room for AVX-512 as Intel lays it out.
+// The sizes leave room for AVX-512 as Intel lays it out, since a program may use that without asking.
 CpuidAnswer xsave_layout(uint32_t subleaf) {
   switch (subleaf) {
     case 0:

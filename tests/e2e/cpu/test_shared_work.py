@@ -5,7 +5,7 @@ import pytest
 
 from support.held_locks import NOPS, share_of_held_time
 from support.memory_work import seconds_of
-from support.open_bugs import open_bug
+from support.open_bugs import on_the_way, open_bug
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 
@@ -26,8 +26,20 @@ def test_a_child_has_faults_of_its_own_on_a_file_on_the_disk(simclock):
     assert (first - again) * 1e9 / 500 > 200
 
 
+def share_of_bare_lock(simclock, each_round, forks):
+    take = f"for (long round = 0; __sync_lock_test_and_set(&locks->mutex.__align, 1);) {{ {each_round} }}"
+    lock = f"\n#define pthread_spin_lock(lock) ({{ {take} }})"
+    unlock = "\n#define pthread_spin_unlock(lock) __sync_lock_release(&locks->mutex.__align)"
+    return share_of_held_time(simclock, NOPS + lock + unlock, spins=1, forks=forks, calls=1)
+
+
 @pytest.mark.parametrize("forks", [0, 1], ids=["threads", "processes"])
 def test_cores_take_as_long_as_they_hold_a_lock_that_they_await_without_pause(simclock, forks):
-    lock = "\n#define pthread_spin_lock(lock) ({ while (__sync_lock_test_and_set(&locks->mutex.__align, 1)) {} })"
-    unlock = "\n#define pthread_spin_unlock(lock) __sync_lock_release(&locks->mutex.__align)"
-    assert share_of_held_time(simclock, NOPS + lock + unlock, spins=1, forks=forks, calls=1) > 0.9
+    assert share_of_bare_lock(simclock, "", forks) > 0.9
+
+
+@open_bug("a wait with no `pause` is known only by registers that stay the same")
+def test_cores_take_as_long_as_they_hold_a_lock_whose_waiters_count_their_rounds(simclock):
+    with on_the_way():
+        share = share_of_bare_lock(simclock, 'asm volatile("inc %0" : "+r"(round));', forks=0)
+    assert share > 0.9

@@ -51,6 +51,25 @@ std::optional<CaughtSignal> set_base(uint64_t& base, const Registers& registers,
   return std::nullopt;
 }
 
+struct InterruptFrame {
+  uint64_t rip, cs, rflags, rsp, ss;
+};
+
+std::optional<CaughtSignal> return_from_interrupt(Registers& registers) {
+  constexpr uint64_t kNestedTaskFlag = 0x4000;
+  if ((registers.rflags & kNestedTaskFlag) != 0) {
+    return protection_fault();
+  }
+  InterruptFrame frame{};
+  if (const auto fault = read_stack(mutable_bytes_of(frame), registers)) {
+    return fault;
+  }
+  registers.rip = frame.rip;
+  registers.rflags = HostCpu::as_guest_flags(frame.rflags);
+  registers.rsp = frame.rsp;
+  return std::nullopt;
+}
+
 }  // namespace
 
 bool is_absent(const ZydisDecodedInstruction& instruction) {
@@ -100,21 +119,6 @@ bool is_served(const Decoded& decoded) {
       return telltale_of(decoded.instruction) != Telltale::kNone || is_absent(decoded.instruction) ||
              changes_segments(decoded);
   }
-}
-
-std::optional<CaughtSignal> return_from_interrupt(Registers& registers) {
-  constexpr uint64_t kNestedTaskFlag = 0x4000;
-  if ((registers.rflags & kNestedTaskFlag) != 0) {
-    return protection_fault();
-  }
-  InterruptFrame frame{};
-  if (const auto fault = read_stack(mutable_bytes_of(frame), registers)) {
-    return fault;
-  }
-  registers.rip = frame.rip;
-  registers.rflags = HostCpu::as_guest_flags(frame.rflags);
-  registers.rsp = frame.rsp;
-  return std::nullopt;
 }
 
 std::optional<CaughtSignal> serve(Registers& registers, const Decoded* decoded) {

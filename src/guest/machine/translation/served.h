@@ -18,12 +18,6 @@ bool is_absent(const ZydisDecodedInstruction& instruction);
 // For the one at `rip`, which is no telltale. Null stands for bytes that are no instruction.
 std::optional<CaughtSignal> serve(Registers& registers, const Decoded* decoded);
 
-// The same for `iretq`, which pops this.
-struct InterruptFrame {
-  uint64_t rip, cs, rflags, rsp, ss;
-};
-std::optional<CaughtSignal> return_from_interrupt(Registers& registers);
-
 // The bytes of its memory operand in which it stores or finds where the last x87 instruction was. Empty for most.
 Range x87_site_in(const ZydisDecodedInstruction& instruction);
 
