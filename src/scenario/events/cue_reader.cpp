@@ -44,7 +44,6 @@ Duration parse_period(std::string_view text) {
 }
 
 void read_check(const Field& ready, Readiness& readiness) {
-  ready.allow_keys({"command", "every", "timeout", "retries", "start_period", "start_interval"});
   ready.read("every", readiness.every, parse_period);
   ready.read("timeout", readiness.timeout, parse_period);
   ready.read("start_period", readiness.start_period, parse_duration);
