@@ -32,10 +32,17 @@ std::string rounded(double slowdown) {
 
 void print_scenario(const scenario::Scenario& scenario) {
   size_t processes = 0;
-  size_t events = scenario.network.changes.size() + scenario.network.partitions.size();
+  size_t events =
+      scenario.network.partitions.size() +
+      std::ranges::count_if(scenario.network.changes, [](const auto& change) { return change.at != kNever; });
+  for (const scenario::CuedLinks::Track& track : scenario.network.cued_links.tracks) {
+    events += track.steps.size();
+  }
   for (const scenario::Guest& guest : scenario.guests) {
-    processes += guest.processes.size();
-    events += guest.events.size();
+    using Kind = scenario::GuestEvent::Kind;
+    processes += std::ranges::count(guest.processes, scenario::Process::Role::kRun, &scenario::Process::role);
+    events += std::ranges::count_if(
+        guest.events, [](const auto& event) { return event.kind != Kind::kRelease && event.kind != Kind::kMove; });
   }
   print_row("duration", fmt::format("{}, window {}, seed {}", format_duration(scenario.duration),
                                     format_duration(scenario.window), scenario.seed));

@@ -82,7 +82,9 @@ bool Timeline::may_start_programs(const scenario::Guest& guest) const {
 
 void Timeline::note_cue(const scenario::Guest& guest, CueId cue, Instant at) {
   if (cues_.try_emplace(cue, at).second) {
-    for (const GuestEvent& event : std::ranges::equal_range(cued_events(guest), cue, {}, cue_of)) {
+    const std::span<const GuestEvent> all = cued_events(guest);
+    for (const GuestEvent& event :
+         std::span(std::ranges::lower_bound(all, cue, {}, cue_of), std::ranges::upper_bound(all, cue, {}, cue_of))) {
       coming_.insert({at + event.cued.delay, &event - std::to_address(guest.events.end())});
     }
   }

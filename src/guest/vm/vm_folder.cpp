@@ -112,15 +112,14 @@ VmFolder::Boot VmFolder::boot(const scenario::Guest& guest, const kernel::NameSe
   fs::remove_all(path_ / "running");
   const int kernel = (kernel::HostPath::bundle() / guest::kBundledVmKernel).descriptor_for_mapping();
   auto translator = std::make_unique<Translator>();
-  return {
-      std::make_unique<KernelProcess>(kernel::descriptor_cache::path_for_others(kernel), command_line(guest, seed),
-                                      path_, disk_.descriptor(), translator->file()),
-      std::move(translator),
-      FileServer({what_init_needs(guest), etc_files(guest), std::exchange(is_disk_blank_, false),
-                  purpose == Purpose::kExport,
-                  has_name_server(guest) ? std::optional(BootPlan::Names{guest::world().names().entries(), names, seed})
-                                         : std::nullopt}),
-      disk_, kernel::DiskQueue(scenario::Disk{}, Random(seed, "disk"))};
+  return {std::make_unique<KernelProcess>(kernel::descriptor_cache::path_for_others(kernel), command_line(guest, seed),
+                                          path_, disk_.descriptor(), translator->file()),
+          std::move(translator),
+          FileServer({what_init_needs(guest), etc_files(guest), std::exchange(is_disk_blank_, false),
+                      purpose == Purpose::kExport,
+                      has_name_server(guest) ? std::optional(ServedNames{guest::world().names().entries(), names, seed})
+                                             : std::nullopt}),
+          disk_, kernel::DiskQueue(scenario::Disk{}, Random(seed, "disk"))};
 }
 
 }  // namespace simclock::vm

@@ -10,7 +10,7 @@
 
 namespace simclock::vm {
 
-NameService::NameService(const BootPlan::Names& names)
+NameService::NameService(const ServedNames& names)
     : book_(names.guests),
       server_(names.state, Random(names.seed, "dns")),
       socket_(check_call(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket")) {

@@ -12,7 +12,7 @@ namespace simclock::vm {
 // The name server of a VM whose names may fail or change. Any other has them all in /etc/hosts. A query raises SIGIO.
 class NameService {
  public:
-  explicit NameService(const BootPlan::Names& names);
+  explicit NameService(const ServedNames& names);
 
   void obey(const Order& order);
   // Takes the queries that have come, and sends the answers that are due. Returns when the next is.

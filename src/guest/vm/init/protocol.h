@@ -21,19 +21,19 @@ inline constexpr const char* kStagingFolder = "mnt";
 inline constexpr const char* kHostBootFolder = "boot";
 inline constexpr const char* kHostBundleFolder = "bundle";
 
-struct BootPlan {
-  struct Names {
-    std::vector<guest::NameBook::Entry> guests;
-    kernel::NameServer::State state;
-    uint64_t seed = 0;
-    SIMCLOCK_FIELDS(guests, state, seed)
-  };
+struct ServedNames {
+  std::vector<guest::NameBook::Entry> guests;
+  kernel::NameServer::State state;
+  uint64_t seed = 0;
+  SIMCLOCK_FIELDS(guests, state, seed)
+};
 
+struct BootPlan {
   scenario::Guest guest;
   std::map<std::string, std::string> etc_files;
   bool is_disk_blank = false;
-  bool only_exports = false;   // It hands back the files on the disk at once.
-  std::optional<Names> names;  // If init is to serve them.
+  bool only_exports = false;         // It hands back the files on the disk at once.
+  std::optional<ServedNames> names;  // If init is to serve them.
   SIMCLOCK_FIELDS(guest, etc_files, is_disk_blank, only_exports, names)
 };
 
