@@ -101,7 +101,11 @@ void GuestLoop::begin_work_on(const Inbox::Entry& entry) {
   if (FreeComputing* computing = cpu_.free_computing()) {
     computing->hidden_load().note_packet();
   }
-  kernel_.network().ip().charge_for_arrival(entry.packet);
+  IpLayer& ip = kernel_.network().ip();
+  if (ip.is_in_train(entry.packet)) {
+    return inbox_.begin_work({kernel_.now(), entry.due + receive_delay_});
+  }
+  ip.charge_for_arrival(entry.packet);
   cpu_.dispatch();
   const Scheduler& scheduler = kernel_.scheduler();
   const uint8_t core = scheduler.latest_interrupted();
@@ -114,8 +118,8 @@ void GuestLoop::end_work_on(const Inbox::Entry& entry) {
     anticipate_packets();
   }
   --anticipated_;
-  kernel_.scheduler().go_on_with_interrupt(entry.work.core);
   IpLayer& ip = kernel_.network().ip();
+  entry.work.core ? kernel_.scheduler().go_on_with_interrupt(*entry.work.core) : ip.charge_for_arrival(entry.packet);
   ip.time_in_work = kernel_.now() - entry.work.began;
   kernel_.network().receive(entry.packet);
   ip.time_in_work = 0ns;

@@ -45,6 +45,7 @@ void Board::boot_until(Instant instant) {
 
 void Board::resume(simclock_reply_kind kind, Instant at, Instant limit, ByteView payload) {
   told_writeback_ = writeback_;
+  const bool is_in_train = kind == SIMCLOCK_PACKET && kernel_prices_ && kernel_prices_->is_in_train(payload);
   kernel_->reply({.kind = kind,
                   .time = to_uptime(at),
                   .free_until = to_uptime(std::min(limit, at + kLongestSilence)),
@@ -53,6 +54,7 @@ void Board::resume(simclock_reply_kind kind, Instant at, Instant limit, ByteView
                   .writeback = writeback_ == kForever ? 0 : static_cast<uint64_t>(writeback_.count()),
                   .price = kind == SIMCLOCK_PACKET ? price_of(&scenario::Profile::packet_received, payload) : 0,
                   .acts_at = to_uptime(last_packet_due_ + guest::world().scenario().network.receive_delay),
+                  .is_in_train = is_in_train ? 1U : 0U,
                   .prices = kernel_prices_ ? kernel_prices_->fixed() : simclock_prices{}},
                  payload);
   serve();

@@ -48,6 +48,11 @@ uint64_t KernelPrices::of_packet(scenario::Price price, ByteView packet) {
   return count(packets_.of(profile_, price, parsed ? parsed->header.protocol : 0, packet.size()));
 }
 
+bool KernelPrices::is_in_train(ByteView packet) const {
+  const auto parsed = kernel::parse_ip_packet(packet);
+  return parsed && packets_.is_in_train(parsed->header.protocol, packet.size());
+}
+
 uint64_t KernelPrices::of_looped(uint8_t protocol, size_t size) {
   const uint64_t sending = count(packets_.of(profile_, &Profile::packet_sent, protocol, size));
   return sending + count(packets_.of(profile_, &Profile::packet_received, protocol, size));

@@ -15,6 +15,7 @@ class KernelPrices {
   [[nodiscard]] const simclock_prices& fixed() const { return fixed_; }
   [[nodiscard]] uint64_t of_call(uint64_t number) const;
   uint64_t of_packet(scenario::Price price, ByteView packet);
+  [[nodiscard]] bool is_in_train(ByteView packet) const;
   uint64_t of_looped(uint8_t protocol, size_t size);
 
  private:

@@ -12,6 +12,8 @@ class PacketPrices {
  public:
   explicit PacketPrices(size_t mtu) : mtu_(mtu) {}
 
+  // A core that takes in a train polls for more, so such a packet does not wait for one to wake.
+  [[nodiscard]] bool is_in_train(uint8_t protocol, size_t size) const;
   // `price` is that of sending or of receiving, and `size` includes the IP header.
   scenario::Picoseconds of(const scenario::Profile& prices, scenario::Price price, uint8_t protocol, size_t size);
 

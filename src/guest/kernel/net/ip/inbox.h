@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "guest/kernel/core/mailbox.h"
@@ -14,7 +15,7 @@ class Inbox {
   struct Work {
     Instant began;
     Instant ends;
-    uint8_t core = 0;
+    std::optional<uint8_t> core;  // The one that has been charged, if any has yet.
   };
   struct Entry {
     Instant due;
@@ -45,14 +46,13 @@ class Inbox {
     Instant began;
     Instant ends;
     uint32_t size;
-    uint32_t core;
+    std::optional<uint8_t> core;
   };
 
   [[nodiscard]] Entry at(size_t offset) const {
     const auto header = load<Header>(queue_.front() + offset);
-    return {header.due,
-            {header.began, header.ends, static_cast<uint8_t>(header.core)},
-            {queue_.front() + offset + sizeof header, header.size}};
+    return {
+        header.due, {header.began, header.ends, header.core}, {queue_.front() + offset + sizeof header, header.size}};
   }
   [[nodiscard]] size_t bytes_at(size_t offset) const { return sizeof(Header) + at(offset).packet.size(); }
   void find_next_step();

@@ -104,6 +104,10 @@ void IpLayer::charge_for_arrival(ByteView packet) {
   charge(&scenario::Profile::packet_received, packet[offsetof(iphdr, protocol)], packet.size());
 }
 
+bool IpLayer::is_in_train(ByteView packet) const {
+  return packet_prices_.is_in_train(packet[offsetof(iphdr, protocol)], packet.size());
+}
+
 void IpLayer::charge(scenario::Price price, uint8_t protocol, size_t size) {
   const scenario::Picoseconds cost = packet_prices_.of(kernel_.profile(), price, protocol, size);
   kernel_.charge(std::chrono::duration_cast<Duration>(cost));

@@ -86,6 +86,7 @@ class IpLayer {
 
   // For a packet that has come from the link or the loopback.
   void charge_for_arrival(ByteView packet);
+  [[nodiscard]] bool is_in_train(ByteView packet) const;
   // The real time at which the kernel began to work on the packet that the protocols now have.
   [[nodiscard]] Duration arrival_time() const { return kernel_.realtime() - time_in_work; }
 

@@ -12,7 +12,7 @@ static struct net_device* device;
 static struct napi_struct poller;
 // They have no limit, so nothing is lost between the wire and the stack.
 static struct sk_buff_head arrivals;
-static struct sk_buff_head in_work;  // The core has been charged for these.
+static struct sk_buff_head in_work;  // The stack gets each of these when its time comes.
 
 static unsigned int network_mtu = ETH_DATA_LEN;
 core_param(mtu, network_mtu, uint, 0);
@@ -32,6 +32,7 @@ bool simclock_nic_is_full(void) { return held.size != 0; }
 struct notes {
   u64 price;
   u64 acts_at;
+  bool is_in_train;
 };
 
 static struct notes* notes_of(struct sk_buff* buffer) { return (struct notes*)buffer->cb; }
@@ -65,7 +66,8 @@ static bool queue_arrival(const struct simclock_answer* packet, gfp_t how) {
   if (!buffer) {
     return false;
   }
-  *notes_of(buffer) = (struct notes){.price = packet->reply.price, .acts_at = packet->reply.acts_at};
+  *notes_of(buffer) = (struct notes){
+      .price = packet->reply.price, .acts_at = packet->reply.acts_at, .is_in_train = packet->reply.is_in_train};
   skb_reset_mac_header(buffer);
   buffer->protocol = htons(ETH_P_IP);
   skb_queue_tail(&arrivals, buffer);
@@ -102,8 +104,10 @@ static void begin_work_on_arrivals(void) {
     device->stats.rx_packets++;
     device->stats.rx_bytes += buffer->len;
     __net_timestamp(buffer);
-    simclock_owe(notes->price);
-    notes->acts_at = max(notes->acts_at, time_travel_now() + simclock_interrupts_ns_left());
+    if (!notes->is_in_train) {
+      simclock_owe(notes->price);
+      notes->acts_at = max(notes->acts_at, time_travel_now() + simclock_interrupts_ns_left());
+    }
     skb_queue_tail(&in_work, buffer);
   }
 }
@@ -118,7 +122,11 @@ static int poll_arrivals(struct napi_struct* napi, int budget) {
       time_travel_add_event_rel(&end_of_work, notes_of(next)->acts_at - time_travel_now());
       break;
     }
-    simclock_keep_core_awake();
+    if (notes_of(next)->is_in_train) {
+      simclock_owe(notes_of(next)->price);
+    } else {
+      simclock_keep_core_awake();
+    }
     netif_receive_skb(skb_dequeue(&in_work));
   }
   if (done < budget) {

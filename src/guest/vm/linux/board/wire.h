@@ -106,5 +106,6 @@ struct simclock_reply {
   __u64 writeback;                // Everything is synced this long after the oldest unsynced write. 0 for never.
   __u64 price;                    // In picoseconds, also of a packet that leaves or arrives.
   __u64 acts_at;                  // The stack may not have the packet that arrives before this.
+  __u64 is_in_train;              // It does not wait for a core to wake, and is paid for afterwards.
   struct simclock_prices prices;  // From now on.
 };
