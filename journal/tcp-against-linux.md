@@ -48,8 +48,8 @@ that gave the same exact clean flows and the right incast.
 
 ## What we left
 
-Linux's timers fire 2% to 5% late, because its timer wheel rounds up. That depends on the kernel's tick, so ours stay
-exact. The 46,080 bytes also depend on how the kernel was configured, and we follow our own guest kernel.
+Linux's timers fire 2% to 5% late, because its timer wheel rounds up. That depends on the kernel's tick, so ours stayed
+exact. That was [wrong for short ones](bug-small-incasts-ran-too-fast.md). The 46,080 bytes also depend on how the kernel was configured, and we follow our own guest kernel.
 
 ## The last 11%
 
