@@ -11,7 +11,9 @@ namespace {
 
 class RingTest : public ::testing::Test {
  protected:
-  static size_t size_of(uint32_t number) { return kIpHeaderBytes + number * 97 % (kLargestMtu - kIpHeaderBytes + 1); }
+  [[nodiscard]] size_t size_of(uint32_t number) const {
+    return kIpHeaderBytes + number * 97 % (mtu_ - kIpHeaderBytes + 1);
+  }
 
   bool push(uint32_t number) {
     const Bytes contents(size_of(number), number);
@@ -26,6 +28,7 @@ class RingTest : public ::testing::Test {
     });
   }
 
+  size_t mtu_ = kLargestMtu;
   Ring::Positions positions_{};
   Bytes memory_ = Bytes(Ring::kBytes);
   Ring ring_{positions_, memory_.data()};
@@ -33,6 +36,7 @@ class RingTest : public ::testing::Test {
 };
 
 TEST_F(RingTest, StaysNearItsFrontWhileItIsEmptiedOften) {
+  mtu_ = kEthernetMtu;
   for (uint32_t number = 0; number < 10'000; ++number) {
     ASSERT_TRUE(push(number));
     if (number % 5 == 4) {
