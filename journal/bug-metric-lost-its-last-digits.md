@@ -10,4 +10,7 @@
 
 **Test.** `test_a_whole_number_of_up_to_64_bits_keeps_every_digit`.
 
-**Cost.** Twice the memory for each line that matches. `verify` still compares figures as `double`s, so that it passes a summary which a tool such as `jq` has rewritten.
+**Cost.** Twice the memory for each line that matches.
+
+**`verify` passed a change in those digits,** since `metrics.json` had doubles. It now has such a figure as an integer, which must match exactly, so
+a summary whose digits a tool has rounded fails. What earlier releases kept is still compared as doubles. Test: `test_verify_sees_a_change_in_the_last_digit`.

@@ -169,7 +169,7 @@ void describe_metrics(Summary& summary, const scenario::Scenario& scenario, cons
   if (has_other_figure) {
     return;
   }
-  records::keep_metrics(results, measurements.figures, measurements.computed);
+  records::keep_metrics(results, measurements);
   for (const std::string& warning : measurements.warnings) {
     add_warning(summary, warning);
   }
@@ -192,11 +192,15 @@ void describe_events(Summary& summary, const scenario::Scenario& scenario, const
       add_warning(summary, wait);
     }
   }
+  const auto names_of = [&](const std::vector<GuestId>& guests) {
+    std::vector<std::string> names;
+    std::ranges::transform(guests, std::back_inserter(names),
+                           [&](GuestId guest) { return scenario.guests[guest].name; });
+    return names;
+  };
   for (const records::PastEvent& event : records::past_events(scenario, history, run.manifest.limit())) {
-    summary.events.push_back({to_ns(event.at), event.action, {}, event.text});
-    for (const GuestId guest : event.guests) {
-      summary.events.back().guests.push_back(scenario.guests[guest].name);
-    }
+    summary.events.push_back({to_ns(event.at), event.action, names_of(event.guests), event.text});
+    std::ranges::transform(event.sides, std::back_inserter(summary.events.back().sides), names_of);
   }
   if (const auto missed = std::ranges::find(summary.events, "nobody", &Summary::Event::action);
       missed != summary.events.end()) {

@@ -22,10 +22,20 @@ void from_json(const nlohmann::json& json, Summary::Figure& figure) {
   figure.whole = json.is_number_integer() ? std::optional(json.get<long double>()) : std::nullopt;
 }
 
+void to_json(nlohmann::json& json, const Summary::Event& event) {
+  json = {{"at_ns", event.at_ns}, {"action", event.action}, {"guests", event.guests}, {"text", event.text}};
+  if (!event.sides.empty()) {
+    json["sides"] = event.sides;
+  }
+}
+void from_json(const nlohmann::json& json, Summary::Event& event) {
+  event = {json.value("at_ns", event.at_ns), json.value("action", event.action), json.value("guests", event.guests),
+           json.value("text", event.text), json.value("sides", event.sides)};
+}
+
 SIMCLOCK_JSON_KEYS(Summary::Packets, sent, delivered, dropped)
 SIMCLOCK_JSON_KEYS(Summary::Range, min, max)
 SIMCLOCK_JSON_KEYS(Summary::Tcp, retransmits, timeouts)
-SIMCLOCK_JSON_KEYS(Summary::Event, at_ns, action, guests, text)
 SIMCLOCK_JSON_KEYS(Summary::Recovery, lost, cause, at_ns, resumed_from_ns, wall_seconds)
 SIMCLOCK_JSON_KEYS(Summary, run, status, reason, digest, virtual_seconds, wall_seconds, slowdown, guests, routers,
                    hosts, packets, lateness_ns, tcp, messages_between_hosts, saved_until_ns, copies,

@@ -38,6 +38,7 @@ struct Summary {
     std::string action;
     std::vector<std::string> guests;
     std::string text;
+    std::vector<std::vector<std::string>> sides;  // Only a partition has them.
   };
   struct Recovery {
     std::string lost;

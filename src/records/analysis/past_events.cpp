@@ -151,8 +151,8 @@ void add_partitions(const Scenario& scenario, const events::Decisions& decisions
     }
     const std::string what = fmt::format("{}", fmt::join(lists, " | "));
     past.push_back({partitions.span_of(partition).first, "partition", all,
-                    (partition.one_way ? "One-way partition: " : "Partition: ") + what});
-    past.push_back({partitions.span_of(partition).second, "heal", all, "Partition healed: " + what});
+                    (partition.one_way ? "One-way partition: " : "Partition: ") + what, sides});
+    past.push_back({partitions.span_of(partition).second, "heal", all, "Partition healed: " + what, sides});
   }
 }
 

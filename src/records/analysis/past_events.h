@@ -18,6 +18,7 @@ struct PastEvent {
   std::string action;           // As docs/events.md lists them.
   std::vector<GuestId> guests;  // Of a partition, side after side.
   std::string text;
+  std::vector<std::vector<GuestId>> sides{};  // Of a partition.
 };
 
 // What the scenario alone does not tell of a run's events.

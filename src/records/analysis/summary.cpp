@@ -15,12 +15,22 @@ std::filesystem::path metrics_path(const std::filesystem::path& results) {
   return records_folder(results) / "metrics.json";
 }
 
-// A tool that rewrites the summary may leave out a figure's ".0".
-std::string text_of_metrics(Json figures) {
-  for (Json& figure : figures) {
-    figure = figure.is_number() ? Json(figure.get<double>()) : figure;
+// A tool that rewrites the summary may leave out a figure's ".0". Up to 0.6.0 every figure was kept as a double, though
+// the summary had all digits of a large whole one. On x86-64 a long double holds those exactly.
+bool agrees(const Json& kept, const Json& in_summary) {
+  if (!kept.is_number() || !in_summary.is_number()) {
+    return kept == in_summary;
   }
-  return figures.dump();
+  return kept.is_number_integer() ? kept.get<long double>() == in_summary.get<long double>()
+                                  : kept.get<double>() == in_summary.get<double>();
+}
+
+bool all_agree(const Json& kept, const Json& in_summary) {
+  bool do_agree = kept.size() == in_summary.size();
+  for (const auto& [name, figure] : kept.items()) {
+    do_agree = do_agree && in_summary.contains(name) && agrees(figure, in_summary.at(name));
+  }
+  return do_agree;
 }
 
 }  // namespace
@@ -42,7 +52,7 @@ RecordsSummary read_summary(const std::filesystem::path& results) {
                         Duration{lateness.at("max").get<int64_t>()}};
     }
     if (json.value("ended", false)) {
-      summary.metrics = text_of_metrics(json.value("metrics", Json::object()));
+      summary.metrics = json.value("metrics", Json::object()).dump();
     }
     return summary;
   } catch (const std::exception& error) {
@@ -50,14 +60,18 @@ RecordsSummary read_summary(const std::filesystem::path& results) {
   }
 }
 
-void keep_metrics(const std::filesystem::path& results, const std::map<std::string, double>& figures,
-                  const std::map<std::string, double>& computed) {
+void keep_metrics(const std::filesystem::path& results, const Measurements& measurements) {
+  Json figures = measurements.figures;
+  for (const auto& [name, whole] : measurements.wholes) {
+    figures[name] = whole < 0 ? Json(static_cast<int64_t>(whole)) : Json(static_cast<uint64_t>(whole));
+  }
   Json names = Json::array();
-  for (const auto& [name, value] : computed) {
+  for (const auto& [name, value] : measurements.computed) {
     names.push_back(name);
   }
   if (!figures.empty()) {
-    write_json_file(metrics_path(results), {{"metrics", figures}, {"computed", names}, {"as_decimals", computed}},
+    write_json_file(metrics_path(results),
+                    {{"metrics", figures}, {"computed", names}, {"as_decimals", measurements.computed}},
                     write_file_durably);
   }
 }
@@ -66,12 +80,13 @@ bool has_figures_of_old_release(const SavedRun& run) {
   return !std::filesystem::exists(metrics_path(run.folder)) && run.has_old_segments();
 }
 
-std::optional<std::string> kept_metrics(const SavedRun& run, const std::string& in_summary) {
+std::optional<std::string> other_metrics_kept(const SavedRun& run, const std::string& in_summary) {
   if (std::filesystem::exists(metrics_path(run.folder))) {
-    return read_json_file(metrics_path(run.folder), std::nullopt,
-                          [](const Json& json) { return text_of_metrics(json.at("metrics")); });
+    const Json kept =
+        read_json_file(metrics_path(run.folder), std::nullopt, [](const Json& json) { return json.at("metrics"); });
+    return all_agree(kept, Json::parse(in_summary)) ? std::nullopt : std::optional(kept.dump());
   }
-  const bool has_any = !run.scenario.metrics.empty() || in_summary != text_of_metrics(Json::object());
+  const bool has_any = !run.scenario.metrics.empty() || in_summary != Json::object().dump();
   if (has_any && !has_figures_of_old_release(run)) {
     throw DamagedRecords(metrics_path(run.folder).string() +
                          " is missing, so nothing vouches for the summary's metrics; `collect` takes them again");

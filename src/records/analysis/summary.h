@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "records/analysis/metrics.h"
 #include "records/analysis/saved_run.h"
 #include "records/store/manifest.h"
 #include "records/store/totals.h"
@@ -25,13 +26,12 @@ struct RecordsSummary {
 RecordsSummary read_summary(const std::filesystem::path& results);
 
 // records/metrics.json: the figures as they were taken, so that the summary can be held against them. NaN is null.
-void keep_metrics(const std::filesystem::path& results, const std::map<std::string, double>& figures,
-                  const std::map<std::string, double>& computed);
+void keep_metrics(const std::filesystem::path& results, const Measurements& measurements);
 // Whether the summary has the only copy of its figures by right: a release up to 0.3.0 took them, by other rules.
 bool has_figures_of_old_release(const SavedRun& run);
-// As in RecordsSummary, for a run that has ended. Nothing if none were kept. Throws DamagedRecords, also if they are
-// lost.
-std::optional<std::string> kept_metrics(const SavedRun& run, const std::string& in_summary);
+// For a run that has ended: the figures that were kept, as in RecordsSummary, if the summary's differ from them. Throws
+// DamagedRecords, also if they are lost.
+std::optional<std::string> other_metrics_kept(const SavedRun& run, const std::string& in_summary);
 
 struct ComputedMetric {
   double figure = 0;

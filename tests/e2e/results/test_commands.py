@@ -1,5 +1,6 @@
 """What the commands say about themselves, and about a run that went wrong."""
 
+import json
 import re
 import signal
 import subprocess
@@ -58,3 +59,14 @@ def test_a_group_can_be_named_in_logs(simclock):
     run = simclock.run("{duration: 1s, guests: {db: {count: 2, run: hostname}, dbx: {run: hostname}}}")
     assert sorted(line.split()[-1] for line in simclock("logs", run.dir, "db").stdout.splitlines()) == ["db0", "db1"]
     assert "did you mean 'dbx'?" in simclock("logs", run.dir, "dxb", status=2).stderr
+
+
+def test_the_summary_names_each_side_of_a_partition(simclock):
+    guests = {"db": {"count": 12, "run": "sleep 9", "expect": "running"}}
+    events = [{"at": "1s", "partition": [{"any": "db", "count": 5}, "db"], "for": "1s"}, {"at": "2.5s", "pause": "db0"}]
+    run = simclock.run({"duration": "3s", "guests": guests, "events": events})
+    [recorded] = json.loads((run.dir / "records/network.json").read_text())["partitions"]
+    sides = [[f"db{guest}" for guest in sorted(side)] for side in recorded["sides"]]
+    assert [len(side) for side in sides] == [5, 7]
+    simclock("collect", run.dir)
+    assert [event.get("sides") for event in run.summary["events"]] == [sides, sides, None]

@@ -100,3 +100,18 @@ def test_a_wildcard_takes_the_groups_beside_the_guests_that_it_matches(simclock)
     guests = {"dbserver": {"count": 2, "run": "echo hi"}, "webserver": {"run": "echo hi"}}
     run = simclock.run({"duration": "1s", "guests": guests})
     assert len(simclock("logs", run.dir, "*server").stdout.splitlines()) == 3
+
+
+@pytest.mark.parametrize("figure", [2**53 + 1, 2**64 - 2, -(2**63) + 1])
+def test_verify_sees_a_change_in_the_last_digit(simclock, figure):
+    metrics = {"v": {"match": "v=(.*)", "reduce": "max"}, "n": {"match": "v", "reduce": "count"}}
+    run = simclock.run({"duration": "1s", "guests": {"g": {"run": f"echo v={figure}"}}, "metrics": metrics})
+    summary = run.summary
+    for claimed, status in (figure, 0), (figure - 1, 1), (float(figure), 1):
+        (run.dir / "summary.json").write_text(json.dumps(summary | {"metrics": {"v": claimed, "n": 1}}))
+        simclock("verify", run.dir, status=status)
+    # As 0.6.0 kept it.
+    kept = run.dir / "records/metrics.json"
+    kept.write_text(json.dumps(json.loads(kept.read_text()) | {"metrics": {"v": float(figure), "n": 1.0}}))
+    (run.dir / "summary.json").write_text(json.dumps(summary))
+    run.verify()

@@ -153,8 +153,7 @@ void check_summary(const SavedRun& run, const Totals& recorded, Findings& findin
                                                to_ns(summary.saved_until), to_ns(run.manifest.limit())));
   }
   compare_totals(summary.totals, recorded, findings);
-  if (const auto kept = summary.metrics ? kept_metrics(run, *summary.metrics) : std::nullopt;
-      kept && kept != summary.metrics) {
+  if (const auto kept = summary.metrics ? other_metrics_kept(run, *summary.metrics) : std::nullopt) {
     findings.fail(Check::kSummary, fmt::format("metrics is {}, but the records give {}", *summary.metrics, *kept));
   }
 }
