@@ -13,9 +13,9 @@ std::string Ipv4Address::text() const {
 }
 
 std::string_view name_of(Fate fate) {
-  static constexpr std::array<std::string_view, 9> kNames = {"delivered", "in_flight", "queue_full",
-                                                             "loss",      "link_down", "no_route",
-                                                             "partition", "guest_off", "guest_paused"};
+  static constexpr std::array<std::string_view, 10> kNames = {"delivered",    "in_flight",  "queue_full", "loss",
+                                                              "link_down",    "no_route",   "partition",  "guest_off",
+                                                              "guest_paused", "ttl_expired"};
   return kNames.at(static_cast<size_t>(fate));
 }
 

@@ -43,8 +43,10 @@ enum class Fate : uint8_t {
   kNoRoute,
   kPartition,
   kGuestOff,
-  kGuestPaused
+  kGuestPaused,
+  kTtlExpired
 };
+inline constexpr Fate kLastFate = Fate::kTtlExpired;
 std::string_view name_of(Fate fate);
 
 }  // namespace simclock

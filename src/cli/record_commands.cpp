@@ -94,8 +94,7 @@ std::vector<Fate> fates_named(const std::vector<std::string>& names) {
   for (const std::string& name : names) {
     const size_t before = fates.size();
     std::vector<std::string_view> known{"dropped"};
-    for (auto fate = Fate::kDelivered; fate <= Fate::kGuestPaused;
-         fate = static_cast<Fate>(static_cast<int>(fate) + 1)) {
+    for (auto fate = Fate::kDelivered; fate <= kLastFate; fate = static_cast<Fate>(static_cast<int>(fate) + 1)) {
       known.push_back(name_of(fate));
       if (name == name_of(fate) || (name == "dropped" && fate > Fate::kInFlight)) {
         fates.push_back(fate);

@@ -11,8 +11,8 @@
 namespace simclock::guest {
 
 // Which packets a guest's kills and pauses cost it. That follows from the scenario and the times of delivery alone, so
-// it is the same for every kind of guest. A packet that a paused guest's NIC keeps counts as delivered here: see
-// Pauses.
+// it is the same for every kind of guest. A packet that a paused guest's NIC keeps counts as delivered here, even if
+// the scenario foretells its loss, so that it is recorded in one way however that comes about: see Pauses.
 class Reception {
  public:
   using Events = std::span<const scenario::GuestEvent>;
@@ -29,7 +29,7 @@ class Reception {
     if (state_ != State::kPaused) {
       return state_ == State::kOff ? Fate::kGuestOff : Fate::kDelivered;
     }
-    if (held_ == kReceiveRingPackets || !will_resume(events, end)) {
+    if (held_ == kReceiveRingPackets) {
       return Fate::kGuestPaused;
     }
     ++held_;
@@ -71,16 +71,6 @@ class Reception {
       }
     }
     return killed;
-  }
-
-  // What the NIC holds is lost too if the pause ends in a kill, or never.
-  [[nodiscard]] bool will_resume(Events events, Instant end) const {
-    for (Reception walk = *this; walk.next_event_ < events.size() && events[walk.next_event_].at < end;) {
-      if (const bool killed = walk.pass_instant(events); killed || walk.state_ == State::kRunning) {
-        return !killed;
-      }
-    }
-    return false;
   }
 
   uint32_t next_event_ = 0;

@@ -166,12 +166,17 @@ void Recorder::packet(uint32_t local, const PacketRecord& record) {
   }
 }
 
-void Recorder::packet_kept(uint32_t local) { ++state_->guests[local].packets.more_kept; }
+void Recorder::packet_kept(uint32_t local, Instant due) {
+  Block& block = state_->guests[local].packets;
+  ++block.more_kept;
+  block.withheld += withheld_hash(due);
+}
 
-void Recorder::kept_packet_gone(uint32_t local, bool is_lost) {
+void Recorder::kept_packet_gone(uint32_t local, Instant due, bool is_lost) {
   Block& block = state_->guests[local].packets;
   --block.more_kept;
   block.kept_and_lost += is_lost ? 1 : 0;
+  block.withheld -= is_lost ? 0 : withheld_hash(due);
 }
 
 void Recorder::output(uint32_t local, Instant at, guest::OutputStream stream, ByteView text) {

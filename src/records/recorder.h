@@ -36,9 +36,9 @@ class Recorder {
   void sent(uint32_t local, Instant sent, GuestId destination);
   void packet(uint32_t local, const PacketRecord& record);
   // A paused guest's NIC has taken in a packet that was recorded as delivered.
-  void packet_kept(uint32_t local);
+  void packet_kept(uint32_t local, Instant due);
   // The pause is over, and the guest has got that packet or has been killed.
-  void kept_packet_gone(uint32_t local, bool is_lost);
+  void kept_packet_gone(uint32_t local, Instant due, bool is_lost);
   void output(uint32_t local, Instant at, guest::OutputStream stream, ByteView text);
   void grant(uint32_t local, Instant horizon, Instant latest_read);
   void port(const PortSample& sample);

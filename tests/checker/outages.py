@@ -38,15 +38,6 @@ def outages_of(events):
     return outages + ([Outage(kind, start, NEVER, False)] if kind else [])
 
 
-def was_open(evidence, packet, outage):
-    """Whether a pick that had yet to be made when the packet came could decide how its pause ends."""
-    return outage.kind == "guest_paused" and any(
-        packet.delivered < evidence.run["picks"][event["pick"]]["at_ns"] <= outage.end
-        for event in evidence.run["guests"][packet.destination]["events"]
-        if "pick" in event and event["kind"] in (*UNDOES, *UNDOES.values())
-    )
-
-
 def kept_packets_are_counted(evidence, chapters, kept):
     """A packet that a NIC keeps is recorded as delivered, and only these counts take that back."""
     end = evidence.shown_until
@@ -74,20 +65,19 @@ def guests_lose_what_their_events_say(evidence):
     if evidence.run["trace"] == "off" or not (any(outages) or evidence.is_witness):
         return
     chapters = evidence.versions if evidence.is_witness else evidence.library.chapters(with_packets=True)
-    held, kept = Counter(), []
+    held, kept, overflowed = Counter(), [], set()
     for packet in (packet for versions in chapters.values() for packet in versions[0].packets):
         own = outages[packet.destination]
         if packet.drop in ("guest_off", "guest_paused"):
+            overflowed |= {packet.destination} if packet.drop == "guest_paused" else set()
             if not any(outage.kind == packet.drop and outage.end > packet.sent for outage in own):
                 yield f"{packet} met no {'kill' if packet.drop == 'guest_off' else 'pause'}"
         elif packet.delivered is not None and packet.delivered < evidence.run["duration_ns"]:
             for outage in (outage for outage in own if outage.start <= packet.delivered < outage.end):
                 held[packet.destination, outage] += 1
                 kept += [(packet, outage)] if outage.kind == "guest_paused" else []
-                may_be_kept = outage.resumed or was_open(evidence, packet, outage)
-                if not may_be_kept or held[packet.destination, outage] > RING:
+                if outage.kind == "guest_off" or held[packet.destination, outage] > RING:
                     yield f"{packet} was delivered to a guest that was {outage.kind.removeprefix('guest_')}"
-    if all(segment.version >= 3 for segment in evidence.library.segments.values()):
-        yield from kept_packets_are_counted(evidence, chapters, kept)
-    elif any(not outage.resumed for _, outage in kept):
-        yield "a packet was delivered to a guest that was paused, and never resumed"
+    for guest in overflowed - {guest for (guest, _), packets in held.items() if packets >= RING}:
+        yield f"{evidence.names[guest]} lost packets as they came in a pause, though its NIC had room"
+    yield from kept_packets_are_counted(evidence, chapters, kept)

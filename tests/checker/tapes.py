@@ -15,12 +15,13 @@ HEAD = struct.Struct("<8sQIIQQQQQQQ")
 COLUMNS = """directory hashes runs flow_low flow_high new_flows outcomes sizes gap_low gap_middle gap_high latencies mishaps
 slots new_skeletons surprises ids sequences acks windows clocks echoes checksums tails
 outputs output_text grants port_numbers port_packets port_bytes port_queues port_drops files""".split()
-DROPS = {2: "queue_full", 3: "loss", 4: "link_down", 5: "no_route", 6: "partition", 7: "guest_off", 8: "guest_paused"}
+DROPS = dict(enumerate("queue_full loss link_down no_route partition guest_off guest_paused ttl_expired".split(), 2))
 
 # A dropped packet has no arrival and no delivery, and any other has no drop. `ends` are its addresses and ports.
 Packet = namedtuple("Packet", "sent source destination protocol ends size arrival delivered drop")
 Directory = namedtuple("Directory", "guests window payloads sections")
-# `counts` are of packet runs, outputs and grants. Each block is its guest and what it adds to the digest.
+# `counts` are of packet runs, outputs and grants. Each block is its guest, what it adds to the digest of version 5,
+# and the delivery times that may lie past the end.
 Section = namedtuple("Section", "interval counts blocks kept")
 # What a paused guest's NIC keeps after an interval, less what it kept before; and how many a kill destroyed in it.
 Kept = namedtuple("Kept", "more lost")
@@ -89,6 +90,21 @@ class Segment:
         return Directory(guests, window, payloads, sections)
 
 
+def mix(word):
+    for shift, factor in (30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB):
+        word = (word ^ word >> shift) * factor % 2**64
+    return word ^ word >> 31
+
+
+def digest_of(segments, guests, end):
+    """Of a completed run that had one epoch."""
+    words = [0] * guests
+    for section in (section for segment in segments for section in segment.directory().sections):
+        for guest, word, dues in section.blocks:
+            words[guest] += word + sum(mix((mix(due) + 2) % 2**64) for due in dues if due >= end)
+    return xxhash.xxh3_128_hexdigest(b"".join((word % 2**64).to_bytes(8, "little") for word in words))
+
+
 def read_guests(cursor):
     return list(accumulate(cursor.signed() for _ in range(cursor.number())))
 
@@ -101,12 +117,13 @@ def read_blocks(cursor, hashes, interval, guests, version):
         count, block_hash, bytes_hash = cursor.number(), hashes.word(), hashes.word() if stream == 0 else 0
         if stream == 0 and version >= 3:
             kept[guests[position]] = Kept(cursor.signed(), cursor.number())
+        withheld, dues = cursor.number() if stream == 0 and version >= 5 else 0, []
         if stream == 0 and cursor.number() < count:
             cursor.signed(), cursor.signed()
-            for _ in range(cursor.number()):
-                cursor.signed()
+            steps = [cursor.signed() for _ in range(cursor.number())]
+            dues = [(interval + 1) * INTERVAL + later for later in accumulate(steps)]
         words = struct.pack("<5Q", interval, stream, count, block_hash, bytes_hash)
-        blocks.append((guests[position], xxhash.xxh3_64_intdigest(words)))
+        blocks.append((guests[position], (xxhash.xxh3_64_intdigest(words) if count else 0) + withheld, dues))
     return blocks, kept
 
 

@@ -27,12 +27,12 @@ bool must_land_on_time(const scenario::Scenario& scenario, const scenario::Guest
          });
 }
 
-// At the router that is about to send it by `port`. The fate is one that the readers of earlier releases know.
+// At the router that is about to send it by `port`.
 void lower_ttl(Transit& packet) {
   if (packet.ttl > 1) [[likely]] {
     --packet.ttl;
   } else if (packet.may_expire != 0) {
-    packet.fate = Fate::kNoRoute;
+    packet.fate = Fate::kTtlExpired;
     packet.dropped_at = packet.port;
   }
 }

@@ -157,7 +157,7 @@ void GuestPool::follow_kept_packets(uint32_t local, Instant horizon) {
   GuestStatus& status = statuses_[local];
   for (; status.kept_recorded < status.kept.size() && status.kept[status.kept_recorded] < horizon;
        ++status.kept_recorded) {
-    recorder_.packet_kept(local);
+    recorder_.packet_kept(local, status.kept[status.kept_recorded]);
   }
   const guest::Pauses pauses(outages_[local].at(horizon - 1ns, world_.scenario(), status.guest, decisions_));
   uint32_t gone = 0;
@@ -166,7 +166,7 @@ void GuestPool::follow_kept_packets(uint32_t local, Instant horizon) {
     if (fate == Fate::kInFlight) {
       break;
     }
-    recorder_.kept_packet_gone(local, fate != Fate::kDelivered);
+    recorder_.kept_packet_gone(local, status.kept[gone], fate != Fate::kDelivered);
   }
   status.kept.erase(status.kept.begin(), status.kept.begin() + gone);
   status.kept_recorded -= gone;

@@ -83,7 +83,7 @@ struct BlockDifference {
   Stream stream = Stream::kPackets;
 };
 
-// A packet that a pause costs its guest is hashed as dropped if that was known when it came, and else as delivered. So
+// Before version 5, a packet that a pause cost its guest was hashed as dropped if that was known when it came. So
 // blocks whose hashes differ may hold the same packets with the same fates, which only a trace can show.
 bool differ_only_in_foresight(const SavedRun& a, const SavedRun& b, const BlockDifference& place, const Block& in_a,
                               const Block& in_b) {
@@ -118,9 +118,11 @@ std::optional<BlockDifference> first_different_block(const SavedRun& a, const Sa
         tape->read(0, interval + 1, pairs);
       }
     }
-    // An empty block only counts kept packets, whose fates find_other_fate compares if there are traces.
+    // An empty block only counts kept packets, whose fates find_other_fate compares, but in old records with no trace.
     const auto fingerprint = [&](const std::optional<Block>& block) {
-      return block && (block->count > 0 || !are_traced(a, b)) ? block->fingerprint(interval) : 0;
+      return block && (block->count > 0 || (block->version < kVersionWithFinalFates && !are_traced(a, b)))
+                 ? block->fingerprint(interval)
+                 : 0;
     };
     for (const auto& [owner, blocks] : std::exchange(pairs.blocks, {})) {
       const auto& [in_a, in_b] = blocks;
@@ -222,7 +224,8 @@ std::string report(const SavedRun& a, const SavedRun& b, const std::string& head
 
 struct Receipts {
   std::vector<Totals> by_guest;
-  bool has_kept_any = false;  // While it was paused.
+  std::vector<uint64_t> withheld;  // By guest. Empty before version 5.
+  bool has_kept_any = false;       // While it was paused.
 };
 
 Receipts receipts_of(const SavedRun& run) {
@@ -231,8 +234,13 @@ Receipts receipts_of(const SavedRun& run) {
     void block(GuestId guest, int64_t interval, const Block& block) override {
       tallies[guest].add(0, interval, block, limit);
       has_kept_any |= block.more_kept != 0 || block.kept_and_lost != 0;
+      if (block.stream == Stream::kPackets && block.version >= kVersionWithFinalFates) {
+        withheld.resize(tallies.size());
+        withheld[guest] += block.withheld;
+      }
     }
     std::vector<Tally> tallies;
+    std::vector<uint64_t> withheld;
     Instant limit;
     bool has_kept_any = false;
   } counter(run);
@@ -240,7 +248,7 @@ Receipts receipts_of(const SavedRun& run) {
   for (TapeReader* tape : deck.tapes()) {
     tape->read(0, run.manifest.end_interval(), counter);
   }
-  Receipts receipts{.has_kept_any = counter.has_kept_any};
+  Receipts receipts{.withheld = std::move(counter.withheld), .has_kept_any = counter.has_kept_any};
   for (const Tally& tally : counter.tallies) {
     receipts.by_guest.push_back(tally.totals(run.manifest.has_ended()));
   }
@@ -267,6 +275,11 @@ std::optional<std::string> find_other_fate(const SavedRun& a, const SavedRun& b)
       return report(a, b, fmt::format("The runs part at {} s, in a packet's fate:", seconds_text(at)),
                     fate_in(a, found->first), fate_in(b, found->second));
     }
+  }
+  if (const auto [in_a, in_b] = std::ranges::mismatch(of_a.withheld, of_b.withheld);
+      !counts && in_a != of_a.withheld.end() && in_b != of_b.withheld.end()) {
+    return fmt::format("The runs differ in which packets {} lost to a pause. With a trace, diff can name one.\n",
+                       a.name_of(in_a - of_a.withheld.begin()));
   }
   if (!counts) {
     return std::nullopt;

@@ -111,6 +111,7 @@ class Replay {
     uint16_t size;
     Followed* followed;
     std::optional<PortId> expires_at;
+    Fate expires_as = Fate::kTtlExpired;
 
     // As network::Transit::tie_order.
     bool operator>(const Moving& other) const {
@@ -150,9 +151,10 @@ class Replay {
                   states_.at(sent.sent, cued_links_),
                   sent.size,
                   nullptr};
-    // With a route, this fate means that its TTL ran out.
-    if (sent.fate == Fate::kNoRoute && !is_of_earlier_engine_) {
+    // Before version 5, a packet that had a route was recorded as having none if its TTL ran out.
+    if (sent.fate == Fate::kTtlExpired || (sent.fate == Fate::kNoRoute && !is_of_earlier_engine_)) {
       packet.expires_at = sent.dropped_at;
+      packet.expires_as = sent.fate;
     }
     if (chooses(filter_, sent)) {
       packet.followed = &followed_.emplace_back(Followed{{.packet = sent, .turn_is_guessed = turn_is_guessed}});
@@ -172,7 +174,7 @@ class Replay {
     const auto choices = routes_.choices(router, packet.state, order_.ranks[packet.destination]);
     const PortId id = choices[network::choose_port(router, packet.flow, choices.size())];
     if (id == packet.expires_at) {
-      return go_on(packet, id, packet.at, {.fate = Fate::kNoRoute});
+      return go_on(packet, id, packet.at, {.fate = packet.expires_as});
     }
     network::Port& next = port(id);
     if (is_of_earlier_engine_) {
@@ -196,7 +198,8 @@ class Replay {
       moving_.push(packet);
     } else if (packet.followed != nullptr) {
       const ShownPacket& traced = packet.followed->journey.packet;
-      const bool end_is_untold = traced.fate == Fate::kInFlight || (arrived && traced.fate >= Fate::kGuestOff);
+      const bool end_is_untold = traced.fate == Fate::kInFlight ||
+                                 (arrived && (traced.fate == Fate::kGuestOff || traced.fate == Fate::kGuestPaused));
       packet.followed->journey.matches_trace = traced.arrival != kNever ? arrived && traced.arrival == outcome.arrival
                                                                         : end_is_untold || traced.fate == outcome.fate;
       packet.followed->has_ended = true;

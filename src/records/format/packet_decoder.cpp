@@ -55,7 +55,7 @@ void PacketDecoder::read_times(PacketEvent& event, GuestHistory& guest, Flow& fl
   event.turn = code >= kHasTurn ? columns[kMishaps].number() : 0;
   if (outcome != kOnTime && outcome != kOnTheGrid && outcome != kOffTheGrid) {
     event.fate = static_cast<Fate>(outcome);
-    require(event.dropped() && event.fate <= Fate::kGuestPaused, "a packet has an unknown fate");
+    require(event.dropped() && event.fate <= kLastFate, "a packet has an unknown fate");
     event.dropped_at = columns[kMishaps].number();
     event.sent = checked_instant(guest.last_arrival, columns[kMishaps].signed_number());
     event.arrival = event.delivered = kNever;

@@ -50,6 +50,7 @@ void write_section(const Section& section, ColumnWriter& out, ColumnWriter& hash
       hashes.fixed(block.bytes_hash);
       out.signed_number(block.more_kept);
       out.number(block.kept_and_lost);
+      out.number(block.withheld);
       write_packet_figures(block, section.interval, out);
     }
   }
@@ -75,7 +76,8 @@ Section read_section(uint32_t version, size_t guests, ColumnReader& in, ColumnRe
         block.more_kept = in.signed_number();
         block.kept_and_lost = in.number();
       }
-      block.has_losses_in_digest = version >= kVersionWithLossesInDigest;
+      block.withheld = version >= kVersionWithFinalFates ? in.number() : 0;
+      block.version = version;
       read_packet_figures(block, section.interval, in);
     }
   }

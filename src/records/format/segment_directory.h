@@ -36,11 +36,13 @@ struct Block {
   // many more it keeps after the interval than before, and how many of them a kill has destroyed in it.
   int64_t more_kept = 0;
   uint64_t kept_and_lost = 0;
-  bool has_losses_in_digest = true;  // Not stored: it follows from the segment's version.
+  // The sum of withheld_hash for those that it came to keep, less that for those that it handed to the guest.
+  uint64_t withheld = 0;
+  uint32_t version = kSegmentVersion;  // Its segment's.
 
-  [[nodiscard]] bool is_empty() const { return count == 0 && more_kept == 0 && kept_and_lost == 0; }
+  [[nodiscard]] bool is_empty() const { return count == 0 && more_kept == 0 && kept_and_lost == 0 && withheld == 0; }
 
-  // What the block adds to its guest's part of the digest.
+  // Of its records. Tally says what else is in the digest.
   [[nodiscard]] uint64_t fingerprint(int64_t interval) const;
 };
 

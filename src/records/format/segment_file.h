@@ -19,7 +19,9 @@ inline constexpr uint32_t kFormatVersion = 1;
 inline constexpr uint32_t kVersionWithTurns = 3;
 // The layout is the same, but the digest covers the kept packets that are lost. Older runs keep the digests they had.
 inline constexpr uint32_t kVersionWithLossesInDigest = 4;
-inline constexpr uint32_t kSegmentVersion = kVersionWithLossesInDigest;
+// The digest covers which packets never reached their guest, however and whenever that came to be known.
+inline constexpr uint32_t kVersionWithFinalFates = 5;
+inline constexpr uint32_t kSegmentVersion = kVersionWithFinalFates;
 
 struct SegmentHeader {
   static constexpr std::array<char, 8> kMagic = {'S', 'I', 'M', 'C', 'L', 'O', 'C', 'K'};

@@ -32,6 +32,11 @@ inline uint64_t chain(uint64_t hash, uint64_t next) { return mix64(hash + next);
 // These are summed, so that the audit can rebuild a sender's hash from its receivers' records, in any order.
 inline uint64_t send_hash(Instant sent, GuestId destination) { return mix64(mix64(to_ns(sent)) + destination + 1); }
 
+// A block's hash has a packet as delivered once it is due. These take that back, for one that a paused guest's NIC
+// never hands over, and for one that is due after the end.
+inline uint64_t withheld_hash(Instant due) { return mix64(mix64(to_ns(due)) + 1); }
+inline uint64_t in_flight_hash(Instant due) { return mix64(mix64(to_ns(due)) + 2); }
+
 inline void add_output(Block& block, Instant at, ByteView text) {
   block.hash = chain(chain(block.hash, to_ns(at)), hash64(text));
   block.count += text.size();

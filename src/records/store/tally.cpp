@@ -6,12 +6,12 @@
 #include <array>
 
 #include "base/hash.h"
+#include "records/format/stream_hash.h"
 
 namespace simclock::records {
 namespace {
 
-// A block's hash has a kept packet as delivered. Those that are lost are the last that were kept, so a count names
-// them.
+// Version 4 named the kept packets that were lost by their count, and by when they were lost.
 uint64_t fingerprint_of_loss(int64_t interval, uint64_t packets) {
   const std::array<uint64_t, 2> words = {static_cast<uint64_t>(interval), packets};
   return packets == 0 ? 0 : hash64(bytes_of(words));
@@ -20,7 +20,9 @@ uint64_t fingerprint_of_loss(int64_t interval, uint64_t packets) {
 }  // namespace
 
 void Tally::add(GuestId guest, int64_t interval, const Block& block, Instant limit) {
-  guest_digests_[guest] += block.fingerprint(interval);
+  const bool has_final_fates = block.version >= kVersionWithFinalFates;
+  // A block with no records only tells when a pause ended.
+  guest_digests_[guest] += (block.count == 0 && has_final_fates ? 0 : block.fingerprint(interval)) + block.withheld;
   if (block.stream == Stream::kSends) {
     sent_ += block.count;
   } else if (block.stream == Stream::kPackets) {
@@ -28,13 +30,17 @@ void Tally::add(GuestId guest, int64_t interval, const Block& block, Instant lim
     dropped_ += block.dropped;
     kept_ += block.more_kept;
     kept_and_lost_ += block.kept_and_lost;
-    if (block.has_losses_in_digest) {
+    if (block.version == kVersionWithLossesInDigest) {
       kept_by_guest_[guest] += block.more_kept;
       guest_digests_[guest] += fingerprint_of_loss(interval, block.kept_and_lost);
     }
     least_lateness_ = std::min(least_lateness_, block.least_lateness);
     most_lateness_ = std::max(most_lateness_, block.most_lateness);
-    std::ranges::copy_if(block.overhang, std::back_inserter(in_flight_), [&](Instant due) { return due >= limit; });
+    for (const Instant due : block.overhang) {
+      if (due >= limit) {
+        in_flight_.push_back({due, guest, has_final_fates});
+      }
+    }
   }
 }
 
@@ -52,13 +58,16 @@ void Tally::merge(const Tally& other) {
 }
 
 void Tally::land_before(Instant limit) {
-  std::erase_if(in_flight_, [&](Instant due) { return due < limit; });
+  std::erase_if(in_flight_, [&](const InFlight& packet) { return packet.due < limit; });
 }
 
 Totals Tally::totals(bool has_ended) const {
   std::vector<uint64_t> words = guest_digests_;
   for (size_t guest = 0; has_ended && guest < words.size(); ++guest) {
     words[guest] += fingerprint_of_loss(kNoInterval, kept_by_guest_[guest]);
+  }
+  for (const InFlight& packet : in_flight_) {
+    words[packet.guest] += has_ended && packet.is_in_digest ? in_flight_hash(packet.due) : 0;
   }
   const XXH128_hash_t digest = XXH3_128bits(words.data(), words.size() * sizeof(uint64_t));
   return {.digest = fmt::format("{:016x}{:016x}", digest.high64, digest.low64),

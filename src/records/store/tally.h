@@ -24,8 +24,14 @@ class Tally {
   [[nodiscard]] uint64_t fates() const { return not_dropped_ + dropped_; }
 
  private:
+  struct InFlight {
+    Instant due;
+    GuestId guest = 0;
+    bool is_in_digest = false;
+  };
+
   std::vector<uint64_t> guest_digests_;
-  std::vector<int64_t> kept_by_guest_;  // Those that the digest must cover if the run ends now.
+  std::vector<int64_t> kept_by_guest_;  // Only in records of version 4.
   uint64_t sent_ = 0;
   uint64_t not_dropped_ = 0;
   uint64_t dropped_ = 0;
@@ -33,7 +39,7 @@ class Tally {
   uint64_t kept_and_lost_ = 0;
   Duration least_lateness_ = kForever;
   Duration most_lateness_ = -kForever;
-  std::vector<Instant> in_flight_;  // When each is due.
+  std::vector<InFlight> in_flight_;
 };
 
 }  // namespace simclock::records

@@ -6,7 +6,6 @@ import pytest
 
 from checker.evidence import Evidence
 from checker.outages import guests_lose_what_their_events_say
-from support.open_bugs import on_the_way, open_bug
 
 RECEIVER = """
 import socket
@@ -228,9 +227,7 @@ def test_diff_goes_by_the_fates_whether_or_not_they_were_foreseen(simclock):
         assert "guest_paused" in simclock("diff", lost.dir, resumed.dir, status=1).stdout
 
 
-@open_bug("a packet that is known to be lost is hashed as dropped, and one that is kept as delivered")
 def test_two_pauses_that_lose_the_same_packets_are_the_same_without_a_trace(simclock):
-    with on_the_way():
-        runs = with_and_without_a_last_pause(simclock, "off", first=[{"at": "1900ms", "pause": "receiver"}])
+    runs = with_and_without_a_last_pause(simclock, "off", first=[{"at": "1900ms", "pause": "receiver"}])
     assert runs[0].digest == runs[1].digest
     simclock("diff", runs[0].dir, runs[1].dir)

@@ -102,7 +102,7 @@ print(error_of(own.sendto, b"x", MSG_FASTOPEN, (HOME, 8080)), error_of(own.setso
 def test_the_usual_ttl_runs_out(simclock):
     with on_the_way():
         run = simclock.run(scenario_of("ping -c1 -W1 b", 70))
-    assert [row["fate"] for row in run.trace()] == ["no_route"]
+    assert [row["fate"] for row in run.trace()] == ["ttl_expired"]
 
 
 @open_bug("routers have no addresses to send errors from")

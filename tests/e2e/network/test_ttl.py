@@ -14,7 +14,7 @@ pytestmark = pytest.mark.usefixtures("vm_kernel")
 def test_a_packet_passes_one_router_fewer_than_its_ttl(simclock, kind):
     run = simclock.run(scenario_of("for ttl in 1 2 3 4 5; do ping -c1 -W0.1 -Q2 -t $ttl b; done", 4, kind))
     assert re.findall(r"ttl=\d+", run.stdout("a")) == ["ttl=60"]
-    assert [row["fate"] for row in run.trace()] == ["no_route"] * 4 + ["delivered"] * 2
+    assert [row["fate"] for row in run.trace()] == ["ttl_expired"] * 4 + ["delivered"] * 2
     frames = tshark(pcap_of(simclock, run), "ip.ttl", "ip.checksum.status")
     assert [tuple(frame.values()) for frame in frames] == [("1", "1")] * 5 + [("60", "1")]
     hops = run.trace(format="hops")
@@ -25,7 +25,7 @@ def test_a_packet_passes_one_router_fewer_than_its_ttl(simclock, kind):
 
 def test_the_usual_ttl_lasts_for_any_path(simclock):
     run = simclock.run(scenario_of("ping -c1 -W1 -t 63 b; ping -c1 -W1 b", 300))
-    assert [row["fate"] for row in run.trace()] == ["no_route", "delivered", "delivered"]
+    assert [row["fate"] for row in run.trace()] == ["ttl_expired", "delivered", "delivered"]
     assert "ttl=1 " in run.stdout("a")
 
 

@@ -8,11 +8,11 @@ from decimal import Decimal
 from itertools import islice
 
 import pytest
-import xxhash
 
 from checker.headers import HeaderReader
 from checker.tapes import Segment, read_packets, whole_segments
 from support.captures import pcap_of, tshark
+from support.digests import digest_by_the_docs
 from support.harness import PATIENCE, SCENARIOS
 
 MIXED = SCENARIOS / "mixed_traffic.yaml"
@@ -71,9 +71,9 @@ def test_a_guests_capture_shows_the_round_trips_that_it_measured(simclock):
     assert captured == pytest.approx(printed, abs=0.1)
 
 
-def read_records(results, guests):
-    """The packets, their bytes, and the digest of a completed run that had one epoch."""
-    packets, data, words = [], [], [0] * guests
+def read_records(results):
+    """The packets and their bytes, of a completed run that had one epoch."""
+    packets, data = [], []
     for tape in results.glob("records/*.tape"):
         for _, _, whole in whole_segments(tape.read_bytes()):
             segment = Segment(whole)
@@ -84,17 +84,15 @@ def read_records(results, guests):
             found = [packet for _, run in runs for packet in run]
             packets += found
             data += headers.read(segment, found)
-            for guest, word in (block for stretch in stretches for block in stretch.blocks):
-                words[guest] = (words[guest] + word) % 2**64
-    return packets, data, xxhash.xxh3_128_hexdigest(b"".join(word.to_bytes(8, "little") for word in words))
+    return packets, data
 
 
 @pytest.mark.parametrize("settings", [["trace=headers", "window=300us"], ["trace=full"]])
 def test_a_reader_written_to_the_docs_agrees(simclock, settings):
     run = simclock.run(MIXED, hosts=2, set=settings)
     names = ["db", "load", "pinger", "talker"]
-    packets, data, digest = read_records(run.dir, len(names))
-    assert digest == run.digest
+    packets, data = read_records(run.dir)
+    assert digest_by_the_docs(run) == run.digest
     assert Counter(data) == Counter(packets_in(pcap_of(simclock, run)))
     end = json.loads((run.dir / "records/manifest.json").read_text())["end_ns"]
     fates = [packet.drop or ("delivered" if packet.delivered < end else "in_flight") for packet in packets]
