@@ -195,7 +195,7 @@ struct ResultsWriter::State final : RecordVisitor {
       const bool durably = manifest.saved_until > kStart;
       write_manifest(folder(), manifest, [&](const fs::path& path, ByteView text) {
         const fs::path next = path.string() + ".next";
-        anchored::remove(next);  // It may be a hard link of another folder's manifest.
+        unlink(anchored::Path(next).c_str());  // It may be a hard link of another folder's manifest.
         FileDescriptor::open(next, O_WRONLY | O_CREAT | O_TRUNC).write_all(text);
         if (durably) {
           unsynced.insert({next, records_folder(folder())});
