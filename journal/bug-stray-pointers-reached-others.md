@@ -42,4 +42,5 @@ The worker is now linked at 5.5 GiB, as position-independent code at a fixed add
 | A fixed-address program's data is out of reach of a 32-bit distance | An address-size prefix makes the distance wrap round. | One byte |
 
 Against the build before, modelled Go, Python and Perl took 1.04, 0.88 and 1.00 times the CPU time, as medians of seven pairs on a busy machine, where single pairs ranged from 0.65 to 1.33.
+A recursion that does little but call took 1.03 times as long, over 25 pairs.
 `test_a_store_through_a_truncated_pointer_faults` tries every 32 KiB, and replaces the test of the worker's exact address, which a store can still reach.

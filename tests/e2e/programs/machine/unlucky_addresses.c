@@ -4,6 +4,6 @@
 
 __attribute__((constructor)) static void draw(void) {
   if (*(unsigned char*)getauxval(AT_RANDOM) % 4 != 0) {
-    mmap((void*)0x720000000000, 4096, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
+    (void)mmap((void*)0x720000000000, 4096, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
   }
 }

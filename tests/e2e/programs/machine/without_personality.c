@@ -20,7 +20,7 @@ int main(int count, char** words) {
       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
   };
   const struct sock_fprog program = {sizeof filter / sizeof *filter, filter};
-  if (strcmp(words[1], "-L") == 0) {
+  if (count > 1 && strcmp(words[1], "-L") == 0) {
     personality(ADDR_COMPAT_LAYOUT);
     ++words;
   }
