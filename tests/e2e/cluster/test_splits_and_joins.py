@@ -8,6 +8,7 @@ import pytest
 
 from support.disk_faults import DiskFault
 from support.harness import live_glob, wait_for
+from support.lost_copies import forget_outlines
 from support.rig import DESKS
 from support.tickers import TICKERS, check_result, checkpointed
 
@@ -59,7 +60,10 @@ def test_a_split_that_heals_within_the_timeout_costs_no_recovery(simclock, make_
     assert run.summary["recoveries"] == []
 
 
-def test_disks_that_are_all_rolled_back_under_a_live_coordinator_end_the_run_for_resume(simclock, make_rig):
+@pytest.mark.parametrize("can_refill", [False, True])
+def test_disks_that_are_all_rolled_back_under_a_live_coordinator_are_refilled_or_end_the_run(
+    simclock, make_rig, can_refill
+):
     rig = make_rig(3)
     with simclock.held_at(1) as gate:
         run = rig.start(TICKERS, checkpoint_every="100ms")
@@ -70,14 +74,19 @@ def test_disks_that_are_all_rolled_back_under_a_live_coordinator_end_the_run_for
             wait_for(lambda: subprocess.run(copy).returncode == 0, "a backup")
         gate.move_to(2 * 10**9)
         wait_for(lambda: any(line["checkpoint_ns"] == 2e9 for line in run.progress), "the second")
+        if not can_refill:
+            forget_outlines(run)
+        # Or it might give up on the hosts before all are back.
+        run.process.send_signal(signal.SIGSTOP)
         for host in rig.hosts:
             rig.kill_agent(host)
         for host in rig.hosts:
             rig.data(host).rename(rig.data(host).with_name("lost"))
             rig.data(host).with_name("backup").rename(rig.data(host))
             rig.start_agent(host)
-        assert run.wait(status=1).summary["reason"].startswith(("both copies of", "no majority"))
-    check_result(simclock, rig.resume(run.dir))
+        run.process.send_signal(signal.SIGCONT)
+        assert can_refill or run.wait(status=1).summary["reason"].startswith("both copies of")
+    check_result(simclock, run if can_refill else rig.resume(run.dir))
 
 
 @pytest.mark.parametrize("is_late", [False, True])
