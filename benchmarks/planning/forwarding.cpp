@@ -28,9 +28,9 @@ size_t bytes_in_use() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
 class Network final : public Forwarder::Exits {
  public:
   Network(const scenario::Scenario& scenario, const Plan& plan, const PlanLayout& layout)
-      : plan_(plan), picks_(scenario, {}) {
+      : plan_(plan), decisions_(scenario, {}) {
     for (WorkerId worker = 0; worker < plan.workers.size(); ++worker) {
-      forwarders_.emplace_back(scenario, layout, worker, picks_, *this);
+      forwarders_.emplace_back(scenario, layout, worker, decisions_, *this);
       for (const Lookahead& lookahead : layout.lookahead[worker]) {
         round_ = std::min(round_, lookahead.least());
       }
@@ -91,7 +91,7 @@ class Network final : public Forwarder::Exits {
   }
 
   const Plan& plan_;
-  events::Picks picks_;
+  events::Decisions decisions_;
   std::deque<Forwarder> forwarders_;
   size_t guests_ = 0;
   Duration round_ = kLongestRound;

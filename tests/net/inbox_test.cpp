@@ -1,4 +1,4 @@
-#include "guest/kernel/core/mailbox.h"
+#include "guest/kernel/net/ip/inbox.h"
 
 #include <gtest/gtest.h>
 
@@ -21,8 +21,9 @@ TEST(Inbox, KeepsPacketsWholeAndInOrderAsItGrowsAndShrinks) {
       inbox.push(at_ns(round), packet);
       model.emplace_back(at_ns(round), std::move(packet));
     } else if (!model.empty()) {
-      ASSERT_EQ(as_text(inbox.front()), as_text(model.front().second));
-      inbox.pop();
+      inbox.begin_work({model.front().first, model.front().first});
+      ASSERT_EQ(as_text(inbox.next().packet), as_text(model.front().second));
+      inbox.end_work();
       model.pop_front();
     }
     ASSERT_EQ(inbox.next_due(), model.empty() ? kNever : model.front().first);
