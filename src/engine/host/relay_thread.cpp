@@ -21,6 +21,8 @@ constexpr int kMostSilentBeats = 5;
 constexpr int kLooksPerBeat = 4;
 // A message of one byte asks its receiver to send no more for now, or to go on. An empty one is a beat.
 constexpr size_t kRequestBytes = 1;
+// To hold stops all traffic from every peer, so it is the last resort.
+constexpr size_t kFullInbox = 4 * Relay::kLongestBacklog;
 
 // Linux likes to wake a thread on its waker's core, where the waker is about to spin.
 void keep_off(const std::vector<int>& cpus) {
@@ -145,7 +147,7 @@ void RelayThread::post(uint32_t host, Bytes message) {
     inbox_bytes_ += message.size();
     inbox_.push_back({host, std::move(message)});
     // At once, since a link is read for as long as anything comes.
-    ask_peers_to_hold(inbox_bytes_ > Relay::kLongestBacklog);
+    ask_peers_to_hold(inbox_bytes_ > kFullInbox);
   } else if (message.front() != 0) {
     held_by_.insert(host);
   } else {

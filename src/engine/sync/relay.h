@@ -16,7 +16,7 @@ class Relay {
  public:
   using Send = std::function<void(uint32_t host, ByteView message)>;
 
-  // The most bytes that should wait at any one place between two hosts' workers.
+  // The most bytes that should wait for one link.
   static constexpr size_t kLongestBacklog = 16 << 20;
 
   // `while_stuck` is called while a worker's ring is full. It may throw to give up.
