@@ -48,6 +48,10 @@ with `bind` would be cheaper, but takes a socket that is only bound for one that
 A run with `when` is run again with the instants written out as `at`, for each kind of event. The digests, the events and every
 hop must agree. That found a link that was listed as changed by another link's event: equal settings had got two numbers.
 
+We took the digests to be equal by construction, and they were for process guests, by luck. For VMs the traces and the output
+agreed and the digests did not. A guest that a cue may hit gets its packets at their arrival, and any other as they join its
+downlink, so a lost packet may be recorded before or after one that is on the wire. The test now makes both runs land packets alike.
+
 ## Left to do
 Runs of a study share no warm-up if their cued events differ, since nobody knows ahead when they part. The first run could tell
 the others.

@@ -1,27 +1,14 @@
 """The promise about packets that come to a guest that the scenario has killed or paused."""
 
-import re
-from collections import Counter, defaultdict, namedtuple
+from collections import Counter, namedtuple
 
+from .decisions import events_that_happen
 from .tapes import INTERVAL, NEVER, Chapter
 
 RING = 1024
 UNDOES = {"start": "kill", "resume": "pause"}
 # `kind` is the fate of what it loses. `resumed` says whether the guest went on from it with what its NIC held.
 Outage = namedtuple("Outage", "kind start end resumed")
-
-
-def last_to_print(evidence, pick):
-    """The guest that a `last_printed` stands for, worked out from what the guests printed."""
-    watch, matches = evidence.run["watches"][pick["watch"]], []
-    for guest in watch["among"]:
-        unended = defaultdict(bytes)
-        for output in evidence.outputs[evidence.names[guest]]:
-            # One with no text breaks the line off.
-            *lines, unended[output.stream] = (output.text and unended[output.stream] + output.text).split(b"\n")
-            if output.time < pick["at_ns"] - INTERVAL and any(re.search(watch["pattern"].encode(), it) for it in lines):
-                matches.append((output.time, guest))
-    return max(matches)[1] if matches else None
 
 
 def outages_of(events):
@@ -57,11 +44,7 @@ def kept_packets_are_counted(evidence, chapters, kept):
 
 
 def guests_lose_what_their_events_say(evidence):
-    picked = [last_to_print(evidence, pick) for pick in evidence.run.get("picks", [])]
-    outages = [
-        outages_of(event for event in guest["events"] if "pick" not in event or picked[event["pick"]] == number)
-        for number, guest in enumerate(evidence.run["guests"])
-    ]
+    outages = [outages_of(events) for events in events_that_happen(evidence)]
     if evidence.run["trace"] == "off" or not (any(outages) or evidence.is_witness):
         return
     chapters = evidence.versions if evidence.is_witness else evidence.library.chapters(with_packets=True)

@@ -141,6 +141,7 @@ CueId CueReader::add_cue(std::vector<SignId> signs, std::string text) {
 
 CueId CueReader::cue_for(const std::vector<Need>& needs) {
   std::vector<std::string> asked;
+  asked.reserve(needs.size());
   for (const Need& need : needs) {
     asked.push_back(describe(need.kind, need.name));
   }
@@ -254,6 +255,7 @@ CueId CueReader::read_when(const Field& when, const std::function<std::vector<Gu
     return add_cue({known->second}, fmt::format("{} to print '{}'", names, what.text()));
   }
   const Kind kind = kind_named(what, what.key());
+  signs.reserve(guests.size());
   for (const GuestId guest : guests) {
     signs.push_back(what.blame([&] { return sign_of(kind, guest); }));
   }

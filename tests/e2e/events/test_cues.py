@@ -3,6 +3,8 @@
 import pytest
 from pytest import approx
 
+from checker.evidence import Evidence
+from checker.verdict import violations
 from support.eventful import KINDS, SECOND, happened, instants, printed_at, python, shell
 
 NEWS = SECOND // 10
@@ -38,6 +40,11 @@ FAULTS = [
 ]
 
 
+# A digest depends on whether a packet is recorded at its arrival, or ahead of it, among those that were lost. A `when`
+# brings the first about, as does this event, which never comes.
+LANDING = {"at": "1h", "guest": "n", "set": {"access": {"reorder": 0}}}
+
+
 def talkers(events, kind="process", **keys):
     guests = {"n": python(TALKER, kind, count=3, at=list("abc"), expect="running")}
     return {
@@ -59,13 +66,14 @@ def test_every_kind_of_event_falls_as_if_its_instant_had_been_written(simclock, 
     scenario = talkers(in_turn(lambda delay: {"when": PRINTED, "delay": f"{delay}ns"}), kind, window=window)
     run = simclock.run(scenario)
     cue = printed_at(run, "n1", "rebalancing")[0] + NEWS + (window != "0")
-    fixed = simclock.run(scenario | {"events": in_turn(lambda delay: {"at": f"{cue + delay}ns"})})
+    fixed = simclock.run(scenario | {"events": [*in_turn(lambda delay: {"at": f"{cue + delay}ns"}), LANDING]})
     assert run.summary["events"] == fixed.summary["events"] and len(run.summary["events"]) == 16
     assert run.digest == fixed.digest
     assert {"guest_off", "partition", "loss", "link_down"} <= {row["fate"] for row in run.trace()}
     assert "visited n1\n" in run.stdout("n1") and not run.warnings
     run.verify()
     assert simclock("trace", run.dir, format="hops").stdout == simclock("trace", fixed.dir, format="hops").stdout
+    assert violations(Evidence(run.dir)) == {}
     simclock("report", run.dir)
     assert "Crashed n2" in (run.dir / "report.html").read_text()
     scenario["guests"]["n"]["host"] = "{{index}}"
@@ -109,6 +117,7 @@ def test_the_guest_that_printed_can_be_picked_and_copies_follow_the_first(simclo
     assert happened(run, "pause") == [(approx(at), "n1"), (approx(at + 1), "n2")]
     assert simclock.run(scenario, hosts=3, cores=1).digest == run.digest
     run.verify()
+    assert violations(Evidence(run.dir)) == {}
 
 
 def test_delays_and_victims_are_drawn_from_the_fault_seed(simclock):
