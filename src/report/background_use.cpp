@@ -1,5 +1,6 @@
 #include "report/background_use.h"
 
+#include "network/cued_links.h"
 #include "network/link_history.h"
 
 namespace simclock::report {
@@ -13,7 +14,11 @@ T value_at(const std::map<Instant, T>& steps, Instant at) {
 
 }  // namespace
 
-BackgroundUse::BackgroundUse(const scenario::Scenario& scenario) {
+BackgroundUse::BackgroundUse(const scenario::Scenario& scenario, const events::Decisions& decisions) {
+  std::map<scenario::LinkId, std::vector<scenario::LinkChange>> changes;
+  for (const scenario::LinkChange& change : network::link_changes(scenario.network, decisions)) {
+    changes[change.link].push_back(change);
+  }
   const network::LinkHistory history(scenario);
   for (const scenario::BackgroundLoad& load : scenario.network.background) {
     const network::BackgroundRates* rates = history.background(load.port);
@@ -21,7 +26,7 @@ BackgroundUse::BackgroundUse(const scenario::Scenario& scenario) {
       continue;
     }
     std::map<Instant, const scenario::LinkSpec*> specs{{kStart, &history.first_spec(load.port)}};
-    for (const scenario::LinkChange& change : history.changes(load.port)) {
+    for (const scenario::LinkChange& change : changes[load.port / 2]) {
       specs[change.at] = &scenario.network.spec_towards(change.spec, load.port);
     }
     const auto note = [&](const auto& steps) {

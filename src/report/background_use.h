@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "events/decisions.h"
 #include "network/port_id.h"
 #include "scenario/scenario.h"
 
@@ -14,7 +15,7 @@ class BackgroundUse {
   using Shares = std::map<Instant, double>;  // From each instant on. Over 1 if it is more than the link can send.
 
   // The scenario must have its network.
-  explicit BackgroundUse(const scenario::Scenario& scenario);
+  BackgroundUse(const scenario::Scenario& scenario, const events::Decisions& decisions);
 
   // Only those that have any.
   [[nodiscard]] const std::map<network::PortId, Shares>& ports() const { return ports_; }

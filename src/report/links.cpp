@@ -51,7 +51,7 @@ class Samples {
   using Take = std::function<void(const Sample&)>;
 
   static void for_each(const SavedRun& run, Take take) {
-    Samples samples(run, std::move(take));
+    Samples samples(run, records::decisions_of(run), std::move(take));
     records::for_each_port_sample_batch(run, {}, [&](int64_t interval, std::span<const records::PortSample> batch) {
       for (const records::PortSample& sample : batch) {
         samples.add(interval, sample);
@@ -61,14 +61,13 @@ class Samples {
   }
 
  private:
-  Samples(const SavedRun& run, Take take)
+  Samples(const SavedRun& run, const events::Decisions& decisions, Take take)
       : ports_(run.scenario),
         take_(std::move(take)),
         sampled_until_(ports_.count()),
-        background_(run.scenario),
+        background_(run.scenario, decisions),
         limit_(run.manifest.limit()) {
     const scenario::Network& network = run.scenario.network;
-    const events::Decisions decisions = records::decisions_of(run);
     for (const scenario::LinkChange& change : network::link_changes(network, decisions)) {
       for (const PortId port : {2 * change.link, 2 * change.link + 1}) {
         bandwidths_[{port, change.at}] = network.spec_towards(change.spec, port).bandwidth;

@@ -45,9 +45,9 @@ def test_nor_in_a_shadow_hosts_capture(simclock):
 @pytest.mark.parametrize("options", [[], ["--guest", "a"]])
 def test_a_burst_is_in_the_order_of_its_sending_whatever_became_of_it(simclock, options):
     script = "import socket; socket.socket(type=socket.SOCK_DGRAM).sendto(bytes(60000), ('b', 9)); time.sleep(1)"
-    link = {"between": ["west", "east"], "latency": "5ms", "loss": "20%"}
+    link = {"between": ["west", "east"], "bandwidth": "10Mbps", "queue": "20KB"}
     guests = {"a": {"at": "west", "run": python(script)}, "b": {"at": "east", "run": "sleep 2"}}
     run = simclock.run({"duration": "5s", "network": {"routers": ["west", "east"], "links": [link]}, "guests": guests})
-    assert {row["fate"] for row in run.trace()} == {"delivered", "loss"}
+    assert {row["fate"] for row in run.trace()} == {"delivered", "queue_full"}
     offsets = [int(frame["ip.frag_offset"]) for frame in tshark(pcap_of(simclock, run, *options), "ip.frag_offset")]
     assert len(offsets) == 41 and offsets == sorted(offsets)

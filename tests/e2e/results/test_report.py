@@ -173,7 +173,8 @@ def test_a_studys_plot_joins_its_points_in_order_though_a_run_failed(simclock, b
     assert browser.chart("Plot")["n"] == [[1, 1], [2, 2], [3, 3]]
 
 
-def test_a_links_use_includes_background_traffic(simclock, browser):
+@pytest.mark.parametrize("time", [{"at": "500ms"}, {"when": {"printed": "up", "by": "y"}, "delay": "399ms"}])
+def test_a_links_use_includes_background_traffic(simclock, browser, time):
     network = {
         "routers": ["a", "b", "c"],
         "links": [{"between": ends, "bandwidth": "1Gbps", "queue": "2MB"} for ends in (["a", "b"], ["b", "c"])],
@@ -182,12 +183,12 @@ def test_a_links_use_includes_background_traffic(simclock, browser):
             {"between": ["b", "c"], "rate": "300Mbps", "one_way": True, "start": "200ms", "stop": "850ms"},
         ],
     }
-    events = [{"at": "500ms", "link": ["b", "c"], "set": {"bandwidth": "500Mbps"}}]
-    guests = {"x": {"at": "a", "run": "ping -i 0.01 -q y", "expect": "running"}, "y": {"at": "b", "run": "sleep 1"}}
+    events = [{**time, "link": ["b", "c"], "set": {"bandwidth": "500Mbps"}}]
+    guests = {"x": {"at": "a", "run": "ping -i 0.01 -q y", "expect": "running"}, "y": {"at": "b", "run": "echo up"}}
     run = simclock.run({"duration": "2s", "end_early": False, "network": network, "guests": guests, "events": events})
     browser.open_report(run)
     uses = {row["from"] + row["to"]: float(row["peak_use"]) for row in csv.DictReader((run.dir / "links.csv").open())}
     assert (uses["ab"], uses["bc"]) == (1, 0.6) and uses["ba"] < 0.001 and "cb" not in uses
-    over_time = [round(use, 3) for _, use in browser.chart("Use of the busiest links")["b → c"]]
+    over_time = [round(use, 2) for _, use in browser.chart("Use of the busiest links")["b → c"]]
     assert over_time[:10] == [0, 0, 0.3, 0.3, 0.3, 0.6, 0.6, 0.6, 0.3, 0]
     assert "includes background traffic" in browser.text("body")
