@@ -189,7 +189,7 @@ std::optional<LockedFolder> make_and_lock_folder(const fs::path& folder, Duratio
     if (!made.empty() && !is_still_at(lock->folder(), made.back())) {
       made.clear();
     }
-    locked.emplace(std::move(*lock), std::move(made));
+    locked.emplace(LockedFolder{std::move(*lock), std::move(made)});
   });
   return locked;
 }
