@@ -27,8 +27,11 @@ from 53.5 to 70.0. Ours took 56.9 and now take 69.4, under `cpu: free`. The defa
 and so is now 16% over a Linux that computes for free. With a reader that wakes 12 µs late in both, it is 69.4 against 67.7. With that
 reader and 3 MB through 20 KB, ours is 13% quicker in the mean, where Linux's own times run from 11.6 to 20.7 ms. The traces part
 where the reader acts half a microsecond sooner and another segment is lost. Over seven delays of 4 to 24 µs and seven round trips, our
-time is 1.01 of Linux's in the mean, but from 0.79 to 1.44 on one path. That is still open, and
-`test_a_shallow_queue_before_a_reader_that_wakes_late` is expected to fail.
+time is 1.01 of Linux's in the mean, but from 0.79 to 1.44 on one path. 
+
+**That proved to be chance.** After [the mends for incasts](bug-small-incasts-ran-too-fast.md) it was 1.01 in the mean, and from 0.69 to 1.26. A VM under `cpu: free` takes an
+interrupt only between its calls of 500 ns, and two of the four traces that we read part there. With 2 µs of jitter, 31 transfers on one path take Linux itself from 10.1 to 17.1 ms,
+and our mean is within 6% of its own on each of six paths, five of which had been 17% to 31% off. The test now compares such means.
 
 **Failed tries.** Mending the blocks alone made one queue 42% slower, since their sizes follow the receiver's window. Rounding CUBIC's
 time as Linux does changed nothing, and was left out. It was meant for 3 transfers of 360 that stayed at two segments under reordering

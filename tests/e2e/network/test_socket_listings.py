@@ -83,3 +83,20 @@ def test_timers_retries_and_windows_are_as_on_linux(simclock, vm_kernel):
         # Linux's long timers are late by up to an eighth, and that adds up.
         assert int(left, 16) == pytest.approx(int(other_left, 16), abs=100), port
     assert [rows_of(run, "udp")[1008][-1] for run in runs] == ["4", "4"]
+
+
+def test_icmp_and_fragments_are_counted_as_on_linux(simclock, vm_kernel):
+    script = "ping -nqc 3 -i 0.2 -s 4000 10.0.0.3 >/dev/null; exec 3>/dev/udp/10.0.0.3/9; echo >&3; sleep 1; grep -E '^(Ip|Icmp):' /proc/net/snmp"
+    guests = {kind: {"kind": kind, "start": "100ms", "run": ["bash", "-c", script]} for kind in KINDS}
+    guests["peer"] = {"run": "sleep 9", "expect": "running"}
+    run = simclock.run({"duration": "5s", "guests": guests})
+
+    def counters(kind):
+        lines = [line.split() for line in run.stdout(kind).splitlines()]
+        return {
+            (names[0], name): value for names, values in (lines[:2], lines[2:]) for name, value in zip(names, values)
+        }
+
+    ours, linuxs = map(counters, KINDS)
+    assert (ours["Icmp:", "InMsgs"], ours["Ip:", "FragCreates"]) == ("4", "9")
+    assert ours == {name: linuxs[name] for name in ours}

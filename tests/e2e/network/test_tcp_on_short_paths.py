@@ -11,7 +11,9 @@ FLOW = str(BUILD / "benchmarks/flow")
 DEEP = {"bandwidth": "1Gbps", "queue": "4MB"}
 
 
-def time_over_linuxs(simclock, round_trip_us, link, megabytes, transfers=15, reorder=0, reader=(FLOW, "sink")):
+def time_over_linuxs(
+    simclock, round_trip_us, link, megabytes, transfers=15, reorder=0, reader=(FLOW, "sink"), typical=statistics.median
+):
     def scenario(kind):
         # With free computing, no price decides which packets are lost.
         access = {"latency": "2us"}
@@ -25,8 +27,8 @@ def time_over_linuxs(simclock, round_trip_us, link, megabytes, transfers=15, reo
         return {"duration": "1h", "trace": "off", "network": network, "guests": guests}
 
     runs = [simclock.start(scenario(kind), cores=1) for kind in ("process", "vm")]
-    # The median, as a rare timeout lasts as long as many transfers.
-    ours, linuxs = (statistics.median(map(float, run.wait().stdout("sender").split())) for run in runs)
+    # Usually the median, as a rare timeout lasts as long as many transfers.
+    ours, linuxs = (typical(map(float, run.wait().stdout("sender").split())) for run in runs)
     return ours / linuxs
 
 
@@ -56,7 +58,8 @@ LATE_READER = c_source("network/late_reader.c")
 
 
 def test_a_shallow_queue_before_a_reader_that_wakes_late(simclock, vm_kernel):
+    """Half a microsecond decides which segment is lost, and Linux's own transfers lie 50% apart. So each has other jitter."""
     reader = [compile_c(simclock, LATE_READER)]
-    link = {"bandwidth": "5Gbps", "queue": "20KB"}
-    ratios = [time_over_linuxs(simclock, trip, link, 3, transfers=3, reader=reader) for trip in (180, 200)]
-    assert ratios == pytest.approx([1, 1], abs=0.1)
+    link = {"bandwidth": "5Gbps", "queue": "20KB", "jitter": "2us"}
+    ratio = time_over_linuxs(simclock, 200, link, 3, transfers=21, reader=reader, typical=statistics.mean)
+    assert ratio == pytest.approx(1, abs=0.1)

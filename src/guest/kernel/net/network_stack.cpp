@@ -79,7 +79,9 @@ void NetworkStack::receive(ByteView packet, uint8_t device) {
 }
 
 void NetworkStack::receive_fragment(const IpPacket& fragment) {
+  ++parts_->ip.counters.fragments_received;
   if (const auto whole = parts_->reassembler.add(parts_->kernel.own_now(), fragment)) {
+    ++parts_->ip.counters.datagrams_joined;
     IpHeader header = fragment.header;
     header.more_fragments = false;
     header.fragment_offset = 0;

@@ -1,5 +1,6 @@
 #include "guest/kernel/net/proc_net.h"
 
+#include <netinet/ip_icmp.h>
 #include <netinet/tcp.h>
 #include <boost/algorithm/string.hpp>
 #include <map>
@@ -10,6 +11,7 @@
 #include "guest/kernel/core/process.h"
 #include "guest/kernel/files/system/table_directory.h"
 #include "guest/kernel/files/system/text.h"
+#include "guest/kernel/net/inet/icmp.h"
 #include "guest/kernel/net/ip/ip_layer.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/net/socket_list.h"
@@ -60,7 +62,7 @@ std::string socket_table(const Subject& about, sa_family_t family, int protocol)
 
 // A line of names, and a line of their values. What nothing counts is 0.
 std::string counter_lines(const std::string& heading, std::string_view names,
-                          const std::map<std::string_view, int64_t>& values) {
+                          const std::map<std::string, int64_t>& values) {
   std::string numbers;
   std::vector<std::string> columns;
   for (const std::string& name : boost::split(columns, names, boost::is_space())) {
@@ -68,6 +70,26 @@ std::string counter_lines(const std::string& heading, std::string_view names,
     numbers += " " + std::to_string(found != values.end() ? found->second : 0);
   }
   return heading + ": " + std::string(names) + "\n" + heading + ":" + numbers + "\n";
+}
+
+std::map<std::string, int64_t> icmp_counters(const IcmpProtocol& icmp) {
+  const std::map<uint8_t, std::string> names = {{ICMP_DEST_UNREACH, "DestUnreachs"},
+                                                {ICMP_TIME_EXCEEDED, "TimeExcds"},
+                                                {ICMP_PARAMETERPROB, "ParmProbs"},
+                                                {ICMP_ECHO, "Echos"},
+                                                {ICMP_ECHOREPLY, "EchoReps"}};
+  std::map<std::string, int64_t> values;
+  const auto add = [&](const std::string& direction, const std::map<uint8_t, uint64_t>& by_type) {
+    for (const auto& [type, count] : by_type) {
+      values[direction + "Msgs"] += count;
+      if (names.contains(type)) {
+        values[direction + names.at(type)] = count;
+      }
+    }
+  };
+  add("In", icmp.received);
+  add("Out", icmp.sent);
+  return values;
 }
 
 // A connection in TIME_WAIT has no socket, and is counted apart.
@@ -112,21 +134,26 @@ std::string proc_net_snmp(const Subject& about) {
   const uint64_t received = ip.received.packets + ip.looped.packets;
   constexpr std::string_view kUdpNames =
       "InDatagrams NoPorts InErrors OutDatagrams RcvbufErrors SndbufErrors InCsumErrors IgnoredMulti MemErrors";
-  return counter_lines("Ip",
-                       "Forwarding DefaultTTL InReceives InHdrErrors InAddrErrors ForwDatagrams InUnknownProtos "
-                       "InDiscards InDelivers OutRequests OutDiscards OutNoRoutes ReasmTimeout ReasmReqds ReasmOKs "
-                       "ReasmFails FragOKs FragFails FragCreates",
-                       {{"Forwarding", 2},
-                        {"DefaultTTL", kDefaultTtl},
-                        {"InReceives", received},
-                        {"InDelivers", received},
-                        {"OutRequests", ip.sent.packets + ip.looped.packets}}) +
+  return counter_lines(
+             "Ip",
+             "Forwarding DefaultTTL InReceives InHdrErrors InAddrErrors ForwDatagrams InUnknownProtos "
+             "InDiscards InDelivers OutRequests OutDiscards OutNoRoutes ReasmTimeout ReasmReqds ReasmOKs "
+             "ReasmFails FragOKs FragFails FragCreates",
+             {{"Forwarding", 2},
+              {"DefaultTTL", kDefaultTtl},
+              {"InReceives", received},
+              {"InDelivers", received - counted.fragments_received + counted.datagrams_joined},
+              {"ReasmReqds", counted.fragments_received},
+              {"ReasmOKs", counted.datagrams_joined},
+              {"FragOKs", counted.datagrams_cut},
+              {"FragCreates", counted.fragments_sent},
+              {"OutRequests", ip.sent.packets + ip.looped.packets - counted.fragments_sent + counted.datagrams_cut}}) +
          counter_lines("Icmp",
                        "InMsgs InErrors InCsumErrors InDestUnreachs InTimeExcds InParmProbs InSrcQuenchs InRedirects "
                        "InEchos InEchoReps InTimestamps InTimestampReps InAddrMasks InAddrMaskReps OutMsgs OutErrors "
                        "OutDestUnreachs OutTimeExcds OutParmProbs OutSrcQuenchs OutRedirects OutEchos OutEchoReps "
                        "OutTimestamps OutTimestampReps OutAddrMasks OutAddrMaskReps",
-                       {}) +
+                       icmp_counters(network.icmp())) +
          counter_lines("Tcp",
                        "RtoAlgorithm RtoMin RtoMax MaxConn ActiveOpens PassiveOpens AttemptFails EstabResets CurrEstab "
                        "InSegs OutSegs RetransSegs InErrs OutRsts InCsumErrors",

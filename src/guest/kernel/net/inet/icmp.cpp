@@ -35,6 +35,7 @@ void IcmpProtocol::receive(const IpPacket& packet) {
     return;
   }
   const auto header = load<icmphdr>(packet.payload.data());
+  ++received[header.type];
   if (header.type == ICMP_ECHO) {
     Bytes message(packet.payload.begin(), packet.payload.end());
     seal({.type = ICMP_ECHOREPLY, .un = header.un}, message);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include <cstdint>
 
 #include "guest/kernel/net/inet/datagram_socket.h"
@@ -19,6 +21,10 @@ class IcmpProtocol {
   // A ping socket's port is its echo identifier. A raw socket's means nothing, but puts it in the table.
   PortTable& ping_sockets() { return ping_sockets_; }
   PortTable& raw_sockets() { return raw_sockets_; }
+
+  // Messages by type, for /proc/net/snmp.
+  std::map<uint8_t, uint64_t> received;
+  std::map<uint8_t, uint64_t> sent;
 
  private:
   void copy_to_raw_sockets(const IpPacket& packet);

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "guest/kernel/net/inet/icmp.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/world.h"
 
@@ -71,7 +72,13 @@ void IpLayer::serve_line() {
 void IpLayer::send(IpHeader header, ByteView payload, bool apart) {
   header.id = next_id_++;
   const size_t limit = mtu_to(header.destination) - kIpHeaderBytes;
+  if (header.protocol == IPPROTO_ICMP && !payload.empty()) [[unlikely]] {
+    ++kernel_.network().icmp().sent[payload.front()];
+  }
+  const uint64_t is_cut = payload.size() > limit ? 1 : 0;
+  counters.datagrams_cut += is_cut;
   do {
+    counters.fragments_sent += is_cut;
     const ByteView piece = payload.size() <= limit ? payload : payload.first(limit - limit % kFragmentUnit);
     payload = payload.subspan(piece.size());
     header.more_fragments = !payload.empty();

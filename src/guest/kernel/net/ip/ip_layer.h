@@ -43,6 +43,10 @@ struct ProtocolCounters {
   uint64_t udp_no_ports = 0;
   uint64_t udp_overflows = 0;
   uint64_t udp_wrong_checksums = 0;
+  uint64_t datagrams_cut = 0;
+  uint64_t fragments_sent = 0;
+  uint64_t datagrams_joined = 0;
+  uint64_t fragments_received = 0;
 };
 
 // The sending half of IPv4, with the two interfaces under it.
