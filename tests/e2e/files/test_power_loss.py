@@ -387,3 +387,22 @@ def test_random_uses_of_a_mapped_file_repeat_and_hide_no_data_in_holes(simclock,
     plain = simclock.start(scenario)
     simclock.check_crash_changes_nothing(scenario, plain, after=0.4)
     assert not any(plain.stderr(f"g{index}") for index in range(2))
+
+
+def test_names_that_come_and_go_with_no_sync_take_no_lasting_memory(simclock):
+    churn = """
+        import os, sys, time
+        if os.path.exists("kept"): sys.exit(print(*os.listdir()))
+        os.mkdir("kept"); os.sync(); os.rename("kept", "0")
+        for number in range(int(sys.argv[1])):
+            os.rename(str(number), str(number + 1))
+            os.mkdir(f"folder{number}"); open(f"folder{number}/file", "w").write("x")
+            os.unlink(f"folder{number}/file"); os.rmdir(f"folder{number}")
+        time.sleep(99)
+    """
+    guests = {f"g{n}": {"run": ["python3", "-c", textwrap.dedent(churn), str(n)], "cpu": "free"} for n in (500, 10000)}
+    events = [{"at": "9s", "kill": list(guests), "for": "1s"}]
+    run = simclock.run({"duration": "20s", "guests": guests, "events": events})
+    assert [run.stdout(name) for name in guests] == ["kept\n"] * 2
+    few, many = (guest["kernel_bytes"] for guest in json.loads((run.dir / "usage.json").read_text())["guests"])
+    assert many < few + (1 << 20)

@@ -1,5 +1,7 @@
 #include "guest/kernel/files/tree/journal.h"
 
+#include <algorithm>
+
 #include "guest/kernel/files/tree/node_extras.h"
 #include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/files/tree/stored_directory.h"
@@ -13,7 +15,25 @@ std::optional<Duration> Journal::oldest_change() const {
 void Journal::note_entry(StoredDirectory& folder, std::string_view name, std::shared_ptr<Node> before) {
   if (folder.is_at_risk() && entries_since_mark_.emplace(&folder, name).second) {
     changes_.emplace_back(EntryChange{folder.shared_as<StoredDirectory>(), std::string(name), std::move(before)});
+    sweep_if_long();
   }
+}
+
+bool Journal::is_spent(const EntryChange& change) {
+  return !change.before && !change.folder->loaded_entries().contains(change.name) &&
+         entries_since_mark_.erase({change.folder.get(), change.name}) > 0;
+}
+
+void Journal::sweep_if_long() {
+  if (first_ + changes_.size() - running_from_ < sweep_after_) {
+    return;
+  }
+  const auto running = changes_.begin() + static_cast<ptrdiff_t>(running_from_ - first_);
+  const auto spent = [&](const Change& change) {
+    return std::visit([&](const auto& kind) { return is_spent(kind); }, change);
+  };
+  changes_.erase(std::remove_if(running, changes_.end(), spent), changes_.end());
+  sweep_after_ = kLeastBetweenSweeps + 2 * (first_ + changes_.size() - running_from_);
 }
 
 void Journal::note_attributes(Node& node) {
@@ -37,7 +57,9 @@ void Journal::note_step(RegularFile& file, UndoLog::Mark step) {
 
 Journal::Position Journal::mark() {
   entries_since_mark_.clear();
-  return {first_ + changes_.size(), running_++};
+  running_from_ = first_ + changes_.size();
+  sweep_after_ = kLeastBetweenSweeps;
+  return {running_from_, running_++};
 }
 
 void Journal::commit(Position until) {

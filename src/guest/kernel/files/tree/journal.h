@@ -67,13 +67,25 @@ class Journal {
     UndoLog::Mark step;
   };
 
+  using Change = std::variant<EntryChange, AttributeChange, ExtendedAttributeChange, FileStep>;
+  static constexpr size_t kLeastBetweenSweeps = 256;
+
+  // Now and then drops the running transaction's changes that leave nothing to undo, as a temporary file's do.
+  void sweep_if_long();
+  bool is_spent(const EntryChange& change);
+  static bool is_spent(const AttributeChange& change) { return change.node.expired(); }
+  static bool is_spent(const ExtendedAttributeChange& change) { return change.node.expired(); }
+  static bool is_spent(const FileStep& step) { return step.file.expired(); }
+
   static void undo(const EntryChange& change);
   static void undo(const AttributeChange& change);
   static void undo(const ExtendedAttributeChange& change);
   static void undo(const FileStep& /*step*/) {}  // Its file rolls itself back.
 
-  std::deque<std::variant<EntryChange, AttributeChange, ExtendedAttributeChange, FileStep>> changes_;
+  std::deque<Change> changes_;
   uint64_t first_ = 0;
+  uint64_t running_from_ = 0;
+  size_t sweep_after_ = kLeastBetweenSweeps;
   Transaction running_ = 1;
   Transaction committed_ = 0;
   std::map<Transaction, Duration> first_changes_;
