@@ -32,7 +32,8 @@ would otherwise split it into more mappings than the host allows.
 POSIX lets a new file vanish, though it was synced, unless its folder was synced too. ext4 commits one ordered journal,
 so any sync saves every earlier rename and creation. The strict rule would find more bugs, but it would also lose files
 that survive on the machines that labs use, and the first test that anyone writes (create, write, `fsync`, kill) would
-fail. We follow ext4.
+fail. We follow ext4, also in the bytes that it takes along: see
+[bug-replaced-file-came-back-empty.md](bug-replaced-file-came-back-empty.md).
 
 For contents we are stricter than Linux, which writes dirty pages back after 30 s: an unsynced write is lost however
 old it is. A result should not hinge on whether the kill came at 29 s or 31 s. Only the cost of a later sync takes

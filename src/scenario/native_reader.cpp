@@ -109,9 +109,9 @@ Scenario read_native_scenario(const Document& document, const std::filesystem::p
   if (overrides.hosts) {
     guest_list.check_hosts(*overrides.hosts);
   }
-  uint64_t fault_seed = scenario.seed;
-  root.read("fault_seed", fault_seed, parse_seed);
-  read_events(root.items_of("events"), fault_seed, guest_list, topology, cues, programs, scenario);
+  scenario.fault_seed = scenario.seed;
+  root.read("fault_seed", scenario.fault_seed, parse_seed);
+  read_events(root.items_of("events"), scenario.fault_seed, guest_list, topology, cues, programs, scenario);
   if (const auto background = network ? network->find("background") : std::nullopt) {
     read_background(*background, topology);
   }

@@ -248,6 +248,9 @@ struct Cpu {
 };
 
 struct Disk {
+  enum class Crash : uint8_t { kExt4, kTorn };
+  enum class FailedSync : uint8_t { kDirty, kClean };
+
   Duration fsync = 200us;
   Bandwidth bandwidth{8'000'000'000};
   // Unsynced writes older than this survive a kill. That gains Linux's behaviour, which is no gain to measure. It is
@@ -259,8 +262,14 @@ struct Disk {
   int64_t iops = 100'000;
   uint64_t size = uint64_t{1} << 40;
   double errors = 0;  // The chance that a request fails.
+  // Torn writes find the stores that lack checksums. They are off because programs that count on ext4's own order, as
+  // many do, then fail for no fault that their users meet. Turn them on to test recovery. See journal/disk-faults.md.
+  Crash crash = Crash::kExt4;
+  // Clean pages gain Linux's behaviour, in which a sync that is tried again succeeds and saves nothing. They are off
+  // because the guest must then always keep what it overwrites. Turn them on with `errors`. See the same entry.
+  FailedSync failed_sync = FailedSync::kDirty;
   SIMCLOCK_FIELDS(fsync, bandwidth, writeback, SinceFormat(3, spread), SinceFormat(3, latency), SinceFormat(3, iops),
-                  SinceFormat(3, size), SinceFormat(3, errors))
+                  SinceFormat(3, size), SinceFormat(3, errors), SinceFormat(5, crash), SinceFormat(5, failed_sync))
 };
 
 struct ClockError {
@@ -395,6 +404,7 @@ enum class TraceLevel : uint8_t { kOff, kHeaders, kFull };
 struct Scenario {
   Duration duration{};
   uint64_t seed = 1;
+  uint64_t fault_seed = 1;  // Only for torn writes: the events have been drawn already.
   // A window gains speed: on 40 hosts, corvid-wan took 7% less time with 100 µs, and 43% less with 1 ms. It is off
   // because packets are then late: 1 ms added 1.4 ms to a round trip. Set it for a run that waits on its hosts and can
   // bear that error. See journal/slice-sizing.md.
@@ -422,7 +432,7 @@ struct Scenario {
   SIMCLOCK_FIELDS(duration, seed, window, trace, epoch_seconds, rewrite_calls, ends_early, shadow_folder, network,
                   guests, bundle, warnings, SinceFormat(3, profiles), SinceFormat(3, metrics), SinceFormat(3, watches),
                   SinceFormat(3, picks), SinceFormat(3, changes), SinceFormat(5, signs), SinceFormat(5, cues),
-                  SinceFormat(5, corruptions))
+                  SinceFormat(5, corruptions), SinceFormat(5, fault_seed))
 };
 
 }  // namespace simclock::scenario

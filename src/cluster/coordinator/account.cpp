@@ -52,6 +52,22 @@ bool must_finish(const scenario::Guest& guest) {
          });
 }
 
+void describe_flips(Summary& summary, const scenario::Scenario& scenario, const std::vector<records::PastFlip>& flips,
+                    Instant end) {
+  constexpr int kMostMissesTold = 10;
+  summary.corrupted.clear();
+  int misses = 0;
+  for (const auto& [at, guest, file, bit] : flips) {
+    const std::string& name = scenario.guests[guest].name;
+    if (at < end && bit) {
+      summary.corrupted.push_back({to_ns(at), name, file, *bit / 8, *bit % 8});
+    } else if (at < end && ++misses <= kMostMissesTold) {
+      add_warning(summary, fmt::format("the `corrupt` event at {:g} s did nothing: no data on {}'s disk matches {}",
+                                       in_seconds(at - kStart), name, file));
+    }
+  }
+}
+
 // Starts, resumes and the like mostly end what an earlier event began, and a run need not wait for that.
 void note_events_after_end(Summary& summary, const std::vector<records::PastEvent>& events, Instant end) {
   constexpr std::array kFaults{"kill", "pause",  "signal", "set",  "partition",
@@ -202,6 +218,7 @@ void describe_events(Summary& summary, const scenario::Scenario& scenario, const
     summary.events.push_back({to_ns(event.at), event.action, names_of(event.guests), event.text});
     std::ranges::transform(event.sides, std::back_inserter(summary.events.back().sides), names_of);
   }
+  describe_flips(summary, scenario, history.flips, run.manifest.limit());
   if (const auto missed = std::ranges::find(summary.events, "nobody", &Summary::Event::action);
       missed != summary.events.end()) {
     add_warning(summary,

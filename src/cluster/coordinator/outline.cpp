@@ -115,7 +115,10 @@ class Outliner {
     return hash_of(network.specs[spec], network.spec_towards(spec, 0), network.spec_towards(spec, 1));
   }
 
-  [[nodiscard]] uint64_t hash_event(const GuestEvent& event) const {
+  [[nodiscard]] uint64_t hash_event(const scenario::Guest& guest, const GuestEvent& event) const {
+    if (event.kind == Kind::kKill && guest.disk.crash == scenario::Disk::Crash::kTorn) {
+      return hash_of(event, scenario_.fault_seed);
+    }
     return event.changes_settings()       ? hash_of(event, scenario_.changes[event.value])
            : event.kind == Kind::kCorrupt ? hash_of(event, scenario_.corruptions[event.value])
                                           : hash_of(event);
@@ -127,7 +130,7 @@ class Outliner {
     const std::span<const GuestEvent> cued = events::cued_events(scenario_.guests[id]);
     const bool looks_ahead = std::ranges::any_of(cued, &GuestEvent::changes_settings);
     for (const GuestEvent& event : looks_ahead ? scenario_.guests[id].events : cued) {
-      add_from_the_start(id, hash_event(event));
+      add_from_the_start(id, hash_event(scenario_.guests[id], event));
       if (event.kind == Kind::kSet) {
         happenings_.push_back({kStart, 0, &scenario_.changes[event.value].values, nullptr, id});
       }
@@ -147,8 +150,8 @@ class Outliner {
     std::optional<uint64_t> seen_by_disk;
     for (size_t index = fixed.size(); index-- > 0;) {
       const GuestEvent& event = guest.events[index];
-      Happening& happening =
-          happenings_[first + index] = {event.at, hash_of(id, hash_event(event), prospects, endings[index])};
+      Happening& happening = happenings_[first + index] = {
+          event.at, hash_of(id, hash_event(scenario_.guests[id], event), prospects, endings[index])};
       if (event.kind == Kind::kSet) {
         const scenario::SettingsChange& change = scenario_.changes[event.value];
         happening.settings = &change.values;
@@ -244,6 +247,7 @@ class Outliner {
     rest.picks.clear();
     rest.changes.clear();
     rest.corruptions.clear();
+    rest.fault_seed = 0;
     rest.warnings.clear();
     add_from_the_start(rest);
   }

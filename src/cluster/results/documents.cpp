@@ -36,11 +36,12 @@ void from_json(const nlohmann::json& json, Summary::Event& event) {
 SIMCLOCK_JSON_KEYS(Summary::Packets, sent, delivered, dropped)
 SIMCLOCK_JSON_KEYS(Summary::Range, min, max)
 SIMCLOCK_JSON_KEYS(Summary::Tcp, retransmits, timeouts)
+SIMCLOCK_JSON_KEYS(Summary::Flip, at_ns, guest, file, offset, bit)
 SIMCLOCK_JSON_KEYS(Summary::Recovery, lost, cause, at_ns, resumed_from_ns, wall_seconds)
 SIMCLOCK_JSON_KEYS(Summary, run, status, reason, digest, virtual_seconds, wall_seconds, slowdown, guests, routers,
                    hosts, packets, lateness_ns, tcp, messages_between_hosts, saved_until_ns, copies,
-                   machines_with_copies, recoveries, warnings, metrics, events, events_after_end, ended, duration_ns,
-                   checkpoint_ns, epoch, build, cluster_file)
+                   machines_with_copies, recoveries, warnings, metrics, events, corrupted, events_after_end, ended,
+                   duration_ns, checkpoint_ns, epoch, build, cluster_file)
 SIMCLOCK_JSON_KEYS(HostEntry, name, address, data_dir, guests, workers, state, pid)
 SIMCLOCK_JSON_KEYS(ProgressLine, wall_seconds, virtual_ns, saved_until_ns, packets, checkpoint_ns, epoch, activity,
                    held_by_host, held_by_guest, note)

@@ -40,6 +40,13 @@ struct Summary {
     std::string text;
     std::vector<std::vector<std::string>> sides;  // Only a partition has them.
   };
+  struct Flip {
+    int64_t at_ns = 0;
+    std::string guest;
+    std::string file;
+    uint64_t offset = 0;
+    uint64_t bit = 0;
+  };
   struct Recovery {
     std::string lost;
     std::string cause;
@@ -69,6 +76,7 @@ struct Summary {
   std::vector<std::string> warnings;
   std::map<std::string, Figure> metrics;
   std::vector<Event> events;
+  std::vector<Flip> corrupted;
   uint64_t events_after_end = 0;  // That were due within the duration, but the run ended early.
   bool ended = false;             // The experiment reached its end, so there is nothing to resume.
   int64_t duration_ns = 0;

@@ -84,7 +84,7 @@ void Supervisor::apply(const scenario::GuestEvent& event) {
     case EventKind::kUnset:
       return follow_settings();
     case EventKind::kCorrupt:
-      return;
+      return kernel_.files().corrupt(guest::world().scenario().corruptions[event.value]);
     case EventKind::kMove:
       return names().note_move(guest::world().names(), {event.value});
     default:

@@ -1,5 +1,6 @@
 #include "guest/vm/board.h"
 
+#include "base/serialize.h"
 #include "guest/guest.h"
 #include "guest/kernel/net/ip/ip_header.h"
 #include "guest/kernel/services.h"
@@ -40,6 +41,18 @@ void Board::boot_until(Instant instant) {
   serve();
   while (wanted() < instant) {
     advance(wanted(), instant);
+  }
+}
+
+void Board::order_unseen(Instant at, int64_t order, const std::function<bool()>& is_done) {
+  // It may have to wait for a request that a slow disk has in hand.
+  constexpr Duration kPatience = 3h;
+  is_unseen_ = holds_programs_ = true;
+  change_disk({});
+  at = std::max(at, now());
+  this->order(at, at, order);
+  while (!is_done() && wanted() < at + kPatience) {
+    advance(wanted(), kNever);
   }
 }
 
@@ -105,14 +118,21 @@ void Board::serve() {
         kernel_->reply({.time = static_cast<uint64_t>(answer.result)}, answer.payload);
         break;
       }
-      case SIMCLOCK_DISK_TRANSFER: {
-        const Instant answered = disk_queue_.transfer(now(), request.time);
-        kernel_->reply(
-            {.kind = disk_outcome(), .time = to_uptime(answered), .free_until = to_uptime(disk_queue_.drained_at())});
+      case SIMCLOCK_DISK_TRANSFER:
+        transfer(request.time, payload);
         break;
-      }
       case SIMCLOCK_DISK_FLUSH:
-        kernel_->reply({.kind = disk_outcome(), .time = to_uptime(disk_queue_.flush(now()))});
+        flush();
+        break;
+      case SIMCLOCK_DISK_FLIP:
+        disk_faults_.flip(request.time);
+        kernel_->reply({});
+        break;
+      case SIMCLOCK_DISK_ALLOCATED:
+        disk_faults_.note_allocation(load<simclock_sectors>(payload.data()));
+        break;
+      case SIMCLOCK_NEXT_CORRUPTION:
+        kernel_->reply({}, as_view(encode(listener_.next_corruption())));
         break;
       case SIMCLOCK_DISK_WROTE:
       case SIMCLOCK_DISK_READ:
@@ -135,11 +155,29 @@ void Board::serve() {
   }
 }
 
+void Board::transfer(uint64_t bytes, ByteView written) {
+  const Instant answered = disk_queue_.transfer(now(), bytes);
+  const simclock_reply_kind outcome = disk_outcome();
+  if (!written.empty() && outcome == SIMCLOCK_GO) {
+    disk_faults_.note_write(load<simclock_sectors>(written.data()), now(), answered);
+  }
+  kernel_->reply({.kind = outcome, .time = to_uptime(answered), .free_until = to_uptime(disk_queue_.drained_at())});
+}
+
+void Board::flush() {
+  const simclock_reply_kind outcome = disk_outcome();
+  const Instant answered = disk_queue_.flush(now());
+  if (outcome == SIMCLOCK_GO) {
+    disk_faults_.note_flush(now(), answered);
+  }
+  kernel_->reply({.kind = outcome, .time = to_uptime(answered)});
+}
+
 void Board::send(ByteView packet) {
   const uint64_t price = price_of(&scenario::Profile::packet_sent, packet);
   auto parsed = kernel::parse_ip_packet(packet);
   const auto destination = parsed ? guest::world().find(parsed->header.destination) : std::nullopt;
-  if (parsed && destination && *destination != id_) {
+  if (parsed && destination && *destination != id_ && !is_unseen_) {
     Bytes marked;
     if ((parsed->header.tos & kernel::kEcnBits) != 0 && uplink_.is_congested(now())) {
       parsed->header.tos |= kernel::kEcnBits;

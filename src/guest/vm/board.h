@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -23,6 +24,7 @@ class Board {
     virtual void on_output(Instant at, guest::OutputStream stream, ByteView text) = 0;
     virtual void on_notice(Instant at, const InitNotice& notice, ByteView bytes) = 0;
     virtual void on_remapping() = 0;
+    virtual const scenario::Corruption& next_corruption() = 0;
 
    protected:
     ~Listener() = default;
@@ -33,6 +35,7 @@ class Board {
         translator_(std::move(boot.translator)),
         files_(std::move(boot.files)),
         disk_(boot.disk),
+        disk_faults_(boot.disk_faults),
         disk_queue_(boot.disk_queue),
         id_(id),
         uplink_(uplink),
@@ -65,6 +68,12 @@ class Board {
     resume(SIMCLOCK_FINISH, at, kNever);
   }
 
+  // For a kernel whose power is gone, or that was booted only for this: gives init an order, and runs on until
+  // `is_done`, or hours have passed. From now on its programs are held, its disk is sound and quick, and it sends
+  // nothing.
+  void order_unseen(Instant at, int64_t order, const std::function<bool()>& is_done);
+  [[nodiscard]] bool is_unseen() const { return is_unseen_; }
+
   // Where the kernel's clock stands, and where it wants to move it.
   [[nodiscard]] Instant now() const;
   [[nodiscard]] Instant wanted() const;
@@ -80,6 +89,8 @@ class Board {
   void resume(simclock_reply_kind kind, Instant at, Instant limit, ByteView payload = {});
   void serve();
   simclock_reply_kind disk_outcome() { return disk_queue_.fails() ? SIMCLOCK_IO_ERROR : SIMCLOCK_GO; }
+  void transfer(uint64_t bytes, ByteView written);
+  void flush();
   void send(ByteView packet);
   uint64_t price_of(scenario::Price price, ByteView packet) {
     return kernel_prices_ ? kernel_prices_->of_packet(price, packet) : 0;
@@ -90,6 +101,7 @@ class Board {
   std::unique_ptr<Translator> translator_;
   FileServer files_;
   DiskFile& disk_;
+  DiskFaults& disk_faults_;
   kernel::DiskQueue disk_queue_;
   GuestId id_;
   kernel::Uplink& uplink_;
@@ -101,6 +113,7 @@ class Board {
   Duration writeback_ = kForever;
   Duration told_writeback_ = kForever;
   bool holds_programs_ = false;
+  bool is_unseen_ = false;
 };
 
 }  // namespace simclock::vm

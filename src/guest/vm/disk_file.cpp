@@ -11,7 +11,15 @@
 namespace simclock::vm {
 namespace {
 
-constexpr std::array<uint8_t, 512> kBlankSector{};
+constexpr std::array<uint8_t, DiskFile::kSectorBytes> kBlankSector{};
+
+uint64_t hash_of(ByteView sector) { return XXH64(sector.data(), kBlankSector.size(), 0); }
+
+// So that a blank sector needs no entry.
+uint64_t sum_from(uint64_t hash) {
+  static const uint64_t blank = hash_of(kBlankSector);
+  return hash ^ blank;
+}
 
 }  // namespace
 
@@ -21,22 +29,58 @@ DiskFile::DiskFile(std::filesystem::path path, uint64_t bytes)
 }
 
 void DiskFile::on_report(const simclock_request& request, ByteView sums) {
-  static const uint64_t blank = XXH64(kBlankSector.data(), kBlankSector.size(), 0);
   if (request.kind == SIMCLOCK_DISK_FAILED) {
     errno = request.time != 0 ? static_cast<int>(request.time) : EIO;
     kernel::host_failed("use", path_.native());
   }
   const size_t count = sums.size() / sizeof(uint64_t);
   for (size_t index = 0; index < count; ++index) {
-    const uint64_t sum = load<uint64_t>(sums.data() + index * sizeof(uint64_t)) ^ blank;
+    const uint64_t sum = sum_from(load<uint64_t>(sums.data() + index * sizeof(uint64_t)));
     if (request.kind == SIMCLOCK_DISK_WROTE) {
       sums_.set(request.time + index, sum);
-    } else if (sums_.at(request.time + index) != sum) {
-      kernel::end_worker("this host's disk has changed " + path_.native() + ", which holds a VM's disk");
+    } else {
+      check(request.time + index, sum);
     }
   }
   if (request.kind == SIMCLOCK_DISK_WROTE) {
     kernel::take_host_room(count * kBlankSector.size());
+  }
+}
+
+void DiskFile::check(uint64_t sector, uint64_t sum) const {
+  if (sums_.at(sector) != sum) {
+    kernel::end_worker("this host's disk has changed " + path_.native() + ", which holds a VM's disk");
+  }
+}
+
+bool DiskFile::is_blank(uint64_t first_sector, uint64_t end_sector) const {
+  return sums_.next_used(first_sector).value_or(end_sector) >= end_sector;
+}
+
+Bytes DiskFile::read(uint64_t first_sector, uint64_t end_sector) const {
+  Bytes bytes((end_sector - first_sector) * kSectorBytes);
+  if (!kernel::read_exactly(file_.get(), first_sector * kSectorBytes, bytes)) {
+    kernel::host_failed("read", path_.native());
+  }
+  for (uint64_t sector = first_sector; sector < end_sector; ++sector) {
+    check(sector, sum_from(hash_of(ByteView(bytes).subspan((sector - first_sector) * kSectorBytes))));
+  }
+  return bytes;
+}
+
+void DiskFile::write(uint64_t sector, ByteView bytes) {
+  if (!kernel::write_exactly(file_.get(), sector * kSectorBytes, bytes)) {
+    kernel::host_failed("write", path_.native());
+  }
+  for (; !bytes.empty(); bytes = bytes.subspan(kSectorBytes)) {
+    sums_.set(sector++, sum_from(hash_of(bytes)));
+  }
+}
+
+void DiskFile::erase(uint64_t first_sector, uint64_t end_sector) {
+  static constexpr std::array<uint8_t, kernel::kChunkBytes> kZeros{};
+  for (auto used = sums_.next_used(first_sector); used && *used < end_sector; used = sums_.next_used(*used)) {
+    write(*used, ByteView(kZeros).first(std::min(kZeros.size(), (end_sector - *used) * kSectorBytes)));
   }
 }
 

@@ -17,7 +17,16 @@ class DiskFile {
   // For the SIMCLOCK_DISK_ requests. It ends the worker if the host has failed, or has changed what was written.
   void on_report(const simclock_request& request, ByteView sums);
 
+  // The worker's own uses, while the kernel stands still.
+  static constexpr uint64_t kSectorBytes = 512;
+  [[nodiscard]] bool is_blank(uint64_t first_sector, uint64_t end_sector) const;
+  [[nodiscard]] Bytes read(uint64_t first_sector, uint64_t end_sector) const;
+  void write(uint64_t sector, ByteView bytes);
+  void erase(uint64_t first_sector, uint64_t end_sector);
+
  private:
+  void check(uint64_t sector, uint64_t sum) const;
+
   std::filesystem::path path_;
   FileDescriptor file_;
   kernel::BlockSums sums_;  // By sector.

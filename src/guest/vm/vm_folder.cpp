@@ -100,7 +100,9 @@ bool has_name_server(const scenario::Guest& guest) {
 }
 
 VmFolder::VmFolder(GuestId id)
-    : path_(empty_folder_for(id)), disk_(path_ / "disk", guest::world().scenario().guests[id].disk.size) {}
+    : path_(empty_folder_for(id)),
+      disk_(path_ / "disk", guest::world().scenario().guests[id].disk.size),
+      disk_faults_(disk_, guest::world().scenario().guests[id].disk.crash == scenario::Disk::Crash::kTorn) {}
 
 VmFolder::~VmFolder() {
   std::error_code ignored;
@@ -119,7 +121,9 @@ VmFolder::Boot VmFolder::boot(const scenario::Guest& guest, const kernel::NameSe
                       purpose == Purpose::kExport,
                       has_name_server(guest) ? std::optional(ServedNames{guest::world().names().entries(), names, seed})
                                              : std::nullopt}),
-          disk_, kernel::DiskQueue(scenario::Disk{}, Random(seed, "disk"))};
+          disk_,
+          disk_faults_,
+          kernel::DiskQueue(scenario::Disk{}, Random(seed, "disk"))};
 }
 
 }  // namespace simclock::vm

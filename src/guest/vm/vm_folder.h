@@ -5,6 +5,7 @@
 
 #include "guest/kernel/files/disk/disk_queue.h"
 #include "guest/kernel/net/inet/name_server.h"
+#include "guest/vm/disk_faults.h"
 #include "guest/vm/disk_file.h"
 #include "guest/vm/file_server.h"
 #include "guest/vm/kernel_process.h"
@@ -24,6 +25,7 @@ class VmFolder {
     std::unique_ptr<Translator> translator;
     FileServer files;
     DiskFile& disk;
+    DiskFaults& disk_faults;
     kernel::DiskQueue disk_queue;
   };
 
@@ -35,12 +37,14 @@ class VmFolder {
   ~VmFolder();
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  DiskFaults& disk_faults() { return disk_faults_; }
   // `guest` holds the processes' times for this boot. The disk is a sound and quick one until it is changed.
   Boot boot(const scenario::Guest& guest, const kernel::NameServer::State& names, uint64_t seed, Purpose purpose);
 
  private:
   std::filesystem::path path_;
   DiskFile disk_;
+  DiskFaults disk_faults_;
   bool is_disk_blank_ = true;
 };
 

@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "events/timeline.h"
+#include "guest/corruption_notes.h"
 #include "guest/guest.h"
 #include "guest/kernel/cpu/hidden_load.h"
 #include "guest/kernel/services.h"
@@ -242,7 +243,9 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
         return boot();
       case EventKind::kKill:
         open_lines_.note_kill([this](OutputStream stream) { on_output(now_, stream, {}); });
-        return power_off();
+        tear_writes();
+        power_off();
+        return corrupt_while_off();
       case EventKind::kPause:
       case EventKind::kResume:
         is_paused_ = event.kind == EventKind::kPause && board_;
@@ -251,13 +254,57 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
       case EventKind::kUnset:
         return follow_settings();
       case EventKind::kCorrupt:
-        return;
+        corruptions_.push_back(event.value);
+        return board_ ? order(Order::Kind::kCorrupt) : corrupt_while_off();
       case EventKind::kMove:
         names_.note_move(guest::world().names(), {event.value});
         return order(Order::Kind::kMove, event.value);
       default:
         return services_.apply(event);
     }
+  }
+
+  // Linux's cache is written out too, so that any unsynced sector may be kept.
+  void tear_writes() {
+    if (!board_ || spec_.disk.crash != scenario::Disk::Crash::kTorn) {
+      return;
+    }
+    board_->add_counts_to(report_);
+    folder_.disk_faults().lose_power(now_);
+    is_synced_ = false;
+    board_->order_unseen(now_, Order{.kind = Order::Kind::kSync}.encoded(), [this] { return is_synced_; });
+    board_.reset();
+    folder_.disk_faults().tear({guest::world().scenario().fault_seed, spec_.name, now_});
+  }
+
+  // Only its own kernel can find its files, so that is booted for the purpose. These include any that a kill has
+  // overtaken before its first flip.
+  void corrupt_while_off() {
+    if (corruption_notes_.has_hit()) {
+      end_corruption();
+    }
+    while (!corruptions_.empty()) {
+      const size_t left = corruptions_.size();
+      boot();
+      board_->order_unseen(now_, Order{.kind = Order::Kind::kCorrupt}.encoded(),
+                           [&] { return corruptions_.size() < left; });
+      if (corruptions_.size() == left) {
+        throw VmFailure("its kernel hangs");
+      }
+      board_.reset();
+    }
+  }
+
+  const scenario::Corruption& next_corruption() override {
+    if (corruptions_.empty()) {
+      throw VmFailure("a program wrote to /dev/simclock/control");
+    }
+    return guest::world().scenario().corruptions[corruptions_.front()];
+  }
+
+  void end_corruption() {
+    corruption_notes_.on_end(next_corruption());
+    corruptions_.pop_front();
   }
 
   void follow_settings() {
@@ -332,7 +379,9 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
 
   [[nodiscard]] const scenario::Guest& spec() const override { return spec_; }
   [[nodiscard]] const events::Timeline& timeline() const override { return timeline_; }
-  [[nodiscard]] Instant now() const override { return board_ ? std::max(now_, board_->now()) : now_; }
+  [[nodiscard]] Instant now() const override {
+    return board_ && !board_->is_unseen() ? std::max(now_, board_->now()) : now_;
+  }
   Random& random() override { return random_; }
   // Programs are held until init has obeyed.
   void order(Order::Kind kind, size_t subject = 0, int signal = 0) {
@@ -361,6 +410,9 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   }
 
   void on_output(Instant at, OutputStream stream, ByteView text) override {
+    if (board_ && board_->is_unseen()) {
+      return;
+    }
     progress_.digest = hash64(text, progress_.digest + to_ns(at));
     open_lines_.note_write(stream, text);
     sink_->output(std::max(at, now_), stream, text);
@@ -370,6 +422,20 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   void on_remapping() override { sink_->held_up_by_host(); }
 
   void on_notice(Instant /*at*/, const InitNotice& notice, ByteView bytes) override {
+    switch (notice.kind) {
+      case InitNotice::Kind::kFlipped:
+        return corruption_notes_.on_flip(as_text(bytes), notice.value);
+      case InitNotice::Kind::kCorrupted:
+        return end_corruption();
+      case InitNotice::Kind::kSynced:
+        is_synced_ = true;
+        return;
+      default:
+        return board_->is_unseen() ? void() : on_notice_in_sight(notice, bytes);
+    }
+  }
+
+  void on_notice_in_sight(const InitNotice& notice, ByteView bytes) {
     switch (notice.kind) {
       case InitNotice::Kind::kTrouble:
         throw VmFailure(std::string(as_text(bytes)));
@@ -412,9 +478,11 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   Instant now_;
   Progress progress_;
   events::Timeline timeline_;
-  std::deque<int64_t> orders_;  // They wait through a pause.
-  int unobeyed_ = 0;            // Of the orders that the kernel has.
-  guest::Report report_;        // Of earlier boots.
+  std::deque<int64_t> orders_;        // They wait through a pause.
+  int unobeyed_ = 0;                  // Of the orders that the kernel has.
+  std::deque<uint32_t> corruptions_;  // That are not over, by their places in the scenario.
+  guest::CorruptionNotes corruption_notes_{[this](std::string_view text) { note(text); }};
+  guest::Report report_;  // Of earlier boots.
   guest::OpenLines open_lines_;
   NoSink no_sink_;
   guest::Sink* sink_ = &no_sink_;
@@ -422,6 +490,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   kernel::HiddenLoad hidden_load_{1};
   Duration computed_{};  // As much of this boot's as `hidden_load_` has.
   bool is_ready_ = false;
+  bool is_synced_ = false;
   bool has_booted_ = false;
   bool is_paused_ = false;
   bool has_failed_ = false;

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <charconv>
 #include <cstring>
 #include <map>
 
+#include "base/utf8.h"
 #include "events/output_watcher.h"
 #include "events/timeline.h"
 #include "network/cued_links.h"
@@ -54,6 +56,7 @@ class HistoryReader final : public RecordVisitor {
       std::ignore = history_.decisions.guest_of(pick);
     }
     std::ranges::stable_sort(history_.restarts, {}, &PastEvent::guests);
+    std::ranges::stable_sort(history_.flips, {}, [](const PastFlip& flip) { return std::pair(flip.at, flip.guest); });
     return std::move(history_);
   }
 
@@ -72,6 +75,13 @@ class HistoryReader final : public RecordVisitor {
            "restart",
            {guest},
            fmt::format("Restarted on {}: {}", scenario_.guests[guest].name, text.substr(events::kRestartNote.size()))});
+    } else if (text.starts_with(events::kMissNote)) {
+      history_.flips.push_back({at, guest, valid_utf8(text.substr(events::kMissNote.size())), std::nullopt});
+    } else if (text.starts_with(events::kFlipNote)) {
+      text.remove_prefix(events::kFlipNote.size());
+      uint64_t bit = 0;
+      std::from_chars(text.data(), text.data() + text.size(), bit);
+      history_.flips.push_back({at, guest, valid_utf8(text.substr(text.find(' ') + 1)), bit});
     }
   }
 
@@ -208,7 +218,8 @@ events::Decisions decisions_of(const SavedRun& run) {
 
 History history_of(const SavedRun& run) {
   const Scenario& scenario = run.scenario;
-  return HistoryReader(scenario).read(run, !scenario.picks.empty() || !scenario.cues.empty() || may_restart(scenario));
+  return HistoryReader(scenario).read(
+      run, !scenario.picks.empty() || !scenario.cues.empty() || may_restart(scenario) || !scenario.corruptions.empty());
 }
 
 std::vector<std::string> open_waits(const Scenario& scenario, const events::Decisions& decisions, Instant end) {

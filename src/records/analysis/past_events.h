@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,10 +22,19 @@ struct PastEvent {
   std::vector<std::vector<GuestId>> sides{};  // Of a partition.
 };
 
+// A bit that a `corrupt` event has flipped, counted from the file's start. Or else its wildcard, which matched nothing.
+struct PastFlip {
+  Instant at;
+  GuestId guest = 0;
+  std::string file;
+  std::optional<uint64_t> bit;
+};
+
 // What the scenario alone does not tell of a run's events.
 struct History {
   events::Decisions decisions;
   std::vector<PastEvent> restarts;
+  std::vector<PastFlip> flips;  // In time order.
 };
 History history_of(const SavedRun& run);
 

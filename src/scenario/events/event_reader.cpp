@@ -211,10 +211,13 @@ class EventReader {
   }
 
   void read_corruption(const Field& event) {
-    constexpr int64_t kMostBits = 1'000'000;
+    constexpr int64_t kMostBits = 10'000;  // summary.json lists each.
     const Field files = event.require("files");
     if (files.text().empty()) {
       files.fail("write which files, such as /var/lib/db/*.log");
+    }
+    if (files.text().size() >= PATH_MAX) {
+      files.fail("this is longer than a path may be");
     }
     scenario_.corruptions.push_back(
         {files.text(), static_cast<uint32_t>(event.integer_or("bits", 1, 1, kMostBits)), random_.next()});

@@ -29,10 +29,6 @@ void renumber_holds(std::vector<GuestAction>& actions) {
   }
 }
 
-void admit_corruption(const Guest& guest) {
-  throw InputError(fmt::format("the files of {} cannot be corrupted: that is not supported", guest.name));
-}
-
 // Takes one guest's events in order.
 class EventList {
  public:
@@ -106,8 +102,6 @@ void apply_guest_actions(std::vector<GuestAction> actions, Scenario& scenario) {
       Guest& guest = scenario.guests[id];
       if (event.kind == Kind::kSet) {
         action.written.blame([&] { admit_change(event, scenario, guest); });
-      } else if (event.kind == Kind::kCorrupt) {
-        action.written.blame([&] { admit_corruption(guest); });
       }
       named_any = true;
       changed_any |= lists[id].add(event, guest.events);

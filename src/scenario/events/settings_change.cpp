@@ -30,6 +30,11 @@ SettingsChange read_settings_change(const Field& set, bool is_temporary) {
   GuestSettings& values = change.values;
   if (const auto disk = set.find("disk")) {
     read_disk(*disk, values.disk);
+    for (const char* key : {"crash", "failed_sync"}) {
+      if (const auto fixed = disk->find(key)) {
+        fixed->fail("this cannot change during a run; write it in the guest's own 'disk'");
+      }
+    }
   }
   if (const auto access = set.find("access")) {
     values.downlink = values.uplink = read_access_patch(*access, {"down"}).applied_to({});

@@ -27,7 +27,8 @@ uint64_t parse_size(std::string_view text) {
 }  // namespace
 
 void read_disk(const Field& field, Disk& disk) {
-  field.allow_keys({"fsync", "spread", "bandwidth", "latency", "iops", "size", "writeback", "errors"});
+  field.allow_keys(
+      {"fsync", "spread", "bandwidth", "latency", "iops", "size", "writeback", "errors", "crash", "failed_sync"});
   field.read("fsync", disk.fsync, parse_delay);
   field.read("spread", disk.spread, parse_probability);
   field.read("bandwidth", disk.bandwidth, parse_bandwidth);
@@ -36,6 +37,13 @@ void read_disk(const Field& field, Disk& disk) {
   field.read("errors", disk.errors, parse_probability);
   field.read("size", disk.size, parse_size);
   field.read("writeback", disk.writeback, parse_duration);
+  if (const auto crash = field.find("crash")) {
+    disk.crash = crash->choice<Disk::Crash>({{"ext4", Disk::Crash::kExt4}, {"torn", Disk::Crash::kTorn}});
+  }
+  if (const auto pages = field.find("failed_sync")) {
+    disk.failed_sync =
+        pages->choice<Disk::FailedSync>({{"dirty", Disk::FailedSync::kDirty}, {"clean", Disk::FailedSync::kClean}});
+  }
 }
 
 }  // namespace simclock::scenario

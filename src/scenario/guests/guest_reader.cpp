@@ -169,6 +169,10 @@ void read_vm_settings(const Field& field, int64_t epoch_seconds, Guest& guest) {
   } else if (guest.disk.size < kLeastDisk || guest.disk.size > kMostDisk) {
     disk->require("size").fail("a virtual machine needs a disk of at least 128MiB and at most 1TiB");
   }
+  if (const auto disk = field.find("disk");
+      disk && disk->find("failed_sync") && guest.disk.failed_sync != Disk::FailedSync::kClean) {
+    disk->require("failed_sync").fail("a virtual machine's Linux always leaves the pages of a failed sync clean");
+  }
   if (guest.disk.writeback < kWritebackOfVm) {
     field.require("disk").require("writeback").fail(kWritebackOfVmIsFixed);
   }

@@ -3,6 +3,7 @@
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/core/process.h"
 #include "guest/kernel/crash/core_dumps.h"
+#include "guest/kernel/files/corruption.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/export.h"
 #include "guest/kernel/files/output_file.h"
@@ -101,6 +102,13 @@ Result<uint64_t> FileSystem::find_socket_node(Process& process, std::string_view
 void FileSystem::lose_power() {
   volume_->lose_unsynced_changes();
   layout_->renew_memory_mounts();
+}
+
+void FileSystem::corrupt(const scenario::Corruption& corruption) {
+  Kernel& kernel = volume_->kernel();
+  guest::CorruptionNotes notes([&](std::string_view text) { kernel.outbox().add_note(kernel.now(), text); });
+  FilesToCorrupt({volume_->root(), layout_->working_folder()}, notes).corrupt(corruption, kernel.spec().name);
+  notes.on_end(corruption);
 }
 
 void FileSystem::save(ByteSink& image) { volume_->scratch().save(image); }

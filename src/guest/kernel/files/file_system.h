@@ -9,6 +9,10 @@
 #include "guest/guest.h"
 #include "guest/machine/mappable.h"
 
+namespace simclock::scenario {
+struct Corruption;
+}
+
 namespace simclock::kernel {
 
 class CoreDumps;
@@ -53,6 +57,8 @@ class FileSystem {
 
   // Power loss, once every process is gone: what was not synced is lost.
   void lose_power();
+  // A `corrupt` event. What it hits is noted in the records.
+  void corrupt(const scenario::Corruption& corruption);
 
   // The part of a checkpoint that is not in the arena: the contents of written files.
   // All three run in the worker's process.

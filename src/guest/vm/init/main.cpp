@@ -12,8 +12,6 @@
 namespace simclock::vm {
 namespace {
 
-constexpr int kControl = 3;
-
 // These take the numbers 0 to 3. Programs inherit the first three.
 void open_streams() {
   close_range(0, ~0U, 0);
@@ -41,7 +39,7 @@ void notify(const InitNotice& notice, ByteView bytes) {
   Bytes message;
   append(message, bytes_of(notice));
   append(message, bytes);
-  check_call(write(kControl, message.data(), message.size()), "write to the worker");
+  check_call(write(kControlDescriptor, message.data(), message.size()), "write to the worker");
 }
 
 }  // namespace simclock::vm

@@ -39,12 +39,14 @@ struct BootPlan {
 
 // The value of SIMCLOCK_ORDER_SIGNAL is one of these, negated, or else a step of CLOCK_REALTIME.
 struct Order {
-  // The first four are as kernel::Services::Init has them, and the rest change kernel::NameServer::State.
+  // The first four are as kernel::Services::Init has them, and the last four change kernel::NameServer::State.
   enum class Kind : uint8_t {
     kStart = 1,
     kSignal,
     kKillGroup,
     kKillAll,
+    kCorrupt,
+    kSync,
     kNamesLatency,
     kNamesErrors,
     kNamesLoss,
@@ -71,6 +73,9 @@ struct InitNotice {
     kExited,        // The same, with its status.
     kListening,     // `value` is the port.
     kObeyed,        // One order.
+    kFlipped,       // `value` is the bit's number, and the bytes are its file's path.
+    kCorrupted,     // One `corrupt` event is over.
+    kSynced,        //
     kAllKilled,     // At the end of the run.
     kTrouble,       // The bytes say why init cannot go on.
     kFileBegin,     // `index` is the depth, `value` the mode, and the bytes are its name in its folder.

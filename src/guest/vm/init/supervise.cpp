@@ -100,6 +100,11 @@ class Supervisor {
       case Order::Kind::kKillGroup:
         kill(-last_pids_[order.subject], SIGKILL);
         return signal(order.subject, SIGKILL);
+      case Order::Kind::kCorrupt:
+        return corrupt_files(guest_.name);
+      case Order::Kind::kSync:
+        sync();
+        return notify({InitNotice::Kind::kSynced});
       case Order::Kind::kKillAll:
         kill(-1, SIGKILL);
         return;

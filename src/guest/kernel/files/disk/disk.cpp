@@ -74,6 +74,9 @@ Disk::Disk(Kernel& kernel)
       kernel_(kernel),
       queue_(kernel.spec().disk, Random(guest::world().scenario().seed, "disk " + kernel.spec().name)) {
   cache.on_loss = [this](Pages pages) {
+    if (failed.count() > 0 && !failed.first_in(pages).empty()) [[unlikely]] {
+      on_loss_of_failed(pages);
+    }
     if (!mapped.first_in(pages).empty()) {
       ++losses_of_mapped;
       kernel_.machine().watch_stores_again();
@@ -121,7 +124,8 @@ Instant Disk::advance(DiskWork& work) {
       journal_writes_.add(kernel_.now(), queue_.drained_at(), settings().latency, flushed);
     }
     work.answered = std::max(work.answered, flushed);
-    work.failed = queue_.fails();
+    work.failed = queue_.fails() || !untold_failures_.first_in(work.tells_failures_of).empty();
+    untold_failures_.remove(work.tells_failures_of);
   }
   return work.answered;
 }
@@ -164,7 +168,7 @@ std::optional<Instant> Disk::transfer(DiskWork& work, DiskStatistics::Kind kind,
   return queue_.fails() ? std::nullopt : std::optional(answered);
 }
 
-// Pages that fail stay dirty, so a later sync that succeeds has really written them.
+// Pages that fail stay dirty, so a later sync that succeeds has really written them. Or they become clean, as on Linux.
 bool Disk::write(DiskWork& work, Pages run) {
   if (run.empty()) {
     return true;
@@ -172,10 +176,15 @@ bool Disk::write(DiskWork& work, Pages run) {
   started_.remove(run);
   const std::optional<Instant> answered = transfer(work, DiskStatistics::kWrite, run.count() * Pages::kBytesEach);
   if (answered) {
-    cache.mark_clean(run);
     writes_.add(kernel_.now(), run, *answered);
+  } else if (kernel_.spec().disk.failed_sync == scenario::Disk::FailedSync::kClean) {
+    failed.add(run);
+    untold_failures_.add(run);
+  } else {
+    return false;
   }
-  return answered.has_value();
+  cache.mark_clean(run);
+  return true;
 }
 
 // Nobody has asked for these pages, so a failure is not told.
@@ -333,6 +342,7 @@ void Disk::on_expiry() {
 
 void Disk::lose_power() {
   cancel();
+  failed = untold_failures_ = {};
   cache.drop(kAllPages);
   queue_.lose_power();
   reads_ = writes_ = {};

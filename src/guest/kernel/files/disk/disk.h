@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <list>
 #include <optional>
 #include <utility>
@@ -66,7 +67,10 @@ class Disk final : private Timer {
   uint64_t major_faults = 0;
   PageSet with_data;  // The rest of a file is holes, which take no time to read.
   PageSet allocated;
-  PageSet mapped;  // Of files whose mappings wait for their pages.
+  // Under `failed_sync: clean`, the pages whose writes have failed. They are cached and clean, yet not on the disk.
+  PageSet failed;
+  std::function<void(Pages)> on_loss_of_failed;  // Some of them may have left the cache. It may not change that.
+  PageSet mapped;                                // Of files whose mappings wait for their pages.
   uint64_t losses_of_mapped = 0;
   PageSet open_to_stores;  // Dirty pages that have had a store since a sync of them last began. Stores reach no others.
   uint64_t released_pages = 0;  // Allocated to deleted files, which a power loss may yet bring back.
@@ -89,7 +93,7 @@ class Disk final : private Timer {
   void submit_one(DiskWork& work);
   // Gives the instant of the answer, unless the request fails.
   std::optional<Instant> transfer(DiskWork& work, DiskStatistics::Kind kind, uint64_t bytes);
-  // False if the request fails.
+  // False if the work must stop, since the request has failed.
   bool write(DiskWork& work, Pages run);
   void write_started();
   void write_next_started();
@@ -103,6 +107,7 @@ class Disk final : private Timer {
   InFlight writes_;
   JournalWrites journal_writes_;
   std::list<DiskWork> background_;
+  PageSet untold_failures_;
   PageSet started_;  // To be written as soon as the disk has time.
   uint64_t started_cursor_ = 0;
   uint64_t backlog_cursor_ = 0;

@@ -39,9 +39,14 @@ class FilePages {
   [[nodiscard]] uint64_t next_data(uint64_t offset) const;
   [[nodiscard]] uint64_t next_hole(uint64_t offset) const;
 
+  // See Disk::failed.
+  [[nodiscard]] FileRanges failed_bytes() const;
+
   // How many of these bytes the disk has room for.
   [[nodiscard]] uint64_t room_for(uint64_t offset, uint64_t length) const;
   void allocate(uint64_t offset, uint64_t length);
+  // They hold data from now on, and take room.
+  Novelty note_data(Pages pages);
   // Makes a hole of them.
   void discard(Pages pages);
   // Each adds to `work` what the writer must wait for.
@@ -65,8 +70,6 @@ class FilePages {
   uint32_t mappings_that_wait = 0;  // See MappedReads.
 
  private:
-  Novelty note_data(Pages pages);
-
   Disk& disk_;
   uint64_t first_page_;
   PageSet filled_;  // Those that hold data or are reserved. Every fstat and lseek asks how many they are.

@@ -56,6 +56,13 @@ void Contents::fill_with_zeros(uint64_t offset, uint64_t length) {
   }
 }
 
+void Contents::flip(uint64_t offset, uint8_t bits) {
+  uint8_t byte = 0;
+  read(offset, mutable_bytes_of(byte));
+  byte ^= bits;
+  write(offset, bytes_of(byte));
+}
+
 Bytes* Contents::tiny_bytes_up_to(uint64_t end) { return end <= kTinyBytes ? std::get_if<Bytes>(&held_) : nullptr; }
 
 void Contents::write(uint64_t offset, ByteView bytes) {

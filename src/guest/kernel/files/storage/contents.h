@@ -24,6 +24,7 @@ class Contents {
   // Within the size.
   void read(uint64_t offset, MutableByteView bytes) const;
   void fill_with_zeros(uint64_t offset, uint64_t length);
+  void flip(uint64_t offset, uint8_t bits);
 
   void write(uint64_t offset, ByteView bytes);
   void resize(uint64_t size);

@@ -1,5 +1,6 @@
 #include "guest/kernel/files/storage/undo_log.h"
 
+#include <boost/range/adaptor/reversed.hpp>
 #include <boost/range/iterator_range.hpp>
 
 #include <algorithm>
@@ -78,14 +79,20 @@ void UndoLog::apply(const Step& step, Layer& layer) {
   }
 }
 
-void UndoLog::finish(Mark mark) {
+void UndoLog::finish(Mark mark, const FileRanges& failed) {
   const auto found = pending_.find(mark);
   if (found == pending_.end()) {
     return;
   }
   const auto& [step, size, before] = found->second;
   for (auto& [earlier, pending] : boost::make_iterator_range(pending_.begin(), std::next(found))) {
-    apply(step, pending.before);
+    if (failed.empty()) {
+      apply(step, pending.before);
+      continue;
+    }
+    for (const FileRange& saved : gaps_in(failed, FileRange(step.start, step.end))) {
+      apply({step.kind, saved.lower(), saved.upper()}, pending.before);
+    }
   }
   if (step.kind == Kind::kResize) {
     synced_size_ = size;
@@ -117,19 +124,48 @@ void UndoLog::abandon(Mark mark) {
   newer = std::move(older);
 }
 
+std::vector<const UndoLog::Layer*> UndoLog::layers() const {
+  std::vector<const Layer*> layers;
+  layers.reserve(pending_.size() + 1);
+  for (const auto& [mark, pending] : pending_) {
+    layers.push_back(&pending.before);
+  }
+  layers.push_back(&latest_);
+  return layers;
+}
+
+void UndoLog::put_back(Contents& file, const Layer& layer, FileRange range) const {
+  for (const auto& [part, shift] : parts_in(layer.bytes, range)) {
+    if (const uint64_t length = part.upper() - part.lower(); shift == kZeros) {
+      file.fill_with_zeros(part.lower(), length);
+    } else {
+      file.copy_from(saved_bytes_, part.lower() + shift, part.lower(), length);
+    }
+  }
+}
+
+void UndoLog::put_back(Contents& file, FileRange range) const {
+  const std::vector<const Layer*> all = layers();
+  for (const Layer* layer : boost::adaptors::reverse(all)) {
+    put_back(file, *layer, range);
+  }
+}
+
+void UndoLog::flip(uint64_t offset, uint8_t bits) {
+  for (const Layer* layer : layers()) {
+    if (const auto saved = layer->bytes.find(offset); saved != layer->bytes.end() && saved->second != kZeros) {
+      saved_bytes_.flip(offset + saved->second, bits);
+    }
+  }
+}
+
 void UndoLog::roll_back(Contents& file, const RoomVisitor& restore_room) {
   while (!pending_.empty()) {
     abandon(pending_.begin()->first);
   }
   const Layer changes = std::exchange(latest_, {});
   file.resize(synced_size_);
-  for (const auto& [range, shift] : parts_in(changes.bytes, FileRange(0, synced_size_))) {
-    if (const uint64_t length = range.upper() - range.lower(); shift == kZeros) {
-      file.fill_with_zeros(range.lower(), length);
-    } else {
-      file.copy_from(saved_bytes_, range.lower() + shift, range.lower(), length);
-    }
-  }
+  put_back(file, changes, FileRange(0, synced_size_));
   for (const auto& [range, room] : changes.room) {
     restore_room(range.lower(), range.upper(), room);
   }
@@ -142,15 +178,11 @@ void UndoLog::drop_unsynced_bytes(Contents& file) const {
   if (file.size() <= kPage || std::ranges::any_of(pending_, is_sync)) {
     return;
   }
-  const auto drop = [&](const Layer& layer) {
-    for (const auto& [range, shift] : parts_in(layer.bytes, FileRange(0, file.size()))) {
+  for (const Layer* layer : layers()) {
+    for (const auto& [range, shift] : parts_in(layer->bytes, FileRange(0, file.size()))) {
       file.fill_with_zeros(range.lower(), range.upper() - range.lower());
     }
-  };
-  for (const auto& [mark, pending] : pending_) {
-    drop(pending.before);
   }
-  drop(latest_);
 }
 
 }  // namespace simclock::kernel

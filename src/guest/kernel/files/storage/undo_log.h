@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <vector>
 
 #include "guest/kernel/files/storage/contents.h"
 #include "guest/kernel/files/storage/ranges.h"
@@ -36,11 +37,15 @@ class UndoLog {
   void preserve_room(uint64_t start, uint64_t end, uint8_t room);
 
   Mark begin(Step step, const Contents& file);
-  // These two do nothing if it has been rolled back since.
-  void finish(Mark mark);
+  // These two do nothing if it has been rolled back since. A sync does not save the bytes that have `failed`.
+  void finish(Mark mark, const FileRanges& failed = {});
   void abandon(Mark mark);
 
   void roll_back(Contents& file, const RoomVisitor& restore_room);
+  // Puts back some bytes alone. They stay in the log.
+  void put_back(Contents& file, FileRange range) const;
+  // Flips bits in every version of that byte that it has saved.
+  void flip(uint64_t offset, uint8_t bits);
   // For a file that only a power loss can bring back: frees the bytes that it would then not have.
   void drop_unsynced_bytes(Contents& file) const;
 
@@ -64,6 +69,9 @@ class UndoLog {
   // Frees the saved bytes that the layer has in that range.
   void free_saved(const Layer& layer, FileRange range);
   void apply(const Step& step, Layer& layer);
+  void put_back(Contents& file, const Layer& layer, FileRange range) const;
+  // The oldest is first.
+  [[nodiscard]] std::vector<const Layer*> layers() const;
 
   std::map<Mark, Pending> pending_;
   Layer latest_;

@@ -55,6 +55,16 @@ void ChangeAges::abandon_sync(Mark mark) {
   newer.swap(own.mapped());
 }
 
+FileRanges ChangeAges::bytes() const {
+  FileRanges bytes;
+  for (const auto& [mark, layer] : layers_) {
+    for (const auto& [pages, at] : layer) {
+      bytes += FileRange(pages.lower() * Pages::kBytesEach, pages.upper() * Pages::kBytesEach);
+    }
+  }
+  return bytes;
+}
+
 std::optional<Duration> ChangeAges::oldest() const {
   std::optional<Duration> oldest;
   for (const auto& [mark, layer] : layers_) {

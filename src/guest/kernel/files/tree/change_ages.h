@@ -28,6 +28,8 @@ class ChangeAges {
   void abandon_sync(Mark mark);
 
   [[nodiscard]] std::optional<Duration> oldest() const;
+  // Those of all its pages.
+  [[nodiscard]] FileRanges bytes() const;
 
  private:
   using Layer = FileRangeMap<Duration::rep>;

@@ -30,11 +30,12 @@ std::string_view take_name(std::string_view& path) {
 
 class Walk {
  public:
-  explicit Walk(const Process& process) : process_(process) {}
+  Walk(const PathContext& paths, const Process* process) : paths_(paths), process_(process) {}
+  explicit Walk(const Process& process) : Walk(*process.paths, &process) {}
 
   Result<Place> from(std::shared_ptr<Directory> folder, std::string_view path, LastLink last_link) {
     if (path.starts_with('/')) {
-      folder = process_.paths->root;
+      folder = paths_.root;
     }
     const bool ends_in_slash = path.ends_with('/');
     std::string_view name = take_name(path);
@@ -65,8 +66,12 @@ class Walk {
 
   // Null if there is no such name.
   Result<std::shared_ptr<Node>> look_up(const std::shared_ptr<Directory>& folder, std::string_view name) {
-    TRY(folder->check_access(process_.credentials, X_OK));
-    if (name == "." || (name == ".." && (folder == process_.paths->root || !folder->parent()))) {
+    if (process_ != nullptr) {
+      TRY(folder->check_access(process_->credentials, X_OK));
+    } else if (dynamic_cast<StoredDirectory*>(folder.get()) == nullptr) {
+      return Errno{EACCES};
+    }
+    if (name == "." || (name == ".." && (folder == paths_.root || !folder->parent()))) {
       return folder;
     }
     if (name == "..") {
@@ -75,11 +80,13 @@ class Walk {
     if (name.size() > NAME_MAX) {
       return Errno{ENAMETOOLONG};
     }
-    Result<std::shared_ptr<Node>> found = folder->find(process_, name);
+    Result<std::shared_ptr<Node>> found =
+        process_ != nullptr ? folder->find(*process_, name) : static_cast<StoredDirectory&>(*folder).entry(name);
     return found.is(ENOENT) ? Result<std::shared_ptr<Node>>(nullptr) : std::move(found);
   }
 
-  const Process& process_;
+  const PathContext& paths_;
+  const Process* process_;
   int links_left_ = 40;
 };
 
@@ -91,6 +98,11 @@ Result<std::shared_ptr<Node>> node_of_descriptor(Process& process, int descripto
 }
 
 }  // namespace
+
+std::shared_ptr<Node> find_stored_node(const PathContext& paths, std::string_view path) {
+  const Result<Place> place = Walk(paths, nullptr).from(paths.working, path, LastLink::kFollow);
+  return place && (!place->ends_in_slash || (place->node && place->node->is_folder())) ? place->node : nullptr;
+}
 
 Result<Place> locate(Process& process, int folder, std::string_view path, LastLink last_link) {
   if (path.empty()) {

@@ -37,6 +37,9 @@ enum class LastLink : uint8_t {
 // A relative path starts from the descriptor `folder`, or from the working folder for AT_FDCWD.
 Result<Place> locate(Process& process, int folder, std::string_view path, LastLink last_link);
 
+// For no process, so with no checks of access, and only through the guest's stored folders. Null if there is none.
+std::shared_ptr<Node> find_stored_node(const PathContext& paths, std::string_view path);
+
 // For what must exist. `flags` may hold AT_SYMLINK_NOFOLLOW and AT_EMPTY_PATH.
 Result<std::shared_ptr<Node>> find_node(Process& process, int folder, std::string_view path, int flags = 0);
 

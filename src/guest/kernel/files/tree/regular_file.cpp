@@ -12,6 +12,7 @@
 #include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/disk/page_tables.h"
 #include "guest/kernel/files/storage/host_io.h"
+#include "guest/kernel/files/storage/torn_sectors.h"
 #include "guest/kernel/files/tree/open_regular_file.h"
 #include "guest/kernel/files/tree/volume.h"
 #include "guest/machine/machine.h"
@@ -368,7 +369,7 @@ void RegularFile::leave_original() {
   volume().kernel().machine().map_again(inode());
 }
 
-void RegularFile::before_change(uint64_t start, uint64_t end) {
+void RegularFile::before_new_bytes(uint64_t start, uint64_t end) {
   pages();  // While it is still known what came from the host.
   if (mappings_ > 0 && contents_.original() != nullptr) [[unlikely]] {
     leave_original();
@@ -376,6 +377,10 @@ void RegularFile::before_change(uint64_t start, uint64_t end) {
   if (is_translated_) [[unlikely]] {
     volume().kernel().machine().forget_changed_code(inode(), {start, end});
   }
+}
+
+void RegularFile::before_change(uint64_t start, uint64_t end) {
+  before_new_bytes(start, end);
   if (mount() == Mount::kDisk) {
     note_unsynced();
   }
@@ -388,6 +393,9 @@ void RegularFile::before_change(uint64_t start, uint64_t end) {
 void RegularFile::note_age(uint64_t offset, uint64_t length) {
   if (mount() == Mount::kDisk) {
     ages_.note_change(Pages::touched_by(offset, length), volume().kernel().monotonic());
+    if (PageSet& failed = volume().disk().failed; failed.count() > 0) [[unlikely]] {
+      failed.remove(pages()->touched_by(offset, length));
+    }
   }
 }
 
@@ -405,7 +413,7 @@ void RegularFile::note_unsynced() {
   if (!is_linked()) {
     volume().note_unsynced(*this);
   }
-  if (!volume().will_lose_power()) {
+  if (!volume().may_lose_bytes()) {
     undo_.reset();
   } else if (!undo_) {
     undo_ = std::make_unique<UndoLog>(volume().scratch(), size());
@@ -522,6 +530,7 @@ void RegularFile::on_gone() {
     free_pages(volume(), [&] { pages_->release(); });
     note_unsynced();  // So that it hears of a power loss that brings it back.
     ordered_data_->note_gone();
+    ages_.forget_all();
     drop_bytes_if_gone();
   }
 }
@@ -672,9 +681,12 @@ FileSync RegularFile::begin_sync(uint64_t offset, uint64_t length) {
 }
 
 void RegularFile::finish_sync(const FileSync& sync) {
-  finish_step(sync.step);
+  const FileRanges failed = pages()->failed_bytes();
+  if (undo_) {
+    undo_->finish(sync.step, failed);
+  }
   ages_.finish_sync(sync.ages, sync.pages);
-  if (sync.is_whole && sync.changes == changes_ && !is_mapped_for_writing()) {
+  if (sync.is_whole && sync.changes == changes_ && !is_mapped_for_writing() && failed.empty()) {
     unlink();
   }
   drop_bytes_if_gone();
@@ -694,13 +706,44 @@ void RegularFile::finish_step(UndoLog::Mark step) {
   }
 }
 
-void RegularFile::lose_unsynced_changes() {
+void RegularFile::lose_failed_pages(Pages among) {
+  const FilePages& own = *pages();
+  Disk& disk = own.disk();
+  for (Pages rest = among.within(own.all()); !rest.empty();) {
+    const Pages run = disk.failed.first_in(rest);
+    const Pages lost = disk.cache.first_absent(run);
+    rest.first = lost.empty() ? run.end : lost.end;
+    if (!lost.empty()) {
+      const FileRange bytes(own.offset_of(lost.first), std::min(size(), own.offset_of(lost.end)));
+      disk.failed.remove(lost);
+      before_new_bytes(bytes.lower(), bytes.upper());
+      undo_->put_back(contents_, bytes);
+    }
+  }
+}
+
+void RegularFile::flip(uint64_t offset, uint8_t bits) {
+  before_new_bytes(offset, offset + 1);
+  contents_.flip(offset, bits);
+  if (undo_) {
+    undo_->flip(offset, bits);
+  }
+}
+
+void RegularFile::lose_unsynced_changes(const std::optional<guest::Tear>& tear) {
   unlink();
+  std::optional<TornSectors> torn;
+  if (tear) {
+    torn.emplace(volume().scratch(), contents_, ages_.bytes(), tear->of(inode()));
+  }
   ages_.forget_all();
   FilePages& own = *pages();
   own.revive();
   if (undo_) {
     undo_->roll_back(contents_, std::bind_front(&FilePages::restore_room, &own));
+  }
+  if (torn) {
+    torn->put_into(contents_, [&](uint64_t start, uint64_t end) { own.note_data(own.touched_by(start, end - start)); });
   }
   ordered_data_->lose_power();
   contents_.clear_tail();

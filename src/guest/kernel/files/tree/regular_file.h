@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "guest/disk_faults.h"
 #include "guest/kernel/files/disk/file_pages.h"
 #include "guest/kernel/files/disk/mapped_reads.h"
 #include "guest/kernel/files/disk/memory_pages.h"
@@ -101,7 +102,12 @@ class RegularFile final
   void finish_sync(const FileSync& sync);
   void abandon_sync(const FileSync& sync);
   void finish_step(UndoLog::Mark step);
-  void lose_unsynced_changes();
+  // With a tear, some of their sectors stay.
+  void lose_unsynced_changes(const std::optional<guest::Tear>& tear);
+  // Those of its pages whose writes have failed, and that have left the cache, go back to what the disk has.
+  void lose_failed_pages(Pages among);
+  // In the cache and on the disk alike, and with no trace.
+  void flip(uint64_t offset, uint8_t bits);
 
   FileClaims claims;
   // F_SEAL_SEAL and the rest. Only memfd_create starts a file without that one.
@@ -119,6 +125,8 @@ class RegularFile final
 
   // Its mappings move to a copy of the guest's own, which changes can then reach.
   void leave_original();
+  void before_new_bytes(uint64_t start, uint64_t end);
+  // The same, for a change that a power loss undoes.
   void before_change(uint64_t start, uint64_t end);
   // Unlike that, it must come at instants that repeat.
   void note_age(uint64_t offset, uint64_t length);
@@ -148,7 +156,7 @@ class RegularFile final
   Contents contents_;
   bool was_given_;  // It began with bytes. In memory those take no room, and would be taken for holes.
   Transaction made_in_ = 0;
-  std::unique_ptr<UndoLog> undo_;  // Only in a guest that is yet to lose power.
+  std::unique_ptr<UndoLog> undo_;  // Only in a guest that may yet need it.
   std::optional<FilePages> pages_;
   std::unique_ptr<OrderedData> ordered_data_;
   std::unique_ptr<MemoryPages> memory_pages_;

@@ -7,6 +7,7 @@
 #include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/tree/pending_sync.h"
 #include "guest/kernel/memory/guest_memory.h"
+#include "guest/world.h"
 
 namespace simclock::kernel {
 namespace {
@@ -25,6 +26,11 @@ Volume::Volume(Kernel& kernel)
       disk_(std::make_unique<Disk>(kernel)),
       write_back_(*this) {
   foresee_power_losses();
+  disk_->on_loss_of_failed = [this](Pages pages) {
+    for (RegularFile& file : unsynced_) {
+      file.lose_failed_pages(pages);
+    }
+  };
   const Duration time = host_file_time();
   const NodeInfo info{*this, Mount::kDisk, next_inode_number(), {S_IFDIR | 0755, 0, 0, time, time, time}, !has_image()};
   root_ = std::make_shared<HostDirectory>(info, HostPath::root_of(kernel.id()));
@@ -98,6 +104,9 @@ std::unique_ptr<PendingSync> Volume::begin_sync(Node& node, bool only_data, uint
   auto sync = std::make_unique<PendingSync>(*this);
   work.flush = true;
   auto* file = dynamic_cast<RegularFile*>(&node);
+  if (file != nullptr && file->ordered_data() != nullptr) {
+    work.tells_failures_of = file->pages()->all();
+  }
   if (file != nullptr && file->has_unsynced_changes()) {
     sync->cover(*file, offset, length);
     work.to_write = file->pages()->touched_by(offset, length);
@@ -124,7 +133,7 @@ Journal::Position Volume::begin_commit(DiskWork& work) {
   for (OrderedData& data : ordered_) {
     data.begin_commit(work);
   }
-  return journal_.mark();
+  return latest_commit_ = journal_.mark();
 }
 
 void Volume::finish_commit(Journal::Position until) {
@@ -155,11 +164,23 @@ void Volume::foresee_power_losses() {
 
 bool Volume::will_lose_power() const { return kernel_.now() <= last_power_loss_; }
 
+bool Volume::may_lose_bytes() const {
+  return will_lose_power() || kernel_.spec().disk.failed_sync == scenario::Disk::FailedSync::kClean;
+}
+
 void Volume::lose_unsynced_changes() {
   write_back_.lose_power();
+  std::optional<guest::Tear> tear;
+  if (kernel_.spec().disk.crash == scenario::Disk::Crash::kTorn) {
+    tear.emplace(guest::world().scenario().fault_seed, kernel_.spec().name, kernel_.now());
+  }
+  // A commit that is under way is kept or lost whole, as if it were one sector.
+  if (tear && tear->keeps(0)) {
+    journal_.commit(latest_commit_);
+  }
   journal_.roll_back();
   while (!unsynced_.empty()) {
-    unsynced_.front().lose_unsynced_changes();
+    unsynced_.front().lose_unsynced_changes(tear);
   }
   while (!ordered_.empty()) {
     ordered_.front().lose_power();

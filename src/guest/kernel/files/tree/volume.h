@@ -70,6 +70,8 @@ class Volume final {
 
   // The scenario says so in advance. A guest that will not keeps nothing for undoing.
   [[nodiscard]] bool will_lose_power() const;
+  // Or pages whose writes have failed.
+  [[nodiscard]] bool may_lose_bytes() const;
   // A checkpoint may be restored under other times for the kills to come.
   void foresee_power_losses();
   void note_unsynced(RegularFile& file) { unsynced_.push_back(file); }
@@ -92,6 +94,7 @@ class Volume final {
   FileList unsynced_;
   boost::intrusive::list<OrderedData, boost::intrusive::constant_time_size<false>> ordered_;
   Journal journal_;
+  Journal::Position latest_commit_;  // That has begun.
   FileHandles handles_;
   std::shared_ptr<StoredDirectory> root_;
   std::map<uint64_t, std::shared_ptr<Node>> nodes_with_links_;

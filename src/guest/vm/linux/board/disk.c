@@ -41,8 +41,13 @@ static void answer_at(struct bio* bio, ktime_t time) {
   hrtimer_start(&request->timer, time, HRTIMER_MODE_ABS);
 }
 
-static struct simclock_reply ask(struct bio* bio, enum simclock_request_kind kind, unsigned int bytes) {
-  const struct simclock_reply reply = simclock_ask(kind, bytes, NULL, 0)->reply;
+static struct simclock_reply ask(struct bio* bio, enum simclock_request_kind kind, unsigned int done,
+                                 unsigned int bytes) {
+  const struct simclock_sectors sectors = {.first = bio->bi_iter.bi_sector + (done >> SECTOR_SHIFT),
+                                           .count = bytes >> SECTOR_SHIFT,
+                                           .bypass_cache = !!(bio->bi_opf & REQ_FUA)};
+  const struct simclock_reply reply =
+      simclock_ask(kind, bytes, &sectors, op_is_write(bio_op(bio)) ? sizeof(sectors) : 0)->reply;
 
   if (reply.kind == SIMCLOCK_IO_ERROR) {
     bio->bi_status = BLK_STS_IOERR;
@@ -59,12 +64,12 @@ static void sleep_until(ktime_t time) {
 
 // Gives the time of the answer.
 static ktime_t join_queue(struct bio* bio) {
-  const ktime_t flushed = bio->bi_opf & REQ_PREFLUSH ? ask(bio, SIMCLOCK_DISK_FLUSH, 0).time : 0;
+  const ktime_t flushed = bio->bi_opf & REQ_PREFLUSH ? ask(bio, SIMCLOCK_DISK_FLUSH, 0, 0).time : 0;
   ktime_t answered = flushed;
 
   for (unsigned int left = bio->bi_iter.bi_size; left > 0;) {
     const unsigned int bytes = min_t(unsigned int, left, LARGEST_REQUEST);
-    const struct simclock_reply reply = ask(bio, SIMCLOCK_DISK_TRANSFER, bytes);
+    const struct simclock_reply reply = ask(bio, SIMCLOCK_DISK_TRANSFER, bio->bi_iter.bi_size - left, bytes);
 
     left -= bytes;
     answered = max_t(ktime_t, answered, reply.time);
@@ -110,6 +115,13 @@ static void submit(struct bio* bio) {
     simclock_tell(kind, first, sums, count * sizeof(u64));
   }
   answer_at(bio, answered);
+}
+
+void simclock_note_allocation(u64 offset, u64 bytes, bool are_contents) {
+  const struct simclock_sectors sectors = {
+      .first = offset >> SECTOR_SHIFT, .count = bytes >> SECTOR_SHIFT, .are_contents = are_contents};
+
+  simclock_tell(SIMCLOCK_DISK_ALLOCATED, 0, &sectors, sizeof(sectors));
 }
 
 static const struct block_device_operations operations = {.submit_bio = submit};

@@ -98,8 +98,19 @@ static ssize_t write_stream(struct kiocb* call, struct iov_iter* from) {
 // Some programs open /dev/stdout to read as well.
 static ssize_t read_nothing(struct kiocb* call, struct iov_iter* to) { return 0; }
 
+static long control(struct file* file, unsigned int command, unsigned long argument) {
+  const struct stream* stream = container_of(file->private_data, struct stream, device);
+
+  if (stream->kind != SIMCLOCK_CONTROL || !is_global_init(current)) {
+    return -ENOTTY;
+  }
+  return command == SIMCLOCK_FLIP_BIT ? simclock_flip_bit((void __user*)argument)
+                                      : simclock_take_corruption((void __user*)argument);
+}
+
 static const struct file_operations operations = {.open = stream_open,
                                                   .flush = close_stream,
+                                                  .unlocked_ioctl = control,
                                                   .read_iter = read_nothing,
                                                   .write_iter = write_stream,
                                                   .splice_write = iter_file_splice_write};

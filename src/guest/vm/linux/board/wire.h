@@ -44,8 +44,11 @@ enum simclock_request_kind {
   SIMCLOCK_FILE_READ,    // The payload is a 32-bit handle instead. The reply has the most that fits from offset `time`.
 
   // For `time` bytes. The reply's `time` is when the disk answers, and its `free_until` when the queue will be empty.
-  SIMCLOCK_DISK_TRANSFER,
+  SIMCLOCK_DISK_TRANSFER,  // A write's payload is a simclock_sectors.
   SIMCLOCK_DISK_FLUSH,
+  SIMCLOCK_DISK_FLIP,        // The disk's bit number `time` has been flipped when the reply comes.
+  SIMCLOCK_DISK_ALLOCATED,   // The payload is a simclock_sectors. There is no reply.
+  SIMCLOCK_NEXT_CORRUPTION,  // The reply's payload is for init.
 
   // These get no reply. The payload is the XXH64 of each sector from number `time` on.
   SIMCLOCK_DISK_WROTE,
@@ -55,6 +58,23 @@ enum simclock_request_kind {
   // The kernel's last words. If it ends without any, the host has ended it.
   SIMCLOCK_STOPPED,      // By the guest's own doing, which the payload describes.
   SIMCLOCK_HOST_FAILED,  // The payload says how, and `time` is the host's errno or 0.
+};
+
+struct simclock_sectors {
+  __u64 first;
+  __u64 count;
+  __u64 bypass_cache;  // Of a write: it needs no flush.
+  __u64 are_contents;  // Of an allocation: they are a regular file's.
+};
+
+// Init's ioctls on /dev/simclock/control.
+enum {
+  SIMCLOCK_TAKE_CORRUPTION = 0x5c00,  // Into SIMCLOCK_MAX_PAYLOAD bytes. It gives the size.
+  SIMCLOCK_FLIP_BIT,                  // EXDEV if the file is not on the disk.
+};
+struct simclock_flip {
+  __u64 descriptor;
+  __u64 bit;
 };
 
 struct simclock_file_status {

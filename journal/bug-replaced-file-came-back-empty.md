@@ -1,0 +1,36 @@
+# A file that replaced another came back empty
+
+**How it showed.** Write `conf.tmp`, rename it over a synced `conf`, sync another file and lose power: `conf` was empty, where a VM
+had the new contents. Rewriting with `O_TRUNC` did the same. Valkey Cluster lost its `nodes.conf` so in 66 of 100 fault schedules.
+
+**Cause.** We had copied half of ext4. Any sync committed the journal, with its renames and truncations, but no commit took any other
+file's bytes along. ext4 starts to write a file's new pages at such a rename, or at the close after a truncation to nothing
+(`ext4_alloc_da_blocks`). And whatever has been written, for any reason, has its place and size in the next commit.
+
+**Fix.** `OrderedData` notes the pages that a program has had written early: by those two rules, `sync_file_range`,
+`POSIX_FADV_DONTNEED` or `O_DIRECT`. Each becomes a step of the undo log that the next commit finishes. A later step of the same
+transaction replaces an earlier one, so a loop that rewrites a file keeps one version and not all.
+
+## How far to follow ext4
+We first followed it in two more things, in the commit "Follow ext4's journal in what a sync commits, and when writes wait":
+
+- A sync commits only if its own file has a change in the journal. So `fdatasync` after an overwrite saves no rename.
+- An append within a page that has its place puts the new size in the journal at once. Another file's sync then leaves a log that ends
+  with zeros.
+
+With those, 191 of 200 drawn sequences left the very bytes that a VM did. The other nine had overwritten pages in place with no flush
+after, which a VM's disk keeps since it has no cache; one of them also showed that a commit writes the dirty pages of a direct append.
+
+We took both out again, in "Let every sync commit the journal, and save no size without its bytes". They broke two promises, that a name
+survives any later sync and that what was not synced is lost, and five of our own tests showed how naturally a script leans on those.
+The first rule also needs ext4's commit every 5 s to be fair, and without it a lenient sync leaves a state that ext4 can leave too. The
+zeros are a real fault of ext4's, and `crash: torn` gives them to whoever asks.
+
+Linux 6.12 does not make a commit wait for those early pages, so a rename that is followed at once by a sync of the folder can leave
+zeros for up to 5 s. We saw that once in 16 VM runs of Valkey. With no timed commit that window would never close, so ours waits, as
+ext4 did before `dioread_nolock`.
+
+Pages that Linux would write for their age or for lack of memory still save nothing: see [power-loss.md](power-loss.md).
+
+**Test.** `files/test_ext4_beside_linux.py`: `test_drawn_changes_leave_what_ext4_leaves`, and
+`test_a_file_that_is_replaced_with_no_sync_is_saved_by_the_next_commit`.

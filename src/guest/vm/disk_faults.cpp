@@ -1,0 +1,95 @@
+#include "guest/vm/disk_faults.h"
+
+#include <boost/range/adaptor/reversed.hpp>
+
+#include <algorithm>
+#include <utility>
+
+namespace simclock::vm {
+namespace {
+
+using kernel::FileRange;
+
+constexpr uint64_t kSector = DiskFile::kSectorBytes;
+
+FileRange range_of(const simclock_sectors& sectors) { return {sectors.first, sectors.first + sectors.count}; }
+
+}  // namespace
+
+void DiskFaults::note_allocation(const simclock_sectors& sectors) {
+  if (!tears_) {
+    return;
+  }
+  // What was written there for an earlier owner is not to be undone.
+  if (!writes_.empty()) {
+    writes_.push_back({.sectors = range_of(sectors), .saved_at = Instant::min()});
+  }
+  if (sectors.are_contents == 0) {
+    of_files_ -= range_of(sectors);
+    return;
+  }
+  of_files_ += range_of(sectors);
+  // On ext4 a sector that is lost never shows what a deleted file had there.
+  disk_.erase(sectors.first, sectors.first + sectors.count);
+}
+
+void DiskFaults::note_write(const simclock_sectors& sectors, Instant now, Instant answered) {
+  while (!writes_.empty() && writes_.front().saved_at < std::min(now, power_lost_at_)) {
+    writes_.pop_front();
+  }
+  for (const FileRange& part : kernel::parts_in(of_files_, range_of(sectors))) {
+    writes_.push_back({part,
+                       disk_.is_blank(part.lower(), part.upper()) ? Bytes{} : disk_.read(part.lower(), part.upper()),
+                       answered, sectors.bypass_cache != 0 ? answered : kNever});
+  }
+}
+
+void DiskFaults::note_flush(Instant now, Instant answered) {
+  for (Write& write : writes_) {
+    write.saved_at = write.answered <= now ? std::min(write.saved_at, answered) : write.saved_at;
+  }
+}
+
+void DiskFaults::tear(const guest::Tear& tear) {
+  kernel::FileRanges saved;
+  for (const Write& write : boost::adaptors::reverse(writes_)) {
+    if (write.saved_at < power_lost_at_) {
+      saved += write.sectors;
+      continue;
+    }
+    for (const FileRange& part : kernel::gaps_in(saved, write.sectors)) {
+      Bytes bytes = disk_.read(part.lower(), part.upper());
+      for (uint64_t sector = part.lower(); sector < part.upper(); ++sector) {
+        uint8_t* const place = bytes.data() + (sector - part.lower()) * kSector;
+        if (tear.keeps(sector)) {
+          continue;
+        }
+        if (write.before.empty()) {
+          std::fill_n(place, kSector, 0);
+        } else {
+          std::copy_n(write.before.data() + (sector - write.sectors.lower()) * kSector, kSector, place);
+        }
+      }
+      disk_.write(part.lower(), bytes);
+    }
+  }
+  writes_.clear();
+  power_lost_at_ = kNever;
+}
+
+void DiskFaults::flip(uint64_t bit) {
+  const uint64_t sector = bit / 8 / kSector;
+  const auto flip_in = [&](Bytes& bytes, uint64_t first_sector) {
+    bytes[bit / 8 - first_sector * kSector] ^= 1 << bit % 8;
+  };
+  Bytes bytes = disk_.read(sector, sector + 1);
+  flip_in(bytes, sector);
+  disk_.write(sector, bytes);
+  for (Write& write : writes_) {
+    if (!write.before.empty() && boost::icl::contains(write.sectors, sector)) {
+      flip_in(write.before, write.sectors.lower());
+    }
+  }
+}
+
+}  // namespace simclock::vm
