@@ -29,4 +29,4 @@ the priced work, and an idle round trip to Redis is unchanged.
 
 **Tests.** `test_receive_delay.py` asks six sorts of question of seven sorts of guest, also around pauses.
 
-**Cost.** Each packet takes two steps of a guest's loop. Every run with packets has a new digest, and the VM kernel must be built again.
+**Cost.** Each packet takes two steps of a guest's loop. A bare transfer of 1 GB, which does nothing else, takes about a tenth more real CPU time than in 0.6.0, on a busy host; the loop is a third of that. Every run with packets has a new digest, and the VM kernel must be built again.

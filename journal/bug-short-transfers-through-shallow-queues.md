@@ -20,7 +20,7 @@ beside the same in ours, showed these departures, in the order in which a transf
 **Test.** `test_tcp_on_short_paths.py`: each of eight shallow queues is within 10% by itself.
 
 **After.** Three of 28 paths give the same segments and acknowledgements as Linux from first to last. The rest part late, or by a batch that goes one
-acknowledgement sooner or later, and [their means are within 6%](../docs/accuracy.md#data-centres-and-reordering). They were up to 15% off.
+acknowledgement sooner or later, and their means were within 6%. They were up to 15% off.
 
 **What stays apart.** Transfers of 20 MB through 30 KB, at twelve round trips from 180 to 240 µs, take a mean of 65.6 ms on Linux, and
 from 53.5 to 70.0. Ours took 56.9 and now take 69.4, under `cpu: free`. The default model adds about 9%, which had hidden the old error,

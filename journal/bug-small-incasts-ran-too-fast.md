@@ -23,6 +23,6 @@ fire up to 100 µs early, together with another socket's. Its RACK timer waits f
 
 **Tests.** `test_incast_beside_linux.py` has a fixed incast and four drawn ones, of which three in all fail without this. `benchmarks/accuracy` has
 twenty more. Their figure is the geometric mean of the rounds: a median jumped sixfold where half of the rounds waited for a probe, and a mean
-counted only the rare timeouts. One seed of 400 rounds can still be 18% off by chance, as it is between two seeds of Linux.
+counted only the rare timeouts. One seed of 400 rounds can still be 18% off by chance. We took one draw's +15% over 4 seeds for a real difference and traced it, and over 18 seeds it was +3%.
 
 **Cost.** Every run with a lost segment or a delayed acknowledgement has a new digest.

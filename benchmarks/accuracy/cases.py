@@ -176,7 +176,7 @@ def drawn_incast(draw: int) -> Case:
 
     def scenario(kind: str) -> dict[str, Any]:
         access = {"bandwidth": f"{gigabits}Gbps", "latency": f"{latency}us", "jitter": "5us", "queue": f"{queue}KB"}
-        common = {"kind": kind, "cpu": cpu, "access": access}
+        common: dict[str, Any] = {"kind": kind, "cpu": cpu, "access": access}
         asking = [str(FLOW), "gather", str(size), str(rounds), *(f"server{index}" for index in range(count))]
         guests = {
             "server": {**common, "count": count, "run": [str(FLOW), "answer", str(size)]},
