@@ -18,6 +18,10 @@ Where only the window differed, servers printed `TCP_INFO` in each round.
 5. Smaller ones: a batch is cut at the very edge of the peer's window; one that a full uplink interrupts goes on without waiting; a segment that begins
    a SACK block opens the window before it is charged; and a short segment uses up its timestamp's echo.
 
+**After.** Under the default model, the rounds of that incast fall from about 10 ms to 6 at a time that is left to chance, in both kinds. So the median of one seed is
+anywhere from 6.1 to 9.5 ms in VMs, and from 6.4 to 9.9 in process guests. Over six seeds together it is 9.0 in both. We had 20 waits for a delayed acknowledgement in those
+726 rounds, and Linux had 8; whether that is chance is not known.
+
 **Left out.** Waits of over half a second stay exact, since their steps depend on when a machine booted. Linux's timer for merged acknowledgements may
 fire up to 100 µs early, together with another socket's. Its RACK timer waits for the last suspect, and ours for the first.
 

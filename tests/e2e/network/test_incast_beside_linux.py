@@ -13,7 +13,7 @@ pytestmark = pytest.mark.usefixtures("vm_kernel")
 FLOW = str(BUILD / "benchmarks/flow")
 
 
-def logs_of_rounds(simclock, servers, size, queue, rounds, cpu="modelled", mtu=1500):
+def logs_of_rounds(simclock, servers, size, queue, rounds, cpu="modelled", mtu=1500, seed=1):
     """For process guests, and for VMs. A round takes its bytes' time, a probe's wait or a timeout, hence logarithms."""
 
     def scenario(kind):
@@ -24,14 +24,17 @@ def logs_of_rounds(simclock, servers, size, queue, rounds, cpu="modelled", mtu=1
             "server": {**common, "count": servers, "run": [FLOW, "answer", str(size)]},
             "client": {**common, "start": "100ms", "run": asking},
         }
-        return {"duration": "1h", "trace": "off", "network": {"mtu": mtu}, "guests": guests}
+        return {"duration": "1h", "seed": seed, "trace": "off", "network": {"mtu": mtu}, "guests": guests}
 
     runs = [simclock.start(scenario(kind), cores=1) for kind in ("process", "vm")]
     return [[math.log(float(line)) for line in run.wait().stdout("client").split()] for run in runs]
 
 
 def test_an_incast_whose_every_round_waits_for_a_probe(simclock):
-    ours, linuxs = map(statistics.median, logs_of_rounds(simclock, 16, 16384, 44_000, rounds=61))
+    """Only the first rounds, since both kinds later fall to one probe a round, at a time that is left to chance."""
+    runs = [logs_of_rounds(simclock, 16, 16384, 44_000, rounds=25, seed=seed) for seed in (1, 2, 3)]
+    without_timeouts = ([log for logs in kind for log in logs if log < math.log(0.03)] for kind in zip(*runs))
+    ours, linuxs = map(statistics.mean, without_timeouts)
     assert math.exp(ours - linuxs) == pytest.approx(1, abs=0.1)
 
 
