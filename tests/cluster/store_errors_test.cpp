@@ -131,6 +131,8 @@ TEST_F(StoreErrors, DamageToAnyPartOfASentFileIsFoundAndIsNotBorrowed) {
   const auto original = FileDescriptor::open(folder.path / "original", O_RDONLY);
   const ContentId id = content_id_of(original, fs::file_size(folder.path / "original"));
   const fs::path first = folder.path / "runs/first";
+  fs::create_directories(first);
+  fs::create_directories(folder.path / "runs/second");
   const fs::path kept = SentStore(first).path_of(id);
   const auto receive = [&] {
     SentStore(first).receive(id, [&](const OnData& on_data) { for_each_data(original, id.size, on_data); });

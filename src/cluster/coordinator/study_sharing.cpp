@@ -1,5 +1,6 @@
 #include "cluster/coordinator/study_sharing.h"
 
+#include "base/anchored.h"
 #include "base/folder_lock.h"
 #include "base/parallel.h"
 #include "cluster/agent/agent.h"
@@ -20,6 +21,7 @@ void share_sent_files_in_study(const fs::path& results, const Setup& setup, cons
   const auto turn = FolderLock::take_turn(study);
   const SentSources sources(setup, address_book);
   in_parallel(setup.hosts, setup.hosts, [&](size_t host, size_t) {
+    anchored::create_directories(run_folder(LocalAgents::data_folder(results, host), address_book.run));
     const auto folder_in = [&](const fs::path& run) {
       return run_folder(LocalAgents::data_folder(run, host), address_book.run);
     };
