@@ -19,8 +19,7 @@ Where only the window differed, servers printed `TCP_INFO` in each round.
    a SACK block opens the window before it is charged; and a short segment uses up its timestamp's echo.
 
 **After.** Under the default model, the rounds of that incast fall from about 10 ms to 6 at a time that is left to chance, in both kinds. So the median of one seed is
-anywhere from 6.1 to 9.5 ms in VMs, and from 6.4 to 9.9 in process guests. Over six seeds together it is 9.0 in both. We had 20 waits for a delayed acknowledgement in those
-726 rounds, and Linux had 8; whether that is chance is not known.
+anywhere from 6.1 to 9.5 ms in VMs, and from 6.4 to 9.9 in process guests. Over twenty further seeds together it is 9.09 ms against 9.01, and it is the quick one in 5 and 6 of them.
 
 **Left out.** Waits of over half a second stay exact, since their steps depend on when a machine booted. Linux's timer for merged acknowledgements may
 fire up to 100 µs early, together with another socket's. Its RACK timer waits for the last suspect, and ours for the first.
