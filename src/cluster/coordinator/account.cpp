@@ -204,6 +204,7 @@ void describe_events(Summary& summary, const scenario::Scenario& scenario, const
   if (run.manifest.complete) {
     note_events_after_end(summary, records::past_events(scenario, history, kStart + scenario.duration),
                           run.manifest.limit());
+    summary.events_after_end += records::unmet_whens(scenario, history.decisions).size();
     for (const std::string& wait : records::open_waits(scenario, history.decisions, run.manifest.limit())) {
       add_warning(summary, wait);
     }

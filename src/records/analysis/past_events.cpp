@@ -222,16 +222,38 @@ History history_of(const SavedRun& run) {
       run, !scenario.picks.empty() || !scenario.cues.empty() || may_restart(scenario) || !scenario.corruptions.empty());
 }
 
+std::set<scenario::CueId> unmet_whens(const Scenario& scenario, const events::Decisions& decisions) {
+  std::set<scenario::CueId> unmet;
+  const auto consider = [&](scenario::CueId cue) {
+    if (cue != scenario::kNoCue && decisions.instant_of_cue(cue) == kNever) {
+      unmet.insert(cue);
+    }
+  };
+  for (const scenario::Guest& guest : scenario.guests) {
+    for (const GuestEvent& event : events::cued_events(guest)) {
+      consider(event.kind == Kind::kRelease ? scenario::kNoCue : event.cued.cue);
+    }
+  }
+  for (const scenario::Partition& partition : scenario.network.partitions) {
+    consider(partition.cued.cue);
+  }
+  for (const scenario::CuedLinks::Track& track : scenario.network.cued_links.tracks) {
+    consider(track.cue);
+  }
+  return unmet;
+}
+
 std::vector<std::string> open_waits(const Scenario& scenario, const events::Decisions& decisions, Instant end) {
   constexpr size_t kMostTold = 10;
   std::vector<std::vector<GuestId>> held(scenario.cues.size());
-  std::vector<bool> has_events(scenario.cues.size());
+  const std::set<scenario::CueId> unmet = unmet_whens(scenario, decisions);
   std::vector<GuestId> delayed;
   for (GuestId guest = 0; guest < scenario.guests.size(); ++guest) {
     for (const GuestEvent& event : events::cued_events(scenario.guests[guest])) {
       if (event.kind != Kind::kRelease) {
-        has_events[event.cued.cue] = true;
-      } else if (decisions.instant_of_cue(event.cued.cue) == kNever) {
+        continue;
+      }
+      if (decisions.instant_of_cue(event.cued.cue) == kNever) {
         held[event.cued.cue].push_back(guest);
       } else if (decisions.instant_of(event.at, event.cued) >= end) {
         delayed.push_back(guest);
@@ -247,8 +269,7 @@ std::vector<std::string> open_waits(const Scenario& scenario, const events::Deci
     if (!held[cue].empty()) {
       waits.push_back(fmt::format("{} never started: still waiting for {}", list_of(scenario, held[cue]), what));
     }
-    // A cue that no guest has is a partition's or a link's.
-    if (has_events[cue] || held[cue].empty()) {
+    if (unmet.contains(cue)) {
       waits.push_back("an event never happened: its `when` was still waiting for " + what);
     }
   }

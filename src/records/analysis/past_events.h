@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,9 @@ struct History {
   std::vector<PastFlip> flips;  // In time order.
 };
 History history_of(const SavedRun& run);
+
+// The cues that some event waited for in vain. The scenario must have its network.
+std::set<scenario::CueId> unmet_whens(const scenario::Scenario& scenario, const events::Decisions& decisions);
 
 // For people: who was still waiting at the run's end, and for what.
 std::vector<std::string> open_waits(const scenario::Scenario& scenario, const events::Decisions& decisions,

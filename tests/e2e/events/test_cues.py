@@ -134,6 +134,16 @@ def test_an_event_whose_cue_never_falls_is_warned_of(simclock):
     run = simclock.run({"duration": "1h", "guests": {"a": shell("sleep 1")}, "events": events})
     assert run.warnings == ["an event never happened: its `when` was still waiting for a to print 'never'"]
     assert run.summary["virtual_seconds"] < 1.2 and not run.summary["events"]
+    assert run.summary["events_after_end"] == 1
+
+
+def test_a_guest_and_a_partition_that_wait_for_the_same_are_both_warned_of(simclock):
+    guests = {"a": shell("sleep 9", expect="running"), "b": shell("true", after="a", expect="any")}
+    events = [{"when": {"ready": "a"}, "partition": ["a", "b"]}]
+    assert simclock.run({"duration": "1s", "guests": guests, "events": events}).warnings == [
+        "b never started: still waiting for a to exit with 0",
+        "an event never happened: its `when` was still waiting for a to exit with 0",
+    ]
 
 
 @pytest.mark.parametrize("kind", KINDS)
