@@ -190,22 +190,18 @@ void ForeseenOutages::foresee(Instant now, const scenario::Scenario& scenario, G
                               const Decisions& decisions) {
   has_cues_ = std::ranges::any_of(cued_events(scenario.guests[guest]), &GuestEvent::is_outage);
   version_ = decisions.version();
-  // Only a resume before the end keeps packets.
-  const Instant last = kStart + scenario.duration - 1ns;
-  good_until_ = has_cues_ && now < last ? last : Instant::max();
+  good_until_ = Instant::max();
+  const auto expect_decision = [&](Instant at) { good_until_ = at > now ? std::min(good_until_, at) : good_until_; };
   for (const GuestEvent& event : scenario.guests[guest].events) {
-    const Instant decided_at = has_cues_                         ? decisions.instant_of(event.at, event.cued)
-                               : event.pick != scenario::kNoPick ? decisions.instant_of_pick(event.pick)
-                                                                 : now;
-    if (event.is_outage() && decided_at > now) {
-      good_until_ = std::min(good_until_, decided_at);
+    if (event.is_outage() && event.cued) {
+      expect_decision(decisions.instant_of_cue(event.cued.cue));
+    }
+    if (event.is_outage() && event.pick != scenario::kNoPick) {
+      expect_decision(decisions.instant_of_pick(event.pick));
     }
   }
   events_ = events_that_happen(scenario, guest, decisions, now);
   std::erase_if(events_, [&](const GuestEvent& event) { return !event.is_outage() || event.at >= good_until_; });
-  if (good_until_ != Instant::max()) {
-    events_.push_back({.at = good_until_, .kind = Kind::kResume});
-  }
 }
 
 }  // namespace simclock::events

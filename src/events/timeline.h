@@ -84,9 +84,8 @@ bool starts_programs(const scenario::GuestEvent& event);
 std::vector<scenario::GuestEvent> events_that_happen(const scenario::Scenario& scenario, GuestId guest,
                                                      const Decisions& decisions, Instant known_until);
 
-// A guest's kills, starts, pauses and resumes, as they can be foreseen at an instant. Nothing can be told past the
-// first of them whose pick is still open, nor past the present if any has a cue. A resume stands in the place of what
-// is not known, so that a paused guest keeps its packets.
+// A guest's kills, starts, pauses and resumes, up to the next pick or cue that bears on them. How far that is may
+// depend on the placement, but it is always past the present.
 class ForeseenOutages {
  public:
   // `now` never decreases.
