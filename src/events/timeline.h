@@ -19,6 +19,7 @@ class Timeline {
   [[nodiscard]] Instant next_at(const scenario::Guest& guest) const {
     return owes_pause_ ? reached_ : std::min(next_fixed_at(guest), coming_.empty() ? kNever : coming_.begin()->at);
   }
+  [[nodiscard]] bool is_kept_down() const { return holds_.is_kept_down(); }
   // Neither depends on how early it hears of a cue.
   [[nodiscard]] bool has_more(const scenario::Guest& guest) const;
   [[nodiscard]] bool may_start_programs(const scenario::Guest& guest) const;

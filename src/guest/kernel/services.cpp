@@ -48,7 +48,9 @@ void Services::power_on() {
 
 void Services::launch() {
   for (size_t process = 0; process < services_.size(); ++process) {
-    if (is_run(process)) {
+    if (is_run(process) && init_.timeline().is_kept_down()) {
+      services_[process].is_crashed = services_[process].is_kept_down = true;
+    } else if (is_run(process)) {
       schedule(process, init_.now());
     }
   }
@@ -106,7 +108,7 @@ void Services::release() {
   }
   launch();
   for (size_t process = 0; process < services_.size(); ++process) {
-    if (is_run(process) && !is_due_to_start(process) && spec_of(process).expect.awaited()) {
+    if (is_run(process) && spec_of(process).stop.value_or(kNever) <= init_.now() && spec_of(process).expect.awaited()) {
       init_.fail(describe_unmet(spec_of(process), "was still waiting for its `after` at its `stop`"));
     }
   }
@@ -131,13 +133,13 @@ void Services::on_signal_caught(size_t process, int signal) {
 void Services::crash(bool keeps_down) {
   for (size_t process = 0; process < services_.size(); ++process) {
     Service& service = services_[process];
-    const bool is_between_runs = service.start != kNever && service.started_at != kNever && is_run(process);
-    if (service.runs || is_between_runs) {
+    const bool is_due = service.start != kNever && is_run(process);
+    if (service.runs || is_due) {
       service.is_crashed = true;
       service.is_kept_down |= keeps_down;
       service.is_recalled = false;
     }
-    if (is_between_runs && keeps_down) {
+    if (is_due && keeps_down) {
       service.start = kNever;
       service.restarts.pending.reset();
     }

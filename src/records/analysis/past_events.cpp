@@ -134,7 +134,11 @@ void add_guest_events(const Scenario& scenario, const events::Decisions& decisio
       }
       event.kind = event.kind == Kind::kRecover ? Kind::kStart : event.kind;
       const uint32_t value = event.kind == Kind::kExec ? 0 : event.value;
-      together[{event.at, event.kind, value, describe(scenario, guest, event)}].push_back(guest);
+      // One `start` may end both a kill and a crash.
+      std::vector<GuestId>& guests = together[{event.at, event.kind, value, describe(scenario, guest, event)}];
+      if (event.kind != Kind::kStart || guests.empty() || guests.back() != guest) {
+        guests.push_back(guest);
+      }
     }
   }
   for (const auto& [event, guests] : together) {

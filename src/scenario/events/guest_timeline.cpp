@@ -44,7 +44,8 @@ class EventList {
   bool add(GuestEvent event, std::vector<GuestEvent>& events) {
     if (!event.is_outage()) {
       const bool has_effect = !is_a_hold(event) || depends_on_the_run_ || holds_.apply(event);
-      if (has_effect || event.ends_one) {
+      // A crash of a guest that is off may outlast that.
+      if (has_effect || event.ends_one || event.kind == Kind::kCrash) {
         events.push_back(event);
       }
       return has_effect;

@@ -13,6 +13,10 @@ class Holds {
  public:
   [[nodiscard]] bool is_off() const { return !kills_.empty(); }
   [[nodiscard]] bool is_paused() const { return !pauses_.empty(); }
+  // By a crash, even if the power comes and goes. One with no `for` does not, since `restart` may undo it.
+  [[nodiscard]] bool is_kept_down() const {
+    return std::ranges::any_of(crashes_, [](uint32_t crash) { return crash != 0; });
+  }
 
   // For one of those, or the end of one. Returns whether the guest's state changes.
   bool apply(const GuestEvent& event) {
@@ -21,7 +25,7 @@ class Holds {
       return event.kind == Kind::kCrash ? crash(event) : recover(event);
     }
     if (event.kind == Kind::kKill) {
-      crashes_.clear();
+      std::erase(crashes_, 0);
     }
     std::vector<uint32_t>& holds = event.kind == Kind::kKill || event.kind == Kind::kStart ? kills_ : pauses_;
     const bool was_held = !holds.empty();
@@ -43,21 +47,20 @@ class Holds {
   }
 
   bool crash(const GuestEvent& event) {
-    if (!is_off()) {
+    if (!is_off() || event.value != 0) {
       crashes_.push_back(event.value);
     }
     return !is_off();
   }
 
-  // A crash with no `for` keeps nothing down, since `restart` may have undone it.
   bool recover(const GuestEvent& event) {
     const size_t before = crashes_.size();
     end(event, crashes_);
-    if (crashes_.size() == before || std::ranges::any_of(crashes_, [](uint32_t crash) { return crash != 0; })) {
+    if (crashes_.size() == before || is_kept_down()) {
       return false;
     }
     crashes_.clear();
-    return true;
+    return !is_off();
   }
 
   // Each is its event's value, so that the end of a `for` that was cut short ends no other.

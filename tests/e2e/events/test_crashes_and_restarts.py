@@ -44,6 +44,22 @@ def test_a_crash_in_a_pause_shows_at_its_end(simclock, kind):
     assert seconds(run, "db", "begins") == approx([0, 3], abs=0.02)
 
 
+def test_a_crash_keeps_programs_down_through_kills_and_starts_that_fall_in_it(simclock, kind):
+    db = shell("echo begins; sleep 99", kind, expect="running")
+    guests = {name: db for name in ("killed", "off", "started")}
+    guests |= {"late": db | {"start": "2s"}, "waiting": db | {"after": "setup"}, "setup": shell("sleep 2")}
+    events = [
+        {"at": "500ms", "kill": "off", "for": "1s"},
+        {"at": "1s", "crash": [name for name in guests if name != "setup"], "for": "2s"},
+        {"at": "1500ms", "kill": ["killed", "started"], "for": "400ms"},
+        {"at": "1700ms", "start": "started"},
+    ]
+    run = simclock.run({"duration": "4s", "end_early": False, "guests": guests, "events": events})
+    for name, starts in {"killed": [0, 3], "off": [0, 3], "started": [0, 1.7], "late": [3], "waiting": [3]}.items():
+        assert seconds(run, name, "begins") == approx(starts, abs=0.03), name
+    assert (1.7, "started") in happened(run, "start")
+
+
 def test_restarts_back_off_as_dockers_do(simclock, kind):
     script = "echo begins; echo >> runs; test $(wc -l < runs) = 5 && sleep 10; exit 0"
     run = simclock.run({"duration": "12.5s", "guests": {"db": shell(script, kind, restart="always")}})
