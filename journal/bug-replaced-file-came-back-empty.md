@@ -32,6 +32,9 @@ Linux 6.12 does not make a commit wait for those early pages, so a rename that i
 zeros for up to 5 s. We saw that once in 16 VM runs of Valkey. With no timed commit that window would never close, so ours waits, as
 ext4 did before `dioread_nolock`.
 
+A longer run of the comparison then found one more. We had taken a dirty page for one that `sync_file_range` had yet to write, so a page
+that was written and changed again was lost whole.
+
 Pages that Linux would write for their age or for lack of memory still save nothing: see [power-loss.md](power-loss.md).
 
 **Test.** `files/test_ext4_beside_linux.py`: `test_drawn_changes_leave_what_ext4_leaves`, and

@@ -50,6 +50,7 @@ def test_drawn_changes_leave_what_ext4_leaves(simclock):
         ("echo new > tmp; sleep 40; mv tmp conf; SYNC", "new"),
         ("echo new > tmp; mv tmp conf; SYNC; echo newer > tmp; mv tmp conf", "new"),
         ("(echo new; head -c 80M /dev/zero) > tmp; mv tmp conf; sync .", "new"),
+        ("rm conf; echo new | dd of=conf oflag=nocache status=none; echo later >> conf; SYNC", "new"),
         ("echo new > tmp; mv tmp conf", "old"),
         ("echo new > tmp; rm conf; mv tmp conf; SYNC", ""),
         ("exec 3> conf; echo new >&3; SYNC", ""),

@@ -181,6 +181,7 @@ bool Disk::write(DiskWork& work, Pages run) {
     failed.add(run);
     untold_failures_.add(run);
   } else {
+    ++write_failures;
     return false;
   }
   cache.mark_clean(run);

@@ -65,7 +65,8 @@ class Disk final : private Timer {
   PageCache cache;
   DiskStatistics statistics;  // Since the last boot.
   uint64_t major_faults = 0;
-  PageSet with_data;  // The rest of a file is holes, which take no time to read.
+  uint64_t write_failures = 0;  // That have left their pages dirty.
+  PageSet with_data;            // The rest of a file is holes, which take no time to read.
   PageSet allocated;
   // Under `failed_sync: clean`, the pages whose writes have failed. They are cached and clean, yet not on the disk.
   PageSet failed;

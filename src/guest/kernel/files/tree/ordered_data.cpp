@@ -8,6 +8,15 @@
 #include "guest/kernel/files/tree/volume.h"
 
 namespace simclock::kernel {
+namespace {
+
+// A page that is dirty may also have been written, and changed again since.
+bool is_unwritten(const Disk& disk, Pages pages, uint64_t earlier_failures) {
+  return !disk.cache.dirty().first_in(pages).empty() &&
+         (disk.write_failures > earlier_failures || disk.started_writes(pages).has_transfers());
+}
+
+}  // namespace
 
 OrderedData::OrderedData(RegularFile& file, Transaction made_in)
     : file_(file), layout_changed_in_(made_in), placed_end_(machine::page_ceil(file.size())) {}
@@ -84,6 +93,7 @@ void OrderedData::abandon_if(Predicate is_useless) {
 
 void OrderedData::write_early(uint64_t offset, uint64_t length, bool is_awaited) {
   const FilePages& pages = *file_.pages();
+  const uint64_t write_failures = pages.disk().write_failures;
   pages.disk().start_writing(pages.touched_by(offset, length));
   if (!file_.has_unsynced_changes()) {
     return;
@@ -95,7 +105,7 @@ void OrderedData::write_early(uint64_t offset, uint64_t length, bool is_awaited)
     is_awaited |= is_repeated && earlier.is_awaited;
     return is_repeated;
   });
-  early_writes_.push_back({file_.begin_sync(offset, length), running(), is_awaited});
+  early_writes_.push_back({file_.begin_sync(offset, length), running(), is_awaited, write_failures});
   join_next_commit();
 }
 
@@ -126,7 +136,7 @@ void OrderedData::begin_commit(DiskWork& work) {
     const Pages on_disk = pages.on_disk(write.sync.pages).within(pages.all());
     if (write.is_awaited) {
       pages.disk().cache.dirty().for_each_in(on_disk, [&](Pages run) { work.runs_to_write.push_back(run); });
-    } else if (!pages.disk().cache.dirty().first_in(on_disk).empty()) {
+    } else if (is_unwritten(pages.disk(), on_disk, write.write_failures)) {
       write.transaction = running() + 1;
     }
   }
