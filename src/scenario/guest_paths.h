@@ -26,12 +26,18 @@ inline std::optional<std::filesystem::path> bundled_at(const Guest& guest, const
     }
   };
   for (const GuestMount& mount : guest.mounts) {
-    consider(mount.path, mount.bundled);
+    consider(mount.path, mount.kind == GuestMount::Kind::kBundled ? mount.source : "");
   }
   for (const GuestFile& file : guest.files) {
     consider(std::filesystem::path(guest.working_folder) / file.name, file.bundled);
   }
   return found;
+}
+
+// Null unless a mount gives the text of that file.
+inline const GuestMount* text_at(const Guest& guest, const std::filesystem::path& path) {
+  const auto mount = std::ranges::find(guest.mounts, path.native(), &GuestMount::path);
+  return mount != guest.mounts.end() && mount->kind == GuestMount::Kind::kText ? &*mount : nullptr;
 }
 
 }  // namespace simclock::scenario

@@ -169,16 +169,20 @@ struct GuestFile {
   SIMCLOCK_FIELDS(name, bundled)
 };
 
-// Something that is laid over a guest's tree. With neither `bundled` nor `in_memory`, what is there stays.
+// Something that is laid over a guest's tree.
 struct GuestMount {
-  std::string path;     // Absolute, and through none of the image's links.
-  std::string bundled;  // A file or folder, relative to the bundle.
-  std::string volume;   // The name under which the results get the folder, if they do.
+  // One in memory starts empty at each boot.
+  enum class Kind : uint8_t { kWhatIsThere, kBundled, kText, kEmpty, kInMemory };
+  std::string path;  // Absolute, and through none of the image's links.
+  Kind kind = Kind::kWhatIsThere;
+  std::string source;  // The file or folder, relative to the bundle, or the text.
+  std::string volume;  // The name under which the results get the folder, if they do.
   bool read_only = false;
-  bool in_memory = false;  // It starts empty at each boot, with this size and these permissions.
-  uint64_t size = 0;       // 0 is half of the guest's memory.
-  uint32_t permissions = 01777;
-  SIMCLOCK_FIELDS(path, bundled, volume, read_only, in_memory, size, permissions)
+  uint64_t size = 0;         // Of one in memory. 0 is half of the guest's memory.
+  uint32_t permissions = 0;  // Of a text or a new folder.
+
+  [[nodiscard]] bool in_memory() const { return kind == Kind::kInMemory; }
+  SIMCLOCK_FIELDS(path, kind, source, volume, read_only, size, permissions)
 };
 
 // Whom a guest's programs start as. It is not root by default, because servers such as PostgreSQL refuse to run as

@@ -72,7 +72,9 @@ std::vector<std::string> files_taken_from_hosts(const scenario::Scenario& scenar
       continue;
     }
     for (const scenario::Process& process : guest.processes) {
-      as_guests_see.insert(origin_of(process.program, guest));
+      if (scenario::text_at(guest, process.program) == nullptr) {
+        as_guests_see.insert(origin_of(process.program, guest));
+      }
       if (!process.wrapped_program.empty()) {
         as_guests_see.insert(origin_of(process.wrapped_program, guest));
       }

@@ -69,10 +69,10 @@ std::vector<uint64_t> describe_world(const AddressSpace& space, const Program& p
           AT_CLKTCK,       kClockTicksPerSecond,
           AT_FLAGS,        0,
           AT_UID,          program.uid,
-          AT_EUID,         program.uid,
+          AT_EUID,         program.effective_uid,
           AT_GID,          program.gid,
-          AT_EGID,         program.gid,
-          AT_SECURE,       0};
+          AT_EGID,         program.effective_gid,
+          AT_SECURE,       program.uid != program.effective_uid || program.gid != program.effective_gid};
 }
 
 Status fill_stack(AddressSpace& space, const Program& program, const LoadedElf& executable) {

@@ -28,6 +28,8 @@ struct Program {
   std::array<uint8_t, 16> random_bytes{};
   uint32_t uid = 0;
   uint32_t gid = 0;
+  uint32_t effective_uid = 0;
+  uint32_t effective_gid = 0;
   uint64_t stack_bytes = 8 << 20;
 };
 

@@ -2,7 +2,7 @@
 # where translation/ rewrites their programs so that they count their instructions.
 file(GLOB init_sources CONFIGURE_DEPENDS init/*.cpp)
 add_executable(simclock-vm-init ${init_sources} ../kernel/net/inet/name_server.cpp)
-target_link_libraries(simclock-vm-init PRIVATE simclock_base)
+target_link_libraries(simclock-vm-init PRIVATE simclock_base ext2fs com_err)
 target_link_options(simclock-vm-init PRIVATE -static -s -Wl,--gc-sections)
 
 simclock_library(vm LINKS simclock_kernel)

@@ -78,9 +78,12 @@ scenario::Guest what_init_needs(const scenario::Guest& guest) {
   return {.name = guest.name,
           .address = guest.address,
           .processes = guest.processes,
+          .working_folder = guest.working_folder,
           .files = guest.files,
           .congestion = guest.congestion,
           .user = guest.user,
+          .image = guest.image.empty() ? "" : "any",  // Its name would make equal trees differ.
+          .mounts = guest.mounts,
           .sysctl = guest.sysctl,
           .readiness = guest.readiness,
           .hostname = guest.hostname};
@@ -100,7 +103,8 @@ bool has_name_server(const scenario::Guest& guest) {
 }
 
 VmFolder::VmFolder(GuestId id)
-    : path_(empty_folder_for(id)),
+    : id_(id),
+      path_(empty_folder_for(id)),
       disk_(path_ / "disk", guest::world().scenario().guests[id].disk.size),
       disk_faults_(disk_, guest::world().scenario().guests[id].disk.crash == scenario::Disk::Crash::kTorn) {}
 
@@ -117,10 +121,10 @@ VmFolder::Boot VmFolder::boot(const scenario::Guest& guest, const kernel::NameSe
   return {std::make_unique<KernelProcess>(kernel::descriptor_cache::path_for_others(kernel), command_line(guest, seed),
                                           path_, disk_.descriptor(), translator->file()),
           std::move(translator),
-          FileServer({what_init_needs(guest), etc_files(guest), std::exchange(is_disk_blank_, false),
-                      purpose == Purpose::kExport,
+          FileServer({what_init_needs(guest), std::exchange(is_disk_blank_, false), purpose == Purpose::kExport,
                       has_name_server(guest) ? std::optional(ServedNames{guest::world().names().entries(), names, seed})
-                                             : std::nullopt}),
+                                             : std::nullopt},
+                     LowerTree(id_, etc_files(guest))),
           disk_,
           disk_faults_,
           kernel::DiskQueue(scenario::Disk{}, Random(seed, "disk"))};

@@ -42,6 +42,7 @@ class VmFolder {
   Boot boot(const scenario::Guest& guest, const kernel::NameServer::State& names, uint64_t seed, Purpose purpose);
 
  private:
+  GuestId id_;
   std::filesystem::path path_;
   DiskFile disk_;
   DiskFaults disk_faults_;

@@ -111,14 +111,16 @@ class Cache {
       std::array<uint8_t, sizeof(Note) + PATH_MAX + 1> bytes{};
       const bool is_whole = input && input.read_fully(bytes) > sizeof(Note);
       const bool has_origin = is_whole && fs::exists(reinterpret_cast<const char*>(&bytes[sizeof(Note)]), ignored);
-      if (age_of(file) > (has_origin ? kKeptUnused : kKeptAtLeast) && !is_locked(file)) {
+      if (age_of(file) > (has_origin ? kKeptUnused : kKeptAtLeast) && flock(input.get(), LOCK_SH | LOCK_NB) == 0) {
         fs::remove(file, ignored);
       } else {
         wanted.insert(load<Note>(bytes.data()).id.name());
       }
     }
     for (const fs::path& file : fs::recursive_directory_iterator(packed_)) {
-      if (!wanted.contains(file.filename()) && fs::is_regular_file(file, ignored) && age_of(file) > kKeptAtLeast) {
+      const std::string name = file.filename();
+      if (!wanted.contains(name) && !name.starts_with('.') && fs::is_regular_file(file, ignored) &&
+          age_of(file) > kKeptAtLeast) {
         fs::remove(file, ignored);
       }
     }

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/error.h"
+#include "base/secrets.h"
 #include "base/stream_hash.h"
 
 namespace simclock::rootfs {
@@ -27,9 +28,15 @@ void PackWriter::add_contents(const Stream& contents, Entry& file) {
   }
   file.at = size();
   StreamHash checksum;
+  KeyFinder finder;
   for (ByteView piece; checksum.length() <= file.size && !(piece = contents()).empty();) {
     checksum.add(piece);
+    finder.add(as_text(piece));
     add(piece);
+  }
+  if (finder.has_found()) {
+    throw InputError(
+        "it holds a cluster's key, which would reach the guests and the results; leave it out of the image");
   }
   if (checksum.length() != file.size) {
     throw InputError("it does not have the size that was given for it");

@@ -23,6 +23,13 @@ uint32_t checked_id(int64_t id) {
   return id;
 }
 
+template <class Work>
+void blame(const std::string& name, Work work) try {
+  work();
+} catch (const InputError& error) {
+  throw InputError(fmt::format("{}: {}", name.substr(0, NAME_MAX), error.what()));
+}
+
 class Packer {
  public:
   explicit Packer(const fs::path& file) : writer_(file) {}
@@ -51,19 +58,21 @@ class Packer {
     const struct stat top = status_of(folder);
     std::map<std::pair<dev_t, ino_t>, std::string> linked;
     walk_folder(folder, [&](const std::string& name, const struct stat& status) {
-      if (!S_ISDIR(status.st_mode) && status.st_nlink > 1) {
-        if (const auto [first, is_first] = linked.try_emplace({status.st_dev, status.st_ino}, name); !is_first) {
-          return tree_.add_hard_link(name, first->second);
+      blame(name, [&] {
+        if (!S_ISDIR(status.st_mode) && status.st_nlink > 1) {
+          if (const auto [first, is_first] = linked.try_emplace({status.st_dev, status.st_ino}, name); !is_first) {
+            return tree_.add_hard_link(name, first->second);
+          }
         }
-      }
-      add(name,
-          {.mode = status.st_mode,
-           .uid = status.st_uid == top.st_uid ? 0 : status.st_uid,
-           .gid = status.st_gid == top.st_gid ? 0 : status.st_gid,
-           .size = static_cast<uint64_t>(status.st_size),
-           .modified = status.st_mtime},
-          S_ISREG(status.st_mode) ? stream_of(folder / name) : Stream{},
-          S_ISLNK(status.st_mode) ? fs::read_symlink(folder / name) : "");
+        add(name,
+            {.mode = status.st_mode,
+             .uid = status.st_uid == top.st_uid ? 0 : status.st_uid,
+             .gid = status.st_gid == top.st_gid ? 0 : status.st_gid,
+             .size = static_cast<uint64_t>(status.st_size),
+             .modified = status.st_mtime},
+            S_ISREG(status.st_mode) ? stream_of(folder / name) : Stream{},
+            S_ISLNK(status.st_mode) ? fs::read_symlink(folder / name) : "");
+      });
     });
     return writer_.finish(tree_.index(), "{}");
   }
@@ -84,7 +93,7 @@ class Packer {
 
   void add_member(archive_entry* member, const Stream& contents) {
     const std::string name = text_or_empty(archive_entry_pathname(member));
-    try {
+    blame(name, [&] {
       if (tree_.apply_if_whiteout(name)) {
         return;
       }
@@ -98,9 +107,7 @@ class Packer {
            .size = static_cast<uint64_t>(archive_entry_size(member)),
            .modified = archive_entry_mtime(member)},
           contents, text_or_empty(archive_entry_symlink(member)));
-    } catch (const InputError& error) {
-      throw InputError(fmt::format("{}: {}", name.substr(0, NAME_MAX), error.what()));
-    }
+    });
   }
 
   void add(const std::string& name, Entry facts, const Stream& contents, std::string link_target) {

@@ -154,11 +154,6 @@ void read_vm_settings(const Field& field, int64_t epoch_seconds, Guest& guest) {
   constexpr uint64_t kLeastDisk = uint64_t{128} << 20;
   constexpr uint64_t kUsualDisk = uint64_t{16} << 30;
   constexpr uint64_t kMostDisk = uint64_t{1} << 40;
-  for (const char* key : {"image", "mounts"}) {
-    if (const auto refused = field.find(key)) {
-      refused->fail("this key is only for process guests");
-    }
-  }
   guest.memory_bytes = uint64_t{512} << 20;
   field.read("memory", guest.memory_bytes, parse_bytes);
   if (guest.memory_bytes < kLeastMemory) {

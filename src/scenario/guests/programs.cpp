@@ -77,11 +77,18 @@ std::optional<fs::path> source_among(const Guest& guest, const fs::path& in_gues
 std::optional<Candidate> as_guest_sees(const fs::path& written, const Guest& guest, const Bundle& bundle) {
   const fs::path path = guest.working_folder / written;
   const rootfs::Image* image = bundle.image_of(guest);
+  const fs::path by_last_name =
+      image != nullptr ? image->resolve(path.parent_path()).path / path.filename() : path.lexically_normal();
+  if (const GuestMount* mount = text_at(guest, by_last_name)) {
+    std::string head = mount->source;
+    head.resize(kHeadBytes);
+    return Candidate{path.string(), (mount->permissions & S_IXUSR) != 0, head};
+  }
   if (image == nullptr) {
-    return on_this_machine(source_among(guest, path.lexically_normal(), bundle).value_or(path));
+    return on_this_machine(source_among(guest, by_last_name, bundle).value_or(path));
   }
   const rootfs::Image::Place place = image->resolve(path);
-  for (const fs::path& in_guest : {image->resolve(path.parent_path()).path / path.filename(), place.path}) {
+  for (const fs::path& in_guest : {by_last_name, place.path}) {
     if (bundled_at(guest, in_guest)) {
       return on_this_machine(source_among(guest, in_guest, bundle).value_or(""));
     }
@@ -146,6 +153,10 @@ std::string Programs::find(const std::string& word, const std::string& search_pa
     return find_with_image(word, search_path, guest);
   }
   const fs::path in_guest = (fs::path(guest.working_folder) / word).lexically_normal();
+  if (text_at(guest, in_guest) != nullptr) {
+    check_runnable(*as_guest_sees(in_guest, guest, bundle_), guest, bundle_);
+    return in_guest;
+  }
   const auto source = source_among(guest, in_guest, bundle_);
   const bool bare = word.find('/') == std::string::npos;
   const std::string question = fmt::format("{}\n{}\n{}", word, search_path, source ? in_guest.string() : "");

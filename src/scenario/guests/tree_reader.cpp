@@ -104,30 +104,57 @@ std::string parse_volume_name(std::string_view text) {
   return std::string(text);
 }
 
-GuestMount read_mount(const Field& entry, Bundle& bundle, const rootfs::Image* image) {
-  GuestMount mount;
-  if (entry.is_map()) {
-    entry.allow_keys({"from", "volume", "read_only", "tmpfs", "size", "mode"});
-    mount.in_memory = entry.boolean_or("tmpfs", false);
-    mount.read_only = entry.boolean_or("read_only", false);
-    for (const char* key : mount.in_memory ? std::array{"from", "volume"} : std::array{"size", "mode"}) {
-      if (const auto misplaced = entry.find(key)) {
-        misplaced->fail(mount.in_memory ? "this key is not for a tmpfs" : "this key is only for `tmpfs: true`");
-      }
+using Kind = GuestMount::Kind;
+
+GuestMount read_settings_of_mount(const Field& entry, Bundle& bundle) {
+  if (!entry.is_map()) {
+    return {.kind = Kind::kBundled, .source = entry.as(std::bind_front(&Bundle::add, &bundle))};
+  }
+  entry.allow_keys({"from", "text", "empty", "tmpfs", "volume", "read_only", "size", "mode"});
+  GuestMount mount{.read_only = entry.boolean_or("read_only", false)};
+  const auto is = [&](Kind kind, uint32_t permissions) {
+    if (std::exchange(mount.kind, kind) != Kind::kWhatIsThere) {
+      entry.fail("give only one of: from, text, empty, tmpfs");
     }
-    entry.read("size", mount.size, parse_bytes);
-    entry.read("mode", mount.permissions, parse_permissions);
-    entry.read("volume", mount.volume, parse_volume_name);
+    mount.permissions = permissions;
+  };
+  if (const auto from = entry.find("from")) {
+    is(Kind::kBundled, 0);
+    mount.source = from->as(std::bind_front(&Bundle::add, &bundle));
   }
-  if (const auto source = entry.is_map() ? entry.find("from") : entry) {
-    mount.bundled = source->as([&](const std::string& written) { return bundle.add(written); });
+  if (const auto text = entry.find("text")) {
+    is(Kind::kText, 0644);
+    mount.source = text->text();
   }
-  const bool is_folder = mount.bundled.empty() || fs::is_directory(bundle.source_of_bundled(mount.bundled));
+  if (entry.boolean_or("empty", false)) {
+    is(Kind::kEmpty, 0755);
+  }
+  if (entry.boolean_or("tmpfs", false)) {
+    is(Kind::kInMemory, 01777);
+  }
+  const auto allow_only_if = [&](bool allowed, const char* key, const char* why_not) {
+    if (const auto misplaced = allowed ? std::nullopt : entry.find(key)) {
+      misplaced->fail(why_not);
+    }
+  };
+  allow_only_if(mount.in_memory(), "size", "this key is only for `tmpfs: true`");
+  allow_only_if(mount.permissions != 0, "mode", "this key is only for `text`, `empty` or `tmpfs`");
+  allow_only_if(!mount.in_memory(), "volume", "a volume is on the disk, so it cannot be a tmpfs");
+  entry.read("size", mount.size, parse_bytes);
+  entry.read("mode", mount.permissions, parse_permissions);
+  entry.read("volume", mount.volume, parse_volume_name);
+  return mount;
+}
+
+GuestMount read_mount(const Field& entry, Bundle& bundle, const rootfs::Image* image) {
+  GuestMount mount = read_settings_of_mount(entry, bundle);
+  const bool is_folder = mount.kind == Kind::kBundled ? fs::is_directory(bundle.source_of_bundled(mount.source))
+                                                      : mount.kind != Kind::kText;
   const std::string written = entry.expanded_key();
   mount.path = entry.blame([&] { return place_for(parse_guest_path(written), is_folder, image); });
-  const bool changes_contents = mount.in_memory || !mount.bundled.empty() || !mount.volume.empty();
+  const bool changes_contents = mount.kind != Kind::kWhatIsThere || !mount.volume.empty();
   if (!changes_contents && !mount.read_only) {
-    entry.fail("give a file or folder, or one of: from, volume, tmpfs, read_only");
+    entry.fail("give a file or folder, or one of: from, text, empty, tmpfs, volume, read_only");
   }
   if (changes_contents && mount.path == "/") {
     entry.fail("/ can only be made `read_only`; `image` gives a guest another root");
@@ -139,7 +166,7 @@ GuestMount read_mount(const Field& entry, Bundle& bundle, const rootfs::Image* i
   if (!is_folder && covered != nullptr && S_ISDIR(covered->mode)) {
     entry.fail(fmt::format("this is a file, and the image has a folder at {}", mount.path));
   }
-  entry.blame([&] { Budget::spend(sizeof mount + mount.path.size() + mount.bundled.size()); });
+  entry.blame([&] { Budget::spend(sizeof mount + mount.path.size() + mount.source.size()); });
   return mount;
 }
 
@@ -147,7 +174,8 @@ GuestMount read_mount(const Field& entry, Bundle& bundle, const rootfs::Image* i
 void refuse_place_below_file(const fs::path& folder, const Guest& guest, const Bundle& bundle) {
   for (fs::path above = folder; above != "/"; above = above.parent_path()) {
     const auto bundled = bundled_at(guest, above);
-    if (bundled && bundle.has(*bundled) && !fs::is_directory(bundle.source_of_bundled(*bundled))) {
+    if (text_at(guest, above) != nullptr ||
+        (bundled && bundle.has(*bundled) && !fs::is_directory(bundle.source_of_bundled(*bundled)))) {
       throw InputError(fmt::format("a mount makes {} a file, so it cannot hold anything", above.string()));
     }
   }

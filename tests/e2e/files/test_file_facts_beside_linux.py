@@ -102,7 +102,7 @@ def test_the_hosts_hard_links_are_one_file(simclock, shared, kind):
     assert answer_to(simclock, kind, script) == "True 2"
 
 
-@pytest.mark.parametrize("kind", ["process", pytest.param("vm", marks=open_bug("they are made from the owner's"))])
+@pytest.mark.parametrize("kind", ["process", "vm"])
 def test_a_scenarios_file_keeps_its_permission_bits(simclock, kind):
     modes = {"key": 0o600, "large": 0o640, "twin": 0o444, "dir/tool": 0o510, "dir": 0o750}
     (simclock.folder / "dir").mkdir()

@@ -9,6 +9,7 @@
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/crash/core_file.h"
+#include "guest/kernel/crash/paths_to_copies.h"
 #include "guest/kernel/files/file.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/tree/path_walk.h"
@@ -59,6 +60,7 @@ CoreDumps::Dump CoreDumps::dump(Process& process, std::string folder, int first_
   Dump dump{std::move(folder)};
   write_core_file(process, first_tid, signal, dump.files.emplace_back(guest::kCoreName, scratch_).second);
   std::set<std::string> names{guest::kCoreName, guest::kProgramLinkName};
+  std::map<std::string, std::string> copies;
   for (const machine::Region& region : process.memory->regions().all()) {
     const RegularFile* file =
         region.file && (region.protection & PROT_EXEC) != 0 ? RegularFile::behind(*region.file) : nullptr;
@@ -68,8 +70,12 @@ CoreDumps::Dump CoreDumps::dump(Process& process, std::string folder, int first_
     if (file != nullptr && (is_program || !kernel_.spec().image.empty() || !is_of_the_system(path)) &&
         names.insert(name_in(path)).second) {
       dump.files.emplace_back(name_in(path), scratch_).second.copy_from(file->contents(), 0, 0, file->size());
+      copies[path] = name_in(path);
       dump.program = is_program ? name_in(path) : dump.program;
     }
+  }
+  if (!kernel_.spec().image.empty()) {
+    point_to_copies(process, copies, dump.files.front().second);
   }
   return dump;
 }

@@ -5,7 +5,9 @@
 
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/files/descriptor_table.h"
+#include "guest/kernel/files/file.h"
 #include "guest/kernel/files/file_system.h"
+#include "guest/kernel/files/tree/node.h"
 #include "guest/kernel/futex/futex.h"
 #include "guest/kernel/memory/guest_memory.h"
 #include "guest/kernel/memory/page_charges.h"
@@ -81,6 +83,16 @@ uint64_t stack_bytes(const Process& process) {
   return std::clamp<uint64_t>(process.limits[RLIMIT_STACK].rlim_cur, kLeastStackBytes, kMaxStackBytes);
 }
 
+// The host's files have made-up owners, so only in an image do the set-id bits count.
+void choose_ids(const Process& process, const Attributes& file, machine::Program& program) {
+  const Credentials& who = process.credentials;
+  const uint32_t mode = process.kernel().spec().image.empty() || process.settings.no_new_privileges ? 0 : file.mode;
+  program.uid = who.uid;
+  program.gid = who.gid;
+  program.effective_uid = (mode & S_ISUID) != 0 ? file.uid : who.effective_uid;
+  program.effective_gid = (mode & (S_ISGID | S_IXGRP)) == (S_ISGID | S_IXGRP) ? file.gid : who.effective_gid;
+}
+
 Result<Image> find_image(Process& process, ExecRequest request) {
   Image image;
   machine::Program& program = image.program;
@@ -102,8 +114,7 @@ Result<Image> find_image(Process& process, ExecRequest request) {
   program.executable = std::move(file.contents);
   program.arguments = std::move(request.arguments);
   program.environment = std::move(request.environment);
-  program.uid = process.credentials.effective_uid;
-  program.gid = process.credentials.effective_gid;
+  choose_ids(process, image.file->backing_node()->attributes(), program);
   program.stack_bytes = stack_bytes(process);
   process.kernel().random().fill(program.random_bytes);
   return image;
@@ -136,6 +147,8 @@ void take_identity(Thread& thread, const Image& image) {
   const std::string& path = image.program.path;
   process.name = thread.name = path.substr(path.rfind('/') + 1, kNameLength);
   process.executable = image.file;
+  process.credentials.effective_uid = image.program.effective_uid;
+  process.credentials.effective_gid = image.program.effective_gid;
   process.credentials.saved_uid = process.credentials.file_uid = process.credentials.effective_uid;
   process.credentials.saved_gid = process.credentials.file_gid = process.credentials.effective_gid;
   process.credentials.keeps_permitted = process.credentials.raised_to_set_ids = false;

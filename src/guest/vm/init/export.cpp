@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <filesystem>
+#include <set>
 
 #include "base/content_id.h"
 #include "guest/kernel/files/export.h"
@@ -55,10 +56,29 @@ std::deque<std::string> names_in(const fs::path& folder) {
 
 class TreeExport {
  public:
-  void run() {
-    export_below(0, 0);
-    for (; !too_deep_.empty(); too_deep_.pop_front()) {
-      const Moved& moved = too_deep_.front();
+  // A folder that is not the working folder's, though it may lie in that.
+  void leave_out(const std::string& path) {
+    if (struct stat status{}; lstat(path.c_str(), &status) == 0) {
+      left_out_.emplace(status.st_dev, status.st_ino);
+    }
+  }
+
+  void add_volume(const std::string& name, const std::string& path) {
+    struct stat status {};
+    if (lstat(path.c_str(), &status) == 0 && S_ISDIR(status.st_mode)) {
+      later_.push_back({scenario::kVolumeFolderPrefix + name, status.st_mode, FileDescriptor::open(path, O_PATH)});
+    }
+  }
+
+  // An overlay's upper layer lacks a folder in which nothing has changed.
+  void run(const std::string& top, bool may_be_missing) {
+    if (!may_be_missing || fs::is_directory(fs::symlink_status(top))) {
+      fs::current_path(top);
+      top_ = FileDescriptor::open(".", O_PATH);
+      export_below(0, 0);
+    }
+    for (; !later_.empty(); later_.pop_front()) {
+      const Moved& moved = later_.front();
       export_name(0, moved.name, moved.mode);
       check_call(fchdir(moved.folder.get()), "enter " + moved.name);
       export_below(1, moved.name.size() + 1);
@@ -103,11 +123,11 @@ class TreeExport {
       export_file(level.depth, name, status);
     } else if (S_ISLNK(status.st_mode)) {
       export_name(level.depth, name, status.st_mode, fs::read_symlink(name));
-    } else if (!S_ISDIR(status.st_mode)) {
+    } else if (!S_ISDIR(status.st_mode) || left_out_.contains({status.st_dev, status.st_ino})) {
       return;
     } else if (levels_.size() > kernel::kMostExportedLevels || path_size > kernel::kLongestExportedPath) {
-      too_deep_.push_back({unused_name(), status.st_mode, FileDescriptor::open(name, O_PATH)});
-      export_name(level.depth, name, S_IFLNK | ACCESSPERMS, too_deep_.back().name);
+      later_.push_back({unused_name(), status.st_mode, FileDescriptor::open(name, O_PATH)});
+      export_name(level.depth, name, S_IFLNK | ACCESSPERMS, later_.back().name);
     } else {
       export_name(level.depth, name, status.st_mode);
       Level below{names_in(name), level.depth + 1, path_size + 1};
@@ -124,17 +144,27 @@ class TreeExport {
     return name;
   }
 
-  FileDescriptor top_ = FileDescriptor::open(".", O_PATH);
+  FileDescriptor top_;
+  std::set<std::pair<dev_t, ino_t>> left_out_;
   std::deque<Level> levels_;
-  std::deque<Moved> too_deep_;
+  std::deque<Moved> later_;
   size_t moved_ = 0;
 };
 
 }  // namespace
 
-void export_folder(const std::string& path) {
-  fs::current_path(path);
-  TreeExport().run();
+void export_files(const Leavings& leavings, const scenario::Guest& guest) {
+  check_call(fchdir(leavings.start.get()), "leave the programs' root");
+  TreeExport tree;
+  for (const scenario::GuestMount& mount : guest.mounts) {
+    if (!mount.volume.empty()) {
+      tree.add_volume(mount.volume, leavings.volumes + mount.path);
+    }
+    if (!mount.volume.empty() || mount.in_memory()) {
+      tree.leave_out(leavings.tree + mount.path);
+    }
+  }
+  tree.run(leavings.tree + guest.working_folder, !guest.image.empty());
   notify({Kind::kFilesDone});
 }
 

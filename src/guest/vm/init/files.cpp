@@ -1,8 +1,11 @@
-// Builds the tree that programs see: the host's files under an overlay, whose writes go to the VM's own disk.
+// Builds the tree that programs see: the host's files or the image under an overlay, whose writes go to the VM's own
+// disk.
 #include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
-#include <sys/wait.h>
+#include <sys/statfs.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -18,6 +21,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kDisk = "/dev/sda";
 constexpr const char* kOwnFolders = "disk/own";
+constexpr const char* kChanges = "disk/upper";
 constexpr uintmax_t kNearlyFullBytes = 1 << 20;
 
 void mount_on(const fs::path& target, const char* type, const char* source, const std::string& options = "",
@@ -30,34 +34,17 @@ void mount_host(const fs::path& target, const std::string& folder) {
   mount_on(target, "hostfs", "host", folder + "/.", MS_RDONLY | MS_NODEV | MS_NOSUID);
 }
 
-void format_disk() {
-  mount_on("host/dev", "devtmpfs", "dev");
-  const pid_t child = check_call(fork(), "fork");
-  if (child == 0) {
-    const std::array<const char*, 3> environment = {"MKE2FS_CONFIG=/dev/none", "EXT2FS_NO_MTAB_OK=1", nullptr};
-    if (chroot("host") == 0) {
-      execle("/sbin/mke2fs", "mke2fs", "-q", "-F", "-t", "ext4", "-m0", "-J", "size=32", "-O",
-             "sparse_super2,^resize_inode", "-E", "lazy_itable_init=1,lazy_journal_init=1,nodiscard,num_backup_sb=0",
-             kDisk, nullptr, environment.data());
-    }
-    _exit(1);
-  }
-  int status = 0;
-  if (waitpid(child, &status, 0) != child || status != 0) {
-    throw std::runtime_error("/sbin/mke2fs could not format its disk; it is in the package e2fsprogs");
-  }
-}
-
-void enter_staging_folder() {
+FileDescriptor enter_staging_folder() {
   mount_on(kStagingFolder, "tmpfs", "staging");
   fs::current_path(kStagingFolder);
+  return FileDescriptor::open(".", O_PATH);
 }
 
 void mount_disk() { mount_on("disk", "ext4", kDisk, "noinit_itable,no_prefetch_block_bitmaps"); }
 
 // An overlay needs some blocks and inodes to mount, and turns read-only without them. So that a full disk has them, it
 // may use the blocks that ext4 holds back, and the inodes of some files that are kept only for this.
-void mount_overlay() {
+void mount_overlay(unsigned long flags) {
   constexpr int kSpareInodes = 8;
   const fs::path held_back = "sys/fs/ext4/sda/reserved_clusters";
   const auto hold_back = [&](const std::string& blocks) {
@@ -68,9 +55,9 @@ void mount_overlay() {
   hold_back("0");
   fs::remove_all("disk/spare");
   sync();  // What was freed can be used once that is in the journal.
-  fs::create_directories("disk/upper");
+  fs::create_directories(kChanges);
   fs::create_directories("disk/work");
-  mount_on("root", "overlay", "root", "lowerdir=host,upperdir=disk/upper,workdir=disk/work", MS_NOSUID);
+  mount_on("tree", "overlay", "root", std::string("lowerdir=host,workdir=disk/work,upperdir=") + kChanges, flags);
   mkdir("disk/spare", S_IRWXU);
   for (int number = 0; number < kSpareInodes; ++number) {
     mknod(("disk/spare/" + std::to_string(number)).c_str(), S_IFREG, 0);
@@ -80,22 +67,25 @@ void mount_overlay() {
 }
 
 // A folder that starts empty, whatever the host has there.
-void mount_own(const std::string& path, mode_t mode, unsigned owner) {
+void mount_own(const std::string& path, mode_t mode, const scenario::User& owner) {
   const fs::path on_disk = kOwnFolders + path;
   fs::create_directories(on_disk);
   check_call(chmod(on_disk.c_str(), mode), "chmod " + path);
-  check_call(chown(on_disk.c_str(), owner, owner), "chown " + path);
+  check_call(chown(on_disk.c_str(), owner.uid, owner.gid), "chown " + path);
   mount_on("root" + path, nullptr, on_disk.c_str(), "", MS_BIND);
 }
 
-void mount_kernel_folders() {
-  mount_on("root/proc", "proc", "proc");
-  mount_on("root/sys", "sysfs", "sys");
+void mount_run() {
   mount_on("root/run", "tmpfs", "run");
   for (const std::string_view name : kernel::kRunFolders) {
     fs::create_directory("root/run" / fs::path(name));
     fs::permissions("root/run" / fs::path(name), fs::perms::all);
   }
+}
+
+void mount_kernel_folders() {
+  mount_on("root/proc", "proc", "proc");
+  mount_on("root/sys", "sysfs", "sys");
   mount_on("root/dev", "devtmpfs", "dev");
   mount_on("root/dev/shm", "tmpfs", "shm");
   mount_on("root/dev/pts", "devpts", "pts");
@@ -105,9 +95,41 @@ void mount_kernel_folders() {
   fs::create_symlink("fd/2", "root/dev/stderr");
 }
 
-void copy_scenario_files(const scenario::Guest& guest, unsigned owner) {
+// The overlay has them all already. Each is mounted again so that it shows through whatever init has put on top, can
+// be read-only, and cannot be removed.
+void mount_those_of_scenario(const scenario::Guest& guest) {
+  for (const scenario::GuestMount& each : guest.mounts) {
+    const fs::path source = "tree" + each.path;
+    const fs::path target = "root" + each.path;
+    if (each.in_memory()) {
+      mount_on(target, "tmpfs", "tmpfs",
+               fmt::format("mode={:o},uid={},gid={}{}", each.permissions, guest.user.uid, guest.user.gid,
+                           each.size > 0 ? fmt::format(",size={}", each.size) : ""));
+    } else if (each.path != "/") {
+      // The guest may have renamed a folder above it before this boot.
+      const bool is_file = fs::is_regular_file(source);
+      fs::create_directories(is_file ? source.parent_path() : source);
+      fs::create_directories(is_file ? target.parent_path() : target);
+      if (!fs::exists(target)) {
+        check_call(mknod(target.c_str(), S_IFREG, 0), "make " + each.path);
+      }
+      check_call(mount(source.c_str(), target.c_str(), nullptr, MS_BIND, nullptr), "mount " + each.path);
+    }
+  }
+}
+
+void make_read_only(const scenario::Guest& guest) {
+  for (const scenario::GuestMount& each : guest.mounts) {
+    if (each.read_only) {
+      check_call(mount(nullptr, each.path.c_str(), nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY, nullptr),
+                 "protect " + each.path);
+    }
+  }
+}
+
+void copy_scenario_files(const scenario::Guest& guest) {
   for (const scenario::GuestFile& file : guest.files) {
-    const fs::path target = fs::path(scenario::kWorkingFolder) / file.name;
+    const fs::path target = fs::path(guest.working_folder) / file.name;
     fs::create_directories(target.parent_path());
     fs::remove_all(target);  // An earlier folder may have had something by this name.
     std::error_code error;
@@ -121,48 +143,62 @@ void copy_scenario_files(const scenario::Guest& guest, unsigned owner) {
       throw std::system_error(error, "copy " + file.name);
     }
   }
-  for (const fs::path& path : fs::recursive_directory_iterator(scenario::kWorkingFolder)) {
-    check_call(lchown(path.c_str(), owner, owner), "chown " + path.string());
+  for (const fs::path& path : fs::recursive_directory_iterator(guest.working_folder)) {
+    check_call(lchown(path.c_str(), guest.user.uid, guest.user.gid), "chown " + path.string());
   }
 }
 
-void write_etc_files(const BootPlan& plan) {
-  for (const auto& [name, text] : plan.etc_files) {
-    fs::remove("/etc/" + name);
-    FileDescriptor::open("/etc/" + name, O_WRONLY | O_CREAT).write_all(as_view(text));
-  }
+bool works_in_memory(const scenario::Guest& guest) {
+  struct statfs status {};
+  return statfs(guest.working_folder.c_str(), &status) == 0 && status.f_type == TMPFS_MAGIC;
 }
 
 }  // namespace
 
-std::string mount_only_the_disk() {
-  enter_staging_folder();
+Leavings mount_only_the_disk(const scenario::Guest& guest) {
+  Leavings leavings{enter_staging_folder(), guest.image.empty() ? kOwnFolders : kChanges, "tree"};
   mount_disk();
-  return std::string(kOwnFolders) + scenario::kWorkingFolder;
+  // With no upper layer, an overlay writes nothing.
+  if (!guest.mounts.empty()) {
+    mount_host("host", kLowerTree);
+    mount_on("tree", "overlay", "root", fmt::format("lowerdir={}:host", kChanges), MS_RDONLY);
+  }
+  return leavings;
 }
 
-void set_up_files(const BootPlan& plan) {
-  const unsigned owner = plan.guest.user.uid;
+Leavings set_up_files(const BootPlan& plan) {
+  const scenario::Guest& guest = plan.guest;
+  const bool has_image = !guest.image.empty();
   umask(022);
-  enter_staging_folder();
-  mount_host("host", "/");
+  Leavings leavings{enter_staging_folder(), has_image ? kChanges : "root", "tree"};
+  mount_host("host", kLowerTree);
   if (plan.is_disk_blank) {
-    format_disk();
+    format_disk(kDisk);
   }
   mount_disk();
-  mount_overlay();
-  mount_own(scenario::kWorkingFolder, 0755, owner);
-  mount_own("/tmp", 01777, 0);
-  mount_own("/var/tmp", 01777, 0);
+  mount_overlay(has_image ? 0 : MS_NOSUID);
+  mount_on("root", nullptr, "tree", "", MS_BIND);
+  if (!has_image) {
+    mount_own(scenario::kWorkingFolder, 0755, guest.user);
+    mount_own("/tmp", 01777, scenario::User::root());
+    mount_own("/var/tmp", 01777, scenario::User::root());
+    mount_run();
+  }
   mount_host(std::string("root") + scenario::kBundleMount, kHostBundleFolder);
   mount_kernel_folders();
+  mount_those_of_scenario(guest);
   check_call(chroot("root"), "chroot");
-  fs::current_path(scenario::kWorkingFolder);
-  if (plan.is_disk_blank) {
-    write_etc_files(plan);
-    copy_scenario_files(plan.guest, owner);
+  if (fs::create_directories(guest.working_folder)) {
+    check_call(chown(guest.working_folder.c_str(), guest.user.uid, guest.user.gid), "chown the working folder");
+  }
+  fs::current_path(guest.working_folder);
+  // An image's lower layer has them.
+  if ((plan.is_disk_blank && !has_image) || works_in_memory(guest)) {
+    copy_scenario_files(guest);
     sync();
   }
+  make_read_only(guest);
+  return leavings;
 }
 
 }  // namespace simclock::vm

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/error.h"
+#include "base/file_descriptor.h"
 #include "guest/vm/init/protocol.h"
 
 namespace simclock::vm {
@@ -8,15 +9,23 @@ namespace simclock::vm {
 inline constexpr int kControlDescriptor = 3;
 void notify(const InitNotice& notice, ByteView bytes = {});
 
+// Where the files lie that a VM hands back. The paths are relative to `start`, which is outside the programs' root.
+struct Leavings {
+  FileDescriptor start;
+  std::string tree;     // Its working folder is to be taken from the tree that has this root.
+  std::string volumes;  // Likewise, its volumes.
+};
+
+void format_disk(const char* device);
 // Leaves this process in the root that programs see.
-void set_up_files(const BootPlan& plan);
+Leavings set_up_files(const BootPlan& plan);
 void set_up_network(const scenario::Guest& guest);
 // Asks the worker for the next `corrupt` event, and carries it out.
 void corrupt_files(const std::string& guest);
 // Returns when the run is over, with every program gone.
 void supervise(const BootPlan& plan);
-// For a boot that runs no program. Returns the path of the working folder.
-std::string mount_only_the_disk();
-void export_folder(const std::string& path);
+// For a boot that runs no program.
+Leavings mount_only_the_disk(const scenario::Guest& guest);
+void export_files(const Leavings& leavings, const scenario::Guest& guest);
 
 }  // namespace simclock::vm

@@ -24,13 +24,13 @@ void open_streams() {
 void run() {
   const auto plan = decode<BootPlan>(read_file(kPlanFile));
   if (plan.only_exports) {
-    return export_folder(mount_only_the_disk());
+    return export_files(mount_only_the_disk(plan.guest), plan.guest);
   }
-  set_up_files(plan);
+  const Leavings leavings = set_up_files(plan);
   set_up_network(plan.guest);
   notify({InitNotice::Kind::kReady});
   supervise(plan);
-  export_folder(scenario::kWorkingFolder);
+  export_files(leavings, plan.guest);
 }
 
 }  // namespace

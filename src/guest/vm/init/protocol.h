@@ -3,7 +3,6 @@
 // What the worker and a VM's init program tell each other.
 
 #include <bit>
-#include <map>
 #include <string>
 #include <vector>
 
@@ -17,9 +16,10 @@ namespace simclock::vm {
 inline constexpr const char* kInitFile = "init";
 inline constexpr const char* kPlanFile = "plan";
 inline constexpr const char* kStagingFolder = "mnt";
-// The names by which that folder and the scenario's files are mounted. The host's own tree is "/".
+// The names by which that folder, the scenario's files and the tree under the VM's writes are mounted.
 inline constexpr const char* kHostBootFolder = "boot";
 inline constexpr const char* kHostBundleFolder = "bundle";
+inline constexpr const char* kLowerTree = "/";
 
 struct ServedNames {
   std::vector<guest::NameBook::Entry> guests;
@@ -30,11 +30,10 @@ struct ServedNames {
 
 struct BootPlan {
   scenario::Guest guest;
-  std::map<std::string, std::string> etc_files;
   bool is_disk_blank = false;
   bool only_exports = false;         // It hands back the files on the disk at once.
   std::optional<ServedNames> names;  // If init is to serve them.
-  SIMCLOCK_FIELDS(guest, etc_files, is_disk_blank, only_exports, names)
+  SIMCLOCK_FIELDS(guest, is_disk_blank, only_exports, names)
 };
 
 // The value of SIMCLOCK_ORDER_SIGNAL is one of these, negated, or else a step of CLOCK_REALTIME.

@@ -7,6 +7,7 @@
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/system/core_text.h"
+#include "guest/kernel/files/system/mount_list.h"
 #include "guest/kernel/files/system/tables.h"
 #include "guest/kernel/files/system/text.h"
 #include "guest/kernel/files/terminal/sides.h"
@@ -296,26 +297,9 @@ std::string limits(const Subject& about) {
   return text;
 }
 
-std::string mounts(const Subject& /*about*/) {
-  std::string text;
-  for (const MountFacts& mount : kMounts) {
-    if (mount.path != nullptr) {
-      text += format("%s %s %s rw,noatime 0 0\n", mount.source, mount.path, mount.type);
-    }
-  }
-  return text;
-}
+std::string mounts(const Subject& about) { return mounts_text(about.kernel.spec()); }
 
-std::string mount_info(const Subject& /*about*/) {
-  std::string text;
-  for (int id = 1; const MountFacts& mount : kMounts) {
-    if (mount.path != nullptr) {
-      text += format("%d 1 %u:%u / %s rw,noatime - %s %s rw\n", id++, mount.major, mount.minor, mount.path, mount.type,
-                     mount.source);
-    }
-  }
-  return text;
-}
+std::string mount_info(const Subject& about) { return mount_info_text(about.kernel.spec()); }
 
 std::string children(const Subject& about) {
   std::string text;

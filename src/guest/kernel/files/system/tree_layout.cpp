@@ -113,12 +113,18 @@ void put_bundled_file(const std::shared_ptr<StoredDirectory>& working_folder, co
 std::shared_ptr<Node> node_to_mount(Volume& volume, size_t index) {
   const scenario::GuestMount& mount = volume.kernel().spec().mounts[index];
   StoredDirectory& root = *volume.root();
-  if (mount.in_memory) {
-    return std::make_shared<StoredDirectory>(
-        folder_info(root, mount.path, {mount_of_scenario(index), mount.permissions, true}));
+  using Kind = scenario::GuestMount::Kind;
+  if (mount.kind == Kind::kBundled) {
+    return load_bundled(root, mount.path, mount.source);
   }
-  if (!mount.bundled.empty()) {
-    return load_bundled(root, mount.path, mount.bundled);
+  if (mount.kind != Kind::kWhatIsThere) {
+    NodeInfo info = folder_info(root, mount.path,
+                                {mount.in_memory() ? mount_of_scenario(index) : Mount::kDisk, mount.permissions, true});
+    if (mount.kind != Kind::kText) {
+      return std::make_shared<StoredDirectory>(info);
+    }
+    info.attributes.mode = S_IFREG | mount.permissions;
+    return std::make_shared<RegularFile>(info, as_view(mount.source));
   }
   const auto there = folder_at(volume, mount.path, {.is_users = !volume.has_image()});
   return there->mount() == Mount::kDisk
@@ -183,7 +189,7 @@ void TreeLayout::put_mounts() {
   mounted_.resize(mounts.size());
   for (size_t index = 0; index < mounts.size(); ++index) {
     std::shared_ptr<Node>& node = mounted_[index];
-    if (!node || mounts[index].in_memory) {
+    if (!node || mounts[index].in_memory()) {
       node = node_to_mount(volume_, index);
       node->make_mount_point(mounts[index].read_only);
     }
@@ -191,7 +197,7 @@ void TreeLayout::put_mounts() {
       const auto parent = make_way(volume_.root(), name);
       parent->set_entry(name, node);
     }
-    if (mounts[index].in_memory) {
+    if (mounts[index].in_memory()) {
       memory_mounts_.push_back(node->shared_as<StoredDirectory>());
     }
   }

@@ -1,0 +1,63 @@
+#include "guest/kernel/files/system/mount_list.h"
+
+#include <fmt/format.h>
+
+#include "guest/kernel/files/tree/mount.h"
+
+namespace simclock::kernel {
+namespace {
+
+struct Line {
+  MountFacts facts;
+  std::string path;
+  const char* access = "rw";
+};
+
+std::string escaped(std::string_view path) {
+  std::string text;
+  for (const char each : path) {
+    const bool is_plain = std::string_view(" \t\n\\").find(each) == std::string_view::npos;
+    text += is_plain ? std::string(1, each) : fmt::format("\\{:03o}", int{each});
+  }
+  return text;
+}
+
+std::vector<Line> lines_for(const scenario::Guest& guest) {
+  std::vector<Line> lines;
+  for (const MountFacts& facts : kMounts) {
+    // An image's /run is on the disk.
+    if (facts.path != nullptr && (guest.image.empty() || facts.minor != facts_of(Mount::kRun).minor)) {
+      lines.push_back({facts, facts.path});
+    }
+  }
+  for (size_t index = 0; index < guest.mounts.size(); ++index) {
+    const scenario::GuestMount& mount = guest.mounts[index];
+    const Line line{facts_of(mount.in_memory() ? mount_of_scenario(index) : Mount::kDisk), escaped(mount.path),
+                    mount.read_only ? "ro" : "rw"};
+    const auto replaced = std::ranges::find(lines, line.path, &Line::path);
+    (replaced != lines.end() ? *replaced : lines.emplace_back()) = line;
+  }
+  return lines;
+}
+
+}  // namespace
+
+std::string mounts_text(const scenario::Guest& guest) {
+  std::string text;
+  for (const auto& [facts, path, access] : lines_for(guest)) {
+    text += fmt::format("{} {} {} {},noatime 0 0\n", facts.source, path, facts.type, access);
+  }
+  return text;
+}
+
+std::string mount_info_text(const scenario::Guest& guest) {
+  std::string text;
+  for (int id = 1; const auto& [facts, path, access] : lines_for(guest)) {
+    const bool is_bound = facts.major == facts_of(Mount::kDisk).major;
+    text += fmt::format("{} 1 {}:{} {} {} {},noatime - {} {} rw\n", id++, facts.major, facts.minor,
+                        is_bound ? path : "/", path, access, facts.type, facts.source);
+  }
+  return text;
+}
+
+}  // namespace simclock::kernel

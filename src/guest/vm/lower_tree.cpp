@@ -1,0 +1,136 @@
+#include "guest/vm/lower_tree.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "guest/kernel/files/standard_files.h"
+#include "guest/kernel/files/storage/host_io.h"
+#include "guest/world.h"
+
+namespace simclock::vm {
+
+namespace fs = std::filesystem;
+using kernel::HostPath;
+
+Result<Place> Place::of(HostPath path, const scenario::User& user) {
+  HostPath::Facts facts = TRY(path.facts());
+  if (path.on_host()) {
+    // The host has the last word on who may read, so what its owner may do is offered to everyone.
+    const uint32_t access = ((facts.mode & S_IRUSR) != 0 ? 0444 : 0) | ((facts.mode & S_IXUSR) != 0 ? 0111 : 0);
+    facts.mode = (facts.mode & S_IFMT) | access | S_IWUSR;
+  } else if (path.bundled()) {
+    facts.uid = user.uid;
+    facts.gid = user.gid;
+  }
+  return Place{facts, std::move(path)};
+}
+
+Place Place::folder(uint32_t permissions, const scenario::User& owner) {
+  return {{S_IFDIR | permissions, 0, owner.uid, owner.gid}};
+}
+
+Place Place::holding(std::string_view text, uint32_t mode, const scenario::User& owner) {
+  return {{mode, text.size(), owner.uid, owner.gid}, std::nullopt, text};
+}
+
+LowerTree::LowerTree(GuestId id, std::map<std::string, std::string> etc_files)
+    : id_(id), guest_(guest::world().scenario().guests[id]), etc_files_(std::move(etc_files)) {
+  const bool has_image = !guest_.image.empty();
+  const Place users_folder = Place::folder(0755, guest_.user);
+  for (const char* own : {"/dev", "/proc", "/sys", scenario::kBundleMount}) {
+    put(own, Place::folder());
+  }
+  for (const auto& [name, text] : etc_files_) {
+    if (!has_image || std::ranges::count(kernel::kOwnFilesOverImage, name) > 0) {
+      put("/etc/" + name, Place::holding(text, S_IFREG | 0644));
+    }
+  }
+  put("/etc/mtab", Place::holding("/proc/self/mounts", S_IFLNK | 0777));
+  if (!has_image) {
+    for (const char* own : {"/run", "/tmp", "/var/tmp", scenario::kWorkingFolder}) {
+      put(own, Place::folder());
+    }
+    if (const auto cache = Place::of(HostPath::bundle() / scenario::kBundledLoaderCache, scenario::User::root())) {
+      put("/etc/ld.so.cache", *cache);
+    }
+  } else if (!find("/tmp")) {
+    put("/tmp", Place::folder(01777));
+  }
+  for (const scenario::GuestMount& mount : guest_.mounts) {
+    using Kind = scenario::GuestMount::Kind;
+    if (mount.kind == Kind::kWhatIsThere) {
+      put_unless_a_folder_is_there(mount.path, has_image ? Place::folder() : users_folder);
+    } else {
+      put(mount.path, mount.kind == Kind::kBundled ? bundled(mount.source)
+                      : mount.kind == Kind::kText
+                          ? Place::holding(mount.source, S_IFREG | mount.permissions, guest_.user)
+                          : Place::folder(mount.permissions, guest_.user));
+    }
+  }
+  // Without an image, the working folder is init's to fill.
+  if (has_image) {
+    put_unless_a_folder_is_there(guest_.working_folder, users_folder);
+    for (const scenario::GuestFile& file : guest_.files) {
+      put(fs::path(guest_.working_folder) / file.name, bundled(file.bundled), users_folder);
+    }
+  }
+}
+
+Place LowerTree::bundled(const std::string& name) const {
+  Result<Place> place = Place::of(HostPath::bundle() / name, guest_.user);
+  if (!place) {
+    errno = place.error().code;
+    kernel::host_failed("find the scenario's file", name);
+  }
+  return std::move(*place);
+}
+
+void LowerTree::put(const std::string& path, Place place, const Place& on_the_way) {
+  put_unless_a_folder_is_there(fs::path(path).parent_path(), on_the_way, on_the_way);
+  // The digit 0 sorts next after a slash.
+  laid_over_.erase(laid_over_.lower_bound(path + '/'), laid_over_.lower_bound(path + '0'));
+  laid_over_[path] = std::move(place);
+}
+
+void LowerTree::put_unless_a_folder_is_there(const std::string& path, const Place& folder, const Place& on_the_way) {
+  if (const Result<Place> there = find(path); !there || !S_ISDIR(there->facts.mode)) {
+    put(path, folder, on_the_way);
+  }
+}
+
+Result<Place> LowerTree::find(std::string_view path) const {
+  if (const auto found = laid_over_.find(path); found != laid_over_.end()) {
+    return found->second;
+  }
+  std::optional<HostPath> source = HostPath::root_of(id_);
+  for (size_t end = 0; end + 1 < path.size();) {
+    const size_t start = end + 1;
+    end = std::min(path.find('/', start), path.size());
+    if (const auto found = laid_over_.find(path.substr(0, end)); found != laid_over_.end()) {
+      source = found->second.source;
+    } else if (source) {
+      source = *source / path.substr(start, end - start);
+    }
+  }
+  return source ? Place::of(std::move(*source), guest_.user) : Errno{ENOENT};
+}
+
+Result<std::vector<kernel::NameAndType>> LowerTree::list(const std::string& path) const {
+  const Place folder = TRY(find(path));
+  std::vector<kernel::NameAndType> names =
+      folder.source ? TRY(folder.source->list()) : std::vector<kernel::NameAndType>{};
+  const std::string prefix = fs::path(path) / "";
+  for (auto each = laid_over_.lower_bound(prefix); each != laid_over_.end() && each->first.starts_with(prefix);
+       ++each) {
+    if (const std::string name = each->first.substr(prefix.size()); name.find('/') == std::string::npos) {
+      std::erase_if(names, [&](const kernel::NameAndType& lower) { return lower.name == name; });
+      names.insert(std::ranges::upper_bound(names, name, {}, &kernel::NameAndType::name),
+                   {name, each->second.facts.mode & S_IFMT});
+    }
+  }
+  return names;
+}
+
+}  // namespace simclock::vm

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "guest/kernel/files/storage/host_path.h"
+#include "scenario/scenario.h"
+
+namespace simclock::vm {
+
+// A file, folder or link that a VM's kernel can be shown.
+struct Place {
+  static Result<Place> of(kernel::HostPath path, const scenario::User& user);
+  static Place folder(uint32_t permissions = 0755, const scenario::User& owner = scenario::User::root());
+  // The text must outlive it.
+  static Place holding(std::string_view text, uint32_t mode, const scenario::User& owner = scenario::User::root());
+
+  kernel::HostPath::Facts facts;
+  std::optional<kernel::HostPath> source;
+  std::string_view text;  // With no source: a file's bytes or a link's target.
+};
+
+// What lies under a VM's own writes: the host's tree or the guest's image, with its mounts, its own files of /etc,
+// and a folder for everything that init mounts.
+class LowerTree {
+ public:
+  LowerTree(GuestId id, std::map<std::string, std::string> etc_files);
+
+  // Paths are absolute, and plain as the kernel gives them: with no dots, and through no link.
+  [[nodiscard]] Result<Place> find(std::string_view path) const;
+  // In order of name.
+  [[nodiscard]] Result<std::vector<kernel::NameAndType>> list(const std::string& path) const;
+
+ private:
+  void put(const std::string& path, Place place, const Place& on_the_way = Place::folder());
+  void put_unless_a_folder_is_there(const std::string& path, const Place& folder,
+                                    const Place& on_the_way = Place::folder());
+  [[nodiscard]] Place bundled(const std::string& name) const;
+
+  GuestId id_;
+  const scenario::Guest& guest_;
+  std::map<std::string, std::string> etc_files_;
+  std::map<std::string, Place, std::less<>> laid_over_;
+};
+
+}  // namespace simclock::vm
