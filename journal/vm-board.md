@@ -25,7 +25,7 @@ code: boot from zero and idle up to the present.
 For files we chose ext4 on a sparse host file, under an overlay of the host's tree. A writable hostfs folder would have
 been less code, but it writes through, so power loss would lose nothing, and it shows the host's inode numbers and times.
 The VM runs the host's `mke2fs` in its first boot, so no disk image has to be built or shipped. A boot with that takes
-0.12 s.
+0.12 s. Since [images](packing-images.md), init does the same with libext2fs, as hosts need have nothing installed.
 
 ## What went wrong
 

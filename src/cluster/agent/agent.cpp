@@ -238,7 +238,7 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
       session.ways = keep_ways_to(session.setup->fingerprints, folder, join.adopts, join.disputed_steps);
       return run->vote();
     });
-    take_in_sent_files(*channel, *session.setup, folder, patience);
+    take_in_sent_files(*channel, *session.setup, folder, patience, join.founds);
   } catch (const std::exception& error) {
     return say(*channel, Joined{.refusal = error.what()}, {kTimeToJoin});
   }

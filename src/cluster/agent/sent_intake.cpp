@@ -50,7 +50,7 @@ void receive_all(Channel& channel, const Setup& setup, const SentStore& store, c
 }  // namespace
 
 void take_in_sent_files(Channel& channel, const Setup& setup, const std::filesystem::path& run_folder,
-                        Duration callers_patience) {
+                        Duration callers_patience, bool is_new_run) {
   const std::vector<ContentId> all = sent_apart(setup.bundle);
   if (all.empty()) {
     return;
@@ -65,7 +65,12 @@ void take_in_sent_files(Channel& channel, const Setup& setup, const std::filesys
     return !stall;
   };
   std::optional<Reassurer> reassurer(std::in_place, channel, callers_patience, tell_of_stall);
-  const SentStore store(run_folder, [&] { reassurer->note_progress(); });
+  SentStore store(run_folder, [&] { reassurer->note_progress(); });
+  // Guests read little of an image, and each block is checked as they do. The patrol finds any other damage, and the
+  // host then joins again.
+  if (is_new_run) {
+    store.trust(images_in(setup.bundle));
+  }
   const std::vector<ContentId> wanted = store.lacking(all);
   store.borrow(wanted, run_folder.parent_path());
   if (!store.lacking(wanted).empty()) {

@@ -10,6 +10,6 @@ namespace simclock::cluster {
 // Asks a coordinator for those of the scenario's large files that no run on this host has, until all are on disk.
 // If it throws, the coordinator is listening for an answer.
 void take_in_sent_files(Channel& channel, const Setup& setup, const std::filesystem::path& run_folder,
-                        Duration callers_patience);
+                        Duration callers_patience, bool is_new_run);
 
 }  // namespace simclock::cluster

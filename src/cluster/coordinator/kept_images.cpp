@@ -8,7 +8,6 @@
 #include "cluster/coordinator/local_agents.h"
 #include "cluster/coordinator/sent_sources.h"
 #include "rootfs/import/cache.h"
-#include "scenario/guest_paths.h"
 
 namespace simclock::cluster {
 namespace {
@@ -24,12 +23,7 @@ bool on_one_file_system(const fs::path& one, const fs::path& other) {
 }  // namespace
 
 void link_kept_images(const fs::path& results, const Setup& setup, const AddressBook& address_book) try {
-  std::vector<ContentId> images;
-  for (const BundleEntry& entry : setup.bundle) {
-    if (entry.sent_as && scenario::is_bundled_image(entry.name)) {
-      images.push_back(*entry.sent_as);
-    }
-  }
+  const std::set<ContentId> images = images_in(setup.bundle);
   if (images.empty() || !on_one_file_system(results, rootfs::packed_folder())) {
     return;
   }

@@ -25,7 +25,8 @@ void share_sent_files_in_study(const fs::path& results, const Setup& setup, cons
     const auto folder_in = [&](const fs::path& run) {
       return run_folder(LocalAgents::data_folder(run, host), address_book.run);
     };
-    const SentStore store(folder_in(results));
+    SentStore store(folder_in(results));
+    store.trust(images_in(setup.bundle));
     for (const fs::path& other : fs::directory_iterator(study)) {
       store.borrow(wanted, folder_in(other).parent_path());
     }

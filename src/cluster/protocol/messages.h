@@ -42,7 +42,8 @@ struct Obtain {
   uint64_t id = 0;
   Purpose purpose = Purpose::kKeep;
   std::vector<Wanted> files;
-  SIMCLOCK_FIELDS(id, purpose, files)
+  bool is_at_end = false;  // For kReread: no guest will run again, so no image is needed.
+  SIMCLOCK_FIELDS(id, purpose, files, is_at_end)
 };
 
 struct Start {

@@ -39,10 +39,10 @@ struct Team {
   [[nodiscard]] bool keeps_two_copies() const { return members.size() > 1; }
 
   // Returns the id that the hosts will answer with.
-  uint64_t ship(Obtain::Purpose purpose, const Shipment& shipment) {
+  uint64_t ship(Obtain::Purpose purpose, const Shipment& shipment, bool is_at_end = false) {
     ++last_shipment;
     for (const auto& [host, files] : shipment) {
-      send(host, Obtain{last_shipment, purpose, files});
+      send(host, Obtain{last_shipment, purpose, files, is_at_end});
     }
     return last_shipment;
   }
@@ -53,8 +53,8 @@ struct Team {
 // Files that hosts have been told to obtain, and who has yet to answer.
 class Delivery {
  public:
-  void send(Team& team, Obtain::Purpose purpose, const Shipment& shipment) {
-    id_ = team.ship(purpose, shipment);
+  void send(Team& team, Obtain::Purpose purpose, const Shipment& shipment, bool is_at_end = false) {
+    id_ = team.ship(purpose, shipment, is_at_end);
     for (const auto& [host, files] : shipment) {
       awaited_.insert(host);
     }

@@ -126,6 +126,16 @@ std::vector<ContentId> sent_apart(const std::vector<BundleEntry>& bundle) {
   return {ids.begin(), ids.end()};
 }
 
+std::set<ContentId> images_in(const std::vector<BundleEntry>& bundle) {
+  std::set<ContentId> ids;
+  for (const BundleEntry& entry : bundle) {
+    if (entry.sent_as && scenario::is_bundled_image(entry.name)) {
+      ids.insert(*entry.sent_as);
+    }
+  }
+  return ids;
+}
+
 std::vector<fs::path> unpack_bundle(const std::vector<BundleEntry>& bundle, const fs::path& folder,
                                     const SentStore& store) {
   make_folder(folder, folder);

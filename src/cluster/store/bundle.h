@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,6 +33,8 @@ std::string read_loader_cache();
 std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario);
 // Each of the large files, once.
 std::vector<ContentId> sent_apart(const std::vector<BundleEntry>& bundle);
+// Those of them that are packed images.
+std::set<ContentId> images_in(const std::vector<BundleEntry>& bundle);
 
 // Returns the paths that it made, but for links to the store's files.
 std::vector<std::filesystem::path> unpack_bundle(const std::vector<BundleEntry>& bundle,

@@ -144,6 +144,9 @@ bool SentStore::seems_to_hold(const ContentId& id) const {
 }
 
 bool SentStore::holds(const ContentId& id) const {
+  if (trusted_.contains(id)) {
+    return seems_to_hold(id);
+  }
   return checked_.contains(id) || (read_and_check(id, [](uint64_t, ByteView) {}) && checked_.insert(id).second);
 }
 
@@ -182,7 +185,8 @@ void SentStore::borrow(const std::vector<ContentId>& wanted, const fs::path& run
   std::error_code error;
   for (fs::directory_iterator run(runs_folder, error); !error && !missing.empty() && run != fs::directory_iterator();
        run.increment(error)) {
-    const SentStore other(run->path(), on_progress_);
+    SentStore other(run->path(), on_progress_);
+    other.trust(trusted_);
     std::erase_if(missing, [&](const ContentId& id) {
       try {
         return run->path() != run_folder_ && other.holds(id) && link_from(other, id) && checked_.insert(id).second;

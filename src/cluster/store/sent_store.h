@@ -29,6 +29,8 @@ class SentStore {
   [[nodiscard]] std::filesystem::path path_of(const ContentId& id) const { return run_folder_ / sent_file_name(id); }
   // Goes by its size alone.
   [[nodiscard]] bool seems_to_hold(const ContentId& id) const;
+  // From now on it does so for these, wherever it would have read them to see whether they are sound.
+  void trust(std::set<ContentId> ids) { trusted_ = std::move(ids); }
   // Both read every byte.
   [[nodiscard]] bool holds(const ContentId& id) const;
   [[nodiscard]] std::vector<ContentId> lacking(std::vector<ContentId> wanted) const;
@@ -48,6 +50,7 @@ class SentStore {
 
   std::filesystem::path run_folder_;
   std::function<void()> on_progress_;
+  std::set<ContentId> trusted_;
   mutable std::set<ContentId> checked_;
 };
 

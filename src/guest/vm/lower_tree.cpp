@@ -8,6 +8,7 @@
 #include "guest/kernel/files/standard_files.h"
 #include "guest/kernel/files/storage/host_io.h"
 #include "guest/world.h"
+#include "scenario/guest_paths.h"
 
 namespace simclock::vm {
 
@@ -49,8 +50,12 @@ LowerTree::LowerTree(GuestId id, std::map<std::string, std::string> etc_files)
   }
   put("/etc/mtab", Place::holding("/proc/self/mounts", S_IFLNK | 0777));
   if (!has_image) {
-    for (const char* own : {"/run", "/tmp", "/var/tmp", scenario::kWorkingFolder}) {
-      put(own, Place::folder());
+    put("/run", Place::folder());
+    // Init covers these, but would bring what the host has there back with a mount inside them.
+    for (const char* own : {"/tmp", "/var/tmp", scenario::kWorkingFolder}) {
+      if (std::ranges::any_of(guest_.mounts, [&](const auto& mount) { return scenario::is_within(mount.path, own); })) {
+        put(own, Place::folder());
+      }
     }
     if (const auto cache = Place::of(HostPath::bundle() / scenario::kBundledLoaderCache, scenario::User::root())) {
       put("/etc/ld.so.cache", *cache);
