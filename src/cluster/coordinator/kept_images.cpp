@@ -33,7 +33,9 @@ void link_kept_images(const fs::path& results, const Setup& setup, const Address
     fs::create_directories(folder);
     const auto turn = FolderLock::take_turn(folder);
     const SentStore kept(folder);
-    const SentStore own(run_folder(LocalAgents::data_folder(results, host), address_book.run));
+    const fs::path run = run_folder(LocalAgents::data_folder(results, host), address_book.run);
+    fs::create_directories(run);
+    const SentStore own(run);
     for (const ContentId& id : images) {
       if (!kept.seems_to_hold(id)) {
         kept.receive(id, [&](const OnData& on_data) { sources.read(0, id, on_data); });
