@@ -16,6 +16,11 @@ digest, through `ld.so.cache`.
 The index has each folder's entries together and sorted, and each file's checksum. That checksum is the one by which hosts already
 share a mapped file and its translations, so two images that hold the same library share it.
 
+## What went wrong
+
+The tests wrote their layers with Python's `tarfile`, which pads them. The benchmark was the first to use `umoci insert`, whose layers
+stop at the last file's last byte. Go's reader takes that, and libarchive calls it truncated. A layer that has a digest is now padded.
+
 ## Choices that a user meets
 
 - **`run` is the whole command.** `docker run IMAGE ARGS` keeps the entrypoint, but `run` already meant a whole command, and may be

@@ -23,6 +23,18 @@ uint32_t checked_id(int64_t id) {
   return id;
 }
 
+// `umoci insert` ends a layer with the last byte of its last file, and Docker takes that. Only a digest can then tell
+// whether the layer was cut short.
+Stream padded_to_a_record(Stream input) {
+  static constexpr std::array<uint8_t, 512> kRecord{};
+  return [input = std::move(input), size = uint64_t{0}]() mutable {
+    ByteView piece = input();
+    piece = piece.empty() ? ByteView(kRecord).first(-size % kRecord.size()) : piece;
+    size += piece.size();
+    return piece;
+  };
+}
+
 template <class Work>
 void blame(const std::string& name, Work work) try {
   work();
@@ -82,7 +94,8 @@ class Packer {
     DigestCheck as_stored(stored_digest, std::move(stored));
     const auto unpacker = Unpacker::of_compressed(as_stored.stream());
     DigestCheck plain(plain_digest == stored_digest ? "" : plain_digest, unpacker->contents());
-    const auto tar = Unpacker::of_tar(plain.stream());
+    const bool has_digest = !stored_digest.empty() || !plain_digest.empty();
+    const auto tar = Unpacker::of_tar(has_digest ? padded_to_a_record(plain.stream()) : plain.stream());
     tree_.begin_layer();
     while (archive_entry* member = tar->next()) {
       add_member(member, tar->contents());

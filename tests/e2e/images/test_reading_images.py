@@ -83,6 +83,14 @@ def test_every_form_gives_the_tree_that_umoci_unpacks(simclock):
     assert len({run.digest for run in runs}) == 1
 
 
+def test_a_layer_that_umoci_inserts_is_read_though_it_has_no_padding(simclock):
+    layout = make_layout(simclock, busybox_layer())
+    (simclock.folder / "word").write_text("last")
+    subprocess.run(["umoci", "insert", "--rootless", "--image", f"{layout}:latest", "word", "/word"], check=True)
+    for form in [layout, convert(simclock, layout, "docker-archive")]:
+        assert simclock.run(scenario_of(form, "cat word")).stdout("box") == "last"
+
+
 def test_a_name_chooses_among_several_images(simclock):
     layout = make_layout(simclock, busybox_layer(), [file("which", "one")], tag="one")
     make_layout(simclock, busybox_layer(), [file("which", "two")], tag="two", into=layout)
