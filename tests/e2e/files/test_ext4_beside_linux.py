@@ -9,7 +9,8 @@ import pytest
 from support.harness import PROGRAMS
 
 KINDS = ["vm", "process"]
-# For a longer hunt, set this to the number of power losses in each of four guests.
+# For a longer hunt, set this to the number of power losses in each of four guests. From about 15 it meets a known
+# difference, in the page at which a file was truncated or extended: see docs/accuracy.md.
 BOOTS = int(os.environ.get("DRAWN_POWER_LOSSES", 5))
 
 
