@@ -34,8 +34,8 @@ ext4 did before `dioread_nolock`.
 
 A longer run of the comparison then found one more. We had taken a dirty page for one that `sync_file_range` had yet to write, so a page
 that was written and changed again was lost whole. In 5 of 60 sequences a VM also kept unsynced bytes of one page that we lose. Each time
-the file had been truncated there, or extended with a gap. ext4 zeroes the rest of such a page, which seems to make it ordered data. We left
-that: it keeps more than was synced, and `test_a_power_loss_takes_exactly_what_was_not_synced` holds us to the opposite.
+the file had been truncated there, or extended with a gap. ext4 zeroes the rest of such a page, which makes it ordered data (`__ext4_block_zero_page_range`).
+We left that: it keeps more than was synced, and `test_a_power_loss_takes_exactly_what_was_not_synced` holds us to the opposite.
 
 Pages that Linux would write for their age or for lack of memory still save nothing: see [power-loss.md](power-loss.md).
 
