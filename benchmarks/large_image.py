@@ -40,7 +40,7 @@ def cpu_seconds() -> float:
 
 
 def measure(simclock: Path, folder: Path, image: str, guests: int) -> str:
-    guest = {"count": guests, "image": image, "run": ["sh", "-c", "read -r line < /data/0/{{index % 20}} || :"]}
+    guest = {"count": guests, "image": image, "run": ["sh", "-c", "read -n 9 line < /data/0/{{index % 20}}"]}
     (folder / "s.yaml").write_text(json.dumps({"duration": "1s", "guests": {"g": guest}}))
     environment = dict(os.environ, XDG_CACHE_HOME=str(folder / "cache"))
     figures = []

@@ -26,7 +26,7 @@ fs::path inside_image(const std::string& written) {
   if (written.size() >= PATH_MAX) {
     throw InputError("its path is longer than Linux allows");
   }
-  const fs::path path = (fs::path(written).relative_path() / "").lexically_normal().parent_path();
+  fs::path path = (fs::path(written).relative_path() / "").lexically_normal().parent_path();
   if (!path.empty() && *path.begin() == "..") {
     throw InputError(fmt::format("the path {} escapes from the image", written));
   }

@@ -45,7 +45,7 @@ rootfs::Origin read_origin(const Field& field, const Bundle& bundle) {
 }
 
 fs::path parse_guest_path(std::string_view text) {
-  const fs::path path = (fs::path(text) / "").lexically_normal().parent_path();
+  fs::path path = (fs::path(text) / "").lexically_normal().parent_path();
   if (!path.is_absolute()) {
     throw InputError(fmt::format("'{}' is not an absolute path, such as /var/lib/db", text));
   }
