@@ -62,3 +62,6 @@ Materialize's only the first four services.
 
 With Debian 13's packages, the trial's Patroni file ran with only `x-simclock` added, and had a new leader after the old one was killed. It had one digest on one
 host, on three, and on four through the loss of one. Its first run failed to start PostgreSQL: `mmdebstrap` empties `/run`, where the package had made a folder.
+
+Our own Patroni example hung at first, and simclock was suspected. HAProxy had marked the dead leader down while a session was still connecting to it, and then never ended
+that session. The same binary does so natively, against a listener whose backlog is full. The client now has a timeout.

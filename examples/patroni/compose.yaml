@@ -26,7 +26,7 @@ services:
     image: patroni
     command: sh /client
     configs: [client]
-    environment: [PGHOST=proxy, PGUSER=postgres]
+    environment: [PGHOST=proxy, PGUSER=postgres, PGCONNECT_TIMEOUT=2]
     depends_on: {proxy: {condition: service_healthy}}
     x-simclock: {expect: 0}
 
