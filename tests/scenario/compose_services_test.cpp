@@ -21,7 +21,7 @@ TEST_F(ComposeServices, LimitsBecomeCoresAndMemory) {
   EXPECT_EQ(limits("cpus: 1.5, mem_limit: 1.5gb"), std::tuple(2, 750, 3 << 29));
   EXPECT_EQ(limits("deploy: {resources: {limits: {cpus: '0.25', memory: 50M}}}"), std::tuple(1, 250, 50 << 20));
   EXPECT_EQ(limits("cpuset: '0-2,2,7', cpus: 8, x-simclock: {cpu: free}"), std::tuple(4, 1000, 0));
-  EXPECT_EQ(limits("cpu_quota: 100000, cpu_period: 50000"), std::tuple(2, 1000, 0));
+  EXPECT_EQ(limits("cpu_count: 3, cpu_quota: 100000, cpu_period: 50000"), std::tuple(2, 1000, 0));
   EXPECT_THAT(error(service("mem_limit: lots")), HasSubstr("services.s.mem_limit: 'lots' is not a size"));
 }
 
@@ -97,6 +97,7 @@ TEST_F(ComposeServices, WhatIsSharedMustBeReadOnly) {
   EXPECT_THAT(error(with("./data:/a:ro", "./data/inner:/b")), HasSubstr("t and s share the folder"));
   EXPECT_THAT(error(with("./new:/a", "./new:/b")), HasSubstr("share the folder"));
   EXPECT_THAT(error(with("v:/a", "/b"), {"services.s.scale=2"}), HasSubstr("the replicas of s share"));
+  EXPECT_THAT(error(with("v:/a", "w:/b"), {"volumes.w.name=v"}), HasSubstr("s and t share the volume 'v'"));
   EXPECT_THAT(load(with("v:/a:ro", "v:/b:ro")).warnings, IsEmpty());
   EXPECT_THAT(load(with("./data:/a:ro", "./data:/b:ro,z")).warnings, IsEmpty());
   EXPECT_THAT(load(with("./data/inner/file:/a", "./data/inner/file:/b")).warnings,

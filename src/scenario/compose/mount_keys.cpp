@@ -234,13 +234,18 @@ class MountTranslator {
       keys.push_back(volume_called_after(volume, plain_target(volume.require("target").text())));
       return keys;
     }
-    rules_.sort(definition_of(*name, "volumes"),
-                {.inert = {"name", "labels", "driver"},
+    const Field definition = definition_of(*name, "volumes");
+    if (const auto driver = definition.find("driver"); driver && driver->text() != "local") {
+      rules_.ignore(*driver);
+    }
+    rules_.sort(definition,
+                {.read = {"name", "driver"},
+                 .inert = {"labels"},
                  .refused = {{"external",
                               "what Docker keeps in this volume is unknown here; copy it into a folder, and "
                               "mount that, or leave this out to begin with an empty one"},
                              {"driver_opts", "a volume lies on its guest's own disk; use a bind mount or tmpfs"}}});
-    sharing_.add_volume(name->text(), {service_, volume, writes});
+    sharing_.add_volume(definition.find("name").value_or(*name).text(), {service_, volume, writes});
     keys.push_back(renamed(*name, "volume"));
     return keys;
   }

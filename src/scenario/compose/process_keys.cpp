@@ -108,6 +108,7 @@ void translate_cpus(Service& service, const std::optional<Field>& limits) {
   };
   offer(field.find("cpus"), parse_cpus);
   offer(limits ? limits->find("cpus") : std::nullopt, parse_cpus);
+  offer(field.find("cpu_count"), parse_cpus);
   offer(field.find("cpuset"), count_cpuset);
   offer(field.find("cpu_quota"), [&](const std::string& text) {
     return text == "-1"
