@@ -36,6 +36,9 @@ two mount Docker's socket, two are for WebAssembly, and one uses the host's netw
 **Retries.** The first version gave health checks Docker's default of three. The Patroni file of the trial checks each second, with no `start_period`, and its replicas
 need longer than three. In Docker that is a race which the machine's speed decides, and a guest with one core would lose it on every run. So only a written `retries` is a limit.
 
+**A service that fails.** Services first had `expect: any`, and a run whose entrypoint failed at once said only that it had completed. Failing the run would be stricter than Docker,
+so `expect: warn` was added.
+
 **Shared files.** That file also mounts one configuration into four services without `:ro`, as most files do. Refusing that would refuse nearly everything, so a shared file
 is a warning and only a shared folder or volume an error.
 

@@ -135,13 +135,15 @@ struct Network {
 };
 
 struct Expectation {
-  enum class Kind : uint8_t { kExitStatus, kSignal, kRunning, kAny };
+  // kWarn is kAny with a warning for a failure. kNoFailure is Shadow 2's: to keep running, or to exit with 0.
+  enum class Kind : uint8_t { kExitStatus, kSignal, kRunning, kAny, kWarn, kNoFailure };
   Kind kind = Kind::kExitStatus;
   int value = 0;                // The exit status or signal.
   bool excused_by_stop = true;  // Whether to end as told counts as exit status 0, and as running.
 
   // The run waits for such a process to end.
   [[nodiscard]] bool awaited() const { return kind == Kind::kExitStatus || kind == Kind::kSignal; }
+  [[nodiscard]] bool judged() const { return kind != Kind::kAny && kind != Kind::kWarn; }
   SIMCLOCK_FIELDS(kind, value, SinceFormat(2, excused_by_stop))
 };
 

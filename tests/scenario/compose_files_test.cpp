@@ -171,7 +171,7 @@ TEST_F(ComposeFiles, AFileMeansWhatItsScenarioDoes) {
   const Scenario native = folder_.load(R"(
 duration: 10s
 guests:
-  s: {image: images/app, args: [env, "{{'{{'}}x}}"], user: db, memory: 1GiB, expect: any,
+  s: {image: images/app, args: [env, "{{'{{'}}x}}"], user: db, memory: 1GiB, expect: warn,
       mounts: {/a: {from: a.conf, read_only: true}}}
 events: [{at: 1s, kill: s}])");
   EXPECT_EQ(encode(load(service("command: [env, '{{x}}'], user: db, mem_limit: 1g, volumes: [./a.conf:/a:ro]") +

@@ -55,7 +55,7 @@ TEST_F(ComposeServices, RestartsFollowEitherKey) {
            {"deploy: {restart_policy: {condition: on-failure, max_attempts: 2}}", Policy::kOnFailure}}) {
     const Process process = load(service(keys)).guests.at(0).processes.at(0);
     EXPECT_EQ(process.restart.policy, policy) << keys;
-    EXPECT_EQ(process.expect.kind, Expectation::Kind::kAny);
+    EXPECT_EQ(process.expect.kind, Expectation::Kind::kWarn);
   }
 }
 

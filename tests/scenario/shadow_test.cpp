@@ -79,6 +79,40 @@ TEST_F(Shadow, HostsBecomeGuests) {
             std::tuple(true, false, TraceLevel::kFull));
 }
 
+TEST_F(Shadow, OnlyInShadow2MayAProcessRunToTheEndUnannounced) {
+  const auto expected = [&](const std::string& of_host, const std::string& of_process) {
+    const std::string start = "general: {stop_time: 5}\nnetwork: {graph: {type: 1_gbit_switch}}\n";
+    return folder_
+        .load(start + fmt::format("hosts: {{a: {{network_node_id: 0, processes: [{{path: env}}]}}, b: "
+                                  "{{network_node_id: 0, processes: [{{path: env, {}}}], {}}}}}",
+                                  of_process, of_host))
+        .guests.at(0)
+        .processes.at(0)
+        .expect.kind;
+  };
+  EXPECT_EQ(expected("options: {log_level: error}", ""), Expectation::Kind::kNoFailure);
+  EXPECT_EQ(expected("quantity: 2", ""), Expectation::Kind::kNoFailure);
+  EXPECT_EQ(expected("", "environment: A=1"), Expectation::Kind::kNoFailure);
+  EXPECT_EQ(expected("", ""), Expectation::Kind::kExitStatus);
+  EXPECT_EQ(expected("quantity: 2", "expected_final_state: running"), Expectation::Kind::kExitStatus);
+}
+
+TEST_F(Shadow, TheCpuModelMayBeChosen) {
+  EXPECT_EQ(folder_.load(kOnASwitch).guests.at(0).cpu.model, Cpu::Model::kFree);
+  const Scenario scenario = folder_.load(
+      kOnASwitch, {.assignments = {"x-simclock.cpu=modelled", "hosts.server.x-simclock.cpu={model: free, cores: 2}"}});
+  EXPECT_EQ(guest_named(scenario, "client1").cpu.model, Cpu::Model::kModelled);
+  const Cpu& own = guest_named(scenario, "server").cpu;
+  EXPECT_EQ(std::pair(own.model, own.cores), std::pair(Cpu::Model::kFree, 2U));
+  EXPECT_THAT(folder_.error(kOnASwitch + "x-simclock: {cpus: 2}"), HasSubstr("did you mean 'cpu'?"));
+}
+
+TEST_F(Shadow, AStrayKeyOfTheGraphIsNamedInTheWarning) {
+  std::string text = kOnASwitch;
+  text.insert(text.find("type: 1_gbit"), "use_shortest_path: false, ");
+  EXPECT_THAT(folder_.load(text).warnings, ElementsAre(HasSubstr("network.graph.use_shortest_path")));
+}
+
 TEST_F(Shadow, MisspeltKeysAreRefused) {
   EXPECT_THAT(folder_.error(kOnASwitch, {.assignments = {"general.stop_tme=1"}}),
               HasSubstr("did you mean 'stop_time'?"));

@@ -42,7 +42,10 @@ bool meets_expectation(const scenario::Process& spec, int status, bool told_to_s
       return signal == spec.expect.value;
     case Expected::kRunning:
       return told_to_stop && spec.expect.excused_by_stop;
+    case Expected::kNoFailure:
+      return status == 0;
     case Expected::kAny:
+    case Expected::kWarn:
       break;
   }
   return true;

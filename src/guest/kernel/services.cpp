@@ -263,6 +263,9 @@ void Services::on_exit(size_t process, int status) {
     schedule(process, init_.now() + kLeastReaction);
   } else if (!restart_by_policy(process, status, is_own_doing)) {
     service.has_succeeded = has_succeeded(spec, status, service.told_to_stop);
+    if (is_own_doing && !service.has_succeeded && spec.expect.kind == scenario::Expectation::Kind::kWarn) {
+      service.failure_to_tell = status;
+    }
     if (is_own_doing && !meets_expectation(spec, status, service.told_to_stop)) {
       init_.fail(describe_unmet(spec, describe_exit(status)));
     }
@@ -377,11 +380,13 @@ void Services::add_to(guest::Report& report) const {
             guest::world().scenario().cues[release_of(init_.spec())->cued.cue].text);
     } else if (service.start != kNever && service.restarts.pending && spec.expect.awaited()) {
       unmet(describe_exit(*service.restarts.pending) + " and had not started again at the end");
-    } else if (service.start != kNever && !service.restarts.pending &&
-               spec.expect.kind != scenario::Expectation::Kind::kAny) {
+    } else if (service.start != kNever && !service.restarts.pending && spec.expect.judged()) {
       unmet("had not started at the end");
     } else if (service.runs && spec.expect.awaited()) {
       unmet("was still running at the end");
+    }
+    if (service.failure_to_tell) {
+      report.warnings.push_back(name_of(spec) + " " + describe_exit(*service.failure_to_tell));
     }
     if (const uint32_t failures = service.restarts.own_failures; failures > 0) {
       report.warnings.push_back(fmt::format("`restart` has hidden {} failure{} of {}, which last {}", failures,

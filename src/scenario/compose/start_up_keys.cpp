@@ -153,7 +153,7 @@ class Dependencies {
 void translate_supervision(Service& service, const rootfs::Config::Health& of_image, KeyRules& rules) {
   translate_health(service, of_image, rules);
   translate_restart(service, rules);
-  service.add(text_node(service.field, "expect", "any"));
+  service.add(text_node(service.field, "expect", "warn"));
 }
 
 void translate_dependencies(std::span<Service> services, const Field& project, KeyRules& rules) {

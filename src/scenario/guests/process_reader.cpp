@@ -89,14 +89,15 @@ std::vector<std::string> command_of(const rootfs::Config& config, const Field& f
 
 Expectation parse_expectation(std::string_view text) {
   using Kind = Expectation::Kind;
-  if (text == "running" || text == "any") {
-    return {text == "any" ? Kind::kAny : Kind::kRunning};
+  if (text == "running" || text == "any" || text == "warn") {
+    return {text == "any" ? Kind::kAny : text == "warn" ? Kind::kWarn : Kind::kRunning};
   }
   if (text.starts_with("SIG")) {
     return {Kind::kSignal, parse_signal(text)};
   }
   if (!starts_with_digit(text)) {
-    throw InputError(fmt::format("'{}' is none of: running, any, an exit status, a signal such as SIGTERM", text));
+    throw InputError(
+        fmt::format("'{}' is none of: running, any, warn, an exit status, a signal such as SIGTERM", text));
   }
   return {Kind::kExitStatus, static_cast<int>(parse_integer(text, 0, 255))};
 }

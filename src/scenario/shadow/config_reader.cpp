@@ -7,6 +7,7 @@
 #include <set>
 
 #include "scenario/document/input_file.h"
+#include "scenario/guests/cpu_reader.h"
 #include "scenario/guests/guest_list.h"
 #include "scenario/guests/name_reader.h"
 #include "scenario/limits.h"
@@ -24,6 +25,27 @@ constexpr uint32_t kFirstShadowAddress = 0x0b000001;
 
 using Keys = std::initializer_list<std::string_view>;
 
+// Shadow's files do not say which version they are for, but 3.0 dropped some keys and brought others.
+bool is_for_shadow_2(const Field& root) {
+  const auto has_any = [](const Field& map, Keys keys) {
+    return std::ranges::any_of(keys, [&](std::string_view key) { return map.node().find(key) != nullptr; });
+  };
+  const auto experimental = root.find("experimental");
+  bool has_old =
+      has_any(root, {"host_defaults"}) || (experimental && has_any(*experimental, {"use_legacy_working_dir"}));
+  bool has_new = has_any(root, {"host_option_defaults"});
+  for (const Field& host : root.entries_of("hosts")) {
+    has_old |= has_any(host, {"quantity", "options"});
+    has_new |= has_any(host, {"host_options"});
+    for (const Field& process : host.items_of("processes")) {
+      const auto environment = process.find("environment");
+      has_old |= has_any(process, {"quantity", "stop_time"}) || (environment && !environment->is_map());
+      has_new |= has_any(process, {"expected_final_state", "shutdown_time", "shutdown_signal"});
+    }
+  }
+  return has_old && !has_new;
+}
+
 struct ShadowHost {
   std::string name;
   Field field;
@@ -37,6 +59,8 @@ class ConfigReader {
   Scenario read(const Field& root) && {
     sort_keys(root, "", {"general", "network", "hosts", "host_option_defaults"}, {"experimental", "host_defaults"});
     captured_by_default_ = read_host_options(root, "host_option_defaults", "", false);
+    for_shadow_2_ = is_for_shadow_2(root);
+    cpu_ = read_own_cpu(root, cpu_);
     const Field general = root.require("general");
     read_general(general);
     const Field network = root.require("network");
@@ -77,6 +101,16 @@ class ConfigReader {
     }
   }
 
+  // Shadow has no key for what computing costs, and passes over those that start with x-.
+  Cpu read_own_cpu(const Field& parent, const Cpu& otherwise) {
+    const auto own = parent.find("x-simclock");
+    if (own) {
+      own->allow_keys({"cpu"});
+    }
+    const auto cpu = own ? own->find("cpu") : std::nullopt;
+    return cpu ? read_cpu(*cpu, profiles_) : otherwise;
+  }
+
   // Returns pcap_enabled, the only one that has an effect.
   bool read_host_options(const Field& parent, const std::string& key, const std::string& prefix, bool captured) {
     for (const Field& option : parent.entries_of(key)) {
@@ -107,7 +141,12 @@ class ConfigReader {
   }
 
   void read_graph(const Field& graph) {
-    graph.allow_keys({"type", "file", "inline"});
+    // Shadow itself passes over any other key here, so published files have some.
+    for (const Field& entry : graph.entries()) {
+      if (entry.key() != "type" && entry.key() != "file" && entry.key() != "inline") {
+        ignore(entry, "network.graph.");
+      }
+    }
     if (graph.require("type").choice<bool>({{"1_gbit_switch", true}, {"gml", false}})) {
       graph_ = parse_graph(kOneGigabitSwitch);
     } else if (const Field source = graph.require_one_of({"file", "inline"}); source.key() == "inline") {
@@ -170,14 +209,14 @@ class ConfigReader {
     const auto template_folder = read_template_folder(general);
     Surroundings surroundings =
         general.blame([&] { return Surroundings(bundle, scenario_.shadow_folder, template_folder); });
-    HostPrograms programs(bundle, surroundings);
+    HostPrograms programs(bundle, surroundings, for_shadow_2_);
     GuestList guest_list(scenario_.guests);
     for (size_t i = 0; i < hosts.size(); ++i) {
       Guest guest{.name = hosts[i].name,
                   .address = addresses[i],
                   .router = attachments[i].router,
                   .access = attachments[i].access,
-                  .cpu = {.model = Cpu::Model::kFree}};
+                  .cpu = read_own_cpu(hosts[i].field, cpu_)};
       guest.access.bandwidth = read_bandwidth(hosts[i], "bandwidth_down");
       guest.set_upload_bandwidth(read_bandwidth(hosts[i], "bandwidth_up"));
       guest.captured = read_host_options(hosts[i].field, "host_options", "hosts.*.", captured_by_default_);
@@ -232,7 +271,10 @@ class ConfigReader {
 
   std::filesystem::path file_;
   Scenario scenario_;
+  ProfileFiles profiles_{file_, scenario_.profiles};
+  Cpu cpu_{.model = Cpu::Model::kFree};
   Graph graph_;
+  bool for_shadow_2_ = false;
   bool direct_ = false;
   bool captured_by_default_ = false;
   std::set<std::string> ignored_;

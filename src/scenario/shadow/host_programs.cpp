@@ -76,7 +76,7 @@ void HostPrograms::read(const Field& host, Guest& guest) {
 Process HostPrograms::read_process(const Field& field, const Guest& guest) {
   field.allow_keys({"path", "args", "environment", "start_time", "shutdown_time", "shutdown_signal",
                     "expected_final_state", "quantity", "stop_time"});
-  Process process;
+  Process process{.expect = {for_shadow_2_ ? Expectation::Kind::kNoFailure : Expectation::Kind::kExitStatus}};
   if (field.find("stop_time")) {
     process = {.stop_signal = SIGKILL, .expect = {Expectation::Kind::kAny}};
   }

@@ -9,7 +9,8 @@ namespace simclock::scenario {
 // Reads what a Shadow host runs.
 class HostPrograms {
  public:
-  HostPrograms(Bundle& bundle, Surroundings& surroundings) : programs_(bundle), surroundings_(surroundings) {}
+  HostPrograms(Bundle& bundle, Surroundings& surroundings, bool for_shadow_2)
+      : programs_(bundle), surroundings_(surroundings), for_shadow_2_(for_shadow_2) {}
 
   // Sets the working folder, files and processes of `guest`, which has its name.
   void read(const Field& host, Guest& guest);
@@ -19,6 +20,7 @@ class HostPrograms {
 
   Programs programs_;
   Surroundings& surroundings_;
+  bool for_shadow_2_;
 };
 
 }  // namespace simclock::scenario

@@ -103,3 +103,18 @@ def test_a_study_varies_variables_and_notices_when_the_shell_changes_one(simcloc
 def test_a_service_that_stays_unhealthy_fails_the_run(simclock, shop):
     run = simclock.run(shop, images="images", set="services.web.healthcheck.test=false", status=1)
     assert "web" in run.summary["reason"] and run.stdout("customer") == ""
+
+
+def test_a_service_that_fails_is_named_although_nothing_expects_it_to_succeed(simclock, shop):
+    services = {
+        name: {"image": "lab/shop:7", "command": ["sh", "-c", command]}
+        for name, command in {"good": "true", "bad": "exit 4", "crashed": "sleep 9"}.items()
+    }
+    own = {"duration": "2s", "events": [{"at": "1s", "crash": "crashed"}]}
+    run = simclock.run({"services": services, "x-simclock": own}, images="images")
+    assert run.warnings == ["bad: sh exited with status 4"]
+
+
+def test_a_vm_warns_of_a_failure_too(simclock, vm_kernel):
+    run = simclock.run("{duration: 2s, guests: {bad: {kind: vm, run: 'false', expect: warn}}}")
+    assert run.warnings == ["bad: false exited with status 1"]

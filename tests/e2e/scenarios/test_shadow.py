@@ -49,6 +49,17 @@ def configuration(processes, graph=None, **general):
     return {"general": {"stop_time": 10, **general}, "network": {"graph": source}, "hosts": hosts}
 
 
+def test_in_shadow_2_a_server_may_outlast_the_run_but_may_not_fail(simclock):
+    def with_client(program):
+        return configuration(
+            {"server": [{"path": "sleep", "args": "99", "quantity": 1}], "client": [{"path": program}]}
+        )
+
+    assert simclock.run(with_client("true")).summary["virtual_seconds"] == 10
+    (simclock.folder / "failing.yaml").write_text(json.dumps(with_client("false")))
+    assert "client" in simclock("run", "failing.yaml", status=1).stderr
+
+
 def test_paths_that_climb_work_from_inside_files_too(simclock):
     for name, text in {
         "template/hosts/a/defaults.sh": ". ../../../conf/common.sh; cat ../b/address; echo kept > left",
