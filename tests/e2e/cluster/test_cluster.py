@@ -21,8 +21,10 @@ ENDLESS = {
 
 
 def alive(pid):
+    """A process shows as a zombie once its first thread has gone, while another may still hold its files and locks."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+        status = Path(f"/proc/{pid}/status").read_text()
+        return "State:\tZ" not in status or "Threads:\t1\n" not in status
     except OSError:
         return False
 
