@@ -16,6 +16,16 @@ digest, through `ld.so.cache`.
 The index has each folder's entries together and sorted, and each file's checksum. That checksum is the one by which hosts already
 share a mapped file and its translations, so two images that hold the same library share it.
 
+## What a second run cost
+
+A local host lasts for one run, so at first each run copied the image into its results folder. With a Debian tree of 580 MB, a second
+run of two guests took 2.3 s. Keeping each local host's copy in the cache, and linking it in, made that 0.9 s. Linking every host to
+the packed file itself would save more disk, but one damaged block would then reach all the copies.
+
+A host also read its copy in full when it joined, and again at the run's end if there were two hosts. Workers check each block
+anyway, and no result needs the image, so a new run now does neither. That step was not timed by itself.
+[Images](../docs/images.md#cost) has the figures after both.
+
 ## What went wrong
 
 The tests wrote their layers with Python's `tarfile`, which pads them. The benchmark was the first to use `umoci insert`, whose layers
