@@ -39,6 +39,7 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [telltales](telltales.md): the instructions, and the page, that would tell a guest of the real machine.
 - [finding-differences-from-linux](finding-differences-from-linux.md): what found wrong system calls and crashes.
 - [core-files](core-files.md): where a guest's core file goes, and why there is no live gdb.
+- [io-uring](io-uring.md): requests as system calls without a thread.
 
 ## 4. Guests share their worker's address space
 
@@ -60,6 +61,9 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [power-loss](power-loss.md): what a killed guest loses.
 - [packets-lost-at-guests](packets-lost-at-guests.md): the fate of a packet that a paused or dead guest loses.
 - [background-and-hops](background-and-hops.md): traffic with no guests, and hops with no records.
+- [disk-faults](disk-faults.md): torn writes, flipped bits and failed syncs, in each kind of guest.
+- [jumbo-frames](jumbo-frames.md): one MTU for the whole network.
+- [packing-images](packing-images.md): an image as one packed file that travels like any other.
 
 ## 6. Records are committed on two hosts, and recovery is repetition
 
@@ -75,10 +79,12 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [files-by-content](files-by-content.md): streaming the scenario's files, and naming what guests leave.
 - [stalls](stalls.md): telling a hang from a slow step, and checkpoints that do not fit.
 - [rehearsing-a-recovery](rehearsing-a-recovery.md): recovering while a silent host may yet answer.
+- [refilling-hosts](refilling-hosts.md): the results folder as a third copy, claims from one count, and why parity stays.
 
 ## 7. Computing and disks take time, counted from the guest's own execution
 
 - [translating-always](translating-always.md): one shared copy of each file's code, with the count in a register.
+- [translating-free](translating-free.md): `cpu: free` from translations, and `measured` as it is.
 - [pricing-instructions](pricing-instructions.md): blocks' prices, and correcting them with sampled caches and branches.
 - [pricing-the-kernel](pricing-the-kernel.md): one profile of prices that add up, and calibrating on a busy machine.
 - [counting-pages](counting-pages.md): counts of touched pages that repeat across hosts and checkpoints.
@@ -90,6 +96,8 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [reading-scenarios](reading-scenarios.md): YAML, graph files and errors that name their line.
 - [corvid-client](corvid-client.md): the reference experiment's load generator.
 - [picking-by-output](picking-by-output.md): killing whichever guest is the leader.
+- [waiting-for-cues](waiting-for-cues.md): starting guests and faults by what has happened.
+- [translating-compose](translating-compose.md): Compose files as scenarios, beside Docker Compose and nine public files.
 - [sharing-a-cluster](sharing-a-cluster.md): bookings, spares, and a study's runs side by side.
 - [shared-warm-ups](shared-warm-ups.md): running the past that a study's runs have in common only once.
 - [winning-back-speed](winning-back-speed.md): what counting and checking cost against 0.2.0, and what was won back.
@@ -117,6 +125,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A new run from time 0 forgot the logs that were left](bug-a-new-run-from-time-0-forgot-the-logs.md)
 - [With `cpu: measured` and `last_printed`, a crash failed the run](bug-a-pick-was-called-a-different-repeat.md)
 - [A rack that was cut off stopped a run for minutes](bug-a-rack-that-is-cut-off-stops-a-run-for-minutes.md)
+- [A relay held any backlog in memory](bug-a-relay-held-any-backlog.md)
 - [A repeat from time 0 removed the only way on](bug-a-repeat-removed-the-only-way-on.md)
 - [Disks that lost only their last commit took back what was saved](bug-a-rollback-of-one-commit-went-unseen.md)
 - [A Shadow host's processes with one `start_time` raced](bug-a-shadow-hosts-processes-raced.md)
@@ -131,7 +140,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A local agent made a moved results folder again](bug-agent-made-a-moved-folder-again.md)
 - [AIO ignored `RWF_APPEND`, so records overwrote each other](bug-aio-ignored-rwf-append.md)
 - [An unfinished run showed parts of rows, no events, or too late an end](bug-an-unfinished-run-showed-parts-of-rows.md)
-- [What a kernel answers by itself left before the work on it had passed (partly open)](bug-answers-left-before-their-work.md)
+- [What a kernel answered by itself left before the work on it had passed](bug-answers-left-before-their-work.md)
 - [Gigabytes of messages of one size, and then of another, failed the run](bug-arena-kept-freed-blocks-for-one-size.md)
 - [AVX-512's registers were lost or ignored](bug-avx512-state-was-lost.md)
 - [Background traffic on a link that an event had changed differed after a restore](bug-background-after-a-restore.md)
@@ -164,6 +173,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [`collect` called a ledger saved that only one host had](bug-collect-shows-an-uncommitted-ledger.md)
 - [`collect` waited for a silent host once for each large file](bug-collect-waits-for-each-file.md)
 - [The peer of a collected Unix socket was reset](bug-collected-socket-reset-its-peer.md)
+- [One recovery left both copies of a pack on neighbours](bug-copies-on-neighbours.md)
 - [`core_at` changed the run](bug-core-at-changed-the-run.md)
 - [A core file made the host supply all of a program's shared memory](bug-core-file-fills-host.md)
 - [A corked TCP sender crawled once its guest's buffers were used up](bug-corked-sender-crawled-without-memory.md)
@@ -178,6 +188,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [What root did in `/dev` outlived a `kill`](bug-dev-outlived-a-kill.md)
 - [`/dev/shm` had no size](bug-dev-shm-had-no-size.md)
 - [`diff` and the digest called two runs the same, although one had lost packets](bug-diff-missed-packets-that-a-guest-never-got.md)
+- [The digest had fates as they were first recorded, not as they ended](bug-digest-missed-final-fates.md)
 - [A disk that failed as the first workers started refused the run](bug-disk-fault-at-the-start-refused-the-run.md)
 - [A host that was told twice to hold wrote its checkpoint twice](bug-doubled-hold-rewrote-a-checkpoint.md)
 - [Code that could not be rewritten got the host's answers](bug-doubtful-code-saw-the-host.md)
@@ -198,7 +209,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Faults on mapped files were nearly free](bug-faults-on-mapped-files-were-nearly-free.md)
 - [Fences and flushes were nearly free](bug-fences-and-flushes-were-nearly-free.md)
 - [Metrics, tables and readers gave figures from part of their input](bug-figures-from-part.md)
-- [A scenario's files lose their permission bits (open)](bug-files-lose-their-permission-bits.md)
+- [A scenario's files lose their permission bits](bug-files-lose-their-permission-bits.md)
 - [seccomp missed `restart_syscall`, the vsyscall page and `rdtsc`](bug-filters-missed-calls.md)
 - [A seccomp filter saw clock calls that Linux keeps in the vDSO](bug-filters-saw-calls-that-linux-keeps-in-the-vdso.md)
 - [A folder that a failed try had made was never synced into its parent](bug-folder-of-a-failed-try-was-never-synced.md)
@@ -225,6 +236,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Moved and watched pages used up the host's mappings](bug-host-ran-out-of-mappings.md)
 - [A VM's guest saw the host kill its programs](bug-host-signals-reached-vm-programs.md)
 - [No VM booted on a host that has /dev/sda](bug-host-with-sda-booted-no-vm.md)
+- [Ordinary settings of a host's memory failed a run, and the message blamed others](bug-hosts-address-settings-were-refused.md)
 - [Hosts whose CPUs or decoders differed shared a run unseen](bug-hosts-whose-cpus-differ.md)
 - [Hosts that had lacked a file were never tried again, yet counted as stand-ins](bug-hosts-without-guests-were-misjudged.md)
 - [A disk that hung as a checkpoint began kept the host's workers](bug-hung-checkpoint-folder-kept-workers.md)
@@ -233,6 +245,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A read or write that hung was never noticed](bug-hung-reads-unnoticed.md)
 - [Idle connections without the key shut out those with it](bug-idle-connections-shut-out-the-key.md)
 - [The comparison with Linux failed on an incast, and the idle round trip's test was loose](bug-incast-compared-at-unequal-computing-time.md)
+- [Ordinary input was refused, or read as something else](bug-input-was-misread.md)
 - [Sequences that shared a descriptor got no read-ahead](bug-interleaved-reads-got-no-read-ahead.md)
 - [Ctrl-C was ignored while hosts joined](bug-interrupts-ignored-while-hosts-join.md)
 - [A folder that was pruned meanwhile cut a host's inventory short](bug-inventory-cut-short.md)
@@ -253,6 +266,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A lock between processes limited nothing on several cores](bug-lock-between-processes-limited-nothing.md)
 - [A lock limited nothing under `cpu: measured`](bug-lock-limited-nothing-when-measured.md)
 - [`mlock` and `madvise` succeeded where Linux refuses](bug-locking-refuses-too-little.md)
+- [Locks did not reach other machines, and their errors passed for success](bug-locks-did-not-reach-other-machines.md)
 - [Locks on memory had no limit, and held nothing](bug-locks-held-nothing.md)
 - [After a rehearsed recovery no host read its own log again](bug-log-unread-after-rehearsal.md)
 - [Without votes, `collect` stopped short of what was saved](bug-logs-alone-stopped-short.md)
@@ -292,6 +306,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [`resume --as-new-run` did not find the old run's large files](bug-new-run-lost-the-sent-files.md)
 - [nice starved threads on several cores](bug-nice-starves-on-several-cores.md)
 - [`trace` of a result from 0.2.0 called packets lost that the guest had answered](bug-old-trace-got-false-drops.md)
+- [A file that was once mapped stayed in the host's memory](bug-once-mapped-file-stayed-in-memory.md)
 - [One host whose workers kept dying used up the run's tries](bug-one-bad-host-used-up-the-tries.md)
 - [One entry that could not be unpacked lost every guest's files](bug-one-entry-loses-all-files.md)
 - [One lost host filled the survivors' disks in turn, and the run failed for good](bug-one-lost-host-fills-the-other-disks.md)
@@ -313,6 +328,8 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [PostgreSQL's scan seemed more than 1.7 times too quick](bug-postgresql-scan-is-too-quick.md)
 - [A thread paid for other work's cache misses](bug-prices-did-not-add-up.md)
 - [/proc/self/exe named another file after an upgrade](bug-proc-exe-is-only-a-path.md)
+- [/proc said that nobody waited for a core or a disk](bug-proc-said-that-nobody-waited.md)
+- [/proc said that the disk was idle](bug-proc-said-the-disk-was-idle.md)
 - [A profiler's signals all went to the main thread](bug-profiler-sampled-the-main-thread.md)
 - [A program behind a link was run as changed, if it changed before its first start](bug-program-behind-a-link-run-as-changed.md)
 - [A running program took the name of another of its links](bug-program-took-another-links-name.md)
@@ -328,10 +345,12 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A run failed as `does not fit` while an old file was being removed](bug-removed-file-still-took-its-room.md)
 - [A repair that had no room to mend a log hung the run](bug-repair-without-room-to-mend-hung.md)
 - [`tcp.retransmits` left out the answer to a repeated SYN](bug-repeated-syn-ack-was-not-counted.md)
+- [A file that replaced another came back empty](bug-replaced-file-came-back-empty.md)
 - [A replaced host took its successor's number](bug-replaced-host-took-its-successors-seat.md)
 - [`report` hung when it could not write](bug-report-hung-when-it-could-not-write.md)
 - [A reset during a blocked write read as an orderly end](bug-reset-read-as-a-clean-end.md)
 - [The results' own files were not synced, and a `collect` that was cut short barred the next](bug-results-not-synced.md)
+- [Results were open to every user of the machine](bug-results-were-open-to-other-users.md)
 - [`resume` began a run again on hosts that had never voted in it](bug-resume-began-a-run-again-without-a-majority.md)
 - [`resume` ignored the spares of its cluster file](bug-resume-ignored-its-spares.md)
 - [`resume` kept to the wrong hosts](bug-resume-kept-the-wrong-hosts.md)
@@ -351,6 +370,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Python and Java aborted the worker before Linux 6.7](bug-sealed-copy-on-older-linux.md)
 - [A second link to a given file undid its synced changes](bug-second-link-undid-a-write.md)
 - [Each seek counted its file's blocks](bug-seeks-counted-a-files-blocks.md)
+- [Ordinary settings of a host failed a run, or went unseen](bug-settings-of-a-host-failed-a-run.md)
 - [Hosts on one node of a Shadow graph got another edge's latency and loss](bug-shadow-hosts-left-their-self-loop.md)
 - [A Shadow program with a name of 244 bytes failed its run at the end](bug-shadow-output-name-too-long.md)
 - [A Shadow study that named its own folder stopped](bug-shadow-study-sends-its-own-folder.md)
@@ -368,6 +388,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Six small faults of the commands](bug-small-faults-of-the-commands.md)
 - [Small files exhausted memory instead of being refused](bug-small-files-exhaust-memory.md)
 - [A small private mapping's hint was ignored](bug-small-hints-were-ignored.md)
+- [Small incasts ran 1.6 times as fast as Linux's](bug-small-incasts-ran-too-fast.md)
 - [Some socket options were accepted and ignored](bug-socket-options-are-ignored.md)
 - [Scattered copies of up to 8 KiB were too cheap](bug-some-memory-work-is-too-cheap.md)
 - [`cpu.speed` did not divide the time of processes that share a core](bug-speed-missed-shared-cores.md)
@@ -392,6 +413,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [One study's runs could be on hosts that give different results](bug-study-on-hosts-of-two-kinds.md)
 - [A study's run committed another version of a host's file](bug-study-run-committed-another-version.md)
 - [A study's table took runs with other inputs, if those had new paths](bug-study-took-inputs-at-new-paths.md)
+- [A signal that was survived excused a later death](bug-survived-signal-excused-a-death.md)
 - [A guest's sync saved changes that it never wrote](bug-sync-saved-what-it-never-wrote.md)
 - [A sync chased other threads' writes, and stores to a mapping took no time to sync](bug-sync-took-the-wrong-time.md)
 - [A study's table showed the noise of a mean](bug-table-showed-the-noise-of-a-mean.md)
@@ -411,6 +433,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A VM's urgent data was read in line, and three other options misled](bug-urgent-data-was-read-in-line.md)
 - [A `resume` that reached no host made `verify` fail](bug-verify-fails-after-a-resume-without-hosts.md)
 - [`verify` failed sound runs that had not ended](bug-verify-fails-unfinished-runs.md)
+- [Views of a run misled, though its records were right](bug-views-of-a-run-misled.md)
 - [A VM on a slow disk booted into the run](bug-vm-booted-into-the-run.md)
 - [After a pause, a VM's program made one more call before its alarm's handler](bug-vm-call-came-before-an-alarm-in-a-pause.md)
 - [A VM charged its pause to the thread that was running](bug-vm-charged-a-pause-to-a-thread.md)
@@ -460,6 +483,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A VM's lazy binding lost half of an AVX-512 argument](bug-vm-xrstor-cleared-avx-512.md)
 - [Calls to the vsyscall page failed in a VM](bug-vsyscall-failed-in-a-vm.md)
 - [Some waits for a store to reach memory were free](bug-waits-for-memory-were-free.md)
+- [A run or a command waited for minutes](bug-waits-without-end.md)
 - [A shared warm-up could hold another run's link event](bug-warm-up-holds-another-runs-event.md)
 - [A warm-up kept the room that its runs' files needed](bug-warm-up-keeps-the-room-of-files.md)
 - [The way to the results was misread, and not all of it was synced](bug-way-to-the-results.md)
@@ -472,6 +496,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A change of `disk.writeback` passed over the writes before it](bug-writeback-event-ignored-earlier-writes.md)
 - [`disk.writeback` saved some changes early](bug-writeback-saved-changes-early.md)
 - [`disk.writeback` saved changes through a dead disk](bug-writeback-saved-through-a-dead-disk.md)
+- [Writes never waited behind a sync](bug-writes-never-waited-for-a-sync.md)
 - [Guests were told wrong facts about files](bug-wrong-facts-about-files.md)
 - [A host that got only small packets held the run again and again](bug-wrong-mtu-held-the-run.md)
 - [The ZooKeeper example seldom ended with another digest](bug-zookeeper-seldom-has-another-digest.md)

@@ -1,4 +1,6 @@
-# A scenario's files lose their permission bits (open)
+# A scenario's files lose their permission bits
+
+Mended in 0.7.0, except for the host's own files in a VM: see [the results' privacy](bug-results-were-open-to-other-users.md) and [images](packing-images.md).
 
 **How it shows.** A key of mode 0600 in `files` arrives as 0644, in both kinds of guest, and `ssh-keygen` calls it too open. A VM also shows made-up bits for the host's files and folders.
 
