@@ -106,7 +106,7 @@ class MountTranslator {
     mounts_ = map_node(field, "mounts");
     volume_names_.clear();
     for (const Field& volume : field.items_of("volumes")) {
-      if (const auto name = volume.find("source")) {
+      if (const auto name = volume.find("source"); name && volume.require("type").text() == "volume") {
         volume_names_.insert(name->text());
       }
     }

@@ -42,7 +42,7 @@ services:
 networks: {default: {ipam: {config: [{subnet: 172.30.0.0/24}]}}}
 volumes: {bags: }
 secrets: {pin: {file: pin.txt}}
-configs: {motto: {file: motto}}
+configs: {motto: {content: "{{buy}} ${TAG}\\n"}}
 x-simclock:
   duration: 60s
   events: [{when: {started: customer}, delay: 1s, crash: web1}]
@@ -60,7 +60,6 @@ def shop(simclock):
     for name, text in {
         ".env": "TAG=7\n",
         "pin.txt": "1234\n",
-        "motto": "{{buy}} 7\n",
         "pages/index.html": "apple\n",
         "c.yaml": SHOP,
     }.items():
@@ -118,3 +117,14 @@ def test_a_service_that_fails_is_named_although_nothing_expects_it_to_succeed(si
 def test_a_vm_warns_of_a_failure_too(simclock, vm_kernel):
     run = simclock.run("{duration: 2s, guests: {bad: {kind: vm, run: 'false', expect: warn}}}")
     assert run.warnings == ["bad: false exited with status 1"]
+
+
+@pytest.mark.parametrize("kind", ["process", "vm"])
+def test_mounts_that_begin_empty_hide_the_images_files(simclock, shop, vm_kernel, kind):
+    mounts = ["./absent:/bags", "/dev/null:/etc/group"]
+    command = ["sh", "-c", "ls /bags; cat /etc/group; echo pear >/bags/new"]
+    own = {"kind": kind, "expect": 0}
+    service = {"image": "lab/shop:7", "command": command, "volumes": mounts, "x-simclock": own}
+    run = simclock.run({"services": {"s": service}}, images="images", duration="5s")
+    assert run.stdout("s") == "" and (run.files("s") / "simclock-volume.absent/new").read_text() == "pear\n"
+    assert not (simclock.folder / "absent").exists() and "empty folder" in run.warnings[0]
