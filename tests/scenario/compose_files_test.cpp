@@ -108,7 +108,7 @@ services:
   EXPECT_THAT(guest.user.groups, testing::IsSupersetOf({5, 6}));
   Values mounts;
   for (const GuestMount& mount : guest.mounts) {
-    mounts[mount.path] = mount.bundled;
+    mounts[mount.path] = mount.source;
   }
   EXPECT_EQ(mounts, (Values{{"/one", "common/one"}, {"/t", ""}, {"/two", "two"}}));
 }
