@@ -1,0 +1,211 @@
+# The list of promises
+
+Every promise of the README and the manual of 0.7.0, in a form that can be checked from outside. A number never changes its subject, and
+[the last section](#what-was-weakened) records each weakening, so that later work is not held merely to a manual that it has rewritten.
+P1 to P86 date from 0.3.0, P87 to P92 from 0.6.0, and P93 to P111 from 0.7.0. [promise-checks.md](promise-checks.md) has the results.
+
+A source is a page of `docs/` unless it says otherwise; *main* is one of the five below. *T* is `--host-timeout`
+(5 s by default). *Saved* means before `saved_until_ns`. The last column says whether the seeded trials of that page cover it:
+**yes**, **part** (with what they cover) or **no**. The README's known issues are exceptions to this list.
+
+## The five main promises
+
+1. No guest ever reads a clock beyond the simulator's granted horizon. Guest clocks never go backward, including across a restart.
+2. Every packet reaches its guest no earlier than its simulated arrival time and at most one window after it.
+3. A packet trace or result counts as saved only once it is on disk on two hosts. Saved records survive any single host crash.
+4. When a host crashes, pauses or is cut off, global virtual time stops advancing. The run then resumes from the last consistent
+   checkpoint or is marked failed, and never reports results with hidden distortion. Guests elsewhere do not perceive the gap.
+5. Wall-clock speed may drop arbitrarily. Timing accuracy may not.
+
+## Time and packets
+
+| | promise | source | checked |
+| --- | --- | --- | --- |
+| P1 | No guest's clock goes back: not between threads, nor across a `kill` and `start`, a recovery or a `resume`. | main, promises, cpu | yes |
+| P2 | No guest reads a clock beyond its granted horizon, or later than the instant at which it prints the reading. | main, promises | yes |
+| P3 | No packet is delivered before its arrival, or arrives sooner than its path allows. A hop takes latency plus (IP length + 38 bytes) / bandwidth. | main, scenario, engine | yes |
+| P4 | No packet is delivered more than one `window` after its arrival; with the default of 0, on its nanosecond. | main, scenario | yes |
+| P5 | The trace is what happened. Each packet has one record, with its true size, times and fate, and `delivered` means that the guest's kernel got it. | promises, guest-network | yes |
+| P6 | Guests perceive no gap. Whatever happens to hosts, sleeps end on time, the two clocks stay together, and no timeout, election or lease fires for it. | main, promises, guest-kernel | yes |
+| P7 | An idle round trip is at least the topology's and at most 10 µs and two windows more at the default `receive_delay`, apart from what programs compute. A drop-tail queue gives the arrivals and drops that arithmetic does. | promises, accuracy | part: lower bound, and the idle path exactly |
+| P8 | `CLOCK_MONOTONIC` starts at 100 s and `CLOCK_REALTIME` at `epoch` plus `clock.offset`. `clock.drift` scales all clocks. Nothing tells a guest the host's time, nor its CPU unless it has `cpu: measured`. | guest-kernel, guest-machine | part: clocks, `rdtsc`, `rdrand` |
+| P9 | TCP follows Linux 6.12, with the timers that tcp.md lists. Goodput and completion times are within 10% of a VM guest's. | promises, tcp, accuracy | no |
+| P10 | Under `modelled`, service times are within about 1.7 times of a real server's, and every loop takes time. Under `free`, a call costs 500 ns and a clock read 25 ns, and hidden load is warned of. | accuracy, cpu | no |
+| P70 | Packets take the path of least latency, chosen among equals by flow. Links never reorder. `loss`, `jitter`, `ecn`, `reorder` and `duplicate` act at their rates. | scenario | part: the idle path |
+| P71 | Background traffic fills the same queues as guests' packets, at its rate, and is in no trace. | scenario | part: faults change none |
+| P72 | A full uplink blocks its senders in turn. Sockets, `epoll`, pipes and timers are as on Linux, but for the listed differences. | guest-network | no |
+| P74 | A process starts 0 to 100 µs after `start`, and is signalled at `stop`. A timer expires on its nanosecond, or at the end of a pause. | scenario, guest-kernel | part: timers |
+| P75 | Threads share cores by Linux's rules, and under `modelled` a signal waits at most 50 µs. | cpu | no |
+| P76 | Operations whose real costs differ by over three times come out in that order. Under `free`, a loop that could be interrupted is sliced, at a place that repeats. | cpu, accuracy | no |
+| P98 | A guest's protocols get a packet once a core has taken it in, and never sooner than `receive_delay` after its delivery. | guest-network | part: the lower bound, for datagrams |
+| P99 | No packet is longer than `network.mtu`, and TCP fills it, in both kinds of guest. | scenario, guest-network | yes |
+| P110 | A figure in `/proc` for the cache, the disk or waiting is counted, or left out. | guest-files, cpu | no |
+
+## Runs
+
+| | promise | source | checked |
+| --- | --- | --- | --- |
+| P11 | The digest, output and files depend only on the scenario, the seed and the files read: not on hosts, cores, placement, moves, checkpoints, speed, `trace`, `isolate`, `rewrite_calls`, `core_at` or `--strace`. `cpu: measured` is excepted. | README, commands, records | yes, but not `trace` or `core_at` |
+| P12 | Unmodified programs compute what they would on Linux: memory, registers, code that changes, forks, mappings and files keep their contents, also across a restore. | compatibility, translation, guest-machine | part: its own guests, Redis, etcd |
+| P13 | A run ends at `duration`, 100 ms after the last awaited exit, or as a failure 100 ms after an exit against `expect`. Status is 0 if completed, 1 if failed or interrupted, 2 for bad input, and agrees with `summary.json`, which gives a reason. | scenario, commands | yes, but not status 2 |
+| P14 | No command hangs. A stall costs about one *T*, a wrong MTU three, a stalled tunnel five. A run waits 12 *T* for lost hosts, 24 for slow disks, and 96 at most for a host that does not vote. A stuck guest fails the run after `--stuck-timeout`. | failure-model | part: not MTUs, tunnels or stuck guests |
+| P15 | Nothing but the agents outlives a command. Workers die with their agent, and stop when the coordinator dies. Local agents end with the command. | promises, cluster | yes |
+| P16 | `progress.jsonl` is honest: its first four keys never decrease, across resumes and power cuts too, and no more is saved than has happened. `summary.json` is replaced atomically, and its counts match the trace. | cluster, promises | yes |
+| P17 | Bad input ends with status 2 before anything starts, and names file, line, key and cause. So do a used folder, a flag that has no effect, and unfit hosts (key, build, programs, CPU, kernel, disk, listed twice). | scenario, commands, cluster | no |
+| P68 | `status` names what holds the clock back. A second Ctrl-C ends a command at once. | cluster, commands | no |
+| P69 | `--set` and `--vary` change any value. Anchors and templates mean what they say, and the stated limits can be reached. | scenario | part: a few keys |
+| P79 | What is missing fails with its stated error and a warning. The programs of compatibility.md run. | README, compatibility | part: Redis, etcd |
+| P80 | A crash leaves a core file that gdb opens. Neither that nor `core_at` takes virtual time. | debugging | no |
+| P82 | Any host with Linux 5.11 and an x86-64-v3 CPU will do, if all of a run's are of one kind. | README | no |
+| P86 | Shadow's configurations run unchanged, with its latencies and layout of output. | shadow | no |
+| P107 | A guest with an `image` takes nothing from the hosts, and has one digest on any of them. Its layers, user, mounts and volumes mean what they do in Docker. An image that is damaged, climbs out or holds a key is refused before the run. | images | part: a folder as the image, through hosts' faults |
+| P108 | A Compose file runs as it is. Each key has its meaning, or is named in a warning or refused. | compose | no |
+| P109 | `io_uring` works in a process guest as in Linux 6.1, but for the listed operations, and at the cost of the same calls. | guest-kernel | part: linked writes, syncs and reads, and timeouts, through restores |
+
+## What is saved
+
+| | promise | source | checked |
+| --- | --- | --- | --- |
+| P18 | Saved means synced on two hosts: with any one host taken away, even in a power cut of all, `collect` gathers everything before `saved_until_ns`. Lost copies are made again before more is saved, and `copies` is 1 while the hosts are known to lack one. | main, failure-model | yes |
+| P19 | Nothing later than `saved_until_ns` is shown in `guests/`, `trace`, `logs` or the summary, unless the run has a single host. | failure-model | yes |
+| P20 | Nothing shown is taken back, lost or shown twice, and `saved_until_ns` never goes back. | promises, failure-model | yes |
+| P21 | After a failure or an interruption, everything saved still reads and verifies. The results folder is synced before the last summary; after a power loss `resume` or `collect` mends it. If its disk fails, it keeps what it had. | records, failure-model | yes |
+| P22 | A folder holds one history. Rolled-back disks are reported by the first command that meets both; one such disk is harmless. With `cpu: measured`, records are saved only up to the last checkpoint. | failure-model | yes |
+| P23 | One coordinator commits at a time. A second that reaches a quorum takes over and the first fails; one that does not disturbs nothing. | failure-model | yes |
+| P62 | The two copies are on different machines whenever the members allow, and then a third of the list of hosts apart where there is room, also after a recovery. | failure-model | no |
+| P87 | A last copy is mended from its parity: any two blocks of 4 KiB, or any run of 64 KiB, in each MiB. Bad parity harms no sound copy, and is made again. | failure-model | part: bad parity |
+| P88 | With every `vote` lost, `collect` still has all that was saved, and `resume` never starts again over it. | failure-model | part: one vote |
+| P89 | `resume` and `collect` remove nothing that they cannot replace, keep what the user added, write through no link, and leave a `cp -al` backup as it was. A folder that is moved under a command gets no more writes. | records, failure-model | no |
+| P93 | Until a run has ended, hosts that have no sound copy of a log get it back from the results folder, also with `cpu: measured`. | failure-model | yes |
+| P94 | `machines_with_copies` says how many machines hold the copies, and the command says when that is one. | failure-model, cluster | part: local hosts |
+| P95 | Another log's frames count as damage, and are never shown. | failure-model | no |
+| P96 | One command at a time writes a results folder or a study, and one agent uses a data folder, also between machines whose locks reach each other. | records | part: one machine |
+
+## Recovery
+
+| | promise | source | checked |
+| --- | --- | --- | --- |
+| P24 | A fault of hosts never changes a result: the run ends with the digest, output and files of an undisturbed one, or is marked failed with the cause. | main, failure-model | yes |
+| P25 | Among three or more hosts, any one host's crash, pause, cut (one way or both), full or failing disk, lost, damaged or rolled-back data, or dead or stopped worker is survived. Of two, `host0` goes on alone with `copies` 1 and a warning. | failure-model | yes |
+| P26 | A silent host stops the clock: nobody runs over 100 ms of virtual time past it in that epoch. P63: so does one without guests. | main, failure-model | part: hosts with guests |
+| P27 | A pause or cut shorter than *T* costs no recovery (a cut may last twice as long). Losing a host without guests repeats nothing if two others remain. | failure-model | no |
+| P28 | What a recovery repeats is compared with the first time, the end and guests' files too, and a difference fails the run as `repeated differently`. What was never saved does not bind a `resume`. | failure-model | part: it never happens to guests that repeat |
+| P29 | Damage to a guest's live files, a VM's disk or the scenario's files in `scratch/` never reaches a guest or the results. | failure-model | yes |
+| P30 | A host's file that changes, or differs between hosts, is seen in its first version only, or the run fails and names it. P66: guests move on from a host that lacks it, and `resume` needs the first build. | failure-model | yes, but not builds |
+| P31 | A damaged or removed copy of a log, a checkpoint or a sent file is found (at the next commit, or at a rereading every 2 *T*) and made again. If a piece of the checkpoint is lost everywhere, the run repeats from time 0. | failure-model | yes, but not that repeat |
+| P32 | Plans keep within each host's memory and disk. A checkpoint that does not fit is dropped with a warning, and a run that does not fit fails and says why. Checkpoints go when the run ends. | failure-model, cluster | part: small disks |
+| P33 | A lost host that answers again becomes a member at the next recovery or checkpoint, at most a minute later. While no checkpoint fits, the wait starts at 250 ms and doubles with each return with which the run got no further. `recoveries` and `hosts.json` name the right host. | failure-model, cluster | no |
+| P64 | A slow disk slows the clock, and nothing is dropped. A rehearsal that is called off changes nothing. | failure-model | part: results |
+| P65 | A sent file is held once on each host and checked by block. If its original changes or goes, a host's copy is used, or the run fails and says so. | failure-model | part: damaged copies |
+| P67 | A checkpoint can be restored under any plan, and writes only what has changed. | engine | part: restores |
+| P90 | If the cluster splits, one side goes on if the coordinator reaches a quorum and a copy of each file there. | failure-model | part: one host's cuts |
+
+## `resume` and `collect`
+
+| | promise | source | checked |
+| --- | --- | --- | --- |
+| P34 | After Ctrl-C or SIGTERM, or the death of the coordinator or of the whole cluster, `resume` completes the run with the same result, once a quorum had joined it. The first two wait up to 20 s for a checkpoint, and say so. So it does after a failure whose cause is mended. | failure-model | yes |
+| P35 | `resume NEW --cluster --run` needs nothing from the old folder. The cluster file may list hosts in another order, without dead ones or with new ones. | failure-model | yes |
+| P36 | `resume` only audits a run that has ended, and exits with 1 if its records fall short. Neither it nor `collect` rewrites correct output. | failure-model, commands | yes |
+| P37 | `collect` needs no majority, only one sound copy of each log. It shows only what was committed, and exits with 1 if saved records are gone from the hosts that answer. | failure-model | yes |
+| P38 | `resume --as-new-run` goes on without a majority, under a new id: from a whole checkpoint, or from time 0 if the run repeats. The hosts are refilled first. A try that fails changes no result, and is removed from the hosts unless one is out of reach or a ledger was proposed. If the folder lacks a log too, `copies` is 1 until it has been recorded again. | failure-model | yes |
+
+## Studies, warm-ups and shared clusters
+
+| | promise | source | checked |
+| --- | --- | --- | --- |
+| P39 | A study has one run and one row of `runs.csv` for each combination, with the digest that the run has alone. A failed run stops no other, and makes the status 1. | studies | yes, but not failed runs |
+| P40 | A run that shares a warm-up has the digest and the complete results that it would have had alone. A damaged warm-up is not used. | studies | yes |
+| P41 | `resume` of a study keeps finished runs and completes the rest. Runs of another build, settings or input, the hosts' files included, never join its table. | studies | part: `resume` |
+| P42 | A metric is the stated reduction of the first group of the matching lines, or `null` with a warning. A number that may be cut short is left out, and a whole one keeps 64 bits. | studies | part: `count`, `max` |
+| P43 | An agent serves several runs at once, and they change nothing of each other's. Each run of a study on a cluster has two copies and survives the loss of a host. A booking ends with its command, or 30 s after. | cluster, studies | part: results, not bookings |
+| P44 | Spares vote and hold copies, and get guests only while a host is lost. Moves change no result and are not listed as recoveries. | cluster | part: results, and faults during a move |
+| P84 | A study takes more values of the same keys, can be moved, replaces no file but its own, and leaves out hosts that do not answer or that differ. | studies | no |
+
+## Events and picks
+
+| | promise | source | checked |
+| --- | --- | --- | --- |
+| P45 | From a `kill` to its `start`, or during a `pause`, nothing in the guest runs, and its clocks run on. Overlapping kills, crashes or pauses hold until the last ends; a guest started during a pause stays paused. | events | yes |
+| P46 | A packet for a guest that is off is `guest_off`. A paused NIC keeps 1,024 and the rest are `guest_paused`, as are all if the pause ends in a kill or lasts to the run's end. A guest that is up loses none so. | guest-network | yes |
+| P47 | A partition drops just the packets between its sides. `link` and `guest` events hold from `at` until `for` ends, and through a restart. P73: the latest of overlapping ones decides each setting. | events | part: partitions, clock steps |
+| P48 | `last_printed` picks the guest that last printed a matching line more than 100 ms before `at`, the last guest in a tie, or nobody with a warning. `for` undoes it for that same guest. | events | yes |
+| P49 | Ranges and `any` follow from `fault_seed` alone. `summary.json` lists each event as it happened. `signal` reaches each `run` process. | scenario, cluster | part: the list |
+| P102 | A guest with `after` starts 100 ms plus its `delay` after the guests that it names have started, are `ready` or have completed, and never sooner. | events | part: the three kinds of `ready` |
+| P103 | An event with a `when` happens 100 ms plus its `delay` after its cause (1 ns more with a `window`), on any number of hosts. One that never does is warned of. | events | part: `printed`, for kills, pauses and partitions |
+| P104 | A `crash` ends a guest's processes and keeps its kernel, so unsynced writes stay. They start again when its `for` ends. | events | yes |
+| P105 | `restart` starts a process again after 100 ms, and twice as long each time, up to a minute. | events | part: the first waits |
+| P106 | An `exec` runs its command once, at its instant, unless the guest is off. | events | part: guests that are on |
+| P111 | Host names, aliases and fixed addresses resolve in every guest, and a new address from the instant of its start. `dns` fails look-ups at its rates. | scenario, events | no |
+
+## Guests' disks
+
+| | promise | source | checked |
+| --- | --- | --- | --- |
+| P50 | Pages that a guest synced (by `write` or a mapping), and names made before any later sync, survive a `kill`. So a write that a server acknowledged after syncing is never lost. | guest-files | yes |
+| P51 | What a process guest did not sync is lost at a `kill`, unless `disk.writeback` saves it, ext4 would have written it early and a later sync commits, or `crash: torn` keeps it. Without `torn`, a page is never torn. `/run` and `/dev/shm` never survive. | guest-files | yes |
+| P52 | Writes past `disk.size` give `ENOSPC`; with `disk.errors`, syncs give `EIO` and save nothing, and `failed_sync` says whether a second one can. Past `memory`, the process that holds most is killed. | guest-files, prices | part: `disk.size`, `memory` |
+| P53 | A guest's writes stay its own, and it cannot reach the real network. What it leaves in its working folder is in `guests/NAME/files/`. | guest-files, scenario | part: files |
+| P77 | The disk keeps to its settings. A small request does not wait for all of a large one. The cache is cold after a `kill`. | guest-files | no |
+| P78 | Only the names, contents and modes of the hosts' files reach a guest, and never an error of its host's disk. | guest-files | part: errors |
+| P100 | Under `crash: torn`, a `kill` keeps or loses each unsynced sector. What a sync has confirmed is never torn, and nothing appears that was not written. | guest-files | part: what was synced, and what appears |
+| P101 | `corrupt` flips just the bits that `summary.json` lists, at its instant, and they outlast a `kill`. They follow from `fault_seed`. | guest-files | part: guests that are on |
+
+## VM guests
+
+| | promise | source | checked |
+| --- | --- | --- | --- |
+| P54 | All of the above holds for `kind: vm`, with one core and a process guest's prices. A recovery replays it from its first boot, to the same result. A `kill` loses only what its kernel had not written. | vm-guests | yes: the same checks |
+| P83 | A guest with default settings needs only `kind` changed. Booting takes no time, its NIC loses nothing, and what it cannot honour is refused by name. | vm-guests | part: booting, the NIC |
+
+## Reading results
+
+| | promise | source | checked |
+| --- | --- | --- | --- |
+| P55 | `verify` passes a sound folder, and fails one with damaged records, changed output or files, a wrong summary or metric, or two histories. P85: `trace` and `logs` fail on damage too. | analysis | yes, but not P85 |
+| P56 | `trace` and `logs` give the same rows for every placement and history of faults, and `logs` agrees with `guests/`. They, `verify` and `report` work in mid-run and need no agent. `diff` exits with 1 just when runs differ. | analysis | yes, but not `report` |
+| P57 | pcap, `hops`, `links`, filters and `logs --follow` agree with the CSV trace. The sums of `links` are exact for a run that reached its end. | analysis | part: the sums of `links` |
+| P58 | Every later release reads format 1, and `collect` reads what earlier releases left on hosts. A results folder can be copied, and moved between commands. | records, failure-model | part: moving |
+| P91 | The digest covers every packet's bytes, times and final fate, and all output with its times. | records | no |
+
+## Security
+
+| | promise | source | checked |
+| --- | --- | --- | --- |
+| P59 | Every connection is TLS 1.3 with the cluster's key, which must come from `keygen`, and nothing is read from a peer without it. Local agents listen only on loopback, with a fresh key. | cluster | part: a wrong key is refused and disturbs nothing |
+| P60 | A guest's bug ends only its own process: bad pointers give `EFAULT`, and a store faults if its pointer is off by a power of two or leads into the first 4 GiB. P81: `isolate` keeps a guest out of the others' reach. Hostile code is not guarded against. | guest-machine | no |
+| P61 | Running needs no root. A guest reads only what the agent's user can. Names in a CSV cannot become formulas, and the report needs no network. | commands, cluster, analysis | no |
+| P92 | Guests can read no key, unless it is compressed or encoded, and no agent's `runs`, and a scenario that sends a key is refused. An agent refuses a data folder that others could change. | cluster | no |
+| P97 | `records/`, `guests/` and the hosts' `runs` are closed to other users until their owner opens them. A scenario's files keep their permission bits. | records, guest-files | no |
+
+## What was weakened
+
+### In 0.7.0
+
+| promise | 0.6.0 | 0.7.0 |
+| --- | --- | --- |
+| P8 | Under `cpu: measured`, `cpuid`, `rdrand` and `xsave` were the guest's own, but for hidden ones. | They are the host's. Such a run never repeated. |
+| P14 | A VM that was short of the host's mappings had ten times `--stuck-timeout`. | It has the usual time. So an endless one ends sooner, but a slow one that used to finish may be called stuck. |
+| P31, P65 | Every sent file was read again before the end was saved. | Images are left out of that reading, and a new run takes a host's copy by its size. Workers still check each block that they use. |
+| P51 | All that was not synced was lost. | A sync of another file saves what ext4 writes early. This is closer to Linux. |
+| P7 | The 10 µs held for any settings of the network. | `receive_delay` takes 3.6 µs of them by default, and can be set higher. |
+| P59 | Any key that was long enough would do. | Only those of `keygen` do, which is safer, but old keys must be replaced. |
+
+P33 is stronger than in 0.6.0, but its wait still has no bound while the run gets no further. Its test with real agents now has five restarts
+where the expected failure had eleven. P18 and P91 are back to what 0.3.0 promised, but for a new run whose folder lacks a log too: that says `copies` 1. P60 and P62 became stronger.
+
+### From 0.3.0 to 0.6.0, and not restored since
+
+| promise | 0.3.0 | since |
+| --- | --- | --- |
+| P14 | Waits of 12 or 24 *T* | Also 96 *T* for a host that does not vote |
+| P22 | Only a rollback of the last commit goes unseen. | Any rollback of all the disks that answer does, but for the results folder. |
+| P28 | Everything repeated is compared. | What was never saved does not bind a `resume`. Beside `measured`, a guest that `last_printed` may have picked is not compared. |
+| P33 | A host is a member again at most a minute after the next checkpoint. | With no room for a checkpoint, it may take longer. |
+| P34 | `resume` goes on after any crash. | Not if no host had `setup`, and only with `--as-new-run` if no quorum had joined |
+| P38 | A try that fails changes nothing. | It changes no result, and may leave a folder on the hosts. |
+| P50, P51 | A sync saves the file. Writes are never torn or reordered. | A sync saves its pages, and only a page is never torn. |
+| P58 | A folder can be moved while the run goes on. | That fails the command. |
+| P60 | A wild pointer can hit another guest. | It can hit the worker too, even under `isolate`. |
+| P82, P83 | Any x86-64-v3 hosts will do, and `kind` is the only edit for a VM. | They must have one kind of CPU, and the guest its default settings. |
+| P9, P10 | Light-load latency is 2 to 5 times too low, and the worst TCP row is 15% off. | It is 2 to 6 times, and single transfers differ by more. |
