@@ -1,12 +1,12 @@
-# Checking the promises after the mending of 0.3.0's bugs
+# Checking the promises from outside
 
 ## The checker
 A second checker, which is not in this repository and shares no code with `tests/checker`, held the program to
-[what 0.3.0 promised](promises-as-of-0.3.0.md). A trial draws an experiment and faults from its seed. It runs the experiment
+[the list of promises](list-of-promises.md). A trial draws an experiment and faults from its seed. It runs the experiment
 undisturbed, and then on agents that each have their own process, network and small disk, while it hurts them. What guests sent
 and got back, and all that the results folder showed, is recorded and then judged.
 
-There were fourteen checks, with no breach left out. The sixth and the eleventh to thirteenth were cut short, the eighth had 120 trials, the tenth had 80, and each of
+Up to 0.6.0 there were fourteen checks, with no breach left out. The sixth and the eleventh to thirteenth were cut short, the eighth had 120 trials, the tenth had 80, and each of
 the others had 200 of these kinds.
 
 | trials of each | kind of fault |
@@ -300,6 +300,41 @@ Each was by another model-run checker that wrote none of the code, with the twel
 Seed 13061 broke P16: [progress went back after a power cut](bug-progress-went-back-after-a-power-cut.md), which is mended. In seed 13002 the
 coordinator was cut off from every host for 14 timeouts, and gave up after 13, as the manual says. The trial expected it to go on. `resume` gave the
 right digest. In each check, five runs could not go on once several of their disks had been rolled back, which P22 allows.
+
+## The first check of 0.7.0
+A model-run checker that wrote none of the code ran it while the release was still being changed, at a load of 100 to 200. No breach was left out.
+
+| commit | seeds | checker | trials with a breach |
+| --- | --- | --- | --- |
+| 38275a24 | 20001 to 20016 | As for 0.6.0 | 0 |
+| 31c00d20 | 20017 to 20028 | With the new features, but for torn writes, `corrupt` and images | 0 |
+| 88614c08 | 20029 to 20052 | With all but images | 2 |
+| a976cc5a | 20053 to 20076 | With all | 1 |
+
+**3 of 76 trials broke a promise,** from two causes. They did 306 faults, and ten had VM guests. No trial gave another digest or hung, or lost saved
+records that the trial had not itself destroyed on every host. Three runs with `cpu: measured` could not go on once most of their disks had been rolled back, which P22 allows.
+
+| promise | seeds | breach | likely cause |
+| --- | --- | --- | --- |
+| P93, P18 | 20045 | Every host lost its logs in mid-run. The run failed with "no majority" after one timeout, and said that 400 ms were saved on two hosts, which had nothing. Eight other runs survived the same fault. | Both holders reported their loss at once, and both were left out before a refill. Their reports did not lower `copies`. |
+| P18 | 20033, 20053 | After most disks were rolled back, `resume` failed for two histories, and still said "Saved on two hosts" of records that those hosts lacked. | A command that fails so early keeps the last summary's `copies`. |
+| P45, P104 | None: an undisturbed run, while the checker was being adapted | A short `kill` inside a `crash` with a `for` started the programs early. | The end of the kill ignored the crash. Mended in b3bdae45, on which that experiment passes. |
+
+The checker passed seed 20033, since it does not audit a run that may be lost. The false claim was found by reading that record. It now
+checks for it, which found seed 20053. Seed 20013 was of the same kind, but its record was gone by then.
+
+What was added to the checker:
+
+- Two experiments in three draw from `mtu`, `receive_delay`, torn disks, an image, `crash`, `restart`, `exec`, `when`, `after` with each kind of
+  `ready`, `corrupt` and `io_uring`. Each is held to instants or bytes that the checker works out from the guests' own logs. Of the trials, 20 to 29 had
+  each of these, but only five had an image.
+- A new fault removes one log, or all, from every host. After seed 20045, the trial no longer resumes into a new folder while only the old one has the logs, and
+  does not audit the hosts if the summary then admits to `copies` 1. Neither would have passed that seed.
+- The store sets `SO_REUSEADDR`, without which it rightly cannot bind its port after a `crash`.
+- A torn disk may keep unsynced sectors, so there P51's check asks only that nothing appears that was not written. All other checks are as strict as before.
+
+It still finds the 21 violations that it can plant, and nine more for the new features. Compose files, names and addresses, `failed_sync`,
+layered images and a relay's backlog were not tried.
 
 ## What was added to our own checker
 `tests/e2e/test_promises_under_strain.py` has kinds of fault that those trials lack. Each of its ten tests passed with 20 seeds.
