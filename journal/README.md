@@ -106,7 +106,7 @@ The design rests on seven decisions. The first entry under each explains it, and
 
 ## Checks of the promises
 
-- [promises-as-of-0.3.0](promises-as-of-0.3.0.md): the list that each check is made against.
+- [list-of-promises](list-of-promises.md): the list that each check is made against.
 - [promise-checks](promise-checks.md): each check's trials, and what broke.
 
 ## Bugs
