@@ -22,6 +22,28 @@ std::string stem_of(const fs::path& path) {
   return name;
 }
 
+struct Candidate {
+  Origin origin;
+  std::string identity;  // The same for copies of one image. Empty if guests cannot run it.
+};
+
+using Candidates = std::map<std::string, std::vector<Candidate>>;
+
+// An old archive often lies beside a new one, and either choice could test the wrong build.
+Origin only_one_of(const std::vector<Candidate>& candidates, const std::string& name) {
+  const Candidate* chosen = &candidates.front();
+  for (const Candidate& other : candidates) {
+    if (chosen->identity.empty()) {
+      chosen = &other;
+    } else if (!other.identity.empty() && other.identity != chosen->identity &&
+               other.origin.path != chosen->origin.path) {
+      throw InputError(fmt::format("{} and {} hold different images called '{}'; remove the one that is out of date",
+                                   chosen->origin.path.string(), other.origin.path.string(), name));
+    }
+  }
+  return chosen->origin;
+}
+
 struct Catalog {
   explicit Catalog(const fs::path& folder) {
     std::error_code error;
@@ -46,28 +68,30 @@ struct Catalog {
     const Parts parts(path);
     if (!has_manifests(parts)) {
       if (fs::is_directory(path)) {
-        by_file.emplace(usual_name(stem_of(path)), Origin{path});
+        by_file[usual_name(stem_of(path))].push_back({{path}, fs::canonical(path)});
       }
       return;
     }
     for (const Manifest& manifest : read_manifests(parts)) {
+      // Every kind of archive names a configuration by its digest, which covers the layers too.
+      const std::string identity = manifest.platform == kOwnPlatform ? fs::path(manifest.config.part).stem() : "";
       if (manifest.names.empty()) {
-        by_file.emplace(usual_name(stem_of(path)), Origin{path});
+        by_file[usual_name(stem_of(path))].push_back({{path}, identity});
       }
       for (const std::string& name : manifest.names) {
         const bool may_be_tag = name.find_first_of(":/") == std::string::npos;
-        (may_be_tag ? by_file : named)
-            .emplace(usual_name(may_be_tag ? stem_of(path) + ":" + name : name), Origin{path, name});
+        (may_be_tag ? by_file : named)[usual_name(may_be_tag ? stem_of(path) + ":" + name : name)].push_back(
+            {{path, name}, identity});
         if (may_be_tag) {
-          untagged.emplace(usual_name(name), Origin{path, name});
+          untagged[usual_name(name)].push_back({{path, name}, identity});
         }
       }
     }
   }
 
-  std::map<std::string, Origin> named;
-  std::map<std::string, Origin> by_file;   // A file's name has no slash, so it stands for the last part of a name.
-  std::map<std::string, Origin> untagged;  // What looked like a tag may be a name.
+  Candidates named;
+  Candidates by_file;   // A file's name has no slash, so it stands for the last part of a name.
+  Candidates untagged;  // What looked like a tag may be a name.
   std::vector<std::string> unreadable;
 };
 
@@ -81,7 +105,7 @@ std::optional<Origin> find_image(const fs::path& folder, std::string_view name) 
                                      {&catalog.by_file, whole.substr(whole.rfind('/') + 1)},
                                      {&catalog.untagged, whole}}) {
     if (const auto found = origins->find(key); found != origins->end()) {
-      return found->second;
+      return only_one_of(found->second, whole);
     }
   }
   return std::nullopt;
@@ -92,7 +116,7 @@ std::vector<std::string> names_in(const fs::path& folder) {
   catalog.named.merge(catalog.by_file);
   std::vector<std::string> names;
   names.reserve(catalog.named.size() + catalog.unreadable.size());
-  for (const auto& [name, origin] : catalog.named) {
+  for (const auto& [name, candidates] : catalog.named) {
     names.push_back(name);
   }
   names.insert(names.end(), catalog.unreadable.begin(), catalog.unreadable.end());

@@ -13,7 +13,7 @@
 namespace simclock::rootfs {
 
 // `name` is NAME:TAG, with Docker's defaults. An image that has no name, or only a tag, is called as its file or
-// folder is, without .tar and the like.
+// folder is, without .tar and the like. A name that two files give to different images is refused.
 std::optional<Origin> find_image(const std::filesystem::path& folder, std::string_view name);
 
 // For a message. It also says which archives could not be read, and why.
