@@ -54,3 +54,8 @@ links libext2fs, and asks it for the same features.
 `solib-search-path` is only a fallback: gdb first opens a library at the path in the core file, and the machine where you look has
 another `libc.so.6` there. `set sysroot` cures that, but then cores without an image need another command. So the core file of a guest
 with an image has those paths rewritten, in the loader's list and in the note of mapped files.
+
+## The umask in a VM
+
+One script changed an image's files, lost power and listed them, in both kinds of guest. The contents agreed, but in the VM a folder that was made in the place of a
+removed name had mode 0777. The overlay leaves the umask to `posix_acl_create` there, which does nothing in a kernel without ACLs. This is not yet mended.

@@ -68,3 +68,11 @@ host, on three, and on four through the loss of one. Its first run failed to sta
 
 Our own Patroni example hung at first, and simclock was suspected. HAProxy had marked the dead leader down while a session was still connecting to it, and then never ended
 that session. The same binary does so natively, against a listener whose backlog is full. The client now has a timeout.
+
+## A review from the manual
+
+Three layers with whiteouts, a static program with no `/etc`, emptied entrypoints and commands, and a read-only root behaved as the manual says. These did not:
+
+- Of two archives with one `NAME:TAG`, the first by file name ran, which was the old build. Taking the newer file was not chosen, since copying changes times. It is refused.
+- A folder that two services wrote to, one through a symbolic link, was not seen to be shared. Sources are now compared by their real paths.
+- A file that one service mounts, inside a folder that another writes to, got no warning. It now gets that of a shared file.

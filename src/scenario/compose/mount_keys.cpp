@@ -33,8 +33,8 @@ class Sharing {
   };
 
   void add_volume(const std::string& name, const Use& use) { add(volumes_[name], use); }
-  void add_folder(const fs::path& folder, const Use& use) { add(folders_[folder], use); }
-  void add_file(const fs::path& file, const Use& use) { add(files_[file], use); }
+  void add_folder(const fs::path& folder, const Use& use) { add(folders_[real_place_of(folder)], use); }
+  void add_file(const fs::path& file, const Use& use) { add(files_[real_place_of(file)], use); }
 
   void check(KeyRules& rules) const {
     for (const auto& [name, uses] : volumes_) {
@@ -48,7 +48,13 @@ class Sharing {
       }
     }
     for (const auto& [file, uses] : files_) {
-      if (const auto [writer, other] = clash(uses, uses); writer != nullptr) {
+      Uses all = uses;
+      for (const auto& [folder, through_folder] : folders_) {
+        if (is_within(file, folder)) {
+          all.insert(all.end(), through_folder.begin(), through_folder.end());
+        }
+      }
+      if (const auto [writer, other] = clash(all, uses); writer != nullptr) {
         rules.warn(writer->written, fmt::format("{} each have their own copy of {}; if none writes to it, add :ro",
                                                 names_of(*writer, *other), file.filename().string()));
       }
@@ -57,6 +63,13 @@ class Sharing {
 
  private:
   using Uses = std::vector<Use>;
+
+  // Links give one folder several names. What cannot be reached is refused where it is copied.
+  static fs::path real_place_of(const fs::path& path) {
+    std::error_code unreachable;
+    const fs::path real = fs::weakly_canonical(path, unreachable);
+    return unreachable ? path : real;
+  }
 
   static void add(Uses& uses, const Use& use) {
     if (use.service->count != 0) {

@@ -128,3 +128,24 @@ def test_mounts_that_begin_empty_hide_the_images_files(simclock, shop, vm_kernel
     run = simclock.run({"services": {"s": service}}, images="images", duration="5s")
     assert run.stdout("s") == "" and (run.files("s") / "simclock-volume.absent/new").read_text() == "pear\n"
     assert not (simclock.folder / "absent").exists() and "empty folder" in run.warnings[0]
+
+
+def test_an_old_archive_beside_a_new_one_is_refused_but_a_copy_is_not(simclock, shop):
+    images = simclock.folder / "images"
+    (images / "copy.tar").write_bytes((images / "saved.tar").read_bytes())
+    simclock("check", shop, "--images", images)
+    old = make_layout(simclock, busybox_layer(), cmd=["true"])
+    convert(simclock, old, "docker-archive", name="lab/shop:7").rename(images / "copy.tar")
+    said = simclock("check", shop, "--images", images, status=2).stderr
+    assert "copy.tar and " in said and "saved.tar hold different images called 'lab/shop:7'" in said
+
+
+def test_sharing_is_seen_through_a_link_and_through_a_files_folder(simclock, shop):
+    def check(mount, **expected):
+        writer = "services.setup.volumes=[./pages:/out]"
+        flags = ["--set", writer, "--set", f"services.web.volumes=['{mount}']"]
+        return simclock("check", shop, "--images", simclock.folder / "images", *flags, **expected).stderr
+
+    (simclock.folder / "current").symlink_to("pages")
+    assert "setup and web share the folder" in check("./current:/www:ro", status=2)
+    assert "setup and web each have their own copy of index.html" in check("./pages/index.html:/www/index.html:ro")
