@@ -61,6 +61,12 @@ def guests_lose_what_their_events_say(evidence):
                 kept += [(packet, outage)] if outage.kind == "guest_paused" else []
                 if outage.kind == "guest_off" or held[packet.destination, outage] > RING:
                     yield f"{packet} was delivered to a guest that was {outage.kind.removeprefix('guest_')}"
-    for guest in overflowed - {guest for (guest, _), packets in held.items() if packets >= RING}:
-        yield f"{evidence.names[guest]} lost packets as they came in a pause, though its NIC had room"
-    yield from kept_packets_are_counted(evidence, chapters, kept)
+    version = min((segment.version for segment in evidence.library.segments.values()), default=5)
+    # Before version 5, a NIC kept nothing that the scenario doomed.
+    if version >= 5:
+        for guest in overflowed - {guest for (guest, _), packets in held.items() if packets >= RING}:
+            yield f"{evidence.names[guest]} lost packets as they came in a pause, though its NIC had room"
+    if version >= 3:
+        yield from kept_packets_are_counted(evidence, chapters, kept)
+    elif any(not outage.resumed for _, outage in kept):
+        yield "a packet was delivered to a guest that was paused, and never resumed"

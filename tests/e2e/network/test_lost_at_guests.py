@@ -6,6 +6,7 @@ import pytest
 
 from checker.evidence import Evidence
 from checker.outages import guests_lose_what_their_events_say
+from support.releases import RELEASED
 
 RECEIVER = """
 import socket
@@ -58,6 +59,21 @@ def test_the_outside_checker_sees_a_delivery_to_a_dead_guest(simclock):
     problems = "\n".join(guests_lose_what_their_events_say(evidence))
     assert "was delivered to a guest that was off" in problems
     assert "no pause" in problems
+
+
+def test_the_outside_checker_sees_a_loss_in_a_pause_that_left_room(simclock):
+    guests = {"a": {"run": "sleep 9", "expect": "any"}}
+    guests["b"] = {"run": "ping -q -c 1100 -l 1100 a", "start": "200ms", "user": "root", "expect": "any"}
+    run = simclock.run({"duration": "1s", "guests": guests, "events": [{"at": "100ms", "pause": "a", "for": "500ms"}]})
+    evidence = Evidence(run.dir)
+    assert list(guests_lose_what_their_events_say(evidence)) == []
+    first = next(row for row in run.trace() if row["dst"] == "a")
+    evidence.run["guests"][0]["events"][0]["at_ns"] = first["delivered_ns"] + 1
+    assert "though its NIC had room" in "\n".join(guests_lose_what_their_events_say(evidence))
+
+
+def test_the_outside_checker_passes_the_foretold_losses_of_0_6_0():
+    assert list(guests_lose_what_their_events_say(Evidence(RELEASED / "format-1-agents-4-segments-4/fates"))) == []
 
 
 def test_the_outside_checker_follows_picks_and_overlapping_kills(simclock):
