@@ -60,9 +60,9 @@ def test_a_split_that_heals_within_the_timeout_costs_no_recovery(simclock, make_
     assert run.summary["recoveries"] == []
 
 
-@pytest.mark.parametrize("can_refill", [False, True])
+@pytest.mark.parametrize("can_refill, is_stopped", [(False, False), (False, True), (True, True)])
 def test_disks_that_are_all_rolled_back_under_a_live_coordinator_are_refilled_or_end_the_run(
-    simclock, make_rig, can_refill
+    simclock, make_rig, can_refill, is_stopped
 ):
     rig = make_rig(3)
     with simclock.held_at(1) as gate:
@@ -77,7 +77,8 @@ def test_disks_that_are_all_rolled_back_under_a_live_coordinator_are_refilled_or
         if not can_refill:
             forget_outlines(run)
         # Or it might give up on the hosts before all are back.
-        run.process.send_signal(signal.SIGSTOP)
+        if is_stopped:
+            run.process.send_signal(signal.SIGSTOP)
         for host in rig.hosts:
             rig.kill_agent(host)
         for host in rig.hosts:
@@ -85,7 +86,8 @@ def test_disks_that_are_all_rolled_back_under_a_live_coordinator_are_refilled_or
             rig.data(host).with_name("backup").rename(rig.data(host))
             rig.start_agent(host)
         run.process.send_signal(signal.SIGCONT)
-        assert can_refill or run.wait(status=1).summary["reason"].startswith("both copies of")
+        reasons = "both copies of" if is_stopped else ("both copies of", "no majority")
+        assert can_refill or run.wait(status=1).summary["reason"].startswith(reasons)
     check_result(simclock, run if can_refill else rig.resume(run.dir))
 
 

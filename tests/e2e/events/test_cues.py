@@ -6,6 +6,7 @@ from pytest import approx
 from checker.evidence import Evidence
 from checker.verdict import violations
 from support.eventful import KINDS, SECOND, happened, instants, printed_at, python, shell
+from support.open_bugs import on_the_way, open_bug
 
 NEWS = SECOND // 10
 # Each sends to the others all the time, and says what it hears. n1 and then n2 print the line.
@@ -69,6 +70,8 @@ def test_every_kind_of_event_falls_as_if_its_instant_had_been_written(simclock, 
     fixed = simclock.run(scenario | {"events": [*in_turn(lambda delay: {"at": f"{cue + delay}ns"}), LANDING]})
     assert run.summary["events"] == fixed.summary["events"] and len(run.summary["events"]) == 16
     assert run.digest == fixed.digest
+    plain = simclock.run(scenario | {"events": in_turn(lambda delay: {"at": f"{cue + delay}ns"})})
+    assert run.trace() == plain.trace() and all(run.stdout(f"n{n}") == plain.stdout(f"n{n}") for n in range(3))
     assert {"guest_off", "partition", "loss", "link_down"} <= {row["fate"] for row in run.trace()}
     assert "visited n1\n" in run.stdout("n1") and not run.warnings
     run.verify()
@@ -78,6 +81,27 @@ def test_every_kind_of_event_falls_as_if_its_instant_had_been_written(simclock, 
     assert "Crashed n2" in (run.dir / "report.html").read_text()
     scenario["guests"]["n"]["host"] = "{{index}}"
     assert simclock.run(scenario, hosts=3, cores=1).digest == run.digest
+
+
+@open_bug("lost packets are recorded in another order among those on the wire")
+def test_the_written_instant_alone_gives_the_same_digest(simclock):
+    slow = {"latency": "20ms", "bandwidth": "100kbps", "queue": "2KB"}
+
+    def run_with(time):
+        guests = {
+            "a": shell("echo up; sleep 9", at="a", expect="any", access=slow),
+            "b": shell("exec ping -q -i 0.003 a", at="b", expect="any"),
+        }
+        network = {"routers": list("abc"), "links": [link | {"loss": "20%"} for link in LINKS]}
+        events = [time | {"kill": "a", "for": "300ms"}]
+        return simclock.run({"duration": "1s", "network": network, "guests": guests, "events": events})
+
+    with on_the_way():
+        cued = run_with({"when": {"printed": "up", "by": "a"}, "delay": "200ms"})
+        fixed = run_with({"at": f"{instants(cued, 'kill')[0]}ns"})
+        assert cued.trace() == fixed.trace()
+    assert cued.digest == fixed.digest
+    simclock("diff", cued.dir, fixed.dir)
 
 
 @pytest.mark.parametrize("kind, after", [("process", 0.4), ("process", 1.2), ("vm", 0.6)])

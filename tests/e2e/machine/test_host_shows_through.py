@@ -2,7 +2,8 @@
 
 import pytest
 
-from support.small_programs import c_source, compile_c
+from support.open_bugs import open_bug
+from support.small_programs import address_in_worker, c_source, compile_c
 
 HEADERS = '#include "host_shows_through.h"\n'
 
@@ -15,6 +16,13 @@ def output_of(simclock, source, *flags, **keys):
 @pytest.mark.parametrize("keys", [{}, {"isolate": True}, {"cpu": "measured"}], ids=str)
 def test_a_store_through_a_truncated_pointer_faults(simclock, keys):
     assert output_of(simclock, c_source("machine/low_stores.c"), **keys) == "done"
+
+
+@open_bug("guests' code runs in the worker's address space")
+def test_a_wild_store_to_the_workers_data_faults(simclock):
+    source = """static void on_fault(int number) { _exit(write(1, "fault", 5) != 5); }
+        int main(void) { signal(SIGSEGV, on_fault); __sync_fetch_and_add((volatile char*)ADDRESS, 0); }"""
+    assert output_of(simclock, source, f"-DADDRESS={address_in_worker('__data_start')}", isolate=True) == "fault"
 
 
 @pytest.mark.parametrize("cpu", ["modelled", "free"])

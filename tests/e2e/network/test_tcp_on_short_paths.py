@@ -63,3 +63,10 @@ def test_a_shallow_queue_before_a_reader_that_wakes_late(simclock, vm_kernel):
     link = {"bandwidth": "5Gbps", "queue": "20KB", "jitter": "2us"}
     ratio = time_over_linuxs(simclock, 200, link, 3, transfers=21, reader=reader, typical=statistics.mean)
     assert ratio == pytest.approx(1, abs=0.1)
+
+
+def test_single_paths_with_no_jitter_before_a_reader_that_wakes_late(simclock, vm_kernel):
+    reader = [compile_c(simclock, LATE_READER)]
+    link = {"bandwidth": "5Gbps", "queue": "20KB"}
+    ratios = [time_over_linuxs(simclock, trip, link, 3, transfers=3, reader=reader) for trip in (180, 200)]
+    assert ratios == pytest.approx([1, 1], abs=0.1)

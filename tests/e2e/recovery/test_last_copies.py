@@ -167,7 +167,8 @@ def test_what_a_new_run_records_again_is_compared_with_the_folder(simclock, make
     for host in rig.hosts:
         rig.kill_agent(host)
         shutil.rmtree(folder_of(rig, host, run) / "records")
-        for piece in pieces_on(rig, [host], run):
+        # Or the refilled run would go on from its checkpoint, and record nothing again.
+        for piece in pieces_on(rig, [host], run) if is_refilled else []:
             piece.unlink()
         rig.start_agent(host)
     if not is_refilled:

@@ -27,6 +27,7 @@ def reference(tmp_path_factory):
         {"hosts": 2},
         {"hosts": 4, "cores": 1},
         {"set": [f"guests.{group}.isolate=true" for group in GROUPS]},
+        {"set": ["rewrite_calls=false"]},
         {"set": ["trace=full"], "hosts": 2, "checkpoint_every": "100ms"},
     ],
     ids=str,

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from support.open_bugs import on_the_way, open_bug
 from support.printing import shell
 from support.tables import rows_of
 
@@ -47,6 +48,9 @@ def test_a_pattern_that_has_been_edited_since_changes_no_old_sum(simclock):
     assert 0 < float(cell_of_a_sum_that_0_4_0_took(simclock, lost="agents", edit=edit)) < 1e-15
 
 
-def test_a_table_has_the_binary_sum_that_0_4_0_took_once_nothing_has_its_pattern(simclock):
-    cell = cell_of_a_sum_that_0_4_0_took(simclock, lost="agents", edit=Path.unlink)
-    assert 0 < float(cell) < 1e-15
+@open_bug("nothing is left that has the pattern of the metric, and 0.4.0 kept only the binary sum")
+def test_a_table_shows_no_noise_of_a_sum_that_0_4_0_took_although_its_scenario_is_gone(simclock):
+    with on_the_way():
+        cell = cell_of_a_sum_that_0_4_0_took(simclock, lost="agents", edit=Path.unlink)
+        assert abs(float(cell)) < 1e-15
+    assert cell == "0"

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from support.harness import PROGRAMS, wait_for
+from support.open_bugs import on_the_way, open_bug
 from support.small_programs import c_source, compile_c
 from support.vm_harness import check_conformance, kernels_of, python, status_of, vm
 
@@ -210,6 +211,7 @@ def test_threads_that_race_do_the_same_on_any_hosts_and_across_a_crash(simclock)
     simclock.check_crash_changes_nothing(scenario, reference, after=0.1)
 
 
+HOSTS_MAPPINGS = int(Path("/proc/sys/vm/max_map_count").read_text())
 WALKER = """
 #include <signal.h>
 #include <stdlib.h>
@@ -235,6 +237,27 @@ def test_a_vm_that_reads_scattered_pages_at_random_is_not_called_stuck(simclock)
     simclock.run({"duration": "60s", "guests": {"box": guest}}, stuck_timeout="15s")
 
 
+@open_bug("most reads are faults on the host, and their time counts", condition=HOSTS_MAPPINGS < 80_000)
+def test_a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck(simclock):
+    """Its clock stands still through the walk. On a host with a high limit on mappings, that is soon over."""
+    program = compile_c(
+        simclock, WALKER, "-DPAGES=80000", "-DALARM=0", "-DCALL=page < PAGES - 1 ? getppid() : sleep(1)", "-DREST=0"
+    )
+    guest = running(program, memory="1GiB", cpu="free")
+    run = simclock.start({"duration": "60s", "guests": {"box": guest}}, stuck_timeout="10s")
+
+    def seconds_of_walking():
+        return [line["wall_seconds"] for line in run.progress if line["virtual_ns"] >= 5e8]
+
+    with on_the_way():
+        wait_for(lambda: run.status is not None or seconds_of_walking(), "the walk")
+        wait_for(
+            lambda: run.status is not None or seconds_of_walking()[-1] > seconds_of_walking()[0] + 14, "the timeout"
+        )
+        assert run.status in (None, 0) or "vm.max_map_count" in run.said, run.said
+    assert run.status in (None, 0), run.said
+
+
 def test_an_endless_walk_over_scattered_pages_is_called_stuck_on_time(simclock):
     pages = 80_000
     source = WALKER.replace("turn < 30000000; ++turn", ";")
@@ -242,7 +265,7 @@ def test_an_endless_walk_over_scattered_pages_is_called_stuck_on_time(simclock):
     scenario = {"duration": "60s", "guests": {"box": running(program, memory="1GiB", cpu="free")}}
     reason = simclock.run(scenario, stuck_timeout="3s", status=1).summary["reason"]
     assert float(re.search(r"computed for ([\d.]+) s without its clock moving", reason)[1]) < 5
-    assert ("vm.max_map_count" in reason) == (int(Path("/proc/sys/vm/max_map_count").read_text()) < pages)
+    assert ("vm.max_map_count" in reason) == (HOSTS_MAPPINGS < pages)
 
 
 def test_scattered_pages_that_the_host_can_map_are_read_with_no_fault(simclock):
