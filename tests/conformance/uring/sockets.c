@@ -20,6 +20,22 @@ static void receive_many_times(int from, int to) {
   CHECK_EQ(read(to, buffers, 4), 2);
 }
 
+static void keep_a_buffer_that_is_half_filled(int from, int to) {
+  static char buffers[2][4];
+  ASK(1, 0, provide_buffers, buffers, 4, 2, 0, 0);
+  CHECK_EQ(result_of(1), 0);
+  CHECK_EQ(write(from, "ab", 2), 2);
+  ASK(1, IOSQE_BUFFER_SELECT, recv, to, NULL, 4, MSG_WAITALL);
+  check_nothing_completes();
+  CHECK_EQ(write(to, "WXYZ", 4), 4);
+  ASK(2, IOSQE_BUFFER_SELECT, recv, from, NULL, 4, 0);
+  CHECK_EQ(completion_of(2)->flags >> IORING_CQE_BUFFER_SHIFT, 1);
+  CHECK_EQ(write(from, "cd", 2), 2);
+  const struct io_uring_cqe* got = completion_of(1);
+  CHECK(got->res == 4 && got->flags == IORING_CQE_F_BUFFER);
+  CHECK(memcmp(buffers, "abcdWXYZ", 8) == 0);
+}
+
 static void move_more_than_a_socket_holds(int from, int to) {
   static char sent[8 << 20], received[sizeof sent];
   sent[sizeof sent - 1] = 'z';
@@ -66,6 +82,7 @@ int main(void) {
   CHECK_EQ(strcmp(text, "hi"), 0);
 
   receive_many_times(client, server);
+  keep_a_buffer_that_is_half_filled(client, server);
   move_more_than_a_socket_holds(client, server);
   tell_who_sent_a_datagram();
 

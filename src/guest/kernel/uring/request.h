@@ -4,6 +4,7 @@
 
 #include <forward_list>
 #include <memory>
+#include <optional>
 
 #include "guest/kernel/core/thread.h"
 
@@ -43,6 +44,8 @@ class RingRequest final : private Timer, private WaitTaker {
   uint64_t wanted_bytes = 0;  // To move fewer breaks its chain.
   uint32_t completion_flags = 0;
   uint64_t header_address = 0;  // The program's own msghdr.
+  // The provided buffer that it has begun to fill.
+  std::optional<io_uring_buf> own_buffer;
   // Of a timeout.
   Duration span{};  // Once it has begun, the reading of its clock.
   uint64_t completions_awaited = 0;

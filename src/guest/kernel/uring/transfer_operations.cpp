@@ -129,22 +129,23 @@ SyscallResult into_buffer(Thread& thread, RingRequest& request) {
   const size_t asked = TRY(part.read()).iov_len;
   const bool repeats = request.entry.opcode == IORING_OP_RECV && (request.entry.ioprio & IORING_RECV_MULTISHOT) != 0;
   while (true) {
-    const io_uring_buf buffer = TRY(provided.next(request.entry.buf_group));
+    const io_uring_buf buffer = request.own_buffer ? *request.own_buffer : TRY(provided.next(request.entry.buf_group));
     const size_t size = asked != 0 ? std::min<size_t>(asked, buffer.len) : buffer.len;
     TRY(part.write({reinterpret_cast<void*>(buffer.addr), size}));
     request.wanted_bytes = std::min(request.wanted_bytes, size);
     const SyscallResult result = kFill(thread, request);
-    if (result.value() <= 0) {
+    const int64_t filled = result.blocked() ? thread.call.progress : result.value();
+    if (filled > 0 && !request.own_buffer) {
+      provided.take_next(request.entry.buf_group);
+      request.own_buffer = buffer;
+      request.completion_flags |= IORING_CQE_F_BUFFER | uint32_t{buffer.bid} << IORING_CQE_BUFFER_SHIFT;
+    }
+    if (result.blocked() || filled <= 0 || !repeats || !request.ring.queues.has_room_to_post()) {
       return result;
     }
-    provided.take_next(request.entry.buf_group);
-    const uint32_t flags = IORING_CQE_F_BUFFER | uint32_t{buffer.bid} << IORING_CQE_BUFFER_SHIFT;
-    if (!repeats || !request.ring.queues.has_room_to_post()) {
-      request.completion_flags |= flags;
-      return result;
-    }
-    request.ring.post(request.entry.user_data, static_cast<int32_t>(result.value()),
-                      flags | IORING_CQE_F_MORE | std::exchange(request.completion_flags, 0));
+    request.own_buffer.reset();
+    request.ring.post(request.entry.user_data, static_cast<int32_t>(filled),
+                      IORING_CQE_F_MORE | std::exchange(request.completion_flags, 0));
   }
 }
 
@@ -182,7 +183,7 @@ SyscallResult receive(Thread& thread, RingRequest& request) {
     TRY(place.write(header));
   }
   if (result.value() > 0 && (request.file->poll() & EPOLLIN) != 0 && request.file->as_socket()->is_stream()) {
-    request.completion_flags = IORING_CQE_F_SOCK_NONEMPTY;
+    request.completion_flags |= IORING_CQE_F_SOCK_NONEMPTY;
   }
   return result;
 }
