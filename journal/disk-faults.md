@@ -40,6 +40,13 @@ Linux marks a page clean when its write fails, and the next `fsync` succeeds: Po
 It is not the default, since earlier releases promised that a sync which succeeds has saved its pages, and since the guest must then keep
 an undo log even if it is never killed: a failed page that leaves the cache goes back to its old bytes.
 
+The first version told a failure only to the first sync that asked. Four processes, each with its own descriptor of one file, then lost up to 11
+of about 460 confirmed records, in six guests of eight, and none in a VM: one process's sync failed another's page, and the other's sync succeeded.
+`syncfs` was never told at all. `WriteFailures` now keeps Linux's accounts.
+
 ## How we know
 `files/test_disk_faults.py` runs each in both kinds of guest, the VM being the oracle for failed syncs. It checks the share of kept sectors
 against the binomial law, and that no sector holds anything but its old or its new bytes.
+
+A review ran logs that sync by `fdatasync`, `msync`, `O_DIRECT` and io_uring under drawn kills, crashes, pauses and errors, in each mode, with eight
+seeds. Nothing confirmed was lost. Its first alarm was the test's own mistake: after a `crash`, it trusted a record that was only in the cache.

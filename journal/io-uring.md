@@ -32,3 +32,7 @@ after a fault. The others want multishot `recvmsg`, no `SIGXFSZ` from `fallocate
 that was sent over its own socket.
 
 **Wrong guess.** Looking through all requests for one to cancel seemed good enough. A test with 5,000 polls did not end in 40 s. They are now indexed by user data.
+
+**Review.** Of 25 short programs run beside a VM (requests in flight across fork, `exec`, exit, a stop and a closed ring, and selected buffers), three
+differed. A receive with `MSG_WAITALL` left its half-filled buffer on offer, so another request overwrote it; it now takes the buffer with its first byte.
+Linux cancels a waiting request when its thread exits, and we let it complete. A linked timeout of 30 us ran out before a sync here, and not in the VM.

@@ -136,6 +136,15 @@ def test_a_failed_sync_may_leave_its_pages_clean(simclock, kind, disk, later):
     ]
 
 
+@in_both_kinds
+def test_a_failed_write_is_told_once_to_each_that_had_the_file_open(simclock, kind):
+    events = [{"at": "1s", "guest": "a", "set": {"disk": {"errors": "100%"}}, "for": "1s"}]
+    told, untold = ["EIO", "ok"], ["ok", "ok"]
+    assert reports_of(simclock.run(scenario_of(simclock, kind, "tell", events, disk={"failed_sync": "clean"}))) == [
+        {"first": untold, "other": told, "mapped": told, "newcomer": untold, "whole_disk": told}
+    ]
+
+
 @pytest.mark.parametrize(
     "keys, event, words",
     [

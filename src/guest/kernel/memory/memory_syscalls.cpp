@@ -293,7 +293,9 @@ bool waits_to_sync(Thread& thread, Range range) {
     }
     begun_until = static_cast<int64_t>(part.end);
     const uint64_t offset = std::min(region.over(part).offset, RegularFile::kLargestSize);
-    if (waits_for_disk(thread, GuestDiskWait::for_sync(*file, GuestDiskWait::Synced::kData, offset, part.size()),
+    if (waits_for_disk(thread,
+                       GuestDiskWait::for_sync(*file, RegularFile::kept_open_by(*region.file),
+                                               GuestDiskWait::Synced::kData, offset, part.size()),
                        kStored)) {
       return true;
     }

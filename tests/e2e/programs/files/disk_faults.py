@@ -13,6 +13,7 @@ import time
 UPTIME_AT_START = 100
 SECTOR, PAGE = 512, 4096
 IN_MODIFY_OR_ATTRIB = 6
+MS_SYNC = 4
 
 
 def wait_until(seconds):
@@ -122,4 +123,28 @@ def fail():
     wait_until(99)
 
 
-{"tear": tear, "corrupt": corrupt, "fail": fail}[sys.argv[1]]()
+def tell():
+    libc = ctypes.CDLL(None, use_errno=True)
+
+    def twice(call, *arguments):
+        return [errno.errorcode[ctypes.get_errno()] if call(*arguments) else "ok" for _ in range(2)]
+
+    first = synced("log", b"o" * PAGE)
+    other, mapped = os.open("log", os.O_RDWR), os.open("log", os.O_RDWR)
+    view = mmap.mmap(mapped, 0)
+    address = ctypes.byref(ctypes.c_char.from_buffer(view))
+    os.sync()
+    wait_until(1.5)
+    os.pwrite(first, b"n" * PAGE, 0)
+    assert libc.fdatasync(first) != 0
+    wait_until(2.5)
+    report(
+        first=twice(libc.fdatasync, first),
+        other=twice(libc.fdatasync, other),
+        mapped=twice(libc.msync, address, PAGE, MS_SYNC),
+        newcomer=twice(libc.fdatasync, os.open("log", os.O_RDWR)),
+        whole_disk=twice(libc.syncfs, first),
+    )
+
+
+{"tear": tear, "corrupt": corrupt, "fail": fail, "tell": tell}[sys.argv[1]]()

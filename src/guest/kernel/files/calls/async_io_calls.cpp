@@ -85,7 +85,8 @@ Result<GuestDiskWait> start(Thread& thread, File& file, const iocb& block, io_ev
     case IOCB_CMD_FDSYNC:
       if (Node* node = node_to_sync(file)) {
         return GuestDiskWait::for_sync(
-            *node, block.aio_lio_opcode == IOCB_CMD_FSYNC ? GuestDiskWait::Synced::kAll : GuestDiskWait::Synced::kData);
+            *node, &file,
+            block.aio_lio_opcode == IOCB_CMD_FSYNC ? GuestDiskWait::Synced::kAll : GuestDiskWait::Synced::kData);
       }
       return Errno{EINVAL};
     case IOCB_CMD_POLL:

@@ -36,17 +36,19 @@ std::vector<Pages> mapped_pages_of(Thread& thread, const std::vector<machine::Ra
 
 }  // namespace
 
-GuestDiskWait GuestDiskWait::for_sync(Node& node, Synced what, uint64_t offset, uint64_t length) {
+GuestDiskWait GuestDiskWait::for_sync(Node& node, File* through, Synced what, uint64_t offset, uint64_t length) {
   GuestDiskWait wait;
   if (node.mount() == Mount::kDisk) {
     wait.sync = node.volume().begin_sync(node, what == Synced::kData, offset, length, wait.work);
+    wait.work.asks.listener = NodeFile::listener_of(through);
   }
   return wait;
 }
 
-GuestDiskWait GuestDiskWait::for_sync_of_all(Volume& volume) {
+GuestDiskWait GuestDiskWait::for_sync_of_all(Volume& volume, File* through) {
   GuestDiskWait wait;
   wait.sync = volume.begin_sync_of_all(wait.work);
+  wait.work.asks = {.whole_disk = through != nullptr, .listener = NodeFile::listener_of(through)};
   return wait;
 }
 
@@ -58,6 +60,7 @@ GuestDiskWait GuestDiskWait::after_write(OpenRegularFile& file, int flags) {
     RegularFile& node = file.file();
     wait.sync = node.volume().begin_sync(node, !syncs_all, node.pages()->offset_of(written.first),
                                          written.count() * Pages::kBytesEach, wait.work);
+    wait.work.asks.listener = NodeFile::listener_of(&file);
   }
   return wait;
 }

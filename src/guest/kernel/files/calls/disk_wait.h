@@ -18,11 +18,12 @@ struct GuestDiskWait {
   std::shared_ptr<PendingSync> sync;  // Nothing of it is safe until the work is done.
   Instant call_deadline = kNever;     // In the guest's own time, whose drift may change meanwhile.
 
-  // The work of fsync or fdatasync, or of a sync of some whole pages.
+  // The work of fsync or fdatasync, or of a sync of some whole pages. `through` is the open file that asks, if any.
   enum class Synced : uint8_t { kAll, kData };
-  static GuestDiskWait for_sync(Node& node, Synced what, uint64_t offset = 0,
+  static GuestDiskWait for_sync(Node& node, File* through, Synced what, uint64_t offset = 0,
                                 uint64_t length = RegularFile::kLargestSize);
-  static GuestDiskWait for_sync_of_all(Volume& volume);
+  // Only syncfs has an open file, and hears of failed writes.
+  static GuestDiskWait for_sync_of_all(Volume& volume, File* through);
   // What the writes that have just been made leave to wait for. `flags` are those of pwritev2.
   static GuestDiskWait after_write(OpenRegularFile& file, int flags);
   // As Disk::advance.

@@ -79,26 +79,30 @@ SyscallResult sys_fsync(Thread& thread, int fd) {
   if (thread.call.retried) {
     return zero_unless(still_waits_for_disk(thread), thread);
   }
-  Node* node = node_to_sync(*TRY(file_of_call(thread, fd)));
+  File* file = TRY(file_of_call(thread, fd));
+  Node* node = node_to_sync(*file);
   if (node == nullptr) {
     return Errno{EINVAL};
   }
   hold_file(thread, fd);
-  return zero_unless(waits_for_disk(thread, GuestDiskWait::for_sync(*node, kWhat), kStored), thread);
+  return zero_unless(waits_for_disk(thread, GuestDiskWait::for_sync(*node, file, kWhat), kStored), thread);
 }
 
-SyscallResult sys_sync(Thread& thread) {
+SyscallResult sync_all(Thread& thread, File* through) {
   Volume& volume = thread.kernel().files().volume();
-  return zero_unless(thread.call.retried ? still_waits_for_disk(thread)
-                                         : waits_for_disk(thread, GuestDiskWait::for_sync_of_all(volume), kStored),
+  return zero_unless(thread.call.retried
+                         ? still_waits_for_disk(thread)
+                         : waits_for_disk(thread, GuestDiskWait::for_sync_of_all(volume, through), kStored),
                      thread);
 }
+
+SyscallResult sys_sync(Thread& thread) { return sync_all(thread, nullptr); }
 
 SyscallResult sys_syncfs(Thread& thread, int fd) {
   if (!thread.call.retried && TRY(node_of_open_file(thread, fd))->mount() != Mount::kDisk) {
     return 0;
   }
-  return sys_sync(thread);
+  return sync_all(thread, thread.descriptors().find(fd));
 }
 
 // A length of 0 means all the rest.

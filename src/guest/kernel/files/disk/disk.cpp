@@ -124,8 +124,8 @@ Instant Disk::advance(DiskWork& work) {
       journal_writes_.add(kernel_.now(), queue_.drained_at(), settings().latency, flushed);
     }
     work.answered = std::max(work.answered, flushed);
-    work.failed = queue_.fails() || !untold_failures_.first_in(work.tells_failures_of).empty();
-    untold_failures_.remove(work.tells_failures_of);
+    const bool is_told = failures_to_tell.tell(work.asks);
+    work.failed = queue_.fails() || is_told;
   }
   return work.answered;
 }
@@ -179,7 +179,7 @@ bool Disk::write(DiskWork& work, Pages run) {
     writes_.add(kernel_.now(), run, *answered);
   } else if (kernel_.spec().disk.failed_sync == scenario::Disk::FailedSync::kClean) {
     failed.add(run);
-    untold_failures_.add(run);
+    failures_to_tell.add(run);
   } else {
     ++write_failures;
     return false;
@@ -343,7 +343,8 @@ void Disk::on_expiry() {
 
 void Disk::lose_power() {
   cancel();
-  failed = untold_failures_ = {};
+  failed = {};
+  failures_to_tell = {};
   cache.drop(kAllPages);
   queue_.lose_power();
   reads_ = writes_ = {};

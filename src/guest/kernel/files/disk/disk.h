@@ -70,6 +70,7 @@ class Disk final : private Timer {
   PageSet allocated;
   // Under `failed_sync: clean`, the pages whose writes have failed. They are cached and clean, yet not on the disk.
   PageSet failed;
+  WriteFailures failures_to_tell;
   std::function<void(Pages)> on_loss_of_failed;  // Some of them may have left the cache. It may not change that.
   PageSet mapped;                                // Of files whose mappings wait for their pages.
   uint64_t losses_of_mapped = 0;
@@ -108,7 +109,6 @@ class Disk final : private Timer {
   InFlight writes_;
   JournalWrites journal_writes_;
   std::list<DiskWork> background_;
-  PageSet untold_failures_;
   PageSet started_;  // To be written as soon as the disk has time.
   uint64_t started_cursor_ = 0;
   uint64_t backlog_cursor_ = 0;

@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "guest/kernel/files/disk/pages.h"
+#include "guest/kernel/files/disk/write_failures.h"
 
 namespace simclock::kernel {
 
@@ -20,7 +21,7 @@ struct DiskWork {
   uint64_t first_used = ~uint64_t{0};  // From this page on, a program reads them, and so the cache favours them.
   int reader = 0;                      // The thread that began it.
   bool flush = false;
-  Pages tells_failures_of;            // It fails if the write of one of these has, and no sync has said so yet.
+  WriteFailures::Question asks;       // It fails if an earlier write has, and that is news.
   bool commits = false;               // The journal is written before the flush.
   bool is_behind_others = false;      // Then that takes a turn of its own in the queue.
   bool failed = false;                // Then nothing else is left to do.

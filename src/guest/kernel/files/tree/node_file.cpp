@@ -1,16 +1,31 @@
 #include "guest/kernel/files/tree/node_file.h"
 
 #include <sys/inotify.h>
+#include "guest/kernel/files/disk/disk.h"
+#include "guest/kernel/files/tree/volume.h"
 
 #include "guest/kernel/core/process.h"
 #include "guest/kernel/files/tree/node_extras.h"
 
 namespace simclock::kernel {
 
-NodeFile::NodeFile(std::shared_ptr<Node> node, int flags) : File(flags, std::move(node)) {
+NodeFile::NodeFile(std::shared_ptr<Node> node, int flags)
+    : File(flags, std::move(node)), tellings_at_open_(backing_node()->volume().disk().failures_to_tell.tellings()) {
   if (!backing_node()->is_folder()) {
     backing_node()->add_open_name(name_);
   }
+}
+
+std::shared_ptr<WriteFailures::Listener> NodeFile::listener_of(File* file) {
+  auto* open = dynamic_cast<NodeFile*>(file);
+  if (open == nullptr) {
+    return nullptr;
+  }
+  if (!open->listener_) {
+    open->listener_ = std::make_shared<WriteFailures::Listener>(
+        WriteFailures::Listener{open->tellings_at_open_, open->tellings_at_open_});
+  }
+  return open->listener_;
 }
 
 std::string NodeFile::link_text() const {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "guest/kernel/files/disk/write_failures.h"
 #include "guest/kernel/files/file.h"
 #include "guest/kernel/files/tree/node.h"
 
@@ -18,9 +19,13 @@ class NodeFile : public File {
   [[nodiscard]] std::string link_text() const override;
   // What is then done to the node is announced under this file's name for it.
   Node* node() override;
+  // For a sync through that file. Null unless it is an open node.
+  static std::shared_ptr<WriteFailures::Listener> listener_of(File* file);
 
  private:
   OpenName name_;  // Not for a folder, which has only one.
+  uint64_t tellings_at_open_;
+  std::shared_ptr<WriteFailures::Listener> listener_;  // From its first sync on.
 };
 
 // An open node that has a position.

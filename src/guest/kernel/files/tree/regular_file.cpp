@@ -569,6 +569,8 @@ void RegularFile::keep_open(machine::Mappable& mapping, std::shared_ptr<File> fi
   dynamic_cast<Mapping&>(mapping).opened = std::move(file);
 }
 
+File* RegularFile::kept_open_by(machine::Mappable& mapping) { return dynamic_cast<Mapping&>(mapping).opened.get(); }
+
 void RegularFile::read_on_demand(machine::Mappable& mapping) {
   auto& own = dynamic_cast<Mapping&>(mapping);
   if (pages() != nullptr) {

@@ -64,6 +64,7 @@ class RegularFile final
   static RegularFile* behind(machine::Mappable& mapping);
   // As on Linux, the file is then not closed until the mapping has gone.
   static void keep_open(machine::Mappable& mapping, std::shared_ptr<File> file);
+  static File* kept_open_by(machine::Mappable& mapping);
   // From now on that mapping of this file waits for each page of the disk as it is used, or takes room in memory.
   void read_on_demand(machine::Mappable& mapping);
   // From now on the first use of each of that mapping's pages enters the kernel, if the guest pays for it.

@@ -105,7 +105,7 @@ std::unique_ptr<PendingSync> Volume::begin_sync(Node& node, bool only_data, uint
   work.flush = true;
   auto* file = dynamic_cast<RegularFile*>(&node);
   if (file != nullptr && file->ordered_data() != nullptr) {
-    work.tells_failures_of = file->pages()->all();
+    work.asks.file = file->pages()->all();
   }
   if (file != nullptr && file->has_unsynced_changes()) {
     sync->cover(*file, offset, length);
