@@ -42,7 +42,8 @@ an undo log even if it is never killed: a failed page that leaves the cache goes
 
 The first version told a failure only to the first sync that asked. Four processes, each with its own descriptor of one file, then lost up to 11
 of about 460 confirmed records, in six guests of eight, and none in a VM: one process's sync failed another's page, and the other's sync succeeded.
-`syncfs` was never told at all. `WriteFailures` now keeps Linux's accounts.
+`syncfs` was never told at all. `WriteFailures` now keeps Linux's accounts. That left one record lost, whose page failed during its sync's flush,
+so a sync asks at its end, as ext4's does.
 
 ## How we know
 `files/test_disk_faults.py` runs each in both kinds of guest, the VM being the oracle for failed syncs. It checks the share of kept sectors

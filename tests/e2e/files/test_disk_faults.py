@@ -145,6 +145,13 @@ def test_a_failed_write_is_told_once_to_each_that_had_the_file_open(simclock, ki
     ]
 
 
+def test_a_sync_does_not_confirm_a_page_that_fails_during_its_flush(simclock):
+    events = [{"at": "1s", "guest": "a", "set": {"disk": {"errors": "100%"}}, "for": "1s"}]
+    disk = {"failed_sync": "clean", "fsync": "300ms", "spread": "0%"}
+    run = simclock.run(scenario_of(simclock, "process", "overlap", events, disk=disk))
+    assert reports_of(run) == [{"is_confirmed": False}]
+
+
 @pytest.mark.parametrize(
     "keys, event, words",
     [

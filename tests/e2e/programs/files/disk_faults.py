@@ -147,4 +147,17 @@ def tell():
     )
 
 
-{"tear": tear, "corrupt": corrupt, "fail": fail, "tell": tell}[sys.argv[1]]()
+def overlap():
+    """A sync's flush lasts from 0.9 s to 1.2 s, and the page is written again meanwhile."""
+    first = synced("log", b"o" * PAGE)
+    if os.fork() == 0:
+        other = os.open("log", os.O_RDWR)
+        wait_until(1.1)
+        os.pwrite(other, b"n", 1)
+        return evict(other)
+    wait_until(0.9)
+    os.pwrite(first, b"n", 0)
+    report(is_confirmed=ctypes.CDLL(None).fdatasync(first) == 0)
+
+
+{"tear": tear, "corrupt": corrupt, "fail": fail, "tell": tell, "overlap": overlap}[sys.argv[1]]()

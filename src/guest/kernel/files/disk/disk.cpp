@@ -124,8 +124,11 @@ Instant Disk::advance(DiskWork& work) {
       journal_writes_.add(kernel_.now(), queue_.drained_at(), settings().latency, flushed);
     }
     work.answered = std::max(work.answered, flushed);
-    const bool is_told = failures_to_tell.tell(work.asks);
-    work.failed = queue_.fails() || is_told;
+    work.failed = queue_.fails();
+  }
+  // Only at the end, as in ext4, since another's write of the same page may fail during the flush.
+  if (work.answered <= kernel_.now() && (work.asks.whole_disk || !work.asks.file.empty())) {
+    work.failed |= failures_to_tell.tell(std::exchange(work.asks, {}));
   }
   return work.answered;
 }
