@@ -58,4 +58,4 @@ with an image has those paths rewritten, in the loader's list and in the note of
 ## The umask in a VM
 
 One script changed an image's files, lost power and listed them, in both kinds of guest. The contents agreed, but in the VM a folder that was made in the place of a
-removed name had mode 0777. The overlay leaves the umask to `posix_acl_create` there, which does nothing in a kernel without ACLs. This is not yet mended.
+removed name had mode 0777. The overlay leaves the umask to `posix_acl_create` there, which does nothing in a kernel without ACLs. Our patch to Linux now applies it there.

@@ -251,3 +251,9 @@ def test_a_crash_is_shown_with_the_images_own_libraries(simclock, libc):
     libraries = re.findall(r"^0x\w+ +0x\w+ +Yes.* (\S+)$", said, re.MULTILINE)
     assert re.search(r"#0 .*give_up ", said) and libraries
     assert all((crash / library).resolve().parent == crash for library in libraries), said
+
+
+def test_the_umask_holds_for_what_takes_a_removed_names_place(simclock, kind):
+    image = busybox_image(simclock, folder("srv"), file("srv/note"), folder("srv/data"), file("srv/data/old"))
+    script = "cd /srv; umask 027; rm -r note data; echo new >note; mkdir data; stat -c %a note data"
+    assert lines_of(simclock, kind, image, script, user="root") == ["640", "750"]
