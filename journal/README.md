@@ -107,6 +107,7 @@ The design rests on seven decisions. The first entry under each explains it, and
 ## Checks of the promises
 
 - [list-of-promises](list-of-promises.md): the list that each check is made against.
+- [tests-changed-in-0.7.0](tests-changed-in-0.7.0.md): a review of each changed test, and why one seed cannot judge an incast.
 - [promise-checks](promise-checks.md): each check's trials, and what broke.
 
 ## Bugs
