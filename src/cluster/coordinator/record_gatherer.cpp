@@ -171,7 +171,7 @@ void RecordGatherer::read_log(Reading& reading, RemoteFiles& remote, HostId sour
       }
     }
     if (reading.is_outlined) {
-      logs_.add(log.name, parser.offset(), frame, contents);
+      logs_.add(log.name, parser.offset(), frame, contents, is_strict);
     }
   };
   const uint64_t from = parser.rewind();

@@ -36,25 +36,29 @@ uint32_t epoch_of(const std::string& log) {
 
 fs::path FolderLogs::path_of(const std::string& name) const { return records::records_folder(results_.path()) / name; }
 
-// A later command writes the same bytes to the same places, which mends them and cannot spoil a last copy.
-void FolderLogs::write(const std::string& name, uint64_t offset, const LogFrame& frame, ByteView contents) {
+// A later command writes the same bytes to the same places, which mends them and leaves the rest of the file alone.
+void FolderLogs::write(const std::string& name, uint64_t offset, const LogFrame& frame, ByteView contents,
+                       bool may_replace) {
   const fs::path path = path_of(name);
   if (offset == 0) {
     detach_from_hard_links(path);
     unsynced_.insert(path.parent_path());
   }
-  const auto file = FileDescriptor::open(path, O_WRONLY | O_CREAT);
-  file.seek(offset);
-  file.write_all(bytes_of(frame));
-  file.write_all(contents);
+  if (may_replace || offset >= stamp_of(path).value_or(FileStamp{}).size) {
+    const auto file = FileDescriptor::open(path, O_WRONLY | O_CREAT);
+    file.seek(offset);
+    file.write_all(bytes_of(frame));
+    file.write_all(contents);
+  }
   unsynced_.insert(path);
   lengths_[name] = offset + sizeof frame + contents.size();
 }
 
-void FolderLogs::add(const std::string& log, uint64_t offset, const LogFrame& frame, ByteView contents) {
+void FolderLogs::add(const std::string& log, uint64_t offset, const LogFrame& frame, ByteView contents,
+                     bool is_checked) {
   const std::scoped_lock lock(mutex_);
   const std::string name = outline_of(log);
-  write(name, offset == 0 ? 0 : lengths_[name], frame, is_in_tape(frame) ? ByteView{} : contents);
+  write(name, offset == 0 ? 0 : lengths_[name], frame, is_in_tape(frame) ? ByteView{} : contents, is_checked);
 }
 
 void FolderLogs::secure(const Ledger& ledger) {
@@ -62,7 +66,7 @@ void FolderLogs::secure(const Ledger& ledger) {
   // A file of its own, since another command's may end in the middle of a frame.
   ledgers_ = ledgers_.empty() ? fmt::format("{:016x}{}", random_id(), kLedgers) : ledgers_;
   const Bytes contents = encode_logged_ledger({}, ledger);
-  write(ledgers_, lengths_[ledgers_], LogFrame::of(ledgers_, kLedgerFrame, contents.size()), contents);
+  write(ledgers_, lengths_[ledgers_], LogFrame::of(ledgers_, kLedgerFrame, contents.size()), contents, true);
   const std::set<fs::path> paths = std::exchange(unsynced_, {});
   lock.unlock();
   records::sync_all({paths.begin(), paths.end()});

@@ -23,8 +23,9 @@ class FolderLogs {
   FolderLogs(const std::filesystem::path& results, bool tapes_have_all)
       : results_(results), tapes_have_all_(tapes_have_all) {}
 
-  // Takes each log's frames in order, from its first. `offset` is the frame's in the log.
-  void add(const std::string& log, uint64_t offset, const LogFrame& frame, ByteView contents);
+  // Takes each log's frames in order, from its first. `offset` is the frame's in the log. `is_checked`: the copy that
+  // it comes from has the log's checksum. Only then may it replace what is here, which may be the last sound copy.
+  void add(const std::string& log, uint64_t offset, const LogFrame& frame, ByteView contents, bool is_checked);
   // Call it before the folder shows what the ledger adds. Returns once that and the outlines are on disk.
   void secure(const Ledger& ledger);
   void remove_all();
@@ -46,7 +47,7 @@ class FolderLogs {
 
   [[nodiscard]] std::filesystem::path path_of(const std::string& name) const;
   [[nodiscard]] bool is_in_tape(const LogFrame& frame) const { return tapes_have_all_ && frame.has_segment(); }
-  void write(const std::string& name, uint64_t offset, const LogFrame& frame, ByteView contents);
+  void write(const std::string& name, uint64_t offset, const LogFrame& frame, ByteView contents, bool may_replace);
   Place place_before(const std::string& log, uint64_t offset);
 
   HeldFolder results_;

@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import struct
 import time
 
 import pytest
@@ -82,6 +83,25 @@ def test_a_damaged_folder_refills_nobody_and_the_run_claims_no_second_copy(simcl
     failed = rig.resume(run.dir, host_timeout="1s").wait(1)
     assert "both copies of records/" in failed.summary["reason"] and not logs_on(rig, run)
     assert failed.summary["copies"] == 1 and "Saved on two hosts" not in failed.said
+
+
+def start_of_first_ledger(log):
+    frames, at = log.read_bytes(), 0
+    while (frame := struct.unpack_from("<QI", frames, at))[1] != 2**32 - 3:
+        at += 16 + frame[0]
+    return at + 16
+
+
+def test_collecting_from_damaged_logs_leaves_the_folders_copy_sound(simclock, make_rig):
+    rig = make_rig(2)
+    run = stopped_at_a_checkpoint(rig, spread(cpu="measured"))
+    for log in logs_on(rig, run):
+        zero(log, start_of_first_ledger(log), 16)
+    for host in rig.hosts:
+        shutil.rmtree(folder_of(rig, host, run) / "parity")
+        rig.start_agent(host)
+    assert rig.collect(run.dir).wait(None).summary["copies"] == 1
+    assert rig.resume(run.dir, host_timeout="5s").wait().summary["copies"] == 2
 
 
 def new_run_stopped_early(simclock, rig, run):
