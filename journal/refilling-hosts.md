@@ -33,6 +33,14 @@ A coordinator that has sent no ledger knows that nobody can have gone on, and ea
 
 **Wrong guess.** That the inherited versions in a new run's first manifest could go. A `resume --as-new-run` into a new folder still needs them.
 
+**What a review found.** Two faults, both by trying commands in turn on one damaged run.
+
+- A `collect` that had only damaged copies wrote their ledger frames, which it does not check, over the outline. That spoilt the last sound copy, and a run with `cpu: measured` was lost.
+  Now only a copy that has the log's checksum replaces bytes of an outline. Any other may only add to it.
+- With no count, `copies` went back to the ledger's 2: after a `collect` that missed a host, and when a command ended before its refill. Now a lost log sets it to 1, and only a count raises it.
+
+Killing the coordinator or an agent, or sending SIGTERM, at 27 moments around a refill lost nothing, with and without `--as-new-run`, and never removed a saved run.
+
 **Tests.** tests/e2e/recovery/test_refilling.py, and `CopySchedules.ALogThatNoHostHasComesBackFromTheResultsFolderOrIsNamed`.
 
 **Cost.** With 40 guests that ping on two hosts, outlines and ledgers took 63 KB beside 2.0 MB of tapes. Three runs of 20 s took 7.7 to 9.3 CPU seconds, against

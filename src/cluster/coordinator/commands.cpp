@@ -247,6 +247,7 @@ std::optional<std::string> gather_saved(RecordGatherer& gatherer, Ledger ledger,
   } catch (const LogUnavailable& error) {
     loss = fmt::format(": {}", error.what());
     ledger.outcome.reset();
+    summary.copies = 1;
   }
   const bool is_open_ended = ledger.shown_until == kNever;
   const Shown shown = is_open_ended ? gatherer.publish_all_that_is_whole() : gatherer.publish(ledger);

@@ -39,6 +39,13 @@ std::optional<History> found_again(const Remains& remains, const Summary& summar
   return may_found && !lacking_quorum(founding.ledger, votes) ? std::optional(std::move(founding)) : std::nullopt;
 }
 
+bool hosts_lack_a_log(const Remains& remains, const Ledger& ledger) {
+  return std::ranges::any_of(ledger.logs(), [&](const StoredFile& log) {
+    return std::ranges::none_of(remains.contacts,
+                                [&](const Contact& each) { return each.facts.inventory.contains(log.name); });
+  });
+}
+
 // Says which log neither a host nor the folder has, if any.
 std::optional<std::string> find_lost_log(const Remains& remains, const Ledger& ledger) {
   const std::vector<StoredFile> logs = ledger.logs();
@@ -114,6 +121,10 @@ std::optional<History> choose_seed(const Remains& remains, bool as_new_run, Summ
   }
   if (const auto conflict = remains.gatherer.conflict_with(chosen.ledger)) {
     throw CannotResume(*conflict);
+  }
+  // The command may end before they are refilled.
+  if (hosts_lack_a_log(remains, chosen.ledger)) {
+    summary.copies = 1;
   }
   if (const auto forgotten = find_forgotten_records(chosen.ledger, summary)) {
     summary.copies = 1;

@@ -198,6 +198,36 @@ def test_a_try_at_a_new_run_that_fails_leaves_nothing_on_the_hosts(simclock, mak
         assert os.listdir(rig.data(host) / "runs") == [run.summary["run"]]
 
 
+def test_a_collect_that_cannot_count_the_copies_does_not_bring_back_the_second(simclock, make_rig):
+    rig = make_rig(2)
+    run = rig.start(talkers(1)).wait()
+    for log in folder_of(rig, 1, run).glob("records/*-host*.log"):
+        log.unlink()
+    assert rig.collect(run.dir).wait().summary["copies"] == 1
+    rig.kill_agent(1)
+    assert rig.collect(run.dir).wait().summary["copies"] == 1
+
+
+def test_a_collect_that_finds_no_copy_of_a_log_does_not_claim_two(simclock, make_rig):
+    rig = make_rig(2)
+    run = rig.start(talkers(1)).wait()
+    for log in logs_on(rig, run):
+        log.unlink()
+    rig.kill_agent(1)
+    assert rig.collect(run.dir).wait(1).summary["copies"] == 1
+
+
+def test_a_resume_that_ends_before_its_refill_does_not_claim_two_copies(simclock, make_rig):
+    rig = make_rig(2)
+    run = stopped_at_a_checkpoint(rig, spread(cpu="measured"))
+    for file in logs_on(rig, run) + pieces_on(rig, rig.hosts, run):
+        file.unlink()
+    for host in rig.hosts:
+        rig.start_agent(host)
+    failed = rig.resume(run.dir, host_timeout="1s").wait(1)
+    assert failed.summary["copies"] == 1 and "Saved on two hosts" not in failed.said
+
+
 def test_local_hosts_are_called_one_machine(simclock):
     run = simclock.run(talkers(1), hosts=2)
     assert (run.summary["copies"], run.summary["machines_with_copies"]) == (2, 1)
