@@ -41,7 +41,15 @@ A coordinator that has sent no ledger knows that nobody can have gone on, and ea
 
 Killing the coordinator or an agent, or sending SIGTERM, at 27 moments around a refill lost nothing, with and without `--as-new-run`, and never removed a saved run.
 
-**Tests.** tests/e2e/recovery/test_refilling.py, and `CopySchedules.ALogThatNoHostHasComesBackFromTheResultsFolderOrIsNamed`.
+**Two more breaches,** from an outside check with random faults.
+
+- *A failed command kept the claim that it began with.* With three disks of four rolled back, `resume` said "two histories" and "Saved on two hosts until 900 ms" together. So did a run whose hosts had
+  just reported their logs gone. Only an epoch under way had a count, and no count meant two. Now the hosts' lists of files are counted as `resume` begins and at each election. A conflict with the folder and
+  a report of a spoilt log each count as a lack, and only a later count takes a lack back.
+- *A run gave up before it had called its hosts again.* Both holders of a log reported it gone at once, and were left alone for 2 s. The run waited one host timeout, 1.5 s, and failed as `no majority`.
+  The wait now counts from the end of those 2 s. Waiting out every rest was rejected on paper: rests double to 64 s, so disks that fail for good would hold a run for an hour.
+
+**Tests.** tests/e2e/recovery/test_refilling.py, test_histories.py, and `CopySchedules`.
 
 **Cost.** With 40 guests that ping on two hosts, outlines and ledgers took 63 KB beside 2.0 MB of tapes. Three runs of 20 s took 7.7 to 9.3 CPU seconds, against
 7.4 to 8.9 with 0.6.0, on a machine so busy that this shows no difference. A run with `cpu: measured` has its records twice in the folder until it ends.

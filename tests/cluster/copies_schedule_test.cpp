@@ -71,6 +71,50 @@ TEST(CopySchedules, ALogThatNoHostHasComesBackFromTheResultsFolderOrIsNamed) {
   });
 }
 
+// Until it has something saved, and no fault is under way.
+Coordinator& settled(Schedule& schedule) {
+  schedule.run_until([&] { return schedule.audit.saved_until() > kStart; });
+  return schedule.coordinators.back();
+}
+
+void report_spoilt(Coordinator& coordinator, HostId host, const std::string& log) {
+  coordinator.leader.on_notice(host,
+                               {coordinator.leader.epoch(), Trouble{Trouble::Kind::kDisk, describe_spoilt_copy(log)}});
+}
+
+// They are left alone for longer than the schedules' host timeout.
+TEST(CopySchedules, HostsThatAllReportASpoiltLogAtOnceAreAwaitedAndRefilled) {
+  for_each_seed([](uint64_t seed) {
+    Schedule schedule(seed, 2);
+    Coordinator& coordinator = settled(schedule);
+    const StoredFile log = coordinator.leader.driver()->proposal().ledger.logs().at(0);
+    for (HostId host = 0; host < schedule.hosts.all.size(); ++host) {
+      report_spoilt(coordinator, host, log.name);
+    }
+    schedule.run_for(500ms);
+    lose_a_log_everywhere(schedule, log.name, false);
+    EXPECT_EQ(coordinator.leader.count_copies().value_or(CopyCount{}).hosts, 1U);
+    expect_saved_to_the_end(schedule, coordinator);
+    EXPECT_EQ(coordinator.leader.count_copies().value_or(CopyCount{}).hosts, 2U);
+  });
+}
+
+TEST(CopySchedules, ARunThatFailsWithASpoiltLogUnrepairedCountsOneCopy) {
+  for_each_seed([](uint64_t seed) {
+    Schedule schedule(seed, 2);
+    Coordinator& coordinator = settled(schedule);
+    const WallTime struck = schedule.timeline.now;
+    const StoredFile log = coordinator.leader.driver()->proposal().ledger.logs().at(0);
+    for (HostId host = 0; host < schedule.hosts.all.size(); ++host) {
+      report_spoilt(coordinator, host, log.name);
+      schedule.hosts.all[host].disk_full = true;
+    }
+    EXPECT_THAT(schedule.finish(coordinator).reason, testing::StartsWith("no majority"));
+    EXPECT_LT(schedule.timeline.now - struck, 5s);
+    EXPECT_EQ(coordinator.leader.count_copies().value_or(CopyCount{}).hosts, 1U);
+  });
+}
+
 // The most hosts in a row, round the list, that have no copy of the file.
 size_t longest_gap(const Schedule& schedule, const StoredFile& file) {
   const size_t hosts = schedule.hosts.all.size();

@@ -124,6 +124,8 @@ void describe_copies(Summary& summary, const Ledger& ledger, const std::optional
   summary.machines_with_copies = summary.copies == 1 ? 1 : std::min(machines, summary.copies);
 }
 
+void describe_lack_of_copies(Summary& summary) { describe_copies(summary, {}, CopyCount{0, 0}); }
+
 void describe_recoveries(Summary& summary, const std::vector<Recovery>& recoveries) {
   summary.recoveries.clear();
   for (const Recovery& each : recoveries) {

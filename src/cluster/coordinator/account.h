@@ -14,6 +14,8 @@ void describe_scenario(Summary& summary, const scenario::Scenario& scenario);
 void describe_shown(Summary& summary, const Shown& shown);
 // The one place that says how many copies there are. `count` is missing while they have not been counted.
 void describe_copies(Summary& summary, const Ledger& ledger, const std::optional<CopyCount>& count);
+// The hosts have been found to lack some of what was saved.
+void describe_lack_of_copies(Summary& summary);
 void describe_recoveries(Summary& summary, const std::vector<Recovery>& recoveries);
 void describe_wall_time(Summary& summary, double wall_seconds);
 // Sets the status too. For when the outcome is committed and all its records are shown.

@@ -400,6 +400,10 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
   // The folder then has all that these hosts do, and more.
   if (const auto forgotten = find_forgotten_records(ledger, summary); conflict || forgotten) {
     add_warning(summary, conflict.value_or(forgotten.value_or("")));
+    // Two hosts that were not asked may have it all.
+    if (sources.size() + 2 > summary.hosts) {
+      describe_lack_of_copies(summary);
+    }
     if (conflict || gatherer.shown().until >= at_ns(summary.saved_until_ns)) {
       folder.write(summary);
       throw std::runtime_error(conflict.value_or(forgotten.value_or("")));

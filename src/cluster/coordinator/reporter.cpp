@@ -226,9 +226,11 @@ void Reporter::write_summary_in_background() {
 void Reporter::refresh_summary(const Leader& leader) {
   summary_.epoch = leader.epoch().number;
   summary_.messages_between_hosts = earlier_messages_ + board_.messages_between_hosts();
-  if (shown_ledger_) {
-    describe_copies(summary_, *shown_ledger_,
-                    leader.driver() != nullptr ? leader.driver()->count_copies() : std::nullopt);
+  // Only a count takes back a lack, also one that an earlier command found.
+  if (const auto count = leader.count_copies(); count ? count->hosts < 2 : summary_.copies == 1) {
+    describe_lack_of_copies(summary_);
+  } else if (shown_ledger_) {
+    describe_copies(summary_, *shown_ledger_, count);
   }
   if (leader.has_led()) {
     describe_recoveries(summary_, leader.recoveries());
@@ -271,7 +273,7 @@ Summary Reporter::conclude(const Leader& leader, Verdict verdict, const Shown& s
   }
   refresh_summary(leader);
   if (tells_of_lost_log(verdict.reason)) {
-    describe_copies(summary_, {}, CopyCount{0, 0});
+    describe_lack_of_copies(summary_);
   } else if (summary_.hosts > 1 && shown_ledger_ && shown_ledger_->copies() < 2) {
     add_warning(summary_, "only one host was left, so results past saved_until_ns have a single copy");
   }

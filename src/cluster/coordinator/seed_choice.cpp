@@ -46,6 +46,15 @@ bool hosts_lack_a_log(const Remains& remains, const Ledger& ledger) {
   });
 }
 
+// By their own lists of files, so that it is known even if the command gets no further.
+bool lack_copies(const std::vector<Contact>& contacts, const Ledger& ledger) {
+  Holdings holdings;
+  for (const HostId host : answering_hosts(contacts)) {
+    holdings.claim(host, contacts[host].facts.inventory);
+  }
+  return holdings.count_copies(ledger, std::identity{}).value_or(CopyCount{}).hosts < 2;
+}
+
 // Says which log neither a host nor the folder has, if any.
 std::optional<std::string> find_lost_log(const Remains& remains, const Ledger& ledger) {
   const std::vector<StoredFile> logs = ledger.logs();
@@ -87,7 +96,7 @@ void complete_new_run(const Remains& remains, History& seed, Summary& summary) {
   const bool repeats = is_repeatable(remains.setup.scenario);
   if (const auto loss = find_lost_log(remains, seed.ledger)) {
     if (!repeats) {
-      summary.copies = 1;
+      describe_lack_of_copies(summary);
       throw CannotResume(*loss);
     }
     add_warning(summary, *loss + ", so the new run starts from time 0");
@@ -116,18 +125,22 @@ std::optional<History> choose_seed(const Remains& remains, bool as_new_run, Summ
     return found_again(remains, summary);
   }
   History chosen = std::move(history).value_or(History{});
+  if (lack_copies(remains.contacts, chosen.ledger)) {
+    describe_lack_of_copies(summary);
+  }
   if (!as_new_run && lacking_quorum(chosen.ledger, votes)) {
     return std::nullopt;  // The leader says which hosts are missing.
   }
   if (const auto conflict = remains.gatherer.conflict_with(chosen.ledger)) {
+    describe_lack_of_copies(summary);
     throw CannotResume(*conflict);
   }
   // The command may end before they are refilled.
   if (hosts_lack_a_log(remains, chosen.ledger)) {
-    summary.copies = 1;
+    describe_lack_of_copies(summary);
   }
   if (const auto forgotten = find_forgotten_records(chosen.ledger, summary)) {
-    summary.copies = 1;
+    describe_lack_of_copies(summary);
     if (!is_repeatable(remains.setup.scenario)) {
       throw CannotResume(*forgotten + ". With `cpu: measured` they cannot be recorded again");
     }
@@ -137,7 +150,9 @@ std::optional<History> choose_seed(const Remains& remains, bool as_new_run, Summ
     return std::nullopt;
   }
   complete_new_run(remains, chosen, summary);
-  summary.copies = to_ns(chosen.ledger.saved_until) < summary.saved_until_ns ? 1 : summary.copies;
+  if (to_ns(chosen.ledger.saved_until) < summary.saved_until_ns) {
+    describe_lack_of_copies(summary);
+  }
   return chosen;
 }
 

@@ -6,6 +6,7 @@ namespace simclock::cluster {
 namespace {
 
 constexpr const char* kBeforeLostFile = "both copies of ";
+constexpr const char* kBeforeSpoiltCopy = "its copy of ";
 constexpr const char* kAfterLostFile = " are gone or damaged";
 
 }  // namespace
@@ -59,7 +60,11 @@ std::optional<std::string> lacking_quorum(const Ledger& ledger, const std::map<H
 }
 
 std::string describe_spoilt_copy(const std::string& name) {
-  return fmt::format("its copy of {} is gone or damaged", name);
+  return fmt::format("{}{} is gone or damaged", kBeforeSpoiltCopy, name);
+}
+
+bool tells_of_spoilt_log(const std::string& cause) {
+  return cause.starts_with(std::string(kBeforeSpoiltCopy) + kLogsFolder);
 }
 
 std::string describe_lost_file(const std::string& name) { return kBeforeLostFile + name + kAfterLostFile; }

@@ -30,6 +30,7 @@ class Election {
 std::optional<std::string> lacking_quorum(const Ledger& ledger, const std::map<HostId, Vote>& votes);
 
 std::string describe_spoilt_copy(const std::string& name);
+bool tells_of_spoilt_log(const std::string& cause);
 std::string describe_lost_file(const std::string& name);
 // Whether a run's reason begins with that description of a log.
 bool tells_of_lost_log(const std::string& reason);

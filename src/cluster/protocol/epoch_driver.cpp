@@ -44,7 +44,7 @@ EpochDriver::EpochDriver(Team team, const Policy& policy, History inherited, eng
   for (const engine::WorkerSummary& worker : plan_.workers) {
     team_.runners.insert(worker.host);
   }
-  found_copies_ = count_found_copies(inherited.ledger);
+  found_copies_ = holdings_.count_copies(inherited.ledger, std::bind_front(&Roster::machine_of, &team_.roster));
   awaits_pruning_ = counts_on_pruning(inherited);
   // Nothing is shown before a commit, so the workers need not wait for this epoch's first.
   restore_.send(team_, Obtain::Purpose::kRestore, holdings_.to_restore(team_, inherited.manifest, plan_));

@@ -92,7 +92,6 @@ class EpochDriver {
   void propose_members(History inherited, WallTime now);
   void start_when_restored(const History& history, WallTime now);
   [[nodiscard]] Fingerprints files_read_since(const CheckpointManifest& manifest, Instant before) const;
-  [[nodiscard]] std::optional<CopyCount> count_found_copies(const Ledger& inherited) const;
   void begin_repair(const History& history);
   [[nodiscard]] bool counts_on_pruning(const History& history) const;
   void advance_room(WallTime now);

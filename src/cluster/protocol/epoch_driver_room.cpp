@@ -18,18 +18,6 @@ void EpochDriver::begin_repair(const History& history) {
   }
 }
 
-std::optional<CopyCount> EpochDriver::count_found_copies(const Ledger& inherited) const {
-  if (inherited.logs().empty() || !std::ranges::includes(hosts_of(team_.voters), inherited.members())) {
-    return std::nullopt;
-  }
-  CopyCount count;
-  for (const StoredFile& log : inherited.logs()) {
-    const std::vector<HostId> holders = holdings_.holders(log);
-    count.add_file({holders.begin(), holders.end()}, std::bind_front(&Roster::machine_of, &team_.roster));
-  }
-  return count;
-}
-
 std::optional<CopyCount> EpochDriver::count_copies() const {
   const std::vector<StoredFile> logs = proposal().ledger.logs();
   if (!repaired() || logs.empty()) {

@@ -41,6 +41,21 @@ std::vector<StoredFile> Holdings::unclaimed(std::vector<StoredFile> files) const
   return files;
 }
 
+std::optional<CopyCount> Holdings::count_copies(const Ledger& ledger,
+                                                const std::function<uint64_t(HostId)>& machine_of) const {
+  const std::vector<StoredFile> logs = ledger.logs();
+  if (logs.empty() ||
+      !std::ranges::all_of(ledger.members(), [this](HostId host) { return inventories_.contains(host); })) {
+    return std::nullopt;
+  }
+  CopyCount count;
+  for (const StoredFile& log : logs) {
+    const std::vector<HostId> found = holders(log);
+    count.add_file({found.begin(), found.end()}, machine_of);
+  }
+  return count;
+}
+
 void Holdings::add_to(Shipment& shipment, const Team& team, HostId target, const StoredFile& file) const {
   Wanted wanted{file};
   for (const HostId holder : holders(file)) {

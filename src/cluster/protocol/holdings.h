@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "cluster/protocol/copy_count.h"
 #include "cluster/protocol/team.h"
 
 namespace simclock::cluster {
@@ -20,6 +21,9 @@ class Holdings {
 
   [[nodiscard]] std::vector<HostId> holders(const StoredFile& file) const;
   [[nodiscard]] std::vector<StoredFile> unclaimed(std::vector<StoredFile> files) const;
+  // Of the ledger's logs. Nothing is known while one of its members has made no claim.
+  [[nodiscard]] std::optional<CopyCount> count_copies(const Ledger& ledger,
+                                                      const std::function<uint64_t(HostId)>& machine_of) const;
 
   // What each host must have before its workers can restore `manifest` under `plan`.
   [[nodiscard]] Shipment to_restore(const Team& team, const CheckpointManifest& manifest,

@@ -237,6 +237,10 @@ std::optional<std::pair<HostId, Duration>> Leader::longest_silent() const {
   return silent == hosts.end() ? std::nullopt : std::optional(std::pair(*silent, now_ - roster_.last_heard(*silent)));
 }
 
+std::optional<CopyCount> Leader::count_copies() const {
+  return lacks_copies_ ? CopyCount{1, 1} : driver_ ? driver_->count_copies() : std::nullopt;
+}
+
 void Leader::interrupt() {
   if (interrupted_at_) {
     return end({Verdict::Kind::kInterrupted, "interrupted twice, so without a last checkpoint"});
@@ -283,6 +287,9 @@ void Leader::advance_election(const Election& election) {
   }
   std::optional<History> history = newest_history(election.votes(), latest_);
   compare_histories(history ? history->ledger : Ledger{}, election.votes());
+  if (const auto count = history ? election.holdings().count_copies(history->ledger, std::identity{}) : std::nullopt) {
+    lacks_copies_ |= count->hosts < 2;
+  }
   if (verdict_ ||
       std::ranges::any_of(election.votes(), [this](const auto& each) { return belongs_to_rival(each.second); })) {
     return end(kSuperseded);
@@ -351,6 +358,7 @@ void Leader::start_driver(const Election& election, History history) {
 }
 
 void Leader::advance_driver(EpochDriver& driver) {
+  lacks_copies_ &= !driver.repaired();
   if (driver.has_made_room()) {
     return call_election();
   }

@@ -72,6 +72,8 @@ class Leader {
   [[nodiscard]] const Stall* stall_of(HostId host) const;
   // Why the run cannot go on until a lost host returns; or empty.
   [[nodiscard]] const std::string& awaiting() const { return awaiting_; }
+  // Of the saved records, if anything is known. A lack that has been found counts until it is repaired.
+  [[nodiscard]] std::optional<CopyCount> count_copies() const;
   // Null during an election.
   [[nodiscard]] const EpochDriver* driver() const { return driver_ ? &*driver_ : nullptr; }
 
@@ -131,8 +133,9 @@ class Leader {
   Policy policy_;
   ProtocolIo& io_;
   WallTime now_;
-  WallTime back_at_;  // When this coordinator last woke from being stopped.
-  Hosts listed_;      // Whether they answer or not.
+  WallTime back_at_;    // When this coordinator last woke from being stopped.
+  WallTime rested_at_;  // When hosts that were left out for their own trouble are first called again.
+  Hosts listed_;        // Whether they answer or not.
   Roster roster_;
   StallJudge stalls_{policy_.host_timeout};
   std::optional<HostId> restarting_;        // Its worker stalled, and may be past killing.
@@ -151,6 +154,7 @@ class Leader {
     size_t voters;  // How many had no sound copy.
   };
   std::optional<DamagedPiece> damaged_;
+  bool lacks_copies_ = false;  // Of a log.
   // The last checkpoint that was given up as lost, and how much had been shown then.
   std::optional<std::pair<CheckpointId, Instant>> last_lost_;
   RecoveryLog recoveries_;

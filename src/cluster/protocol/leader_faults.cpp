@@ -270,6 +270,10 @@ void Leader::lose(HostId host, const std::string& cause) {
 }
 
 void Leader::suspend(HostId host, const std::string& cause) {
+  // Hosts that come back only to fail again must not keep the run waiting for ever.
+  if (awaiting_.empty()) {
+    rested_at_ = now_ + RetryPolicy::kLeastRestAfterTrouble;
+  }
   remove_host(host, cause, retries_.rest_after_trouble(host, now_));
 }
 
@@ -277,6 +281,7 @@ void Leader::remove_host(HostId host, const std::string& cause, Duration rest) {
   if (!roster_.is_connected(host)) {
     return;
   }
+  lacks_copies_ |= tells_of_spoilt_log(cause);
   if (driver_ && driver_->depends_on(host) && keeps_failing(RetryPolicy::Fault::kLoss)) {
     return end({Verdict::Kind::kFailed,
                 fmt::format("hosts keep failing, last {}: {}{}", host_name(host), cause, kResumeAdvice)});
@@ -311,7 +316,7 @@ void Leader::recover(const std::string& lost, const std::string& cause, WallTime
 void Leader::await_missing_hosts(const std::string& obstacle) {
   awaiting_ = obstacle;
   const Duration patience = policy_.host_timeout * (roster_.any_silent() ? kTimeoutsToAwaitSilent : 1);
-  if (now_ >= std::max(epoch_began_, back_at_) + patience) {
+  if (now_ >= std::max({epoch_began_, back_at_, rested_at_}) + patience) {
     end({Verdict::Kind::kFailed, obstacle + explain_absences() + kResumeAdvice});
   }
 }

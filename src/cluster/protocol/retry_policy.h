@@ -17,6 +17,7 @@ class RetryPolicy {
 
   // A host that is needed must be called as soon as it may be back, however often it has gone.
   static constexpr Duration kRestAfterLoss = 250ms;
+  static constexpr Duration kLeastRestAfterTrouble = 2s;
 
   // Counts the fault. Those from before the run last got further are forgotten.
   bool allows(Fault fault, const Standing& standing) {
@@ -47,7 +48,7 @@ class RetryPolicy {
 
   // A host that has just failed in a way that it reports itself is likely to do so again.
   Duration rest_after_trouble(HostId host, WallTime now) {
-    return std::max<Duration>(2s, troubles_[host].strike(kRestAfterLoss, 1min, now));
+    return std::max(kLeastRestAfterTrouble, troubles_[host].strike(kRestAfterLoss, 1min, now));
   }
 
   // Whether an epoch of that age may go back to an old checkpoint to take in a host. One that fails each time would

@@ -4,6 +4,7 @@
 
 #include "base/disk_reserve.h"
 #include "base/disk_wait.h"
+#include "cluster/protocol/election.h"
 #include "cluster/store/log_format.h"
 #include "cluster/store/logged_ledger.h"
 
@@ -33,7 +34,7 @@ void LiveLog::reclaim() {
   as_left_.reset();
   const auto detached = stamp_of(path_);
   if (!is_same_file || !store_.holds(written())) {
-    throw std::runtime_error(path_.string() + " was removed or changed");
+    throw std::runtime_error(describe_spoilt_copy(name_));
   }
   const DiskWait waiting(path_);
   file_ = FileDescriptor::open(path_, O_WRONLY | O_APPEND);

@@ -68,6 +68,19 @@ def test_a_measured_run_is_not_resumed_from_disks_that_are_behind_its_results(si
     run.verify()
 
 
+@pytest.mark.parametrize("command", ["resume", "collect"])
+def test_a_command_that_finds_the_disks_behind_the_results_claims_no_second_copy(simclock, command):
+    run, backup = with_a_backup(simclock, "measured")
+    disks = shutil.copytree(run.dir, simclock.fresh_path("disks"))
+    take_disks(run.dir, backup, [0, 1, 2])
+    assert run.summary["copies"] == 2
+    failed = simclock(command, run.dir, status=1)
+    assert "two histories" in failed.stderr and "Saved on two hosts" not in failed.stdout + failed.stderr
+    assert run.summary["copies"] == 1
+    take_disks(run.dir, disks, [0, 1, 2])
+    assert interrupted(saves_more(simclock.start_resume(run.dir))).summary["copies"] == 2
+
+
 def test_disks_that_were_rolled_back_take_nothing_from_what_the_folder_knows_was_saved(simclock):
     run, backup = with_a_backup(simclock, "free")
     take_disks(run.dir, backup, [0, 1, 2])

@@ -104,6 +104,18 @@ def test_collecting_from_damaged_logs_leaves_the_folders_copy_sound(simclock, ma
     assert rig.resume(run.dir, host_timeout="5s").wait().summary["copies"] == 2
 
 
+def test_a_resume_that_fails_for_a_checkpoint_still_counts_the_copies_of_the_logs(simclock, make_rig):
+    rig = make_rig(2)
+    run = stopped_at_a_checkpoint(rig, spread(cpu="measured"))
+    for file in [*folder_of(rig, 1, run).glob("records/*-host*.log"), *pieces_on(rig, rig.hosts, run)]:
+        file.unlink()
+    for host in rig.hosts:
+        rig.start_agent(host)
+    failed = rig.resume(run.dir, host_timeout="1s").wait(1)
+    assert "both copies of checkpoints/" in failed.summary["reason"]
+    assert failed.summary["copies"] == 1 and "Saved on two hosts" not in failed.said
+
+
 def new_run_stopped_early(simclock, rig, run):
     """It has taken its id, and is held before it can have recorded again what was saved."""
     old_id = run.summary["run"]
