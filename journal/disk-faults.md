@@ -51,3 +51,8 @@ against the binomial law, and that no sector holds anything but its old or its n
 
 A review ran logs that sync by `fdatasync`, `msync`, `O_DIRECT` and io_uring under drawn kills, crashes, pauses and errors, in each mode, with eight
 seeds. Nothing confirmed was lost. Its first alarm was the test's own mistake: after a `crash`, it trusted a record that was only in the cache.
+
+## A second tear lost what the first had kept
+
+The outside checker found it, on seed 21170. Sectors that survived a torn `kill` made the file longer, but its undo log kept the size from before, so the next
+`kill` cut the file back to that, even after a sync. The log now takes the size that the tear leaves. The test is `test_what_survived_a_torn_power_loss_survives_the_next`.

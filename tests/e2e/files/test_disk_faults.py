@@ -165,3 +165,23 @@ def test_what_cannot_be_done_is_refused(simclock, keys, event, words):
     events = [{"at": "1s", "guest": "a", "set": {"disk": event}}] if event else []
     scenario = {"duration": "2s", "guests": {"a": {"run": "true", **keys}}, "events": events}
     assert words in simclock("check", simclock.scenario_file(scenario), status=2).stderr
+
+
+@pytest.mark.parametrize("sync", ["os.fsync(log)", "pass"])
+def test_what_survived_a_torn_power_loss_survives_the_next(simclock, sync):
+    script = f"""
+import os, time, zlib
+log = os.open("log", os.O_RDWR | os.O_CREAT | os.O_APPEND)
+found = os.pread(log, 1 << 20, 0)
+print(len(found.rstrip(b"b\\0")), zlib.crc32(found.rstrip(b"b\\0")), flush=True)
+os.fsync(os.open(".", os.O_RDONLY))
+{sync}
+os.write(log, b"b" * 100 if found else b"a" * 65536)
+time.sleep(99)
+"""
+    guest = {"run": ["/usr/bin/python3", "-c", script], "disk": {"crash": "torn"}, "expect": "running"}
+    events = [{"at": at, "kill": "db", "for": "100ms"} for at in ("1s", "2s")]
+    _, first, second = (
+        simclock.run({"duration": "3s", "guests": {"db": guest}, "events": events}).stdout("db").splitlines()
+    )
+    assert first == second != "0 0"

@@ -42,6 +42,8 @@ class UndoLog {
   void abandon(Mark mark);
 
   void roll_back(Contents& file, const RoomVisitor& restore_room);
+  // Just after that, for a file in which some of the unsynced bytes have survived.
+  void take_as_synced(const Contents& file) { synced_size_ = file.size(); }
   // Puts back some bytes alone. They stay in the log.
   void put_back(Contents& file, FileRange range) const;
   // Flips bits in every version of that byte that it has saved.

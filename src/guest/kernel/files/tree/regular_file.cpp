@@ -746,6 +746,9 @@ void RegularFile::lose_unsynced_changes(const std::optional<guest::Tear>& tear) 
   }
   if (torn) {
     torn->put_into(contents_, [&](uint64_t start, uint64_t end) { own.note_data(own.touched_by(start, end - start)); });
+    if (undo_) {
+      undo_->take_as_synced(contents_);
+    }
   }
   ordered_data_->lose_power();
   contents_.clear_tail();
