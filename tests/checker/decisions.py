@@ -20,6 +20,11 @@ def matches_of(evidence, watch):
                 yield output.time, guest
 
 
+def last_to_print(evidence, pick):
+    lines = (line for line in matches_of(evidence, pick["watch"]) if line[0] < pick["at_ns"] - INTERVAL)
+    return max(lines, default=(0, None))[1]
+
+
 def time_of_sign(evidence, sign):
     if "watch" in sign:
         return min((time for time, _ in matches_of(evidence, sign["watch"])), default=NEVER)
@@ -36,11 +41,7 @@ def events_that_happen(evidence):
     def timed(thing):
         return thing | {"at_ns": cues[thing["cue"]] + thing["delay_ns"]} if "cue" in thing else thing
 
-    def picked_by(pick):
-        lines = (line for line in matches_of(evidence, pick["watch"]) if line[0] < pick["at_ns"] - INTERVAL)
-        return max(lines, default=(0, None))[1]
-
-    picked = [picked_by(timed(pick)) for pick in run.get("picks", [])]
+    picked = [last_to_print(evidence, timed(pick)) for pick in run.get("picks", [])]
     for number, guest in enumerate(run["guests"]):
         own = (timed(event) for event in guest["events"] if "pick" not in event or picked[event["pick"]] == number)
         yield sorted((event for event in own if event["at_ns"] < NEVER), key=lambda event: event["at_ns"])

@@ -4,8 +4,8 @@ import subprocess
 
 import pytest
 
+from checker.decisions import last_to_print
 from checker.evidence import Evidence
-from checker.outages import last_to_print
 from support.harness import PATIENCE, wait_for
 from support.printing import measured, shell
 
