@@ -110,6 +110,28 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [tests-changed-in-0.7.0](tests-changed-in-0.7.0.md): a review of each changed test, and why one seed cannot judge an incast.
 - [promise-checks](promise-checks.md): each check's trials, and what broke.
 
+## Left undone
+
+Speed, large state, scale, verdicts and the manual's rewrite have not been begun. Of 0.7.0's own work:
+
+- **`cpu: free` is slower than in 0.6.0 for pure computing,** by 1.1 to 1.7 times, and by 2.2 for a loop of clock reads. Corvid under it is 1.4 times faster.
+- **corvid-wan is about 5% slower** in the loaded phase, with the same CPU time a packet over the whole run. The cause was not traced. The suspects are the second
+  step that each received packet now takes, and one more instruction in each translated call.
+- **The README's known issues.** Short spells of misses, and locks whose waiters count, had attempts that failed. A wild store above 5.5 GiB, the digests of `when`
+  against `at`, and a host that keeps restarting without room for a checkpoint each have a design left to try. A slow, finite walk in a free VM is a regression.
+- **Parity stays,** so the cluster's code grew. A plain `resume` on rolled-back disks repeats, and does not refill. A `resume` with no majority leaves `copies` as it
+  was. A `resume --as-new-run` that is killed leaves its folder on the hosts. From a host's fifth self-reported fault in a row, a run may need a `resume`.
+  `seed_choice.cpp` has two checks that overlap.
+- **ext4** keeps the unsynced bytes of a page at which a file was truncated or extended, and a process guest does not: 5 of 60 drawn sequences, and no expected
+  failure holds it. Writes beside syncs take 0.3 to 1.7 times a VM's. `sync_file_range` reports no failed write.
+- **Images:** no real Alpine, distroless or gosu image was tried, and 1 GB was timed in place of 2. There is no `/proc` in a `chroot`, and no file capabilities.
+  Studies with a rebuilt image, and moves with one, have had little testing.
+- **Compose:** a volume cannot pass from a finished service to a later one. Links in a bound folder become copies, and an image's digest is not checked. The Ceph example
+  ran with 10 OSDs only. Neither it nor Patroni's runs in CI, and their `make-image` scripts were not run as written.
+- **Not built:** a second NIC, a buffer that a rack's downlinks share, routers' ICMP errors, and the parts of `io_uring` that the manual lists.
+- **Tests:** about 50 templates and fragments of C are still strings in `tests/e2e`. Many new tests were looped fewer than 20 times, and only under load. NFS, cgroup v1
+  and the global memory settings were tried through mocks. At a load average of 170, two fault tests ran out of patience; both passed at 100.
+
 ## Bugs
 
 Each entry says how the bug showed, its cause, the fix, the test, the tries that failed and the cost. The README lists

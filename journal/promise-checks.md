@@ -358,3 +358,6 @@ may run on without their coordinator until they miss it, so the rig counts only 
 - Real machines. Hosts shared one kernel and one CPU, the trials' disks were in memory, and power cuts were modelled from their syncs.
 - Large runs, but for those six of Corvid, and a real shortage of memory.
 - Rare races. A seed fixes the faults but not their instants, so a seed that passes again proves little by itself.
+
+Both causes of 0.7.0's first check were mended: see [refilling](refilling-hosts.md). On that build, 16 trials that were aimed at them were sound. The other new seeds,
+from 21101, found one more breach, [in torn writes](disk-faults.md#a-second-tear-lost-what-the-first-had-kept), which is mended too.
