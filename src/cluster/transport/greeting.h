@@ -16,7 +16,7 @@
 namespace simclock::cluster {
 
 // Comes first in a greeting, and changes whenever any message does.
-inline constexpr uint32_t kWireVersion = 7;
+inline constexpr uint32_t kWireVersion = 8;
 
 // Answered with Facts. The caller may then hang up, or send Join.
 struct Inquiry {
