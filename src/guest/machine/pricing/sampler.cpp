@@ -35,6 +35,11 @@ constexpr Work kSavedForNewStretch = 12 * kCostOfASample;
 constexpr int32_t kPausesOfAWait = kInstructionsInASample / 8;
 constexpr int32_t kMostKeptThroughAWait = 8 * kNoCorrection;
 constexpr int64_t kLargestFactor = 1 << 29;
+// A thread mostly waits if its own code has less than this share of the time, in brief spells. Its samples then come
+// ever more rarely, since its correction matters little, and each holds up every worker that waits for this one.
+constexpr int64_t kShareOfOneThatWaits = 40;
+constexpr Duration kFirstRest = 10ms;
+constexpr Duration kLongestRest = 10s;
 
 }  // namespace
 
@@ -129,6 +134,10 @@ struct Sampler::Samples final : InstructionObserver {
   DearLoops loops;
   Work check_gap = 0;  // What `until_check_` was last set to.
   Instant last_attended;
+  Instant last_taken;
+  Duration rest = kFirstRest;
+  bool mostly_waits = false;
+  uint32_t calls = 0;  // When that was judged.
   Work saved = kMostSaved;
   Work since_regular = 0;
   uint64_t regular_count = 0;
@@ -160,7 +169,8 @@ void Sampler::end_loops_in_sample() {
 void Sampler::check(uint64_t place) {
   Samples& samples = *samples_;
   charge_for_loop_at(place);
-  if (observer_ == nullptr && samples.loops.wants_timing(place)) {
+  const bool may_time = !samples.mostly_waits || stretch_ >= kBetweenStops;
+  if (observer_ == nullptr && may_time && samples.loops.wants_timing(place)) {
     samples.begin(place, true);
     observer_ = &samples;
     is_timing_loop_ = true;
@@ -203,6 +213,11 @@ void Sampler::attend(const Slot& slot, uint64_t place, Instant now, Change chang
   }
   const bool begins_long_stretch = until_next_ > 0 && change == Change::kNone;
   const Work passed = samples.gap - until_next_;
+  if (passed >= kFirstGap / 2) {
+    const uint32_t calls = calls_ - std::exchange(samples.calls, calls_);
+    samples.mostly_waits = passed < calls * (kBetweenStops / 2) &&
+                           kShareOfOneThatWaits * 1ms * passed / kCostOfASample < now - samples.last_attended;
+  }
   const int64_t earned_by_waiting = (now - std::exchange(samples.last_attended, now)) / kWaitThatEarnsASample;
   samples.saved = std::min(samples.saved + passed + earned_by_waiting * kCostOfASample, kMostSaved);
   samples.since_regular += passed;
@@ -228,7 +243,16 @@ void Sampler::attend(const Slot& slot, uint64_t place, Instant now, Change chang
                           ? kSavedForGraveDoubt
                       : has_sampled ? kSavedForSlightDoubt
                                     : kSavedForNewStretch;
-  if ((!has_sampled || doubt != Correction::Doubt::kNone) && samples.saved >= needed && !is_in_dear_loop) {
+  const bool may_sample = !samples.mostly_waits || is_in_long_stretch_ || now - samples.last_taken >= samples.rest;
+  if (!may_sample && is_regular) {
+    samples.since_regular = 0;
+    until_next_ = samples.gap = regular_gap;
+    return;
+  }
+  if ((!has_sampled || doubt != Correction::Doubt::kNone) && samples.saved >= needed && !is_in_dear_loop &&
+      may_sample) {
+    samples.last_taken = now;
+    samples.rest = std::min(2 * samples.rest, kLongestRest);
     samples.saved -= kCostOfASample;
     samples.since_regular = is_regular ? 0 : samples.since_regular;
     samples.regular_count += is_regular ? 1 : 0;
