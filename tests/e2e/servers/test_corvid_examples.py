@@ -51,6 +51,18 @@ def test_the_stores_clients_notice_a_wrong_value(simclock):
     assert any("a wrong or stale answer for key 0" in run.stderr(f"client{client}") for client in range(6))
 
 
+def test_the_mesh_fails_over_after_redis_own_timeout_and_keeps_every_key(simclock):
+    metrics = simclock.run(CORVID / "mesh.yaml", set="vars.nodes=12").summary["metrics"]
+    assert metrics["keys_checked"] == 16384
+    assert 15 < metrics["unserved_s"] < 90
+
+
+def test_the_meshs_watcher_notices_a_missing_key(simclock):
+    vandal = "guests.vandal={start: 40s, run: redis-cli -h doomed0 flushall}"
+    run = simclock.run(CORVID / "mesh.yaml", set=["vars.nodes=8", vandal], status=1)
+    assert "replica0 answered GET" in run.stderr("watcher")
+
+
 def test_etcd_has_no_election_or_expiry_of_its_own(simclock):
     run = simclock.run(CORVID / "etcd.yaml", set=["vars.groups=2", "vars.seconds=20"], cores=1)
     for holder in range(6):
