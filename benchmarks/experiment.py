@@ -2,6 +2,7 @@
 
 import bisect
 import json
+import os
 import resource
 import shutil
 import subprocess
@@ -14,7 +15,7 @@ from pathlib import Path
 from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
-SIMCLOCK = ROOT / "build/bin/simclock"
+SIMCLOCK = Path(os.environ.get("SIMCLOCK", ROOT / "build/bin/simclock"))
 # Where the Corvid scenarios' loaded phase begins, in virtual seconds.
 LOADED_FROM = 2
 

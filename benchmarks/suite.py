@@ -14,6 +14,7 @@ from pathlib import Path
 from experiment import LOADED_FROM, ROOT, Figures, Options, Results, experiment, setting
 from irregular_graph import write_irregular_graph
 from memory import Sample, sample_until
+from native_twins import copies, postgresql, twins_folder, zookeeper
 from stragglers import crowded_host, hot_servers, straggler
 
 
@@ -38,6 +39,14 @@ def loaded_figures(results: Results, start: float = LOADED_FROM, until: float = 
     }
 
 
+def whole_figures(results: Results) -> Figures:
+    return {
+        "whole command, s": results.wall_seconds,
+        "CPU, s": results.cpu_seconds,
+        "virtual time, s": results.summary["virtual_seconds"],
+    }
+
+
 def corvid(scenario: str, options: Options) -> Figures:
     with experiment(scenario, hosts(options, ONE_MACHINE)) as results:
         packets = results.summary["packets"]["sent"]
@@ -57,7 +66,31 @@ def dc(options: Options) -> Figures:
 
 def store(options: Options) -> Figures:
     with experiment("corvid/store.yaml", hosts(options, ONE_MACHINE)) as results:
-        return loaded_figures(results, start=8, until=18)
+        return loaded_figures(results, start=8, until=18) | whole_figures(results)
+
+
+def mesh(options: Options) -> Figures:
+    with experiment("corvid/mesh.yaml", [*setting("vars.nodes=250"), *hosts(options, ONE_MACHINE)]) as results:
+        return whole_figures(results)
+
+
+def ceph(options: Options) -> Figures:
+    """Needs the image that examples/corvid/ceph/make-image makes."""
+    with experiment("corvid/ceph.yaml", hosts(options, ONE_MACHINE)) as results:
+        return whole_figures(results)
+
+
+def pairs(options: Options) -> Figures:
+    gigabytes = 128 * 50 / 1000
+    figures = {}
+    with twins_folder() as folder:
+        for mtu in 1500, 9000:
+            with experiment(
+                str(folder / "pairs.yaml"), [*setting(f"network.mtu={mtu}"), *hosts(options, ONE_MACHINE)]
+            ) as results:
+                figures[f"MTU {mtu}: CPU a GB, s"] = results.cpu_seconds / gigabytes
+                figures[f"MTU {mtu}: wall time a GB, s"] = results.wall_seconds / gigabytes
+    return figures
 
 
 def incast(options: Options) -> Figures:
@@ -210,10 +243,11 @@ def hour(options: Options) -> Figures:
         return figures
 
 
-TARGETS = (hello, wan, dc, store, incast, trace_cost, checkpoint_cost, crash, straggler)
+TARGETS = (hello, wan, dc, store, mesh, pairs, incast, trace_cost, checkpoint_cost, crash, straggler)
+TWINS = (zookeeper, postgresql, copies)
 BREADTH = (crowded_host, hot_servers, wan_windows, dc_windows, ten_cells, irregular, link_failures, idle, bulk, hour)
 BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
-    benchmark.__name__: benchmark for benchmark in (*TARGETS, *BREADTH)
+    benchmark.__name__: benchmark for benchmark in (*TARGETS, *TWINS, *BREADTH, ceph)
 }
 
 
