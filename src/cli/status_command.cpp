@@ -15,7 +15,7 @@ namespace simclock::cli {
 namespace {
 
 // A few seconds of lines.
-constexpr uint64_t kRecentBytes = 8 << 10;
+constexpr uint64_t kRecentBytes = 16 << 10;
 
 void print_holdups(const std::vector<cluster::ProgressLine>& recent) {
   std::map<std::string, size_t> lines_by_holder;
@@ -30,6 +30,27 @@ void print_holdups(const std::vector<cluster::ProgressLine>& recent) {
         *std::ranges::max_element(lines_by_holder, {}, [](const auto& each) { return each.second; });
     fmt::print("The clock has been held back most by {}: {}% of the last {:.1f} s.\n", holder,
                100 * lines / recent.size(), recent.back().wall_seconds - recent.front().wall_seconds);
+  }
+}
+
+std::string list_shares(const cluster::WallTimeUse::Seconds& seconds, double total, size_t most) {
+  std::vector<std::string> items;
+  for (const auto& [name, part] : cluster::largest_of(seconds, most)) {
+    if (items.empty() || part >= total / 100) {
+      items.push_back(fmt::format("{} {:.0f}%", records::harmless(name), 100 * part / total));
+    }
+  }
+  return fmt::format("{}", fmt::join(items, ", "));
+}
+
+void print_wall_time(const cluster::WallTimeUse& use, std::string_view which) {
+  constexpr size_t kMostGuests = 5;
+  if (use.total() > 0) {
+    fmt::print("{} {:.1f} s of wall time went to: {}.\n", which, use.total(),
+               list_shares(use.by_cause, use.total(), use.by_cause.size()));
+  }
+  if (use.total() > 0 && !use.by_guest.empty()) {
+    fmt::print("The guests that took most of it: {}.\n", list_shares(use.by_guest, use.total(), kMostGuests));
   }
 }
 
@@ -54,7 +75,13 @@ void print_status(const std::filesystem::path& results) {
       recent.back().held_by_host = recent.back().note = "";
     }
     fmt::print("{}\n", describe_progress(recent.back(), recent.front(), *summary));
-    if (live) {
+    cluster::WallTimeUse lately;
+    for (const cluster::ProgressLine& line : recent) {
+      lately.add(line.wall_time);
+    }
+    const bool has_concluded = summary->status != "running";
+    print_wall_time(has_concluded ? folder.usage().wall_time : lately, has_concluded ? "Its" : "The last");
+    if (live && summary->hosts > 1) {
       print_holdups(recent);
     }
   }

@@ -15,6 +15,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/task.h"
 #include "engine/images/pack.h"
 #include "engine/planner.h"
 #include "guest/guest.h"
@@ -139,8 +140,9 @@ struct WorkerProgress {
   std::optional<GuestId> creeping;      // A guest that spins, and whose clock hardly moves.
   Duration crept_for{};                 // Wall time in which it has held its worker.
   uint64_t host_delays = 0;             // It rises some times a second while only the host makes `running` slow.
+  Task task = Task::kStarting;
   SIMCLOCK_FIELDS(worker, clock, packets_sent, waited, spun, waiting_for, running, grants, pulse, creeping, crept_for,
-                  host_delays)
+                  host_delays, task)
 };
 
 // A line of strace.

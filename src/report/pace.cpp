@@ -24,6 +24,7 @@ struct Progress {
 
 Progress read_progress(std::istream& file) {
   Progress progress;
+  decltype(Progress::held_by) by_samples;
   // A last line without its newline is still being written.
   for (std::string text; std::getline(file, text) && !file.eof();) {
     const Json line = Json::parse(text, nullptr, false);
@@ -35,11 +36,21 @@ Progress read_progress(std::istream& file) {
         progress.moments.emplace_back(Moment{std::max(last.wall_seconds, line.value("wall_seconds", 0.0)),
                                              std::max(last.reached, at_ns(line.value("virtual_ns", int64_t{0}))),
                                              at_ns(line.value("saved_until_ns", int64_t{0}))});
+    for (const std::string kind : {"cause", "guest"}) {
+      const Json sampled = line.value(Json::json_pointer("/wall_time/by_" + kind), Json::object());
+      for (const auto& [name, seconds] : sampled.items()) {
+        by_samples[kind][name] += seconds.get<double>();
+      }
+    }
     for (const std::string kind : {"host", "guest"}) {
       if (const std::string name = line.value("held_by_" + kind, ""); !name.empty()) {
         progress.held_by[kind][name] += now.wall_seconds - last.wall_seconds;
       }
     }
+  }
+  // Runs of releases up to 0.7.0 have no samples, and name only a guest that held its worker for long.
+  for (auto& [kind, seconds] : by_samples) {
+    progress.held_by[kind] = std::move(seconds);
   }
   return progress;
 }

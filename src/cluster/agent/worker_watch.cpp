@@ -6,6 +6,7 @@
 #include <sstream>
 #include <utility>
 
+#include "cluster/agent/hindrance.h"
 #include "cluster/agent/machine.h"
 #include "cluster/store/disk.h"
 
@@ -20,6 +21,9 @@ constexpr Duration kGapThatIsAnAbsence = 20ms;
 void WorkerWatch::glance(const engine::HostProgress& progress, WallTime now) {
   if (const Duration gap = now - std::exchange(glanced_at_, now); gap > kGapThatIsAnAbsence) {
     usage_.absent += gap;
+  }
+  if (!progress.workers.empty()) {
+    hindrances_.push_back(find_hindrance(progress));
   }
   for (const engine::WorkerProgress& worker : progress.workers) {
     if (worker.running) {
@@ -47,7 +51,7 @@ const WorkerUsage& WorkerWatch::measure() {
 }
 
 Heartbeat WorkerWatch::next_heartbeat(engine::HostProgress progress) {
-  return {std::move(progress), usage_, std::exchange(seen_running_, {})};
+  return {std::move(progress), usage_, std::exchange(seen_running_, {}), std::exchange(hindrances_, {})};
 }
 
 }  // namespace simclock::cluster

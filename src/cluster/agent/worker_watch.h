@@ -20,6 +20,7 @@ class WorkerWatch {
   WorkerUsage usage_;
   WorkerMemory memory_;
   std::vector<GuestId> seen_running_;
+  std::vector<Hindrance> hindrances_;
   WallTime glanced_at_ = WallClock::now();
 };
 

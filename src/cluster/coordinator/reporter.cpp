@@ -10,7 +10,10 @@
 namespace simclock::cluster {
 namespace {
 
+constexpr const char* kInterrupted = "interrupted, and taking a last checkpoint";
 constexpr double kSecondsBetweenLines = 0.1;
+constexpr double kSecondsBetweenAccounts = 1;
+constexpr size_t kMostGuestsInALine = 10;
 // Running hosts are heard from every 100 ms.
 constexpr Duration kSilenceWorthNaming = 700ms;
 
@@ -32,6 +35,18 @@ Summary with_outcome(Summary summary, const Outcome& outcome, const scenario::Sc
   add_backtraces(summary, scenario, results);
   describe_metrics(summary, scenario, results);
   return summary;
+}
+
+// What the time between two lines went on, unless the workers' own tasks tell that.
+std::optional<Task> task_of_whole_run(const ProgressLine& from, const ProgressLine& to) {
+  const bool awaits_a_host = !to.note.empty() && to.held_by_guest.empty() && !to.note.starts_with(kInterrupted);
+  if (awaits_a_host || to.activity == "recovering") {
+    return Task::kRecovering;
+  }
+  if (to.activity == "starting") {
+    return Task::kStarting;
+  }
+  return from.activity == "finishing" ? std::optional(Task::kFinishing) : std::nullopt;
 }
 
 // Rethrows the task's failure.
@@ -114,6 +129,7 @@ void Reporter::on_plan(const Hosts& members, const engine::Plan& plan) {
     summary_written_.wait();
   }
   board_.begin_epoch(plan);
+  hindrances_.begin_epoch(plan.shares_memory);
   for (HostId host = 0; host < hosts_.size(); ++host) {
     HostEntry& entry = hosts_[host];
     entry.guests = entry.workers = 0;
@@ -128,6 +144,7 @@ void Reporter::on_plan(const Hosts& members, const engine::Plan& plan) {
 
 void Reporter::on_heartbeat(HostId host, const Heartbeat& heartbeat, bool stalled) {
   board_.update(host, heartbeat.progress, stalled, WallClock::now());
+  hindrances_.add(host, heartbeat.hindrances);
   uint64_t& peak = usage_[host_name(host)].peak_memory_bytes;
   peak = std::max(peak, heartbeat.usage.memory_bytes);
 }
@@ -193,7 +210,7 @@ ProgressLine Reporter::describe_now(const Leader& leader) const {
   }
   blame(line, leader);
   if (leader.is_interrupted() && !leader.verdict()) {
-    line.note = "interrupted, and taking a last checkpoint" + (line.note.empty() ? "" : "; " + line.note);
+    line.note = kInterrupted + (line.note.empty() ? "" : "; " + line.note);
   }
   return line;
 }
@@ -214,8 +231,22 @@ void Reporter::tick(const Leader& leader) {
     refresh_summary(leader);
     write_summary_in_background();
   }
-  folder_.append(last_line_ = line);
+  append(line, false);
   observer_.on_progress(line, summary_);
+}
+
+void Reporter::append(ProgressLine line, bool is_last) {
+  WallTimeUse shares = hindrances_.take_shares();
+  if (const std::optional<Task> task = task_of_whole_run(last_line_, line)) {
+    shares = {{{cause_name(*task), 1}}};
+  }
+  for (WallTimeUse* sum : {&wall_time_, &untold_wall_time_}) {
+    sum->add(shares, line.wall_seconds - last_line_.wall_seconds);
+  }
+  if (is_last || untold_wall_time_.total() >= kSecondsBetweenAccounts) {
+    line.wall_time = std::exchange(untold_wall_time_, {}).abridged(kMostGuestsInALine);
+  }
+  folder_.append(last_line_ = std::move(line));
 }
 
 // A slow disk must not keep this thread from the hosts.
@@ -241,6 +272,13 @@ void Reporter::refresh_summary(const Leader& leader) {
 
 void Reporter::write_usage() const {
   Usage usage{.guests = outcome_ ? guest_usage(*outcome_, scenario_) : std::vector<Usage::Guest>{}};
+  WallTimeUse wall_time = folder_.wall_time_until(earlier_.wall_seconds);
+  // A coordinator that was killed has not told of its last moments.
+  if (const double untold = earlier_.wall_seconds - wall_time.total(); untold > 1e-4) {
+    wall_time.by_cause[cause_name(Task::kRecovering)] += untold;
+  }
+  wall_time.add(wall_time_);
+  usage.wall_time = wall_time.abridged(scenario_.guests.size());
   std::map<HostId, Duration> waited = board_.waited();
   for (HostId host = 0; host < hosts_.size(); ++host) {
     const auto found = usage_.find(host_name(host));
@@ -279,7 +317,7 @@ Summary Reporter::conclude(const Leader& leader, Verdict verdict, const Shown& s
   }
   summary_written_ = {};
   try {
-    folder_.append(last_line_ = describe_now(leader));
+    append(describe_now(leader), true);
     write_usage();
   } catch (const std::system_error& error) {
     warn(error.what());

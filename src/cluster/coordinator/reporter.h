@@ -5,6 +5,7 @@
 #include <map>
 
 #include "cluster/coordinator/account.h"
+#include "cluster/coordinator/hindrance_tally.h"
 #include "cluster/coordinator/progress_board.h"
 #include "cluster/protocol/leader.h"
 #include "cluster/results/results_folder.h"
@@ -49,6 +50,8 @@ class Reporter {
   void blame(ProgressLine& line, const Leader& leader) const;
   [[nodiscard]] double wall_seconds() const { return earlier_.wall_seconds + in_seconds(WallClock::now() - began_); }
   [[nodiscard]] std::optional<HostId> longest_stalled(const Leader& leader) const;
+  // Accounts for the wall time since the last line too.
+  void append(ProgressLine line, bool is_last);
   void refresh_summary(const Leader& leader);
   void write_summary_in_background();
   void write_usage() const;
@@ -63,6 +66,9 @@ class Reporter {
   uint64_t earlier_messages_;
   ProgressBoard board_;
   ProgressLine last_line_;
+  HindranceTally hindrances_{scenario_};
+  WallTimeUse wall_time_;
+  WallTimeUse untold_wall_time_;  // The part of that which is in no line yet.
   bool summary_is_stale_ = true;
   std::optional<Ledger> shown_ledger_;
   std::optional<Outcome> outcome_;

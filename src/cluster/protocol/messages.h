@@ -233,11 +233,19 @@ struct WorkerUsage {
   SIMCLOCK_FIELDS(memory_bytes, running, queued, absent)
 };
 
+// What a host's clock was waiting for at one moment.
+struct Hindrance {
+  Task task = Task::kStarting;
+  std::optional<GuestId> guest;
+  SIMCLOCK_FIELDS(task, guest)
+};
+
 struct Heartbeat {
   engine::HostProgress progress;
   WorkerUsage usage;
   std::vector<GuestId> seen_running;  // At each look since the last heartbeat: a profile of the guests.
-  SIMCLOCK_FIELDS(progress, usage, seen_running)
+  std::vector<Hindrance> hindrances;  // At the same looks.
+  SIMCLOCK_FIELDS(progress, usage, seen_running, hindrances)
 };
 
 // Of a traced guest that has long held its worker. They may never be saved.

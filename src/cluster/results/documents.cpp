@@ -43,11 +43,12 @@ SIMCLOCK_JSON_KEYS(Summary, run, status, reason, digest, virtual_seconds, wall_s
                    machines_with_copies, recoveries, warnings, metrics, events, corrupted, events_after_end, ended,
                    duration_ns, checkpoint_ns, epoch, build, cluster_file)
 SIMCLOCK_JSON_KEYS(HostEntry, name, address, data_dir, guests, workers, state, pid)
+SIMCLOCK_JSON_KEYS(WallTimeUse, by_cause, by_guest)
 SIMCLOCK_JSON_KEYS(ProgressLine, wall_seconds, virtual_ns, saved_until_ns, packets, checkpoint_ns, epoch, activity,
-                   held_by_host, held_by_guest, note)
+                   held_by_host, held_by_guest, note, wall_time)
 SIMCLOCK_JSON_KEYS(Usage::Guest, name, system_calls, tcp_retransmits, tcp_timeouts, kernel_bytes, real_cpu_seconds)
 SIMCLOCK_JSON_KEYS(Usage::Host, name, waited_seconds, held_back_seconds, peak_memory_bytes)
-SIMCLOCK_JSON_KEYS(Usage, guests, hosts)
+SIMCLOCK_JSON_KEYS(Usage, guests, hosts, wall_time)
 
 template <class Document>
 std::string to_json_text(const Document& document, int indent) {
@@ -57,6 +58,11 @@ std::string to_json_text(const Document& document, int indent) {
       if (host["pid"] == 0) {
         host.erase("pid");
       }
+    }
+  }
+  if constexpr (std::is_same_v<Document, ProgressLine>) {
+    if (document.wall_time.by_cause.empty()) {
+      json.erase("wall_time");
     }
   }
   // Warnings may quote a guest, whose bytes need not be text.

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/packet.h"
+#include "cluster/results/wall_time.h"
 
 namespace simclock::cluster {
 
@@ -112,7 +113,8 @@ struct ProgressLine {
   std::string activity;  // "starting", "running", "recovering" or "finishing".
   std::string held_by_host;
   std::string held_by_guest;
-  std::string note;  // For people: what is amiss, if anything.
+  std::string note;       // For people: what is amiss, if anything.
+  WallTimeUse wall_time;  // Since the last line that has it. Left out if empty.
 };
 
 // usage.json
@@ -134,6 +136,7 @@ struct Usage {
 
   std::vector<Guest> guests;
   std::vector<Host> hosts;
+  WallTimeUse wall_time;
 };
 
 // For the four documents above; hosts.json is a vector. `indent` -1 gives one line.

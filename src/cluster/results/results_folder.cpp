@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <fstream>
 #include <sstream>
 
 #include "base/anchored.h"
@@ -41,6 +42,14 @@ std::string tail_of(const fs::path& file, uint64_t bytes) {
 
 // A power loss can leave blocks of zeros in a file that was not synced.
 bool has_zeros(std::string_view text) { return text.find('\0') != std::string_view::npos; }
+
+// Nothing if it is being written, or a crash has torn it. No result rests on it.
+std::optional<ProgressLine> parse_progress_line(const std::string& text) try {
+  const bool may_be_whole = text.starts_with("{\"") && !has_zeros(text);
+  return may_be_whole ? std::optional(from_json_text<ProgressLine>(text, kProgress)) : std::nullopt;
+} catch (const InputError&) {
+  return std::nullopt;
+}
 
 // As local agents leave it if their command is killed before it has given them anything.
 bool is_unused_data(const fs::path& agents) try {
@@ -209,17 +218,27 @@ std::vector<ProgressLine> ResultsFolder::recent_progress(uint64_t bytes) const {
   std::vector<ProgressLine> lines;
   std::istringstream tail(tail_of(path() / kProgress, bytes));
   for (std::string line; std::getline(tail, line);) {
-    try {
-      if (line.starts_with("{\"") && !has_zeros(line)) {
-        lines.push_back(from_json_text<ProgressLine>(line, path() / kProgress));
-      }
-    } catch (const InputError&) {
-      // It is being written, or a crash has torn it. No result rests on it.
+    if (auto parsed = parse_progress_line(line)) {
+      lines.push_back(std::move(*parsed));
     }
   }
   // A power loss can leave any number of zeros after the last whole line.
   const bool has_more = stamp_of(path() / kProgress).value_or(FileStamp{}).size > bytes;
   return lines.empty() && has_more ? recent_progress(2 * bytes + 1) : lines;
+}
+
+WallTimeUse ResultsFolder::wall_time_until(double wall_seconds) const {
+  WallTimeUse sum;
+  std::ifstream file(anchored::Path(path() / kProgress).c_str());
+  for (std::string text; std::getline(file, text);) {
+    // Nine lines in ten have none, and a long run has a million.
+    const auto line = text.find("\"wall_time\"") != std::string::npos ? parse_progress_line(text) : std::nullopt;
+    if (line && line->wall_seconds > wall_seconds) {
+      break;
+    }
+    sum.add(line ? line->wall_time : WallTimeUse{});
+  }
+  return sum;
 }
 
 void ResultsFolder::reserve_space() const {

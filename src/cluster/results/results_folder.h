@@ -42,6 +42,8 @@ class ResultsFolder {
   // Up to `bytes` from the end of progress.jsonl, in whole lines. More, if those hold none.
   [[nodiscard]] std::vector<ProgressLine> recent_progress(uint64_t bytes) const;
   [[nodiscard]] ProgressLine last_progress() const;
+  // The sum over the lines of progress.jsonl up to that moment.
+  [[nodiscard]] WallTimeUse wall_time_until(double wall_seconds) const;
 
   // Keeps room for the last summary, so that a full disk can still be reported.
   void reserve_space() const;

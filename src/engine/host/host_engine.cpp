@@ -170,6 +170,7 @@ HostProgress HostEngine::progress() const {
         .creeping = creeping == Desk::kNoGuest ? std::nullopt : std::optional(creeping),
         .crept_for = desk.crept_for.load(),
         .host_delays = desk.host_delays.load(),
+        .task = waiting_for == worker ? Task::kCoordinator : process.task(),
     });
   }
   return progress;

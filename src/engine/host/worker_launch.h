@@ -13,6 +13,7 @@ enum WorkerDescriptor : int {
   kJobFile,          // An encoded HostJob.
   kExchangeMemory,
   kRelayBell,
+  kTaskMemory,
 };
 
 void write_frame(const FileDescriptor& socket, const std::string& frame);

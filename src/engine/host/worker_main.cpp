@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/serialize.h"
+#include "engine/host/shared_task.h"
 #include "engine/host/worker_launch.h"
 #include "engine/worker/worker.h"
 
@@ -22,6 +23,8 @@ class SocketLine final : public AgentLine {
 };
 
 [[noreturn]] void simulate(WorkerId id, AgentLine& agent, const PrepareGuests& prepare_guests) {
+  const SharedTask task{FileDescriptor(kTaskMemory)};
+  current_task = &task.cell();
   auto job = decode<HostJob>(read_file(fmt::format("/proc/self/fd/{}", kJobFile)));
   const Exchange::Descriptors descriptors{FileDescriptor(kExchangeMemory), FileDescriptor(kRelayBell)};
   Exchange exchange(job.plan, job.host, descriptors);
@@ -44,7 +47,9 @@ class SocketLine final : public AgentLine {
   // The worker has compiled its share.
   layout.routes = {};
   malloc_trim(0);
+  *current_task = Task::kKeepingStep;
   worker.run();
+  *current_task = Task::kFinishing;
   exchange.core_scheduler().leave(exchange.local_index_of(id));
   // Taking the guests apart would only keep the user waiting.
   _exit(0);

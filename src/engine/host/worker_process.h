@@ -4,8 +4,10 @@
 
 #include <atomic>
 #include <functional>
+#include <memory>
 #include <thread>
 
+#include "engine/host/shared_task.h"
 #include "engine/sync/exchange.h"
 #include "engine/worker/agent_line.h"
 
@@ -24,6 +26,7 @@ class WorkerProcess {
 
   [[nodiscard]] WorkerId worker() const { return worker_; }
   [[nodiscard]] pid_t pid() const { return pid_; }
+  [[nodiscard]] Task task() const { return std::min(task_->cell().load(), Task::kKeepingStep); }
   // If not, it has ended, or may be waiting for its last event to be taken.
   [[nodiscard]] bool is_listened_to() const { return listening_; }
 
@@ -34,6 +37,7 @@ class WorkerProcess {
   WorkerId worker_;
   FileDescriptor socket_;
   FileDescriptor last_words_;  // Its standard error.
+  std::unique_ptr<SharedTask> task_;
   pid_t pid_ = 0;
   std::atomic<bool> killed_{false};
   std::atomic<bool> listening_{true};

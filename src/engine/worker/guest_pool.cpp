@@ -7,6 +7,7 @@
 #include "base/coarse_clock.h"
 #include "base/error.h"
 #include "base/prefetch.h"
+#include "base/task.h"
 
 namespace simclock::engine {
 
@@ -133,6 +134,7 @@ void GuestPool::tell_pick(scenario::PickId pick) {
 }
 
 void GuestPool::grant(uint32_t local, Instant horizon) {
+  const Doing doing(Task::kKernel);
   running_ = local;
   recorder_.prefetch_guest(local);
   prefetcher_.advance(horizon);

@@ -1,6 +1,7 @@
 #include "engine/worker/segment_cutter.h"
 
 #include "base/coarse_clock.h"
+#include "base/task.h"
 
 namespace simclock::engine {
 namespace {
@@ -40,6 +41,7 @@ SegmentCutter::SegmentCutter(WorkerId worker, Instant from, records::Recorder& r
       cut_at_(coarse_wall_time()) {}
 
 void SegmentCutter::record_interval() {
+  const Doing doing(Task::kRecords);
   forwarder_.sample_busy_ports();
   forwarder_.record_samples(recorder_, interval_);
   recorder_.close_interval(interval_);
@@ -72,6 +74,7 @@ void SegmentCutter::date_sightings() {
 }
 
 void SegmentCutter::cut() {
+  const Doing doing(Task::kRecords);
   date_sightings();
   agent_.report(Recorded{worker_, recorder_.take_segment(interval_), std::exchange(sightings_, {})});
   cut_until_ = interval_;
@@ -79,6 +82,7 @@ void SegmentCutter::cut() {
 }
 
 void SegmentCutter::finish(GuestPool& guests, Instant end) {
+  const Doing doing(Task::kFinishing);
   if (entered_) {
     record_interval();
   }

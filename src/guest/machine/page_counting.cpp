@@ -9,6 +9,7 @@
 
 #include <utility>
 
+#include "base/task.h"
 #include "guest/machine/address_space.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/own_pages.h"
@@ -35,6 +36,7 @@ int64_t faults_of_this_process() {
 }  // namespace
 
 void AddressSpace::for_each_uncounted(Range range, int holder, const std::function<void(Range)>& visit) const {
+  const Doing doing(Task::kPricing);
   // A child that has yet to run still has pages that its fork leaves out.
   if (host_->newly_forked) {
     return;

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/task.h"
 #include "guest/machine/cpu/host_cpu.h"
 #include "guest/machine/cpu/host_usage.h"
 #include "guest/machine/cpu/traps.h"
@@ -98,6 +99,7 @@ void Machine::warm_up(const AddressSpace& space, Instant now) {
 void Machine::prefetch_working_set() const { working_set::prefetch_known(last_program_key_, hosts_.slot()); }
 
 Stop Machine::run(AddressSpace& space, Context& context) {
+  const Doing doing(Task::kPrograms);
   for (;;) {
     if (const std::optional<Stop> stop = handle_timed_exit(space, context, HostCpu::resume(context))) {
       return *stop;
@@ -126,6 +128,7 @@ std::optional<Stop> Machine::handle_timed_exit(AddressSpace& space, Context& con
 
 Stop Machine::run_metered(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer,
                           Sampler* sampler) {
+  const Doing doing(Task::kPrograms);
   using End = translation::MeteredRun::End;
   working_set::Tracer tracer(space);
   translation::MeteredRun run(space, context, budget, observer == nullptr && traced_ ? &tracer : observer, sampler,

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "base/hash.h"
+#include "base/task.h"
 #include "events/timeline.h"
 #include "guest/corruption_notes.h"
 #include "guest/guest.h"
@@ -57,6 +58,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   }
 
   guest::GrantResult run(Instant horizon, guest::Sink& sink) override {
+    const Doing doing(Task::kVms);
     sink_ = &sink;
     progress_.horizon = std::max(progress_.horizon, horizon);
     try {

@@ -85,6 +85,7 @@ function paceSection({ bin, slowdown, moments, held_by: heldBy }) {
       format: asDuration, overWallTime: true,
       series: [overWall("reached", 1), ...(moments.at(-1)[2] > 0 ? [overWall("saved", 2)] : [])],
     }),
+    culprits("cause"),
     culprits("host"),
     culprits("guest"),
   ];

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/buffer.h"
+#include "base/task.h"
 #include "guest/machine/address_space.h"
 #include "guest/machine/cpu/switch.h"
 #include "guest/machine/cpu/traps.h"
@@ -47,6 +48,7 @@ void HostProcesses::serve(void* hosts, void* self) noexcept {
 }
 
 void HostProcesses::use_turns() {
+  const Doing doing(Task::kKernel);
   for (;;) {
     if (errand_.run != nullptr) {
       run_errand();
@@ -71,6 +73,7 @@ void HostProcesses::visit(AddressSpace& space, void (*work)(void*), void* contex
 }
 
 void HostProcesses::pass_turn(HostProcess& to) {
+  const Doing doing(Task::kSwitching);
   HostProcess& self = *holder_;
   const int own_pid = self.pid;
   give_turn(to);

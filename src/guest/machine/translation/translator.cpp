@@ -2,6 +2,8 @@
 
 #include <span>
 
+#include "base/task.h"
+
 namespace simclock::machine::translation {
 namespace {
 
@@ -62,6 +64,7 @@ TranslatedBlock* Translator::describe_if_near(int64_t offset, Given given) {
 }
 
 TranslatedBlock* Translator::translate(int64_t offset, Mode mode) {
+  const Doing doing(Task::kTranslating);
   TranslatedBlock* block = describe(offset, mode);
   if (block != nullptr && block->code == 0) {
     if (const std::optional<Edge> onward = add_block(*block)) {
@@ -72,6 +75,7 @@ TranslatedBlock* Translator::translate(int64_t offset, Mode mode) {
 }
 
 TranslatedBlock* Translator::add_landing(Lookup lookup, int64_t offset) {
+  const Doing doing(Task::kTranslating);
   TranslatedBlock* block = describe(offset);
   if (block != nullptr) {
     if (block->landings[lookup] == 0) {
@@ -85,6 +89,7 @@ TranslatedBlock* Translator::add_landing(Lookup lookup, int64_t offset) {
 }
 
 TranslatedBlock* Translator::link(uint32_t departure_number) {
+  const Doing doing(Task::kTranslating);
   const Departure departure = translations_.departures[departure_number];
   const bool is_edge = departure.kind == Departure::Kind::kEdge;
   // It may be the door of a retired block, to which a lookup could lead straight back.
