@@ -66,10 +66,21 @@ namespace {
 
 constexpr int kStops = 20'000;
 
-struct CountingObserver final : InstructionObserver {
-  [[nodiscard]] bool wants_more() const override { return seen < wanted; }
-  void see(const SeenInstruction&, const Registers&) override { ++seen; }
+struct CountingObserver final : AddressObserver {
+  [[nodiscard]] uint32_t surely_wanted() const override { return wanted - seen; }
+  AddressObserver* of_addresses() override { return reads_log ? this : nullptr; }
+  void see_steps(std::span<const Step> steps) override {
+    for (const Step& step : steps.first(std::min<size_t>(steps.size(), surely_wanted()))) {
+      ++seen;
+      hash = mix64(hash + step.address);
+      for (const uint64_t address : std::span(step.accessed).first(step.sighting->accesses.size())) {
+        hash = mix64(hash + address);
+      }
+    }
+  }
 
+  bool reads_log = false;
+  uint64_t hash = 0;
   uint64_t seen = 0;
   uint64_t wanted = 0;
 };
@@ -109,6 +120,7 @@ class MeteredRunTest : public BareMachine {
       }
       const Machine::Scope scope(*machine_);
       CountingObserver observer;
+      observer.reads_log = reads_log_;
       observer.wanted = observations.below(most_observed + 1);
       Work budget = 1 + static_cast<Work>(budgets.below(stop % 2 == 0 ? 200 : 10'000));
       const Stop::Kind kind =
@@ -117,6 +129,7 @@ class MeteredRunTest : public BareMachine {
       places[stop].budget = budget;
       std::memcpy(places[stop].registers.data(), &context.registers, sizeof context.registers);
       observed_ += observer.seen;
+      addresses_ = mix64(addresses_ + observer.hash);
     }
     return places;
   }
@@ -128,7 +141,9 @@ class MeteredRunTest : public BareMachine {
   AddressSpace* space_ = nullptr;
   uint8_t* code_ = nullptr;
   uint8_t* stack_ = nullptr;
+  bool reads_log_ = false;
   uint64_t observed_ = 0;
+  uint64_t addresses_ = 0;  // A hash of those that were observed.
 };
 
 TEST_F(MeteredRunTest, StopsDoNotDependOnWhatHasBeenTranslated) {
@@ -141,6 +156,14 @@ TEST_F(MeteredRunTest, StopsDoNotDependOnAnObserver) {
   const std::vector<Place> unobserved = stops(0);
   EXPECT_EQ(stops_in_common(unobserved, stops(100)), kStops);
   EXPECT_GT(observed_, 20 * kStops);
+}
+
+TEST_F(MeteredRunTest, ALogShowsWhatStoppingAtEachInstructionDoes) {
+  const std::vector<Place> stopped = stops(600);
+  const uint64_t addresses = std::exchange(addresses_, 0);
+  reads_log_ = true;
+  EXPECT_EQ(stops_in_common(stopped, stops(600, kStops / 8)), kStops);
+  EXPECT_EQ(addresses_, addresses);
 }
 
 TEST_F(MeteredRunTest, ABlockThatWasCutShortGrowsWhenWhatFollowsItChanges) {

@@ -164,17 +164,19 @@ bool on_wake(const AddressSpace& space, int64_t virtual_ns, bool cold) {
   return program.lesson != nullptr;
 }
 
-bool Tracer::wants_more() const {
+uint32_t Tracer::surely_wanted() const {
   const Lesson* lesson = program_of(space_).lesson.get();
-  return lesson != nullptr && lesson->steps < kMostStepsInATrace;
+  return lesson != nullptr && lesson->steps < kMostStepsInATrace ? kMostStepsInATrace - lesson->steps : 0;
 }
 
 // The guest's own code is never fetched.
-void Tracer::see(const SeenInstruction& sighting, const Registers& registers) {
+void Tracer::see_steps(std::span<const Step> steps) {
   Lesson& lesson = *program_of(space_).lesson;
-  ++lesson.steps;
-  for (const SeenInstruction::Access& access : sighting.accesses) {
-    lesson.note(space_.slot(), access.place.address(registers));
+  for (const Step& step : steps) {
+    ++lesson.steps;
+    for (const uint64_t address : std::span(step.accessed).first(step.sighting->accesses.size())) {
+      lesson.note(space_.slot(), address);
+    }
   }
 }
 

@@ -23,11 +23,11 @@ void prefetch_known(uint64_t program_key, Slot slot);
 // For tests of observers.
 void trace_first_wakes();
 
-class Tracer final : public InstructionObserver {
+class Tracer final : public AddressObserver {
  public:
   explicit Tracer(const AddressSpace& space) : space_(space) {}
-  [[nodiscard]] bool wants_more() const override;
-  void see(const SeenInstruction& sighting, const Registers& registers) override;
+  [[nodiscard]] uint32_t surely_wanted() const override;
+  void see_steps(std::span<const Step> steps) override;
 
  private:
   const AddressSpace& space_;

@@ -36,6 +36,8 @@ class LoopTiming {
 
   [[nodiscard]] uint64_t place() const { return place_; }
   [[nodiscard]] bool goes_on() const { return since_round_began_ < kLongestRound; }
+  // The instructions that it will go on for, at least.
+  [[nodiscard]] int32_t patience() const { return kLongestRound - since_round_began_; }
   [[nodiscard]] bool has_just_warmed() const { return rounds_ == kWarmingRounds + 1 && since_round_began_ == 0; }
   // Of the rounds that are complete.
   [[nodiscard]] Pipeline::Totals totals() const { return latest_ - first_; }

@@ -43,7 +43,7 @@ constexpr Duration kLongestRest = 10s;
 
 }  // namespace
 
-struct Sampler::Samples final : InstructionObserver {
+struct Sampler::Samples final : AddressObserver {
   Samples(const MissPrices& prices, Range vdso) : pipeline(prices), vdso(vdso) {}
 
   void begin(uint64_t place, bool only_of_loop) {
@@ -56,30 +56,38 @@ struct Sampler::Samples final : InstructionObserver {
     pipeline.begin_run(loops.now());
   }
 
-  [[nodiscard]] bool wants_more() const override { return left > 0 && (!is_only_of_loop || first_loop.goes_on()); }
+  [[nodiscard]] uint32_t surely_wanted() const override {
+    return is_only_of_loop ? std::min(left, first_loop.patience()) : left;
+  }
 
-  void see(const SeenInstruction& sighting, const Registers& registers) override {
-    // A clock read that meets the horizon is run twice.
-    if (!wants_more() || vdso.contains(registers.rip)) {
-      return;
+  void see_steps(std::span<const Step> steps) override {
+    for (const Step& step : steps) {
+      // A clock read that meets the horizon is run twice.
+      if (surely_wanted() > 0 && !vdso.contains(step.address)) {
+        see_step(step);
+      }
     }
+  }
+
+  void see_step(const Step& step) {
+    const SeenInstruction& sighting = *step.sighting;
     // Most of such a loop's price may be for the lengths of strings, which no factor should multiply.
     if (sighting.reaches_other_memory) {
       first_loop.end();
     }
-    first_loop.see(registers.rip, pipeline);
+    first_loop.see(step.address, pipeline);
     // Or the misses of the cold start would hide hundreds of the instructions that are timed.
     if (first_loop.has_just_warmed()) {
       pipeline.drain();
     }
     if (left <= kInstructionsInASample - kWarmingInstructions) {
-      follow_dear_loops(registers.rip);
+      follow_dear_loops(step.address);
     }
     boost::container::static_vector<Pipeline::Access, 2> accesses;
     for (const SeenInstruction::Access& access : sighting.accesses) {
-      accesses.push_back({access.place.address(registers), access.stores});
+      accesses.push_back({step.accessed[accesses.size()], access.stores});
     }
-    pipeline.add(registers.rip, sighting.operation, {accesses.data(), accesses.size()});
+    pipeline.add(step.address, sighting.operation, {accesses.data(), accesses.size()});
     pauses += sighting.is_pause ? 1 : 0;
     if (--left == kInstructionsInASample - kWarmingInstructions) {
       warmed = pipeline.totals();

@@ -20,11 +20,10 @@ bool can_be_base(uint8_t number) { return number != kNoRegister && number % 8 !=
 }  // namespace
 
 void Emitter::add_guard(TranslatedBlock& block, const BasicBlock& code) {
-  if (block.mode == Mode::kLinked) {
-    add_door(
-        block,
-        {.target = block.offset, .site = here() + kJumpBytes, .pending = block.pending, .kind = Departure::Kind::kEdge},
-        false);
+  if (block.mode == Mode::kLinked || block.mode == Mode::kLogged) {
+    const auto kind = block.mode == Mode::kLinked ? Departure::Kind::kEdge : Departure::Kind::kArrival;
+    add_door(block, {.target = block.offset, .site = here() + kJumpBytes, .pending = block.pending, .kind = kind},
+             false);
   }
   if (block.checks_itself) {
     add_self_check(block, code.range());

@@ -43,6 +43,8 @@ void Emitter::add_routines() {
   a.mov(at(meter.departure), make_departure({.kind = Departure::Kind::kComputed, .may_stop = true}));
   leave(a);
 
+  add_logging_routines();
+
   routines.return_miss = a.here();
   a.mov(x86::ptr(rsp, -8), r10);
   routines.look_up = a.here();

@@ -54,6 +54,11 @@ class Emitter {
   void add_guard(TranslatedBlock& block, const BasicBlock& code);
   // For an observed block: leaves before the instruction.
   void add_pause(const GuestInstruction& instruction, uint32_t sighting);
+  // For a logged block: what precedes its code, its instructions, and its direct ways out.
+  void add_logged_landing(TranslatedBlock& block);
+  void add_logged_body(const TranslatedBlock& block, const BasicBlock& code);
+  void add_logged_edge(const Edge& edge);
+  void add_logged_branch(uint8_t condition, const Edge& taken, const Edge& onward);
   void add_instruction(const TranslatedBlock& block, const GuestInstruction& instruction);
 
   // These end a block. `pending` includes its price.
@@ -93,6 +98,7 @@ class Emitter {
   uint32_t make_departure(Departure departure);
   void note_origin(FaultOrigin origin);
   void add_miss_routine(Lookup lookup);
+  void add_logging_routines();
   void add_self_check(const TranslatedBlock& block, Range code);
   void give_back(uint16_t registers);
   void take_registers();

@@ -190,6 +190,7 @@ std::optional<InstructionForm> form_of(ByteView bytes) {
   InstructionForm form{.head_size = static_cast<uint8_t>(size_of_head(*decoded))};
   form.number_size = (raw.disp.size != 0 ? raw.disp.size : raw.imm[0].size) / 8;
   form.number_at = raw.disp.size != 0 ? raw.disp.offset : raw.imm[0].offset;
+  form.instruction.head_size = form.head_size;
   std::copy_n(bytes.data(), form.head_size, form.instruction.code.data());
   describe(form.instruction, Decoded::from(form.instruction.code).value_or(*decoded));
   return form;

@@ -62,6 +62,7 @@ struct GuestInstruction {
   uint64_t address = 0;
   std::array<uint8_t, kLongestInstruction> code{};
   uint8_t size = 0;
+  uint8_t head_size = 0;  // The bytes before any displacement or immediate.
   Kind kind = Kind::kPlain;
   uint8_t condition = 0;
   bool is_wide = false;  // It uses AVX-512's registers.

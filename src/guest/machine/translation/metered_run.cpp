@@ -7,6 +7,7 @@
 
 #include "guest/machine/telltales/telltale.h"
 #include "guest/machine/telltales/vsyscall.h"
+#include "guest/machine/translation/block_log.h"
 #include "guest/machine/translation/served.h"
 #include "guest/machine/translation/translator.h"
 #include "guest/machine/user_memory.h"
@@ -91,6 +92,7 @@ MeteredRun::Next MeteredRun::on_departure() {
   restore_registers(departure.given);
   meter.count += departure.pending;
   registers_.rip = departure.kind >= Kind::kComputed ? r10 : base_of(departure.module) + departure.target;
+  read_log(departure.kind == Kind::kLongString ? registers_.rip : 0);
   switch (departure.kind) {
     case Kind::kSyscall:
       registers_.rcx = registers_.rip;
@@ -111,7 +113,7 @@ MeteredRun::Next MeteredRun::on_departure() {
       return on_x87_environment();
     case Kind::kStale: {
       Module& module = *translations_->modules[departure.module];
-      for (const Mode mode : {Mode::kLinked, Mode::kObserved, Mode::kSingle}) {
+      for (const Mode mode : {Mode::kLinked, Mode::kObserved, Mode::kSingle, Mode::kLogged}) {
         if (const auto found = module.blocks.find(Module::key(departure.target, mode, departure.given));
             found != module.blocks.end()) {
           Emitter(*translations_).retire(*found->second);
@@ -203,11 +205,24 @@ MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed) {
     return fail_to_fetch();
   }
   const auto offset = static_cast<int64_t>(registers_.rip - base_of(module->number));
-  const Mode mode = stepping_ || piece_ ? Mode::kSingle : observer_ != nullptr ? Mode::kObserved : Mode::kLinked;
+  const Mode mode = stepping_ || piece_                    ? Mode::kSingle
+                    : observer_ == nullptr                 ? Mode::kLinked
+                    : observer_->of_addresses() != nullptr ? Mode::kLogged
+                                                           : Mode::kObserved;
   Translator translator(*translations_, *translations_->running_code, space_, *module,
                         translations_->last_lane + (missed == kByCall ? 1 : 0));
   const TranslatedBlock* block = missed ? translator.add_landing(*missed, offset) : translator.translate(offset, mode);
+  if (mode == Mode::kLogged && block != nullptr) {
+    Translations::tables().logged[registers_.rip % Lookups::kEntries] = block->landings[kByJump];
+    block_log.begin(registers_.rip, observer_->of_addresses()->surely_wanted());
+  }
   return block != nullptr ? enter(*block) : fail_to_fetch();
+}
+
+void MeteredRun::read_log(uint64_t last) {
+  if (observer_ != nullptr && block_log.is_open()) [[unlikely]] {
+    block_log.show(*translations_, registers_, *observer_->of_addresses(), last);
+  }
 }
 
 MeteredRun::Next MeteredRun::enter(const TranslatedBlock& block) {
@@ -339,6 +354,7 @@ MeteredRun::Next MeteredRun::fail_to_fetch() {
 }
 
 MeteredRun::Next MeteredRun::fail(const CaughtSignal& fault) {
+  read_log(registers_.rip);
   registers_.rcx += std::exchange(piece_, std::nullopt).value_or(Piece{}).rest;
   fault_ = fault;
   return end(End::kFault);

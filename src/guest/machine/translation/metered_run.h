@@ -59,6 +59,8 @@ class MeteredRun {
   Next on_x87_environment();
   // For a thread that is between blocks.
   Next arrive(std::optional<Lookup> missed = std::nullopt);
+  // As for BlockLog::show.
+  void read_log(uint64_t last);
   Next enter(const TranslatedBlock& block);
   Next end_step();
   Next fail_to_fetch();

@@ -30,4 +30,12 @@ SeenInstruction sighting_of(const translation::GuestInstruction& instruction, co
   return sighting;
 }
 
+void AddressObserver::see(const SeenInstruction& sighting, const Registers& registers) {
+  Step step{&sighting, registers.rip, {}};
+  for (size_t each = 0; each < sighting.accesses.size(); ++each) {
+    step.accessed[each] = sighting.accesses[each].place.address(registers);
+  }
+  see_steps({&step, 1});
+}
+
 }  // namespace simclock::machine

@@ -100,7 +100,8 @@ void Emitter::add_indirect_jump(const TranslatedBlock& block, const GuestInstruc
   CodeWriter& a = assembler;
   load_pointer(block, jump);
   add_to_count(pending);
-  block.mode == Mode::kLinked ? a.jmp(landing_for_r10(a, kByJump)) : a.jmp(Imm(translations_.routines.leave_computed));
+  block.mode == Mode::kLinked ? a.jmp(landing_for_r10(a, kByJump))
+                              : a.jmp(Imm(translations_.routines.after_computed(block.mode)));
 }
 
 void Emitter::add_far_jump(const Edge& edge) {
@@ -136,7 +137,7 @@ void Emitter::add_call_to_r10(const Call& call, Mode mode) {
   note_origin({.offset = call.offset, .has_spilt_rcx = true});
   if (mode != Mode::kLinked) {
     a.push(rcx);
-    a.jmp(Imm(translations_.routines.leave_computed));
+    a.jmp(Imm(translations_.routines.after_computed(mode)));
     return;
   }
   a.mov(at(meter.return_address), rcx);
@@ -159,7 +160,8 @@ void Emitter::add_return(const TranslatedBlock& block, const GuestInstruction& i
     a.mov(x86::ptr(rsp), r10);  // A stack that cannot be written faults in every mode alike.
     a.lea(rsp, x86::ptr(rsp, popped + 8));
     add_to_count(pending);
-    a.jmp(Imm(block.mode == Mode::kLinked ? translations_.routines.look_up : translations_.routines.leave_computed));
+    a.jmp(Imm(block.mode == Mode::kLinked ? translations_.routines.look_up
+                                          : translations_.routines.after_computed(block.mode)));
     return;
   }
   a.mov(ecx, entry_of_returns(a, rcx, 8));

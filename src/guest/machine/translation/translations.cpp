@@ -66,6 +66,7 @@ Translations& Translations::start_afresh() {
   const uint32_t generation = existing() != nullptr ? existing()->generation_ + 1 : 0;
   if (generation > 0) {
     madvise(heap.data(), heap.size(), MADV_REMOVE);
+    tables().logged.fill(0);
   }
   uint8_t* place = heap.data() + kCacheLine;
   return *(*instance_ =
@@ -80,12 +81,15 @@ Translations::Translations(Range heap, uint32_t generation)
       lanes(&pool),
       spare_departures(&pool),
       sightings(&pool),
+      logged(&heap_),
+      logged_forms(&pool),
       modules(&pool),
       file_modules(&pool),
       forms{SharedMap<uint64_t, InstructionForms::Entry>(&pool), std::pmr::vector<InstructionForm>(&heap_)} {
   // Pages that are never touched cost nothing.
   departures.reserve(kMostDepartures);
   forms.all.reserve(kMostDepartures);
+  logged.reserve(kMostDepartures);
   for (size_t lane = 0; lane < Lane::kCount; ++lane) {
     const auto start = static_cast<CodeAddress>(kHotCode.start + lane * Lane::kStretchBytes);
     lanes.push_back({start, {}, std::pmr::vector<FaultOrigin>(&heap_)});

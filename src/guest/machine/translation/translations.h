@@ -44,6 +44,7 @@ enum class Mode : uint8_t {
   kLinked,
   kObserved,  // It leaves before each instruction, and at its end.
   kSingle,    // One instruction, for the trap flag.
+  kLogged,    // It notes its addresses in the BlockLog.
 };
 
 // Why, and where to, translated code leaves for the worker.
@@ -155,6 +156,8 @@ struct Tables {
   std::array<Base, kMostModules> bases;
   // Landings too, by the low bits of the stack pointer before a call.
   std::array<CodeAddress, Lookups::kEntries + 16> returns;
+  // And those of logged blocks, by the target's low bits. 0 is none.
+  std::array<CodeAddress, Lookups::kEntries> logged;
 };
 
 // Instructions that differ only in their displacements and immediates.
@@ -178,13 +181,39 @@ struct InstructionForms {
   std::array<uint8_t, 1 << 16> head_sizes{};
 };
 
+// An InstructionForm, as a logged block needs it.
+struct LoggedForm {
+  // Of an access: the registers that are logged, and what each unit of the instruction's distance adds.
+  struct Place {
+    uint8_t base = kNoRegister;
+    uint8_t index = kNoRegister;
+    uint8_t unit = 0;
+  };
+
+  std::array<Place, SeenInstruction::kMostAccesses> places{};
+  SeenInstruction sighting;
+};
+
+struct LoggedInstruction {
+  const LoggedForm* form = nullptr;
+  int32_t distance = 0;
+};
+
 // Code that all translations use.
 struct Routines {
+  // Where a block that is not linked goes, with the target of its call, return or indirect jump in r10.
+  [[nodiscard]] CodeAddress after_computed(Mode mode) const {
+    return mode == Mode::kLogged ? log_on_or_stop : leave_computed;
+  }
+
   CodeAddress leave = 0;
   CodeAddress leave_computed = 0;
   CodeAddress look_up = 0;  // Goes on at r10. The guest's rcx is in the SwitchState.
   CodeAddress return_miss = 0;
   std::array<CodeAddress, 2> miss{};
+  CodeAddress log_on = 0;  // As `look_up`, for logged blocks.
+  CodeAddress log_on_or_stop = 0;
+  CodeAddress leave_logged = 0;
 };
 
 // The jumps with which the newest code ends. While they do, the one that is taken first can become a fall-through.
@@ -283,6 +312,8 @@ class Translations {
   CodeAddress cold_end = kColdCode.start;
   std::pmr::vector<uint32_t> spare_departures;
   std::pmr::deque<SeenInstruction> sightings;
+  std::pmr::vector<LoggedInstruction> logged;
+  SharedMap<uint64_t, const LoggedForm*> logged_forms;
   std::pmr::vector<Module*> modules;
   SharedMap<uint64_t, Module*> file_modules;
   InstructionForms forms;

@@ -172,6 +172,9 @@ std::optional<Edge> Translator::add_block(TranslatedBlock& block) {
   if (std::exchange(decoded_block_, nullptr) != &block) {
     decoded_.decode(space_, base_ + block.offset, longest_in(block.mode));
   }
+  if (block.mode == Mode::kLogged) {
+    emitter_.add_logged_landing(block);
+  }
   block.code = emitter_.here();
   emitter_.begin(block.given);
   if (module_.is_changeable) {
@@ -181,13 +184,18 @@ std::optional<Edge> Translator::add_block(TranslatedBlock& block) {
   const GuestInstruction last = decoded_.instructions.back();
   const std::optional<Edge> onward = add_ending(block, last, block.pending + static_cast<int32_t>(decoded_.price));
   if (onward && block.mode != Mode::kLinked) {
-    emitter_.add_departure(departure_for(*onward, block.mode));
+    block.mode == Mode::kLogged ? emitter_.add_logged_edge(*onward)
+                                : void(emitter_.add_departure(departure_for(*onward, block.mode)));
     return std::nullopt;
   }
   return onward;
 }
 
 void Translator::add_body(const TranslatedBlock& block) {
+  if (block.mode == Mode::kLogged) {
+    emitter_.add_logged_body(block, decoded_);
+    return;
+  }
   for (const GuestInstruction& instruction : decoded_.instructions) {
     if (block.mode == Mode::kObserved) {
       emitter_.add_pause(instruction, translations_.sightings.size());
@@ -228,6 +236,10 @@ std::optional<Edge> Translator::add_ending(const TranslatedBlock& block, const G
     case Kind::kJump:
       return taken;
     case Kind::kConditionalJump: {
+      if (block.mode == Mode::kLogged) {
+        emitter_.add_logged_branch(last.condition, taken, next);
+        return std::nullopt;
+      }
       const Departure if_taken = departure_for(taken, block.mode);
       add_open_end(departure_for(next, block.mode), &if_taken, last.condition);
       return std::nullopt;
