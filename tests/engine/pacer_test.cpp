@@ -19,5 +19,28 @@ TEST(Pacer, ThatAgreesToTheLastSkipLeavesAPeerNoHorizonShortOfNever) {
   EXPECT_EQ(Pacer(second, layout, 1, Grid(0ns)).horizon(), kNever);
 }
 
+TEST(SpinBudget, OutlastsOneStallButNotManyLongWaits) {
+  SpinBudget budget;
+  const WallTime now{1s};
+  budget.note_wait(1s);
+  EXPECT_EQ(budget.at(now), SpinBudget::kLongest);
+  budget.note_wait(10ms);
+  budget.note_wait(10ms);
+  EXPECT_EQ(budget.at(now), 0ns);
+  for (int wait = 0; wait < 3; ++wait) {
+    EXPECT_EQ(budget.at(now), 0ns);
+    budget.note_wait(500us);
+  }
+  EXPECT_EQ(budget.at(now), SpinBudget::kLongest);
+}
+
+TEST(SpinBudget, LeavesTheCoreToAStrangerForAWhile) {
+  SpinBudget budget;
+  const WallTime now{1s};
+  budget.note_gap(now, 3ms);
+  EXPECT_EQ(budget.at(now + 30ms), 0ns);
+  EXPECT_EQ(budget.at(now + 300ms), SpinBudget::kLongest);
+}
+
 }  // namespace
 }  // namespace simclock::engine

@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <limits>
 #include <memory>
 
 #include "base/error.h"
@@ -89,12 +90,22 @@ Exchange::~Exchange() { munmap(header_, memory_size(worker_count(), relay() + 1)
 
 void Exchange::publish_clock(WorkerId worker, Instant clock) {
   boards_[worker].clock.store(clock);
+  // Everybody is waiting for this one, so it makes one system call at most.
+  wake_sleepers(worker, 1);
+}
+
+void Exchange::wake_sleepers(WorkerId worker, int most) {
   if (boards_[worker].sleepers.load() == 0) {
     return;
   }
-  for (LocalIndex local = 0; local < relay(); ++local) {
-    if (desks_[local].asleep_on.load() == worker && desks_[local].wake_at.load() <= clock) {
-      core_scheduler().wake(local);
+  const Instant clock = boards_[worker].clock.load();
+  for (LocalIndex local = 0; local < relay() && most > 0; ++local) {
+    Desk& desk = desks_[local];
+    if (WorkerId awaited = worker; desk.asleep_on.load() == worker && desk.wake_at.load() <= clock &&
+                                   desk.asleep_on.compare_exchange_strong(awaited, kNoWorker)) {
+      call(local);
+      // One that must queue for a core could not pass the word on in time.
+      most -= cores_->sharing == CoreScheduler::Sharing::kOneEach ? 1 : 0;
     }
   }
 }
@@ -160,7 +171,8 @@ void Exchange::sleep(LocalIndex local, uint32_t seen, WorkerId worker, Instant w
       local, boards_[local_workers_[local]].clock.load(),
       [&] { return boards_[worker].clock.load() >= wake_at || desk.calls.load() != seen; }, [&] { desk.beat(); });
   --boards_[worker].sleepers;
-  desk.asleep_on.store(kNoWorker, std::memory_order_relaxed);
+  desk.asleep_on.store(kNoWorker);
+  wake_sleepers(worker, std::numeric_limits<int>::max());
 }
 
 void Exchange::back_off(uint32_t attempt) {

@@ -130,6 +130,8 @@ class Exchange {
   };
 
   static size_t memory_size(size_t workers, size_t local_count);
+  // Of those whose wait for `worker` is over. Each of them helps to wake the rest.
+  void wake_sleepers(WorkerId worker, int most);
   // The sender may hold the only core.
   void call_urgently(LocalIndex local_index);
   static void back_off(uint32_t attempt);

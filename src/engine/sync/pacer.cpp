@@ -1,6 +1,10 @@
 #include "engine/sync/pacer.h"
 
 #include <immintrin.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <utility>
 
 #include "base/coarse_clock.h"
 
@@ -8,9 +12,18 @@ namespace simclock::engine {
 namespace {
 
 // About 200 µs, several times what it costs to sleep and be woken.
-constexpr int kSpins = 8000;
+constexpr int kSpinsInALap = 8000;
+// A lap that takes longer has lost the core.
+constexpr Duration kLongestLap = 1ms;
 // The clock is shown this often in each lookahead. Every showing takes a cache line from whoever is watching.
 constexpr int kShowingsInALookahead = 8;
+
+// The C library's would use `rdtsc`, which traps in a worker.
+WallTime exact_wall_time() {
+  timespec now{};
+  syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &now);
+  return WallTime{std::chrono::seconds{now.tv_sec} + Duration{now.tv_nsec}};
+}
 
 void add_time_since(WallTime began, std::atomic<Duration>& total) {
   total.store(total.load() + (coarse_wall_time() - began), std::memory_order_relaxed);
@@ -141,13 +154,30 @@ void Pacer::wait(WorkerId worker, Instant spin_until, Instant sleep_until) {
   desk_.waiting_for.store(worker, std::memory_order_relaxed);
   const auto& clock = exchange_.board(worker).clock;
   const auto over = [&] { return clock.load() >= spin_until || desk_.calls.load() != calls_seen_; };
-  const int spins = exchange_.local_index_of(worker) != exchange_.relay() || exchange_.relay_has_core() ? kSpins : 0;
-  for (int spin = 0; spin < spins && core_scheduler_.may_spin(local_index_) && !over(); ++spin) {
-    _mm_pause();
+  const bool is_worth_spinning = exchange_.local_index_of(worker) != exchange_.relay() || exchange_.relay_has_core();
+  // Returns whether to go on.
+  const auto spin_a_lap = [&] {
+    int left = kSpinsInALap;
+    for (; left > 0 && is_worth_spinning && core_scheduler_.may_spin(local_index_) && !over(); --left) {
+      _mm_pause();
+    }
+    return left == 0;
+  };
+  const bool is_long = spin_a_lap();
+  const WallTime long_since = is_long ? exact_wall_time() : began;
+  WallTime now = long_since;
+  for (bool goes_on = is_long; goes_on && now - long_since < spin_budget_.at(now);) {
+    goes_on = spin_a_lap();
+    if (const WallTime before = std::exchange(now, exact_wall_time()); now - before > kLongestLap) {
+      spin_budget_.note_gap(now, now - before);
+    }
   }
   add_time_since(began, desk_.spun);
   if (!over()) {
     exchange_.sleep(local_index_, calls_seen_, worker, sleep_until);
+  }
+  if (is_long) {
+    spin_budget_.note_wait(exact_wall_time() - long_since);
   }
   desk_.waiting_for.store(kNoWorker, std::memory_order_relaxed);
   add_time_since(began, desk_.waited);

@@ -4,6 +4,7 @@
 
 #include "engine/sync/exchange.h"
 #include "engine/sync/grid.h"
+#include "engine/sync/spin_budget.h"
 
 namespace simclock::engine {
 
@@ -72,6 +73,7 @@ class Pacer {
   Instant next_relay_call_ = kNotStarted;
   Outlook shown_;
   Outlook relayed_;
+  SpinBudget spin_budget_;
   // As of the last horizon().
   uint32_t calls_seen_ = 0;
   const Peer* slowest_ = nullptr;
