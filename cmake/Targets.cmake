@@ -38,3 +38,8 @@ function(simclock_program target folder)
   set_target_properties(${target} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/${folder})
   add_dependencies(programs ${target})
 endfunction()
+
+# Optimises an executable that holds guests across its source files. A packet passes through dozens of them.
+function(simclock_optimise_whole target)
+  set_target_properties(${target} PROPERTIES OPTIMISED_WHOLE ON)
+endfunction()

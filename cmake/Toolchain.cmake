@@ -16,3 +16,11 @@ if(CCACHE)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})
   set(CMAKE_C_COMPILER_LAUNCHER ${CCACHE})
 endif()
+
+# See simclock_optimise_whole. Other programs link the plain code in the same objects, which is much quicker.
+option(SIMCLOCK_LTO "Optimise the worker as a whole when it is linked" ON)
+if(SIMCLOCK_LTO)
+  add_compile_options("$<$<STREQUAL:$<TARGET_PROPERTY:TYPE>,STATIC_LIBRARY>:-flto;-ffat-lto-objects>")
+  add_link_options("$<IF:$<BOOL:$<TARGET_PROPERTY:OPTIMISED_WHOLE>>,-flto=auto,-fno-lto>"
+                   -ffile-prefix-map=${PROJECT_SOURCE_DIR}=.)
+endif()

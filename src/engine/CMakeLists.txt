@@ -7,3 +7,4 @@ target_link_libraries(simclock_engine PUBLIC simclock_network simclock_guest sim
 add_executable(simclock-worker main.cpp)
 target_link_libraries(simclock-worker PRIVATE simclock_engine simclock_kernel simclock_vm)
 simclock_program(simclock-worker bin)
+simclock_optimise_whole(simclock-worker)
