@@ -3,6 +3,7 @@
 // All that a worker sees of a guest, whether it is a set of processes or a virtual machine.
 
 #include <cstdint>
+#include <map>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -76,8 +77,9 @@ struct Report {
   std::vector<std::string> warnings;
   std::vector<std::string> unmet_expectations;  // At the end of the run.
   bool has_finished = false;                    // Each of its processes had exited by then, none of a signal.
+  std::map<std::string, uint64_t> chores;       // Counts of our own work, by name.
   SIMCLOCK_FIELDS(system_calls, tcp_retransmits, tcp_timeouts, kernel_bytes, real_cpu, warnings, unmet_expectations,
-                  SinceFormat(4, has_finished))
+                  SinceFormat(4, has_finished), SinceFormat(6, chores))
 };
 
 struct GrantResult {

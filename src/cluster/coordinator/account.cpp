@@ -235,7 +235,7 @@ std::vector<Usage::Guest> guest_usage(const Outcome& outcome, const scenario::Sc
   std::vector<Usage::Guest> guests;
   for (const auto& [guest, report] : outcome.reports) {
     guests.push_back({scenario.guests.at(guest).name, report.system_calls, report.tcp_retransmits, report.tcp_timeouts,
-                      report.kernel_bytes, in_seconds(report.real_cpu)});
+                      report.kernel_bytes, in_seconds(report.real_cpu), report.chores});
   }
   return guests;
 }

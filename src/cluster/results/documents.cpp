@@ -46,7 +46,8 @@ SIMCLOCK_JSON_KEYS(HostEntry, name, address, data_dir, guests, workers, state, p
 SIMCLOCK_JSON_KEYS(WallTimeUse, by_cause, by_guest)
 SIMCLOCK_JSON_KEYS(ProgressLine, wall_seconds, virtual_ns, saved_until_ns, packets, checkpoint_ns, epoch, activity,
                    held_by_host, held_by_guest, note, wall_time)
-SIMCLOCK_JSON_KEYS(Usage::Guest, name, system_calls, tcp_retransmits, tcp_timeouts, kernel_bytes, real_cpu_seconds)
+SIMCLOCK_JSON_KEYS(Usage::Guest, name, system_calls, tcp_retransmits, tcp_timeouts, kernel_bytes, real_cpu_seconds,
+                   chores)
 SIMCLOCK_JSON_KEYS(Usage::Host, name, waited_seconds, held_back_seconds, peak_memory_bytes)
 SIMCLOCK_JSON_KEYS(Usage, guests, hosts, wall_time)
 

@@ -126,6 +126,7 @@ struct Usage {
     uint64_t tcp_timeouts = 0;
     uint64_t kernel_bytes = 0;
     double real_cpu_seconds = 0;
+    std::map<std::string, uint64_t> chores;
   };
   struct Host {
     std::string name;

@@ -123,6 +123,7 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
                   .kernel_bytes = machine_.arena_bytes(),
                   .real_cpu = Duration{machine_.real_cpu_ns()},
                   .warnings = std::move(warnings)};
+    kernel.chores.add_to(report.chores);
     loop_.supervisor().add_to(report);
     return report;
   }

@@ -35,6 +35,9 @@ void Board::add_counts_to(guest::Report& report) const {
   report.real_cpu += kernel_->cpu_time();
   report.tcp_retransmits += latest_.tcp_retransmits;
   report.tcp_timeouts += latest_.tcp_timeouts;
+  if (prices_) {
+    prices_->chores().add_to(report.chores);
+  }
 }
 
 void Board::boot_until(Instant instant) {

@@ -12,10 +12,6 @@ namespace {
 
 static_assert(SIMCLOCK_WORK_PER_CYCLE == machine::kWorkPerCycle && SIMCLOCK_NO_CORRECTION == machine::kNoCorrection);
 
-// A sampler passes over a slot's vDSO, where a VM has no code.
-constexpr machine::Slot kAnySlot(guest::kSlotCount - 1);
-static_assert(kAnySlot.vdso().start >> SIMCLOCK_ADDRESS_BITS != 0);
-
 // Most timings of a loop find at once that there is none.
 constexpr int64_t kFirstSightings = 96;
 
@@ -38,7 +34,7 @@ machine::Work budget_of(const machine::Sampler& sampler, machine::Work longest_b
 ThreadPrices::ThreadPrices(const scenario::Profile& profile, bool is_charged)
     : is_charged_(is_charged),
       cycle_(profile.cycle),
-      misses_(kernel::miss_prices(profile)),
+      sampling_{kernel::miss_prices(profile), {}, chores_},
       longest_burst_(kernel::work_of(kernel::ModelledComputing::kLongestBurst, profile)) {}
 
 // In two parts, or a month of computing would overflow.
@@ -64,11 +60,12 @@ simclock_allowance ThreadPrices::allow(uint64_t thread, const simclock_spell& sp
   // The kernel does not ask at each call, so those since the last allowance count as one.
   if (spell.call_place != 0) {
     sampler.note_work(spell.work_before_call);
-    sampler.begin_burst(misses_, kAnySlot, spell.call_place, false, now);
+    sampler.begin_burst(sampling_, 0, spell.call_place, false, now);
   }
   sampler.note_work(spell.work);
   if (spell.is_budget_spent != 0) {
-    sampler.begin_burst(misses_, kAnySlot, spell.place, true, now);
+    ++chores_.interruptions;
+    sampler.begin_burst(sampling_, 0, spell.place, true, now);
   }
   const bool observes = sampler.observer() != nullptr && sampler.observer()->wants_more();
   sightings = !observes ? 0 : sightings == 0 ? kFirstSightings : int64_t{SIMCLOCK_MAX_SIGHTINGS};
@@ -92,7 +89,7 @@ machine::Work ThreadPrices::surcharge(uint64_t thread, const simclock_string& st
     strings = std::make_unique<machine::StringModel>();
   }
   const machine::Work streaming = strings->price_of(range(string.reads != 0, string.source),
-                                                    range(string.writes != 0, string.destination), misses_);
+                                                    range(string.writes != 0, string.destination), sampling_.prices);
   return std::max(machine::price_of_copied_piece(bytes, string.elements_after, std::max<uint64_t>(string.width, 1)),
                   streaming) -
          machine::price_of_copied_string(bytes);

@@ -3,6 +3,7 @@
 #include <memory>
 #include <unordered_map>
 
+#include "guest/machine/pricing/guest_sampling.h"
 #include "guest/machine/pricing/sampler.h"
 #include "guest/machine/pricing/string_model.h"
 #include "guest/vm/linux/board/wire.h"
@@ -21,6 +22,7 @@ class ThreadPrices {
   // Answers SIMCLOCK_STRING.
   machine::Work surcharge(uint64_t thread, const simclock_string& string);
   [[nodiscard]] Duration time_of(machine::Work work) const;
+  [[nodiscard]] const machine::Chores& chores() const { return chores_; }
   void forget(uint64_t thread) { threads_.erase(thread); }
 
  private:
@@ -40,7 +42,8 @@ class ThreadPrices {
 
   bool is_charged_;
   scenario::Picoseconds cycle_;
-  machine::MissPrices misses_;
+  machine::Chores chores_;
+  machine::GuestSampling sampling_;
   machine::Work longest_burst_;
   std::unordered_map<uint64_t, Thread> threads_;
 };

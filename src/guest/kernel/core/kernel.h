@@ -16,6 +16,7 @@
 #include "guest/kernel/core/scheduler.h"
 #include "guest/kernel/core/timer.h"
 #include "guest/kernel/core/wait_queue.h"
+#include "guest/machine/chores.h"
 #include "guest/machine/layout.h"
 #include "guest/open_lines.h"
 #include "scenario/scenario.h"
@@ -109,6 +110,7 @@ class Kernel {
 
   std::string hostname;
   WaitQueue realtime_steps;
+  machine::Chores chores;
 
  private:
   GuestId id_;

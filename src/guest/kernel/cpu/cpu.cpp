@@ -271,6 +271,7 @@ CpuTime Cpu::on_stop(Thread& thread, const machine::Stop& stop) {
     case machine::Stop::Kind::kSpin:
       return on_spin(thread, stop.address);
     case machine::Stop::Kind::kCounted:
+      ++kernel_.chores.interruptions;
       last_progress_ = kernel_.now();
       kernel_.scheduler().spinners.notify();
       return {};

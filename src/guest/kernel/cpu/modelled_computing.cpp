@@ -84,7 +84,8 @@ machine::MissPrices miss_prices(const scenario::Profile& profile) {
 ModelledComputing::ModelledComputing(Kernel& kernel)
     : kernel_(kernel),
       random_(guest::world().scenario().seed, "stretches " + kernel.spec().name),
-      miss_prices_(miss_prices(kernel.profile())) {}
+      sampling_{miss_prices(kernel.profile()), machine::Slot::holding(reinterpret_cast<uint64_t>(&kernel)).vdso(),
+                kernel.chores} {}
 
 void ModelledComputing::set_speed(uint32_t thousandths) {
   ns_per_work_ = ns_per_work(kernel_, thousandths);
@@ -98,7 +99,8 @@ Burst ModelledComputing::run(Thread& thread) {
   machine::Sampler& sampler = thread.sampler;
   uint32_t& in_a_row = thread.bursts_with_no_call;
   if (thread.step != Step::kClockRead) {
-    sampler.begin_burst(miss_prices_, memory.slot(), thread.context.registers.rip, in_a_row > 0, kernel_.now());
+    sampler.begin_burst(sampling_, memory.layout.program_key, thread.context.registers.rip, in_a_row > 0,
+                        kernel_.now());
     thread.budget = std::max<Work>(sampler.price_within(work_in(allowance_for(thread))), 1);
   }
   clock.ns_per_work = ns_per_work_ * sampler.factor() / machine::kNoCorrection;

@@ -5,7 +5,7 @@
 #include "base/random.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/cpu/burst.h"
-#include "guest/machine/pricing/sampler.h"
+#include "guest/machine/pricing/guest_sampling.h"
 
 namespace simclock::kernel {
 
@@ -45,7 +45,7 @@ class ModelledComputing {
   int32_t brief_across_processes_ = 0;  // The same, since a lock in shared memory was found taken.
   bool has_found_lock_ = false;         // In any part of this burst.
   Random random_;
-  machine::MissPrices miss_prices_;
+  machine::GuestSampling sampling_;
 };
 
 }  // namespace simclock::kernel

@@ -63,6 +63,7 @@ void count_everywhere(Process& process) {
   PageAccount& account = process.pages;
   AddressSpace& memory = *process.memory;
   memory.count_pages();
+  ++process.kernel().chores.page_counts;
   // The rest were of other kinds.
   account.timed_faults = std::min(account.timed_faults, memory.touched.pages_added);
   const bool limited = has_memory_limit(process.kernel());
@@ -121,6 +122,7 @@ Duration attend_to_pages(Thread& thread, Duration stretch) {
   const bool part_is_due = account.ran >= account.in_new_mappings.due;
   if (part_is_due) {
     count_in_new_mappings(account, *process.memory);
+    ++process.kernel().chores.page_counts;
   }
   if (whole_is_due) {
     count_everywhere(process);
@@ -216,6 +218,7 @@ PageUse count_page_use(Process& process) {
     account.idle_questions = 0;
   }
   if (earns_a_count(account.idle_questions++)) {
+    ++process.kernel().chores.page_counts;
     process.memory->count_pages();
     if (touched.pages_added > 0) {
       account.next_attention = account.everywhere.due = {};

@@ -8,6 +8,7 @@
 #include "guest/machine/layout.h"
 #include "guest/machine/pricing/correction.h"
 #include "guest/machine/pricing/dear_loops.h"
+#include "guest/machine/pricing/guest_sampling.h"
 #include "guest/machine/pricing/loop_timing.h"
 #include "guest/machine/pricing/pipeline.h"
 #include "guest/machine/pricing/string_model.h"
@@ -44,7 +45,7 @@ constexpr Duration kLongestRest = 10s;
 }  // namespace
 
 struct Sampler::Samples final : AddressObserver {
-  Samples(const MissPrices& prices, Range vdso) : pipeline(prices), vdso(vdso) {}
+  explicit Samples(GuestSampling& guest) : pipeline(guest.prices), guest(guest) {}
 
   void begin(uint64_t place, bool only_of_loop) {
     is_only_of_loop = only_of_loop;
@@ -63,8 +64,9 @@ struct Sampler::Samples final : AddressObserver {
   void see_steps(std::span<const Step> steps) override {
     for (const Step& step : steps) {
       // A clock read that meets the horizon is run twice.
-      if (surely_wanted() > 0 && !vdso.contains(step.address)) {
+      if (surely_wanted() > 0 && !guest.vdso.contains(step.address)) {
         see_step(step);
+        ++guest.chores.observed_instructions;
       }
     }
   }
@@ -129,7 +131,7 @@ struct Sampler::Samples final : AddressObserver {
   }
 
   Pipeline pipeline;
-  Range vdso;
+  GuestSampling& guest;
   int32_t left = 0;  // Instructions of the sample that is being taken.
   int32_t pauses = 0;
   bool is_only_of_loop = false;
@@ -159,7 +161,7 @@ Work Sampler::price_of_streaming(Range source, Range destination) {
   if (!strings_) {
     strings_ = std::make_unique<StringModel>();
   }
-  return strings_->price_of(source, destination, *prices_);
+  return strings_->price_of(source, destination, guest_->prices);
 }
 
 void Sampler::undo_drop() {
@@ -210,9 +212,9 @@ void Sampler::finish_timing_loop(bool may_go_on) {
   }
 }
 
-void Sampler::attend(const Slot& slot, uint64_t place, Instant now, Change change) {
+void Sampler::attend(uint64_t /*program*/, uint64_t place, Instant now, Change change) {
   if (!samples_) {
-    samples_ = std::make_unique<Samples>(*prices_, slot.vdso());
+    samples_ = std::make_unique<Samples>(*guest_);
     until_check_ = 0;
   }
   Samples& samples = *samples_;
@@ -259,6 +261,7 @@ void Sampler::attend(const Slot& slot, uint64_t place, Instant now, Change chang
   }
   if ((!has_sampled || doubt != Correction::Doubt::kNone) && samples.saved >= needed && !is_in_dear_loop &&
       may_sample) {
+    ++guest_->chores.samples;
     samples.last_taken = now;
     samples.rest = std::min(2 * samples.rest, kLongestRest);
     samples.saved -= kCostOfASample;

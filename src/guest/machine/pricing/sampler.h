@@ -6,14 +6,13 @@
 #include <utility>
 
 #include "base/time.h"
-#include "guest/machine/pricing/miss_prices.h"
 #include "guest/machine/pricing/work.h"
 
 namespace simclock::machine {
 
 class InstructionObserver;
-class Slot;
 class StringModel;
+struct GuestSampling;
 struct Range;
 
 // Finds how far a thread's real cost lies from its blocks' prices, which know nothing of its data. Now and then it
@@ -25,8 +24,8 @@ class Sampler {
 
   // Before each burst, but not between the parts of one, since a grant's end may make those. The thread is at `place`.
   // It `was_interrupted` if its last burst used up its budget, and read no clock.
-  void begin_burst(const MissPrices& prices, const Slot& slot, uint64_t place, bool was_interrupted, Instant now) {
-    prices_ = &prices;
+  void begin_burst(GuestSampling& guest, uint64_t program, uint64_t place, bool was_interrupted, Instant now) {
+    guest_ = &guest;
     // Little of a waiting loop counts towards a check, for the same reason as its pauses do not. Some must, or a check
     // that was nearly due would keep every burst short.
     until_check_ +=
@@ -43,7 +42,7 @@ class Sampler {
       note_call();
     }
     if (!is_for_check) {
-      note_stop(slot, place, was_interrupted, now);
+      note_stop(program, place, was_interrupted, now);
     }
     if (until_check_ <= 0) [[unlikely]] {
       check(place);
@@ -113,7 +112,7 @@ class Sampler {
       until_next_ -= kCallsInARun * kWorthOfACloseCall;
     }
   }
-  void note_stop(const Slot& slot, uint64_t place, bool was_interrupted, Instant now) {
+  void note_stop(uint64_t program, uint64_t place, bool was_interrupted, Instant now) {
     const auto stop = static_cast<uint32_t>(was_interrupted ? place : 0);
     const bool stays = std::exchange(last_place_, stop) == stop && stop != 0;
     const bool leaves_loop = !stays && stops_in_place_ >= kStopsOfALongLoop;
@@ -129,12 +128,12 @@ class Sampler {
     }
     const bool was_long = std::exchange(is_in_long_stretch_, stretch_ >= kLongStretch);
     if (until_next_ <= 0 || change != Change::kNone || (is_in_long_stretch_ && !was_long)) [[unlikely]] {
-      attend(slot, place, now, change);
+      attend(program, place, now, change);
     }
   }
   void undo_drop();
   void end_loops_in_sample();
-  void attend(const Slot& slot, uint64_t place, Instant now, Change change);
+  void attend(uint64_t program, uint64_t place, Instant now, Change change);
   void check(uint64_t place);
   void charge_for_loop_at(uint64_t place);
   void finish_timing_loop(bool may_go_on);
@@ -155,7 +154,7 @@ class Sampler {
   Work until_check_ = kNoCheck;  // A price, and not corrected.
   Work until_next_ = kFirstGap;
   InstructionObserver* observer_ = nullptr;
-  const MissPrices* prices_ = nullptr;
+  GuestSampling* guest_ = nullptr;
   std::unique_ptr<Samples> samples_;
   std::unique_ptr<StringModel> strings_;
 };
