@@ -47,6 +47,7 @@ struct Region {
   // Whether `next` goes on where this ends, and is alike in all but its Mappable.
   [[nodiscard]] bool leads_into(const Region& next) const;
   [[nodiscard]] bool is_anonymous() const { return !file && kind != RegionKind::kVdso; }
+  [[nodiscard]] bool may_have_own_pages() const { return !shared && ever_writable; }
   [[nodiscard]] bool stores_to_file() const { return shared && (protection & PROT_WRITE) != 0; }
 };
 

@@ -17,8 +17,6 @@
 namespace simclock::machine {
 namespace {
 
-bool may_have_own_pages(const Region& region) { return !region.shared && region.ever_writable; }
-
 void save_region(const Region& region, OwnPages& pages, const std::function<PageKind(uint64_t)>& kind_of,
                  ByteSink& image) {
   const bool unreadable = region.protection == PROT_NONE;
@@ -35,14 +33,6 @@ void save_region(const Region& region, OwnPages& pages, const std::function<Page
       },
       OwnPages::backing_of(region));
   end_runs(image);
-}
-
-void map_afresh(const Region& region) {
-  if (const Status mapped = region.range.empty() ? Status{} : host_memory::map(region); !mapped) {
-    const std::string path = region.file->guest_path();
-    const Machine::WorkerScope scope;
-    throw std::system_error(mapped.error().code, std::generic_category(), "restoring a guest's mapping of " + path);
-  }
 }
 
 // Keeps the head's anonymous mappings, since replacing parts of them would leave the host with one for each part.
@@ -84,7 +74,7 @@ void restore_pages(const Region& region, bool has_heads_pages, ByteSource& image
       host_memory::protect(region.range, PROT_READ | PROT_WRITE);
     }
   };
-  if (may_have_own_pages(region)) {
+  if (region.may_have_own_pages()) {
     read_runs(region.range, image, prepare);
   }
   drop_stale_pages(region.range.end, region.range.end);
@@ -121,7 +111,7 @@ bool has_more_own_bytes_than(const AddressSpace& space, uint64_t limit) {
   OwnPages pages;
   uint64_t bytes = 0;
   return std::ranges::any_of(space.regions().all(), [&](const Region& region) {
-    if (may_have_own_pages(region)) {
+    if (region.may_have_own_pages()) {
       pages.for_each(
           region.range, [&](Range run) { bytes += run.size(); }, OwnPages::backing_of(region));
     }
@@ -145,7 +135,7 @@ void save_private_pages(const AddressSpace& space, Family* family, ByteSink& ima
       }
       return family != nullptr ? family->classify(space, page) : kind_by_contents(page);
     };
-    if (!may_have_own_pages(region)) {
+    if (!region.may_have_own_pages()) {
       continue;
     }
     const bool is_guarded = StoreWatch::watches_loads(region);
@@ -159,8 +149,16 @@ void save_private_pages(const AddressSpace& space, Family* family, ByteSink& ima
   }
 }
 
+void map_afresh(const Region& region) {
+  if (const Status mapped = region.range.empty() ? Status{} : host_memory::map(region); !mapped) {
+    const std::string path = region.file->guest_path();
+    const Machine::WorkerScope scope;
+    throw std::system_error(mapped.error().code, std::generic_category(), "restoring a guest's mapping of " + path);
+  }
+}
+
 void map_keeping_own_pages(const Region& region) {
-  if (!may_have_own_pages(region)) {
+  if (!region.may_have_own_pages()) {
     return map_afresh(region);
   }
   const auto spare =

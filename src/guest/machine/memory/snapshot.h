@@ -23,5 +23,7 @@ void restore_mappings(const AddressSpace& space, const AddressSpace* head, ByteS
 
 // Maps a region of the calling process afresh, but for the pages that have been written to.
 void map_keeping_own_pages(const Region& region);
+// With no own pages. It does nothing for an empty region, and throws if the file cannot be had.
+void map_afresh(const Region& region);
 
 }  // namespace simclock::machine

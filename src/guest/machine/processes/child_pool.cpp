@@ -3,10 +3,21 @@
 #include <signal.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <utility>
 
 namespace simclock::machine {
+namespace {
+
+// Its memory is the likeliest to be in the caches.
+template <class Wanted>
+HostProcess* latest(const std::vector<HostProcess*>& idle, Wanted wanted) {
+  const auto found = std::find_if(idle.rbegin(), idle.rend(), wanted);
+  return found != idle.rend() ? *found : nullptr;
+}
+
+}  // namespace
 
 HostProcess& ChildPool::add() {
   if (unused_.empty()) {
@@ -20,9 +31,18 @@ HostProcess& ChildPool::add() {
   return child;
 }
 
-void ChildPool::end_idle(const HostProcess& running, bool keep_one) {
+HostProcess* ChildPool::idle_and_empty() const {
+  return latest(idle_, [](const HostProcess* child) { return !child->remnant; });
+}
+
+HostProcess* ChildPool::idle_and_like(const AddressSpace& space) const {
+  return latest(idle_, [&](const HostProcess* child) { return child->remnant && child->remnant->resembles(space); });
+}
+
+void ChildPool::end_idle(const HostProcess& running, size_t most_kept) {
+  size_t left = idle_.size();
   std::erase_if(idle_, [&](HostProcess* child) {
-    const bool ends = child != &running && !std::exchange(keep_one, false);
+    const bool ends = left-- > most_kept && child != &running;
     if (ends) {
       end(*child);
     }
@@ -51,6 +71,7 @@ void ChildPool::reap() {
 void ChildPool::end(HostProcess& child) {
   kill(child.pid, SIGKILL);
   unreaped_.push_back(std::exchange(child.pid, 0));
+  child.remnant.reset();
   unused_.push_back(&child);
 }
 

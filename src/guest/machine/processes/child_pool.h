@@ -3,7 +3,10 @@
 #include <atomic>
 #include <cstddef>
 #include <list>
+#include <memory>
 #include <vector>
+
+#include "guest/machine/memory/remnant.h"
 
 namespace simclock::machine {
 
@@ -17,6 +20,7 @@ struct HostProcess {
   AddressSpace* space = nullptr;
   bool has_leftovers = false;  // The mappings of an earlier space, which go when it next has the turn.
   bool newly_forked = false;
+  std::unique_ptr<Remnant> remnant;  // If its space is a fork, or was one and is still mapped.
 };
 
 // The worker's children that serve one guest: those with a space, those that are idle, and those yet to be reaped.
@@ -26,11 +30,12 @@ class ChildPool {
   HostProcess& add();
   void note_idle(HostProcess& child) { idle_.push_back(&child); }
   void note_busy(HostProcess& child) { std::erase(idle_, &child); }
-  // Null if there is none.
-  [[nodiscard]] HostProcess* any_idle() const { return idle_.empty() ? nullptr : idle_.front(); }
+  // An idle one with no remnant, and one with a remnant like that space. Null if there is none.
+  [[nodiscard]] HostProcess* idle_and_empty() const;
+  [[nodiscard]] HostProcess* idle_and_like(const AddressSpace& space) const;
 
-  // Kills the idle ones, but for `running` and, if `keep_one`, one more.
-  void end_idle(const HostProcess& running, bool keep_one);
+  // Kills the idle ones, but for `running` and the latest `most_kept`.
+  void end_idle(const HostProcess& running, size_t most_kept);
   void end_all();
   [[nodiscard]] size_t unreaped_count() const { return unreaped_.size(); }
   // In the worker's process.

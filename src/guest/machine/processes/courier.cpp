@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <memory>
+#include <utility>
 
 #include "guest/machine/address_space.h"
 #include "guest/machine/memory/family.h"
@@ -26,6 +28,30 @@ struct Parcel {
   std::array<uint8_t, 256 * kKiB> bytes;
 };
 Parcel* parcel = nullptr;
+
+// One parcel's worth of a fork's pages, on their way into a remnant.
+struct Delivery {
+  const AddressSpace& space;
+  std::unique_ptr<Remnant> remnant;  // In the first one only.
+  std::vector<std::pair<const Region*, Range>> runs;
+  size_t size = 0;
+  bool last = false;
+
+  void take() {
+    if (remnant) {
+      std::exchange(remnant, nullptr)->reshape(space);
+    }
+    const uint8_t* contents = parcel->bytes.data();
+    for (const auto& [region, pages] : runs) {
+      Remnant::fill(*region, pages, std::exchange(contents, contents + pages.size()));
+    }
+    runs.clear();
+    size = 0;
+    if (last) {
+      std::ranges::for_each(space.regions().all(), [this](const Region& region) { space.guard(region); });
+    }
+  }
+};
 
 }  // namespace
 
@@ -99,7 +125,7 @@ void HostProcesses::restore_spaces(ByteSource& image) {
   join_worker();
   worker_.space = nullptr;
   holder_ = &worker_;
-  const uint32_t starts = empty_starts_;
+  const uint32_t starts = starts_;
   for (const Family& family : families) {
     house(family.head());
     restore_space(family.head(), nullptr, image);
@@ -108,7 +134,7 @@ void HostProcesses::restore_spaces(ByteSource& image) {
       restore_space(*member, &family.head(), image);
     }
   }
-  empty_starts_ = starts;
+  starts_ = starts;
   count_mappings();
 }
 
@@ -164,6 +190,33 @@ void HostProcesses::copy_workers_space(HostProcess& to) {
   Courier courier(*this, to);
   save_private_pages(*worker_.space, nullptr, courier);
   courier.send();
+}
+
+// The fork has just counted its pages, so all its own are among the touched ones.
+void HostProcesses::copy_over_remnant(const AddressSpace& child, HostProcess& idle) {
+  const auto delivery = std::make_unique<Delivery>(Delivery{child, std::move(idle.remnant)});
+  const auto take = [](void* context) { static_cast<Delivery*>(context)->take(); };
+  std::vector<Range> runs;
+  for (const Region& region : child.regions().all()) {
+    runs.clear();
+    if (region.may_have_own_pages()) {
+      child.touched.append_runs_in(region.range, runs);
+    }
+    for (Range rest : runs) {
+      while (!rest.empty()) {
+        if (delivery->size == parcel->bytes.size()) {
+          visit(idle, take, delivery.get());
+        }
+        const Range part = rest.within({0, rest.start + parcel->bytes.size() - delivery->size});
+        std::memcpy(&parcel->bytes[delivery->size], part.data(), part.size());
+        delivery->runs.emplace_back(&region, part);
+        delivery->size += part.size();
+        rest.start = part.end;
+      }
+    }
+  }
+  delivery->last = true;
+  visit(idle, take, delivery.get());
 }
 
 void HostProcesses::begin_errand(Errand errand) {

@@ -27,6 +27,11 @@ constexpr uint64_t kCopyPerGuest = 256 * kKiB;
 // A guest moves out only once, and a copy of the worker would slow each fork that it makes from then on.
 constexpr uint64_t kMostCopiedToMoveOut = 256 * kMiB;
 
+// A guest that keeps starting processes keeps those that fall idle for the next, since they have their page tables.
+// They take memory, and keep it from borrowing buffers, so they go once it has long started none.
+constexpr uint32_t kStartsBeforeKeepingIdle = 3;
+constexpr uint32_t kGrantsToKeepIdle = 10'000;
+
 size_t guests_in_worker = 0;
 // The host limits a process's mappings. Past this many, a guest that maps more moves out and leaves room for others.
 size_t most_mappings_in_worker = 0;
@@ -37,6 +42,11 @@ size_t changes_since_asking = 0;
 // For a host process, which has the host's whole limit to itself.
 size_t most_mappings = 0;
 size_t changes_until_asking = 0;
+
+size_t share_of_idle() {
+  constexpr size_t kForAWorker = 128, kFewest = 2, kMost = 16;
+  return std::clamp(kForAWorker / guests_in_worker, kFewest, kMost);
+}
 
 bool is_crowded_with(size_t more) { return mappings_in_worker + unjoined_mappings + more > most_mappings_in_worker; }
 
@@ -81,6 +91,7 @@ HostProcesses::HostProcesses(Slot slot, bool isolate) : slot_(slot), isolate_(is
 void HostProcesses::join_worker() {
   worker_.pid = spawning::worker_pid();
   ++guests_in_worker;
+  share_of_idle_ = share_of_idle();
   counted_mappings_ = 0;
   needs_housekeeping_ = true;
 }
@@ -88,12 +99,16 @@ void HostProcesses::join_worker() {
 void HostProcesses::house(AddressSpace& space) {
   if (worker_can_house(space)) {
     bind(space, worker_);
-  } else if (holder_ != &worker_ && holder_->space == nullptr) {
-    bind(space, *holder_);
-  } else if (HostProcess* idle = children_.any_idle()) {
+  } else if (HostProcess* idle = children_.idle_and_empty()) {
+    note_start();
     bind(space, *idle);
+  } else if (holder_ != &worker_ && holder_->space == nullptr) {
+    holder_->remnant.reset();
+    holder_->has_leftovers = true;
+    tidy();
+    bind(space, *holder_);
   } else {
-    ++empty_starts_;
+    note_start();
     bind(space, start_empty_process());
   }
   space.host_->has_leftovers = !space.has_turn();
@@ -105,15 +120,38 @@ void HostProcesses::house_fork(AddressSpace& child) {
     quick_forks_ = std::exchange(grants_since_fork_, 0) < kGrantsBetweenQuickForks ? quick_forks_ + 1 : 1;
     needs_housekeeping_ = true;
   }
-  house_copy(child, most_bytes_copied_for_a_fork());
-  child.host_->newly_forked = true;
+  note_start();
+  const bool suits_remnants = Remnant::suits(child);
+  if (HostProcess* idle = suits_remnants ? children_.idle_and_like(child) : nullptr) {
+    copy_over_remnant(child, *idle);
+    child.omitted_.clear();
+    bind(child, *idle);
+  } else {
+    house_copy(child, most_bytes_copied_for_a_fork());
+    child.host_->newly_forked = true;
+  }
+  child.host_->remnant = suits_remnants && most_idle() > 0 ? std::make_unique<Remnant>(child) : nullptr;
+}
+
+void HostProcesses::note_start() {
+  starts_ = std::min(starts_ + 1, kStartsBeforeKeepingIdle);
+  grants_since_start_ = 0;
+}
+
+size_t HostProcesses::most_idle() const {
+  return starts_ == kStartsBeforeKeepingIdle && grants_since_start_ < kGrantsToKeepIdle ? share_of_idle_ : 0;
 }
 
 void HostProcesses::vacate(AddressSpace& space) {
   HostProcess& host = *space.host_;
   host.space = nullptr;
   host.newly_forked = false;
-  host.has_leftovers = true;
+  if (host.remnant && &host == holder_ && Remnant::suits(space)) {
+    host.remnant->record(space);
+  } else {
+    host.remnant.reset();
+  }
+  host.has_leftovers = !host.remnant;
   if (&host != &worker_) {
     children_.note_idle(host);
   }
@@ -235,13 +273,16 @@ HostProcess& HostProcesses::add_child() {
   return children_.add();
 }
 
-// A guest that keeps starting programs with vfork keeps a process ready for the next.
-void HostProcesses::end_idle_children() { children_.end_idle(*holder_, empty_starts_ > 1); }
+void HostProcesses::end_idle_children() { children_.end_idle(*holder_, most_idle()); }
 
 void HostProcesses::keep_house() {
+  if (has_children_ && ++grants_since_start_ == kGrantsToKeepIdle) {
+    needs_housekeeping_ = true;
+  }
   if (!needs_housekeeping_) [[likely]] {
     return;
   }
+  share_of_idle_ = share_of_idle();
   count_mappings();
   if (worker_.space != nullptr && (quick_forks_ >= kQuickForksBeforeMoving || is_crowded_with(0))) {
     move_out_of_worker(*worker_.space);

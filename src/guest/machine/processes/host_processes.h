@@ -94,6 +94,8 @@ class HostProcesses {
   HostProcess& start_empty_process();
   HostProcess& fork_holder(bool with_space);
   HostProcess& add_child();
+  void note_start();
+  [[nodiscard]] size_t most_idle() const;
   void end_idle_children();
   void keep_house();
   [[nodiscard]] static size_t expected_mappings(const AddressSpace& space);
@@ -105,12 +107,15 @@ class HostProcesses {
   void restore_space(const AddressSpace& space, const AddressSpace* head, ByteSource& image);
   void fork_from(const AddressSpace& head, AddressSpace& member);
   void copy_workers_space(HostProcess& to);
+  // For a fork of the space that has the turn.
+  void copy_over_remnant(const AddressSpace& child, HostProcess& idle);
   void begin_errand(Errand errand);
   void run_errand();
 
   // A child's whole life.
   [[noreturn]] static void serve(void* hosts, void* self) noexcept;
   [[noreturn]] void use_turns();
+  void visit(HostProcess& host, void (*work)(void*), void* context);
   void pass_turn(HostProcess& to);
   void give_turn(HostProcess& to);
   void await_turn(HostProcess& self, int own_pid);
@@ -137,7 +142,9 @@ class HostProcesses {
   ChildPool children_;
   uint64_t store_watch_round_ = 0;
   uint64_t spaces_made_ = 0;
-  uint32_t empty_starts_ = 0;
+  uint32_t starts_ = 0;
+  uint32_t grants_since_start_ = 0;
+  size_t share_of_idle_ = 0;
   uint32_t quick_forks_ = 0;
   size_t counted_mappings_ = 0;
 };

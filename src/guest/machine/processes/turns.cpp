@@ -68,8 +68,12 @@ void HostProcesses::visit(AddressSpace& space, void (*work)(void*), void* contex
     work(context);
     return;
   }
-  space.hosts_.visit_ = {work, context, space.hosts_.holder_};
-  space.hosts_.pass_turn(*space.host_);
+  space.hosts_.visit(*space.host_, work, context);
+}
+
+void HostProcesses::visit(HostProcess& host, void (*work)(void*), void* context) {
+  visit_ = {work, context, holder_};
+  pass_turn(host);
 }
 
 void HostProcesses::pass_turn(HostProcess& to) {
