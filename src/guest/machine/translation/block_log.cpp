@@ -69,10 +69,11 @@ void BlockLog::show(const Translations& translations, const Registers& registers
                     uint64_t last) {
   const Doing doing(Task::kPricing);
   const auto* const end = reinterpret_cast<const uint64_t*>(std::exchange(latest, nullptr));
-  for (const uint64_t* start = words_.data(); start <= end;) {
+  uint64_t* start = words_.data();
+  while (start <= end) {
     const auto entry = load<Entry>(reinterpret_cast<const uint8_t*>(start));
     if (entry.bytes == 0) {
-      return;
+      break;
     }
     std::array<AddressObserver::Step, BasicBlock::kLongest> steps;
     const uint64_t* value = start + kWordsOfAnEntry;
@@ -98,6 +99,8 @@ void BlockLog::show(const Translations& translations, const Registers& registers
     observer.see_steps({steps.data(), count});
     start += entry.bytes / sizeof(uint64_t);
   }
+  // The worker's data may hold none of a guest's addresses.
+  std::fill(words_.data(), start + kWordsOfAnEntry, 0);
 }
 
 }  // namespace simclock::machine::translation
