@@ -26,6 +26,7 @@ TEST(Layout, NoAddressOfASlotIsAPowerOfTwoFromAnothersMemory) {
   std::vector<Range> others{kWorkersHeap, kPackedArenas, kWorkersMappings};
   for (uint32_t number = 0; number < guest::kSlotCount; ++number) {
     others.push_back({Slot(number).vdso().start, Slot(number).arena().end});
+    others.push_back(Slot(number).annex());
   }
   for (uint32_t number = 0; number < guest::kSlotCount; ++number) {
     const Range slot{Slot(number).user().start, Slot(number).user().start + kProgramBytes};
@@ -36,6 +37,21 @@ TEST(Layout, NoAddressOfASlotIsAPowerOfTwoFromAnothersMemory) {
       }
     }
     others.push_back(slot);
+  }
+}
+
+// Translated code displaces an address that is a little below or above low memory too.
+TEST(Layout, NothingElseLiesWhereADisplacedAddressCanLead) {
+  for (uint32_t number = 0; number < guest::kSlotCount; ++number) {
+    const uint64_t annex = Slot(number).annex().start;
+    const Range reach{annex - kLowMemory.start, annex + kDisplaced.end + kLowMemory.start};
+    for (uint32_t other = 0; other < guest::kSlotCount; ++other) {
+      const Range others_memory{Slot(other).annex().start + kLowMemory.start, Slot(other).annex().end};
+      ASSERT_TRUE(reach.within(Slot(other).user()).empty()) << number << " and " << other;
+      ASSERT_TRUE(reach.within({Slot(other).vdso().start, Slot(other).arena().end}).empty())
+          << number << " and " << other;
+      ASSERT_TRUE(other == number || reach.within(others_memory).empty()) << number << " and " << other;
+    }
   }
 }
 

@@ -2,13 +2,14 @@
 
 // Where everything lies in a host process. From the bottom up:
 //
-//   low memory   a fixed-address executable
+//   low memory   a fixed-address executable, except in the worker, where each lies in its slot's annex
 //   0x60200000   the tables that translated code only reads
 //   0xef000000   translated code
 //   5.5 GiB      the tables that it writes, then the worker's code, data and heap
 //   64 GiB       nothing, but for a process that roams
 //   below 4 TiB  the packed arenas
 //   4 TiB        the slots, unevenly spaced. In each: the break, mappings, the stack, a gap, the vDSO, the arena
+//                Between them, the annexes
 //   124 TiB      the worker's own mappings and stack
 //
 // Truncated pointers and small numbers lead into the first 4 GiB, so nothing of ours can be written there.
@@ -41,6 +42,24 @@ constexpr uint64_t page_floor(uint64_t address) { return address & ~(kPageSize -
 constexpr uint64_t page_ceil(uint64_t address) { return page_floor(address + kPageSize - 1); }
 constexpr bool is_page_aligned(uint64_t address) { return address % kPageSize == 0; }
 
+// Where the running guest's low memory is, in this process. All copies of a fixed-address program want the same
+// addresses, so the worker has each one's *displaced*, and whatever reaches it adds the distance.
+struct LowMemory {
+  static constexpr uint64_t kReach = 2 * kGiB;
+
+  uint64_t annex = 0;  // Machine::Scope sets it.
+  bool in_place = false;
+
+  [[nodiscard]] uint64_t displacement() const { return in_place ? 0 : annex; }
+};
+inline LowMemory low_memory;
+
+// Where a guest's address is on the host. This and Range::data are the only ways from one to the other.
+inline uint64_t host_address(uint64_t address) {
+  return address < LowMemory::kReach ? address + low_memory.displacement() : address;
+}
+inline uint8_t* host_pointer(uint64_t address) { return reinterpret_cast<uint8_t*>(host_address(address)); }
+
 struct Range {
   uint64_t start = 0;
   uint64_t end = 0;
@@ -54,7 +73,7 @@ struct Range {
   [[nodiscard]] constexpr Range within(Range other) const {
     return {start > other.start ? start : other.start, end < other.end ? end : other.end};
   }
-  [[nodiscard]] uint8_t* data() const { return reinterpret_cast<uint8_t*>(start); }
+  [[nodiscard]] uint8_t* data() const { return host_pointer(start); }
 };
 
 inline constexpr Range kAllAddresses{0, kUserAddressLimit};
@@ -72,6 +91,7 @@ inline constexpr Range kGuestsHighAddresses{kBelowArenas.start, kAllSlots.end};
 inline constexpr uint64_t kVdsoBytes = 2 * kPageSize;
 
 inline constexpr Range kLowMemory{0x10000, 0x60000000};
+inline constexpr Range kDisplaced{0, LowMemory::kReach};
 // Translated code has 32-bit addresses. It indexes the lookups by a signed 32-bit address, and reaches the tables and
 // the worker's data by a signed 32-bit distance. Those lie just past where a carry out of a low address leads.
 inline constexpr Range kLookups{0x60200000, 0x60400000};
@@ -96,6 +116,11 @@ class Slot {
     return {start, start + kPackedArenaBytes};
   }
   [[nodiscard]] constexpr Range vdso() const { return {arena().start - kVdsoBytes, arena().start}; }
+  // It need not lie within the slot.
+  [[nodiscard]] constexpr Range annex() const {
+    const uint64_t start = base_ + kAnnexOffsets[number() % kGroupSize] + kHugePageSize;
+    return {start, start + kLowMemory.end};
+  }
   // What the guest may map and unmap.
   [[nodiscard]] constexpr Range user() const { return {base_, base_ + kProgramBytes - kPageSize}; }
   // All that belongs to one process.
@@ -123,11 +148,15 @@ class Slot {
 
   // For each slot of a group, room after it that is no power of two from any program's addresses.
   static constexpr std::array<uint64_t, kGroupSize> kArenaOffsets{188 * kGiB, 180 * kGiB, 312 * kGiB};
+  // The last of a group has more such room than its arena takes.
+  static constexpr std::array<uint64_t, kGroupSize> kAnnexOffsets{2 * kStride + 320 * kGiB, kStride + 322 * kGiB,
+                                                                  308 * kGiB};
 
   uint64_t base_;
   uint64_t arena_;
 };
 
 static_assert(Slot(guest::kSlotCount - 1).whole().end <= kAllSlots.end);
+static_assert(Slot(guest::kSlotCount - 2).annex().end <= kAllSlots.end);
 
 }  // namespace simclock::machine

@@ -64,7 +64,7 @@ class WorkerSource : public ByteSource {
 }  // namespace
 
 Machine::Machine(Slot slot, const Options& options, ClockPage& clock)
-    : clock_(clock), options_(options), hosts_(slot, options.isolate) {}
+    : clock_(clock), options_(options), hosts_(slot, options.isolate, options.execution != Execution::kInPlace) {}
 
 Machine& Machine::create(uint32_t slot_number, const Options& options) {
   const Slot slot = claim_slot(slot_number);
@@ -108,8 +108,14 @@ Machine& Machine::restore(uint32_t slot_number, ByteSource& image, void (*reopen
 Machine& Machine::current() { return *machine_in(Slot::holding(reinterpret_cast<uint64_t>(Arena::current))); }
 
 Machine::Scope::Scope(Machine& machine)
-    : outer_(std::exchange(Arena::current, &arena_of(Slot::holding(reinterpret_cast<uint64_t>(&machine))))) {}
-Machine::Scope::~Scope() { Arena::current = outer_; }
+    : outer_(std::exchange(Arena::current, &arena_of(Slot::holding(reinterpret_cast<uint64_t>(&machine))))),
+      outer_annex_(std::exchange(low_memory.annex, Slot::holding(reinterpret_cast<uint64_t>(&machine)).annex().start)) {
+}
+
+Machine::Scope::~Scope() {
+  Arena::current = outer_;
+  low_memory.annex = outer_annex_;
+}
 
 Machine::WorkerScope::WorkerScope() : outer_(std::exchange(Arena::current, nullptr)) {}
 Machine::WorkerScope::~WorkerScope() { Arena::current = outer_; }

@@ -136,6 +136,7 @@ class Machine {
 
    private:
     Arena* outer_;
+    uint64_t outer_annex_;
   };
   // Undoes a Scope for a while, to call the worker's own code. Only in the worker's process.
   class WorkerScope {
@@ -196,6 +197,7 @@ class Machine {
     }
   }
   void forget_changed_code(uint64_t inode_number, Range part) { hosts_.forget_changed_code(inode_number, part); }
+  void put_low_memory_in_place() { hosts_.put_low_memory_in_place(); }
 
   // Null if the host process that has the turn holds none.
   [[nodiscard]] AddressSpace* space_with_turn() const { return hosts_.space_with_turn(); }

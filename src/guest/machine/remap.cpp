@@ -77,7 +77,7 @@ void AddressSpace::move_pages(const Region& source, Range moved, uint64_t to) {
   if (source.is_anonymous() && source.protection == (PROT_READ | PROT_WRITE) && moved.size() <= kMostCopiedToMove) {
     for (uint64_t page = moved.start; page < moved.end; page += kPageSize) {
       if (touched.contains(page)) {
-        std::memcpy(reinterpret_cast<void*>(to + page - moved.start), reinterpret_cast<void*>(page), kPageSize);
+        std::memcpy(host_pointer(to + page - moved.start), host_pointer(page), kPageSize);
       }
     }
     madvise(moved.data(), moved.size(), MADV_DONTNEED);

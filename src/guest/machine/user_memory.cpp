@@ -17,7 +17,7 @@ constexpr size_t kLargestPiece = 256 * kKiB;
 bool is_reachable(uint64_t address, size_t size) {
   const Slot slot = Slot::holding(reinterpret_cast<uint64_t>(Arena::current));
   return slot.user().contains(address, size) || slot.vdso().contains(address, size) ||
-         (kLowMemory.contains(address, size) && HostProcesses::has_low_memory(slot)) ||
+         kLowMemory.contains(address, size) ||
          (HostProcesses::holds_roamer() && slot.is_surrounded_by(address, size)) || size == 0;
 }
 
@@ -49,7 +49,7 @@ class Loans {
 };
 
 bool cure_fault(Range range, PageAccess access, Loans& loans) {
-  const uint64_t address = simclock_switch.copy_fault_address;
+  const uint64_t address = host_memory::guests_address(simclock_switch.copy_fault_address);
   AddressSpace* space = Machine::current().space_with_turn();
   if (space != nullptr && simclock_switch.copy_fault_signal == SIGBUS) {
     host_memory::check_bus_error(space->regions().find(address), address);
@@ -86,11 +86,11 @@ Status copy(void* to, const void* from, size_t size, uint64_t user_address, Page
 }  // namespace
 
 Status copy_from_user(MutableByteView to, uint64_t from) {
-  return copy(to.data(), reinterpret_cast<const void*>(from), to.size(), from, PageAccess::kLoad);
+  return copy(to.data(), host_pointer(from), to.size(), from, PageAccess::kLoad);
 }
 
 Status copy_to_user(uint64_t to, ByteView from) {
-  return copy(reinterpret_cast<void*>(to), from.data(), from.size(), to, PageAccess::kStore);
+  return copy(host_pointer(to), from.data(), from.size(), to, PageAccess::kStore);
 }
 
 std::optional<uint64_t> find_awaited_byte(uint64_t address, size_t size, PageAccess access) {

@@ -47,7 +47,7 @@ Status load_segment(AddressSpace& space, const std::shared_ptr<Mappable>& file, 
     TRY(space.map({zeros.start, end - zeros.start, protection, kFlags, file, page_floor(segment.p_offset)}));
     zeros.start = page_ceil(end);
     if (segment.p_memsz > segment.p_filesz && (protection & PROT_WRITE) != 0) {
-      std::memset(reinterpret_cast<void*>(end), 0, zeros.start - end);
+      std::memset(host_pointer(end), 0, zeros.start - end);
     }
   }
   if (!zeros.empty()) {

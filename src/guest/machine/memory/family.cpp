@@ -26,7 +26,7 @@ PageKind Family::classify(const AddressSpace& member, uint64_t page) {
   if (kind == PageKind::kLeftOut || members_.size() == 1) {
     return kind;
   }
-  const XXH128_hash_t hash = XXH3_128bits(reinterpret_cast<const void*>(page), kPageSize);
+  const XXH128_hash_t hash = XXH3_128bits(host_pointer(page), kPageSize);
   if (&member == &head()) {
     heads_pages_.push_back({page, hash});
     return kind;

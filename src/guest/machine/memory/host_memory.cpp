@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
 #include <fstream>
 #include <iterator>
@@ -183,7 +184,7 @@ void protect(Range range, int protection) {
 }
 
 void move(Range from, uint64_t to) {
-  if (mremap(from.data(), from.size(), from.size(), MREMAP_MAYMOVE | MREMAP_FIXED, to) != MAP_FAILED) {
+  if (mremap(from.data(), from.size(), from.size(), MREMAP_MAYMOVE | MREMAP_FIXED, host_pointer(to)) != MAP_FAILED) {
     return;
   }
   if (errno != EFAULT || from.size() == kPageSize) {
@@ -193,6 +194,14 @@ void move(Range from, uint64_t to) {
   const uint64_t half = page_floor(from.size() / 2);
   move({from.start, from.start + half}, to);
   move({from.start + half, from.end}, to + half);
+}
+
+// Translated code goes by the base register alone where the rest is small, and does not look at the top bits.
+uint64_t guests_address(uint64_t address) {
+  const uint64_t original = address - low_memory.displacement();
+  const bool was_displaced =
+      (original + kLowMemory.start) % std::bit_ceil(kUserAddressLimit) < kDisplaced.end + 2 * kLowMemory.start;
+  return was_displaced ? original : address;
 }
 
 size_t count_mappings() {

@@ -41,6 +41,9 @@ void unmap(Range range);
 void protect(Range range, int protection);
 void move(Range from, uint64_t to);
 
+// The opposite of host_address, for the address of a fault.
+uint64_t guests_address(uint64_t address);
+
 // How many mappings this process has, and may have.
 size_t count_mappings();
 size_t mapping_limit();

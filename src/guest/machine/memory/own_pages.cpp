@@ -51,7 +51,7 @@ FileDescriptor open_pagemap(int pid) {
 }  // namespace
 
 // Opening takes longer than most questions. Only the worker keeps its own open, as it would inherit its children's.
-OwnPages::OwnPages(int pid, Method method) : can_scan_(method == Method::kBest) {
+OwnPages::OwnPages(int pid, Method method) : can_scan_(method == Method::kBest), pid_(pid) {
   if (pid == 0 && getpid() == spawning::worker_pid()) {
     static const FileDescriptor workers = open_pagemap(0);
     pagemap_ = workers.get();
@@ -61,17 +61,24 @@ OwnPages::OwnPages(int pid, Method method) : can_scan_(method == Method::kBest) 
   }
 }
 
-void OwnPages::for_each(Range range, const Visit& visit, Backing backing) {
-  can_scan_ = can_scan_ && scan(range, visit, backing);
-  if (!can_scan_) {
-    read_entries(range, entry_is_own, visit);
-  }
-}
+void OwnPages::for_each(Range range, const Visit& visit, Backing backing) { list(range, entry_is_own, visit, backing); }
 
 void OwnPages::for_each_unshared(Range range, const Visit& visit, Backing backing) {
+  list(range, entry_is_unshared, visit, backing);
+}
+
+void OwnPages::list(Range range, bool (*wanted)(uint64_t), const Visit& visit, Backing backing) {
+  // The worker never passes the turn with its low memory in place.
+  const uint64_t distance = pid_ == 0                        ? low_memory.displacement()
+                            : pid_ == spawning::worker_pid() ? low_memory.annex
+                                                             : 0;
+  if (distance != 0 && kDisplaced.contains(range.start)) {
+    const auto visit_back = [&](Range run) { visit({run.start - distance, run.end - distance}); };
+    return list({range.start + distance, range.end + distance}, wanted, visit_back, backing);
+  }
   can_scan_ = can_scan_ && scan(range, visit, backing);
   if (!can_scan_) {
-    read_entries(range, entry_is_unshared, visit);
+    read_entries(range, wanted, visit);
   }
 }
 

@@ -30,11 +30,13 @@ class OwnPages {
  private:
   // PAGEMAP_SCAN skips empty page tables, but needs Linux 6.7. Returns false if the host lacks it.
   bool scan(Range range, const Visit& visit, Backing backing);
+  void list(Range range, bool (*wanted)(uint64_t), const Visit& visit, Backing backing);
   void read_entries(Range range, bool (*wanted)(uint64_t entry), const Visit& visit);
 
   FileDescriptor opened_;
   int pagemap_;
   bool can_scan_;
+  int pid_;
 };
 
 }  // namespace simclock::machine

@@ -24,7 +24,7 @@ void write_run(const Run& run, ByteSink& image) {
 
 PageKind kind_by_contents(uint64_t page) {
   static constexpr std::array<uint8_t, kPageSize> kZeros{};
-  const bool blank = std::memcmp(reinterpret_cast<const void*>(page), kZeros.data(), kPageSize) == 0;
+  const bool blank = std::memcmp(host_pointer(page), kZeros.data(), kPageSize) == 0;
   return blank ? PageKind::kLeftOut : PageKind::kWritten;
 }
 

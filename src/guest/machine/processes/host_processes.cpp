@@ -65,9 +65,7 @@ void ask_host_if_due() {
 
 // Calls `act` for each range outside the slot that the calling process's space may use.
 void for_each_outlying_range(Slot slot, void (*act)(Range)) {
-  if (HostProcesses::has_low_memory(slot)) {
-    act(kLowMemory);
-  }
+  act(kLowMemory);
   for (const Range side : slot.surroundings()) {
     if (HostProcesses::holds_roamer() && !side.empty()) {
       act(side);
@@ -86,7 +84,10 @@ void HostProcesses::prepare() {
   prepare_courier();
 }
 
-HostProcesses::HostProcesses(Slot slot, bool isolate) : slot_(slot), isolate_(isolate) { join_worker(); }
+HostProcesses::HostProcesses(Slot slot, bool isolate, bool is_translated)
+    : slot_(slot), isolate_(isolate), is_translated_(is_translated) {
+  join_worker();
+}
 
 void HostProcesses::join_worker() {
   worker_.pid = spawning::worker_pid();
@@ -195,8 +196,8 @@ void HostProcesses::end_all() {
 }
 
 bool HostProcesses::worker_can_house(const AddressSpace& space) const {
-  // Low memory is where any other guest's null arrays would lie.
-  return !isolate_ && !space.has_low_memory() && worker_.space == nullptr && !is_crowded_with(space.regions().size());
+  return !isolate_ && !space.roams() && (is_translated_ || !space.has_low_memory()) && worker_.space == nullptr &&
+         !is_crowded_with(space.regions().size());
 }
 
 std::vector<AddressSpace*> HostProcesses::spaces() const {
@@ -247,12 +248,16 @@ HostProcess& HostProcesses::start_empty_process() {
 
 HostProcess& HostProcesses::fork_holder(bool with_space) {
   HostProcess& child = add_child();
+  if (with_space && holder_->space->has_low_memory()) {
+    put_low_memory_in_place();
+  }
   host_memory::exclude_guests_from_fork();
   host_memory::include_in_fork(with_space ? slot_.whole() : slot_.arena());
   if (with_space) {
     for_each_outlying_range(slot_, host_memory::include_in_fork);
   }
   child.pid = spawning::fork_self({serve, this, &child});
+  clear_low_addresses();
   return child;
 }
 
@@ -284,7 +289,8 @@ void HostProcesses::keep_house() {
   }
   share_of_idle_ = share_of_idle();
   count_mappings();
-  if (worker_.space != nullptr && (quick_forks_ >= kQuickForksBeforeMoving || is_crowded_with(0))) {
+  if (worker_.space != nullptr &&
+      (quick_forks_ >= kQuickForksBeforeMoving || loses_by_displacement() || is_crowded_with(0))) {
     move_out_of_worker(*worker_.space);
     count_mappings();
   }
@@ -337,7 +343,7 @@ void HostProcesses::move_out_of_worker(AddressSpace& space) {
   worker_.space = nullptr;
   worker_.has_leftovers = true;
   tidy();
-  quick_forks_ = 0;
+  quick_forks_ = unpaid_grants_ = 0;
 }
 
 void HostProcesses::tidy() {
@@ -359,13 +365,6 @@ void HostProcesses::catch_up_store_watch() const {
   }
 }
 
-void HostProcesses::note_reach() const {
-  holds_roamer_ = holder_->space != nullptr && holder_->space->roams();
-  if (holder_->space != nullptr && holder_->space->has_low_memory()) {
-    low_memory_owner_ = slot_.number();
-  } else if (has_low_memory(slot_)) {
-    low_memory_owner_ = kNoOwner;
-  }
-}
+void HostProcesses::note_reach() const { holds_roamer_ = holder_->space != nullptr && holder_->space->roams(); }
 
 }  // namespace simclock::machine

@@ -20,12 +20,11 @@ class HostProcesses {
 
   // Once for each worker.
   static void prepare();
-  // Whether low memory, in the calling process, is this slot's.
-  static bool has_low_memory(Slot slot) { return low_memory_owner_ == slot.number(); }
   // Whether the calling process holds a space that roams.
   static bool holds_roamer() { return holds_roamer_; }
 
-  HostProcesses(Slot slot, bool isolate);
+  // Only translated code can run with its low memory displaced.
+  HostProcesses(Slot slot, bool isolate, bool is_translated);
 
   [[nodiscard]] Slot slot() const { return slot_; }
   [[nodiscard]] bool has_turn(const HostProcess& host) const { return holder_ == &host; }
@@ -42,6 +41,8 @@ class HostProcesses {
   void move_out_of_worker(AddressSpace& space);
   // One that is outside already has its mappings joined instead.
   void move_out_if_crowded(AddressSpace& space);
+  // For the space that has the turn, until the turn or the grant ends.
+  void put_low_memory_in_place();
   // Records which addresses beyond the slot belong to the space that has the turn.
   void note_reach() const;
   void note_more_mappings();
@@ -80,8 +81,6 @@ class HostProcesses {
     void* context = nullptr;
     HostProcess* visitor = nullptr;
   };
-  static constexpr uint32_t kNoOwner = guest::kSlotCount;
-  static inline uint32_t low_memory_owner_ = kNoOwner;
   static inline bool holds_roamer_ = false;
 
   void bind(AddressSpace& space, HostProcess& host);
@@ -101,6 +100,15 @@ class HostProcesses {
   [[nodiscard]] static size_t expected_mappings(const AddressSpace& space);
   void count_mappings();
   static void rejoin_if_crowded(const AddressSpace& space);
+
+  // No other guest may find anything there, since that is where its null arrays lie.
+  void clear_low_addresses() const {
+    if (low_memory.in_place && holder_ == &worker_) [[unlikely]] {
+      displace_low_memory();
+    }
+  }
+  void displace_low_memory() const;
+  [[nodiscard]] bool loses_by_displacement() const;
 
   static void prepare_courier();
   void save_space(const AddressSpace& space, Family& family, ByteSink& image);
@@ -130,7 +138,9 @@ class HostProcesses {
   bool isolate_;
   bool finished_ = false;
   bool has_children_ = false;
+  bool is_translated_;
   uint32_t grants_since_fork_ = 0;
+  uint32_t unpaid_grants_ = 0;  // That it must yet run in the worker, to make up for putting low memory in place.
   HostProcess worker_;
 
   // What a child does with the turn: the errand if there is one, or else the loop.

@@ -24,6 +24,7 @@ constexpr size_t kMostUnreaped = 32;
 void HostProcesses::take_turns(Machine& machine, Loop loop) {
   const BufferPool::Lending lending(may_borrow());
   ++grants_since_fork_;
+  unpaid_grants_ -= unpaid_grants_ > 0 ? 1 : 0;
   simclock_clean_x87();
   while (AddressSpace* next = loop(machine)) {
     machine_ = &machine;
@@ -36,11 +37,13 @@ void HostProcesses::take_turns(Machine& machine, Loop loop) {
     }
     keep_house();
   }
+  clear_low_addresses();
   keep_house();
 }
 
 void HostProcesses::serve(void* hosts, void* self) noexcept {
   arm_this_process();
+  low_memory = {static_cast<HostProcesses*>(hosts)->slot_.annex().start, true};
   BufferPool::stop_lending();
   host_memory::unmap_other_packed_arenas(static_cast<HostProcesses*>(hosts)->slot_);
   static_cast<HostProcesses*>(hosts)->await_turn(*static_cast<HostProcess*>(self), getpid());
@@ -85,6 +88,7 @@ void HostProcesses::pass_turn(HostProcess& to) {
 }
 
 void HostProcesses::give_turn(HostProcess& to) {
+  clear_low_addresses();
   holder_->turn.store(0, std::memory_order_relaxed);
   holder_ = &to;
   if (const int core = sched_getcpu(); &to != &worker_ && std::exchange(to.core, core) != core) {

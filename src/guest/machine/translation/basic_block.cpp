@@ -25,7 +25,7 @@ std::optional<BasicBlock::FetchFault> try_fetch(const AddressSpace& space, uint6
 
 // An instruction's worth, but nothing from `limit` on.
 ByteView code_at(uint64_t address, uint64_t limit) {
-  return {reinterpret_cast<const uint8_t*>(address), std::min(limit - address, kLongestInstruction)};
+  return {host_pointer(address), std::min(limit - address, kLongestInstruction)};
 }
 
 ByteView fetchable_code_at(const AddressSpace& space, uint64_t address) {

@@ -64,7 +64,12 @@ void Emitter::add_guard(TranslatedBlock& block, const BasicBlock& code) {
   }
   note_origin(
       {.offset = block.offset, .pending = block.pending, .spare = borrows ? kR10 : kNoRegister, .has_spilt_rcx = true});
-  a.mov(r10, code.start);
+  if (kLowMemory.contains(code.start)) {
+    load_displacement(kR10);
+    a.lea(r10, x86::ptr(r10, static_cast<int32_t>(code.start)));
+  } else {
+    a.mov(r10, code.start);
+  }
   a.mov(ecx, 0);
   // The pieces are aligned, in case the guest has turned on the alignment check.
   for (uint64_t start = code.start, size = 0; start < code.end; start += size) {
@@ -90,11 +95,17 @@ void Emitter::add_copy(const TranslatedBlock& block, const GuestInstruction& ins
   assembler.put(bytes);
 }
 
+void Emitter::add_plain_copy(const TranslatedBlock& block, const GuestInstruction& instruction) {
+  if (!may_be_low(instruction) || !add_redirected(block, instruction)) {
+    add_copy(block, instruction, instruction.bytes());
+  }
+}
+
 // With 32-bit addressing, a distance from translated code wraps round to low memory.
 bool Emitter::add_copy_in_reach(const TranslatedBlock& block, const GuestInstruction& instruction) {
   constexpr uint8_t kNarrowAddresses = 0x67;
   const size_t size = instruction.size + 1;
-  if (!module_->fixed_base || !kLowMemory.contains(instruction.target()) || size > kLongestInstruction) {
+  if (!instruction.only_computes_address || !is_low(instruction) || size > kLongestInstruction) {
     return false;
   }
   std::array<uint8_t, kLongestInstruction> code{kNarrowAddresses};
@@ -111,6 +122,9 @@ void Emitter::add_based_copy(const TranslatedBlock& block, const GuestInstructio
   const int32_t displacement = fits_32_bits(target) ? static_cast<int32_t>(target) : instruction.distance;
   if (is_saved) {
     assembler.mov(at(meter.spare), x86::gpq(base));
+  }
+  if (is_low(instruction) && !instruction.only_computes_address) {
+    return add_displaced_copy(block, instruction, base, is_saved);
   }
   if (base != kR10 || !r10_holds_base_ || target != displacement) {
     load_address(base, target - displacement);
@@ -154,7 +168,7 @@ void Emitter::add_effect(const TranslatedBlock& block, const GuestInstruction& i
   if (instruction.kind == Kind::kString) {
     add_string(block, instruction);
   } else if (!instruction.is_rip_relative()) {
-    add_copy(block, instruction, instruction.bytes());
+    add_plain_copy(block, instruction);
   } else if (add_copy_in_reach(block, instruction)) {
     return;
   } else if ((given_ & kR10Given) == 0 && instruction.prefix != GuestInstruction::Prefix::kForbidden) {
@@ -206,7 +220,7 @@ void Emitter::add_string(const TranslatedBlock& block, const GuestInstruction& i
     add_exit_for_long_string(block, instruction);
   }
   a.mov(r10, rcx);
-  add_copy(block, instruction, instruction.bytes());
+  add_plain_copy(block, instruction);
   spill_rcx(a);
   a.not_(rcx);
   a.lea(instruction.pointer.narrow ? r10d.as<x86::Gp>() : r10, x86::ptr(r10, rcx, 0, 1));

@@ -81,6 +81,10 @@ class Emitter {
   void add_landing(Lookup lookup, const TranslatedBlock& block);
   void add_call_entry();
 
+  // A block is translated again if it proves to reach low memory. Its old code then starts with a jump to the new.
+  void leave_room_for_jump(const TranslatedBlock& block);
+  static void forward(CodeAddress old_code, CodeAddress new_code);
+
   // Makes the branch that ends at `site` lead elsewhere.
   static void aim(CodeAddress site, CodeAddress target);
   static CodeAddress code_of(uint32_t departure) {
@@ -104,6 +108,8 @@ class Emitter {
   void take_registers();
   void add_copy(const TranslatedBlock& block, const GuestInstruction& instruction, ByteView bytes,
                 uint8_t spare = kNoRegister);
+  // For one that is not rip-relative.
+  void add_plain_copy(const TranslatedBlock& block, const GuestInstruction& instruction);
   bool add_copy_in_reach(const TranslatedBlock& block, const GuestInstruction& instruction);
   void add_based_copy(const TranslatedBlock& block, const GuestInstruction& instruction, uint8_t base, bool is_saved);
   void add_exit_for_long_string(const TranslatedBlock& block, const GuestInstruction& instruction);
@@ -117,6 +123,19 @@ class Emitter {
   void add_match(int64_t offset, CodeAddress miss);
   void add_to_count(int32_t addend);
   void add_budget_check(const TranslatedBlock& block);
+
+  // For low memory. The first is for a rip-relative operand, and the second for any other.
+  [[nodiscard]] bool is_low(const GuestInstruction& instruction) const;
+  [[nodiscard]] bool may_be_low(const GuestInstruction& instruction) const;
+  void load_displacement(uint8_t number);
+  void note_redirected(const TranslatedBlock& block, const GuestInstruction& instruction, uint8_t spare);
+  // Gives the operand as it is with that register, which is made to add the displacement if the address is low.
+  GuestInstruction::Pointer redirect(const GuestInstruction::Pointer& pointer, int32_t displacement, uint8_t number);
+  void add_displaced_copy(const TranslatedBlock& block, const GuestInstruction& instruction, uint8_t base,
+                          bool is_saved);
+  // Returns false, having added nothing, if it has no such form.
+  bool add_redirected(const TranslatedBlock& block, const GuestInstruction& instruction);
+  void add_redirected_string(const TranslatedBlock& block, const GuestInstruction& instruction);
 
   Translations& translations_;
   const Module* module_;

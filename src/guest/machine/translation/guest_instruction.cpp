@@ -124,19 +124,6 @@ void note_operands(GuestInstruction& result, const Decoded& decoded) {
   result.is_wide = decoded.uses_avx512();
 }
 
-void note_pointer(GuestInstruction& result, const ZydisDecodedOperand& operand) {
-  GuestInstruction::Pointer& pointer = result.pointer;
-  if (operand.type == ZYDIS_OPERAND_TYPE_REGISTER) {
-    pointer.base = number_of(operand.reg.value);
-    return;
-  }
-  pointer.in_memory = true;
-  pointer.segment = operand.mem.segment == ZYDIS_REGISTER_FS ? 'f' : operand.mem.segment == ZYDIS_REGISTER_GS ? 'g' : 0;
-  pointer.base = number_of(operand.mem.base);
-  pointer.index = number_of(operand.mem.index);
-  pointer.scale = std::max<uint8_t>(operand.mem.scale, 1);
-}
-
 void describe(GuestInstruction& result, const Decoded& decoded) {
   const ZydisDecodedInstruction& instruction = decoded.instruction;
   result.size = instruction.length;
@@ -150,7 +137,6 @@ void describe(GuestInstruction& result, const Decoded& decoded) {
     // It is paid for apart, or waiting for a lock would thin the correction of the work that is done under it.
     result.operation = {.issue = 1};
   }
-  result.pointer.narrow = instruction.address_width == 32;
   note_operands(result, decoded);
   switch (result.kind) {
     case Kind::kString:
@@ -161,11 +147,12 @@ void describe(GuestInstruction& result, const Decoded& decoded) {
       break;
     case Kind::kIndirectJump:
     case Kind::kIndirectCall:
-      note_pointer(result, decoded.operands[0]);
+      result.pointer = GuestInstruction::Pointer::of(decoded.operands[0]);
       break;
     default:
       break;
   }
+  result.pointer.narrow = instruction.address_width == 32;
 }
 
 // The bytes before any displacement or immediate. They decide the rest, unless an immediate names a register.
@@ -237,6 +224,20 @@ const InstructionForm* find_form(ByteView bytes, std::optional<InstructionForm>&
 }
 
 }  // namespace
+
+GuestInstruction::Pointer GuestInstruction::Pointer::of(const ZydisDecodedOperand& operand) {
+  Pointer pointer;
+  if (operand.type == ZYDIS_OPERAND_TYPE_REGISTER) {
+    pointer.base = number_of(operand.reg.value);
+    return pointer;
+  }
+  pointer.in_memory = true;
+  pointer.segment = operand.mem.segment == ZYDIS_REGISTER_FS ? 'f' : operand.mem.segment == ZYDIS_REGISTER_GS ? 'g' : 0;
+  pointer.base = number_of(operand.mem.base);
+  pointer.index = number_of(operand.mem.index);
+  pointer.scale = std::max<uint8_t>(operand.mem.scale, 1);
+  return pointer;
+}
 
 bool GuestInstruction::decode(ByteView bytes, uint64_t at) {
   std::optional<InstructionForm> room;

@@ -39,8 +39,11 @@ struct GuestInstruction {
   // A long one is of three bytes or more: VEX, EVEX or XOP.
   enum class Prefix : uint8_t { kNone, kRex, kShortVex, kLong, kForbidden };
 
-  // The register or memory that holds an indirect branch's target.
+  // The register or memory that holds an indirect branch's target, or any other operand.
   struct Pointer {
+    // It leaves `narrow` unset.
+    static Pointer of(const ZydisDecodedOperand& operand);
+
     bool in_memory = false;
     bool narrow = false;  // Its address has 32 bits.
     uint8_t segment = 0;  // 0, or 'f' or 'g'.

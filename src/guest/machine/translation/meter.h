@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "guest/machine/pricing/work.h"
@@ -25,6 +26,7 @@ struct alignas(64) Meter {
   uint32_t x87_module = kNoX87Site;
   int32_t x87_offset;
   uint64_t pauses;
+  std::array<uint64_t, 2> added_to_pointers;  // To rsi and rdi, by a redirected string.
 
   static constexpr uint32_t kNoX87Site = 1 << 16, kClearedX87Site = 1 << 17;
 

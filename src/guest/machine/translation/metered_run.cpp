@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "guest/machine/memory/host_memory.h"
 #include "guest/machine/telltales/telltale.h"
 #include "guest/machine/telltales/vsyscall.h"
 #include "guest/machine/translation/block_log.h"
@@ -60,6 +61,9 @@ MeteredRun::~MeteredRun() {
 
 MeteredRun::End MeteredRun::resume() {
   for (Next next = start(); next != 0;) {
+    if (Translations::lookups().addends[0] != low_memory.displacement()) {
+      Translations::writable_lookups().addends[0] = low_memory.displacement();
+    }
     const Exit exit = HostCpu::resume_at(context_, next, translations_->has_wide_code);
     if (meter.x87_module != Meter::kNoX87Site) [[unlikely]] {
       note_x87_site();
@@ -247,6 +251,16 @@ void MeteredRun::restore_registers(Given given) {
   }
 }
 
+void MeteredRun::restore_borrowed_registers(const FaultOrigin& origin) {
+  if (origin.spare != kNoRegister) {
+    registers_.*word_of(static_cast<ZydisRegister>(ZYDIS_REGISTER_RAX + origin.spare)) = meter.spare;
+  }
+  if (origin.has_moved_pointers) {
+    registers_.rsi -= meter.added_to_pointers[0];
+    registers_.rdi -= meter.added_to_pointers[1];
+  }
+}
+
 bool MeteredRun::make_room() {
   if (!translations_->is_nearly_full()) [[likely]] {
     translations_->prepare_pages();
@@ -319,16 +333,20 @@ MeteredRun::Next MeteredRun::on_signal() {
   CaughtSignal caught = HostCpu::caught();
   const auto code = static_cast<CodeAddress>(registers_.rip);
   const FaultOrigin& origin = translations_->origin_of(code);
+  if (caught.trap == kPageTrap) {
+    if (host_address(caught.address) != caught.address && space_.regions().find(caught.address) != nullptr) {
+      return on_displaced_access(origin, code);
+    }
+    caught.address = host_memory::guests_address(caught.address);
+  }
   if (caught.signal == SIGSEGV && caught.trap == kPageTrap && space_.lift_guard(caught.address, caught.access())) {
     if (translations_->modules[origin.module]->is_changeable) {
       translations_->running_code->retire_suspects();
     }
     return code;
   }
-  registers_.rip = base_of(origin.module) + origin.offset + (origin.is_copy ? code - origin.code : 0);
-  if (origin.spare != kNoRegister) {
-    registers_.*word_of(static_cast<ZydisRegister>(ZYDIS_REGISTER_RAX + origin.spare)) = meter.spare;
-  }
+  registers_.rip = base_of(origin.module) + origin.offset_of(code);
+  restore_borrowed_registers(origin);
   if (origin.has_spilt_rcx) {
     registers_.rcx = simclock_switch.guest_rcx;
   }

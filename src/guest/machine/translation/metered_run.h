@@ -54,6 +54,8 @@ class MeteredRun {
   Next end_piece();
   Work price_of_copying(const Piece& piece, uint64_t width);
   Next on_signal();
+  // For a fault at a low address, where the space has memory that is displaced.
+  Next on_displaced_access(FaultOrigin origin, CodeAddress code);
   Next on_served();
   void note_x87_site();
   Next on_x87_environment();
@@ -71,6 +73,8 @@ class MeteredRun {
   // Between the guest's own values, in the Context, and what translated code keeps in r10 and r11.
   void take_registers(Given given);
   void restore_registers(Given given);
+  // Those that the faulting instruction's translation has changed for itself, but for rcx.
+  void restore_borrowed_registers(const FaultOrigin& origin);
 
   AddressSpace& space_;
   Context& context_;

@@ -36,15 +36,12 @@ boost::container::static_vector<uint8_t, kLongestInstruction> based_on(const Gue
   return code;
 }
 
-asmjit::x86::Mem place_of_pointer(const GuestInstruction& branch, uint8_t base, int32_t displacement) {
+asmjit::x86::Mem place_of(const GuestInstruction::Pointer& pointer, int32_t displacement) {
   namespace x86 = asmjit::x86;
-  const GuestInstruction::Pointer& pointer = branch.pointer;
   const auto named = [&](uint8_t number) { return pointer.narrow ? x86::gpd(number).as<x86::Gp>() : x86::gpq(number); };
-  x86::Mem place = x86::ptr_abs(static_cast<int64_t>(branch.distance));
-  if (branch.is_rip_relative()) {
-    place = x86::ptr(named(base), displacement);
-  } else if (pointer.base != kNoRegister) {
-    place = x86::ptr(named(pointer.base), branch.distance);
+  x86::Mem place = x86::ptr_abs(static_cast<int64_t>(displacement));
+  if (pointer.base != kNoRegister) {
+    place = x86::ptr(named(pointer.base), displacement);
   }
   if (pointer.index != kNoRegister) {
     place.setIndex(named(pointer.index), std::countr_zero(pointer.scale));

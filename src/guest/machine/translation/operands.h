@@ -17,7 +17,7 @@ uint8_t register_unused_by(const GuestInstruction& instruction);
 boost::container::static_vector<uint8_t, kLongestInstruction> based_on(const GuestInstruction& instruction,
                                                                        uint8_t base, int32_t displacement);
 
-// Where an indirect branch reads its target. `base` and `displacement` stand in for a rip-relative address.
-asmjit::x86::Mem place_of_pointer(const GuestInstruction& branch, uint8_t base, int32_t displacement);
+// For one that is in memory, and not rip-relative.
+asmjit::x86::Mem place_of(const GuestInstruction::Pointer& pointer, int32_t displacement);
 
 }  // namespace simclock::machine::translation

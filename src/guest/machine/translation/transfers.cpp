@@ -73,21 +73,34 @@ void Emitter::add_call_entry() {
 void Emitter::load_pointer(const TranslatedBlock& block, const GuestInstruction& branch) {
   CodeWriter& a = assembler;
   const GuestInstruction::Pointer& pointer = branch.pointer;
+  if ((branch.registers & (1 << kR10 | 1 << kR11)) == 0) {
+    take_registers();
+  }
   give_back(branch.registers);
   spill_rcx(a);
   const uint8_t into = (given_ & kR10Given) == 0 ? kR10 : kRcx;
   if (!pointer.in_memory) {
     a.mov(x86::gpq(into), x86::gpq(pointer.base));
   } else {
-    int32_t displacement = 0;
-    if (branch.is_rip_relative()) {
+    GuestInstruction::Pointer place = pointer;
+    int32_t displacement = branch.distance;
+    const bool is_redirected =
+        branch.is_rip_relative() ? is_low(branch) : may_be_low(branch) && (branch.registers >> into & 1) == 0;
+    note_origin({.offset = static_cast<int32_t>(offset_of(branch.address)),
+                 .pending = block.pending,
+                 .has_spilt_rcx = true,
+                 .is_redirected = is_redirected});
+    if (branch.is_rip_relative() && is_redirected) {
+      displacement = static_cast<int32_t>(branch.target());
+      load_displacement(place.base = into);
+    } else if (is_redirected) {
+      place = redirect(pointer, displacement, into);
+    } else if (branch.is_rip_relative()) {
       const int64_t offset = offset_of(branch.target());
       displacement = fits_32_bits(offset) ? static_cast<int32_t>(offset) : 0;
-      load_address(into, offset - displacement);
+      load_address(place.base = into, offset - displacement);
     }
-    note_origin(
-        {.offset = static_cast<int32_t>(offset_of(branch.address)), .pending = block.pending, .has_spilt_rcx = true});
-    a.mov(x86::gpq(into), place_of_pointer(branch, into, displacement));
+    a.mov(x86::gpq(into), place_of(place, displacement));
   }
   take_registers();
   begin(kNoneGiven);

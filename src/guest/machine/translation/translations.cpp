@@ -57,6 +57,7 @@ uint8_t* Translations::prepare(bool fill_up_early) {
   writable = map_shared({0, kFileBytes}, PROT_READ | PROT_WRITE, file.get(), 0);
   heap = {writable.end - kHeapBytes, writable.end};
   instance_ = reinterpret_cast<Translations**>(heap.data());
+  low_sites_ = static_cast<LowSites*>(host_memory::allocate(sizeof(LowSites), MAP_SHARED));
   return writable.data();
 }
 

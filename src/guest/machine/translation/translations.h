@@ -13,6 +13,7 @@
 #include "guest/machine/layout.h"
 #include "guest/machine/pricing/work.h"
 #include "guest/machine/translation/guest_instruction.h"
+#include "guest/machine/translation/low_sites.h"
 #include "guest/machine/translation/observer.h"
 
 namespace simclock::machine {
@@ -92,10 +93,12 @@ struct TranslatedBlock {
   int32_t pending = 0;                    // At `code`.
   uint16_t module = 0;
   uint16_t size = 0;
+  uint16_t code_size = 0;
   Mode mode = Mode::kLinked;
   Given given = kNoneGiven;
   bool checks_itself = false;
   bool retired = false;
+  bool cannot_be_redirected = false;
   // Only for changeable code.
   uint64_t hash = 0;
   Door* doors = nullptr;
@@ -109,6 +112,9 @@ struct Module {
     const uint64_t exact = offset * 16 + static_cast<int>(mode) * 4 + given;
     return exact << 28 | ((mix64(offset >> 6) + (offset >> 4 & 3)) & ((1 << 28) - 1));
   }
+
+  // For LowSites.
+  [[nodiscard]] uint64_t site(int64_t offset) const { return mix64(size + fixed_base.value_or(0)) + offset; }
 
   uint16_t number = 0;
   bool is_changeable = false;
@@ -128,6 +134,11 @@ struct FaultOrigin {
   bool is_copy : 1 = false;
   bool has_spilt_rcx : 1 = false;  // To the SwitchState.
   Given given : 2 = kNoneGiven;
+  bool is_redirected : 1 = false;       // It allows for displaced low memory, and can be begun again at `code`.
+  bool has_moved_pointers : 1 = false;  // By Meter::added_to_pointers.
+
+  // Of the instruction that has faulted there.
+  [[nodiscard]] int64_t offset_of(CodeAddress fault) const { return int64_t{offset} + (is_copy ? fault - code : 0); }
 };
 
 enum Lookup : uint8_t { kByJump, kByCall };
@@ -138,6 +149,8 @@ struct Lookups {
 
   std::array<std::array<uint64_t, kEntries>, 2> first;
   std::array<std::array<CodeAddress, kEntries>, 2> second;
+  // What to add to an address, by its bits above those of kDisplaced. All but the first stay zero.
+  std::array<uint64_t, 1 << 16> addends;
 };
 
 // What translated code looks up that changes all the time.
@@ -257,10 +270,11 @@ class Translations {
   static Translations* existing() { return *instance_; }
   // Drops all that there is. The caller must make the routines.
   static Translations& start_afresh();
-  static Tables& tables() { return *reinterpret_cast<Tables*>(kTables.data()); }
-  static const Lookups& lookups() { return *reinterpret_cast<const Lookups*>(kLookups.data()); }
+  static Tables& tables() { return *reinterpret_cast<Tables*>(kTables.start); }
+  static const Lookups& lookups() { return *reinterpret_cast<const Lookups*>(kLookups.start); }
   // In the second mapping.
   static Lookups& writable_lookups();
+  static LowSites& low_sites() { return *low_sites_; }
 
   [[nodiscard]] bool is_nearly_full() const;
   // Puts the tables and the hot code on huge pages, once there is enough to be worth it.
@@ -292,6 +306,7 @@ class Translations {
 
   static inline Translations* none_ = nullptr;
   static inline Translations** instance_ = &none_;
+  static inline LowSites* low_sites_ = nullptr;
   Heap heap_;
   uint32_t generation_;
   uint64_t on_huge_pages_up_to_ = kHotCode.start;

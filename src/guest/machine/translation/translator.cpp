@@ -67,11 +67,15 @@ TranslatedBlock* Translator::translate(int64_t offset, Mode mode) {
   const Doing doing(Task::kTranslating);
   TranslatedBlock* block = describe(offset, mode);
   if (block != nullptr && block->code == 0) {
-    if (const std::optional<Edge> onward = add_block(*block)) {
-      Lane::has_room_at(emitter_.here()) ? follow(*onward) : add_open_end(departure_for(*onward));
-    }
+    add_code(*block);
   }
   return block;
+}
+
+void Translator::add_code(TranslatedBlock& block) {
+  if (const std::optional<Edge> onward = add_block(block)) {
+    Lane::has_room_at(emitter_.here()) ? follow(*onward) : add_open_end(departure_for(*onward));
+  }
 }
 
 TranslatedBlock* Translator::add_landing(Lookup lookup, int64_t offset) {
@@ -181,13 +185,17 @@ std::optional<Edge> Translator::add_block(TranslatedBlock& block) {
     emitter_.add_guard(block, decoded_);
   }
   add_body(block);
+  const CodeAddress body_end = emitter_.here();
   const GuestInstruction last = decoded_.instructions.back();
-  const std::optional<Edge> onward = add_ending(block, last, block.pending + static_cast<int32_t>(decoded_.price));
+  std::optional<Edge> onward = add_ending(block, last, block.pending + static_cast<int32_t>(decoded_.price));
   if (onward && block.mode != Mode::kLinked) {
     block.mode == Mode::kLogged ? emitter_.add_logged_edge(*onward)
                                 : void(emitter_.add_departure(departure_for(*onward, block.mode)));
-    return std::nullopt;
+    onward.reset();
   }
+  emitter_.leave_room_for_jump(block);
+  // An open end may be taken back.
+  block.code_size = (last.kind == Kind::kConditionalJump ? body_end : emitter_.here()) - block.code;
   return onward;
 }
 

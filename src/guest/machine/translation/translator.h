@@ -19,6 +19,9 @@ class Translator {
   TranslatedBlock* add_landing(Lookup lookup, int64_t offset);
   // For a kEdge or a kCallee. An edge that leaves the module is linked too, but gives null.
   TranslatedBlock* link(uint32_t departure_number);
+  // For the instruction that has faulted at `code`, on low memory. Translates its block again, and gives where that has
+  // the instruction, or 0 if it cannot be redirected.
+  CodeAddress redirect(int64_t offset, CodeAddress code);
 
  private:
   TranslatedBlock* describe(int64_t offset, Mode mode = Mode::kLinked, Given given = kNoneGiven);
@@ -30,6 +33,7 @@ class Translator {
   // Returns whether the departure was at the open end, which has then been taken back.
   bool reopen(uint32_t departure_number);
 
+  void add_code(TranslatedBlock& block);
   // Adds the edge, then its block if that has no code, and so on for as long as the way on is certain.
   void follow(Edge edge);
   std::optional<Edge> add_block(TranslatedBlock& block);

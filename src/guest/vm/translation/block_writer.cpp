@@ -808,7 +808,9 @@ class Batch {
       a.mov(rax, x86::gpq(branch.pointer.base));
     } else {
       const int32_t rest = branch.is_rip_relative() ? a.load_page(kRax, branch.target()) : 0;
-      a.mov(rax, machine::translation::place_of_pointer(branch, kRax, rest));
+      GuestInstruction::Pointer place = branch.pointer;
+      place.base = branch.is_rip_relative() ? kRax : place.base;
+      a.mov(rax, machine::translation::place_of(place, branch.is_rip_relative() ? rest : branch.distance));
     }
     if (branch.kind == Kind::kIndirectCall) {
       a.keep(kRcx);
