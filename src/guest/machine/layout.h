@@ -94,9 +94,10 @@ inline constexpr Range kLowMemory{0x10000, 0x60000000};
 inline constexpr Range kDisplaced{0, LowMemory::kReach};
 // Translated code has 32-bit addresses. It indexes the lookups by a signed 32-bit address, and reaches the tables and
 // the worker's data by a signed 32-bit distance. Those lie just past where a carry out of a low address leads.
-inline constexpr Range kLookups{0x60200000, 0x60400000};
+inline constexpr Range kLookups{0x60200000, 0x60600000};
 inline constexpr Range kTranslations{0xef000000, 0xfec00000};
-inline constexpr Range kTables{0x1'6020'0000, 0x1'6040'0000};
+inline constexpr Range kTables{0x1'6000'0000, 0x1'6020'0000};
+inline constexpr Range kReturnStops{kTables.end, kTables.end + 256 * kKiB};
 
 class Slot {
  public:

@@ -101,6 +101,17 @@ inline x86::Mem landing_for_r10(CodeWriter& a, Lookup lookup) {
   return entry_of(Translations::lookups().first[lookup], rcx);
 }
 
+inline int32_t step_of(int32_t work) { return static_cast<int32_t>(Gauge::step(work)); }
+
+// What index_by_gauge gives, but for its low 16 bits, while there is budget left.
+inline constexpr uint64_t kIndexWithinBudget = (Gauge::kUsedUp >> Gauge::kShift) - Lookups::kEntries;
+
+// An index of `low_bits`, that is one table further on once the budget is used up.
+inline void index_by_gauge(CodeWriter& a, const x86::Gp& index, const x86::Gp& low_bits) {
+  a.shrx(index, r11, r11);
+  a.mov(index.r16(), low_bits.r16());
+}
+
 // The branches that test rcx, and not the flags, are all short. This gives them a way on that costs the straight path
 // only a no-op, in whose operand it lies.
 inline CodeAddress add_hidden_jump(CodeWriter& a, CodeAddress target) {
@@ -110,15 +121,29 @@ inline CodeAddress add_hidden_jump(CodeWriter& a, CodeAddress target) {
   return a.here() - kJumpBytes;
 }
 
-// Jumps unless rcx + other + addend is zero. `loop` does it without a taken branch, but is quick only on AMD's CPUs.
-inline void jump_unless_sum_is_zero(CodeWriter& a, const x86::Gp& other, int32_t addend, CodeAddress target) {
-  static const bool loop_is_quick = host_cpuid(0, 0).ebx == signature_AMD_ebx;
-  if (loop_is_quick) {
-    const CodeAddress way = add_hidden_jump(a, target);
-    a.lea(rcx, x86::ptr(rcx, other, 0, addend + 1));
+// It leaves the flags alone, but not rcx.
+inline void jump_if_used_up(CodeWriter& a, const x86::Gp& gauge, CodeAddress target) {
+  constexpr int kByteThatTurnsZero = 6;
+  a.rorx(rcx, gauge, 8 * kByteThatTurnsZero);
+  a.movzx(ecx, x86::cl);
+  a.jecxz(rcx, Imm(add_hidden_jump(a, target)));
+}
+
+// `loop` tests rcx without a taken branch, but is quick only on AMD's CPUs.
+inline bool is_loop_quick() {
+  static const bool is_quick = host_cpuid(0, 0).ebx == signature_AMD_ebx;
+  return is_quick;
+}
+
+// Jumps unless rcx + r10 + addend is zero. `way` is an earlier jump to the target, and is replaced if it is too far.
+inline void jump_unless_sum_is_zero(CodeWriter& a, int32_t addend, CodeAddress target, CodeAddress& way) {
+  constexpr uint32_t kReach = 128 - 8 - kShortJumpBytes;
+  if (is_loop_quick()) {
+    way = a.here() - way <= kReach ? way : add_hidden_jump(a, target);
+    a.lea(rcx, x86::ptr(rcx, r10, 0, addend + 1));
     a.loop(rcx, Imm(way));
   } else {
-    a.lea(rcx, x86::ptr(rcx, other, 0, addend));
+    a.lea(rcx, x86::ptr(rcx, r10, 0, addend));
     a.jecxz(rcx, Imm(a.here() + kShortJumpBytes + kJumpBytes));
     a.jump(target);
   }

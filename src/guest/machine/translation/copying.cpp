@@ -17,6 +17,11 @@ using Kind = GuestInstruction::Kind;
 
 bool can_be_base(uint8_t number) { return number != kNoRegister && number % 8 != 4; }
 
+void add_r10_to_gauge(CodeWriter& a) {
+  a.rorx(r10, r10, 64 - Gauge::kWorkBit);
+  a.lea(r11, x86::ptr(r11, r10));
+}
+
 }  // namespace
 
 void Emitter::add_guard(TranslatedBlock& block, const BasicBlock& code) {
@@ -81,7 +86,8 @@ void Emitter::add_guard(TranslatedBlock& block, const BasicBlock& code) {
     sum = _mm_crc32_u8(sum, byte);
   }
   a.mov(r10, -uint64_t{sum});
-  jump_unless_sum_is_zero(a, r10, 0, stale);
+  CodeAddress way = 0;
+  jump_unless_sum_is_zero(a, 0, stale, way);
   restore();
 }
 
@@ -160,7 +166,7 @@ void Emitter::add_idling() {
   // A shift that leaves the flags alone.
   a.rorx(r10, at(meter.string_scale), Meter::kScaleBits - std::countr_zero<uint64_t>(kPriceOfAPause));
   a.mov(r10d, r10d);
-  a.lea(r11, x86::ptr(r11, r10));
+  add_r10_to_gauge(a);
 }
 
 void Emitter::add_effect(const TranslatedBlock& block, const GuestInstruction& instruction) {
@@ -230,7 +236,7 @@ void Emitter::add_string(const TranslatedBlock& block, const GuestInstruction& i
   a.mov(x86::rdx, rcx);
   a.mov(ecx, Meter::kScaleBits - shift);
   a.shrx(r10, r10, rcx);
-  a.lea(r11, x86::ptr(r11, r10));
+  add_r10_to_gauge(a);
   restore_rcx(a);
 }
 

@@ -39,8 +39,16 @@ void Emitter::add_routines() {
   spill_rcx(a);
   leave(a);
 
+  Translations::writable_returns().stops.fill(a.here());
+  a.mov(x86::ptr(rsp, -8), r10);
   routines.leave_computed = a.here();
   a.mov(at(meter.departure), make_departure({.kind = Departure::Kind::kComputed, .may_stop = true}));
+  leave(a);
+  Translations::writable_lookups().stops.fill(routines.leave_computed);
+
+  routines.leave_called = a.here();
+  a.mov(at(meter.departure),
+        make_departure({.pending = kGraceAtCalls, .kind = Departure::Kind::kComputedCall, .may_stop = true}));
   leave(a);
 
   add_logging_routines();
@@ -50,7 +58,7 @@ void Emitter::add_routines() {
   routines.look_up = a.here();
   a.jmp(landing_for_r10(a, kByJump));
 
-  Translations::tables().returns.fill(routines.return_miss);
+  Translations::writable_returns().landings.fill(routines.return_miss);
   for (const Lookup lookup : {kByJump, kByCall}) {
     routines.miss[lookup] = a.here();
     add_miss_routine(lookup);
@@ -86,8 +94,9 @@ void Emitter::add_miss_routine(Lookup lookup) {
     a.mov(rcx, at(meter.return_address));
     a.mov(x86::ptr(rsp), rcx);
   }
-  const auto kind = lookup == kByCall ? Departure::Kind::kCallMiss : Departure::Kind::kJumpMiss;
-  a.mov(at(meter.departure), make_departure({.kind = kind, .may_stop = true}));
+  a.mov(at(meter.departure),
+        make_departure(lookup == kByCall ? Departure{.pending = kGraceAtCalls, .kind = Departure::Kind::kCallMiss}
+                                         : Departure{.kind = Departure::Kind::kJumpMiss}));
   leave(a);
 }
 
@@ -183,7 +192,7 @@ void Emitter::give_back(uint16_t registers) {
     begin(given_ | kR10Given);
   }
   if ((registers >> kR11 & 1) != 0 && (given_ & kR11Given) == 0) {
-    a.mov(at(meter.count), r11);
+    a.mov(at(meter.gauge), r11);
     a.mov(r11, at(meter.r11));
     given_ |= kR11Given;
   }
@@ -196,7 +205,7 @@ void Emitter::take_registers() {
   }
   if ((given_ & kR11Given) != 0) {
     a.mov(at(meter.r11), r11);
-    a.mov(r11, at(meter.count));
+    a.mov(r11, at(meter.gauge));
   }
   given_ = kNoneGiven;
 }
@@ -227,15 +236,24 @@ void Emitter::add_pause(const GuestInstruction& instruction, uint32_t sighting) 
 
 void Emitter::add_to_count(int32_t addend) {
   CodeWriter& a = assembler;
-  if (addend != 0 && (given_ & kR11Given) == 0) {
-    a.lea(r11, x86::ptr(r11, addend));
-  } else if (addend != 0) {
-    spill_rcx(a);
-    a.mov(rcx, at(meter.count));
-    a.lea(rcx, x86::ptr(rcx, addend));
-    a.mov(at(meter.count), rcx);
-    restore_rcx(a);
+  if (addend == 0) {
+    return;
   }
+  if ((given_ & kR11Given) == 0) {
+    a.lea(r11, x86::ptr(r11, step_of(addend)));
+    return;
+  }
+  const bool borrows = (given_ & kR10Given) != 0;
+  if (borrows) {
+    a.mov(at(meter.r10), r10);
+  }
+  a.mov(r10, at(meter.gauge));
+  a.lea(r10, x86::ptr(r10, step_of(addend)));
+  a.mov(at(meter.gauge), r10);
+  if (borrows) {
+    a.mov(r10, at(meter.r10));
+  }
+  begin(given_);
 }
 
 void Emitter::add_budget_check(const TranslatedBlock& block) {
@@ -251,21 +269,43 @@ void Emitter::add_budget_check(const TranslatedBlock& block) {
   r10_is_free ? void(a.mov(r10, rcx)) : spill_rcx(a);
   const bool in_memory = (given_ & kR11Given) != 0;
   if (in_memory) {
-    a.mov(rcx, at(meter.count));
+    a.mov(rcx, at(meter.gauge));
   }
-  // The top byte of this is zero once the budget is used up.
-  a.lea(rcx, x86::ptr(in_memory ? rcx : r11, block.pending - kMostPending));
-  a.bswap(rcx);
-  a.movzx(ecx, x86::cl);
-  a.jecxz(rcx, Imm(add_hidden_jump(a, stop)));
+  if (block.pending != 0) {
+    a.lea(rcx, x86::ptr(in_memory ? rcx : r11, step_of(block.pending)));
+  }
+  jump_if_used_up(a, in_memory || block.pending != 0 ? rcx : r11, stop);
   restore();
+}
+
+void Emitter::add_early_budget_check(const TranslatedBlock& block, const GuestInstruction& setter, uint8_t condition,
+                                     const Edge& taken, const Edge& onward) {
+  CodeWriter& a = assembler;
+  if (setter.flags == GuestInstruction::Flags::kReplacedUnlessItFaults) {
+    add_instruction(block, setter);
+  }
+  give_back(setter.registers);
+  const CodeAddress used_up = translations_.cold_end;
+  {
+    const Elsewhere cold(translations_.cold_end);
+    a.put(setter.bytes());
+    add_conditional_departure(condition, {.target = taken.target, .may_stop = true});
+    add_departure({.target = onward.target});
+  }
+  (given_ & kR11Given) == 0 ? a.add(r11, step_of(taken.pending)) : a.add(at(meter.gauge), step_of(taken.pending));
+  a.jump_if(x86::CondCode::kS, used_up);
+  a.put(setter.bytes());
+}
+
+void Emitter::add_conditional_jump(uint8_t condition, TranslatedBlock& to) {
+  assembler.j(static_cast<x86::CondCode>(condition), Imm(to.code));
 }
 
 void Emitter::add_edge(const Edge& edge, TranslatedBlock& to) {
   CodeWriter& a = assembler;
   const bool follows = to.code == 0;
   if (follows) {
-    to.pending = edge.may_stop || edge.pending > kMostPending ? 0 : edge.pending;
+    to.pending = edge.may_stop || to.in_vdso || edge.pending > kMostPending ? 0 : edge.pending;
   }
   add_to_count(edge.pending - to.pending);
   if (edge.may_stop) {

@@ -64,6 +64,11 @@ class Emitter {
   // These end a block. `pending` includes its price.
   uint32_t add_departure(Departure departure);
   uint32_t add_conditional_departure(uint8_t condition, Departure departure);
+  // For a conditional jump back, `taken`, just after `setter`: tests the budget with the flags that that is about to
+  // replace, and adds it. Afterwards nothing is pending.
+  void add_early_budget_check(const TranslatedBlock& block, const GuestInstruction& setter, uint8_t condition,
+                              const Edge& taken, const Edge& onward);
+  void add_conditional_jump(uint8_t condition, TranslatedBlock& to);
   void add_counter_jump(const GuestInstruction& jump, Departure taken, Departure onward);
   void add_return(const TranslatedBlock& block, const GuestInstruction& instruction, int32_t pending);
   void add_indirect_jump(const TranslatedBlock& block, const GuestInstruction& jump, int32_t pending);
@@ -78,9 +83,11 @@ class Emitter {
   // If the block has no code yet, that must follow, and this decides what is pending there.
   void add_edge(const Edge& edge, TranslatedBlock& to);
   // An edge must follow each of these.
-  void add_landing(Lookup lookup, const TranslatedBlock& block);
+  CodeAddress add_landing(Lookup lookup, const TranslatedBlock& block);
   void add_call_entry();
 
+  // Whether an instruction that is not rip-relative would be redirected.
+  [[nodiscard]] bool may_be_low(const GuestInstruction& instruction) const;
   // A block is translated again if it proves to reach low memory. Its old code then starts with a jump to the new.
   void leave_room_for_jump(const TranslatedBlock& block);
   static void forward(CodeAddress old_code, CodeAddress new_code);
@@ -120,13 +127,13 @@ class Emitter {
   void load_pointer(const TranslatedBlock& block, const GuestInstruction& branch);
   void add_call_to_r10(const Call& call, Mode mode);
   void add_return_landing(int64_t offset, CodeAddress noted_at);
-  void add_match(int64_t offset, CodeAddress miss);
+  void add_match(int64_t offset, CodeAddress miss, CodeAddress& way);
+  void add_stopping_lookup(Mode mode);
   void add_to_count(int32_t addend);
   void add_budget_check(const TranslatedBlock& block);
 
-  // For low memory. The first is for a rip-relative operand, and the second for any other.
+  // For low memory. The first is for a rip-relative operand.
   [[nodiscard]] bool is_low(const GuestInstruction& instruction) const;
-  [[nodiscard]] bool may_be_low(const GuestInstruction& instruction) const;
   void load_displacement(uint8_t number);
   void note_redirected(const TranslatedBlock& block, const GuestInstruction& instruction, uint8_t spare);
   // Gives the operand as it is with that register, which is made to add the displacement if the address is low.

@@ -77,6 +77,25 @@ GuestInstruction::X87Site x87_site_after(const ZydisDecodedInstruction& instruct
   return is_x87(instruction) && !is_control ? kSet : kKept;
 }
 
+GuestInstruction::Flags flags_before(const Decoded& decoded) {
+  using enum GuestInstruction::Flags;
+  const bool uses_memory =
+      decoded.operands[0].type == ZYDIS_OPERAND_TYPE_MEMORY || decoded.operands[1].type == ZYDIS_OPERAND_TYPE_MEMORY;
+  switch (decoded.instruction.mnemonic) {
+    case ZYDIS_MNEMONIC_CMP:
+    case ZYDIS_MNEMONIC_TEST:
+      return uses_memory ? kReplacedUnlessItFaults : kReplaced;
+    case ZYDIS_MNEMONIC_ADD:
+    case ZYDIS_MNEMONIC_SUB:
+    case ZYDIS_MNEMONIC_AND:
+    case ZYDIS_MNEMONIC_OR:
+    case ZYDIS_MNEMONIC_XOR:
+      return uses_memory ? kNeeded : kReplaced;
+    default:
+      return kNeeded;
+  }
+}
+
 void note_rip_relative(GuestInstruction& result, const Decoded& decoded) {
   const ZydisDecodedInstruction& instruction = decoded.instruction;
   const auto& raw = instruction.raw;
@@ -132,6 +151,7 @@ void describe(GuestInstruction& result, const Decoded& decoded) {
   const Telltale telltale = telltale_of(instruction);
   result.is_free = telltale == Telltale::kRdtsc || telltale == Telltale::kRdtscp;
   result.x87_site = x87_site_after(instruction);
+  result.flags = flags_before(decoded);
   result.is_pause = instruction.mnemonic == ZYDIS_MNEMONIC_PAUSE;
   if (result.is_pause) {
     // It is paid for apart, or waiting for a lock would thin the correction of the work that is done under it.

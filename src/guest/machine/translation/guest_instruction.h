@@ -36,6 +36,13 @@ struct GuestInstruction {
   // What it does to the x87 unit's record of its last instruction.
   enum class X87Site : uint8_t { kKept, kSet, kCleared };
 
+  // Whether it replaces every status flag and reads none, so that ours may be in them just before it.
+  enum class Flags : uint8_t {
+    kNeeded,
+    kReplaced,
+    kReplacedUnlessItFaults,  // It only compares with memory, so it may be run twice.
+  };
+
   // A long one is of three bytes or more: VEX, EVEX or XOP.
   enum class Prefix : uint8_t { kNone, kRex, kShortVex, kLong, kForbidden };
 
@@ -84,6 +91,7 @@ struct GuestInstruction {
   bool is_free = false;  // A clock read that stops is repeated, and whether it stops depends on where a grant ends.
   X87Site x87_site = X87Site::kKept;
   bool is_pause = false;
+  Flags flags = Flags::kNeeded;
   Operation operation;
 };
 

@@ -28,10 +28,15 @@ void Emitter::add_logging_routines() {
   a.mov(at(meter.departure), make_departure({.kind = Departure::Kind::kComputed}));
   leave(a);
 
-  routines.log_on_or_stop = a.here();
-  a.lea(rcx, x86::ptr(r11, -kMostPending));
-  jump_unless_rcx_is_negative(a, routines.leave_computed);
+  routines.log_call = a.here();
+  jump_if_used_up(a, r11, routines.leave_called);
+  add_to_count(kGraceAtCalls);
+  a.jump(a.here());
 
+  routines.log_on_or_stop = a.here();
+  jump_if_used_up(a, r11, routines.leave_computed);
+
+  aim(routines.log_on_or_stop, a.here());
   routines.log_on = a.here();
   a.mov(at(meter.spare), rax);
   a.mov(rax, at(block_log.latest));
@@ -54,7 +59,8 @@ void Emitter::add_logging_routines() {
 
 void Emitter::add_logged_landing(TranslatedBlock& block) {
   block.landings[kByJump] = here();
-  add_match(block.offset, translations_.routines.leave_logged);
+  CodeAddress way = 0;
+  add_match(block.offset, translations_.routines.leave_logged, way);
   restore_rcx(assembler);
 }
 

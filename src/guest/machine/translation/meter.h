@@ -7,13 +7,25 @@
 
 namespace simclock::machine::translation {
 
+// The count of a run's work, in the form that is cheapest for translated code to test. It rises, and its top bit comes
+// on as the budget is used up. Its low bits hold a constant, so that shifting it by itself leaves just enough of its
+// top to choose between two tables: one that leads on, and one just above that leads out.
+struct Gauge {
+  static constexpr int kWorkBit = 6;  // The vDSO knows this.
+  static constexpr int kShift = 33;
+  static constexpr uint64_t kUsedUp = uint64_t{1} << 63;
+  // Within this, either way, the top 16 bits have one of two values.
+  static constexpr Work kLargestBudget = Work{1} << 41;
+
+  static constexpr uint64_t step(Work work) { return static_cast<uint64_t>(work) << kWorkBit; }
+  static constexpr uint64_t with_budget(Work budget) { return kUsedUp + kShift - step(budget); }
+};
+
 // What translated code writes as it runs. One for each host process.
 struct alignas(64) Meter {
   // The vDSO knows the offsets of these two.
-  Work count;  // It rises, and reaches kMostPending as the budget is used up. Translations mostly keep it in r11.
-  Work first_count;
-  // The count at the last lookup that was no stopping point, since the code that it leads to cannot tell.
-  Work count_at_free_lookup;
+  uint64_t gauge;  // Translations mostly keep it in r11.
+  uint64_t first_gauge;
   uint64_t r10;  // The guest's, unless given back.
   uint64_t r11;
   uint64_t spare;
@@ -36,7 +48,9 @@ struct alignas(64) Meter {
   // A copy or fill of so many bytes is one piece at least, so that its addresses are seen.
   static constexpr int kStreamedBits = 12;
 
-  [[nodiscard]] Work used() const { return count - first_count; }
+  [[nodiscard]] Work used() const { return static_cast<Work>(gauge - first_gauge) >> Gauge::kWorkBit; }
+  [[nodiscard]] bool is_used_up(Work grace = 0) const { return gauge >= Gauge::kUsedUp + Gauge::step(grace); }
+  void add(Work work) { gauge += Gauge::step(work); }
 };
 
 inline Meter meter;

@@ -18,8 +18,6 @@ namespace {
 
 using Kind = Departure::Kind;
 
-// The count's top byte must give its sign.
-constexpr Work kLargestBudget = Work{1} << 54;
 constexpr uint64_t kPiece = uint64_t{1} << Meter::kPieceBits;
 
 Translations* start_afresh() {
@@ -46,8 +44,8 @@ MeteredRun::MeteredRun(AddressSpace& space, Context& context, Work& budget, Inst
     translations_ = start_afresh();
   }
   SpaceCode::enter(*translations_, space_);
-  meter.count = kMostPending - std::clamp(budget, -kLargestBudget, kLargestBudget);
-  meter.first_count = meter.count_at_free_lookup = meter.count;
+  meter.first_gauge = meter.gauge =
+      Gauge::with_budget(std::clamp(budget, -Gauge::kLargestBudget, Gauge::kLargestBudget));
   const int32_t correction = sampler != nullptr ? sampler->factor() : kNoCorrection;
   meter.string_scale = (uint32_t{kNoCorrection} << Meter::kScaleBits) / static_cast<uint32_t>(correction);
 }
@@ -55,7 +53,7 @@ MeteredRun::MeteredRun(AddressSpace& space, Context& context, Work& budget, Inst
 MeteredRun::~MeteredRun() {
   budget_ -= meter.used();
   translations_->work_done += meter.used();
-  meter.first_count = meter.count;
+  meter.first_gauge = meter.gauge;
   context_.pauses = std::exchange(meter.pauses, 0);
 }
 
@@ -85,7 +83,6 @@ MeteredRun::Next MeteredRun::start() {
   simclock_switch.guest_rcx = registers_.rcx;
   take_registers(kNoneGiven);
   registers_.r10 = registers_.rip;
-  meter.count_at_free_lookup = meter.count;
   return translations_->routines.look_up;
 }
 
@@ -94,7 +91,7 @@ MeteredRun::Next MeteredRun::on_departure() {
   const Departure departure = translations_->departures[number];
   const uint64_t r10 = registers_.r10;
   restore_registers(departure.given);
-  meter.count += departure.pending;
+  meter.add(departure.pending);
   registers_.rip = departure.kind >= Kind::kComputed ? r10 : base_of(departure.module) + departure.target;
   read_log(departure.kind == Kind::kLongString ? registers_.rip : 0);
   switch (departure.kind) {
@@ -140,7 +137,7 @@ MeteredRun::Next MeteredRun::on_arrival(const Departure& departure, uint32_t num
   if (stepping_) {
     return end_step();
   }
-  if (departure.may_stop && meter.count >= kMostPending && meter.count != meter.count_at_free_lookup) {
+  if (departure.may_stop && meter.is_used_up(departure.kind == Kind::kComputedCall ? kGraceAtCalls : 0)) {
     return end(End::kBudgetUsed);
   }
   if ((departure.kind == Kind::kEdge || departure.kind == Kind::kCallee) && !make_room()) {
@@ -160,7 +157,7 @@ MeteredRun::Next MeteredRun::begin_piece() {
   served_ = decode_again(space_, registers_.rip);
   const uint64_t elements = registers_.rcx < 2 * kPiece ? registers_.rcx : kPiece;
   const uint64_t rest = std::exchange(registers_.rcx, elements) - elements;
-  piece_ = {registers_.rip, elements, rest, registers_.rsi, registers_.rdi, meter.count};
+  piece_ = {registers_.rip, elements, rest, registers_.rsi, registers_.rdi, meter.gauge};
   return arrive();
 }
 
@@ -174,7 +171,8 @@ MeteredRun::Next MeteredRun::end_piece() {
   const Piece piece = std::exchange(piece_, std::nullopt).value_or(Piece{});
   const Work price = copies ? price_of_copying(piece, string.operand_width / 8)
                             : price_of_compared_string(piece.elements - registers_.rcx);
-  meter.count = piece.count + static_cast<Work>(price * meter.string_scale >> Meter::kScaleBits);
+  meter.gauge = piece.gauge;
+  meter.add(static_cast<Work>(price * meter.string_scale >> Meter::kScaleBits));
   registers_.rcx += piece.rest;
   if (piece.rest != 0 && (copies || found_equal != seeks_equal)) {
     registers_.rip = piece.string;
@@ -182,7 +180,7 @@ MeteredRun::Next MeteredRun::end_piece() {
   if (stepping_) {
     return end_step();
   }
-  return meter.count >= kMostPending ? end(End::kBudgetUsed) : arrive();
+  return meter.is_used_up() ? end(End::kBudgetUsed) : arrive();
 }
 
 Work MeteredRun::price_of_copying(const Piece& piece, uint64_t width) {
@@ -196,7 +194,7 @@ Work MeteredRun::price_of_copying(const Piece& piece, uint64_t width) {
                                                       between(piece.destination, registers_.rdi)));
 }
 
-MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed) {
+MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed, bool for_one_instruction) {
   make_room();
   registers_.rip = vsyscall_stand_in(space_.slot(), registers_.rip).value_or(registers_.rip);
   if (observer_ != nullptr && !observer_->wants_more()) {
@@ -209,10 +207,10 @@ MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed) {
     return fail_to_fetch();
   }
   const auto offset = static_cast<int64_t>(registers_.rip - base_of(module->number));
-  const Mode mode = stepping_ || piece_                    ? Mode::kSingle
-                    : observer_ == nullptr                 ? Mode::kLinked
-                    : observer_->of_addresses() != nullptr ? Mode::kLogged
-                                                           : Mode::kObserved;
+  const Mode mode = stepping_ || piece_ || for_one_instruction ? Mode::kSingle
+                    : observer_ == nullptr                     ? Mode::kLinked
+                    : observer_->of_addresses() != nullptr     ? Mode::kLogged
+                                                               : Mode::kObserved;
   Translator translator(*translations_, *translations_->running_code, space_, *module,
                         translations_->last_lane + (missed == kByCall ? 1 : 0));
   const TranslatedBlock* block = missed ? translator.add_landing(*missed, offset) : translator.translate(offset, mode);
@@ -230,7 +228,7 @@ void MeteredRun::read_log(uint64_t last) {
 }
 
 MeteredRun::Next MeteredRun::enter(const TranslatedBlock& block) {
-  meter.count -= block.pending;
+  meter.add(-block.pending);
   take_registers(block.given);
   return block.code;
 }
@@ -238,7 +236,7 @@ MeteredRun::Next MeteredRun::enter(const TranslatedBlock& block) {
 void MeteredRun::take_registers(Given given) {
   meter.r10 = registers_.r10;
   if ((given & kR11Given) == 0) {
-    meter.r11 = std::exchange(registers_.r11, meter.count);
+    meter.r11 = std::exchange(registers_.r11, meter.gauge);
   }
 }
 
@@ -247,7 +245,7 @@ void MeteredRun::restore_registers(Given given) {
     registers_.r10 = meter.r10;
   }
   if ((given & kR11Given) == 0) {
-    meter.count = std::exchange(registers_.r11, meter.r11);
+    meter.gauge = std::exchange(registers_.r11, meter.r11);
   }
 }
 
@@ -275,7 +273,7 @@ MeteredRun::Next MeteredRun::on_served() {
   served_ = decode_again(space_, registers_.rip);
   if (served_ && telltale_of(served_->instruction) != Telltale::kNone) {
     // A clock read that meets the horizon is run again.
-    meter.count += reads_clock(served_->instruction) ? 0 : price_of_serving_;
+    meter.add(reads_clock(served_->instruction) ? 0 : price_of_serving_);
     return end(End::kTelltale);
   }
   if (!served_ && is_too_long(space_, registers_.rip)) {
@@ -292,9 +290,9 @@ MeteredRun::Next MeteredRun::on_served() {
     return fail(*fault);
   }
   stepping_ &= !sets_flags;
-  meter.count += price_of_serving_;
+  meter.add(price_of_serving_);
   // It is a branch, so a loop may have no other place to stop.
-  if (served_->instruction.mnemonic == ZYDIS_MNEMONIC_IRETQ && !traps && meter.count >= kMostPending) {
+  if (served_->instruction.mnemonic == ZYDIS_MNEMONIC_IRETQ && !traps && meter.is_used_up()) {
     return end(End::kBudgetUsed);
   }
   return traps ? end_step() : start();
@@ -308,7 +306,7 @@ void MeteredRun::note_x87_site() {
 
 // The address comes first in the site. CPUs differ in when they record the rest, so that is given as zeros.
 MeteredRun::Next MeteredRun::on_x87_environment() {
-  meter.count += price_of_serving_;
+  meter.add(price_of_serving_);
   if (const std::optional<Decoded> decoded = decode_again(space_, registers_.rip)) {
     const ZydisDecodedInstruction& instruction = decoded->instruction;
     const Range site = x87_site_in(instruction);
@@ -351,11 +349,23 @@ MeteredRun::Next MeteredRun::on_signal() {
     registers_.rcx = simclock_switch.guest_rcx;
   }
   restore_registers(origin.given);
-  meter.count += origin.pending;
+  meter.add(origin.pending);
+  if (origin.notes_return && meter.is_used_up(kGraceAtCalls)) {
+    return make_overdue_call();
+  }
+  registers_.rsp -= origin.pops && code != origin.code ? sizeof registers_.rip : 0;
   if (caught.signal == SIGILL || caught.signal == SIGFPE) {
     caught.address = registers_.rip;
   }
   return fail(caught);
+}
+
+// Its block has been paid for, so it is run by itself for nothing.
+MeteredRun::Next MeteredRun::make_overdue_call() {
+  BasicBlock call;
+  call.decode(space_, registers_.rip, 1);
+  meter.add(-call.price);
+  return arrive(std::nullopt, true);
 }
 
 MeteredRun::Next MeteredRun::end_step() { return fail({SIGTRAP, TRAP_TRACE, registers_.rip, 0, 1}); }

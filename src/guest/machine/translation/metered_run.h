@@ -13,9 +13,9 @@ namespace simclock::machine::translation {
 
 // Runs a thread from translations, which add up the prices of its basic blocks.
 //
-// The *stopping points* are its calls, returns and indirect jumps, the backward jumps that it takes, and the pieces of
-// a long string. It stops after the first at which its budget is used up. A block that faults is not charged. None of
-// this depends on which translations exist or on how they are linked.
+// The *stopping points* are its returns and indirect jumps, the backward jumps that it takes, and the pieces of a long
+// string. It stops after the first at which its budget is used up, or after a call at which that is well overdrawn. A
+// block that faults is not charged. None of this depends on which translations exist or on how they are linked.
 class MeteredRun {
  public:
   enum class End : uint8_t { kSyscall, kClockRead, kBudgetUsed, kFault, kTelltale };
@@ -44,7 +44,7 @@ class MeteredRun {
     uint64_t rest = 0;  // The elements after these.
     uint64_t source = 0;
     uint64_t destination = 0;
-    Work count = 0;
+    uint64_t gauge = 0;
   };
 
   Next start();
@@ -56,11 +56,12 @@ class MeteredRun {
   Next on_signal();
   // For a fault at a low address, where the space has memory that is displaced.
   Next on_displaced_access(FaultOrigin origin, CodeAddress code);
+  Next make_overdue_call();
   Next on_served();
   void note_x87_site();
   Next on_x87_environment();
   // For a thread that is between blocks.
-  Next arrive(std::optional<Lookup> missed = std::nullopt);
+  Next arrive(std::optional<Lookup> missed = std::nullopt, bool for_one_instruction = false);
   // As for BlockLog::show.
   void read_log(uint64_t last);
   Next enter(const TranslatedBlock& block);

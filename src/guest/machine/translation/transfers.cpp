@@ -6,45 +6,49 @@
 namespace simclock::machine::translation {
 namespace {
 
-// The entry for the stack pointer plus `offset`. The table lies beyond any displacement, so the index takes it there.
-x86::Mem entry_of_returns(CodeWriter& a, const x86::Gp& scratch, int offset) {
+// The table lies beyond any displacement, but the index takes it there.
+x86::Mem entry_of_returns(CodeWriter& a, const x86::Gp& scratch) {
   constexpr int kShift = std::countr_zero(sizeof(CodeAddress));
-  const auto entry = reinterpret_cast<uint64_t>(Translations::tables().returns.data() + offset);
-  a.mov(scratch.r32(), kTables.start >> kShift);
-  a.mov(scratch.r16(), x86::sp);
-  return x86::ptr_abs(entry - kTables.start, scratch, kShift, sizeof(CodeAddress));
+  index_by_gauge(a, scratch, rsp);
+  return x86::ptr_abs(Returns::kAddress - (kIndexWithinBudget << kShift), scratch, kShift, sizeof(CodeAddress));
 }
 
 // Returns the end of the address that is stored, which is not yet known.
 CodeAddress note_return(CodeWriter& a, const x86::Gp& scratch) {
-  a.mov(entry_of_returns(a, scratch, 0), 0);
+  a.mov(entry_of_returns(a, scratch), 0);
   return a.here();
 }
 
 }  // namespace
 
 // Goes on if r10 is this place of the module, in the space that is running.
-void Emitter::add_match(int64_t offset, CodeAddress miss) {
+void Emitter::add_match(int64_t offset, CodeAddress miss, CodeAddress& way) {
   CodeWriter& a = assembler;
   begin(kNoneGiven);
   a.mov(rcx, at(Translations::tables().bases[module_->number].negated));
-  jump_unless_sum_is_zero(a, r10, static_cast<int32_t>(-offset), miss);
+  jump_unless_sum_is_zero(a, static_cast<int32_t>(-offset), miss, way);
 }
 
-void Emitter::add_landing(Lookup lookup, const TranslatedBlock& block) {
+CodeAddress Emitter::add_landing(Lookup lookup, const TranslatedBlock& block) {
   CodeWriter& a = assembler;
-  add_match(block.offset, translations_.routines.miss[lookup]);
+  CodeAddress way = here();
+  if (is_loop_quick()) {
+    a.jump(translations_.routines.miss[lookup]);
+  }
+  const CodeAddress landing = here();
+  add_match(block.offset, translations_.routines.miss[lookup], way);
   if (lookup == kByCall) {
     a.mov(rcx, at(meter.return_address));
     a.mov(x86::ptr(rsp), rcx);
   }
   restore_rcx(a);
+  return landing;
 }
 
 void Emitter::add_return_landing(int64_t offset, CodeAddress noted_at) {
   CodeWriter& a = assembler;
   a.patch(noted_at, here());
-  add_match(offset, translations_.routines.return_miss);
+  add_match(offset, translations_.routines.return_miss, lane_->way_to_return_miss);
   a.mov(x86::ptr(rsp, -8), r10);
   restore_rcx(a);
 }
@@ -53,13 +57,13 @@ void Emitter::add_return_landing(int64_t offset, CodeAddress noted_at) {
 void Emitter::add_call(const Call& call, CodeAddress entry) {
   CodeWriter& a = assembler;
   take_registers();
-  add_to_count(call.pending);
+  add_to_count(call.pending - kGraceAtCalls);
+  note_origin({.offset = call.offset, .pending = kGraceAtCalls, .notes_return = true});
   const CodeAddress noted_at = note_return(a, r10);
   begin(kNoneGiven);
   load_address(kR10, call.return_offset);
-  note_origin({.offset = call.offset});
   const Departure callee{
-      .target = call.target, .site = here() + kJumpBytes, .kind = Departure::Kind::kCallee, .may_stop = true};
+      .target = call.target, .site = here() + kJumpBytes, .pending = kGraceAtCalls, .kind = Departure::Kind::kCallee};
   a.call(Imm(entry != 0 ? entry : code_of(make_departure(callee))));
   add_return_landing(call.return_offset, noted_at);
 }
@@ -109,12 +113,25 @@ void Emitter::load_pointer(const TranslatedBlock& block, const GuestInstruction&
   }
 }
 
-void Emitter::add_indirect_jump(const TranslatedBlock& block, const GuestInstruction& jump, int32_t pending) {
+// Goes on at r10, unless the budget is used up.
+void Emitter::add_stopping_lookup(Mode mode) {
   CodeWriter& a = assembler;
+  if (mode != Mode::kLinked) {
+    a.jump(mode == Mode::kLogged ? translations_.routines.log_on_or_stop : translations_.routines.leave_computed);
+    return;
+  }
+  index_by_gauge(a, rcx, r10);
+  // `jmp [8 * ecx + displacement]`, in which the sum wraps round.
+  constexpr std::array<uint8_t, 4> kJumpByNarrowIndex{0x67, 0xff, 0x24, 0xcd};
+  const auto table = reinterpret_cast<uint64_t>(Translations::lookups().first[kByJump].data());
+  a.put(kJumpByNarrowIndex);
+  a.put(bytes_of(static_cast<uint32_t>(table - kIndexWithinBudget * sizeof(uint64_t))));
+}
+
+void Emitter::add_indirect_jump(const TranslatedBlock& block, const GuestInstruction& jump, int32_t pending) {
   load_pointer(block, jump);
   add_to_count(pending);
-  block.mode == Mode::kLinked ? a.jmp(landing_for_r10(a, kByJump))
-                              : a.jmp(Imm(translations_.routines.after_computed(block.mode)));
+  add_stopping_lookup(block.mode);
 }
 
 void Emitter::add_far_jump(const Edge& edge) {
@@ -123,10 +140,7 @@ void Emitter::add_far_jump(const Edge& edge) {
   spill_rcx(a);
   load_address(kR10, edge.target);
   add_to_count(edge.pending);
-  if (!edge.may_stop) {
-    a.mov(at(meter.count_at_free_lookup), r11);
-  }
-  a.jmp(landing_for_r10(a, kByJump));
+  edge.may_stop ? add_stopping_lookup(Mode::kLinked) : void(a.jmp(landing_for_r10(a, kByJump)));
 }
 
 void Emitter::add_indirect_call(const TranslatedBlock& block, const GuestInstruction& call, int32_t pending) {
@@ -145,12 +159,13 @@ void Emitter::add_far_call(const Call& call, Mode mode) {
 
 void Emitter::add_call_to_r10(const Call& call, Mode mode) {
   CodeWriter& a = assembler;
-  add_to_count(call.pending);
+  add_to_count(call.pending - kGraceAtCalls);
   load_address(kRcx, call.return_offset);
-  note_origin({.offset = call.offset, .has_spilt_rcx = true});
+  note_origin(
+      {.offset = call.offset, .pending = kGraceAtCalls, .has_spilt_rcx = true, .notes_return = mode == Mode::kLinked});
   if (mode != Mode::kLinked) {
     a.push(rcx);
-    a.jmp(Imm(translations_.routines.after_computed(mode)));
+    a.jump(mode == Mode::kLogged ? translations_.routines.log_call : translations_.routines.leave_called);
     return;
   }
   a.mov(at(meter.return_address), rcx);
@@ -165,21 +180,20 @@ void Emitter::add_return(const TranslatedBlock& block, const GuestInstruction& i
   const int32_t popped = instruction.distance & 0xffff;
   take_registers();
   spill_rcx(a);
+  add_to_count(pending);
   note_origin({.offset = static_cast<int32_t>(offset_of(instruction.address)),
-               .pending = block.pending,
-               .has_spilt_rcx = true});
-  a.mov(r10, x86::ptr(rsp));
+               .pending = block.pending - pending,
+               .has_spilt_rcx = true,
+               .pops = true});
+  a.pop(r10);
   if (block.mode != Mode::kLinked || popped != 0) {
-    a.mov(x86::ptr(rsp), r10);  // A stack that cannot be written faults in every mode alike.
+    a.push(r10);  // A stack that cannot be written faults in every mode alike.
     a.lea(rsp, x86::ptr(rsp, popped + 8));
-    add_to_count(pending);
-    a.jmp(Imm(block.mode == Mode::kLinked ? translations_.routines.look_up
-                                          : translations_.routines.after_computed(block.mode)));
+    add_stopping_lookup(block.mode);
     return;
   }
-  a.mov(ecx, entry_of_returns(a, rcx, 8));
-  a.mov(x86::ptr(rsp), rcx);
-  add_to_count(pending);
+  a.mov(ecx, entry_of_returns(a, rcx));
+  a.push(rcx);
   a.ret();
 }
 

@@ -16,7 +16,8 @@ constexpr uint64_t kHeapBytes = 8 * kGiB;
 // The file holds the code, the lookups, the tables and the heap.
 constexpr uint64_t kLookupsInFile = kTranslations.size();
 constexpr uint64_t kTablesInFile = kLookupsInFile + kLookups.size();
-constexpr uint64_t kFileBytes = kTablesInFile + kTables.size() + kHeapBytes;
+constexpr uint64_t kStopsInFile = kTablesInFile + kTables.size();
+constexpr uint64_t kFileBytes = kStopsInFile + kHugePageSize + kHeapBytes;
 // More than one visit to the translator can use.
 constexpr uint64_t kRoomForCode = kMiB;
 constexpr uint64_t kRoomInHeap = kGiB;
@@ -48,12 +49,14 @@ uint64_t huge_page_ceil(uint64_t address) { return (address + kHugePageSize - 1)
 
 uint8_t* Translations::prepare(bool fill_up_early) {
   short_generations = fill_up_early ? 8 : 0;
-  static_assert(sizeof(Tables) <= kTables.size() && sizeof(Lookups) <= kLookups.size());
+  static_assert(kTables.start + sizeof(Tables) <= Returns::kAddress && sizeof(Returns::stops) == kReturnStops.size() &&
+                sizeof(Lookups) <= kLookups.size());
   // It stays open, since that is how the agent finds a worker's shared memory.
   static const FileDescriptor file = make_sparse_memory_file("simclock-translations", kFileBytes);
   map_shared(kTranslations, PROT_READ | PROT_EXEC, file.get(), 0);
   map_shared(kLookups, PROT_READ, file.get(), kLookupsInFile);
   map_shared(kTables, PROT_READ | PROT_WRITE, file.get(), kTablesInFile);
+  map_shared(kReturnStops, PROT_READ, file.get(), kStopsInFile);
   writable = map_shared({0, kFileBytes}, PROT_READ | PROT_WRITE, file.get(), 0);
   heap = {writable.end - kHeapBytes, writable.end};
   instance_ = reinterpret_cast<Translations**>(heap.data());
@@ -62,6 +65,10 @@ uint8_t* Translations::prepare(bool fill_up_early) {
 }
 
 Lookups& Translations::writable_lookups() { return *reinterpret_cast<Lookups*>(writable.data() + kLookupsInFile); }
+
+Returns& Translations::writable_returns() {
+  return *reinterpret_cast<Returns*>(writable.data() + kStopsInFile - offsetof(Returns, stops));
+}
 
 Translations& Translations::start_afresh() {
   const uint32_t generation = existing() != nullptr ? existing()->generation_ + 1 : 0;
@@ -93,7 +100,7 @@ Translations::Translations(Range heap, uint32_t generation)
   logged.reserve(kMostDepartures);
   for (size_t lane = 0; lane < Lane::kCount; ++lane) {
     const auto start = static_cast<CodeAddress>(kHotCode.start + lane * Lane::kStretchBytes);
-    lanes.push_back({start, {}, std::pmr::vector<FaultOrigin>(&heap_)});
+    lanes.push_back({start, 0, {}, std::pmr::vector<FaultOrigin>(&heap_)});
     lanes.back().origins.reserve(kHotCode.size() / Lane::kCount / 2);
   }
 }

@@ -33,7 +33,10 @@ using SharedMap = tsl::robin_map<Key, Value, std::hash<Key>, std::equal_to<Key>,
 
 // A block's price is not added to the count as it runs. It is known statically, as work that is *pending*, and is
 // handed on to the next block until paths join. No block starts with more than this.
-inline constexpr int32_t kMostPending = 4096;
+inline constexpr int32_t kMostPending = 1 << 20;
+// A call stops a thread only if its budget is overdrawn by this much, since that takes a fault. It is pending in the
+// callee.
+inline constexpr int32_t kGraceAtCalls = 1024 * kWorkPerCycle;
 
 // Translations keep the count in r11 and use r10 for themselves, since compilers use those least. The guest's values
 // are then in the Meter. Each is given back for the first instruction that uses it, until the next call, return or
@@ -64,6 +67,7 @@ struct Departure {
     kVdsoClockRead,
     // The rest have their target in r10.
     kComputed,
+    kComputedCall,
     kJumpMiss,
     kCallMiss,
   };
@@ -96,6 +100,7 @@ struct TranslatedBlock {
   uint16_t code_size = 0;
   Mode mode = Mode::kLinked;
   Given given = kNoneGiven;
+  bool in_vdso = false;
   bool checks_itself = false;
   bool retired = false;
   bool cannot_be_redirected = false;
@@ -133,6 +138,8 @@ struct FaultOrigin {
   uint8_t spare = 0xff;  // A register whose value is in Meter::spare.
   bool is_copy : 1 = false;
   bool has_spilt_rcx : 1 = false;  // To the SwitchState.
+  bool notes_return : 1 = false;   // It begins with the store that faults if the call is overdue.
+  bool pops : 1 = false;           // Past its first instruction, the return address has been popped.
   Given given : 2 = kNoneGiven;
   bool is_redirected : 1 = false;       // It allows for displaced low memory, and can be begun again at `code`.
   bool has_moved_pointers : 1 = false;  // By Meter::added_to_pointers.
@@ -141,13 +148,14 @@ struct FaultOrigin {
   [[nodiscard]] int64_t offset_of(CodeAddress fault) const { return int64_t{offset} + (is_copy ? fault - code : 0); }
 };
 
-enum Lookup : uint8_t { kByJump, kByCall };
+enum Lookup : uint8_t { kByCall, kByJump };
 
 // Landings, by two hashes of the target. No entry is trusted: the code that it leads to checks that it is wanted.
 struct Lookups {
   static constexpr size_t kEntries = 1 << 16;
 
   std::array<std::array<uint64_t, kEntries>, 2> first;
+  std::array<uint64_t, kEntries> stops;  // Where the Gauge sends a jump in place of the table before.
   std::array<std::array<CodeAddress, kEntries>, 2> second;
   // What to add to an address, by its bits above those of kDisplaced. All but the first stay zero.
   std::array<uint64_t, 1 << 16> addends;
@@ -167,10 +175,16 @@ struct Tables {
 
   alignas(64) uint32_t seed;
   std::array<Base, kMostModules> bases;
-  // Landings too, by the low bits of the stack pointer before a call.
-  std::array<CodeAddress, Lookups::kEntries + 16> returns;
-  // And those of logged blocks, by the target's low bits. 0 is none.
+  // The landings of logged blocks, by the target's low bits. 0 is none.
   std::array<CodeAddress, Lookups::kEntries> logged;
+};
+
+// Landings too, by the low bits of the stack pointer before a call.
+struct Returns {
+  std::array<CodeAddress, Lookups::kEntries> landings;
+  std::array<CodeAddress, Lookups::kEntries> stops;  // Where the Gauge sends a return, or a call's store, instead.
+
+  static constexpr uint64_t kAddress = kReturnStops.start - sizeof landings;
 };
 
 // Instructions that differ only in their displacements and immediates.
@@ -214,18 +228,15 @@ struct LoggedInstruction {
 
 // Code that all translations use.
 struct Routines {
-  // Where a block that is not linked goes, with the target of its call, return or indirect jump in r10.
-  [[nodiscard]] CodeAddress after_computed(Mode mode) const {
-    return mode == Mode::kLogged ? log_on_or_stop : leave_computed;
-  }
-
   CodeAddress leave = 0;
   CodeAddress leave_computed = 0;
+  CodeAddress leave_called = 0;
   CodeAddress look_up = 0;  // Goes on at r10. The guest's rcx is in the SwitchState.
   CodeAddress return_miss = 0;
   std::array<CodeAddress, 2> miss{};
   CodeAddress log_on = 0;  // As `look_up`, for logged blocks.
   CodeAddress log_on_or_stop = 0;
+  CodeAddress log_call = 0;
   CodeAddress leave_logged = 0;
 };
 
@@ -250,6 +261,7 @@ struct Lane {
   static bool has_room_at(CodeAddress code) { return code % kStretchBytes < kStretchBytes - kMargin; }
 
   CodeAddress end = 0;
+  CodeAddress way_to_return_miss = 0;  // The latest jump there, which a short branch may share.
   OpenEnd open_end;
   std::pmr::vector<FaultOrigin> origins;
 };
@@ -274,6 +286,7 @@ class Translations {
   static const Lookups& lookups() { return *reinterpret_cast<const Lookups*>(kLookups.start); }
   // In the second mapping.
   static Lookups& writable_lookups();
+  static Returns& writable_returns();
   static LowSites& low_sites() { return *low_sites_; }
 
   [[nodiscard]] bool is_nearly_full() const;

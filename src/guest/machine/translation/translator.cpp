@@ -46,7 +46,8 @@ TranslatedBlock* Translator::describe(int64_t offset, Mode mode, Given given) {
                                                           .module = module_.number,
                                                           .size = static_cast<uint16_t>(decoded_.range().size()),
                                                           .mode = mode,
-                                                          .given = given});
+                                                          .given = given,
+                                                          .in_vdso = decoded_.in_vdso});
   if (module_.is_changeable) {
     code_.watch(*block, decoded_.range());
   }
@@ -83,9 +84,8 @@ TranslatedBlock* Translator::add_landing(Lookup lookup, int64_t offset) {
   TranslatedBlock* block = describe(offset);
   if (block != nullptr) {
     if (block->landings[lookup] == 0) {
-      block->landings[lookup] = emitter_.here();
-      emitter_.add_landing(lookup, *block);
-      follow({offset, 0, true});
+      block->landings[lookup] = emitter_.add_landing(lookup, *block);
+      follow({offset, lookup == kByCall ? kGraceAtCalls : 0});
     }
     translations_.add_landing(lookup, base_ + offset, block->landings[lookup]);
   }
@@ -131,7 +131,7 @@ TranslatedBlock* Translator::link_callee(const Departure& departure) {
     if (block->call_entry == 0) {
       block->call_entry = emitter_.here();
       emitter_.add_call_entry();
-      follow({departure.target, 0, true});
+      follow({departure.target, kGraceAtCalls});
     }
     Emitter::aim(departure.site, block->call_entry);
     emitter_.add_door(*block, departure, true);
@@ -184,10 +184,16 @@ std::optional<Edge> Translator::add_block(TranslatedBlock& block) {
   if (module_.is_changeable) {
     emitter_.add_guard(block, decoded_);
   }
-  add_body(block);
+  const int32_t pending = block.pending + static_cast<int32_t>(decoded_.price);
+  if (can_test_early(block)) {
+    add_body(block, decoded_.instructions.size() - 2);
+    add_early_tested_ending(block, pending);
+    return std::nullopt;
+  }
+  add_body(block, decoded_.instructions.size());
   const CodeAddress body_end = emitter_.here();
   const GuestInstruction last = decoded_.instructions.back();
-  std::optional<Edge> onward = add_ending(block, last, block.pending + static_cast<int32_t>(decoded_.price));
+  std::optional<Edge> onward = add_ending(block, last, pending);
   if (onward && block.mode != Mode::kLinked) {
     block.mode == Mode::kLogged ? emitter_.add_logged_edge(*onward)
                                 : void(emitter_.add_departure(departure_for(*onward, block.mode)));
@@ -199,12 +205,38 @@ std::optional<Edge> Translator::add_block(TranslatedBlock& block) {
   return onward;
 }
 
-void Translator::add_body(const TranslatedBlock& block) {
+bool Translator::can_test_early(const TranslatedBlock& block) const {
+  const GuestInstruction& last = decoded_.instructions.back();
+  if (last.kind != Kind::kConditionalJump || last.distance >= 0 || decoded_.instructions.size() < 2 ||
+      block.mode != Mode::kLinked || block.in_vdso) {
+    return false;
+  }
+  const GuestInstruction& setter = decoded_.instructions.end()[-2];
+  return setter.flags != GuestInstruction::Flags::kNeeded && !setter.is_rip_relative() && !emitter_.may_be_low(setter);
+}
+
+void Translator::add_early_tested_ending(TranslatedBlock& block, int32_t pending) {
+  const GuestInstruction& jump = decoded_.instructions.back();
+  const auto end = static_cast<int64_t>(jump.end() - base_);
+  emitter_.add_early_budget_check(block, decoded_.instructions.end()[-2], jump.condition,
+                                  {end + jump.distance, pending}, {end});
+  block.code_size = emitter_.here() - block.code;
+  const Departure onward = departure_for({end}), taken = departure_for({end + jump.distance});
+  const auto head = module_.blocks.find(Module::key(taken.target, Mode::kLinked, emitter_.given()));
+  if (head != module_.blocks.end() && head->second->code != 0 && head->second->pending == 0) {
+    emitter_.add_conditional_jump(jump.condition, *head->second);
+    add_open_end(onward);
+  } else {
+    add_open_end(onward, &taken, jump.condition);
+  }
+}
+
+void Translator::add_body(const TranslatedBlock& block, size_t instructions) {
   if (block.mode == Mode::kLogged) {
     emitter_.add_logged_body(block, decoded_);
     return;
   }
-  for (const GuestInstruction& instruction : decoded_.instructions) {
+  for (const GuestInstruction& instruction : std::span(decoded_.instructions.data(), instructions)) {
     if (block.mode == Mode::kObserved) {
       emitter_.add_pause(instruction, translations_.sightings.size());
       translations_.sightings.push_back(sighting_of(instruction, decode_again(space_, instruction.address)));
@@ -220,7 +252,7 @@ std::optional<Edge> Translator::add_ending(const TranslatedBlock& block, const G
   const auto offset = static_cast<int64_t>(last.address - base_);
   const Edge next{offset + last.size, pending, false, emitter_.given()};
   const Edge taken{next.target + last.distance, pending, last.distance < 0 && !decoded_.in_vdso, emitter_.given()};
-  const auto returned = block.mode == Mode::kLinked ? std::optional(Edge{next.target, 0, true}) : std::nullopt;
+  const auto returned = block.mode == Mode::kLinked ? std::optional(Edge{next.target}) : std::nullopt;
   const auto leave = [&](Departure::Kind kind, int64_t target) {
     emitter_.add_departure({.target = target, .pending = pending, .kind = kind});
     return std::nullopt;

@@ -37,7 +37,10 @@ class Translator {
   // Adds the edge, then its block if that has no code, and so on for as long as the way on is certain.
   void follow(Edge edge);
   std::optional<Edge> add_block(TranslatedBlock& block);
-  void add_body(const TranslatedBlock& block);
+  void add_body(const TranslatedBlock& block, size_t instructions);
+  // Whether the block ends in a conditional jump back, just after an instruction that replaces the flags.
+  [[nodiscard]] bool can_test_early(const TranslatedBlock& block) const;
+  void add_early_tested_ending(TranslatedBlock& block, int32_t pending);
   std::optional<Edge> add_ending(const TranslatedBlock& block, const GuestInstruction& last, int32_t pending);
   void add_call(const Call& call, Mode mode);
   void add_open_end(const Departure& onward, const Departure* taken = nullptr, uint8_t condition = 0);
