@@ -73,7 +73,7 @@ class Network final : public Forwarder::Exits {
     forwarders_[worker].enqueue(network::copy_first_transit(packet.with_bytes()));
   }
   void expect(Instant /*due*/, network::Transit& /*packet*/) override {}
-  void to_guest(network::Transit& /*packet*/) override { ++delivered_; }
+  void to_guest(network::OwnedTransit /*packet*/) override { ++delivered_; }
 
  private:
   void launch(WorkerId worker) {

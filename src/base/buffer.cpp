@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstring>
 
+#include "base/buffer_page.h"
 #include "base/huge_pages.h"
 #include "base/prefetch.h"
 
@@ -73,31 +74,32 @@ const HugePages& pages() {
 }  // namespace
 
 Buffer::Buffer(size_t least_size) : order_(std::bit_width(std::max(least_size, kCacheLine) - 1)) {
-  if (Block* block = BufferPool::is_lending_ ? stock.take(order_) : nullptr) {
+  if (Block* block = BufferPool::is_lending() ? stock.take(order_) : nullptr) {
     block->borrower = this;
     block->is_lent = is_borrowed_ = true;
-    data_ = block->data();
+    point_at(block->data());
   } else {
-    data_ = new uint8_t[size()];
+    point_at(new uint8_t[size()]);
   }
 }
 
 void Buffer::take(Buffer& other) {
-  data_ = std::exchange(other.data_, nullptr);
+  point_at(other.data());
+  other.point_at(nullptr);
   order_ = std::exchange(other.order_, 0);
   is_borrowed_ = std::exchange(other.is_borrowed_, false);
   if (is_borrowed_) {
-    Block::holding(data_).borrower = this;
+    Block::holding(data()).borrower = this;
   }
 }
 
 void Buffer::release() {
   if (std::exchange(is_borrowed_, false)) {
-    stock.put_back(Block::holding(data_));
+    stock.put_back(Block::holding(data()));
   } else {
-    delete[] data_;
+    delete[] data();
   }
-  data_ = nullptr;
+  point_at(nullptr);
   order_ = 0;
 }
 
@@ -105,15 +107,16 @@ void BufferPool::prepare() {
   if (stock.start == nullptr) {
     stock.start = stock.top = pages().bytes().data();
     stock.end = stock.start + kCapacity;
+    PagePool::prepare();
   }
 }
 
 void BufferPool::recall(const std::function<bool(const void*)>& is_chosen) {
   stock.for_each_lent([&](Block& block) {
     if (Buffer& buffer = *block.borrower; is_chosen(&buffer)) {
-      buffer.data_ = new uint8_t[buffer.size()];
+      buffer.point_at(new uint8_t[buffer.size()]);
       buffer.is_borrowed_ = false;
-      std::memcpy(buffer.data_, block.data(), buffer.size());
+      std::memcpy(buffer.data(), block.data(), buffer.size());
       stock.put_back(block);
     }
   });
@@ -121,6 +124,7 @@ void BufferPool::recall(const std::function<bool(const void*)>& is_chosen) {
 
 void BufferPool::shrink() {
   constexpr size_t kSpareFactor = 4;
+  PagePool::shrink();
   if (cut_bytes() <= std::max(HugePages::kPageBytes, kSpareFactor * stock.lent_bytes)) {
     return;
   }
@@ -128,7 +132,7 @@ void BufferPool::shrink() {
   stock.for_each_lent([&](Block& block) {
     const size_t footprint = Block::footprint(block.order);
     auto& moved = *static_cast<Block*>(std::memmove(top, &block, footprint));
-    moved.borrower->data_ = moved.data();
+    moved.borrower->point_at(moved.data());
     top += footprint;
   });
   stock.top = top;

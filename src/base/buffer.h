@@ -23,11 +23,11 @@ class Buffer {
   }
   ~Buffer() { reset(); }
 
-  [[nodiscard]] uint8_t* data() const { return data_; }
+  [[nodiscard]] uint8_t* data() const { return reinterpret_cast<uint8_t*>(uintptr_t{address_}); }
   [[nodiscard]] size_t size() const { return (size_t{1} << order_) & ~size_t{1}; }
   [[nodiscard]] bool is_borrowed() const { return is_borrowed_; }
   void reset() {
-    if (data_ != nullptr) {
+    if (address_ != 0) {
       release();
     }
   }
@@ -37,8 +37,10 @@ class Buffer {
 
   void take(Buffer& other);
   void release();
+  void point_at(uint8_t* data) { address_ = reinterpret_cast<uintptr_t>(data); }
 
-  uint8_t* data_ = nullptr;
+  // In one word, since every connection has two.
+  uintptr_t address_ : 48 = 0;
   uint8_t order_ = 0;  // The logarithm of the size, or 0 for none.
   bool is_borrowed_ = false;
 };
@@ -48,7 +50,7 @@ class Buffer {
 // Only the worker's own process can see them, and no checkpoint holds them, so loans can be recalled.
 class BufferPool {
  public:
-  // It lends no more than this.
+  // It lends no more than this in Buffers.
   static constexpr size_t kCapacity = size_t{256} << 20;
 
   // While one exists, the pool lends if it may.
@@ -59,6 +61,7 @@ class BufferPool {
     ~Lending() { stop_lending(); }
   };
   static void stop_lending() { is_lending_ = false; }
+  static bool is_lending() { return is_lending_; }
 
   // Once for each worker. Until then it has nothing to lend.
   static void prepare();
@@ -70,8 +73,6 @@ class BufferPool {
   static size_t cut_bytes();
 
  private:
-  friend class Buffer;
-
   static inline bool is_lending_ = false;
 };
 

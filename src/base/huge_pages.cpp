@@ -27,6 +27,8 @@ void HugePages::discard_beyond(size_t kept) const {
   madvise(rest.data(), rest.size(), MADV_DONTNEED);
 }
 
+void HugePages::discard_page_at(size_t offset) const { madvise(&bytes_[offset], kPageBytes, MADV_DONTNEED); }
+
 HugePages::~HugePages() { munmap(mapping_.data(), mapping_.size()); }
 
 }  // namespace simclock

@@ -18,6 +18,7 @@ class HugePages {
   [[nodiscard]] MutableByteView bytes() const { return bytes_; }
   // Gives back the whole pages after the first `kept` bytes.
   void discard_beyond(size_t kept) const;
+  void discard_page_at(size_t offset) const;
 
  private:
   MutableByteView mapping_;

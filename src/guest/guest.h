@@ -15,7 +15,8 @@
 
 namespace simclock {
 struct ContentId;
-}
+class HeldBytes;
+}  // namespace simclock
 
 namespace simclock::guest {
 
@@ -39,6 +40,9 @@ class Sink {
 
   // An IPv4 packet for another guest joined the uplink's queue at `sent`; its last bit leaves at `departed`.
   virtual void transmit(Instant sent, Instant departed, ByteView packet) = 0;
+  // The same for a TCP segment whose payload is still in its send buffer, and not yet in its checksum. The sink
+  // releases it.
+  virtual void transmit_held(Instant sent, Instant departed, ByteView headers, const HeldBytes& payload);
   // No text means that the line so far breaks off, since its writer has died of a signal or the guest was killed.
   virtual void output(Instant at, OutputStream stream, ByteView text) = 0;
   // From the guest's init: one of events::kSignNotes, or a restart.

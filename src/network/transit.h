@@ -3,6 +3,7 @@
 #include <memory>
 #include <tuple>
 
+#include "base/buffer_page.h"
 #include "network/guest_order.h"
 #include "network/link_states.h"
 #include "network/port_id.h"
@@ -10,14 +11,16 @@
 namespace simclock::network {
 
 // A packet on its way. Its bytes follow it in memory, and the two are copied as one between workers and into
-// checkpoints.
+// checkpoints. But a bulk segment has only its headers there, and holds its payload in its sender's pages, until it
+// leaves the worker or arrives.
 struct Transit {
   Instant at;  // When it reaches `port`.
   Instant sent;
   Instant departed;   // From its guest, which sends one packet at a time: with `source`, this names it.
   uint32_t turn = 0;  // Among those that its guest sent at that instant. For the trace alone.
   uint16_t ttl = 0;   // It is put in the bytes only on arrival, since a hop does not fetch them.
-  uint16_t may_expire = 0;
+  uint8_t may_expire = 0;
+  uint8_t held_from = 0;  // If not 0, HeldBytes stand there for the rest of its bytes.
   PortId port = 0;
   PortId came_from = 0;
   GuestId source = 0;
@@ -35,8 +38,16 @@ struct Transit {
   [[nodiscard]] bool dropped() const { return fate != Fate::kDelivered; }
   // It has crossed its last port, and waits for the instant of its arrival.
   [[nodiscard]] bool is_landing() const { return came_from == port; }
+  // Of these two, only the headers may be used unless it is whole.
   MutableByteView bytes() { return {reinterpret_cast<uint8_t*>(this + 1), size}; }
   [[nodiscard]] ByteView with_bytes() const { return {reinterpret_cast<const uint8_t*>(this), sizeof *this + size}; }
+  [[nodiscard]] bool is_whole() const { return held_from == 0; }
+  [[nodiscard]] HeldBytes held() const { return load<HeldBytes>(&with_bytes()[sizeof *this + held_from]); }
+  // With all that follows it.
+  [[nodiscard]] size_t stored_size() const {
+    return sizeof *this + (is_whole() ? size : held_from + sizeof(HeldBytes));
+  }
+  void prefetch_bytes() const;
 
   // Orders packets that reach a port together: by input link. Only dropped packets can share that too.
   [[nodiscard]] auto tie_order() const { return std::tie(came_from, source, departed); }
@@ -50,6 +61,10 @@ struct FreeTransit {
 using OwnedTransit = std::unique_ptr<Transit, FreeTransit>;
 
 OwnedTransit make_transit(const Transit& header, ByteView bytes);
+// It takes over the hold.
+OwnedTransit make_transit(const Transit& header, ByteView headers, const HeldBytes& payload);
+// The packet itself if it is whole, or else a whole copy, which lasts until the thread's next call.
+Transit& made_whole(Transit& packet);
 
 // The first of a row of packets that were copied with_bytes(): its size, and a copy of it.
 inline size_t first_transit_size(ByteView row) { return sizeof(Transit) + load<Transit>(row.data()).size; }

@@ -135,9 +135,11 @@ bool Receiver::has_enough(const Options& options) const {
 
 Result<size_t> Receiver::peek(Sink& sink, size_t size, size_t offset) const {
   const uint32_t count = std::min(size, unread() - offset);
-  for (const ByteView part : buffer_.parts(offset, count)) {
-    if (!part.empty()) {
-      TRY(sink.copy_out(part));
+  for (uint32_t done = 0; done < count; done += ByteRing::kLongestStretch) {
+    for (const ByteView part : buffer_.parts(offset + done, std::min(count - done, ByteRing::kLongestStretch))) {
+      if (!part.empty()) {
+        TRY(sink.copy_out(part));
+      }
     }
   }
   return count;

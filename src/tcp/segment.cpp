@@ -58,33 +58,36 @@ void read_options(ByteView options, Segment& segment) {
   }
 }
 
+// It sums as it goes, since reading back what has just been written in smaller pieces stalls the core.
 class Writer {
  public:
-  explicit Writer(uint8_t* to) : to_(to) {}
+  Writer(uint8_t* to, uint32_t sum) : to_(to), sum_(sum) {}
 
-  template <class... Byte>
-  void bytes(Byte... values) {
-    ((*to_++ = static_cast<uint8_t>(values)), ...);
+  void word(uint32_t value) {
+    sum_ += htonl(value);
+    to_ = copy_bytes(bytes_of(htonl(value)), to_);
   }
-  void word16(uint16_t value) { copy(bytes_of(htons(value))); }
-  void word32(uint32_t value) { copy(bytes_of(htonl(value))); }
-  void copy(ByteView from) { to_ = copy_bytes(from, to_); }
+  void halves(uint16_t first, uint16_t second) { word(uint32_t{first} << 16 | second); }
+  void bytes(uint8_t first, uint8_t second, uint8_t third, uint8_t fourth) {
+    halves(first << 8 | second, third << 8 | fourth);
+  }
+  [[nodiscard]] uint16_t checksum() const { return checksum_finish(checksum_fold(sum_)); }
 
  private:
   uint8_t* to_;
+  uint64_t sum_;
 };
 
 // In Linux's order and with its padding.
 void write_options(const Segment& segment, Writer& writer) {
   if (segment.mss != 0) {
-    writer.bytes(kMssOption, 4);
-    writer.word16(segment.mss);
+    writer.halves(kMssOption << 8 | 4, segment.mss);
   }
   if (segment.has_timestamps) {
-    segment.sack_permitted ? writer.bytes(kSackPermittedOption, 2) : writer.bytes(kPadding, kPadding);
-    writer.bytes(kTimestampOption, 10);
-    writer.word32(segment.timestamp);
-    writer.word32(segment.timestamp_echo);
+    segment.sack_permitted ? writer.bytes(kSackPermittedOption, 2, kTimestampOption, 10)
+                           : writer.bytes(kPadding, kPadding, kTimestampOption, 10);
+    writer.word(segment.timestamp);
+    writer.word(segment.timestamp_echo);
   } else if (segment.sack_permitted) {
     writer.bytes(kPadding, kPadding, kSackPermittedOption, 2);
   }
@@ -94,8 +97,8 @@ void write_options(const Segment& segment, Writer& writer) {
   if (segment.sack_count != 0) {
     writer.bytes(kPadding, kPadding, kSackOption, 2 + 8 * segment.sack_count);
     for (const Range& block : std::span(segment.sacks).first(segment.sack_count)) {
-      writer.word32(block.begin.value);
-      writer.word32(block.end.value);
+      writer.word(block.begin.value);
+      writer.word(block.end.value);
     }
   }
 }
@@ -131,20 +134,22 @@ std::optional<Segment> parse_segment(ByteView bytes, Ecn ecn) {
 }
 
 void write_segment(const Segment& segment, Ipv4Address source, Ipv4Address destination, MutableByteView to) {
-  Writer writer(to.data());
-  writer.word16(segment.source_port);
-  writer.word16(segment.destination_port);
-  writer.word32(segment.sequence.value);
-  writer.word32(segment.acknowledgement.value);
-  writer.bytes((to.size() - segment.payload_size()) / 4 << 4, segment.flags);
-  writer.word16(segment.window);
-  writer.word32(0);  // The checksum, and the urgent pointer.
+  const MutableByteView header = to.first(to.size() - segment.payload_size());
+  write_header(segment, source, destination, header);
+  if (segment.payload_size() != 0) {
+    copy_and_add_to_checksum({segment.payload, segment.payload_rest}, &to[header.size()], &to[kChecksumOffset]);
+  }
+}
+
+void write_header(const Segment& segment, Ipv4Address source, Ipv4Address destination, MutableByteView to) {
+  Writer writer(to.data(), pseudo_header_sum(source, destination, IPPROTO_TCP, to.size() + segment.payload_size()));
+  writer.halves(segment.source_port, segment.destination_port);
+  writer.word(segment.sequence.value);
+  writer.word(segment.acknowledgement.value);
+  writer.halves(to.size() / 4 << 12 | segment.flags, segment.window);
+  writer.word(0);  // The checksum, and the urgent pointer.
   write_options(segment, writer);
-  writer.copy(segment.payload);
-  writer.copy(segment.payload_rest);
-  const uint16_t checksum =
-      checksum_finish(checksum_add(to, pseudo_header_sum(source, destination, IPPROTO_TCP, to.size())));
-  std::memcpy(&to[kChecksumOffset], &checksum, sizeof checksum);
+  copy_bytes(bytes_of(writer.checksum()), &to[kChecksumOffset]);
 }
 
 std::optional<Segment> reset_for(const Segment& unwanted) {

@@ -63,6 +63,8 @@ struct Segment {
 std::optional<Segment> parse_segment(ByteView bytes, Ecn ecn = Ecn::kNotCapable);
 // Fills `to`, which is wire_size() bytes long, checksum included.
 void write_segment(const Segment& segment, Ipv4Address source, Ipv4Address destination, MutableByteView to);
+// The same without the payload, for which `to` has no room. The checksum is as if that were all zeros.
+void write_header(const Segment& segment, Ipv4Address source, Ipv4Address destination, MutableByteView to);
 
 // The answer to a segment that no connection wants, ports included. A reset gets none.
 std::optional<Segment> reset_for(const Segment& unwanted);

@@ -16,6 +16,7 @@ constexpr size_t kBatch = StageQueue::kMostDrawn;
 // What an inbound packet touches in its guest takes several grants to fetch.
 constexpr size_t kInboundLead = 4;
 constexpr size_t kPortsThatStayCached = 128;
+constexpr uint32_t kHeadBytes = sizeof(Transit) + kCacheLine;
 constexpr Duration kSoon = 200ns;
 
 // What becomes of a packet may hang on a pick or a cue, which is not known ahead of the horizon; or a later one may
@@ -72,20 +73,21 @@ Forwarder::~Forwarder() {
 }
 
 void Forwarder::launch(GuestId source, GuestId destination, Instant sent, Instant departed, uint32_t turn,
-                       ByteView bytes) {
+                       ByteView bytes, const HeldBytes* rest) {
   const network::PortId uplink = numbering_.uplink(source);
   const uint32_t local = forwarding_table_.index_of(uplink);
-  OwnedTransit packet = network::make_transit({.at = sent,
-                                               .sent = sent,
-                                               .departed = departed,
-                                               .turn = turn,
-                                               .ttl = network::ttl_of(bytes),
-                                               .may_expire = network::ttl_of(bytes) < network::kLeastLastingTtl,
-                                               .port = uplink,
-                                               .source = source,
-                                               .destination = layout_.order.ranks[destination],
-                                               .flow = network::flow_hash(bytes, scenario_.seed)},
-                                              bytes);
+  const Transit header{.at = sent,
+                       .sent = sent,
+                       .departed = departed,
+                       .turn = turn,
+                       .ttl = network::ttl_of(bytes),
+                       .may_expire = network::ttl_of(bytes) < network::kLeastLastingTtl,
+                       .port = uplink,
+                       .source = source,
+                       .destination = layout_.order.ranks[destination],
+                       .flow = network::flow_hash(bytes, scenario_.seed)};
+  OwnedTransit packet =
+      rest != nullptr ? network::make_transit(header, bytes, *rest) : network::make_transit(header, bytes);
   choose_routes(*packet, destination);
   // A guest whose link changes has looked ahead for its bandwidth.
   if (ports_[local].port.plain_latency() == 0ns && scenario_.guests[source].fastest_access) {
@@ -149,7 +151,7 @@ Instant Forwarder::enqueue(OwnedTransit packet) {
 void Forwarder::wait_at(uint32_t local, OwnedTransit packet) {
   const Instant due = packet->at - ports_[local].offset;
   const network::PortId came_from = packet->came_from;
-  queue_of(ports_[local].table_entry.stage).push({due, packet.release(), local, came_from, sizeof(Transit)});
+  queue_of(ports_[local].table_entry.stage).push({due, packet.release(), local, came_from, kHeadBytes});
 }
 
 void Forwarder::land(uint32_t downlink, OwnedTransit packet) {
@@ -158,12 +160,12 @@ void Forwarder::land(uint32_t downlink, OwnedTransit packet) {
   queue_of(Stage::kInbound).push({due, packet.release(), downlink, ports_[downlink].id, sizeof(Transit)});
 }
 
-void Forwarder::hand_over(Transit& packet) {
-  if (!packet.dropped()) {
-    foreseen_until_ = std::max(foreseen_until_, packet.at);
+void Forwarder::hand_over(OwnedTransit packet) {
+  if (!packet->dropped()) {
+    foreseen_until_ = std::max(foreseen_until_, packet->at);
   }
-  network::set_ttl(packet.bytes(), packet.ttl);
-  exits_.to_guest(packet);
+  network::set_ttl(packet->bytes(), packet->ttl);
+  exits_.to_guest(std::move(packet));
 }
 
 bool Forwarder::has_cold_ports(Stage stage) const {
@@ -260,7 +262,7 @@ void Forwarder::fetch_ways(Stage stage, std::span<const Event> events) const {
 void Forwarder::travel(const Event& event, Instant until) {
   OwnedTransit packet(event.packet);
   if (packet->is_landing()) [[unlikely]] {
-    return hand_over(*packet);
+    return hand_over(std::move(packet));
   }
   const Stage stage = ports_[event.local].table_entry.stage;
   const auto must_wait = [&](const LocalPort& port) {
@@ -269,7 +271,8 @@ void Forwarder::travel(const Event& event, Instant until) {
   for (std::optional<uint32_t> local = event.local; local;) {
     cross(*local, *packet);
     if (ports_[*local].table_entry.is_downlink) {
-      return ports_[*local].lands_on_time && !packet->dropped() ? land(*local, std::move(packet)) : hand_over(*packet);
+      return ports_[*local].lands_on_time && !packet->dropped() ? land(*local, std::move(packet))
+                                                                : hand_over(std::move(packet));
     }
     local = turn(*local, *packet);
     if (local && must_wait(ports_[*local])) {
@@ -285,7 +288,7 @@ void Forwarder::travel(const Event& event, Instant until) {
   if (hop.is_exit) {
     const ForwardingTable::Exit& exit = forwarding_table_.exit(hop);
     packet.port = exit.port;
-    exits_.to_worker(exit.worker, packet.at - exit.offset, packet);
+    exits_.to_worker(exit.worker, packet.at - exit.offset, network::made_whole(packet));
     return std::nullopt;
   }
   packet.port = ports_[hop.index].id;

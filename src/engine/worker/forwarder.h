@@ -28,11 +28,12 @@ class Forwarder {
  public:
   class Exits {
    public:
+    // The packet is whole.
     virtual void to_worker(WorkerId worker, Instant due, network::Transit& packet) = 0;
     // A hint: to_guest will soon be called, in about this order.
     virtual void expect(Instant due, network::Transit& packet) = 0;
     // The packet has passed its destination's downlink, or was dropped. `packet.at` is its arrival.
-    virtual void to_guest(network::Transit& packet) = 0;
+    virtual void to_guest(network::OwnedTransit packet) = 0;
 
    protected:
     ~Exits() = default;
@@ -45,7 +46,8 @@ class Forwarder {
   ~Forwarder();
 
   // A packet leaves one of this worker's guests. It sets off with others, at the next call of run_outbound().
-  void launch(GuestId source, GuestId destination, Instant sent, Instant departed, uint32_t turn, ByteView bytes);
+  void launch(GuestId source, GuestId destination, Instant sent, Instant departed, uint32_t turn, ByteView bytes,
+              const HeldBytes* rest = nullptr);
   // Queues a packet for its next port, which is this worker's. Returns when it is due there.
   Instant enqueue(network::OwnedTransit packet);
 
@@ -102,7 +104,7 @@ class Forwarder {
     return packet.is_landing() ? packet.at : packet.at - layout_.ports[packet.port].offset;
   }
   void land(uint32_t downlink, network::OwnedTransit packet);
-  void hand_over(network::Transit& packet);
+  void hand_over(network::OwnedTransit packet);
   [[nodiscard]] bool has_cold_ports(Stage stage) const;
   void choose_routes(network::Transit& packet, GuestId destination);
   void set_off();

@@ -22,7 +22,7 @@ ForwarderState Forwarder::save(Instant at) {
   for (const auto& queue : queues_) {
     queue.for_each([&](const Event& event) {
       if (!event.packet->overtook_checkpoint) {
-        state.packets += as_text(event.packet->with_bytes());
+        state.packets += as_text(network::made_whole(*event.packet).with_bytes());
       }
       event.packet->overtook_checkpoint = false;
     });

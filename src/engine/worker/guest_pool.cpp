@@ -38,7 +38,8 @@ GuestPool::GuestPool(const guest::World& world, const PlanLayout& layout, Worker
       local_by_rank_(layout.order.guests.size()),
       outages_(guest_count),
       watcher_(world.scenario(), decisions, std::move(post_news)),
-      wakeups_(guest_count) {
+      wakeups_(guest_count),
+      arrivals_(guest_count) {
   for (scenario::PickId id = 0; id < world.scenario().picks.size(); ++id) {
     if (const scenario::Pick& pick = world.scenario().picks[id]; pick.cued) {
       cued_picks_.emplace(pick.cued.cue, id);
@@ -184,8 +185,21 @@ void GuestPool::count_recorded(size_t bytes) {
   }
 }
 
-void GuestPool::receive(network::Transit& packet) {
-  const uint32_t local = local_by_rank_[packet.destination];
+void GuestPool::receive(network::OwnedTransit packet) {
+  const uint32_t local = local_by_rank_[packet->destination];
+  arrivals_.add(local, std::move(packet));
+}
+
+void GuestPool::deliver_and_grant(Instant horizon) {
+  arrivals_.drain([&](uint32_t local, network::Transit& packet) { deliver(local, network::made_whole(packet)); },
+                  [&](uint32_t local) {
+                    if (wakeups_.at(local) < horizon) {
+                      grant(local, horizon);
+                    }
+                  });
+}
+
+void GuestPool::deliver(uint32_t local, network::Transit& packet) {
   records::PacketRecord record{.source = packet.source,
                                .fate = packet.fate,
                                .sent = packet.sent,
@@ -217,7 +231,7 @@ void GuestPool::receive(network::Transit& packet) {
   count_recorded(record.bytes.size());
 }
 
-void GuestPool::transmit(Instant sent, Instant departed, ByteView packet) {
+void GuestPool::launch(Instant sent, Instant departed, ByteView packet, const HeldBytes* rest) {
   ensure(packet.size() >= kIpHeaderBytes && packet.size() <= kLargestMtu,
          "a guest sent a packet of an impossible size");
   Member& sender = members_[running_];
@@ -226,7 +240,7 @@ void GuestPool::transmit(Instant sent, Instant departed, ByteView packet) {
   sender.sends = {sender.sends.count + 1, sent, sent == sender.sends.last ? sender.sends.last_turn + 1 : 0};
   Desk::add_to(desk_.packets_sent, 1);
   recorder_.sent(running_, sent, *destination);
-  forwarder_.launch(sender.id, *destination, sent, departed, sender.sends.last_turn, packet);
+  forwarder_.launch(sender.id, *destination, sent, departed, sender.sends.last_turn, packet, rest);
 }
 
 void GuestPool::output(Instant at, guest::OutputStream stream, ByteView text) {

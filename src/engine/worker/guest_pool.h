@@ -9,6 +9,7 @@
 #include "engine/host_engine.h"
 #include "engine/sync/exchange.h"
 #include "engine/sync/grid.h"
+#include "engine/worker/arrivals.h"
 #include "engine/worker/creep_watch.h"
 #include "engine/worker/delivery_prefetcher.h"
 #include "engine/worker/forwarder.h"
@@ -66,13 +67,17 @@ class GuestPool final : private guest::Sink {
     if (next_decision_at_ < horizon) [[unlikely]] {
       tell_decisions(horizon);
     }
+    if (!arrivals_.empty()) {
+      deliver_and_grant(horizon);
+    }
     while (wakeups_.first().at < horizon) {
       grant(wakeups_.first().guest, horizon);
     }
   }
   // Starts to fetch what receive will need.
   void expect(Instant due, network::Transit& packet);
-  void receive(network::Transit& packet);
+  // Its guest gets it at the next call of run(), which must come before anything else is asked.
+  void receive(network::OwnedTransit packet);
   // For spare time. The second returns false if the next guests to wake before `soon` are warm already.
   void warm_for(network::Transit& packet);
   bool warm_next_to_wake(Instant soon);
@@ -104,11 +109,17 @@ class GuestPool final : private guest::Sink {
   void tell_decisions(Instant horizon);
   void tell_cue(scenario::CueId cue);
   void tell_pick(scenario::PickId pick);
+  void deliver_and_grant(Instant horizon);
+  void deliver(uint32_t local, network::Transit& packet);
+  void launch(Instant sent, Instant departed, ByteView packet, const HeldBytes* rest);
   void grant(uint32_t local, Instant horizon);
   void follow_kept_packets(uint32_t local, Instant horizon);
   void count_recorded(size_t bytes);
 
-  void transmit(Instant sent, Instant departed, ByteView packet) override;
+  void transmit(Instant sent, Instant departed, ByteView packet) override { launch(sent, departed, packet, nullptr); }
+  void transmit_held(Instant sent, Instant departed, ByteView headers, const HeldBytes& payload) override {
+    launch(sent, departed, headers, &payload);
+  }
   void output(Instant at, guest::OutputStream stream, ByteView text) override;
   void note(Instant at, std::string_view text) override;
   void settled(Instant at) override;
@@ -141,6 +152,7 @@ class GuestPool final : private guest::Sink {
   Instant next_decision_at_ = kNever;
   Instant told_until_ = Instant::min();
   WakeQueue wakeups_;
+  Arrivals arrivals_;
   uint32_t running_ = 0;
   WallTime heard_at_;  // When the running guest began its grant, or last gave a sign of life.
   DeliveryPrefetcher prefetcher_;

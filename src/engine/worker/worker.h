@@ -55,7 +55,7 @@ class Worker final : private Forwarder::Exits {
 
   void to_worker(WorkerId worker, Instant due, network::Transit& packet) override;
   void expect(Instant due, network::Transit& packet) override { guests_.expect(due, packet); }
-  void to_guest(network::Transit& packet) override;
+  void to_guest(network::OwnedTransit packet) override;
 
   Setup setup_;
   Exchange& exchange_;

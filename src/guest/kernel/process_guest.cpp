@@ -1,12 +1,14 @@
 #include "guest/kernel/process_guest.h"
 
 #include "base/buffer.h"
+#include "base/buffer_page.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/storage/descriptor_cache.h"
 #include "guest/kernel/files/tree/volume.h"
 #include "guest/kernel/guest_loop.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/net/tcp/tcp_protocol.h"
+#include "guest/machine/arena.h"
 #include "guest/machine/machine.h"
 #include "guest/world.h"
 
@@ -28,6 +30,10 @@ machine::Execution execution_for(scenario::Cpu::Model model) {
 
 GuestLoop& loop_of(Machine& machine) { return *static_cast<GuestLoop*>(machine.root); }
 
+PagePool::Choice borrowers_in(const Machine& machine) {
+  return machine::is_in_arena_of(machine::Slot::holding(reinterpret_cast<uint64_t>(&machine)));
+}
+
 // The worker's handle on a guest. It lives on the worker's heap, and holds nothing that a checkpoint needs.
 class alignas(kCacheLine) ProcessGuest final : public Guest {
  public:
@@ -38,7 +44,9 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
   ProcessGuest(const ProcessGuest&) = delete;
   ~ProcessGuest() override {
     loop_.kernel().files().volume().scratch().close_descriptors();
+    const PagePool::Choice borrowers = borrowers_in(machine_);
     Machine::destroy(machine_);
+    PagePool::reclaim(borrowers);
   }
 
   Instant deliver(Instant due, ByteView packet) override {
@@ -102,7 +110,10 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
   }
 
   void save(ByteSink& image) override {
-    machine_.save(image, [](Machine& machine, ByteSink& rest) { loop_of(machine).kernel().files().save(rest); });
+    machine_.save(image, [](Machine& machine, ByteSink& rest) {
+      loop_of(machine).kernel().files().save(rest);
+      PagePool::save(borrowers_in(machine), rest);
+    });
   }
 
   void export_files(FileSink& sink) override {
@@ -159,8 +170,10 @@ std::unique_ptr<Guest> start_process_guest(GuestId id, uint32_t slot) {
 }
 
 std::unique_ptr<Guest> restore_process_guest(GuestId id, uint32_t slot, ByteSource& image) {
-  Machine& machine = Machine::restore(
-      slot, image, [](Machine& restored, ByteSource& rest) { loop_of(restored).kernel().files().restore(rest); });
+  Machine& machine = Machine::restore(slot, image, [](Machine& restored, ByteSource& rest) {
+    loop_of(restored).kernel().files().restore(rest);
+    PagePool::restore(rest);
+  });
   {
     const Machine::Scope scope(machine);
     loop_of(machine).supervisor().foresee();

@@ -76,4 +76,12 @@ class Arena {
 // The packed arena begins with the allocator and the Machine; the other with the ClockPage, which the vDSO must reach.
 inline Arena& arena_of(Slot slot) { return *reinterpret_cast<Arena*>(slot.packed_arena().start); }
 
+// Tells whether an object is in that slot's arena.
+inline auto is_in_arena_of(Slot slot) {
+  return [slot](const void* object) {
+    const auto address = reinterpret_cast<uint64_t>(object);
+    return slot.packed_arena().contains(address) || slot.arena().contains(address);
+  };
+}
+
 }  // namespace simclock::machine

@@ -23,7 +23,7 @@ PacketLog::PacketLog(size_t guests, bool keep_payloads)
 void PacketLog::add(uint32_t local, const PacketEvent& event, ByteView packet) {
   prefetch(entries_.data() + entries_.size() + kEntriesAhead, sizeof(Entry));
   __builtin_prefetch(locals_.data() + locals_.size() + kEntriesAhead);
-  const uint64_t hash = hash64(packet);
+  const uint64_t hash = long_hash64(packet);
   const size_t length = header_length(packet);
   const size_t in_head = std::min(length, kHeadBytes);
   const ByteView tail = packet.first(keep_payloads_ ? packet.size() : length).subspan(in_head);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/buffer_page.h"
+
 namespace simclock::kernel {
 
 void ByteQueue::pop(size_t count) {
@@ -42,6 +44,12 @@ MutableByteView Outbox::add_packet(Instant sent, Instant departed, size_t size) 
   return add({.at = sent, .departed = departed, .size = static_cast<uint32_t>(size), .kind = Kind::kPacket});
 }
 
+MutableByteView Outbox::add_held_packet(Instant sent, Instant departed, size_t header_bytes, const HeldBytes& payload) {
+  const auto size = static_cast<uint32_t>(sizeof payload + header_bytes);
+  uint8_t* room = add({.at = sent, .departed = departed, .size = size, .kind = Kind::kHeldPacket}).data();
+  return {copy_bytes(bytes_of(payload), room), header_bytes};
+}
+
 void Outbox::add_output(Instant at, guest::OutputStream stream, ByteView text) {
   add({.at = at, .kind = Kind::kOutput, .stream = stream}, text);
   full_at_ = stream == guest::OutputStream::kStrace ? 1 : full_at_;
@@ -63,6 +71,10 @@ void Outbox::drain(guest::Sink& sink) {
     switch (header.kind) {
       case Kind::kPacket:
         sink.transmit(header.at, header.departed, contents);
+        break;
+      case Kind::kHeldPacket:
+        sink.transmit_held(header.at, header.departed, contents.subspan(sizeof(HeldBytes)),
+                           load<HeldBytes>(contents.data()));
         break;
       case Kind::kOutput:
         sink.output(header.at, header.stream, contents);

@@ -43,6 +43,8 @@ class ByteQueue {
 class Outbox {
  public:
   MutableByteView add_packet(Instant sent, Instant departed, size_t size);
+  // Gives room for the headers.
+  MutableByteView add_held_packet(Instant sent, Instant departed, size_t header_bytes, const HeldBytes& payload);
   void add_output(Instant at, guest::OutputStream stream, ByteView text);
   void add_note(Instant at, std::string_view text);
   void add_settled(Instant at);
@@ -56,7 +58,7 @@ class Outbox {
  private:
   static constexpr size_t kFullBytes = 64 << 10;
 
-  enum class Kind : uint8_t { kPacket, kOutput, kNote, kSettled, kFailure };
+  enum class Kind : uint8_t { kPacket, kHeldPacket, kOutput, kNote, kSettled, kFailure };
   struct Header {
     Instant at;
     Instant departed;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/buffer.h"
+#include "base/buffer_page.h"
 #include "guest/machine/address_space.h"
 #include "guest/machine/arena.h"
 #include "guest/machine/memory/host_memory.h"
@@ -261,17 +262,13 @@ HostProcess& HostProcesses::fork_holder(bool with_space) {
   return child;
 }
 
-void HostProcesses::recall_buffers() const {
-  BufferPool::recall([this](const void* buffer) {
-    const auto address = reinterpret_cast<uint64_t>(buffer);
-    return slot_.packed_arena().contains(address) || slot_.arena().contains(address);
-  });
-}
+void HostProcesses::recall_buffers() const { BufferPool::recall(is_in_arena_of(slot_)); }
 
 HostProcess& HostProcesses::add_child() {
   if (!std::exchange(has_children_, true)) {
     BufferPool::stop_lending();
     recall_buffers();
+    PagePool::recall(is_in_arena_of(slot_));
   }
   end_idle_children();
   needs_housekeeping_ = true;

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/buffer_page.h"
 #include "guest/kernel/net/inet/icmp.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/world.h"
@@ -87,7 +88,7 @@ void IpLayer::send(IpHeader header, ByteView payload, bool apart) {
   } while (!payload.empty());
 }
 
-MutableByteView IpLayer::emit(IpHeader header, size_t payload_size, bool apart) {
+MutableByteView IpLayer::emit(IpHeader header, size_t payload_size, bool apart, const HeldBytes* held) {
   const size_t size = kIpHeaderBytes + payload_size;
   charge(&scenario::Profile::packet_sent, header.protocol, size);
   MutableByteView packet;
@@ -101,9 +102,11 @@ MutableByteView IpLayer::emit(IpHeader header, size_t payload_size, bool apart) 
       header.tos |= kEcnBits;
     }
     sent.count(size);
-    packet = kernel_.transmit(uplink_.add(kernel_.now(), size, apart), size);
+    const Instant departed = uplink_.add(kernel_.now(), size, apart);
+    packet = held != nullptr ? kernel_.outbox().add_held_packet(kernel_.now(), departed, size - held->size(), *held)
+                             : kernel_.transmit(departed, size);
   }
-  write_ip_header(header, packet);
+  write_ip_header(header, {packet.data(), size});
   return packet.subspan(kIpHeaderBytes);
 }
 

@@ -70,6 +70,8 @@ class IpLayer {
   [[nodiscard]] bool leads_to(int device, Ipv4Address destination) const {
     return admits(device, interface_for(destination)) || destination == address_;
   }
+  // Not an address that this guest has had, or will have.
+  [[nodiscard]] bool is_anothers(Ipv4Address destination) const;
   // Only guests can be reached.
   [[nodiscard]] Status check_reachable(Ipv4Address destination) const;
 
@@ -84,7 +86,8 @@ class IpLayer {
   void follow(const events::Timeline& timeline) { uplink_.follow(kernel_.id(), timeline); }
 
   // Makes one packet, within the MTU, and gives its payload to be filled before the next call.
-  MutableByteView emit(IpHeader header, size_t payload_size, bool apart = false);
+  // One for another guest may end in `held` bytes, which count in its size but are left out of what is to be filled.
+  MutableByteView emit(IpHeader header, size_t payload_size, bool apart = false, const HeldBytes* held = nullptr);
   // Gives the datagram an id, and fragments it if need be. `apart` is as for Uplink::add.
   void send(IpHeader header, ByteView payload, bool apart = false);
 
@@ -118,8 +121,6 @@ class IpLayer {
     uint8_t device;
   };
 
-  // Not an address that this guest has had, or will have.
-  [[nodiscard]] bool is_anothers(Ipv4Address destination) const;
   void charge(scenario::Price price, uint8_t protocol, size_t size);
   MutableByteView loop_back(size_t size, uint8_t device);
   void serve_line();

@@ -9,6 +9,8 @@ namespace simclock::kernel {
 namespace {
 
 constexpr Duration kSequenceTick = 64ns;
+// A shorter payload is quicker to copy.
+constexpr size_t kLeastHeldBytes = 512;
 
 bool opens_connection(const tcp::Segment& segment) {
   return segment.has(tcp::kSyn) && !segment.has(tcp::kAck | tcp::kRst | tcp::kFin);
@@ -140,7 +142,13 @@ void TcpProtocol::emit(const Flow& flow, const tcp::Segment& segment, IpMarks ma
                         .id = marks.id};
   ++ip_.counters.tcp_sent;
   ip_.counters.tcp_resets_sent += segment.has(tcp::kRst) ? 1 : 0;
-  tcp::write_segment(segment, header.source, header.destination, ip_.emit(header, segment.wire_size()));
+  const bool may_hold = segment.payload_size() >= kLeastHeldBytes && !ip_.is_local(header.destination) &&
+                        ip_.is_anothers(header.destination);
+  if (const auto held = may_hold ? HeldBytes::hold(segment.payload, segment.payload_rest) : std::nullopt) {
+    tcp::write_header(segment, header.source, header.destination, ip_.emit(header, segment.wire_size(), false, &*held));
+  } else {
+    tcp::write_segment(segment, header.source, header.destination, ip_.emit(header, segment.wire_size()));
+  }
 }
 
 Result<EndpointPtr> TcpProtocol::connect(Flow flow, const OptionStore& options) {

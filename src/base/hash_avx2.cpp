@@ -2,10 +2,10 @@
 
 #include <xxhash.h>
 
-#include "base/block_sum.h"
+#include <cstdint>
 
 namespace simclock {
 
-uint64_t hash_block_with_avx2(const uint8_t* block) { return XXH3_64bits(block, kSummedBytes); }
+uint64_t hash64_with_avx2(const uint8_t* bytes, size_t size) { return XXH3_64bits(bytes, size); }
 
 }  // namespace simclock

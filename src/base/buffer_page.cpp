@@ -1,0 +1,170 @@
+#include "base/buffer_page.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/buffer.h"
+#include "base/huge_pages.h"
+
+namespace simclock {
+namespace {
+
+constexpr uint32_t kNoPage = 0;
+constexpr uint32_t kInAHugePage = HugePages::kPageBytes / BufferPage::kBytes;
+
+// Apart from the pages, which are nearly always cold.
+struct Account {
+  BufferPage* borrower;
+  uint32_t users;  // The borrower, and each hold.
+  uint32_t next_spare;
+};
+
+struct Stock {
+  const HugePages* memory = nullptr;
+  Account* accounts = nullptr;
+  uint32_t capacity = 0;
+  uint32_t top = kNoPage + 1;
+  uint32_t spare = kNoPage;  // The latest first.
+  uint32_t in_use = 0;
+  uint32_t peak = 0;  // Since it last shrank.
+
+  uint32_t take(BufferPage& borrower) {
+    if (spare == kNoPage && top >= capacity) {
+      return kNoPage;
+    }
+    const uint32_t page = spare != kNoPage ? std::exchange(spare, accounts[spare].next_spare) : top++;
+    accounts[page] = {&borrower, 1, kNoPage};
+    peak = std::max(peak, ++in_use);
+    return page;
+  }
+
+  void let_go(uint32_t page) {
+    if (--accounts[page].users == 0) {
+      accounts[page].next_spare = std::exchange(spare, page);
+      --in_use;
+    }
+  }
+
+  void give_back(uint32_t page) {
+    accounts[page].borrower = nullptr;
+    let_go(page);
+  }
+
+  template <class Visit>
+  void for_each_borrower(const PagePool::Choice& is_chosen, Visit visit) {
+    for (uint32_t page = kNoPage + 1; page < top; ++page) {
+      if (BufferPage* borrower = accounts[page].borrower; borrower != nullptr && is_chosen(borrower)) {
+        visit(*borrower);
+      }
+    }
+  }
+};
+constinit Stock stock;
+
+}  // namespace
+
+BufferPage::BufferPage() : place_(BufferPool::is_lending() ? stock.take(*this) : kNoPage) {
+  if (place_ == kNoPage) {
+    place_ = reinterpret_cast<uintptr_t>(new uint8_t[kBytes]);
+  }
+}
+
+BufferPage::~BufferPage() {
+  if (is_borrowed()) {
+    stock.give_back(place_);
+  } else {
+    delete[] data();
+  }
+}
+
+std::optional<HeldBytes> HeldBytes::hold(ByteView first, ByteView second) {
+  const auto offset_of = [](ByteView part) {
+    return reinterpret_cast<uintptr_t>(part.data()) - reinterpret_cast<uintptr_t>(BufferPage::pool_start_);
+  };
+  const uintptr_t page = offset_of(first) / BufferPage::kBytes;
+  const uintptr_t next_page = second.empty() ? kNoPage : offset_of(second) / BufferPage::kBytes;
+  if (std::max(page, next_page) >= stock.capacity) {
+    return std::nullopt;
+  }
+  HeldBytes held;
+  held.page_ = page;
+  held.next_page_ = next_page;
+  held.offset_ = offset_of(first) % BufferPage::kBytes;
+  held.size_ = first.size() + second.size();
+  ++stock.accounts[page].users;
+  if (next_page != kNoPage) {
+    ++stock.accounts[next_page].users;
+  }
+  return held;
+}
+
+void HeldBytes::release() const {
+  stock.let_go(page_);
+  if (next_page_ != kNoPage) {
+    stock.let_go(next_page_);
+  }
+}
+
+void PagePool::save(const Choice& is_chosen, ByteSink& image) {
+  stock.for_each_borrower(is_chosen, [&](BufferPage& borrower) {
+    image.write(bytes_of(reinterpret_cast<uintptr_t>(&borrower)));
+    image.write({borrower.data(), BufferPage::kBytes});
+  });
+  image.write(bytes_of(uintptr_t{0}));
+}
+
+void PagePool::restore(ByteSource& image) {
+  const BufferPool::Lending lending(true);
+  uintptr_t borrower = 0;
+  for (image.read(mutable_bytes_of(borrower)); borrower != 0; image.read(mutable_bytes_of(borrower))) {
+    image.read({(new (reinterpret_cast<void*>(borrower)) BufferPage)->data(), BufferPage::kBytes});
+  }
+}
+
+size_t PagePool::pages_in_use() { return stock.in_use; }
+
+void PagePool::prepare() {
+  static const HugePages memory(size_t{BufferPage::kMostInPool} * BufferPage::kBytes);
+  static std::array<Account, BufferPage::kMostInPool> accounts;
+  stock.memory = &memory;
+  stock.accounts = accounts.data();
+  stock.capacity = accounts.size();
+  BufferPage::pool_start_ = memory.bytes().data();
+}
+
+void PagePool::recall(const Choice& is_chosen) {
+  stock.for_each_borrower(is_chosen, [](BufferPage& borrower) {
+    void* own = std::memcpy(new uint8_t[BufferPage::kBytes], borrower.data(), BufferPage::kBytes);
+    stock.give_back(std::exchange(borrower.place_, reinterpret_cast<uintptr_t>(own)));
+  });
+}
+
+void PagePool::reclaim(const Choice& is_chosen) {
+  stock.for_each_borrower(is_chosen, [](BufferPage& borrower) { stock.give_back(borrower.place_); });
+}
+
+// The lowest pages are then lent first, so that the rest empty.
+void PagePool::shrink() {
+  constexpr uint32_t kSpareFactor = 4;
+  if (stock.peak <= std::max(kInAHugePage, kSpareFactor * stock.in_use)) {
+    return;
+  }
+  const auto is_spare = [](uint32_t page) { return stock.accounts[page].users == 0; };
+  for (uint32_t first = kInAHugePage; first < stock.top; first += kInAHugePage) {
+    if (std::ranges::all_of(std::views::iota(first, first + kInAHugePage), is_spare)) {
+      stock.memory->discard_page_at(size_t{first} * BufferPage::kBytes);
+    }
+  }
+  while (stock.top > kNoPage + 1 && is_spare(stock.top - 1)) {
+    --stock.top;
+  }
+  stock.spare = kNoPage;
+  for (uint32_t page = stock.top - 1; page != kNoPage; --page) {
+    if (is_spare(page)) {
+      stock.accounts[page].next_spare = std::exchange(stock.spare, page);
+    }
+  }
+  stock.peak = stock.in_use;
+}
+
+}  // namespace simclock
