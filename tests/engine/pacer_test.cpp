@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 namespace simclock::engine {
 namespace {
 
@@ -13,17 +15,79 @@ TEST(Pacer, ThatAgreesToTheLastSkipLeavesAPeerNoHorizonShortOfNever) {
   Exchange first(plan, 0, first_memory);
   Exchange second(plan, 1, second_memory);
   first.raise_idle_until(kNever);
-  Pacer(first, layout, 0, Grid(0ns)).horizon();
+  Pacer(first, layout, 0, Grid(0ns)).horizon(kStart, kNever);
   // The clock has come, and the skip has yet to.
   second.publish_clock(0, first.board(0).clock.load());
-  EXPECT_EQ(Pacer(second, layout, 1, Grid(0ns)).horizon(), kNever);
+  EXPECT_EQ(Pacer(second, layout, 1, Grid(0ns)).horizon(kStart, kNever), kNever);
+}
+
+// Three workers of one host, 20 µs apart, which have all begun.
+class QuietWorkers : public ::testing::Test {
+ protected:
+  QuietWorkers() {
+    for (WorkerId worker = 0; worker < 3; ++worker) {
+      pacers_.emplace_back(exchange_, layout_, worker, Grid(0ns)).publish(kStart);
+    }
+  }
+
+  void rest(WorkerId worker, Duration until) {
+    pacers_[worker].take_stamp();
+    pacers_[worker].horizon(kStart, kStart + until);
+    pacers_[worker].stopped({kStart, kStart + 1ns, kStart + until}, kNever);
+  }
+  Duration horizon(WorkerId worker, Duration next_event) {
+    return pacers_[worker].horizon(kStart, kStart + next_event) - kStart;
+  }
+  void send(WorkerId from, WorkerId to) {
+    exchange_.send(from, to, bytes_of(network::Transit{}), [] {});
+  }
+
+  const Plan plan_{.workers = {{.host = 0}, {.host = 0}, {.host = 0}}};
+  const PlanLayout layout_{.lookahead = Lookaheads(3, std::vector(3, Lookahead{.from_guests = 20us}))};
+  const Exchange::Descriptors memory_ = Exchange::create(plan_, 0, {}, CoreScheduler::Sharing::kByTheHost);
+  Exchange exchange_{plan_, 0, memory_};
+  std::deque<Pacer> pacers_;
+};
+
+TEST_F(QuietWorkers, LetABusyOneRunOnWithoutMovingTheirClocks) {
+  rest(1, 5ms);
+  rest(2, 7ms);
+  EXPECT_EQ(horizon(0, 1ms), 1ms + 40us);  // Only an answer to its own packet could come.
+  EXPECT_EQ(horizon(0, 6ms), 5ms + 20us);
+}
+
+TEST_F(QuietWorkers, PromiseNothingOnceAPacketHasCome) {
+  rest(1, 5ms);
+  send(2, 1);
+  rest(2, 7ms);
+  EXPECT_EQ(horizon(0, 6ms), 20us);
+  rest(1, 30us);
+  EXPECT_EQ(horizon(0, 6ms), 50us);
+  send(2, 0);
+  EXPECT_EQ(horizon(0, 6ms), 40us);
+}
+
+TEST_F(QuietWorkers, StillStopTheOthersWithinAnInterval) {
+  rest(1, 1h);
+  rest(2, 1h);
+  EXPECT_EQ(horizon(0, 1s), kLongestLead);
+}
+
+TEST_F(QuietWorkers, DoNotCutABusyOnesRoundsShort) {
+  const auto round = [&] { return pacers_[0].next_showing(kStart, 20us) - kStart; };
+  rest(1, 5ms);
+  horizon(0, 0ns);
+  EXPECT_LT(round(), 10us);
+  rest(2, 7ms);
+  horizon(0, 0ns);
+  EXPECT_EQ(round(), 20us);
 }
 
 TEST(SpinBudget, OutlastsOneStallButNotManyLongWaits) {
   SpinBudget budget;
   const WallTime now{1s};
   budget.note_wait(1s);
-  EXPECT_EQ(budget.at(now), SpinBudget::kLongest);
+  EXPECT_EQ(budget.at(now), SpinBudget::kUsual);
   budget.note_wait(10ms);
   budget.note_wait(10ms);
   EXPECT_EQ(budget.at(now), 0ns);
@@ -31,7 +95,7 @@ TEST(SpinBudget, OutlastsOneStallButNotManyLongWaits) {
     EXPECT_EQ(budget.at(now), 0ns);
     budget.note_wait(500us);
   }
-  EXPECT_EQ(budget.at(now), SpinBudget::kLongest);
+  EXPECT_EQ(budget.at(now), SpinBudget::kUsual);
 }
 
 TEST(SpinBudget, LeavesTheCoreToAStrangerForAWhile) {
@@ -39,7 +103,7 @@ TEST(SpinBudget, LeavesTheCoreToAStrangerForAWhile) {
   const WallTime now{1s};
   budget.note_gap(now, 3ms);
   EXPECT_EQ(budget.at(now + 30ms), 0ns);
-  EXPECT_EQ(budget.at(now + 300ms), SpinBudget::kLongest);
+  EXPECT_EQ(budget.at(now + 300ms), SpinBudget::kUsual);
 }
 
 }  // namespace

@@ -153,7 +153,7 @@ HostProgress HostEngine::progress() const {
     const WorkerId worker = process.worker();
     const Desk& desk = exchange.desk(exchange.local_index_of(worker));
     progress.messages_sent += tells_other_hosts ? desk.stops.load() : 0;
-    const Instant clock = std::max(exchange.board(worker).clock.load(), state_->began_at);
+    const Instant clock = std::max(exchange.apparent_clock(worker), state_->began_at);
     const WorkerId waiting_for = desk.waiting_for.load();
     const GuestId running = desk.running.load();
     const GuestId creeping = desk.creeping.load();

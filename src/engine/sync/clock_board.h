@@ -52,12 +52,19 @@ struct News {
   bool operator==(const News&) const = default;
 };
 
+// Names the last packet that was put into any of a worker's rings. No two are alike.
+using Stamp = uint64_t;
+
 // What one worker shows the others, in shared memory. A worker on another host has a copy that the relay keeps up.
 class ClockBoard {
  public:
   // It has done everything before this shifted time, and sent what came of it.
   alignas(kCacheLine) std::atomic<Instant> clock{kNotStarted};
   std::atomic<uint32_t> sleepers{0};  // Workers to be woken when the clock moves.
+  // It has nothing to do before this, unless a packet has come after `stamp_seen`. That is written last, and read
+  // first.
+  std::atomic<Instant> quiet_until{kNotStarted};
+  std::atomic<Stamp> stamp_seen{0};
 
   std::atomic<Instant> settled{kNever};
   std::atomic<Instant> failed{kNever};

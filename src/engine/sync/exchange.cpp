@@ -92,22 +92,52 @@ void Exchange::publish_clock(WorkerId worker, Instant clock) {
   boards_[worker].clock.store(clock);
   // Everybody is waiting for this one, so it makes one system call at most.
   wake_sleepers(worker, 1);
+  wake_the_stirred();
+}
+
+void Exchange::publish_quiet(WorkerId worker, Instant until, Stamp seen) {
+  boards_[worker].quiet_until.store(until, std::memory_order_release);
+  boards_[worker].stamp_seen.store(seen);
+  wake_sleepers(worker, 1);
+  wake_the_stirred();
+}
+
+// Not done as each packet is sent, since it must follow a fence.
+void Exchange::wake_the_stirred() {
+  if (header_->resting_sleepers.load() == 0) {
+    return;
+  }
+  for (LocalIndex local = 0; local < relay(); ++local) {
+    if (auto& wakes = desks_[local].wakes_for_packets; wakes.load() && is_stirred(local) && wakes.exchange(false)) {
+      call(local);
+    }
+  }
 }
 
 void Exchange::wake_sleepers(WorkerId worker, int most) {
   if (boards_[worker].sleepers.load() == 0) {
     return;
   }
-  const Instant clock = boards_[worker].clock.load();
   for (LocalIndex local = 0; local < relay() && most > 0; ++local) {
     Desk& desk = desks_[local];
-    if (WorkerId awaited = worker; desk.asleep_on.load() == worker && desk.wake_at.load() <= clock &&
+    if (WorkerId awaited = worker; desk.asleep_on.load() == worker &&
+                                   has_shown({worker, desk.wake_at.load(), desk.wakes_at_quiet.load()}) &&
                                    desk.asleep_on.compare_exchange_strong(awaited, kNoWorker)) {
       call(local);
       // One that must queue for a core could not pass the word on in time.
       most -= cores_->sharing == CoreScheduler::Sharing::kOneEach ? 1 : 0;
     }
   }
+}
+
+Instant Exchange::apparent_clock(WorkerId worker) const {
+  const auto earliest = [](const ClockBoard& board) { return std::max(board.clock.load(), board.quiet_until.load()); };
+  const Instant clock = boards_[worker].clock.load();
+  Instant apparent = earliest(boards_[worker]);
+  for (WorkerId other = 0; other < worker_count() && apparent > clock; ++other) {
+    apparent = std::min(apparent, earliest(boards_[other]) + 1ns);
+  }
+  return std::max(apparent, clock);
 }
 
 void Exchange::publish_news(WorkerId worker, const News& news) {
@@ -162,14 +192,25 @@ void Exchange::call_urgently(LocalIndex local_index) {
   }
 }
 
-void Exchange::sleep(LocalIndex local, uint32_t seen, WorkerId worker, Instant wake_at) {
+void Exchange::sleep(LocalIndex local, uint32_t seen, const Awaited& awaited, bool rests) {
+  const WorkerId worker = awaited.worker;
   Desk& desk = desks_[local];
-  desk.wake_at.store(wake_at);
+  desk.wake_at.store(awaited.clock);
+  desk.wakes_at_quiet.store(awaited.or_quiet);
   desk.asleep_on.store(worker);
   ++boards_[worker].sleepers;
+  if (rests) {
+    desk.wakes_for_packets.store(true);
+    ++header_->resting_sleepers;
+  }
   core_scheduler().sleep(
       local, boards_[local_workers_[local]].clock.load(),
-      [&] { return boards_[worker].clock.load() >= wake_at || desk.calls.load() != seen; }, [&] { desk.beat(); });
+      [&] { return has_shown(awaited) || desk.calls.load() != seen || (rests && is_stirred(local)); },
+      [&] { desk.beat(); });
+  if (rests) {
+    --header_->resting_sleepers;
+    desk.wakes_for_packets.store(false);
+  }
   --boards_[worker].sleepers;
   desk.asleep_on.store(kNoWorker);
   wake_sleepers(worker, std::numeric_limits<int>::max());

@@ -15,6 +15,13 @@
 
 namespace simclock::engine {
 
+// What one worker waits for another to show.
+struct Awaited {
+  WorkerId worker;
+  Instant clock;
+  bool or_quiet = false;  // A promise to be quiet until then will do too.
+};
+
 // How to reach one worker, and what it shows its agent.
 struct Desk {
   alignas(kCacheLine) std::atomic<uint32_t> calls{0};  // It changes whenever there is a reason to look around.
@@ -23,6 +30,9 @@ struct Desk {
   std::atomic<bool> asleep{false};  // The relay alone, which waits for its bell.
   std::atomic<WorkerId> asleep_on{kNoWorker};
   std::atomic<Instant> wake_at{kNever};  // The clock of that worker.
+  std::atomic<bool> wakes_at_quiet{false};
+  std::atomic<bool> wakes_for_packets{false};
+  alignas(kCacheLine) std::atomic<Stamp> stamp{0};
 
   static constexpr GuestId kNoGuest = ~GuestId{0};
   alignas(kCacheLine) std::atomic<uint64_t> packets_sent{0};
@@ -83,6 +93,19 @@ class Exchange {
 
   // Moves a board's clock on, and wakes the workers that were waiting for that.
   void publish_clock(WorkerId worker, Instant clock);
+  // Likewise, for ClockBoard::quiet_until.
+  void publish_quiet(WorkerId worker, Instant until, Stamp seen);
+  [[nodiscard]] bool has_shown(const Awaited& awaited) const {
+    const ClockBoard& board = boards_[awaited.worker];
+    return board.clock.load() >= awaited.clock || (awaited.or_quiet && board.quiet_until.load() >= awaited.clock &&
+                                                   !is_stirred(local_index_of(awaited.worker)));
+  }
+  // Whether a packet has come since it last promised to be quiet.
+  [[nodiscard]] bool is_stirred(LocalIndex local) const {
+    return desks_[local].stamp.load() != boards_[local_workers_[local]].stamp_seen.load();
+  }
+  // For reports of progress. A quiet worker leaves its clock behind, but is as good as just ahead of the hindmost.
+  [[nodiscard]] Instant apparent_clock(WorkerId worker) const;
   void publish_news(WorkerId worker, const News& news);
   void publish_sighting(events::Topic topic, events::Sighting sighting) {
     header_->news_version += header_->sightings.post(topic, sighting) ? 1 : 0;
@@ -97,8 +120,9 @@ class Exchange {
   void skip_idle_time(Instant worthwhile);
 
   void call(LocalIndex local_index);
-  // Returns once the desk's `calls` is not `seen`, after a while, or once `worker`'s clock reaches `wake_at`.
-  void sleep(LocalIndex local, uint32_t seen, WorkerId worker, Instant wake_at);
+  // Returns once the desk's `calls` is not `seen`, after a while, or once what it awaits has been shown. One that rests
+  // on a promise to be quiet is also woken by a packet, since until it has renewed that, its old clock holds all back.
+  void sleep(LocalIndex local, uint32_t seen, const Awaited& awaited, bool rests);
 
   // Sends a packet, calling `while_full` for as long as there is no room. That must empty the sender's own rings, or
   // two senders could wait for each other.
@@ -110,6 +134,7 @@ class Exchange {
       while_full();
       back_off(attempt);
     }
+    desks_[to].stamp.store(++packets_stamped_ * (relay() + 1) + from, std::memory_order_release);
   }
 
   template <class Take>
@@ -126,12 +151,14 @@ class Exchange {
   struct alignas(kCacheLine) Header {
     std::atomic<Instant> idle_until{kNotStarted};
     std::atomic<uint32_t> news_version{0};
+    std::atomic<uint32_t> resting_sleepers{0};
     SightingBoard sightings;
   };
 
   static size_t memory_size(size_t workers, size_t local_count);
   // Of those whose wait for `worker` is over. Each of them helps to wake the rest.
   void wake_sleepers(WorkerId worker, int most);
+  void wake_the_stirred();
   // The sender may hold the only core.
   void call_urgently(LocalIndex local_index);
   static void back_off(uint32_t attempt);
@@ -140,6 +167,7 @@ class Exchange {
   std::vector<LocalIndex> local_index_by_worker_;
   int relay_bell_;
   bool relay_has_core_ = false;
+  uint64_t packets_stamped_ = 0;
   Header* header_;
   ClockBoard* boards_;
   Desk* desks_;

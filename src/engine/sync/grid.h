@@ -24,6 +24,8 @@ class Grid {
  public:
   explicit Grid(Duration window) : window_(window) {}
 
+  [[nodiscard]] bool has_window() const { return window_ > 0ns; }
+
   // The first point at or after `instant`.
   [[nodiscard]] Instant point_from(Instant instant) const {
     if (window_ == 0ns || instant >= kNever) {

@@ -15,6 +15,9 @@ namespace {
 constexpr int kSpinsInALap = 8000;
 // A lap that takes longer has lost the core.
 constexpr Duration kLongestLap = 1ms;
+// Resting workers are woken one after another, so the more there are, the longer each must spin for that to cost
+// little.
+constexpr Duration kRestForEachWorker = 1ms;
 // The clock is shown this often in each lookahead. Every showing takes a cache line from whoever is watching.
 constexpr int kShowingsInALookahead = 8;
 
@@ -37,7 +40,8 @@ Pacer::Pacer(Exchange& exchange, const PlanLayout& layout, WorkerId worker, Grid
       local_index_(exchange.local_index_of(worker)),
       desk_(exchange.desk(local_index_)),
       core_scheduler_(exchange.core_scheduler()),
-      grid_(grid) {
+      grid_(grid),
+      rest_budget_(SpinBudget::kUsual + exchange.worker_count() * kRestForEachWorker) {
   // Progress is read from the clock too, even with nobody else to tell.
   Duration least_outbound = 10ms;
   for (WorkerId other = 0; other < exchange.worker_count(); ++other) {
@@ -53,12 +57,20 @@ Pacer::Pacer(Exchange& exchange, const PlanLayout& layout, WorkerId worker, Grid
     }
   }
   stride_ = std::max(least_outbound / kShowingsInALookahead, 1ns);
+  if (!peers_.empty() && exchange.local_workers().size() == exchange.worker_count() && !grid.has_window()) {
+    quiet_.emplace(exchange, layout.lookahead, worker);
+  }
 }
 
-Instant Pacer::horizon() {
+Instant Pacer::horizon(Instant own_clock, Instant next_event) {
   calls_seen_ = desk_.calls.load();
   const Instant idle_until = exchange_.idle_until();
   agree_to_skip(idle_until);
+  if (quiet_) {
+    const Instant horizon = quiet_->look(own_clock, next_event, stamp_seen_);
+    awaited_from_ = quiet_->awaited_from();
+    return horizon;
+  }
   Instant horizon = kNever;
   for (const Peer& peer : peers_) {
     const Instant clock = exchange_.board(peer.worker).clock.load(std::memory_order_acquire);
@@ -66,8 +78,7 @@ Instant Pacer::horizon() {
     const Instant promise = std::max(grid_.promise(clock, peer.lookahead), after_skip);
     if (promise < horizon) {
       horizon = promise;
-      slowest_ = &peer;
-      slowest_clock_ = clock;
+      slowest_ = {peer.worker, clock + 1ns};
     }
   }
   return horizon;
@@ -90,6 +101,10 @@ void Pacer::publish(Instant clock) {
   }
   published_ = clock;
   next_publication_ = clock + stride_;
+  if (promised_.first > clock && promised_.second != stamp_seen_) {
+    // Workers can tell that it is void, but reports of progress cannot.
+    exchange_.board(worker_).quiet_until.store(promised_.first = kNotStarted, std::memory_order_release);
+  }
   exchange_.publish_clock(worker_, clock);
   if (clock >= next_relay_call_) {
     call_relay();
@@ -103,7 +118,21 @@ void Pacer::call_relay() {
   }
 }
 
-void Pacer::stopped(const Outlook& outlook) {
+// Every worker still comes to the end of each interval, where records are closed and long skips begin.
+void Pacer::promise_quiet(Instant clock, Instant until) {
+  rests_ = quiet_ && until > clock + least_inbound_;
+  if (!rests_) {
+    return;
+  }
+  until = std::min({until, interval_boundary_from(clock + 1ns), quiet_->news_known_until()});
+  rests_ = until > clock;
+  if (const std::pair promise(until, stamp_seen_); rests_ && std::exchange(promised_, promise) != promise) {
+    exchange_.publish_quiet(worker_, until, stamp_seen_);
+  }
+}
+
+void Pacer::stopped(const Outlook& outlook, Instant stop) {
+  promise_quiet(outlook.clock, std::min(outlook.next_event, stop));
   if (outlook == shown_) {
     return;
   }
@@ -114,9 +143,13 @@ void Pacer::stopped(const Outlook& outlook) {
     publish(outlook.clock);
   }
   // Skipping is of no use to a worker that its next round will find work for.
+  // Within an interval, promises to be quiet do the same for less.
   if (outlook.next_event > outlook.clock + least_inbound_) {
-    std::atomic_thread_fence(std::memory_order_seq_cst);
-    exchange_.skip_idle_time(std::max(outlook.clock, exchange_.idle_until()));
+    if (const Instant from = quiet_ ? interval_boundary_from(outlook.clock) : outlook.clock;
+        outlook.next_event > from) {
+      std::atomic_thread_fence(std::memory_order_seq_cst);
+      exchange_.skip_idle_time(std::max(from, exchange_.idle_until()));
+    }
   }
   if (outlook.clock >= kNever) {
     call_relay();
@@ -124,27 +157,36 @@ void Pacer::stopped(const Outlook& outlook) {
 }
 
 void Pacer::wait_for_horizon() {
+  if (rests_) {
+    if (const std::optional<Awaited> last = quiet_->last_in_the_way(promised_.first)) {
+      wait(*last, last->clock, true);
+    }
+    return;
+  }
+  const Awaited slowest = quiet_ ? quiet_->hindmost() : slowest_;
   // Waking costs, so it waits for a fair stride. A relay already holds small steps back, and may keep the rest.
-  const bool is_local = exchange_.local_index_of(slowest_->worker) != exchange_.relay();
-  const Duration stride = is_local ? std::max(slowest_->lookahead.least() / 4, 1ns) : 1ns;
-  const Instant fair = std::min(slowest_clock_ + stride, interval_boundary_from(slowest_clock_ + 1ns));
-  wait(slowest_->worker, slowest_clock_ + 1ns, fair);
+  const bool is_local = exchange_.local_index_of(slowest.worker) != exchange_.relay();
+  const Duration stride =
+      is_local ? (quiet_ ? quiet_->chain_from(slowest.worker) : lookahead_from(slowest.worker)) / 4 : 0ns;
+  wait(slowest, std::min(slowest.clock + stride, interval_boundary_from(slowest.clock)));
 }
 
 // A skip past the instant is not enough: only a worker's clock vouches that all the packets that it has sent are here.
 bool Pacer::wait_for_all(Instant instant) {
   for (const Peer& peer : peers_) {
     if (exchange_.board(peer.worker).clock.load() < instant) {
-      wait(peer.worker, instant, instant);
+      wait({peer.worker, instant}, instant);
       return false;
     }
   }
   return true;
 }
 
-void Pacer::wait_for_call() { wait(worker_, kNever, kNever); }
+void Pacer::wait_for_call() { wait({worker_, kNever}, kNever); }
 
-void Pacer::wait(WorkerId worker, Instant spin_until, Instant sleep_until) {
+void Pacer::wait(const Awaited& awaited, Instant sleep_until, bool rests) {
+  const WorkerId worker = awaited.worker;
+  SpinBudget& budget = rests ? rest_budget_ : spin_budget_;
   if (relayed_ != shown_) {
     relayed_ = shown_;
     call_relay();
@@ -152,8 +194,10 @@ void Pacer::wait(WorkerId worker, Instant spin_until, Instant sleep_until) {
   // Most waits are far shorter than the coarse clock's tick, but the ticks that fall in them add up to the right total.
   const WallTime began = coarse_wall_time();
   desk_.waiting_for.store(worker, std::memory_order_relaxed);
-  const auto& clock = exchange_.board(worker).clock;
-  const auto over = [&] { return clock.load() >= spin_until || desk_.calls.load() != calls_seen_; };
+  const auto over = [&] {
+    return exchange_.has_shown(awaited) || desk_.calls.load() != calls_seen_ ||
+           (rests && desk_.stamp.load() != stamp_seen_);
+  };
   const bool is_worth_spinning = exchange_.local_index_of(worker) != exchange_.relay() || exchange_.relay_has_core();
   // Returns whether to go on.
   const auto spin_a_lap = [&] {
@@ -166,18 +210,18 @@ void Pacer::wait(WorkerId worker, Instant spin_until, Instant sleep_until) {
   const bool is_long = spin_a_lap();
   const WallTime long_since = is_long ? exact_wall_time() : began;
   WallTime now = long_since;
-  for (bool goes_on = is_long; goes_on && now - long_since < spin_budget_.at(now);) {
+  for (bool goes_on = is_long; goes_on && now - long_since < budget.at(now);) {
     goes_on = spin_a_lap();
     if (const WallTime before = std::exchange(now, exact_wall_time()); now - before > kLongestLap) {
-      spin_budget_.note_gap(now, now - before);
+      budget.note_gap(now, now - before);
     }
   }
   add_time_since(began, desk_.spun);
   if (!over()) {
-    exchange_.sleep(local_index_, calls_seen_, worker, sleep_until);
+    exchange_.sleep(local_index_, calls_seen_, {worker, sleep_until, awaited.or_quiet}, rests);
   }
   if (is_long) {
-    spin_budget_.note_wait(exact_wall_time() - long_since);
+    budget.note_wait(exact_wall_time() - long_since);
   }
   desk_.waiting_for.store(kNoWorker, std::memory_order_relaxed);
   add_time_since(began, desk_.waited);

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <optional>
+#include <utility>
 #include <vector>
 
 #include "engine/sync/exchange.h"
 #include "engine/sync/grid.h"
+#include "engine/sync/quiet_horizon.h"
 #include "engine/sync/spin_budget.h"
 
 namespace simclock::engine {
@@ -14,7 +17,13 @@ class Pacer {
   Pacer(Exchange& exchange, const PlanLayout& layout, WorkerId worker, Grid grid);
 
   // No packet that is not yet in this worker's rings is due before the result. Read the rings after this.
-  Instant horizon();
+  Instant horizon(Instant own_clock, Instant next_event);
+  // Whether a packet has come since the last call. If so, the worker must empty its rings.
+  bool take_stamp() {
+    const Stamp stamp = desk_.stamp.load();
+    return std::exchange(stamp_seen_, stamp) != stamp;
+  }
+  void note_sent() { awaited_from_ = kNotStarted; }
 
   // Nothing is left to happen on any worker before this, given this one's next event.
   [[nodiscard]] Instant idle_until(Instant next_event) const {
@@ -32,16 +41,17 @@ class Pacer {
 
   // Where a round whose first event is at `start` should stop, so that the others hear of progress while they can use
   // it. If they have yet to hear of the quiet stretch before `start`, that comes first.
-  [[nodiscard]] Instant next_showing(Instant start) const {
-    return start >= next_publication_ ? start : start + stride_;
+  // While nobody can use it, the round lasts for a whole `step` of the guests.
+  [[nodiscard]] Instant next_showing(Instant start, Duration step) const {
+    return start >= next_publication_ ? start : std::max(start + stride_, std::min(awaited_from_, start + step));
   }
 
-  // The worker has reached the horizon that it knew, or a hold.
-  void stopped(const Outlook& outlook);
+  // The worker has reached the horizon that it knew, or a hold. It may not pass `stop`.
+  void stopped(const Outlook& outlook, Instant stop);
 
   // Whether it would spin if it had to wait.
   [[nodiscard]] bool has_time_to_spare() const { return core_scheduler_.may_spin(local_index_); }
-  // Waits until horizon() may have grown, or somebody calls. It may return early.
+  // Waits until horizon() may have grown to some use, or somebody calls. It may return early.
   void wait_for_horizon();
   // Waits until every worker has reached `instant`, or somebody calls, and tells whether they have.
   bool wait_for_all(Instant instant);
@@ -53,9 +63,14 @@ class Pacer {
     Lookahead lookahead;
   };
 
+  [[nodiscard]] Duration lookahead_from(WorkerId other) const {
+    return other == worker_ ? kForever : peers_[other < worker_ ? other : other - 1].lookahead.least();
+  }
   void agree_to_skip(Instant idle_until);
   void call_relay();
-  void wait(WorkerId worker, Instant spin_until, Instant sleep_until);
+  void promise_quiet(Instant clock, Instant until);
+  // A sleeper is woken only at `sleep_until`.
+  void wait(const Awaited& awaited, Instant sleep_until, bool rests = false);
 
   Exchange& exchange_;
   WorkerId worker_;
@@ -64,6 +79,7 @@ class Pacer {
   CoreScheduler core_scheduler_;
   Grid grid_;
   std::vector<Peer> peers_;
+  std::optional<QuietHorizon> quiet_;  // Relays carry only clocks, and a window's grid promises more than it could.
   Duration least_inbound_ = kForever;
   Duration stride_;
   Duration least_to_other_hosts_ = kForever;
@@ -73,11 +89,15 @@ class Pacer {
   Instant next_relay_call_ = kNotStarted;
   Outlook shown_;
   Outlook relayed_;
+  Stamp stamp_seen_ = 0;
+  std::pair<Instant, Stamp> promised_{kNotStarted, 0};
+  bool rests_ = false;  // On that promise, since it last stopped.
   SpinBudget spin_budget_;
+  SpinBudget rest_budget_;
   // As of the last horizon().
   uint32_t calls_seen_ = 0;
-  const Peer* slowest_ = nullptr;
-  Instant slowest_clock_;
+  Awaited slowest_{};
+  Instant awaited_from_ = kNotStarted;
 };
 
 }  // namespace simclock::engine

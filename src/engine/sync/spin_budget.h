@@ -11,7 +11,9 @@ namespace simclock::engine {
 // waits are long anyway, and harm if a stranger wants the core: Linux then takes it away for milliseconds at a time.
 class SpinBudget {
  public:
-  static constexpr Duration kLongest = 4ms;
+  static constexpr Duration kUsual = 4ms;
+
+  explicit SpinBudget(Duration full = kUsual) : full_(full) {}
 
   [[nodiscard]] Duration at(WallTime now) const { return now < crowded_until_ ? 0ns : longest_; }
 
@@ -24,12 +26,13 @@ class SpinBudget {
   // Of a wait that outlasted the short spin. One stall among short waits must not send everybody to sleep.
   void note_wait(Duration lasted) {
     constexpr int kLongWaitsBorne = 3;
-    long_waits_ = lasted > kLongest ? std::min(long_waits_ + 1, kLongWaitsBorne) : std::max(long_waits_ - 1, 0);
-    longest_ = long_waits_ == kLongWaitsBorne ? 0ns : long_waits_ == 0 ? kLongest : longest_;
+    long_waits_ = lasted > full_ ? std::min(long_waits_ + 1, kLongWaitsBorne) : std::max(long_waits_ - 1, 0);
+    longest_ = long_waits_ == kLongWaitsBorne ? 0ns : long_waits_ == 0 ? full_ : longest_;
   }
 
  private:
-  Duration longest_ = kLongest;
+  Duration full_;
+  Duration longest_ = full_;
   int long_waits_ = 0;
   WallTime crowded_until_;
 };

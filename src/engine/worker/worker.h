@@ -42,6 +42,7 @@ class Worker final : private Forwarder::Exits {
   [[nodiscard]] Instant next_event() const;
   void run_round(Instant limit);
   void run_guests(Instant start, Instant until, Instant known_until);
+  void show_outlook();
   // Returns false once nothing is left to happen anywhere.
   bool get_more_time();
   void await_permit();

@@ -1,0 +1,91 @@
+#include "engine/sync/quiet_horizon.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "engine/sync/grid.h"
+#include "scenario/waiting.h"
+
+namespace simclock::engine {
+namespace {
+
+std::vector<Duration> shortest_chains_to(WorkerId target, const Lookaheads& lookaheads) {
+  std::vector<Duration> chains(lookaheads.size(), kForever);
+  chains[target] = 0ns;
+  std::vector<WorkerId> open(lookaheads.size());
+  std::iota(open.begin(), open.end(), 0);
+  while (!open.empty()) {
+    const WorkerId nearest = *std::ranges::min_element(open, {}, [&](WorkerId each) { return chains[each]; });
+    std::erase(open, nearest);
+    for (const WorkerId from : open) {
+      chains[from] = std::min(chains[from], lookaheads[from][nearest].least() + chains[nearest]);
+    }
+  }
+  return chains;
+}
+
+}  // namespace
+
+QuietHorizon::QuietHorizon(Exchange& exchange, const Lookaheads& lookaheads, WorkerId worker)
+    : exchange_(exchange),
+      stamp_(exchange.desk(exchange.local_index_of(worker)).stamp),
+      chains_(shortest_chains_to(worker, lookaheads)) {
+  for (WorkerId other = 0; other < chains_.size(); ++other) {
+    if (other != worker) {
+      peers_.push_back({.worker = other,
+                        .board = &exchange.board(other),
+                        .stamp = &exchange.desk(exchange.local_index_of(other)).stamp,
+                        .from = chains_[other],
+                        .to = lookaheads[worker][other].least()});
+      round_trip_ = std::min(round_trip_, peers_.back().to + peers_.back().from);
+    }
+  }
+}
+
+Instant QuietHorizon::Peer::promise() const { return std::min({earliest + from, clock + kLongestLead, kNever}); }
+
+Awaited QuietHorizon::Peer::to_promise(Instant wanted) const {
+  return earliest + from < wanted ? Awaited{worker, wanted - from, true} : Awaited{worker, wanted - kLongestLead};
+}
+
+// The boards need not be of one moment, as long as every stamp is read after all of them. A packet that was sent before
+// its sender's board was read has then changed its receiver's stamp, and one that was sent later stems from that board.
+Instant QuietHorizon::look(Instant clock, Instant next_event, Stamp seen) {
+  const Instant idle_until = exchange_.idle_until();
+  for (Peer& peer : peers_) {
+    peer.clock = peer.board->clock.load();
+    peer.seen = peer.board->stamp_seen.load();
+    peer.earliest = peer.board->quiet_until.load();
+  }
+  Instant earliest = std::max({clock, idle_until, stamp_.load() == seen ? next_event : clock});
+  Instant horizon = std::min(earliest + round_trip_, kNever);
+  awaited_from_ = kNever;
+  for (Peer& peer : peers_) {
+    const bool is_quiet = peer.earliest > peer.clock && peer.stamp->load() == peer.seen;
+    peer.earliest = std::max(is_quiet ? peer.earliest : peer.clock, idle_until);
+    horizon = std::min(horizon, peer.promise());
+    earliest = std::min(earliest, peer.earliest);
+    awaited_from_ = std::min(awaited_from_, peer.earliest - peer.to);
+  }
+  earliest_anywhere_ = std::max(earliest_anywhere_, earliest);
+  return horizon;
+}
+
+Instant QuietHorizon::news_known_until() const { return earliest_anywhere_ + scenario::kNewsDelay; }
+
+Awaited QuietHorizon::hindmost() const {
+  const Peer& peer = *std::ranges::min_element(peers_, {}, &Peer::promise);
+  return peer.to_promise(peer.promise() + 1ns);
+}
+
+std::optional<Awaited> QuietHorizon::last_in_the_way(Instant wanted) const {
+  const Peer* last = nullptr;
+  for (const Peer& peer : peers_) {
+    if (peer.promise() < wanted && (last == nullptr || peer.promise() > last->promise())) {
+      last = &peer;
+    }
+  }
+  return last != nullptr ? std::optional(last->to_promise(wanted)) : std::nullopt;
+}
+
+}  // namespace simclock::engine

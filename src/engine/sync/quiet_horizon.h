@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "engine/sync/exchange.h"
+
+namespace simclock::engine {
+
+// One worker's horizon, from the earliest time at which each worker can next do anything. Whatever is yet to be sent
+// stems from one of those, and takes at least the shortest chain of lookaheads to get here. So an idle worker holds
+// nobody back, and need not move its clock. All workers must share one memory. See journal/quiet-promises.md.
+class QuietHorizon {
+ public:
+  QuietHorizon(Exchange& exchange, const Lookaheads& lookaheads, WorkerId worker);
+
+  [[nodiscard]] Duration chain_from(WorkerId other) const { return chains_[other]; }
+
+  // `next_event` takes in every packet up to the stamp `seen`.
+  Instant look(Instant clock, Instant next_event, Stamp seen);
+
+  // The rest are as of the last look.
+
+  // No news that has yet to be posted takes effect before this.
+  [[nodiscard]] Instant news_known_until() const;
+  // No other worker has anything to do that waits for this one's clock to show less.
+  [[nodiscard]] Instant awaited_from() const { return awaited_from_; }
+  // The worker that sets the horizon, and what it must show for that to grow.
+  [[nodiscard]] Awaited hindmost() const;
+  // Of those that keep the horizon short of `wanted`, the one that is likely to be the last to stop doing so. Idle
+  // workers so form a queue, in which each is stirred only as its own turn comes near.
+  [[nodiscard]] std::optional<Awaited> last_in_the_way(Instant wanted) const;
+
+ private:
+  struct Peer {
+    WorkerId worker;
+    const ClockBoard* board;
+    const std::atomic<Stamp>* stamp;
+    Duration from;  // Along the shortest chain.
+    Duration to;
+    Instant clock;
+    Instant earliest;
+    Stamp seen;
+
+    [[nodiscard]] Instant promise() const;
+    [[nodiscard]] Awaited to_promise(Instant wanted) const;
+  };
+
+  Exchange& exchange_;
+  const std::atomic<Stamp>& stamp_;
+  std::vector<Duration> chains_;
+  std::vector<Peer> peers_;
+  Duration round_trip_ = kForever;
+  Instant earliest_anywhere_ = kNotStarted;
+  Instant awaited_from_ = kNotStarted;
+};
+
+}  // namespace simclock::engine
