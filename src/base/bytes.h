@@ -45,6 +45,14 @@ class ByteSink {
  public:
   virtual ~ByteSink() = default;
   virtual void write(ByteView bytes) = 0;
+  struct Origin {
+    uint64_t address = 0;  // As the program knows it.
+    int process = 0;       // The host's, if that watches them for writes.
+  };
+  // Whole pages of memory. A sink may store only how they have changed.
+  virtual void write_pages(Origin /*origin*/, ByteView pages) { write(pages); }
+  // For pages that nobody has written to since they were last saved. If it returns false, the sink needs their bytes.
+  virtual bool repeat_pages(Origin /*origin*/, size_t /*bytes*/) { return false; }
   // For bytes that are dear to fetch and seldom change. `name` is a hash that differs whenever they do, and
   // `write_them` writes them to this sink. A sink that still has what was written under that name need not call it.
   virtual void write_named(uint64_t /*name*/, const std::function<void()>& write_them) { write_them(); }

@@ -2,7 +2,9 @@
 # host/ is the agent's side of the workers.
 file(GLOB sources CONFIGURE_DEPENDS plan/*.cpp sync/*.cpp worker/*.cpp images/*.cpp host/*.cpp)
 add_library(simclock_engine STATIC ${sources})
-target_link_libraries(simclock_engine PUBLIC simclock_network simclock_guest simclock_records)
+find_library(LZ4_ARCHIVE liblz4.a REQUIRED)
+target_link_libraries(simclock_engine PUBLIC simclock_network simclock_guest simclock_records ${LZ4_ARCHIVE})
+set_source_files_properties(images/chunk_hash.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
 
 add_executable(simclock-worker main.cpp)
 target_link_libraries(simclock-worker PRIVATE simclock_engine simclock_kernel simclock_vm)

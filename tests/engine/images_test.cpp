@@ -25,6 +25,11 @@ class Images : public testing::Test {
     }
   }
 
+  void touch(GuestId guest, size_t page, size_t line) {
+    copy_bytes(bytes_of(random_.next()),
+               &guests_[guest][page * kPage + line * kLineBytes + random_.below(kLineBytes - 7)]);
+  }
+
   void add_guest(GuestId guest, size_t pages) {
     guests_[guest].resize(pages * kPage);
     for (size_t page = 0; page < pages; ++page) {
@@ -43,12 +48,13 @@ class Images : public testing::Test {
     for (const auto& [guest, state] : guests_) {
       images[guest] = writer.add(guest, [&, &state = state](ByteSink& sink) { save(state, sink); });
     }
+    std::map<GuestId, Bytes> saved = guests_;
     writer.finish();
     const uint64_t written = stored() - before;
     if (commits) {
       committed_at_ = now_;
       committed_ = std::move(images);
-      committed_guests_ = guests_;
+      committed_guests_ = std::move(saved);
     }
     for (const std::string& file : files()) {
       if (std::ranges::none_of(
@@ -63,7 +69,11 @@ class Images : public testing::Test {
     sink.write(bytes_of(state.size()));
     const auto write_state = [&] {
       ++reads_;
-      sink.write(state);
+      if (names_state_) {
+        sink.write(state);
+      } else if (!is_unchanged_ || !sink.repeat_pages(origin_, state.size())) {
+        sink.write_pages(origin_, state);
+      }
     };
     names_state_ ? sink.write_named(hash64(state), write_state) : write_state();
   }
@@ -71,7 +81,7 @@ class Images : public testing::Test {
   // As a new worker, from the last checkpoint that was committed.
   void restore() {
     memory_ = {};
-    ImageReader reader(memory_.chunks, files(), committed_at_);
+    ImageReader reader(memory_, files(), committed_at_);
     guests_.clear();
     for (const auto& [guest, image] : committed_) {
       Bytes& state = guests_[guest];
@@ -111,6 +121,8 @@ class Images : public testing::Test {
   std::map<GuestId, Bytes> guests_;
   std::map<GuestId, Bytes> committed_guests_;
   std::map<GuestId, StoredImage> committed_;
+  ByteSink::Origin origin_{1 << 30, 1};
+  bool is_unchanged_ = false;
   bool names_state_ = false;
   uint64_t reads_ = 0;
 };
@@ -124,6 +136,39 @@ TEST_F(Images, TakeOnlyWhatHasChangedAlsoAfterARestore) {
   restore();
   scramble(0, 900);
   EXPECT_LT(checkpoint(), kPage + 500);
+  restore();
+}
+
+TEST_F(Images, TakeOnlyTheChangedLinesOfBusyPagesAlsoAfterARestore) {
+  constexpr size_t kPages = 500;
+  add_guest(0, kPages);
+  checkpoint();
+  for (int times = 0; times < 6; ++times) {
+    for (size_t page = 0; page < kPages; ++page) {
+      touch(0, page, page % kLinesInAPage);
+    }
+    EXPECT_LT(checkpoint(), 1.5 * kPages * kLineBytes);
+    if (times % 2 == 1) {
+      restore();
+    }
+    EXPECT_EQ(checkpoint(), 0U);
+  }
+}
+
+TEST_F(Images, OfPagesThatDriftGetNewBasesAndStayWithinTheirSpace) {
+  constexpr size_t kPages = 500;
+  constexpr size_t kTimes = 40;
+  add_guest(0, kPages);
+  checkpoint();
+  uint64_t written = 0;
+  for (size_t times = 0; times < kTimes; ++times) {
+    for (size_t page = 0; page < kPages; page += 5) {
+      touch(0, page, times % kLinesInAPage);
+    }
+    written += checkpoint();
+    EXPECT_LT(stored(), 1.4 * kPages * kPage);
+  }
+  EXPECT_LT(written, kTimes * kPages / 5 * kPage);
   restore();
 }
 
@@ -165,6 +210,37 @@ TEST_F(Images, OfAHotTenthCostLittleMoreThanThat) {
   restore();
 }
 
+TEST_F(Images, ThatANewPlanHasPartedFromTheirNeighboursAreMovedAFewAtATime) {
+  constexpr size_t kPages = 20;
+  constexpr GuestId kPacks = 4;  // More would be merged for being small.
+  for (GuestId guest = 0; guest < 2 * kPacks; guest += 2) {
+    add_guest(guest, kPages);
+    add_guest(guest + 1, 2 * kPages);
+    checkpoint();
+  }
+  for (GuestId guest = 1; guest < 2 * kPacks; guest += 2) {
+    committed_.erase(guest);
+    committed_guests_.erase(guest);
+  }
+  restore();
+  for (GuestId times = 0; times <= 2 * kPacks; ++times) {
+    EXPECT_LT(checkpoint(), 2.5 * kPages * kPage);
+  }
+  EXPECT_LT(stored(), 1.15 * kPacks * kPages * kPage);
+  restore();
+}
+
+TEST_F(Images, DoNotReadPagesThatAreKnownToBeUnchanged) {
+  add_guest(0, 10);
+  is_unchanged_ = true;
+  EXPECT_GT(checkpoint(), 10 * kPage) << "it has yet to see them";
+  scramble(0, 3);
+  EXPECT_EQ(checkpoint(), 0U);
+  ++origin_.process;
+  EXPECT_GT(checkpoint(), kPage) << "these are other bytes, at the same address of the guest's";
+  restore();
+}
+
 TEST_F(Images, ThatOnlyGrowStayInFewPacks) {
   for (GuestId guest = 0; guest < 100; ++guest) {
     add_guest(guest, 2);
@@ -180,10 +256,13 @@ TEST_F(Images, ComeBackWholeThroughAnyChangesAndAbandonedCheckpoints) {
   }
   checkpoint();
   for (int step = 0; step < 300 && !HasFailure(); ++step) {
-    names_state_ = random_.chance(0.7);
+    names_state_ = random_.chance(0.1) != names_state_;
     for (uint64_t changes = random_.below(60); changes > 0; --changes) {
-      scramble(random_.below(3), random_.below(50));
+      random_.chance(0.3) ? scramble(random_.below(3), random_.below(50))
+                          : touch(random_.below(3), random_.below(50), random_.below(3));
     }
+    // Pages are then taken for their neighbours.
+    origin_.address += random_.chance(0.1) ? kPage : 0;
     if (random_.chance(0.1)) {
       guests_[random_.below(4)] = committed_guests_[random_.below(4)];
     }

@@ -1,15 +1,14 @@
 #include "engine/images/chunk_index.h"
 
 #include <algorithm>
-
-#include "base/hash.h"
+#include <utility>
 
 namespace simclock::engine {
 namespace {
 
-constexpr size_t kShortestSharedChunk = 512;
 // With two copies, this leaves room for the next checkpoint within two and a half times the guests' state.
 constexpr double kMostStoredForEachByteUsed = 1.12;
+constexpr double kShareMovedBeyondChanges = 0.05;
 // Each checkpoint adds a pack or two, and every pack is a file to check, copy and list.
 constexpr uint64_t kSmallPackBytes = 8 << 20;
 constexpr size_t kMostSmallPacks = 12;
@@ -24,9 +23,17 @@ void extend(std::vector<ChunkSpan>& spans, const ChunkSpan& span) {
   }
 }
 
-ChunkHash ChunkHash::of(ByteView chunk, GuestId guest) {
-  const XXH128_hash_t hash = XXH3_128bits(chunk.data(), chunk.size());
-  return {hash.low64 ^ (chunk.size() < kShortestSharedChunk ? mix64(guest) : 0), hash.high64};
+double ChunkIndex::Pack::excess() const {
+  return stored_bytes - (holds_patches ? 0 : kMostStoredForEachByteUsed * used_bytes);
+}
+
+ChunkIndex::Pack* ChunkIndex::find(PackId pack) {
+  Pack*& recent = recent_packs_[pack % recent_packs_.size()];
+  if (recent == nullptr || recent->id != pack) {
+    const auto known = packs_.find(pack);
+    recent = known == packs_.end() ? nullptr : &known->second;
+  }
+  return recent;
 }
 
 void ChunkIndex::add_pack(PackId pack, Instant made_at) { packs_[pack] = {pack, made_at}; }
@@ -36,14 +43,17 @@ void ChunkIndex::set_size(PackId pack, uint64_t stored_bytes, uint64_t plain_byt
   packs_.at(pack).plain_bytes = plain_bytes;
 }
 
-void ChunkIndex::add_chunk(PackId pack, uint32_t number, const ChunkHash& hash, size_t length) {
-  Pack& holder = packs_.at(pack);
+void ChunkIndex::add_chunk(PackId pack, uint32_t number, const std::optional<ChunkHash>& hash, size_t length) {
+  Pack& holder = *find(pack);
   if (number >= holder.chunks.size()) {
     holder.chunks.resize(number + 1);
   }
-  holder.chunks[number].hash = hash;
   holder.chunks[number].length = length;
-  places_.insert_or_assign(hash.low, Place{&holder, number});
+  holder.holds_patches = !hash;
+  if (hash) {
+    holder.chunks[number].hash = *hash;
+    places_.insert_or_assign(hash->low, Place{&holder, number});
+  }
   mark_used(holder, number);
 }
 
@@ -74,17 +84,19 @@ std::optional<ChunkIndex::Found> ChunkIndex::use(const ChunkHash& hash) {
   return Found{{place.pack->id, place.number, 1}, place.pack->is_leaving};
 }
 
-bool ChunkIndex::use(const std::vector<ChunkSpan>& spans) {
+bool ChunkIndex::use(std::span<const ChunkSpan> spans) {
   if (!std::ranges::all_of(spans, [this](const ChunkSpan& span) {
-        return packs_.contains(span.pack) && !packs_.at(span.pack).is_leaving;
+        const Pack* pack = find(span.pack);
+        return pack != nullptr && !pack->is_leaving;
       })) {
     return false;
   }
   for (const ChunkSpan& span : spans) {
-    Pack& pack = packs_.at(span.pack);
+    Pack& pack = *find(span.pack);
     for (uint32_t number = span.first; number < span.first + span.count; ++number) {
       mark_used(pack, number);
     }
+    last_found_ = pack.holds_patches ? last_found_ : Place{&pack, span.first + span.count - 1};
   }
   return true;
 }
@@ -92,12 +104,13 @@ bool ChunkIndex::use(const std::vector<ChunkSpan>& spans) {
 template <class Predicate>
 void ChunkIndex::forget_packs_if(Predicate predicate) {
   last_found_ = {};
+  recent_packs_ = {};
   std::erase_if(packs_, [&](const auto& entry) {
     const Pack& pack = entry.second;
     if (!predicate(pack)) {
       return false;
     }
-    for (const Chunk& chunk : pack.chunks) {
+    for (const Chunk& chunk : std::span(pack.chunks).first(pack.holds_patches ? 0 : pack.chunks.size())) {
       if (const auto place = places_.find(chunk.hash.low); place != places_.end() && place->second.pack == &pack) {
         places_.erase(place);
       }
@@ -110,31 +123,46 @@ void ChunkIndex::begin_checkpoint(Instant committed) {
   forget_packs_if([&](const Pack& pack) { return pack.made_at > committed; });
   ++checkpoint_;
   for (auto& [id, pack] : packs_) {
-    pack.used_bytes = 0;
+    pack.used_bytes_before = std::exchange(pack.used_bytes, 0);
   }
 }
 
 void ChunkIndex::end_checkpoint() {
+  // Many packs can fall due at once, as when a new plan has parted their guests. No checkpoint is to bear them all.
+  double may_move = 0;
+  for (const auto& [id, pack] : packs_) {
+    may_move += pack.is_leaving ? 0 : pack.used_bytes_before - std::min(pack.used_bytes, pack.used_bytes_before);
+    may_move += kShareMovedBeyondChanges * pack.used_bytes;
+  }
   forget_packs_if([](const Pack& pack) { return pack.used_bytes == 0; });
   std::vector<Pack*> packs;
   for (auto& [id, pack] : packs_) {
     packs.push_back(&pack);
   }
-  empty_wasteful(packs);
+  empty_wasteful(packs, may_move);
   merge_small(packs);
 }
 
+int64_t ChunkIndex::room_for_patches() const {
+  double room = 0;
+  for (const auto& [id, pack] : packs_) {
+    room -= pack.holds_patches ? 0 : pack.excess();
+  }
+  return static_cast<int64_t>(room);
+}
+
 // Below half, emptying a pack writes less than has changed in it. Above, it is done only for lack of space.
-void ChunkIndex::empty_wasteful(std::vector<Pack*> packs) {
+void ChunkIndex::empty_wasteful(std::vector<Pack*> packs, double may_move) {
   const auto share_used = [](const Pack* pack) { return static_cast<double>(pack->used_bytes) / pack->plain_bytes; };
   std::ranges::sort(packs, {}, share_used);
   double excess = 0;
   for (const Pack* pack : packs) {
-    excess += pack->stored_bytes - kMostStoredForEachByteUsed * pack->used_bytes;
+    excess += pack->excess();
   }
   for (Pack* pack : packs) {
-    pack->is_leaving = share_used(pack) < (excess > 0 ? 1 / kMostStoredForEachByteUsed : 0.5);
+    pack->is_leaving = may_move > 0 && share_used(pack) < (excess > 0 ? 1 / kMostStoredForEachByteUsed : 0.5);
     excess -= pack->is_leaving ? pack->stored_bytes * (1 - share_used(pack)) : 0;
+    may_move -= pack->is_leaving ? pack->used_bytes : 0;
   }
 }
 

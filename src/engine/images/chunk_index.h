@@ -7,8 +7,8 @@
 #include <optional>
 #include <vector>
 
-#include "base/packet.h"
 #include "base/time.h"
+#include "engine/images/chunk_hash.h"
 #include "engine/images/pack.h"
 
 namespace simclock::engine {
@@ -24,15 +24,6 @@ struct ChunkSpan {
 // Appends `span`, or lengthens the last one if it goes on from there.
 void extend(std::vector<ChunkSpan>& spans, const ChunkSpan& span);
 
-struct ChunkHash {
-  uint64_t low = 0;
-  uint64_t high = 0;
-
-  // A short chunk is its guest's alone, so that no guest needs another's pack for the sake of a few bytes.
-  static ChunkHash of(ByteView chunk, GuestId guest);
-  bool operator==(const ChunkHash&) const = default;
-};
-
 // What one worker knows of the packs that its last checkpoint needs: where a chunk is, by its contents, and how much of
 // each pack is still in use. No I/O.
 class ChunkIndex {
@@ -45,18 +36,20 @@ class ChunkIndex {
   // `made_at` is the instant of the checkpoint that wrote it, or of one that is committed and needs it.
   void add_pack(PackId pack, Instant made_at);
   void set_size(PackId pack, uint64_t stored_bytes, uint64_t plain_bytes);
-  // The chunk is in use.
-  void add_chunk(PackId pack, uint32_t number, const ChunkHash& hash, size_t length);
+  // The chunk is in use. A patch has no hash, since nothing else could use it.
+  void add_chunk(PackId pack, uint32_t number, const std::optional<ChunkHash>& hash, size_t length);
 
   // Both count what they find as in use, unless it is leaving. The second returns whether all of it may stay.
   std::optional<Found> use(const ChunkHash& hash);
-  bool use(const std::vector<ChunkSpan>& spans);
+  bool use(std::span<const ChunkSpan> spans);
 
   // Forgets packs that were made after the last checkpoint to be committed.
   void begin_checkpoint(Instant committed);
   // Forgets the packs that it does not use, since the hosts will remove them, and chooses those that the next
   // checkpoint is to empty.
   void end_checkpoint();
+  // Patches take room beside their bases. This many bytes of them keep the last checkpoint's packs within bounds.
+  [[nodiscard]] int64_t room_for_patches() const;
 
  private:
   struct Chunk {
@@ -71,15 +64,21 @@ class ChunkIndex {
     uint64_t stored_bytes = 0;
     uint64_t plain_bytes = 0;
     uint64_t used_bytes = 0;
+    uint64_t used_bytes_before = 0;  // At the checkpoint before.
     bool is_leaving = false;
+    bool holds_patches = false;
+
+    // What it takes beyond its due.
+    [[nodiscard]] double excess() const;
   };
   struct Place {
     Pack* pack = nullptr;
     uint32_t number = 0;
   };
 
+  Pack* find(PackId pack);
   void mark_used(Pack& pack, uint32_t number) const;
-  static void empty_wasteful(std::vector<Pack*> packs);
+  static void empty_wasteful(std::vector<Pack*> packs, double may_move);
   static void merge_small(std::vector<Pack*> packs);
   template <class Predicate>
   void forget_packs_if(Predicate predicate);
@@ -87,6 +86,7 @@ class ChunkIndex {
   std::map<PackId, Pack> packs_;
   tsl::robin_map<uint64_t, Place> places_;  // By the low half of the hash.
   Place last_found_;
+  std::array<Pack*, 64> recent_packs_{};  // By the low bits of their ids.
   uint32_t checkpoint_ = 1;
 };
 

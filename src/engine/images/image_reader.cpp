@@ -9,10 +9,19 @@ namespace {
 // Each pack is read in order, but for chunks that several guests share.
 constexpr size_t kFramesKept = 256;
 
+ChunkSpan take_first(std::span<ChunkSpan>& spans) {
+  if (spans.empty()) {
+    throw std::runtime_error("a guest's checkpoint is cut short");
+  }
+  const ChunkSpan first{spans.front().pack, spans.front().first++, 1};
+  spans = spans.subspan(--spans.front().count == 0 ? 1 : 0);
+  return first;
+}
+
 }  // namespace
 
-ImageReader::ImageReader(ChunkIndex& index, const std::vector<std::string>& pieces, Instant at)
-    : index_(index), at_(at) {
+ImageReader::ImageReader(ImageMemory& memory, const std::vector<std::string>& pieces, Instant at)
+    : memory_(memory), at_(at) {
   for (const std::string& path : pieces) {
     if (const auto pack = pack_at(path)) {
       paths_.emplace(*pack, path);
@@ -23,27 +32,24 @@ ImageReader::ImageReader(ChunkIndex& index, const std::vector<std::string>& piec
 void ImageReader::restore(GuestId guest, const std::vector<ChunkSpan>& recipe,
                           const std::function<void(ByteSource&)>& restore) {
   guest_ = guest;
-  begin(recipe);
-  Bytes encoded;
-  for (ByteView chunk = next_chunk(); !chunk.empty(); chunk = next_chunk()) {
-    append(encoded, chunk);
-  }
-  std::vector<ChunkSpan> spans(encoded.size() / sizeof(ChunkSpan));
-  copy_bytes(ByteView(encoded).first(spans.size() * sizeof(ChunkSpan)), reinterpret_cast<uint8_t*>(spans.data()));
-  begin(std::move(spans));
+  begin({.chunks = recipe});
+  begin(Recipe::read_from(*this));
   restore(*this);
 }
 
-void ImageReader::begin(std::vector<ChunkSpan> spans) {
-  spans_ = std::move(spans);
-  next_span_ = 0;
+void ImageReader::begin(Recipe recipe) {
+  recipe_ = std::move(recipe);
+  chunks_ = recipe_.chunks;
+  patched_ = recipe_.patched;
+  patches_ = recipe_.patches;
+  chunks_read_ = 0;
   unread_ = {};
 }
 
 void ImageReader::read(MutableByteView bytes) {
   while (!bytes.empty()) {
-    if (unread_.empty() && (unread_ = next_chunk()).empty()) {
-      throw std::runtime_error("a guest's checkpoint is cut short");
+    if (unread_.empty()) {
+      unread_ = next_chunk();
     }
     const size_t size = std::min(bytes.size(), unread_.size());
     copy_bytes(unread_.first(size), bytes.data());
@@ -53,16 +59,38 @@ void ImageReader::read(MutableByteView bytes) {
 }
 
 ByteView ImageReader::next_chunk() {
-  if (next_span_ == spans_.size()) {
-    return {};
+  const ChunkSpan place = take_first(chunks_);
+  const ByteView chunk = chunk_at(place);
+  memory_.chunks.add_chunk(place.pack, place.first, ChunkHash::of(chunk, guest_), chunk.size());
+  const uint32_t number = chunks_read_++;
+  if (patched_.empty() || patched_.front() != number) {
+    return chunk;
   }
-  ChunkSpan& span = spans_[next_span_];
-  const PackReader& pack = open(span.pack);
-  const uint32_t number = pack.frame_of(span.first);
-  const ByteView chunk = frame(span.pack, number).chunks[span.first - pack.table().frames[number].first_chunk];
-  index_.add_chunk(span.pack, span.first++, ChunkHash::of(chunk, guest_), chunk.size());
-  next_span_ += --span.count == 0 ? 1 : 0;
-  return chunk;
+  patched_ = patched_.subspan(1);
+  return patch(place, chunk);
+}
+
+ByteView ImageReader::patch(const ChunkSpan& place, ByteView base) {
+  copy_bytes(base, page_.data());
+  StoredPage page{.parts = {place, take_first(patches_)},
+                  .base_lines = std::make_unique<LineHashes>(hash_lines(page_.data())),
+                  .checkpoints_unchanged = 0};
+  const ByteView patch = chunk_at(page.parts[1]);
+  memory_.chunks.add_chunk(page.parts[1].pack, page.parts[1].first, std::nullopt, patch.size());
+  const PatchHeader header = apply_patch(patch, page_);
+  page.position = header.position;
+  page.hash = ChunkHash::of(page_, guest_);
+  if (page.hash.low != header.check) {
+    throw std::runtime_error("a guest's checkpoint has a patch that does not fit its page");
+  }
+  memory_.pages[guest_].push_back(std::move(page));
+  return page_;
+}
+
+ByteView ImageReader::chunk_at(const ChunkSpan& place) {
+  const PackReader& pack = open(place.pack);
+  const uint32_t number = pack.frame_of(place.first);
+  return frame(place.pack, number).chunks[place.first - pack.table().frames[number].first_chunk];
 }
 
 const PackReader& ImageReader::open(PackId pack) {
@@ -74,8 +102,8 @@ const PackReader& ImageReader::open(PackId pack) {
   }
   const PackReader& reader = packs_.try_emplace(pack, paths_.at(pack)).first->second;
   const std::vector<uint16_t>& lengths = reader.table().chunk_lengths;
-  index_.add_pack(pack, at_);
-  index_.set_size(pack, reader.stored_bytes(), std::accumulate(lengths.begin(), lengths.end(), uint64_t{0}));
+  memory_.chunks.add_pack(pack, at_);
+  memory_.chunks.set_size(pack, reader.stored_bytes(), std::accumulate(lengths.begin(), lengths.end(), uint64_t{0}));
   return reader;
 }
 

@@ -4,16 +4,17 @@
 #include <list>
 #include <map>
 
-#include "engine/images/chunk_index.h"
+#include "engine/images/image_memory.h"
+#include "engine/images/recipe.h"
 
 namespace simclock::engine {
 
-// Reads one worker's images from a checkpoint, and enters their chunks in its index, so that the next checkpoint takes
+// Reads one worker's images from a checkpoint, and enters their chunks in its memory, so that the next checkpoint takes
 // only what has changed. Damage throws std::runtime_error.
 class ImageReader final : private ByteSource {
  public:
   // `pieces` are the paths of the checkpoint's files. Only the packs that the images need have to be there.
-  ImageReader(ChunkIndex& index, const std::vector<std::string>& pieces, Instant at);
+  ImageReader(ImageMemory& memory, const std::vector<std::string>& pieces, Instant at);
 
   void restore(GuestId guest, const std::vector<ChunkSpan>& recipe, const std::function<void(ByteSource&)>& restore);
 
@@ -26,21 +27,28 @@ class ImageReader final : private ByteSource {
   };
 
   void read(MutableByteView bytes) override;
-  void begin(std::vector<ChunkSpan> spans);
-  // Empty at the end. It is good until the next call.
+  void begin(Recipe recipe);
+  // Each result is good until the next call.
   ByteView next_chunk();
+  ByteView patch(const ChunkSpan& place, ByteView base);
+  ByteView chunk_at(const ChunkSpan& place);
   const PackReader& open(PackId pack);
   const Frame& frame(PackId pack, uint32_t number);
 
-  ChunkIndex& index_;
+  ImageMemory& memory_;
   Instant at_;
   std::map<PackId, std::string> paths_;
   std::map<PackId, PackReader> packs_;
   std::list<Frame> frames_;  // The last to be used comes first.
   std::map<std::pair<PackId, uint32_t>, std::list<Frame>::iterator> frames_by_place_;
   GuestId guest_ = 0;
-  std::vector<ChunkSpan> spans_;
-  size_t next_span_ = 0;
+  Recipe recipe_;
+  // What is left of it.
+  std::span<ChunkSpan> chunks_;
+  std::span<const uint32_t> patched_;
+  std::span<ChunkSpan> patches_;
+  uint32_t chunks_read_ = 0;
+  std::array<uint8_t, kLongestChunk> page_{};
   ByteView unread_;
 };
 

@@ -1,33 +1,53 @@
 #include "engine/images/image_writer.h"
 
+#include <bit>
+#include <cstdlib>
 #include <utility>
 
+#include "base/error.h"
 #include "base/hash.h"
+#include "base/prefetch.h"
 
 namespace simclock::engine {
 namespace {
 
-// A host that takes over one guest must fetch every pack that has any of it.
-constexpr uint64_t kFullPackBytes = 32 << 20;
+constexpr size_t kBytesFetchedAhead = 2048;
+// These are ready to be patched from the start. The others are for a while after they have changed.
+constexpr size_t kPagesAlwaysPatchable = 4096;
+constexpr uint8_t kCheckpointsPatchable = 8;
+// A position is a page's number, below a count of the times that addresses have gone back, as for each process.
+constexpr uint64_t kPositionsInASweep = uint64_t{1} << 36;
+
+// For tests. Pages that are called unchanged are hashed all the same, and one that has changed ends the run. It is off
+// because it costs 0.1 s for each GB; set it to look for a wrong restore. See journal/cheaper-checkpoints.md.
+bool doubts_unchanged_pages() {
+  static const bool doubts = std::getenv("SIMCLOCK_DOUBT_PAGES") != nullptr;
+  return doubts;
+}
 
 }  // namespace
 
 ImageWriter::ImageWriter(ImageMemory& memory, std::filesystem::path folder, uint32_t worker, Instant at,
                          Instant committed)
-    : memory_(memory), folder_(std::move(folder)), worker_(worker), at_(at) {
+    : memory_(memory),
+      packs_(memory.chunks, std::move(folder), worker, at),
+      room_for_patches_(memory.chunks.room_for_patches()) {
   memory_.chunks.begin_checkpoint(committed);
 }
 
 StoredImage ImageWriter::add(GuestId guest, const std::function<void(ByteSink&)>& save) {
-  guest_ = guest;
+  // Whatever happens, no page may be remembered from an earlier save than the last.
+  image_ = {.guest = guest, .old_pages = std::exchange(memory_.pages[guest], {})};
   save(*this);
-  const std::vector<ChunkSpan> recipe = std::exchange(spans_, {});
-  write({reinterpret_cast<const uint8_t*>(recipe.data()), recipe.size() * sizeof(ChunkSpan)});
+  memory_.pages[guest] = std::move(image_.pages);
+  const uint64_t memory_bytes = image_.bytes;
+  const Recipe recipe = std::exchange(image_.recipe, {});
+  recipe.write_to(*this);
   if (failure_) {
     std::rethrow_exception(failure_);
   }
-  StoredImage image{std::exchange(spans_, {})};
-  for (const std::vector<ChunkSpan>* spans : {&recipe, &std::as_const(image.recipe)}) {
+  StoredImage image{.recipe = std::move(image_.recipe.chunks), .memory_bytes = memory_bytes};
+  for (const std::vector<ChunkSpan>* spans : {&recipe.chunks, &recipe.patches, &std::as_const(image.recipe)}) {
     for (const ChunkSpan& span : *spans) {
       image.packs.insert(span.pack);
     }
@@ -35,64 +55,182 @@ StoredImage ImageWriter::add(GuestId guest, const std::function<void(ByteSink&)>
   return image;
 }
 
-void ImageWriter::write(ByteView bytes) {
+template <class Step>
+void ImageWriter::for_each_chunk(ByteView bytes, Step step) {
+  image_.bytes += bytes.size();
   try {
     while (!bytes.empty() && !failure_) {
       const ByteView chunk = bytes.first(std::min(bytes.size(), kLongestChunk));
       bytes = bytes.subspan(chunk.size());
-      const ChunkHash hash = ChunkHash::of(chunk, guest_);
-      const auto found = memory_.chunks.use(hash);
-      extend(spans_, found && !found->is_leaving ? found->place : store(found ? lasting_ : changed_, hash, chunk));
+      // The processor's own prefetching starts afresh in each page.
+      prefetch(bytes.data(), std::min(bytes.size(), kBytesFetchedAhead));
+      step(chunk);
     }
   } catch (const std::system_error&) {
     failure_ = std::current_exception();
   }
 }
 
+void ImageWriter::list(const ChunkSpan& chunks) {
+  extend(image_.recipe.chunks, chunks);
+  image_.chunks += chunks.count;
+}
+
+void ImageWriter::list(StoredPage&& page) {
+  if (page.is_patched()) {
+    image_.recipe.patched.push_back(image_.chunks);
+    extend(image_.recipe.patches, page.parts[1]);
+  }
+  list(page.parts[0]);
+  image_.pages.push_back(std::move(page));
+}
+
+void ImageWriter::write(ByteView bytes) {
+  for_each_chunk(bytes, [this](ByteView chunk) { list(find_or_store(ChunkHash::of(chunk, image_.guest), chunk)); });
+}
+
+void ImageWriter::write_pages(Origin origin, ByteView pages) {
+  for_each_chunk(pages, [&](ByteView contents) {
+    StoredPage page = next_page(origin.address + (contents.data() - pages.data()));
+    const ChunkHash before = page.hash;
+    store_page(page, contents);
+    if (image_.doubted_pages > 0) {
+      --image_.doubted_pages;
+      ensure(page.hash == before, "a checkpoint would have missed a change to a guest's memory");
+    }
+    page.process = origin.process;
+    list(std::move(page));
+  });
+}
+
+bool ImageWriter::repeat_pages(Origin origin, size_t bytes) {
+  const uint64_t first = pass_old_pages_before(origin.address);
+  const size_t count = bytes / kLongestChunk;
+  std::deque<StoredPage>& old = image_.old_pages;
+  const auto can_stay = [&](const StoredPage& page) {
+    return page.process == origin.process && memory_.chunks.use(page.used_parts());
+  };
+  if (old.size() < count || old[count - 1].position != first + count - 1 ||
+      !std::all_of(old.begin(), old.begin() + count, can_stay)) {
+    return false;
+  }
+  if (doubts_unchanged_pages()) {
+    image_.doubted_pages = count;
+    return false;
+  }
+  for (size_t done = 0; done < count; ++done, old.pop_front()) {
+    old.front().note_unchanged();
+    if (!is_worth_patching(old.front())) {
+      old.front().base_lines.reset();
+    }
+    list(std::move(old.front()));
+  }
+  image_.bytes += bytes;
+  return true;
+}
+
+uint64_t ImageWriter::pass_old_pages_before(uint64_t address) {
+  const uint64_t last = image_.pages.empty() ? 0 : image_.pages.back().position;
+  uint64_t position = last - last % kPositionsInASweep + address / kLongestChunk;
+  position += position <= last ? kPositionsInASweep : 0;
+  while (!image_.old_pages.empty() && image_.old_pages.front().position < position) {
+    image_.old_pages.pop_front();
+  }
+  return position;
+}
+
+// What it takes for the same page need not be. It then makes a poor base, but never a wrong one.
+StoredPage ImageWriter::next_page(uint64_t address) {
+  StoredPage page{.position = pass_old_pages_before(address)};
+  if (!image_.old_pages.empty() && image_.old_pages.front().position == page.position) {
+    page = std::move(image_.old_pages.front());
+    image_.old_pages.pop_front();
+  }
+  if (page.base_lines && page.checkpoints_unchanged == 0) {
+    prefetch(*page.base_lines);
+  }
+  return page;
+}
+
+bool ImageWriter::is_worth_patching(const StoredPage& page) const {
+  return page.is_patched() || image_.pages.size() < kPagesAlwaysPatchable ||
+         page.checkpoints_unchanged < kCheckpointsPatchable;
+}
+
+void ImageWriter::store_page(StoredPage& page, ByteView contents) {
+  const ChunkHash hash = ChunkHash::of(contents, image_.guest);
+  const bool is_known = page.parts[0].count > 0;
+  const bool has_changed = std::exchange(page.hash, hash) != hash;
+  if (!has_changed) {
+    page.note_unchanged();
+  } else if (is_known) {
+    page.checkpoints_unchanged = 0;
+  }
+  if ((has_changed || !memory_.chunks.use(page.used_parts())) && !store_as_patch(page, contents)) {
+    page = {.position = page.position,
+            .hash = hash,
+            .parts = {find_or_store(hash, contents)},
+            .checkpoints_unchanged = page.checkpoints_unchanged};
+  }
+  if (!is_worth_patching(page)) {
+    page.base_lines.reset();
+  } else if (!page.base_lines) {
+    page.base_lines = std::make_unique<LineHashes>(hash_lines(contents.data()));
+  }
+}
+
+bool ImageWriter::store_as_patch(StoredPage& page, ByteView contents) {
+  if (!page.base_lines || room_for_patches_ <= 0) {
+    return false;
+  }
+  const LineSet lines = lines_that_differ(hash_lines(contents.data()), *page.base_lines);
+  const int count = std::popcount(lines);
+  // Lines that changed once come again in every patch. A new base is worth it once they have cost as much as one.
+  page.fewest_lines = std::min<int>(page.fewest_lines, count);
+  page.lines_repeated += count - page.fewest_lines;
+  if (count == 0 || count == kLinesInAPage || page.lines_repeated > kLinesInAPage ||
+      !memory_.chunks.use(std::span(page.parts).first(1))) {
+    return false;
+  }
+  std::array<uint8_t, kLongestChunk> room;
+  const ByteView patch = make_patch({page.position, page.hash.low, lines}, contents.data(), room);
+  room_for_patches_ -= std::ssize(patch);
+  page.parts[1] = packs_.add(NewPacks::Kind::kPatches, std::nullopt, patch);
+  return true;
+}
+
 void ImageWriter::write_named(uint64_t name, const std::function<void()>& write_them) {
-  const uint64_t key = name ^ mix64(guest_);
-  std::vector<ChunkSpan> before = std::exchange(spans_, {});
+  const uint64_t key = name ^ mix64(image_.guest);
+  std::vector<ChunkSpan>& spans = image_.recipe.chunks;
+  std::vector<ChunkSpan> before = std::exchange(spans, {});
+  const uint64_t bytes_before = image_.bytes;
   if (const auto known = memory_.named.find(key); known != memory_.named.end() && memory_.chunks.use(known->second)) {
-    spans_ = known->second;
+    for (const ChunkSpan& span : known->second) {
+      list(span);
+    }
   } else {
     write_them();
   }
-  for (const ChunkSpan& span : spans_) {
+  image_.bytes = bytes_before;
+  for (const ChunkSpan& span : spans) {
     extend(before, span);
   }
-  named_[key] = std::exchange(spans_, std::move(before));
+  named_[key] = std::exchange(spans, std::move(before));
 }
 
-ChunkSpan ImageWriter::store(std::optional<OpenPack>& pack, const ChunkHash& hash, ByteView chunk) {
-  if (!pack) {
-    // The folder's name has the epoch and the instant.
-    const PackId id = hash64(as_view(folder_.filename().native()), uint64_t{worker_} << 32 | new_packs_.size());
-    pack.emplace(OpenPack{id, PackWriter(folder_ / new_packs_.emplace_back(pack_name(id)))});
-    memory_.chunks.add_pack(id, at_);
+ChunkSpan ImageWriter::find_or_store(const ChunkHash& hash, ByteView chunk) {
+  const auto found = memory_.chunks.use(hash);
+  if (found && !found->is_leaving) {
+    return found->place;
   }
-  const ChunkSpan place{pack->id, pack->writer.add(chunk), 1};
-  pack->plain_bytes += chunk.size();
-  memory_.chunks.add_chunk(place.pack, place.first, hash, chunk.size());
-  if (pack->writer.stored_bytes() >= kFullPackBytes) {
-    close(pack);
-  }
-  return place;
-}
-
-void ImageWriter::close(std::optional<OpenPack>& pack) {
-  if (pack) {
-    written_.push_back(pack->writer.finish());
-    memory_.chunks.set_size(pack->id, pack->writer.stored_bytes(), pack->plain_bytes);
-    pack.reset();
-  }
+  return packs_.add(found ? NewPacks::Kind::kLasting : NewPacks::Kind::kChanged, hash, chunk);
 }
 
 std::vector<WrittenPack> ImageWriter::finish() {
-  close(changed_);
-  close(lasting_);
+  std::vector<WrittenPack> written = packs_.finish();
   memory_.chunks.end_checkpoint();
   memory_.named = std::move(named_);
-  return std::move(written_);
+  return written;
 }
 
 }  // namespace simclock::engine

@@ -1,27 +1,23 @@
 #pragma once
 
 // A guest's image is what it writes to be saved. Each write is cut into chunks, and only chunks that no earlier image
-// of the worker had are stored. The image's recipe, a list of ChunkSpans, is stored in the same way.
+// of the worker had are stored, or patches to them. The image's Recipe is stored in the same way.
 
 #include <filesystem>
 #include <functional>
 #include <optional>
 #include <set>
-#include <unordered_map>
 
-#include "engine/images/chunk_index.h"
+#include "engine/images/image_memory.h"
+#include "engine/images/new_packs.h"
+#include "engine/images/recipe.h"
 
 namespace simclock::engine {
-
-// What a worker carries from one checkpoint to the next.
-struct ImageMemory {
-  ChunkIndex chunks;
-  std::unordered_map<uint64_t, std::vector<ChunkSpan>> named;  // See ByteSink::write_named.
-};
 
 struct StoredImage {
   std::vector<ChunkSpan> recipe;  // Where the recipe is.
   std::set<PackId> packs;         // All that reading it takes.
+  uint64_t memory_bytes = 0;      // Uncompressed, new or not, but for the named stretches, which are of files.
 };
 
 // Writes one worker's images for one checkpoint. Disk errors throw std::system_error.
@@ -35,33 +31,42 @@ class ImageWriter final : private ByteSink {
   std::vector<WrittenPack> finish();
 
   // Their names. If anything has thrown, some are not whole.
-  [[nodiscard]] const std::vector<std::string>& new_packs() const { return new_packs_; }
+  [[nodiscard]] const std::vector<std::string>& new_packs() const { return packs_.names(); }
 
  private:
-  struct OpenPack {
-    PackId id = 0;
-    PackWriter writer;
-    uint64_t plain_bytes = 0;
+  // The one that is being written.
+  struct Image {
+    GuestId guest = 0;
+    Recipe recipe;
+    uint32_t chunks = 0;
+    uint64_t bytes = 0;
+    std::deque<StoredPage> pages;
+    std::deque<StoredPage> old_pages;  // Those that it has not passed yet.
+    size_t doubted_pages = 0;          // The next so many were called unchanged.
   };
 
   void write(ByteView bytes) override;
+  void write_pages(Origin origin, ByteView pages) override;
+  bool repeat_pages(Origin origin, size_t bytes) override;
   void write_named(uint64_t name, const std::function<void()>& write_them) override;
-  ChunkSpan store(std::optional<OpenPack>& pack, const ChunkHash& hash, ByteView chunk);
-  void close(std::optional<OpenPack>& pack);
+  template <class Step>
+  void for_each_chunk(ByteView bytes, Step step);
+  void list(const ChunkSpan& chunks);
+  void list(StoredPage&& page);
+  // Returns the position of the next page.
+  uint64_t pass_old_pages_before(uint64_t address);
+  StoredPage next_page(uint64_t address);
+  [[nodiscard]] bool is_worth_patching(const StoredPage& page) const;
+  void store_page(StoredPage& page, ByteView contents);
+  bool store_as_patch(StoredPage& page, ByteView contents);
+  ChunkSpan find_or_store(const ChunkHash& hash, ByteView chunk);
 
   ImageMemory& memory_;
   decltype(ImageMemory::named) named_;
-  std::filesystem::path folder_;
-  uint32_t worker_;
-  Instant at_;
-  // What has outlived its pack is likely to last, so it is kept apart from what has just changed.
-  std::optional<OpenPack> changed_;
-  std::optional<OpenPack> lasting_;
-  std::vector<std::string> new_packs_;
-  std::vector<WrittenPack> written_;
+  NewPacks packs_;
+  int64_t room_for_patches_;
   std::exception_ptr failure_;  // A guest that is to go on must not be thrown out of saving itself.
-  GuestId guest_ = 0;
-  std::vector<ChunkSpan> spans_;
+  Image image_;
 };
 
 }  // namespace simclock::engine

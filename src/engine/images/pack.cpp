@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <zstd.h>
+#include <lz4.h>
 
 #include <algorithm>
 #include <charconv>
@@ -16,11 +16,16 @@ namespace simclock::engine {
 namespace {
 
 constexpr std::string_view kPackPrefix = "pack-";
-// Virtual time stands still while this runs.
-constexpr int kCompressionLevel = -1;
 // To read one chunk, its whole frame must be unpacked.
 constexpr size_t kFrameBytes = 64 << 10;
-constexpr size_t kBytesInOneWrite = 1 << 20;
+constexpr size_t kBytesInOneWrite = 256 << 10;
+
+uint64_t checksum_of(ByteView bytes) { return ChunkHash::of(bytes, 0).high; }
+
+struct Trailer {
+  uint64_t table_bytes = 0;
+  uint64_t table_checksum = 0;
+};
 
 }  // namespace
 
@@ -34,78 +39,67 @@ std::optional<PackId> pack_at(const std::filesystem::path& file) {
   return is_pack ? std::optional(pack) : std::nullopt;
 }
 
-PackWriter::PackWriter(const std::filesystem::path& file)
-    : path_(file),
-      file_(FileDescriptor::open(file, O_WRONLY | O_CREAT | O_TRUNC)),
-      compressor_(ZSTD_createCCtx(), ZSTD_freeCCtx) {
-  ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_compressionLevel, kCompressionLevel);
-  ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_checksumFlag, 1);
+PackWriter::PackWriter(const std::filesystem::path& file) : path_(file) {
+  FileDescriptor::open(file, O_WRONLY | O_CREAT | O_TRUNC);
 }
 
-uint32_t PackWriter::add(ByteView chunk) {
+void PackWriter::add(ByteView chunk) {
   if (open_frame_.size() + chunk.size() > kFrameBytes) {
     end_frame();
   }
   append(open_frame_, chunk);
   table_.chunk_lengths.push_back(chunk.size());
-  return table_.chunk_lengths.size() - 1;
-}
-
-uint32_t PackWriter::compress(ByteView plain) {
-  if (const size_t room = waiting_ + ZSTD_compressBound(plain.size()); unwritten_.size() < room) {
-    unwritten_.resize(room);
-  }
-  const size_t size = checked_zstd(ZSTD_compress2(compressor_.get(), &unwritten_[waiting_],
-                                                  unwritten_.size() - waiting_, plain.data(), plain.size()),
-                                   "a checkpoint");
-  waiting_ += size;
-  stored_bytes_ += size;
-  return size;
 }
 
 void PackWriter::end_frame() {
-  const uint64_t offset = stored_bytes_;
-  table_.frames.push_back({first_open_chunk_, offset, compress(open_frame_)});
+  const size_t room = LZ4_compressBound(open_frame_.size());
+  unwritten_.resize(std::max(unwritten_.size(), waiting_ + room));
+  uint8_t* const stored = &unwritten_[waiting_];
+  const uint32_t size =
+      LZ4_compress_default(as_text(open_frame_).data(), reinterpret_cast<char*>(stored), open_frame_.size(), room);
+  table_.frames.push_back({first_open_chunk_, stored_bytes_, size, checksum_of({stored, size})});
+  waiting_ += size;
+  stored_bytes_ += size;
   first_open_chunk_ = table_.chunk_lengths.size();
   open_frame_.clear();
   if (waiting_ >= kBytesInOneWrite) {
-    flush();
+    flush(ByteView(unwritten_).first(std::exchange(waiting_, 0)));
   }
 }
 
-void PackWriter::flush() {
-  if (!fits_beside_reserve(path_, waiting_)) {
+void PackWriter::flush(ByteView bytes) {
+  if (!fits_beside_reserve(path_, bytes.size())) {
     throw_no_room();
   }
-  write(ByteView(unwritten_).first(std::exchange(waiting_, 0)));
-}
-
-void PackWriter::write(ByteView bytes) {
-  written_.add(bytes);
-  file_.write_all(bytes);
+  FileDescriptor::open(path_, O_WRONLY | O_APPEND).write_all(bytes);
+  flushed_.add(bytes);
 }
 
 WrittenPack PackWriter::finish() {
   end_frame();
-  const uint64_t table_bytes = compress(as_view(encode(table_)));
-  flush();
-  write(bytes_of(table_bytes));
-  return {path_.filename(), written_.length(), written_.value()};
+  std::string table = compress(encode(table_));
+  table += as_text(bytes_of(Trailer{table.size(), checksum_of(as_view(table))}));
+  unwritten_.resize(waiting_);
+  append(unwritten_, as_view(table));
+  flush(unwritten_);
+  stored_bytes_ += table.size();
+  return {path_.filename(), flushed_.length(), flushed_.value()};
 }
 
 PackReader::PackReader(std::filesystem::path file)
     : file_(std::move(file)), stored_bytes_(std::filesystem::file_size(file_)) {
-  const uint64_t end = stored_bytes_ - sizeof(uint64_t);
-  const auto table_bytes = load<uint64_t>(as_view(read_stored(end, sizeof(uint64_t))).data());
-  table_ = decode<PackTable>(decompress(read_stored(end - table_bytes, table_bytes)));
+  const uint64_t end = stored_bytes_ - sizeof(Trailer);
+  const auto [size, checksum] = load<Trailer>(as_view(read_stored(end, sizeof(Trailer), std::nullopt)).data());
+  table_ = decode<PackTable>(decompress(read_stored(end - size, size, checksum)));
 }
 
-std::string PackReader::read_stored(uint64_t offset, uint64_t length) const {
+std::string PackReader::read_stored(uint64_t offset, uint64_t length, std::optional<uint64_t> checksum) const {
   const auto file = FileDescriptor::open(file_, O_RDONLY);
   if (offset <= stored_bytes_ && length <= stored_bytes_ - offset) {
     std::string bytes(length, '\0');
     file.seek(offset);
-    if (file.read_fully({reinterpret_cast<uint8_t*>(bytes.data()), length}) == length) {
+    if (file.read_fully({reinterpret_cast<uint8_t*>(bytes.data()), length}) == length &&
+        (!checksum || *checksum == checksum_of(as_view(bytes)))) {
       return bytes;
     }
   }
@@ -128,9 +122,10 @@ std::span<const uint16_t> PackReader::lengths_in(uint32_t frame) const {
 
 std::string PackReader::read_frame(uint32_t frame) const {
   const std::span<const uint16_t> lengths = lengths_in(frame);
-  std::string plain =
-      decompress(read_stored(table_.frames[frame].offset, table_.frames[frame].stored_bytes), kFrameBytes);
-  if (plain.size() != std::accumulate(lengths.begin(), lengths.end(), size_t{0})) {
+  const PackTable::Frame& listed = table_.frames[frame];
+  const std::string stored = read_stored(listed.offset, listed.stored_bytes, listed.checksum);
+  std::string plain(std::accumulate(lengths.begin(), lengths.end(), size_t{0}), '\0');
+  if (LZ4_decompress_safe(stored.data(), plain.data(), stored.size(), plain.size()) != std::ssize(plain)) {
     throw std::runtime_error(file_.string() + " is damaged");
   }
   return plain;

@@ -1,11 +1,10 @@
 #pragma once
 
-// A pack is a file of chunks, numbered from 0, that never changes once it is written. It is a row of zstd frames with
-// checksums, each of whole chunks; then one more frame, which lists their sizes; then that frame's size, in 8 bytes.
+// A pack is a file of chunks, numbered from 0, that never changes once it is written. It is a row of LZ4 blocks, its
+// frames, each of whole chunks; then a compressed PackTable; then the size and checksum of that, in 8 bytes each.
 
 #include <cstdint>
 #include <filesystem>
-#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -13,13 +12,9 @@
 #include "base/fields.h"
 #include "base/file_descriptor.h"
 #include "base/stream_hash.h"
-
-struct ZSTD_CCtx_s;
+#include "engine/images/chunk_hash.h"
 
 namespace simclock::engine {
-
-// A page, since guests' memory and files change by pages.
-inline constexpr size_t kLongestChunk = 4096;
 
 using PackId = uint64_t;
 
@@ -32,7 +27,8 @@ struct PackTable {
     uint32_t first_chunk = 0;
     uint64_t offset = 0;
     uint32_t stored_bytes = 0;
-    SIMCLOCK_FIELDS(first_chunk, offset, stored_bytes)
+    uint64_t checksum = 0;  // Of those.
+    SIMCLOCK_FIELDS(first_chunk, offset, stored_bytes, checksum)
   };
 
   std::vector<Frame> frames;
@@ -40,7 +36,7 @@ struct PackTable {
   SIMCLOCK_FIELDS(frames, chunk_lengths)
 };
 
-// As its writer meant it to be, whatever the disk has made of it.
+// What a file should hold. Whoever reads it back cannot tell whether the disk has already spoilt it.
 struct WrittenPack {
   std::string name;
   uint64_t length = 0;
@@ -48,34 +44,30 @@ struct WrittenPack {
   SIMCLOCK_FIELDS(name, length, checksum)
 };
 
-// Disk errors throw std::system_error, and so does reaching the disk's reserve.
+// It holds no descriptor between calls, which a guest's new process would inherit. Disk errors throw std::system_error,
+// and so does reaching the disk's reserve.
 class PackWriter {
  public:
   explicit PackWriter(const std::filesystem::path& file);
 
-  // Returns the chunk's number.
-  uint32_t add(ByteView chunk);
+  void add(ByteView chunk);
   // The file is then whole, but not synced.
   WrittenPack finish();
 
   [[nodiscard]] uint64_t stored_bytes() const { return stored_bytes_; }
 
  private:
-  uint32_t compress(ByteView plain);
   void end_frame();
-  void flush();
-  void write(ByteView bytes);
+  void flush(ByteView bytes);
 
   std::filesystem::path path_;
-  FileDescriptor file_;
-  StreamHash written_;
-  std::shared_ptr<ZSTD_CCtx_s> compressor_;
   PackTable table_;
   uint32_t first_open_chunk_ = 0;
   Bytes open_frame_;
   Bytes unwritten_;
   size_t waiting_ = 0;  // How much of that is in use.
   uint64_t stored_bytes_ = 0;
+  StreamHash flushed_;
 };
 
 // It holds no descriptor between calls. Damage throws std::runtime_error.
@@ -91,7 +83,7 @@ class PackReader {
   [[nodiscard]] std::string read_frame(uint32_t frame) const;
 
  private:
-  [[nodiscard]] std::string read_stored(uint64_t offset, uint64_t length) const;
+  [[nodiscard]] std::string read_stored(uint64_t offset, uint64_t length, std::optional<uint64_t> checksum) const;
 
   std::filesystem::path file_;
   uint64_t stored_bytes_;

@@ -22,26 +22,6 @@ WrittenPack write_network_piece(const fs::path& path, const NetworkPiece& piece)
   return file.finish();
 }
 
-// Counts what passes through, less the named stretches, which are of files.
-class MemoryCounter final : public ByteSink {
- public:
-  MemoryCounter(ByteSink& sink, uint64_t& bytes) : sink_(sink), bytes_(bytes) {}
-
-  void write(ByteView bytes) override {
-    bytes_ += bytes.size();
-    sink_.write(bytes);
-  }
-  void write_named(uint64_t name, const std::function<void()>& write_them) override {
-    const uint64_t before = bytes_;
-    sink_.write_named(name, write_them);
-    bytes_ = before;
-  }
-
- private:
-  ByteSink& sink_;
-  uint64_t& bytes_;
-};
-
 // Otherwise the next write of a guest would end its worker.
 void demand_room_for_files(const fs::path& scratch) {
   const DiskSpace space = disk_space(scratch);
@@ -69,10 +49,8 @@ CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forw
     fs::create_directory(folder);
     for (uint32_t local = 0; local < guests.size(); ++local) {
       const GuestId guest = piece.statuses[local].guest;
-      StoredImage image = images.add(guest, [&](ByteSink& sink) {
-        MemoryCounter counter(sink, written.memory_bytes[guest]);
-        guests.guest(local).save(counter);
-      });
+      StoredImage image = images.add(guest, [&](ByteSink& sink) { guests.guest(local).save(sink); });
+      written.memory_bytes[guest] = image.memory_bytes;
       piece.recipes[guest] = std::move(image.recipe);
       written.packs[guest] = std::move(image.packs);
     }

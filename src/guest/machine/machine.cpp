@@ -36,6 +36,14 @@ class WorkerSink : public ByteSink {
     const Machine::WorkerScope scope;
     sink_.write(bytes);
   }
+  void write_pages(Origin origin, ByteView pages) override {
+    const Machine::WorkerScope scope;
+    sink_.write_pages(origin, pages);
+  }
+  bool repeat_pages(Origin origin, size_t bytes) override {
+    const Machine::WorkerScope scope;
+    return sink_.repeat_pages(origin, bytes);
+  }
   void write_named(uint64_t name, const std::function<void()>& write_them) override {
     Machine& machine = Machine::current();
     const Machine::WorkerScope scope;

@@ -6,8 +6,9 @@ import signal
 
 import pytest
 
-from support.harness import live_glob, wait_for
+from support.harness import PROGRAMS, live_glob, wait_for
 from support.recovering import OFTEN, until
+from support.small_programs import compile_c
 
 HEAP = 32 << 20
 # Both processes hold a heap that cannot be compressed, and keep checking it. Only a page of it changes.
@@ -85,3 +86,22 @@ def test_check_estimates_disk_for_each_copy(simclock):
     scenario = simclock.scenario_file({"duration": "1s", "guests": {"a": {"count": 10, "run": "true"}}})
     for hosts, size in [(1, "150 MB"), (3, "300 MB")]:
         assert f"up to {size} for checkpoints" in simclock("check", scenario, hosts=hosts).stdout
+
+
+@pytest.mark.parametrize("doubts", [False, True])
+def test_state_that_is_not_read_again_misses_no_change(simclock, monkeypatch, doubts):
+    if doubts:
+        monkeypatch.setenv("SIMCLOCK_DOUBT_PAGES", "1")
+    program = compile_c(simclock, (PROGRAMS / "cold_state.c").read_text())
+    scenario = {"duration": "10s", "guests": {"a": {"run": [program, "twice"]}, "b": {"run": program}}}
+    with simclock.held_at(0.3) as gate:
+        run = simclock.start(scenario, hosts=5, cores=1, **OFTEN)
+        for tenths in range(3, 48, 3):
+            gate.move_to(tenths * 10**8)
+            until(run, lambda line: line["checkpoint_ns"] == tenths * 10**8)
+            if tenths in (24, 45):
+                os.kill(next(host["pid"] for host in run.hosts if host["guests"]), signal.SIGKILL)
+    run.wait()
+    assert run.stdout("a") + run.stdout("b") == "right\n" * 3
+    assert [recovery["resumed_from_ns"] for recovery in run.summary["recoveries"]] == [24 * 10**8, 45 * 10**8]
+    assert run.digest == simclock.run(scenario).digest

@@ -17,6 +17,7 @@
 #include "base/sparse_memory.h"
 #include "guest/machine/arena.h"
 #include "guest/machine/cpu/switch.h"
+#include "guest/machine/memory/write_watch.h"
 #include "guest/machine/translation/meter.h"
 
 extern "C" const uint8_t simclock_vdso_start[], simclock_vdso_end[];
@@ -112,6 +113,7 @@ void prepare() {
   static const FileDescriptor file = make_sparse_memory_file("simclock-arenas", kSharedFileBytes);
   shared_file = file.get();
   write_vdso();
+  WriteWatch::prepare();
   map_shared(kPackedArenas);
 }
 
@@ -184,6 +186,7 @@ void protect(Range range, int protection) {
 }
 
 void move(Range from, uint64_t to) {
+  WriteWatch::stop(from);
   if (mremap(from.data(), from.size(), from.size(), MREMAP_MAYMOVE | MREMAP_FIXED, host_pointer(to)) != MAP_FAILED) {
     return;
   }

@@ -1,7 +1,6 @@
 #include "guest/machine/memory/own_pages.h"
 
 #include <fcntl.h>
-#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,22 +9,11 @@
 #include <span>
 
 #include "guest/machine/memory/host_memory.h"
+#include "guest/machine/memory/pagemap_scan.h"
 #include "guest/machine/processes/spawning.h"
 
 namespace simclock::machine {
 namespace {
-
-// From linux/fs.h, which on Debian 12 is too old to have them.
-struct ScanRequest {
-  uint64_t size, flags, start, end, walk_end, runs, run_capacity, max_pages;
-  uint64_t inverted, all_of, any_of, reported;
-};
-struct ScannedRun {
-  Range range;
-  uint64_t categories;
-};
-constexpr auto kPagemapScan = _IOWR('f', 16, ScanRequest);
-constexpr uint64_t kIsFile = 1 << 2, kIsPresent = 1 << 3, kIsSwapped = 1 << 4, kIsZeroPage = 1 << 5;
 
 bool entry_is_own(uint64_t entry) {
   constexpr uint64_t kPresentOrSwapped = uint64_t{3} << 62, kFile = uint64_t{1} << 61;
@@ -83,29 +71,8 @@ void OwnPages::list(Range range, bool (*wanted)(uint64_t), const Visit& visit, B
 }
 
 bool OwnPages::scan(Range range, const Visit& visit, Backing backing) {
-  std::array<ScannedRun, 256> runs;
-  const uint64_t unwanted = backing == Backing::kAnonymous ? kIsZeroPage : kIsFile | kIsZeroPage;
-  ScanRequest request{.size = sizeof request,
-                      .start = range.start,
-                      .end = range.end,
-                      .runs = reinterpret_cast<uint64_t>(runs.data()),
-                      .run_capacity = runs.size(),
-                      .inverted = unwanted,
-                      .all_of = unwanted,
-                      .any_of = kIsPresent | kIsSwapped};
-  for (; request.start < range.end; request.start = request.walk_end) {
-    const int count = ioctl(pagemap_, kPagemapScan, &request);
-    if (count < 0 && request.start == range.start) {
-      return false;
-    }
-    if (count < 0) {
-      fail_on_host("list a guest's pages");
-    }
-    for (const ScannedRun& run : std::span(runs.data(), count)) {
-      visit(run.range);
-    }
-  }
-  return true;
+  const PagemapScan scan{.unwanted = PagemapScan::kIsZeroPage | (backing == Backing::kAny ? PagemapScan::kIsFile : 0)};
+  return scan.run(pagemap_, range, [&](const PagemapScan::Run& run) { visit(run.range); });
 }
 
 void OwnPages::read_entries(Range range, bool (*wanted)(uint64_t), const Visit& visit) {

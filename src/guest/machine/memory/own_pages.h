@@ -22,6 +22,7 @@ class OwnPages {
   // 0 is the calling process.
   explicit OwnPages(int pid = 0, Method method = Method::kBest);
 
+  [[nodiscard]] int pagemap() const { return pagemap_; }
   // Visits runs of them, in order. Before Linux 6.7, pages that have only been read come too.
   void for_each(Range range, const Visit& visit, Backing backing = Backing::kAny);
   // The same, with no page that has only been read. It may leave out those that are shared with another process.

@@ -16,7 +16,7 @@ void write_run(const Run& run, ByteSink& image) {
     image.write(bytes_of(run));
   }
   if (run.kind == PageKind::kWritten) {
-    image.write({run.pages.data(), run.pages.size()});
+    image.write_pages({run.pages.start}, {run.pages.data(), run.pages.size()});
   }
 }
 

@@ -13,6 +13,7 @@
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/memory/own_pages.h"
 #include "guest/machine/memory/page_runs.h"
+#include "guest/machine/memory/write_watch.h"
 
 namespace simclock::machine {
 namespace {
@@ -33,6 +34,15 @@ void save_region(const Region& region, OwnPages& pages, const std::function<Page
       },
       OwnPages::backing_of(region));
   end_runs(image);
+}
+
+void save_watched_region(const Region& region, OwnPages& pages, const std::function<PageKind(uint64_t)>& kind_of,
+                         ByteSink& image) {
+  WriteWatch watch(region.range, pages.pagemap(), image);
+  save_region(
+      region, pages, [&](uint64_t page) { return watch.is_unchanged(page) ? PageKind::kWritten : kind_of(page); },
+      watch);
+  watch.watch_from_now();
 }
 
 // Keeps the head's anonymous mappings, since replacing parts of them would leave the host with one for each part.
@@ -142,7 +152,9 @@ void save_private_pages(const AddressSpace& space, Family* family, ByteSink& ima
     if (is_guarded) {
       host_memory::protect(region.range, PROT_READ);
     }
-    save_region(region, pages, std::cref(kind_of), image);
+    // A family's members find what they share by reading it.
+    const bool is_watched = family != nullptr && family->members().size() == 1 && WriteWatch::suits(region);
+    (is_watched ? save_watched_region : save_region)(region, pages, std::cref(kind_of), image);
     if (is_guarded) {
       space.guard(region);
     }

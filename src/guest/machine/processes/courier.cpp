@@ -6,6 +6,7 @@
 #include <array>
 #include <cstring>
 #include <memory>
+#include <optional>
 #include <utility>
 
 #include "guest/machine/address_space.h"
@@ -22,10 +23,29 @@ struct Parcel {
   size_t size;
   size_t wanted;  // By a child that reads. A checkpoint must not be read past its end.
   bool last;
-  // Where each write ends. A checkpoint finds unchanged pages only if they begin where they did.
+  // Each is passed on by itself. A checkpoint finds unchanged pages only if they begin where they did.
+  struct Write {
+    size_t end;
+    std::optional<ByteSink::Origin> origin;
+  };
   size_t writes;
-  std::array<uint32_t, 256> write_ends;
+  std::array<Write, 256> write_list;
+  // A call of repeat_pages, which follows them. The worker's answer is how many of its bytes it still needs.
+  ByteSink::Origin repeated;
+  size_t repeated_bytes;
   std::array<uint8_t, 256 * kKiB> bytes;
+
+  void pass_on(ByteSink& image) {
+    size_t start = 0;
+    for (const auto& [end, origin] : std::span(write_list).first(writes)) {
+      const ByteView written(&bytes[start], end - start);
+      origin ? image.write_pages(*origin, written) : image.write(written);
+      start = end;
+    }
+    if (repeated_bytes > 0 && image.repeat_pages(repeated, repeated_bytes)) {
+      repeated_bytes = 0;
+    }
+  }
 };
 Parcel* parcel = nullptr;
 
@@ -60,17 +80,19 @@ class HostProcesses::Courier : public ByteSink, public ByteSource {
  public:
   Courier(HostProcesses& hosts, HostProcess& other_end) : hosts_(hosts), other_end_(other_end) {}
 
-  void write(ByteView bytes) override {
-    while (!bytes.empty()) {
-      if (parcel->bytes.size() - parcel->size < kPageSize || parcel->writes == parcel->write_ends.size()) {
-        send();
-      }
-      const size_t size = std::min(bytes.size(), (parcel->bytes.size() - parcel->size) / kPageSize * kPageSize);
-      std::memcpy(&parcel->bytes[parcel->size], bytes.data(), size);
-      parcel->size += size;
-      parcel->write_ends[parcel->writes++] = parcel->size;
-      bytes = bytes.subspan(size);
+  void write(ByteView bytes) override { pack(std::nullopt, bytes); }
+  void write_pages(Origin origin, ByteView pages) override { pack(origin, pages); }
+
+  bool repeat_pages(Origin origin, size_t bytes) override {
+    // Fewer are sent sooner than the turn goes there and back.
+    constexpr size_t kLeastBytes = 16 * kPageSize;
+    if (bytes < kLeastBytes) {
+      return false;
     }
+    parcel->repeated = origin;
+    parcel->repeated_bytes = bytes;
+    send();
+    return std::exchange(parcel->repeated_bytes, 0) == 0;
   }
 
   void send() {
@@ -93,6 +115,22 @@ class HostProcesses::Courier : public ByteSink, public ByteSource {
   }
 
  private:
+  void pack(std::optional<Origin> origin, ByteView bytes) {
+    while (!bytes.empty()) {
+      if (parcel->bytes.size() - parcel->size < kPageSize || parcel->writes == parcel->write_list.size()) {
+        send();
+      }
+      const size_t size = std::min(bytes.size(), (parcel->bytes.size() - parcel->size) / kPageSize * kPageSize);
+      std::memcpy(&parcel->bytes[parcel->size], bytes.data(), size);
+      parcel->size += size;
+      parcel->write_list[parcel->writes++] = {parcel->size, origin};
+      bytes = bytes.subspan(size);
+      if (origin) {
+        origin->address += size;
+      }
+    }
+  }
+
   HostProcesses& hosts_;
   HostProcess& other_end_;
   size_t position_ = 0;
@@ -159,9 +197,7 @@ void HostProcesses::save_space(const AddressSpace& space, Family& family, ByteSi
   begin_errand({.run = send_space, .family = &family});
   while (!parcel->last) {
     pass_turn(*space.host_);
-    for (size_t write = 0, start = 0; write < parcel->writes; start = parcel->write_ends[write++]) {
-      image.write({&parcel->bytes[start], parcel->write_ends[write] - start});
-    }
+    parcel->pass_on(image);
   }
 }
 

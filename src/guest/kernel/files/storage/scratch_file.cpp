@@ -27,7 +27,7 @@ constexpr size_t kMostLatelyMapped = 8;
 constexpr uint64_t kMostLatelyMappedBytes = 256 << 20;
 constexpr uint64_t kLargeBytes = 4 << 20;
 // A checkpoint reads a stretch only if it has changed.
-constexpr uint64_t kStretchBytes = 1 << 20;
+constexpr uint64_t kStretchBytes = 256 << 10;
 constexpr SummedBlock kZeros{};
 
 // In a checkpoint, this comes before each chunk of a file. An empty one ends the file.
@@ -115,6 +115,7 @@ void ScratchFile::write(uint64_t offset, ByteView bytes) {
 void ScratchFile::write_through(uint64_t offset, ByteView bytes) {
   if (is_in_memory()) {
     write_to_memory(memory_, offset, bytes);
+    note_change(offset, offset + bytes.size());
   } else {
     update_sums(offset, bytes);
     write_to_disk(offset, bytes);
@@ -176,8 +177,18 @@ void ScratchFile::catch_up() const {
   }
 }
 
+void ScratchFile::note_change(uint64_t start, uint64_t end) {
+  ++changes_;
+  for (uint64_t stretch = start / kStretchBytes; stretch * kStretchBytes < end; ++stretch) {
+    last_changes_.set(stretch, changes_);
+  }
+}
+
 void ScratchFile::resize(uint64_t size) {
   catch_up();
+  if (size < size_ && is_in_memory()) {
+    last_change_of_all_ = ++changes_;
+  }
   if (size < size_ && !is_in_memory()) {
     update_sum_within_block(size, ByteView(kZeros).first(-size % kSummedBytes));
     sums_.clear((size + kSummedBytes - 1) / kSummedBytes, size_ / kSummedBytes + 1);
@@ -199,6 +210,8 @@ void ScratchFile::fill_with_zeros(uint64_t offset, uint64_t length) {
     update_sum_within_block(offset, ByteView(kZeros).first(head));
     update_sum_within_block(offset + length - tail, ByteView(kZeros).first(tail));
     sums_.clear((offset + head) / kSummedBytes, (offset + length - tail) / kSummedBytes);
+  } else {
+    last_change_of_all_ = ++changes_;
   }
   if (fallocate(descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length) == 0) {
     return;
@@ -241,6 +254,10 @@ uint64_t ScratchFile::next_data(uint64_t offset) const {
 }
 
 uint64_t ScratchFile::name_of(uint64_t start, uint64_t end) const {
+  if (is_in_memory()) {
+    return hash64(
+        bytes_of(std::array{number_, start, end, last_change_of_all_, last_changes_.at(start / kStretchBytes)}));
+  }
   std::array<uint64_t, kStretchBytes / kSummedBytes> sums{};
   for (uint64_t at = start; at < end; at += kSummedBytes) {
     sums[(at - start) / kSummedBytes] = sums_.at(at / kSummedBytes);
@@ -259,7 +276,7 @@ void ScratchFile::save(ByteSink& image) const {
         image.write(bytes);
       });
     };
-    if (is_in_memory()) {
+    if (takes_stores_) {
       write_stretch();
     } else {
       image.write_named(name_of(start, at), write_stretch);
@@ -324,6 +341,7 @@ void ScratchFile::move_to_memory() {
   for_each_chunk(0, size_, [&](uint64_t offset, ByteView bytes) { write_to_memory(memory, offset, bytes); });
   remove_from_disk();
   memory_ = memory;
+  last_change_of_all_ = ++changes_;
 }
 
 void ScratchFile::move_to_disk() {
@@ -334,6 +352,8 @@ void ScratchFile::move_to_disk() {
     memory_ = memory;
   });
   folder_.memory_files_.remove(std::exchange(memory_, {}));
+  last_changes_ = {};
+  takes_stores_ = false;
 }
 
 void ScratchFile::remove_from_disk() {

@@ -28,6 +28,8 @@ class ScratchFile final
 
   void add_mapping();
   void drop_mapping();
+  // Before a mapping can change it. From then on, each checkpoint must read it all.
+  void expect_stores() { takes_stores_ = true; }
   // While it has a mapping. Good until a few more files have been used.
   [[nodiscard]] int descriptor_for_mapping() const { return descriptor(); }
   [[nodiscard]] uint64_t size() const { return size_; }
@@ -53,8 +55,9 @@ class ScratchFile final
   void save(ByteSink& image) const;
   // For a file in memory that ends within a page. Only a mapping reaches those bytes.
   void visit_tail(const std::function<void(MutableByteView)>& visit) const;
-  // It differs whenever the bytes of that stretch do. For a file on disk.
+  // It differs whenever the bytes of that stretch do. Not for a file that takes stores.
   [[nodiscard]] uint64_t name_of(uint64_t start, uint64_t end) const;
+  void note_change(uint64_t start, uint64_t end);
 
   [[nodiscard]] bool is_in_memory() const { return memory_.number >= 0; }
   [[nodiscard]] std::string path() const;
@@ -83,6 +86,11 @@ class ScratchFile final
   bool is_on_disk_ = false;     // The host's file is made by the first write.
   MemoryFiles::Handle memory_;  // A restore replaces it.
   uint32_t mappings_ = 0;
+  // In memory it has no sums, so its changes are numbered.
+  uint64_t changes_ = 0;
+  uint64_t last_change_of_all_ = 0;
+  BlockSums last_changes_;  // By stretch.
+  bool takes_stores_ = false;
   // Since its last mapping went:
   uint32_t idle_rounds_ = 0;
   uint64_t bytes_written_ = 0;

@@ -71,6 +71,7 @@ class RegularFile::Mapping final : public machine::Mappable {
     if (scratch_ == nullptr) {
       scratch_ = &file_->contents_.scratch_file();
       scratch_->add_mapping();
+      warn_of_stores();
     }
     return *scratch_;
   }
@@ -118,6 +119,7 @@ class RegularFile::Mapping final : public machine::Mappable {
   void on_writable() override {
     if (!std::exchange(writable_, true)) {
       file_->add_writable_mapping();
+      warn_of_stores();
     }
   }
   [[nodiscard]] bool watches_stores() const override {
@@ -158,6 +160,12 @@ class RegularFile::Mapping final : public machine::Mappable {
   PageSet stored_to;  // As on Linux, each mapping has a first store of its own.
 
  private:
+  void warn_of_stores() {
+    if (writable_ && scratch_ != nullptr) {
+      scratch_->expect_stores();
+    }
+  }
+
   [[nodiscard]] const HostPath* original() const { return file_->contents_.original(); }
 
   std::shared_ptr<RegularFile> file_;

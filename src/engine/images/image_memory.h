@@ -1,0 +1,18 @@
+#pragma once
+
+#include <deque>
+#include <unordered_map>
+
+#include "engine/images/patch.h"
+
+namespace simclock::engine {
+
+// What a worker carries from one checkpoint to the next.
+struct ImageMemory {
+  ChunkIndex chunks;
+  std::unordered_map<uint64_t, std::vector<ChunkSpan>> named;  // See ByteSink::write_named.
+  // By position. Their packs may have been forgotten since.
+  std::unordered_map<GuestId, std::deque<StoredPage>> pages;
+};
+
+}  // namespace simclock::engine

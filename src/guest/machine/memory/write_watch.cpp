@@ -1,0 +1,148 @@
+#include "guest/machine/memory/write_watch.h"
+
+#include <fcntl.h>
+#include <linux/userfaultfd.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+
+namespace simclock::machine {
+namespace {
+
+// Each watched region takes two more of the host's mappings, and small ones change too much to gain.
+constexpr uint64_t kLeastWatchedBytes = 16 * kMiB;
+// A write to a protected page costs as much as hashing this many. So of a busy block only a sample is protected.
+constexpr uint64_t kHashesInAFault = 4;
+constexpr uint64_t kBlockBytes = 2 * kMiB;
+constexpr uint64_t kSampleBytes = 16 * kPageSize;
+constexpr uint64_t kAsynchronousProtection = 1 << 15;  // UFFD_FEATURE_WP_ASYNC
+
+// A process's userfaultfd, from which nothing is ever read. The worker and its children share their descriptors, so
+// one outlives its process, until another takes its place. They share this list too, and run in turn.
+struct Watcher {
+  int pid;
+  int descriptor;
+};
+constexpr size_t kMostWatchers = 128;
+std::span<Watcher> watchers;
+
+const Watcher* own_watcher() {
+  const auto own = std::ranges::find(watchers, getpid(), &Watcher::pid);
+  return own == watchers.end() ? nullptr : &*own;
+}
+
+const Watcher* become_watcher() {
+  if (const Watcher* own = own_watcher()) {
+    return own;
+  }
+  const auto place = std::ranges::find_if(
+      watchers, [](const Watcher& watcher) { return watcher.pid == 0 || kill(watcher.pid, 0) != 0; });
+  if (place == watchers.end()) {
+    return nullptr;
+  }
+  if (place->pid != 0) {
+    close(place->descriptor);
+  }
+  // If the host refuses either call, it refuses to watch with the result too.
+  *place = {getpid(), static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY))};
+  uffdio_api request{.api = UFFD_API, .features = kAsynchronousProtection};
+  ioctl(place->descriptor, UFFDIO_API, &request);
+  return &*place;
+}
+
+}  // namespace
+
+void WriteWatch::prepare() {
+  watchers = {static_cast<Watcher*>(host_memory::allocate(kMostWatchers * sizeof(Watcher), MAP_SHARED)), kMostWatchers};
+}
+
+bool WriteWatch::suits(const Region& region) {
+  return region.is_anonymous() && region.range.size() >= kLeastWatchedBytes &&
+         kGuestsHighAddresses.contains(region.range.start);
+}
+
+void WriteWatch::stop(Range range) {
+  if (const Watcher* own = watchers.empty() || watchers.front().pid == 0 ? nullptr : own_watcher()) {
+    uffdio_range request{range.start, range.size()};
+    if (ioctl(own->descriptor, UFFDIO_UNREGISTER, &request) != 0 && errno == ENOMEM) {
+      fail_on_host("stop watching a guest's memory");
+    }
+  }
+}
+
+// A mapping that is replaced, moved or inherited is not watched, so none of its pages can pass for the old one's.
+WriteWatch::WriteWatch(Range region, int pagemap, ByteSink& image)
+    : region_(region), pagemap_(pagemap), process_(getpid()), image_(image) {
+  PagemapScan{.reported = PagemapScan::kIsWatched | PagemapScan::kIsWritten}.run(
+      pagemap, region, [this](const PagemapScan::Run& run) { runs_.push_back(run); });
+}
+
+PagemapScan::Run WriteWatch::run_holding(uint64_t page, size_t& next) const {
+  while (next < runs_.size() && runs_[next].range.end <= page) {
+    ++next;
+  }
+  if (next == runs_.size()) {
+    return {{page, region_.end}};
+  }
+  return runs_[next].range.contains(page) ? runs_[next] : PagemapScan::Run{{page, runs_[next].range.start}};
+}
+
+void WriteWatch::write_pages(Origin origin, ByteView pages) {
+  origin.process = process_;
+  while (!pages.empty()) {
+    const PagemapScan::Run run = run_holding(origin.address, next_written_);
+    const size_t size = std::min({pages.size(), run.range.end - origin.address, kBlockBytes});
+    if (!is_unchanged(run) || !image_.repeat_pages(origin, size)) {
+      image_.write_pages(origin, pages.first(size));
+    }
+    origin.address += size;
+    pages = pages.subspan(size);
+  }
+}
+
+Range WriteWatch::part_worth_watching(Range block) const {
+  uint64_t sampled = 0;
+  uint64_t written = 0;
+  Range sample{block.start, block.start};
+  bool has_changed = false;
+  for (auto run = std::ranges::upper_bound(runs_, block.start, {}, [](const auto& each) { return each.range.end; });
+       run != runs_.end() && run->range.start < block.end; ++run) {
+    has_changed |= !is_unchanged(*run);
+    const Range pages = run->range.within(block);
+    if (const uint64_t size = std::min(pages.size(), kSampleBytes - sampled); size > 0) {
+      sample.end = pages.start + size;
+      sampled += size;
+      written += run->categories == (PagemapScan::kIsWatched | PagemapScan::kIsWritten) ? size : 0;
+    }
+  }
+  if (!has_changed) {
+    return {};
+  }
+  return written * kHashesInAFault > sampled ? sample : block;
+}
+
+void WriteWatch::watch_from_now() const {
+  uint64_t bytes = 0;
+  for (const PagemapScan::Run& run : runs_) {
+    bytes += run.range.size();
+  }
+  const Watcher* own = bytes >= kLeastWatchedBytes ? become_watcher() : nullptr;
+  // With its ends unwatched, the host can still join what is mapped next to it into one mapping.
+  const Range inside{region_.start + kPageSize, region_.end - kPageSize};
+  uffdio_register request{.range = {inside.start, inside.size()}, .mode = UFFDIO_REGISTER_MODE_WP};
+  if (own == nullptr || ioctl(own->descriptor, UFFDIO_REGISTER, &request) != 0) {
+    return;
+  }
+  for (uint64_t start = 0; const PagemapScan::Run& run : runs_) {
+    for (start = std::max(start, run.range.start / kBlockBytes * kBlockBytes); start < run.range.end;
+         start += kBlockBytes) {
+      PagemapScan{.flags = PagemapScan::kProtect}.run(
+          pagemap_, part_worth_watching(inside.within({start, start + kBlockBytes})), [](const PagemapScan::Run&) {});
+    }
+  }
+}
+
+}  // namespace simclock::machine

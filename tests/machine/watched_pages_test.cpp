@@ -1,0 +1,133 @@
+// A checkpoint does not read the pages of a large heap that the host says nobody has written.
+
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
+#include <sys/random.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <map>
+
+#include "bare_machine.h"
+#include "base/file_descriptor.h"
+#include "base/hash.h"
+#include "base/random.h"
+
+namespace simclock::machine {
+namespace {
+
+bool host_can_watch() {
+  const FileDescriptor faults(static_cast<int>(syscall(SYS_userfaultfd, UFFD_USER_MODE_ONLY)));
+  uffdio_api request{.api = UFFD_API, .features = 1 << 15};
+  return faults && ioctl(faults.get(), UFFDIO_API, &request) == 0;
+}
+
+// It reads every page all the same.
+struct Doubter : Image {
+  bool repeat_pages(Origin, size_t) override {
+    doubts = true;
+    return false;
+  }
+  void write_pages(Origin origin, ByteView pages) override {
+    for (size_t at = 0; at < pages.size(); at += kPageSize) {
+      const uint64_t hash = hashes[origin.address + at] = hash64(pages.subspan(at, kPageSize));
+      if (const auto before = hashes_before.find(origin.address + at); doubts) {
+        ++called_unchanged;
+        wrongly += before != hashes_before.end() && before->second != hash ? 1 : 0;
+      }
+    }
+    doubts = false;
+    write(pages);
+  }
+
+  bool doubts = false;
+  std::map<uint64_t, uint64_t> hashes_before;
+  std::map<uint64_t, uint64_t> hashes;
+  uint64_t called_unchanged = 0;
+  uint64_t wrongly = 0;
+};
+
+class WatchedPagesTest : public BareMachine {
+ protected:
+  static constexpr uint64_t kPages = 24 * kMiB / kPageSize;
+  static constexpr uint64_t kChangedAtOnce = 8 * kPageSize;
+
+  void fill(Range range) {
+    for (uint64_t page = range.start; page < range.end; page += kPageSize) {
+      *reinterpret_cast<uint64_t*>(page + 8 * random_.below(kPageSize / 8)) = random_.next();
+    }
+  }
+
+  void change_something(AddressSpace& space, Range heap) {
+    const auto draw = [&] { return heap.start + random_.below(kPages / 8) * kChangedAtOnce; };
+    const uint64_t start = draw();
+    const Range part{start, start + kChangedAtOnce};
+    const MapRequest afresh{start, part.size(), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_NORESERVE | MAP_FIXED};
+    const Machine::Scope scope(*machine_);
+    switch (const uint64_t target = draw(); random_.below(5)) {
+      case 0:
+        // The host's own writes count too.
+        ASSERT_EQ(getrandom(part.data(), 16, 0), 16);
+        return;
+      case 1:
+        ASSERT_TRUE(space.discard(part));
+        break;
+      case 2:
+        ASSERT_TRUE(space.protect(start, part.size(), PROT_NONE));
+        ASSERT_TRUE(space.protect(start, part.size(), PROT_READ | PROT_WRITE));
+        break;
+      case 3:
+        ASSERT_TRUE(target == start ||
+                    space.remap({start, part.size(), part.size(), MREMAP_MAYMOVE | MREMAP_FIXED, target}));
+        [[fallthrough]];
+      default:
+        ASSERT_TRUE(space.map(afresh));
+    }
+    fill({start, start + part.size() / 2});
+  }
+
+  Random random_{1, "watched pages"};
+};
+
+TEST_F(WatchedPagesTest, AreCalledUnchangedOnlyIfTheyAre) {
+  AddressSpace& space = *new_space();
+  const auto start = reinterpret_cast<uint64_t>(map(space, kPages * kPageSize));
+  const Range heap{start, start + kPages * kPageSize};
+  fill(heap);
+  Doubter last;
+  for (int round = 0; round < 8; ++round) {
+    Doubter image;
+    image.hashes_before = std::move(last.hashes);
+    machine_->save(image, [](Machine&, ByteSink&) {});
+    EXPECT_EQ(image.wrongly, 0U);
+    EXPECT_EQ(image.called_unchanged > kPages / 2, round > 0 && host_can_watch()) << round;
+    last = std::move(image);
+    for (int changes = 0; changes < 20 && round < 7; ++changes) {
+      change_something(space, heap);
+    }
+  }
+  const uint64_t hash = hash64({heap.data(), heap.size()});
+  Machine::destroy(*machine_);
+  machine_ = &restore(kSlot, last);
+  EXPECT_EQ(hash64({heap.data(), heap.size()}), hash);
+}
+
+TEST_F(WatchedPagesTest, CanBeMovedWholeAndGrown) {
+  AddressSpace& space = *new_space();
+  auto start = reinterpret_cast<uint64_t>(map(space, kPages * kPageSize));
+  const auto hash_heap = [&] { return hash64({reinterpret_cast<uint8_t*>(start), kPages * kPageSize}); };
+  fill({start, start + kPages * kPageSize});
+  const uint64_t hash = hash_heap();
+  for (uint64_t size = kPages * kPageSize; size < 8 * kPages * kPageSize; size *= 2) {
+    Doubter image;
+    machine_->save(image, [](Machine&, ByteSink&) {});
+    EXPECT_EQ(image.called_unchanged, 0U);
+    const auto target = reinterpret_cast<uint64_t>(map(space, 2 * size));
+    const Machine::Scope scope(*machine_);
+    start = *space.remap({start, size, 2 * size, MREMAP_MAYMOVE | MREMAP_FIXED, target});
+    EXPECT_EQ(hash_heap(), hash);
+  }
+}
+
+}  // namespace
+}  // namespace simclock::machine
