@@ -197,6 +197,7 @@ class Machine {
     }
   }
   void forget_changed_code(uint64_t inode_number, Range part) { hosts_.forget_changed_code(inode_number, part); }
+  [[nodiscard]] bool displaces() const { return hosts_.displaces(); }
   void put_low_memory_in_place() { hosts_.put_low_memory_in_place(); }
 
   // Null if the host process that has the turn holds none.

@@ -14,6 +14,7 @@
 #include "guest/machine/observers/working_set.h"
 #include "guest/machine/telltales/telltale.h"
 #include "guest/machine/telltales/vsyscall.h"
+#include "guest/machine/translation/meter.h"
 #include "guest/machine/translation/metered_run.h"
 #include "guest/machine/user_memory.h"
 
@@ -133,8 +134,10 @@ Stop Machine::run_metered(AddressSpace& space, Context& context, Work& budget, I
   working_set::Tracer tracer(space);
   translation::MeteredRun run(space, context, budget, observer == nullptr && traced_ ? &tracer : observer, sampler,
                               execution() == Execution::kCounted ? kCountOfAServedInstruction : 0);
-  for (;;) {
+  for (Work noted = 0;;) {
     const End end = run.resume();
+    hosts_.note_work(translation::meter.used() - noted);
+    noted = translation::meter.used();
     ticks_ += take_translated_ticks();
     switch (end) {
       case End::kSyscall:

@@ -20,6 +20,7 @@ struct HostProcess {
   AddressSpace* space = nullptr;
   bool has_leftovers = false;  // The mappings of an earlier space, which go when it next has the turn.
   bool newly_forked = false;
+  bool has_low_memory = false;       // Its space had, when it came here.
   std::unique_ptr<Remnant> remnant;  // If its space is a fork, or was one and is still mapped.
 };
 

@@ -228,6 +228,17 @@ void HostProcesses::copy_workers_space(HostProcess& to) {
   courier.send();
 }
 
+void HostProcesses::copy_childs_space(HostProcess& from) {
+  const auto send_copy = [](HostProcesses& hosts) {
+    Courier courier(hosts, hosts.worker_);
+    save_private_pages(*hosts.holder_->space, nullptr, courier);
+  };
+  begin_errand({send_copy});
+  pass_turn(from);
+  Courier courier(*this, from);
+  restore_mappings(*from.space, nullptr, courier);
+}
+
 // The fork has just counted its pages, so all its own are among the touched ones.
 void HostProcesses::copy_over_remnant(const AddressSpace& child, HostProcess& idle) {
   const auto delivery = std::make_unique<Delivery>(Delivery{child, std::move(idle.remnant)});

@@ -1,6 +1,5 @@
 // HostProcesses' part that lends the worker's low addresses to a space, for what cannot be done with it displaced.
 
-#include <algorithm>
 #include <utility>
 
 #include "guest/machine/address_space.h"
@@ -9,11 +8,6 @@
 
 namespace simclock::machine {
 namespace {
-
-// Moving a program's mappings in and out again takes about as long as passing the turn for this many grants.
-constexpr uint32_t kGrantsThatPayForALoan = 10;
-// One that has moved out does not come back.
-constexpr uint32_t kMostUnpaidGrants = 200 * kGrantsThatPayForALoan;
 
 // While low memory is in place, so that these addresses are taken as they are.
 void move_low_memory(const AddressSpace& space, uint64_t from, uint64_t to) {
@@ -29,8 +23,7 @@ void HostProcesses::put_low_memory_in_place() {
     return;
   }
   move_low_memory(*worker_.space, slot_.annex().start, 0);
-  unpaid_grants_ += kGrantsThatPayForALoan;
-  needs_housekeeping_ = true;
+  residence_.note_run_in_worker(Residence::kCostOfALoan);
 }
 
 void HostProcesses::displace_low_memory() const {
@@ -39,7 +32,5 @@ void HostProcesses::displace_low_memory() const {
   }
   low_memory.in_place = false;
 }
-
-bool HostProcesses::loses_by_displacement() const { return unpaid_grants_ > kMostUnpaidGrants; }
 
 }  // namespace simclock::machine

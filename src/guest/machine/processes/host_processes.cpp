@@ -95,11 +95,12 @@ void HostProcesses::join_worker() {
   ++guests_in_worker;
   share_of_idle_ = share_of_idle();
   counted_mappings_ = 0;
+  residence_ = {};
   needs_housekeeping_ = true;
 }
 
 void HostProcesses::house(AddressSpace& space) {
-  if (worker_can_house(space)) {
+  if (worker_.space == nullptr && suits_worker(space)) {
     bind(space, worker_);
   } else if (HostProcess* idle = children_.idle_and_empty()) {
     note_start();
@@ -196,8 +197,8 @@ void HostProcesses::end_all() {
   count_mappings();
 }
 
-bool HostProcesses::worker_can_house(const AddressSpace& space) const {
-  return !isolate_ && !space.roams() && (is_translated_ || !space.has_low_memory()) && worker_.space == nullptr &&
+bool HostProcesses::suits_worker(const AddressSpace& space) const {
+  return !isolate_ && !space.roams() && (is_translated_ || !space.has_low_memory()) &&
          !is_crowded_with(space.regions().size());
 }
 
@@ -213,7 +214,9 @@ std::vector<AddressSpace*> HostProcesses::spaces() const {
 void HostProcesses::bind(AddressSpace& space, HostProcess& host) {
   translation::SpaceCode::forget(space);
   children_.note_busy(host);
+  &host == &worker_ ? residence_.forget_worker() : residence_.forget(host);
   host.space = &space;
+  host.has_low_memory = space.has_low_memory();
   space.host_ = &host;
   space.faults_at_last_count_ = AddressSpace::kUnknownFaults;
 }
@@ -278,6 +281,9 @@ HostProcess& HostProcesses::add_child() {
 void HostProcesses::end_idle_children() { children_.end_idle(*holder_, most_idle()); }
 
 void HostProcesses::keep_house() {
+  if (residence_.may_call_for_a_move() && is_translated_) [[unlikely]] {
+    review_residence();
+  }
   if (has_children_ && ++grants_since_start_ == kGrantsToKeepIdle) {
     needs_housekeeping_ = true;
   }
@@ -286,8 +292,7 @@ void HostProcesses::keep_house() {
   }
   share_of_idle_ = share_of_idle();
   count_mappings();
-  if (worker_.space != nullptr &&
-      (quick_forks_ >= kQuickForksBeforeMoving || loses_by_displacement() || is_crowded_with(0))) {
+  if (worker_.space != nullptr && (quick_forks_ >= kQuickForksBeforeMoving || is_crowded_with(0))) {
     move_out_of_worker(*worker_.space);
     count_mappings();
   }
@@ -340,7 +345,7 @@ void HostProcesses::move_out_of_worker(AddressSpace& space) {
   worker_.space = nullptr;
   worker_.has_leftovers = true;
   tidy();
-  quick_forks_ = unpaid_grants_ = 0;
+  quick_forks_ = 0;
 }
 
 void HostProcesses::tidy() {

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "guest/machine/layout.h"
 #include "guest/machine/processes/child_pool.h"
+#include "guest/machine/processes/residence.h"
 
 namespace simclock::machine {
 
@@ -41,6 +42,10 @@ class HostProcesses {
   void move_out_of_worker(AddressSpace& space);
   // One that is outside already has its mappings joined instead.
   void move_out_if_crowded(AddressSpace& space);
+  // That the space with the turn has run so much translated code.
+  void note_work(Work work);
+  // Whether that space has low memory that is in place only at times.
+  [[nodiscard]] bool displaces() const { return holder_ == &worker_ && worker_.has_low_memory; }
   // For the space that has the turn, until the turn or the grant ends.
   void put_low_memory_in_place();
   // Records which addresses beyond the slot belong to the space that has the turn.
@@ -86,7 +91,7 @@ class HostProcesses {
   void bind(AddressSpace& space, HostProcess& host);
   void join_worker();
   [[nodiscard]] static uint64_t most_bytes_copied_for_a_fork();
-  [[nodiscard]] bool worker_can_house(const AddressSpace& space) const;
+  [[nodiscard]] bool suits_worker(const AddressSpace& space) const;
   [[nodiscard]] bool can_use_nursery() const;
   // Gives `copy` a new process, with the memory of the one that has the turn. Past the limit it is forked, not copied.
   void house_copy(AddressSpace& copy, uint64_t most_bytes_to_copy);
@@ -108,13 +113,16 @@ class HostProcesses {
     }
   }
   void displace_low_memory() const;
-  [[nodiscard]] bool loses_by_displacement() const;
+
+  void review_residence();
+  void move_into_worker(HostProcess& child);
 
   static void prepare_courier();
   void save_space(const AddressSpace& space, Family& family, ByteSink& image);
   void restore_space(const AddressSpace& space, const AddressSpace* head, ByteSource& image);
   void fork_from(const AddressSpace& head, AddressSpace& member);
   void copy_workers_space(HostProcess& to);
+  void copy_childs_space(HostProcess& from);
   // For a fork of the space that has the turn.
   void copy_over_remnant(const AddressSpace& child, HostProcess& idle);
   void begin_errand(Errand errand);
@@ -140,7 +148,7 @@ class HostProcesses {
   bool has_children_ = false;
   bool is_translated_;
   uint32_t grants_since_fork_ = 0;
-  uint32_t unpaid_grants_ = 0;  // That it must yet run in the worker, to make up for putting low memory in place.
+  Residence residence_;
   HostProcess worker_;
 
   // What a child does with the turn: the errand if there is one, or else the loop.

@@ -24,12 +24,12 @@ constexpr size_t kMostUnreaped = 32;
 void HostProcesses::take_turns(Machine& machine, Loop loop) {
   const BufferPool::Lending lending(may_borrow());
   ++grants_since_fork_;
-  unpaid_grants_ -= unpaid_grants_ > 0 ? 1 : 0;
   simclock_clean_x87();
   while (AddressSpace* next = loop(machine)) {
     machine_ = &machine;
     loop_ = loop;
     finished_ = false;
+    residence_.note_pass_to(*next->host_);
     pass_turn(*next->host_);
     catch_up_store_watch();
     if (finished_) {
@@ -38,6 +38,7 @@ void HostProcesses::take_turns(Machine& machine, Loop loop) {
     keep_house();
   }
   clear_low_addresses();
+  residence_.end_grant();
   keep_house();
 }
 

@@ -69,7 +69,7 @@ void Emitter::add_guard(TranslatedBlock& block, const BasicBlock& code) {
   }
   note_origin(
       {.offset = block.offset, .pending = block.pending, .spare = borrows ? kR10 : kNoRegister, .has_spilt_rcx = true});
-  if (kLowMemory.contains(code.start)) {
+  if (module_->is_displaced && kLowMemory.contains(code.start)) {
     load_displacement(kR10);
     a.lea(r10, x86::ptr(r10, static_cast<int32_t>(code.start)));
   } else {
@@ -111,7 +111,8 @@ void Emitter::add_plain_copy(const TranslatedBlock& block, const GuestInstructio
 bool Emitter::add_copy_in_reach(const TranslatedBlock& block, const GuestInstruction& instruction) {
   constexpr uint8_t kNarrowAddresses = 0x67;
   const size_t size = instruction.size + 1;
-  if (!instruction.only_computes_address || !is_low(instruction) || size > kLongestInstruction) {
+  if (!module_->fixed_base || !kLowMemory.contains(instruction.target()) || is_low(instruction) ||
+      size > kLongestInstruction) {
     return false;
   }
   std::array<uint8_t, kLongestInstruction> code{kNarrowAddresses};
@@ -129,7 +130,7 @@ void Emitter::add_based_copy(const TranslatedBlock& block, const GuestInstructio
   if (is_saved) {
     assembler.mov(at(meter.spare), x86::gpq(base));
   }
-  if (is_low(instruction) && !instruction.only_computes_address) {
+  if (is_low(instruction)) {
     return add_displaced_copy(block, instruction, base, is_saved);
   }
   if (base != kR10 || !r10_holds_base_ || target != displacement) {

@@ -60,6 +60,7 @@ MeteredRun::Next MeteredRun::on_displaced_access(FaultOrigin origin, CodeAddress
     }
   }
   Machine::current().put_low_memory_in_place();
+  translations_->running_code->show_displacement();
   if (!origin.is_redirected) {
     return code;
   }

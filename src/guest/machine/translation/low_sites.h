@@ -9,11 +9,8 @@ namespace simclock::machine::translation {
 // be only costs time, so hashes may collide, and the record outlasts the translations. It starts as zeros.
 class LowSites {
  public:
-  void add(uint64_t site) {
-    any_ = true;
-    words_[index_of(site)] |= bit_of(site);
-  }
-  [[nodiscard]] bool may_contain(uint64_t site) const { return any_ && (words_[index_of(site)] & bit_of(site)) != 0; }
+  void add(uint64_t site) { words_[index_of(site)] |= bit_of(site); }
+  [[nodiscard]] bool may_contain(uint64_t site) const { return (words_[index_of(site)] & bit_of(site)) != 0; }
 
  private:
   static constexpr size_t kWords = 1 << 17;
@@ -21,7 +18,6 @@ class LowSites {
   static size_t index_of(uint64_t site) { return site / 64 % kWords; }
   static uint64_t bit_of(uint64_t site) { return uint64_t{1} << site % 64; }
 
-  bool any_;
   std::array<uint64_t, kWords> words_;
 };
 

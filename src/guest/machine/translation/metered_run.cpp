@@ -43,7 +43,7 @@ MeteredRun::MeteredRun(AddressSpace& space, Context& context, Work& budget, Inst
   if (translations_ == nullptr) [[unlikely]] {
     translations_ = start_afresh();
   }
-  SpaceCode::enter(*translations_, space_);
+  SpaceCode::enter(*translations_, space_).show_displacement();
   meter.first_gauge = meter.gauge =
       Gauge::with_budget(std::clamp(budget, -Gauge::kLargestBudget, Gauge::kLargestBudget));
   const int32_t correction = sampler != nullptr ? sampler->factor() : kNoCorrection;
@@ -59,9 +59,6 @@ MeteredRun::~MeteredRun() {
 
 MeteredRun::End MeteredRun::resume() {
   for (Next next = start(); next != 0;) {
-    if (Translations::lookups().addends[0] != low_memory.displacement()) {
-      Translations::writable_lookups().addends[0] = low_memory.displacement();
-    }
     const Exit exit = HostCpu::resume_at(context_, next, translations_->has_wide_code);
     if (meter.x87_module != Meter::kNoX87Site) [[unlikely]] {
       note_x87_site();

@@ -69,13 +69,14 @@ void Emitter::load_displacement(uint8_t number) {
 }
 
 bool Emitter::is_low(const GuestInstruction& instruction) const {
-  return module_->fixed_base && kLowMemory.contains(instruction.target()) && !instruction.pointer.narrow;
+  return module_->is_displaced && !instruction.only_computes_address && module_->fixed_base &&
+         kLowMemory.contains(instruction.target()) && !instruction.pointer.narrow;
 }
 
 // Only a fault shows that an address in a register can be low. But a fixed-address program names its arrays outright.
 bool Emitter::may_be_low(const GuestInstruction& instruction) const {
   const Range program = kLowMemory.within({base_, kLowMemory.end});
-  return !instruction.pointer.narrow &&
+  return module_->is_displaced && !instruction.pointer.narrow &&
          (Translations::low_sites().may_contain(module_->site(offset_of(instruction.address))) ||
           (!program.empty() && program.contains(instruction.distance) &&
            (instruction.operation.loads || instruction.operation.stores)));
@@ -185,7 +186,7 @@ void Emitter::add_redirected_string(const TranslatedBlock& block, const GuestIns
 
 // Only a block that runs on into the next can be shorter than a jump.
 void Emitter::leave_room_for_jump(const TranslatedBlock& block) {
-  if (here() - block.code < kJumpBytes && here() != block.code) {
+  if (module_->is_displaced && here() - block.code < kJumpBytes && here() != block.code) {
     assembler.nop(x86::dword_ptr(rax, 1));
   }
 }

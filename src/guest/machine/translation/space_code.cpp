@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/translation/emitter.h"
 #include "guest/machine/translation/file_identity.h"
@@ -42,6 +43,7 @@ bool holds_only_file(const Region& region) {
 SpaceCode::SpaceCode(Translations& translations, const AddressSpace& space)
     : attachments_(&translations.pool),
       suspects_(&translations.pool),
+      is_displaced_(Machine::current().displaces()),
       translations_(translations),
       space_(space),
       pages_(&translations.pool) {}
@@ -175,12 +177,13 @@ Module* SpaceCode::attach_file(const Region& region) {
   // Translations can reach low memory directly, which is worth having a module for each address there.
   const auto fixed_base = kLowMemory.contains(region.range.start) ? std::optional(region.range.start) : std::nullopt;
   // A module has one base, so a second mapping of the same bytes gets another module.
-  for (uint64_t key = mix64(*identity ^ fixed_base.value_or(0));; key = mix64(key + 1)) {
+  for (uint64_t key = mix64(*identity ^ fixed_base.value_or(0) ^ (is_displaced_ ? 1 : 0));; key = mix64(key + 1)) {
     Module*& module = translations_.file_modules[key];
     if (module == nullptr) {
       module = &translations_.add_module();
       module->size = region.range.size() - kLongestInstruction;
       module->fixed_base = fixed_base;
+      module->is_displaced = is_displaced_;
     }
     if (std::ranges::count(attachments_, module->number, &Attachment::module) == 0) {
       return &attach(region.range.start, *module);
@@ -197,6 +200,7 @@ Module& SpaceCode::window_at(uint64_t address) {
   }
   Module& module = translations_.add_module();
   module.is_changeable = true;
+  module.is_displaced = is_displaced_;
   module.size = kWindowBytes;
   module.fixed_base = base;
   return attach(base, module);

@@ -35,6 +35,12 @@ class SpaceCode {
 
   SpaceCode(Translations& translations, const AddressSpace& space);
 
+  // Tells translated code where the running space's low memory is.
+  void show_displacement() const {
+    if (is_displaced_ && Translations::lookups().addends[0] != low_memory.displacement()) {
+      Translations::writable_lookups().addends[0] = low_memory.displacement();
+    }
+  }
   // Null if the address cannot be run.
   Module* module_at(uint64_t address);
   // For a new block of a changeable module.
@@ -84,6 +90,7 @@ class SpaceCode {
   std::pmr::vector<Attachment> attachments_;
   std::pmr::vector<uint64_t> suspects_;
   uint32_t seed_ = 0;
+  bool is_displaced_;
   Translations& translations_;
   const AddressSpace& space_;
   std::pmr::map<uint64_t, Page> pages_;

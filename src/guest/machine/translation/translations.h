@@ -123,6 +123,7 @@ struct Module {
 
   uint16_t number = 0;
   bool is_changeable = false;
+  bool is_displaced = false;  // It is for spaces whose low memory is, and the others pay nothing for that.
   uint32_t size = 0;
   std::optional<uint64_t> fixed_base;  // If it is the same for all that use it.
   SharedMap<uint64_t, TranslatedBlock*> blocks;
