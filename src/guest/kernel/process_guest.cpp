@@ -135,6 +135,9 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
                   .real_cpu = Duration{machine_.real_cpu_ns()},
                   .warnings = std::move(warnings)};
     kernel.chores.add_to(report.chores);
+    // These depend on the plan too.
+    report.chores["passes_of_the_turn"] = machine_.passes_of_the_turn();
+    report.chores["host_signals"] = machine_.signals;
     loop_.supervisor().add_to(report);
     return report;
   }

@@ -219,10 +219,12 @@ class Machine {
   [[nodiscard]] int64_t real_cpu_ns() const { return ticks_ * kTick.count(); }
   // From the BufferPool. It changes only in take_turns.
   [[nodiscard]] bool may_borrow() const { return hosts_.may_borrow(); }
+  [[nodiscard]] uint64_t passes_of_the_turn() const { return hosts_.passes(); }
   [[nodiscard]] size_t host_process_count() const { return hosts_.child_count(); }
 
   // Only a call's own copies take room for a file's pages and wait for them. A look at its memory must change nothing.
   bool serves_call = false;
+  uint64_t signals = 0;  // That the host has raised in translated code.
 
  private:
   Machine(Slot slot, const Options& options, ClockPage& clock);

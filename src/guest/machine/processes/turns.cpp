@@ -92,6 +92,7 @@ void HostProcesses::give_turn(HostProcess& to) {
   clear_low_addresses();
   holder_->turn.store(0, std::memory_order_relaxed);
   holder_ = &to;
+  ++passes_;
   if (const int core = sched_getcpu(); &to != &worker_ && std::exchange(to.core, core) != core) {
     spawning::share_cores_with(to.pid);
   }

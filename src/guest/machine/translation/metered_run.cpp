@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/telltales/telltale.h"
 #include "guest/machine/telltales/vsyscall.h"
@@ -325,6 +326,7 @@ MeteredRun::Next MeteredRun::on_x87_environment() {
 
 MeteredRun::Next MeteredRun::on_signal() {
   constexpr uint64_t kPageTrap = 14;
+  ++Machine::current().signals;
   CaughtSignal caught = HostCpu::caught();
   const auto code = static_cast<CodeAddress>(registers_.rip);
   const FaultOrigin& origin = translations_->origin_of(code);

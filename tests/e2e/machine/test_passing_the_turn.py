@@ -1,0 +1,108 @@
+"""How often the turn passes between host processes, and that no guest can tell where its processes live."""
+
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+ECHO = Path(__file__).parents[3] / "benchmarks/runtimes/echo.go"
+
+# Each argument is a phase: so many wake-ups, or millions of steps, or wake-ups on a stack that lies in low memory.
+PHASES = r"""
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/resource.h>
+#include <ucontext.h>
+#include <unistd.h>
+
+static volatile unsigned long state[4096];
+static long count;
+
+static void step(long n) { state[n % 4096] = state[(n + 4095) % 4096] * 6364136223846793005 + n; }
+static void wake(void) { for (long n = 0; n < count; ++n) { usleep(100); step(n); } }
+
+int main(int, char** phases) {
+  static char stack[65536];
+  static ucontext_t inner, outer;
+  while (*++phases) {
+    count = atol(*phases + 1);
+    if (**phases == 'w') wake();
+    if (**phases == 'c') for (long n = 0; n < count * 1000000; ++n) step(n);
+    if (**phases == 's') {
+      getcontext(&inner);
+      inner.uc_stack = (stack_t){.ss_sp = stack, .ss_size = sizeof stack};
+      inner.uc_link = &outer;
+      makecontext(&inner, wake, 0);
+      swapcontext(&outer, &inner);
+    }
+  }
+  unsigned long sum = 0;
+  for (int n = 0; n < 4096; ++n) sum = sum * 31 + state[n];
+  struct rusage usage;
+  getrusage(RUSAGE_SELF, &usage);
+  printf("%lu\n%ld %ld\n", sum, usage.ru_maxrss, usage.ru_minflt);
+}
+"""
+
+
+@pytest.fixture
+def phases(tmp_path):
+    subprocess.run(["cc", "-O2", "-no-pie", "-o", tmp_path / "phases", "-xc", "-"], input=PHASES.encode(), check=True)
+    return tmp_path / "phases"
+
+
+def chores(run, name):
+    usage = json.loads((run.dir / "usage.json").read_text())
+    return {guest["name"]: guest["chores"][name] for guest in usage["guests"]}
+
+
+def passes_for(simclock, program, steps, under_a_shell=False, cpu="modelled"):
+    """The result must be Linux's, and the digest that of a guest whose processes never move."""
+    command = ["./phases", *steps.split()]
+    guest = {
+        "run": [{"command": ["sh", "-c", " ".join(command) + "; true"] if under_a_shell else command}],
+        "files": [str(program)],
+    }
+    # It keeps the grants short.
+    neighbour = {"run": f"{program} w1000000", "expect": "running"}
+    moving, apart = (
+        simclock.run(
+            {"duration": "60s", "guests": {"a": guest | {"isolate": each, "cpu": cpu}, "b": neighbour}}, cores=1
+        )
+        for each in (False, True)
+    )
+    assert moving.stdout("a").split()[0] == subprocess.check_output(command, cwd=program.parent, text=True).split()[0]
+    assert moving.summary["digest"] == apart.summary["digest"]
+    return [chores(run, "passes_of_the_turn")["a"] for run in (moving, apart)]
+
+
+def test_default_go_builds_pass_no_turn_and_take_no_signal_for_a_packet(simclock, tmp_path):
+    subprocess.run(["go", "build", "-o", tmp_path / "echo", ECHO], check=True, env=os.environ | {"CGO_ENABLED": "0"})
+
+    def run_for(seconds):
+        server = {"count": 2, "run": f"{tmp_path}/echo", "expect": "running"}
+        client = {"count": 2, "start": "100ms", "run": f"{tmp_path}/echo server{{{{index}}}} 1000 {seconds}"}
+        return simclock.run({"duration": "60s", "guests": {"server": server, "client": client}}, cores=1)
+
+    short, long = run_for(1), run_for(6)
+    assert set(chores(long, "passes_of_the_turn").values()) == {0}
+    more_signals = sum(chores(long, "host_signals").values()) - sum(chores(short, "host_signals").values())
+    assert more_signals < (long.summary["packets"]["sent"] - short.summary["packets"]["sent"]) / 20
+
+
+def test_a_server_under_a_shell_takes_the_shells_place_in_the_worker(simclock, phases):
+    moving, apart = passes_for(simclock, phases, "w15000", under_a_shell=True)
+    assert moving < 10_000 and apart > 30_000
+
+
+def test_a_program_leaves_the_worker_to_compute_and_comes_back_to_serve(simclock, phases):
+    computing = passes_for(simclock, phases, "c100", cpu="free")[0]
+    assert computing > 0
+    assert 1000 < passes_for(simclock, phases, "c100 w10000", cpu="free")[0] - computing < 6000
+
+
+def test_a_program_on_a_stack_in_low_memory_does_not_stay_in_the_worker(simclock, phases):
+    moving, apart = passes_for(simclock, phases, "s6000")
+    assert moving > apart * 3 / 4
