@@ -10,6 +10,7 @@
 #include <sys/eventfd.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/timerfd.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -117,6 +118,97 @@ static void heap_pages(long count) {
   }
 }
 
+// Two large holes, so that wherever the block is put, the highest room for a larger one is elsewhere.
+static void growing_block(long count) {
+  char* holes[2];
+  for (int index = 0; index < 2; ++index) {
+    holes[index] = map_pages(count + 2, PROT_READ);
+  }
+  for (int index = 0; index < 2; ++index) {
+    require(munmap(holes[index] + kPage, (count + 1) * kPage) == 0);
+  }
+  char* pages = map_pages(1, kReadWrite);
+  for (long size = kPage; size <= count * kPage; size += kPage) {
+    pages[size - 1] = 1;
+    pages = mremap(pages, size, size + kPage, MREMAP_MAYMOVE);
+    require(pages != MAP_FAILED);
+  }
+}
+
+static void protections(long count) {
+  char* pages = map_pages(2 * count, PROT_NONE);
+  for (long index = 0; index < 2 * count; ++index) {
+    char* page = pages + 2 * (index * 7919 % count) * kPage;
+    require(mprotect(page, kPage, kReadWrite) == 0);
+    *page = 1;
+    require(mprotect(page, kPage, PROT_READ) == 0);
+  }
+}
+
+// A heap that has given back every other page, and goes on giving back and reusing them.
+static void sparse_heap(long count) {
+  char* pages = map_pages(2 * count, kReadWrite);
+  for (long index = 0; index < 3 * count; ++index) {
+    char* page = pages + 2 * (index * 7919 % count) * kPage;
+    require(madvise(page, kPage, MADV_DONTNEED) == 0);
+    *page = 1;
+  }
+}
+
+static char* map_file(const char* name, long count) {
+  const int file = open(name, O_CREAT | O_RDWR, 0600);
+  require(ftruncate(file, count * kPage) == 0);
+  char* pages = mmap(NULL, count * kPage, kReadWrite, MAP_SHARED, file, 0);
+  require(pages != MAP_FAILED && close(file) == 0);
+  return pages;
+}
+
+static void mapped_files(long count) {
+  for (long index = 0; index < count; ++index) {
+    char* pages = map_file(name_of(index), 2);
+    *pages = 1;
+    require(msync(pages, kPage, MS_SYNC) == 0);
+  }
+}
+
+static void mapped_log(long count) {
+  char* pages = map_file("log", count);
+  for (long index = 0; index < count; ++index) {
+    pages[index * kPage] = 1;
+    require(index % 16 != 0 || msync(pages, count * kPage, MS_SYNC) == 0);
+  }
+}
+
+static void mapped_pages(long count) {
+  char* pages = map_file("table", count);
+  for (long index = 0; index < count; ++index) {
+    ++pages[index * 7919 % count * kPage];
+  }
+}
+
+static void shared_pages(long count) {
+  volatile char* pages = mmap(NULL, count * kPage, kReadWrite, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  for (long index = 0; index < count; ++index) {
+    ++pages[index * 7919 % count * kPage];
+  }
+}
+
+static void synced_files(long count) {
+  for (long index = 0; index < count; ++index) {
+    const int file = creat("new", 0600);
+    require(write(file, block, kPage) == kPage && fsync(file) == 0 && close(file) == 0 &&
+            rename("new", name_of(index)) == 0);
+  }
+}
+
+static void timers(long count) {
+  for (long index = 0; index < count; ++index) {
+    const struct itimerspec every = {{0, 50000000}, {0, 1 + index * 7919 % 50000000}};
+    require(timerfd_settime(timerfd_create(CLOCK_MONOTONIC, 0), 0, &every, NULL) == 0);
+  }
+  usleep(200000);
+}
+
 static pthread_barrier_t barrier;
 
 static void* meet(void* unused) {
@@ -197,10 +289,26 @@ static void acceptors(long count) {
 }
 
 int main(int argc, char** argv) {
-  static const struct Workload kWorkloads[] = {
-      {"files", files},           {"open-files", open_files},   {"file-pages", file_pages},
-      {"locks", locks},           {"descriptors", descriptors}, {"mappings", mappings},
-      {"heap-pages", heap_pages}, {"threads", threads},         {"processes", processes},
-      {"programs", programs},     {"acceptors", acceptors},     {NULL, NULL}};
+  static const struct Workload kWorkloads[] = {{"files", files},
+                                               {"open-files", open_files},
+                                               {"file-pages", file_pages},
+                                               {"locks", locks},
+                                               {"descriptors", descriptors},
+                                               {"mappings", mappings},
+                                               {"heap-pages", heap_pages},
+                                               {"threads", threads},
+                                               {"processes", processes},
+                                               {"programs", programs},
+                                               {"acceptors", acceptors},
+                                               {"growing-block", growing_block},
+                                               {"protections", protections},
+                                               {"sparse-heap", sparse_heap},
+                                               {"mapped-files", mapped_files},
+                                               {"mapped-log", mapped_log},
+                                               {"mapped-pages", mapped_pages},
+                                               {"shared-pages", shared_pages},
+                                               {"synced-files", synced_files},
+                                               {"timers", timers},
+                                               {NULL, NULL}};
   return run_workload(kWorkloads, argc, argv);
 }

@@ -14,9 +14,18 @@ SMALL_COUNTS = {
     "mappings": 3000,
     "heap-pages": 50_000,
     "threads": 2500,
-    "processes": 500,
+    "processes": 400,
     "programs": 200,
     "acceptors": 30,
+    "growing-block": 1000,
+    "protections": 2500,
+    "sparse-heap": 10_000,
+    "mapped-files": 500,
+    "mapped-log": 10_000,
+    "mapped-pages": 10_000,
+    "shared-pages": 10_000,
+    "synced-files": 1000,
+    "timers": 1500,
 }
 FACTOR = 10
 
