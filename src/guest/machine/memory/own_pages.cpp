@@ -1,13 +1,16 @@
 #include "guest/machine/memory/own_pages.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cstdio>
+#include <new>
 #include <span>
 
+#include "base/file_descriptor.h"
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/memory/pagemap_scan.h"
 #include "guest/machine/processes/spawning.h"
@@ -36,17 +39,35 @@ FileDescriptor open_pagemap(int pid) {
   return pagemap;
 }
 
+// Opening takes longer than most questions. Like the descriptors, these are shared by all of a worker's processes.
+struct KeptPagemap {
+  int pid = 0;
+  FileDescriptor file;
+};
+using KeptPagemaps = std::array<KeptPagemap, 16>;
+KeptPagemaps* kept_pagemaps = nullptr;
+
+KeptPagemap& place_for(int pid) {
+  return (*kept_pagemaps)[pid == spawning::worker_pid() ? 0 : 1 + pid % (kept_pagemaps->size() - 1)];
+}
+
 }  // namespace
 
-// Opening takes longer than most questions. Only the worker keeps its own open, as it would inherit its children's.
-OwnPages::OwnPages(int pid, Method method) : can_scan_(method == Method::kBest), pid_(pid) {
-  if (pid == 0 && getpid() == spawning::worker_pid()) {
-    static const FileDescriptor workers = open_pagemap(0);
-    pagemap_ = workers.get();
-  } else {
-    opened_ = open_pagemap(pid);
-    pagemap_ = opened_.get();
+void OwnPages::prepare() { kept_pagemaps = new (host_memory::allocate(sizeof(KeptPagemaps), MAP_SHARED)) KeptPagemaps; }
+
+void OwnPages::forget(int pid) {
+  if (KeptPagemap& kept = place_for(pid); kept.pid == pid) {
+    kept = {};
   }
+}
+
+OwnPages::OwnPages(int pid, Method method) : can_scan_(method == Method::kBest), pid_(pid) {
+  const int named = pid != 0 ? pid : getpid();
+  KeptPagemap& kept = place_for(named);
+  if (kept.pid != named) {
+    kept = {named, open_pagemap(pid)};
+  }
+  pagemap_ = kept.file.get();
 }
 
 void OwnPages::for_each(Range range, const Visit& visit, Backing backing) { list(range, entry_is_own, visit, backing); }

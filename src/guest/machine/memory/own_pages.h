@@ -2,7 +2,6 @@
 
 #include <functional>
 
-#include "base/file_descriptor.h"
 #include "guest/machine/layout.h"
 #include "guest/machine/memory/region_table.h"
 
@@ -19,7 +18,11 @@ class OwnPages {
     return region.is_anonymous() ? Backing::kAnonymous : Backing::kAny;
   }
 
-  // 0 is the calling process.
+  // Once for each worker, and for each of its processes that ends.
+  static void prepare();
+  static void forget(int pid);
+
+  // 0 is the calling process. It is good until one is made for another process.
   explicit OwnPages(int pid = 0, Method method = Method::kBest);
 
   [[nodiscard]] int pagemap() const { return pagemap_; }
@@ -34,7 +37,6 @@ class OwnPages {
   void list(Range range, bool (*wanted)(uint64_t), const Visit& visit, Backing backing);
   void read_entries(Range range, bool (*wanted)(uint64_t entry), const Visit& visit);
 
-  FileDescriptor opened_;
   int pagemap_;
   bool can_scan_;
   int pid_;

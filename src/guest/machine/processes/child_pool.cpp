@@ -7,6 +7,8 @@
 #include <cerrno>
 #include <utility>
 
+#include "guest/machine/memory/own_pages.h"
+
 namespace simclock::machine {
 namespace {
 
@@ -69,6 +71,7 @@ void ChildPool::reap() {
 }
 
 void ChildPool::end(HostProcess& child) {
+  OwnPages::forget(child.pid);
   kill(child.pid, SIGKILL);
   unreaped_.push_back(std::exchange(child.pid, 0));
   child.remnant.reset();

@@ -10,6 +10,7 @@
 #include "guest/machine/address_space.h"
 #include "guest/machine/arena.h"
 #include "guest/machine/memory/host_memory.h"
+#include "guest/machine/memory/own_pages.h"
 #include "guest/machine/memory/snapshot.h"
 #include "guest/machine/processes/rejoining.h"
 #include "guest/machine/processes/spawning.h"
@@ -82,6 +83,7 @@ void HostProcesses::prepare() {
   changes_until_asking = most_mappings_in_worker / 32;
   BufferPool::prepare();
   spawning::prepare();
+  OwnPages::prepare();
   prepare_courier();
 }
 
