@@ -29,6 +29,8 @@ constexpr Duration kMostSettledInAWait = 1ms;
 
 constexpr uint64_t kSmallestWatchedMapping = 64 * machine::kKiB;
 constexpr uint64_t kPagesThatRenewAWatch = 16;
+// A count looks at each run of pages again. Past this many, it must find more to be worth repeating soon.
+constexpr uint64_t kRunsWatchedFreely = 1024;
 constexpr Duration kLongestWatchInterval = 256us;
 // Servers such as Redis ask for their size many times a second.
 // A count holds up every worker that waits for this one, so only growth by this share of the size is news.
@@ -83,7 +85,9 @@ void count_in_new_mappings(PageAccount& account, AddressSpace& memory) {
     memory.count_pages(mapping);
   }
   Duration& interval = account.in_new_mappings.interval;
-  interval = memory.touched.pages_added >= kPagesThatRenewAWatch ? 0ns : std::max<Duration>(4 * interval, 1us);
+  const uint64_t dear_runs = std::max(memory.touched.run_count(), kRunsWatchedFreely) - kRunsWatchedFreely;
+  interval =
+      memory.touched.pages_added >= kPagesThatRenewAWatch + dear_runs ? 0ns : std::max<Duration>(4 * interval, 1us);
   account.in_new_mappings.due = account.ran + interval;
   if (interval > kLongestWatchInterval) {
     account.new_mappings.clear();
