@@ -1,6 +1,8 @@
 #include <signal.h>
 #include <unistd.h>
 
+#include <set>
+
 #include "bare_machine.h"
 
 namespace simclock::machine {
@@ -55,6 +57,46 @@ TEST_F(HostProcessesTest, AGuestThatKeepsForkingMovesOutOfTheWorker) {
   EXPECT_NE(visit(parent, own_pid), getpid());
   EXPECT_EQ(visit(parent, increment_byte, reinterpret_cast<uint64_t>(byte)), 6);
   EXPECT_FALSE(is_mapped(reinterpret_cast<uint64_t>(byte)));
+}
+
+class ForkingTest : public BareMachine {
+ protected:
+  // Gives the pid that the child had.
+  uint64_t fork_and_exit(AddressSpace& parent) {
+    using Held = std::shared_ptr<AddressSpace>;
+    const auto fork_space = [](uint64_t space) {
+      return reinterpret_cast<uint64_t>(new Held(*reinterpret_cast<AddressSpace*>(space)->fork()));
+    };
+    const auto exit = [](uint64_t child) -> uint64_t {
+      delete reinterpret_cast<Held*>(child);
+      return getpid();
+    };
+    const uint64_t child = visit(parent, fork_space, reinterpret_cast<uint64_t>(&parent));
+    return visit(**reinterpret_cast<Held*>(child), exit, child);
+  }
+};
+
+TEST_F(ForkingTest, AGuestThatKeepsForkingNeedsNoNewProcesses) {
+  AddressSpace& parent = *new_space();
+  *map(parent, kMiB) = 1;
+  std::set<uint64_t> pids;
+  for (int count = 0; count < 50; ++count) {
+    pids.insert(fork_and_exit(parent));
+  }
+  EXPECT_LE(pids.size(), 3);
+}
+
+TEST_F(ForkingTest, IdleProcessesEndOnceTheForksHaveLongCeased) {
+  AddressSpace& parent = *new_space();
+  for (int count = 0; count < 5; ++count) {
+    fork_and_exit(parent);
+  }
+  const auto pid = static_cast<pid_t>(fork_and_exit(parent));
+  EXPECT_EQ(kill(pid, 0), 0);
+  for (int grants = 0; grants < 20'000 && kill(pid, 0) == 0; ++grants) {
+    visit(parent, own_pid);
+  }
+  EXPECT_EQ(kill(pid, 0), -1);
 }
 
 // These run a whole worker in a child of the test. Their name puts them first, before this process becomes one.

@@ -139,7 +139,7 @@ void AddressSpace::map_again(uint64_t inode_number) {
 }
 
 void AddressSpace::guard(const Region& region) const {
-  StoreWatch::on_mapped(region);
+  store_watch_.on_mapped(region);
   probes.guard(region, region.range);
   expect_stores(region, region.range);
 }
@@ -250,7 +250,7 @@ void AddressSpace::lend(Range part, PageAccess access) {
   probes.guard(region, part);
 }
 
-void AddressSpace::give_back(Range part) const { StoreWatch::on_mapped(regions_.find(part.start)->over(part)); }
+void AddressSpace::give_back(Range part) const { store_watch_.on_mapped(regions_.find(part.start)->over(part)); }
 
 Status AddressSpace::unmap(uint64_t address, uint64_t length) {
   if (!is_page_aligned(address) || length == 0 || !fits_address_space(address, length)) {
@@ -431,7 +431,7 @@ Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
   child->regions_ = regions_;
   child->lock_all(MemoryLock::kNone);
   give_own_page_tables(child->regions_);
-  child->store_watch_ = store_watch_;
+  child->store_watch_.inherit(store_watch_);
   child->largest_commitment = largest_commitment;
   count_pages();
   touched.share_with(child->touched);
@@ -446,6 +446,7 @@ Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
     // It cannot wait for the child's first turn, which a checkpoint may bring forward.
     if (region.omitted_on_fork) {
       child->regions_.erase(region.range);
+      child->store_watch_.on_unmapped(region.range);
       child->omitted_.push_back(region.range);
     }
   }
@@ -458,7 +459,7 @@ void AddressSpace::finish_fork() {
     if (region.wiped_on_fork) {
       madvise(region.range.data(), region.range.size(), MADV_DONTNEED);
     } else if (region.shared && region.file->is_in_memory()) {
-      StoreWatch::on_mapped(region);
+      store_watch_.on_mapped(region);
     }
   }
   for (const Range range : std::exchange(omitted_, {})) {
@@ -507,6 +508,7 @@ void AddressSpace::remove(Range range) {
     release_pages(range);
     SpaceCode::forget(*this, range);
     host_memory::unmap(range);
+    store_watch_.on_unmapped(range);
     regions_.erase(range);
     note_more_regions();
   }

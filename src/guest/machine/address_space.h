@@ -195,6 +195,7 @@ class AddressSpace {
   void finish_fork();
   // The one at the start of the range, as far as Linux would have it as one mapping.
   [[nodiscard]] Range extent_of_mapping(Range range) const;
+  [[nodiscard]] Result<uint64_t> place_moved(const RemapRequest& request) const;
   void move_pages(const Region& source, Range moved, uint64_t to);
   Result<uint64_t> move_mapping(const Region& source, const RemapRequest& request);
 
@@ -205,7 +206,7 @@ class AddressSpace {
   std::vector<Range> omitted_;  // By its fork. The host has them until `finish_fork`.
   Lineage lineage_;
   int64_t faults_at_last_count_ = kUnknownFaults;  // Those of its host process.
-  StoreWatch store_watch_;
+  mutable StoreWatch store_watch_;                 // It only follows what the host has open.
 };
 
 }  // namespace simclock::machine

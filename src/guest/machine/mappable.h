@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "guest/machine/layout.h"
 
 namespace simclock::machine {
 
@@ -32,10 +33,10 @@ class Mappable {
   [[nodiscard]] virtual bool is_in_memory() const { return false; }
 
   // While the first holds, a program may use only the bytes for which the second does. When that ceases for any, it
-  // must raise the third, which all of a guest's mappables share, and call Machine::watch_stores_again.
+  // must call Machine::watch_loads_again. The third gives those of its bytes that are in these pages of the cache.
   [[nodiscard]] virtual bool watches_loads() const { return false; }
   [[nodiscard]] virtual bool is_at_hand(uint64_t /*offset*/, uint64_t /*length*/) const { return true; }
-  [[nodiscard]] virtual uint64_t losses() const { return 0; }
+  [[nodiscard]] virtual Range offsets_of_cached(Range /*pages*/) const { return {}; }
   // For a call that uses whole pages which may not be at hand: how many of the bytes the disk gives before it fails,
   // and when it has answered.
   struct Fetched {

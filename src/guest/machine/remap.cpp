@@ -84,8 +84,8 @@ void AddressSpace::move_pages(const Region& source, Range moved, uint64_t to) {
   } else {
     const Range arrived{to, to + moved.size()};
     host_memory::move(moved, to);
-    // It may have been several regions, of which only some were closed to loads.
-    if (source.file && source.file->watches_loads()) {
+    // It may have been several regions, of which only some were closed to loads. And the watch goes by address.
+    if (source.file && (source.file->watches_loads() || source.file->watches_stores())) {
       host_memory::protect(arrived, source.protection);
       guard(regions_.find(to)->over(arrived));
     }
@@ -93,9 +93,17 @@ void AddressSpace::move_pages(const Region& source, Range moved, uint64_t to) {
   touched.move(moved, to);
 }
 
+// At the top of a gap, a mapping that grows would have to move again each time. So it gets room to double.
+Result<uint64_t> AddressSpace::place_moved(const RemapRequest& request) const {
+  if ((request.flags & MREMAP_FIXED) != 0) {
+    return place(request.new_address, request.new_length, MAP_FIXED);
+  }
+  const bool creeps = request.old_length < request.new_length && request.new_length < 2 * request.old_length;
+  return place(creeps ? find_room(2 * request.new_length, 0).value_or(0) : 0, request.new_length, 0);
+}
+
 Result<uint64_t> AddressSpace::move_mapping(const Region& source, const RemapRequest& request) {
-  const bool fixed = (request.flags & MREMAP_FIXED) != 0;
-  const uint64_t start = TRY(place(fixed ? request.new_address : 0, request.new_length, fixed ? MAP_FIXED : 0));
+  const uint64_t start = TRY(place_moved(request));
   Region target = source;
   target.range = {start, start + request.new_length};
   if (!target.range.within(source.range).empty()) {

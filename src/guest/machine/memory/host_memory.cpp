@@ -41,6 +41,10 @@ namespace {
 int shared_file = -1;
 constexpr uint64_t kSharedFileBytes = (guest::kSlotCount + 1) * kArenaBytes;
 
+// Counting them takes up to 30 ms, so between counts each change is taken to add two.
+size_t most_mappings_now = 0;
+void note_change() { most_mappings_now += 2; }
+
 off_t file_offset(uint64_t arena_address) {
   if (kPackedArenas.contains(arena_address)) {
     return static_cast<off_t>(kHugePageSize + arena_address - kPackedArenas.start);
@@ -89,6 +93,7 @@ void write_vdso() {
 }
 
 void map_or_fail(Range range, int protection, int flags, int descriptor, uint64_t offset) {
+  note_change();
   if (mmap(range.data(), range.size(), protection, flags | MAP_FIXED | MAP_NORESERVE, descriptor,
            static_cast<off_t>(offset)) == MAP_FAILED) {
     fail_on_host(errno == EPERM ? "map a guest's file (is its folder mounted noexec?)" : "map a guest's memory");
@@ -174,12 +179,14 @@ Status map(const Region& region) {
 }
 
 void unmap(Range range) {
+  note_change();
   if (munmap(range.data(), range.size()) != 0) {
     fail_on_host("unmap a guest's memory");
   }
 }
 
 void protect(Range range, int protection) {
+  note_change();
   if (mprotect(range.data(), range.size(), host_protection(protection)) != 0) {
     fail_on_host("protect a guest's memory");
   }
@@ -187,6 +194,8 @@ void protect(Range range, int protection) {
 
 void move(Range from, uint64_t to) {
   WriteWatch::stop(from);
+  note_change();
+  note_change();
   if (mremap(from.data(), from.size(), from.size(), MREMAP_MAYMOVE | MREMAP_FIXED, host_pointer(to)) != MAP_FAILED) {
     return;
   }
@@ -212,13 +221,19 @@ size_t count_mappings() {
   if (!maps) {
     fail_on_host("list the worker's mappings");
   }
-  return std::count(std::istreambuf_iterator<char>(maps), {}, '\n');
+  return most_mappings_now = std::count(std::istreambuf_iterator<char>(maps), {}, '\n');
 }
 
 size_t mapping_limit() {
   size_t limit = 65530;
   std::ifstream("/proc/sys/vm/max_map_count") >> limit;
   return limit;
+}
+
+// The last eighth is for those that are made elsewhere.
+bool has_room_for_mappings(size_t more) {
+  static const size_t most = mapping_limit() / 8 * 7;
+  return most_mappings_now + more <= most || count_mappings() + more <= most;
 }
 
 void check_bus_error(const Region* region, uint64_t address) {

@@ -47,6 +47,7 @@ uint64_t guests_address(uint64_t address);
 // How many mappings this process has, and may have.
 size_t count_mappings();
 size_t mapping_limit();
+bool has_room_for_mappings(size_t more);
 
 // For a SIGBUS. Past the end of a file it is the guest's own; anywhere else the host's disk has failed it.
 void check_bus_error(const Region* region, uint64_t address);

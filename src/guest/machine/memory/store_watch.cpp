@@ -3,6 +3,8 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <boost/icl/interval_set.hpp>
+#include <boost/icl/right_open_interval.hpp>
 #include <utility>
 
 #include "guest/machine/memory/host_memory.h"
@@ -17,11 +19,6 @@ constexpr size_t kOpeningsForEachDoubling = 128;
 constexpr size_t kMostDoublings = 20;
 // Pages that are ready may lie apart, and then no stretch can grow. The host always has room for this many.
 constexpr size_t kSafeOpenings = 4096;
-constexpr size_t kMostOpenings = 1 << 20;
-
-bool host_has_room_for_more() {
-  return host_memory::count_mappings() + 2 * kSafeOpenings <= host_memory::mapping_limit() / 8 * 7;
-}
 
 bool may_be_watched(const Region& region, PageAccess access) {
   if (access == PageAccess::kStore && region.shared) {
@@ -46,12 +43,45 @@ int without_stores(const Region& region) { return PROT_READ | (region.protection
 
 bool reaches_file(const Region& region, PageAccess access) { return region.shared && access == PageAccess::kStore; }
 
+// A page in memory is never clean, so it need not fault again for its first store, unless that may change code.
+bool is_ready_for_both_alike(const Region& region) {
+  return region.stores_to_file() && region.file->is_in_memory() && !region.file->is_translated();
+}
+
 bool is_ready(const Region& region, Range part, PageAccess access) {
   return (!reaches_file(region, access) || region.file->is_ready_for_stores(region.over(part).offset, part.size())) &&
          is_at_hand(region, part);
 }
 
 }  // namespace
+
+struct StoreWatch::Openings {
+  using Addresses = boost::icl::interval_set<uint64_t, std::less, boost::icl::right_open_interval<uint64_t>>;
+
+  [[nodiscard]] size_t count() const { return all.iterative_size() + for_this_round.iterative_size(); }
+
+  Addresses all;
+  Addresses for_this_round;  // To stores.
+  size_t made_in_this_round = 0;
+  size_t allowed = kSafeOpenings;  // Until the host is asked again.
+};
+
+StoreWatch::StoreWatch() = default;
+StoreWatch::~StoreWatch() = default;
+
+void StoreWatch::inherit(const StoreWatch& parent) {
+  round_ = parent.round_;
+  losses_seen_ = parent.losses_seen_;
+  if (parent.openings_) {
+    openings() = *parent.openings_;
+  }
+}
+
+StoreWatch::Openings& StoreWatch::openings() {
+  return *(openings_ ? openings_ : openings_ = std::make_unique<Openings>());
+}
+
+size_t StoreWatch::host_mappings() const { return openings_ ? 2 * openings_->count() : 0; }
 
 // The host reads code with no regard for faults.
 bool StoreWatch::watches_loads(const Region& region) {
@@ -62,7 +92,15 @@ bool StoreWatch::watches_stores(const Region& region) {
   return region.stores_to_file() && region.file->watches_stores();
 }
 
+void StoreWatch::on_unmapped(Range range) {
+  if (openings_) {
+    openings_->all.subtract({range.start, range.end});
+    openings_->for_this_round.subtract({range.start, range.end});
+  }
+}
+
 void StoreWatch::on_mapped(const Region& region) {
+  on_unmapped(region.range);
   if (watches_loads(region)) {
     host_memory::protect(region.range, PROT_NONE);
   } else if (watches_stores(region)) {
@@ -79,17 +117,26 @@ Range StoreWatch::on_fault(const RegionTable& regions, const Region& region, uin
     return {};
   }
   note_opening(regions);
+  const bool opens_to_both = is_ready_for_both_alike(region);
   const auto grown = [](uint64_t first, size_t opened) {
     return first << std::min(opened / kOpeningsForEachDoubling, kMostDoublings);
   };
-  uint64_t size = reaches_file(region, access) ? grown(kFirstStretch, opened_to_stores_.size())
-                                               : grown(kFirstStretchOfLoads, opened_to_loads_);
+  const uint64_t most = reaches_file(region, access) && !opens_to_both
+                            ? grown(kFirstStretch, openings().made_in_this_round)
+                            : grown(kFirstStretchOfLoads, openings().count());
   // A private mapping's own page needs nothing of the file.
-  while (size > kPageSize && !is_ready(region, stretch_round(region, address, size), access)) {
-    size /= 2;
+  uint64_t size = kPageSize;
+  while (size < most && is_ready(region, stretch_round(region, address, 2 * size), access)) {
+    size *= 2;
   }
   const Range part = stretch_round(region, address, size);
-  let_through(region, part, access);
+  if (opens_to_both) {
+    region.file->before_store(region.over(part).offset, part.size());
+    host_memory::protect(part, region.protection);
+    openings().all.add({part.start, part.end});
+  } else {
+    let_through(region, part, access);
+  }
   return part;
 }
 
@@ -98,70 +145,82 @@ void StoreWatch::let_through(const Region& region, Range part, PageAccess access
     return open(region, part);
   }
   host_memory::protect(part, region.shared ? without_stores(region) : region.protection);
-  ++opened_to_loads_;
+  openings().all.add({part.start, part.end});
+  openings().for_this_round.subtract({part.start, part.end});
+}
+
+void StoreWatch::open(const Region& region, Range part) {
+  region.file->before_store(region.over(part).offset, part.size());
+  host_memory::protect(part, region.protection);
+  openings().all.add({part.start, part.end});
+  openings().for_this_round.add({part.start, part.end});
+  ++openings().made_in_this_round;
 }
 
 void StoreWatch::note_opening(const RegionTable& regions) {
-  const size_t openings = opened_to_stores_.size() + opened_to_loads_;
-  if (openings < std::max(allowed_openings_, kSafeOpenings)) {
+  if (openings().count() < openings().allowed) {
     return;
   }
-  if (openings < kMostOpenings && host_has_room_for_more()) {
-    allowed_openings_ = openings + kSafeOpenings;
+  if (host_memory::has_room_for_mappings(2 * kSafeOpenings)) {
+    openings().allowed = openings().count() + kSafeOpenings;
   } else {
     close_all(regions);
   }
 }
 
 void StoreWatch::make_way(const RegionTable& regions) {
-  if (allowed_openings_ > 0 && regions.size() + host_mappings() > kMaxRegions) {
+  if (openings_ && openings_->allowed > kSafeOpenings && regions.size() + host_mappings() > kMaxRegions) {
     close_all(regions);
   }
 }
 
 void StoreWatch::close_all(const RegionTable& regions) {
-  if (host_mappings() > 0) {
-    std::ranges::for_each(regions.all(), on_mapped);
+  if (std::exchange(openings_, nullptr)) {
+    std::ranges::for_each(regions.all(), [this](const Region& region) { on_mapped(region); });
   }
-  opened_to_stores_.clear();
-  opened_to_loads_ = allowed_openings_ = 0;
 }
 
 // To close all of a large mapping to loads at each sync would take the host far longer than the sync.
-void StoreWatch::close_to_stores(const Region& region) const {
-  if (!watches_loads(region)) {
-    return on_mapped(region);
-  }
-  for (const Range offsets : opened_to_stores_) {
-    if (const Range part = region.addresses_of(offsets); !part.empty()) {
-      host_memory::protect(part, is_at_hand(region, part) ? PROT_READ : PROT_NONE);
+void StoreWatch::close_to_stores(const RegionTable& regions) {
+  openings_->made_in_this_round = 0;
+  for (const auto& run : std::exchange(openings_->for_this_round, {})) {
+    for (const Region& region : regions.overlapping({run.lower(), run.upper()})) {
+      if (const Range part = region.range.within({run.lower(), run.upper()}); is_at_hand(region, part)) {
+        host_memory::protect(part, without_stores(region));
+      } else {
+        on_mapped(region.over(part));
+      }
     }
   }
 }
 
-void StoreWatch::open(const Region& region, Range part) {
-  region.file->before_store(region.over(part).offset, part.size());
-  host_memory::protect(part, region.protection);
-  opened_to_stores_.push_back(region.offsets_of(part));
+void StoreWatch::close_lost_pages(const Region& region, uint64_t first_loss, const LostPages& lost) {
+  for (uint64_t loss = first_loss; loss < lost.count; ++loss) {
+    const Range part = region.addresses_of(region.file->offsets_of_cached(lost.latest[loss % lost.latest.size()]));
+    if (!part.empty()) {
+      on_mapped(region.over(part));
+    }
+  }
 }
 
-void StoreWatch::catch_up(const RegionTable& regions, uint64_t round) {
+void StoreWatch::catch_up(const RegionTable& regions, uint64_t round, const LostPages& lost) {
   if (std::exchange(round_, round) == round) {
     return;
   }
-  const uint64_t losses_seen = losses_seen_;
+  const uint64_t first_loss = std::exchange(losses_seen_, lost.count);
+  if (!openings_ || lost.count - first_loss > lost.latest.size()) {
+    return close_all(regions);
+  }
+  close_to_stores(regions);
+  if (first_loss == lost.count) {
+    return;
+  }
   for (const Region& region : regions.all()) {
     if (watches_loads(region)) {
-      losses_seen_ = region.file->losses();
-    }
-    if (region.stores_to_file() && !opened_to_stores_.empty()) {
-      close_to_stores(region);
+      close_lost_pages(region, first_loss, lost);
     }
   }
-  opened_to_loads_ += std::exchange(opened_to_stores_, {}).size();
-  if (losses_seen_ != losses_seen) {
-    close_all(regions);
-  }
+  note_opening(regions);  // Each may have split one.
 }
 
 }  // namespace simclock::machine

@@ -226,6 +226,10 @@ void HostProcesses::copy_workers_space(HostProcess& to) {
   Courier courier(*this, to);
   save_private_pages(*worker_.space, nullptr, courier);
   courier.send();
+  // The copy was guarded in the original's name, so that one's record says that nothing is open.
+  for (const Region& region : worker_.space->regions().all()) {
+    worker_.space->store_watch_.on_mapped(region);
+  }
 }
 
 void HostProcesses::copy_childs_space(HostProcess& from) {

@@ -59,7 +59,7 @@ size_t count_host_mappings() {
 
 // A change adds at most two, so those since the last time take no more than a part of the room that is kept spare.
 void ask_host_if_due() {
-  if (changes_since_asking > most_mappings_in_worker / 32) {
+  if (changes_since_asking > most_mappings_in_worker / 32 && is_crowded_with(2 * changes_since_asking)) {
     const size_t count = count_host_mappings();
     unjoined_mappings = count - std::min(count, mappings_in_worker);
   }
@@ -174,6 +174,11 @@ void HostProcesses::note_more_mappings() {
 void HostProcesses::watch_stores_again() {
   ++store_watch_round_;
   catch_up_store_watch();
+}
+
+void HostProcesses::watch_loads_again(std::optional<Range> pages) {
+  pages ? lost_pages_.add(*pages) : lost_pages_.add_any();
+  watch_stores_again();
 }
 
 void HostProcesses::forget_changed_code(uint64_t inode_number, Range part) const {
@@ -365,7 +370,7 @@ void HostProcesses::tidy() {
 // A space that lacks the turn stores nothing, so it can wait until it is about to run.
 void HostProcesses::catch_up_store_watch() const {
   if (AddressSpace* space = holder_->space; space != nullptr && store_watch_round_ > 0) {
-    space->store_watch_.catch_up(space->regions(), store_watch_round_);
+    space->store_watch_.catch_up(space->regions(), store_watch_round_, lost_pages_);
   }
 }
 

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
 #include "guest/machine/layout.h"
+#include "guest/machine/memory/store_watch.h"
 #include "guest/machine/processes/child_pool.h"
 #include "guest/machine/processes/residence.h"
 
@@ -53,6 +55,7 @@ class HostProcesses {
   void note_reach() const;
   void note_more_mappings();
   void watch_stores_again();
+  void watch_loads_again(std::optional<Range> pages);
   // For that part of a file, and for all its private mappings.
   void forget_changed_code(uint64_t inode_number, Range part) const;
   [[nodiscard]] std::vector<AddressSpace*> spaces() const;
@@ -167,6 +170,7 @@ class HostProcesses {
   size_t share_of_idle_ = 0;
   uint32_t quick_forks_ = 0;
   size_t counted_mappings_ = 0;
+  LostPages lost_pages_;
 };
 
 }  // namespace simclock::machine

@@ -78,8 +78,7 @@ Disk::Disk(Kernel& kernel)
       on_loss_of_failed(pages);
     }
     if (!mapped.first_in(pages).empty()) {
-      ++losses_of_mapped;
-      kernel_.machine().watch_stores_again();
+      kernel_.machine().watch_loads_again(machine::Range{pages.first, pages.end});
     }
   };
   cache.find_locks = [this] { show_locks(kernel_, cache); };

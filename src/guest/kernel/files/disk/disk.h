@@ -73,7 +73,6 @@ class Disk final : private Timer {
   WriteFailures failures_to_tell;
   std::function<void(Pages)> on_loss_of_failed;  // Some of them may have left the cache. It may not change that.
   PageSet mapped;                                // Of files whose mappings wait for their pages.
-  uint64_t losses_of_mapped = 0;
   PageSet open_to_stores;  // Dirty pages that have had a store since a sync of them last began. Stores reach no others.
   uint64_t released_pages = 0;  // Allocated to deleted files, which a power loss may yet bring back.
 

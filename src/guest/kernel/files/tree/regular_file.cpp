@@ -148,7 +148,11 @@ class RegularFile::Mapping final : public machine::Mappable {
         file_->takes_room_in_memory() || (!file_->takes_room && mapped_in && !mapped_in->is_thinned());
     return (!mapped_in || mapped_in->contains(pages)) && (!sees_holes || file_->pages_in_memory().contains(pages));
   }
-  [[nodiscard]] uint64_t losses() const override { return file_->volume().disk().losses_of_mapped; }
+  [[nodiscard]] machine::Range offsets_of_cached(machine::Range pages) const override {
+    const Pages own = reads ? file_->pages()->all().within({pages.start, pages.end}) : Pages{};
+    return own.empty() ? machine::Range{}
+                       : machine::Range{file_->pages()->offset_of(own.first), file_->pages()->offset_of(own.end)};
+  }
   Fetched fetch(uint64_t offset, uint64_t length) override {
     return reads ? reads->fetch(offset, length) : Fetched{length};
   }
@@ -504,8 +508,7 @@ void RegularFile::discard(uint64_t offset, uint64_t length) {
     free_pages(volume(), [&] { own->discard(own->covered_by(offset, length)); });
   }
   if (has_pages_in_memory() && mappings_ > 0) {
-    ++volume().disk().losses_of_mapped;
-    volume().kernel().machine().watch_stores_again();
+    volume().kernel().machine().watch_loads_again();
   }
   charge_for_freeing(volume(), in_memory - pages_to_free());
   watch_stores_again();
