@@ -68,6 +68,26 @@ TEST(StageQueue, DrawingAheadChangesNoOrder) {
   EXPECT_GT(drawn, packets.size() / 4);
 }
 
+// As when some have been drawn ahead of their turn.
+TEST(EventQueue, TakesEventsThatAreEarlierThanOneAlreadyGiven) {
+  Random random(3, "events");
+  std::deque<network::Transit> packets;
+  std::set<decltype(rank_of({}))> expected;
+  EventQueue queue;
+  for (int step = 0; step < 50'000; ++step) {
+    if (expected.size() < 2 * EventQueue::kCrowd || random.chance(0.5)) {
+      packets.push_back({.departed = kStart + Duration{packets.size()}});
+      const PortEvent event{.due = kStart - 1ms + Duration{40 * step + random.below(50'000)},
+                            .packet = &packets.back()};
+      queue.push(event);
+      expected.insert(rank_of(event));
+    } else {
+      ASSERT_EQ(queue.next_due(), std::get<0>(*expected.begin()));
+      ASSERT_EQ(rank_of(queue.pop()), expected.extract(expected.begin()).value());
+    }
+  }
+}
+
 TEST(EventQueue, KeepsLittleInTheHeapOfWhatComesInOrder) {
   constexpr size_t kLinks = 10;
   std::vector<network::Transit> packets(10'000);
@@ -75,7 +95,7 @@ TEST(EventQueue, KeepsLittleInTheHeapOfWhatComesInOrder) {
   for (size_t index = 0; index < packets.size(); ++index) {
     queue.push({.due = kStart + Duration{index % (packets.size() / kLinks)}, .packet = &packets[index]});
   }
-  EXPECT_LE(queue.line_count(), EventQueue::kCrowd + kLinks);
+  EXPECT_LE(queue.heap_size(), EventQueue::kCrowd);
 }
 
 }  // namespace

@@ -121,7 +121,7 @@ void Forwarder::choose_routes(Transit& packet, GuestId destination) {
 
 void Forwarder::set_off() {
   for (size_t next = 0; next < launched_.size(); ++next) {
-    if (next % kBatch == 0 && !queue_of(Stage::kOutbound).is_crowded()) {
+    if (next % kBatch == 0 && !queue_of(Stage::kOutbound).is_dense()) {
       fetch_ways(Stage::kOutbound, std::span(launched_).subspan(next, std::min(kBatch, launched_.size() - next)));
     }
     OwnedTransit packet(launched_[next].packet);
@@ -183,7 +183,7 @@ void Forwarder::run_due(Stage stage, Instant until, Instant draw_until) {
   const size_t lead = stage == Stage::kInbound ? kInboundLead : 0;
   for (;;) {
     // A crowd keeps its ports warm, unless it is all the packets in a mesh.
-    if (queue.drawn() <= lead && (!queue.is_crowded() || (stage == Stage::kShared && has_cold_ports(stage)))) {
+    if (queue.drawn() <= lead && (!queue.is_dense() || (stage == Stage::kShared && has_cold_ports(stage)))) {
       draw(stage, draw_until);
     }
     if (queue.next_due() >= until) {

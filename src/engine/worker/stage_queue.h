@@ -19,7 +19,7 @@ class StageQueue {
   [[nodiscard]] Instant next_due() const {
     return std::min(first_ < end_ ? drawn_[first_].due : kNever, waiting_.next_due());
   }
-  [[nodiscard]] bool is_crowded() const { return waiting_.is_crowded(); }
+  [[nodiscard]] bool is_dense() const { return waiting_.is_dense(); }
   [[nodiscard]] size_t drawn() const { return end_ - first_; }
 
   void push(const PortEvent& event) { waiting_.push(event); }
