@@ -22,6 +22,9 @@ class Footprint {
       stretches_[count_++] = address << kSizeBits | std::min(bytes, kLargestStretch);
     }
   }
+  void add_between(const void* start, const void* end) {
+    add(start, static_cast<const char*>(end) - static_cast<const char*>(start));
+  }
   template <class T>
   void add(const T& object) {
     add(&object, sizeof object);

@@ -31,4 +31,10 @@ void HugePages::discard_page_at(size_t offset) const { madvise(&bytes_[offset], 
 
 HugePages::~HugePages() { munmap(mapping_.data(), mapping_.size()); }
 
+std::pmr::memory_resource& hot_memory() {
+  thread_local const HugePages pages{size_t{4} << 30};  // Beyond these, it goes on in the heap.
+  thread_local std::pmr::monotonic_buffer_resource memory{pages.bytes().data(), pages.bytes().size()};
+  return memory;
+}
+
 }  // namespace simclock

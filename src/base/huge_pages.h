@@ -1,5 +1,8 @@
 #pragma once
 
+#include <memory_resource>
+#include <vector>
+
 #include "base/bytes.h"
 
 namespace simclock {
@@ -23,6 +26,15 @@ class HugePages {
  private:
   MutableByteView mapping_;
   MutableByteView bytes_;
+};
+
+// The thread's huge pages for what each packet touches, where nearly every miss would otherwise begin with a page walk.
+// Nothing is given back before the thread ends.
+std::pmr::memory_resource& hot_memory();
+
+template <class T>
+struct HotTable : std::pmr::vector<T> {
+  HotTable() : std::pmr::vector<T>(&hot_memory()) {}
 };
 
 }  // namespace simclock

@@ -53,32 +53,23 @@ void Port::Extras::hear_cues(Instant sent) {
   }
 }
 
-void Port::Extras::forget_started(Instant now) {
-  for (; !waiting.empty() && waiting.front().first <= now; waiting.pop_front()) {
-    waiting_bytes -= waiting.front().second;
-  }
-}
-
-void Port::Extras::add_waiting(Instant starts, uint32_t size) {
-  waiting.emplace_back(starts, size);
-  waiting_bytes += size;
-}
-
 [[gnu::always_inline]] inline Fate Port::join(Instant now, size_t size, uint64_t& backlog) {
   Extras& queue = *extras_;
   const Instant start = std::max(now, busy_until_);
-  follow_changes(now, start);
+  if (!is_plain()) {
+    follow_changes(now, start);
+  }
   if (spec().down) {
     return Fate::kLinkDown;
   }
-  queue.forget_started(now);
+  queue.waiting.forget_started(now);
   const bool waits = start > now;
   if (waits && backlog_in(spec().queue) + (spec().queue.in_packets ? 1 : size) > spec().queue.amount) {
     return Fate::kQueueFull;
   }
   backlog = spec().ecn ? backlog_in(*spec().ecn) : 0;
   if (waits) {
-    queue.add_waiting(start, size);
+    queue.waiting.add(start, size);
   }
   busy_until_ = start + link_time(spec().bandwidth, size);
   return Fate::kDelivered;
@@ -116,19 +107,21 @@ void Port::draw_stretch(Extras& queue) {
 }
 
 Port::Outcome Port::send_slowly(Instant now, Instant sent, MutableByteView packet, Extras& queue) {
-  queue.hear_cues(sent);
-  if (queue.background) {
-    draw_background(now, queue);
+  if (!is_plain()) {
+    queue.hear_cues(sent);
+    if (queue.background) {
+      draw_background(now, queue);
+    }
   }
   uint64_t backlog = 0;
   if (const Fate fate = join(now, packet.size(), backlog); fate != Fate::kDelivered) {
-    return {.fate = fate, .queued_bytes = fate == Fate::kQueueFull ? static_cast<uint32_t>(queue.waiting_bytes) : 0};
+    return {.fate = fate, .queued_bytes = fate == Fate::kQueueFull ? static_cast<uint32_t>(queue.waiting.bytes()) : 0};
   }
   if (spec().ecn && backlog >= spec().ecn->amount) {
     mark_congestion(packet);
   }
   Outcome outcome = propagate(busy_until_);
-  outcome.queued_bytes = static_cast<uint32_t>(queue.waiting_bytes);
+  outcome.queued_bytes = static_cast<uint32_t>(queue.waiting.bytes());
   if (spec().reorder > 0 && queue.random.chance(spec().reorder)) {
     outcome.arrival += Duration{queue.random.below(spec().reorder_delay.count() + 1)};
   }
@@ -137,14 +130,16 @@ Port::Outcome Port::send_slowly(Instant now, Instant sent, MutableByteView packe
 }
 
 Port::Outcome Port::carry_slowly(Instant sent, Instant departed, size_t size, Extras& queue) {
-  follow_changes(sent, departed);
-  queue.forget_started(sent);
+  if (!is_plain()) {
+    follow_changes(sent, departed);
+  }
+  queue.waiting.forget_started(sent);
   if (busy_until_ > sent) {
-    queue.add_waiting(busy_until_, size);
+    queue.waiting.add(busy_until_, size);
   }
   busy_until_ = departed;
   Outcome outcome = spec().down ? Outcome{.fate = Fate::kLinkDown} : propagate(departed);
-  outcome.queued_bytes = static_cast<uint32_t>(queue.waiting_bytes);
+  outcome.queued_bytes = static_cast<uint32_t>(queue.waiting.bytes());
   return outcome;
 }
 
@@ -177,7 +172,7 @@ void Port::follow_changes(Instant joined, Instant starts) {
 }
 
 uint64_t Port::backlog_in(const scenario::QueueSize& unit) const {
-  return unit.in_packets ? extras_->waiting.size() : extras_->waiting_bytes;
+  return unit.in_packets ? extras_->waiting.packets() : extras_->waiting.bytes();
 }
 
 Port::Extras& Port::extras(const LinkHistory& history, PortId id) {
@@ -194,7 +189,10 @@ PortState Port::save(PortId id) const {
     state.background_until = extras_->background ? extras_->background->drawn_until : kStart;
     state.heard_until = extras_->cued ? extras_->cued->heard_until() : kStart;
     state.last_arrival = extras_->last_arrival;
-    state.waiting.assign(extras_->waiting.begin(), extras_->waiting.end());
+    extras_->waiting.visit([&](Instant starts, uint32_t size) {
+      state.waiting.emplace_back(starts, size);
+      return true;
+    });
     state.random = std::bit_cast<decltype(state.random)>(extras_->random);
   }
   return state;
@@ -211,7 +209,7 @@ void Port::restore(const PortState& state, const LinkHistory& history) {
   }
   extras_->random = std::bit_cast<Random>(state.random);
   for (const auto& [starts, size] : state.waiting) {
-    extras_->add_waiting(starts, size);
+    extras_->waiting.add(starts, size);
   }
 }
 

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <span>
 #include <vector>
 
+#include "base/backlog.h"
 #include "base/random.h"
 #include "network/cued_links.h"
 #include "network/link_history.h"
@@ -76,11 +76,11 @@ class Port {
  private:
   // Most ports never need any of this.
   struct Extras {
-    std::deque<std::pair<Instant, uint32_t>> waiting;  // When each starts to be sent, and its size.
-    uint64_t waiting_bytes = 0;
+    const scenario::LinkSpec* spec = nullptr;
+    Backlog waiting;
+    // A plain port reads none of the rest.
     Instant last_arrival;
     Random random;
-    const scenario::LinkSpec* spec = nullptr;
     std::span<const scenario::LinkChange> changes;  // Still to come.
     const scenario::Network* network = nullptr;
     PortId id = 0;
@@ -89,8 +89,6 @@ class Port {
     std::unique_ptr<CuedLink> cued;
 
     void hear_cues(Instant sent);
-    void forget_started(Instant now);
-    void add_waiting(Instant starts, uint32_t size);
   };
 
   // Always up and the same, with no loss, no jitter and no marking of an empty queue; and its figures fit here, so that

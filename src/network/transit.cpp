@@ -17,8 +17,6 @@ constexpr size_t lines_for(size_t stored_size) { return (stored_size + kCacheLin
 
 // Unlike malloc, it touches no neighbouring block, and hands out first whatever is likeliest to be in the cache.
 struct Pool {
-  HugePages pages{size_t{4} << 30};  // Beyond these, it goes on in the heap.
-  std::pmr::monotonic_buffer_resource memory{pages.bytes().data(), pages.bytes().size()};
   std::array<std::vector<void*>, lines_for(sizeof(Transit) + kLargestMtu) + 1> spare;
 };
 thread_local Pool pool;
@@ -27,7 +25,7 @@ OwnedTransit take_block(const Transit& header, size_t bytes) {
   const size_t lines = lines_for(sizeof header + bytes);
   auto& spare = pool.spare[lines];
   if (spare.empty()) {
-    spare.push_back(pool.memory.allocate(lines * kCacheLine, kCacheLine));
+    spare.push_back(hot_memory().allocate(lines * kCacheLine, kCacheLine));
   }
   OwnedTransit transit(new (spare.back()) Transit(header));
   spare.pop_back();

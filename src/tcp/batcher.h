@@ -38,6 +38,11 @@ class Batcher {
   // True if the burst ended to wait for a wider congestion window.
   bool end_burst(bool is_refused);
 
+  void prefetch_blocks() const {
+    if (later_) {
+      prefetch(*later_);
+    }
+  }
   [[nodiscard]] uint32_t blocks() const { return (first_ != 0 ? 1 : 0) + (later_ ? later_->size() : 0); }
   [[nodiscard]] bool is_between_batches() const { return batch_left_ == 0; }
   [[nodiscard]] bool is_batch_begun() const { return is_batch_begun_; }

@@ -8,6 +8,7 @@
 #include "base/buffer.h"
 #include "base/buffer_page.h"
 #include "base/bytes.h"
+#include "base/prefetch.h"
 
 namespace simclock::tcp {
 
@@ -36,6 +37,8 @@ class ByteRing {
   void prefetch_start() const {
     if (bytes_.data() != nullptr) {
       __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(bytes_.data()) - 1));
+    } else if (pages_) {
+      prefetch(*pages_);
     }
   }
 

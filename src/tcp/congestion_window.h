@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "base/prefetch.h"
 #include "tcp/congestion_control.h"
 #include "tcp/options.h"
 
@@ -23,6 +24,11 @@ class CongestionWindow {
   void set_size(uint32_t size) { size_ = size; }
   void set_threshold(uint32_t threshold) { threshold_ = threshold; }
 
+  void prefetch_algorithm() const {
+    if (algorithm_) {
+      prefetch_lines<2>(algorithm_.get());
+    }
+  }
   void on_feedback(const Feedback& feedback);
   void grow(const Feedback& feedback);
   void lower_threshold(Signal signal);

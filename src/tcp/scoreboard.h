@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/prefetch.h"
 #include "base/time.h"
 #include "tcp/sequence.h"
 
@@ -38,6 +39,13 @@ class Scoreboard {
   [[nodiscard]] uint32_t resent() const { return resent_; }
   [[nodiscard]] uint32_t batches() const { return batches_; }
   [[nodiscard]] uint32_t in_flight() const { return size_ - sacked_ - lost_ + resent_; }
+
+  void prefetch_ends() const {
+    if (slots_) {
+      prefetch_lines<3>(&slots_[first_ & mask_]);
+      prefetch_lines<3>(&slots_[end() & mask_]);
+    }
+  }
 
   void add(Instant now, Range range, bool ends_batch);
 

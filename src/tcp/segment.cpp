@@ -24,7 +24,7 @@ constexpr uint8_t kMaxWindowScale = 14;
 uint16_t read16(const uint8_t* from) { return ntohs(load<uint16_t>(from)); }
 uint32_t read32(const uint8_t* from) { return ntohl(load<uint32_t>(from)); }
 
-void read_option(uint8_t kind, ByteView value, Segment& segment) {
+[[gnu::always_inline]] inline void read_option(uint8_t kind, ByteView value, Segment& segment) {
   if (kind == kTimestampOption && value.size() == 8) {
     segment.has_timestamps = true;
     segment.timestamp = read32(value.data());
@@ -45,6 +45,11 @@ void read_option(uint8_t kind, ByteView value, Segment& segment) {
 
 // As on Linux, a malformed option ends the list but does not spoil the segment.
 void read_options(ByteView options, Segment& segment) {
+  constexpr uint32_t kUsualStart = kPadding << 24 | kPadding << 16 | kTimestampOption << 8 | 10;
+  if (options.size() >= kTimestampOptionBytes && read32(options.data()) == kUsualStart) [[likely]] {
+    read_option(kTimestampOption, options.subspan(4, 8), segment);
+    options = options.subspan(kTimestampOptionBytes);
+  }
   while (!options.empty() && options[0] != kEndOfOptions) {
     if (options[0] == kPadding) {
       options = options.subspan(1);

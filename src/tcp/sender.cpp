@@ -47,6 +47,13 @@ LossRecovery& Sender::recovery() {
   return *recovery_;
 }
 
+void Sender::prefetch_buffer() const {
+  buffer_.prefetch_start();
+  flight_.board.prefetch_ends();
+  flight_.window.prefetch_algorithm();
+  batcher_.prefetch_blocks();
+}
+
 Result<size_t> Sender::write(Instant now, Source& source, size_t size, const Options& options) {
   const bool has_room =
       memory_used() < capacity(options) && (options.unsent_low_water == 0 || unsent() < options.unsent_low_water);
@@ -109,8 +116,8 @@ uint32_t Sender::window_left() const { return peer_window_ - std::min(outstandin
 std::optional<Sender::Transmission> Sender::next(Instant now, const Options& options, uint32_t option_bytes) {
   Scoreboard& board = flight_.board;
   if (exemption_ == Exemption::kTailProbe && !board.empty()) {
-    const auto fresh = next_new(options, option_bytes);
-    if (!fresh) {
+    const Range fresh = next_new(options, option_bytes);
+    if (fresh.empty()) {
       return Transmission{board[board.end() - 1].range, board.end() - 1};
     }
     if (!waits_for_pacer(now)) {
@@ -119,24 +126,26 @@ std::optional<Sender::Transmission> Sender::next(Instant now, const Options& opt
         batcher_.hurry_one_batch();
         start_batch(now);
       }
-      return fresh;
+      return Transmission{fresh};
     }
     exemption_ = Exemption::kNone;
   }
   if (in_flight() >= flight_.window.size()) {
     return std::nullopt;
   }
-  const auto fresh = next_new(options, option_bytes);
-  if (recovery_ && !(fresh && recovery_->prefers_new_data())) {
+  const Range fresh = next_new(options, option_bytes);
+  if (recovery_ && (fresh.empty() || !recovery_->prefers_new_data())) {
     if (const auto lost = board.next_to_resend()) {
       return waits_for_pacer(now) ? std::nullopt : std::optional(Transmission{board[*lost].range, lost});
     }
   }
-  if (fresh && waits_for_pacer(now)) {
+  if (fresh.empty() || waits_for_pacer(now)) {
     return std::nullopt;
   }
-  const bool needs_batch = fresh && batcher_.is_between_batches() && exemption_ == Exemption::kNone;
-  return needs_batch && !start_batch(now) ? std::nullopt : fresh;
+  if (batcher_.is_between_batches() && exemption_ == Exemption::kNone && !start_batch(now)) {
+    return std::nullopt;
+  }
+  return Transmission{fresh};
 }
 
 bool Sender::start_batch(Instant now) {
@@ -151,9 +160,9 @@ bool Sender::start_batch(Instant now) {
                                     .may_wait = phase() < Phase::kRecovering && now - busy_until <= 1ms});
 }
 
-std::optional<Sender::Transmission> Sender::next_new(const Options& options, uint32_t option_bytes) const {
+Range Sender::next_new(const Options& options, uint32_t option_bytes) const {
   if (!has_pending()) {
-    return std::nullopt;
+    return {};
   }
   const uint32_t full_size = std::min(segment_size(), agreed_size_ - option_bytes);
   uint32_t size = std::min(unsent(), full_size);
@@ -163,9 +172,9 @@ std::optional<Sender::Transmission> Sender::next_new(const Options& options, uin
   }
   const bool with_fin = is_finished_ && size == unsent();
   if (std::max(size, 1U) > window_left() || (size < full_size && !with_fin && holds_short_segment(options))) {
-    return std::nullopt;
+    return {};
   }
-  return Transmission{{outstanding().end, outstanding().end + size + with_fin}};
+  return {outstanding().end, outstanding().end + size + with_fin};
 }
 
 // Nagle's rule in Minshall's form: only an unacknowledged short segment holds back the next.

@@ -63,7 +63,7 @@ class Sender {
   [[nodiscard]] Instant pacing_deadline() const { return pacer_ ? pacer_->deadline() : kNever; }
   void on_pacing_timer(Instant now) { pacer_->on_timer(now); }
 
-  void prefetch_buffer() const { buffer_.prefetch_start(); }
+  void prefetch_buffer() const;
   [[nodiscard]] const Flight& flight() const { return flight_; }
   [[nodiscard]] Range outstanding() const { return flight_.outstanding; }
   [[nodiscard]] uint32_t buffered() const { return buffer_.size(); }
@@ -98,7 +98,8 @@ class Sender {
   }
   [[nodiscard]] uint32_t window_left() const;
   [[nodiscard]] bool has_pending() const { return unsent() != 0 || (is_finished_ && !has_sent_fin_); }
-  [[nodiscard]] std::optional<Transmission> next_new(const Options& options, uint32_t option_bytes) const;
+  // Empty if nothing new may go.
+  [[nodiscard]] Range next_new(const Options& options, uint32_t option_bytes) const;
   [[nodiscard]] bool waits_for_pacer(Instant now) { return pacer_ && pacer_->holds(now); }
   // A timer runs from when the next segment may go, but never for longer than the longest timeout.
   [[nodiscard]] Instant paced(Instant now, Instant due) const {

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/prefetch.h"
 #include "network/transit.h"
 
 namespace simclock::engine {
@@ -10,55 +11,68 @@ namespace simclock::engine {
 // runs, so their bytes pass through the cache once, and not a second time after every other guest's.
 class Arrivals {
  public:
-  explicit Arrivals(size_t guests) : latest_(guests, kNone) {}
+  explicit Arrivals(size_t guests) : counts_(guests) {}
 
   [[nodiscard]] bool empty() const { return packets_.empty(); }
 
   void add(uint32_t guest, network::OwnedTransit packet) {
-    const auto place = static_cast<uint32_t>(packets_.size());
-    const uint32_t before = std::exchange(latest_[guest], place);
-    packets_.push_back({std::move(packet), kNone});
-    if (before == kNone) {
-      firsts_.push_back({guest, place});
-    } else {
-      packets_[before].next = place;
+    packets_.push_back({std::move(packet), guest});
+    if (counts_[guest]++ == 0) {
+      guests_.push_back(guest);
     }
   }
 
   // Calls take(guest, packet) for each of a guest's packets in order, and then finish(guest). Neither may add any.
   template <class Take, class Finish>
   void drain(Take take, Finish finish) {
-    for (const auto [guest, first] : firsts_) {
-      for (uint32_t place = first; place != kNone;) {
-        const network::OwnedTransit packet = std::move(packets_[place].packet);
-        place = packets_[place].next;
-        if (place != kNone) {
-          packets_[place].packet->prefetch_bytes();
-        }
-        take(guest, *packet);
-      }
-      latest_[guest] = kNone;
-      finish(guest);
+    if (guests_.size() < packets_.size() && guests_.size() > 1) {
+      sort_by_guest();
     }
-    firsts_.clear();
+    for (size_t place = 0; place < packets_.size(); ++place) {
+      if (place + kHeadsAhead < packets_.size()) {
+        prefetch_lines<2>(packets_[place + kHeadsAhead].packet.get());
+      }
+      const bool is_last = place + 1 == packets_.size();
+      if (!is_last) {
+        packets_[place + 1].packet->prefetch_bytes();
+      }
+      auto& [packet, guest] = packets_[place];
+      take(guest, *packet);
+      packet.reset();
+      if (is_last || packets_[place + 1].guest != guest) {
+        counts_[guest] = 0;
+        finish(guest);
+      }
+    }
+    guests_.clear();
     packets_.clear();
   }
 
  private:
-  static constexpr uint32_t kNone = ~uint32_t{0};
+  static constexpr size_t kHeadsAhead = 8;
 
   struct Arrival {
     network::OwnedTransit packet;
-    uint32_t next;  // Of the same guest.
-  };
-  struct First {
-    uint32_t guest;
-    uint32_t place;
+    uint32_t guest = 0;
   };
 
+  void sort_by_guest() {
+    uint32_t place = 0;
+    for (const uint32_t guest : guests_) {
+      place += std::exchange(counts_[guest], place);
+    }
+    sorted_.resize(packets_.size());
+    for (Arrival& arrival : packets_) {
+      const uint32_t to = counts_[arrival.guest]++;
+      sorted_[to] = std::move(arrival);
+    }
+    std::swap(packets_, sorted_);
+  }
+
   std::vector<Arrival> packets_;
-  std::vector<First> firsts_;
-  std::vector<uint32_t> latest_;  // By guest.
+  std::vector<Arrival> sorted_;
+  std::vector<uint32_t> guests_;  // Those that have any.
+  std::vector<uint32_t> counts_;  // By guest.
 };
 
 }  // namespace simclock::engine

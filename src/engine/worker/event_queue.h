@@ -90,7 +90,7 @@ class EventQueue {
   size_t size_ = 0;
   Instant first_piled_ = kNever;
   std::vector<PortEvent> sorted_;  // What is left of one pile, the latest first.
-  int64_t sorted_period_ = 0;
+  int64_t sorted_period_ = INT64_MIN;
   size_t last_pile_size_ = 0;
   tsl::robin_map<int64_t, Pile, PeriodHash> piles_;  // By period.
   MinHeap<int64_t, is_earlier> periods_;

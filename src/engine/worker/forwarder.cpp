@@ -51,7 +51,9 @@ Forwarder::Forwarder(const scenario::Scenario& scenario, const PlanLayout& layou
       cued_links_(scenario.network, decisions),
       forwarding_table_(scenario, layout, worker),
       is_own_guest_(scenario.guests.size()) {
-  for (const auto& [id, table_entry] : forwarding_table_.take_ports()) {
+  const auto entries = forwarding_table_.take_ports();
+  ports_.reserve(entries.size());
+  for (const auto& [id, table_entry] : entries) {
     ports_.push_back({{scenario, history_, decisions, id}, layout.ports[id].offset, table_entry, id});
     ++port_counts_[static_cast<size_t>(table_entry.stage)];
     if (table_entry.is_downlink) {
@@ -95,6 +97,10 @@ void Forwarder::launch(GuestId source, GuestId destination, Instant sent, Instan
   }
   launched_.push_back({sent, packet.release(), local});
   is_outbound_urgent_ = is_outbound_urgent_ || is_own_guest_[destination] || launched_.size() >= 2 * kBatch;
+  // The rest of a busy step would push them out of the cache.
+  if (launched_.size() >= 4 * kBatch) {
+    set_off();
+  }
 }
 
 void Forwarder::choose_routes(Transit& packet, GuestId destination) {
@@ -227,6 +233,7 @@ void Forwarder::fetch_ways(Stage stage, std::span<const Event> events) const {
   size_t walking = 0;
   for (const Event& event : events) {
     prefetch(ports_[event.local]);
+    prefetch(last_joined_[event.local]);
     walkers[walking++] = {event.packet, event.local, event.packet->at};
   }
   // In a mesh a packet waits at most of the shared ports where ways meet, and the rest of its way can wait too.
@@ -251,6 +258,7 @@ void Forwarder::fetch_ways(Stage stage, std::span<const Event> events) const {
         prefetch(forwarding_table_.exit(hop));
       } else {
         prefetch(ports_[hop.index]);
+        prefetch(last_joined_[hop.index]);
         walkers[walking++] = {walker.packet, hop.index, walker.at + port.port.plain_latency()};
       }
     }

@@ -45,7 +45,7 @@ class Forwarder {
   Forwarder& operator=(const Forwarder&) = delete;
   ~Forwarder();
 
-  // A packet leaves one of this worker's guests. It sets off with others, at the next call of run_outbound().
+  // A packet leaves one of this worker's guests. It sets off with others, by the next call of run_outbound().
   void launch(GuestId source, GuestId destination, Instant sent, Instant departed, uint32_t turn, ByteView bytes,
               const HeldBytes* rest = nullptr);
   // Queues a packet for its next port, which is this worker's. Returns when it is due there.
@@ -136,9 +136,9 @@ class Forwarder {
   network::CuedLinkStates cued_links_;
   ForwardingTable forwarding_table_;
   std::vector<bool> is_own_guest_;
-  std::vector<LocalPort> ports_;
-  std::vector<Trouble> troubles_;
-  std::vector<Instant> last_joined_;          // By port.
+  HotTable<LocalPort> ports_;
+  HotTable<Trouble> troubles_;
+  HotTable<Instant> last_joined_;             // By port.
   std::vector<network::PortId> touched_;      // Since the last sampling, so that idle ports cost it nothing.
   std::vector<records::PortSample> samples_;  // Taken, and not yet recorded.
   std::vector<Event> launched_;               // At their uplinks.

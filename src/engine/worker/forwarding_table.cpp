@@ -22,7 +22,7 @@ constexpr size_t kMostGrowthForAnIndex = 8;
 template <class T>
 class Rows {
  public:
-  explicit Rows(std::vector<T>& items) : items_(items) {}
+  explicit Rows(HotTable<T>& items) : items_(items) {}
 
   uint32_t start_of(const std::vector<T>& row) {
     static_assert(std::has_unique_object_representations_v<T>);
@@ -35,7 +35,7 @@ class Rows {
   }
 
  private:
-  std::vector<T>& items_;
+  HotTable<T>& items_;
   std::unordered_map<std::string, uint32_t> starts_;
 };
 

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "base/huge_pages.h"
 #include "base/prefetch.h"
 #include "engine/plan/plan_layout.h"
 #include "network/flow_hash.h"
@@ -112,12 +113,12 @@ class ForwardingTable {
   }
 
   std::vector<std::pair<network::PortId, ForwardingEntry>> ports_;
-  std::vector<uint32_t> indexes_;  // By port.
-  std::vector<Exit> exits_;
-  std::vector<Version> versions_;
-  std::vector<Rule> rules_;
-  std::vector<uint8_t> rule_numbers_;
-  std::vector<Hop> lists_;
+  HotTable<uint32_t> indexes_;  // By port.
+  HotTable<Exit> exits_;
+  HotTable<Version> versions_;
+  HotTable<Rule> rules_;
+  HotTable<uint8_t> rule_numbers_;
+  HotTable<Hop> lists_;
 };
 
 }  // namespace simclock::engine

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <vector>
@@ -33,8 +34,12 @@ class WakeQueue {
   void set(uint32_t guest, Instant at) {
     size_t node = leaves_ + guest;
     nodes_[node] = {at, guest};
+    // With no branch, and without reading back what it has just written.
     for (; node > 1; node /= 2) {
-      nodes_[node / 2] = nodes_[nodes_[node ^ 1].at < nodes_[node].at ? node ^ 1 : node];
+      const Entry& rival = nodes_[node ^ 1];
+      guest ^= (guest ^ rival.guest) & -static_cast<uint32_t>(rival.at < at);
+      at = std::min(at, rival.at);
+      nodes_[node / 2] = {at, guest};
     }
   }
 

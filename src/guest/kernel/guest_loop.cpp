@@ -7,6 +7,12 @@
 
 namespace simclock::kernel {
 
+GuestLoop::GuestLoop(GuestId id, machine::Machine& machine)
+    : kernel_(id, machine),
+      snapshot_due_(kernel_.files().core_dumps().snapshot_due()),
+      cpu_(kernel_),
+      supervisor_(kernel_, cpu_) {}
+
 Instant GuestLoop::deliver(Instant due, ByteView packet) {
   due = std::max(due, kernel_.now() + 1ns);
   inbox_.push(due, packet);
@@ -14,8 +20,7 @@ Instant GuestLoop::deliver(Instant due, ByteView packet) {
 }
 
 machine::AddressSpace* GuestLoop::advance() {
-  CoreDumps& dumps = kernel_.files().core_dumps();
-  for (;;) {
+  for (bool was_quick = false;;) {
     Instant event = std::min(supervisor_.next_action(), inbox_.next_due());
     Instant step = kNever;
     if (!supervisor_.paused()) [[likely]] {
@@ -23,18 +28,21 @@ machine::AddressSpace* GuestLoop::advance() {
       step = kernel_.scheduler().next_step();
     }
     const Instant next = std::max(std::min(event, step), kernel_.now());
-    if (dumps.snapshot_due() <= next && dumps.snapshot_due() < horizon_) [[unlikely]] {
-      dumps.take_snapshot();
+    if (snapshot_due_ <= next && snapshot_due_ < horizon_) [[unlikely]] {
+      kernel_.files().core_dumps().take_snapshot();
+      snapshot_due_ = kernel_.files().core_dumps().snapshot_due();
     }
-    if (next >= horizon_ || kernel_.outbox().full() || owes_sign_of_life()) {
-      next_wakeup_ = std::min(next, dumps.snapshot_due());
+    if (next >= horizon_ || kernel_.outbox().full() || (!was_quick && owes_sign_of_life())) {
+      next_wakeup_ = std::min(next, snapshot_due_);
       return nullptr;
     }
     kernel_.advance_to(next);
     cpu_.book_time();
+    was_quick = inbox_.next_due() <= next;
+    steps_in_grant_ += was_quick ? 0 : 1;
     if (event <= next) {
       handle_event();
-    } else if (machine::AddressSpace* space = cpu_.step(std::min({event, horizon_, dumps.snapshot_due()}))) {
+    } else if (machine::AddressSpace* space = cpu_.step(std::min({event, horizon_, snapshot_due_}))) {
       return space;
     }
     const Waiter* spinner = kernel_.scheduler().spinners.first();
@@ -50,7 +58,9 @@ void GuestLoop::give_sign_of_life(guest::Sink& sink) {
 
 void GuestLoop::trace_footprint(Footprint& footprint) {
   footprint.clear();
-  footprint.add(*this);
+  footprint.add_between(this, &cpu_);
+  cpu_.trace_footprint(footprint);
+  supervisor_.trace_footprint(footprint);
   kernel_.network().trace_footprint(footprint);
   if (const Thread* thread = kernel_.scheduler().last_sleeper) {
     thread->trace_footprint(footprint);

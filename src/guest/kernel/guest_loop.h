@@ -17,21 +17,25 @@ namespace simclock::kernel {
 // guest cannot tell.
 class GuestLoop {
  public:
-  GuestLoop(GuestId id, machine::Machine& machine) : kernel_(id, machine), cpu_(kernel_), supervisor_(kernel_, cpu_) {}
+  GuestLoop(GuestId id, machine::Machine& machine);
 
   // As Guest::deliver.
   Instant deliver(Instant due, ByteView packet);
 
-  void set_horizon(Instant horizon) { horizon_ = horizon; }
+  void set_horizon(Instant horizon) {
+    horizon_ = horizon;
+    steps_in_grant_ = 0;
+  }
   // Returns an address space that needs the turn, or null at the horizon, when the outbox is full, or when a sign of
   // life is due.
   machine::AddressSpace* advance();
   // Once advance has returned null: when the next thing is due.
   [[nodiscard]] Instant next_wakeup() const { return next_wakeup_; }
 
-  // Samples of CPU time would not do here: they miss the kernel's own work.
+  // Samples of CPU time would not do here: they miss the kernel's own work. The end of a short grant is sign enough.
   [[nodiscard]] bool owes_sign_of_life() const {
-    return std::chrono::abs(coarse_wall_time() - last_sign_of_life_) >= kBetweenSignsOfLife;
+    return (steps_in_grant_ > kStepsInAShortGrant || has_spun_) &&
+           std::chrono::abs(coarse_wall_time() - last_sign_of_life_) >= kBetweenSignsOfLife;
   }
   void give_sign_of_life(guest::Sink& sink);
 
@@ -39,6 +43,7 @@ class GuestLoop {
   void trace_footprint(Footprint& footprint);
 
   Kernel& kernel() { return kernel_; }
+  Inbox& inbox() { return inbox_; }
   Cpu& cpu() { return cpu_; }
   Supervisor& supervisor() { return supervisor_; }
 
@@ -50,8 +55,10 @@ class GuestLoop {
   void end_work_on(const Inbox::Entry& entry);
 
   static constexpr Duration kBetweenSignsOfLife = 40ms;
+  static constexpr uint64_t kStepsInAShortGrant = 16;
 
   Instant horizon_;
+  uint64_t steps_in_grant_ = 0;            // Not counting packets, which are always quick.
   WallTime last_sign_of_life_;             // After a restore, by another host's clock.
   bool has_spun_ = false;                  // Since the last.
   const Waiter* first_spinner_ = nullptr;  // Only ever compared.
@@ -59,6 +66,7 @@ class GuestLoop {
   size_t anticipated_ = 0;  // How many of its first packets have had their connections fetched.
   Kernel kernel_;
   Inbox& inbox_ = kernel_.network().inbox();
+  Instant snapshot_due_;  // The core dumps' own, which are cold.
   Duration receive_delay_ = guest::world().scenario().network.receive_delay;
   Cpu cpu_;
   Supervisor supervisor_;

@@ -64,13 +64,16 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
       {
         const Machine::Scope scope(machine_);
         machine_.take_turns([](Machine& machine) { return loop_of(machine).advance(); });
+        const BufferPool::Lending lending(may_borrow_ = machine_.may_borrow());
+        if (may_borrow_) {
+          loop_.inbox().shed();
+        }
       }
       loop_.kernel().outbox().drain(sink);
       if (loop_.owes_sign_of_life()) [[unlikely]] {
         loop_.give_sign_of_life(sink);
       }
     } while (loop_.next_wakeup() < horizon);
-    may_borrow_ = machine_.may_borrow();
     loop_.trace_footprint(footprint_);
     return {.next_wakeup = loop_.next_wakeup(), .latest_read = loop_.kernel().now()};
   }

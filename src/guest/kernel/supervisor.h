@@ -36,6 +36,7 @@ class Supervisor final : private InitProcess, private Services::Init {
   void finish_resuming();
 
   // As if the run were to end now.
+  void trace_footprint(Footprint& footprint) const { footprint.add_between(&next_action_, &powered_); }
   void add_to(guest::Report& report) const { services_.add_to(report); }
 
  private:

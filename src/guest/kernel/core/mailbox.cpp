@@ -20,13 +20,17 @@ void ByteQueue::make_room(size_t count) {
   const size_t used = size();
   if (2 * (used + count) <= bytes_.size()) {
     std::memmove(bytes_.data(), front(), used);
+    head_ = 0;
+    tail_ = used;
   } else {
-    Buffer larger(std::max({kLeastCapacity, recent_size_, used + used / 2 + count}));
-    std::copy_n(front(), used, larger.data());
-    bytes_ = std::move(larger);
+    move_into(Buffer(std::max({kLeastCapacity, recent_size_, used + used / 2 + count})));
   }
-  head_ = 0;
-  tail_ = used;
+}
+
+void ByteQueue::move_into(Buffer other) {
+  std::copy_n(front(), size(), other.data());
+  bytes_ = std::move(other);
+  tail_ -= std::exchange(head_, 0);
 }
 
 MutableByteView Outbox::add(const Header& header) {

@@ -29,9 +29,19 @@ class ByteQueue {
     return bytes_.data() + tail_ - count;
   }
   void pop(size_t count);
+  // Gives up a large block that is mostly empty, so that the next guest can use it while it is still in the cache.
+  void shed() {
+    if (bytes_.size() >= kLeastShed && bytes_.size() >= 4 * size()) [[unlikely]] {
+      recent_size_ = std::max(tail_, recent_size_ / 2);
+      move_into(Buffer(size()));
+    }
+  }
 
  private:
+  static constexpr size_t kLeastShed = 16 << 10;
+
   void make_room(size_t count);
+  void move_into(Buffer other);
 
   Buffer bytes_;
   size_t head_ = 0;

@@ -49,9 +49,12 @@ void Thread::wait_on(WaitQueue& queue, Events events) {
 }
 
 void Thread::trace_footprint(Footprint& footprint) const {
-  footprint.add(this, reinterpret_cast<const char*>(&context) - reinterpret_cast<const char*>(this));
+  footprint.add_between(this, &context);
   context.trace_footprint(footprint);
+  footprint.add_between(&futex, &sleep_target);
   footprint.add(&process_, 2 * kCacheLine);
+  footprint.add(process_.pid);
+  footprint.add(process_.io);
   footprint.add(process_.memory.get(), 2 * kCacheLine);
   if (process_.descriptors) {
     process_.descriptors->trace_footprint(footprint);

@@ -46,6 +46,13 @@ class Cpu {
     resting_.charge();
   }
 
+  void trace_footprint(Footprint& footprint) const {
+    footprint.add_between(this, &resting_);
+    footprint.add(&resting_, kCacheLine / 2);
+    footprint.add(last_pids_.front());
+    footprint.add(clock_.now);
+  }
+
   // Whether the worker wants calls traced. It may differ after a restore.
   void set_traced(bool traced) { traced_ = traced; }
   [[nodiscard]] uint64_t system_calls() const { return system_calls_; }

@@ -24,6 +24,8 @@ class Inbox {
   };
 
   void push(Instant due, ByteView packet);
+  // At the end of a grant.
+  void shed() { queue_.shed(); }
   void set_paused(bool paused);
   // Forgets those that have come.
   void lose_power();

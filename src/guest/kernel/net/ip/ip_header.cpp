@@ -41,20 +41,19 @@ std::optional<IpPacket> parse_quoted_ip_packet(ByteView bytes) { return parse(by
 
 void write_ip_header(const IpHeader& header, MutableByteView packet, size_t option_bytes) {
   const uint16_t flags = (header.dont_fragment ? IP_DF : 0) | (header.more_fragments ? IP_MF : 0);
-  iphdr wire{.ihl = static_cast<uint8_t>((kIpHeaderBytes + option_bytes) / 4),
-             .version = IPVERSION,
-             .tos = header.tos,
-             .tot_len = htons(packet.size()),
-             .id = htons(header.id),
-             .frag_off = htons(flags | header.fragment_offset / kFragmentUnit),
-             .ttl = header.ttl,
-             .protocol = header.protocol,
-             .check = 0,
-             .saddr = htonl(header.source.value),
-             .daddr = htonl(header.destination.value)};
-  wire.check =
-      checksum_finish(checksum_add(packet.subspan(kIpHeaderBytes, option_bytes), checksum_add(bytes_of(wire))));
-  std::memcpy(packet.data(), &wire, sizeof wire);
+  const uint32_t first_byte = IPVERSION << 4 | (kIpHeaderBytes + option_bytes) / 4;
+  // Whole words, summed before they are stored, since reading back smaller pieces stalls the core.
+  std::array words{htonl(first_byte << 24 | header.tos << 16 | static_cast<uint16_t>(packet.size())),
+                   htonl(uint32_t{header.id} << 16 | flags | header.fragment_offset / kFragmentUnit),
+                   htonl(uint32_t{header.ttl} << 24 | header.protocol << 16), htonl(header.source.value),
+                   htonl(header.destination.value)};
+  uint32_t sum = checksum_fold(uint64_t{words[0]} + words[1] + words[2] + words[3] + words[4]);
+  sum = option_bytes != 0 ? checksum_add(packet.subspan(kIpHeaderBytes, option_bytes), sum) : sum;
+  words[2] |= uint32_t{checksum_finish(sum)} << 16;
+#pragma GCC unroll 5
+  for (size_t word = 0; word < 5; ++word) {
+    copy_bytes(bytes_of(words[word]), &packet[word * sizeof(uint32_t)]);
+  }
 }
 
 Bytes to_bytes(const IpPacket& packet) {

@@ -12,52 +12,44 @@ void Uplink::follow(GuestId guest, const events::Timeline& timeline) {
   bandwidth_ = link.bandwidth;
   limit_ = link.queue;
   ecn_ = link.ecn;
-  forecast_.emplace(scenario, guest, /*is_uplink=*/true, timeline);
-}
-
-void Uplink::forget_started(Instant now) {
-  while (waiting_bytes_ > 0 && waiting_.front().starts <= now) {
-    waiting_bytes_ -= waiting_.front().size;
-    waiting_.pop_front();
-  }
+  forecast_ = std::make_unique<events::BandwidthForecast>(scenario, guest, /*is_uplink=*/true, timeline);
 }
 
 bool Uplink::has_room(Instant now, size_t size) {
   if (idle_at_ <= now) {
     return true;
   }
-  forget_started(now);
-  return fits(waiting_.size() + 1, waiting_bytes_ + size);
+  waiting_.forget_started(now);
+  return fits(waiting_.packets() + 1, waiting_.bytes() + size);
 }
 
 Instant Uplink::room_at(Instant now, size_t size) {
   if (has_room(now, size)) {
     return now;
   }
-  uint64_t packets = waiting_.size() + 1;
-  uint64_t bytes = waiting_bytes_ + size;
-  for (const Waiting& packet : waiting_) {
-    bytes -= packet.size;
-    if (fits(--packets, bytes)) {
-      return packet.starts;
-    }
-  }
-  return idle_at_;
+  uint64_t packets = waiting_.packets() + 1;
+  uint64_t bytes = waiting_.bytes() + size;
+  Instant room = idle_at_;
+  waiting_.visit([&](Instant starts, uint32_t its_size) {
+    const bool has_room = fits(--packets, bytes -= its_size);
+    room = has_room ? starts : room;
+    return !has_room;
+  });
+  return room;
 }
 
 bool Uplink::is_congested(Instant now) {
   if (!ecn_) {
     return false;
   }
-  forget_started(now);
-  return idle_at_ > now && (ecn_->in_packets ? waiting_.size() : waiting_bytes_) >= ecn_->amount;
+  waiting_.forget_started(now);
+  return idle_at_ > now && (ecn_->in_packets ? waiting_.packets() : waiting_.bytes()) >= ecn_->amount;
 }
 
 Instant Uplink::add(Instant now, size_t size, bool apart) {
-  forget_started(now);
+  waiting_.forget_started(now);
   if (idle_at_ > now && !apart) {
-    waiting_.push_back({idle_at_, size});
-    waiting_bytes_ += size;
+    waiting_.add(idle_at_, size);
   }
   const Bandwidth bandwidth =
       idle_at_ > now && forecast_ ? forecast_->at(guest::world().scenario(), idle_at_) : bandwidth_;

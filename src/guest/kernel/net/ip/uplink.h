@@ -1,8 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
+#include <memory>
 
+#include "base/backlog.h"
 #include "base/packet.h"
 #include "base/time.h"
 #include "events/bandwidth_forecast.h"
@@ -32,20 +33,12 @@ class Uplink {
   }
 
  private:
-  struct Waiting {
-    Instant starts;
-    size_t size;
-  };
-
-  void forget_started(Instant now);
-
   Instant idle_at_;
   Bandwidth bandwidth_;
-  uint64_t waiting_bytes_ = 0;
+  std::unique_ptr<events::BandwidthForecast> forecast_;
   scenario::QueueSize limit_;
   std::optional<scenario::QueueSize> ecn_;
-  std::optional<events::BandwidthForecast> forecast_;
-  std::deque<Waiting> waiting_;  // Not the packet that is being sent.
+  Backlog waiting_;  // Not the packet that is being sent.
 };
 
 }  // namespace simclock::kernel

@@ -55,7 +55,7 @@ void EndpointTable::fetch_for(ByteView packet, int step) const {
                        .payload = packet.subspan(kIpHeaderBytes)};
   TcpEndpoint* const& endpoint = index_[place_of(reversed(flow_of_sender(guess)))];
   if (step == 1) {
-    prefetch(&endpoint, 1);
+    prefetch_lines<1>(&endpoint);
   } else if (endpoint != nullptr) {
     step == 2 ? prefetch(*endpoint) : endpoint->prefetch_neighbours();
   }

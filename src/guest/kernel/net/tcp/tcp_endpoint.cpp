@@ -168,12 +168,11 @@ void TcpEndpoint::set_alarms() {
 }
 
 void TcpEndpoint::prefetch_neighbours() const {
-  constexpr size_t kEpollEntryBytes = 80;
   if (socket != nullptr) {
-    prefetch(socket, sizeof(TcpSocket));
+    prefetch(*static_cast<const TcpSocket*>(socket));
   }
   if (last_waiter_ != nullptr) {
-    prefetch(last_waiter_, kEpollEntryBytes);
+    prefetch_lines<2>(last_waiter_);
   }
   connection_.prefetch_buffers();
 }

@@ -9,7 +9,7 @@ class Kernel;
 // Limits the bytes in all of a guest's TCP buffers together, as Linux's net.ipv4.tcp_mem does.
 class TcpMemory {
  public:
-  explicit TcpMemory(const Kernel& kernel) : kernel_(kernel) {}
+  explicit TcpMemory(const Kernel& kernel);
 
   // One connection's part.
   class Share {
@@ -31,7 +31,7 @@ class TcpMemory {
   };
 
  private:
-  const Kernel& kernel_;
+  uint64_t limit_;
   uint64_t bytes_ = 0;
   uint64_t connections_ = 0;
 };
