@@ -22,11 +22,12 @@ using x86::ecx;
 using x86::r10;
 using x86::r10d;
 using x86::r11;
+using x86::r14;
 using x86::rax;
 using x86::rcx;
 using x86::rsp;
 
-inline constexpr uint8_t kRcx = 1, kR10 = 10, kR11 = 11;
+inline constexpr uint8_t kRcx = 1, kR10 = 10, kR11 = 11, kR14 = 14;
 inline constexpr uint32_t kJumpBytes = 5, kConditionalJumpBytes = 6, kShortJumpBytes = 2;
 
 // One assembler spans all translated code, and writes straight into it, through its writable mapping.
@@ -106,10 +107,10 @@ inline int32_t step_of(int32_t work) { return static_cast<int32_t>(Gauge::step(w
 // What index_by_gauge gives, but for its low 16 bits, while there is budget left.
 inline constexpr uint64_t kIndexWithinBudget = (Gauge::kUsedUp >> Gauge::kShift) - Lookups::kEntries;
 
-// An index of `low_bits`, that is one table further on once the budget is used up.
-inline void index_by_gauge(CodeWriter& a, const x86::Gp& index, const x86::Gp& low_bits) {
-  a.shrx(index, r11, r11);
-  a.mov(index.r16(), low_bits.r16());
+// Makes rcx an index of `low_bits`, that is one table further on once the budget is used up.
+inline void index_by_gauge(CodeWriter& a, const x86::Gp& low_bits) {
+  a.shrx(rcx, r11, r11);
+  a.mov(x86::cx, low_bits.r16());
 }
 
 // The branches that test rcx, and not the flags, are all short. This gives them a way on that costs the straight path

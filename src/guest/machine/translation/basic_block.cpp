@@ -64,8 +64,8 @@ bool BasicBlock::decode(const AddressSpace& space, uint64_t address, size_t most
       next = {.address = address, .size = static_cast<uint8_t>(code.size()), .kind = Kind::kServed, .is_free = true};
     }
     if (in_vdso) {
-      // It reads the count from memory, where that is while the guest has r11.
-      next.registers |= 1 << 11;
+      // It reads the count from memory, where that is while the guest has r11 and r14.
+      next.registers |= 1 << 11 | 1 << 14;
     } else if (!next.is_free) {
       total.add(next.operation);
     }

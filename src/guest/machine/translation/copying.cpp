@@ -27,7 +27,12 @@ void add_r10_to_gauge(CodeWriter& a) {
 void Emitter::add_guard(TranslatedBlock& block, const BasicBlock& code) {
   if (block.mode == Mode::kLinked || block.mode == Mode::kLogged) {
     const auto kind = block.mode == Mode::kLinked ? Departure::Kind::kEdge : Departure::Kind::kArrival;
-    add_door(block, {.target = block.offset, .site = here() + kJumpBytes, .pending = block.pending, .kind = kind},
+    add_door(block,
+             {.target = block.offset,
+              .site = here() + kJumpBytes,
+              .pending = block.pending,
+              .kind = kind,
+              .given = block.given},
              false);
   }
   if (block.checks_itself) {
@@ -51,8 +56,8 @@ void Emitter::add_guard(TranslatedBlock& block, const BasicBlock& code) {
 [[gnu::target("sse4.2")]] void Emitter::add_self_check(const TranslatedBlock& block, Range code) {
   CodeWriter& a = assembler;
   const bool borrows = (given_ & kR10Given) != 0;
+  take_rcx();
   const auto restore = [&] {
-    restore_rcx(a);
     if (borrows) {
       a.mov(r10, at(meter.spare));
     }
@@ -63,12 +68,10 @@ void Emitter::add_guard(TranslatedBlock& block, const BasicBlock& code) {
     restore();
     add_departure({.target = block.offset, .pending = block.pending, .kind = Departure::Kind::kStale});
   }
-  spill_rcx(a);
   if (borrows) {
     a.mov(at(meter.spare), r10);
   }
-  note_origin(
-      {.offset = block.offset, .pending = block.pending, .spare = borrows ? kR10 : kNoRegister, .has_spilt_rcx = true});
+  note_origin({.offset = block.offset, .pending = block.pending, .spare = borrows ? kR10 : kNoRegister});
   if (module_->is_displaced && kLowMemory.contains(code.start)) {
     load_displacement(kR10);
     a.lea(r10, x86::ptr(r10, static_cast<int32_t>(code.start)));
@@ -142,7 +145,15 @@ void Emitter::add_based_copy(const TranslatedBlock& block, const GuestInstructio
 
 void Emitter::add_instruction(const TranslatedBlock& block, const GuestInstruction& instruction) {
   if (instruction.kind != Kind::kIdle) {
+    // The old value of what it overwrites can stay where it is.
+    const bool needs_no_value = instruction.overwritten == kRcx || instruction.overwritten == kR10;
+    give_back(instruction.registers & ~(needs_no_value ? 1 << instruction.overwritten : 0));
     add_effect(block, instruction);
+    if (instruction.overwritten == kRcx) {
+      given_ &= ~kRcxSpilt;
+    } else if (instruction.overwritten == kR10) {
+      begin(given_ | kR10Given);
+    }
   }
   if (instruction.is_pause) {
     add_idling();
@@ -160,7 +171,7 @@ void Emitter::add_idling() {
   static_assert(std::has_single_bit<uint64_t>(kPriceOfAPause));
   CodeWriter& a = assembler;
   take_registers();
-  begin(kNoneGiven);
+  begin(given_);
   a.mov(r10, at(meter.pauses));
   a.lea(r10, x86::ptr(r10, 1));
   a.mov(at(meter.pauses), r10);
@@ -171,7 +182,6 @@ void Emitter::add_idling() {
 }
 
 void Emitter::add_effect(const TranslatedBlock& block, const GuestInstruction& instruction) {
-  give_back(instruction.registers);
   if (instruction.kind == Kind::kString) {
     add_string(block, instruction);
   } else if (!instruction.is_rip_relative()) {
@@ -222,7 +232,7 @@ void Emitter::add_string(const TranslatedBlock& block, const GuestInstruction& i
 
   CodeWriter& a = assembler;
   take_registers();
-  begin(kNoneGiven);
+  begin(given_);
   if (!instruction.pointer.narrow) {
     add_exit_for_long_string(block, instruction);
   }

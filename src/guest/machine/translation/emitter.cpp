@@ -37,6 +37,7 @@ void Emitter::add_routines() {
   const Elsewhere hot(translations_.lanes[0].end);
   routines.leave = a.here();
   spill_rcx(a);
+  routines.leave_with_rcx_spilt = a.here();
   leave(a);
 
   Translations::writable_returns().stops.fill(a.here());
@@ -104,18 +105,22 @@ uint32_t Emitter::make_departure(Departure departure) {
   if (module_ != nullptr) {
     departure.module = module_->number;
   }
-  if (!translations_.spare_departures.empty()) {
-    const uint32_t number = translations_.spare_departures.back();
+  auto number = static_cast<uint32_t>(translations_.departures.size());
+  if (translations_.spare_departures.empty()) {
+    translations_.departures.push_back(departure);
+  } else {
+    number = translations_.spare_departures.back();
     translations_.spare_departures.pop_back();
-    translations_.departures[number] = departure;
-    return number;
+    // Rewriting code that has just run is slow.
+    if (((std::exchange(translations_.departures[number], departure).given ^ departure.given) & kRcxSpilt) == 0) {
+      return number;
+    }
   }
-  const auto number = static_cast<uint32_t>(translations_.departures.size());
-  translations_.departures.push_back(departure);
   CodeAddress code = code_of(number);
   const Elsewhere there(code);
   assembler.mov(at(meter.departure), number);
-  assembler.jump(translations_.routines.leave);
+  const Routines& routines = translations_.routines;
+  assembler.jump((departure.given & kRcxSpilt) != 0 ? routines.leave_with_rcx_spilt : routines.leave);
   return number;
 }
 
@@ -137,6 +142,7 @@ uint32_t Emitter::add_conditional_departure(uint8_t condition, Departure departu
 
 // These have only a short form.
 void Emitter::add_counter_jump(const GuestInstruction& jump, Departure taken, Departure onward) {
+  give_back(1 << kRcx);
   assembler.put(jump.bytes().first(jump.size - 1));
   assembler.db(kJumpBytes);
   add_departure(onward);
@@ -147,7 +153,6 @@ void Emitter::add_door(TranslatedBlock& block, const Departure& departure, bool 
   if (module_->is_changeable) {
     block.doors = translations_.make<Door>(departure, is_branch, block.doors);
     block.doors->departure.module = block.module;
-    block.doors->departure.given = block.given;
   }
 }
 
@@ -155,7 +160,7 @@ void Emitter::retire(TranslatedBlock& block) {
   if (std::exchange(block.retired, true)) {
     return;
   }
-  translations_.modules[block.module]->blocks.erase(Module::key(block.offset, block.mode, block.given));
+  translations_.modules[block.module]->blocks.erase(Module::key(block.offset, block.mode, block.given, block.is_rest));
   while (Door* door = block.doors) {
     const CodeAddress code = code_of(make_departure(door->departure));
     if (door->is_branch) {
@@ -174,6 +179,7 @@ void Emitter::note_origin(FaultOrigin origin) {
   origin.code = here();
   origin.module = module_->number;
   origin.given = given_;
+  origin.pending -= added_early_;
   if (!lane_->origins.empty()) {
     const FaultOrigin& last = lane_->origins.back();
     if (last.is_copy && origin.is_copy && last.module == origin.module && last.pending == origin.pending &&
@@ -191,11 +197,29 @@ void Emitter::give_back(uint16_t registers) {
     a.mov(r10, at(meter.r10));
     begin(given_ | kR10Given);
   }
-  if ((registers >> kR11 & 1) != 0 && (given_ & kR11Given) == 0) {
-    a.mov(at(meter.gauge), r11);
-    a.mov(r11, at(meter.r11));
-    given_ |= kR11Given;
+  if ((registers >> kRcx & 1) != 0 && (given_ & kRcxSpilt) != 0) {
+    restore_rcx(a);
+    given_ &= ~kRcxSpilt;
   }
+  const bool wants_r14 = (registers >> kR14 & 1) != 0;
+  if ((registers >> kR11 & 1) != 0 && register_of_gauge() == kR11) {
+    if (wants_r14) {
+      a.mov(at(meter.gauge), r11);
+    } else {
+      a.mov(at(meter.r14), r14);
+      a.mov(r14, r11);
+    }
+    a.mov(r11, at(meter.r11));
+    given_ |= kR11Given | (wants_r14 ? kR14Given : 0);
+  } else if (wants_r14 && register_of_gauge() == kR14) {
+    a.mov(at(meter.gauge), r14);
+    a.mov(r14, at(meter.r14));
+    given_ |= kR14Given;
+  }
+}
+
+std::optional<uint8_t> Emitter::register_of_gauge() const {
+  return (given_ & kR14Given) != 0 ? std::nullopt : std::optional((given_ & kR11Given) != 0 ? kR14 : kR11);
 }
 
 void Emitter::take_registers() {
@@ -205,9 +229,21 @@ void Emitter::take_registers() {
   }
   if ((given_ & kR11Given) != 0) {
     a.mov(at(meter.r11), r11);
+  }
+  if (register_of_gauge() == kR14) {
+    a.mov(r11, r14);
+    a.mov(r14, at(meter.r14));
+  } else if (!register_of_gauge()) {
     a.mov(r11, at(meter.gauge));
   }
-  given_ = kNoneGiven;
+  given_ &= kRcxSpilt;
+}
+
+void Emitter::take_rcx() {
+  if ((given_ & kRcxSpilt) == 0) {
+    spill_rcx(assembler);
+    given_ |= kRcxSpilt;
+  }
 }
 
 void Emitter::load_address(uint8_t number, int64_t offset) {
@@ -239,17 +275,18 @@ void Emitter::add_to_count(int32_t addend) {
   if (addend == 0) {
     return;
   }
-  if ((given_ & kR11Given) == 0) {
-    a.lea(r11, x86::ptr(r11, step_of(addend)));
+  if (const std::optional<uint8_t> gauge = register_of_gauge()) {
+    a.lea(x86::gpq(*gauge), x86::ptr(x86::gpq(*gauge), step_of(addend)));
     return;
   }
-  const bool borrows = (given_ & kR10Given) != 0;
+  const x86::Gp scratch = (given_ & kRcxSpilt) != 0 ? rcx : r10;
+  const bool borrows = scratch == r10 && (given_ & kR10Given) != 0;
   if (borrows) {
     a.mov(at(meter.r10), r10);
   }
-  a.mov(r10, at(meter.gauge));
-  a.lea(r10, x86::ptr(r10, step_of(addend)));
-  a.mov(at(meter.gauge), r10);
+  a.mov(scratch, at(meter.gauge));
+  a.lea(scratch, x86::ptr(scratch, step_of(addend)));
+  a.mov(at(meter.gauge), scratch);
   if (borrows) {
     a.mov(r10, at(meter.r10));
   }
@@ -258,61 +295,67 @@ void Emitter::add_to_count(int32_t addend) {
 
 void Emitter::add_budget_check(const TranslatedBlock& block) {
   CodeWriter& a = assembler;
-  const bool r10_is_free = (given_ & kR10Given) == 0;
+  const bool borrows = (given_ & kRcxSpilt) == 0, r10_is_free = (given_ & kR10Given) == 0;
   const auto restore = [&] { r10_is_free ? void(a.mov(rcx, r10)) : restore_rcx(a); };
-  const CodeAddress stop = translations_.cold_end;
-  {
+  CodeAddress stop =
+      code_of(make_departure({.target = block.offset, .pending = block.pending, .given = given_, .may_stop = true}));
+  if (borrows) {
+    r10_is_free ? void(a.mov(r10, rcx)) : spill_rcx(a);
     const Elsewhere cold(translations_.cold_end);
+    const CodeAddress departure = std::exchange(stop, here());
     restore();
-    add_departure({.target = block.offset, .pending = block.pending, .may_stop = true});
+    a.jump(departure);
   }
-  r10_is_free ? void(a.mov(r10, rcx)) : spill_rcx(a);
-  const bool in_memory = (given_ & kR11Given) != 0;
-  if (in_memory) {
+  const x86::Gp gauge = x86::gpq(register_of_gauge().value_or(kRcx));
+  if (gauge == rcx) {
     a.mov(rcx, at(meter.gauge));
   }
   if (block.pending != 0) {
-    a.lea(rcx, x86::ptr(in_memory ? rcx : r11, step_of(block.pending)));
+    a.lea(rcx, x86::ptr(gauge, step_of(block.pending)));
   }
-  jump_if_used_up(a, in_memory || block.pending != 0 ? rcx : r11, stop);
-  restore();
+  jump_if_used_up(a, block.pending != 0 ? rcx : gauge, stop);
+  if (borrows) {
+    restore();
+  }
 }
 
-void Emitter::add_early_budget_check(const TranslatedBlock& block, const GuestInstruction& setter, uint8_t condition,
-                                     const Edge& taken, const Edge& onward) {
-  CodeWriter& a = assembler;
-  if (setter.flags == GuestInstruction::Flags::kReplacedUnlessItFaults) {
-    add_instruction(block, setter);
+void Emitter::add_early_budget_check(const TranslatedBlock& block, const GuestInstruction& next, int32_t price) {
+  if (next.flags == GuestInstruction::Flags::kReplacedUnlessItFaults) {
+    add_instruction(block, next);
   }
-  give_back(setter.registers);
-  const CodeAddress used_up = translations_.cold_end;
-  {
-    const Elsewhere cold(translations_.cold_end);
-    a.put(setter.bytes());
-    add_conditional_departure(condition, {.target = taken.target, .may_stop = true});
-    add_departure({.target = onward.target});
-  }
-  (given_ & kR11Given) == 0 ? a.add(r11, step_of(taken.pending)) : a.add(at(meter.gauge), step_of(taken.pending));
-  a.jump_if(x86::CondCode::kS, used_up);
-  a.put(setter.bytes());
+  added_early_ = block.pending + price;
+  const std::optional<uint8_t> gauge = register_of_gauge();
+  gauge ? assembler.add(x86::gpq(*gauge), step_of(added_early_))
+        : assembler.add(at(meter.gauge), step_of(added_early_));
+  add_conditional_departure(
+      static_cast<uint8_t>(x86::CondCode::kS),
+      {.target = block.offset, .pending = -price, .kind = Departure::Kind::kEdge, .to_rest = true});
 }
 
-void Emitter::add_conditional_jump(uint8_t condition, TranslatedBlock& to) {
+void Emitter::add_conditional_jump(uint8_t condition, const TranslatedBlock& to) {
+  (to.given & kRcxSpilt) != 0 ? take_rcx() : give_back(1 << kRcx);
+  add_to_count(-to.pending);
   assembler.j(static_cast<x86::CondCode>(condition), Imm(to.code));
 }
 
 void Emitter::add_edge(const Edge& edge, TranslatedBlock& to) {
-  CodeWriter& a = assembler;
   const bool follows = to.code == 0;
   if (follows) {
     to.pending = edge.may_stop || to.in_vdso || edge.pending > kMostPending ? 0 : edge.pending;
+    to.given = given_;
+  }
+  if ((to.given & kRcxSpilt) != 0) {
+    take_rcx();
   }
   add_to_count(edge.pending - to.pending);
   if (edge.may_stop) {
     add_budget_check(to);
   }
+  if ((to.given & kRcxSpilt) == 0) {
+    give_back(1 << kRcx);
+  }
   if (!follows) {
-    a.jmp(Imm(to.code));
+    assembler.jmp(Imm(to.code));
   }
 }
 

@@ -15,6 +15,7 @@ struct Edge {
   int32_t pending = 0;
   bool may_stop = false;
   Given given = kNoneGiven;
+  bool to_rest = false;
 };
 
 struct Call {
@@ -50,6 +51,11 @@ class Emitter {
     r10_holds_base_ = false;
   }
 
+  void begin_block(const TranslatedBlock& block) {
+    begin(block.given);
+    added_early_ = 0;
+  }
+
   // What starts a block of changeable code.
   void add_guard(TranslatedBlock& block, const BasicBlock& code);
   // For an observed block: leaves before the instruction.
@@ -61,14 +67,14 @@ class Emitter {
   void add_logged_branch(uint8_t condition, const Edge& taken, const Edge& onward);
   void add_instruction(const TranslatedBlock& block, const GuestInstruction& instruction);
 
+  // Adds the block's price and tests the budget, with the flags that the next instruction is about to replace.
+  void add_early_budget_check(const TranslatedBlock& block, const GuestInstruction& next, int32_t price);
+
   // These end a block. `pending` includes its price.
   uint32_t add_departure(Departure departure);
   uint32_t add_conditional_departure(uint8_t condition, Departure departure);
-  // For a conditional jump back, `taken`, just after `setter`: tests the budget with the flags that that is about to
-  // replace, and adds it. Afterwards nothing is pending.
-  void add_early_budget_check(const TranslatedBlock& block, const GuestInstruction& setter, uint8_t condition,
-                              const Edge& taken, const Edge& onward);
-  void add_conditional_jump(uint8_t condition, TranslatedBlock& to);
+  // With nothing pending. Afterwards, what is pending there is pending here too.
+  void add_conditional_jump(uint8_t condition, const TranslatedBlock& to);
   void add_counter_jump(const GuestInstruction& jump, Departure taken, Departure onward);
   void add_return(const TranslatedBlock& block, const GuestInstruction& instruction, int32_t pending);
   void add_indirect_jump(const TranslatedBlock& block, const GuestInstruction& jump, int32_t pending);
@@ -113,6 +119,9 @@ class Emitter {
   void add_self_check(const TranslatedBlock& block, Range code);
   void give_back(uint16_t registers);
   void take_registers();
+  void take_rcx();
+  // Nothing if it is in the Meter.
+  [[nodiscard]] std::optional<uint8_t> register_of_gauge() const;
   void add_copy(const TranslatedBlock& block, const GuestInstruction& instruction, ByteView bytes,
                 uint8_t spare = kNoRegister);
   // For one that is not rip-relative.
@@ -150,6 +159,7 @@ class Emitter {
   uint64_t base_;
   Given given_ = kNoneGiven;
   bool r10_holds_base_ = false;
+  int32_t added_early_ = 0;  // To the gauge, in this block. A fault takes it off again.
 };
 
 }  // namespace simclock::machine::translation

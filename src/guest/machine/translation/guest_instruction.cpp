@@ -119,14 +119,24 @@ void note_rip_relative(GuestInstruction& result, const Decoded& decoded) {
   if (instruction.length == kLongestInstruction && (result.prefix == kNone || result.prefix == kShortVex)) {
     result.prefix = kForbidden;
   }
-  const ZydisDecodedOperand& first = decoded.operands[0];
+  result.only_computes_address = instruction.mnemonic == ZYDIS_MNEMONIC_LEA;
+}
+
+uint8_t register_overwritten_by(const Decoded& decoded) {
+  const ZydisDecodedOperand &to = decoded.operands[0], &from = decoded.operands[1];
+  if (to.type != ZYDIS_OPERAND_TYPE_REGISTER || to.size < 32) {
+    return kNoRegister;
+  }
+  const uint16_t read = from.type == ZYDIS_OPERAND_TYPE_REGISTER ? bit_of(from.reg.value)
+                        : from.type == ZYDIS_OPERAND_TYPE_MEMORY ? bit_of(from.mem.base) | bit_of(from.mem.index)
+                                                                 : 0;
+  const bool reads_it = (read & bit_of(to.reg.value)) != 0;
   constexpr std::array kLoads{ZYDIS_MNEMONIC_MOV, ZYDIS_MNEMONIC_LEA, ZYDIS_MNEMONIC_MOVZX, ZYDIS_MNEMONIC_MOVSX,
                               ZYDIS_MNEMONIC_MOVSXD};
-  if (first.type == ZYDIS_OPERAND_TYPE_REGISTER && first.size >= 32 &&
-      std::ranges::count(kLoads, instruction.mnemonic) > 0) {
-    result.overwritten = number_of(first.reg.value);
-  }
-  result.only_computes_address = instruction.mnemonic == ZYDIS_MNEMONIC_LEA;
+  const ZydisMnemonic mnemonic = decoded.instruction.mnemonic;
+  const bool overwrites = reads_it ? mnemonic == ZYDIS_MNEMONIC_XOR && from.type == ZYDIS_OPERAND_TYPE_REGISTER
+                                   : std::ranges::count(kLoads, mnemonic) > 0;
+  return overwrites ? number_of(to.reg.value) : kNoRegister;
 }
 
 void note_operands(GuestInstruction& result, const Decoded& decoded) {
@@ -140,6 +150,9 @@ void note_operands(GuestInstruction& result, const Decoded& decoded) {
       }
     }
   }
+  // Their translations use it, even with no prefix.
+  result.registers |= decoded.instruction.meta.category == ZYDIS_CATEGORY_STRINGOP ? bit_of(ZYDIS_REGISTER_RCX) : 0;
+  result.overwritten = register_overwritten_by(decoded);
   result.is_wide = decoded.uses_avx512();
 }
 

@@ -61,7 +61,7 @@ void Emitter::add_logged_landing(TranslatedBlock& block) {
   block.landings[kByJump] = here();
   CodeAddress way = 0;
   add_match(block.offset, translations_.routines.leave_logged, way);
-  restore_rcx(assembler);
+  give_back(1 << kRcx);
 }
 
 void Emitter::add_logged_body(const TranslatedBlock& block, const BasicBlock& code) {
@@ -110,7 +110,7 @@ void Emitter::add_logged_body(const TranslatedBlock& block, const BasicBlock& co
 void Emitter::add_logged_edge(const Edge& edge) {
   begin(edge.given);
   take_registers();
-  spill_rcx(assembler);
+  take_rcx();
   load_address(kR10, edge.target);
   add_to_count(edge.pending);
   assembler.jump(edge.may_stop ? translations_.routines.log_on_or_stop : translations_.routines.log_on);

@@ -15,10 +15,12 @@ TranslatedBlock* block_holding(const Module& module, int64_t offset, CodeAddress
   const int64_t earliest = std::max<int64_t>(offset - int64_t{BasicBlock::kLongest * kLongestInstruction}, 0);
   for (int64_t start = offset; start >= earliest; --start) {
     for (const Mode mode : {Mode::kLinked, Mode::kObserved, Mode::kSingle, Mode::kLogged}) {
-      for (Given given = kNoneGiven; given <= (kR10Given | kR11Given); ++given) {
-        const auto found = module.blocks.find(Module::key(start, mode, given));
-        if (found != module.blocks.end() && code - found->second->code < found->second->code_size) {
-          return found->second;
+      for (Given given = kNoneGiven; given <= kAllGiven; ++given) {
+        for (const bool is_rest : {false, true}) {
+          const auto found = module.blocks.find(Module::key(start, mode, given, is_rest));
+          if (found != module.blocks.end() && code - found->second->code < found->second->code_size) {
+            return found->second;
+          }
         }
       }
     }

@@ -28,6 +28,7 @@ struct alignas(64) Meter {
   uint64_t first_gauge;
   uint64_t r10;  // The guest's, unless given back.
   uint64_t r11;
+  uint64_t r14;  // While that holds the gauge.
   uint64_t spare;
   uint64_t return_address;  // Of an indirect call.
   uint64_t scratch;

@@ -29,6 +29,19 @@ Translations* start_afresh() {
 
 uint64_t base_of(uint16_t module) { return Translations::tables().bases[module].address; }
 
+// Null unless a usual `rdtsc` or `rdtscp` is there. Decoding it each time would take longer than answering it.
+const Decoded* as_plain_clock_read(uint64_t address) {
+  static constexpr std::array<uint8_t, 3> kRdtsc{0x0f, 0x31}, kRdtscp{0x0f, 0x01, 0xf9};
+  static const std::optional<Decoded> rdtsc = Decoded::from(kRdtsc), rdtscp = Decoded::from(kRdtscp);
+  if (address % kPageSize > kPageSize - kRdtscp.size()) {
+    return nullptr;
+  }
+  const auto is_there = [&](const Decoded& read, const auto& code) {
+    return std::equal(code.begin(), code.begin() + read.instruction.length, host_pointer(address));
+  };
+  return is_there(*rdtsc, kRdtsc) ? &*rdtsc : is_there(*rdtscp, kRdtscp) ? &*rdtscp : nullptr;
+}
+
 }  // namespace
 
 MeteredRun::MeteredRun(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer,
@@ -78,7 +91,6 @@ MeteredRun::Next MeteredRun::start() {
   if (observer_ != nullptr || (registers_.rflags & HostCpu::kTrapFlag) != 0) [[unlikely]] {
     return arrive();
   }
-  simclock_switch.guest_rcx = registers_.rcx;
   take_registers(kNoneGiven);
   registers_.r10 = registers_.rip;
   return translations_->routines.look_up;
@@ -138,7 +150,8 @@ MeteredRun::Next MeteredRun::on_arrival(const Departure& departure, uint32_t num
   if (departure.may_stop && meter.is_used_up(departure.kind == Kind::kComputedCall ? kGraceAtCalls : 0)) {
     return end(End::kBudgetUsed);
   }
-  if ((departure.kind == Kind::kEdge || departure.kind == Kind::kCallee) && !make_room()) {
+  // Translations can be dropped only between blocks.
+  if ((departure.kind == Kind::kEdge || departure.kind == Kind::kCallee) && (departure.to_rest || !make_room())) {
     Translator translator(*translations_, *translations_->running_code, space_,
                           *translations_->modules[departure.module],
                           Lane::holding(departure.site) + (departure.kind == Kind::kCallee ? 1 : 0));
@@ -232,18 +245,26 @@ MeteredRun::Next MeteredRun::enter(const TranslatedBlock& block) {
 }
 
 void MeteredRun::take_registers(Given given) {
+  simclock_switch.guest_rcx = registers_.rcx;
   meter.r10 = registers_.r10;
   if ((given & kR11Given) == 0) {
     meter.r11 = std::exchange(registers_.r11, meter.gauge);
+  } else if ((given & kR14Given) == 0) {
+    meter.r14 = std::exchange(registers_.r14, meter.gauge);
   }
 }
 
 void MeteredRun::restore_registers(Given given) {
+  if ((given & kRcxSpilt) != 0) {
+    registers_.rcx = simclock_switch.guest_rcx;
+  }
   if ((given & kR10Given) == 0) {
     registers_.r10 = meter.r10;
   }
   if ((given & kR11Given) == 0) {
     meter.gauge = std::exchange(registers_.r11, meter.r11);
+  } else if ((given & kR14Given) == 0) {
+    meter.gauge = std::exchange(registers_.r14, meter.r14);
   }
 }
 
@@ -268,10 +289,15 @@ bool MeteredRun::make_room() {
 }
 
 MeteredRun::Next MeteredRun::on_served() {
+  telltale_ = as_plain_clock_read(registers_.rip);
+  if (telltale_ != nullptr) {
+    return end(End::kTelltale);
+  }
   served_ = decode_again(space_, registers_.rip);
   if (served_ && telltale_of(served_->instruction) != Telltale::kNone) {
     // A clock read that meets the horizon is run again.
     meter.add(reads_clock(served_->instruction) ? 0 : price_of_serving_);
+    telltale_ = &*served_;
     return end(End::kTelltale);
   }
   if (!served_ && is_too_long(space_, registers_.rip)) {
@@ -344,9 +370,6 @@ MeteredRun::Next MeteredRun::on_signal() {
   }
   registers_.rip = base_of(origin.module) + origin.offset_of(code);
   restore_borrowed_registers(origin);
-  if (origin.has_spilt_rcx) {
-    registers_.rcx = simclock_switch.guest_rcx;
-  }
   restore_registers(origin.given);
   meter.add(origin.pending);
   if (origin.notes_return && meter.is_used_up(kGraceAtCalls)) {

@@ -31,7 +31,7 @@ class MeteredRun {
   End resume();
   [[nodiscard]] const CaughtSignal& fault() const { return fault_; }
   // The one at `rip`.
-  [[nodiscard]] const Decoded& telltale() const { return *served_; }
+  [[nodiscard]] const Decoded& telltale() const { return *telltale_; }
 
  private:
   // Where translated code goes on, or 0 if the run has come to its `end_`.
@@ -89,6 +89,7 @@ class MeteredRun {
   std::optional<Piece> piece_;  // While one is being run.
   End end_ = End::kSyscall;
   CaughtSignal fault_;
+  const Decoded* telltale_ = nullptr;
   std::optional<Decoded> served_;
 };
 

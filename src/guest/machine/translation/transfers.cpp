@@ -7,15 +7,15 @@ namespace simclock::machine::translation {
 namespace {
 
 // The table lies beyond any displacement, but the index takes it there.
-x86::Mem entry_of_returns(CodeWriter& a, const x86::Gp& scratch) {
+x86::Mem entry_of_returns(CodeWriter& a) {
   constexpr int kShift = std::countr_zero(sizeof(CodeAddress));
-  index_by_gauge(a, scratch, rsp);
-  return x86::ptr_abs(Returns::kAddress - (kIndexWithinBudget << kShift), scratch, kShift, sizeof(CodeAddress));
+  index_by_gauge(a, rsp);
+  return x86::ptr_abs(Returns::kAddress - (kIndexWithinBudget << kShift), rcx, kShift, sizeof(CodeAddress));
 }
 
 // Returns the end of the address that is stored, which is not yet known.
-CodeAddress note_return(CodeWriter& a, const x86::Gp& scratch) {
-  a.mov(entry_of_returns(a, scratch), 0);
+CodeAddress note_return(CodeWriter& a) {
+  a.mov(entry_of_returns(a), 0);
   return a.here();
 }
 
@@ -24,7 +24,7 @@ CodeAddress note_return(CodeWriter& a, const x86::Gp& scratch) {
 // Goes on if r10 is this place of the module, in the space that is running.
 void Emitter::add_match(int64_t offset, CodeAddress miss, CodeAddress& way) {
   CodeWriter& a = assembler;
-  begin(kNoneGiven);
+  begin(kRcxSpilt);
   a.mov(rcx, at(Translations::tables().bases[module_->number].negated));
   jump_unless_sum_is_zero(a, static_cast<int32_t>(-offset), miss, way);
 }
@@ -41,7 +41,6 @@ CodeAddress Emitter::add_landing(Lookup lookup, const TranslatedBlock& block) {
     a.mov(rcx, at(meter.return_address));
     a.mov(x86::ptr(rsp), rcx);
   }
-  restore_rcx(a);
   return landing;
 }
 
@@ -50,26 +49,28 @@ void Emitter::add_return_landing(int64_t offset, CodeAddress noted_at) {
   a.patch(noted_at, here());
   add_match(offset, translations_.routines.return_miss, lane_->way_to_return_miss);
   a.mov(x86::ptr(rsp, -8), r10);
-  restore_rcx(a);
 }
 
 // The callee's entry puts r10 in the place of our return address.
 void Emitter::add_call(const Call& call, CodeAddress entry) {
   CodeWriter& a = assembler;
   take_registers();
+  take_rcx();
   add_to_count(call.pending - kGraceAtCalls);
   note_origin({.offset = call.offset, .pending = kGraceAtCalls, .notes_return = true});
-  const CodeAddress noted_at = note_return(a, r10);
-  begin(kNoneGiven);
+  const CodeAddress noted_at = note_return(a);
   load_address(kR10, call.return_offset);
-  const Departure callee{
-      .target = call.target, .site = here() + kJumpBytes, .pending = kGraceAtCalls, .kind = Departure::Kind::kCallee};
+  const Departure callee{.target = call.target,
+                         .site = here() + kJumpBytes,
+                         .pending = kGraceAtCalls,
+                         .kind = Departure::Kind::kCallee,
+                         .given = kRcxSpilt};
   a.call(Imm(entry != 0 ? entry : code_of(make_departure(callee))));
   add_return_landing(call.return_offset, noted_at);
 }
 
 void Emitter::add_call_entry() {
-  begin(kNoneGiven);
+  begin(kRcxSpilt);
   assembler.mov(x86::ptr(rsp), r10);
 }
 
@@ -81,7 +82,7 @@ void Emitter::load_pointer(const TranslatedBlock& block, const GuestInstruction&
     take_registers();
   }
   give_back(branch.registers);
-  spill_rcx(a);
+  take_rcx();
   const uint8_t into = (given_ & kR10Given) == 0 ? kR10 : kRcx;
   if (!pointer.in_memory) {
     a.mov(x86::gpq(into), x86::gpq(pointer.base));
@@ -92,7 +93,6 @@ void Emitter::load_pointer(const TranslatedBlock& block, const GuestInstruction&
         branch.is_rip_relative() ? is_low(branch) : may_be_low(branch) && (branch.registers >> into & 1) == 0;
     note_origin({.offset = static_cast<int32_t>(offset_of(branch.address)),
                  .pending = block.pending,
-                 .has_spilt_rcx = true,
                  .is_redirected = is_redirected});
     if (branch.is_rip_relative() && is_redirected) {
       displacement = static_cast<int32_t>(branch.target());
@@ -107,7 +107,7 @@ void Emitter::load_pointer(const TranslatedBlock& block, const GuestInstruction&
     a.mov(x86::gpq(into), place_of(place, displacement));
   }
   take_registers();
-  begin(kNoneGiven);
+  begin(kRcxSpilt);
   if (into != kR10) {
     a.mov(r10, rcx);
   }
@@ -120,7 +120,7 @@ void Emitter::add_stopping_lookup(Mode mode) {
     a.jump(mode == Mode::kLogged ? translations_.routines.log_on_or_stop : translations_.routines.leave_computed);
     return;
   }
-  index_by_gauge(a, rcx, r10);
+  index_by_gauge(a, r10);
   // `jmp [8 * ecx + displacement]`, in which the sum wraps round.
   constexpr std::array<uint8_t, 4> kJumpByNarrowIndex{0x67, 0xff, 0x24, 0xcd};
   const auto table = reinterpret_cast<uint64_t>(Translations::lookups().first[kByJump].data());
@@ -137,7 +137,7 @@ void Emitter::add_indirect_jump(const TranslatedBlock& block, const GuestInstruc
 void Emitter::add_far_jump(const Edge& edge) {
   CodeWriter& a = assembler;
   take_registers();
-  spill_rcx(a);
+  take_rcx();
   load_address(kR10, edge.target);
   add_to_count(edge.pending);
   edge.may_stop ? add_stopping_lookup(Mode::kLinked) : void(a.jmp(landing_for_r10(a, kByJump)));
@@ -151,9 +151,9 @@ void Emitter::add_indirect_call(const TranslatedBlock& block, const GuestInstruc
 
 void Emitter::add_far_call(const Call& call, Mode mode) {
   take_registers();
-  spill_rcx(assembler);
+  take_rcx();
   load_address(kR10, call.target);
-  begin(kNoneGiven);
+  begin(kRcxSpilt);
   add_call_to_r10(call, mode);
 }
 
@@ -161,15 +161,14 @@ void Emitter::add_call_to_r10(const Call& call, Mode mode) {
   CodeWriter& a = assembler;
   add_to_count(call.pending - kGraceAtCalls);
   load_address(kRcx, call.return_offset);
-  note_origin(
-      {.offset = call.offset, .pending = kGraceAtCalls, .has_spilt_rcx = true, .notes_return = mode == Mode::kLinked});
+  note_origin({.offset = call.offset, .pending = kGraceAtCalls, .notes_return = mode == Mode::kLinked});
   if (mode != Mode::kLinked) {
     a.push(rcx);
     a.jump(mode == Mode::kLogged ? translations_.routines.log_call : translations_.routines.leave_called);
     return;
   }
   a.mov(at(meter.return_address), rcx);
-  const CodeAddress noted_at = note_return(a, rcx);
+  const CodeAddress noted_at = note_return(a);
   a.call(landing_for_r10(a, kByCall));
   add_return_landing(call.return_offset, noted_at);
 }
@@ -179,11 +178,10 @@ void Emitter::add_return(const TranslatedBlock& block, const GuestInstruction& i
   CodeWriter& a = assembler;
   const int32_t popped = instruction.distance & 0xffff;
   take_registers();
-  spill_rcx(a);
+  take_rcx();
   add_to_count(pending);
   note_origin({.offset = static_cast<int32_t>(offset_of(instruction.address)),
                .pending = block.pending - pending,
-               .has_spilt_rcx = true,
                .pops = true});
   a.pop(r10);
   if (block.mode != Mode::kLinked || popped != 0) {
@@ -192,7 +190,7 @@ void Emitter::add_return(const TranslatedBlock& block, const GuestInstruction& i
     add_stopping_lookup(block.mode);
     return;
   }
-  a.mov(ecx, entry_of_returns(a, rcx));
+  a.mov(ecx, entry_of_returns(a));
   a.push(rcx);
   a.ret();
 }

@@ -121,7 +121,7 @@ void Translations::Heap::do_deallocate(void* memory, size_t size, size_t) {
 
 bool Translations::is_nearly_full() const {
   return hot_end + 2 * Lane::kCount * Lane::kStretchBytes > kHotCode.end || cold_end + kRoomForCode > kColdCode.end ||
-         departures.size() + kMostDepartures / 4 > kMostDepartures || heap_.rest.size() < kRoomInHeap ||
+         departures.size() + kRoomForCode / kDepartureBytes > kMostDepartures || heap_.rest.size() < kRoomInHeap ||
          modules.size() + kRoomForModules > Tables::kMostModules ||
          (generation_ < short_generations && departures.size() > kDeparturesOfAShortGeneration);
 }

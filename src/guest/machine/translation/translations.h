@@ -40,9 +40,13 @@ inline constexpr int32_t kGraceAtCalls = 1024 * kWorkPerCycle;
 
 // Translations keep the count in r11 and use r10 for themselves, since compilers use those least. The guest's values
 // are then in the Meter. Each is given back for the first instruction that uses it, until the next call, return or
-// indirect jump. A block is translated once for each way in which they are held at its start.
+// indirect jump. The count then moves to r14, and to memory only if that is wanted too. A block is translated once for
+// each way in which the three are held at its start.
 using Given = uint8_t;
-inline constexpr Given kNoneGiven = 0, kR10Given = 1, kR11Given = 2;
+inline constexpr Given kNoneGiven = 0, kR10Given = 1, kR11Given = 2, kR14Given = 4, kAllGiven = 7;
+// Calls, returns and indirect jumps need rcx, and leave the guest's in the SwitchState until an instruction reads it.
+// A block has only one translation for both states, to which each edge adapts.
+inline constexpr Given kRcxSpilt = 8;
 
 enum class Mode : uint8_t {
   kLinked,
@@ -78,8 +82,9 @@ struct Departure {
   uint32_t sighting = 0;
   uint16_t module = 0;
   Kind kind = Kind::kArrival;
-  Given given : 2 = kNoneGiven;
+  Given given : 4 = kNoneGiven;
   bool may_stop : 1 = false;  // It stands for one of the guest's stopping points.
+  bool to_rest : 1 = false;
 };
 
 // A way into a block of changeable code, which is shut when the block is retired.
@@ -100,6 +105,8 @@ struct TranslatedBlock {
   uint16_t code_size = 0;
   Mode mode = Mode::kLinked;
   Given given = kNoneGiven;
+  // It is only what follows the block's early test of the budget, and is run if that finds it used up.
+  bool is_rest = false;
   bool in_vdso = false;
   bool checks_itself = false;
   bool retired = false;
@@ -113,8 +120,8 @@ struct TranslatedBlock {
 // maps those bytes, at whatever address; or one space's changeable code in one window of addresses.
 struct Module {
   // Neighbours get neighbouring keys, since they are translated together and the table is too large for the cache.
-  static uint64_t key(int64_t offset, Mode mode, Given given) {
-    const uint64_t exact = offset * 16 + static_cast<int>(mode) * 4 + given;
+  static uint64_t key(int64_t offset, Mode mode, Given given, bool is_rest = false) {
+    const uint64_t exact = offset * 64 + (is_rest ? 32 : 0) + static_cast<int>(mode) * 8 + (given & kAllGiven);
     return exact << 28 | ((mix64(offset >> 6) + (offset >> 4 & 3)) & ((1 << 28) - 1));
   }
 
@@ -138,10 +145,9 @@ struct FaultOrigin {
   uint16_t module = 0;
   uint8_t spare = 0xff;  // A register whose value is in Meter::spare.
   bool is_copy : 1 = false;
-  bool has_spilt_rcx : 1 = false;  // To the SwitchState.
-  bool notes_return : 1 = false;   // It begins with the store that faults if the call is overdue.
-  bool pops : 1 = false;           // Past its first instruction, the return address has been popped.
-  Given given : 2 = kNoneGiven;
+  bool notes_return : 1 = false;  // It begins with the store that faults if the call is overdue.
+  bool pops : 1 = false;          // Past its first instruction, the return address has been popped.
+  Given given : 4 = kNoneGiven;
   bool is_redirected : 1 = false;       // It allows for displaced low memory, and can be begun again at `code`.
   bool has_moved_pointers : 1 = false;  // By Meter::added_to_pointers.
 
@@ -230,6 +236,7 @@ struct LoggedInstruction {
 // Code that all translations use.
 struct Routines {
   CodeAddress leave = 0;
+  CodeAddress leave_with_rcx_spilt = 0;
   CodeAddress leave_computed = 0;
   CodeAddress leave_called = 0;
   CodeAddress look_up = 0;  // Goes on at r10. The guest's rcx is in the SwitchState.
@@ -271,8 +278,8 @@ struct Lane {
 // No checkpoint holds any of it, and no result depends on what it holds.
 class Translations {
  public:
-  static constexpr Range kHotCode{kTranslations.start, kTranslations.start + 160 * kMiB};
-  static constexpr Range kColdCode{kHotCode.end, kHotCode.end + 32 * kMiB};
+  static constexpr Range kHotCode{kTranslations.start, kTranslations.start + 208 * kMiB};
+  static constexpr Range kColdCode{kHotCode.end, kHotCode.end + 8 * kMiB};
   static constexpr Range kDepartureCode{kColdCode.end, kTranslations.end};
   static constexpr uint32_t kDepartureBytes = 16;
 

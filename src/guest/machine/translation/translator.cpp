@@ -20,6 +20,10 @@ Departure departure_for(const Edge& edge, Mode mode = Mode::kLinked) {
           .may_stop = edge.may_stop};
 }
 
+Edge edge_of(const Departure& departure) {
+  return {departure.target, departure.pending, departure.may_stop, departure.given, departure.to_rest};
+}
+
 }  // namespace
 
 Translator::Translator(Translations& translations, SpaceCode& code, const AddressSpace& space, Module& module,
@@ -32,8 +36,8 @@ Translator::Translator(Translations& translations, SpaceCode& code, const Addres
       lane_(translations.take_lane(lane)),
       emitter_(translations, &module, &lane_) {}
 
-TranslatedBlock* Translator::describe(int64_t offset, Mode mode, Given given) {
-  const uint64_t key = Module::key(offset, mode, given);
+TranslatedBlock* Translator::describe(int64_t offset, Mode mode, Given given, bool is_rest) {
+  const uint64_t key = Module::key(offset, mode, given, is_rest);
   if (const auto found = module_.blocks.find(key); found != module_.blocks.end()) {
     return found->second;
   }
@@ -47,6 +51,7 @@ TranslatedBlock* Translator::describe(int64_t offset, Mode mode, Given given) {
                                                           .size = static_cast<uint16_t>(decoded_.range().size()),
                                                           .mode = mode,
                                                           .given = given,
+                                                          .is_rest = is_rest,
                                                           .in_vdso = decoded_.in_vdso});
   if (module_.is_changeable) {
     code_.watch(*block, decoded_.range());
@@ -60,8 +65,9 @@ bool Translator::is_near(int64_t offset) {
          (!module_.is_changeable || code_.module_at(base_ + offset) == &module_);
 }
 
-TranslatedBlock* Translator::describe_if_near(int64_t offset, Given given) {
-  return is_near(offset) ? describe(offset, Mode::kLinked, given) : nullptr;
+TranslatedBlock* Translator::describe_if_near(const Edge& edge) {
+  return edge.to_rest || is_near(edge.target) ? describe(edge.target, Mode::kLinked, edge.given, edge.to_rest)
+                                              : nullptr;
 }
 
 TranslatedBlock* Translator::translate(int64_t offset, Mode mode) {
@@ -97,7 +103,7 @@ TranslatedBlock* Translator::link(uint32_t departure_number) {
   const Departure departure = translations_.departures[departure_number];
   const bool is_edge = departure.kind == Departure::Kind::kEdge;
   // It may be the door of a retired block, to which a lookup could lead straight back.
-  if (is_edge && module_.is_changeable && describe_if_near(departure.target, departure.given) == nullptr) {
+  if (is_edge && module_.is_changeable && describe_if_near(edge_of(departure)) == nullptr) {
     return nullptr;
   }
   TranslatedBlock* block = is_edge ? link_edge(departure_number, departure) : link_callee(departure);
@@ -108,11 +114,11 @@ TranslatedBlock* Translator::link(uint32_t departure_number) {
 }
 
 TranslatedBlock* Translator::link_edge(uint32_t departure_number, const Departure& departure) {
-  TranslatedBlock* block = describe_if_near(departure.target, departure.given);
+  TranslatedBlock* block = describe_if_near(edge_of(departure));
   emitter_.begin(departure.given);
   if (!reopen(departure_number)) {
-    const bool is_bare =
-        block != nullptr && block->code != 0 && block->pending == departure.pending && !departure.may_stop;
+    const bool is_bare = block != nullptr && block->code != 0 && block->pending == departure.pending &&
+                         block->given == departure.given && !departure.may_stop;
     Emitter::aim(departure.site, is_bare ? block->code : emitter_.here());
     if (block != nullptr) {
       emitter_.add_door(*block, departure, true);
@@ -121,12 +127,12 @@ TranslatedBlock* Translator::link_edge(uint32_t departure_number, const Departur
       return block;
     }
   }
-  follow({departure.target, departure.pending, departure.may_stop, departure.given});
+  follow(edge_of(departure));
   return block;
 }
 
 TranslatedBlock* Translator::link_callee(const Departure& departure) {
-  TranslatedBlock* block = describe_if_near(departure.target, kNoneGiven);
+  TranslatedBlock* block = describe_if_near(edge_of(departure));
   if (block != nullptr) {
     if (block->call_entry == 0) {
       block->call_entry = emitter_.here();
@@ -157,7 +163,7 @@ bool Translator::reopen(uint32_t departure_number) {
 
 void Translator::follow(Edge edge) {
   for (int blocks = 0; blocks == 0 || (blocks < kMostBlocksAtOnce && Lane::has_room_at(emitter_.here())); ++blocks) {
-    TranslatedBlock* block = describe_if_near(edge.target, edge.given);
+    TranslatedBlock* block = describe_if_near(edge);
     if (block == nullptr) {
       emitter_.add_far_jump(edge);
       return;
@@ -180,20 +186,14 @@ std::optional<Edge> Translator::add_block(TranslatedBlock& block) {
     emitter_.add_logged_landing(block);
   }
   block.code = emitter_.here();
-  emitter_.begin(block.given);
-  if (module_.is_changeable) {
+  emitter_.begin_block(block);
+  if (module_.is_changeable && !block.is_rest) {
     emitter_.add_guard(block, decoded_);
   }
-  const int32_t pending = block.pending + static_cast<int32_t>(decoded_.price);
-  if (can_test_early(block)) {
-    add_body(block, decoded_.instructions.size() - 2);
-    add_early_tested_ending(block, pending);
-    return std::nullopt;
-  }
-  add_body(block, decoded_.instructions.size());
+  const bool has_tested = add_body(block);
   const CodeAddress body_end = emitter_.here();
   const GuestInstruction last = decoded_.instructions.back();
-  std::optional<Edge> onward = add_ending(block, last, pending);
+  std::optional<Edge> onward = add_ending(block, last, has_tested);
   if (onward && block.mode != Mode::kLinked) {
     block.mode == Mode::kLogged ? emitter_.add_logged_edge(*onward)
                                 : void(emitter_.add_departure(departure_for(*onward, block.mode)));
@@ -205,38 +205,35 @@ std::optional<Edge> Translator::add_block(TranslatedBlock& block) {
   return onward;
 }
 
-bool Translator::can_test_early(const TranslatedBlock& block) const {
+const GuestInstruction* Translator::place_for_early_test(const TranslatedBlock& block) const {
   const GuestInstruction& last = decoded_.instructions.back();
-  if (last.kind != Kind::kConditionalJump || last.distance >= 0 || decoded_.instructions.size() < 2 ||
-      block.mode != Mode::kLinked || block.in_vdso) {
-    return false;
+  if ((last.kind != Kind::kConditionalJump && last.kind != Kind::kJump) || last.distance >= 0 ||
+      block.mode != Mode::kLinked || block.in_vdso || (block.checks_itself && !block.is_rest)) {
+    return nullptr;
   }
-  const GuestInstruction& setter = decoded_.instructions.end()[-2];
-  return setter.flags != GuestInstruction::Flags::kNeeded && !setter.is_rip_relative() && !emitter_.may_be_low(setter);
+  // Strings and pauses add to the count themselves, so none may follow the test.
+  for (auto each = decoded_.instructions.rbegin();
+       each != decoded_.instructions.rend() && each->kind != Kind::kString && !each->is_pause; ++each) {
+    if (each->flags != GuestInstruction::Flags::kNeeded) {
+      return &*each;
+    }
+  }
+  return nullptr;
 }
 
-void Translator::add_early_tested_ending(TranslatedBlock& block, int32_t pending) {
-  const GuestInstruction& jump = decoded_.instructions.back();
-  const auto end = static_cast<int64_t>(jump.end() - base_);
-  emitter_.add_early_budget_check(block, decoded_.instructions.end()[-2], jump.condition,
-                                  {end + jump.distance, pending}, {end});
-  block.code_size = emitter_.here() - block.code;
-  const Departure onward = departure_for({end}), taken = departure_for({end + jump.distance});
-  const auto head = module_.blocks.find(Module::key(taken.target, Mode::kLinked, emitter_.given()));
-  if (head != module_.blocks.end() && head->second->code != 0 && head->second->pending == 0) {
-    emitter_.add_conditional_jump(jump.condition, *head->second);
-    add_open_end(onward);
-  } else {
-    add_open_end(onward, &taken, jump.condition);
-  }
-}
-
-void Translator::add_body(const TranslatedBlock& block, size_t instructions) {
+bool Translator::add_body(const TranslatedBlock& block) {
   if (block.mode == Mode::kLogged) {
     emitter_.add_logged_body(block, decoded_);
-    return;
+    return false;
   }
-  for (const GuestInstruction& instruction : std::span(decoded_.instructions.data(), instructions)) {
+  const GuestInstruction* const tested = place_for_early_test(block);
+  for (const GuestInstruction& instruction : decoded_.instructions) {
+    if (block.is_rest && &instruction < tested) {
+      continue;
+    }
+    if (!block.is_rest && &instruction == tested) {
+      emitter_.add_early_budget_check(block, instruction, static_cast<int32_t>(decoded_.price));
+    }
     if (block.mode == Mode::kObserved) {
       emitter_.add_pause(instruction, translations_.sightings.size());
       translations_.sightings.push_back(sighting_of(instruction, decode_again(space_, instruction.address)));
@@ -245,13 +242,16 @@ void Translator::add_body(const TranslatedBlock& block, size_t instructions) {
       emitter_.add_instruction(block, instruction);
     }
   }
+  return tested != nullptr && !block.is_rest;
 }
 
 std::optional<Edge> Translator::add_ending(const TranslatedBlock& block, const GuestInstruction& last,
-                                           int32_t pending) {
+                                           bool has_tested) {
+  const int32_t pending = has_tested ? 0 : block.pending + static_cast<int32_t>(decoded_.price);
   const auto offset = static_cast<int64_t>(last.address - base_);
   const Edge next{offset + last.size, pending, false, emitter_.given()};
-  const Edge taken{next.target + last.distance, pending, last.distance < 0 && !decoded_.in_vdso, emitter_.given()};
+  const Edge taken{next.target + last.distance, pending, last.distance < 0 && !decoded_.in_vdso && !has_tested,
+                   emitter_.given()};
   const auto returned = block.mode == Mode::kLinked ? std::optional(Edge{next.target}) : std::nullopt;
   const auto leave = [&](Departure::Kind kind, int64_t target) {
     emitter_.add_departure({.target = target, .pending = pending, .kind = kind});
@@ -275,15 +275,9 @@ std::optional<Edge> Translator::add_ending(const TranslatedBlock& block, const G
       return leave(Departure::Kind::kVdsoClockRead, offset);
     case Kind::kJump:
       return taken;
-    case Kind::kConditionalJump: {
-      if (block.mode == Mode::kLogged) {
-        emitter_.add_logged_branch(last.condition, taken, next);
-        return std::nullopt;
-      }
-      const Departure if_taken = departure_for(taken, block.mode);
-      add_open_end(departure_for(next, block.mode), &if_taken, last.condition);
+    case Kind::kConditionalJump:
+      add_conditional_ending(block, last.condition, taken, next);
       return std::nullopt;
-    }
     case Kind::kCounterJump:
       emitter_.add_counter_jump(last, departure_for(taken, block.mode), departure_for(next, block.mode));
       return std::nullopt;
@@ -301,6 +295,25 @@ std::optional<Edge> Translator::add_ending(const TranslatedBlock& block, const G
       return std::nullopt;
   }
   return std::nullopt;
+}
+
+void Translator::add_conditional_ending(const TranslatedBlock& block, uint8_t condition, const Edge& taken,
+                                        const Edge& onward) {
+  if (block.mode == Mode::kLogged) {
+    emitter_.add_logged_branch(condition, taken, onward);
+    return;
+  }
+  // A loop that has tested the budget already needs only the one branch.
+  if (block.mode == Mode::kLinked && taken.target < onward.target && !taken.may_stop) {
+    const auto head = module_.blocks.find(Module::key(taken.target, Mode::kLinked, taken.given));
+    if (head != module_.blocks.end() && head->second->code != 0) {
+      emitter_.add_conditional_jump(condition, *head->second);
+      add_open_end(departure_for({onward.target, head->second->pending}));
+      return;
+    }
+  }
+  const Departure if_taken = departure_for(taken, block.mode);
+  add_open_end(departure_for(onward, block.mode), &if_taken, condition);
 }
 
 void Translator::add_call(const Call& call, Mode mode) {

@@ -24,10 +24,10 @@ class Translator {
   CodeAddress redirect(int64_t offset, CodeAddress code);
 
  private:
-  TranslatedBlock* describe(int64_t offset, Mode mode = Mode::kLinked, Given given = kNoneGiven);
+  TranslatedBlock* describe(int64_t offset, Mode mode = Mode::kLinked, Given given = kNoneGiven, bool is_rest = false);
   [[nodiscard]] bool is_near(int64_t offset);
   // Null if that is in another module, or cannot be fetched.
-  TranslatedBlock* describe_if_near(int64_t offset, Given given);
+  TranslatedBlock* describe_if_near(const Edge& edge);
   TranslatedBlock* link_edge(uint32_t departure_number, const Departure& departure);
   TranslatedBlock* link_callee(const Departure& departure);
   // Returns whether the departure was at the open end, which has then been taken back.
@@ -37,11 +37,12 @@ class Translator {
   // Adds the edge, then its block if that has no code, and so on for as long as the way on is certain.
   void follow(Edge edge);
   std::optional<Edge> add_block(TranslatedBlock& block);
-  void add_body(const TranslatedBlock& block, size_t instructions);
-  // Whether the block ends in a conditional jump back, just after an instruction that replaces the flags.
-  [[nodiscard]] bool can_test_early(const TranslatedBlock& block) const;
-  void add_early_tested_ending(TranslatedBlock& block, int32_t pending);
-  std::optional<Edge> add_ending(const TranslatedBlock& block, const GuestInstruction& last, int32_t pending);
+  // Returns whether it has tested the budget, and left nothing pending.
+  bool add_body(const TranslatedBlock& block);
+  // For a block that ends in a jump back: the last instruction that replaces the flags, if any.
+  [[nodiscard]] const GuestInstruction* place_for_early_test(const TranslatedBlock& block) const;
+  void add_conditional_ending(const TranslatedBlock& block, uint8_t condition, const Edge& taken, const Edge& onward);
+  std::optional<Edge> add_ending(const TranslatedBlock& block, const GuestInstruction& last, bool has_tested);
   void add_call(const Call& call, Mode mode);
   void add_open_end(const Departure& onward, const Departure* taken = nullptr, uint8_t condition = 0);
 
