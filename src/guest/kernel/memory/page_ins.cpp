@@ -41,6 +41,19 @@ Instant make_dirty(Thread& thread, Range range) {
   return held_until;
 }
 
+// A JVM writes to thousands of pages of its private archive in order, and a stop at each would be a tenth of its start.
+// So one stop pays for some of those to come, which are at most a quarter of those behind.
+Range pages_about_to_be_copied(const machine::Region& region, Range page) {
+  constexpr uint64_t kLongestGap = 4 * machine::kPageSize, kMostAhead = 256 * machine::kKiB;
+  Range& copied = RegularFile::copied_in_order(*region.file);
+  if (page.start - copied.end > kLongestGap) {
+    copied.start = page.start;
+  }
+  const uint64_t ahead = std::min(machine::page_floor((page.start - copied.start) / 4), kMostAhead);
+  copied.end = std::min(page.end + ahead, region.range.end);
+  return {page.start, copied.end};
+}
+
 void sleep_until(Thread& thread, Instant answered) {
   if (answered > thread.kernel().now()) {
     thread.step = Step::kPagedIn;
@@ -104,10 +117,12 @@ bool wait_for_page(Thread& thread, uint64_t address, bool is_store) {
         0) {
       return false;
     }
+    const Range used = is_store && !region.shared ? pages_about_to_be_copied(region, page) : page;
     // A measured guest pays for the host's own fault.
-    if (const Duration price = map_in(thread, page, access);
+    if (const Duration price = map_in(thread, used, access);
         thread.kernel().spec().cpu.model != scenario::Cpu::Model::kMeasured) {
       thread.kernel().charge(price);
+      thread.kernel().charge(&scenario::Profile::call, used.size() / machine::kPageSize - 1);
     }
     if (reaches_file) {
       answered = make_dirty(thread, page);

@@ -62,7 +62,7 @@ void OwnPages::forget(int pid) {
 }
 
 OwnPages::OwnPages(int pid, Method method) : can_scan_(method == Method::kBest), pid_(pid) {
-  const int named = pid != 0 ? pid : getpid();
+  const int named = pid != 0 ? pid : spawning::own_pid();
   KeptPagemap& kept = place_for(named);
   if (kept.pid != named) {
     kept = {named, open_pagemap(pid)};

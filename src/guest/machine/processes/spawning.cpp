@@ -36,6 +36,7 @@ struct SpawnRequest {
 
 int worker = 0;
 int nursery = 0;
+int self = 0;
 SpawnRequest* order = nullptr;
 // Every new process starts at the top of its own copy, so that stacks do not deepen from generation to generation.
 uint8_t* stack = nullptr;
@@ -43,6 +44,7 @@ uint8_t* stack = nullptr;
 int clone_self(Task task) {
   const auto start = [](void* argument) -> int {
     const Task own = *static_cast<Task*>(argument);
+    self = getpid();
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (getppid() == worker) {
       own.main(own.first, own.second);
@@ -73,12 +75,14 @@ void fill_orders(void* shed, void*) {
 }  // namespace
 
 void prepare() {
-  worker = getpid();
+  worker = self = getpid();
   stack = static_cast<uint8_t*>(host_memory::allocate(kStackBytes, MAP_PRIVATE | MAP_STACK));
   order = static_cast<SpawnRequest*>(host_memory::allocate(sizeof(SpawnRequest), MAP_SHARED));
 }
 
 int worker_pid() { return worker; }
+
+int own_pid() { return self; }
 
 int fork_self(Task task) { return checked(clone_self(task)); }
 

@@ -17,6 +17,8 @@ struct Task {
 
 void prepare();
 [[nodiscard]] int worker_pid();
+// With no system call.
+[[nodiscard]] int own_pid();
 
 // A copy of the calling process, with only those guest mappings that host_memory was told to include.
 int fork_self(Task task);

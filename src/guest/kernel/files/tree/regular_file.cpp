@@ -161,6 +161,7 @@ class RegularFile::Mapping final : public machine::Mappable {
   std::optional<MappedReads> reads;
   std::optional<PageTables> mapped_in;  // If it pays for faults but never waits.
   bool watches_holes = false;
+  machine::Range copied_in_order;
   PageSet stored_to;  // As on Linux, each mapping has a first store of its own.
 
  private:
@@ -619,6 +620,10 @@ std::optional<uint64_t> RegularFile::map_in(machine::Mappable& mapping, uint64_t
 MappedReads* RegularFile::reads_of(machine::Mappable& mapping) {
   auto* own = dynamic_cast<Mapping*>(&mapping);
   return own != nullptr && own->reads ? &*own->reads : nullptr;
+}
+
+machine::Range& RegularFile::copied_in_order(machine::Mappable& mapping) {
+  return dynamic_cast<Mapping&>(mapping).copied_in_order;
 }
 
 Instant RegularFile::note_stores(machine::Mappable& mapping, uint64_t offset, uint64_t length) {

@@ -74,6 +74,8 @@ class RegularFile final
   std::optional<uint64_t> map_in(machine::Mappable& mapping, uint64_t offset, uint64_t length);
   // Null unless it waits.
   static MappedReads* reads_of(machine::Mappable& mapping);
+  // The latest run of addresses at which a private mapping has had first stores.
+  static machine::Range& copied_in_order(machine::Mappable& mapping);
   // Makes pages that have their room dirty, and ready for that mapping's stores. Gives the instant until which their
   // writer is held back.
   Instant note_stores(machine::Mappable& mapping, uint64_t offset, uint64_t length);
