@@ -75,12 +75,19 @@ TEST_F(QuietWorkers, StillStopTheOthersWithinAnInterval) {
 
 TEST_F(QuietWorkers, DoNotCutABusyOnesRoundsShort) {
   const auto round = [&] { return pacers_[0].next_showing(kStart, 20us) - kStart; };
+  pacers_[0].note_sent();
   rest(1, 5ms);
   horizon(0, 0ns);
   EXPECT_LT(round(), 10us);
   rest(2, 7ms);
   horizon(0, 0ns);
   EXPECT_EQ(round(), 20us);
+}
+
+TEST_F(QuietWorkers, ThatOnlyComputeHaveLongRounds) {
+  pacers_[0].note_sent();
+  pacers_[0].publish(kStart + 1ms);
+  EXPECT_EQ(pacers_[0].next_showing(kStart + 1ms, 15us), kStart + 1ms + 15us);
 }
 
 TEST(SpinBudget, OutlastsOneStallButNotManyLongWaits) {

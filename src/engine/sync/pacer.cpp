@@ -42,8 +42,6 @@ Pacer::Pacer(Exchange& exchange, const PlanLayout& layout, WorkerId worker, Grid
       core_scheduler_(exchange.core_scheduler()),
       grid_(grid),
       rest_budget_(SpinBudget::kUsual + exchange.worker_count() * kRestForEachWorker) {
-  // Progress is read from the clock too, even with nobody else to tell.
-  Duration least_outbound = 10ms;
   for (WorkerId other = 0; other < exchange.worker_count(); ++other) {
     if (other == worker) {
       continue;
@@ -51,12 +49,12 @@ Pacer::Pacer(Exchange& exchange, const PlanLayout& layout, WorkerId worker, Grid
     peers_.push_back({other, layout.lookahead[other][worker]});
     least_inbound_ = std::min(least_inbound_, peers_.back().lookahead.least());
     const Duration outbound = layout.lookahead[worker][other].least();
-    least_outbound = std::min(least_outbound, outbound);
+    least_outbound_ = std::min(least_outbound_, outbound);
     if (exchange.local_index_of(other) == exchange.relay()) {
       least_to_other_hosts_ = std::min(least_to_other_hosts_, outbound);
     }
   }
-  stride_ = std::max(least_outbound / kShowingsInALookahead, 1ns);
+  stride_ = std::max(least_outbound_ / kShowingsInALookahead, 1ns);
   if (!peers_.empty() && exchange.local_workers().size() == exchange.worker_count() && !grid.has_window()) {
     quiet_.emplace(exchange, layout.lookahead, worker);
   }
@@ -207,10 +205,12 @@ void Pacer::wait(const Awaited& awaited, Instant sleep_until, bool rests) {
     }
     return left == 0;
   };
-  const bool is_long = spin_a_lap();
+  // A call comes from the agent, whose threads need cores to make it.
+  const bool is_long = spin_a_lap() && worker != worker_;
   const WallTime long_since = is_long ? exact_wall_time() : began;
   WallTime now = long_since;
   for (bool goes_on = is_long; goes_on && now - long_since < budget.at(now);) {
+    sched_yield();  // If all cores are spun on, the agent's threads would otherwise wait for milliseconds.
     goes_on = spin_a_lap();
     if (const WallTime before = std::exchange(now, exact_wall_time()); now - before > kLongestLap) {
       budget.note_gap(now, now - before);

@@ -23,7 +23,10 @@ class Pacer {
     const Stamp stamp = desk_.stamp.load();
     return std::exchange(stamp_seen_, stamp) != stamp;
   }
-  void note_sent() { awaited_from_ = kNotStarted; }
+  void note_sent() {
+    awaited_from_ = kNotStarted;
+    last_sent_ = published_;
+  }
 
   // Nothing is left to happen on any worker before this, given this one's next event.
   [[nodiscard]] Instant idle_until(Instant next_event) const {
@@ -41,9 +44,14 @@ class Pacer {
 
   // Where a round whose first event is at `start` should stop, so that the others hear of progress while they can use
   // it. If they have yet to hear of the quiet stretch before `start`, that comes first.
-  // While nobody can use it, the round lasts for a whole `step` of the guests.
+  // Each cut costs every busy guest a grant. So a round grows, up to a whole `step` of the guests, while nobody is
+  // waiting for it, or as the guests go on computing without a word.
   [[nodiscard]] Instant next_showing(Instant start, Duration step) const {
-    return start >= next_publication_ ? start : std::max(start + stride_, std::min(awaited_from_, start + step));
+    if (start >= next_publication_) {
+      return start;
+    }
+    const Duration wanted = std::max(awaited_from_ - start, std::min((start - last_sent_) / 8, least_outbound_));
+    return start + std::max(stride_, std::min(wanted, step));
   }
 
   // The worker has reached the horizon that it knew, or a hold. It may not pass `stop`.
@@ -81,12 +89,14 @@ class Pacer {
   std::vector<Peer> peers_;
   std::optional<QuietHorizon> quiet_;  // Relays carry only clocks, and a window's grid promises more than it could.
   Duration least_inbound_ = kForever;
+  Duration least_outbound_ = 10ms;  // Progress is read from the clock too, even with nobody else to tell.
   Duration stride_;
   Duration least_to_other_hosts_ = kForever;
 
   Instant published_ = kNotStarted;
   Instant next_publication_ = kNotStarted;
   Instant next_relay_call_ = kNotStarted;
+  Instant last_sent_ = kNotStarted;
   Outlook shown_;
   Outlook relayed_;
   Stamp stamp_seen_ = 0;
