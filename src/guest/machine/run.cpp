@@ -95,6 +95,10 @@ void Machine::warm_up(const AddressSpace& space, Instant now) {
   just_woken_ = false;
   last_program_key_ = space.layout.program_key;
   traced_ = working_set::on_wake(space, to_ns(now), cold_);
+  if (auto* translations = translation::Translations::existing();
+      translations != nullptr && translations->renewal.wants_look(now)) [[unlikely]] {
+    translations->renewal.look(now, translations->block_count());
+  }
 }
 
 void Machine::prefetch_working_set() const { working_set::prefetch_known(last_program_key_, hosts_.slot()); }
@@ -138,7 +142,10 @@ Stop Machine::run_metered(AddressSpace& space, Context& context, Work& budget, I
     const End end = run.resume();
     hosts_.note_work(translation::meter.used() - noted);
     noted = translation::meter.used();
-    ticks_ += take_translated_ticks();
+    if (const int ticks = take_translated_ticks()) [[unlikely]] {
+      ticks_ += ticks;
+      translation::Translations::existing()->renewal.note_running(ticks * kTick);
+    }
     switch (end) {
       case End::kSyscall:
         return call_stop(context, Stop::Kind::kSyscall);

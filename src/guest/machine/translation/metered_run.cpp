@@ -22,7 +22,10 @@ using Kind = Departure::Kind;
 constexpr uint64_t kPiece = uint64_t{1} << Meter::kPieceBits;
 
 Translations* start_afresh() {
+  const Renewal renewal =
+      Translations::existing() != nullptr ? Translations::existing()->renewal.successor() : Renewal{};
   Translations& translations = Translations::start_afresh();
+  translations.renewal = renewal;
   Emitter(translations).add_routines();
   return &translations;
 }
@@ -54,7 +57,7 @@ MeteredRun::MeteredRun(AddressSpace& space, Context& context, Work& budget, Inst
       sampler_(sampler),
       price_of_serving_(price_of_serving),
       translations_(Translations::existing()) {
-  if (translations_ == nullptr) [[unlikely]] {
+  if (translations_ == nullptr || translations_->renewal.is_due()) [[unlikely]] {
     translations_ = start_afresh();
   }
   SpaceCode::enter(*translations_, space_).show_displacement();

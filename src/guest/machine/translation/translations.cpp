@@ -126,6 +126,14 @@ bool Translations::is_nearly_full() const {
          (generation_ < short_generations && departures.size() > kDeparturesOfAShortGeneration);
 }
 
+size_t Translations::block_count() const {
+  size_t count = 0;
+  for (const Module* module : modules) {
+    count += module->blocks.size();
+  }
+  return count;
+}
+
 void Translations::prepare_pages() {
   if (hot_end > on_huge_pages_up_to_ && departures.size() >= kDeparturesWorthHugePages) {
     for (const Range range : {kLookups, kTables, Range{on_huge_pages_up_to_, hot_end}}) {

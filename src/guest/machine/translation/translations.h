@@ -15,6 +15,7 @@
 #include "guest/machine/translation/guest_instruction.h"
 #include "guest/machine/translation/low_sites.h"
 #include "guest/machine/translation/observer.h"
+#include "guest/machine/translation/renewal.h"
 
 namespace simclock::machine {
 class AddressSpace;
@@ -298,6 +299,7 @@ class Translations {
   static LowSites& low_sites() { return *low_sites_; }
 
   [[nodiscard]] bool is_nearly_full() const;
+  [[nodiscard]] size_t block_count() const;
   // Puts the tables and the hot code on huge pages, once there is enough to be worth it.
   void prepare_pages();
 
@@ -339,6 +341,7 @@ class Translations {
   Routines routines;
   bool has_wide_code = false;
   Work work_done = 0;  // A clock for heuristics.
+  Renewal renewal;
   std::pmr::vector<Departure> departures;
   SharedMap<uint64_t, SpaceCode*> spaces;
 

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/time.h"
+
+namespace simclock::machine::translation {
+
+// Decides when to drop all translations although there is room. Code lies in the order in which it first ran, so a
+// server's requests go through what its start has left, a line here and a line there. Translated afresh, they run
+// straight through code that lies together. See journal/renewing-translations.md.
+class Renewal {
+ public:
+  // For the next generation of translations.
+  [[nodiscard]] Renewal successor() const;
+
+  // Real time in translated code.
+  void note_running(Duration time) { running_ += time; }
+  [[nodiscard]] bool wants_look(Instant now) const { return now >= next_look_; }
+  void look(Instant now, size_t translated_blocks);
+  [[nodiscard]] bool is_due() const { return is_due_; }
+
+ private:
+  Instant next_look_ = kStart;
+  Duration running_{};
+  Duration in_earlier_generations_{};
+  bool is_due_ = false;
+};
+
+}  // namespace simclock::machine::translation
