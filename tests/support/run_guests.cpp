@@ -163,7 +163,7 @@ class Runner {
 
 std::vector<Variation> variations_of(const RunState& plain) {
   const int64_t length = to_ns(plain.last_settled);
-  return {{.name = "random cuts", .cut_seed = 1},
+  return {{.name = "random cuts", .cut_seed = 1, .host = {.move_processes_early = true}},
           {.name = "isolate, and short of room", .cut_seed = 2, .isolate = true, .host = {.forget_translations = true}},
           {.name = "with no nursery, and observed", .host = {.use_nursery = false, .observe_first_grants = true}},
           {.name = "restored", .restores_ns = {length / 4, length / 2, length * 7 / 8}}};

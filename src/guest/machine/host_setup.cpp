@@ -55,7 +55,7 @@ void prepare_host(const HostOptions& options, const std::function<void()>& shed)
   HostCpu::prepare();
   host_memory::prepare();
   translation::Emitter::prepare(translation::Translations::prepare(options.forget_translations));
-  HostProcesses::prepare();
+  HostProcesses::prepare(options.move_processes_early);
   install_traps();
   if (options.observe_first_grants) {
     working_set::trace_first_wakes();

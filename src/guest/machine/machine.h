@@ -90,6 +90,9 @@ struct HostOptions {
   // Drops them all a few times, as if they had filled their room. That gains a check of a rare path, which is no gain
   // to measure. It is off because it wastes work; only tests turn it on. See journal/translating-always.md.
   bool forget_translations = false;
+  // Changes which process the worker holds at each of the first few chances. That gains a check that a move changes no
+  // result. It is off because it wastes work; only tests turn it on. See journal/which-process-the-worker-holds.md.
+  bool move_processes_early = false;
 };
 
 // Installs the traps. Once for each worker; throws InputError if the host lacks a feature. Afterwards the worker may

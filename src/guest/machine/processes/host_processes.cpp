@@ -77,7 +77,8 @@ void for_each_outlying_range(Slot slot, void (*act)(Range)) {
 
 }  // namespace
 
-void HostProcesses::prepare() {
+void HostProcesses::prepare(bool move_early) {
+  free_moves_ = move_early ? 8 : 0;
   most_mappings = host_memory::mapping_limit();
   most_mappings_in_worker = most_mappings / 8 * 7;
   changes_until_asking = most_mappings_in_worker / 32;
@@ -288,7 +289,7 @@ HostProcess& HostProcesses::add_child() {
 void HostProcesses::end_idle_children() { children_.end_idle(*holder_, most_idle()); }
 
 void HostProcesses::keep_house() {
-  if (residence_.may_call_for_a_move() && is_translated_) [[unlikely]] {
+  if ((residence_.may_call_for_a_move() || free_moves_ > 0) && is_translated_) [[unlikely]] {
     review_residence();
   }
   if (has_children_ && ++grants_since_start_ == kGrantsToKeepIdle) {

@@ -22,7 +22,7 @@ class HostProcesses {
   using Loop = AddressSpace* (*)(Machine&);
 
   // Once for each worker.
-  static void prepare();
+  static void prepare(bool move_early);
   // Whether the calling process holds a space that roams.
   static bool holds_roamer() { return holds_roamer_; }
 
@@ -91,6 +91,7 @@ class HostProcesses {
     HostProcess* visitor = nullptr;
   };
   static inline bool holds_roamer_ = false;
+  static inline uint32_t free_moves_ = 0;
 
   void bind(AddressSpace& space, HostProcess& host);
   void join_worker();

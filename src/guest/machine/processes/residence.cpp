@@ -27,12 +27,14 @@ void HostProcesses::review_residence() {
     move_out_of_worker(*worker_.space);
   }
   HostProcess* child = residence_.candidate();
-  if (child == nullptr || residence_.gained() <= cost_of_moving(child->space) + cost_of_moving(worker_.space)) {
+  if (child == nullptr ||
+      (free_moves_ == 0 && residence_.gained() <= cost_of_moving(child->space) + cost_of_moving(worker_.space))) {
     return;
   }
   residence_.forget(*child);
   if (child->space != nullptr && suits_worker(*child->space) && child->space->touched.bytes() <= kMostCopiedToMoveIn) {
     move_into_worker(*child);
+    free_moves_ -= free_moves_ > 0 ? 1 : 0;
   }
 }
 
