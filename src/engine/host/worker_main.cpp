@@ -1,5 +1,6 @@
 #include "engine/host/worker_main.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <malloc.h>
 #include <unistd.h>
@@ -21,6 +22,14 @@ class SocketLine final : public AgentLine {
  private:
   FileDescriptor socket_{kAgentSocket};
 };
+
+// Processes that free gigabytes at once mostly spin on one lock of Linux's, and stall the agent too. A lock on a file
+// goes only after its process's memory has.
+void await_turn_to_exit(const FileDescriptor& common_file, LocalIndex worker) {
+  constexpr LocalIndex kExitsAtOnce = 4;
+  const struct flock turn { .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = worker % kExitsAtOnce, .l_len = 1 };
+  fcntl(common_file.get(), F_SETLKW, &turn);
+}
 
 [[noreturn]] void simulate(WorkerId id, AgentLine& agent, const PrepareGuests& prepare_guests) {
   const SharedTask task{FileDescriptor(kTaskMemory)};
@@ -51,6 +60,7 @@ class SocketLine final : public AgentLine {
   worker.run();
   *current_task = Task::kFinishing;
   exchange.core_scheduler().leave(exchange.local_index_of(id));
+  await_turn_to_exit(descriptors.memory, exchange.local_index_of(id));
   // Taking the guests apart would only keep the user waiting.
   _exit(0);
 }

@@ -164,14 +164,20 @@ void merge_tree(const fs::path& from, const fs::path& into) {
   });
 }
 
+void for_each_of_many(size_t count, const std::function<void(size_t item)>& work) {
+  constexpr size_t kItemsWorthAThread = 32;
+  constexpr size_t kMostThreads = 8;
+  compute_in_parallel(count, std::clamp<size_t>(count / kItemsWorthAThread, 1, kMostThreads), work);
+}
+
 void sync_all(const std::vector<fs::path>& paths) {
   // Syncs that wait together share one flush of the disk.
   constexpr size_t kSyncsAtOnce = 32;
   if (paths.size() > kSyncsAtOnce) {
     // Then one commit of the file system's journal serves them all.
-    for (const fs::path& path : paths) {
-      sync_file_range(FileDescriptor::open(path, O_RDONLY).get(), 0, 0, SYNC_FILE_RANGE_WRITE);
-    }
+    for_each_of_many(paths.size(), [&](size_t item) {
+      sync_file_range(FileDescriptor::open(paths[item], O_RDONLY).get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+    });
   }
   in_parallel(paths.size(), kSyncsAtOnce, [&](size_t item, size_t) { sync_path(paths[item]); });
 }

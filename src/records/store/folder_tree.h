@@ -66,4 +66,7 @@ void sync_all(const std::vector<std::filesystem::path>& paths);
 // The same for these folders with all that is in them.
 void sync_trees(const std::vector<std::filesystem::path>& roots);
 
+// For work on many files, each of which takes a few system calls. It uses some threads if there are enough.
+void for_each_of_many(size_t count, const std::function<void(size_t item)>& work);
+
 }  // namespace simclock::records

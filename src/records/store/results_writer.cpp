@@ -235,21 +235,21 @@ struct ResultsWriter::State final : RecordVisitor {
   [[nodiscard]] fs::path aside(GuestId guest) const { return guest_folder(folder(), guests[guest]) / "files.next"; }
 
   void clear_asides() const {
-    for (GuestId guest = 0; guest < guests.size(); ++guest) {
+    for_each_of_many(guests.size(), [this](GuestId guest) {
       try {
         remove_tree(aside(guest));
       } catch (const std::runtime_error&) {
-        continue;  // It only takes up room.
+        return;  // It only takes up room.
       }
-    }
+    });
   }
 
   // Aside at first, so that a full disk leaves no guest with half its files, and takes none that it had.
   void unpack_aside(const CopySentFile& copy_sent) {
-    for (GuestId guest = 0; guest < guests.size(); ++guest) {
+    for_each_of_many(guests.size(), [this](GuestId guest) {
       remove_tree(aside(guest));
       anchored::create_directories(aside(guest));
-    }
+    });
     FileUnpacker unpacker(copy_sent);
     replay_files(folder(), manifest, guests.size(), [&](GuestId guest) -> guest::FileSink& {
       unpacker.use_root(aside(guest));
