@@ -13,8 +13,10 @@ using Names = std::initializer_list<const char*>;
 
 // `held` names the lines of memory.stat that Linux cannot drop to make room.
 void limit_memory(Capacity& capacity, const fs::path& group, Names limits, Names held) {
+  // Version 1 writes a huge number for none.
+  constexpr uint64_t kNoLimit = uint64_t{1} << 62;
   for (const char* file : limits) {
-    if (const auto limit = number_in(group / file)) {
+    if (const auto limit = number_in(group / file); limit && *limit < kNoLimit) {
       uint64_t used = 0;
       for (const char* kind : held) {
         used += number_in(group / "memory.stat", kind).value_or(0);

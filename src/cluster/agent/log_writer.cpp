@@ -8,6 +8,11 @@ namespace {
 
 // Several seconds of a large run, so that a checkpoint's writes do not stall the clock.
 constexpr uint64_t kMostUncommitted = 256 << 20;
+// Each sync is followed by a copy and a reading, which cost much the same however little is new. So segments wait for
+// company, but for little of a short run.
+constexpr Duration kLongestRest = 100ms;
+constexpr int kRestsInTheTimeSoFar = 20;
+constexpr uint64_t kLargeBatchBytes = 16 << 20;
 
 }  // namespace
 
@@ -54,10 +59,19 @@ uint64_t LogWriter::acknowledge(const Ledger& ledger) {
   return noted_until;
 }
 
+void LogWriter::hurry() {
+  const std::scoped_lock lock(mutex_);
+  is_urgent_ = true;
+  changed_.notify_all();
+}
+
 std::optional<std::vector<LogWriter::Frame>> LogWriter::await_batch(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, stop, std::min<Duration>(kLongestRest, (WallClock::now() - began_) / kRestsInTheTimeSoFar),
+                    [&] { return has_new_note_ || is_urgent_ || appended_ > taken_ + kLargeBatchBytes; });
   changed_.wait(lock, stop, [this] { return !waiting_.empty() || has_new_note_; });
-  has_new_note_ = false;
+  has_new_note_ = is_urgent_ = false;
+  taken_ = appended_;
   return stop.stop_requested() ? std::nullopt : std::optional(std::exchange(waiting_, {}));
 }
 

@@ -24,6 +24,8 @@ class LogWriter {
   // Notes how much of the log an accepted ledger has, and keeps the ledger in the log. Returns
   // Accepted::noted_until. Throws std::system_error.
   uint64_t acknowledge(const Ledger& ledger);
+  // What has been appended is waited for.
+  void hurry();
 
  private:
   using Frame = LiveLog::Frame;
@@ -42,6 +44,9 @@ class LogWriter {
   uint64_t appended_ = 0;
   uint64_t acknowledged_ = 0;
   uint64_t noted_until_ = 0;
+  WallTime began_ = WallClock::now();
+  uint64_t taken_ = 0;  // Of what was appended, to be written.
+  bool is_urgent_ = false;
   bool has_new_note_ = false;
   std::jthread thread_;
 };

@@ -70,11 +70,20 @@ bool has_room_for_twice(uint64_t held_bytes, uint64_t stored_bytes, const std::f
          free.disk_bytes > kMargin * stored_bytes + 2 * kDiskReserve;
 }
 
-std::optional<std::string> find_memory_shortage(uint64_t held_bytes) {
+std::optional<std::string> MemoryGauge::find_shortage(uint64_t held_bytes) {
+  // No core fills fresh memory faster.
+  constexpr uint64_t kBytesAMillisecond = 2'000'000;
+  constexpr uint64_t kLongestRestInMilliseconds = 1000;
+  if (WallClock::now() < safe_until_) {
+    return std::nullopt;
+  }
   // Enough to last until the next look.
   const uint64_t reserve = std::min<uint64_t>(held_bytes / 20, 2'000'000'000);
-  const uint64_t free = measure_capacity({}).memory_bytes;
+  const Capacity capacity = measure_capacity({});
+  const uint64_t free = capacity.memory_bytes;
   if (free >= reserve) {
+    const uint64_t rest = std::min((free - reserve) / kBytesAMillisecond / capacity.cores, kLongestRestInMilliseconds);
+    safe_until_ = WallClock::now() + std::chrono::milliseconds(rest);
     return std::nullopt;
   }
   return fmt::format(

@@ -17,9 +17,15 @@ std::vector<int> allowed_cpus();
 // Control groups' limits included.
 Capacity measure_capacity(const std::filesystem::path& data_folder);
 
-// Why workers that hold this much must stop before Linux starts killing processes, if so. Others' use of memory alone
-// is no reason.
-std::optional<std::string> find_memory_shortage(uint64_t held_bytes);
+class MemoryGauge {
+ public:
+  // Why workers that hold this much must stop before Linux starts killing processes, if so. Others' use of memory alone
+  // is no reason.
+  std::optional<std::string> find_shortage(uint64_t held_bytes);
+
+ private:
+  WallTime safe_until_;
+};
 
 // Whether a second set of workers is sure to fit beside one that holds this much memory and has this much stored.
 bool has_room_for_twice(uint64_t held_bytes, uint64_t stored_bytes, const std::filesystem::path& data_folder);

@@ -11,6 +11,7 @@
 #include "base/on_exit.h"
 #include "base/overloaded.h"
 #include "cluster/agent/machine.h"
+#include "cluster/agent/permit_forecast.h"
 #include "cluster/agent/traits.h"
 #include "records/format/interval.h"
 
@@ -22,6 +23,8 @@ namespace fs = std::filesystem;
 constexpr const char* kWorkFolder = "work";
 // Progress is told whenever the clock enters a new interval, which a fast run does every few milliseconds.
 constexpr Duration kLookEvery = 4ms;
+// Waking for that takes 1% of a core, which shows beside a lone worker.
+constexpr Duration kLookAtOneSlowWorkerEvery = 12ms;
 constexpr Duration kTellEvery = 100ms;
 
 Instant slowest_clock(const engine::HostProgress& progress) {
@@ -214,23 +217,32 @@ void Runner::run(const std::stop_token& stop) {
     }
   }
   engine_ = &engine;
+  permit_wanted_ = job.permitted_until;
   cores_ = &cores;
   report_until(stop);
 }
 
 void Runner::report_until(const std::stop_token& stop) {
   WallTime measured_at;
+  Instant measured_clock;
+  bool is_slow = false;
   int64_t told_interval = -1;
+  PermitForecast forecast(assignment_.session->setup->scenario.window);
+  MemoryGauge memory_gauge;
   while (!stop.stop_requested()) {
-    mailbox_.run_next(kLookEvery, stop);
+    mailbox_.run_next(workers_ == 1 && is_slow ? kLookAtOneSlowWorkerEvery : kLookEvery, stop);
     engine::HostProgress progress = engine_->progress();
     watch_.glance(progress, WallClock::now());
+    if (const auto until = forecast.next(slowest_clock(progress), permit_wanted_, WallClock::now())) {
+      on_event(engine::PermitWanted{*until});
+    }
     const bool due = WallClock::now() >= measured_at + kTellEvery;
     if (due) {
       measured_at = WallClock::now();
+      is_slow = slowest_clock(progress) - std::exchange(measured_clock, slowest_clock(progress)) < kTellEvery;
       memory_bytes_ = watch_.measure().memory_bytes;
       stocktaker_.note_workers(memory_bytes_, slowest_clock(progress));
-      if (const auto shortage = find_memory_shortage(memory_bytes_)) {
+      if (const auto shortage = memory_gauge.find_shortage(memory_bytes_)) {
         stocktaker_.weigh_by_ending([this] { engine_->kill_workers(); }, stop);
         stocktaker_.tell();
         assignment_.tell(Trouble{Trouble::Kind::kShortOfMemory, *shortage});
@@ -269,7 +281,10 @@ void Runner::go_on() {
 }
 
 void Runner::permit(Instant until) {
-  mailbox_.post([this, until] { engine_->permit(until); });
+  mailbox_.post([this, until] {
+    permit_wanted_ = std::max(permit_wanted_, until);
+    engine_->permit(until);
+  });
 }
 
 void Runner::expect_beats() {
@@ -335,6 +350,7 @@ void Runner::on_event(const engine::CheckpointWritten& event) {
   packs_.insert(event.packs.begin(), event.packs.end());
   stocktaker_.note_images(event.memory_bytes);
   if (++checkpointed_ % workers_ == 0) {
+    log_.hurry();
     stocktaker_.tell();
     const Duration cost = WallClock::now() - std::exchange(writing_since_, WallTime::max());
     Checkpointed answer{
@@ -355,6 +371,7 @@ void Runner::on_event(engine::Finished event) {
   outcome_.failures.insert(outcome_.failures.end(), event.failures.begin(), event.failures.end());
   outcome_.reports.merge(event.reports);
   if (++finished_ == workers_) {
+    log_.hurry();
     assignment_.tell(watch_.next_heartbeat(engine_->progress()));
     assignment_.tell(Done{std::move(outcome_)});
   }

@@ -16,10 +16,11 @@ namespace fs = std::filesystem;
 // A worker may have thousands of descriptors, so they are listed again only after a change by this share of its size.
 constexpr uint64_t kShareThatIsNews = 32;
 // Or as soon as listing takes no more than this share of the time, since a file also grows by writes that map nothing.
-constexpr int kShareOfTime = 50;
+constexpr int kShareOfTime = 500;
 
-uint64_t resident_bytes(pid_t worker, const char* kind) {
-  return number_in(fmt::format("/proc/{}/status", worker), kind).value_or(0) * 1024;
+uint64_t resident_bytes(const std::string& status, std::string_view kind) {
+  const size_t found = status.find(kind);
+  return found == std::string::npos ? 0 : std::strtoull(&status[found + kind.size()], nullptr, 10) * 1024;
 }
 
 }  // namespace
@@ -44,8 +45,9 @@ uint64_t WorkerMemory::measure(std::span<const pid_t> workers) {
   uint64_t bytes = 0;
   std::map<ino_t, uint64_t> files;
   for (const pid_t worker : workers) {
-    const uint64_t own = resident_bytes(worker, "RssAnon:");
-    const uint64_t mapped = resident_bytes(worker, "RssShmem:");
+    const std::string status = read_if_offered(fmt::format("/proc/{}/status", worker));
+    const uint64_t own = resident_bytes(status, "RssAnon:");
+    const uint64_t mapped = resident_bytes(status, "RssShmem:");
     Listing& listing = listings_[worker];
     const uint64_t change = std::max(mapped, listing.mapped_bytes) - std::min(mapped, listing.mapped_bytes);
     if (change > (own + listing.file_bytes) / kShareThatIsNews || WallClock::now() >= listing.stale_at) {

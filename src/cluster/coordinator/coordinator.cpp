@@ -19,6 +19,13 @@ constexpr size_t kReaders = 16;
 // A few local hosts are there for a second copy. More are there to try out a cluster, and talk as its hosts would.
 constexpr size_t kMostHostsToShareMemory = 4;
 
+// Whatever is done by the clock alone may be this late.
+Duration longest_sleep(Duration age, Duration host_timeout) {
+  constexpr int kTicksInTheAge = 20;
+  constexpr int kTicksInATimeout = 100;
+  return std::max(kTickEvery, std::min(age / kTicksInTheAge, host_timeout / kTicksInATimeout));
+}
+
 Policy policy_for(const Setup& setup, const RecordGatherer& gatherer) {
   return {.coordinator = static_cast<uint32_t>(random_id()),
           .repeatable = is_repeatable(setup.scenario),
@@ -167,9 +174,11 @@ void Coordinator::connect(Beginning& beginning) {
 void Coordinator::loop(const std::function<int()>& interrupts) {
   int interrupts_seen = 0;
   WallTime ticked_at;
+  const WallTime began = WallClock::now();
   while (!leader_.verdict()) {
     try {
-      mailbox_.run_next(kTickEvery);
+      mailbox_.run_next(
+          std::min(longest_sleep(WallClock::now() - began, address_book_.host_timeout), reporter_.time_to_next_line()));
       if (const WallTime now = WallClock::now(); now >= ticked_at + kTickEvery) {
         leader_.tick(ticked_at = now);
         watch_guests();

@@ -215,6 +215,11 @@ ProgressLine Reporter::describe_now(const Leader& leader) const {
   return line;
 }
 
+Duration Reporter::time_to_next_line() const {
+  const double seconds = last_line_.wall_seconds + kSecondsBetweenLines - wall_seconds();
+  return std::chrono::ceil<Duration>(std::chrono::duration<double>(std::max(seconds, 0.0)));
+}
+
 void Reporter::tick(const Leader& leader) {
   const bool new_interval =
       records::interval_of(board_.high_water()) > records::interval_of(at_ns(last_line_.virtual_ns)) &&

@@ -42,6 +42,7 @@ class Reporter {
 
   // Adds a line to progress.jsonl if one is due.
   void tick(const Leader& leader);
+  [[nodiscard]] Duration time_to_next_line() const;
   // Writes the last summary, and returns it.
   Summary conclude(const Leader& leader, Verdict verdict, const Shown& shown);
 

@@ -20,13 +20,18 @@ Electorate electorate_of(const Team& team) {
 }
 
 // A ledger lists every member and every log, and goes to every member. So a longer one is sent less often.
-Duration commit_gap(const Ledger& ledger, const Policy& policy) {
+// A commit takes a dozen syncs, so a run that has lasted a while also waits a little longer.
+Duration commit_gap(const Ledger& ledger, const Policy& policy, Duration epochs_age) {
   constexpr Duration kForEachEntry = 5ms;
+  constexpr int kGapsInTheAge = 10;
+  constexpr int kMostLengthening = 4;
+  const Duration for_age =
+      std::min({epochs_age / kGapsInTheAge, kMostLengthening * policy.commit_gap, policy.host_timeout / kGapsInTheAge});
   size_t entries = ledger.electorates.back().size();
   for (const EpochLogs& epoch_logs : ledger.logs_by_epoch) {
     entries += epoch_logs.logs.size();
   }
-  return std::max(policy.commit_gap, std::min<Duration>(kForEachEntry * entries, policy.host_timeout / 2));
+  return std::max({policy.commit_gap, for_age, std::min<Duration>(kForEachEntry * entries, policy.host_timeout / 2)});
 }
 
 }  // namespace
@@ -35,6 +40,7 @@ EpochDriver::EpochDriver(Team team, const Policy& policy, History inherited, eng
                          bool knows_files_read, WallTime now)
     : team_(std::move(team)),
       policy_(policy),
+      began_(now),
       plan_(std::move(plan)),
       holdings_(std::move(holdings)),
       watermark_(inherited.manifest, plan_.workers.size()),
@@ -288,7 +294,7 @@ void EpochDriver::commit_news(WallTime now, const std::vector<Recovery>& recover
     }
   }
   const bool urgent = last.electorates.size() > 1 || manifest;
-  if (!urgent && now < committer_.proposed_at() + commit_gap(last, policy_)) {
+  if (!urgent && now < committer_.proposed_at() + commit_gap(last, policy_, now - began_)) {
     return;
   }
 

@@ -105,6 +105,7 @@ class EpochDriver {
 
   Team team_;
   Policy policy_;
+  WallTime began_;
   engine::Plan plan_;
   Holdings holdings_;
   Committer committer_{team_};
