@@ -120,6 +120,9 @@ void Testbed::finish() {
       for (const std::string& warning : report.warnings) {
         std::fprintf(stderr, "%s: warning: %s\n", name_of(id).c_str(), warning.c_str());
       }
+      for (const auto& [chore, count] : report.chores) {
+        std::fprintf(stderr, "%s: %" PRIu64 " %s\n", name_of(id).c_str(), count, chore.c_str());
+      }
       std::fprintf(stderr, "%s: %" PRIu64 " calls, %" PRIu64 " bytes of kernel memory\n", name_of(id).c_str(),
                    report.system_calls, report.kernel_bytes);
     }

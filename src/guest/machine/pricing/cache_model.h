@@ -32,7 +32,8 @@ class CacheModel {
   Finding see(uint64_t instruction, uint64_t address) {
     const uint64_t line = address >> kLineBits;
     const bool is_near = holds_line(line) || holds_line(line - 1) || holds_line(line + 1);
-    const bool is_foreseen = strides_[mix64(instruction) % strides_.size()].follows(address);
+    // No two accesses of a short loop share an entry, as some would with a hash, depending on where it was loaded.
+    const bool is_foreseen = strides_[instruction / 2 % strides_.size()].follows(address);
     if (holds_line(line)) {
       return {};
     }
@@ -75,7 +76,7 @@ class CacheModel {
   }
 
   std::array<uint32_t, 512> lines_{};
-  std::array<Stride, 128> strides_{};
+  std::array<Stride, 256> strides_{};
   Pieces<512> pages_;             // 2 MiB.
   Pieces<512> spans_;             // 32 MiB.
   Pieces<4096> scattered_lines_;  // Few lines fit any cache, however many spans they lie in.

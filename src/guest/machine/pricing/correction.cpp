@@ -7,25 +7,37 @@ namespace simclock::machine {
 namespace {
 
 constexpr int32_t kSamplesInTheAverage = 32;
+constexpr int64_t kPartsOfAllButEqual = 64;
 constexpr int32_t kMostInARow = 4;
 constexpr int32_t kMostBetweenSpikes = 128;
 constexpr int32_t kLeastPatienceForASpike = 32;
 
 bool are_far_apart(int64_t one, int64_t other) { return std::max(one, other) > 3 * std::min(one, other); }
 
-// Whether they differ by no more than one part in so many.
-bool agree(int64_t one, int64_t other, int64_t parts) {
-  return parts * std::max(one, other) <= (parts + 1) * std::min(one, other);
+}  // namespace
+
+void Correction::inherit(int64_t factor) {
+  level_ = factor_ = last_regular_ = factor;
+  count_ = kSamplesOfANewLevel;
 }
 
-}  // namespace
+void Correction::forget_mixture() {
+  forget_spikes();
+  mixture_ = {};
+}
 
 Correction::Doubt Correction::add(const Sample& sample) {
   const int64_t sampled = sample.factor;
   const int64_t before = latest_.back();
   in_a_row_ = sample.follows_at_once ? in_a_row_ + 1 : 1;
   regular_before_row_ = sample.follows_at_once ? regular_before_row_ : last_regular_;
+  if (sample.is_regular && agree(sampled, before, kPartsOfAllButEqual) &&
+      (agree(sampled, factor_, kPartsOfAllButEqual) || agree(sampled, last_regular_, kPartsOfAllButEqual))) {
+    mixture_.note_steady();
+  }
+  const bool is_more_of_the_same = mixture_.holds(sampled);
   if (sample.is_regular) {
+    mixture_.add_regular(sampled, sample.stands_for);
     last_regular_ = sampled;
     before_drop_ = 0;
   }
@@ -33,6 +45,17 @@ Correction::Doubt Correction::add(const Sample& sample) {
     std::shift_left(latest_.begin(), latest_.end(), 1);
     latest_.back() = sampled;
   }
+  if (!is_more_of_the_same) {
+    return follow(sample, before);
+  }
+  surprise_ = 0;
+  level_ = factor_ = mixture_.mean();
+  count_ = std::min(count_ + (sample.is_regular ? 1 : 0), kSamplesInTheAverage);
+  return Doubt::kNone;
+}
+
+Correction::Doubt Correction::follow(const Sample& sample, int64_t before) {
+  const int64_t sampled = sample.factor;
   // Two samples in a row that agree with each other and not with the past mean that the past no longer counts.
   const int64_t surprise = std::exchange(surprise_, 0);
   const bool confirms =
@@ -49,7 +72,11 @@ Correction::Doubt Correction::add(const Sample& sample) {
     return Doubt::kGrave;
   }
   const bool may_agree = in_a_row_ < kSamplesOfANewLevel || (in_a_row_ < kMostInARow && agree(sampled, before, 8));
-  return sample.is_of_long_stretch && may_agree && !agree(sampled, factor_, 16) ? Doubt::kSlight : Doubt::kNone;
+  const bool is_off = sample.is_of_long_stretch && !agree(sampled, factor_, 16);
+  if (is_off && !may_agree) {
+    mixture_.note_disagreement();
+  }
+  return is_off && may_agree ? Doubt::kSlight : Doubt::kNone;
 }
 
 void Correction::undo_drop() { level_ = factor_ = std::exchange(before_drop_, 0); }

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 
+#include "guest/machine/pricing/mixture.h"
 #include "guest/machine/pricing/work.h"
 
 namespace simclock::machine {
@@ -15,14 +16,21 @@ class Correction {
 
   struct Sample {
     int64_t factor = 0;
+    Work stands_for = 1;
     bool is_regular = false;  // The others are taken where something stands out, so they would tilt the average.
     bool follows_at_once = false;
     bool is_of_long_stretch = false;
   };
 
+  static constexpr int32_t kSamplesOfANewLevel = 3;
+
+  // Before any sample: what other threads have found.
+  void inherit(int64_t factor);
   Doubt add(const Sample& sample);
   // What the thread does next need not be the mixture that it did before.
-  void forget_spikes() { since_spike_ = between_spikes_ = 0; }
+  void forget_mixture();
+  void note_steady() { mixture_.note_steady(); }
+  [[nodiscard]] bool is_of_mixture() const { return mixture_.is_evident(); }
 
   // A steep drop holds only until the thread's next call, unless a regular sample has borne it out by then. It may have
   // met just the cheap start of a request, and hundreds of whole requests would pass at that factor before the next
@@ -35,8 +43,8 @@ class Correction {
   [[nodiscard]] int32_t count() const { return count_; }
 
  private:
-  static constexpr int32_t kSamplesOfANewLevel = 3;
-
+  Doubt follow(const Sample& sample, int64_t before);
+  void forget_spikes() { since_spike_ = between_spikes_ = 0; }
   [[nodiscard]] int64_t agreed_level(const Sample& sample) const;
   bool begin_afresh(int64_t level, int32_t count);
   void note_regular(int64_t sampled);
@@ -53,6 +61,7 @@ class Correction {
   int64_t before_drop_ = 0;
   int64_t last_regular_ = 0;
   int64_t regular_before_row_ = 0;
+  Mixture mixture_;
 };
 
 }  // namespace simclock::machine

@@ -18,9 +18,16 @@ constexpr int64_t kMoreChecksAfterNews = 32;
 // Until counts tell better, a dear loop is taken to be one part in so many of the work.
 constexpr int64_t kLikelyShareOfANewLoop = 8;
 
-// Timing is earned by working, at about 1,500 instructions for each millisecond.
-constexpr Work kCostOfTimingAnInstruction = 24'000;
-constexpr Work kMostSpent = 65'536 * kCostOfTimingAnInstruction;
+// Such a loop could hide long between two checks, so its program has as many as it wants.
+constexpr int64_t kFactorOfAVeryDearLoop = int64_t{16} * kNoCorrection;
+// Any other has about 1,600 closer ones at first, and then a quarter more than the usual number at most.
+constexpr Work kCostOfACloserCheck = 4 * DearLoops::kBetweenChecks;
+constexpr Work kMostSpentOnCloserChecks = 64 * kWorkOfAMillisecond;
+
+constexpr Work kMostSpent = 48 * kWorkOfAMillisecond;
+// In a large program nearly every timing finds no dear loop, so those count for more than they cost, and are earned
+// slowly.
+constexpr Work kWeightOfFindingNothing = 4;
 // The wait until a place is timed again doubles, up to about 1 ms in a tight loop and 16 ms elsewhere.
 constexpr Work kFirstWait = DearLoops::kBetweenChecks / 4;
 constexpr uint8_t kDoublingsAfterAFullTiming = 5;
@@ -35,7 +42,8 @@ Work price_of_gap_at(int64_t factor) { return std::max<Work>(DearLoops::kBetween
 }  // namespace
 
 size_t DearLoops::loop_at(uint64_t place) const {
-  return std::ranges::find(loops_, place, &Loop::place) - loops_.begin();
+  return (loops_filter_ & bit_of(place)) != 0 ? std::ranges::find(loops_, place, &Loop::place) - loops_.begin()
+                                              : loops_.size();
 }
 
 int64_t DearLoops::excess_at(uint64_t place, int64_t usual) const {
@@ -76,7 +84,10 @@ Work DearLoops::check(uint64_t place, Work priced, int64_t usual) {
 void DearLoops::note_work(Work priced, int64_t usual) {
   const Work passed = priced * (usual + surcharge()) / kNoCorrection;
   now_ += passed;
-  spent_on_timing_ = std::max<Work>(spent_on_timing_ - passed, 0);
+  program_.calm += passed;
+  program_.for_loops.earn(passed);
+  program_.for_other_places.earn(passed / kWeightOfFindingNothing);
+  program_.for_closer_checks.earn(passed);
   all_priced_ += priced;
   since_count_ += priced;
   spell_.debt -= priced * spell_.surcharge;
@@ -90,7 +101,12 @@ void DearLoops::count(uint64_t place, int64_t excess, int64_t usual) {
   uncharged_ = (goes_on ? uncharged_ : 0) + std::exchange(since_count_, 0);
   // The more of the time dear loops take, the less is priced between counts. Even gaps could always miss one.
   recent_factor_ += (usual + excess - recent_factor_) / kCountsInTheRecentFactor;
-  const Work usual_gap = price_of_gap_at(std::max(recent_factor_, usual));
+  if (usual + excess > kFactorOfAVeryDearLoop) {
+    program_.calm = 0;
+  } else if (recent_factor_ > 2 * usual && program_.for_closer_checks.spent() < 2 * kMostSpentOnCloserChecks) {
+    program_.for_closer_checks.spend(kCostOfACloserCheck * program_.ease());
+  }
+  const Work usual_gap = price_of_gap_at(std::max(recent_factor_, usual)) * program_.ease();
   between_counts_ = usual_gap / 2 + static_cast<Work>(mix64(++counts_) % usual_gap);
 }
 
@@ -125,15 +141,24 @@ bool DearLoops::wants_timing(uint64_t place) const {
                          : known.timings < kTimingsWithNoWait ? kMostSpent
                          : loop_at(place) < loops_.size()     ? kMostSpent * 3 / 4
                                                               : kMostSpent / 2;
-  return known.is_paid_for || (now_ >= known.due && spent_on_timing_ < may_spend);
+  const Ration& ration = known.is_in_loop ? program_.for_loops : program_.for_other_places;
+  return known.is_paid_for ||
+         (now_ >= known.due && ration.spent() < may_spend && program_.for_loops.spent() < kMostSpent);
 }
 
 void DearLoops::order_timing(uint64_t place, Work payment) {
-  spent_on_timing_ = std::max<Work>(spent_on_timing_ - payment, 0);
+  program_.for_loops.earn(payment);
   places_[index_of(place)].is_paid_for = true;
 }
 
-void DearLoops::pay_for_timing(int32_t instructions) { spent_on_timing_ += instructions * kCostOfTimingAnInstruction; }
+void DearLoops::pay_for(const Timing& timing, Work cost, bool is_of_mixture) {
+  if (timing.factor != 0) {
+    program_.for_loops.spend(is_of_mixture && loop_at(timing.place) == loops_.size() ? kWeightOfFindingNothing * cost
+                                                                                     : cost);
+  } else {
+    program_.for_other_places.spend(kWeightOfFindingNothing * cost);
+  }
+}
 
 void DearLoops::note_timing(const Timing& timing, int64_t usual) {
   auto [place, factor, is_short, is_provisional, is_in_doubt] = timing;
@@ -141,7 +166,8 @@ void DearLoops::note_timing(const Timing& timing, int64_t usual) {
   Place& known = places_[index_of(place)];
   known.is_paid_for = false;
   const bool is_in_loop = factor != 0;
-  if (is_in_loop && !std::exchange(known.is_in_loop, true)) {
+  if (is_in_loop && !std::exchange(known.is_in_loop, true) &&
+      program_.for_closer_checks.spent() < kMostSpentOnCloserChecks) {
     recent_factor_ = std::max(recent_factor_, kMoreChecksAfterNews * usual);
   }
   has_timed_ = true;
@@ -162,6 +188,10 @@ void DearLoops::note_timing(const Timing& timing, int64_t usual) {
     recent_factor_ = std::max(recent_factor_, factor / kLikelyShareOfANewLoop);
     loop = std::ranges::min_element(loops_, {}, &Loop::last_met);
     *loop = {.place = place, .earlier = is_short ? 0 : factor, .latest = factor, .last_met = now_};
+    loops_filter_ = 0;
+    for (const Loop& each : loops_) {
+      loops_filter_ |= bit_of(each.place);
+    }
   }
   const uint8_t most = is_provisional     ? kDoublingsAfterAFullTiming
                        : known.is_in_loop ? kMostDoublingsInALoop
@@ -169,7 +199,8 @@ void DearLoops::note_timing(const Timing& timing, int64_t usual) {
   known.timings = is_news || (is_in_doubt && is_in_loop)
                       ? 0
                       : std::clamp<uint8_t>(known.timings + 1, is_short ? 0 : kDoublingsAfterAFullTiming, most);
-  known.due = now_ + (known.timings < kTimingsWithNoWait ? 0 : kFirstWait << known.timings);
+  const Work wait = known.timings < kTimingsWithNoWait ? 0 : kFirstWait << known.timings;
+  known.due = now_ + wait * (known.timings < kMostDoublingsInALoop ? 1 : program_.ease());
 }
 
 }  // namespace simclock::machine

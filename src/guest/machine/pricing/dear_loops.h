@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "guest/machine/pricing/work.h"
+#include "guest/machine/pricing/guest_sampling.h"
 
 namespace simclock::machine {
 
@@ -26,7 +26,11 @@ class DearLoops {
     bool is_in_doubt = false;  // Another should follow at once.
   };
 
-  [[nodiscard]] bool is_dear(uint64_t place, int64_t usual) const { return excess_at(place, usual) > 0; }
+  explicit DearLoops(ProgramSampling& program) : program_(program) {}
+
+  [[nodiscard]] bool is_dear(uint64_t place, int64_t usual) const {
+    return (loops_filter_ & bit_of(place)) != 0 && excess_at(place, usual) > 0;
+  }
 
   // The thread is at `place`, after work of that price since the last check. Returns the price until the next.
   Work check(uint64_t place, Work priced, int64_t usual);
@@ -40,7 +44,8 @@ class DearLoops {
   // The next check there need not wait for the place's turn.
   void order_timing(uint64_t place, Work payment);
   void note_timing(const Timing& timing, int64_t usual);
-  void pay_for_timing(int32_t instructions);
+  // `is_of_mixture` if the thread's other work is one.
+  void pay_for(const Timing& timing, Work cost, bool is_of_mixture);
 
  private:
   struct Loop {
@@ -71,6 +76,7 @@ class DearLoops {
     int64_t surcharge = 0;
   };
 
+  static uint64_t bit_of(uint64_t place) { return uint64_t{1} << place % 61; }
   // An index into `loops_`, or its size.
   [[nodiscard]] size_t loop_at(uint64_t place) const;
   [[nodiscard]] int64_t excess_at(uint64_t place, int64_t usual) const;
@@ -80,11 +86,10 @@ class DearLoops {
   void count(uint64_t place, int64_t excess, int64_t usual);
   void end_spell();
 
-  std::array<Loop, 16> loops_{};
-  std::array<Place, 128> places_{};
+  ProgramSampling& program_;
   Work now_ = 0;
-  Work spent_on_timing_ = 0;  // And not yet earned again.
-  bool has_timed_ = false;    // Since the last check.
+  uint64_t loops_filter_ = 0;  // A bit for each place in `loops_`, which spares most searches.
+  bool has_timed_ = false;     // Since the last check.
 
   // Every Work from here on is a price, but for the debt.
   Work all_priced_ = 0;
@@ -99,6 +104,9 @@ class DearLoops {
   Work spread_debt_ = 0;
   Work term_ = 0;  // It is to be paid within this.
   int64_t instalment_ = 0;
+
+  std::array<Loop, 16> loops_{};
+  std::array<Place, 128> places_{};
 };
 
 }  // namespace simclock::machine

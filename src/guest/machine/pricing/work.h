@@ -8,6 +8,8 @@ namespace simclock::machine {
 using Work = int64_t;
 
 inline constexpr Work kWorkPerCycle = 8;
+// About, with the built-in profile.
+inline constexpr Work kWorkOfAMillisecond = 32'000'000;
 // What an instruction usually costs, where only their number matters.
 inline constexpr Work kWorkOfAnInstruction = 4;
 // For bytes that one core streams to memory, past its caches.
