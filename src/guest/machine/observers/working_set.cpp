@@ -19,6 +19,8 @@ constexpr size_t kMostPrograms = 16;
 constexpr uint32_t kLinesInAPage = kPageSize / kCacheLine;
 constexpr uint32_t kLinesBehindALineOfEntries = 8 * kLinesInAPage;
 constexpr uint32_t kLinesBehindAPageOfEntries = kHugePageSize / kCacheLine;
+// A slot has nothing at these, so they stand for its low memory.
+constexpr Range kLowOffsets{kProgramBytes, kProgramBytes + kLowMemory.end};
 constexpr size_t kForcedTraces = 100;
 // With a lesson costing about as much as a thousand wake-ups, and lessons growing rarer.
 constexpr uint64_t kWakesToEarnALesson = 2500;
@@ -55,6 +57,7 @@ class Lesson {
   }
 
   void note(Slot slot, uint64_t address) {
+    address += kLowMemory.contains(address) ? slot.whole().start + kLowOffsets.start : 0;
     if (slot.whole().contains(address)) {
       const Machine::WorkerScope scope;
       const auto line = static_cast<uint32_t>((address - slot.whole().start) / kCacheLine);
@@ -97,8 +100,11 @@ struct Program {
   std::unique_ptr<Lesson> lesson;
 
   void prefetch_in(Slot slot) const {
+    const uint64_t low_base = (low_memory.in_place ? 0 : slot.annex().start) - kLowOffsets.start;
     for (const uint32_t line : lines) {
-      prefetch(slot.whole().data() + line * kCacheLine, 1);
+      const uint64_t offset = line * kCacheLine;
+      prefetch(
+          reinterpret_cast<const uint8_t*>((kLowOffsets.contains(offset) ? low_base : slot.whole().start) + offset), 1);
     }
   }
 };
