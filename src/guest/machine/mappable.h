@@ -51,6 +51,8 @@ class Mappable {
   // A part of a mapping of it gains or loses its lock, or changes under one.
   virtual void on_lock_change() {}
 
+  // The host is about to make a shared mapping of it that is writable.
+  virtual void expect_stores() {}
   // mprotect is about to make a shared mapping of it writable.
   virtual void on_writable() {}
   // While the first holds, a shared mapping may store only to the bytes for which the second does. When that ceases for

@@ -6,6 +6,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/shm.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -71,10 +72,13 @@ int main(int count, char** words) {
   }
   int failed = write(file, heap, kBytes) != kBytes;
   Page* mapped = mmap(NULL, kBytes, PROT_READ, MAP_SHARED, file, 0);
+  uint64_t* shared[] = {mmap(NULL, kPage, kReadWrite, MAP_SHARED | MAP_ANONYMOUS, -1, 0),
+                        shmat(shmget(IPC_PRIVATE, kPage, 0600), NULL, 0)};
   for (uint64_t mark = kPages + 1; mark <= kPages + 200 && !failed; ++mark) {
     usleep(25000);
     heap = change_heap(heap, file, random() % kPages, mark);
     failed = change_file(mapped, file, random() % kPages, mark);
+    failed |= ++*shared[0] != mark - kPages || ++*shared[1] != mark - kPages;
     for (long page = 0; page < kPages; ++page) {
       failed |= heap[page].mark != in_heap[page] || mapped[page].mark != in_file[page];
     }

@@ -71,7 +71,6 @@ class RegularFile::Mapping final : public machine::Mappable {
     if (scratch_ == nullptr) {
       scratch_ = &file_->contents_.scratch_file();
       scratch_->add_mapping();
-      warn_of_stores();
     }
     return *scratch_;
   }
@@ -116,11 +115,16 @@ class RegularFile::Mapping final : public machine::Mappable {
       reads->pages().disk().cache.forget_locks();
     }
   }
+  void expect_stores() override {
+    if (scratch_ != nullptr) {
+      scratch_->expect_stores();
+    }
+  }
   void on_writable() override {
     if (!std::exchange(writable_, true)) {
       file_->add_writable_mapping();
-      warn_of_stores();
     }
+    expect_stores();
   }
   [[nodiscard]] bool watches_stores() const override {
     return file_->mount() == Mount::kDisk || file_->memory_pages() != nullptr || mapped_in;
@@ -165,12 +169,6 @@ class RegularFile::Mapping final : public machine::Mappable {
   PageSet stored_to;  // As on Linux, each mapping has a first store of its own.
 
  private:
-  void warn_of_stores() {
-    if (writable_ && scratch_ != nullptr) {
-      scratch_->expect_stores();
-    }
-  }
-
   [[nodiscard]] const HostPath* original() const { return file_->contents_.original(); }
 
   std::shared_ptr<RegularFile> file_;
