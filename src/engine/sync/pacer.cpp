@@ -210,7 +210,9 @@ void Pacer::wait(const Awaited& awaited, Instant sleep_until, bool rests) {
   const WallTime long_since = is_long ? exact_wall_time() : began;
   WallTime now = long_since;
   for (bool goes_on = is_long; goes_on && now - long_since < budget.at(now);) {
-    sched_yield();  // If all cores are spun on, the agent's threads would otherwise wait for milliseconds.
+    if (rests) {
+      sched_yield();  // The agent's threads should have this core, and not a busy worker's.
+    }
     goes_on = spin_a_lap();
     if (const WallTime before = std::exchange(now, exact_wall_time()); now - before > kLongestLap) {
       budget.note_gap(now, now - before);

@@ -21,10 +21,10 @@ void CacheWarmer::expect(Instant clock, Instant due, network::Transit& packet) {
   }
 }
 
-bool CacheWarmer::warm_next(Instant clock) {
+bool CacheWarmer::warm_next(Instant clock, Instant next_event) {
   forget_before(clock);
   if (expected_.empty()) {
-    return guests_.warm_next_to_wake(clock + kStaysWarmFor);
+    return guests_.warm_next_to_wake(std::min(std::max(clock + kStaysWarmFor, next_event + 1ns), kNever));
   }
   const auto first = std::ranges::min_element(expected_, {}, &Expected::due);
   forwarder_.fetch_way(*first->packet);

@@ -15,8 +15,9 @@ class CacheWarmer {
 
   // A packet from another worker has been queued for an inbound port. It stays there until the clock passes `due`.
   void expect(Instant clock, Instant due, network::Transit& packet);
-  // Warms up for the next event that is still cold. Returns false if none is near.
-  bool warm_next(Instant clock);
+  // Warms up for the next event that is still cold. Returns false if none is near. The very next is always near,
+  // since nothing will run on this core before it.
+  bool warm_next(Instant clock, Instant next_event);
 
  private:
   struct Expected {
