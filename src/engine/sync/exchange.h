@@ -119,12 +119,6 @@ class Exchange {
   // Raises idle_until() if the outlooks allow it to pass `worthwhile`.
   void skip_idle_time(Instant worthwhile);
 
-  // Returns false if another worker has asked ahead for this permit already.
-  bool is_first_to_want(Instant until) {
-    Instant before = header_->permit_wanted.load();
-    return before < until && header_->permit_wanted.compare_exchange_strong(before, until);
-  }
-
   void call(LocalIndex local_index);
   // Returns once the desk's `calls` is not `seen`, after a while, or once what it awaits has been shown. One that rests
   // on a promise to be quiet is also woken by a packet, since until it has renewed that, its old clock holds all back.
@@ -156,7 +150,6 @@ class Exchange {
  private:
   struct alignas(kCacheLine) Header {
     std::atomic<Instant> idle_until{kNotStarted};
-    std::atomic<Instant> permit_wanted{kNotStarted};
     std::atomic<uint32_t> news_version{0};
     std::atomic<uint32_t> resting_sleepers{0};
     SightingBoard sightings;

@@ -45,7 +45,6 @@ class Worker final : private Forwarder::Exits {
   void show_outlook();
   // Returns false once nothing is left to happen anywhere.
   bool get_more_time();
-  void ask_ahead_for_permit();
   void await_permit();
   void look_around();
   void receive_packets();
@@ -85,8 +84,6 @@ class Worker final : private Forwarder::Exits {
 
   Instant permitted_until_ = kNotStarted;
   Instant permit_wanted_ = kNotStarted;
-  Instant asks_ahead_at_ = kNotStarted;
-  WallTime looked_ahead_at_;
   Instant hold_ = setup_.hold_at;
   std::optional<WorkerCommand> checkpoint_;
   ImageMemory images_;
