@@ -31,12 +31,12 @@ class CacheModel {
 
   Finding see(uint64_t instruction, uint64_t address) {
     const uint64_t line = address >> kLineBits;
-    const bool is_near = holds_line(line) || holds_line(line - 1) || holds_line(line + 1);
     // No two accesses of a short loop share an entry, as some would with a hash, depending on where it was loaded.
     const bool is_foreseen = strides_[instruction / 2 % strides_.size()].follows(address);
     if (holds_line(line)) {
       return {};
     }
+    const bool is_near = holds_line(line - 1) || holds_line(line + 1);
     lines_[line % lines_.size()] = static_cast<uint32_t>(line);
     const bool misses_second = pages_.displaces(address >> kPageBits);
     const size_t room = spans_.room();
@@ -52,7 +52,8 @@ class CacheModel {
   // The same for an instruction. Code that is spread over more pages than the TLB holds is also more than the
   // predictors and the second cache keep, beside the kernel's and other processes'.
   Level fetch(uint64_t address) {
-    if (!code_lines_.lacks(address >> kLineBits)) {
+    const uint64_t line = address >> kLineBits;
+    if (std::exchange(last_code_line_, line) == line || !code_lines_.lacks(line)) {
       return Level::kFirst;
     }
     return code_pages_.lacks(address >> kPageBits) ? Level::kLast : Level::kSecond;
@@ -82,6 +83,7 @@ class CacheModel {
   Pieces<4096> scattered_lines_;  // Few lines fit any cache, however many spans they lie in.
   uint32_t spans_let_off_ = 0;
   StreamModel streams_;
+  uint64_t last_code_line_ = 0;
   Pieces<512> code_lines_;
   Pieces<64> code_pages_;
 };

@@ -153,8 +153,8 @@ void DearLoops::order_timing(uint64_t place, Work payment) {
 
 void DearLoops::pay_for(const Timing& timing, Work cost, bool is_of_mixture) {
   if (timing.factor != 0) {
-    program_.for_loops.spend(is_of_mixture && loop_at(timing.place) == loops_.size() ? kWeightOfFindingNothing * cost
-                                                                                     : cost);
+    const bool finds_nothing = is_of_mixture && loop_at(timing.place) == loops_.size();
+    program_.for_loops.spend((finds_nothing ? kWeightOfFindingNothing : 1) * program_.ease() * cost);
   } else {
     program_.for_other_places.spend(kWeightOfFindingNothing * cost);
   }

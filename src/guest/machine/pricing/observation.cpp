@@ -35,7 +35,7 @@ void Observation::end_loops() {
   dear_loop_.end();
 }
 
-void Observation::see_steps(std::span<const Step> steps) {
+[[gnu::flatten]] void Observation::see_steps(std::span<const Step> steps) {
   const int32_t before = left_;
   for (const Step& step : steps) {
     // A clock read that meets the horizon is run twice.

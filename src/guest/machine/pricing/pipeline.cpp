@@ -24,7 +24,7 @@ uint32_t line_at(uint64_t address) { return static_cast<uint32_t>(address / kLin
 
 }  // namespace
 
-void Pipeline::add(uint64_t address, const Operation& operation, std::span<const Access> accesses) {
+[[gnu::flatten]] void Pipeline::add(uint64_t address, const Operation& operation, std::span<const Access> accesses) {
   if (run_.last_branch != Operation::Branch::kNone || run_.block.is_full()) {
     end_block(address);
   }
