@@ -18,6 +18,8 @@ constexpr Duration kIntervalForARegion = 25us;
 constexpr Duration kIntervalForARun = 25us;
 constexpr Duration kIntervalEarnedByAPage = 5us;
 constexpr int kLongestBackOff = 16;
+// Faults that lie further apart are under 4% of its time, so it matters little how soon they are charged.
+constexpr Duration kIntervalOfASlowPage = 50us;
 // A young process is counted whenever its age has doubled, so that its start is not paid for long afterwards.
 constexpr Duration kFirstInterval = 100us;
 // A limited guest's process that mostly waits is counted this often, too.
@@ -74,8 +76,9 @@ void count_everywhere(Process& process) {
                          kIntervalForARun * static_cast<int64_t>(memory.touched.run_count());
   account.is_growing = found > 0;
   Duration& interval = account.everywhere.interval;
-  interval = found > 0 || limited ? usual - kIntervalEarnedByAPage * found
-                                  : std::clamp(2 * interval, usual, kLongestBackOff * usual);
+  const bool grows_quickly = kIntervalOfASlowPage * found > std::min(interval, account.ran / 2);
+  interval = (found > 0 && grows_quickly) || limited ? usual - kIntervalEarnedByAPage * found
+                                                     : std::clamp(2 * interval, usual, kLongestBackOff * usual);
   account.everywhere.due = account.ran + std::min(interval, std::max(account.ran, kFirstInterval));
   account.overdue = limited ? process.kernel().now() + kLongestWaitUnderALimit : kNever;
 }

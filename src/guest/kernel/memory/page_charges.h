@@ -4,7 +4,7 @@
 //
 // A first touch does not enter this kernel, so pages are counted afterwards. That takes real time, and is done at
 // instants that follow from the guest's own history: soon after a new mapping, and otherwise ever more rarely while
-// nothing turns up. What is found is paid for over as long as it took to touch, so that no one request pays for many.
+// little turns up. What is found is paid for over as long as it took to touch, so that no one request pays for many.
 
 #include <algorithm>
 #include <cstdint>
