@@ -105,6 +105,10 @@ class Run:
     def summary(self):
         return json.loads((self.dir / "summary.json").read_text())
 
+    def chores(self, guest):
+        usage = json.loads((self.dir / "usage.json").read_text())
+        return next(each["chores"] for each in usage["guests"] if each["name"] == guest)
+
     @property
     def digest(self):
         return self.summary["digest"]

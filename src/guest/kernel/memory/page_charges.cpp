@@ -18,7 +18,7 @@ constexpr Duration kIntervalForARegion = 25us;
 constexpr Duration kIntervalForARun = 25us;
 constexpr Duration kIntervalEarnedByAPage = 5us;
 constexpr int kLongestBackOff = 16;
-// Faults that lie further apart are under 4% of its time, so it matters little how soon they are charged.
+// Faults that lie further apart are under 3% of its time, so it matters little how soon they are charged.
 constexpr Duration kIntervalOfASlowPage = 50us;
 // A young process is counted whenever its age has doubled, so that its start is not paid for long afterwards.
 constexpr Duration kFirstInterval = 100us;

@@ -153,8 +153,10 @@ void DearLoops::order_timing(uint64_t place, Work payment) {
 
 void DearLoops::pay_for(const Timing& timing, Work cost, bool is_of_mixture) {
   if (timing.factor != 0) {
-    const bool finds_nothing = is_of_mixture && loop_at(timing.place) == loops_.size();
-    program_.for_loops.spend((finds_nothing ? kWeightOfFindingNothing : 1) * program_.ease() * cost);
+    const bool finds_nothing = is_of_mixture && !timing.is_provisional && loop_at(timing.place) == loops_.size();
+    // One that outlasts its timing may be a stream, whose price takes many to learn.
+    program_.for_loops.spend((finds_nothing ? kWeightOfFindingNothing : 1) * (timing.is_short ? program_.ease() : 1) *
+                             cost);
   } else {
     program_.for_other_places.spend(kWeightOfFindingNothing * cost);
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
+#include <memory>
+#include <vector>
 
 #include "base/time.h"
 #include "guest/machine/chores.h"
@@ -10,6 +12,8 @@
 #include "guest/machine/pricing/miss_prices.h"
 
 namespace simclock::machine {
+
+class Pipeline;
 
 // Observing takes real time, so it has to be earned by working. That bounds its share, whatever a program does.
 class Ration {
@@ -49,6 +53,8 @@ struct ProgramSampling {
   int64_t factor = kNoCorrection;
   int32_t regular_samples = 0;
   uint32_t threads = 0;
+  // The one that was last used. A new thread starts from a copy, or its few samples would all find the models cold.
+  std::weak_ptr<const Pipeline> pipeline;
 };
 
 // What the samplers of one guest's threads share.
@@ -62,6 +68,8 @@ struct GuestSampling {
   Range vdso;
   Chores& chores;
   std::map<uint64_t, ProgramSampling> programs{};
+  // Keeps a few programs' pipelines after their threads have ended. The latest comes last.
+  std::vector<std::shared_ptr<const Pipeline>> kept_pipelines{};
 };
 
 }  // namespace simclock::machine

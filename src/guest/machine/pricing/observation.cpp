@@ -16,10 +16,31 @@ constexpr Work kCostOfALine = kWorkOfAMillisecond / 32;
 // A sample of waiting tells nothing of the thread's work. But a large factor must not go on to price the wait's loop.
 constexpr int32_t kPausesOfAWait = kInstructionsInASample / 8;
 constexpr int32_t kMostKeptThroughAWait = 8 * kNoCorrection;
+constexpr size_t kMostKeptPipelines = 16;
 
 }  // namespace
 
+// `make_shared` would keep its memory for as long as the program's weak pointer.
+Observation::Observation(GuestSampling& guest, ProgramSampling& program, const DearLoops& loops,
+                         const Correction& correction)
+    : guest_(guest),
+      program_(program),
+      loops_(loops),
+      correction_(correction),
+      pipeline_(program.pipeline.expired() ? std::make_unique<Pipeline>(guest.prices)
+                                           : std::make_unique<Pipeline>(*program.pipeline.lock())) {}
+
+void Observation::bequeath_pipeline() {
+  auto& kept = guest_.kept_pipelines;
+  std::erase(kept, std::exchange(program_.pipeline, pipeline_).lock());
+  kept.push_back(pipeline_);
+  if (kept.size() > kMostKeptPipelines) {
+    kept.erase(kept.begin());
+  }
+}
+
 void Observation::begin(uint64_t place, bool only_of_loop) {
+  bequeath_pipeline();
   is_only_of_loop_ = only_of_loop;
   first_loop_ = LoopTiming(place);
   dear_loop_ = {};
@@ -27,7 +48,7 @@ void Observation::begin(uint64_t place, bool only_of_loop) {
   left_ = kInstructionsInASample;
   pauses_ = 0;
   code_lines_.reset();
-  pipeline_.begin_run(loops_.now());
+  pipeline_->begin_run(loops_.now());
 }
 
 void Observation::end_loops() {
@@ -52,10 +73,10 @@ void Observation::see_step(const Step& step) {
   if (sighting.reaches_other_memory) {
     first_loop_.end();
   }
-  first_loop_.see(step.address, pipeline_);
+  first_loop_.see(step.address, *pipeline_);
   // Or the misses of the cold start would hide hundreds of the instructions that are timed.
   if (first_loop_.has_just_warmed()) {
-    pipeline_.drain();
+    pipeline_->drain();
   }
   if (left_ <= kInstructionsInASample - kWarmingInstructions && !is_only_of_loop_) {
     follow_dear_loops(step.address);
@@ -64,11 +85,11 @@ void Observation::see_step(const Step& step) {
   for (size_t each = 0; each < sighting.accesses.size(); ++each) {
     accesses[each] = {step.accessed[each], sighting.accesses[each].stores};
   }
-  pipeline_.add(step.address, sighting.operation, std::span(accesses).first(sighting.accesses.size()));
+  pipeline_->add(step.address, sighting.operation, std::span(accesses).first(sighting.accesses.size()));
   code_lines_[step.address / kLineBytes % code_lines_.size()] = true;
   pauses_ += sighting.is_pause ? 1 : 0;
   if (--left_ == kInstructionsInASample - kWarmingInstructions) {
-    warmed_ = pipeline_.totals();
+    warmed_ = pipeline_->totals();
   }
 }
 
@@ -77,7 +98,7 @@ void Observation::follow_dear_loops(uint64_t address) {
   if (!dear_loop_.goes_on() && is_dear(address)) {
     in_dear_loops_ = in_dear_loops_ + std::exchange(dear_loop_, LoopTiming(address)).totals();
   }
-  dear_loop_.see(address, pipeline_);
+  dear_loop_.see(address, *pipeline_);
 }
 
 Work Observation::cost() const {
@@ -86,12 +107,12 @@ Work Observation::cost() const {
 }
 
 DearLoops::Timing Observation::timing() const {
-  return {first_loop_.place(), first_loop_.factor(), !first_loop_.goes_on(), pipeline_.is_learning(),
-          pipeline_.is_in_doubt()};
+  return {first_loop_.place(), first_loop_.factor(), !first_loop_.goes_on(), pipeline_->is_learning(),
+          pipeline_->is_in_doubt()};
 }
 
 std::optional<int64_t> Observation::factor() const {
-  const Pipeline::Totals all = pipeline_.totals() - warmed_;
+  const Pipeline::Totals all = pipeline_->totals() - warmed_;
   const Pipeline::Totals rest = all - in_dear_loops_ - dear_loop_.totals();
   const bool is_of_waiting = pauses_ >= kPausesOfAWait && correction_.factor() < kMostKeptThroughAWait;
   if (is_of_waiting || rest.priced < all.priced / 2 || (first_loop_.factor() != 0 && is_dear(first_loop_.place()))) {

@@ -2,6 +2,7 @@
 
 #include <bitset>
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "guest/machine/pricing/correction.h"
@@ -16,8 +17,7 @@ namespace simclock::machine {
 // Times one thread's samples and loops on its Pipeline, one at a time.
 class Observation final : public AddressObserver {
  public:
-  Observation(GuestSampling& guest, const DearLoops& loops, const Correction& correction)
-      : guest_(guest), loops_(loops), correction_(correction), pipeline_(guest.prices) {}
+  Observation(GuestSampling& guest, ProgramSampling& program, const DearLoops& loops, const Correction& correction);
 
   // If it is `only_of_loop`, it ends as soon as the thread is seen not to be in a tight loop at that place.
   void begin(uint64_t place, bool only_of_loop);
@@ -37,11 +37,13 @@ class Observation final : public AddressObserver {
   [[nodiscard]] std::optional<int64_t> factor() const;
 
  private:
+  void bequeath_pipeline();
   void see_step(const Step& step);
   void follow_dear_loops(uint64_t address);
   [[nodiscard]] bool is_dear(uint64_t place) const { return loops_.is_dear(place, correction_.factor()); }
 
   GuestSampling& guest_;
+  ProgramSampling& program_;
   const DearLoops& loops_;
   const Correction& correction_;
   int32_t left_ = 0;  // Instructions.
@@ -52,7 +54,7 @@ class Observation final : public AddressObserver {
   LoopTiming first_loop_;
   LoopTiming dear_loop_;
   Pipeline::Totals in_dear_loops_;  // Before that one.
-  Pipeline pipeline_;
+  std::shared_ptr<Pipeline> pipeline_;
 };
 
 }  // namespace simclock::machine

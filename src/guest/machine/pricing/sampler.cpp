@@ -26,7 +26,7 @@ struct Sampler::Samples {
 
   Observation* observe(GuestSampling& guest, uint64_t place, bool only_of_loop) {
     if (!observation) {
-      observation = std::make_unique<Observation>(guest, loops, correction);
+      observation = std::make_unique<Observation>(guest, program, loops, correction);
     }
     observation->begin(place, only_of_loop);
     return observation.get();

@@ -15,13 +15,13 @@ namespace simclock::machine {
 // the piece that it lies in, however many lines it has. The pieces are so large that a few samples fill a level.
 class StreamModel {
  public:
-  // `now` is all the work that the thread has done.
+  // `now` is all the work that the thread has done. It goes back when another thread inherits the model.
   void begin_run(Work now) {
     now_ = now;
     room_before_ = tracts_.room();
     lines_in_run_ = 0;
     for (Part& part : parts_) {
-      part = now - part.began < kPassingATract ? part : Part{};
+      part = now >= part.began && now - part.began < kPassingATract ? part : Part{};
       part.fetched.reset();
     }
   }
