@@ -18,6 +18,7 @@
 #include "base/task.h"
 #include "engine/images/pack.h"
 #include "engine/planner.h"
+#include "engine/sync/core_scheduler.h"
 #include "guest/guest.h"
 #include "guest/sightings.h"
 #include "records/segment.h"
@@ -165,6 +166,9 @@ struct Pulse {
   uint64_t count = 0;
 };
 
+// Whether a worker may go from core to core. A VM's processes would be left behind.
+bool can_change_cores(const scenario::Scenario& scenario);
+
 // The hosts that `host` needs a link to.
 std::set<uint32_t> peers_of(const Plan& plan, uint32_t host);
 
@@ -190,6 +194,7 @@ class HostEngine {
   void kill_workers();
 
   [[nodiscard]] MemoryAddress memory_address() const;
+  CoreScheduler core_scheduler();
 
   // Every worker answers with Holding, then waits there for checkpoint or release.
   void request_hold();

@@ -47,7 +47,7 @@ class CoreSchedulerTest : public testing::Test {
   }
 
   const std::array<int, 1> core{sched_getcpu()};
-  CoreScheduler::Cores cores{core, CoreScheduler::Sharing::kInTurn};
+  CoreScheduler::Cores cores{core, CoreScheduler::Sharing::kPinned};
   std::array<CoreScheduler::Place, kWorkers> places;
   CoreScheduler core_scheduler{cores, places, 1h};
   std::atomic_flag occupied;
@@ -77,12 +77,40 @@ TEST_F(CoreSchedulerTest, RunsARousedWorkerWithoutACore) {
   occupy_the_core();
   start(1, [this] {
     core_scheduler.sleep(1, kStart, [] { return true; });
-    EXPECT_EQ(places[1].core, CoreScheduler::kNoCore);
+    EXPECT_EQ(places[1].seat, CoreScheduler::kNoSeat);
   });
   await_state(1, State::kQueued);
   core_scheduler.rouse(1);
   threads.back().join();
   EXPECT_TRUE(core_scheduler.may_spin(0));
+  release_the_core();
+}
+
+TEST_F(CoreSchedulerTest, ASpinnerHandsItsCoreOverUnlessItsPartnerIsRunning) {
+  occupy_the_core();
+  EXPECT_TRUE(core_scheduler.keep_or_hand_over(0, kWorkers));
+  start(1, [this] {
+    core_scheduler.sleep(1, kStart, [] { return true; });
+    EXPECT_EQ(places[1].seat, 0);
+  });
+  await_state(1, State::kQueued);
+  places[2].seat = 1;
+  EXPECT_TRUE(core_scheduler.keep_or_hand_over(0, 2));
+  EXPECT_FALSE(core_scheduler.keep_or_hand_over(0, 1));
+  threads.back().join();
+  release_the_core();
+}
+
+TEST_F(CoreSchedulerTest, DealsANewSeatAtOnceAndAClosedOneNever) {
+  occupy_the_core();
+  core_scheduler.put_seat_on(1, CoreScheduler::kNoCore);
+  start(3, [this] {
+    core_scheduler.sleep(3, kStart, [] { return true; });
+    EXPECT_EQ(places[3].seat, 2);
+  });
+  await_state(3, State::kQueued);
+  core_scheduler.put_seat_on(2, core[0]);
+  threads.back().join();
   release_the_core();
 }
 
@@ -103,7 +131,7 @@ TEST_F(CoreSchedulerTest, LosesNoWakeUpAndNoCore) {
   threads.clear();
   EXPECT_EQ(turn, kTurns);
   EXPECT_EQ(cores.queued, 0);
-  EXPECT_EQ(cores.free[core[0] / 64], uint64_t{1} << core[0] % 64);
+  EXPECT_EQ(cores.free[0], 1);
 }
 
 }  // namespace

@@ -25,8 +25,12 @@ FileDescriptor open_lock_file() {
   return FileDescriptor(open(kLockFile, O_RDWR | O_NOFOLLOW | O_CLOEXEC));
 }
 
+struct flock lock_of(int cpu, short type) {
+  return {.l_type = type, .l_whence = SEEK_SET, .l_start = cpu, .l_len = 1};
+}
+
 bool set_lock(const FileDescriptor& file, int cpu, short type) {
-  const struct flock lock { .l_type = type, .l_whence = SEEK_SET, .l_start = cpu, .l_len = 1 };
+  const struct flock lock = lock_of(cpu, type);
   return fcntl(file.get(), F_OFD_SETLK, &lock) == 0;
 }
 
@@ -38,26 +42,29 @@ bool is_first_thread_of_core(int cpu) {
 
 }  // namespace
 
-void CoreClaim::lend(bool lent) const {
-  for (const int cpu : cpus_) {
-    set_lock(locks_, cpu, lent ? F_UNLCK : F_WRLCK);
-  }
+CoreClaim::CoreClaim() : locks_(open_lock_file()), candidates_(allowed_cpus()) {
+  std::stable_partition(candidates_.begin(), candidates_.end(), is_first_thread_of_core);
 }
 
-CoreClaim::CoreClaim(size_t wanted) : locks_(open_lock_file()) {
-  std::vector<int> candidates = allowed_cpus();
-  std::stable_partition(candidates.begin(), candidates.end(), is_first_thread_of_core);
-  for (const int cpu : candidates) {
-    if (cpus_.size() < wanted && set_lock(locks_, cpu, F_WRLCK)) {
-      cpus_.push_back(cpu);
+bool CoreClaim::is_anothers(int cpu) const {
+  struct flock lock = lock_of(cpu, F_WRLCK);
+  return fcntl(locks_.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+}
+
+bool CoreClaim::take(int cpu) const { return set_lock(locks_, cpu, F_WRLCK); }
+
+void CoreClaim::give_up(int cpu) const { set_lock(locks_, cpu, F_UNLCK); }
+
+std::vector<int> CoreClaim::take_up_to(size_t wanted) const {
+  std::vector<int> cpus;
+  for (const int cpu : candidates_) {
+    if (cpus.size() < wanted && take(cpu)) {
+      cpus.push_back(cpu);
     }
   }
-  if (cpus_.size() < wanted) {
-    cpus_.clear();
-    locks_ = {};
-  }
   // Neighbouring workers talk most, and neighbouring cores share a cache.
-  std::ranges::sort(cpus_);
+  std::ranges::sort(cpus);
+  return cpus;
 }
 
 }  // namespace simclock::cluster

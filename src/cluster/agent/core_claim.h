@@ -10,17 +10,21 @@ namespace simclock::cluster {
 // Pinned workers spin, so two on one core would each wait out the other's time slice.
 class CoreClaim {
  public:
-  explicit CoreClaim(size_t wanted);
+  CoreClaim();
 
-  // For workers that will be idle meanwhile. Another may have taken some by the time that they are wanted back.
-  void lend(bool lent) const;
+  // All that this process may use. Threads of one core come far apart.
+  [[nodiscard]] const std::vector<int>& candidates() const { return candidates_; }
+  [[nodiscard]] bool is_anothers(int cpu) const;
 
-  // Empty if there were not enough.
-  [[nodiscard]] const std::vector<int>& cpus() const { return cpus_; }
+  // False if it is another's.
+  [[nodiscard]] bool take(int cpu) const;
+  // As many as can be had, in order.
+  [[nodiscard]] std::vector<int> take_up_to(size_t wanted) const;
+  void give_up(int cpu) const;
 
  private:
   FileDescriptor locks_;
-  std::vector<int> cpus_;
+  std::vector<int> candidates_;
 };
 
 }  // namespace simclock::cluster

@@ -149,10 +149,12 @@ engine::HostJob Runner::prepare_job() {
 }
 
 size_t Runner::cores_wanted(const engine::Plan& plan) const {
-  const size_t workers = plan.shares_memory ? plan.workers.size() : workers_;
-  const size_t limit =
-      assignment_.session->setup->settings.core_limit * (plan.shares_memory ? plan.neighbours.size() : 1);
-  return std::min({workers, allowed_cpus().size(), limit == 0 ? workers : limit});
+  std::map<HostId, uint32_t> workers;
+  const size_t wanted = std::ranges::count_if(plan.workers, [&](const engine::WorkerSummary& worker) {
+    return (plan.shares_memory || worker.host == assignment_.session->host) &&
+           ++workers[worker.host] <= worker.host_cores;
+  });
+  return std::min(wanted, allowed_cpus().size());
 }
 
 std::optional<engine::MemoryAddress> Runner::await_memory(Channel& link, HostId maker,
@@ -186,7 +188,7 @@ void Runner::run(const std::stop_token& stop) {
       return;
     }
   }
-  const CoreClaim cores(shared ? 0 : cores_wanted(plan));
+  WorkerCores cores(shared ? 0 : cores_wanted(plan));
   job.cpus = cores.cpus();
   std::map<HostId, std::unique_ptr<engine::PeerLink>> relayed;
   if (!plan.shares_memory) {
@@ -218,6 +220,7 @@ void Runner::run(const std::stop_token& stop) {
   }
   engine_ = &engine;
   permit_wanted_ = job.permitted_until;
+  cores.keep(engine.core_scheduler(), job);
   cores_ = &cores;
   report_until(stop);
 }
@@ -236,6 +239,7 @@ void Runner::report_until(const std::stop_token& stop) {
     if (const auto until = forecast.next(slowest_clock(progress), permit_wanted_, WallClock::now())) {
       on_event(engine::PermitWanted{*until});
     }
+    cores_->glance(WallClock::now());
     const bool due = WallClock::now() >= measured_at + kTellEvery;
     if (due) {
       measured_at = WallClock::now();
@@ -253,7 +257,7 @@ void Runner::report_until(const std::stop_token& stop) {
     }
     if (const int64_t interval = records::interval_of(slowest_clock(progress));
         std::exchange(told_interval, interval) != interval || due) {
-      assignment_.tell(watch_.next_heartbeat(std::move(progress)));
+      assignment_.tell(watch_.next_heartbeat(std::move(progress), cores_->count()));
     }
   }
 }
@@ -372,7 +376,7 @@ void Runner::on_event(engine::Finished event) {
   outcome_.reports.merge(event.reports);
   if (++finished_ == workers_) {
     log_.hurry();
-    assignment_.tell(watch_.next_heartbeat(engine_->progress()));
+    assignment_.tell(watch_.next_heartbeat(engine_->progress(), cores_->count()));
     assignment_.tell(Done{std::move(outcome_)});
   }
 }

@@ -6,10 +6,10 @@
 #include <thread>
 
 #include "cluster/agent/copier.h"
-#include "cluster/agent/core_claim.h"
 #include "cluster/agent/log_writer.h"
 #include "cluster/agent/peer_links.h"
 #include "cluster/agent/stall_watch.h"
+#include "cluster/agent/worker_cores.h"
 #include "cluster/agent/worker_watch.h"
 #include "cluster/protocol/hold_rounds.h"
 
@@ -57,7 +57,7 @@ class Runner {
 
   // Only the mailbox's tasks touch these.
   engine::HostEngine* engine_ = nullptr;
-  const CoreClaim* cores_ = nullptr;
+  WorkerCores* cores_ = nullptr;
   Instant permit_wanted_;
   HoldRounds rounds_;
   std::vector<Instant> holding_;

@@ -50,8 +50,8 @@ const WorkerUsage& WorkerWatch::measure() {
   return usage_;
 }
 
-Heartbeat WorkerWatch::next_heartbeat(engine::HostProgress progress) {
-  return {std::move(progress), usage_, std::exchange(seen_running_, {}), std::exchange(hindrances_, {})};
+Heartbeat WorkerWatch::next_heartbeat(engine::HostProgress progress, std::optional<CoreCount> cores) {
+  return {std::move(progress), usage_, std::exchange(seen_running_, {}), std::exchange(hindrances_, {}), cores};
 }
 
 }  // namespace simclock::cluster

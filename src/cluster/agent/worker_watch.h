@@ -14,7 +14,7 @@ class WorkerWatch {
   const WorkerUsage& measure();
 
   // With what the glances have seen since the last.
-  Heartbeat next_heartbeat(engine::HostProgress progress);
+  Heartbeat next_heartbeat(engine::HostProgress progress, std::optional<CoreCount> cores);
 
  private:
   WorkerUsage usage_;

@@ -240,12 +240,19 @@ struct Hindrance {
   SIMCLOCK_FIELDS(task, guest)
 };
 
+struct CoreCount {
+  uint32_t own = 0;   // That the host's workers have to themselves.
+  uint32_t idle = 0;  // That no run has claimed, and nothing uses.
+  SIMCLOCK_FIELDS(own, idle)
+};
+
 struct Heartbeat {
   engine::HostProgress progress;
   WorkerUsage usage;
   std::vector<GuestId> seen_running;  // At each look since the last heartbeat: a profile of the guests.
   std::vector<Hindrance> hindrances;  // At the same looks.
-  SIMCLOCK_FIELDS(progress, usage, seen_running, hindrances)
+  std::optional<CoreCount> cores;
+  SIMCLOCK_FIELDS(progress, usage, seen_running, hindrances, cores)
 };
 
 // Of a traced guest that has long held its worker. They may never be saved.

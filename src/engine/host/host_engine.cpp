@@ -21,15 +21,15 @@ CoreScheduler::Sharing sharing_for(const HostJob& job) {
   const ptrdiff_t processes = job.plan.shares_memory
                                   ? std::ssize(job.plan.workers)
                                   : std::ranges::count(job.plan.workers, job.host, &WorkerSummary::host);
-  if (processes <= std::ssize(job.cpus)) {
-    return CoreScheduler::Sharing::kOneEach;
-  }
-  // Taking turns moves a worker from core to core, and a VM's processes would be left behind.
-  const bool has_vms = std::ranges::count(job.scenario.guests, scenario::GuestKind::kVm, &scenario::Guest::kind) > 0;
-  return job.cpus.empty() || has_vms ? CoreScheduler::Sharing::kByTheHost : CoreScheduler::Sharing::kInTurn;
+  return processes <= std::ssize(job.cpus) || can_change_cores(job.scenario) ? CoreScheduler::Sharing::kPinned
+                                                                             : CoreScheduler::Sharing::kByTheHost;
 }
 
 }  // namespace
+
+bool can_change_cores(const scenario::Scenario& scenario) {
+  return std::ranges::count(scenario.guests, scenario::GuestKind::kVm, &scenario::Guest::kind) == 0;
+}
 
 std::set<uint32_t> peers_of(const Plan& plan, uint32_t host) {
   std::set<uint32_t> peers = HostTree::branches_of(plan, host);
@@ -100,6 +100,8 @@ MemoryAddress HostEngine::memory_address() const {
   fstat(state_->descriptors.memory.get(), &status);
   return {getpid(), state_->descriptors.memory.get(), status.st_ino};
 }
+
+CoreScheduler HostEngine::core_scheduler() { return state_->exchange.core_scheduler(); }
 
 void HostEngine::request_hold() { state_->order({WorkerCommand::Kind::kHold}); }
 

@@ -30,6 +30,9 @@ struct Coupling {
 // A lookahead counts as "about" the least one up to this many times it.
 inline constexpr int kNearFactor = 2;
 
+// Workers that are this near wait for each other more often than they could sleep and be woken.
+constexpr bool is_tight(Duration lookahead) { return lookahead < 100us; }
+
 // One host's workers.
 struct Crew {
   uint32_t cores = 1;

@@ -4,67 +4,74 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <bit>
 #include <cerrno>
-#include <utility>
 
 namespace simclock::engine {
 namespace {
 
-constexpr int kCoresInAWord = 64;
+constexpr int kSeatsInAWord = 64;
+// For `pinned_to`: the agent and a waker may have pinned the worker at once, so it must do that again.
+constexpr int kUnknownCore = -2;
 
-constexpr uint64_t bit_of(int core) { return uint64_t{1} << core % kCoresInAWord; }
-
-int nth_core(const cpu_set_t& cores, LocalIndex number) {
-  for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &cores) && number-- == 0) {
-      return core;
-    }
-  }
-  return CoreScheduler::kNoCore;
-}
+constexpr uint64_t bit_of(int seat) { return uint64_t{1} << seat % kSeatsInAWord; }
 
 }  // namespace
 
-CoreScheduler::Cores::Cores(std::span<const int> cpus, Sharing sharing) : sharing(sharing) {
-  for (const int cpu : cpus) {
-    CPU_SET(cpu, &all);
-    free[cpu / kCoresInAWord] |= sharing == Sharing::kByTheHost ? 0 : bit_of(cpu);
+CoreScheduler::Cores::Cores(std::span<const int> cpus, Sharing sharing)
+    : sharing(sharing), seats(static_cast<int>(cpus.size())) {
+  for (int seat = 0; seat < seats; ++seat) {
+    core_of_seat[seat] = cpus[seat];
+    free[seat / kSeatsInAWord] |= sharing == Sharing::kByTheHost ? 0 : bit_of(seat);
   }
 }
 
 void CoreScheduler::join(LocalIndex worker) {
   Place& place = places_[worker];
   place.pid = gettid();
-  const auto cores = static_cast<size_t>(CPU_COUNT(&cores_.all));
-  if (cores == 0) {
+  if (seats() == 0) {
     return;
   }
-  sched_setaffinity(0, sizeof cores_.all, &cores_.all);
-  if (cores_.sharing != Sharing::kOneEach) {
-    // A worker that wakes should not push another off a warm core.
-    const sched_param no_priority{};
-    sched_setscheduler(0, SCHED_BATCH, &no_priority);
-  }
-  if (worker < cores) {
-    move_to(place, take_core(nth_core(cores_.all, worker)));
+  pin(place.pid, kNoCore);
+  // Whoever is woken to take over a core, worker or host process, should let the last holder fall asleep first.
+  const sched_param no_priority{};
+  sched_setscheduler(0, SCHED_BATCH, &no_priority);
+  if (const auto seat = static_cast<int>(worker); seat < seats()) {
+    move_to(place, take_seat(seat));
   }
 }
 
 void CoreScheduler::leave(LocalIndex worker) {
-  free_core(std::exchange(places_[worker].core, kNoCore));
-  deal_free_cores();
+  free_seat(places_[worker].seat.exchange(kNoSeat));
+  deal_free_seats();
+}
+
+void CoreScheduler::find_place(LocalIndex worker, Instant clock) {
+  if (Place& place = places_[worker]; place.seat != kNoSeat && core_of(place.seat) != kNoCore) {
+    move_to(place, place.seat);
+  } else {
+    sleep(worker, clock, [] { return true; });
+  }
+}
+
+void CoreScheduler::hand_over(Place& from) {
+  if (Place* heir = furthest_behind_in_queue(); heir != nullptr && core_of(from.seat) == kNoCore) {
+    free_seat(from.seat.exchange(kNoSeat));
+  } else if (heir != nullptr && begin_waking(*heir, State::kQueued)) {
+    finish_waking(*heir, from.seat.exchange(kNoSeat));
+  }
 }
 
 void CoreScheduler::lie_down(LocalIndex worker, Instant clock) {
   Place& place = places_[worker];
-  free_core(std::exchange(place.core, kNoCore));
+  free_seat(place.seat.exchange(kNoSeat));
   place.clock.store(clock, std::memory_order_relaxed);
   place.state.store(State::kAsleep);
 }
 
 void CoreScheduler::await_waking(LocalIndex worker, const std::function<void()>& while_late) {
-  deal_free_cores();
+  deal_free_seats();
   const timespec patience{patience_ / 1s, (patience_ % 1s).count()};
   auto& state = places_[worker].state;
   for (State seen = state.load(); seen != State::kAwake; seen = state.load()) {
@@ -76,34 +83,52 @@ void CoreScheduler::await_waking(LocalIndex worker, const std::function<void()>&
 }
 
 void CoreScheduler::wake(LocalIndex worker) {
-  if (cores_.sharing != Sharing::kInTurn) {
-    return rouse(worker);
+  Place& place = places_[worker];
+  if (!begin_waking(place, State::kAsleep)) {
+    return;
   }
-  auto& state = places_[worker].state;
-  if (State asleep = State::kAsleep; state.load() == asleep && state.compare_exchange_strong(asleep, State::kQueued)) {
-    ++cores_.queued;
-    deal_free_cores();
+  if (const int seat = take_seat(place.last_seat); seat != kNoSeat || !has_seats()) {
+    return finish_waking(place, seat);
   }
+  ++cores_.queued;
+  place.state.store(State::kQueued);
+  deal_free_seats();
 }
 
 void CoreScheduler::rouse(LocalIndex worker) {
   if (Place& place = places_[worker]; begin_waking(place, State::kAsleep) || begin_waking(place, State::kQueued)) {
-    finish_waking(place, take_core(place.pinned_to));
+    finish_waking(place, take_seat(place.last_seat));
   }
 }
 
-// Whoever frees a core or queues a worker calls this afterwards, so one of the two sees the other.
-void CoreScheduler::deal_free_cores() {
+void CoreScheduler::put_seat_on(int seat, int core) {
+  cores_.core_of_seat[seat] = core;
+  if (seat == seats()) {
+    ++cores_.seats;
+    free_seat(seat);
+  }
+  // Its holder may be waiting for the old core, or be in a long grant.
+  for (Place& place : places_) {
+    if (place.seat == seat) {
+      pin(place.pid, core);
+      place.pinned_to = kUnknownCore;
+    }
+  }
+  deal_free_seats();
+}
+
+// Whoever frees a seat or queues a worker calls this afterwards, so one of the two sees the other.
+void CoreScheduler::deal_free_seats() {
   while (cores_.queued.load() != 0) {
     Place* place = furthest_behind_in_queue();
-    const int core = place != nullptr ? take_core(place->pinned_to) : kNoCore;
-    if (core == kNoCore) {
+    const int seat = place != nullptr ? take_seat(place->last_seat) : kNoSeat;
+    if (seat == kNoSeat) {
       return;
     }
     if (begin_waking(*place, State::kQueued)) {
-      finish_waking(*place, core);
+      finish_waking(*place, seat);
     } else {
-      free_core(core);
+      free_seat(seat);
     }
   }
 }
@@ -129,46 +154,56 @@ bool CoreScheduler::begin_waking(Place& place, State from) {
   return true;
 }
 
-void CoreScheduler::finish_waking(Place& place, int core) {
-  move_to(place, core);
+void CoreScheduler::finish_waking(Place& place, int seat) {
+  move_to(place, seat);
   place.state.store(State::kAwake);
   syscall(SYS_futex, &place.state, FUTEX_WAKE, 1);
 }
 
-void CoreScheduler::move_to(Place& place, int core) const {
-  place.core = core;
-  if (place.pinned_to.exchange(core) == core) {
-    return;
+void CoreScheduler::move_to(Place& place, int seat) const {
+  place.seat = seat;
+  if (seat != kNoSeat) {
+    place.last_seat = seat;
   }
-  cpu_set_t allowed = cores_.all;
-  if (core != kNoCore) {
-    CPU_ZERO(&allowed);
-    CPU_SET(core, &allowed);
+  if (const int core = seat == kNoSeat ? kNoCore : core_of(seat); place.pinned_to.exchange(core) != core) {
+    pin(place.pid, core);
   }
-  sched_setaffinity(place.pid, sizeof allowed, &allowed);
+}
+
+// With no core, it is kept to all that the seats have.
+void CoreScheduler::pin(int pid, int core) const {
+  cpu_set_t allowed{};
+  const auto allow = [&](int cpu) {
+    if (cpu != kNoCore) {
+      CPU_SET(cpu, &allowed);
+    }
+  };
+  allow(core);
+  std::for_each_n(cores_.core_of_seat.begin(), core == kNoCore ? seats() : 0, allow);
+  sched_setaffinity(pid, sizeof allowed, &allowed);
 }
 
 // The core that a worker last had may still hold its cache.
-int CoreScheduler::take_core(int preferred) {
-  const auto take = [this](int core) {
-    return (cores_.free[core / kCoresInAWord].fetch_and(~bit_of(core)) & bit_of(core)) != 0;
+int CoreScheduler::take_seat(int preferred) {
+  const auto take = [this](int seat) {
+    return core_of(seat) != kNoCore && (cores_.free[seat / kSeatsInAWord].fetch_and(~bit_of(seat)) & bit_of(seat)) != 0;
   };
-  if (preferred != kNoCore && take(preferred)) {
+  if (preferred != kNoSeat && take(preferred)) {
     return preferred;
   }
-  for (size_t word = 0; word < cores_.free.size(); ++word) {
-    while (const uint64_t free = cores_.free[word].load()) {
-      if (const int core = static_cast<int>(word) * kCoresInAWord + std::countr_zero(free); take(core)) {
-        return core;
+  for (int first = 0; first < seats(); first += kSeatsInAWord) {
+    for (uint64_t free = cores_.free[first / kSeatsInAWord].load(); free != 0; free &= free - 1) {
+      if (const int seat = first + std::countr_zero(free); take(seat)) {
+        return seat;
       }
     }
   }
-  return kNoCore;
+  return kNoSeat;
 }
 
-void CoreScheduler::free_core(int core) {
-  if (core != kNoCore) {
-    cores_.free[core / kCoresInAWord] |= bit_of(core);
+void CoreScheduler::free_seat(int seat) {
+  if (seat != kNoSeat) {
+    cores_.free[seat / kSeatsInAWord] |= bit_of(seat);
   }
 }
 

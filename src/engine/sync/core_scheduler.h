@@ -19,14 +19,17 @@ using LocalIndex = uint32_t;
 // are too few cores, the worker that is furthest behind gets the next one: the host's scheduler cannot know which that
 // is, and leaves it queued behind another while cores idle.
 //
-// Holding a core is only a matter of speed. A worker that has none may run all the same, wherever the host puts it.
+// Workers hold *seats*, and the agent says which core each seat is. So it can take the run away from a stranger at any
+// time, without a word to the workers.
+//
+// Holding a seat is only a matter of speed. A worker that has none may run all the same, wherever the host puts it.
 class CoreScheduler {
  public:
   static constexpr int kNoCore = -1;
+  static constexpr int kNoSeat = -1;
 
   enum class Sharing : uint8_t {
-    kOneEach,
-    kInTurn,
+    kPinned,
     kByTheHost,  // Workers are only kept to the cores. If there are none, they run anywhere.
   };
 
@@ -34,10 +37,11 @@ class CoreScheduler {
   struct alignas(kCacheLine) Cores {
     Cores(std::span<const int> cpus, Sharing sharing);
 
-    cpu_set_t all{};
     Sharing sharing;
+    std::atomic<int> seats;
+    std::array<std::atomic<int>, CPU_SETSIZE> core_of_seat{};  // kNoCore while it is closed.
     alignas(kCacheLine) std::atomic<int> queued{0};
-    std::array<std::atomic<uint64_t>, CPU_SETSIZE / 64> free{};
+    alignas(kCacheLine) std::array<std::atomic<uint64_t>, CPU_SETSIZE / 64> free{};  // By seat.
   };
   struct alignas(kCacheLine) Place {
     enum class State : uint32_t { kAwake, kAsleep, kQueued, kBeingWoken };
@@ -45,8 +49,9 @@ class CoreScheduler {
     std::atomic<State> state{State::kAwake};  // A futex.
     std::atomic<Instant> clock{kStart};       // When it fell asleep.
     std::atomic<int> pinned_to{kNoCore};
-    int core = kNoCore;  // Only the worker uses it, and whoever is waking it.
-    int pid = 0;
+    std::atomic<int> seat{kNoSeat};  // Only the worker sets these two, and whoever is waking it.
+    std::atomic<int> last_seat{kNoSeat};
+    std::atomic<int> pid{0};
   };
 
   // A sleeper has chores, and a queued worker must not wait for ever behind guests that compute.
@@ -67,15 +72,25 @@ class CoreScheduler {
     }
     await_waking(worker, while_late);
   }
-  // A worker that runs without a core waits for one, so that no two share for long.
+  // Follows its seat to another core. A worker that runs without a seat waits for one, so that no two share for long.
   void queue_if_floating(LocalIndex worker, Instant clock) {
-    if (cores_.sharing == Sharing::kInTurn && places_[worker].core == kNoCore) [[unlikely]] {
-      sleep(worker, clock, [] { return true; });
+    if (!is_in_place(places_[worker])) [[unlikely]] {
+      find_place(worker, clock);
     }
   }
+  [[nodiscard]] bool is_seated(LocalIndex worker) const {
+    return places_[worker].seat.load(std::memory_order_relaxed) != kNoSeat;
+  }
   // Whether it has a core that no other worker is waiting for.
-  [[nodiscard]] bool may_spin(LocalIndex worker) const {
-    return places_[worker].core != kNoCore && cores_.queued.load(std::memory_order_relaxed) == 0;
+  [[nodiscard]] bool may_spin(LocalIndex worker) const { return is_seated(worker) && !has_queue(); }
+  // For a worker that spins: gives its core to one that is queued, and tells whether it still has it. So the system
+  // calls fall to a worker with nothing to do, and no core has to be woken. One that waits for a `partner` only
+  // microseconds ahead keeps its core for as long as that one does. The relay stands for no partner.
+  bool keep_or_hand_over(LocalIndex worker, LocalIndex partner) {
+    if (has_queue() && is_seated(worker) && !(partner < places_.size() && is_seated(partner))) {
+      hand_over(places_[worker]);
+    }
+    return is_seated(worker);
   }
 
   // If the worker is asleep, it runs as soon as it can have a core.
@@ -83,18 +98,35 @@ class CoreScheduler {
   // If it is asleep or queued, it runs now, with a core or without.
   void rouse(LocalIndex worker);
 
+  // The rest are for one thread of the agent that has claimed the cores.
+  [[nodiscard]] std::span<const Place> places() const { return places_; }
+  [[nodiscard]] int seats() const { return cores_.seats; }
+  [[nodiscard]] int core_of(int seat) const { return cores_.core_of_seat[seat].load(std::memory_order_relaxed); }
+  // kNoCore closes the seat, which must not be the last open one. Seat number seats() is a new one.
+  void put_seat_on(int seat, int core);
+
  private:
   using State = Place::State;
 
+  [[nodiscard]] bool has_queue() const { return cores_.queued.load(std::memory_order_relaxed) > 0; }
+  [[nodiscard]] bool has_seats() const { return cores_.sharing == Sharing::kPinned && seats() > 0; }
+  [[nodiscard]] bool is_in_place(const Place& place) const {
+    const int seat = place.seat.load(std::memory_order_relaxed);
+    return seat == kNoSeat ? !has_seats() : core_of(seat) != kNoCore && core_of(seat) == place.pinned_to.load();
+  }
+
+  void find_place(LocalIndex worker, Instant clock);
+  void hand_over(Place& from);
   void lie_down(LocalIndex worker, Instant clock);
   void await_waking(LocalIndex worker, const std::function<void()>& while_late);
-  void deal_free_cores();
+  void deal_free_seats();
   [[nodiscard]] Place* furthest_behind_in_queue() const;
   bool begin_waking(Place& place, State from);
-  void finish_waking(Place& place, int core);
-  void move_to(Place& place, int core) const;
-  int take_core(int preferred);
-  void free_core(int core);
+  void finish_waking(Place& place, int seat);
+  void move_to(Place& place, int seat) const;
+  void pin(int pid, int core) const;
+  int take_seat(int preferred);
+  void free_seat(int seat);
 
   Cores& cores_;
   std::span<Place> places_;

@@ -125,7 +125,7 @@ void Exchange::wake_sleepers(WorkerId worker, int most) {
                                    desk.asleep_on.compare_exchange_strong(awaited, kNoWorker)) {
       call(local);
       // One that must queue for a core could not pass the word on in time.
-      most -= cores_->sharing == CoreScheduler::Sharing::kOneEach ? 1 : 0;
+      most -= core_scheduler().is_seated(local) ? 1 : 0;
     }
   }
 }

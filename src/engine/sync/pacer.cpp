@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/coarse_clock.h"
+#include "engine/plan/cost_model.h"
 
 namespace simclock::engine {
 namespace {
@@ -197,10 +198,13 @@ void Pacer::wait(const Awaited& awaited, Instant sleep_until, bool rests) {
            (rests && desk_.stamp.load() != stamp_seen_);
   };
   const bool is_worth_spinning = exchange_.local_index_of(worker) != exchange_.relay() || exchange_.relay_has_core();
+  const bool is_partner = !rests && cost::is_tight(lookahead_from(worker));
+  const LocalIndex partner = is_partner ? exchange_.local_index_of(worker) : exchange_.relay();
   // Returns whether to go on.
   const auto spin_a_lap = [&] {
     int left = kSpinsInALap;
-    for (; left > 0 && is_worth_spinning && core_scheduler_.may_spin(local_index_) && !over(); --left) {
+    for (; left > 0 && is_worth_spinning && !over() && core_scheduler_.keep_or_hand_over(local_index_, partner);
+         --left) {
       _mm_pause();
     }
     return left == 0;
