@@ -6,7 +6,7 @@ guest's kernel. Text taken for a pointer could write to every guest's translated
 **Cause.** A worker's first fixed-address program lived in the worker itself, each arena lay 140 KiB above its stack, and
 translations were mapped writable.
 
-**Fix.** Fixed-address programs always get a host process. Each arena lies beyond a gap, at no power of two from any
+**Fix.** Fixed-address programs always get a host process. (They have since come back, [with their low memory elsewhere](sharing-low-addresses.md).) Each arena lies beyond a gap, at no power of two from any
 program's addresses. Translations are read-only where they run. A wild pointer can still reach the worker's own data from
 `0x70000000` up, and 2 MiB of the translator's tables.
 

@@ -1,6 +1,7 @@
 # Fixed-address programs share a worker, with their low memory displaced
 
-This is work on top of 0.3.0 that was shelved. Its code is in commit 56b99585, and "kept" means kept there.
+This was built twice. The first form, on top of 0.3.0, was shelved: its code is in commit 56b99585, and "kept" means kept there.
+[The last section](#the-second-form) is the one that we have.
 
 ## Problem
 All copies of a fixed-address executable want the same addresses, so a worker held one, and each other got a host process.
@@ -107,3 +108,37 @@ to 0.40. So with 19 guests on a core 0.2.0's host processes cost CPU time, 97 s 
 gain has some other cause, which we did not look for. corvid-store with 200 groups of 0.5 MB got *slower*: 8.4, 6.1 and 6.6
 against 6.8, 5.6 and 5.4. Its pace is set by the hot sites, where displacing gains least, and it now takes checkpoints too. We did not
 tell those two apart.
+
+## The second form
+By 0.8.0 `free` ran from translations too, so none of its section above was needed. But the worker could no longer leave one guest's memory
+in place, since [a neighbour's null array would reach it](bug-stray-pointers-reached-others.md). So every fixed-address program in the worker is displaced, and
+`Range::data` adds the distance for all of our own code. Checkpoints, `mprotect`, core files and faults no longer move anything.
+
+| CPU seconds on one core, with equal digests | A host process each | Displaced |
+| --- | --- | --- |
+| corvid-store, 6 groups of 2 MB, 4 s of load | 23.7 | 15.9 |
+| of which in translated code | 7.7 | 6.6 |
+| of which in Linux | 5.7 | 1.3 |
+
+These two ran at once on neighbouring cores, and `isolate` gave the first column. We had expected etcd's own code to get slower, and it got faster: a change of address space
+had also cost it the TLB. With 38 Go guests, sharing one core with their PIE twins, the default build took 1.02 times as long, and its translated code 1.14 times.
+In 0.7.0 it took 2.6 times as long.
+
+What we did differently, and why:
+
+- **The table of addends is indexed by bits 31 to 46.** With bits 40 to 47, any wild address under 1 TiB was displaced, and could land in another guest.
+  Now only the first 2 GiB are, and nothing else lies that near an annex.
+- **Annexes lie at no power of two from any slot,** as arenas do. A search found such room only after every third slot, and just enough for three.
+- **Arrays that are named outright are redirected at once,** and the instructions that have faulted are a bitmap that outlasts the translations.
+  So [renewing the translations](renewing-translations.md) leaves no second copies, which is the refinement that we had dropped.
+- **Displaced spaces have modules of their own.** At first all shared one translation, with a distance of zero for those in place. But the cost is the seven cycles
+  that each such pointer waits for its addend, whatever that is. A Python that only computed took 4.5 s displaced, and 3.0 s with plain translations in a host process.
+  So such a program [now moves out](which-process-the-worker-holds.md).
+- **The working set that is prefetched takes in low memory.** That took 3% off the Go echo and 2% off Python's, with both builds sharing a core.
+
+Not built: `%gs` as the distance would save one load for each named address, but guests may use it. A compare and a conditional move would save five of the seven cycles, but
+change flags that a fault or a core file could show.
+
+As a check, every conformance program in C was linked once with `-no-pie`, and run with all its variations. Two of 256 failed: one unmaps `0x400000` on purpose, and the other failed as a PIE too.
+
+We still do not know why the first form made the store slower at full size. Its checkpoints, which 0.2.0 did not take, are the likeliest cause.
