@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/inlining.h"
 #include "base/task.h"
 #include "guest/machine/cpu/host_cpu.h"
 #include "guest/machine/cpu/host_usage.h"
@@ -131,8 +132,8 @@ std::optional<Stop> Machine::handle_timed_exit(AddressSpace& space, Context& con
   return stop;
 }
 
-Stop Machine::run_metered(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer,
-                          Sampler* sampler) {
+SIMCLOCK_INLINE_WHEN_LINKED Stop Machine::run_metered(AddressSpace& space, Context& context, Work& budget,
+                                                      InstructionObserver* observer, Sampler* sampler) {
   const Doing doing(Task::kPrograms);
   using End = translation::MeteredRun::End;
   working_set::Tracer tracer(space);

@@ -113,7 +113,9 @@ void Thread::end_call() {
   drop_waits();
   futex.unlink();
   alarm_.cancel();
-  call = {};
+  // A temporary would be cleared by `rep stos`, which is slow to start.
+  static constinit const CallState kNoCall;
+  call = kNoCall;
 }
 
 Credentials& Thread::credentials_to_change() {

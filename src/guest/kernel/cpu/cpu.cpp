@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/inlining.h"
 #include "guest/kernel/core/call_prices.h"
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/files/calls/source_wait.h"
@@ -120,7 +121,7 @@ void Cpu::follow(uint32_t speed_thousandths) {
   clock_.drift_ppb = kernel_.clocks().drift_ppb;
 }
 
-machine::AddressSpace* Cpu::step(Instant limit) {
+SIMCLOCK_INLINE_WHEN_LINKED machine::AddressSpace* Cpu::step(Instant limit) {
   Thread* const next = kernel_.scheduler().begin_step(kernel_.now());
   if (next == nullptr) {
     return nullptr;
@@ -204,7 +205,7 @@ void Cpu::owe_kernel_work(Thread& thread, Duration work) {
   }
 }
 
-void Cpu::resume(Thread& thread, Instant limit) {
+SIMCLOCK_INLINE_WHEN_LINKED void Cpu::resume(Thread& thread, Instant limit) {
   if (!thread.signal_pending()) [[likely]] {
     run_guest_code(thread, limit);
   } else if (const std::optional<siginfo_t> info = take_handled_signal(thread)) {
@@ -213,7 +214,7 @@ void Cpu::resume(Thread& thread, Instant limit) {
 }
 
 // No read answers with an instant that the rest of the guest has not reached, so no thread sees time go back.
-void Cpu::run_guest_code(Thread& thread, Instant limit) {
+SIMCLOCK_INLINE_WHEN_LINKED void Cpu::run_guest_code(Thread& thread, Instant limit) {
   Scheduler& scheduler = kernel_.scheduler();
   const Instant began = kernel_.now();
   if (!is_free() && thread.step != Step::kClockRead) {
@@ -226,7 +227,11 @@ void Cpu::run_guest_code(Thread& thread, Instant limit) {
   clock_.limit = to_ns(limit);
   clock_.core = thread.core();
   clock_.seccomp_mode = thread.call_filter ? thread.call_filter->mode() : SECCOMP_MODE_DISABLED;
-  const Burst burst = std::visit([&](auto& computing) { return computing.run(thread); }, computing_);
+  // The compiler will not inline a visit.
+  auto* const modelled = std::get_if<ModelledComputing>(&computing_);
+  const Burst burst = modelled != nullptr
+                          ? modelled->run(thread)
+                          : std::visit([&](auto& computing) { return computing.run(thread); }, computing_);
 
   const Instant last_read = std::max(at_ns(clock_.now), began);
   ensure(last_read < limit, "a guest's clock passed its horizon");

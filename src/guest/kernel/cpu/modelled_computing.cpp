@@ -8,6 +8,7 @@
 #include <bit>
 
 #include "base/hash.h"
+#include "base/inlining.h"
 #include "guest/kernel/cpu/shared_locks.h"
 #include "guest/kernel/cpu/speed.h"
 #include "guest/machine/observers/spin_finder.h"
@@ -92,7 +93,7 @@ void ModelledComputing::set_speed(uint32_t thousandths) {
   work_per_ns_ = ~uint64_t{0} / ns_per_work_;
 }
 
-Burst ModelledComputing::run(Thread& thread) {
+SIMCLOCK_INLINE_WHEN_LINKED Burst ModelledComputing::run(Thread& thread) {
   machine::Machine& machine = kernel_.machine();
   machine::ClockPage& clock = machine.clock();
   machine::AddressSpace& memory = *thread.process().memory;

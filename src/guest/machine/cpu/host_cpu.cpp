@@ -114,7 +114,7 @@ Exit HostCpu::resume_unusual(Context& context) {
     context.vector_.components = VectorState::kSse;
   }
   if (!std::exchange(context.has_wide_state_, false) || !simclock_switch.has_avx512) {
-    return simclock_enter(&context, context.registers.rip, &context.vector_, kModelComponents);
+    return enter_guest(&context, context.registers.rip, &context.vector_, kModelComponents);
   }
   alignas(64) std::array<uint8_t, kPageSize> image;
   std::memcpy(image.data(), &context.vector_, sizeof context.vector_);
@@ -124,7 +124,7 @@ Exit HostCpu::resume_unusual(Context& context) {
     std::memcpy(&image[part.start], from, part.size());
     from += part.size();
   }
-  return simclock_enter(&context, context.registers.rip, image.data(), kModelComponents | kWideComponents);
+  return enter_guest(&context, context.registers.rip, image.data(), kModelComponents | kWideComponents);
 }
 
 void HostCpu::finish_unusual(Context& context, Exit exit) {

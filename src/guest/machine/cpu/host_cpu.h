@@ -39,7 +39,7 @@ class HostCpu {
   static Exit resume(Context& context);
 
   // For translated code. Keeping AVX-512's registers takes time, so it is done only if any such code uses them.
-  static Exit resume_at(Context& context, uint64_t address, bool keep_wide_state) {
+  [[gnu::always_inline]] static Exit resume_at(Context& context, uint64_t address, bool keep_wide_state) {
     context.registers.rip = address;
     return keep_wide_state || context.has_wide_state_ ? resume(context) : enter(context);
   }
@@ -63,12 +63,12 @@ class HostCpu {
     }
     return exit;
   }
-  static Exit enter(Context& context) {
+  [[gnu::always_inline]] static Exit enter(Context& context) {
     if (context.extended_ || context.has_wide_state_ || context.registers.gs_base != simclock_switch.gs_base)
         [[unlikely]] {
       return finish(context, resume_unusual(context));
     }
-    return finish(context, simclock_enter(&context, context.registers.rip, nullptr, 0));
+    return finish(context, enter_guest(&context, context.registers.rip, nullptr, 0));
   }
   static Exit resume_unusual(Context& context);
   static void finish_unusual(Context& context, Exit exit);

@@ -29,6 +29,7 @@
 #define X87_AND_AVX 5
 #define WIDE_COMPONENTS 0xe0
 #define TRAP_FLAG 0x100
+#define OVERFLOW_FLAG 0x800
 #define DIRECTION_AND_ALIGNMENT_FLAGS 0x40400
 #define IDENTIFICATION_AND_NESTED_TASK_FLAGS 0x204000
 #define MXCSR_CONTROL 0xffc0
@@ -98,13 +99,25 @@ function simclock_enter
   mov FS_BASE(%rdi), %rax
   wrfsbase %rax
   mov 24(%rdi), %r11
-  testl $TRAP_FLAG, RFLAGS(%rdi)
-  jnz .Lstep
-  pushq RFLAGS(%rdi)
-  popfq
+  mov RFLAGS(%rdi), %eax
+  test $TRAP_FLAG | DIRECTION_AND_ALIGNMENT_FLAGS | IDENTIFICATION_AND_NESTED_TASK_FLAGS, %eax
+  jnz .Lload_rare_flags
+  // Much quicker than popfq. The sum overflows if that flag is to be set.
+  rol $8, %ax
+  and $OVERFLOW_FLAG >> 8, %al
+  add $0x7f, %al
+  sahf
+.Ljump:
   mov RSP(%rdi), %rsp
   each_register load, %rdi
   jmp *RESUME_ADDRESS
+
+.Lload_rare_flags:
+  test $TRAP_FLAG, %eax
+  jnz .Lstep
+  push %rax
+  popfq
+  jmp .Ljump
 
 .Lload_image:
   mov %rdx, %r8
@@ -115,9 +128,6 @@ function simclock_enter
 
   // Only iretq sets the trap flag without stepping through our own instructions.
 .Lstep:
-  // It faults if a guest has left us the nested task flag.
-  push $0
-  popfq
   mov %ss, %eax
   push %rax
   pushq RSP(%rdi)
@@ -154,7 +164,7 @@ entry simclock_call_entry, 0
   mov %rax, RSP(%r11)
   pop %rax
   mov %rax, RFLAGS(%r11)
-  test $DIRECTION_AND_ALIGNMENT_FLAGS, %eax
+  test $DIRECTION_AND_ALIGNMENT_FLAGS | IDENTIFICATION_AND_NESTED_TASK_FLAGS, %eax
   jnz .Lclear_flags
 .Lsave_vectors:
   mov WORKER_FS_BASE, %rax
@@ -187,7 +197,8 @@ entry simclock_call_entry, 0
   pop %r12
   pop %rbx
   pop %rbp
-  ret
+  pop %rcx
+  jmp *%rcx
 
 .Lclear_flags:
   push $0
@@ -214,6 +225,8 @@ entry simclock_call_entry, 0
 
 function simclock_leave
   mov WORKER_STACK, %rsp
+  push $0
+  popfq
   mov %edi, %r8d
   jmp .Lreturn
 

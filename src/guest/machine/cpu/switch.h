@@ -38,11 +38,10 @@ extern "C" {
 
 extern simclock::machine::SwitchState simclock_switch;
 
-// Runs guest code from `address`. With an `image`, those components are loaded from it and not from the context.
-simclock::machine::Exit simclock_enter(simclock::machine::Context* context, uint64_t address, const void* image,
-                                       uint32_t components);
+// See enter_guest.
+void simclock_enter();
 extern const char simclock_enter_end[];
-// Makes simclock_enter return, from a signal handler.
+// Makes enter_guest return, from a signal handler.
 [[noreturn]] void simclock_leave(simclock::machine::Exit exit);
 // Guest code jumps to these with its `rip` in rcx. They lose r11.
 void simclock_call_entry();
@@ -59,3 +58,19 @@ void simclock_signal_return();
 bool simclock_copy(void* to, const void* from, size_t size);
 extern const char simclock_copy_failed[];
 }
+
+namespace simclock::machine {
+
+// Runs guest code from `address`. With an `image`, those components are loaded from it and not from the context.
+// It is a call made of jumps, so that the guest's own returns are still predicted.
+inline Exit enter_guest(Context* context, uint64_t address, const void* image, uint32_t components) {
+  Exit exit{};
+  asm volatile("lea -128(%%rsp), %%rsp; lea 1f(%%rip), %%rax; push %%rax; jmp simclock_enter; 1: lea 128(%%rsp), %%rsp"
+               : "=a"(exit), "+D"(context), "+S"(address), "+d"(image), "+c"(components)
+               :
+               : "r8", "r9", "r10", "r11", "xmm0", "xmm1", "xmm2", "xmm3", "xmm4", "xmm5", "xmm6", "xmm7", "xmm8",
+                 "xmm9", "xmm10", "xmm11", "xmm12", "xmm13", "xmm14", "xmm15", "cc", "memory");
+  return exit;
+}
+
+}  // namespace simclock::machine

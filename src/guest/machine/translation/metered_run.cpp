@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/inlining.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/telltales/telltale.h"
@@ -74,7 +75,7 @@ MeteredRun::~MeteredRun() {
   context_.pauses = std::exchange(meter.pauses, 0);
 }
 
-MeteredRun::End MeteredRun::resume() {
+SIMCLOCK_INLINE_WHEN_LINKED MeteredRun::End MeteredRun::resume() {
   for (Next next = start(); next != 0;) {
     const Exit exit = HostCpu::resume_at(context_, next, translations_->has_wide_code);
     if (meter.x87_module != Meter::kNoX87Site) [[unlikely]] {
