@@ -47,11 +47,19 @@ class CodeWriter : public x86::Assembler, asmjit::ErrorHandler {
   void patch(CodeAddress end, uint32_t word) { std::memcpy(writable(end) - sizeof word, &word, sizeof word); }
   void put(ByteView bytes) { _bufferPtr = std::copy(bytes.begin(), bytes.end(), _bufferPtr); }
   // Each of these has a 32-bit distance, so that it can be aimed elsewhere.
-  void jump(CodeAddress target) { long_().jmp(Imm(target)); }
-  void jump_if(x86::CondCode condition, CodeAddress target) { long_().j(condition, Imm(target)); }
+  void jump(CodeAddress target) { put_branch(std::array<uint8_t, 1>{0xe9}, target); }
+  void jump_if(x86::CondCode condition, CodeAddress target) {
+    put_branch(std::array<uint8_t, 2>{0x0f, static_cast<uint8_t>(0x80 | static_cast<int>(condition))}, target);
+  }
 
  private:
   [[nodiscard]] uint8_t* writable(CodeAddress address) const { return _bufferData + (address - kTranslations.start); }
+  // These are half of what is assembled, and need none of the assembler's thought.
+  void put_branch(ByteView opcode, CodeAddress target) {
+    put(opcode);
+    _bufferPtr += sizeof target;
+    patch(here(), target - here());
+  }
   void handleError(asmjit::Error, const char* message, BaseEmitter*) override {
     fatal(std::string("a translation could not be assembled: ") + message);
   }

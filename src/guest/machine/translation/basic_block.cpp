@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "guest/machine/pricing/block_price.h"
+#include "guest/machine/translation/translations.h"
 #include "guest/machine/user_memory.h"
 
 namespace simclock::machine::translation {
@@ -48,6 +49,9 @@ bool BasicBlock::decode(const AddressSpace& space, uint64_t address, size_t most
   if (unfetched) {
     fault = *unfetched;
     return false;
+  }
+  if (const FormTable* forms = Translations::forms()) {
+    forms->prefetch_forms({host_pointer(address), limit - address});
   }
   in_vdso = space.slot().vdso().contains(address);
   const bool may_change_itself = ends_blocks_at_stores(*space.regions().find(address));

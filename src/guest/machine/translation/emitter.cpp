@@ -92,6 +92,9 @@ void Emitter::add_miss_routine(Lookup lookup) {
   a.jecxz(rcx, Imm(a.here() + kShortJumpBytes + kIndirectJumpBytes));
   a.jmp(at(meter.landing));
   if (lookup == kByCall) {
+    translations_.routines.first_call = a.here();
+    a.mov(ecx, x86::ptr(rsp));
+    a.mov(at(meter.missed_call), ecx);
     a.mov(rcx, at(meter.return_address));
     a.mov(x86::ptr(rsp), rcx);
   }
@@ -160,7 +163,7 @@ void Emitter::retire(TranslatedBlock& block) {
   if (std::exchange(block.retired, true)) {
     return;
   }
-  translations_.modules[block.module]->blocks.erase(Module::key(block.offset, block.mode, block.given, block.is_rest));
+  translations_.modules[block.module]->blocks.erase(block);
   while (Door* door = block.doors) {
     const CodeAddress code = code_of(make_departure(door->departure));
     if (door->is_branch) {

@@ -98,6 +98,8 @@ class Emitter {
   void leave_room_for_jump(const TranslatedBlock& block);
   static void forward(CodeAddress old_code, CodeAddress new_code);
 
+  // For an indirect call that has missed. It goes straight to the landing of its first callee, until it has another.
+  void note_callee(CodeAddress site, CodeAddress landing);
   // Makes the branch that ends at `site` lead elsewhere.
   static void aim(CodeAddress site, CodeAddress target);
   static CodeAddress code_of(uint32_t departure) {

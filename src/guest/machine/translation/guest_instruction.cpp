@@ -207,53 +207,13 @@ std::optional<InstructionForm> form_of(ByteView bytes) {
     return std::nullopt;
   }
   const auto& raw = decoded->instruction.raw;
-  InstructionForm form{.head_size = static_cast<uint8_t>(size_of_head(*decoded))};
+  InstructionForm form;
+  form.instruction.head_size = size_of_head(*decoded);
   form.number_size = (raw.disp.size != 0 ? raw.disp.size : raw.imm[0].size) / 8;
   form.number_at = raw.disp.size != 0 ? raw.disp.offset : raw.imm[0].offset;
-  form.instruction.head_size = form.head_size;
-  std::copy_n(bytes.data(), form.head_size, form.instruction.code.data());
+  std::copy_n(bytes.data(), form.instruction.head_size, form.instruction.code.data());
   describe(form.instruction, Decoded::from(form.instruction.code).value_or(*decoded));
   return form;
-}
-
-uint64_t key_of(uint64_t first_bytes, size_t head_size) {
-  return mix64(first_bytes << (64 - 8 * head_size) | head_size);
-}
-
-// Decoding and pricing take ten times as long as this, and a large program has only some thousands of forms.
-const InstructionForm* find_form(ByteView bytes, std::optional<InstructionForm>& room, uint8_t& size) {
-  constexpr size_t kLongestHead = 7;
-  if (Translations::existing() == nullptr) [[unlikely]] {
-    room = form_of(bytes);
-    return room ? &*room : nullptr;
-  }
-  InstructionForms& forms = Translations::existing()->forms;
-  uint64_t first_bytes = 0;
-  if (bytes.size() >= sizeof first_bytes) [[likely]] {
-    first_bytes = load<uint64_t>(bytes.data());
-  } else {
-    std::memcpy(&first_bytes, bytes.data(), bytes.size());
-  }
-  uint8_t& head_sizes = forms.head_sizes[static_cast<uint16_t>(first_bytes)];
-  for (unsigned sizes = head_sizes; sizes != 0; sizes &= sizes - 1) {
-    if (const auto found = forms.by_head.find(key_of(first_bytes, std::countr_zero(sizes)));
-        found != forms.by_head.end()) {
-      size = found->second.size;
-      return &forms.all[found->second.number];
-    }
-  }
-  room = form_of(bytes);
-  if (room && room->head_size <= kLongestHead) {
-    head_sizes |= 1 << room->head_size;
-    for (size_t second = 0; room->head_size == 1 && second <= UINT8_MAX; ++second) {
-      forms.head_sizes[second << 8 | bytes[0]] |= 1 << 1;
-    }
-    const InstructionForms::Entry entry{static_cast<uint32_t>(forms.all.size()), room->instruction.size};
-    if (forms.by_head.try_emplace(key_of(first_bytes, room->head_size), entry).second) {
-      forms.all.push_back(*room);
-    }
-  }
-  return room ? &*room : nullptr;
 }
 
 }  // namespace
@@ -273,16 +233,21 @@ GuestInstruction::Pointer GuestInstruction::Pointer::of(const ZydisDecodedOperan
 }
 
 bool GuestInstruction::decode(ByteView bytes, uint64_t at) {
-  std::optional<InstructionForm> room;
-  uint8_t length = 0;
-  const InstructionForm* form = find_form(bytes, room, length);
-  length = room ? room->instruction.size : length;
-  if (form == nullptr || length > bytes.size()) {
+  FormTable* const forms = Translations::forms();
+  const InstructionForm* form = forms != nullptr ? forms->find(bytes) : nullptr;
+  std::optional<InstructionForm> new_form;
+  if (form == nullptr) [[unlikely]] {
+    new_form = form_of(bytes);
+    form = new_form ? &*new_form : nullptr;
+    if (form != nullptr && forms != nullptr) {
+      forms->add(*form);
+    }
+  }
+  if (form == nullptr || form->instruction.size > bytes.size()) {
     return false;
   }
   *this = form->instruction;
   address = at;
-  size = length;
   if (bytes.size() == code.size()) [[likely]] {
     std::memcpy(code.data(), bytes.data(), code.size());
   } else {

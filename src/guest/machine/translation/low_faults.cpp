@@ -14,14 +14,9 @@ namespace {
 TranslatedBlock* block_holding(const Module& module, int64_t offset, CodeAddress code) {
   const int64_t earliest = std::max<int64_t>(offset - int64_t{BasicBlock::kLongest * kLongestInstruction}, 0);
   for (int64_t start = offset; start >= earliest; --start) {
-    for (const Mode mode : {Mode::kLinked, Mode::kObserved, Mode::kSingle, Mode::kLogged}) {
-      for (Given given = kNoneGiven; given <= kAllGiven; ++given) {
-        for (const bool is_rest : {false, true}) {
-          const auto found = module.blocks.find(Module::key(start, mode, given, is_rest));
-          if (found != module.blocks.end() && code - found->second->code < found->second->code_size) {
-            return found->second;
-          }
-        }
+    for (TranslatedBlock* block = module.blocks.near(start); block != nullptr; block = block->next_near) {
+      if (code - block->code < block->code_size) {
+        return block;
       }
     }
   }

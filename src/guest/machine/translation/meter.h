@@ -35,6 +35,7 @@ struct alignas(64) Meter {
   uint64_t landing;
   uint64_t string_scale;  // Multiplies the price of a string's length.
   uint32_t departure;
+  uint32_t missed_call;  // The end of the call whose callee has not been found.
   // Of the last x87 instruction, if there has been one since the last departure.
   uint32_t x87_module = kNoX87Site;
   int32_t x87_offset;

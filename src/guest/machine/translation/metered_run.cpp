@@ -129,9 +129,8 @@ MeteredRun::Next MeteredRun::on_departure() {
     case Kind::kStale: {
       Module& module = *translations_->modules[departure.module];
       for (const Mode mode : {Mode::kLinked, Mode::kObserved, Mode::kSingle, Mode::kLogged}) {
-        if (const auto found = module.blocks.find(Module::key(departure.target, mode, departure.given));
-            found != module.blocks.end()) {
-          Emitter(*translations_).retire(*found->second);
+        if (TranslatedBlock* block = module.find(departure.target, mode, departure.given)) {
+          Emitter(*translations_).retire(*block);
         }
       }
       return arrive();
@@ -210,7 +209,7 @@ Work MeteredRun::price_of_copying(const Piece& piece, uint64_t width) {
 }
 
 MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed, bool for_one_instruction) {
-  make_room();
+  const bool has_dropped_all = make_room();
   registers_.rip = vsyscall_stand_in(space_.slot(), registers_.rip).value_or(registers_.rip);
   if (observer_ != nullptr && !observer_->wants_more()) {
     observer_ = nullptr;
@@ -229,6 +228,9 @@ MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed, bool for_one_i
   Translator translator(*translations_, *translations_->running_code, space_, *module,
                         translations_->last_lane + (missed == kByCall ? 1 : 0));
   const TranslatedBlock* block = missed ? translator.add_landing(*missed, offset) : translator.translate(offset, mode);
+  if (missed == kByCall && block != nullptr && !has_dropped_all) {
+    Emitter(*translations_).note_callee(meter.missed_call, block->landings[kByCall]);
+  }
   if (mode == Mode::kLogged && block != nullptr) {
     Translations::tables().logged[registers_.rip % Lookups::kEntries] = block->landings[kByJump];
     block_log.begin(registers_.rip, observer_->of_addresses()->surely_wanted());

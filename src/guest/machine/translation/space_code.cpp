@@ -14,7 +14,7 @@
 namespace simclock::machine::translation {
 namespace {
 
-constexpr uint64_t kWindowBytes = kGiB;
+constexpr uint64_t kWindowBytes = BlockIndex::kMostBytes;
 // A page that is stored to this often in a row holds data too. A store costs about as much as 20,000 cycles.
 constexpr uint32_t kMostQuickStores = 48;
 constexpr Work kQuickStore = 40'000 * kWorkPerCycle;

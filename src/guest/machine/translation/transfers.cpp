@@ -169,8 +169,20 @@ void Emitter::add_call_to_r10(const Call& call, Mode mode) {
   }
   a.mov(at(meter.return_address), rcx);
   const CodeAddress noted_at = note_return(a);
-  a.call(landing_for_r10(a, kByCall));
+  a.call(Imm(translations_.routines.first_call));
   add_return_landing(call.return_offset, noted_at);
+}
+
+void Emitter::note_callee(CodeAddress site, CodeAddress landing) {
+  const CodeAddress target = site + load<uint32_t>(reinterpret_cast<const uint8_t*>(site - sizeof(uint32_t)));
+  if (target == translations_.routines.first_call) {
+    aim(site, landing);
+  } else if (!Translations::kColdCode.contains(target)) {
+    // Each has a jump of its own, for the CPU to predict.
+    const Elsewhere cold(translations_.cold_end);
+    aim(site, here());
+    assembler.jmp(landing_for_r10(assembler, kByCall));
+  }
 }
 
 // One that pops arguments looks its target up, since our own `ret` would have to overwrite the last of them.

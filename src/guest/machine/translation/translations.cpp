@@ -60,6 +60,7 @@ uint8_t* Translations::prepare(bool fill_up_early) {
   writable = map_shared({0, kFileBytes}, PROT_READ | PROT_WRITE, file.get(), 0);
   heap = {writable.end - kHeapBytes, writable.end};
   instance_ = reinterpret_cast<Translations**>(heap.data());
+  forms_ = static_cast<FormTable*>(host_memory::allocate(sizeof(FormTable), MAP_SHARED));
   low_sites_ = static_cast<LowSites*>(host_memory::allocate(sizeof(LowSites), MAP_SHARED));
   return writable.data();
 }
@@ -92,11 +93,9 @@ Translations::Translations(Range heap, uint32_t generation)
       logged(&heap_),
       logged_forms(&pool),
       modules(&pool),
-      file_modules(&pool),
-      forms{SharedMap<uint64_t, InstructionForms::Entry>(&pool), std::pmr::vector<InstructionForm>(&heap_)} {
+      file_modules(&pool) {
   // Pages that are never touched cost nothing.
   departures.reserve(kMostDepartures);
-  forms.all.reserve(kMostDepartures);
   logged.reserve(kMostDepartures);
   for (size_t lane = 0; lane < Lane::kCount; ++lane) {
     const auto start = static_cast<CodeAddress>(kHotCode.start + lane * Lane::kStretchBytes);
@@ -153,8 +152,7 @@ Lane& Translations::take_lane(size_t number) {
 }
 
 Module& Translations::add_module() {
-  Module* module = make<Module>(
-      Module{.number = static_cast<uint16_t>(modules.size()), .blocks = SharedMap<uint64_t, TranslatedBlock*>(&pool)});
+  Module* module = make<Module>(Module{.number = static_cast<uint16_t>(modules.size()), .blocks = BlockIndex(&heap_)});
   tables().bases[module->number] = {0, Tables::kAbsent};
   return *modules.emplace_back(module);
 }

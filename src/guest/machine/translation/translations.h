@@ -12,7 +12,8 @@
 #include "base/hash.h"
 #include "guest/machine/layout.h"
 #include "guest/machine/pricing/work.h"
-#include "guest/machine/translation/guest_instruction.h"
+#include "guest/machine/translation/block_index.h"
+#include "guest/machine/translation/form_table.h"
 #include "guest/machine/translation/low_sites.h"
 #include "guest/machine/translation/observer.h"
 #include "guest/machine/translation/renewal.h"
@@ -96,6 +97,7 @@ struct Door {
 };
 
 struct TranslatedBlock {
+  TranslatedBlock* next_near = nullptr;  // In the BlockIndex.
   int32_t offset = 0;
   CodeAddress code = 0;  // 0 until it is translated.
   CodeAddress call_entry = 0;
@@ -120,10 +122,14 @@ struct TranslatedBlock {
 // Code whose translations link straight to each other. It is either a mapping of a file, which serves every guest that
 // maps those bytes, at whatever address; or one space's changeable code in one window of addresses.
 struct Module {
-  // Neighbours get neighbouring keys, since they are translated together and the table is too large for the cache.
-  static uint64_t key(int64_t offset, Mode mode, Given given, bool is_rest = false) {
-    const uint64_t exact = offset * 64 + (is_rest ? 32 : 0) + static_cast<int>(mode) * 8 + (given & kAllGiven);
-    return exact << 28 | ((mix64(offset >> 6) + (offset >> 4 & 3)) & ((1 << 28) - 1));
+  // Null if there is none.
+  [[nodiscard]] TranslatedBlock* find(int64_t offset, Mode mode, Given given, bool is_rest = false) const {
+    TranslatedBlock* block = blocks.near(offset);
+    while (block != nullptr && (block->offset != offset || block->mode != mode ||
+                                ((block->given ^ given) & kAllGiven) != 0 || block->is_rest != is_rest)) {
+      block = block->next_near;
+    }
+    return block;
   }
 
   // For LowSites.
@@ -134,7 +140,7 @@ struct Module {
   bool is_displaced = false;  // It is for spaces whose low memory is, and the others pay nothing for that.
   uint32_t size = 0;
   std::optional<uint64_t> fixed_base;  // If it is the same for all that use it.
-  SharedMap<uint64_t, TranslatedBlock*> blocks;
+  BlockIndex blocks;
 };
 
 // From here on, a fault in translated code belongs to this instruction of the guest's or, in code that was copied, to
@@ -195,27 +201,6 @@ struct Returns {
   static constexpr uint64_t kAddress = kReturnStops.start - sizeof landings;
 };
 
-// Instructions that differ only in their displacements and immediates.
-struct InstructionForm {
-  GuestInstruction instruction;
-  uint8_t head_size = 0;
-  uint8_t number_at = 0;  // The first of those.
-  uint8_t number_size = 0;
-};
-
-struct InstructionForms {
-  // The size is here too, so that finding the next instruction need not wait for the rest.
-  struct Entry {
-    uint32_t number = 0;
-    uint8_t size = 0;
-  };
-
-  SharedMap<uint64_t, Entry> by_head;
-  std::pmr::vector<InstructionForm> all;
-  // By an instruction's first two bytes: a bit for each size of head that has been met.
-  std::array<uint8_t, 1 << 16> head_sizes{};
-};
-
 // An InstructionForm, as a logged block needs it.
 struct LoggedForm {
   // Of an access: the registers that are logged, and what each unit of the instruction's distance adds.
@@ -242,6 +227,7 @@ struct Routines {
   CodeAddress leave_called = 0;
   CodeAddress look_up = 0;  // Goes on at r10. The guest's rcx is in the SwitchState.
   CodeAddress return_miss = 0;
+  CodeAddress first_call = 0;  // Where an indirect call goes until it has a callee.
   std::array<CodeAddress, 2> miss{};
   CodeAddress log_on = 0;  // As `look_up`, for logged blocks.
   CodeAddress log_on_or_stop = 0;
@@ -296,6 +282,8 @@ class Translations {
   // In the second mapping.
   static Lookups& writable_lookups();
   static Returns& writable_returns();
+  // Null in a process that translates nothing.
+  static FormTable* forms() { return forms_; }
   static LowSites& low_sites() { return *low_sites_; }
 
   [[nodiscard]] bool is_nearly_full() const;
@@ -329,6 +317,7 @@ class Translations {
 
   static inline Translations* none_ = nullptr;
   static inline Translations** instance_ = &none_;
+  static inline FormTable* forms_ = nullptr;
   static inline LowSites* low_sites_ = nullptr;
   Heap heap_;
   uint32_t generation_;
@@ -355,7 +344,6 @@ class Translations {
   SharedMap<uint64_t, const LoggedForm*> logged_forms;
   std::pmr::vector<Module*> modules;
   SharedMap<uint64_t, Module*> file_modules;
-  InstructionForms forms;
 };
 
 }  // namespace simclock::machine::translation

@@ -37,9 +37,8 @@ Translator::Translator(Translations& translations, SpaceCode& code, const Addres
       emitter_(translations, &module, &lane_) {}
 
 TranslatedBlock* Translator::describe(int64_t offset, Mode mode, Given given, bool is_rest) {
-  const uint64_t key = Module::key(offset, mode, given, is_rest);
-  if (const auto found = module_.blocks.find(key); found != module_.blocks.end()) {
-    return found->second;
+  if (TranslatedBlock* known = module_.find(offset, mode, given, is_rest)) {
+    return known;
   }
   decoded_block_ = nullptr;
   if (!decoded_.decode(space_, base_ + offset, longest_in(mode))) {
@@ -57,7 +56,8 @@ TranslatedBlock* Translator::describe(int64_t offset, Mode mode, Given given, bo
     code_.watch(*block, decoded_.range());
   }
   decoded_block_ = block;
-  return module_.blocks[key] = block;
+  module_.blocks.add(*block);
+  return block;
 }
 
 bool Translator::is_near(int64_t offset) {
@@ -305,10 +305,10 @@ void Translator::add_conditional_ending(const TranslatedBlock& block, uint8_t co
   }
   // A loop that has tested the budget already needs only the one branch.
   if (block.mode == Mode::kLinked && taken.target < onward.target && !taken.may_stop) {
-    const auto head = module_.blocks.find(Module::key(taken.target, Mode::kLinked, taken.given));
-    if (head != module_.blocks.end() && head->second->code != 0) {
-      emitter_.add_conditional_jump(condition, *head->second);
-      add_open_end(departure_for({onward.target, head->second->pending}));
+    const TranslatedBlock* head = module_.find(taken.target, Mode::kLinked, taken.given);
+    if (head != nullptr && head->code != 0) {
+      emitter_.add_conditional_jump(condition, *head);
+      add_open_end(departure_for({onward.target, head->pending}));
       return;
     }
   }
@@ -322,8 +322,8 @@ void Translator::add_call(const Call& call, Mode mode) {
     return;
   }
   // A call into changeable code goes through a departure first, which becomes its door.
-  const auto callee = module_.blocks.find(Module::key(call.target, mode, kNoneGiven));
-  emitter_.add_call(call, callee != module_.blocks.end() && !module_.is_changeable ? callee->second->call_entry : 0);
+  const TranslatedBlock* callee = module_.find(call.target, mode, kNoneGiven);
+  emitter_.add_call(call, callee != nullptr && !module_.is_changeable ? callee->call_entry : 0);
 }
 
 void Translator::add_open_end(const Departure& onward, const Departure* taken, uint8_t condition) {
