@@ -23,12 +23,11 @@ namespace simclock::machine::spawning {
 namespace {
 
 constexpr size_t kStackBytes = 8 * kMiB;
-constexpr int kAsleep = -1;
 constexpr timespec kPatience{0, 100'000'000};
 
 // Shared by the worker and the nursery.
 struct SpawnRequest {
-  static constexpr int kFilled = 1, kPlaced = 2;
+  static constexpr int kFilled = 0, kPlaced = 1;
 
   std::atomic<int> state;
   Task task;
@@ -110,18 +109,14 @@ void share_cores_with(int pid) {
 }
 
 void post(std::atomic<int>& word, int value) {
-  // Often it has lost the core to the process that it woke, before it could sleep.
-  if (word.exchange(value, std::memory_order_release) != 0) {
-    // A killed process may still be waiting on the word, and must not use up the wake.
-    syscall(SYS_futex, &word, FUTEX_WAKE, INT32_MAX);
-  }
+  word.store(value, std::memory_order_release);
+  // A killed process may still be waiting on the word, and must not use up the wake.
+  syscall(SYS_futex, &word, FUTEX_WAKE, INT32_MAX);
 }
 
 bool await(std::atomic<int>& word, int value, bool patient) {
   for (int seen = 0; (seen = word.load(std::memory_order_acquire)) != value;) {
-    if (seen == 0) {
-      word.compare_exchange_strong(seen, kAsleep, std::memory_order_relaxed);
-    } else if (syscall(SYS_futex, &word, FUTEX_WAIT, seen, patient ? nullptr : &kPatience) != 0 && errno == ETIMEDOUT) {
+    if (syscall(SYS_futex, &word, FUTEX_WAIT, seen, patient ? nullptr : &kPatience) != 0 && errno == ETIMEDOUT) {
       return false;
     }
   }

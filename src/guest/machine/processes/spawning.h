@@ -33,7 +33,7 @@ int fork_nursery(Task task);
 // Lets a process run where the caller may. A worker moves from core to core, and whoever takes its turn must follow.
 void share_cores_with(int pid);
 
-// Sets a futex, and wakes whoever waits on it. Nobody sleeps on one that holds 0.
+// Sets a futex, and wakes whoever waits on it.
 void post(std::atomic<int>& word, int value);
 // With `patient` false, gives up after a tenth of a second or so, for the caller to see who has died.
 bool await(std::atomic<int>& word, int value, bool patient);
