@@ -64,3 +64,32 @@ process lives.
 
 `epoll_wait`, `accept` and reads have such a function. `poll` and `select` have none, since their lists are in the
 guest's memory, and nor have waits for a file lock.
+
+## In 0.8.0: what is left
+Fixed-address programs now [live in the worker](sharing-low-addresses.md), and so does [a guest's busiest process](which-process-the-worker-holds.md). What remains is a guest
+whose work is spread over several. We counted PostgreSQL's passes to a thread, for 3,200 transactions of 16 clients.
+
+| For each transaction | One core | Four cores |
+| --- | --- | --- |
+| From the worker, as a grant begins; each has a pass back too | 11 | 6 |
+| To a backend that has been woken | 12 | 9 |
+| From one running backend to another | 0 | About 65 |
+
+Passing is a sixth of the CPU time with one core, and a quarter with four. The last row is the model's: processes that share memory run in bursts of about 2 µs, so that
+they can find each other's locks taken. Longer bursts would change results. Calls that need no memory, such as `lseek` and `kill`, could be made without the turn, but are 5% of
+the passes. Within a guest each process already wakes the next.
+
+So we tried again to make a pass cheaper, in a model with 16 processes on one core of a busy machine.
+
+| Way | µs there and back, two runs |
+| --- | --- |
+| What we have | 6.0, 6.0 |
+| No call to wake one that has not yet slept | 5.7, 5.4 |
+| That, with `SCHED_BATCH` | 7.8, 7.3 |
+| That, with slices of 100 ms | 6.0, 6.0 |
+| That, with a worker that yields and never sleeps | 5.8, 4.8 |
+| An eventfd; a pipe | 6.6, 6.5; 5.9, 5.4 |
+| Only two processes, which both yield | 3.1, 2.7 |
+
+The last is the floor, and a yield cannot name its successor. The second is the commit "Wake a host process only if it sleeps". In four pairs of runs of PostgreSQL it took 18.1 s
+in Linux against 18.3, which is within the noise, so it was reverted. Only forks inside the worker would remove the cost, and they need a displacement on every access, pushes included.

@@ -122,7 +122,8 @@ in place, since [a neighbour's null array would reach it](bug-stray-pointers-rea
 
 These two ran at once on neighbouring cores, and `isolate` gave the first column. We had expected etcd's own code to get slower, and it got faster: a change of address space
 had also cost it the TLB. With 38 Go guests, sharing one core with their PIE twins, the default build took 1.02 times as long, and its translated code 1.14 times.
-In 0.7.0 it took 2.6 times as long.
+In 0.7.0 it took 2.6 times as long. With 600 guests on 32 cores, three alternated pairs had loaded slowdowns of 0.46, 0.60 and 0.63, against 0.50, 0.79 and 0.59 as PIEs.
+One pair of 0.6.0 had 1.53 and 1.43, for 115 and 67 CPU seconds. So there, as in 0.2.0, host processes cost CPU time but little wall time, and the gain in wall time is not this change's alone.
 
 What we did differently, and why:
 

@@ -97,6 +97,39 @@ static void by_a_table_lookup(void) {
   CHECK_EQ(byte, secret & 0xff);
 }
 
+static void by_a_gather(void) {
+  uint64_t value;
+  words[9] = secret;
+  __asm__ volatile(
+      "vpxor %%xmm1, %%xmm1, %%xmm1; vpcmpeqd %%xmm2, %%xmm2, %%xmm2\n"
+      "vpgatherqq %%xmm2, 72(%1,%%xmm1,8), %%xmm0; vmovq %%xmm0, %0"
+      : "=r"(value)
+      : "r"(words)
+      : "xmm0", "xmm1", "xmm2", "memory");
+  CHECK_EQ(value, secret);
+}
+
+static void by_way_of_the_stack(void) {
+  __asm__ volatile("add $-128, %%rsp; pushq %1; popq 80(%0); sub $-128, %%rsp"
+                   :
+                   : "r"(words), "m"(secret)
+                   : "memory", "cc");
+  CHECK_EQ(words[10], secret);
+}
+
+// It is rewritten so often that its blocks come to check their own bytes.
+static void as_generated_code(void) {
+  uint8_t* code = mmap(NULL, kPage, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS | MAP_32BIT, -1, 0);
+  CHECK(code != MAP_FAILED);
+  // mov $0, %eax; add (%rdi), %eax; ret
+  memcpy(code, "\xb8\0\0\0\0\x03\x07\xc3", 8);
+  for (uint32_t addend = 0; addend < 100; ++addend) {
+    memcpy(code + 1, &addend, sizeof addend);
+    CHECK_EQ(((uint32_t(*)(uint64_t*))code)(&secret), (uint32_t)secret + addend);
+  }
+  CHECK_EQ(munmap(code, kPage), 0);
+}
+
 static void as_a_stack(void) {
   static char stack[16 * kPage];
   static ucontext_t inner, outer;
@@ -140,6 +173,9 @@ static void where_it_is_forbidden(void) {
   expect_fault_at(&kConstants[1]);
   sleep_ms(1);
   expect_fault_at((void*)24);
+  expect_fault_at((void*)0x7ffffff8);
+  expect_fault_at((void*)-8);
+  expect_fault_at((void*)(0xffff800000000000 + (uintptr_t)words));
   uint64_t* second_page = &words[kPage / sizeof words[0]];
   CHECK_EQ(mprotect(second_page, kPage, PROT_READ), 0);
   sleep_ms(1);
@@ -172,9 +208,21 @@ static void in_a_child(void) {
 }
 
 int main(void) {
-  void (*const ways[])(void) = {through_a_pointer,      with_an_index,         with_few_registers_to_spare, by_strings,
-                                by_a_table_of_routines, through_a_segment,     by_a_table_lookup,           as_a_stack,
-                                through_the_kernel,     where_it_is_forbidden, after_changing_a_constant,   in_a_child};
+  void (*const ways[])(void) = {through_a_pointer,
+                                with_an_index,
+                                with_few_registers_to_spare,
+                                by_strings,
+                                by_a_table_of_routines,
+                                through_a_segment,
+                                by_a_table_lookup,
+                                as_a_stack,
+                                through_the_kernel,
+                                where_it_is_forbidden,
+                                after_changing_a_constant,
+                                by_a_gather,
+                                by_way_of_the_stack,
+                                as_generated_code,
+                                in_a_child};
   CHECK((uintptr_t)words < 1U << 31);
   CHECK_EQ(sigaction(SIGSEGV, &(struct sigaction){.sa_sigaction = on_fault, .sa_flags = SA_SIGINFO}, NULL), 0);
   for (size_t way = 0; way < sizeof ways / sizeof ways[0]; ++way) {

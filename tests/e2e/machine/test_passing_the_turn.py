@@ -1,6 +1,5 @@
 """How often the turn passes between host processes, and that no guest can tell where its processes live."""
 
-import json
 import os
 import subprocess
 from pathlib import Path
@@ -53,11 +52,6 @@ def phases(tmp_path):
     return tmp_path / "phases"
 
 
-def chores(run, name):
-    usage = json.loads((run.dir / "usage.json").read_text())
-    return {guest["name"]: guest["chores"][name] for guest in usage["guests"]}
-
-
 def passes_for(simclock, program, steps, under_a_shell=False, cpu="modelled"):
     """The result must be Linux's, and the digest that of a guest whose processes never move."""
     command = ["./phases", *steps.split()]
@@ -75,7 +69,7 @@ def passes_for(simclock, program, steps, under_a_shell=False, cpu="modelled"):
     )
     assert moving.stdout("a").split()[0] == subprocess.check_output(command, cwd=program.parent, text=True).split()[0]
     assert moving.summary["digest"] == apart.summary["digest"]
-    return [chores(run, "passes_of_the_turn")["a"] for run in (moving, apart)]
+    return [run.chores("a")["passes_of_the_turn"] for run in (moving, apart)]
 
 
 def test_default_go_builds_pass_no_turn_and_take_no_signal_for_a_packet(simclock, tmp_path):
@@ -86,9 +80,12 @@ def test_default_go_builds_pass_no_turn_and_take_no_signal_for_a_packet(simclock
         client = {"count": 2, "start": "100ms", "run": f"{tmp_path}/echo server{{{{index}}}} 1000 {seconds}"}
         return simclock.run({"duration": "60s", "guests": {"server": server, "client": client}}, cores=1)
 
+    def total(run, chore):
+        return sum(run.chores(f"{role}{index}")[chore] for role in ("server", "client") for index in range(2))
+
     short, long = run_for(1), run_for(6)
-    assert set(chores(long, "passes_of_the_turn").values()) == {0}
-    more_signals = sum(chores(long, "host_signals").values()) - sum(chores(short, "host_signals").values())
+    assert total(long, "passes_of_the_turn") == 0
+    more_signals = total(long, "host_signals") - total(short, "host_signals")
     assert more_signals < (long.summary["packets"]["sent"] - short.summary["packets"]["sent"]) / 20
 
 
@@ -106,3 +103,9 @@ def test_a_program_leaves_the_worker_to_compute_and_comes_back_to_serve(simclock
 def test_a_program_on_a_stack_in_low_memory_does_not_stay_in_the_worker(simclock, phases):
     moving, apart = passes_for(simclock, phases, "s6000")
     assert moving > apart * 3 / 4
+
+
+def test_processes_that_have_changed_places_come_through_a_hosts_crash(simclock, phases):
+    guest = {"run": [{"command": ["sh", "-c", "./phases w6000 s400 w6000; true"]}], "files": [str(phases)]}
+    scenario = {"duration": "60s", "guests": {"a": guest | {"count": 2}}}
+    simclock.check_crash_changes_nothing(scenario, simclock.start(scenario, cores=1))
