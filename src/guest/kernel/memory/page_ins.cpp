@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "guest/kernel/files/disk/disk.h"
@@ -44,13 +45,13 @@ Instant make_dirty(Thread& thread, Range range) {
 // A JVM writes to thousands of pages of its private archive in order, and a stop at each would be a tenth of its start.
 // So one stop pays for some of those to come, which are at most a quarter of those behind.
 Range pages_about_to_be_copied(const machine::Region& region, Range page) {
-  constexpr uint64_t kLongestGap = 4 * machine::kPageSize, kMostAhead = 256 * machine::kKiB;
+  constexpr uint64_t kLongestGap = 4 * machine::kPageSize, kLongestStretch = 256 * machine::kKiB;
   Range& copied = RegularFile::copied_in_order(*region.file);
   if (page.start - copied.end > kLongestGap) {
     copied.start = page.start;
   }
-  const uint64_t ahead = std::min(machine::page_floor((page.start - copied.start) / 4), kMostAhead);
-  copied.end = std::min(page.end + ahead, region.range.end);
+  const uint64_t stretch = std::bit_floor(std::clamp((page.start - copied.start) / 4, page.size(), kLongestStretch));
+  copied.end = std::min((page.start / stretch + 1) * stretch, region.range.end);
   return {page.start, copied.end};
 }
 
