@@ -59,7 +59,7 @@ void give_own_page_tables(RegionTable& regions) {
 }  // namespace
 
 AddressSpace::AddressSpace(HostProcesses& hosts, bool fixed_address)
-    : hosts_(hosts), has_low_memory_(fixed_address), regions_(hosts.slot().user()) {
+    : hosts_(hosts), touched(&hosts.touched_bytes()), has_low_memory_(fixed_address), regions_(hosts.slot().user()) {
   layout.mapping_ceiling = slot().user().end;
   lineage_.founder = hosts.number_space();
 }

@@ -13,6 +13,7 @@
 #include "guest/kernel/memory/buffer_memory.h"
 #include "guest/kernel/signals/signals.h"
 #include "guest/machine/address_space.h"
+#include "guest/machine/machine.h"
 
 namespace simclock::kernel {
 namespace {
@@ -50,12 +51,9 @@ uint64_t bytes_held_by(const std::vector<Process*>& holders) {
   return bytes;
 }
 
-bool hold_more_than(const std::vector<Process*>& holders, uint64_t limit) {
-  uint64_t if_unshared = 0;
-  for (const Process* process : holders) {
-    if_unshared += bytes_of(process);
-  }
-  return if_unshared > limit && bytes_held_by(holders) > limit;
+// It looks at no process, since it is asked at every count of pages.
+bool may_exceed_limit(Kernel& kernel) {
+  return has_memory_limit(kernel) && kernel.machine().touched_bytes() + kernel.buffers().bytes() > limit_of(kernel);
 }
 
 // Any of them may be about to go with a process that is bound to exit.
@@ -72,7 +70,7 @@ bool has_too_many_buffers(Kernel& kernel) {
 // Empty if there is none.
 std::string describe_shortage(Kernel& kernel, const std::vector<Process*>& holders) {
   const uint64_t buffers = lasting_buffer_bytes(kernel);
-  if (has_memory_limit(kernel) && hold_more_than(holders, limit_of(kernel) - std::min(buffers, limit_of(kernel)))) {
+  if (may_exceed_limit(kernel) && bytes_held_by(holders) > limit_of(kernel) - std::min(buffers, limit_of(kernel))) {
     return "it ran out of memory (`memory` is " + std::to_string(limit_of(kernel) / machine::kMiB) + " MiB)";
   }
   if (buffers > 0 && has_too_many_buffers(kernel)) {
@@ -110,7 +108,7 @@ MemoryShares share_out_memory(Kernel& kernel) {
 }
 
 void enforce_memory_limit(Kernel& kernel) {
-  while (has_memory_limit(kernel) || has_too_many_buffers(kernel)) {
+  while (may_exceed_limit(kernel) || has_too_many_buffers(kernel)) {
     const std::vector<Process*> holders = holders_of_memory(kernel);
     const std::string shortage = describe_shortage(kernel, holders);
     if (shortage.empty() || holders.empty()) {

@@ -25,14 +25,21 @@ struct TouchedPages::Runs {
   AddressSet shared;  // Those that it had at its last fork.
 };
 
-TouchedPages::TouchedPages() : runs_(std::make_unique<Runs>()) {}
-TouchedPages::~TouchedPages() = default;
+TouchedPages::TouchedPages(uint64_t* total) : runs_(std::make_unique<Runs>()), total_(total) {}
+TouchedPages::~TouchedPages() { set_bytes(0); }
+
+void TouchedPages::set_bytes(uint64_t bytes) {
+  if (total_ != nullptr) {
+    *total_ += bytes - bytes_;
+  }
+  bytes_ = bytes;
+  peak_bytes_ = std::max(peak_bytes_, bytes_);
+}
 
 void TouchedPages::add(Range pages) {
   if (const uint64_t more = pages.size() - bytes_in(pages); more > 0) {
     runs_->all.add({pages.start, pages.end});
-    bytes_ += more;
-    peak_bytes_ = std::max(peak_bytes_, bytes_);
+    set_bytes(bytes_ + more);
     pages_added += more / kPageSize;
   }
 }
@@ -41,7 +48,7 @@ void TouchedPages::remove(Range range) {
   if (const uint64_t fewer = bytes_in(range); fewer > 0) {
     runs_->all.subtract({range.start, range.end});
     runs_->shared.subtract({range.start, range.end});
-    bytes_ -= fewer;
+    set_bytes(bytes_ - fewer);
     pages_removed += fewer / kPageSize;
   }
 }
@@ -60,7 +67,7 @@ void TouchedPages::move(Range from, uint64_t to) {
 void TouchedPages::share_with(TouchedPages& child) {
   runs_->shared = runs_->all;
   *child.runs_ = *runs_;
-  child.peak_bytes_ = child.bytes_ = bytes_;
+  child.set_bytes(bytes_);
 }
 
 bool TouchedPages::contains(uint64_t page) const { return boost::icl::contains(runs_->all, page); }

@@ -13,7 +13,8 @@ namespace simclock::machine {
 // tables forget pages of zeros when a space is moved or restored, so this record is what a guest may be told of.
 class TouchedPages {
  public:
-  TouchedPages();
+  // It keeps its bytes added to `total`, if there is one.
+  explicit TouchedPages(uint64_t* total = nullptr);
   ~TouchedPages();
 
   void add(Range pages);
@@ -44,7 +45,10 @@ class TouchedPages {
  private:
   struct Runs;
 
+  void set_bytes(uint64_t bytes);
+
   std::unique_ptr<Runs> runs_;
+  uint64_t* total_;
   uint64_t bytes_ = 0;
   uint64_t peak_bytes_ = 0;
 };

@@ -34,6 +34,8 @@ class HostProcesses {
   [[nodiscard]] AddressSpace* space_with_turn() const { return holder_->space; }
   [[nodiscard]] size_t child_count() const { return children_.size(); }
   [[nodiscard]] uint64_t passes() const { return passes_; }
+  // Of all the spaces, with what they share counted for each.
+  uint64_t& touched_bytes() { return touched_bytes_; }
   uint64_t number_space() { return ++spaces_made_; }
 
   // Finds a home for a space that has no mappings yet.
@@ -165,6 +167,7 @@ class HostProcesses {
   ChildPool children_;
   uint64_t store_watch_round_ = 0;
   uint64_t spaces_made_ = 0;
+  uint64_t touched_bytes_ = 0;
   uint64_t passes_ = 0;
   uint32_t starts_ = 0;
   uint32_t grants_since_start_ = 0;
