@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <filesystem>
+#include <list>
 #include <set>
 
 #include "base/random.h"
@@ -60,6 +61,21 @@ TEST_F(Storage, RollingBackGivesWhatWasLastSynced) {
         file.write(offset, bytes);
       }
     }
+  }
+}
+
+TEST_F(Storage, OnlyTheLatestFewSmallFilesDoWithoutTheHost) {
+  const auto files_on_host = [&] {
+    std::error_code absent;
+    return std::distance(std::filesystem::directory_iterator(world_.scratch_folder_of(0), absent), {});
+  };
+  std::list<Contents> files;
+  for (uint8_t number = 1; number <= 100; ++number) {
+    files.emplace_back(folder_).write(0, Bytes(20'000, number - 1));
+    ASSERT_EQ(files_on_host(), std::max(number - 8, 0));
+  }
+  for (uint8_t number = 0; const Contents& file : files) {
+    EXPECT_EQ(bytes_in(file), Bytes(20'000, number++));
   }
 }
 
@@ -267,7 +283,7 @@ TEST_F(Storage, AHostThatCannotWriteEndsTheWorker) {
     signal(SIGXFSZ, SIG_IGN);
     const rlimit limit{4096, 4096};
     setrlimit(RLIMIT_FSIZE, &limit);
-    Contents(folder_).write(0, Bytes(8192));
+    Contents(folder_).write(0, Bytes(64 << 10));
   };
   EXPECT_DEATH(write_past_the_hosts_limit(), "this host cannot write .* for a guest: File too large");
 }
