@@ -1,5 +1,7 @@
 #!/usr/bin/python3
-"""The CPU time of real programs in one guest, beside the same on Linux."""
+"""The CPU time of real programs in one guest, beside the same on Linux.
+
+Beside the tests' packages, it needs rocksdb-tools, rsync and sqlite3."""
 
 import os
 import statistics

@@ -72,7 +72,7 @@ TEST_F(Storage, OnlyTheLatestFewSmallFilesDoWithoutTheHost) {
   std::list<Contents> files;
   for (uint8_t number = 1; number <= 100; ++number) {
     files.emplace_back(folder_).write(0, Bytes(20'000, number - 1));
-    ASSERT_EQ(files_on_host(), std::max(number - 8, 0));
+    ASSERT_EQ(files_on_host(), std::max(number - 9, 0));  // The first holds only zeros.
   }
   for (uint8_t number = 0; const Contents& file : files) {
     EXPECT_EQ(bytes_in(file), Bytes(20'000, number++));
