@@ -18,17 +18,19 @@ on a busy machine.
 | Stores to 100,000 scattered pages of a file | The same, and a search for the largest ready stretch from the top | The search starts from one page. | 3.9 | 2.6 |
 | `java -version`, ten times | 2,500 signals for the stores that relocate its archive, and a count of pages after many | One stop maps in up to 64 pages of a sequence, at the same price. | 2.34 | 2.04 |
 | 1,000 programs at once under `memory` | Each memory call summed every process's pages: a tenth of the samples. | The sum is kept. | | |
-| SQLite, 20,000 commits | Each journal was a file on the host. | The latest eight small files stay in the arena. | 2.09 | 0.87 |
 
 The first two and the JVM's change digests: the first by addresses alone, and the others by when pages are paid for. The JVM's
 virtual time moved by -2%, and by +1% when it compiled a class. The rest kept their hashes.
 
 Shared memory used to fault once for loads and again for stores. It is never clean, so one fault now opens it to both.
 
-## Mistakes on the way
-- Guarding a region now edits the record of openings. A fork of the worker's space was guarded in its parent's name, which made the parent forget
-  what it had open. An old unit test caught that.
-- A small file of zeros lost its size when it moved to the host, since only writes had set that. Two conformance programs caught it.
+## A mistake, and a loser
+Guarding a region now edits the record of openings. A fork of the worker's space was guarded in its parent's name, which made the parent forget
+what it had open. An old unit test caught that.
+
+"Hold a guest's latest small files in its arena" took 20,000 of SQLite's commits from 2.09 s to 0.87, since no journal reached the host. It gave git, make
+and rsync nothing. It also kept long-lived small files off the host's disk for good, so that the test which spoils live files failed. It is reverted. A second
+try should let such files age out.
 
 ## Left
 A process near `vm.max_map_count` still counts its mappings often. A count still asks the host once for each writable region, which is a quarter of the cost of 10,000 threads under `memory`.

@@ -6,7 +6,6 @@
 
 #include <deque>
 #include <filesystem>
-#include <list>
 #include <set>
 
 #include "base/random.h"
@@ -64,6 +63,7 @@ TEST_F(Storage, RollingBackGivesWhatWasLastSynced) {
   }
 }
 
+<<<<<<< HEAD
 TEST_F(Storage, OnlyTheLatestFewSmallFilesDoWithoutTheHost) {
   const auto files_on_host = [&] {
     std::error_code absent;
@@ -79,6 +79,8 @@ TEST_F(Storage, OnlyTheLatestFewSmallFilesDoWithoutTheHost) {
   }
 }
 
+=======
+>>>>>>> parent of fdefe9f4 (Hold a guest's latest small files in its arena)
 // The model keeps a whole copy for each step, and the step from which each byte on its disk came.
 TEST_F(Storage, StepsThatOverlapSaveWhatEachSawAsItBeganAndNothingElse) {
   constexpr uint64_t kSpan = 5 * kSummedBytes;
@@ -283,7 +285,7 @@ TEST_F(Storage, AHostThatCannotWriteEndsTheWorker) {
     signal(SIGXFSZ, SIG_IGN);
     const rlimit limit{4096, 4096};
     setrlimit(RLIMIT_FSIZE, &limit);
-    Contents(folder_).write(0, Bytes(64 << 10));
+    Contents(folder_).write(0, Bytes(8192));
   };
   EXPECT_DEATH(write_past_the_hosts_limit(), "this host cannot write .* for a guest: File too large");
 }

@@ -11,9 +11,6 @@ namespace {
 
 // Room for pid files, lock files and the made-up files of /etc, at a few times the cost of the node itself.
 constexpr uint64_t kTinyBytes = 2048;
-// Journals and temporary files are mostly gone before this many more are made. A file costs the host 30 to 300 µs.
-constexpr uint64_t kSmallBytes = 32 << 10;
-constexpr size_t kMostYoungFiles = 8;
 
 using Scratch = std::unique_ptr<ScratchFile>;
 
@@ -36,7 +33,7 @@ Contents::Contents(ScratchFolder& folder, HostPath original, uint64_t size)
 
 uint64_t Contents::size() const {
   return std::visit(
-      Overloaded{[](const Bytes& held) { return held.size(); }, [](const Original& original) { return original.size; },
+      Overloaded{[](const Bytes& tiny) { return tiny.size(); }, [](const Original& original) { return original.size; },
                  [](const Scratch& scratch) { return scratch->size(); }},
       held_);
 }
@@ -47,7 +44,7 @@ const HostPath* Contents::original() const {
 }
 
 void Contents::read(uint64_t offset, MutableByteView bytes) const {
-  std::visit(Overloaded{[&](const Bytes& held) { std::copy_n(held.data() + offset, bytes.size(), bytes.data()); },
+  std::visit(Overloaded{[&](const Bytes& tiny) { std::copy_n(tiny.data() + offset, bytes.size(), bytes.data()); },
                         [&](const Original& original) { original.path.read(offset, bytes); },
                         [&](const Scratch& scratch) { scratch->read(offset, bytes); }},
              held_);
@@ -66,21 +63,12 @@ void Contents::flip(uint64_t offset, uint8_t bits) {
   write(offset, bytes_of(byte));
 }
 
-Bytes* Contents::held_bytes_up_to(uint64_t end) {
-  Bytes* held = end <= kSmallBytes ? std::get_if<Bytes>(&held_) : nullptr;
-  if (held != nullptr && end > kTinyBytes && !is_linked()) {
-    if (folder_.young_files.size() == kMostYoungFiles) {
-      static_cast<Contents&>(folder_.young_files.front()).scratch_file();
-    }
-    folder_.young_files.push_back(*this);
-  }
-  return held;
-}
+Bytes* Contents::tiny_bytes_up_to(uint64_t end) { return end <= kTinyBytes ? std::get_if<Bytes>(&held_) : nullptr; }
 
 void Contents::write(uint64_t offset, ByteView bytes) {
-  if (Bytes* held = held_bytes_up_to(offset + bytes.size())) {
-    held->resize(std::max(held->size(), offset + bytes.size()));
-    copy_bytes(bytes, held->data() + offset);
+  if (Bytes* tiny = tiny_bytes_up_to(offset + bytes.size())) {
+    tiny->resize(std::max(tiny->size(), offset + bytes.size()));
+    copy_bytes(bytes, tiny->data() + offset);
   } else {
     scratch_file().write(offset, bytes);
   }
@@ -93,8 +81,8 @@ void Contents::resize(uint64_t size) {
   if (auto* original = std::get_if<Original>(&held_)) {
     original->size = std::min(original->size, size);  // So that what is cut off is not copied first.
   }
-  if (Bytes* held = held_bytes_up_to(size)) {
-    held->resize(size);
+  if (Bytes* tiny = tiny_bytes_up_to(size)) {
+    tiny->resize(size);
   } else {
     scratch_file().resize(size);
   }
@@ -117,12 +105,7 @@ void Contents::for_each_chunk(const ScratchFile::ChunkVisitor& visit) const {
   if (const auto* scratch = std::get_if<Scratch>(&held_)) {
     (*scratch)->for_each_chunk(0, size(), visit);
   } else {
-    const bool is_young = size() > kTinyBytes && original() == nullptr;
-    read_in_chunks(*this, 0, size(), [&](uint64_t offset, ByteView bytes) {
-      if (!is_young || !is_all_zeros(bytes)) {
-        visit(offset, bytes);
-      }
-    });
+    read_in_chunks(*this, 0, size(), visit);
   }
 }
 
@@ -136,9 +119,7 @@ ScratchFile& Contents::scratch_file() {
   if (!std::holds_alternative<Scratch>(held_)) {
     auto scratch = std::make_unique<ScratchFile>(folder_);
     for_each_chunk([&](uint64_t offset, ByteView bytes) { scratch->write(offset, bytes); });
-    scratch->resize(size());
     held_ = std::move(scratch);
-    unlink();
   }
   return *std::get<Scratch>(held_);
 }

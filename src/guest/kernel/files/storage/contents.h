@@ -11,8 +11,8 @@
 namespace simclock::kernel {
 
 // The bytes of a regular file. They are the host's until the first change. After that a tiny file is held in the
-// arena, as are the latest few small ones, and any other in a scratch file.
-class Contents : private YoungFile {
+// arena, and any other in a scratch file.
+class Contents {
  public:
   explicit Contents(ScratchFolder& folder, ByteView bytes = {});
   Contents(ScratchFolder& folder, HostPath original, uint64_t size);
@@ -44,7 +44,7 @@ class Contents : private YoungFile {
   };
 
   // Null if a file that ends at `end` belongs in a scratch file.
-  Bytes* held_bytes_up_to(uint64_t end);
+  Bytes* tiny_bytes_up_to(uint64_t end);
 
   ScratchFolder& folder_;
   std::variant<Bytes, Original, std::unique_ptr<ScratchFile>> held_;

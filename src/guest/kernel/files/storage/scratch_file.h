@@ -98,9 +98,6 @@ class ScratchFile final
   uint32_t patience_ = 1;
 };
 
-// Contents that have yet to be given a scratch file, though they are large enough for one.
-using YoungFile = boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
-
 // A guest's subfolder of the worker's scratch folder. It is made when first needed.
 class ScratchFolder {
  public:
@@ -114,8 +111,6 @@ class ScratchFolder {
   bool put_back_idle_files();
   // The guest is leaving this worker.
   void close_descriptors() const;
-
-  boost::intrusive::list<YoungFile, boost::intrusive::constant_time_size<false>> young_files;  // The oldest is first.
 
  private:
   friend class ScratchFile;
