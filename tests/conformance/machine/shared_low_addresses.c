@@ -122,7 +122,8 @@ static void as_generated_code(void) {
   uint8_t* code = mmap(NULL, kPage, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS | MAP_32BIT, -1, 0);
   CHECK(code != MAP_FAILED);
   // mov $0, %eax; add (%rdi), %eax; ret
-  memcpy(code, "\xb8\0\0\0\0\x03\x07\xc3", 8);
+  const uint8_t routine[] = {0xb8, 0, 0, 0, 0, 0x03, 0x07, 0xc3};
+  memcpy(code, routine, sizeof routine);
   for (uint32_t addend = 0; addend < 100; ++addend) {
     memcpy(code + 1, &addend, sizeof addend);
     CHECK_EQ(((uint32_t(*)(uint64_t*))code)(&secret), (uint32_t)secret + addend);
