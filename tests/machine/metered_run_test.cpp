@@ -6,10 +6,12 @@
 #include "bare_machine.h"
 #include "base/random.h"
 #include "guest/machine/translation/observer.h"
+#include "guest/machine/translation/translations.h"
 #include "guest/machine/user_memory.h"
 
-// An endless mixture of what translations treat differently: blocks that need the flags and that do not, uses of r10
-// and r11, each kind of call and return, a relay, a string, and stores to the code's own page.
+// An endless mixture of what translations treat differently: blocks that need the flags and that do not, uses of rcx,
+// r10, r11 and r14, each kind of call and return, a call with two callees, a relay, strings, and stores to the code's
+// own page.
 asm(R"(
   .pushsection .rodata
 mixture_start:
@@ -30,6 +32,7 @@ mixture_start:
   call *%r10
 3:
   call 7f
+  call 10f
   bt $18, %ebx
   jnc 1b
   movzbl %bh, %ecx
@@ -45,6 +48,36 @@ mixture_start:
   ret $8
 6:
   lea 3(%r8), %r8
+  ret
+10:
+  lea 6b(%rip), %rax
+  lea 4b(%rip), %rdx
+  bt $19, %ebx
+  cmovc %rdx, %rax
+  mov %ebx, %ecx
+  call *%rax
+  add %rcx, %r11
+  mov $3, %edx
+11:
+  dec %edx
+  mov %rdx, -8(%rsp)
+  cmpq $0, -8(%rsp)
+  jne 11b
+  mov $3, %edx
+12:
+  lea 1(%r14, %r11), %r14
+  sub $1, %edx
+  mov (%rsp), %r10
+  jg 12b
+  mov $2, %edx
+13:
+  mov $9, %ecx
+  lea 1b(%rip), %rdi
+  sub $1, %edx
+  repne scasb
+  dec %edx
+  jz 13b
+  jrcxz 6b
   ret
 7:
   jmp *9f(%rip)
@@ -134,6 +167,14 @@ class MeteredRunTest : public BareMachine {
     return places;
   }
 
+  Context start_of(const Bytes& code) {
+    Context context;
+    context.registers.rip = reinterpret_cast<uint64_t>(code_);
+    context.registers.rsp = reinterpret_cast<uint64_t>(stack_) + kPageSize / 2;
+    EXPECT_TRUE(copy_to_user(context.registers.rip, code));
+    return context;
+  }
+
   static ptrdiff_t stops_in_common(const std::vector<Place>& one, const std::vector<Place>& other) {
     return std::ranges::mismatch(one, other).in1 - one.begin();
   }
@@ -164,6 +205,66 @@ TEST_F(MeteredRunTest, ALogShowsWhatStoppingAtEachInstructionDoes) {
   reads_log_ = true;
   EXPECT_EQ(stops_in_common(stopped, stops(600, kStops / 8)), kStops);
   EXPECT_EQ(addresses_, addresses);
+}
+
+TEST_F(MeteredRunTest, ALoopOfCallsStopsOnceItIsOverdueWithOrWithoutAnObserver) {
+  const Machine::Scope scope(*machine_);
+  const auto overdraft = [&](uint64_t observed, bool reads_log) {
+    Context context = start_of({0x58, 0xe8, 0xfa, 0xff, 0xff, 0xff});  // 1: pop %rax; call 1b
+    const Registers before = context.registers;
+    CountingObserver observer;
+    observer.wanted = observed;
+    observer.reads_log = reads_log;
+    Work budget = 1000;
+    EXPECT_EQ(machine_->run_metered(*space_, context, budget, &observer).kind, Stop::Kind::kCounted);
+    EXPECT_TRUE(context.registers.rip == before.rip && context.registers.rsp == before.rsp);
+    return -budget;
+  };
+  const Work unobserved = overdraft(0, false);
+  EXPECT_TRUE(unobserved >= translation::kGraceAtCalls && unobserved < translation::kGraceAtCalls + 100) << unobserved;
+  EXPECT_EQ(overdraft(100'000, false), unobserved);
+  EXPECT_EQ(overdraft(100'000, true), unobserved);
+}
+
+TEST_F(MeteredRunTest, ABlockThatFaultsAfterTestingTheBudgetIsFree) {
+  const Machine::Scope scope(*machine_);
+  for (const Work whole : {1, 1000}) {
+    // 1: add $1, %eax; mov (%rbx), %rcx; jmp 1b
+    Context context = start_of({0x83, 0xc0, 0x01, 0x48, 0x8b, 0x0b, 0xeb, 0xf8});
+    context.registers.rcx = 77;
+    Work budget = whole;
+    EXPECT_EQ(machine_->run_metered(*space_, context, budget).kind, Stop::Kind::kFault);
+    EXPECT_EQ(budget, whole);
+    EXPECT_EQ(context.registers.rax, 1);
+    EXPECT_EQ(context.registers.rcx, 77);
+  }
+}
+
+// Servers run their code cold, so its size is its speed.
+TEST_F(MeteredRunTest, ACallTakesLittleCode) {
+  constexpr size_t kCalls = 200;
+  const Machine::Scope scope(*machine_);
+  const auto code_bytes_after = [&](const Bytes& code) {
+    Context context = start_of(code);
+    Work budget = 1'000'000;
+    EXPECT_EQ(machine_->run_metered(*space_, context, budget).kind, Stop::Kind::kSyscall);
+    uint64_t bytes = 0;
+    for (const translation::Lane& lane : translation::Translations::existing()->lanes) {
+      constexpr uint32_t kStretch = translation::Lane::kStretchBytes;
+      bytes += lane.end / (kStretch * translation::Lane::kCount) * (kStretch - translation::Lane::kMargin) +
+               lane.end % kStretch;
+    }
+    return bytes;
+  };
+  const Bytes syscall{0x0f, 0x05};
+  const uint64_t before = code_bytes_after(syscall);
+  Bytes code{0xeb, 0x01, 0xc3};  // jmp 2f; 1: ret; 2:
+  for (size_t call = 0; call < kCalls; ++call) {
+    code.push_back(0xe8);  // call 1b
+    append(code, bytes_of(static_cast<int32_t>(2 - code.size() - sizeof(int32_t))));
+  }
+  append(code, syscall);
+  EXPECT_LE((code_bytes_after(code) - before) / kCalls, 78);
 }
 
 TEST_F(MeteredRunTest, ABlockThatWasCutShortGrowsWhenWhatFollowsItChanges) {

@@ -72,7 +72,7 @@ inline CodeWriter assembler;
 // Recent CPUs forward a store to a load in one cycle if they are rip-relative, and in seven if they are absolute.
 template <class T>
 x86::Mem at(const T& variable) {
-  return x86::ptr_rel(reinterpret_cast<uint64_t>(&variable), sizeof variable);
+  return x86::ptr_rel(reinterpret_cast<uint64_t>(&variable), sizeof variable);  // NOLINT(bugprone-sizeof-expression)
 }
 
 template <class T, size_t size>
