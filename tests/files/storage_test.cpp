@@ -63,24 +63,6 @@ TEST_F(Storage, RollingBackGivesWhatWasLastSynced) {
   }
 }
 
-<<<<<<< HEAD
-TEST_F(Storage, OnlyTheLatestFewSmallFilesDoWithoutTheHost) {
-  const auto files_on_host = [&] {
-    std::error_code absent;
-    return std::distance(std::filesystem::directory_iterator(world_.scratch_folder_of(0), absent), {});
-  };
-  std::list<Contents> files;
-  for (uint8_t number = 1; number <= 100; ++number) {
-    files.emplace_back(folder_).write(0, Bytes(20'000, number - 1));
-    ASSERT_EQ(files_on_host(), std::max(number - 9, 0));  // The first holds only zeros.
-  }
-  for (uint8_t number = 0; const Contents& file : files) {
-    EXPECT_EQ(bytes_in(file), Bytes(20'000, number++));
-  }
-}
-
-=======
->>>>>>> parent of fdefe9f4 (Hold a guest's latest small files in its arena)
 // The model keeps a whole copy for each step, and the step from which each byte on its disk came.
 TEST_F(Storage, StepsThatOverlapSaveWhatEachSawAsItBeganAndNothingElse) {
   constexpr uint64_t kSpan = 5 * kSummedBytes;
