@@ -68,8 +68,9 @@ struct HostJob {
   Instant stop_at = kNever;          // The same, but no release takes them past it.
   Instant permitted_until = kNever;  // The workers ask before they pass it.
   Duration beat = 5s;                // How often each link to another host shows that it is alive.
+  uint32_t spare_cores = 0;          // Of this host, beside its workers'.
   SIMCLOCK_FIELDS(scenario, plan, host, worker_program, bundle_folder, known_answers, scratch_folder, cpus,
-                  traced_guests, restore, hold_at, stop_at, permitted_until, beat)
+                  traced_guests, restore, hold_at, stop_at, permitted_until, beat, spare_cores)
 };
 
 struct Recorded {
@@ -102,7 +103,10 @@ struct CheckpointWritten {
   WallTime began;
   bool fits = true;  // If the disk lacked room, there are no pieces, and the worker goes on all the same.
   std::map<GuestId, uint64_t> memory_bytes;  // In each guest's image, which is all of it but the files.
-  SIMCLOCK_FIELDS(worker, at, pieces, packs, began, fits, memory_bytes)
+  WallTime went_on;
+  uint64_t new_bytes = 0;            // Before compression.
+  std::vector<SpooledPack> spooled;  // The engine has made pieces of these by the time that it reports.
+  SIMCLOCK_FIELDS(worker, at, pieces, packs, began, fits, memory_bytes, went_on, new_bytes, spooled)
 };
 
 // Follows the worker's last segment. A hold or checkpoint that is still open will never be answered.
@@ -200,7 +204,10 @@ class HostEngine {
   void request_hold();
   // `at` is the largest time that any worker of the run holds at. Workers run to it, write their pieces and go on.
   // They rely on what the checkpoint at `committed` has, which is the last that they wrote or restored to count.
-  void checkpoint(Instant at, const std::filesystem::path& folder, Instant committed);
+  // Up to `spare_bytes` of memory are kept from then on, so that later checkpoints can be written while workers go on.
+  void checkpoint(Instant at, const std::filesystem::path& folder, Instant committed, uint64_t spare_bytes = 0);
+  // Returns whether there was any.
+  bool give_up_spare_memory();
   void release();
   // Lets the workers run up to the start of an interval, or to the end if it is kNever. A permit never shrinks.
   void permit(Instant until);

@@ -39,7 +39,7 @@ TEST(CheckpointPace, CountsCopyingButNotWaitingForASlowDisk) {
   CheckpointPace pace(0s);
   pace.note_cost({100ms, 200ms, 200'000'000});
   EXPECT_EQ(pace.interval(), 10s);
-  pace.note_cost({10ms, 3s, 2'000'000});
+  pace.note_cost({14ms, 3s, 2'000'000});
   EXPECT_EQ(pace.interval(), 2s);
 }
 

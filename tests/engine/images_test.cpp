@@ -43,13 +43,21 @@ class Images : public testing::Test {
     const fs::path folder = disk_.path / std::to_string(to_ns(now_));
     fs::create_directory(folder);
     const uint64_t before = stored();
-    ImageWriter writer(memory_, folder, 0, now_, committed_at_);
+    Bytes spool(spool_bytes_);
+    ImageWriter writer(memory_, folder, 0, now_, committed_at_, spool);
     std::map<GuestId, StoredImage> images;
     for (const auto& [guest, state] : guests_) {
       images[guest] = writer.add(guest, [&, &state = state](ByteSink& sink) { save(state, sink); });
     }
     std::map<GuestId, Bytes> saved = guests_;
     writer.finish();
+    for (const auto& [name, offsets, lengths] : writer.new_packs().spooled()) {
+      PackWriter file(folder / name);
+      for (size_t chunk = 0; chunk < offsets.size(); ++chunk) {
+        file.add(ByteView(spool).subspan(offsets[chunk], lengths[chunk]));
+      }
+      file.finish();
+    }
     const uint64_t written = stored() - before;
     if (commits) {
       committed_at_ = now_;
@@ -122,6 +130,7 @@ class Images : public testing::Test {
   std::map<GuestId, Bytes> committed_guests_;
   std::map<GuestId, StoredImage> committed_;
   ByteSink::Origin origin_{1 << 30, 1};
+  size_t spool_bytes_ = 0;
   bool is_unchanged_ = false;
   bool names_state_ = false;
   uint64_t reads_ = 0;
@@ -266,6 +275,7 @@ TEST_F(Images, ComeBackWholeThroughAnyChangesAndAbandonedCheckpoints) {
     if (random_.chance(0.1)) {
       guests_[random_.below(4)] = committed_guests_[random_.below(4)];
     }
+    spool_bytes_ = random_.below(30 * kPage);
     checkpoint(random_.chance(0.7));
     if (random_.chance(0.2)) {
       restore();

@@ -26,6 +26,9 @@ constexpr Duration kLookEvery = 4ms;
 // Waking for that takes 1% of a core, which shows beside a lone worker.
 constexpr Duration kLookAtOneSlowWorkerEvery = 12ms;
 constexpr Duration kTellEvery = 100ms;
+// With fewer spare cores, writing a checkpoint beside the workers would delay them more than writing it themselves.
+constexpr size_t kMostWorkersForASpareCore = 8;
+constexpr uint64_t kSpoolsInFreeMemory = 8;
 
 Instant slowest_clock(const engine::HostProgress& progress) {
   Instant slowest = kNever;
@@ -190,6 +193,9 @@ void Runner::run(const std::stop_token& stop) {
   }
   WorkerCores cores(shared ? 0 : cores_wanted(plan));
   job.cpus = cores.cpus();
+  const size_t busy_cores = plan.shares_memory ? plan.workers.size() : workers_;
+  job.spare_cores = std::max<size_t>(measure_capacity({}).cores, busy_cores) - busy_cores;
+  spools_checkpoints_ = job.spare_cores * kMostWorkersForASpareCore >= busy_cores;
   std::map<HostId, std::unique_ptr<engine::PeerLink>> relayed;
   if (!plan.shares_memory) {
     for (auto& [peer, link] : std::exchange(*links, {})) {
@@ -246,7 +252,8 @@ void Runner::report_until(const std::stop_token& stop) {
       is_slow = slowest_clock(progress) - std::exchange(measured_clock, slowest_clock(progress)) < kTellEvery;
       memory_bytes_ = watch_.measure().memory_bytes;
       stocktaker_.note_workers(memory_bytes_, slowest_clock(progress));
-      if (const auto shortage = memory_gauge.find_shortage(memory_bytes_)) {
+      if (const auto shortage = memory_gauge.find_shortage(memory_bytes_);
+          shortage && !engine_->give_up_spare_memory()) {
         stocktaker_.weigh_by_ending([this] { engine_->kill_workers(); }, stop);
         stocktaker_.tell();
         assignment_.tell(Trouble{Trouble::Kind::kShortOfMemory, *shortage});
@@ -326,7 +333,8 @@ void Runner::end_hold(EndHold order) {
       // Every worker must still go through with it.
       checkpoint_fits_ = is_lack_of_room(error) ? false : throw;
     }
-    engine_->checkpoint(*order.at, store_.folder() / checkpoint.folder(), order.committed);
+    engine_->checkpoint(*order.at, store_.folder() / checkpoint.folder(), order.committed,
+                        spools_checkpoints_ ? measure_capacity({}).memory_bytes / kSpoolsInFreeMemory : 0);
   });
 }
 
@@ -350,13 +358,14 @@ void Runner::on_event(const engine::CheckpointWritten& event) {
     pieces_.push_back({folder / fs::path(name).filename(), length, checksum});
   }
   writing_since_ = std::min(writing_since_, event.began);
+  went_on_ = std::max(went_on_, event.went_on);
   checkpoint_fits_ &= event.fits;
   packs_.insert(event.packs.begin(), event.packs.end());
   stocktaker_.note_images(event.memory_bytes);
   if (++checkpointed_ % workers_ == 0) {
     log_.hurry();
     stocktaker_.tell();
-    const Duration cost = WallClock::now() - std::exchange(writing_since_, WallTime::max());
+    const Duration cost = went_on_ - std::exchange(writing_since_, WallTime::max());
     Checkpointed answer{
         .at = event.at, .pieces = std::exchange(pieces_, {}), .cost = cost, .packs = std::exchange(packs_, {})};
     if (std::exchange(checkpoint_fits_, true)) {

@@ -64,6 +64,8 @@ class Runner {
   std::vector<StoredFile> pieces_;
   engine::PacksByGuest packs_;
   WallTime writing_since_ = WallTime::max();
+  WallTime went_on_;
+  bool spools_checkpoints_ = false;
   bool checkpoint_fits_ = true;
   size_t checkpointed_ = 0;
   size_t finished_ = 0;

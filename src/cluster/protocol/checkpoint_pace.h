@@ -50,7 +50,7 @@ class CheckpointPace {
   static constexpr Duration kShortest = 1s;
   static constexpr Duration kLongestAfterOneDear = 25s;
   // A checksum, TLS and the page cache, at both ends.
-  static constexpr Duration kCopyingForEachByte = 5ns;
+  static constexpr Duration kCopyingForEachByte = 3ns;
   static constexpr int kCostsInACheapInterval = 100;
   static constexpr int kCostsInAnyInterval = 20;
 

@@ -43,7 +43,8 @@ struct HostEngine::State {
         began_at(job.restore ? job.restore->at : kStart),
         descriptors(shared ? Exchange::open(*shared)
                            : Exchange::create(job.plan, job.host, job.cpus, sharing_for(job))),
-        exchange(job.plan, job.host, descriptors) {}
+        exchange(job.plan, job.host, descriptors),
+        spare_cores(std::max<size_t>(job.spare_cores, 1)) {}
 
   void order(const WorkerCommand& order) {
     const std::lock_guard lock(ordering);
@@ -61,6 +62,8 @@ struct HostEngine::State {
   Exchange exchange;
   std::mutex ordering;
   std::optional<ProgramCopier> copier;
+  SpareCores spare_cores;
+  std::list<Spool> spools;
   std::list<WorkerProcess> processes;
   std::optional<RelayThread> relay;
 };
@@ -79,7 +82,9 @@ HostEngine::HostEngine(const HostJob& job, std::map<uint32_t, std::unique_ptr<Pe
   for (const WorkerId worker : state_->exchange.local_workers()) {
     if (job.plan.workers[worker].host == job.host) {
       state_->exchange.desk(state_->exchange.local_index_of(worker)).permitted_until = job.permitted_until;
-      state_->processes.emplace_back(job.worker_program, worker, job_file, state_->descriptors, state_->on_event);
+      state_->processes.emplace_back(job.worker_program, worker, job_file, state_->descriptors,
+                                     state_->spools.emplace_back(state_->spare_cores, job.scratch_folder),
+                                     state_->on_event);
     }
   }
   if (!peers.empty() && !state_->processes.empty()) {
@@ -105,9 +110,12 @@ CoreScheduler HostEngine::core_scheduler() { return state_->exchange.core_schedu
 
 void HostEngine::request_hold() { state_->order({WorkerCommand::Kind::kHold}); }
 
-void HostEngine::checkpoint(Instant at, const std::filesystem::path& folder, Instant committed) {
-  state_->order({WorkerCommand::Kind::kCheckpoint, at, folder.string(), committed});
+void HostEngine::checkpoint(Instant at, const std::filesystem::path& folder, Instant committed, uint64_t spare_bytes) {
+  state_->order({WorkerCommand::Kind::kCheckpoint, at, folder.string(), committed,
+                 spare_bytes / std::max<size_t>(state_->spools.size(), 1)});
 }
+
+bool HostEngine::give_up_spare_memory() { return std::ranges::count_if(state_->spools, &Spool::give_up_memory) > 0; }
 
 void HostEngine::release() { state_->order({WorkerCommand::Kind::kRelease}); }
 

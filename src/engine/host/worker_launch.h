@@ -14,7 +14,10 @@ enum WorkerDescriptor : int {
   kExchangeMemory,
   kRelayBell,
   kTaskMemory,
+  kSpoolMemory,
 };
+
+inline constexpr uint64_t kMostSpoolBytes = uint64_t{4} << 30;
 
 void write_frame(const FileDescriptor& socket, const std::string& frame);
 // Throws at the end of the stream.

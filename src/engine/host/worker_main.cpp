@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <malloc.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include "base/error.h"
 #include "base/serialize.h"
+#include "base/sparse_memory.h"
 #include "engine/host/shared_task.h"
 #include "engine/host/worker_launch.h"
 #include "engine/worker/worker.h"
@@ -18,9 +20,23 @@ class SocketLine final : public AgentLine {
  public:
   void report(const EngineEvent& event) override { write_frame(socket_, encode(event)); }
   WorkerCommand next_order() override { return decode<WorkerCommand>(read_frame(socket_)); }
+  MutableByteView spool() override { return spool_; }
+
+  void map_spool() {
+    void* start =
+        mmap(nullptr, kMostSpoolBytes, PROT_READ | PROT_WRITE, MAP_SHARED, FileDescriptor(kSpoolMemory).get(), 0);
+    if (start == MAP_FAILED) {
+      throw InputError(cause_of_refused_memory());
+    }
+    for (const int advice : {MADV_DONTFORK, MADV_DONTDUMP}) {
+      madvise(start, kMostSpoolBytes, advice);
+    }
+    spool_ = {static_cast<uint8_t*>(start), kMostSpoolBytes};
+  }
 
  private:
   FileDescriptor socket_{kAgentSocket};
+  MutableByteView spool_;
 };
 
 // Processes that free gigabytes at once mostly spin on one lock of Linux's, and stall the agent too. A lock on a file
@@ -74,6 +90,7 @@ void run_worker(int argument_count, char** arguments, const PrepareGuests& prepa
   }
   SocketLine agent;
   try {
+    agent.map_spool();
     simulate(std::stoul(arguments[1]), agent, prepare_guests);
   } catch (const InputError& error) {
     agent.report(Broken{Broken::Cause::kHostUnfit, error.what()});

@@ -17,8 +17,9 @@
 namespace simclock::engine {
 
 WorkerProcess::WorkerProcess(const std::string& program, WorkerId worker, const FileDescriptor& job,
-                             const Exchange::Descriptors& exchange, const std::function<void(EngineEvent)>& on_event)
-    : worker_(worker), last_words_(memfd_create("simclock-worker-errors", MFD_CLOEXEC)) {
+                             const Exchange::Descriptors& exchange, Spool& spool,
+                             const std::function<void(EngineEvent)>& on_event)
+    : worker_(worker), spool_(spool), last_words_(memfd_create("simclock-worker-errors", MFD_CLOEXEC)) {
   std::array<int, 2> pair{};
   if (!last_words_ || socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, pair.data()) != 0) {
     throw_errno("cannot make a line to a worker");
@@ -30,7 +31,7 @@ WorkerProcess::WorkerProcess(const std::string& program, WorkerId worker, const 
   task_ = std::make_unique<SharedTask>(task_memory);
   pid_ = start_child({{program, std::to_string(worker)},
                       {nothing.get(), last_words_.get(), last_words_.get(), far_end.get(), job.get(),
-                       exchange.memory.get(), exchange.relay_bell.get(), task_memory.get()}});
+                       exchange.memory.get(), exchange.relay_bell.get(), task_memory.get(), spool.descriptor()}});
   listener_ = std::thread([this, &on_event] { listen(on_event); });
 }
 
@@ -46,7 +47,10 @@ void WorkerProcess::kill() {
   shutdown(socket_.get(), SHUT_RDWR);
 }
 
-void WorkerProcess::send(const WorkerCommand& order) {
+void WorkerProcess::send(WorkerCommand order) {
+  if (order.kind == WorkerCommand::Kind::kCheckpoint) {
+    order.spool_bytes = spool_.lend(order.folder, order.spool_bytes);
+  }
   try {
     write_frame(socket_, encode(order));
   } catch (const std::system_error&) {
@@ -65,8 +69,15 @@ void WorkerProcess::listen(const std::function<void(EngineEvent)>& on_event) {
       }
       event = Broken{Broken::Cause::kWorkerDied, cause_of_death()};
     }
+    if (auto* written = std::get_if<CheckpointWritten>(&event)) {
+      spool_.write(std::move(*written), on_event);
+      continue;
+    }
     over = std::holds_alternative<Finished>(event) || std::holds_alternative<Broken>(event);
     listening_ = false;
+    if (std::holds_alternative<Finished>(event)) {
+      spool_.await_writing();
+    }
     on_event(std::move(event));
     listening_ = !over;
   }

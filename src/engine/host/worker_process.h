@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "engine/host/shared_task.h"
+#include "engine/host/spool.h"
 #include "engine/sync/exchange.h"
 #include "engine/worker/agent_line.h"
 
@@ -17,10 +18,11 @@ namespace simclock::engine {
 class WorkerProcess {
  public:
   WorkerProcess(const std::string& program, WorkerId worker, const FileDescriptor& job,
-                const Exchange::Descriptors& exchange, const std::function<void(EngineEvent)>& on_event);
+                const Exchange::Descriptors& exchange, Spool& spool, const std::function<void(EngineEvent)>& on_event);
   ~WorkerProcess();
 
-  void send(const WorkerCommand& order);
+  // The `spool_bytes` of a checkpoint are the most that its spool may take from now on.
+  void send(WorkerCommand order);
   // Returns at once, so that many workers can die side by side.
   void kill();
 
@@ -35,6 +37,7 @@ class WorkerProcess {
   [[nodiscard]] std::string cause_of_death() const;
 
   WorkerId worker_;
+  Spool& spool_;
   FileDescriptor socket_;
   FileDescriptor last_words_;  // Its standard error.
   std::unique_ptr<SharedTask> task_;

@@ -151,6 +151,16 @@ int64_t ChunkIndex::room_for_patches() const {
   return static_cast<int64_t>(room);
 }
 
+uint64_t ChunkIndex::compression() const {
+  uint64_t plain = 0;
+  uint64_t stored = 1;
+  for (const auto& [id, pack] : packs_) {
+    plain += pack.plain_bytes;
+    stored += pack.stored_bytes;
+  }
+  return std::clamp<uint64_t>(plain / stored, 1, 16);
+}
+
 // Below half, emptying a pack writes less than has changed in it. Above, it is done only for lack of space.
 void ChunkIndex::empty_wasteful(std::vector<Pack*> packs, double may_move) {
   const auto share_used = [](const Pack* pack) { return static_cast<double>(pack->used_bytes) / pack->plain_bytes; };

@@ -28,10 +28,18 @@ bool doubts_unchanged_pages() {
 }  // namespace
 
 ImageWriter::ImageWriter(ImageMemory& memory, std::filesystem::path folder, uint32_t worker, Instant at,
-                         Instant committed)
-    : memory_(memory),
-      packs_(memory.chunks, std::move(folder), worker, at),
-      room_for_patches_(memory.chunks.room_for_patches()) {
+                         Instant committed, MutableByteView spool)
+    : memory_(memory), packs_(memory.chunks, spool, std::move(folder), worker, at) {
+  // Only now are the last checkpoint's spooled packs written. If they are gone, so is that checkpoint.
+  if (const auto last = std::exchange(memory_.unmeasured_packs, std::nullopt)) {
+    for (const auto& [file, plain_bytes] : *last) {
+      std::error_code gone;
+      const uint64_t stored_bytes = std::filesystem::file_size(file, gone);
+      memory_.chunks.set_size(pack_at(file).value_or(0), gone ? plain_bytes : stored_bytes, plain_bytes);
+    }
+    memory_.chunks.end_checkpoint();
+  }
+  room_for_patches_ = memory_.chunks.room_for_patches();
   memory_.chunks.begin_checkpoint(committed);
 }
 
@@ -153,8 +161,9 @@ StoredPage ImageWriter::next_page(uint64_t address) {
 }
 
 bool ImageWriter::is_worth_patching(const StoredPage& page) const {
-  return page.is_patched() || image_.pages.size() < kPagesAlwaysPatchable ||
-         page.checkpoints_unchanged < kCheckpointsPatchable;
+  return page.is_patched() ||
+         (page.whole_changes_expected == 0 &&
+          (image_.pages.size() < kPagesAlwaysPatchable || page.checkpoints_unchanged < kCheckpointsPatchable));
 }
 
 void ImageWriter::store_page(StoredPage& page, ByteView contents) {
@@ -167,10 +176,14 @@ void ImageWriter::store_page(StoredPage& page, ByteView contents) {
     page.checkpoints_unchanged = 0;
   }
   if ((has_changed || !memory_.chunks.use(page.used_parts())) && !store_as_patch(page, contents)) {
+    // A page that changed throughout is likely to do so again.
+    const uint8_t whole_changes_expected =
+        page.fewest_lines == kLinesInAPage ? kCheckpointsPatchable : std::max(page.whole_changes_expected - 1, 0);
     page = {.position = page.position,
             .hash = hash,
             .parts = {find_or_store(hash, contents)},
-            .checkpoints_unchanged = page.checkpoints_unchanged};
+            .checkpoints_unchanged = page.checkpoints_unchanged,
+            .whole_changes_expected = whole_changes_expected};
   }
   if (!is_worth_patching(page)) {
     page.base_lines.reset();
@@ -228,7 +241,7 @@ ChunkSpan ImageWriter::find_or_store(const ChunkHash& hash, ByteView chunk) {
 
 std::vector<WrittenPack> ImageWriter::finish() {
   std::vector<WrittenPack> written = packs_.finish();
-  memory_.chunks.end_checkpoint();
+  memory_.unmeasured_packs = packs_.plain_bytes_by_file();
   memory_.named = std::move(named_);
   return written;
 }

@@ -24,14 +24,14 @@ struct StoredImage {
 class ImageWriter final : private ByteSink {
  public:
   // `folder` is the checkpoint's, and `committed` the instant of the last that the hosts are sure to keep.
-  ImageWriter(ImageMemory& memory, std::filesystem::path folder, uint32_t worker, Instant at, Instant committed);
+  ImageWriter(ImageMemory& memory, std::filesystem::path folder, uint32_t worker, Instant at, Instant committed,
+              MutableByteView spool = {});
 
   StoredImage add(GuestId guest, const std::function<void(ByteSink&)>& save);
-  // Returns the new packs.
+  // Returns the new packs, but for the spooled ones.
   std::vector<WrittenPack> finish();
 
-  // Their names. If anything has thrown, some are not whole.
-  [[nodiscard]] const std::vector<std::string>& new_packs() const { return packs_.names(); }
+  [[nodiscard]] const NewPacks& new_packs() const { return packs_; }
 
  private:
   // The one that is being written.
@@ -64,7 +64,7 @@ class ImageWriter final : private ByteSink {
   ImageMemory& memory_;
   decltype(ImageMemory::named) named_;
   NewPacks packs_;
-  int64_t room_for_patches_;
+  int64_t room_for_patches_ = 0;
   std::exception_ptr failure_;  // A guest that is to go on must not be thrown out of saving itself.
   Image image_;
 };

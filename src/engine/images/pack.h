@@ -44,6 +44,14 @@ struct WrittenPack {
   SIMCLOCK_FIELDS(name, length, checksum)
 };
 
+// A pack whose chunks wait in memory, for another process to write.
+struct SpooledPack {
+  std::string name;
+  std::vector<uint32_t> offsets;
+  std::vector<uint16_t> lengths;
+  SIMCLOCK_FIELDS(name, offsets, lengths)
+};
+
 // It holds no descriptor between calls, which a guest's new process would inherit. Disk errors throw std::system_error,
 // and so does reaching the disk's reserve.
 class PackWriter {

@@ -34,6 +34,7 @@ struct StoredPage {
   std::unique_ptr<LineHashes> base_lines;  // Only if it is likely to change, since they take a 16th of its size.
   int process = 0;                         // Of its ByteSink::Origin.
   uint8_t checkpoints_unchanged = UINT8_MAX;
+  uint8_t whole_changes_expected = 0;
   uint8_t fewest_lines = UINT8_MAX;  // Of the patches to this base.
   uint8_t lines_repeated = 0;        // By how much the others were longer, in all.
 

@@ -12,15 +12,18 @@ struct WorkerCommand {
   Instant at;
   std::string folder;
   Instant committed;  // Of the last checkpoint that counts.
-  SIMCLOCK_FIELDS(kind, at, folder, committed)
+  uint64_t spool_bytes = 0;
+  SIMCLOCK_FIELDS(kind, at, folder, committed, spool_bytes)
 };
 
-// A worker's line to its agent. Both calls may block.
+// A worker's line to its agent. The first two calls may block.
 class AgentLine {
  public:
   virtual ~AgentLine() = default;
   virtual void report(const EngineEvent& event) = 0;
   virtual WorkerCommand next_order() = 0;
+  // Memory that the agent shares, of which a checkpoint may use as much as its order says.
+  virtual MutableByteView spool() = 0;
 };
 
 }  // namespace simclock::engine

@@ -22,6 +22,8 @@ WrittenPack write_network_piece(const fs::path& path, const NetworkPiece& piece)
   return file.finish();
 }
 
+}  // namespace
+
 // Otherwise the next write of a guest would end its worker.
 void demand_room_for_files(const fs::path& scratch) {
   const DiskSpace space = disk_space(scratch);
@@ -31,17 +33,15 @@ void demand_room_for_files(const fs::path& scratch) {
   }
 }
 
-}  // namespace
-
 std::string network_piece_name(uint32_t worker) { return kNetworkPiecePrefix + std::to_string(worker); }
 
 bool is_network_piece(const fs::path& path) { return path.filename().string().starts_with(kNetworkPiecePrefix); }
 
 CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forwarder& forwarder, GuestPool& guests,
-                               ImageMemory& memory) {
+                               ImageMemory& memory, MutableByteView spool) {
   const fs::path folder = order.folder;
   CheckpointWritten written{.worker = worker, .at = order.at, .began = coarse_wall_time()};
-  ImageWriter images(memory, folder, worker, order.at, order.committed);
+  ImageWriter images(memory, folder, worker, order.at, order.committed, spool);
   NetworkPiece piece{forwarder.save(order.at), guests.statuses()};
   try {
     // Never the run's own folder, which may have been moved.
@@ -55,6 +55,8 @@ CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forw
       written.packs[guest] = std::move(image.packs);
     }
     written.pieces = images.finish();
+    written.spooled = images.new_packs().spooled();
+    written.new_bytes = images.new_packs().plain_bytes();
     written.pieces.push_back(write_network_piece(folder / network_piece_name(worker), piece));
     demand_room_for_files(guest::world().folders().scratch);
   } catch (const std::system_error& error) {
@@ -62,11 +64,13 @@ CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forw
   }
   if (!written.fits) {
     written.pieces.clear();
+    written.spooled.clear();
     fs::remove(folder / network_piece_name(worker));
-    for (const std::string& name : images.new_packs()) {
+    for (const std::string& name : images.new_packs().names()) {
       fs::remove(folder / name);
     }
   }
+  written.went_on = coarse_wall_time();
   return written;
 }
 

@@ -1,11 +1,13 @@
 """Checkpoints cost what has changed, and the packs that they share stay sound."""
 
 import contextlib
+import errno
 import os
 import signal
 
 import pytest
 
+from support.disk_faults import DiskFault
 from support.harness import PROGRAMS, live_glob, wait_for
 from support.recovering import OFTEN, until
 from support.small_programs import compile_c
@@ -104,4 +106,43 @@ def test_state_that_is_not_read_again_misses_no_change(simclock, monkeypatch, do
     run.wait()
     assert run.stdout("a") + run.stdout("b") == "right\n" * 3
     assert [recovery["resumed_from_ns"] for recovery in run.summary["recoveries"]] == [24 * 10**8, 45 * 10**8]
+    assert run.digest == simclock.run(scenario).digest
+
+
+# All of its 2 MB change between any two checkpoints, and what it prints depends on every byte.
+CHURNER = """
+import random, time, zlib
+heap = b""
+for turn in range(40):
+    heap = random.Random(zlib.crc32(heap)).randbytes(2 << 20)
+    time.sleep(0.05)
+    print(zlib.crc32(heap))
+"""
+
+
+@pytest.mark.parametrize("fault_is", ["a crash", "a full disk"])
+def test_a_checkpoint_that_is_written_while_the_run_goes_on_counts_only_when_whole(simclock, make_rig, fault_is):
+    scenario = {"duration": "9s", "guests": {"a": {"run": ["/usr/bin/python3", "-c", CHURNER], "host": 0}}}
+    rig = make_rig(3)
+    fault = DiskFault(simclock).restart_agent(rig, 0)
+    with simclock.held_at(0.5) as gate:
+        run = rig.start(scenario, host_timeout="60s", **OFTEN)
+        for instant in (500_000_000, 700_000_000):
+            gate.move_to(instant)
+            until(run, lambda line: line["checkpoint_ns"] == instant)
+        fault.begin("write", "*/pack-*", error=0 if fault_is == "a crash" else errno.ENOSPC)
+        gate.move_to(800_000_000)
+        wait_for(lambda: fault.has_struck, "a pack to be written")
+        gate.move_to(1_500_000_000)
+        until(run, lambda line: line["virtual_ns"] == 1.5e9)
+        assert run.progress[-1]["checkpoint_ns"] == 7e8
+        if fault_is == "a crash":
+            rig.kill_agent(0)
+        else:
+            wait_for(lambda: "did not fit" in str(run.warnings), "the warning")
+            fault.end()
+            gate.move_to(1_700_000_000)
+            until(run, lambda line: line["checkpoint_ns"] == 1.7e9)
+            os.kill(rig.workers(0)[0], signal.SIGKILL)
+    assert run.wait().summary["recoveries"][-1]["resumed_from_ns"] == (7e8 if fault_is == "a crash" else 1.7e9)
     assert run.digest == simclock.run(scenario).digest

@@ -27,7 +27,7 @@ constexpr size_t kMostLatelyMapped = 8;
 constexpr uint64_t kMostLatelyMappedBytes = 256 << 20;
 constexpr uint64_t kLargeBytes = 4 << 20;
 // A checkpoint reads a stretch only if it has changed.
-constexpr uint64_t kStretchBytes = 256 << 10;
+constexpr uint64_t kStretchBytes = 1 << 20;
 constexpr SummedBlock kZeros{};
 
 // In a checkpoint, this comes before each chunk of a file. An empty one ends the file.
