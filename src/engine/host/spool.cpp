@@ -15,6 +15,16 @@ namespace {
 
 constexpr uint64_t kBytesAddedAtOnce = 1 << 20;
 
+// A first checkpoint holds all the state. What compresses well has structure, and tends to change only in part.
+uint64_t expected_after(const CheckpointWritten& report, bool is_first) {
+  uint64_t stored = 0;
+  for (const WrittenPack& pack : report.pieces) {
+    stored += pack.length;
+  }
+  const uint64_t bytes = is_first ? stored : report.new_bytes;
+  return bytes + bytes / 4;
+}
+
 }  // namespace
 
 Spool::Spool(SpareCores& spare_cores, std::filesystem::path scratch)
@@ -33,7 +43,6 @@ uint64_t Spool::lend(std::filesystem::path folder, uint64_t most_bytes) {
 void Spool::write(CheckpointWritten report, const std::function<void(EngineEvent)>& then) {
   thread_ = {};
   thread_ = std::jthread([this, report = std::move(report), &then](const std::stop_token& stop) mutable {
-    const uint64_t wanted = report.new_bytes + report.new_bytes / 4;
     try {
       write_packs(report, stop);
     } catch (const std::exception& error) {
@@ -44,6 +53,7 @@ void Spool::write(CheckpointWritten report, const std::function<void(EngineEvent
     } else {
       return;
     }
+    const uint64_t wanted = expected_after(report, std::exchange(is_first_, false));
     then(std::move(report));
     resize(wanted / kBytesAddedAtOnce * kBytesAddedAtOnce, stop);
   });
@@ -51,7 +61,9 @@ void Spool::write(CheckpointWritten report, const std::function<void(EngineEvent
 
 void Spool::await_writing() {
   if (thread_.joinable()) {
-    give_up_memory();
+    if (const std::scoped_lock lock(mutex_); size_ < most_bytes_) {
+      most_bytes_ = size_;
+    }
     thread_.join();
   }
 }

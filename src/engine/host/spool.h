@@ -61,6 +61,7 @@ class Spool {
   uint64_t size_ = 0;
   uint64_t most_bytes_ = 0;
   bool is_lent_ = false;
+  bool is_first_ = true;
   std::jthread thread_;
 };
 
