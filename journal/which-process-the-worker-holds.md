@@ -36,3 +36,6 @@ took over 30,000 and now take under 10,000, all before the move. `tests/e2e/mach
 ## A wrong guess
 We expected a computing guest to move out whatever its neighbours do. Beside one that wakes every 100 µs, its grants are so short that a pass for each would cost what
 displacement does, and the account leaves it where it is.
+
+We also took it that a grant soon ends, so that a process can move. Under `cpu: free` all its computing is in one, and such a Python took 4.5 s where 0.7.0 took 3.2. Now a process that
+is due to leave has its low memory put in place at once, and runs plain translations until it can. It takes 2.7 s.

@@ -136,6 +136,7 @@ SIMCLOCK_INLINE_WHEN_LINKED Stop Machine::run_metered(AddressSpace& space, Conte
                                                       InstructionObserver* observer, Sampler* sampler) {
   const Doing doing(Task::kPrograms);
   using End = translation::MeteredRun::End;
+  hosts_.stop_displacing_if_dear();
   working_set::Tracer tracer(space);
   translation::MeteredRun run(space, context, budget, observer == nullptr && traced_ ? &tracer : observer, sampler,
                               execution() == Execution::kCounted ? kCountOfAServedInstruction : 0);

@@ -222,6 +222,7 @@ std::vector<AddressSpace*> HostProcesses::spaces() const {
 void HostProcesses::bind(AddressSpace& space, HostProcess& host) {
   translation::SpaceCode::forget(space);
   children_.note_busy(host);
+  is_leaving_worker_ &= &host != &worker_;
   &host == &worker_ ? residence_.forget_worker() : residence_.forget(host);
   host.space = &space;
   host.has_low_memory = space.has_low_memory();

@@ -50,7 +50,14 @@ class HostProcesses {
   // That the space with the turn has run so much translated code.
   void note_work(Work work);
   // Whether that space has low memory that is in place only at times.
-  [[nodiscard]] bool displaces() const { return holder_ == &worker_ && worker_.has_low_memory; }
+  [[nodiscard]] bool displaces() const { return holder_ == &worker_ && worker_.has_low_memory && !is_leaving_worker_; }
+  // Between runs of translated code. It cannot move before its grant ends, and under `cpu: free` that may take for
+  // ever.
+  void stop_displacing_if_dear() {
+    if (residence_.may_call_for_a_move() && displaces()) [[unlikely]] {
+      prepare_to_leave_worker();
+    }
+  }
   // For the space that has the turn, until the turn or the grant ends.
   void put_low_memory_in_place();
   // Records which addresses beyond the slot belong to the space that has the turn.
@@ -122,6 +129,7 @@ class HostProcesses {
   void displace_low_memory() const;
 
   void review_residence();
+  void prepare_to_leave_worker();
   void move_into_worker(HostProcess& child);
 
   static void prepare_courier();
@@ -154,6 +162,7 @@ class HostProcesses {
   bool finished_ = false;
   bool has_children_ = false;
   bool is_translated_;
+  bool is_leaving_worker_ = false;  // Its space there already runs the translations that it will have outside.
   uint32_t grants_since_fork_ = 0;
   Residence residence_;
   HostProcess worker_;

@@ -4,6 +4,7 @@
 
 #include "guest/machine/address_space.h"
 #include "guest/machine/processes/host_processes.h"
+#include "guest/machine/translation/space_code.h"
 
 namespace simclock::machine {
 namespace {
@@ -22,8 +23,16 @@ void HostProcesses::note_work(Work work) {
   holder_ == &worker_ ? residence_.note_run_in_worker(loss) : residence_.note_run_in(*holder_, loss);
 }
 
+void HostProcesses::prepare_to_leave_worker() {
+  if (residence_.lost() > cost_of_moving(worker_.space)) {
+    is_leaving_worker_ = true;
+    put_low_memory_in_place();
+    translation::SpaceCode::forget(*worker_.space);
+  }
+}
+
 void HostProcesses::review_residence() {
-  if (worker_.space != nullptr && residence_.lost() > cost_of_moving(worker_.space)) {
+  if (worker_.space != nullptr && (is_leaving_worker_ || residence_.lost() > cost_of_moving(worker_.space))) {
     move_out_of_worker(*worker_.space);
   }
   HostProcess* child = residence_.candidate();

@@ -28,7 +28,7 @@ TranslatedBlock* block_holding(const Module& module, int64_t offset, CodeAddress
 CodeAddress Translator::redirect(int64_t offset, CodeAddress code) {
   const uint64_t site = module_.site(offset);
   TranslatedBlock* block = block_holding(module_, offset, code);
-  if (block == nullptr || block->cannot_be_redirected) {
+  if (block == nullptr || !module_.is_displaced || block->cannot_be_redirected) {
     return 0;
   }
   Translations::low_sites().add(site);
