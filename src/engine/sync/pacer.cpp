@@ -119,7 +119,8 @@ void Pacer::call_relay() {
 
 // Every worker still comes to the end of each interval, where records are closed and long skips begin.
 void Pacer::promise_quiet(Instant clock, Instant until) {
-  rests_ = quiet_ && until > clock + least_inbound_;
+  // In heavy traffic the promise would soon be void, and all would wait for the next.
+  rests_ = quiet_ && until > clock + kRoundsWorthSkipping * least_inbound_;
   if (!rests_) {
     return;
   }
