@@ -50,7 +50,9 @@ class Pacer {
     if (start >= next_publication_) {
       return start;
     }
-    const Duration wanted = std::max(awaited_from_ - start, std::min((start - last_sent_) / 8, least_outbound_));
+    constexpr int kRoundsInASilence = 64;
+    const Duration of_silence = std::min((start - last_sent_) / kRoundsInASilence, least_outbound_);
+    const Duration wanted = std::max(awaited_from_ - start, of_silence);
     return start + std::max(stride_, std::min(wanted, step));
   }
 
