@@ -51,3 +51,7 @@ to 0.85. The lock alone needs about 0.45 s, and the command waits for it, so tha
 Of corvid-wan's 5.7 s, only 0.4 come before guests run: planning, the results folder, and workers decoding their job. The rest was 105 CPU s
 in the first 200 virtual ms: sampling 27, the programs' code 25, page faults 16, Redis's forks 7, translating 6 and the first checkpoint 10.
 corvid-dc plans for 0.8 s, and its workers then wait for each other for about 40% of the time, as forks and translations come in lumps.
+
+With all of this release's changes up to then, most of them to sampling and forks, corvid-wan's load began after 2.4 and 2.6 s, against
+4.0 s for 0.6.0 in the same minute. Its one checkpoint stood for 0.3 s of the loaded 10.3. A run without checkpoints took 10.5 s, and had
+the same digest; on another machine such a pair differed by a tenth the other way.
