@@ -48,15 +48,25 @@ They are woken one after another, each on the critical path, so they spin for lo
 | Tried, in turns | Result |
 | --- | --- |
 | Rounds of 6, 12 or 20 µs everywhere | corvid-dc 1%, 5% and 12% slower; the mesh's busy phase 9 to 16% |
-| A woken guest runs as far as is safe, past the round's end | corvid-dc 3% slower |
-| Showing the clock without a fence; once a round, not twice; emptying the rings once a look | Each within 1.5% |
+| A woken guest runs as far as is safe, past the round's end | corvid-dc 3% slower, and 4% at full size |
+| Showing the clock without a fence; once a round, not twice; emptying the rings once a look | Each within 1.5%, at full size too |
+| Reading only the clocks that could set the horizon; stirring only for an event; pausing longer in a spin | Each within 1.5%, at full size |
 | Yielding the core while spinning | corvid-dc 4% slower. Only resting workers do it. |
 | A resting worker fetches every page of its next guest, or every line | The mesh within 2%. We had guessed that its timers ran from cold memory. |
+
+**Our turns misled us twice.** They were drawn from multiples of the golden ratio, and one of the draws kept time with Redis's
+timer. It showed a gain of 6% for resting only through gaps of four lookaheads, and of 10% for lengthening rounds only after
+a long silence. Then it showed 5% for the opposite of the latter. So the first gains nothing that we can measure, and the second about
+2.5%. Both stayed, as they keep heavy traffic on the simpler path. Take other figures under 5% as no difference.
+
+**corvid-dc's protocol has little left to give.** At full size its critical path is 43% programs, 31% their kernels, 13% ports,
+7% translating, pricing and records, and 5 to 7% keeping step. Reading clocks is a fifth of the workers' busy time, but nearly
+all of it is spent by those that are ahead. The path is 2.7 times the average worker's work, because requests come in lumps.
 
 ## What was not built
 | Design | Why not |
 | --- | --- |
-| `network.receive_delay` as lookahead | It is not sound. A packet takes a core as it arrives, which moves a running thread's clock reads and sends. As a new model it would gain 3% of corvid-dc and 1% of the stores. |
+| `network.receive_delay` as lookahead | A receiver may not use it: a packet takes a core as it arrives, which moves a running thread's clock reads. A sender could promise 1.8 µs more, for at most 3% of corvid-dc and 1% of the stores. |
 | A woken guest takes no packets for 50 µs | It is a new model, for the 5% that it gave corvid-dc. It cannot start a guest sooner, which is what the stores need. |
 | A guest takes no packets for a while *before* its timer | To halve the time that must be 1 ms, which is twenty round trips. |
 | Timers that fire together, within Linux's slack | The slack is 50 to 100 µs, and the mesh's timers are 400 µs apart. |

@@ -153,6 +153,28 @@ TEST(Idleness, IsSkippedAcrossHosts) {
   EXPECT_LT(cluster.messages(), 100 * outcome.packets());
 }
 
+TEST(Idleness, OfMostWorkersCostsThemNothing) {
+  constexpr int kEvents = 10'000;
+  Sketch sketch{{.duration = kEvents * 100us}};
+  for (const auto edge : sketch.fat_tree(4)) {
+    const Duration gap = sketch.scenario.guests.empty() ? Duration{100us} : 1000h;
+    scenario::Guest& guest = sketch.guest(edge);
+    chatter(guest, gap, 1h);
+    guest.processes[0].arguments.emplace_back("mute");
+  }
+  Plan plan = plan_for(sketch.scenario, 4, 1);
+  plan.shares_memory = true;
+  ASSERT_EQ(plan.workers.size(), 4);
+  TestCluster cluster(sketch.scenario, plan);
+  cluster.finish();
+  for (const WorkerSummary& worker : plan.workers) {
+    if (std::ranges::count(worker.guests, 0) == 0) {
+      // In shared memory these are its stops. Following the busy worker, it would have one or more for each event.
+      EXPECT_LT(cluster.host(worker.host).progress().messages_sent, kEvents / 10);
+    }
+  }
+}
+
 // The parameters are the hosts, and the gap between the busy guest's events.
 class StoppedIdleWorker : public ::testing::TestWithParam<std::tuple<uint32_t, Duration>> {};
 

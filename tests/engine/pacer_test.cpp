@@ -61,8 +61,8 @@ TEST_F(QuietWorkers, PromiseNothingOnceAPacketHasCome) {
   send(2, 1);
   rest(2, 7ms);
   EXPECT_EQ(horizon(0, 6ms), 20us);
-  rest(1, 30us);
-  EXPECT_EQ(horizon(0, 6ms), 50us);
+  rest(1, 300us);
+  EXPECT_EQ(horizon(0, 6ms), 320us);
   send(2, 0);
   EXPECT_EQ(horizon(0, 6ms), 40us);
 }
