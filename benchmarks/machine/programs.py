@@ -64,7 +64,8 @@ asyncio.run(main())'""",
     "Redis, 200,000 requests": REDIS + "redis-benchmark -s s -t set,get -r 1000000 -d 500; kill $!; wait",
     "RocksDB, 300,000 writes and reads": "db_bench --db=db --benchmarks=fillrandom,readrandom --num=300000",
     "nginx, 2 GB of files": """
-        echo "daemon off; pid p; events {} http { access_log off; sendfile on; client_body_temp_path .;
+        echo "daemon off; pid p; events {} http { access_log off; sendfile on;
+            $(echo {client_body,proxy,fastcgi,uwsgi,scgi}'_temp_path .;')
             server { listen unix:$PWD/s; root .; } }" > c; head -c 10M /dev/urandom > f
         /usr/sbin/nginx -p $PWD -c c -e e & until [ -S s ]; do sleep 0.1; done
         curl --unix-socket s 'http://a/f?[1-200]' > /dev/null; kill $!; wait""",
