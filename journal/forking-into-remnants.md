@@ -35,6 +35,10 @@ hashes of the two builds were equal.
 
 A host process also opened its pagemap for every count, which was 1.3 to 4.8% of the samples in these profiles. A worker now keeps 16 open.
 
+## Checks
+A program of drawn memory calls and forks ran as a guest for 60 seeds. Its hash held under every variation, and its output equalled 0.7.0's for 59.
+In the other, a `MADV_REMOVE` that failed had left pages open to stores, which only a real fork inherited. That older bug is mended.
+
 ## Costs and limits
 - Idle processes hold their pages, and keep a guest from borrowing buffers. So a guest keeps none until its third start, which spares
   a Redis that forks once for each replica, and loses them after 10,000 grants with no start.

@@ -367,6 +367,9 @@ Status AddressSpace::punch_hole(Range range) {
     if (!region.shared || !region.may_write) {
       return Errno{region.file ? EACCES : EINVAL};
     }
+  }
+  // Only the hole closes these again, so none may be opened for a call that fails.
+  for (const Region& region : regions_.overlapping(range)) {
     region.file->on_writable();
     store_watch_.open(region, region.range.within(range));
     expect_stores(region, region.range.within(range));
