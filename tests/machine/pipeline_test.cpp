@@ -97,5 +97,19 @@ TEST(Pipeline, OnlyABranchWithNoPatternIsMispredicted) {
   EXPECT_GT(cycles_of_branches([](uint64_t number) { return mix64(number) % 2 == 0; }), 5);
 }
 
+TEST(BranchModel, NewPathsCostNothingUntilTheyFindNoRoom) {
+  BranchModel model;
+  auto unpredicted_of = [&, address = uint64_t{0}](int branches) mutable {
+    int count = 0;
+    for (; branches > 0; --branches, address += 16) {
+      count += model.see(address, address + 2) != BranchModel::Verdict::kPredicted ? 1 : 0;
+    }
+    return count;
+  };
+  EXPECT_LT(unpredicted_of(200), 20);
+  unpredicted_of(20'000);
+  EXPECT_GT(unpredicted_of(200), 180);
+}
+
 }  // namespace
 }  // namespace simclock::machine

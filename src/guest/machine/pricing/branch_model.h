@@ -23,10 +23,14 @@ class BranchModel {
     const Guess by_path = guess(by_path_, address ^ mix64(path_), way);
     const Guess by_address = guess(by_address_, address, way);
     path_ = path_ << kBitsOfEachBranch ^ way >> (64 - kBitsOfEachBranch);
+    // That a path is new to the first samples does not make it new to the program.
+    if (by_path == Guess::kRoom) {
+      return Verdict::kPredicted;
+    }
     if (by_path != Guess::kNone) {
       return by_path == Guess::kRight ? Verdict::kPredicted : Verdict::kMispredicted;
     }
-    return by_address == Guess::kNone    ? Verdict::kUnfamiliar
+    return by_address <= Guess::kNone    ? Verdict::kUnfamiliar
            : by_address == Guess::kWrong ? Verdict::kDoubtful
                                          : Verdict::kPredicted;
   }
@@ -34,7 +38,8 @@ class BranchModel {
  private:
   static constexpr int kBitsOfEachBranch = 4;
 
-  enum class Guess : uint8_t { kNone, kRight, kWrong };
+  // The first two are no guess: the entry was empty, or another's.
+  enum class Guess : uint8_t { kRoom, kNone, kRight, kWrong };
   struct Entry {
     uint16_t tag = 0;
     uint8_t way = 0;
@@ -46,7 +51,10 @@ class BranchModel {
     const uint64_t hash = mix64(key);
     const auto tag = static_cast<uint16_t>(hash >> 48);
     Entry& entry = table[hash % kSize];
-    const Guess result = entry.tag != tag ? Guess::kNone : entry.way == way ? Guess::kRight : Guess::kWrong;
+    const Guess result = entry.tag == 0     ? Guess::kRoom
+                         : entry.tag != tag ? Guess::kNone
+                         : entry.way == way ? Guess::kRight
+                                            : Guess::kWrong;
     entry = {tag, result == Guess::kWrong && entry.is_sure ? entry.way : way, result == Guess::kRight};
     return result;
   }
