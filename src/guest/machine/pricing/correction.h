@@ -29,6 +29,7 @@ class Correction {
   Doubt add(const Sample& sample);
   // What the thread does next need not be the mixture that it did before.
   void forget_mixture();
+  [[nodiscard]] bool is_mean() const { return factor_ == mixture_.mean(); }
   void note_steady() { mixture_.note_steady(); }
   [[nodiscard]] bool is_of_mixture() const { return mixture_.is_evident(); }
 

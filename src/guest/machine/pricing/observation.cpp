@@ -102,8 +102,9 @@ void Observation::follow_dear_loops(uint64_t address) {
 }
 
 Work Observation::cost() const {
-  return (kInstructionsInASample - left_) * kCostOfAnInstruction +
-         static_cast<Work>(code_lines_.count()) * kCostOfALine;
+  // A young program has too few samples for their errors to cancel, so it gets them more cheaply.
+  const Work for_a_line = is_only_of_loop_ || program_.ease() > 1 ? kCostOfALine : kCostOfALine / 2;
+  return (kInstructionsInASample - left_) * kCostOfAnInstruction + static_cast<Work>(code_lines_.count()) * for_a_line;
 }
 
 DearLoops::Timing Observation::timing() const {

@@ -77,7 +77,7 @@ bool SampleSchedule::affords(Cause cause) const {
       return saved() >= 7 * kLeastCost + last_cost_;
     case Cause::kNewStretch:
       return saved() >= 11 * kLeastCost + program_.sample_cost;
-    case Cause::kStretchOfAMixture:
+    case Cause::kChangeInAMixture:
       break;
   }
   return saved() >= 47 * kLeastCost + program_.sample_cost;

@@ -18,7 +18,7 @@ class SampleSchedule {
     kGraveDoubt,
     kSlightDoubt,
     kNewStretch,
-    kStretchOfAMixture
+    kChangeInAMixture
   };
 
   // About 0.1 ms. A thread that computes less is not worth the models' memory.

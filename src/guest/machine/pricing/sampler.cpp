@@ -55,11 +55,11 @@ struct Sampler::Samples {
 
   // For a thread that has not just been sampled.
   [[nodiscard]] Cause cause_at(Change change) const {
-    return schedule.is_due()             ? Cause::kRegular
-           : change == Change::kLeftLoop ? Cause::kLeftLoop
-           : change != Change::kNone     ? Cause::kInLoop
-           : correction.is_of_mixture()  ? Cause::kStretchOfAMixture
-                                         : Cause::kNewStretch;
+    return schedule.is_due()                                                                 ? Cause::kRegular
+           : correction.is_of_mixture() && (correction.is_mean() || change == Change::kNone) ? Cause::kChangeInAMixture
+           : change == Change::kLeftLoop                                                     ? Cause::kLeftLoop
+           : change != Change::kNone                                                         ? Cause::kInLoop
+                                                                                             : Cause::kNewStretch;
   }
 
   ProgramSampling& program;
