@@ -64,6 +64,8 @@ In such short programs most of the last column is the first allowance, which eac
 - The predictor's model stayed cold for longer, and large programs came out 5 to 9% dearer. A path that finds an empty entry is now let off, as new data is.
 - Spot checks that grew rarer after 32 ms missed a whole walk of 45 ms. They now wait for 128.
 - One ration for all timings let an old cheap loop starve a new dear one. Charging more for each timing in a calm program left streams at half their price.
+- A large program's start spent its savings on slight doubts, so the loop after it kept a cold sample's factor, and 3 ms came out up to a quarter too dear. The reserves now grow with a sample's cost,
+  which took a third off that. The tables above are from just before this change.
 - Leaving loops of under 8 times to a mixture's mean gained nothing.
 - XXH3 with the instruction's size as its seed gave two short forms one key, so results depended on what a worker had translated. Comparing digests with the build before showed it.
 

@@ -52,7 +52,8 @@ bool SampleSchedule::take_long_wait() { return std::exchange(has_waited_, false)
 void SampleSchedule::aim(int32_t averaged) {
   is_heir_ &= averaged >= Correction::kSamplesOfANewLevel;
   const Work cost = program_.sample_cost;
-  const Work shortest = !is_heir_ && saved() >= 3 * last_cost_ ? 0 : 2 * cost;
+  const Work shortest =
+      !is_heir_ && saved() >= (averaged <= Correction::kSamplesOfANewLevel ? 3 : 8) * last_cost_ ? 0 : 2 * cost;
   const Work longest = std::max(saved() >= kAmpleSavings ? cost : 2 * cost, kLeastCost * program_.ease());
   // The first also have to warm the models.
   const int32_t doublings = program_.regular_samples < kSamplesToWarm ? averaged / 2 : averaged;
@@ -74,9 +75,9 @@ bool SampleSchedule::affords(Cause cause) const {
     case Cause::kGraveDoubt:
       return saved() >= 3 * kLeastCost + last_cost_;
     case Cause::kSlightDoubt:
-      return saved() >= 7 * kLeastCost + last_cost_;
+      return saved() >= 8 * last_cost_;
     case Cause::kNewStretch:
-      return saved() >= 11 * kLeastCost + program_.sample_cost;
+      return saved() >= 4 * kLeastCost + 8 * program_.sample_cost;
     case Cause::kChangeInAMixture:
       break;
   }
