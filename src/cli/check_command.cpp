@@ -164,6 +164,9 @@ void check(const ScenarioOptions& scenario_options, const ClusterOptions& host_o
     print_fewer_hosts(planner, request, plan.predicted_slowdown);
   }
   print_larger_windows(scenario, planner, request, plan.predicted_slowdown);
+  print_row("unknown", "what these programs really need: the figures above are for guests like a small Redis");
+  print_row("", "an etcd member takes ten times the memory, and computing can make a run ten times slower");
+  print_row("", "to find out, run a few of the guests, and scale up what usage.json says");
 }
 
 }  // namespace

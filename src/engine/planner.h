@@ -47,6 +47,7 @@ struct HostOffer {
   uint32_t disk = 0;              // Hosts with the same number share it.
   uint64_t disk_bytes = 0;        // Free for guests' files and fetched packs; 0 if that is not known.
   uint64_t disk_size_bytes = 0;
+  uint32_t busy_cores = 0;  // Of `cores`: those that other programs are using.
 };
 
 struct PlanRequest {
@@ -82,9 +83,10 @@ struct Plan {
   std::map<uint32_t, std::set<uint32_t>> neighbours;
   // The hosts are agents of one user on one machine, and all their workers keep step in one shared memory.
   bool shares_memory = false;
-  double fill = 0;  // Of the fullest memory or disk: the share of its room that the guests are reckoned to need.
+  double fill = 0;         // Of the fullest memory or disk: the share of its room that the guests are reckoned to need.
+  double hop_seconds = 0;  // What all of a packet's hops are expected to cost.
   SIMCLOCK_FIELDS(workers, lookahead_between_workers, lookahead_between_hosts, predicted_slowdown, details, neighbours,
-                  shares_memory, fill)
+                  shares_memory, fill, hop_seconds)
 };
 
 // Works out routes once; plans are then cheap enough to make again after a fault. `scenario` must outlive it.

@@ -108,5 +108,69 @@ TEST_F(BalancerTest, StaysIfNoPlanIsBetter) {
   EXPECT_FALSE(run(60s, 0.2));
 }
 
+// One host of four workers that never seem to wait, with a guest each. The run goes at real time.
+class WidthTest : public testing::Test {
+ protected:
+  WidthTest() {
+    engine::Plan plan{.lookahead_between_workers = 20us};
+    for (uint32_t worker = 0; worker < 4; ++worker) {
+      plan.workers.push_back({.guests = {worker}, .host_cores = 4});
+      heartbeat.progress.workers.push_back({.worker = worker});
+    }
+    wide = plan;
+    balancer.begin_epoch(plan);
+  }
+
+  // Each guest is seen running at `sightings` of every 20 looks.
+  std::optional<Measurements> run(Duration span, uint32_t sightings, Task hindrance = Task::kPrograms) {
+    heartbeat.hindrances.assign(20, {hindrance});
+    heartbeat.seen_running.clear();
+    for (uint32_t sighting = 0; sighting < 4 * sightings; ++sighting) {
+      heartbeat.seen_running.push_back(sighting % 4);
+    }
+    std::optional<Measurements> measured;
+    for (const WallTime end = now + span; now < end && !measured;) {
+      std::ranges::for_each(heartbeat.progress.workers, [](auto& worker) { worker.clock += 100ms; });
+      balancer.update(0, heartbeat, now += 100ms);
+      measured = balancer.review(now, [this](const Measurements& so) {
+        const engine::Plan one{.workers = {{.guests = {0, 1, 2, 3}}}, .predicted_slowdown = 4 * so.guest_load[0]};
+        const engine::Plan two{.workers = {{0, {0, 1}, 0, 4}, {0, {2, 3}, 0, 4}},
+                               .predicted_slowdown = 2 * so.guest_load[0]};
+        return so.wants_one_core ? one : so.quiet_cores.at(0) < 4 ? two : wide;
+      });
+    }
+    return measured;
+  }
+
+  engine::Plan wide;
+  Balancer balancer;
+  Heartbeat heartbeat{.cores = CoreCount{.own = 4}};
+  WallTime now;
+};
+
+TEST_F(WidthTest, GoesToOneCoreIfAllTogetherDoLessThanOneCould) {
+  EXPECT_FALSE(run(60s, 6));
+  EXPECT_TRUE(run(3s, 3).value_or(Measurements{}).wants_one_core);
+}
+
+TEST_F(WidthTest, TakesBackAWideStartWithinASecondOrSo) { EXPECT_TRUE(run(1200ms, 2)); }
+
+TEST_F(WidthTest, DoesNotBlameTheWorkersForWaitingOnTheCoordinator) { EXPECT_FALSE(run(60s, 2, Task::kCoordinator)); }
+
+TEST_F(WidthTest, StaysWideIfBurstsWinBackWhatLullsLose) {
+  heartbeat.usage.memory_bytes = 1'000'000'000;
+  for (int spell = 0; spell < 20; ++spell) {
+    EXPECT_FALSE(run(3s, 3));
+    EXPECT_FALSE(run(2s, 15));
+  }
+}
+
+TEST_F(WidthTest, LeavesTheCoresThatStrangersHaveTaken) {
+  EXPECT_FALSE(run(10s, 6));
+  heartbeat.cores = {.own = 2};
+  const Measurements found = run(3s, 6).value_or(Measurements{.wants_one_core = true});
+  EXPECT_FALSE(found.wants_one_core);
+}
+
 }  // namespace
 }  // namespace simclock::cluster

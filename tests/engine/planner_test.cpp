@@ -65,6 +65,24 @@ TEST(Planner, KeepsPodsWholeHoweverLargeTheWindow) {
   EXPECT_GE(Planner(sketch.scenario).plan(hosts(1, 6)).lookahead_between_workers, 24us);
 }
 
+TEST(Planner, StartsWideOnQuietCoresAndThenGoesByTheLoad) {
+  Sketch sketch;
+  for (const auto edge : sketch.fat_tree(8)) {
+    sketch.guest(edge);
+  }
+  const Planner planner(sketch.scenario);
+  PlanRequest request = hosts(1, 32);
+  EXPECT_EQ(planner.plan(request).workers.size(), 8);
+  request.hosts[0].busy_cores = 28;
+  EXPECT_EQ(planner.plan(request).workers.size(), 4);
+  request.guest_load.assign(sketch.scenario.guests.size(), 0.001);
+  EXPECT_EQ(planner.plan(request).workers.size(), 1);
+  request.guest_load.assign(sketch.scenario.guests.size(), 1);
+  EXPECT_EQ(planner.plan(request).workers.size(), 4);
+  request.hosts[0].busy_cores = 32;
+  EXPECT_EQ(planner.plan(request).workers.size(), 1);
+}
+
 TEST(Planner, CutsAtTheLongLinks) {
   const Sketch sketch = metro(4, 3);
   const Plan plan = Planner(sketch.scenario).plan(hosts(4, 4));

@@ -1,12 +1,21 @@
 #include "cluster/coordinator/balancer.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
+
+#include "engine/plan/cost_model.h"
 
 namespace simclock::cluster {
 namespace {
 
 constexpr Duration kReviewEvery = 1s;
+// A wide start may be a mistake, and the runs for which it is are mostly short.
+constexpr Duration kReviewAtFirstEvery = 250ms;
+constexpr uint32_t kEarlyReviews = 8;
+constexpr double kLeastSecondsToMoveWithinAHost = 0.2;
+// Of the slowdown. What fewer cores seem to gain counts only beyond this.
+constexpr double kDoubt = 0.05;
 // A smaller gain is within what the measurements can be wrong by.
 constexpr double kLeastGain = 0.25;
 constexpr double kLeastSecondsToMove = 3;
@@ -39,7 +48,8 @@ double bottleneck_of(const std::vector<engine::WorkerSummary>& workers, const Lo
 void Balancer::begin_epoch(const engine::Plan& plan) {
   meter_.begin_epoch(plan);
   workers_ = plan.workers;
-  seconds_lost_ = 0;
+  is_tight_ = engine::cost::is_tight(plan.lookahead_between_workers);
+  seconds_lost_ = seconds_lost_to_width_ = seconds_translating_ = 0;
   has_asked_ = false;
 }
 
@@ -60,13 +70,40 @@ double Balancer::gain_from(const engine::Plan& plan, const LoadMeter::Reading& r
   return std::min(relief * waits_too, reading.slowdown - plan.predicted_slowdown);
 }
 
-double Balancer::seconds_to_move() const {
+double Balancer::seconds_to_move(double least) const {
   // Each move makes the next harder to justify, in case the measurements mislead.
-  return (kLeastSecondsToMove + static_cast<double>(meter_.most_bytes()) / kMovedBytesPerSecond) * (1 + moves_);
+  return (least + static_cast<double>(meter_.most_bytes()) / kMovedBytesPerSecond) * (1 + moves_);
+}
+
+// Spells in which the workers do share the work count against those in which they do not.
+std::optional<Measurements> Balancer::weigh_fewer_cores(const LoadMeter::Reading& reading, const Sketch& sketch) {
+  const auto cores_of = [](const std::vector<engine::WorkerSummary>& workers) {
+    return std::min<size_t>(workers.size(), workers.front().host_cores);
+  };
+  Measurements fewer = reading.measured;
+  const double slowdown = reading.slowdown * (1 - reading.outside_workers) * (1 - kDoubt);
+  const double on_one_core = std::reduce(fewer.guest_load.begin(), fewer.guest_load.end());
+  const bool is_crowded =
+      is_tight_ && !fewer.quiet_cores.empty() && fewer.quiet_cores.begin()->second < cores_of(workers_);
+  fewer.wants_one_core = !is_crowded;
+  double gain = slowdown - on_one_core;
+  if (is_crowded || gain > 0) {
+    const engine::Plan plan = sketch(fewer);
+    const bool is_narrower = plan.workers.front().host == plan.workers.back().host &&
+                             cores_of(plan.workers) < cores_of(workers_) && plan.fill <= engine::kFullHost;
+    gain = is_narrower ? slowdown - plan.predicted_slowdown : -slowdown;
+  }
+  seconds_translating_ += reading.translating * reading.slowdown * reading.simulated;
+  seconds_lost_to_width_ = std::max(seconds_lost_to_width_ + gain * reading.simulated, 0.0);
+  return seconds_lost_to_width_ < seconds_to_move(kLeastSecondsToMoveWithinAHost + seconds_translating_)
+             ? std::nullopt
+             : std::optional(std::move(fewer));
 }
 
 std::optional<Measurements> Balancer::review(WallTime now, const Sketch& sketch) {
-  if (has_asked_ || now < reviewed_at_ + kReviewEvery) {
+  if (has_asked_ ||
+      now < reviewed_at_ +
+                (meter_.is_split_on_one_host() && readings_ < kEarlyReviews ? kReviewAtFirstEvery : kReviewEvery)) {
     return std::nullopt;
   }
   reviewed_at_ = now;
@@ -74,6 +111,7 @@ std::optional<Measurements> Balancer::review(WallTime now, const Sketch& sketch)
   if (!reading) {
     return std::nullopt;
   }
+  ++readings_;
   // The model may have been wrong about the last move, and then the way back is known to be better.
   const double regret = before_move_ ? reading->slowdown - before_move_->slowdown : 0;
   const bool going_back = regret > kLeastGain * reading->slowdown;
@@ -82,7 +120,9 @@ std::optional<Measurements> Balancer::review(WallTime now, const Sketch& sketch)
     before_move_.reset();
   }
   seconds_lost_ = gain > kLeastGain * reading->slowdown ? seconds_lost_ + gain * reading->simulated : 0;
-  if (seconds_lost_ < seconds_to_move()) {
+  const std::optional<Measurements> fewer =
+      !going_back && meter_.is_split_on_one_host() ? weigh_fewer_cores(*reading, sketch) : std::nullopt;
+  if (!fewer && seconds_lost_ < seconds_to_move(kLeastSecondsToMove)) {
     return std::nullopt;
   }
   has_asked_ = true;
@@ -91,7 +131,7 @@ std::optional<Measurements> Balancer::review(WallTime now, const Sketch& sketch)
     in_force_ = std::move(before_move_->planned_by);
     before_move_.reset();
   } else {
-    before_move_ = {std::exchange(in_force_, reading->measured), reading->slowdown};
+    before_move_ = {std::exchange(in_force_, fewer.value_or(reading->measured)), reading->slowdown};
   }
   return in_force_;
 }

@@ -28,7 +28,8 @@ class Balancer {
   };
 
   [[nodiscard]] double gain_from(const engine::Plan& plan, const LoadMeter::Reading& reading) const;
-  [[nodiscard]] double seconds_to_move() const;
+  [[nodiscard]] double seconds_to_move(double least) const;
+  std::optional<Measurements> weigh_fewer_cores(const LoadMeter::Reading& reading, const Sketch& sketch);
 
   LoadMeter meter_;
   std::vector<engine::WorkerSummary> workers_;
@@ -36,7 +37,11 @@ class Balancer {
   std::optional<BeforeMove> before_move_;  // Until the move has been seen to do no harm.
   WallTime reviewed_at_;
   double seconds_lost_ = 0;
+  double seconds_lost_to_width_ = 0;
+  double seconds_translating_ = 0;  // New workers would have to do that again.
+  bool is_tight_ = false;
   bool has_asked_ = false;
+  uint32_t readings_ = 0;
   uint32_t moves_ = 0;
 };
 

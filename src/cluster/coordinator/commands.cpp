@@ -68,7 +68,7 @@ Summary start_in(ResultsFolder& folder, const Invocation& invocation, const std:
                  const scenario::Scenario& scenario, const RunSettings& settings, uint32_t local_hosts) {
   Site site(invocation.cluster_file, folder.path(), local_hosts, id);
   PlanSource plan_source(scenario, settings);
-  plan_source.start_planner();
+  plan_source.start_planner(site.address_book().is_local);
   auto [setup, contacts] = site.survey_for_new_run(scenario, settings);
   invocation.approve(setup);
   const fs::path& cluster_file = invocation.cluster_file;
@@ -193,7 +193,7 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
   }
   PlanSource plan_source(setup.setup.scenario, setup.setup.settings);
   plan_source.note_roles(site.roles_in(setup.setup));
-  plan_source.start_planner();
+  plan_source.start_planner(site.address_book().is_local);
   beginning.contacts.resize(surveyed.size());
   in_parallel(surveyed.size(), surveyed.size(), [&](size_t host, size_t) {
     beginning.contacts[host] = surveyed[host].channel ? inquire(site.address_book(), host, setup.fingerprinted_files())

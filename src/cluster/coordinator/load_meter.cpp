@@ -23,6 +23,8 @@ double speed_between(const WorkerUsage& before, const WorkerUsage& after, double
 
 void LoadMeter::begin_epoch(const engine::Plan& plan) {
   workers_ = plan.workers;
+  hop_seconds_ = plan.hop_seconds;
+  is_split_on_one_host_ = workers_.size() > 1 && workers_.front().host == workers_.back().host;
   sightings_.clear();
   for (const engine::WorkerSummary& worker : workers_) {
     sightings_.resize(sightings_.size() + worker.guests.size());
@@ -42,6 +44,10 @@ void LoadMeter::update(HostId host, const Heartbeat& heartbeat, WallTime now) {
   for (const GuestId guest : heartbeat.seen_running) {
     ++sightings_.at(guest);
   }
+  for (const Hindrance& hindrance : heartbeat.hindrances) {
+    ++hindrances_[hindrance.task];
+    ++looks_;
+  }
 }
 
 std::optional<LoadMeter::Reading> LoadMeter::take_reading() {
@@ -53,6 +59,11 @@ std::optional<LoadMeter::Reading> LoadMeter::take_reading() {
       read_loads(host, *reading);
     }
     reading->measured.speed = speed_;
+    read_hindrances(*reading);
+    const auto& [host, sample] = *last_.begin();
+    if (const auto& cores = sample.heartbeat.cores; cores && last_.size() == 1) {
+      reading->measured.quiet_cores[host] = cores->own + cores->idle;
+    }
   }
   start_reading();
   return reading;
@@ -61,6 +72,8 @@ std::optional<LoadMeter::Reading> LoadMeter::take_reading() {
 void LoadMeter::start_reading() {
   first_ = last_;
   std::ranges::fill(sightings_, 0);
+  hindrances_.clear();
+  looks_ = 0;
 }
 
 uint64_t LoadMeter::most_bytes() const {
@@ -93,6 +106,29 @@ void LoadMeter::read_speed(HostId host, Reading& reading) {
   }
 }
 
+void LoadMeter::read_hindrances(Reading& reading) const {
+  for (const auto& [task, count] : hindrances_) {
+    const double share = static_cast<double>(count) / looks_;
+    reading.translating += task == Task::kTranslating ? share : 0;
+    reading.outside_workers += task == Task::kCheckpoints || task > Task::kKeepingStep ? share : 0;
+  }
+}
+
+// A worker also counts as busy in its empty rounds, which a lone one would not have.
+double LoadMeter::most_work(const engine::WorkerProgress& before, const engine::WorkerProgress& after,
+                            double wall) const {
+  constexpr double kSecondsToRecordAPacket = 0.5e-6;
+  if (!is_split_on_one_host_ || looks_ == 0) {
+    return in_seconds(kForever);
+  }
+  double sightings = 0;
+  for (const GuestId guest : workers_.at(before.worker).guests) {
+    sightings += sightings_[guest];
+  }
+  return wall * sightings / looks_ +
+         static_cast<double>(after.packets_sent - before.packets_sent) * (hop_seconds_ + kSecondsToRecordAPacket);
+}
+
 void LoadMeter::read_loads(HostId host, Reading& reading) const {
   const Heartbeat& before = first_.at(host).heartbeat;
   const Heartbeat& after = last_.at(host).heartbeat;
@@ -114,7 +150,9 @@ void LoadMeter::read_loads(HostId host, Reading& reading) const {
   const double work_in_a_busy_second = all_busy > 0 ? std::max(speed_.at(host), computing / all_busy) : 0;
   for (size_t index = 0; index < before.progress.workers.size(); ++index) {
     const double simulated = change_in(index, &engine::WorkerProgress::clock);
-    share_among_guests(before.progress.workers[index].worker, busy(index) * work_in_a_busy_second / simulated, reading);
+    const double most = most_work(before.progress.workers[index], after.progress.workers[index], wall);
+    const double work = std::min(busy(index) * work_in_a_busy_second, most * std::min(work_in_a_busy_second, 1.0));
+    share_among_guests(before.progress.workers[index].worker, work / simulated, reading);
     reading.slowdown = std::max(reading.slowdown, wall / simulated);
     reading.simulated = std::min(reading.simulated, simulated);
   }

@@ -12,6 +12,8 @@ namespace simclock::cluster {
 struct Measurements {
   std::vector<double> guest_load;  // Core-seconds for each simulated second, on an undisturbed core.
   std::map<HostId, double> speed;  // The share of a core that a host's worker got when it wanted one. 1 if absent.
+  std::map<HostId, uint32_t> quiet_cores;  // That no stranger uses, of a host that has all the guests.
+  bool wants_one_core = false;             // Keeping step has cost more than sharing the work has gained.
 };
 
 // Works out from heartbeats how fast each host is, and how much each guest asks of it. No I/O.
@@ -22,6 +24,9 @@ class LoadMeter {
     double simulated = 0;  // Seconds.
     double slowdown = 0;
     std::map<HostId, double> absence;  // The share of the time for which a host stood still, if that was much.
+    // Shares of the time for which the run was held back by these.
+    double outside_workers = 0;
+    double translating = 0;
   };
 
   void begin_epoch(const engine::Plan& plan);
@@ -33,6 +38,7 @@ class LoadMeter {
   void start_reading();
   // The memory of the fullest host's workers.
   [[nodiscard]] uint64_t most_bytes() const;
+  [[nodiscard]] bool is_split_on_one_host() const { return is_split_on_one_host_; }
 
  private:
   struct Sample {
@@ -42,6 +48,9 @@ class LoadMeter {
 
   [[nodiscard]] bool has_every_clock_moved() const;
   void read_speed(HostId host, Reading& reading);
+  void read_hindrances(Reading& reading) const;
+  [[nodiscard]] double most_work(const engine::WorkerProgress& before, const engine::WorkerProgress& after,
+                                 double wall) const;
   void read_loads(HostId host, Reading& reading) const;
   void share_among_guests(uint32_t worker, double load, Reading& reading) const;
 
@@ -49,8 +58,12 @@ class LoadMeter {
   std::map<HostId, Instant> began_at_;
   std::map<HostId, Sample> first_;
   std::map<HostId, Sample> last_;
-  std::vector<uint32_t> sightings_;  // By guest, since `first_`.
-  std::map<HostId, double> speed_;   // A host that has no guests now keeps the speed that it last showed.
+  std::vector<uint32_t> sightings_;      // By guest, since `first_`.
+  std::map<Task, uint32_t> hindrances_;  // Likewise.
+  uint32_t looks_ = 0;
+  double hop_seconds_ = 0;
+  bool is_split_on_one_host_ = false;
+  std::map<HostId, double> speed_;  // A host that has no guests now keeps the speed that it last showed.
 };
 
 }  // namespace simclock::cluster

@@ -6,7 +6,10 @@
 
 #include "base/compression.h"
 #include "base/error.h"
+#include "cluster/agent/idle_cores.h"
+#include "cluster/agent/machine.h"
 #include "cluster/coordinator/room_request.h"
+#include "engine/plan/cost_model.h"
 #include "engine/plan/room.h"
 #include "scenario/units.h"
 
@@ -16,10 +19,19 @@ namespace {
 // No program runs in less, so a run that is refused for this could not have worked.
 constexpr uint64_t kLeastBytesPerGuest = 500'000;
 
-void apply(const Measurements& measured, engine::PlanRequest& request) {
+void apply(const Measurements& measured, uint32_t core_limit, uint32_t busy_at_first, engine::PlanRequest& request) {
   request.guest_load = measured.guest_load;
   for (const auto& [host, speed] : measured.speed) {
     request.hosts[host].speed = speed;
+  }
+  for (engine::HostOffer& offer : request.hosts) {
+    offer.core_limit = measured.wants_one_core ? 1 : core_limit;
+    offer.busy_cores = measured.guest_load.empty() ? busy_at_first : 0;
+    for (const auto& [host, quiet] : measured.quiet_cores) {
+      if (request.hosts[host].machine == offer.machine) {
+        offer.busy_cores = offer.cores - std::min(quiet, offer.cores);
+      }
+    }
   }
 }
 
@@ -45,7 +57,12 @@ void check_memory(const scenario::Scenario& scenario, const std::map<uint32_t, u
 
 }  // namespace
 
-void PlanSource::start_planner() {
+void PlanSource::start_planner(bool hosts_are_local) {
+  // Before its own threads make the cores look busy.
+  if (hosts_are_local && scenario_.guests.size() >= engine::cost::kGuestsWorthAWideStart && settings_.core_limit != 1 &&
+      allowed_cpus().size() > 1) {
+    busy_at_first_ = count_busy_cores();
+  }
   planner_ = std::async(std::launch::async, [this] { return std::make_shared<const engine::Planner>(scenario_); });
 }
 
@@ -87,7 +104,7 @@ engine::PlanRequest PlanSource::request(const Hosts& members) const {
   if (!round_trips_.empty()) {
     request.host_round_trip = std::max(request.host_round_trip, round_trips_[round_trips_.size() / 2]);
   }
-  apply(measured_, request);
+  apply(measured_, settings_.core_limit, busy_at_first_, request);
   for (const auto& [host, cores] : taken_) {
     leave_to_others(request.hosts[host], cores);
   }
@@ -161,7 +178,7 @@ engine::Plan PlanSource::plan(const Situation& situation) {
 
 engine::Plan PlanSource::sketch(const Situation& situation, const std::optional<Measurements>& measured) const {
   engine::PlanRequest what_if = request(situation);
-  apply(measured.value_or(measured_), what_if);
+  apply(measured.value_or(measured_), settings_.core_limit, busy_at_first_, what_if);
   return planner_.get()->sketch(what_if);
 }
 

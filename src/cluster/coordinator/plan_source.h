@@ -36,7 +36,7 @@ class PlanSource {
                settings_.spares.empty() ? 0 : settings_.spares.front()} {}
 
   // Starts to work out routes in the background. It must be called before a plan is asked for.
-  void start_planner();
+  void start_planner(bool hosts_are_local);
 
   // From now on, plans keep clear of other runs on these hosts, and book the cores that they use.
   void share_hosts(const AddressBook& address_book) { booker_.emplace(address_book); }
@@ -73,6 +73,7 @@ class PlanSource {
   std::map<uint32_t, uint64_t> memory_;      // The most that each machine has had free, since our own guests take some.
   std::map<uint32_t, Duration> core_times_;  // The first of each machine, for the same reason.
   std::vector<Duration> round_trips_;        // In order.
+  uint32_t busy_at_first_ = 0;               // Cores of this machine.
   Measurements measured_;
   std::optional<Booker> booker_;
   std::map<HostId, uint32_t> booked_;  // Cores that this run has.

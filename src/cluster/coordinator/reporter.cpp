@@ -121,7 +121,7 @@ void Reporter::on_new_id(const std::string& run) {
   folder_.write(summary_);
 }
 
-void Reporter::on_move() { observer_.on_news("the load is uneven, so guests are being moved"); }
+void Reporter::on_move() { observer_.on_news("another plan promises to be faster, so guests are being moved"); }
 
 void Reporter::on_plan(const Hosts& members, const engine::Plan& plan) {
   // Scripts wait for hosts.json, and then read the run's id from the summary.

@@ -36,9 +36,10 @@ void Crew::add_worker(double load) {
 }
 
 double on_one_host(const Crew& crew, Coupling workers) {
-  const double threads_a_core = static_cast<double>(crew.workers + (crew.relay_load > 0 ? 1 : 0)) / crew.cores;
+  const uint32_t cores = is_tight(workers.lookahead) ? crew.quiet_cores : crew.cores;
+  const double threads_a_core = static_cast<double>(crew.workers + (crew.relay_load > 0 ? 1 : 0)) / cores;
   const bool crowded = threads_a_core > 1 && crew.workers > 1;
-  const double even_share = (crew.total + crew.relay_load) / crew.cores * (crowded ? kCrowdingFactor : 1);
+  const double even_share = (crew.total + crew.relay_load) / cores * (crowded ? kCrowdingFactor : 1);
   const double work = std::max({crew.busiest, crew.relay_load, even_share});
   if (crew.workers <= 1) {
     return work;

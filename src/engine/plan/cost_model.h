@@ -14,6 +14,9 @@ namespace simclock::engine::cost {
 inline constexpr double kAssumedPacketsOfAGuest = 1750;
 inline constexpr uint64_t kAssumedGuestBytes = 12'000'000;
 
+// Fewer start on as many workers as that load is worth, which is one unless they are far apart.
+inline constexpr size_t kGuestsWorthAWideStart = 16;
+
 // What a packet costs: the guest that it wakes; a port where ways meet, and one that it only passes through; and the
 // two relays, if it goes between hosts.
 inline constexpr double kWakeUpSeconds = 12e-6;
@@ -36,6 +39,8 @@ constexpr bool is_tight(Duration lookahead) { return lookahead < 100us; }
 // One host's workers.
 struct Crew {
   uint32_t cores = 1;
+  // That workers can have to themselves. A tight cut needs those, since a stranger's time slice is many lookaheads.
+  uint32_t quiet_cores = cores;
   double relay_load = 0;
   size_t workers = 0;
   double busiest = 0;

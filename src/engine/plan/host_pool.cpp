@@ -10,6 +10,8 @@ namespace simclock::engine {
 namespace {
 
 constexpr double kSpeedOfAStraggler = 0.5;
+// For agents, and for a stranger that comes later.
+constexpr uint32_t kCoresForEachSpare = 16;
 
 uint64_t memory_of(const std::vector<ChosenHost>& hosts) {
   uint64_t total = 0;
@@ -105,7 +107,10 @@ HostSelection HostPool::best(size_t count) const {
         std::max(offer.core_limit > 0 ? std::min(offer.core_limit, offer.cores) : offer.cores / ways, 1U);
     const double share_of_a_core = static_cast<double>(offer.cores) / (ways * cores);
     const double speed = share_of_a_core < 1 ? std::min(offer.speed, share_of_a_core) : offer.speed;
-    hosts.push_back({host, cores, speed, offer.memory_bytes / ways});
+    const uint32_t spare = std::clamp(offer.busy_cores, offer.cores / kCoresForEachSpare, offer.cores);
+    const uint32_t quiet =
+        offer.busy_cores == 0 && ways > 1 ? cores : std::clamp((offer.cores - spare) / ways, 1U, cores);
+    hosts.push_back({host, cores, speed, offer.memory_bytes / ways, quiet});
   }
   return {std::move(hosts), sites_.round_trip_among(chosen)};
 }

@@ -14,6 +14,7 @@ struct ChosenHost {
   uint32_t cores = 1;
   double speed = 1;
   uint64_t memory_bytes = 0;
+  uint32_t quiet_cores = 1;  // As for cost::Crew.
 };
 
 struct HostSelection {

@@ -308,10 +308,18 @@ class GuestPlacer {
   }
 
   void add_share(GuestPlacement::Share share, Row row, Duration window, GuestPlacement& placement) const {
-    const std::vector<Row> worker_rows = split_among_workers(row, share.crew());
+    const bool is_first_guess_for_one_host = request_.guest_load.empty() && row.size() == order_.guests.size();
+    std::vector<Row> worker_rows = split_among_workers(row, share.crew());
     placement.slowdown =
         std::max(placement.slowdown, slowdown_of(worker_rows, share.crew(), window) / share.host.speed);
-    placement.worker_gap = std::min(placement.worker_gap, coupling_of(worker_rows).lookahead);
+    if (is_first_guess_for_one_host) {
+      worker_rows = widened(std::move(worker_rows), row, share.crew());
+    }
+    const Duration gap = coupling_of(worker_rows).lookahead;
+    if (cost::is_tight(gap) && worker_rows.size() > share.host.quiet_cores) {
+      share.host.cores = share.host.quiet_cores;
+    }
+    placement.worker_gap = std::min(placement.worker_gap, gap);
     share.first_worker = placement.workers.size();
     for (const Row worker_row : worker_rows) {
       auto& worker =

@@ -17,7 +17,9 @@ struct GuestPlacement {
     uint32_t end_worker = 0;
 
     // With no workers yet.
-    [[nodiscard]] cost::Crew crew() const { return {.cores = host.cores, .relay_load = relay_load}; }
+    [[nodiscard]] cost::Crew crew() const {
+      return {.cores = host.cores, .quiet_cores = host.quiet_cores, .relay_load = relay_load};
+    }
   };
 
   std::vector<WorkerSummary> workers;

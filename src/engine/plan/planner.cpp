@@ -113,6 +113,7 @@ Plan Planner::plan(const PlanRequest& request) const {
     }
   }
   Plan plan = summary_of(*best, cuts);
+  plan.hop_seconds = traffic.hop_seconds();
   for (WorkerSummary& worker : plan.workers) {
     for (const GuestId guest : request.guest_sizes.empty() ? std::vector<GuestId>{} : worker.guests) {
       worker.sizes.push_back(request.guest_sizes.at(guest));

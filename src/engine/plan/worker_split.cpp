@@ -23,8 +23,9 @@ double rating_of(const std::vector<Row>& workers, const cost::Crew& host) {
 }
 
 // Fewer than the cores wait for each other less, and leave one for the relay.
-std::set<size_t> worker_counts(uint32_t cores) {
-  std::set<size_t> counts = {cores, std::max(cores - 1, 1U)};
+std::set<size_t> worker_counts(const cost::Crew& host) {
+  const uint32_t cores = host.cores;
+  std::set<size_t> counts = {cores, host.quiet_cores, std::max(cores - 1, 1U)};
   for (size_t count = 2; count < cores; count *= 2) {
     counts.insert(count);
   }
@@ -53,7 +54,7 @@ std::vector<Row> split_among_workers(Row row, const cost::Crew& host) {
     if (!std::ranges::all_of(groups, fits_in_a_worker)) {
       continue;
     }
-    for (const size_t count : worker_counts(host.cores)) {
+    for (const size_t count : worker_counts(host)) {
       consider(pack(groups, count));
     }
     // Where the groups do not divide evenly among the cores, the host's scheduler can even them out.
@@ -65,6 +66,24 @@ std::vector<Row> split_among_workers(Row row, const cost::Crew& host) {
     }
   }
   return best;
+}
+
+std::vector<Row> widened(std::vector<Row> workers, Row row, const cost::Crew& host) {
+  // Few of a store's guests compute in the same microseconds, so more gain next to nothing.
+  constexpr size_t kWidest = 16;
+  // Finer cuts than these have less lookahead.
+  constexpr size_t kEnoughGroups = 8;
+  const size_t wanted = std::min({kWidest, row.size() / 2, size_t{host.quiet_cores}});
+  if (row.size() < cost::kGuestsWorthAWideStart || workers.size() >= wanted) {
+    return workers;
+  }
+  for (const auto& groups : groupings(row)) {
+    if (groups.size() >= std::min(wanted, kEnoughGroups) && std::ranges::all_of(groups, fits_in_a_worker)) {
+      const std::vector<Row> wide = pack(groups, wanted);
+      return wide.size() > workers.size() ? wide : workers;
+    }
+  }
+  return workers;
 }
 
 }  // namespace simclock::engine
