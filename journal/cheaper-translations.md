@@ -46,11 +46,11 @@ In a loop of small functions, a native call and return took 1.2 ns with the func
 
 ## Where that leaves it
 
-With the same release's cheaper sampling, against native code:
+With the same release's cheaper sampling, against native code, as medians of three or four runs and with their range:
 
 | | C | Go | Python | Java | A JVM's start |
 | --- | --- | --- | --- | --- | --- |
-| 0.6.0 | 2.8 | 2.8 | 3.5 | 2.9 | 3.5 |
-| Now | 1.9 | 1.8 | 2.2 | 2.0 | 2.5 |
+| 0.6.0 | 2.7 | 2.9 | 3.2 | 3.1 | About 3.6, from one pair with this build |
+| Now | 1.60 (1.46 to 2.06) | 1.57 (1.46 to 1.73) | 1.93 (1.77 to 2.01) | 1.90 (1.63 to 2.10) | 2.5, in two runs |
 
-Each program took 1.4 to 1.7 s natively, so starting counts. Our own instructions have about half of the samples in these programs' translations, and a quarter to two fifths in Redis, etcd and PostgreSQL.
+Each program took 1 to 2 s natively, so starting counts. Our own instructions have about half of the samples in these programs' translations, and a quarter to two fifths in Redis, etcd and PostgreSQL.
