@@ -1,7 +1,6 @@
 #include "base/buffer_page.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/buffer.h"
 #include "base/huge_pages.h"
@@ -28,8 +27,16 @@ struct Stock {
   uint32_t in_use = 0;
   uint32_t peak = 0;  // Since it last shrank.
 
+  bool grow() {
+    constexpr uint32_t kStep = 1024;
+    const size_t bytes = size_t{capacity + kStep} * BufferPage::kBytes;
+    const bool grows = memory != nullptr && bytes <= memory->bytes().size() && memory->make_usable(bytes);
+    capacity += grows ? kStep : 0;
+    return grows;
+  }
+
   uint32_t take(BufferPage& borrower) {
-    if (spare == kNoPage && top >= capacity) {
+    if (spare == kNoPage && top >= capacity && !grow()) {
       return kNoPage;
     }
     const uint32_t page = spare != kNoPage ? std::exchange(spare, accounts[spare].next_spare) : top++;
@@ -124,11 +131,10 @@ void PagePool::restore(ByteSource& image) {
 size_t PagePool::pages_in_use() { return stock.in_use; }
 
 void PagePool::prepare() {
-  static const HugePages memory(size_t{BufferPage::kMostInPool} * BufferPage::kBytes);
-  static std::array<Account, BufferPage::kMostInPool> accounts;
+  static const HugePages memory(size_t{BufferPage::kMostInPool} * BufferPage::kBytes, 0);
+  static const HugePages accounts(BufferPage::kMostInPool * sizeof(Account));
   stock.memory = &memory;
-  stock.accounts = accounts.data();
-  stock.capacity = accounts.size();
+  stock.accounts = reinterpret_cast<Account*>(accounts.bytes().data());
   BufferPage::pool_start_ = memory.bytes().data();
 }
 
@@ -151,7 +157,7 @@ void PagePool::shrink() {
   }
   const auto is_spare = [](uint32_t page) { return stock.accounts[page].users == 0; };
   for (uint32_t first = kInAHugePage; first < stock.top; first += kInAHugePage) {
-    if (std::ranges::all_of(std::views::iota(first, first + kInAHugePage), is_spare)) {
+    if (std::ranges::count(std::span(stock.accounts + first, kInAHugePage), 0U, &Account::users) == kInAHugePage) {
       stock.memory->discard_page_at(size_t{first} * BufferPage::kBytes);
     }
   }

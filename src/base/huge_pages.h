@@ -13,12 +13,15 @@ class HugePages {
  public:
   static constexpr size_t kPageBytes = 2 << 20;
 
-  explicit HugePages(size_t size);
+  explicit HugePages(size_t size) : HugePages(size, size) {}
+  // Only its usable start counts against the host's limits.
+  HugePages(size_t size, size_t usable);
   HugePages(const HugePages&) = delete;
   HugePages& operator=(const HugePages&) = delete;
   ~HugePages();
 
   [[nodiscard]] MutableByteView bytes() const { return bytes_; }
+  [[nodiscard]] bool make_usable(size_t size) const;
   // Gives back the whole pages after the first `kept` bytes.
   void discard_beyond(size_t kept) const;
   void discard_page_at(size_t offset) const;

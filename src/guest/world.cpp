@@ -35,11 +35,6 @@ World::World(scenario::Scenario scenario, Folders folders, std::vector<GuestId> 
 
 std::string World::scratch_folder_of(GuestId guest) const { return scratch_folder_in(folders_.scratch, guest); }
 
-std::optional<GuestId> World::find(Ipv4Address address) const {
-  const GuestId offset = address.value - first_address_;
-  return offset < consecutive_ ? offset : names_.find(address);
-}
-
 bool World::traces_calls_of(GuestId guest) const { return std::ranges::count(traced_guests_, guest) > 0; }
 
 void set_world(const World& world) { the_world = &world; }

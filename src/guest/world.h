@@ -31,7 +31,10 @@ class World {
   [[nodiscard]] std::string scratch_folder_of(GuestId guest) const;
   [[nodiscard]] const NameBook& names() const { return names_; }
   // The guest that has it at any time.
-  [[nodiscard]] std::optional<GuestId> find(Ipv4Address address) const;
+  [[nodiscard]] std::optional<GuestId> find(Ipv4Address address) const {
+    const GuestId offset = address.value - first_address_;
+    return offset < consecutive_ ? offset : names_.find(address);
+  }
   // Whether `--strace` names this guest.
   [[nodiscard]] bool traces_calls_of(GuestId guest) const;
   // Links never damage a packet, but a VM can, as with `tc`.

@@ -39,11 +39,16 @@ class Port {
   // `now` never decreases. Marks the packet if the queue is past its ECN threshold. The port has no room to remember
   // `history` and `id`, which are those that it was made with. The packet left its guest's kernel at `sent`.
   Outcome send(Instant now, const Instant& sent, MutableByteView packet, const LinkHistory& history, PortId id) {
-    if (now >= busy_until_ && is_plain()) [[likely]] {
-      busy_until_ = now + link_time({uint64_t{kilobits_a_second_} * 1000}, packet.size());
-      return {busy_until_ + plain_latency()};
+    if (is_clear_at(now)) [[likely]] {
+      return {send_at_once(now, packet.size())};
     }
     return send_slowly(now, sent, packet, extras(history, id));
+  }
+  // The usual case of that, in which nothing can befall the packet. Gives its arrival.
+  [[nodiscard]] bool is_clear_at(Instant now) const { return now >= busy_until_ && is_plain(); }
+  Instant send_at_once(Instant now, size_t size) {
+    busy_until_ = now + link_time({uint64_t{kilobits_a_second_} * 1000}, size);
+    return busy_until_ + plain_latency();
   }
 
   // Only to replay a run of 0.3.0 or earlier: called before each send, it draws the background traffic as they did.

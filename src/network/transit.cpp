@@ -11,7 +11,7 @@
 namespace simclock::network {
 namespace {
 
-constexpr size_t kBlocksFetchedAhead = 3;
+constexpr size_t kBlocksFetchedAhead = 6;
 
 constexpr size_t lines_for(size_t stored_size) { return (stored_size + kCacheLine - 1) / kCacheLine; }
 

@@ -88,6 +88,23 @@ TEST(EventQueue, TakesEventsThatAreEarlierThanOneAlreadyGiven) {
   }
 }
 
+TEST(EventQueue, FitsItsPilesToTheTraffic) {
+  constexpr size_t kWaiting = 10'000;
+  network::Transit packet;
+  EventQueue queue;
+  Instant last = kStart;
+  for (const Duration gap : {3000ns, 1ns, 100ns}) {
+    for (size_t step = 0; step < 5 * kWaiting; ++step) {
+      queue.push({.due = last += gap, .packet = &packet});
+      if (last > kStart + kWaiting * 3000ns) {
+        queue.pop();
+      }
+    }
+    EXPECT_GE(queue.pile_count(), kWaiting / 400);
+    EXPECT_LE(queue.pile_count(), kWaiting / 25);
+  }
+}
+
 TEST(EventQueue, KeepsLittleInTheHeapOfWhatComesInOrder) {
   constexpr size_t kLinks = 10;
   std::vector<network::Transit> packets(10'000);

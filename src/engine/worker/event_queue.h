@@ -31,16 +31,18 @@ inline bool precedes(const PortEvent& a, const PortEvent& b) {
 
 // Events in order of time, and then of Transit::tie_order.
 //
-// A few are a heap. In a crowd an event is only added to the pile for its few microseconds, and each pile is sorted
+// A few are a heap. In a crowd an event is only added to the pile for its period, and each pile is sorted
 // when its turn comes. So the cost of an event does not grow with the crowd, and its packet can be fetched in time.
+// The length of the periods follows the traffic, so that a pile has about a hundred events.
 class EventQueue {
  public:
   static constexpr size_t kCrowd = 400;
 
   [[nodiscard]] Instant next_due() const { return std::min(next_ready(), first_piled_); }
-  // It then fetches packets ahead by itself.
-  [[nodiscard]] bool is_dense() const { return !sorted_.empty() && last_pile_size_ > kFetchedAhead; }
+  // Events are then so close that their ports stay in the cache.
+  [[nodiscard]] bool is_dense() const { return size_ > kCrowd && period_bits_ <= kDenseBits; }
   [[nodiscard]] size_t heap_size() const { return heap_.items().size(); }
+  [[nodiscard]] size_t pile_count() const { return piles_.size(); }
 
   template <class Visit>
   void for_each(Visit visit) const {
@@ -51,15 +53,13 @@ class EventQueue {
     }
   }
 
-  void push(const PortEvent& event) {
-    ++size_ > kCrowd&& period_of(event) != sorted_period_ ? pile_up(event) : heap_.push(event);
-  }
+  void push(const PortEvent& event) { ++size_ > kCrowd ? push_into_crowd(event) : heap_.push(event); }
   const PortEvent& first() { return is_first_sorted() ? sorted_.back() : heap_.first(); }
   PortEvent pop();
 
  private:
-  static constexpr int kPeriodBits = 12;
-  static constexpr size_t kFetchedAhead = 8;
+  static constexpr int kDenseBits = 15;
+  static constexpr size_t kFetchedAhead = 16;
 
   struct Pile {
     std::vector<PortEvent> events;
@@ -70,7 +70,7 @@ class EventQueue {
     size_t operator()(int64_t period) const { return mix64(period); }
   };
 
-  static int64_t period_of(const PortEvent& event) { return to_ns(event.due) >> kPeriodBits; }
+  [[nodiscard]] int64_t period_of(const PortEvent& event) const { return to_ns(event.due) >> period_bits_; }
   static bool is_earlier(const int64_t& period, const int64_t& other) { return period < other; }
 
   [[nodiscard]] Instant next_ready() const {
@@ -82,8 +82,11 @@ class EventQueue {
     }
     return !sorted_.empty() && (heap_.empty() || precedes(sorted_.back(), heap_.first()));
   }
+  void push_into_crowd(const PortEvent& event);
   void pile_up(const PortEvent& event);
   void sort_first_pile();
+  void review_period();
+  void set_period(int bits);
   void sort_latest_first(std::vector<PortEvent>& events);
 
   MinHeap<PortEvent, precedes> heap_;
@@ -91,7 +94,9 @@ class EventQueue {
   Instant first_piled_ = kNever;
   std::vector<PortEvent> sorted_;  // What is left of one pile, the latest first.
   int64_t sorted_period_ = INT64_MIN;
-  size_t last_pile_size_ = 0;
+  int period_bits_ = 12;
+  size_t piles_sorted_ = 0;  // These two are since the last review.
+  size_t events_sorted_ = 0;
   tsl::robin_map<int64_t, Pile, PeriodHash> piles_;  // By period.
   MinHeap<int64_t, is_earlier> periods_;
   std::vector<std::vector<PortEvent>> spare_lists_;

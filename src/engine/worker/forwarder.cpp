@@ -314,7 +314,12 @@ void Forwarder::travel(const Event& event, Instant until) {
     note_joining(local, packet.at);
     network::Port& port = ports_[local].port;
     const Instant joined = packet.at;
-    apply(port.send(packet.at, packet.sent, packet.bytes(), history_, ports_[local].id), local, packet);
+    // Apart, or the compiler builds each outcome in memory, and stalls on reading it back.
+    if (port.is_clear_at(joined)) [[likely]] {
+      apply({port.send_at_once(joined, packet.size)}, local, packet);
+    } else {
+      apply(port.send(joined, packet.sent, packet.bytes(), history_, ports_[local].id), local, packet);
+    }
     foreseen_until_ = std::max({foreseen_until_, joined, port.busy_until()});
   }
 }
@@ -322,7 +327,10 @@ void Forwarder::travel(const Event& event, Instant until) {
 [[gnu::always_inline]] inline void Forwarder::apply(const network::Port::Outcome& outcome, uint32_t local,
                                                     Transit& packet) {
   LocalPort& port = ports_[local];
-  if (!port.is_touched || outcome.queued_bytes > 0 || outcome.fate != Fate::kDelivered) [[unlikely]] {
+  if (!port.is_touched) [[unlikely]] {
+    touch(port);
+  }
+  if (outcome.queued_bytes > 0 || outcome.fate != Fate::kDelivered) [[unlikely]] {
     note_trouble(outcome, local, packet);
   }
   if (outcome.fate == Fate::kDelivered) [[likely]] {
@@ -336,7 +344,6 @@ void Forwarder::travel(const Event& event, Instant until) {
 }
 
 void Forwarder::note_trouble(network::Port::Outcome outcome, uint32_t local, Transit& packet) {
-  touch(ports_[local]);
   if (outcome.queued_bytes > 0) {
     troubles_[local].peak_queue_bytes = std::max(troubles_[local].peak_queue_bytes, outcome.queued_bytes);
   }

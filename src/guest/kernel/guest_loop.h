@@ -25,7 +25,9 @@ class GuestLoop {
   void set_horizon(Instant horizon) {
     horizon_ = horizon;
     steps_in_grant_ = 0;
+    ++grants_;
   }
+  [[nodiscard]] uint64_t grants() const { return grants_; }
   // Returns an address space that needs the turn, or null at the horizon, when the outbox is full, or when a sign of
   // life is due.
   machine::AddressSpace* advance();
@@ -58,6 +60,7 @@ class GuestLoop {
   static constexpr uint64_t kStepsInAShortGrant = 16;
 
   Instant horizon_;
+  uint64_t grants_ = 0;
   uint64_t steps_in_grant_ = 0;            // Not counting packets, which are always quick.
   WallTime last_sign_of_life_;             // After a restore, by another host's clock.
   bool has_spun_ = false;                  // Since the last.

@@ -20,6 +20,10 @@ using machine::Machine;
 
 // With timestamps. Such a packet seldom wakes a program.
 constexpr size_t kBareAckBytes = 52;
+// A request takes several grants, and the kernel is still in the cache for all but the first.
+constexpr uint64_t kGrantsUntilCool = 16;
+
+uint64_t grants_in_worker = 0;
 
 machine::Execution execution_for(scenario::Cpu::Model model) {
   using Model = scenario::Cpu::Model;
@@ -58,7 +62,7 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
 
   GrantResult run(Instant horizon, Sink& sink) override {
     warm_up();
-    is_warm_ = false;
+    warm_at_ = ++grants_in_worker;
     loop_.set_horizon(horizon);
     do {
       {
@@ -89,7 +93,8 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
   }
 
   void warm_up() override {
-    if (!std::exchange(is_warm_, true)) {
+    if (grants_in_worker - warm_at_ > kGrantsUntilCool) {
+      warm_at_ = grants_in_worker;
       footprint_.prefetch();
     }
   }
@@ -140,6 +145,8 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
     kernel.chores.add_to(report.chores);
     // These depend on the plan too.
     report.chores["passes_of_the_turn"] = machine_.passes_of_the_turn();
+    report.chores["grants"] = loop_.grants();
+    report.chores["tcp_bytes_copied"] = kernel.network().tcp().bytes_copied();
     report.chores["host_signals"] = machine_.signals;
     loop_.supervisor().add_to(report);
     return report;
@@ -150,7 +157,7 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
   GuestLoop& loop_;
   bool may_borrow_ = false;  // The machine's answer, which a delivery would have to fetch.
   const kernel::EndpointTable& endpoints_;
-  bool is_warm_ = false;
+  uint64_t warm_at_ = 0;  // In `grants_in_worker`.
   Footprint footprint_;
 };
 

@@ -147,6 +147,7 @@ void TcpProtocol::emit(const Flow& flow, const tcp::Segment& segment, IpMarks ma
   if (const auto held = may_hold ? HeldBytes::hold(segment.payload, segment.payload_rest) : std::nullopt) {
     tcp::write_header(segment, header.source, header.destination, ip_.emit(header, segment.wire_size(), false, &*held));
   } else {
+    bytes_copied_ += segment.payload_size();
     tcp::write_segment(segment, header.source, header.destination, ip_.emit(header, segment.wire_size()));
   }
 }

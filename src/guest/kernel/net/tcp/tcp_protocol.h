@@ -29,6 +29,8 @@ class TcpProtocol final : public PortTable {
   [[nodiscard]] bool conflicts(const InetSocket& socket, InetAddress address) const override;
 
   [[nodiscard]] const EndpointTable& endpoints() const { return endpoints_; }
+  // Into the packets that it has sent.
+  [[nodiscard]] uint64_t bytes_copied() const { return bytes_copied_; }
   [[nodiscard]] uint64_t retransmits() const { return retransmits_; }
   [[nodiscard]] uint64_t timeouts() const { return timeouts_; }
 
@@ -60,6 +62,7 @@ class TcpProtocol final : public PortTable {
   TcpMemory memory_{kernel_};
   EndpointTable endpoints_;
   uint64_t secret_;
+  uint64_t bytes_copied_ = 0;
   uint64_t retransmits_ = 0;
   uint64_t timeouts_ = 0;
 };
