@@ -30,6 +30,8 @@ command, while the machine's other cores were busy.
 
 The last row is why tight plans now leave one core in sixteen, and why [a run can move to fewer](starting-wide.md).
 
+At full size on 32 quiet cores, with two loaded seconds, one run took 13.3 s alone and one 12.4 s beside a pinned loop.
+
 ## With it
 A run that could not claim all its cores used to claim none, and float over those of the other run. It now takes turns on
 what it can get. And where workers outnumber cores, one spinner hands its core to a queued worker, where all spinners used

@@ -36,6 +36,16 @@ that let the empty rounds of ten workers count as work. The allowance is now the
 | Gossip, with a busy loop on every core | Stopped at 7 | 4.0 | 3.8 |
 | Gossip, when those loops start after half a second | Stopped at 11 | 4.9 | About 3.8 |
 
+On quiet cores gossip still loses: 480 virtual seconds took 7.4 s against 5.6 s on one core, and it moved only after 2 s.
+
+## A core for the relay
+The shelved work's [bound for hosts with a relay](turns-and-caches.md) is back, so five sites on four cores get three workers.
+On eight local hosts and 32 quiet cores, corvid-wan's loaded slowdown was 1.8 in 0.6.0, 1.43 with five workers each, and 1.28
+with three. These are single runs of four loaded seconds.
+
+On one host, waking a sleeper after a half or three quarters of the lookahead, not a quarter, gained nothing: the whole
+command took 8.9 and 9.0 s against 8.0.
+
 ## Not built
 - **Splitting only a hot site.** The cost model has one lookahead for a host, so it prices such a cut as if all sites had
   it. By Poisson arithmetic four workers would make corvid-store's hottest site 1.7 times as fast. It needs a model and a

@@ -137,6 +137,11 @@ TEST(Planner, AutoGivesEachMetroOneOfTheFastestHosts) {
   EXPECT_GE(plan.lookahead_between_hosts, 5ms);
 }
 
+TEST(Planner, LeavesASmallHostsRelayACore) {
+  const Sketch sketch = ring_of_metros(8);
+  EXPECT_EQ(Planner(sketch.scenario).plan(distant_hosts(8)).workers.size(), 8 * 3);
+}
+
 TEST(Planner, AutoPrefersHostsThatDidAShortJobSooner) {
   const Sketch sketch = ring_of_metros(4);
   PlanRequest request = distant_hosts(20);

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "cluster/protocol/lineage.h"
+#include "engine/plan/cost_model.h"
 #include "scenario/units.h"
 
 namespace simclock::cluster {
@@ -16,8 +17,6 @@ namespace {
 constexpr Duration kTickEvery = 10ms;
 constexpr int kRestPerReview = 20;
 constexpr size_t kReaders = 16;
-// A few local hosts are there for a second copy. More are there to try out a cluster, and talk as its hosts would.
-constexpr size_t kMostHostsToShareMemory = 4;
 
 // Whatever is done by the clock alone may be this late.
 Duration longest_sleep(Duration age, Duration host_timeout) {
@@ -286,7 +285,7 @@ bool Coordinator::can_make_room_for_checkpoints(const Hosts& members, const Chec
 
 engine::Plan Coordinator::plan(const Hosts& members, const CheckpointManifest& from) {
   engine::Plan plan = while_reporting([&] { return plan_source_.plan({members, leader_.stocks(), from}); });
-  plan.shares_memory = address_book_.is_local && plan.neighbours.size() <= kMostHostsToShareMemory;
+  plan.shares_memory = address_book_.is_local && plan.neighbours.size() <= engine::cost::kMostHostsToShareMemory;
   return plan;
 }
 

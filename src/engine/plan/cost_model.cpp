@@ -27,6 +27,14 @@ double unevenness(const Crew& crew, Coupling workers) {
   return drift * in_turn / (drift + in_turn);
 }
 
+// A relay takes the workers' cores at random times, so they end each round one after another, and the last leaves the
+// other cores idle. That counts for less among many cores.
+double beside_a_relay(const Crew& crew, uint32_t cores) {
+  constexpr double kCoresDisturbed = 4;
+  const double idle_part = (1 - 1.0 / cores) * std::min(kCoresDisturbed / cores, 1.0);
+  return (crew.total + crew.relay_load) / cores + idle_part * crew.busiest;
+}
+
 }  // namespace
 
 void Crew::add_worker(double load) {
@@ -40,7 +48,8 @@ double on_one_host(const Crew& crew, Coupling workers) {
   const double threads_a_core = static_cast<double>(crew.workers + (crew.relay_load > 0 ? 1 : 0)) / cores;
   const bool crowded = threads_a_core > 1 && crew.workers > 1;
   const double even_share = (crew.total + crew.relay_load) / cores * (crowded ? kCrowdingFactor : 1);
-  const double work = std::max({crew.busiest, crew.relay_load, even_share});
+  const double work = std::max(
+      {crew.busiest, crew.relay_load, even_share, crowded && crew.has_far_peers ? beside_a_relay(crew, cores) : 0});
   if (crew.workers <= 1) {
     return work;
   }

@@ -17,6 +17,9 @@ inline constexpr uint64_t kAssumedGuestBytes = 12'000'000;
 // Fewer start on as many workers as that load is worth, which is one unless they are far apart.
 inline constexpr size_t kGuestsWorthAWideStart = 16;
 
+// A few local hosts are there for a second copy. More are there to try out a cluster, and talk as its hosts would.
+inline constexpr size_t kMostHostsToShareMemory = 4;
+
 // What a packet costs: the guest that it wakes; a port where ways meet, and one that it only passes through; and the
 // two relays, if it goes between hosts.
 inline constexpr double kWakeUpSeconds = 12e-6;
@@ -42,6 +45,7 @@ struct Crew {
   // That workers can have to themselves. A tight cut needs those, since a stranger's time slice is many lookaheads.
   uint32_t quiet_cores = cores;
   double relay_load = 0;
+  bool has_far_peers = false;  // That cannot share its memory, so that its relay keeps wanting a core.
   size_t workers = 0;
   double busiest = 0;
   double total = 0;

@@ -294,10 +294,16 @@ class GuestPlacer {
     const std::vector<ChosenHost>& hosts = selection.hosts;
     const auto rows = rows_of(seating, hosts.size());
     const size_t busy_hosts = std::ranges::count_if(rows, [](Row row) { return !row.empty(); });
+    const auto is_elsewhere = [&](const ChosenHost& host) {
+      return request_.hosts[host.index].machine != request_.hosts[hosts.front().index].machine;
+    };
+    const bool has_far_peers =
+        busy_hosts > cost::kMostHostsToShareMemory || (busy_hosts > 1 && std::ranges::any_of(hosts, is_elsewhere));
     GuestPlacement placement{.host_round_trip = selection.round_trip};
     for (size_t host = 0; host < hosts.size(); ++host) {
       if (!rows[host].empty()) {
-        add_share({hosts[host], workload_.of_relay(rows[host].size(), busy_hosts)}, rows[host], window, placement);
+        add_share({hosts[host], workload_.of_relay(rows[host].size(), busy_hosts), has_far_peers}, rows[host], window,
+                  placement);
       }
     }
     const cost::Coupling coupling = coupling_of_hosts(seating, busy_hosts);

@@ -13,12 +13,16 @@ struct GuestPlacement {
   struct Share {
     ChosenHost host;
     double relay_load = 0;
+    bool has_far_peers = false;
     uint32_t first_worker = 0;
     uint32_t end_worker = 0;
 
     // With no workers yet.
     [[nodiscard]] cost::Crew crew() const {
-      return {.cores = host.cores, .quiet_cores = host.quiet_cores, .relay_load = relay_load};
+      return {.cores = host.cores,
+              .quiet_cores = host.quiet_cores,
+              .relay_load = relay_load,
+              .has_far_peers = has_far_peers};
     }
   };
 
