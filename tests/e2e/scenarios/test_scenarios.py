@@ -22,6 +22,7 @@ def test_check_prints_the_plan(simclock):
     plan = simclock("check", HELLO, hosts=2, cores=1).stdout
     assert re.search(r"guests +2, running 4 programs\nrouters +2, with 1 link", plan)
     assert "2 workers on 2 of 2 hosts" in plan
+    assert "unknown     what these programs really need" in plan
     assert "5.02 ms between hosts" in plan
 
 
