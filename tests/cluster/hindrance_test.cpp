@@ -44,7 +44,7 @@ WallTimeUse shares_of_two_hosts(bool share_memory) {
   tally.begin_epoch(share_memory);
   tally.add(0, {{Task::kOtherHosts}, {Task::kOtherHosts}, {Task::kOtherHosts}, {Task::kNetwork}});
   tally.add(1, {{Task::kOtherHosts}, {Task::kPrograms, 0}, {Task::kPrograms, 0}, {Task::kPrograms, 0}});
-  const WallTimeUse shares = tally.take_shares();
+  WallTimeUse shares = tally.take_shares();
   EXPECT_EQ(tally.take_shares().by_cause, shares.by_cause);
   return shares;
 }
