@@ -21,5 +21,7 @@ def compile_c(simclock, source, *flags):
 
 def address_in_worker(name):
     """Where the worker has that symbol, for a program that strays into its data."""
-    symbols = subprocess.check_output(["nm", "--demangle", BUILD / "bin/simclock-worker"], text=True).splitlines()
+    mangled = subprocess.check_output(["nm", BUILD / "bin/simclock-worker"], text=True)
+    # Link-time optimisation gives some private names a suffix, with which a variable's cannot be demangled.
+    symbols = subprocess.check_output("c++filt", input=mangled.replace(".lto_priv.0", ""), text=True).splitlines()
     return next(int(line.split()[0], 16) for line in symbols if line.endswith(f" {name}"))
