@@ -42,6 +42,10 @@ and waking less often, and reading `/proc` and control groups only when memory c
 guest ran 1.5 times as fast and so needed more commits a second. Most of what is left is syncs, of which three rounds follow each interval.
 Commits now spread to 400 ms apart as an epoch ages. Fewer rounds would need another design of the ledger.
 
+Listing a worker's memory files was at first put off for 500 times the wall time that it had taken. On a busy host the agent then missed a
+file's growth, and `test_a_file_is_in_memory_only_while_that_pays` failed 25 runs of 80. The cost is now CPU time, of which the first
+millisecond is free, and none of 100 failed.
+
 ## The end of a run
 Freeing corvid-wan's 7 GB took 11 CPU s, nearly all spinning on the page allocator's lock, which also held up the agents' last reading.
 Workers now exit four at a time, and guests' folders are made on eight threads. From the clock's end to the command's it fell from 1.05 s

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <ctime>
 #include <filesystem>
 
 #include "cluster/store/disk.h"
@@ -17,6 +18,15 @@ namespace fs = std::filesystem;
 constexpr uint64_t kShareThatIsNews = 32;
 // Or as soon as listing takes no more than this share of the time, since a file also grows by writes that map nothing.
 constexpr int kShareOfTime = 500;
+// Listings that cost less than this for all workers together are never put off.
+constexpr Duration kCostOfNoAccount = 1ms;
+
+// By the wall's clock, a listing that had to wait for a core would put the next one off for seconds.
+Duration thread_cpu_time() {
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return std::chrono::seconds{used.tv_sec} + Duration{used.tv_nsec};
+}
 
 uint64_t resident_bytes(const std::string& status, std::string_view kind) {
   const size_t found = status.find(kind);
@@ -26,7 +36,7 @@ uint64_t resident_bytes(const std::string& status, std::string_view kind) {
 }  // namespace
 
 WorkerMemory::Listing WorkerMemory::list_memory_files(pid_t worker, uint64_t mapped_bytes, int64_t workers) {
-  const WallTime began = WallClock::now();
+  const Duration used_before = thread_cpu_time();
   Listing listing{.mapped_bytes = mapped_bytes};
   std::error_code gone;
   for (fs::directory_iterator entry(fmt::format("/proc/{}/fd", worker), gone); entry != fs::directory_iterator();
@@ -37,7 +47,8 @@ WorkerMemory::Listing WorkerMemory::list_memory_files(pid_t worker, uint64_t map
       listing.file_bytes += status.st_blocks * S_BLKSIZE;
     }
   }
-  listing.stale_at = began + (WallClock::now() - began) * kShareOfTime * workers;
+  const Duration cost = (thread_cpu_time() - used_before) * workers;
+  listing.stale_at = WallClock::now() + (cost - kCostOfNoAccount) * kShareOfTime;
   return listing;
 }
 
