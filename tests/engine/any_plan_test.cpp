@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/random.h"
+#include "engine/sync/exchange.h"
 #include "engine/sync/ring.h"
 #include "engine/test_cluster.h"
 #include "network/sketch.h"
@@ -212,6 +213,9 @@ TEST_P(StoppedIdleWorker, StopsTheOthersWithinAnInterval) {
   std::this_thread::sleep_for(600ms);
   const Instant recorded_until = cluster.recorded_until();
   EXPECT_LE(recorded_until, host.progress().workers.back().clock + 100ms);
+  // A resting worker's reported clock follows the others'. The one on its board does not.
+  const Exchange::Descriptors memory = Exchange::open(host.memory_address());
+  EXPECT_LE(recorded_until, Exchange(plan, plan.workers[1].host, memory).board(1).clock.load() + 100ms);
   kill(idle, SIGCONT);
   run_past(recorded_until);
 }

@@ -259,23 +259,29 @@ TEST_F(Images, ThatOnlyGrowStayInFewPacks) {
   restore();
 }
 
-TEST_F(Images, ComeBackWholeThroughAnyChangesAndAbandonedCheckpoints) {
+// The parameter says whether most changes are to single lines, and checkpoints have a spool.
+class DrawnImages : public Images, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(PagesOrLines, DrawnImages, testing::Bool());
+
+TEST_P(DrawnImages, ComeBackWholeThroughAnyChangesAndAbandonedCheckpoints) {
+  const bool by_lines = GetParam();
   for (GuestId guest = 0; guest < 4; ++guest) {
     add_guest(guest, 50);
   }
   checkpoint();
   for (int step = 0; step < 300 && !HasFailure(); ++step) {
-    names_state_ = random_.chance(0.1) != names_state_;
+    names_state_ = by_lines ? random_.chance(0.1) != names_state_ : random_.chance(0.7);
     for (uint64_t changes = random_.below(60); changes > 0; --changes) {
-      random_.chance(0.3) ? scramble(random_.below(3), random_.below(50))
-                          : touch(random_.below(3), random_.below(50), random_.below(3));
+      !by_lines || random_.chance(0.3) ? scramble(random_.below(3), random_.below(50))
+                                       : touch(random_.below(3), random_.below(50), random_.below(3));
     }
     // Pages are then taken for their neighbours.
-    origin_.address += random_.chance(0.1) ? kPage : 0;
+    origin_.address += by_lines && random_.chance(0.1) ? kPage : 0;
     if (random_.chance(0.1)) {
       guests_[random_.below(4)] = committed_guests_[random_.below(4)];
     }
-    spool_bytes_ = random_.below(30 * kPage);
+    spool_bytes_ = by_lines ? random_.below(30 * kPage) : 0;
     checkpoint(random_.chance(0.7));
     if (random_.chance(0.2)) {
       restore();

@@ -67,6 +67,20 @@ TEST_F(QuietWorkers, PromiseNothingOnceAPacketHasCome) {
   EXPECT_EQ(horizon(0, 6ms), 40us);
 }
 
+TEST_F(QuietWorkers, PromiseNothingForAShortGap) {
+  rest(1, 30us);
+  rest(2, 7ms);
+  EXPECT_EQ(horizon(0, 6ms), 20us);
+}
+
+TEST_F(QuietWorkers, DoNotReviveAVoidPromiseByStoppingForAShortGap) {
+  rest(1, 5ms);
+  send(2, 1);
+  rest(2, 7ms);
+  rest(1, 30us);
+  EXPECT_EQ(horizon(0, 6ms), 20us);
+}
+
 TEST_F(QuietWorkers, StillStopTheOthersWithinAnInterval) {
   rest(1, 1h);
   rest(2, 1h);
