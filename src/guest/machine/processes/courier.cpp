@@ -222,6 +222,8 @@ void HostProcesses::copy_workers_space(HostProcess& to) {
     Courier courier(hosts, hosts.worker_);
     restore_mappings(*hosts.worker_.space, nullptr, courier);
   };
+  // Otherwise the first parcel's pass of the turn would move the pages that are being read.
+  clear_low_addresses();
   begin_errand({receive_copy});
   Courier courier(*this, to);
   save_private_pages(*worker_.space, nullptr, courier);
