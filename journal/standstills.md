@@ -32,6 +32,17 @@ A file learnt that it takes stores from `mmap` of a descriptor and from `mprotec
 so a restore gave it old bytes. The test that varies plans and faults found it. The file is now told by the one function that makes the
 host's mappings.
 
+### A watcher that outlived its process
+A process's userfaultfd was found by its number, and was closed only when another needed its place. Once the host's numbers had gone round,
+a new process took the dead one's for its own, and its first `mremap` ended the worker. We found it by reading, and repeated it with 38,000
+forks after 24 large children had ended. It is now closed when its process ends.
+
+### Tries that found nothing
+A program changed its mapped heap, bss, break, mapped files and shared memory at random, by stores, reads, aio, `madvise`, `mremap`, holes,
+truncation and forks, at fixed addresses too, and through a power loss. It printed the same checksums after killed hosts and resumes, also
+with userfaultfd refused, and with interrupts and killed workers at random moments. etcd, ZooKeeper, PostgreSQL, and Redis with `BGSAVE`
+and a replica, each kept its digest through three or more restores.
+
 ## Permits and polling
 With a host that has no guests, workers stood still in each interval for a permit: 0.40 s of a quarter-size corvid-wan's 7.7. The agent
 now asks when the permit would last under 40 ms of wall time, which left 0.14 s of 8.2. A run that is hundreds of times faster than real

@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <filesystem>
 #include <map>
 
 #include "bare_machine.h"
@@ -20,6 +21,12 @@ bool host_can_watch() {
   const FileDescriptor faults(static_cast<int>(syscall(SYS_userfaultfd, UFFD_USER_MODE_ONLY)));
   uffdio_api request{.api = UFFD_API, .features = 1 << 15};
   return faults && ioctl(faults.get(), UFFDIO_API, &request) == 0;
+}
+
+ptrdiff_t open_watchers() {
+  return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"), [](const auto& entry) {
+    return std::filesystem::read_symlink(entry) == "anon_inode:[userfaultfd]";
+  });
 }
 
 // It reads every page all the same.
@@ -127,6 +134,27 @@ TEST_F(WatchedPagesTest, CanBeMovedWholeAndGrown) {
     start = *space.remap({start, size, 2 * size, MREMAP_MAYMOVE | MREMAP_FIXED, target});
     EXPECT_EQ(hash_heap(), hash);
   }
+}
+
+// A later process with the same number would take it for its own, and fail to move any memory.
+TEST_F(WatchedPagesTest, HaveAWatcherThatEndsWithTheirProcess) {
+  if (!host_can_watch()) {
+    GTEST_SKIP() << "this host cannot watch pages";
+  }
+  std::shared_ptr<AddressSpace>& parent = new_space();
+  const auto start = reinterpret_cast<uint64_t>(map(*parent, kPages * kPageSize));
+  fill({start, start + kPages * kPageSize});
+  fork(*parent);
+  {
+    const Machine::Scope scope(*machine_);
+    parent.reset();
+  }
+  const ptrdiff_t before = open_watchers();
+  Image image = save();
+  EXPECT_EQ(open_watchers(), before + 1);
+  Machine::destroy(*machine_);
+  EXPECT_EQ(open_watchers(), before);
+  machine_ = &restore(kSlot, image);
 }
 
 }  // namespace

@@ -7,7 +7,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <csignal>
 
 namespace simclock::machine {
 namespace {
@@ -21,7 +20,7 @@ constexpr uint64_t kSampleBytes = 16 * kPageSize;
 constexpr uint64_t kAsynchronousProtection = 1 << 15;  // UFFD_FEATURE_WP_ASYNC
 
 // A process's userfaultfd, from which nothing is ever read. The worker and its children share their descriptors, so
-// one outlives its process, until another takes its place. They share this list too, and run in turn.
+// one must be closed when its process ends. They share this list too, and run in turn. Its free places come last.
 struct Watcher {
   int pid;
   int descriptor;
@@ -29,22 +28,21 @@ struct Watcher {
 constexpr size_t kMostWatchers = 128;
 std::span<Watcher> watchers;
 
-const Watcher* own_watcher() {
-  const auto own = std::ranges::find(watchers, getpid(), &Watcher::pid);
-  return own == watchers.end() ? nullptr : &*own;
+std::span<Watcher> live_watchers() { return {watchers.begin(), std::ranges::find(watchers, 0, &Watcher::pid)}; }
+
+Watcher* watcher_of(int pid) {
+  const std::span<Watcher> live = live_watchers();
+  const auto found = std::ranges::find(live, pid, &Watcher::pid);
+  return found == live.end() ? nullptr : &*found;
 }
 
 const Watcher* become_watcher() {
-  if (const Watcher* own = own_watcher()) {
+  if (const Watcher* own = watcher_of(getpid())) {
     return own;
   }
-  const auto place = std::ranges::find_if(
-      watchers, [](const Watcher& watcher) { return watcher.pid == 0 || kill(watcher.pid, 0) != 0; });
+  const auto place = std::ranges::find(watchers, 0, &Watcher::pid);
   if (place == watchers.end()) {
     return nullptr;
-  }
-  if (place->pid != 0) {
-    close(place->descriptor);
   }
   // If the host refuses either call, it refuses to watch with the result too.
   *place = {getpid(), static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY))};
@@ -59,13 +57,22 @@ void WriteWatch::prepare() {
   watchers = {static_cast<Watcher*>(host_memory::allocate(kMostWatchers * sizeof(Watcher), MAP_SHARED)), kMostWatchers};
 }
 
+void WriteWatch::forget(int pid) {
+  if (Watcher* ended = watcher_of(pid)) {
+    close(ended->descriptor);
+    Watcher& last = live_watchers().back();
+    *ended = last;
+    last = {};
+  }
+}
+
 bool WriteWatch::suits(const Region& region) {
   return region.is_anonymous() && region.range.size() >= kLeastWatchedBytes &&
          kGuestsHighAddresses.contains(region.range.start);
 }
 
 void WriteWatch::stop(Range range) {
-  if (const Watcher* own = watchers.empty() || watchers.front().pid == 0 ? nullptr : own_watcher()) {
+  if (const Watcher* own = live_watchers().empty() ? nullptr : watcher_of(getpid())) {
     uffdio_range request{range.start, range.size()};
     if (ioctl(own->descriptor, UFFDIO_UNREGISTER, &request) != 0 && errno == ENOMEM) {
       fail_on_host("stop watching a guest's memory");

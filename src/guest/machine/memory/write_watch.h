@@ -15,6 +15,8 @@ class WriteWatch final : public ByteSink {
  public:
   // Once for each worker, before it has children.
   static void prepare();
+  // When a child ends, since the host gives its number to another in time.
+  static void forget(int pid);
   static bool suits(const Region& region);
   // Before the calling process moves these pages, which the host would do only in part.
   static void stop(Range range);

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "guest/machine/memory/own_pages.h"
+#include "guest/machine/memory/write_watch.h"
 
 namespace simclock::machine {
 namespace {
@@ -72,6 +73,7 @@ void ChildPool::reap() {
 
 void ChildPool::end(HostProcess& child) {
   OwnPages::forget(child.pid);
+  WriteWatch::forget(child.pid);
   kill(child.pid, SIGKILL);
   unreaped_.push_back(std::exchange(child.pid, 0));
   child.remnant.reset();
