@@ -143,3 +143,16 @@ change flags that a fault or a core file could show.
 As a check, every conformance program in C was linked once with `-no-pie`, and run with all its variations. Two of 256 failed: one unmaps `0x400000` on purpose, and the other failed as a PIE too.
 
 We still do not know why the first form made the store slower at full size. Its checkpoints, which 0.2.0 did not take, are the likeliest cause.
+
+### A review
+Reading found one crash. A fork copies a small space through the parcel, and each full parcel passes the turn, which displaces low memory. If that had been put in place, as for
+a static stack, the rest was read from where it no longer was. The copy now displaces first. Our test had forked with too little static data, and never from such a stack.
+
+These found nothing more:
+
+| Tried | Judged by |
+| --- | --- |
+| 480 drawn programs of strings, atomics, x87, `xsave`, calls, faults and changing code, on static data and under a timer | Native output, and every variation |
+| 160 runs of drawn memory calls and forks, half of them on static data | Every variation, and 0.7.0's output for 90 |
+| Stack overflows by each kind of call, also stepped; C++ exceptions; Python's `multiprocessing`; node; Go; three JVMs | Native output, and one digest under several placements |
+| The last five, in a build that renews its translations at every look | The usual build's digest |
