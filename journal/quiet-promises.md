@@ -63,6 +63,11 @@ a long silence. Then it showed 5% for the opposite of the latter. So the first g
 7% translating, pricing and records, and 5 to 7% keeping step. Reading clocks is a fifth of the workers' busy time, but nearly
 all of it is spent by those that are ahead. The path is 2.7 times the average worker's work, because requests come in lumps.
 
+### Reports believed void promises
+A resting worker's reported clock went by the promises alone. With a packet in flight between two resting workers, it leapt to their next
+timer and then fell back. Permits are asked for by that clock, so a guest ran 160 ms past a stopped host, where the bound is 100, and
+progress said `starting` in mid-run. Reports now read the stamps as workers do, and never go back.
+
 ## What was not built
 | Design | Why not |
 | --- | --- |

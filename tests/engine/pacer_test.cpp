@@ -67,6 +67,20 @@ TEST_F(QuietWorkers, PromiseNothingOnceAPacketHasCome) {
   EXPECT_EQ(horizon(0, 6ms), 40us);
 }
 
+// Permits are asked for by the reported clock, so one that is ahead would let the run go too far past a silent host.
+TEST_F(QuietWorkers, AreNotReportedPastAPacketInFlight) {
+  rest(0, 5ms);
+  rest(1, 6ms);
+  send(2, 1);
+  rest(2, 7ms);
+  for (WorkerId worker = 0; worker < 3; ++worker) {
+    EXPECT_LE(exchange_.apparent_clock(worker), kStart + 1ns) << worker;
+  }
+  rest(1, 300us);
+  EXPECT_EQ(exchange_.apparent_clock(1), kStart + 300us);
+  EXPECT_EQ(exchange_.apparent_clock(2), kStart + 300us + 1ns);
+}
+
 TEST_F(QuietWorkers, PromiseNothingForAShortGap) {
   rest(1, 30us);
   rest(2, 7ms);

@@ -56,11 +56,20 @@ struct HostEngine::State {
     }
   }
 
+  // A packet sets a quiet worker's apparent clock back to where it began to rest, though the run is still as far.
+  Instant furthest_clock(WorkerId worker) {
+    const std::lock_guard lock(reporting);
+    Instant& furthest = reported_clocks.try_emplace(worker, began_at).first->second;
+    return furthest = std::max(furthest, exchange.apparent_clock(worker));
+  }
+
   std::function<void(EngineEvent)> on_event;
   Instant began_at;
   Exchange::Descriptors descriptors;
   Exchange exchange;
   std::mutex ordering;
+  std::mutex reporting;
+  std::map<WorkerId, Instant> reported_clocks;
   std::optional<ProgramCopier> copier;
   SpareCores spare_cores;
   std::list<Spool> spools;
@@ -163,7 +172,7 @@ HostProgress HostEngine::progress() const {
     const WorkerId worker = process.worker();
     const Desk& desk = exchange.desk(exchange.local_index_of(worker));
     progress.messages_sent += tells_other_hosts ? desk.stops.load() : 0;
-    const Instant clock = std::max(exchange.apparent_clock(worker), state_->began_at);
+    const Instant clock = state_->furthest_clock(worker);
     const WorkerId waiting_for = desk.waiting_for.load();
     const GuestId running = desk.running.load();
     const GuestId creeping = desk.creeping.load();

@@ -130,14 +130,27 @@ void Exchange::wake_sleepers(WorkerId worker, int most) {
   }
 }
 
+// A packet in flight voids its receiver's promise. As in QuietHorizon::look, the stamps are read after all the boards.
 Instant Exchange::apparent_clock(WorkerId worker) const {
-  const auto earliest = [](const ClockBoard& board) { return std::max(board.clock.load(), board.quiet_until.load()); };
-  const Instant clock = boards_[worker].clock.load();
-  Instant apparent = earliest(boards_[worker]);
-  for (WorkerId other = 0; other < worker_count() && apparent > clock; ++other) {
-    apparent = std::min(apparent, earliest(boards_[other]) + 1ns);
+  if (const Instant clock = boards_[worker].clock.load(); boards_[worker].quiet_until.load() <= clock) {
+    return clock;
   }
-  return std::max(apparent, clock);
+  struct Shown {
+    Instant clock;
+    Stamp seen;
+    Instant quiet_until;
+  };
+  std::vector<Shown> shown(worker_count());
+  for (WorkerId each = 0; each < worker_count(); ++each) {
+    shown[each] = {boards_[each].clock.load(), boards_[each].stamp_seen.load(), boards_[each].quiet_until.load()};
+  }
+  Instant apparent = kNever;
+  for (WorkerId each = 0; each < worker_count(); ++each) {
+    const auto [clock, seen, quiet_until] = shown[each];
+    const bool is_quiet = quiet_until > clock && desks_[local_index_of(each)].stamp.load() == seen;
+    apparent = std::min(apparent, (is_quiet ? quiet_until : clock) + (each == worker ? 0ns : 1ns));
+  }
+  return std::max(apparent, shown[worker].clock);
 }
 
 void Exchange::publish_news(WorkerId worker, const News& news) {

@@ -101,7 +101,7 @@ void Pacer::publish(Instant clock) {
   published_ = clock;
   next_publication_ = clock + stride_;
   if (promised_.first > clock && promised_.second != stamp_seen_) {
-    // Workers can tell that it is void, but reports of progress cannot.
+    // It is void, which its readers then need no stamp to tell.
     exchange_.board(worker_).quiet_until.store(promised_.first = kNotStarted, std::memory_order_release);
   }
   exchange_.publish_clock(worker_, clock);
