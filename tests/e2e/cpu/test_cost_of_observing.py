@@ -78,3 +78,17 @@ def test_short_threads_pay_for_work_what_a_long_one_does(simclock):
     }"""
     short, long = times_of(simclock, WORDS + main)
     assert short == approx(long, rel=0.2)
+
+
+def test_walks_amid_varied_work_are_charged_after_a_long_calm(simclock):
+    """Until its misses are known, each walk is priced at less than the gap between two checks."""
+    main = """int main(void) {
+      void** ring = (void**)map(MAP_PRIVATE | MAP_POPULATE);
+      for (long line = 0; line < kSize / 64; ++line) ring[8 * line] = ring + 8 * ((line * 1664525 + 1) % (kSize / 64));
+      work(50000);
+      for (int round = 0; round < 30; ++round) {
+        work(2500 + round);
+        TIME(for (int step = 0; step < 100000; ++step) ring = *(void* volatile*)ring);
+      }
+    }"""
+    assert sum(times_of(simclock, WORDS + main)) / 30 / 100000 == approx(150e-9, rel=0.4)

@@ -24,6 +24,11 @@ constexpr int64_t kFactorOfAVeryDearLoop = int64_t{16} * kNoCorrection;
 constexpr Work kCostOfACloserCheck = 4 * DearLoops::kBetweenChecks;
 constexpr Work kMostSpentOnCloserChecks = 64 * kWorkOfAMillisecond;
 
+// About 1 us. Few loops of ordinary code last so long.
+constexpr Work kBeforeASecondLook = DearLoops::kBetweenChecks / 10;
+// To a thread that has worked less, even its program's commonest loops are new.
+constexpr Work kYouth = 8 * kWorkOfAMillisecond;
+
 constexpr Work kMostSpent = 48 * kWorkOfAMillisecond;
 // In a large program nearly every timing finds no dear loop, so those count for more than they cost, and are earned
 // slowly.
@@ -56,7 +61,11 @@ size_t DearLoops::index_of(uint64_t place) const { return mix64(place) % places_
 
 Work DearLoops::check(uint64_t place, Work priced, int64_t usual) {
   note_work(priced, usual);
-  meet(place);
+  Place& known = places_[index_of(place)];
+  if (const uint64_t suspect = std::exchange(suspect_, 0); suspect == 0 || suspect == place) {
+    meet(place);
+    known.has_lasted |= suspect == place;
+  }
   const int64_t excess = excess_at(place, usual);
   if (spell_.place != (excess > 0 ? place : 0)) {
     end_spell();
@@ -67,6 +76,11 @@ Work DearLoops::check(uint64_t place, Work priced, int64_t usual) {
   }
   if (since_count_ >= between_counts_) {
     count(place, excess, usual);
+    // Few places are timed when first met, and a calm program's next check is too far off to meet the same spell.
+    if (known.checks == 1 && program_.ease() > 1 && now_ > kYouth && !wants_timing(place)) {
+      suspect_ = place;
+      pay_for_closer_check();
+    }
   }
   // What is known of a loop may be from other data, so a timing that is due comes first.
   const bool has_timed = std::exchange(has_timed_, false);
@@ -75,7 +89,8 @@ Work DearLoops::check(uint64_t place, Work priced, int64_t usual) {
   }
   // A spell is followed closely, so that it pays for itself. On average half of it was over when it was met.
   const Work until_count = between_counts_ - since_count_;
-  const Work step = excess > 0 ? std::min(3 * price_of_gap_at(usual + excess) / 2, until_count) : until_count;
+  const Work usual_step = suspect_ != 0 ? kBeforeASecondLook : until_count;
+  const Work step = std::min(excess > 0 ? 3 * price_of_gap_at(usual + excess) / 2 : usual_step, until_count);
   spell_.surcharge = std::clamp(spell_.debt / step, int64_t{0}, 2 * excess);
   instalment_ = std::clamp(spread_debt_ / std::max(term_, step), int64_t{0}, kLargestInstalment);
   return step;
@@ -103,11 +118,17 @@ void DearLoops::count(uint64_t place, int64_t excess, int64_t usual) {
   recent_factor_ += (usual + excess - recent_factor_) / kCountsInTheRecentFactor;
   if (usual + excess > kFactorOfAVeryDearLoop) {
     program_.calm = 0;
-  } else if (recent_factor_ > 2 * usual && program_.for_closer_checks.spent() < 2 * kMostSpentOnCloserChecks) {
-    program_.for_closer_checks.spend(kCostOfACloserCheck * program_.ease());
+  } else if (recent_factor_ > 2 * usual) {
+    pay_for_closer_check();
   }
   const Work usual_gap = price_of_gap_at(std::max(recent_factor_, usual)) * program_.ease();
   between_counts_ = usual_gap / 2 + static_cast<Work>(mix64(++counts_) % usual_gap);
+}
+
+void DearLoops::pay_for_closer_check() {
+  if (program_.for_closer_checks.spent() < 2 * kMostSpentOnCloserChecks) {
+    program_.for_closer_checks.spend(kCostOfACloserCheck * program_.ease());
+  }
 }
 
 // What a spell has left unpaid stands for others that no check met, so it is spread over as much work as lay between
@@ -137,11 +158,14 @@ void DearLoops::meet(uint64_t place) {
 // A large program has more places than could be timed. Those that matter are met again.
 bool DearLoops::wants_timing(uint64_t place) const {
   const Place& known = places_[index_of(place)];
+  if (known.address != static_cast<uint32_t>(place)) {
+    return false;
+  }
   const Work may_spend = known.checks == 1                    ? kMostSpent / 4
                          : known.timings < kTimingsWithNoWait ? kMostSpent
                          : loop_at(place) < loops_.size()     ? kMostSpent * 3 / 4
                                                               : kMostSpent / 2;
-  const Ration& ration = known.is_in_loop ? program_.for_loops : program_.for_other_places;
+  const Ration& ration = known.is_in_loop || known.has_lasted ? program_.for_loops : program_.for_other_places;
   return known.is_paid_for ||
          (now_ >= known.due && ration.spent() < may_spend && program_.for_loops.spent() < kMostSpent);
 }
@@ -166,7 +190,7 @@ void DearLoops::note_timing(const Timing& timing, int64_t usual) {
   auto [place, factor, is_short, is_provisional, is_in_doubt] = timing;
   meet(place);
   Place& known = places_[index_of(place)];
-  known.is_paid_for = false;
+  known.is_paid_for = known.has_lasted = false;
   const bool is_in_loop = factor != 0;
   if (is_in_loop && !std::exchange(known.is_in_loop, true) &&
       program_.for_closer_checks.spent() < kMostSpentOnCloserChecks) {

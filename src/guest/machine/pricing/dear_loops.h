@@ -64,7 +64,8 @@ class DearLoops {
     uint8_t checks = 0;
     uint8_t timings = 0;  // Since one last told something new.
     bool is_in_loop = false;
-    bool is_paid_for = false;  // Its next timing.
+    bool is_paid_for : 1 = false;  // Its next timing.
+    bool has_lasted : 1 = false;   // A second look found the thread still there.
     Work due = 0;
   };
 
@@ -84,11 +85,13 @@ class DearLoops {
   void note_work(Work priced, int64_t usual);
   void meet(uint64_t place);
   void count(uint64_t place, int64_t excess, int64_t usual);
+  void pay_for_closer_check();
   void end_spell();
 
   ProgramSampling& program_;
   Work now_ = 0;
   uint64_t loops_filter_ = 0;  // A bit for each place in `loops_`, which spares most searches.
+  uint64_t suspect_ = 0;       // The place that the next check is a second look at.
   bool has_timed_ = false;     // Since the last check.
 
   // Every Work from here on is a price, but for the debt.
