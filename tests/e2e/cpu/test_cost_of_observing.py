@@ -1,6 +1,6 @@
 """The CPU model's observing stays a small part of a run. The counts that are bounded here repeat exactly."""
 
-from pytest import approx
+from pytest import approx, mark
 
 from support.small_programs import compile_c
 from support.timed_work import START, times_of
@@ -80,15 +80,43 @@ def test_short_threads_pay_for_work_what_a_long_one_does(simclock):
     assert short == approx(long, rel=0.2)
 
 
+RING = """
+static void** ring;
+static void make_ring(void) {
+  ring = (void**)map(MAP_PRIVATE | MAP_POPULATE);
+  for (long line = 0; line < kSize / 64; ++line) ring[8 * line] = ring + 8 * ((line * 1664525 + 1) % (kSize / 64));
+}
+__attribute__((noipa)) static void** walk(void** at, long steps) {
+  while (steps-- > 0) at = *at;
+  return at;
+}
+"""
+
+
 def test_walks_amid_varied_work_are_charged_after_a_long_calm(simclock):
     """Until its misses are known, each walk is priced at less than the gap between two checks."""
     main = """int main(void) {
-      void** ring = (void**)map(MAP_PRIVATE | MAP_POPULATE);
-      for (long line = 0; line < kSize / 64; ++line) ring[8 * line] = ring + 8 * ((line * 1664525 + 1) % (kSize / 64));
+      make_ring();
       work(50000);
       for (int round = 0; round < 30; ++round) {
         work(2500 + round);
-        TIME(for (int step = 0; step < 100000; ++step) ring = *(void* volatile*)ring);
+        TIME(ring = walk(ring, 100000));
       }
     }"""
-    assert sum(times_of(simclock, WORDS + main)) / 30 / 100000 == approx(150e-9, rel=0.4)
+    assert sum(times_of(simclock, WORDS + RING + main)) / 30 / 100000 == approx(150e-9, rel=0.4)
+
+
+@mark.parametrize("steps", [100, 200])
+def test_a_thread_that_mostly_waits_still_pays_for_a_dear_loop(simclock, steps):
+    main = """int main(void) {
+      make_ring();
+      ring = walk(ring, 200000);
+      double took = 0;
+      for (int request = 0; request < 20000; ++request) {
+        usleep(1200);
+        took -= now(), ring = walk(ring, STEPS), took += now();
+      }
+      printf("%f\\n", took);
+    }"""
+    (took,) = times_of(simclock, RING + main.replace("STEPS", str(steps)))
+    assert took / 20000 / steps == approx(150e-9, rel=0.4)

@@ -59,7 +59,7 @@ int64_t DearLoops::excess_at(uint64_t place, int64_t usual) const {
 
 size_t DearLoops::index_of(uint64_t place) const { return mix64(place) % places_.size(); }
 
-Work DearLoops::check(uint64_t place, Work priced, int64_t usual) {
+Work DearLoops::check(uint64_t place, Work priced, int64_t usual, bool may_time) {
   note_work(priced, usual);
   Place& known = places_[index_of(place)];
   if (const uint64_t suspect = std::exchange(suspect_, 0); suspect == 0 || suspect == place) {
@@ -84,7 +84,7 @@ Work DearLoops::check(uint64_t place, Work priced, int64_t usual) {
   }
   // What is known of a loop may be from other data, so a timing that is due comes first.
   const bool has_timed = std::exchange(has_timed_, false);
-  if (excess > 0 && place == counted_place_ && (has_timed || !wants_timing(place))) {
+  if (excess > 0 && place == counted_place_ && (has_timed || !may_time || !wants_timing(place))) {
     spell_.debt += std::exchange(uncharged_, 0) * excess;
   }
   // A spell is followed closely, so that it pays for itself. On average half of it was over when it was met.

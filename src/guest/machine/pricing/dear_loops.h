@@ -33,7 +33,8 @@ class DearLoops {
   }
 
   // The thread is at `place`, after work of that price since the last check. Returns the price until the next.
-  Work check(uint64_t place, Work priced, int64_t usual);
+  // Unless a timing may follow, the loop is charged by what is known of it.
+  Work check(uint64_t place, Work priced, int64_t usual, bool may_time);
   // All the corrected work up to the last check.
   [[nodiscard]] Work now() const { return now_; }
   // To be added to the usual factor until the next check.

@@ -106,11 +106,12 @@ void Sampler::undo_drop() {
 
 void Sampler::end_loops_in_sample() { samples_->observation->end_loops(); }
 
+bool Sampler::may_time() const { return !samples_->schedule.mostly_waits() || stretch_ >= kBetweenStops; }
+
 void Sampler::check(uint64_t place) {
   Samples& samples = *samples_;
   charge_for_loop_at(place);
-  const bool may_time = !samples.schedule.mostly_waits() || stretch_ >= kBetweenStops;
-  if (observer_ == nullptr && may_time && samples.loops.wants_timing(place)) {
+  if (observer_ == nullptr && may_time() && samples.loops.wants_timing(place)) {
     observer_ = samples.observe(*guest_, place, true);
     is_timing_loop_ = true;
   }
@@ -119,7 +120,7 @@ void Sampler::check(uint64_t place) {
 void Sampler::charge_for_loop_at(uint64_t place) {
   Samples& samples = *samples_;
   const Work priced = samples.check_gap - until_check_;
-  until_check_ = samples.check_gap = samples.loops.check(place, priced, samples.correction.factor());
+  until_check_ = samples.check_gap = samples.loops.check(place, priced, samples.correction.factor(), may_time());
   factor_ = samples.factor();
   between_checks_ = static_cast<int32_t>(DearLoops::kBetweenChecks * samples.program.ease());
 }

@@ -142,6 +142,7 @@ class Sampler {
   void undo_drop();
   void end_loops_in_sample();
   void attend(uint64_t place, Instant now, Change change);
+  [[nodiscard]] bool may_time() const;
   void check(uint64_t place);
   void charge_for_loop_at(uint64_t place);
   void finish_timing_loop(bool may_go_on);
