@@ -69,6 +69,29 @@ In such short programs most of the last column is the first allowance, which eac
 - Leaving loops of under 8 times to a mixture's mean gained nothing.
 - XXH3 with the instruction's size as its seed gave two short forms one key, so results depended on what a worker had translated. Comparing digests with the build before showed it.
 
+## What the rations hid
+
+A review set pointer chases against 0.7.0, and found two kinds of work that had become nearly free. A step should cost about 150 ns.
+
+| Nanoseconds charged for a step | 0.7.0 | With rations | Mended |
+| --- | --- | --- | --- |
+| The first ten walks of 15 ms, amid varied work after a calm; mean of six runs | 111 | 0 | 102 |
+| The same with walks of 45 ms | 129 | 59 | 133 |
+| 100 to 200 steps in each request of a thread that mostly waits | Within 40% | 1 to 14 | Within 40% |
+| 60 such steps | 89 | 1 | 53 |
+
+- A large program's place is timed when it is met twice, but a calm one's checks were too far apart for that. Now a second look follows 1 µs after the first.
+  Counting the places that it finds instead raised Python's observed instructions by 45%. Allowing it in young threads raised theirs by 60%.
+  The counts that the tests bound moved by under 3%. But Python now observes 11% more, gofmt 27%, and g++ 42%, with 40% more stops.
+- A check put off a loop's charge until a timing that was due, which a thread that mostly waits never gets. Four processes at one lock showed it: 134 ms of turns took 117.
+
+awk is 7% dearer than in 0.7.0, and perl 15%, over six seeds. We suspected the inherited factor, but each is its program's only thread. awk's regular samples find a factor of 1.54,
+and those that follow at once 0.87. We think that its branches' pattern drifts, so the predictor's model is stale by the next regular sample, and a mixture's mean counts only those.
+Perl's samples show no such gap, and we did not find its cause. Neither is mended.
+
+ZooKeeper's change was chance. Over four seeds its reads take 0.93 to 1.09 of their native time, and its writes 1.17 to 1.59.
+A Python script of 2 ms that follows a very different one costs up to twice what it does alone, and one of 20 ms up to a quarter more.
+
 ## What is left
 
 A sample of a large program is still one stall, which we estimate at 30 to 200 µs, since its instructions pass in under a microsecond of virtual time. It is only rarer.
