@@ -336,6 +336,36 @@ What was added to the checker:
 It still finds the 21 violations that it can plant, and nine more for the new features. Compose files, names and addresses, `failed_sync`,
 layered images and a relay's backlog were not tried.
 
+## The last check of 0.7.0
+Seeds 22001 to 22100 did 389 faults, and **none broke a promise.** These figures were handed on, and not checked again.
+
+## The first check of 0.8.0
+A model-run checker that wrote none of the code ran it, at a load of about 40 to 140. No breach was left out. Beside the list, it took these from the manual.
+
+| new promise | tried by |
+| --- | --- |
+| A checkpoint that stores changed lines, skips cold pages or goes through a spool restores the same state. | A new guest in three experiments of four. It changes 20 MiB by lines, pages and `read`, drops, moves, protects and forks them, and checks every line. Spools and watched mappings were seen in use. |
+| Rarer commits save and show no less truly. | The old checks of P16 and P18 to P20 |
+| Nobody runs over 100 ms past a stopped worker that rests, or past a host without guests, though permits are asked for ahead. | Stops of 0.6 s, with a guest's clock read from its memory before and after. The trials also have more local runs, whose workers may now be stopped, and more storms. |
+| A move to fewer cores changes no result. | Ten runs on 6ee056d2 went from four workers to one, and nine then lost a worker. All kept their digests. Five others, with shorter links, began on one worker and so showed nothing. |
+
+| commit | seeds | trials | with VMs | faults | breaches |
+| --- | --- | --- | --- | --- | --- |
+| 6ee056d2 | 23001 to 23054 | 54 | 8 | 278 | 0 |
+| 4b5ecfe2, 6ee056d2 | Stops: 23501 to 23515 but 23506, 23520, 23521 | 16 | 0 | 192 | **2** |
+| dfb7d0bf, which has the mend | 23101 to 23120, 23207 | 21 | 5 | 126 | 0 |
+| dfb7d0bf | Stops: 23520 to 23535, 23540 to 23547, 23207 to 23211 | 29 | 0 | 348 | 0 |
+
+**P63 was broken: a guest's clock went on 139 and 160 ms past a stopped host without guests.** On 0.7.0 the same seeds gave at most 91 ms. The reported clock
+[went by promises that a packet had voided](quiet-promises.md), and permits were asked for by it. No output differed. The first 168 stops missed it. The clue was one line of progress
+that said `starting` in mid-run, and it took a steady exchange of packets with a timer pending to show. With the mend, the most was 100.07 ms from the guest's last reading, which is up to a nap or a round trip old.
+
+- Seed 23506 failed to set up, with no move or recovery. Most likely the script lost its list of workers when a thread of the agent ended at a checkpoint. It now allows for that.
+- Seed 23002 passed, but took 775 s: its five hosts have 20 µs of lookahead. On the crowded machine its slowdown was about 48, and 33 on 0.7.0, in one pair of runs.
+- Two runs with `cpu: measured` could not go on once several of their disks had been rolled back, which P22 allows.
+- The checker was 0.6.0's with these additions, and no check was changed. It lacks what 0.7.0's added: images, `crash`, `exec`, torn disks and the loss of every host's logs.
+  The figures of `wall_time`, a shortage of memory for spools and a host without `userfaultfd` were not tried.
+
 ## What was added to our own checker
 `tests/e2e/test_promises_under_strain.py` has kinds of fault that those trials lack. Each of its ten tests passed with 20 seeds.
 
