@@ -55,7 +55,7 @@ Commits now spread to 400 ms apart as an epoch ages. Fewer rounds would need ano
 
 Listing a worker's memory files was at first put off for 500 times the wall time that it had taken. On a busy host the agent then missed a
 file's growth, and `test_a_file_is_in_memory_only_while_that_pays` failed 25 runs of 80. The cost is now CPU time, of which the first
-millisecond is free, and none of 100 failed.
+millisecond is free, and 1 run of 580 failed. Memory is still sampled only every 100 ms, so a shorter peak can be missed.
 
 ## The end of a run
 Freeing corvid-wan's 7 GB took 11 CPU s, nearly all spinning on the page allocator's lock, which also held up the agents' last reading.
