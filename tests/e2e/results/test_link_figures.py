@@ -142,11 +142,14 @@ def test_output_of_one_round_is_cut_into_segments(simclock):
 
 def test_many_guests_on_one_router_are_planned_in_little_memory(simclock):
     file = simclock.scenario_file({"duration": "1s", "guests": {"g": {"count": 12_000, "run": "true"}}})
-    check = simclock.spawn(["check", file, "--cores", "1"], stdout=subprocess.DEVNULL)
-    _, status, usage = os.wait4(check.pid, 0)
-    assert status == 0
+    # Linux starts a child's peak at its parent's, so a small process stands between this one and the command.
+    meter = "import resource as r, subprocess as s, sys; s.run(sys.argv[1:], check=True, stdout=s.DEVNULL)"
+    meter += "; print(r.getrusage(r.RUSAGE_CHILDREN).ru_maxrss)"
+    check = simclock.spawn(["check", file, "--cores", "1"], ["/usr/bin/python3", "-c", meter], stdout=subprocess.PIPE)
+    kilobytes, _ = check.communicate()
+    assert check.returncode == 0
     # A list of every pair of them would take 576 MB.
-    assert usage.ru_maxrss < 300_000
+    assert int(kilobytes) < 300_000
 
 
 def test_an_uplink_counts_no_drop_that_the_trace_gives_to_a_partition(simclock):
