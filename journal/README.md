@@ -26,6 +26,9 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [few-local-hosts](few-local-hosts.md): why up to four local hosts share memory, and when a relay may spin.
 - [grapevine](grapevine.md): a tree in place of messages from every host to every other.
 - [long-grants](long-grants.md): chores that stop every worker, and the ways to keep cores busy that are still open.
+- [quiet-promises](quiet-promises.md): the limit of stores in a data centre, idle workers that promise to be quiet, and spinning.
+- [leaving-a-strangers-core](leaving-a-strangers-core.md): moving a worker whose core another program wants.
+- [starting-wide](starting-wide.md): what more workers are worth, and when to move to fewer.
 
 ## 3. Each guest has its own kernel, called as a function
 
@@ -51,6 +54,11 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [fetching-ahead](fetching-ahead.md): huge pages, a scout ahead of the packets, and how to see a gain of 1%.
 - [cold-connections](cold-connections.md): the cache misses between a packet and its reader.
 - [spacing-slots](spacing-slots.md): why no round offset leads from one guest's memory to another's.
+- [sharing-low-addresses](sharing-low-addresses.md): fixed-address programs share a worker, with their low memory displaced.
+- [which-process-the-worker-holds](which-process-the-worker-holds.md): moving a guest's processes into and out of the worker.
+- [forking-into-remnants](forking-into-remnants.md): a fork takes over the host process that an earlier one left.
+- [fresh-pages](fresh-pages.md): what a fresh page costs under a hypervisor that takes memory back.
+- [one-frame-round-guest-code](one-frame-round-guest-code.md): no call of ours between a guest's loop and its code.
 
 ## 5. Real packets, real queues and real files
 
@@ -64,6 +72,7 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [disk-faults](disk-faults.md): torn writes, flipped bits and failed syncs, in each kind of guest.
 - [jumbo-frames](jumbo-frames.md): one MTU for the whole network.
 - [packing-images](packing-images.md): an image as one packed file that travels like any other.
+- [holding-payloads](holding-payloads.md): where bulk streams spend their time, and packets that refer to the send buffer.
 
 ## 6. Records are committed on two hosts, and recovery is repetition
 
@@ -80,6 +89,7 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [stalls](stalls.md): telling a hang from a slow step, and checkpoints that do not fit.
 - [rehearsing-a-recovery](rehearsing-a-recovery.md): recovering while a silent host may yet answer.
 - [refilling-hosts](refilling-hosts.md): the results folder as a third copy, claims from one count, and why parity stays.
+- [standstills](standstills.md): checkpoints that skip cold pages and are written in the background, permits, and a run's start and end.
 
 ## 7. Computing and disks take time, counted from the guest's own execution
 
@@ -90,6 +100,9 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [counting-pages](counting-pages.md): counts of touched pages that repeat across hosts and checkpoints.
 - [sharing-a-guests-cores](sharing-a-guests-cores.md): a fair scheduler for several cores, when code runs at once and pays afterwards.
 - [disk-queue-and-cache](disk-queue-and-cache.md): a disk that takes time, with Linux as the referee.
+- [cost-of-observing](cost-of-observing.md): samples that log their addresses, a ration for each program, and what the rations hid.
+- [cheaper-translations](cheaper-translations.md): shorter calls, returns and tests of the budget, and what bounds them.
+- [renewing-translations](renewing-translations.md): dropping translations now and then, so that hot code lies together.
 
 ## Around the core
 
@@ -103,6 +116,18 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [winning-back-speed](winning-back-speed.md): what counting and checking cost against 0.2.0, and what was won back.
 - [one-name-each](one-name-each.md): the names that had two meanings.
 - [release-0.2.0-figures](release-0.2.0-figures.md): that release's speed and memory, beside its baselines.
+- [earlier-figures](earlier-figures.md): the figures of 0.3.0 and 0.7.0, on real hosts too.
+- [whole-program-optimisation](whole-program-optimisation.md): what optimising the worker at link time gains.
+- [where-the-wall-time-went](where-the-wall-time-went.md): sampling the hindmost worker, for `status`.
+
+## Shelved work on top of 0.3.0
+
+- [cost-of-a-packet](cost-of-a-packet.md): twenty tries at a cheaper packet, and a way of measuring that lied.
+- [pools-of-cores](pools-of-cores.md): work stealing, which gained nothing.
+- [turns-and-caches](turns-and-caches.md): how many workers a small host gets.
+- [cheaper-checkpoints](cheaper-checkpoints.md): storing the lines that changed.
+- [placing-large-guests](placing-large-guests.md): plans that know the guests' sizes.
+- [pauses-and-restarts](pauses-and-restarts.md): a pause outlasts a restart.
 
 ## Checks of the promises
 
@@ -112,11 +137,22 @@ The design rests on seven decisions. The first entry under each explains it, and
 
 ## Left undone
 
-Speed, large state, scale, verdicts and the manual's rewrite have not been begun. Of 0.7.0's own work:
+Large state, scale, verdicts and the manual's rewrite have not been begun. Of the work on speed, [most targets are missed](../docs/performance.md). Designs left to try:
 
-- **`cpu: free` is slower than in 0.6.0 for pure computing,** by 1.1 to 1.7 times, and by 2.2 for a loop of clock reads. Corvid under it is 1.4 times faster.
-- **corvid-wan is about 5% slower** in the loaded phase, with the same CPU time a packet over the whole run. The cause was not traced. The suspects are the second
-  step that each received packet now takes, and one more instruction in each translated call.
+- **corvid-dc:** running a woken guest past the horizon, chores and fresh pages in waiting time, fewer grants for each packet, and using all 32 cores.
+- **The plan:** splitting a hot site, moves that cost milliseconds, turns that keep caches warm, and a prediction for stores. Short idle runs are up to 1.6 times
+  slower than on one core. The mesh now gets 16 workers, and may be no faster than on 8. At a load average of 100, runs with microseconds of lookahead are 1.4 times slower than in 0.7.0, untraced.
+- **The mesh:** 1,000 nodes have not run to the end. In the simpler scenario at 250 nodes, the watcher had not ended by 180 s on seeds 951 and 953; those seeds were not run on 0.6.0.
+- **Translations** are not shared among workers, a full store still drops them all, and writes to generated code are no cheaper. Passing the turn is a sixth of PostgreSQL.
+  `cpu: free` is still slower than in 0.6.0 for pure computing. The agent and coordinator still take 7% of a core.
+- **Bulk TCP** is still copied between workers, and for any guest that has had a host process.
+- **Checkpoints:** an epoch's first, and all without spare cores, still stop the clock for 0.85 s a changed GB. Only one Linux version was tried.
+- **Accuracy** was checked against recorded native times, and the plots were not redrawn. awk, perl and g++ are 7 to 13% dearer than in 0.7.0, and further from Linux.
+- **Measuring:** only one pair of whole runs was undisturbed on both sides, and 0.6.0 ran the three stores once. The last fix makes large programs observe up to 42% more, untimed.
+  `test_files_in_host_memory` fails about once in 580 under load. Several new tests were looped fewer than 20 times. The costs of a fork in docs/guest-machine.md are 0.7.0's.
+
+Of 0.7.0's work:
+
 - **The README's known issues.** Short spells of misses, and locks whose waiters count, had attempts that failed. A wild store above 5.5 GiB, the digests of `when`
   against `at`, and a host that keeps restarting without room for a checkpoint each have a design left to try. A slow, finite walk in a free VM is a regression.
 - **Parity stays,** so the cluster's code grew. A plain `resume` on rolled-back disks repeats, and does not refill. A `resume` with no majority leaves `copies` as it
@@ -124,10 +160,10 @@ Speed, large state, scale, verdicts and the manual's rewrite have not been begun
   `seed_choice.cpp` has two checks that overlap.
 - **ext4** keeps the unsynced bytes of a page at which a file was truncated or extended, and a process guest does not: 5 of 60 drawn sequences, and no expected
   failure holds it. Writes beside syncs take 0.3 to 1.7 times a VM's. `sync_file_range` reports no failed write.
-- **Images:** no real Alpine, distroless or gosu image was tried, and 1 GB was timed in place of 2. There is no `/proc` in a `chroot`, and no file capabilities.
+- **Images:** no real Alpine, distroless or gosu image was tried. There is no `/proc` in a `chroot`, and no file capabilities.
   Studies with a rebuilt image, and moves with one, have had little testing.
-- **Compose:** a volume cannot pass from a finished service to a later one. Links in a bound folder become copies, and an image's digest is not checked. The Ceph example
-  ran with 10 OSDs only. Neither it nor Patroni's runs in CI, and their `make-image` scripts were not run as written.
+- **Compose:** a volume cannot pass from a finished service to a later one. Links in a bound folder become copies, and an image's digest is not checked. Neither
+  the Ceph example nor Patroni's runs in CI, and their `make-image` scripts were not run as written.
 - **Not built:** a second NIC, a buffer that a rack's downlinks share, routers' ICMP errors, and the parts of `io_uring` that the manual lists.
 - **Tests:** about 50 templates and fragments of C are still strings in `tests/e2e`. Many new tests were looped fewer than 20 times, and only under load. NFS, cgroup v1
   and the global memory settings were tried through mocks. At a load average of 170, two fault tests ran out of patience; both passed at 100.
@@ -316,6 +352,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A mapping of a cold file paid for all its pages at once, or never](bug-mapping-pays-for-the-wrong-pages.md)
 - [`cpu: measured` charged twice for a first touch](bug-measured-charged-first-touches-twice.md)
 - [`cpu: measured` charged for the simulator's own traps](bug-measured-charged-for-traps.md)
+- [Memory calls that cost the square of their size](bug-memory-calls-cost-the-square-of-their-size.md)
 - [A metric read a number that a signal had cut short](bug-metric-cut-by-a-signal.md)
 - [A metric over 2^53 lost its last digits](bug-metric-lost-its-last-digits.md)
 - [Misses in a short loop with a call were never charged](bug-misses-beside-a-call-were-free.md)

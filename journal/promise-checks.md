@@ -391,3 +391,5 @@ may run on without their coordinator until they miss it, so the rig counts only 
 
 Both causes of 0.7.0's first check were mended: see [refilling](refilling-hosts.md). On that build, 16 trials that were aimed at them were sound. The other new seeds,
 from 21101, found one more breach, [in torn writes](disk-faults.md#a-second-tear-lost-what-the-first-had-kept), which is mended too.
+
+After the last fix of 0.8.0, on 8d3dd788 and beside a whole test run, seeds from 23301 and the probe that stops workers and hosts gave 104 trials, 515 faults and no breach.
