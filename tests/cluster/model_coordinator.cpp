@@ -130,7 +130,6 @@ void Coordinator::dial() {
         !unreachable.contains(host) && !hosts_.all[host].disk_full) {
       connection.id = ++network_.connections;
       connection.caller = hosts_.all[host].callers.join();
-      barred_.erase(host);
       leader.on_connected(host, host / 2, hosts_.all[host].disk.vote);
     }
   }
@@ -226,7 +225,7 @@ void Coordinator::drop(HostId host, const std::string&, Duration rest) {
 // At random, unless that does not fit.
 engine::Plan Coordinator::plan(const cluster::Hosts& members, const CheckpointManifest& from) {
   std::vector<HostId> hosts;
-  std::ranges::set_difference(members, barred_, std::back_inserter(hosts));
+  std::ranges::set_difference(members, leader.roster().barred(), std::back_inserter(hosts));
   if (hosts.empty()) {
     throw InputError("no host has a core for guests");
   }

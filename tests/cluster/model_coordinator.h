@@ -77,8 +77,6 @@ class Coordinator final : private ProtocolIo {
 
   void send(HostId host, const Order& order) override;
   void drop(HostId host, const std::string& cause, Duration rest) override;
-  void bar_from_guests(HostId host) override { barred_.insert(host); }
-  void lift_bars() override { barred_.clear(); }
   engine::Plan plan(const cluster::Hosts& members, const CheckpointManifest& from) override;
   double least_fill(const cluster::Hosts& members, const CheckpointManifest& from) override {
     return plan(members, from).fill;
@@ -104,7 +102,6 @@ class Coordinator final : private ProtocolIo {
   Network& network_;
   Audit& audit_;
   std::vector<Connection> connections_;
-  cluster::Hosts barred_;
   bool alive_ = true;
   bool knows_files_read_;
 };

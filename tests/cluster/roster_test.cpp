@@ -6,10 +6,10 @@ namespace simclock::cluster {
 namespace {
 
 TEST(Roster, TrustsAFlappingHostLaterEachTimeUntilItHasLongBeenWell) {
-  Roster roster;
+  Roster roster(5s);
   WallTime now;
   const auto restart = [&] {
-    roster.disconnect(0, false, now);
+    roster.disconnect(0, now);
     roster.connect(0, 0, now += 1s);
   };
   for (int count = 0; count < 6; ++count) {

@@ -10,13 +10,12 @@ TEST(StallJudge, AHostIsAvoidedFromItsWorkersThirdStallAndForLongerEachTime) {
   WallTime now;
   for (const Duration avoided_for : {224s, 448s, 672s}) {
     for (const Duration patience : {1s, 2s, 4s}) {
-      EXPECT_FALSE(judge.avoids(0, now));
-      EXPECT_EQ(judge.patience_with(0, now), patience);
-      judge.convict(0, {Stall::Part::kWorker, "worker 0", patience}, now += patience);
+      EXPECT_FALSE(judge.avoids(now));
+      EXPECT_EQ(judge.patience(now), patience);
+      judge.convict({Stall::Part::kWorker, "worker 0", patience}, now += patience);
     }
     now += avoided_for;
-    EXPECT_TRUE(judge.avoids(0, now - 1s));
-    EXPECT_FALSE(judge.avoids(1, now - 1s));
+    EXPECT_TRUE(judge.avoids(now - 1s));
   }
 }
 

@@ -240,9 +240,8 @@ void Coordinator::watch_balance(WallTime now) {
     return;
   }
   const auto sketch = [&](const Measurements& measured) {
-    return while_reporting([&] {
-      return plan_source_.sketch({driver->team().members, leader_.stocks(), driver->proposal().manifest}, measured);
-    });
+    return while_reporting(
+        [&] { return plan_source_.sketch(situation(driver->team().members, driver->proposal().manifest), measured); });
   };
   if (auto measured = balancer_.review(now, sketch)) {
     plan_source_.note_measurements(std::move(*measured));
@@ -273,18 +272,16 @@ void Coordinator::drop(HostId host, const std::string& cause, Duration rest) {
 }
 
 double Coordinator::least_fill(const Hosts& members, const CheckpointManifest& from) {
-  return while_reporting([&] { return plan_source_.sketch({members, leader_.stocks(), from}).fill; });
+  return while_reporting([&] { return plan_source_.sketch(situation(members, from)).fill; });
 }
 
 bool Coordinator::can_make_room_for_checkpoints(const Hosts& members, const CheckpointManifest& from,
                                                 const engine::Plan& present) {
-  return while_reporting([&] {
-    return plan_source_.can_make_room_for_checkpoints({members, leader_.stocks(), from}, present);
-  });
+  return while_reporting([&] { return plan_source_.can_make_room_for_checkpoints(situation(members, from), present); });
 }
 
 engine::Plan Coordinator::plan(const Hosts& members, const CheckpointManifest& from) {
-  engine::Plan plan = while_reporting([&] { return plan_source_.plan({members, leader_.stocks(), from}); });
+  engine::Plan plan = while_reporting([&] { return plan_source_.plan(situation(members, from)); });
   plan.shares_memory = address_book_.is_local && plan.neighbours.size() <= engine::cost::kMostHostsToShareMemory;
   return plan;
 }

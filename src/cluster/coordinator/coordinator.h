@@ -49,18 +49,19 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   void watch_guests();
   void stop_if_there();
   void watch_balance(WallTime now);
+  [[nodiscard]] PlanSource::Situation situation(const Hosts& members, const CheckpointManifest& from) const {
+    return {members, leader_.stocks(), from, leader_.roster().barred()};
+  }
   Reader& reader_of(HostId host);
   void pass_on_part(HostId host, const PartWanted& wanted);
   void fail_later(const std::string& reason);
 
   void send(HostId host, const Order& order) override;
   void drop(HostId host, const std::string& cause, Duration rest) override;
-  void bar_from_guests(HostId host) override { plan_source_.bar_from_guests(host); }
-  void lift_bars() override { plan_source_.lift_bars(); }
   engine::Plan plan(const Hosts& members, const CheckpointManifest& from) override;
   double least_fill(const Hosts& members, const CheckpointManifest& from) override;
   bool has_room_to_rehearse(const Hosts& members, const CheckpointManifest& from, const engine::Plan& plan) override {
-    return plan_source_.has_room_to_rehearse({members, leader_.stocks(), from}, plan);
+    return plan_source_.has_room_to_rehearse(situation(members, from), plan);
   }
   bool can_make_room_for_checkpoints(const Hosts& members, const CheckpointManifest& from,
                                      const engine::Plan& present) override;

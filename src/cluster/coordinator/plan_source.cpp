@@ -76,17 +76,16 @@ void PlanSource::note_host(HostId host, const Facts& facts) {
                    .core_limit = settings_.core_limit,
                    .core_time = core_times_.try_emplace(machine, facts.core_time.value_or(0s)).first->second,
                    .round_trip_to_next = facts.round_trip.value_or(0s)};
-  barred_.erase(host);
   if (facts.round_trip) {
     round_trips_.insert(std::ranges::upper_bound(round_trips_, *facts.round_trip), *facts.round_trip);
   }
 }
 
-engine::PlanRequest PlanSource::request(const Hosts& members) const {
+engine::PlanRequest PlanSource::request(const Hosts& members, const Hosts& barred) const {
   engine::PlanRequest request{.hosts = offers_, .placement = settings_.placement};
   const auto is_spare = [&](HostId host) { return roles_.spares.contains(host); };
   const auto is_usable = [&](HostId host) {
-    return members.contains(host) && !barred_.contains(host) && offers_[host].cores > 0;
+    return members.contains(host) && !barred.contains(host) && offers_[host].cores > 0;
   };
   const size_t usable_hosts =
       std::ranges::count_if(members, [&](HostId host) { return !is_spare(host) && is_usable(host); });
@@ -112,13 +111,13 @@ engine::PlanRequest PlanSource::request(const Hosts& members) const {
 }
 
 engine::PlanRequest PlanSource::request(const Situation& situation) const {
-  engine::PlanRequest with_room = request(situation.members);
+  engine::PlanRequest with_room = request(situation.members, situation.barred);
   describe_room(with_room, situation.members, situation.stocks, situation.from, scenario_.guests.size());
   return with_room;
 }
 
 bool PlanSource::has_room_to_rehearse(const Situation& situation, const engine::Plan& plan) const {
-  engine::PlanRequest beside = request(situation.members);
+  engine::PlanRequest beside = request(situation.members, situation.barred);
   describe_room(beside, situation.members, situation.stocks, situation.from, scenario_.guests.size(),
                 PresentGuests::kStay);
   return engine::Room(beside, plan.workers).fill() <= engine::kFullHost;

@@ -26,6 +26,7 @@ class PlanSource {
     const Hosts& members;
     const StockBook& stocks;
     const CheckpointManifest& from;
+    Hosts barred;  // From having guests.
   };
 
   // `scenario` must outlive it.
@@ -43,15 +44,12 @@ class PlanSource {
 
   void note_roles(Roles roles) { roles_ = std::move(roles); }
   void note_host(HostId host, const Facts& facts);
-  // Until it is noted again.
-  void bar_from_guests(HostId host) { barred_.insert(host); }
-  void lift_bars() { barred_.clear(); }
   void note_measurements(Measurements measured) { measured_ = std::move(measured); }
   // A small number that hosts on one machine share.
   [[nodiscard]] uint32_t machine_of(HostId host) const { return offers_.at(host).machine; }
 
   // Both throw InputError if the guests cannot fit.
-  [[nodiscard]] engine::PlanRequest request(const Hosts& members) const;
+  [[nodiscard]] engine::PlanRequest request(const Hosts& members, const Hosts& barred = {}) const;
   [[nodiscard]] engine::Plan plan(const Situation& situation);
   // Books the cores of the plan before the last again.
   void take_back_plan();
@@ -68,7 +66,6 @@ class PlanSource {
   Roles roles_;  // A new run's spares are numbered last.
   std::shared_future<std::shared_ptr<const engine::Planner>> planner_;
   std::vector<engine::HostOffer> offers_;
-  Hosts barred_;
   std::map<uint64_t, uint32_t> machines_;
   std::map<uint32_t, uint64_t> memory_;      // The most that each machine has had free, since our own guests take some.
   std::map<uint32_t, Duration> core_times_;  // The first of each machine, for the same reason.

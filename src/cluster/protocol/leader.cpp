@@ -23,10 +23,7 @@ bool must_grow_without_checkpoint(const EpochDriver& driver) {
 }  // namespace
 
 void Leader::on_connected(HostId host, uint32_t machine, const Vote& vote) {
-  listed_.insert(host);
   roster_.connect(host, machine, now_);
-  barred_.erase(host);
-  refusals_.erase(host);
   // A rehearsal's epoch that a host would refuse must not be put to the vote.
   const bool outbids_rehearsal = rehearsal_ && vote.promised > rehearsal_->team().epoch;
   highest_epoch_ = std::max(highest_epoch_, vote.promised.number + (outbids_rehearsal ? 1 : 0));
@@ -61,8 +58,9 @@ void Leader::compare_histories(const Ledger& ledger, const std::map<HostId, Vote
   }
 }
 
-bool Leader::nothing_has_run() const {
-  return is_new_run_ && epoch_.number == 1 && (!driver_ || driver_->proposal().files().empty());
+Scene Leader::scene() const {
+  const History* history = driver_ ? &driver_->proposal() : latest_ ? &*latest_ : nullptr;
+  return {driver(), history, now_, recoveries_.clock_moved_at(), is_new_run_ && epoch_.number == 1};
 }
 
 void Leader::found(History seed) {
@@ -78,7 +76,7 @@ void Leader::resume(Instant reached) {
   const auto newest = newest_history(votes_at_start_);
   if (!newest) {
     return end({Verdict::Kind::kFailed, "no majority: no host that could join has this run's data" +
-                                            explain_absences() +
+                                            roster_.explain_absences(last_cause_) +
                                             ". If it was stopped as it began, `resume --as-new-run` starts it again"});
   }
   compare_histories(newest->ledger, votes_at_start_);
@@ -87,7 +85,7 @@ void Leader::resume(Instant reached) {
   }
   // Asking for promises would stop a coordinator that is doing well on the other side of a partition.
   if (const auto reason = lacking_quorum(newest->ledger, votes_at_start_)) {
-    return end({Verdict::Kind::kFailed, *reason + explain_absences()});
+    return end({Verdict::Kind::kFailed, *reason + roster_.explain_absences(last_cause_)});
   }
   if (!newest->ledger.outcome) {
     recoveries_.reached(std::max(reached, newest->ledger.shown_until), now_);
@@ -121,7 +119,7 @@ void Leader::on_notice(HostId host, const Notice& notice) {
   if (verdict_ || !roster_.is_connected(host)) {
     return;
   }
-  roster_.heard(host, now_);
+  roster_.of(host).last_heard = now_;
   if (const auto* heartbeat = std::get_if<Heartbeat>(&notice.body)) {
     if (driver_ && notice.epoch == epoch_ && !heartbeat->progress.workers.empty()) {
       driver_->on_workers_seen(host);
@@ -141,7 +139,11 @@ void Leader::on_notice(HostId host, const Notice& notice) {
   }
   if (const auto* stall = std::get_if<Stall>(&notice.body)) {
     if (stall->part == Stall::Part::kAgent || (driver_ && notice.epoch == epoch_)) {
-      on_stall(host, *stall);
+      const Decision decision = recovery_.on_stall(scene(), host, *stall);
+      if (!std::holds_alternative<GoOn>(decision)) {
+        recoveries_.fault_began(now_ - stall->lasting);
+      }
+      act(decision);
     }
   } else if (std::holds_alternative<Outbid>(notice.body)) {
     if (notice.epoch > epoch_ && (election_ || (driver_ && driver_->depends_on(host)))) {
@@ -155,7 +157,7 @@ void Leader::on_notice(HostId host, const Notice& notice) {
 
 void Leader::dispatch(HostId host, const Notice& notice) {
   if (const auto* trouble = std::get_if<Trouble>(&notice.body)) {
-    return on_trouble(host, *trouble);
+    return act(recovery_.on_trouble(scene(), host, *trouble));
   }
   if (const auto* promise = std::get_if<Promised>(&notice.body); promise != nullptr && election_) {
     return election_->on_promised(host, *promise);
@@ -167,7 +169,7 @@ void Leader::dispatch(HostId host, const Notice& notice) {
   std::visit(Overloaded{[&](const Accepted& answer) { driver.on_accepted(host, answer, now_); },
                         [&](const Obtained& answer) {
                           if (const auto loss = driver.on_obtained(host, answer)) {
-                            on_loss(*loss);
+                            act(recovery_.on_lost_file(scene(), *loss));
                           }
                         },
                         [&](const Logged& logged) { driver.on_logged(host, logged); },
@@ -192,7 +194,69 @@ void Leader::on_caught_up() {
   advance();
 }
 
-bool Leader::is_silent(HostId host) const { return now_ - roster_.last_heard(host) > policy_.host_timeout; }
+void Leader::lose(HostId host, const std::string& cause) {
+  if (!verdict_) {
+    leave_out({host, cause});
+    advance();
+  }
+}
+
+void Leader::act(const Decision& decision) {
+  std::visit(Overloaded{[](const GoOn&) {},
+                        [this](const Restart& restart) {
+                          note_fault(restart.lost, restart.cause, restart.since.value_or(now_));
+                          call_election();
+                        },
+                        [this](const LeaveOut& leave) { leave_out(leave); },
+                        [this](const MakeRoom& room) {
+                          note_fault(host_name(room.host), room.cause, now_);
+                          if (driver_) {
+                            driver_->make_room();
+                          }
+                        },
+                        [this](const Verdict& verdict) { end(verdict); }},
+             decision);
+}
+
+void Leader::note_fault(const std::string& lost, const std::string& cause, WallTime since) {
+  last_cause_ = cause;
+  recoveries_.fault(lost, cause, since);
+}
+
+void Leader::leave_out(const LeaveOut& decision) {
+  const auto& [host, cause, will_recur] = decision;
+  Duration rest = RetryPolicy::kRestAfterLoss;
+  if (will_recur) {
+    rest = std::max(RetryPolicy::kLeastRestAfterTrouble, roster_.of(host).troubles.strike(rest, 1min, now_));
+    // Hosts that come back only to fail again must not keep the run waiting for ever.
+    rested_at_ = awaiting_.empty() ? now_ + RetryPolicy::kLeastRestAfterTrouble : rested_at_;
+  }
+  if (!roster_.is_connected(host)) {
+    return;
+  }
+  lacks_copies_ |= tells_of_spoilt_log(cause);
+  if (const auto verdict = recovery_.on_lost_host(scene(), host, cause)) {
+    return end(*verdict);
+  }
+  roster_.disconnect(host, now_);
+  io_.drop(host, cause, rest);
+  votes_at_start_.erase(host);
+  if (rehearsal_ && rehearsal_->team().members.contains(host)) {
+    rehearsal_->spoil();
+  }
+  if (!election_ && !(driver_ && driver_->depends_on(host))) {
+    return;
+  }
+  note_fault(host_name(host), blame(host, cause), roster_.last_heard(host));
+  if (election_) {
+    election_->forget(host);
+  } else if (driver_ && driver_->can_dismiss(host)) {
+    recoveries_.resumed_from(recoveries_.high_water());
+    driver_->dismiss(host, now_);
+  } else {
+    call_election();
+  }
+}
 
 void Leader::tick(WallTime now) {
   // While this coordinator was stopped or busy, it could hear nobody.
@@ -202,12 +266,15 @@ void Leader::tick(WallTime now) {
   recoveries_.tick(now_);
   for (const HostId host : Hosts(roster_.connected())) {
     if (was_away) {
-      roster_.heard(host, now_);
-    } else if (is_silent(host)) {
+      roster_.of(host).last_heard = now_;
+    } else if (roster_.is_silent(host, now_)) {
       lose(host, fmt::format("silent for {:.3g} s", in_seconds(policy_.host_timeout)));
     }
   }
-  give_up_on_late_voters();
+  const auto [late, waited] = awaited_voters();
+  for (const HostId host : late) {
+    act(verdict_ ? GoOn{} : recovery_.on_late_vote(scene(), host, waited, late.size() == 1));
+  }
   if (gap > time_to_suspect() / 2) {
     next_rehearsal_ = std::max(next_rehearsal_, now_ + time_to_suspect());
   }
@@ -294,7 +361,8 @@ void Leader::advance_election(const Election& election) {
       std::ranges::any_of(election.votes(), [this](const auto& each) { return belongs_to_rival(each.second); })) {
     return end(kSuperseded);
   }
-  const auto obstacle = history ? obstacle_to(election, *history) : "no majority: no host has this run's data";
+  const auto obstacle = history ? recovery_.fallback().obstacle_to(election, *history, hosts_to_search())
+                                : "no majority: no host has this run's data";
   if (history && history->ledger.version.epoch.number >= epoch_.number) {
     // Records are known by their epoch's number alone.
     highest_epoch_ = history->ledger.version.epoch.number;
@@ -306,32 +374,50 @@ void Leader::advance_election(const Election& election) {
   }
 }
 
+// A checkpoint that is given up is removed, and the repeat fails if a host's file that guests read before it has
+// changed. So any host that is away may have the only way on. But a run that has been adopted keeps its own files.
+size_t Leader::hosts_to_search() const {
+  return adopts_ && reading_ == Reading::kNotAsked ? 0 : roster_.where(&HostStanding::is_listed).size();
+}
+
+void Leader::await_missing_hosts(const std::string& obstacle) {
+  awaiting_ = obstacle;
+  const int timeouts = roster_.where(&HostStanding::went_silent).empty() ? 1 : kTimeoutsToAwaitSilent;
+  if (now_ >= std::max({epoch_began_, back_at_, rested_at_}) + timeouts * policy_.host_timeout) {
+    end({Verdict::Kind::kFailed, obstacle + roster_.explain_absences(last_cause_) + kResumeAdvice});
+  }
+}
+
 void Leader::start_driver(const Election& election, History history) {
   Team team{io_, roster_, epoch_, voters_of(election.votes()), roster_.reachable_group(roster_.connected(), now_)};
   if (!history.ledger.outcome &&
-      std::ranges::all_of(team.members, [this](HostId host) { return barred_.contains(host); }) &&
-      !lift_bars(history.ledger.shown_until)) {
-    return await_missing_hosts("no host can run the guests: " + barred_.at(*team.members.begin()));
+      std::ranges::all_of(team.members, [this](HostId host) { return roster_.of(host).bar.has_value(); }) &&
+      !roster_.lift_bars(history.ledger.shown_until)) {
+    return await_missing_hosts("no host can run the guests: " + roster_.of(*team.members.begin()).bar.value_or(""));
   }
   roster_.stocks().recall(history.manifest);
-  give_up_checkpoint(election, history);
+  if (recovery_.fallback().apply(election, history, epoch_, hosts_to_search())) {
+    // Twice as far, so that no more than half of all work is ever repeated for a lack of room.
+    const Instant reached = std::max(recoveries_.high_water(), history.ledger.shown_until);
+    policy_.no_checkpoint_before = reached + std::min(reached - kStart, kNever - reached);
+  }
   if (rehearsal_ && !rehearsal_->was_right(team, history)) {
     return call_election();
   }
   engine::Plan plan;
   try {
     if (!history.ledger.outcome) {
-      avoid_stalling_hosts(team.members, history.manifest);
+      recovery_.avoid_stalling_hosts(team.members, history.manifest, now_);
       plan = rehearsal_ ? rehearsal_->plan() : io_.plan(team.members, history.manifest);
       io_.adopt(team.members, plan);
     }
   } catch (const InputError& error) {
-    return end({nothing_has_run() ? Verdict::Kind::kUnfit : Verdict::Kind::kFailed, error.what()});
+    return end({scene().nothing_has_run() ? Verdict::Kind::kUnfit : Verdict::Kind::kFailed, error.what()});
   }
   if (!latest_) {
     recoveries_.inherit(history.ledger.recoveries);
   }
-  shortages_.begin_epoch(plan);
+  recovery_.begin_epoch(plan);
   recoveries_.note_members(history.ledger.members(), team.members);
   history.ledger.recoveries = recoveries_.entries();
   if (!team.keeps_two_copies()) {
@@ -345,8 +431,6 @@ void Leader::start_driver(const Election& election, History history) {
                 .proposal();
   election_.reset();
   awaiting_.clear();
-  damaged_.reset();
-  restarting_.reset();
   rounds_seen_ = 0;
   wants_new_plan_ = false;
   if (rehearsal_) {
@@ -363,7 +447,7 @@ void Leader::advance_driver(EpochDriver& driver) {
     return call_election();
   }
   if (const auto refusal = driver.refusal(); refusal && !driver.is_cramped()) {
-    on_shortage(*refusal);
+    act(recovery_.room().on_shortage(driver, *refusal));
     return advance();
   }
   // Only a commit settles which of the earlier ledgers this coordinator goes on from. Another run's results become
@@ -382,10 +466,9 @@ void Leader::advance_driver(EpochDriver& driver) {
     recoveries_.resumed_from(ledger.outcome ? ledger.outcome->end : ledger.checkpoint.at);
   }
   driver.advance(now_, reading_ == Reading::kCaughtUp, recoveries_.entries());
-  retries_.note_standing(driver.team().members.size(), standing().shown_until);
+  recovery_.retries().note_standing(driver.team().members.size(), scene().standing().shown_until);
   if (const auto file = driver.short_of_copies()) {
-    const std::string cause = fmt::format("fewer than two hosts have read a sound copy of {}", *file);
-    keeps_failing(RetryPolicy::Fault::kLoss) ? end({Verdict::Kind::kFailed, cause}) : recover("", cause, now_);
+    act(recovery_.on_lack_of_copies(scene(), *file));
   } else if (driver.complete() && reading_ == Reading::kCaughtUp) {
     end({Verdict::Kind::kEnded, ""});
   } else if (std::exchange(rounds_seen_, driver.rounds_over()) != driver.rounds_over() &&
@@ -402,16 +485,18 @@ bool Leader::has_hosts_to_add(const EpochDriver& driver) const {
 
 // This is the moment when a new epoch costs least.
 void Leader::after_checkpoint(const EpochDriver& driver) {
-  wants_new_plan_ |= std::ranges::any_of(avoided_, [this](HostId host) { return !stalls_.avoids(host, now_); });
+  wants_new_plan_ |=
+      !roster_.where([this](const HostStanding& its) { return its.is_avoided && !its.stalls.avoids(now_); }).empty();
   if (interrupted_at_) {
     end({Verdict::Kind::kInterrupted,
          driver.lacked_room() ? "interrupted, and a last checkpoint did not fit on the disk" : "interrupted"});
-  } else if (const auto host = driver.lacked_room(); moves_to_make_room(driver) && host) {
-    recover(host_name(*host), host_name(*host) + ": its disk has no room for a checkpoint", now_);
+  } else if (const auto host = driver.lacked_room(); recovery_.room().moves_to_make_room(driver) && host) {
+    act(Restart{host_name(*host), blame(*host, "its disk has no room for a checkpoint")});
   } else if (const CheckpointId last = driver.proposal().ledger.checkpoint;
              (last.epoch == epoch_ && (wants_new_plan_ || has_hosts_to_add(driver))) ||
              (must_grow_without_checkpoint(driver) && has_hosts_to_add(driver) &&
-              retries_.allows_going_back(now_ - epoch_began_, driver.team().members.size(), standing().shown_until))) {
+              recovery_.retries().allows_going_back(now_ - epoch_began_, driver.team().members.size(),
+                                                    scene().standing().shown_until))) {
     call_election();
   }
 }

@@ -6,9 +6,8 @@
 #include "cluster/protocol/election.h"
 #include "cluster/protocol/epoch_driver.h"
 #include "cluster/protocol/recovery_log.h"
+#include "cluster/protocol/recovery_policy.h"
 #include "cluster/protocol/rehearsal.h"
-#include "cluster/protocol/retry_policy.h"
-#include "cluster/protocol/stall_judge.h"
 
 namespace simclock::cluster {
 
@@ -19,8 +18,8 @@ inline constexpr Duration kTimeToReachLastCheckpoint = 15s;
 // A partition or a reboot often ends within this many host timeouts.
 inline constexpr int kTimeoutsToAwaitSilent = 12;
 
-// A coordinator's side of the protocol, without I/O: it answers every fault with an election and a new epoch.
-// After any call, look at verdict().
+// A coordinator's side of the protocol, without I/O: it holds the elections that begin epochs, and carries out what
+// the RecoveryPolicy makes of each fault. After any call, look at verdict().
 class Leader {
  public:
   Leader(const Policy& policy, ProtocolIo& io, WallTime now) : policy_(policy), io_(io), now_(now) {}
@@ -30,10 +29,8 @@ class Leader {
 
   // A host could not be reached, or could not join. `problem` is empty for a number that no listed host has.
   void on_refused(HostId host, const std::string& problem) {
-    if (!problem.empty()) {
-      listed_.insert(host);
-    }
-    refusals_[host] = problem;
+    roster_.of(host).is_listed |= !problem.empty();
+    roster_.of(host).refusal = problem;
   }
 
   // Call one of these once every host has been tried. `seed` is the founding history of a new run, or is taken
@@ -59,6 +56,7 @@ class Leader {
 
   [[nodiscard]] const std::optional<Verdict>& verdict() const { return verdict_; }
   [[nodiscard]] const std::vector<Recovery>& recoveries() const { return recoveries_.entries(); }
+  [[nodiscard]] const Roster& roster() const { return roster_; }
   [[nodiscard]] const StockBook& stocks() const { return roster_.stocks(); }
   [[nodiscard]] bool is_interrupted() const { return interrupted_at_.has_value(); }
   [[nodiscard]] Epoch epoch() const { return epoch_; }
@@ -68,8 +66,7 @@ class Leader {
   [[nodiscard]] std::optional<std::pair<HostId, Duration>> longest_silent() const;
   // The only host whose vote is still awaited, and for how long it has been.
   [[nodiscard]] std::optional<std::pair<HostId, Duration>> last_to_vote() const;
-  // What a connected host says has stood still on it, if anything.
-  [[nodiscard]] const Stall* stall_of(HostId host) const;
+  [[nodiscard]] const Stall* stall_of(HostId host) const { return roster_.stall_of(host, now_); }
   // Why the run cannot go on until a lost host returns; or empty.
   [[nodiscard]] const std::string& awaiting() const { return awaiting_; }
   // Of the saved records, if anything is known. A lack that has been found counts until it is repaired.
@@ -79,38 +76,13 @@ class Leader {
 
  private:
   void dispatch(HostId host, const Notice& notice);
-  void on_trouble(HostId host, const Trouble& trouble);
-  void on_death_of_worker(HostId host, const std::string& reason);
-  void on_shortage(const Shortage& shortage);
-  [[nodiscard]] bool would_fit_without_checkpoint(const EpochDriver& driver, const Shortage& shortage);
-  [[nodiscard]] bool moves_to_make_room(const EpochDriver& driver);
-  void give_up_checkpoint(const Election& election, History& history);
-  [[nodiscard]] bool can_repeat_from_start(const History& history) const;
-  [[nodiscard]] bool has_searched_enough(size_t voters) const;
-  // And can do without it.
-  [[nodiscard]] bool has_lost_checkpoint(const Election& election, const History& history) const;
-  [[nodiscard]] std::optional<std::string> obstacle_to(const Election& election, const History& history) const;
-  void on_stall(HostId host, const Stall& stall);
-  // Keeps the next plan off those whose workers keep stalling, if the other members have room for the guests.
-  void avoid_stalling_hosts(const Hosts& members, const CheckpointManifest& from);
+  [[nodiscard]] Scene scene() const;
+  void act(const Decision& decision);
+  void leave_out(const LeaveOut& decision);
+  void note_fault(const std::string& lost, const std::string& cause, WallTime since);
   // And for how long they have been.
   [[nodiscard]] std::pair<Hosts, Duration> awaited_voters() const;
-  void give_up_on_late_voters();
-  [[nodiscard]] bool can_do_without(const Hosts& hosts) const;
-  // It stays a member, but gets no guests until it connects anew, or the run cannot do without it.
-  void bar(HostId host, const std::string& cause);
-  // Their files may be back. Returns false if there are none, or if this was tried since the run last got further.
-  bool lift_bars(Instant shown_until);
-  // Lifts the bars, if it must.
-  bool finds_another_for_guests(const Hosts& hosts, HostId instead_of);
-  void on_loss(const EpochDriver::Loss& loss);
-  // For a fault that is likely to come again as soon as the host is back.
-  void suspend(HostId host, const std::string& cause);
-  // Ends the run instead, if too many have been lost since it last got anywhere.
-  void remove_host(HostId host, const std::string& cause, Duration rest);
-  void recover(const std::string& lost, const std::string& cause, WallTime since);
-  [[nodiscard]] Standing standing() const;
-  [[nodiscard]] bool keeps_failing(RetryPolicy::Fault fault);
+  [[nodiscard]] size_t hosts_to_search() const;
   void compare_histories(const Ledger& ledger, const std::map<HostId, Vote>& votes);
   [[nodiscard]] Duration time_to_suspect() const;
   void consider_rehearsing(const EpochDriver& driver);
@@ -120,14 +92,10 @@ class Leader {
   void advance();
   void advance_election(const Election& election);
   void await_missing_hosts(const std::string& obstacle);
-  // Empty, or in brackets: why hosts are missing.
-  [[nodiscard]] std::string explain_absences() const;
   void start_driver(const Election& election, History history);
   void advance_driver(EpochDriver& driver);
   [[nodiscard]] bool has_hosts_to_add(const EpochDriver& driver) const;
   void after_checkpoint(const EpochDriver& driver);
-  [[nodiscard]] bool nothing_has_run() const;
-  [[nodiscard]] bool is_silent(HostId host) const;
   [[nodiscard]] bool belongs_to_rival(const Vote& vote) const;
 
   Policy policy_;
@@ -135,28 +103,9 @@ class Leader {
   WallTime now_;
   WallTime back_at_;    // When this coordinator last woke from being stopped.
   WallTime rested_at_;  // When hosts that were left out for their own trouble are first called again.
-  Hosts listed_;        // Whether they answer or not.
-  Roster roster_;
-  StallJudge stalls_{policy_.host_timeout};
-  std::optional<HostId> restarting_;        // Its worker stalled, and may be past killing.
-  std::map<HostId, WallTime> needed_at_;    // When the run last could not do without a stalled host.
-  std::map<HostId, std::string> barred_;    // From having guests, and why.
-  std::map<HostId, std::string> refusals_;  // Of those that have not connected since.
-  Hosts avoided_;                           // By the present plan, for their stalls.
-  std::optional<Instant> bars_lifted_at_;
-  RetryPolicy retries_;
-  Shortages shortages_;
-  bool gives_up_checkpoint_ = false;  // In the next epoch.
-  uint32_t moves_for_room_ = 0;       // Since a checkpoint last fitted.
-  struct DamagedPiece {
-    CheckpointId checkpoint;
-    std::string name;
-    size_t voters;  // How many had no sound copy.
-  };
-  std::optional<DamagedPiece> damaged_;
+  Roster roster_{policy_.host_timeout};
+  RecoveryPolicy recovery_{policy_, io_, roster_};
   bool lacks_copies_ = false;  // Of a log.
-  // The last checkpoint that was given up as lost, and how much had been shown then.
-  std::optional<std::pair<CheckpointId, Instant>> last_lost_;
   RecoveryLog recoveries_;
   std::optional<Verdict> verdict_;
 

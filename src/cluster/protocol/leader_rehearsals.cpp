@@ -41,7 +41,7 @@ void Leader::consider_rehearsing(const EpochDriver& driver) {
   if (std::ranges::none_of(
           suspects,
           [&](HostId host) { return driver.depends_on(host) && (suspects.size() > 1 || !driver.can_dismiss(host)); }) ||
-      !can_do_without(suspects) || !std::ranges::includes(present.members, members)) {
+      !recovery_.can_do_without(scene(), suspects) || !std::ranges::includes(present.members, members)) {
     return;
   }
   next_rehearsal_ = now_ + policy_.host_timeout;

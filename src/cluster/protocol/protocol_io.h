@@ -47,10 +47,8 @@ class ProtocolIo {
   virtual void send(HostId host, const Order& order) = 0;
   // Closes the connection, and leaves the host alone for `rest` before trying it again.
   virtual void drop(HostId host, const std::string& cause, Duration rest) = 0;
-  // No plan may give it guests until it has connected anew.
-  virtual void bar_from_guests(HostId host) = 0;
-  virtual void lift_bars() = 0;
-  // For restoring `from`. Throws InputError if the guests cannot fit, however small they are.
+  // For restoring `from`, on the members that the roster does not bar.
+  // Throws InputError if the guests cannot fit, however small they are.
   virtual engine::Plan plan(const Hosts& members, const CheckpointManifest& from) = 0;
   // The fill that such a plan would have.
   virtual double least_fill(const Hosts& members, const CheckpointManifest& from) = 0;

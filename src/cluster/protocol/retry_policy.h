@@ -5,7 +5,6 @@
 #include <optional>
 #include <set>
 
-#include "cluster/protocol/backoff.h"
 #include "cluster/protocol/ledger.h"
 
 namespace simclock::cluster {
@@ -46,11 +45,6 @@ class RetryPolicy {
     return blamed_ == host;
   }
 
-  // A host that has just failed in a way that it reports itself is likely to do so again.
-  Duration rest_after_trouble(HostId host, WallTime now) {
-    return std::max(kLeastRestAfterTrouble, troubles_[host].strike(kRestAfterLoss, 1min, now));
-  }
-
   // Whether an epoch of that age may go back to an old checkpoint to take in a host. One that fails each time would
   // keep the run there for good, so the wait doubles without limit, until the run gets further with the host.
   bool allows_going_back(Duration age, size_t members, Instant shown_until) {
@@ -89,7 +83,6 @@ class RetryPolicy {
   std::optional<HostId> blamed_;
   std::map<Fault, uint32_t> counts_;
   std::set<std::pair<HostId, HostId>> cuts_;
-  std::map<HostId, Backoff> troubles_;
   struct {
     Duration wait = kRestAfterLoss;
     size_t members = 0;  // Before the last try.

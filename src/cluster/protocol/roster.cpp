@@ -1,5 +1,7 @@
 #include "cluster/protocol/roster.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace simclock::cluster {
@@ -11,27 +13,73 @@ constexpr Duration kTimeToForgive = 2min;
 
 }  // namespace
 
-void Roster::connect(HostId host, uint32_t machine, WallTime now) {
-  connected_.insert(host);
-  silent_.erase(host);
-  entries_[host].machine = machine;
-  heard(host, now);
+Hosts Roster::where(const std::function<bool(const HostStanding&)>& holds) const {
+  Hosts hosts;
+  for (const auto& [host, standing] : standings_) {
+    if (holds(standing)) {
+      hosts.insert(hosts.end(), host);
+    }
+  }
+  return hosts;
 }
 
-void Roster::disconnect(HostId host, bool silent, WallTime now) {
-  if (silent) {
-    silent_.insert(host);
-  }
+void Roster::connect(HostId host, uint32_t machine, WallTime now) {
+  connected_.insert(host);
+  HostStanding& its = of(host);
+  its.is_listed = true;
+  its.machine = machine;
+  its.last_heard = now;
+  its.went_silent = false;
+  its.refusal.clear();
+  its.bar.reset();
+}
+
+void Roster::disconnect(HostId host, WallTime now) {
   connected_.erase(host);
   forget_cuts(host);
-  Entry& entry = entries_[host];
-  entry.trusted_from = now + entry.probation.strike(kFirstProbation, kTimeToForgive, now);
+  HostStanding& its = of(host);
+  its.went_silent = is_silent(host, now);
+  its.trusted_from = now + its.probation.strike(kFirstProbation, kTimeToForgive, now);
 }
 
 Hosts Roster::trusted(WallTime now) const {
   Hosts hosts = connected_;
-  std::erase_if(hosts, [&](HostId host) { return now < entries_.at(host).trusted_from; });
+  std::erase_if(hosts, [&](HostId host) { return now < of(host).trusted_from; });
   return hosts;
+}
+
+std::string Roster::explain_absences(const std::string& last_cause) const {
+  std::map<std::string, Hosts> by_problem;
+  for (const auto& [host, its] : standings_) {
+    if (!its.refusal.empty() && last_cause != fmt::format("{}: {}", host_name(host), its.refusal)) {
+      by_problem[its.refusal].insert(host);
+    }
+  }
+  std::vector<std::string> causes(last_cause.empty() ? 0 : 1, last_cause);
+  for (const auto& [problem, hosts] : by_problem) {
+    causes.push_back(fmt::format("{}: {}", host_names(hosts), problem));
+  }
+  return causes.empty() ? "" : fmt::format(" ({})", fmt::join(causes, "; "));
+}
+
+Hosts Roster::barred() const {
+  return where([](const HostStanding& its) { return its.bar || its.is_avoided; });
+}
+
+void Roster::avoid(const Hosts& hosts) {
+  for (auto& [host, its] : standings_) {
+    its.is_avoided = hosts.contains(host);
+  }
+}
+
+bool Roster::lift_bars(Instant shown_until) {
+  const Hosts hosts = where([](const HostStanding& its) { return its.bar.has_value(); });
+  if (hosts.empty() || shown_until <= bars_lifted_at_) {
+    return false;
+  }
+  bars_lifted_at_ = shown_until;
+  std::ranges::for_each(hosts, [this](HostId host) { of(host).bar.reset(); });
+  return true;
 }
 
 void Roster::report_cut(HostId one, HostId other, WallTime now, Duration believed_for) {

@@ -1,30 +1,45 @@
 #pragma once
 
+#include <functional>
 #include <map>
-#include <optional>
 #include <set>
-#include <vector>
 
-#include "cluster/protocol/backoff.h"
+#include "cluster/protocol/host_standing.h"
 #include "cluster/protocol/ledger.h"
 #include "cluster/protocol/stock_book.h"
 
 namespace simclock::cluster {
 
-// The coordinator's view of the hosts: which answer it, which cannot reach each other, and what room they have.
+// The coordinator's view of the hosts: the standing of each, which cannot reach each other, and what room they have.
 class Roster {
  public:
+  explicit Roster(Duration host_timeout) : host_timeout_(host_timeout) {}
+
+  HostStanding& of(HostId host) { return standings_.try_emplace(host, host_timeout_).first->second; }
+  [[nodiscard]] const HostStanding& of(HostId host) const { return standings_.at(host); }
+  [[nodiscard]] Hosts where(const std::function<bool(const HostStanding&)>& holds) const;
+
   void connect(HostId host, uint32_t machine, WallTime now);
-  void disconnect(HostId host, bool silent, WallTime now);
-  void heard(HostId host, WallTime now) { entries_[host].last_heard = now; }
+  void disconnect(HostId host, WallTime now);
 
   [[nodiscard]] bool is_connected(HostId host) const { return connected_.contains(host); }
-  // Whether any host was lost without a word. It may be alive behind a cut, unlike one whose connection closed.
-  [[nodiscard]] bool any_silent() const { return !silent_.empty(); }
+  [[nodiscard]] bool is_silent(HostId host, WallTime now) const { return now - last_heard(host) > host_timeout_; }
   [[nodiscard]] const Hosts& connected() const { return connected_; }
-  // Those that are worth a new epoch. A host that is lost again and again has to wait longer and longer for that.
+  // Those that are connected, and not on probation.
   [[nodiscard]] Hosts trusted(WallTime now) const;
-  [[nodiscard]] WallTime last_heard(HostId host) const { return entries_.at(host).last_heard; }
+  [[nodiscard]] WallTime last_heard(HostId host) const { return of(host).last_heard; }
+  // What a connected host says has stood still on it, if anything.
+  [[nodiscard]] const Stall* stall_of(HostId host, WallTime now) const {
+    return is_connected(host) ? of(host).stalls.stall(now) : nullptr;
+  }
+  // Empty, or in brackets: `last_cause`, and why hosts could not join.
+  [[nodiscard]] std::string explain_absences(const std::string& last_cause) const;
+
+  // Those that no plan may give guests.
+  [[nodiscard]] Hosts barred() const;
+  void avoid(const Hosts& hosts);
+  // Their files may be back. Returns false if there are none, or if this was tried since the run last got further.
+  bool lift_bars(Instant shown_until);
 
   // Nothing but trying shows that a cut has healed, so it is believed for a time, and for longer when it comes again.
   void report_cut(HostId one, HostId other, WallTime now, Duration believed_for);
@@ -39,24 +54,19 @@ class Roster {
   [[nodiscard]] StockBook& stocks() { return stocks_; }
   [[nodiscard]] const StockBook& stocks() const { return stocks_; }
   // Of a host that has been connected.
-  [[nodiscard]] uint32_t machine_of(HostId host) const { return entries_.at(host).machine; }
-  [[nodiscard]] uint32_t numbers_in_use() const { return entries_.empty() ? 0 : entries_.rbegin()->first + 1; }
+  [[nodiscard]] uint32_t machine_of(HostId host) const { return of(host).machine; }
+  [[nodiscard]] uint32_t numbers_in_use() const { return standings_.empty() ? 0 : standings_.rbegin()->first + 1; }
 
  private:
-  struct Entry {
-    uint32_t machine = 0;
-    WallTime last_heard;
-    WallTime trusted_from;
-    Backoff probation;
-  };
   struct Cut {
     WallTime believed_until;
     Backoff belief;
   };
 
+  Duration host_timeout_;
   Hosts connected_;
-  Hosts silent_;
-  std::map<HostId, Entry> entries_;
+  std::map<HostId, HostStanding> standings_;
+  std::optional<Instant> bars_lifted_at_;
   std::map<std::pair<HostId, HostId>, Cut> cuts_;
   StockBook stocks_;
 };

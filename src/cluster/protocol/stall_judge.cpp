@@ -13,47 +13,30 @@ constexpr int kAvoidedPerTimeLost = 32;
 
 }  // namespace
 
-void StallJudge::note(HostId host, const Stall& stall, WallTime now) {
-  Case& its = cases_[host];
+void StallJudge::note(const Stall& stall, WallTime now) {
   // A hung disk stops the workers too, and is the thing to name.
-  if (const Stall* known = stall_of(host, now); known == nullptr || known->part <= stall.part) {
-    its.stall = stall;
-    its.heard = now;
+  if (const Stall* known = this->stall(now); known == nullptr || known->part <= stall.part) {
+    stall_ = stall;
+    heard_ = now;
   }
   if (stall.lasting >= host_timeout_) {
-    its.patience.remind(kTimeoutsToForget * host_timeout_, now);
+    patience_.remind(kTimeoutsToForget * host_timeout_, now);
   }
 }
 
-void StallJudge::convict(HostId host, const Stall& stall, WallTime now) {
-  Case& its = cases_[host];
-  const Duration patience = its.patience.strike(host_timeout_, kTimeoutsToForget * host_timeout_, now);
-  its.stall.reset();
+void StallJudge::convict(const Stall& stall, WallTime now) {
+  const Duration patience = patience_.strike(host_timeout_, kTimeoutsToForget * host_timeout_, now);
+  stall_.reset();
   if (stall.part == Stall::Part::kWorker) {
-    its.lost_to_workers += patience;
+    lost_to_workers_ += patience;
     if (patience >= kTimeoutsToAvoid * host_timeout_) {
-      its.avoided_until = now + kAvoidedPerTimeLost * its.lost_to_workers;
+      avoided_until_ = now + kAvoidedPerTimeLost * lost_to_workers_;
     }
   }
 }
 
-bool StallJudge::avoids(HostId host, WallTime now) const {
-  const auto found = cases_.find(host);
-  return found != cases_.end() && now < found->second.avoided_until;
-}
-
-Duration StallJudge::patience_with(HostId host, WallTime now) const {
-  const auto found = cases_.find(host);
-  return found == cases_.end() ? host_timeout_ : found->second.patience.span(host_timeout_, now);
-}
-
-const Stall* StallJudge::stall_of(HostId host, WallTime now) const {
-  const auto found = cases_.find(host);
-  if (found == cases_.end() || now - found->second.heard > kLongestBetweenReports) {
-    return nullptr;
-  }
-  const std::optional<Stall>& stall = found->second.stall;
-  return stall ? &*stall : nullptr;
+const Stall* StallJudge::stall(WallTime now) const {
+  return stall_ && now - heard_ <= kLongestBetweenReports ? &*stall_ : nullptr;
 }
 
 }  // namespace simclock::cluster

@@ -1,43 +1,37 @@
 #pragma once
 
-#include <map>
 #include <optional>
 
 #include "cluster/protocol/backoff.h"
-#include "cluster/protocol/ledger.h"
 #include "cluster/protocol/stall.h"
 
 namespace simclock::cluster {
 
-// Decides when a stall is a fault. Nothing tells a hang from a very slow step but waiting, so a host gets one timeout
-// at first and twice as long each time after. One that is only slow thus costs a few recoveries, and then none.
+// Decides when one host's stall is a fault. Nothing tells a hang from a very slow step but waiting, so a host gets one
+// timeout at first and twice as long each time after. One that is only slow thus costs a few recoveries, and then none.
 // Workers that never go on would cost ever more, so from their third stall their host is better avoided.
 class StallJudge {
  public:
   explicit StallJudge(Duration host_timeout) : host_timeout_(host_timeout) {}
 
-  void note(HostId host, const Stall& stall, WallTime now);
+  void note(const Stall& stall, WallTime now);
   // The host's stall has cost a recovery.
-  void convict(HostId host, const Stall& stall, WallTime now);
-  void stop_avoiding(HostId host) { cases_[host].avoided_until = {}; }
+  void convict(const Stall& stall, WallTime now);
+  void stop_avoiding() { avoided_until_ = {}; }
 
-  [[nodiscard]] Duration patience_with(HostId host, WallTime now) const;
+  [[nodiscard]] Duration patience(WallTime now) const { return patience_.span(host_timeout_, now); }
   // Whether guests should go elsewhere, if they can.
-  [[nodiscard]] bool avoids(HostId host, WallTime now) const;
+  [[nodiscard]] bool avoids(WallTime now) const { return now < avoided_until_; }
   // What the host is still reporting, if anything.
-  [[nodiscard]] const Stall* stall_of(HostId host, WallTime now) const;
+  [[nodiscard]] const Stall* stall(WallTime now) const;
 
  private:
-  struct Case {
-    std::optional<Stall> stall;
-    WallTime heard;
-    Backoff patience;
-    Duration lost_to_workers{};  // In the whole run.
-    WallTime avoided_until;
-  };
-
   Duration host_timeout_;
-  std::map<HostId, Case> cases_;
+  std::optional<Stall> stall_;
+  WallTime heard_;
+  Backoff patience_;
+  Duration lost_to_workers_{};  // In the whole run.
+  WallTime avoided_until_;
 };
 
 }  // namespace simclock::cluster

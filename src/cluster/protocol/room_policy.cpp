@@ -1,0 +1,92 @@
+#include "cluster/protocol/room_policy.h"
+
+#include <fmt/format.h>
+
+#include <numeric>
+
+#include "base/disk_reserve.h"
+
+namespace simclock::cluster {
+namespace {
+
+uint64_t bytes_of(const std::vector<StoredFile>& files) {
+  return std::transform_reduce(files.begin(), files.end(), uint64_t{0}, std::plus{},
+                               [](const StoredFile& file) { return file.length; });
+}
+
+}  // namespace
+
+Decision RoomPolicy::on_shortage(const EpochDriver& driver, const Shortage& shortage) {
+  if (driver.is_cramped()) {
+    return GoOn{};
+  }
+  const bool of_memory = shortage.of == Shortage::Of::kMemory;
+  const bool is_of_guests = of_memory || shortage.of == Shortage::Of::kDisk;
+  if (is_of_guests) {
+    roster_.stocks().note_lack_of_room_for_guests();
+  } else if (shortage.of == Shortage::Of::kRecords) {
+    roster_.stocks().note_lack_of_room_for_records(shortage.host);
+  }
+  const std::string cause = blame(shortage.host, shortage.reason);
+  const Instant shown_until = driver.proposal().ledger.shown_until;
+  // The room of hosts that stall is better than too little.
+  for (const HostId host : roster_.where(&HostStanding::is_avoided)) {
+    roster_.of(host).stalls.stop_avoiding();
+    shortages_.start_over();
+  }
+  const bool is_hopeless = shortages_.is_hopeless(shortage, shown_until);
+  if (is_hopeless && is_of_guests && roster_.lift_bars(shown_until)) {
+    shortages_.start_over();
+  } else if (is_hopeless) {
+    const Hosts& members = driver.team().members;
+    if (shortage.of == Shortage::Of::kCopies && roster_.stocks().is_filled_by_others(shortage.host)) {
+      return LeaveOut{shortage.host, shortage.reason, true};
+    }
+    if (of_memory || !would_fit_without_checkpoint(driver, shortage)) {
+      // Its disk is much smaller or fuller than the others', which can go on without it.
+      if (shortage.of == Shortage::Of::kRecords && !roster_.stocks().roomy_among(members).contains(shortage.host)) {
+        return LeaveOut{shortage.host, shortage.reason, true};
+      }
+      return Verdict{
+          Verdict::Kind::kFailed,
+          fmt::format("the run does not fit on {} host{} ({}); once there is room, `simclock resume` can go on",
+                      members.size(), members.size() == 1 ? "" : "s", cause)};
+    }
+    fallback_.give_up_for_room();
+    shortages_.start_over();
+  }
+  return of_memory ? Decision(Restart{host_name(shortage.host), cause}) : MakeRoom{shortage.host, cause};
+}
+
+// What was saved of a run that does not repeat rests on its checkpoint.
+bool RoomPolicy::would_fit_without_checkpoint(const EpochDriver& driver, const Shortage& shortage) const {
+  const History& history = driver.proposal();
+  const Hosts& members = driver.team().members;
+  if (!policy_.repeatable || history.manifest.pieces.empty()) {
+    return false;
+  }
+  if (shortage.of == Shortage::Of::kRecords) {
+    const Stock* stock = roster_.stocks().of(shortage.host);
+    return stock != nullptr && bytes_of_checkpoints(*stock) > kDiskReserve;
+  }
+  // At most one host's logs lack a copy.
+  return shortage.of == Shortage::Of::kCopies
+             ? bytes_of(history.manifest.pieces) * members.size() >= bytes_of(history.ledger.logs())
+             : io_.least_fill(members, {}) <= engine::kFullHost;
+}
+
+// Sizes are only estimates, so a move may gain nothing.
+bool RoomPolicy::moves_to_make_room(const EpochDriver& driver) {
+  constexpr uint32_t kMostMovesInVain = 3;
+  if (!driver.lacked_room()) {
+    moves_for_room_ = driver.proposal().ledger.checkpoint.epoch == driver.team().epoch ? 0 : moves_for_room_;
+    return false;
+  }
+  const bool moves =
+      moves_for_room_ < kMostMovesInVain && !driver.finishing() &&
+      io_.can_make_room_for_checkpoints(driver.team().members, driver.proposal().manifest, driver.plan());
+  moves_for_room_ += moves ? 1 : 0;
+  return moves;
+}
+
+}  // namespace simclock::cluster
