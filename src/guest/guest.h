@@ -86,6 +86,8 @@ struct Report {
                   SinceFormat(4, has_finished), SinceFormat(6, chores))
 };
 
+struct Usage;
+
 struct GrantResult {
   Instant next_wakeup;  // The first instant, at or past the horizon, with anything to do; or kNever.
   Instant latest_read;  // The latest instant that the guest has observed.
@@ -116,6 +118,9 @@ class Guest {
   virtual void fetch_for(ByteView /*head*/, int /*step*/) const {}
   // The worker has time to wait for all that a grant will touch: with this packet, unless it is empty.
   virtual void warm_up_fully(ByteView /*packet*/) {}
+
+  // Between grants: what it has used by `at`, before which it has nothing left to do. Asking changes nothing in it.
+  virtual void read_usage(Instant /*at*/, Usage& /*usage*/) {}
 
   // Between grants: writes all that is needed to go on in another worker of the same build, on any machine.
   virtual void save(ByteSink& image) = 0;

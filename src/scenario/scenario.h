@@ -405,6 +405,15 @@ struct Metric {
   SIMCLOCK_FIELDS(name, pattern, reduction, from_all, from)
 };
 
+// What `profile` asks of a replay: one guest's stacks over a span. No scenario file can ask for it.
+struct Sampling {
+  GuestId guest = 0;
+  Instant from;
+  Instant until;
+  bool off_cpu = false;
+  SIMCLOCK_FIELDS(guest, from, until, off_cpu)
+};
+
 enum class TraceLevel : uint8_t { kOff, kHeaders, kFull };
 
 struct Scenario {
@@ -423,6 +432,7 @@ struct Scenario {
   bool rewrite_calls = true;              // Off, every system call traps. The result is the same.
   bool ends_early = true;                 // Off, the run goes on to `duration` after the awaited processes have ended.
   std::string shadow_folder;              // For a Shadow file, its data directory; otherwise empty.
+  std::optional<Sampling> sampling;
   Network network;
   std::vector<Guest> guests;
   std::vector<BundledFile> bundle;
@@ -438,7 +448,7 @@ struct Scenario {
   SIMCLOCK_FIELDS(duration, seed, window, trace, epoch_seconds, rewrite_calls, ends_early, shadow_folder, network,
                   guests, bundle, warnings, SinceFormat(3, profiles), SinceFormat(3, metrics), SinceFormat(3, watches),
                   SinceFormat(3, picks), SinceFormat(3, changes), SinceFormat(5, signs), SinceFormat(5, cues),
-                  SinceFormat(5, corruptions), SinceFormat(5, fault_seed))
+                  SinceFormat(5, corruptions), SinceFormat(5, fault_seed), SinceFormat(6, sampling))
 };
 
 }  // namespace simclock::scenario

@@ -62,6 +62,22 @@ const LoadAverage::Loads& Scheduler::load_averages(Instant now) {
   return load_.loads();
 }
 
+Duration Scheduler::time_in_run_queue(Instant now) const {
+  Duration total = waited_;
+  for (const RunQueueEntry& entry : queue_) {
+    total += std::max(now - entry.waits_since, 0ns);
+  }
+  return total;
+}
+
+Duration Scheduler::time_waited_for_disk(Instant now) const {
+  Duration total = waited_for_disk_;
+  for (const Core& core : cores_) {
+    total += core.disk_waiters * now.time_since_epoch();
+  }
+  return total;
+}
+
 void Scheduler::add(RunQueueEntry& entry, Instant now) {
   end_sleep(entry, now);
   // A child waits out its parent's turn, so that making threads gains nobody a larger share.
@@ -78,8 +94,9 @@ void Scheduler::put_to_sleep(RunQueueEntry& entry, Sleep sleep, Instant now) {
   entry.sleep = sleep;
   entry.switches.voluntary += sleep != Sleep::kSpinning ? 1 : 0;
   sleeping_load_ += sleep != Sleep::kInterruptible ? 1 : 0;
-  if (Core& core = cores_[entry.core]; sleep == Sleep::kForDisk && core.disk_waiters++ == 0) {
-    core.disk_wait_so_far -= core.truly_idle_until(now);
+  if (Core& core = cores_[entry.core]; sleep == Sleep::kForDisk) {
+    waited_for_disk_ -= now.time_since_epoch();
+    core.disk_wait_so_far -= core.disk_waiters++ == 0 ? core.truly_idle_until(now) : 0ns;
   }
 }
 
@@ -87,9 +104,16 @@ void Scheduler::end_sleep(RunQueueEntry& entry, Instant now) {
   load_.pass_until(now, runnable_ + sleeping_load_);
   const Sleep sleep = std::exchange(entry.sleep, Sleep::kInterruptible);
   sleeping_load_ -= sleep != Sleep::kInterruptible ? 1 : 0;
-  if (Core& core = cores_[entry.core]; sleep == Sleep::kForDisk && --core.disk_waiters == 0) {
-    core.disk_wait_so_far += core.truly_idle_until(now);
+  if (Core& core = cores_[entry.core]; sleep == Sleep::kForDisk) {
+    waited_for_disk_ += now.time_since_epoch();
+    core.disk_wait_so_far += --core.disk_waiters == 0 ? core.truly_idle_until(now) : 0ns;
   }
+}
+
+void Scheduler::end_wait(RunQueueEntry& entry, Instant end) {
+  const Duration wait = std::max(end - entry.waits_since, 0ns);
+  entry.waited += wait;
+  waited_ += wait;
 }
 
 void Scheduler::remove(RunQueueEntry& entry, Instant now) {
@@ -102,7 +126,7 @@ void Scheduler::remove(RunQueueEntry& entry, Instant now) {
     has_vacancy_ = true;
   } else if (entry.state == State::kQueued) {
     queue_.erase(queue_.iterator_to(entry));
-    entry.waited += std::max(now - entry.waits_since, 0ns);
+    end_wait(entry, now);
   } else {
     woken_.erase(std::ranges::find(woken_, &entry));
   }
@@ -432,7 +456,7 @@ void Scheduler::give(Core& core, RunQueueEntry& entry, Instant now, Instant read
   entry.state = State::kRunning;
   entry.core = index_of(core);
   core.slice_began = core.reached = std::max(core.reached, ready + waking);
-  entry.waited += std::max(core.reached - entry.waits_since, 0ns);
+  end_wait(entry, core.reached);
   core.batch_ends = kNever;
   core.just_woken = false;
   core.owes_switch = entry.owed.total() == 0ns;

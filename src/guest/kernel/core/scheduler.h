@@ -101,6 +101,11 @@ class Scheduler {
   [[nodiscard]] uint64_t context_switches() const { return context_switches_; }
   [[nodiscard]] uint64_t interrupt_count() const { return interrupt_count_; }
   const LoadAverage::Loads& load_averages(Instant now);
+  // The threads that run, spin, or wait for a core or the disk.
+  [[nodiscard]] size_t load() const { return runnable_ + sleeping_load_; }
+  // How long all its threads together, past ones too, have waited for a core and for the disk.
+  [[nodiscard]] Duration time_in_run_queue(Instant now) const;
+  [[nodiscard]] Duration time_waited_for_disk(Instant now) const;
 
   // Whether this is outside any thread's step.
   [[nodiscard]] bool idle() const { return stepper_ == nullptr; }
@@ -166,6 +171,7 @@ class Scheduler {
   [[nodiscard]] Duration time_to_wake(const Core& core, Instant now) const;
 
   void remove(RunQueueEntry& entry, Instant now);
+  void end_wait(RunQueueEntry& entry, Instant end);
   void end_sleep(RunQueueEntry& entry, Instant now);
   Instant do_kernel_work(Instant now, Duration work);
   Instant do_interrupt(Instant now, Duration work);
@@ -197,6 +203,8 @@ class Scheduler {
   Duration switch_work_{};
   uint64_t context_switches_ = 0;
   uint64_t interrupt_count_ = 0;
+  Duration waited_{};           // In the waits for a core that are over.
+  Duration waited_for_disk_{};  // Less the instants at which the present waits began.
   LoadAverage load_;
   Random random_;
   boost::container::small_vector<RunQueueEntry*, 2> woken_;
