@@ -1,0 +1,312 @@
+// An engine whose workers are one thread of the agent. They keep step over the real links, record real segments, and
+// write and read pieces on the agent's disk.
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <thread>
+
+#include "base/disk_reserve.h"
+#include "base/file_descriptor.h"
+#include "schedules/toy_guests.h"
+
+namespace simclock::engine {
+namespace {
+
+namespace fs = std::filesystem;
+using schedules::toy_guests;
+using schedules::ToyGuests;
+using schedules::world;
+using Images = std::map<GuestId, ToyGuests::Image>;
+
+constexpr Duration kLookForFaultsEvery = 50ms;
+
+std::string last_two_names(const fs::path& piece) { return piece.parent_path().filename() / piece.filename(); }
+
+WrittenPack write_piece(const fs::path& path, uint64_t length) {
+  Bytes bytes(length);
+  world().random.fill(bytes);
+  if (!fits_beside_reserve(path.parent_path(), length)) {
+    throw_no_room();
+  }
+  FileDescriptor::open(path, O_WRONLY | O_CREAT | O_TRUNC).write_all(bytes);
+  return {path, length, toy_guests().piece_checksums[last_two_names(path)] = hash64(bytes)};
+}
+
+void read_piece(const fs::path& path) {
+  if (hash64(as_view(read_file(path))) != toy_guests().piece_checksums.at(last_two_names(path))) {
+    throw std::runtime_error(path.string() + " is damaged");
+  }
+}
+
+}  // namespace
+
+struct HostEngine::State {
+  struct Worker {
+    Worker(const HostJob& job, uint32_t id, Instant from)
+        : id(id), guests(job.plan.workers[id].guests), recorder(job.scenario, guests, from) {}
+
+    uint32_t id;
+    std::vector<GuestId> guests;
+    records::Recorder recorder;
+  };
+  struct Peer {
+    std::unique_ptr<PeerLink> link;
+    std::optional<Instant> clock;
+    std::optional<Instant> told;
+  };
+  struct CheckpointOrder {
+    Instant at;
+    fs::path folder;
+    Instant committed;
+  };
+
+  void run(const std::stop_token& stop) {
+    thread_id = gettid();
+    try {
+      restore();
+    } catch (const std::runtime_error& error) {
+      die({Broken::Cause::kWorkerDied, error.what()});
+    }
+    while (!stop.stop_requested()) {
+      if (const auto breakdown = are_alive ? std::exchange(faults.breakdown, {}) : std::nullopt) {
+        die(*breakdown);
+      }
+      std::vector<pollfd> wanted = relay();
+      const bool was_busy = are_alive && !are_stopped() && (++pulse, step());
+      const Duration rest = busy_until && are_alive && !are_stopped() ? *busy_until - WallClock::now() : kForever;
+      if (eventfd_t rings = 0; !was_busy && eventfd_read(bell.get(), &rings) != 0) {
+        wanted.push_back({bell.get(), POLLIN});
+        poll(wanted.data(), wanted.size(), std::clamp<Duration>(rest, 0s, kLookForFaultsEvery) / 1ms + 1);
+      }
+    }
+  }
+
+  [[nodiscard]] bool are_stopped() const {
+    const Duration age = WallClock::now() - began;
+    return began < faults.stopped_at || (faults.stall_after <= age && age < faults.stall_after + faults.stall_for);
+  }
+
+  void die(const Broken& broken) {
+    are_alive = false;
+    on_event(broken);
+  }
+
+  void restore() {
+    if (!job.restore) {
+      return;
+    }
+    ++toy_guests().restores;
+    const fs::path folder = job.restore->folder;
+    for (uint32_t worker = 0; worker < job.restore->network_pieces; ++worker) {
+      read_piece(folder / network_piece_name(worker));
+    }
+    for (const Worker& worker : workers) {
+      for (const GuestId guest : worker.guests) {
+        const ToyGuests::Image& image = written[clock][guest] =
+            toy_guests().checkpoints.at(folder.filename()).at(guest);
+        links[guest] = image.link;
+        for (const PackId pack : image.packs) {
+          const auto path = std::ranges::find(job.restore->packs, std::optional(pack), pack_at);
+          ASSERT_NE(path, job.restore->packs.end()) << "workers were started without " << pack_name(pack);
+          read_piece(*path);
+        }
+      }
+    }
+  }
+
+  // Returns what to wait for.
+  std::vector<pollfd> relay() {
+    std::vector<pollfd> wanted;
+    for (auto& each : peers) {
+      Peer& peer = each.second;
+      try {
+        if (peer.link) {
+          if (std::exchange(peer.told, clock) != clock) {
+            peer.link->send(bytes_of(clock));
+          }
+          peer.link->receive([&](ByteView message) { peer.clock = load<Instant>(message.data()); });
+          wanted.push_back({peer.link->descriptor(), static_cast<short>(POLLIN | (peer.link->flush() ? 0 : POLLOUT))});
+        }
+      } catch (const std::runtime_error& error) {
+        broken_links.push_back(std::move(peer.link));
+        on_event(Broken{Broken::Cause::kPeerLink, error.what(), each.first});
+      }
+    }
+    return wanted;
+  }
+
+  // Returns whether there was anything to do.
+  bool step() {
+    if (std::exchange(is_asked_to_hold, false)) {
+      hold_at = clock + (busy_until ? records::kInterval : 0s);
+      std::ranges::for_each(workers, [this](const Worker& worker) { on_event(Holding{worker.id, hold_at}); });
+    } else if (checkpoint && checkpoint->at == clock) {
+      write_checkpoint(*std::exchange(checkpoint, std::nullopt));
+    } else if (busy_until) {
+      return WallClock::now() >= *busy_until && (end_interval(), true);
+    } else if (clock >= std::min(hold_at, job.stop_at) ||
+               std::ranges::any_of(peers, [this](const auto& peer) { return peer.second.clock < clock; })) {
+      return false;
+    } else if (clock < permitted_until) {
+      const Duration most = toy_guests().time_for_interval;
+      busy_until = WallClock::now() + most / 2 + world().up_to(most / 2);
+    } else if (std::exchange(asked_at, clock) != clock) {
+      on_event(PermitWanted{clock + records::kInterval});
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  void end_interval() {
+    ToyGuests& toys = toy_guests();
+    const int64_t interval = records::interval_of(clock);
+    const bool is_last = interval + 1 == toys.intervals;
+    busy_until.reset();
+    clock += records::kInterval;
+    for (Worker& worker : workers) {
+      for (uint32_t local = 0; const GuestId guest : worker.guests) {
+        links[guest] = toys.record(worker.recorder, local++, guest, interval, links[guest]);
+      }
+      toys.intervals_run += worker.guests.size();
+      worker.recorder.close_interval(records::start_of(interval));
+      records::Segment segment = worker.recorder.take_segment(is_last ? kNever : clock);
+      toys.segments.insert({interval, {worker.guests, std::string(as_text(segment.file))}});
+      on_event(Recorded{worker.id, std::move(segment)});
+      if (is_last) {
+        are_alive = false;
+        on_event(Finished{worker.id, clock});
+      }
+    }
+  }
+
+  void write_checkpoint(const CheckpointOrder& order) {
+    EXPECT_TRUE(order.committed == kStart || written.contains(order.committed))
+        << "it builds on a stranger's checkpoint";
+    for (const Worker& worker : workers) {
+      CheckpointWritten answer{.worker = worker.id, .at = order.at, .began = WallClock::now()};
+      try {
+        write_pieces(worker, order, answer);
+      } catch (const std::system_error& error) {
+        if (!is_lack_of_room(error) && fs::exists(order.folder, ignored)) {
+          return die({Broken::Cause::kWorkerDied, error.what()});
+        }
+        answer.fits = false;
+        answer.pieces.clear();
+      }
+      answer.went_on = WallClock::now();
+      on_event(std::move(answer));
+    }
+  }
+
+  void write_pieces(const Worker& worker, const CheckpointOrder& order, CheckpointWritten& answer) {
+    Random& random = world().random;
+    answer.pieces.push_back(write_piece(order.folder / network_piece_name(worker.id), 1 + random.below(100)));
+    for (const GuestId guest : worker.guests) {
+      ToyGuests::Image image{links[guest], written[order.committed][guest].packs};
+      std::erase_if(image.packs, [&](PackId) { return random.chance(0.3); });
+      if (image.packs.empty() || random.chance(0.5)) {
+        const PackId pack = *image.packs.insert(random.next()).first;
+        answer.pieces.push_back(write_piece(order.folder / pack_name(pack), toy_guests().pack_bytes));
+      }
+      answer.packs[guest] = image.packs;
+      toy_guests().checkpoints[order.folder.filename()][guest] = written[order.at][guest] = image;
+    }
+  }
+
+  void ring() const { eventfd_write(bell.get(), 1); }
+
+  HostJob job;
+  std::function<void(EngineEvent)> on_event;
+  schedules::WorkerFaults& faults = toy_guests().faults[&world().machine()];
+  WallTime began = WallClock::now();
+  Instant clock = job.restore ? job.restore->at : kStart;
+  Instant hold_at = job.hold_at;
+  Instant permitted_until = job.permitted_until;
+  Instant asked_at = kNever;  // For a permit.
+  std::optional<WallTime> busy_until;
+  bool is_asked_to_hold = false;
+  bool are_alive = true;
+  std::optional<CheckpointOrder> checkpoint;
+  std::list<Worker> workers;
+  std::map<GuestId, uint64_t> links;
+  std::map<Instant, Images> written;
+  std::map<uint32_t, Peer> peers;
+  std::vector<std::unique_ptr<PeerLink>> broken_links;
+  std::error_code ignored;
+  uint64_t pulse = 0;
+  pid_t thread_id = 0;
+  CoreScheduler::Cores cores{job.cpus, CoreScheduler::Sharing::kPinned};
+  FileDescriptor bell{eventfd(0, EFD_NONBLOCK)};
+  std::jthread thread;
+};
+
+HostEngine::HostEngine(const HostJob& job, std::map<uint32_t, std::unique_ptr<PeerLink>> peers,
+                       std::function<void(EngineEvent)> on_event, const std::optional<MemoryAddress>& /*shared*/)
+    : state_(new State{job, std::move(on_event)}) {
+  for (uint32_t worker = 0; worker < job.plan.workers.size(); ++worker) {
+    if (job.plan.workers[worker].host == job.host) {
+      state_->workers.emplace_back(job, worker, state_->clock);
+    }
+  }
+  for (auto& [peer, link] : peers) {
+    state_->peers[peer].link = std::move(link);
+  }
+  ++toy_guests().engines[&world().scheduler.process()];
+  state_->thread = std::jthread(std::bind_front(&State::run, state_.get()));
+}
+
+HostEngine::~HostEngine() {
+  --toy_guests().engines[&world().scheduler.process()];
+  state_->thread.request_stop();
+  state_->ring();
+}
+
+void HostEngine::kill_workers() { state_->are_alive = false; }
+MemoryAddress HostEngine::memory_address() const { return {}; }
+CoreScheduler HostEngine::core_scheduler() { return {state_->cores, {}}; }
+bool HostEngine::give_up_spare_memory() { return false; }
+void HostEngine::expect_beats() {}
+std::vector<TracedCall> HostEngine::last_calls(uint32_t /*worker*/, GuestId /*guest*/) const { return {}; }
+
+void HostEngine::request_hold() {
+  state_->is_asked_to_hold = true;
+  state_->ring();
+}
+
+void HostEngine::checkpoint(Instant at, const fs::path& folder, Instant committed, uint64_t /*spare_bytes*/) {
+  EXPECT_GE(at, state_->clock) << "workers have passed the checkpoint";
+  state_->checkpoint = {at, folder, committed};
+  release();
+}
+
+void HostEngine::release() {
+  state_->is_asked_to_hold = false;
+  state_->hold_at = kNever;
+  state_->ring();
+}
+
+void HostEngine::permit(Instant until) {
+  state_->permitted_until = std::max(state_->permitted_until, until);
+  state_->ring();
+}
+
+HostProgress HostEngine::progress() const {
+  HostProgress progress;
+  for (const State::Worker& worker : state_->workers) {
+    progress.workers.push_back({.worker = worker.id, .clock = state_->clock, .task = Task::kPrograms});
+  }
+  return progress;
+}
+
+std::vector<Pulse> HostEngine::take_pulses() {
+  if (!state_->are_alive || state_->workers.empty()) {
+    return {};
+  }
+  return {{state_->workers.front().id, state_->thread_id, state_->pulse}};
+}
+
+}  // namespace simclock::engine

@@ -1,0 +1,16 @@
+// What an agent learns from its own program file and its CPU.
+
+#include "cluster/agent/machine.h"
+#include "cluster/agent/timing.h"
+#include "cluster/agent/traits.h"
+#include "schedules/world/world.h"
+
+namespace simclock::cluster {
+
+std::optional<std::string> find_defect() { return std::nullopt; }
+std::filesystem::path worker_program() { return "/simclock-worker"; }
+uint64_t build_id() { return 1; }
+Duration time_cores() { return 30ms; }
+Traits measure_traits() { return {{"its CPU's undefined flags", schedules::world().machine().kind_of_cpu}}; }
+
+}  // namespace simclock::cluster

@@ -1,0 +1,78 @@
+// Faults at random. The audit checks all that is said; these tests add that runs end as they should.
+
+#include "schedules/schedule.h"
+
+namespace simclock::schedules {
+namespace {
+
+using testing::ContainsRegex;
+
+TEST(Storms, ASeedRepeatsTurnForTurn) {
+  std::array<Tally, 2> turns;
+  std::vector<Bytes> litter;
+  for (Tally& sum : turns) {
+    for_each_seed(15, [&](uint64_t) {
+      Schedule schedule(2);
+      schedule.run();
+      schedule.storm(kFirstLossOfData);
+      sum += schedule.world.scheduler.fingerprint;
+    });
+    // So that all lies at other addresses.
+    for (size_t bytes = 1; bytes < 2000; bytes += 7) {
+      litter.emplace_back(bytes);
+    }
+  }
+  EXPECT_EQ(*turns[0], *turns[1]);
+  EXPECT_NE(*turns[0], 0U);
+}
+
+TEST(Storms, ARunWithoutFaultsNeedsNoRecovery) {
+  for_each_seed(30, [](uint64_t) {
+    Schedule schedule(1, 5);
+    Command& run = schedule.run();
+    schedule.expect_completed(run);
+    EXPECT_TRUE(run.summary.recoveries.empty()) << run.summary.recoveries[0].cause;
+  });
+}
+
+TEST(Storms, OneHostsFailureAmongThreeOrMoreAlwaysRecovers) {
+  Tally restores;
+  for_each_seed(150, [&](uint64_t) {
+    Schedule schedule(3);
+    Command& run = schedule.run();
+    schedule.run_up_to(1200ms);
+    schedule.inflict(schedule.any_fault_before(Fault::kCount), schedule.any_host());
+    schedule.expect_saved_to_the_end(run);
+    restores += schedule.guests.restores;
+  });
+  restores.expect_at_least(75);
+}
+
+TEST(Storms, AnyThatLosesNoDiskCanBeResumed) {
+  for_each_seed(100, [](uint64_t seed) {
+    Schedule schedule(2);
+    Command& run = schedule.run();
+    schedule.storm(kFirstLossOfData);
+    schedule.heal();
+    schedule.expect_completed(schedule.resume(seed % 2 == 0 ? &run.machine : nullptr));
+  });
+}
+
+TEST(Storms, OneThatLosesDisksEndsRightOrNamesWhatIsGone) {
+  Tally completed;
+  for_each_seed(100, [&](uint64_t) {
+    Schedule schedule(2);
+    schedule.run();
+    schedule.storm(Fault::kRollBack);
+    schedule.heal();
+    const Summary& summary = schedule.finish(schedule.resume());
+    if (!summary.ended) {
+      EXPECT_THAT(summary.reason, ContainsRegex("no majority|both copies"));
+    }
+    completed += summary.ended ? 1 : 0;
+  });
+  completed.expect_at_least(50);
+}
+
+}  // namespace
+}  // namespace simclock::schedules
