@@ -17,6 +17,7 @@
 
 #include "base/task.h"
 #include "engine/images/pack.h"
+#include "engine/piece_label.h"
 #include "engine/planner.h"
 #include "engine/sync/core_scheduler.h"
 #include "guest/guest.h"
@@ -40,7 +41,8 @@ class PeerLink {
 };
 
 // A checkpoint is a set of files, its pieces: one for each worker's part of the network, and packs of guests' state.
-// It shares packs with earlier checkpoints. To restore, a host needs its own guests' packs and all the network pieces.
+// It shares packs with earlier checkpoints. To restore, a host needs its own guests' packs, and the network pieces that
+// a PieceFinder names.
 std::string network_piece_name(uint32_t worker);
 
 using PacksByGuest = std::map<GuestId, std::set<PackId>>;
@@ -48,9 +50,9 @@ using PacksByGuest = std::map<GuestId, std::set<PackId>>;
 struct RestorePoint {
   Instant at;
   std::string folder;
-  uint32_t network_pieces = 0;
+  PieceLabels labels;
   std::vector<std::string> packs;  // Their paths.
-  SIMCLOCK_FIELDS(at, folder, network_pieces, packs)
+  SIMCLOCK_FIELDS(at, folder, labels, packs)
 };
 
 struct HostJob {
@@ -106,7 +108,8 @@ struct CheckpointWritten {
   WallTime went_on;
   uint64_t new_bytes = 0;            // Before compression.
   std::vector<SpooledPack> spooled;  // The engine has made pieces of these by the time that it reports.
-  SIMCLOCK_FIELDS(worker, at, pieces, packs, began, fits, memory_bytes, went_on, new_bytes, spooled)
+  PieceLabel label;
+  SIMCLOCK_FIELDS(worker, at, label, pieces, packs, began, fits, memory_bytes, went_on, new_bytes, spooled)
 };
 
 // Follows the worker's last segment. A hold or checkpoint that is still open will never be answered.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/fields.h"
+#include "engine/territory.h"
 #include "scenario/scenario.h"
 
 namespace simclock::engine {
@@ -69,7 +70,8 @@ struct WorkerSummary {
   uint32_t ports = 0;
   uint32_t host_cores = 1;       // That its host was reckoned to have.
   std::vector<GuestSize> sizes;  // That its guests were reckoned to have, if they were known.
-  SIMCLOCK_FIELDS(host, guests, ports, host_cores, sizes)
+  Territory territory;
+  SIMCLOCK_FIELDS(host, guests, ports, host_cores, sizes, territory)
 };
 
 // Who runs what. Any plan gives the same result, and a checkpoint can be restored under any plan.

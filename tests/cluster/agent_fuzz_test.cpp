@@ -48,7 +48,7 @@ std::vector<std::string> orders_for(Epoch epoch) {
   const std::vector<decltype(Order::body)> bodies{Prepare{},
                                                   Commit{ledger, CheckpointManifest{checkpoint, {{1, 2}}, {file}}},
                                                   Obtain{1, Obtain::Purpose::kKeep, {{file, {1, 2}}}},
-                                                  Start{{.workers = {{0, {0, 1}}, {1, {2}}}}, checkpoint, 2},
+                                                  Start{{.workers = {{0, {0, 1}}, {1, {2}}}}, checkpoint, {{0, {}}}},
                                                   Hold{1},
                                                   EndHold{1, kStart + 2s},
                                                   CallRoll{kStart + 2s},

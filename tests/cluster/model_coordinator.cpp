@@ -254,6 +254,12 @@ engine::Plan Coordinator::plan(const cluster::Hosts& members, const CheckpointMa
       plan.workers.push_back({hosts[seat], {guest++}});
     }
   }
+  for (engine::WorkerSummary& worker : plan.workers) {
+    worker.territory.stretches.clear();
+    for (const GuestId guest : worker.guests) {
+      worker.territory.stretches.emplace_back(guest, guest + 1);
+    }
+  }
   plan.fill = engine::Room(request, plan.workers).fill();
   return plan;
 }

@@ -314,10 +314,12 @@ void Hosts::start(HostId host, const Start& order) {
     ++rehearsals_taken_over;
   }
   std::vector<std::string> needed;
-  for (uint32_t worker = 0; worker < order.network_pieces; ++worker) {
-    needed.push_back(order.from.folder() + "/" + engine::network_piece_name(worker));
-  }
   for (const engine::WorkerSummary& worker : order.plan.workers) {
+    for (const uint32_t piece : engine::PieceFinder(order.labels).pieces_for(worker.territory)) {
+      if (worker.host == host) {
+        needed.push_back(order.from.folder() + "/" + engine::network_piece_name(piece));
+      }
+    }
     for (const GuestId guest : worker.host == host ? worker.guests : std::vector<GuestId>{}) {
       for (const std::string& pack : packs_needed[order.from][guest]) {
         EXPECT_NE(std::ranges::find(order.packs, pack), order.packs.end());
@@ -425,6 +427,7 @@ void Hosts::write_checkpoint(HostId host) {
   for (uint32_t worker = 0; worker < workers.size(); ++worker) {
     if (workers[worker].host == host) {
       answer.pieces.push_back({folder + engine::network_piece_name(worker), 1});
+      answer.labels[worker] = {workers[worker].territory};
       for (const GuestId guest : workers[worker].guests) {
         std::set<std::string>& needed = packs_needed[{work.epoch, work.clock}][guest];
         std::ranges::copy_if(packs_needed[work.builds_on][guest], std::inserter(needed, needed.end()),

@@ -131,6 +131,25 @@ TEST_P(SparseHosts, GiveTheSameResultThoughMostNeverTalk) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SparseHosts, ::testing::Range<uint64_t>(0, 6));
 
+TEST(ManyHosts, EachRestoreFromAFewPieces) {
+  const Sketch sketch = line_of(24, {.duration = 500ms}, 5ms, 20ms);
+  const Plan plan = plan_for(sketch.scenario, 12, 1);
+  const std::filesystem::path folder = ::testing::TempDir() + "simclock-pieces-" + std::to_string(getpid());
+  TestCluster cluster(sketch.scenario, plan, {}, kStart + 200ms);
+  const RestorePoint point = cluster.checkpoint(kStart + 200ms, folder).value();
+  const PieceFinder finder(point.labels);
+  for (uint32_t worker = 0; worker < plan.workers.size(); ++worker) {
+    EXPECT_EQ(finder.pieces_for(plan.workers[worker].territory), std::set{worker});
+  }
+  EXPECT_EQ(first_moved_packet(point.labels, plan), kNever);
+  const Plan smaller = plan_for(sketch.scenario, 11, 1);
+  for (const WorkerSummary& worker : smaller.workers) {
+    EXPECT_LE(finder.pieces_for(worker.territory).size(), 4);
+  }
+  EXPECT_EQ(TestCluster(sketch.scenario, smaller, point).finish(), cluster.finish());
+  std::filesystem::remove_all(folder);
+}
+
 TEST(ManyHosts, NeedNoMoreLinksEachThanAFew) {
   const Sketch sketch = line_of(128, {.duration = 1s}, 5ms, 1ms);
   const Plan plan = plan_for(sketch.scenario, 128, 1);
@@ -270,6 +289,22 @@ TEST(Ending, ComesAFixedTimeAfterTheLastGuestSettles) {
   chatter(sketch.guest(0), 1ms, 150ms);
   chatter(sketch.guest(1), 1ms, 777ms);
   EXPECT_EQ(TestCluster(sketch.scenario, plan_for(sketch.scenario, 2, 1)).finish().end, kStart + 877ms);
+}
+
+TEST(Ending, IsKnownToARestoredWorkerThatDoesNotReadTheLastGuestsPiece) {
+  Sketch sketch{{.duration = 1h}};
+  sketch.router();
+  sketch.link(0, sketch.router(), {.latency = 2s});
+  chatter(sketch.guest(0), 1ms, 1s);
+  chatter(sketch.guest(0), 1ms, 1s);
+  chatter(sketch.guest(1), 1ms, 110ms);
+  sketch.scenario.guests[2].processes[0].arguments.emplace_back("fail");
+  const Plan plan = plan_for(sketch.scenario, 2, 1);
+  const std::filesystem::path folder = ::testing::TempDir() + "simclock-ending-" + std::to_string(getpid());
+  TestCluster cluster(sketch.scenario, plan, {}, kStart + 200ms);
+  const auto point = cluster.checkpoint(kStart + 200ms, folder);
+  EXPECT_EQ(TestCluster(sketch.scenario, plan, point).finish(), cluster.finish());
+  std::filesystem::remove_all(folder);
 }
 
 }  // namespace

@@ -82,7 +82,7 @@ class Backlogs : public ::testing::Test {
 
   static Instant foreseen_in(const RestorePoint& point) {
     Instant foreseen = point.at;
-    for (uint32_t piece = 0; piece < point.network_pieces; ++piece) {
+    for (const auto& [piece, label] : point.labels) {
       foreseen = std::max(foreseen, foreseen_until(std::filesystem::path(point.folder) / network_piece_name(piece)));
     }
     return foreseen;

@@ -164,8 +164,9 @@ std::optional<RestorePoint> TestCluster::checkpoint(Instant earliest, const std:
     host->checkpoint(at, folder, restored_.at);
   }
   const std::vector<CheckpointWritten> written = await<CheckpointWritten>();
-  RestorePoint point{at, folder, static_cast<uint32_t>(worker_count_), restored_.packs};
+  RestorePoint point{at, folder, {}, restored_.packs};
   for (const CheckpointWritten& share : written) {
+    point.labels[share.worker] = share.label;
     for (const WrittenPack& piece : share.pieces) {
       point.packs.push_back(folder / piece.name);
     }

@@ -143,7 +143,7 @@ engine::HostJob Runner::prepare_job() {
     job.known_answers.push_back({guest::Sighting::Kind::kEarlier, question, std::string(as_text(bytes_of(hash)))});
   }
   if (start_.from.at > kStart) {
-    job.restore = {start_.from.at, store_.folder() / start_.from.folder(), start_.network_pieces};
+    job.restore = {start_.from.at, store_.folder() / start_.from.folder(), start_.labels};
     for (const std::string& pack : start_.packs) {
       job.restore->packs.push_back(path_inside(store_.folder(), pack));
     }
@@ -361,13 +361,17 @@ void Runner::on_event(const engine::CheckpointWritten& event) {
   went_on_ = std::max(went_on_, event.went_on);
   checkpoint_fits_ &= event.fits;
   packs_.insert(event.packs.begin(), event.packs.end());
+  labels_[event.worker] = event.label;
   stocktaker_.note_images(event.memory_bytes);
   if (++checkpointed_ % workers_ == 0) {
     log_.hurry();
     stocktaker_.tell();
     const Duration cost = went_on_ - std::exchange(writing_since_, WallTime::max());
-    Checkpointed answer{
-        .at = event.at, .pieces = std::exchange(pieces_, {}), .cost = cost, .packs = std::exchange(packs_, {})};
+    Checkpointed answer{.at = event.at,
+                        .pieces = std::exchange(pieces_, {}),
+                        .cost = cost,
+                        .packs = std::exchange(packs_, {}),
+                        .labels = std::exchange(labels_, {})};
     if (std::exchange(checkpoint_fits_, true)) {
       copier_.seal_checkpoint(std::move(answer));
     } else {

@@ -63,6 +63,7 @@ class Runner {
   std::vector<Instant> holding_;
   std::vector<StoredFile> pieces_;
   engine::PacksByGuest packs_;
+  engine::PieceLabels labels_;
   WallTime writing_since_ = WallTime::max();
   WallTime went_on_;
   bool spools_checkpoints_ = false;

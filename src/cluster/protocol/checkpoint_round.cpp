@@ -32,6 +32,7 @@ void CheckpointRound::on_checkpointed(HostId host, const Checkpointed& answer) {
   Share& share = shares_[host];
   share.pieces = answer.pieces;
   share.packs = answer.packs;
+  share.labels = answer.labels;
   copy(host, share);
 }
 
@@ -91,6 +92,7 @@ std::optional<CheckpointManifest> CheckpointRound::manifest(const CheckpointMani
   for (const auto& [owner, share] : shares_) {
     manifest.pieces.insert(manifest.pieces.end(), share.pieces.begin(), share.pieces.end());
     manifest.packs.insert(share.packs.begin(), share.packs.end());
+    manifest.labels.insert(share.labels.begin(), share.labels.end());
   }
   manifest.sizes = team_.roster.stocks().sizes();
   std::set<engine::PackId> needed;

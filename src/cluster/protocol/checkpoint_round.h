@@ -43,6 +43,7 @@ class CheckpointRound {
   struct Share {
     std::vector<StoredFile> pieces;
     engine::PacksByGuest packs;
+    engine::PieceLabels labels;
     Delivery delivery;
   };
 

@@ -176,7 +176,7 @@ void EpochDriver::advance(WallTime now, bool caught_up, const std::vector<Recove
 }
 
 Start EpochDriver::start_order(const engine::Plan& plan, const History& history) const {
-  Start start{plan, history.manifest.id, history.manifest.network_pieces, files_read_since(history.manifest, kNever)};
+  Start start{plan, history.manifest.id, history.manifest.labels, files_read_since(history.manifest, kNever)};
   start.answers_given = team_.io.answers_given();
   unpack_inherited_versions(start.files_read, start.answers_given);
   for (const StoredFile& piece : history.manifest.pieces) {

@@ -18,19 +18,38 @@ std::map<engine::PackId, Hosts> readers_of_packs(const CheckpointManifest& manif
   return readers;
 }
 
+void Holdings::claim(HostId host, const Inventory& inventory) {
+  forget(host);
+  claimants_.insert(host);
+  for (const auto& [name, length] : inventory) {
+    lengths_[name][host] = length;
+  }
+}
+
 void Holdings::claim(const Shipment& delivered) {
   for (const auto& [host, files] : delivered) {
     for (const Wanted& wanted : files) {
-      inventories_[host][wanted.file.name] = wanted.file.length;
+      claimants_.insert(host);
+      lengths_[wanted.file.name][host] = wanted.file.length;
+    }
+  }
+}
+
+void Holdings::forget(HostId host) {
+  if (claimants_.erase(host) > 0) {
+    for (auto& [name, lengths] : lengths_) {
+      lengths.erase(host);
     }
   }
 }
 
 std::vector<HostId> Holdings::holders(const StoredFile& file) const {
   std::vector<HostId> found;
-  for (const auto& [host, inventory] : inventories_) {
-    if (const auto held = inventory.find(file.name); held != inventory.end() && held->second >= file.length) {
-      found.push_back(host);
+  if (const auto held = lengths_.find(file.name); held != lengths_.end()) {
+    for (const auto& [host, length] : held->second) {
+      if (length >= file.length) {
+        found.push_back(host);
+      }
     }
   }
   return found;
@@ -45,7 +64,7 @@ std::optional<CopyCount> Holdings::count_copies(const Ledger& ledger,
                                                 const std::function<uint64_t(HostId)>& machine_of) const {
   const std::vector<StoredFile> logs = ledger.logs();
   if (logs.empty() ||
-      !std::ranges::all_of(ledger.members(), [this](HostId host) { return inventories_.contains(host); })) {
+      !std::ranges::all_of(ledger.members(), [this](HostId host) { return claimants_.contains(host); })) {
     return std::nullopt;
   }
   CopyCount count;
@@ -71,10 +90,18 @@ void Holdings::add_to(Shipment& shipment, const Team& team, HostId target, const
 
 Shipment Holdings::to_restore(const Team& team, const CheckpointManifest& manifest, const engine::Plan& plan) const {
   std::map<engine::PackId, Hosts> readers = readers_of_packs(manifest, plan);
+  std::map<std::string, Hosts> network_readers;
+  const engine::PieceFinder finder(manifest.labels);
+  const std::string folder = manifest.id.folder() + "/";
+  for (const engine::WorkerSummary& worker : plan.workers) {
+    for (const uint32_t piece : finder.pieces_for(worker.territory)) {
+      network_readers[folder + engine::network_piece_name(piece)].insert(worker.host);
+    }
+  }
   Shipment shipment;
   for (const StoredFile& piece : manifest.pieces) {
     const auto pack = engine::pack_at(piece.name);
-    for (const HostId target : pack ? readers[*pack] : team.runners) {
+    for (const HostId target : pack ? readers[*pack] : network_readers[piece.name]) {
       add_to(shipment, team, target, piece);
     }
   }

@@ -15,9 +15,9 @@ std::map<engine::PackId, Hosts> readers_of_packs(const CheckpointManifest& manif
 // once its host has checked it against the checksum.
 class Holdings {
  public:
-  void claim(HostId host, Inventory inventory) { inventories_[host] = std::move(inventory); }
+  void claim(HostId host, const Inventory& inventory);
   void claim(const Shipment& delivered);
-  void forget(HostId host) { inventories_.erase(host); }
+  void forget(HostId host);
 
   [[nodiscard]] std::vector<HostId> holders(const StoredFile& file) const;
   [[nodiscard]] std::vector<StoredFile> unclaimed(std::vector<StoredFile> files) const;
@@ -33,7 +33,8 @@ class Holdings {
   void add_to(Shipment& shipment, const Team& team, HostId target, const StoredFile& file) const;
 
  private:
-  std::map<HostId, Inventory> inventories_;
+  Hosts claimants_;
+  std::map<std::string, std::map<HostId, uint64_t>> lengths_;  // By file and holder.
 };
 
 }  // namespace simclock::cluster

@@ -13,6 +13,7 @@
 #include "base/fields.h"
 #include "base/packet.h"
 #include "base/time.h"
+#include "engine/piece_label.h"
 #include "engine/planner.h"
 #include "guest/guest.h"
 
@@ -99,7 +100,9 @@ struct CheckpointManifest {
   Fingerprints files_read;  // Some of those that guests have read from their hosts so far, as they saw them.
   std::map<GuestId, std::set<uint64_t>> packs;  // That each guest needs.
   std::map<GuestId, engine::GuestSize> sizes;   // As last measured, for a coordinator that has not seen them run.
-  SIMCLOCK_FIELDS(id, unresolved, pieces, network_pieces, files_read, SinceFormat(3, packs), SinceFormat(4, sizes))
+  engine::PieceLabels labels;
+  SIMCLOCK_FIELDS(id, unresolved, pieces, network_pieces, files_read, SinceFormat(3, packs), SinceFormat(4, sizes),
+                  SinceFormat(6, labels))
 };
 
 // The records of one epoch. Unless it is the first, it repeats what earlier ones recorded after `from`.

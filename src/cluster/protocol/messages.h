@@ -49,13 +49,13 @@ struct Obtain {
 struct Start {
   engine::Plan plan;  // Its details are compressed.
   CheckpointId from;
-  uint32_t network_pieces = 0;
+  engine::PieceLabels labels;
   Fingerprints files_read;  // Guests may be given no other version of these.
   std::vector<std::string> packs;
   std::optional<Instant> hold_at;  // In a rehearsal. The workers wait there for a Start without it.
   Instant permitted_until = kNever;
   Fingerprints answers_given;  // Nor other answers than these.
-  SIMCLOCK_FIELDS(plan, from, network_pieces, packs, files_read, hold_at, permitted_until, answers_given)
+  SIMCLOCK_FIELDS(plan, from, labels, packs, files_read, hold_at, permitted_until, answers_given)
 };
 
 // For a host without guests, when the workers want to run up to there. Answered with Present.
@@ -196,7 +196,8 @@ struct Checkpointed {
   Duration cost{};   // How long its workers took to write them.
   bool fits = true;  // If not, there are no pieces.
   engine::PacksByGuest packs;
-  SIMCLOCK_FIELDS(at, pieces, cost, fits, packs)
+  engine::PieceLabels labels;
+  SIMCLOCK_FIELDS(at, pieces, cost, fits, packs, labels)
 };
 
 // All the host's workers have reached the end.

@@ -5,6 +5,7 @@
 #include "base/serialize.h"
 #include "engine/plan/forecast.h"
 #include "engine/plan/retiming.h"
+#include "engine/plan/territories.h"
 
 namespace simclock::engine {
 namespace {
@@ -114,7 +115,9 @@ Plan Planner::plan(const PlanRequest& request) const {
   }
   Plan plan = summary_of(*best, cuts);
   plan.hop_seconds = traffic.hop_seconds();
-  for (WorkerSummary& worker : plan.workers) {
+  std::vector<Territory> territories = find_territories(scenario, order, cuts.ports, plan.workers.size());
+  for (WorkerId id = 0; WorkerSummary & worker : plan.workers) {
+    worker.territory = std::move(territories[id++]);
     for (const GuestId guest : request.guest_sizes.empty() ? std::vector<GuestId>{} : worker.guests) {
       worker.sizes.push_back(request.guest_sizes.at(guest));
     }

@@ -75,8 +75,8 @@ class Forwarder {
 
   // At shifted time `at`. Packets that overtook the checkpoint are left out.
   [[nodiscard]] ForwarderState save(Instant at);
-  // Takes this worker's share of what a worker of any plan saved. Returns when the first of all its packets is due.
-  Instant restore(const ForwarderState& state);
+  // Takes this worker's share of what a worker of any plan saved.
+  void restore(const ForwarderState& state);
 
  private:
   // All that a hop reads and writes, in one cache line.

@@ -30,7 +30,7 @@ ForwarderState Forwarder::save(Instant at) {
   return state;
 }
 
-Instant Forwarder::restore(const ForwarderState& state) {
+void Forwarder::restore(const ForwarderState& state) {
   for (const network::PortState& port : state.ports) {
     if (const uint32_t local = forwarding_table_.index_of(port.id); local != ForwardingTable::kElsewhere) {
       ports_[local].port.restore(port, history_);
@@ -46,10 +46,8 @@ Instant Forwarder::restore(const ForwarderState& state) {
       last_joined_[local] = records::start_of(sample.shift);
     }
   }
-  Instant first_due = kNever;
   for (ByteView rest = as_view(state.packets); !rest.empty(); rest = rest.subspan(network::first_transit_size(rest))) {
     const auto header = load<network::Transit>(rest.data());
-    first_due = std::min(first_due, due_of(header));
     if (const uint32_t local = forwarding_table_.index_of(header.port); local != ForwardingTable::kElsewhere) {
       ports_[local].table_entry.has_one_feeder = false;  // The checkpoint is a second.
       enqueue(network::copy_first_transit(rest));
@@ -58,7 +56,6 @@ Instant Forwarder::restore(const ForwarderState& state) {
   // Any of them may be for one of this worker's own guests.
   is_outbound_urgent_ = next_in(Stage::kOutbound) != kNever;
   foreseen_until_ = std::max(foreseen_until_, state.foreseen_until);
-  return first_due;
 }
 
 }  // namespace simclock::engine

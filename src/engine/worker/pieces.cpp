@@ -22,6 +22,21 @@ WrittenPack write_network_piece(const fs::path& path, const NetworkPiece& piece)
   return file.finish();
 }
 
+PieceLabel label_of(const NetworkPiece& piece) {
+  const News news = news_from(piece.statuses);
+  PieceLabel label{.settled = news.settled, .failed = news.failed};
+  for (ByteView rest = as_view(piece.forwarder.packets); !rest.empty();
+       rest = rest.subspan(network::first_transit_size(rest))) {
+    label.first_packet = std::min(label.first_packet, load<network::Transit>(rest.data()).at);
+  }
+  for (const GuestStatus& status : piece.statuses) {
+    for (const auto& [topic, sighting] : status.watched.news) {
+      label.sightings[topic] = std::max(label.sightings[topic], sighting);
+    }
+  }
+  return label;
+}
+
 }  // namespace
 
 // Otherwise the next write of a guest would end its worker.
@@ -43,6 +58,7 @@ CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forw
   CheckpointWritten written{.worker = worker, .at = order.at, .began = coarse_wall_time()};
   ImageWriter images(memory, folder, worker, order.at, order.committed, spool);
   NetworkPiece piece{forwarder.save(order.at), guests.statuses()};
+  written.label = label_of(piece);
   try {
     // Never the run's own folder, which may have been moved.
     fs::create_directory(folder.parent_path());

@@ -34,6 +34,7 @@ class Worker final : private Forwarder::Exits {
  private:
   void start_guests(const GuestFactory& make_guest);
   void restore(const RestorePoint& point, const GuestFactory& make_guest);
+  void recall_news(const PieceLabels& labels);
   [[nodiscard]] uint32_t slot_of(GuestId guest) const;
 
   // A run that ends before its `stop_at` finishes as any other.
