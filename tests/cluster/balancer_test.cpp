@@ -108,6 +108,52 @@ TEST_F(BalancerTest, StaysIfNoPlanIsBetter) {
   EXPECT_FALSE(run(60s, 0.2));
 }
 
+// Two hosts of one worker. The first has two guests that fill its core, and the second has one that does nothing.
+class IdleHostTest : public testing::Test {
+ protected:
+  IdleHostTest() { balancer.begin_epoch(lopsided); }
+
+  // For the share `held_up` of the time, the idle worker neither computes nor waits for the other.
+  bool moves_within(Duration span, double held_up, const engine::Plan& alternative) {
+    for (const WallTime end = now + span; now < end;) {
+      now += 100ms;
+      for (HostId host = 0; host < 2; ++host) {
+        Heartbeat& heartbeat = heartbeats[host];
+        heartbeat.progress.workers.resize(1, {.worker = host});
+        heartbeat.progress.workers[0].clock += 100ms;
+        heartbeat.hindrances.assign(2, {Task::kPrograms});
+        if (host == 0) {
+          heartbeat.usage.running += 100ms;
+          heartbeat.seen_running = {0, 1};
+        } else {
+          heartbeat.progress.workers[0].waited += std::chrono::duration_cast<Duration>(100ms * (1 - held_up));
+        }
+        balancer.update(host, heartbeat, now);
+      }
+      if (balancer.review(now, [&](const Measurements&) { return alternative; })) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  engine::Plan lopsided{.workers = {{0, {0, 1}}, {1, {2}}}, .predicted_slowdown = 1};
+  engine::Plan even{.workers = {{0, {0}}, {1, {1, 2}}}, .predicted_slowdown = 0.5};
+  Balancer balancer;
+  WallTime now;
+  std::map<HostId, Heartbeat> heartbeats;
+};
+
+TEST_F(IdleHostTest, DoesNotTakeAWorkerThatIsHeldUpForABusyOne) { EXPECT_TRUE(moves_within(10s, 0.7, even)); }
+
+TEST_F(IdleHostTest, MovesAlthoughEveryFifthReadingShowsNoGain) {
+  bool has_moved = false;
+  for (int spell = 0; spell < 4 && !has_moved; ++spell) {
+    has_moved = moves_within(4s, 0, even) || moves_within(1s, 0, lopsided);
+  }
+  EXPECT_TRUE(has_moved);
+}
+
 // One host of four workers that never seem to wait, with a guest each. The run goes at real time.
 class WidthTest : public testing::Test {
  protected:

@@ -18,6 +18,7 @@ constexpr double kLeastSecondsToMoveWithinAHost = 0.2;
 constexpr double kDoubt = 0.05;
 // A smaller gain is within what the measurements can be wrong by.
 constexpr double kLeastGain = 0.25;
+constexpr double kKeptAfterACalmReading = 0.75;
 constexpr double kLeastSecondsToMove = 3;
 // Guests' memory is written, copied to a second host, and read again.
 constexpr double kMovedBytesPerSecond = 5e8;
@@ -119,7 +120,9 @@ std::optional<Measurements> Balancer::review(WallTime now, const Sketch& sketch)
   if (!going_back) {
     before_move_.reset();
   }
-  seconds_lost_ = gain > kLeastGain * reading->slowdown ? seconds_lost_ + gain * reading->simulated : 0;
+  // One disturbed reading must not wipe out what the others have shown.
+  seconds_lost_ = gain > kLeastGain * reading->slowdown ? seconds_lost_ + gain * reading->simulated
+                                                        : seconds_lost_ * kKeptAfterACalmReading;
   const std::optional<Measurements> fewer =
       !going_back && meter_.is_split_on_one_host() ? weigh_fewer_cores(*reading, sketch) : std::nullopt;
   if (!fewer && seconds_lost_ < seconds_to_move(kLeastSecondsToMove)) {

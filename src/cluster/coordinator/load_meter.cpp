@@ -46,8 +46,8 @@ void LoadMeter::update(HostId host, const Heartbeat& heartbeat, WallTime now) {
   }
   for (const Hindrance& hindrance : heartbeat.hindrances) {
     ++hindrances_[hindrance.task];
-    ++looks_;
   }
+  looks_[host] += heartbeat.hindrances.size();
 }
 
 std::optional<LoadMeter::Reading> LoadMeter::take_reading() {
@@ -73,7 +73,7 @@ void LoadMeter::start_reading() {
   first_ = last_;
   std::ranges::fill(sightings_, 0);
   hindrances_.clear();
-  looks_ = 0;
+  looks_.clear();
 }
 
 uint64_t LoadMeter::most_bytes() const {
@@ -107,25 +107,30 @@ void LoadMeter::read_speed(HostId host, Reading& reading) {
 }
 
 void LoadMeter::read_hindrances(Reading& reading) const {
+  double all_looks = 0;
+  for (const auto& [host, looks] : looks_) {
+    all_looks += looks;
+  }
   for (const auto& [task, count] : hindrances_) {
-    const double share = static_cast<double>(count) / looks_;
+    const double share = count / all_looks;
     reading.translating += task == Task::kTranslating ? share : 0;
     reading.outside_workers += task == Task::kCheckpoints || task > Task::kKeepingStep ? share : 0;
   }
 }
 
-// A worker also counts as busy in its empty rounds, which a lone one would not have.
-double LoadMeter::most_work(const engine::WorkerProgress& before, const engine::WorkerProgress& after,
+// What a worker's guests and packets account for.
+double LoadMeter::work_seen(const engine::WorkerProgress& before, const engine::WorkerProgress& after,
                             double wall) const {
   constexpr double kSecondsToRecordAPacket = 0.5e-6;
-  if (!is_split_on_one_host_ || looks_ == 0) {
+  const uint32_t looks = looks_.at(workers_.at(before.worker).host);
+  if (looks == 0) {
     return in_seconds(kForever);
   }
   double sightings = 0;
   for (const GuestId guest : workers_.at(before.worker).guests) {
     sightings += sightings_[guest];
   }
-  return wall * sightings / looks_ +
+  return wall * sightings / looks +
          static_cast<double>(after.packets_sent - before.packets_sent) * (hop_seconds_ + kSecondsToRecordAPacket);
 }
 
@@ -147,11 +152,16 @@ void LoadMeter::read_loads(HostId host, Reading& reading) const {
   }
   // Either figure can only be too low. Busy time leaves out a woken worker's wait for its core, and CPU time leaves out
   // the guests that have processes of their own.
-  const double work_in_a_busy_second = all_busy > 0 ? std::max(speed_.at(host), computing / all_busy) : 0;
+  const double cpu_in_a_busy_second = all_busy > 0 ? computing / all_busy : 0;
+  const double work_in_a_busy_second = std::max(speed_.at(host), cpu_in_a_busy_second);
   for (size_t index = 0; index < before.progress.workers.size(); ++index) {
     const double simulated = change_in(index, &engine::WorkerProgress::clock);
-    const double most = most_work(before.progress.workers[index], after.progress.workers[index], wall);
-    const double work = std::min(busy(index) * work_in_a_busy_second, most * std::min(work_in_a_busy_second, 1.0));
+    const double seen = work_seen(before.progress.workers[index], after.progress.workers[index], wall) *
+                        std::min(work_in_a_busy_second, 1.0);
+    // A worker also counts as busy while a crowded machine holds it up. On one host even its CPU time says too much,
+    // since it has the empty rounds that a lone worker would not.
+    const double most = is_split_on_one_host_ ? seen : std::max(seen, busy(index) * cpu_in_a_busy_second);
+    const double work = std::min(busy(index) * work_in_a_busy_second, most);
     share_among_guests(before.progress.workers[index].worker, work / simulated, reading);
     reading.slowdown = std::max(reading.slowdown, wall / simulated);
     reading.simulated = std::min(reading.simulated, simulated);

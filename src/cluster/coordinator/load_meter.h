@@ -49,7 +49,7 @@ class LoadMeter {
   [[nodiscard]] bool has_every_clock_moved() const;
   void read_speed(HostId host, Reading& reading);
   void read_hindrances(Reading& reading) const;
-  [[nodiscard]] double most_work(const engine::WorkerProgress& before, const engine::WorkerProgress& after,
+  [[nodiscard]] double work_seen(const engine::WorkerProgress& before, const engine::WorkerProgress& after,
                                  double wall) const;
   void read_loads(HostId host, Reading& reading) const;
   void share_among_guests(uint32_t worker, double load, Reading& reading) const;
@@ -60,7 +60,7 @@ class LoadMeter {
   std::map<HostId, Sample> last_;
   std::vector<uint32_t> sightings_;      // By guest, since `first_`.
   std::map<Task, uint32_t> hindrances_;  // Likewise.
-  uint32_t looks_ = 0;
+  std::map<HostId, uint32_t> looks_;
   double hop_seconds_ = 0;
   bool is_split_on_one_host_ = false;
   std::map<HostId, double> speed_;  // A host that has no guests now keeps the speed that it last showed.
