@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "cluster/agent/agent.h"
 #include "cluster/agent/traits.h"
+#include "cluster/detached/caretaker.h"
 
 namespace simclock::cli {
 namespace {
@@ -60,7 +61,10 @@ void add_agent_commands(CLI::App& app) {
           }
         },
         options->is_local ? cluster::FolderUse::kInResults : cluster::FolderUse::kOwn);
-    host.serve(open_listener(*options));
+    const FileDescriptor listener = open_listener(*options);
+    cluster::Caretakers caretakers(host);
+    host.pass_caretaker_calls_to(std::bind_front(&cluster::Caretakers::answer, &caretakers));
+    host.serve(listener);
   });
 
   const auto key_file = std::make_shared<std::filesystem::path>();

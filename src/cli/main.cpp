@@ -92,8 +92,8 @@ int run_command(int argc, char** argv) {
     return app.exit(error) == 0 ? 0 : kExitBadInput;
   }
   // What these print is only about their results, which are safe whether or not anyone reads it.
-  const bool prints_its_answer =
-      !app.got_subcommand("run") && !app.got_subcommand("resume") && !app.got_subcommand("collect");
+  const bool prints_its_answer = !app.got_subcommand("run") && !app.got_subcommand("resume") &&
+                                 !app.got_subcommand("attach") && !app.got_subcommand("collect");
   if (prints_its_answer && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)) {
     throw_errno("cannot write to standard output");
   }

@@ -1,4 +1,4 @@
-// The commands that coordinate a run's hosts: run, resume and collect.
+// The commands that coordinate a run's hosts: run, resume, attach, stop and collect.
 
 #include <fmt/format.h>
 
@@ -16,6 +16,8 @@
 #include "cli/run_display.h"
 #include "cli/study_commands.h"
 #include "cluster/coordinator/commands.h"
+#include "cluster/detached/detaching.h"
+#include "cluster/detached/onlooker.h"
 #include "cluster/results/results_folder.h"
 #include "records/analysis/shadow_layout.h"
 #include "scenario/document/input_log.h"
@@ -84,14 +86,31 @@ std::vector<GuestId> find_guests(const scenario::Scenario& scenario, const std::
 }
 
 // Calls `work`, shows its progress and its summary, and fails unless the run completed.
-void follow(const fs::path& results, const fs::path& cluster_file,
+void follow(const fs::path& results, const fs::path& cluster_file, bool detaches,
             const std::function<cluster::Summary(const cluster::Invocation&)>& work) {
   RunDisplay display;
-  const cluster::Summary summary = work({results, cluster_file, display.observer(), catch_interrupts(), kCommandBegan});
+  const cluster::Invocation invocation{results, cluster_file, display.observer(), catch_interrupts(), kCommandBegan};
+  const cluster::Summary summary = detaches ? cluster::detach_run(invocation, work) : work(invocation);
   display.clear();
+  if (summary.detached || (detaches && summary.ended)) {
+    print_detached(summary, results);
+    return detaches ? fmt::print("{}\n", summary.run) : throw CommandFailed{};
+  }
   print_summary(summary, results);
   if (summary.status != "completed") {
     throw CommandFailed{};
+  }
+}
+
+// Gains a run that needs no machine of the user's. It is off because the results then come only with `attach`, and a
+// host has the coordinator's work. Turn it on for a long run. See journal/detached-runs.md.
+void add_detach_flag(CLI::App& command, bool& detaches) {
+  command.add_flag("--detach", detaches, "Print the run's id, and leave the run to the cluster's hosts");
+}
+
+void require_cluster_to_detach(bool has_cluster) {
+  if (!has_cluster) {
+    throw InputError("--detach needs --cluster, since local agents end with the command");
   }
 }
 
@@ -126,11 +145,18 @@ struct RunOptions {
   Duration stop_at{};  // Zero if not given.
   fs::path warm_up;
   bool is_of_study = false;
+  bool detaches = false;
 };
 
 void run(const RunOptions& options, const CLI::App& command) {
   const auto held = options.study_folder.hold_around(options.out);
   const std::vector<study::Axis> axes = options.study.axes();
+  if (options.detaches) {
+    require_cluster_to_detach(!options.hosts.cluster_file.empty());
+    if (!axes.empty()) {
+      throw InputError("--detach is for a single run; a study needs its command to start each of its runs");
+    }
+  }
   const fs::path study_folder = options.is_of_study ? options.out.parent_path() : axes.empty() ? "" : options.out;
   scenario::InputsRead inputs;
   const scenario::Scenario scenario = [&] {
@@ -159,7 +185,7 @@ void run(const RunOptions& options, const CLI::App& command) {
   if (!options.is_of_study) {
     keep_out_of_studies(out);
   }
-  follow(out, options.hosts.cluster_file, [&](cluster::Invocation invocation) {
+  follow(out, options.hosts.cluster_file, options.detaches, [&](cluster::Invocation invocation) {
     invocation.warm_up = options.warm_up;
     invocation.other_runs = other_runs_of(out, options.is_of_study);
     if (options.is_of_study) {
@@ -177,6 +203,7 @@ void add_run(CLI::App& app) {
   add_scenario_options(command, options->scenario);
   command.add_option("-o,--out", options->out, "Where the results go. Default: results/ID")->type_name("DIR");
   add_host_options(command, options->hosts);
+  add_detach_flag(command, options->detaches);
   options->timings.add_to(command);
   command.add_option("--strace", options->traced, "Log this guest's system calls to guests/GUEST/strace")
       ->type_name("GUEST")
@@ -206,7 +233,24 @@ struct ExistingRun {
     command.add_option("--cluster", cluster_file, "The run's hosts, if not those that DIR names")->type_name("FILE");
     command.add_option("--run", run, "The run's id. With --cluster, DIR may then be new")->type_name("ID");
   }
+
+  // The run's id and cluster file, as the flags or else the folder give them.
+  [[nodiscard]] cluster::Summary named() const {
+    auto summary = (results.empty() ? std::nullopt : cluster::ResultsFolder(results).summary())
+                       .value_or(cluster::Summary{.run = run});
+    if (!run.empty() && summary.run != run) {
+      throw InputError(fmt::format("{} holds another run, {}", results.string(), summary.run));
+    }
+    summary.cluster_file = cluster_file.empty() ? summary.cluster_file : cluster_file.string();
+    return summary;
+  }
 };
+
+void take_back(const fs::path& cluster_file, const std::string& run) try {
+  cluster::stop_run(cluster_file, run);
+} catch (const cluster::NoQuorum&) {
+  return;  // `resume` will say so itself, unless it can do without one.
+}
 
 void add_resume(CLI::App& app) {
   struct Options {
@@ -214,11 +258,13 @@ void add_resume(CLI::App& app) {
     Timings timings;
     StudyFolder study_folder;
     bool as_new_run = false;
+    bool detaches = false;
   };
   const auto options = std::make_shared<Options>();
   CLI::App& command = *app.add_subcommand("resume", "Go on with a run from its last checkpoint, or with a study");
   options->existing.add_to(command);
   options->timings.add_to(command);
+  add_detach_flag(command, options->detaches);
   command.add_flag("--as-new-run", options->as_new_run, "Go on without a majority of the hosts, under a new run id");
   options->study_folder.add_to(command);
   command.callback([options, &command] {
@@ -231,17 +277,51 @@ void add_resume(CLI::App& app) {
       return resume_study(options->existing.results, catch_interrupts());
     }
     refuse_links(options->existing.results);
-    const cluster::Resumption resumption{options->existing.run, options->as_new_run,
-                                         [&](cluster::RunSettings& settings) { options->timings.apply(settings); }};
-    follow(options->existing.results, options->existing.cluster_file, [&](cluster::Invocation invocation) {
-      invocation.other_runs = other_runs_of(invocation.results, false);
-      const std::optional<cluster::Summary> before = cluster::ResultsFolder(invocation.results).summary();
-      cluster::Summary summary = resume_run(invocation, resumption);
-      if (before && before->status == "completed") {
-        require_results_of_completed_run(invocation.results);
-      }
-      return summary;
-    });
+    if (options->detaches) {
+      require_cluster_to_detach(!options->existing.named().cluster_file.empty());
+    }
+    const cluster::Resumption resumption{
+        .run = options->existing.run,
+        .as_new_run = options->as_new_run,
+        .adjust = [&](cluster::RunSettings& settings) { options->timings.apply(settings); },
+        .take_back = take_back};
+    follow(options->existing.results, options->existing.cluster_file, options->detaches,
+           [&](cluster::Invocation invocation) {
+             invocation.other_runs = other_runs_of(invocation.results, false);
+             const std::optional<cluster::Summary> before = cluster::ResultsFolder(invocation.results).summary();
+             cluster::Summary summary = resume_run(invocation, resumption);
+             if (before && before->status == "completed") {
+               require_results_of_completed_run(invocation.results);
+             }
+             return summary;
+           });
+  });
+}
+
+void add_attach(CLI::App& app) {
+  const auto options = std::make_shared<ExistingRun>();
+  CLI::App& command = *app.add_subcommand("attach", "Follow a detached run, and gather its results");
+  options->add_to(command);
+  command.callback([options] {
+    keep_out_of_studies(options->results);
+    refuse_links(options->results);
+    follow(options->results, options->cluster_file, false,
+           [&](const cluster::Invocation& invocation) { return attach_run(invocation, options->run); });
+  });
+}
+
+void add_stop(CLI::App& app) {
+  const auto options = std::make_shared<ExistingRun>();
+  CLI::App& command = *app.add_subcommand("stop", "Interrupt a detached run, after a last checkpoint");
+  options->add_to(command);
+  command.get_option("DIR")->required(false);
+  command.callback([options] {
+    const cluster::Summary named = options->named();
+    if (named.run.empty() || (named.cluster_file.empty() && named.hosts == 0)) {
+      throw InputError("name the run by a folder that has its summary.json, or by --cluster and --run");
+    }
+    fmt::print("Run {} {}. `simclock attach` gathers its results, and `simclock resume` goes on with it.\n", named.run,
+               cluster::stop_run(named.cluster_file, named.run) ? "is interrupted" : "was not running");
   });
 }
 
@@ -270,6 +350,8 @@ void add_collect(CLI::App& app) {
 void add_run_commands(CLI::App& app) {
   add_run(app);
   add_resume(app);
+  add_attach(app);
+  add_stop(app);
   add_collect(app);
 }
 

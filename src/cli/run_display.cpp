@@ -52,11 +52,11 @@ void print_last_errors(const std::string& guest, const std::filesystem::path& re
 
 }  // namespace
 
-std::string resume_command(const std::filesystem::path& results) {
+std::string resume_command(const std::filesystem::path& results, std::string_view verb) {
   const std::string& folder = results.native();
   const bool plain = std::ranges::all_of(
       folder, [](unsigned char letter) { return std::isalnum(letter) != 0 || std::strchr("_-./", letter) != nullptr; });
-  return fmt::format("`simclock resume {}`",
+  return fmt::format("`simclock {} {}`", verb,
                      plain ? folder : "'" + boost::replace_all_copy(folder, "'", "'\\''") + "'");
 }
 
@@ -117,6 +117,17 @@ void print_summary(const cluster::Summary& summary, const std::filesystem::path&
   if (summary.status == "interrupted") {
     tell(fmt::format("simclock: {} goes on from {}\n", resume_command(results), format_ns(summary.checkpoint_ns)));
   }
+}
+
+void print_detached(const cluster::Summary& summary, const std::filesystem::path& results) {
+  constexpr uint64_t kHostsToSurviveALoss = 3;
+  std::ranges::for_each(summary.warnings, print_warning);
+  if (summary.hosts < kHostsToSurviveALoss) {
+    print_warning("with fewer than three hosts, the run cannot go on without host0");
+  }
+  tell(fmt::format(
+      "simclock: the run is left to its hosts. {} follows it and gathers its results, and {} interrupts it\n",
+      resume_command(results, "attach"), resume_command(results, "stop")));
 }
 
 RunDisplay::RunDisplay() : is_terminal_(isatty(STDERR_FILENO) != 0) {}

@@ -11,7 +11,7 @@
 namespace simclock::cli {
 
 // In backquotes, and safe to paste into a shell.
-std::string resume_command(const std::filesystem::path& results);
+std::string resume_command(const std::filesystem::path& results, std::string_view verb = "resume");
 
 // Such as "1 guest" or "2 guests".
 std::string counted(size_t count, std::string_view noun);
@@ -23,6 +23,7 @@ std::string describe_progress(const cluster::ProgressLine& line, const cluster::
 // Prints each warning only once.
 void print_warning(const std::string& warning);
 void print_summary(const cluster::Summary& summary, const std::filesystem::path& results);
+void print_detached(const cluster::Summary& summary, const std::filesystem::path& results);
 
 class RunDisplay {
  public:

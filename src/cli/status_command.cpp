@@ -66,7 +66,9 @@ void print_status(const std::filesystem::path& results) {
   const bool abandoned = records::is_abandoned(results);
   fmt::print(
       "Run {}: {}{}\n", summary->run,
-      abandoned ? "interrupted: its coordinator has gone, and `simclock resume` goes on with it" : summary->status,
+      abandoned && summary->detached ? "left to its hosts. `simclock attach` brings this folder up to date"
+      : abandoned                    ? "interrupted: its coordinator has gone, and `simclock resume` goes on with it"
+                                     : summary->status,
       summary->reason.empty() || summary->reason == summary->status ? "" : ": " + records::harmless(summary->reason));
   if (auto recent = folder.recent_progress(kRecentBytes); !recent.empty()) {
     const bool live = summary->status == "running" && !abandoned;

@@ -6,6 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/fields.h"
+
 namespace simclock::scenario {
 
 struct HostAddress {
@@ -14,6 +16,7 @@ struct HostAddress {
 
   [[nodiscard]] std::string text() const;
   bool operator==(const HostAddress&) const = default;
+  SIMCLOCK_FIELDS(host, port)
 };
 
 // HOST:PORT or [IPV6]:PORT. Port 0 is allowed, for listening. Throws InputError.

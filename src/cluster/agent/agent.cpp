@@ -154,6 +154,10 @@ void Agent::serve_connection(FileDescriptor socket, std::unique_ptr<Strangers::V
       find_run(greeting.run)->add_peer(*call, std::move(channel));
     } else if (std::holds_alternative<BookingCall>(greeting.purpose)) {
       bookings_.serve(*channel, greeting.run);
+    } else if (const auto* about = std::get_if<CaretakerCall>(&greeting.purpose)) {
+      const auto answer = [&](Reassurer&) { return caretaker_desk_(greeting.run, *about); };
+      say(*channel, while_reassuring(*channel, greeting.patience, run_folder(data_folder_, greeting.run), answer),
+          {kTimeToGreet});
     } else if (const auto* check = std::get_if<CopyCheck>(&greeting.purpose)) {
       serve_copy_check(*channel, *check, run_folder(data_folder_, greeting.run), greeting.patience);
     } else {
@@ -267,6 +271,11 @@ void Agent::serve_files(Channel& channel, const std::string& id, Duration patien
       }
     });
   }
+}
+
+std::pair<std::optional<HostId>, Vote> Agent::vote_in(const std::string& run) {
+  const std::shared_ptr<HostedRun> hosted = find_run(run);
+  return {hosted->number(), hosted->vote()};
 }
 
 std::shared_ptr<HostedRun> Agent::find_run(const std::string& id) {

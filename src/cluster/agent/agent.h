@@ -32,7 +32,17 @@ class Agent {
       const std::filesystem::path& data_folder, const Key& key, Log log = [](const std::string&) {},
       FolderUse use = FolderUse::kOwn);
 
+  using CaretakerDesk = std::function<CaretakerNews(const std::string& run, const CaretakerCall&)>;
+  // Call it before serving. Without one, this host coordinates no run.
+  void pass_caretaker_calls_to(CaretakerDesk desk) { caretaker_desk_ = std::move(desk); }
+
   [[noreturn]] void serve(const FileDescriptor& listener);
+
+  [[nodiscard]] const std::filesystem::path& data_folder() const { return data_folder_; }
+  [[nodiscard]] const Key& key() const { return key_; }
+  void log(const std::string& line) const { log_(line); }
+  // And this host's number there.
+  std::pair<std::optional<HostId>, Vote> vote_in(const std::string& run);
 
  private:
   void serve_connection(FileDescriptor socket, std::unique_ptr<Strangers::Visit> visit);
@@ -46,6 +56,7 @@ class Agent {
   FolderUse use_;
   Key key_;
   Log log_;
+  CaretakerDesk caretaker_desk_;
   uint64_t instance_ = random_id();
   FolderLock folder_lock_;
   Strangers strangers_;

@@ -22,6 +22,10 @@ class HostedRun {
   // Stores `setup_file`, unless it is empty because the host has it. Throws if the host cannot take part.
   std::shared_ptr<const Setup> join(const Join& join, const std::string& setup_file);
   [[nodiscard]] Vote vote();
+  [[nodiscard]] std::optional<HostId> number() {
+    const std::scoped_lock lock(mutex_);
+    return vote_file_.host();
+  }
   // Of a run that ended while this host was left out. The manifest stays, as part of the vote.
   void remove_checkpoints();
   // All of the run, unless this host has ever accepted a ledger of it.

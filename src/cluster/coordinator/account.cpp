@@ -87,6 +87,12 @@ void note_events_after_end(Summary& summary, const std::vector<records::PastEven
 
 }  // namespace
 
+Verdict failure_by(const std::exception& error) {
+  return {Verdict::Kind::kFailed, error.what(),
+          dynamic_cast<const std::system_error*>(&error) != nullptr ||
+              dynamic_cast<const LogUnavailable*>(&error) != nullptr};
+}
+
 bool add_warning(Summary& summary, const std::string& warning) {
   const bool is_new = std::ranges::find(summary.warnings, warning) == summary.warnings.end();
   if (is_new) {

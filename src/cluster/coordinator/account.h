@@ -4,9 +4,12 @@
 
 #include "cluster/coordinator/record_gatherer.h"
 #include "cluster/protocol/copy_count.h"
+#include "cluster/protocol/protocol_io.h"
 #include "cluster/results/documents.h"
 
 namespace simclock::cluster {
+
+Verdict failure_by(const std::exception& error);
 
 // Returns whether it is new.
 bool add_warning(Summary& summary, const std::string& warning);

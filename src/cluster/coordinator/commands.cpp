@@ -13,6 +13,7 @@
 #include "cluster/agent/machine.h"
 #include "cluster/coordinator/coordinator.h"
 #include "cluster/coordinator/copy_survey.h"
+#include "cluster/coordinator/existing_run.h"
 #include "cluster/coordinator/history_choice.h"
 #include "cluster/coordinator/kept_images.h"
 #include "cluster/coordinator/library_names.h"
@@ -54,6 +55,9 @@ Summary coordinate(const Invocation& invocation, ResultsFolder& folder, Site& si
     plan_source.share_hosts(site.address_book());
   }
   summary.build = build_text(setup.setup.build);
+  summary.host_timeout = setup.setup.settings.host_timeout;
+  summary.detached = false;
+  summary.coordinator.clear();
   Reporter reporter(folder, setup.setup.scenario, std::move(summary), site.host_entries(), invocation.observer,
                     invocation.began);
   gatherer.take_sent_files_from(std::bind_front(&SentSources::copy, &setup.sent));
@@ -112,43 +116,9 @@ bool is_false_start(const ResultsFolder& folder, const fs::path& cluster_file) t
   return false;
 }
 
-// The summary of the run that a command is about, as far as the folder and the flags give it.
-Summary identify_run(ResultsFolder& folder, const Invocation& invocation, const std::string& run) {
-  uint32_t local_hosts = 0;
-  for (HostId host = 0; invocation.cluster_file.empty() && !run.empty() && host < scenario::kMaxHosts; ++host) {
-    local_hosts = fs::exists(LocalAgents::data_folder(folder.path(), host)) ? host + 1 : local_hosts;
-  }
-  const bool named = !run.empty() && (!invocation.cluster_file.empty() || local_hosts > 0);
-  if (!named && !folder.summary()) {
-    throw InputError(fmt::format("{} holds no run: it has no summary.json. With --cluster and --run, none is needed",
-                                 invocation.results.string()));
-  }
-  folder.lock();
-  if (const auto name = folder.summary() ? std::nullopt : folder.occupied_name();
-      name && (*name != "agents" || local_hosts == 0)) {
-    throw InputError(fmt::format("{} has {} but no summary.json, so it may hold another run; name a new folder",
-                                 invocation.results.string(), *name));
-  }
-  Summary summary = folder.summary().value_or(Summary{.run = run, .hosts = local_hosts});
-  if (!run.empty() && summary.run != run) {
-    throw InputError(fmt::format("{} holds another run, {}", invocation.results.string(), summary.run));
-  }
-  // A coordinator that crashed may have announced more than its last summary says.
-  summary.saved_until_ns = std::max(summary.saved_until_ns, folder.last_progress().saved_until_ns);
-  return summary;
-}
-
-// The summary takes the flag's file only once its hosts have shown that they know the run, since no flag undoes that.
-std::string cluster_file_for(const Invocation& invocation, const Summary& summary) {
-  if (!invocation.cluster_file.empty()) {
-    return fs::absolute(invocation.cluster_file);
-  }
-  // A study's run has a file of its own beside it, which moves with the study.
-  const fs::path beside = without_dots(fs::absolute(invocation.results)) += ".cluster.yaml";
-  std::error_code ignored;
-  const bool has_moved = fs::path(summary.cluster_file).filename() == beside.filename() &&
-                         !fs::exists(summary.cluster_file, ignored) && fs::exists(beside, ignored);
-  return has_moved ? beside.string() : summary.cluster_file;
+Site site_of(const ResultsFolder& folder, const Invocation& invocation, const Summary& summary) {
+  return invocation.hosts ? Site(*invocation.hosts)
+                          : Site(cluster_file_for(invocation, summary), folder.path(), summary.hosts, summary.run);
 }
 
 // A run that neither the hosts nor the folder know of is a mistake in the command.
@@ -176,8 +146,13 @@ void name_run_in(const ResultsFolder& folder, const Summary& summary) {
 
 // Leaves in `summary` what it has learnt, if it throws.
 Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Resumption& resumption, Summary& summary) {
-  Site site(cluster_file_for(invocation, summary), folder.path(), summary.hosts, summary.run);
-  const std::vector<Contact> surveyed = site.survey_run();
+  Site site = site_of(folder, invocation, summary);
+  std::vector<Contact> surveyed = site.survey_run();
+  const auto has_charter = [](const Contact& contact) { return contact.facts.inventory.contains(kCharterFile); };
+  if (resumption.take_back && std::ranges::any_of(surveyed, has_charter)) {
+    resumption.take_back(cluster_file_for(invocation, summary), summary.run);
+    surveyed = site.survey_run();
+  }
   Setup stored = fetch_known_setup(folder, site, surveyed);
   summary.cluster_file = cluster_file_for(invocation, summary);
   if (stored.build != build_id()) {
@@ -186,7 +161,8 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
   resumption.adjust(stored.settings);
   const SetupFile setup(std::move(stored), site.address_book());
   const AddressBook as_found = site.address_book();
-  Coordinator::Beginning beginning{.disputed_steps = site.fetch_disputed_steps(surveyed)};
+  Coordinator::Beginning beginning{.is_handed_over = resumption.is_handed_over,
+                                   .disputed_steps = site.fetch_disputed_steps(surveyed)};
   if (resumption.as_new_run) {
     // The folder keeps the old id until the new run has shown that it can go on.
     beginning.adopts = std::exchange(site.address_book().run, new_run_id());
@@ -309,6 +285,43 @@ void complete_usage(const ResultsFolder& folder, const Ledger& ledger, const sce
 
 }  // namespace
 
+Summary identify_run(ResultsFolder& folder, const Invocation& invocation, const std::string& run) {
+  uint32_t local_hosts = 0;
+  for (HostId host = 0; invocation.cluster_file.empty() && !run.empty() && host < scenario::kMaxHosts; ++host) {
+    local_hosts = fs::exists(LocalAgents::data_folder(folder.path(), host)) ? host + 1 : local_hosts;
+  }
+  const bool named = !run.empty() && (!invocation.cluster_file.empty() || local_hosts > 0);
+  if (!named && !folder.summary()) {
+    throw InputError(fmt::format("{} holds no run: it has no summary.json. With --cluster and --run, none is needed",
+                                 invocation.results.string()));
+  }
+  folder.lock();
+  if (const auto name = folder.summary() ? std::nullopt : folder.occupied_name();
+      name && (*name != "agents" || local_hosts == 0)) {
+    throw InputError(fmt::format("{} has {} but no summary.json, so it may hold another run; name a new folder",
+                                 invocation.results.string(), *name));
+  }
+  Summary summary = folder.summary().value_or(Summary{.run = run, .hosts = local_hosts});
+  if (!run.empty() && summary.run != run) {
+    throw InputError(fmt::format("{} holds another run, {}", invocation.results.string(), summary.run));
+  }
+  // A coordinator that crashed may have announced more than its last summary says.
+  summary.saved_until_ns = std::max(summary.saved_until_ns, folder.last_progress().saved_until_ns);
+  return summary;
+}
+
+std::string cluster_file_for(const Invocation& invocation, const Summary& summary) {
+  if (!invocation.cluster_file.empty()) {
+    return fs::absolute(invocation.cluster_file);
+  }
+  // A study's run has a file of its own beside it, which moves with the study.
+  const fs::path beside = without_dots(fs::absolute(invocation.results)) += ".cluster.yaml";
+  std::error_code ignored;
+  const bool has_moved = fs::path(summary.cluster_file).filename() == beside.filename() &&
+                         !fs::exists(summary.cluster_file, ignored) && fs::exists(beside, ignored);
+  return has_moved ? beside.string() : summary.cluster_file;
+}
+
 std::string build_text(uint64_t build) { return fmt::format("{:016x}", build); }
 
 std::string new_run_id() {
@@ -353,6 +366,7 @@ Summary resume_run(const Invocation& invocation, const Resumption& resumption) {
     describe_folder(summary, folder.path());
     summary.status = "failed";
     summary.reason = error.what();
+    summary.another_may_succeed = true;
     if (dynamic_cast<const RunNotFound*>(&error) != nullptr && is_false_start(folder, summary.cluster_file)) {
       summary.reason += "\nNothing of it is saved in this folder, so `simclock run` may use that again";
     }
@@ -364,8 +378,33 @@ Summary resume_run(const Invocation& invocation, const Resumption& resumption) {
 
 Summary collect_run(const Invocation& invocation, const std::string& run) {
   ResultsFolder folder(invocation.results);
-  Summary summary = identify_run(folder, invocation, run);
-  Site site(cluster_file_for(invocation, summary), folder.path(), summary.hosts, summary.run);
+  return collect_in(folder, invocation, identify_run(folder, invocation, run));
+}
+
+std::optional<Shown> gather_so_far(const fs::path& results, const AddressBook& hosts, const Summary& summary,
+                                   const std::stop_token& stop) try {
+  Site site(hosts);
+  const std::vector<Contact> contacts = site.survey_run();
+  const Setup setup = site.fetch_setup(contacts);
+  RecordGatherer gatherer(results, setup.scenario);
+  const Ledger ledger = choose_saved_ledger(testimonies_of(contacts), gatherer, summary);
+  // The end is left to collect_in.
+  if (ledger.outcome || gatherer.conflict_with(ledger) || find_forgotten_records(ledger, summary)) {
+    return std::nullopt;
+  }
+  LogSources log_sources(answering_hosts(contacts), 0s);
+  gatherer.catch_up(ledger, site.address_book(), log_sources, stop);
+  const Shown shown = gatherer.publish(ledger);
+  gatherer.close();
+  return shown;
+} catch (const RunNotFound&) {
+  return std::nullopt;
+} catch (const LogUnavailable&) {
+  return std::nullopt;
+}
+
+Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary summary) {
+  Site site = site_of(folder, invocation, summary);
   const std::vector<Contact> contacts = site.survey_run();
   const Setup setup = fetch_known_setup(folder, site, contacts);
   summary.cluster_file = cluster_file_for(invocation, summary);

@@ -12,6 +12,8 @@
 
 namespace simclock::cluster {
 
+inline constexpr int kInterruptsToEndAtOnce = 2;
+
 struct Invocation {
   std::filesystem::path results;
   std::filesystem::path cluster_file;  // Empty for local agents; for a run that exists, for those that it had.
@@ -21,7 +23,8 @@ struct Invocation {
   std::filesystem::path warm_up;  // If not empty, a new run on local agents goes on from it if it can.
   // Sees what a new run is to be made of, before any host does. It may throw InputError.
   std::function<void(const Setup&)> approve = [](const Setup&) {};
-  OtherRuns other_runs;  // Of its study.
+  OtherRuns other_runs;              // Of its study.
+  std::optional<AddressBook> hosts;  // Of a run that exists, in place of those in the cluster file.
 };
 
 // As summary.json gives a build's id.
@@ -40,6 +43,9 @@ struct Resumption {
   // journal/two-histories.md.
   bool as_new_run = false;
   std::function<void(RunSettings&)> adjust = [](RunSettings&) {};
+  bool is_handed_over = false;  // By `--detach`, so that it counts as no recovery.
+  // Called first, with the cluster file and the id, if the run has ever been left to its hosts.
+  std::function<void(const std::filesystem::path&, const std::string&)> take_back;
 };
 
 Summary resume_run(const Invocation& invocation, const Resumption& resumption);

@@ -64,7 +64,7 @@ Summary Coordinator::run(Beginning beginning, const std::function<int()>& interr
   if (beginning.seed) {
     leader_.found(std::move(*beginning.seed));
   } else {
-    leader_.resume(reporter_.board().high_water());
+    leader_.resume(beginning.is_handed_over ? std::nullopt : std::optional(reporter_.board().high_water()));
   }
   loop(interrupts);
   Verdict verdict = leader_.verdict().value_or(Verdict{});
@@ -79,7 +79,7 @@ Summary Coordinator::run(Beginning beginning, const std::function<int()>& interr
     try {
       step();
     } catch (const std::runtime_error& error) {
-      verdict = verdict.kind == Verdict::Kind::kFailed ? verdict : Verdict{Verdict::Kind::kFailed, error.what()};
+      verdict = verdict.kind == Verdict::Kind::kFailed ? verdict : failure_by(error);
     }
   };
   attempt([this] { while_reporting([this] { publisher_.reset(); }); });
@@ -189,7 +189,7 @@ void Coordinator::loop(const std::function<int()>& interrupts) {
       }
       reporter_.tick(leader_);
     } catch (const std::exception& error) {
-      leader_.end({Verdict::Kind::kFailed, error.what()});
+      leader_.end(failure_by(error));
     }
   }
 }
@@ -252,8 +252,8 @@ void Coordinator::watch_balance(WallTime now) {
   next_review_ = now + kRestPerReview * (WallClock::now() - now);
 }
 
-void Coordinator::fail_later(const std::string& reason) {
-  mailbox_.post([this, reason] { leader_.end({Verdict::Kind::kFailed, reason}); });
+void Coordinator::fail_later(const std::exception& error) {
+  mailbox_.post([this, verdict = failure_by(error)] { leader_.end(verdict); });
 }
 
 void Coordinator::send(HostId host, const Order& order) {
@@ -330,7 +330,7 @@ void Coordinator::gather(const Gather& request) {
         }
       });
     } catch (const std::exception& error) {
-      fail_later(error.what());
+      fail_later(error);
     }
   });
 }
@@ -355,7 +355,7 @@ void Coordinator::catch_up(const Ledger& ledger) {
         leader_.on_caught_up();
       });
     } catch (const std::exception& error) {
-      fail_later(error.what());
+      fail_later(error);
     }
   });
 }
@@ -369,7 +369,7 @@ void Coordinator::publish(const Ledger& ledger) {
     try {
       mailbox_.post([this, ledger, shown = gatherer_.publish(ledger)] { reporter_.on_shown(ledger, shown); });
     } catch (const std::exception& error) {
-      fail_later(error.what());
+      fail_later(error);
     }
   });
 }

@@ -18,6 +18,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
     std::optional<History> seed;    // As for Leader::found. Without one, the run is resumed.
     std::string adopts;             // The run that the seed is from, if any.
     bool is_new_run = false;
+    bool is_handed_over = false;           // As for a Resumption.
     std::set<std::string> disputed_steps;  // As for Join.
   };
 
@@ -54,7 +55,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   }
   Reader& reader_of(HostId host);
   void pass_on_part(HostId host, const PartWanted& wanted);
-  void fail_later(const std::string& reason);
+  void fail_later(const std::exception& error);
 
   void send(HostId host, const Order& order) override;
   void drop(HostId host, const std::string& cause, Duration rest) override;

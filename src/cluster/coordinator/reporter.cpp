@@ -155,6 +155,7 @@ void Reporter::on_shown(const Ledger& ledger, const Shown& shown) {
   summary_.checkpoint_ns = ledger.outcome ? summary_.checkpoint_ns : to_ns(ledger.checkpoint.at);
   outcome_ = ledger.outcome;
   summary_is_stale_ = !outcome_;
+  observer_.on_commit();
 }
 
 std::optional<HostId> Reporter::longest_stalled(const Leader& leader) const {
@@ -303,11 +304,14 @@ Summary Reporter::conclude(const Leader& leader, Verdict verdict, const Shown& s
       summary_ = with_outcome(summary_, *outcome_, scenario_, folder_.path());
     }
   } catch (const std::runtime_error& error) {
-    verdict = verdict.kind == Verdict::Kind::kFailed ? verdict : Verdict{Verdict::Kind::kFailed, error.what()};
+    verdict = verdict.kind == Verdict::Kind::kFailed ? verdict : failure_by(error);
   }
   if (!summary_.ended) {
     summary_.status = verdict.kind == Verdict::Kind::kInterrupted ? "interrupted" : "failed";
     summary_.reason = verdict.reason;
+    summary_.was_superseded = verdict.kind == Verdict::Kind::kSuperseded;
+    summary_.another_may_succeed = verdict.kind == Verdict::Kind::kFailed &&
+                                   (verdict.is_of_own_machine || !leader.has_led() || !leader.awaiting().empty());
     try {
       describe_events(summary_, scenario_, folder_.path());
     } catch (const std::runtime_error& error) {

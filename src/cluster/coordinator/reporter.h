@@ -12,10 +12,11 @@
 
 namespace simclock::cluster {
 
-// How a command follows a run. Both are called on the command's own thread.
+// How a command follows a run. All are called on the command's own thread.
 struct RunObserver {
   std::function<void(const ProgressLine&, const Summary&)> on_progress;
   std::function<void(const std::string&)> on_news;  // A host lost or back, say.
+  std::function<void()> on_commit = [] {};
 };
 
 // Keeps the JSON files of the results folder, and the user, up to date.

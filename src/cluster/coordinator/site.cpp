@@ -117,7 +117,9 @@ std::vector<Contact> Site::survey_run() {
   for (size_t position = 0; position < contacts.size(); ++position) {
     by_number[numbers[position]] = std::move(contacts[position]);
     addresses[numbers[position]] = address_book_.addresses[position];
-    is_spare_[numbers[position]] = position >= contacts.size() - listed_.spares;
+    if (!listed_.hosts.empty()) {
+      is_spare_[numbers[position]] = position >= contacts.size() - listed_.spares;
+    }
   }
   address_book_.addresses = std::move(addresses);
   return by_number;

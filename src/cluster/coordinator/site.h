@@ -32,6 +32,9 @@ class Site {
   Site(const std::filesystem::path& cluster_file, const std::filesystem::path& results, uint32_t local_hosts,
        std::string run);
 
+  // They keep the roles that they had.
+  explicit Site(AddressBook hosts) : address_book_(std::move(hosts)) {}
+
   AddressBook& address_book() { return address_book_; }
   [[nodiscard]] std::vector<HostEntry> host_entries() const;
   void reap();

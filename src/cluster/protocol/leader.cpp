@@ -72,7 +72,7 @@ void Leader::found(History seed) {
   advance();
 }
 
-void Leader::resume(Instant reached) {
+void Leader::resume(std::optional<Instant> reached) {
   const auto newest = newest_history(votes_at_start_);
   if (!newest) {
     return end({Verdict::Kind::kFailed, "no majority: no host that could join has this run's data" +
@@ -87,8 +87,8 @@ void Leader::resume(Instant reached) {
   if (const auto reason = lacking_quorum(newest->ledger, votes_at_start_)) {
     return end({Verdict::Kind::kFailed, *reason + roster_.explain_absences(last_cause_)});
   }
-  if (!newest->ledger.outcome) {
-    recoveries_.reached(std::max(reached, newest->ledger.shown_until), now_);
+  if (reached && !newest->ledger.outcome) {
+    recoveries_.reached(std::max(*reached, newest->ledger.shown_until), now_);
     recoveries_.fault("coordinator", "the run was resumed", now_);
   }
   call_election();

@@ -36,8 +36,9 @@ class Leader {
   // Call one of these once every host has been tried. `seed` is the founding history of a new run, or is taken
   // from another run, less its electorates, to go on under a new id.
   void found(History seed);
-  // `reached`: how far the last coordinator is known to have come.
-  void resume(Instant reached);
+  // `reached`: how far the last coordinator is known to have come. Nothing if it handed the run over, which is no
+  // fault.
+  void resume(std::optional<Instant> reached);
 
   void on_notice(HostId host, const Notice& notice);
   void on_gathered(const Gathered& gathered);

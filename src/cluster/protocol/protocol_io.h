@@ -37,6 +37,7 @@ struct Verdict {
   };
   Kind kind = Kind::kFailed;
   std::string reason;
+  bool is_of_own_machine = false;  // The coordinator's disk or network failed, and not the run.
 };
 
 // All that the protocol does to the outside. No call may call back into it.

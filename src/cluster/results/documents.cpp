@@ -41,7 +41,7 @@ SIMCLOCK_JSON_KEYS(Summary::Recovery, lost, cause, at_ns, resumed_from_ns, wall_
 SIMCLOCK_JSON_KEYS(Summary, run, status, reason, digest, virtual_seconds, wall_seconds, slowdown, guests, routers,
                    hosts, packets, lateness_ns, tcp, messages_between_hosts, saved_until_ns, copies,
                    machines_with_copies, recoveries, warnings, metrics, events, corrupted, events_after_end, ended,
-                   duration_ns, checkpoint_ns, epoch, build, cluster_file)
+                   duration_ns, checkpoint_ns, epoch, build, cluster_file, detached, coordinator)
 SIMCLOCK_JSON_KEYS(HostEntry, name, address, data_dir, guests, workers, state, pid)
 SIMCLOCK_JSON_KEYS(WallTimeUse, by_cause, by_guest)
 SIMCLOCK_JSON_KEYS(ProgressLine, wall_seconds, virtual_ns, saved_until_ns, packets, checkpoint_ns, epoch, activity,

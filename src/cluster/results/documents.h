@@ -85,8 +85,13 @@ struct Summary {
   uint32_t epoch = 0;
   std::string build;         // Of simclock. Empty before release 0.3.0.
   std::string cluster_file;  // Empty if the agents are local.
+  bool detached = false;     // It was left to its hosts, and the folder has not seen its end.
+  std::string coordinator;  // The address of the host that then coordinates it, if known.
 
   // These are not written.
+  Duration host_timeout{};
+  bool was_superseded = false;
+  bool another_may_succeed = false;  // It failed for a lack of hosts, or for its coordinator's own disk.
   std::optional<std::set<GuestId>> finished_guests;  // Once the outcome is known.
   std::vector<std::string> missing_files;
 };

@@ -13,6 +13,7 @@
 namespace simclock::cluster {
 
 inline constexpr const char* kSetupFile = "setup";
+inline constexpr const char* kCharterFile = "charter";  // Only a run that has been left to its hosts has it.
 
 // The flags of `run` that a resumed run keeps.
 struct RunSettings {

@@ -11,6 +11,7 @@
 
 #include "base/content_id.h"
 #include "cluster/protocol/vote.h"
+#include "cluster/transport/charter.h"
 #include "cluster/transport/socket.h"
 
 namespace simclock::cluster {
@@ -72,7 +73,7 @@ struct BookedByOthers {
 struct Greeting {
   uint32_t wire_version = kWireVersion;
   std::string run;
-  std::variant<Inquiry, PeerCall, FileCall, BookingCall, CopyCheck> purpose;
+  std::variant<Inquiry, PeerCall, FileCall, BookingCall, CopyCheck, CaretakerCall> purpose;
   Duration patience = 5s;  // The caller gives up on an agent that sends nothing for this long.
   bool asks_who = false;   // The first answer is then JoinedAs.
   SIMCLOCK_FIELDS(wire_version, run, purpose, patience, asks_who)

@@ -5,15 +5,6 @@
 #include "cluster/transport/bounded_input.h"
 #include "cluster/transport/greeting.h"
 
-namespace simclock::scenario {
-
-template <class Archive>
-void serialize(Archive& archive, HostAddress& address) {
-  archive(address.host, address.port);
-}
-
-}  // namespace simclock::scenario
-
 namespace simclock::cluster {
 
 template <class Message>
@@ -50,6 +41,7 @@ SIMCLOCK_WIRE_MESSAGE(ReadRequest);
 SIMCLOCK_WIRE_MESSAGE(BookingRequest);
 SIMCLOCK_WIRE_MESSAGE(BookedByOthers);
 SIMCLOCK_WIRE_MESSAGE(SoundCopies);
+SIMCLOCK_WIRE_MESSAGE(CaretakerNews);
 SIMCLOCK_WIRE_MESSAGE(Order);
 SIMCLOCK_WIRE_MESSAGE(Notice);
 

@@ -1,0 +1,196 @@
+#include "cluster/detached/detaching.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/error.h"
+#include "cluster/coordinator/existing_run.h"
+#include "cluster/detached/deputy.h"
+#include "cluster/detached/onlooker.h"
+
+namespace simclock::cluster {
+namespace {
+
+constexpr Duration kLookEvery = 100ms;
+// Gathering takes the hosts' time too.
+constexpr int kRestPerGathering = 4;
+constexpr Duration kLeastRest = 500ms;
+
+// What only a coordinator knows. All else in the summary describes the folder.
+void take_over_account(Summary& summary, const std::string& json) {
+  if (json.empty()) {
+    return;
+  }
+  const auto told = from_json_text<Summary>(json, "the coordinator's summary");
+  summary.status = told.ended ? "running" : told.status;
+  summary.reason = told.ended ? "" : told.reason;
+  for (const std::string& warning : told.warnings) {
+    add_warning(summary, warning);
+  }
+  if (told.epoch >= summary.epoch) {
+    summary.epoch = told.epoch;
+    summary.hosts = told.hosts;
+    summary.duration_ns = told.duration_ns;
+    summary.checkpoint_ns = std::max(summary.checkpoint_ns, told.checkpoint_ns);
+    summary.copies = told.copies;
+    summary.machines_with_copies = told.machines_with_copies;
+    summary.messages_between_hosts = std::max(summary.messages_between_hosts, told.messages_between_hosts);
+    summary.recoveries = told.recoveries;
+    describe_wall_time(summary, std::max(summary.wall_seconds, told.wall_seconds));
+  }
+}
+
+// Keeps a results folder as if the run's coordinator were writing to it.
+class Mirror {
+ public:
+  Mirror(ResultsFolder& folder, Summary summary, const Invocation& invocation)
+      : folder_(folder), summary_(std::move(summary)), invocation_(invocation), last_line_(folder.last_progress()) {
+    summary_.status = "running";
+    summary_.reason.clear();
+    summary_.detached = true;
+    folder_.write(summary_);
+  }
+
+  void show(const Bulletin& bulletin, const std::string& coordinator) {
+    take_over_account(summary_, bulletin.summary);
+    if (std::exchange(summary_.coordinator, coordinator) != coordinator && !coordinator.empty()) {
+      invocation_.observer.on_news(coordinator + " coordinates the run");
+      folder_.write(summary_);
+    }
+    if (!bulletin.hosts.empty() && std::exchange(hosts_, bulletin.hosts) != bulletin.hosts) {
+      folder_.write(from_json_text<std::vector<HostEntry>>(hosts_, "the coordinator's hosts"));
+    }
+    ProgressLine line = last_line_;
+    line.activity = "recovering";
+    line.note = "the hosts are choosing a coordinator";
+    line.wall_seconds += in_seconds(WallClock::now() - std::exchange(shown_at_, WallClock::now()));
+    if (!bulletin.progress.empty()) {
+      line = from_json_text<ProgressLine>(bulletin.progress, "the coordinator's progress");
+    }
+    line.wall_seconds = std::max(line.wall_seconds, last_line_.wall_seconds);
+    line.virtual_ns = std::max(line.virtual_ns, last_line_.virtual_ns);
+    line.saved_until_ns = std::max(line.saved_until_ns, last_line_.saved_until_ns);
+    line.packets = std::max(line.packets, last_line_.packets);
+    line.wall_time = {};  // Lines may be missed or seen twice, so these would not add up.
+    folder_.append(last_line_ = line);
+    invocation_.observer.on_progress(line, summary_);
+  }
+
+  void keep_gathering(const AddressBook& hosts) {
+    if (gathering_.valid() && gathering_.wait_for(0s) == std::future_status::ready) {
+      take_gathered();
+      next_gathering_ =
+          WallClock::now() + std::max(kLeastRest, kRestPerGathering * (WallClock::now() - began_gathering_));
+      folder_.write(summary_);
+    } else if (!gathering_.valid() && WallClock::now() > next_gathering_ && last_line_.virtual_ns > gathered_at_ns_) {
+      began_gathering_ = WallClock::now();
+      gathering_ =
+          std::async(std::launch::async, gather_so_far, folder_.path(), hosts, summary_, stopping_.get_token());
+    }
+  }
+
+  Summary finish() {
+    stopping_.request_stop();
+    if (gathering_.valid()) {
+      take_gathered();
+    }
+    return summary_;
+  }
+
+ private:
+  void take_gathered() {
+    if (const std::optional<Shown> shown = gathering_.get()) {
+      describe_shown(summary_, *shown);
+      gathered_at_ns_ = to_ns(shown->until);
+    }
+  }
+
+  ResultsFolder& folder_;
+  Summary summary_;
+  const Invocation& invocation_;
+  ProgressLine last_line_;
+  WallTime shown_at_ = WallClock::now();
+  std::string hosts_;
+  int64_t gathered_at_ns_ = 0;
+  WallTime began_gathering_;
+  WallTime next_gathering_;
+  std::stop_source stopping_;
+  std::future<std::optional<Shown>> gathering_;
+};
+
+}  // namespace
+
+Summary detach_run(Invocation invocation, const std::function<Summary(const Invocation&)>& coordinate) {
+  bool has_committed = false;
+  const std::function<int()> by_user = invocation.interrupts;
+  invocation.observer.on_commit = [&] { has_committed = true; };
+  invocation.interrupts = [&] { return has_committed && by_user() == 0 ? kInterruptsToEndAtOnce : by_user(); };
+  Summary summary = coordinate(invocation);
+  // One that has ended by now gets a charter too, so that `attach` finds it from anywhere.
+  if (!summary.ended && (summary.status != "interrupted" || by_user() > 0)) {
+    return summary;
+  }
+  ResultsFolder folder(invocation.results);
+  folder.lock();
+  Onlooker onlooker(summary.cluster_file, summary.run);
+  onlooker.proclaim({.term = onlooker.charter().term + 1,
+                     .is_over = summary.ended,
+                     .addresses = addresses_of(folder.hosts()),
+                     .host_timeout = summary.host_timeout,
+                     .began = calendar_time() - std::chrono::duration_cast<Duration>(summary.wall_seconds * 1s),
+                     .epoch = summary.epoch});
+  if (!summary.ended) {
+    summary.status = "running";
+    summary.reason.clear();
+    summary.detached = true;
+    folder.write(summary);
+  }
+  return summary;
+}
+
+Summary attach_run(const Invocation& invocation, const std::string& run) {
+  ResultsFolder folder(invocation.results);
+  Summary summary = identify_run(folder, invocation, run);
+  if (summary.ended) {
+    return summary;
+  }
+  summary.cluster_file = cluster_file_for(invocation, summary);
+  Onlooker onlooker(summary.cluster_file, summary.run);
+  onlooker.require_charter();
+  Mirror mirror(folder, summary, invocation);
+  while (!onlooker.is_over() && !onlooker.has_given_up() && invocation.interrupts() == 0) {
+    mirror.show(onlooker.bulletin(), onlooker.coordinator());
+    mirror.keep_gathering(onlooker.hosts());
+    std::this_thread::sleep_for(kLookEvery);
+    onlooker.look();
+  }
+  if (!onlooker.is_over()) {
+    folder.write(summary = mirror.finish());
+    if (onlooker.has_given_up()) {
+      throw std::runtime_error(onlooker.describe_lack_of_quorum() + ". The run goes on by itself once they are back");
+    }
+    return summary;
+  }
+  mirror.show(onlooker.charter().last_word, "");
+  summary = mirror.finish();
+  summary.detached = false;
+  Invocation collecting = invocation;
+  collecting.hosts = onlooker.hosts();
+  return collect_in(folder, collecting, summary);
+}
+
+bool stop_run(const std::filesystem::path& cluster_file, const std::string& run) {
+  Onlooker onlooker(cluster_file, run);
+  onlooker.require_charter();
+  Charter charter = onlooker.charter();
+  const bool was_in_force = !std::exchange(charter.is_over, true);
+  onlooker.proclaim(charter);
+  while (!onlooker.is_over()) {
+    std::this_thread::sleep_for(kLookEvery);
+    onlooker.look();
+  }
+  return was_in_force;
+}
+
+}  // namespace simclock::cluster
