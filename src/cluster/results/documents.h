@@ -86,7 +86,7 @@ struct Summary {
   std::string build;         // Of simclock. Empty before release 0.3.0.
   std::string cluster_file;  // Empty if the agents are local.
   bool detached = false;     // It was left to its hosts, and the folder has not seen its end.
-  std::string coordinator;  // The address of the host that then coordinates it, if known.
+  std::string coordinator;   // The address of the host that then coordinates it, if known.
 
   // These are not written.
   Duration host_timeout{};
