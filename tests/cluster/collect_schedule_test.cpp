@@ -133,5 +133,54 @@ TEST(Schedules, DisksThatLoseTheirLastCommitLoseNothingThatWasAnnounced) {
   }
 }
 
+constexpr size_t kFewClerks = 3;
+
+// Returns how many sets of hosts know less than was announced. Each must lack a log that it knows of.
+uint64_t check_sets_that_know_less(const Schedule& schedule) {
+  uint64_t found = 0;
+  for (uint32_t answering = 1; answering < 1U << schedule.hosts.all.size(); ++answering) {
+    std::map<HostId, Vote> votes;
+    for (HostId host = 0; host < schedule.hosts.all.size(); ++host) {
+      if ((answering >> host & 1) != 0) {
+        votes[host] = schedule.hosts.all[host].disk.vote;
+      }
+    }
+    const Ledger newest = newest_history(votes).value_or(History{}).ledger;
+    if (!newest.electorates.empty() && !lacking_quorum(newest, votes) &&
+        saved_part_of(newest, votes).saved_until < schedule.audit.saved_until()) {
+      ++found;
+      EXPECT_TRUE(std::ranges::any_of(newest.logs(), [&](const StoredFile& log) {
+        return std::ranges::none_of(votes, [&](const auto& vote) { return schedule.hosts.has(vote.first, log); });
+      })) << answering;
+    }
+  }
+  return found;
+}
+
+TEST(Schedules, AQuorumThatHasEveryLogHasAClerk) {
+  uint64_t without_a_clerk = 0;
+  for (uint64_t seed = 0; seed < kWatchedSchedules && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    Schedule schedule(seed, 4, true, kFewClerks);
+    std::function<void()> look = [&] {
+      without_a_clerk += check_sets_that_know_less(schedule);
+      schedule.timeline.after(100ms, look);
+    };
+    look();
+    schedule.storm(Fault::kWipe);
+  }
+  EXPECT_GT(without_a_clerk, 0U);
+}
+
+TEST(Schedules, FewClerksKeepOneHistoryThroughStorms) {
+  for_each_seed([](uint64_t seed) {
+    Schedule schedule(seed, 5, true, kFewClerks);
+    schedule.network.wild = seed % 2 == 0;
+    schedule.storm(Fault::kWipe);
+    schedule.heal();
+    expect_saved_to_the_end(schedule, schedule.add_coordinator());
+  });
+}
+
 }  // namespace
 }  // namespace simclock::cluster::model

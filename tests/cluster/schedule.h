@@ -37,10 +37,11 @@ enum class Fault : uint8_t {
 
 class Schedule {
  public:
-  Schedule(uint64_t seed, size_t least_hosts, bool from_first_commit = true)
+  Schedule(uint64_t seed, size_t least_hosts, bool from_first_commit = true, size_t clerks = Policy{}.clerks)
       : timeline(seed),
         hosts(timeline, least_hosts + random().below(4)),
-        policy_{.repeatable = random().chance(0.8), .checkpoint_every = up_to(600ms), .host_timeout = 1s},
+        policy_{
+            .repeatable = random().chance(0.8), .checkpoint_every = up_to(600ms), .host_timeout = 1s, .clerks = clerks},
         audit(hosts, policy_.repeatable) {
     add_coordinator(true);
     run_until([&] { return !from_first_commit || hosts.prunes.size() >= hosts.all.size(); });

@@ -78,7 +78,12 @@ std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined
   std::string cause;
   try {
     session->link->listen([&](const std::string& message) {
-      orders.post([&, order = from_wire<Order>(as_view(message))](const auto&) { run.handle(session, order); });
+      auto order = from_wire<Order>(as_view(message));
+      // The clock waits for this answer, so it must not wait for the disk.
+      if (const auto* call = std::get_if<CallRoll>(&order.body)) {
+        return session->tell(order.epoch, Present{call->until});
+      }
+      orders.post([&, order = std::move(order)](const auto&) { run.handle(session, order); });
     });
   } catch (const std::exception& error) {
     cause = error.what();

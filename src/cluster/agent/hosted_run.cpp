@@ -206,6 +206,16 @@ void HostedRun::commit(Work& work, const Commit& order) {
   work.assignment.tell(Accepted{order.ledger.version.sequence, noted_until});
 }
 
+void HostedRun::confirm(Work& work, const Confirm& order) {
+  // It proves nothing, so it does not go into the log.
+  const Ledger own_part{.logs_by_epoch = {{.logs = order.logs}}};
+  store_.look_over_logs(own_part);
+  if (work.runner) {
+    work.runner->acknowledge(own_part);
+  }
+  work.assignment.tell(Accepted{order.sequence});
+}
+
 // The order shows that a ledger of this epoch is committed, which settles how much of the earlier logs counts.
 void HostedRun::prune(Epoch epoch, const Prune& order) {
   if (const auto& accepted = vote_file_.vote().accepted; accepted && accepted->ledger.version.epoch == epoch) {
@@ -225,6 +235,7 @@ void HostedRun::carry_out(Work& work, Order& order) {
   };
   std::visit(
       Overloaded{[](const Prepare&) {}, [&](const Commit& proposal) { commit(work, proposal); },
+                 [&](const Confirm& request) { confirm(work, request); },
                  [&](Obtain& request) {
                    if (&work == rehearsal_.get()) {
                      std::ranges::copy_if(request.files, std::back_inserter(work.fetched),
@@ -247,7 +258,7 @@ void HostedRun::carry_out(Work& work, Order& order) {
                      work.runner->go_on();
                    }
                  },
-                 [&](const CallRoll& call) { work.assignment.tell(Present{call.until}); },
+                 [](const CallRoll&) {},
                  [&](const Permit& permit) { with_runner([&](Runner& runner) { runner.permit(permit.until); }); },
                  [&](const ExpectBeats&) { with_runner([](Runner& runner) { runner.expect_beats(); }); },
                  [&](FilePart& part) { work.detour.on_answer(std::move(part)); },

@@ -60,6 +60,7 @@ class HostedRun {
 
   void prepare(const Assignment& assignment);
   void commit(Work& work, const Commit& order);
+  void confirm(Work& work, const Confirm& order);
   void prune(Epoch epoch, const Prune& order);
   void carry_out(Work& work, Order& order);
   void save(const Assignment& assignment, Vote vote);

@@ -8,37 +8,80 @@
 namespace simclock::cluster {
 
 void Committer::propose(History history, WallTime now) {
-  const bool manifest_is_news = sequence_ == 0 || history.manifest.id != proposal_.manifest.id;
+  const bool is_news = sequence_ == 0 || history.manifest.id != proposal_.manifest.id;
+  proposal_.manifest = std::move(history.manifest);
+  begin_round(std::move(history.ledger), is_news ? Round::kNewCheckpoint : Round::kNews, now);
+}
+
+void Committer::begin_round(Ledger ledger, Round round, WallTime now) {
   if (sequence_ > 0 && !busy_) {
-    history.ledger.last_commit = proposal_.ledger.version;
-    history.ledger.committed = proposal_.ledger.standing();
-    history.ledger.announceable_until = proven_part_of(proposal_.ledger).saved_until;
-  } else if (!history.ledger.last_commit) {
-    history.ledger.last_commit = Version{};
+    ledger.last_commit = proposal_.ledger.version;
+    ledger.committed = proposal_.ledger.standing();
+    ledger.announceable_until = proven_part_of(std::move(proposal_.ledger)).saved_until;
+  } else if (!ledger.last_commit) {
+    ledger.last_commit = Version{};
   }
-  if (history.ledger.electorates.back().size() == 1) {
-    history.ledger.announceable_until = history.ledger.saved_until;
+  if (ledger.electorates.back().size() == 1) {
+    ledger.announceable_until = ledger.saved_until;
   }
-  proposal_ = std::move(history);
-  proposal_.ledger.version = {team_.epoch, ++sequence_};
+  ledger.version = {team_.epoch, ++sequence_};
+  proposal_.ledger = std::move(ledger);
   proposed_at_ = now;
   busy_ = true;
   accepted_by_.clear();
-  audience_.clear();
+
+  Commit order{sealer_.next(proposal_.ledger),
+               round == Round::kNewCheckpoint ? std::optional(proposal_.manifest) : std::nullopt};
+  if (order.ledger.seal == 0 || order.manifest) {
+    audience_ = find_audience();
+    clerks_.clear();
+  }
+  const Hosts& syncing = clerks_.empty() ? audience_ : clerks_;
+  awaited_ = round == Round::kProof ? syncing : audience_;
+  if (!is_withheld_) {
+    team_.send(syncing, std::move(order));
+  }
+  if (awaited_.size() > syncing.size()) {
+    auto kept = logs_.secured_by_keeper();
+    for (const HostId host : awaited_) {
+      if (!syncing.contains(host)) {
+        team_.send(host, Confirm{sequence_, std::move(kept[host])});
+      }
+    }
+  }
+}
+
+Hosts Committer::find_audience() const {
+  Hosts audience;
   for (const Electorate& electorate : proposal_.ledger.electorates) {
     for (const auto& [host, disk] : electorate) {
       if (team_.voters.contains(host)) {
-        audience_.insert(host);
+        audience.insert(host);
       }
     }
     for (const auto& [seat, voter] : seat_voters(electorate, team_.voters)) {
-      audience_.insert(voter);
+      audience.insert(voter);
     }
   }
-  if (!is_withheld_) {
-    team_.send(audience_,
-               Commit{proposal_.ledger, manifest_is_news ? std::optional(proposal_.manifest) : std::nullopt});
+  return audience;
+}
+
+// For a proposal that every voter has synced. They lie as far apart as copies do.
+Hosts Committer::choose_clerks() const {
+  const Ledger& ledger = proposal_.ledger;
+  // An epoch that goes on from records with one copy withholds its ledger, and so briefs nobody before its repair.
+  if (ledger.outcome || ledger.electorates.size() > 1 || ledger.saved_until < ledger.shown_until) {
+    return {};
   }
+  Hosts clerks = logs_.sole_keepers_of_one(ledger.logs_by_epoch.back().logs);
+  const Hosts voters = hosts_of(ledger.electorates.back());
+  const auto is_idle = [this](HostId host) { return !team_.runners.contains(host); };
+  while (const auto next = clerks.empty() || clerks.size() >= clerks_wanted_
+                               ? std::nullopt
+                               : next_keeper(team_.roster, {clerks, voters, voters, is_idle})) {
+    clerks.insert(*next);
+  }
+  return clerks;
 }
 
 void Committer::release(WallTime now) {
@@ -48,30 +91,34 @@ void Committer::release(WallTime now) {
   }
 }
 
-Hosts Committer::awaited() const {
-  Hosts hosts = busy_ && !is_withheld_ ? audience_ : Hosts{};
-  std::erase_if(hosts, [this](HostId host) { return accepted_by_.contains(host); });
-  return hosts;
+bool Committer::is_accepted() const {
+  const std::vector<Electorate>& electorates = proposal_.ledger.electorates;
+  return !clerks_.empty()
+             ? awaited_.empty()
+             : accepted_by_.size() >= electorates.back().size() &&
+                   std::ranges::includes(accepted_by_, electorates.back()) && has_quorum(electorates, accepted_by_);
 }
 
 bool Committer::on_accepted(HostId host, const Accepted& answer, WallTime now) {
-  if (!busy_ || answer.sequence != sequence_ || !involves(host)) {
+  if (!busy_ || answer.sequence != sequence_ || awaited_.erase(host) == 0) {
     return false;
   }
   accepted_by_.emplace(host, team_.voters.at(host));
-  busy_ = !std::ranges::includes(accepted_by_, proposal_.ledger.electorates.back()) ||
-          !has_quorum(proposal_.ledger.electorates, accepted_by_);
-  const Ledger& ledger = proposal_.ledger;
-  if (busy_) {
+  if (!is_accepted()) {
     return false;
   }
+  busy_ = false;
+  if (clerks_.empty()) {
+    clerks_ = choose_clerks();
+  }
+  const Ledger& ledger = proposal_.ledger;
   // A run may end at an instant that is saved already.
   const bool first_proves_end = ledger.outcome && ledger.electorates.back().size() > 1 &&
                                 ledger.proves_its_standing() && !std::exchange(is_end_proven_, true);
   if (!ledger.proves_its_standing() || ledger.announceable_until < ledger.saved_until || first_proves_end) {
-    propose(proposal_, now);
+    begin_round(ledger, Round::kProof, now);
   } else {
-    reported_saved_until_ = proposal_.ledger.saved_until;
+    reported_saved_until_ = ledger.saved_until;
   }
   return !busy_;
 }

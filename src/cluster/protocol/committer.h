@@ -2,28 +2,35 @@
 
 #include <optional>
 
-#include "cluster/protocol/team.h"
+#include "cluster/protocol/live_logs.h"
+#include "cluster/protocol/sealed_past.h"
 
 namespace simclock::cluster {
 
-// Commits one ledger at a time. That takes a quorum of every electorate that it names, and all the voters too: a
-// silent one stops the run anyway, and this way one rolled-back disk cannot hide a commit from a later quorum.
+// Commits one ledger at a time. That takes an answer from every voter, and from a quorum of each earlier electorate
+// that it names.
 //
-// A voter cannot tell whether its last ledger was committed. So one that takes the run further is followed by another
-// that says it was. Any one voter can then prove all that users are told.
+// All of them sync a ledger that changes the past, the checkpoint or the outcome. Any other is synced only by a few
+// *clerks*, and the rest just confirm that they still follow this epoch and have their logs. The clerks include all who
+// keep one log that every voter's ledger names. No run goes on without that log, so none goes on without a clerk.
+//
+// A host cannot tell whether its last ledger was committed. So one that takes the run further is followed by another
+// that says it was. Any one clerk can then prove all that users are told.
 //
 // A third follows, which says that the second was committed, and only that one is reported. So a voter that goes on
 // alone knows what the others can prove, and one whose disk is sound shows that those who cannot were rolled back.
 class Committer {
  public:
-  explicit Committer(Team& team) : team_(team) {}
+  Committer(Team& team, const LiveLogs& logs, size_t clerks) : team_(team), logs_(logs), clerks_wanted_(clerks) {}
 
   // Fills in the version.
   void propose(History history, WallTime now);
+  // The same, with the checkpoint of the last.
+  void propose(Ledger ledger, WallTime now) { begin_round(std::move(ledger), Round::kNews, now); }
   // No host hears of the first proposal until release is called.
   void withhold() { is_withheld_ = true; }
   void release(WallTime now);
-  // Returns whether this answer committed the proposal, and every voter can prove it.
+  // Returns whether this answer committed the proposal, and every clerk can prove it.
   bool on_accepted(HostId host, const Accepted& answer, WallTime now);
 
   [[nodiscard]] bool busy() const { return busy_; }
@@ -31,13 +38,25 @@ class Committer {
   [[nodiscard]] WallTime proposed_at() const { return proposed_at_; }
   // As on_accepted last reported it, if it has.
   [[nodiscard]] std::optional<Instant> reported_saved_until() const { return reported_saved_until_; }
-  // Those who have yet to accept the proposal, while it is not committed.
-  [[nodiscard]] Hosts awaited() const;
+  // Those who have yet to answer, while the proposal is not committed.
+  [[nodiscard]] Hosts awaited() const { return busy_ && !is_withheld_ ? awaited_ : Hosts{}; }
   [[nodiscard]] bool involves(HostId host) const { return audience_.contains(host); }
+  // Whether some voter may still know less than the last epoch's clerks. Until then it must get none of their logs.
+  [[nodiscard]] bool is_briefing() const { return sequence_ <= 1 && busy_ && !is_withheld_; }
 
  private:
+  enum class Round : uint8_t { kNewCheckpoint, kNews, kProof };
+
+  void begin_round(Ledger ledger, Round round, WallTime now);
+  [[nodiscard]] Hosts find_audience() const;
+  [[nodiscard]] Hosts choose_clerks() const;
+  [[nodiscard]] bool is_accepted() const;
+
   Team& team_;
+  const LiveLogs& logs_;
+  size_t clerks_wanted_;
   History proposal_;
+  PastSealer sealer_;
   WallTime proposed_at_;
   std::optional<Instant> reported_saved_until_;
   uint64_t sequence_ = 0;
@@ -45,6 +64,8 @@ class Committer {
   bool is_end_proven_ = false;
   bool is_withheld_ = false;
   Hosts audience_;
+  Hosts clerks_;  // None while all of the audience syncs the proposal.
+  Hosts awaited_;
   Electorate accepted_by_;
 };
 

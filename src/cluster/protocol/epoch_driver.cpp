@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cluster/protocol/inherited_versions.h"
+#include "cluster/protocol/pruning.h"
 
 namespace simclock::cluster {
 namespace {
@@ -19,19 +20,12 @@ Electorate electorate_of(const Team& team) {
   return voters;
 }
 
-// A ledger lists every member and every log, and goes to every member. So a longer one is sent less often.
-// A commit takes a dozen syncs, so a run that has lasted a while also waits a little longer.
-Duration commit_gap(const Ledger& ledger, const Policy& policy, Duration epochs_age) {
-  constexpr Duration kForEachEntry = 5ms;
+// A commit takes each clerk a dozen syncs, so a run that has lasted a while waits a little longer.
+Duration commit_gap(const Policy& policy, Duration epochs_age) {
   constexpr int kGapsInTheAge = 10;
   constexpr int kMostLengthening = 4;
-  const Duration for_age =
-      std::min({epochs_age / kGapsInTheAge, kMostLengthening * policy.commit_gap, policy.host_timeout / kGapsInTheAge});
-  size_t entries = ledger.electorates.back().size();
-  for (const EpochLogs& epoch_logs : ledger.logs_by_epoch) {
-    entries += epoch_logs.logs.size();
-  }
-  return std::max({policy.commit_gap, for_age, std::min<Duration>(kForEachEntry * entries, policy.host_timeout / 2)});
+  return std::clamp(std::min(epochs_age, policy.host_timeout) / kGapsInTheAge, policy.commit_gap,
+                    kMostLengthening * policy.commit_gap);
 }
 
 }  // namespace
@@ -94,12 +88,14 @@ void EpochDriver::on_accepted(HostId host, const Accepted& answer, WallTime now)
   const CheckpointId& checkpoint = proposal().ledger.checkpoint;
   if (std::exchange(pruned_to_, checkpoint) != checkpoint) {
     team_.send(team_.members, Prune{checkpoint});
+    const Pruning pruning(proposal().manifest, team_.epoch);
+    std::erase_if(team_.may_keep, [&](const auto& file) { return pruning.removes(file.first); });
   }
   announce_when_logged();
 }
 
-// Every vote may be lost, so any copy of a log must be able to prove what users have been told. A ledger that names no
-// log of its own epoch has been put beside the older ones by each voter, before it answered.
+// Every vote may be lost, so any copy of a clerk's log must be able to prove what users have been told. A ledger that
+// names no log of its own epoch has been put beside the older ones by each voter, before it answered.
 void EpochDriver::announce_when_logged() {
   const Ledger& ledger = proposal().ledger;
   if (is_announced_ || committer_.busy() || (!ledger.has_no_logs_yet() && !logs_.have_notes_copied())) {
@@ -193,7 +189,6 @@ void EpochDriver::start_when_restored(const History& history, WallTime now) {
   }
   if (!std::exchange(restored_, true)) {
     holdings_.claim(holdings_.to_restore(team_, history.manifest, plan_));
-    begin_repair(history);
   }
   if (!knows_files_read_) {
     return;
@@ -294,7 +289,7 @@ void EpochDriver::commit_news(WallTime now, const std::vector<Recovery>& recover
     }
   }
   const bool urgent = last.electorates.size() > 1 || manifest;
-  if (!urgent && now < committer_.proposed_at() + commit_gap(last, policy_, now - began_)) {
+  if (!urgent && now < committer_.proposed_at() + commit_gap(policy_, now - began_)) {
     return;
   }
 
@@ -315,7 +310,8 @@ void EpochDriver::commit_news(WallTime now, const std::vector<Recovery>& recover
   const bool overdue = !complete() && now >= committer_.proposed_at() + policy_.host_timeout;
   if (urgent || overdue || next.logs_by_epoch != last.logs_by_epoch || next.shown_until != last.shown_until ||
       next.saved_until != last.saved_until) {
-    committer_.propose({std::move(next), next_manifest}, now);
+    manifest ? committer_.propose(History{std::move(next), std::move(*manifest)}, now)
+             : committer_.propose(std::move(next), now);
   }
 }
 

@@ -108,8 +108,8 @@ class EpochDriver {
   WallTime began_;
   engine::Plan plan_;
   Holdings holdings_;
-  Committer committer_{team_};
   LiveLogs logs_{team_};
+  Committer committer_{team_, logs_, policy_.clerks};
   Watermark watermark_;
   LogPatrol patrol_;
   RollCall roll_call_;

@@ -53,6 +53,9 @@ bool EpochDriver::counts_on_pruning(const History& history) const {
 }
 
 void EpochDriver::advance_room(WallTime now) {
+  if (restored_ && !repair_.sent() && unlisted_.empty() && !committer_.is_briefing()) {
+    begin_repair(proposal());
+  }
   if (repaired() || is_cramped_ || awaits_pruning_) {
     committer_.release(now);
   }

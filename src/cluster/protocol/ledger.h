@@ -161,8 +161,9 @@ struct Ledger {
   // The newest ledger that was known to be committed when this one was proposed. Formats before the fourth lack it.
   std::optional<Version> last_commit;
   Standing committed;  // That ledger's.
-  // While a voter has no newer ledger, no more than this has been called saved. Every voter can prove it.
+  // While a clerk has no newer ledger, no more than this has been called saved. Every clerk can prove it.
   Instant announceable_until;
+  uint64_t seal = 0;  // Unless it is whole: the hash of its past, which it then lacks. See sealed_past.h.
 
   [[nodiscard]] std::vector<StoredFile> logs() const;
   // Of its own epoch, in a run that goes on.
@@ -179,7 +180,7 @@ struct Ledger {
   [[nodiscard]] Instant final_until() const { return std::max(shown_until, checkpoint.at); }
   SIMCLOCK_FIELDS(version, electorates, shown_until, saved_until, checkpoint, logs_by_epoch, recoveries, outcome,
                   SinceFormat(3, ancestors), SinceFormat(4, witnesses), SinceFormat(4, announceable_until),
-                  SinceFormat(4, last_commit), SinceFormat(4, committed))
+                  SinceFormat(4, last_commit), SinceFormat(4, committed), SinceFormat(6, seal))
 };
 
 struct History {

@@ -1,40 +1,57 @@
 #include "cluster/protocol/live_logs.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace simclock::cluster {
 
 void LiveLogs::on_logged(HostId owner, const StoredFile& log) {
   if (StoredFile& written = logs_[owner].written; log.length > written.length) {
     written = log;
+    with_news_.insert(owner);
   }
 }
 
 void LiveLogs::on_noted(HostId owner, uint64_t length) {
-  if (length > 0) {
-    logs_[owner].noted_until = std::max(logs_[owner].noted_until, length);
+  if (length == 0) {
+    return;
+  }
+  Log& log = logs_[owner];
+  log.noted_until = std::max(log.noted_until, length);
+  if (log.copied.length < length) {
+    with_uncopied_notes_.insert(owner);
   }
 }
 
 std::optional<HostId> LiveLogs::on_obtained(HostId host, const Obtained& answer) {
-  for (auto& [owner, log] : logs_) {
-    if (log.delivery.take(host, answer)) {
-      return owner;
-    }
+  const auto owner = owner_by_delivery_.find(answer.id);
+  if (owner == owner_by_delivery_.end() || !logs_.at(owner->second).delivery.take(host, answer)) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  with_news_.insert(owner->second);
+  return owner->second;
 }
 
 void LiveLogs::on_gathered(const Gathered& gathered) {
   Log& log = logs_.at(gathered.owner);
   log.gathered = gathered.log;
   log.gathering = false;
+  with_news_.insert(gathered.owner);
 }
 
 void LiveLogs::advance(bool may_gather) {
-  for (auto& [owner, log] : logs_) {
+  for (const HostId owner : std::exchange(with_news_, {})) {
+    Log& log = logs_.at(owner);
     copy(owner, log);
-    if (may_gather && !log.gathering && log.copied.length > log.gathered.length) {
+    if (log.copied.length >= log.once_copied) {
+      recopying_.erase(owner);
+    }
+    if (log.copied.length >= log.noted_until) {
+      with_uncopied_notes_.erase(owner);
+    }
+    if (!may_gather) {
+      with_news_.insert(owner);
+    } else if (!log.gathering && log.copied.length > log.gathered.length) {
       log.gathering = true;
       team_.io.gather({team_.epoch, owner, log.gathered.length, log.copied});
     }
@@ -48,32 +65,35 @@ void LiveLogs::copy(HostId owner, Log& log) {
   }
   if (log.delivery.done()) {
     log.copied = log.copying;
-    log.delivery = {};
+    owner_by_delivery_.erase(std::exchange(log.delivery, {}).id());
   }
   if (!log.delivery.sent() && log.written.length > log.copied.length) {
     log.copying = log.written;
-    const HostId partner = log.partner.emplace(log.partner.value_or(team_.partner_of(owner)));
-    log.delivery.send(team_, Obtain::Purpose::kLiveLog, {{partner, {{log.copying, {owner}}}}});
+    if (log.partners.empty()) {
+      log.partners = team_.partners_of(owner);
+    }
+    Shipment shipment;
+    for (const HostId partner : log.partners) {
+      shipment[partner] = {{log.copying, {owner}}};
+    }
+    log.delivery.send(team_, Obtain::Purpose::kLiveLog, shipment);
+    owner_by_delivery_[log.delivery.id()] = owner;
   }
 }
 
 void LiveLogs::replace_partner(HostId host) {
   for (auto& [owner, log] : logs_) {
-    if (log.partner == host) {
-      log.partner.reset();
+    if (log.partners.contains(host)) {
+      log.partners.clear();
+      log.once_asked = log.copying.length;
       log.once_copied = std::max(log.once_copied, log.copied.length);
       log.copied = {};
       log.delivery = {};
+      with_news_.insert(owner);
+      recopying_.insert(owner);
+      on_noted(owner, log.noted_until);
     }
   }
-}
-
-bool LiveLogs::recopied() const {
-  return std::ranges::all_of(logs_, [](const auto& log) { return log.second.copied.length >= log.second.once_copied; });
-}
-
-bool LiveLogs::have_notes_copied() const {
-  return std::ranges::all_of(logs_, [](const auto& log) { return log.second.copied.length >= log.second.noted_until; });
 }
 
 bool LiveLogs::have_notes_gathered() const {
@@ -81,12 +101,28 @@ bool LiveLogs::have_notes_gathered() const {
                              [](const auto& log) { return log.second.gathered.length >= log.second.noted_until; });
 }
 
+Hosts LiveLogs::keepers_of(HostId owner) const {
+  Hosts keepers = logs_.at(owner).partners;
+  keepers.insert(owner);
+  return keepers;
+}
+
 std::map<std::string, Hosts> LiveLogs::keepers() const {
   std::map<std::string, Hosts> keepers;
   for (const auto& [owner, log] : logs_) {
-    keepers[log.written.name] = {owner, log.partner.value_or(owner)};
+    keepers[log.written.name] = keepers_of(owner);
   }
   return keepers;
+}
+
+Hosts LiveLogs::sole_keepers_of_one(const std::vector<StoredFile>& secured) const {
+  for (const auto& [owner, log] : logs_) {
+    const auto file = std::ranges::find(secured, log.written.name, &StoredFile::name);
+    if (file != secured.end() && file->length > log.once_asked && !log.partners.empty()) {
+      return keepers_of(owner);
+    }
+  }
+  return {};
 }
 
 std::vector<StoredFile> LiveLogs::secured() const {
@@ -94,6 +130,16 @@ std::vector<StoredFile> LiveLogs::secured() const {
   for (const auto& [owner, log] : logs_) {
     if (log.gathered.length > 0) {
       files.push_back(log.gathered);
+    }
+  }
+  return files;
+}
+
+std::map<HostId, std::vector<StoredFile>> LiveLogs::secured_by_keeper() const {
+  std::map<HostId, std::vector<StoredFile>> files;
+  for (const auto& [owner, log] : logs_) {
+    for (const HostId keeper : log.gathered.length > 0 ? keepers_of(owner) : Hosts{}) {
+      files[keeper].push_back(log.gathered);
     }
   }
   return files;

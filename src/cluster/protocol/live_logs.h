@@ -7,8 +7,9 @@
 
 namespace simclock::cluster {
 
-// Follows each growing log of an epoch through three steps: written by its owner, copied by the owner's partner, and
+// Follows each growing log of an epoch through three steps: written by its owner, copied by the owner's partners, and
 // read by the coordinator. Only what has passed all three may go into a ledger.
+// What is called for each message looks only at the logs that have news, since there may be a thousand.
 class LiveLogs {
  public:
   explicit LiveLogs(Team& team) : team_(team) {}
@@ -25,22 +26,26 @@ class LiveLogs {
 
   // The host is no longer a member, so the logs that it copied need another partner.
   void replace_partner(HostId host);
-  // Whether all that was ever on two hosts is on two members.
-  [[nodiscard]] bool recopied() const;
+  // Whether all that was ever copied has all its copies on members.
+  [[nodiscard]] bool recopied() const { return recopying_.empty(); }
 
-  [[nodiscard]] bool have_notes_copied() const;
+  [[nodiscard]] bool have_notes_copied() const { return with_uncopied_notes_.empty(); }
   [[nodiscard]] bool have_notes_gathered() const;
 
   [[nodiscard]] std::vector<StoredFile> secured() const;
+  [[nodiscard]] std::map<HostId, std::vector<StoredFile>> secured_by_keeper() const;
   // Of each log.
   [[nodiscard]] std::map<std::string, Hosts> keepers() const;
+  // The keepers of one of those files that no other host can have. None if there is no such file.
+  [[nodiscard]] Hosts sole_keepers_of_one(const std::vector<StoredFile>& secured) const;
 
  private:
   struct Log {
     StoredFile written;
     uint64_t noted_until = 0;
-    std::optional<HostId> partner;
-    uint64_t once_copied = 0;  // By an earlier partner.
+    Hosts partners;
+    uint64_t once_asked = 0;   // Of earlier partners.
+    uint64_t once_copied = 0;  // By them.
     StoredFile copying;
     Delivery delivery;
     StoredFile copied;
@@ -48,10 +53,16 @@ class LiveLogs {
     StoredFile gathered;
   };
 
+  [[nodiscard]] Hosts keepers_of(HostId owner) const;
   void copy(HostId owner, Log& log);
 
   Team& team_;
   std::map<HostId, Log> logs_;
+  std::map<uint64_t, HostId> owner_by_delivery_;
+  // All three are of owners.
+  Hosts with_news_;
+  Hosts recopying_;
+  Hosts with_uncopied_notes_;
 };
 
 }  // namespace simclock::cluster

@@ -15,7 +15,7 @@ namespace simclock::cluster {
 // Has the members read their copies again: from time to time the logs and the packs, which may last as long, and
 // the logs once more before the run is called saved to its end.
 // Nothing else finds damage that leaves a file's size and times alone. A host that finds any reports
-// trouble, and the next epoch replaces the copy. Each host says what it has read, and every file needs two readers.
+// trouble, and the next epoch replaces the copy. Each host says what it has read, and each copy needs a reader.
 class LogPatrol {
  public:
   LogPatrol(Team& team, Duration host_timeout, WallTime now)
@@ -56,7 +56,7 @@ class LogPatrol {
   [[nodiscard]] bool has_read_all() const {
     return is_last_ && round_.done() && (is_counted_ || readers_.empty()) && !short_of_copies_;
   }
-  // A file that fewer than two members have read. The epoch must then end, so that the next makes its copies.
+  // A file that too few members have read. The epoch must then end, so that the next makes its copies.
   [[nodiscard]] const std::optional<std::string>& short_of_copies() const { return short_of_copies_; }
 
  private:
@@ -64,17 +64,21 @@ class LogPatrol {
   // Logs grow without end, and the disks have other work.
   static constexpr int kRestPerRound = 50;
 
-  void begin_round(const std::vector<StoredFile>& logs) {
+  void begin_round(const std::vector<StoredFile>& files) {
     Shipment shipment;
-    // A host on its own claims no copies.
-    for (const HostId member : team_.keeps_two_copies() ? team_.members : Hosts{}) {
-      std::ranges::transform(logs, std::back_inserter(shipment[member]),
-                             [](const StoredFile& log) { return Wanted{log}; });
-    }
     readers_.clear();
+    // A host on its own claims no copies.
     if (team_.keeps_two_copies()) {
       readers_[kScenarioFiles];
-      std::ranges::for_each(logs, [this](const StoredFile& log) { readers_[log.name]; });
+      std::ranges::for_each(team_.members, [&](HostId member) { shipment[member]; });
+      for (const StoredFile& file : files) {
+        readers_[file.name];
+        for (const HostId keeper : team_.may_keep[file.name]) {
+          if (team_.members.contains(keeper)) {
+            shipment[keeper].push_back({file});
+          }
+        }
+      }
     }
     is_counted_ = false;
     round_ = {};
@@ -85,7 +89,7 @@ class LogPatrol {
   void count_readers(std::vector<StoredFile> needed) {
     needed.push_back({kScenarioFiles});
     for (const StoredFile& file : needed) {
-      if (const auto read = readers_.find(file.name); read != readers_.end() && read->second.size() < 2) {
+      if (const auto read = readers_.find(file.name); read != readers_.end() && read->second.size() < team_.copies()) {
         short_of_copies_ = file.name;
       }
     }

@@ -23,6 +23,14 @@ struct Commit {
   SIMCLOCK_FIELDS(ledger, manifest)
 };
 
+// In place of a Commit that only the clerks sync. Answered with Accepted, if none of the host's logs is gone or
+// changed.
+struct Confirm {
+  uint64_t sequence = 0;
+  std::vector<StoredFile> logs;  // The growing ones that the host keeps, as that ledger has them.
+  SIMCLOCK_FIELDS(sequence, logs)
+};
+
 struct Wanted {
   StoredFile file;
   std::vector<HostId> sources;    // Where to look, in order, unless the agent has a sound copy itself.
@@ -122,7 +130,7 @@ struct FilePart {
 
 struct Order {
   Epoch epoch;
-  std::variant<Prepare, Commit, Obtain, Start, Hold, EndHold, Prune, Discard, Rehearse, List, CallRoll, Permit,
+  std::variant<Prepare, Commit, Confirm, Obtain, Start, Hold, EndHold, Prune, Discard, Rehearse, List, CallRoll, Permit,
                FilePart, ExpectBeats>
       body;
   SIMCLOCK_FIELDS(epoch, body)

@@ -86,8 +86,8 @@ struct Policy {
   Duration checkpoint_every{};   // As for CheckpointPace.
   Instant no_checkpoint_before;  // Unless one is asked for.
   Duration host_timeout = 5s;
-  // Each commit costs every host a sync.
   Duration commit_gap = 100ms;
+  size_t clerks = 7;  // As for Committer.
 };
 
 }  // namespace simclock::cluster

@@ -1,7 +1,8 @@
 #pragma once
 
-#include <algorithm>
 #include <map>
+#include <set>
+#include <utility>
 
 #include "cluster/protocol/team.h"
 
@@ -12,54 +13,45 @@ namespace simclock::cluster {
 class RollCall {
  public:
   RollCall(Team& team, const engine::Plan& plan, const Electorate& voters, Instant from) : team_(team) {
-    for (const auto& [host, disk] : voters) {
-      if (std::ranges::count(plan.workers, host, &engine::WorkerSummary::host) == 0) {
-        answered_[host] = asked_ = from + records::kInterval;
-      }
+    called_ = hosts_of(voters);
+    for (const engine::WorkerSummary& worker : plan.workers) {
+      called_.erase(worker.host);
+    }
+    for (const HostId host : called_) {
+      answered_[host] = answers_.insert(asked_ = from + records::kInterval);
     }
   }
 
-  [[nodiscard]] Instant permitted_until() const {
-    Instant until = kNever;
-    for (const auto& [host, answered] : answered_) {
-      until = std::min(until, answered);
-    }
-    return until;
-  }
+  [[nodiscard]] Instant permitted_until() const { return answers_.empty() ? kNever : *answers_.begin(); }
 
   void on_wanted(Instant until) {
     if (until > asked_) {
       asked_ = until;
-      for (const auto& [host, answered] : answered_) {
-        team_.send(host, CallRoll{until});
-      }
+      team_.send(called_, CallRoll{until});
     }
   }
 
   void on_present(HostId host, Instant until) {
     const Instant before = permitted_until();
-    if (const auto answered = answered_.find(host); answered != answered_.end()) {
-      answered->second = std::max(answered->second, until);
+    if (const auto answered = answered_.find(host); answered != answered_.end() && until > *answered->second) {
+      answers_.erase(std::exchange(answered->second, answers_.insert(until)));
     }
-    permit_if_past(before);
+    if (permitted_until() > before) {
+      team_.send(team_.runners, Permit{permitted_until()});
+    }
   }
 
   void dismiss(HostId host) {
-    const Instant before = permitted_until();
-    answered_.erase(host);
-    permit_if_past(before);
+    called_.erase(host);
+    on_present(host, kNever);
   }
 
  private:
-  void permit_if_past(Instant before) const {
-    if (const Instant until = permitted_until(); until > before) {
-      team_.send(team_.runners, Permit{until});
-    }
-  }
-
   Team& team_;
+  Hosts called_;
   Instant asked_ = kNever;
-  std::map<HostId, Instant> answered_;
+  std::multiset<Instant> answers_;  // Each host's last.
+  std::map<HostId, std::multiset<Instant>::iterator> answered_;
 };
 
 }  // namespace simclock::cluster

@@ -36,18 +36,28 @@ struct Team {
     };
     return next_keeper(roster, {{owner}, members, roster.stocks().roomy_among(members), is_idle}).value_or(owner);
   }
+  [[nodiscard]] Hosts partners_of(HostId owner) const { return {partner_of(owner)}; }
   [[nodiscard]] bool keeps_two_copies() const { return members.size() > 1; }
+  [[nodiscard]] size_t copies() const { return keeps_two_copies() ? 2 : 1; }
 
   // Returns the id that the hosts will answer with.
   uint64_t ship(Obtain::Purpose purpose, const Shipment& shipment, bool is_at_end = false) {
     ++last_shipment;
     for (const auto& [host, files] : shipment) {
       send(host, Obtain{last_shipment, purpose, files, is_at_end});
+      if (purpose < Obtain::Purpose::kRestore) {
+        for (const Wanted& wanted : files) {
+          may_keep[wanted.file.name].insert(host);
+          may_keep[wanted.file.name].insert(wanted.sources.begin(), wanted.sources.end());
+        }
+      }
     }
     return last_shipment;
   }
 
   uint64_t last_shipment = 0;
+  // Of each file that was shipped to be kept: its targets and sources. No other host counts as a copy of it.
+  std::map<std::string, Hosts> may_keep;
 };
 
 // Files that hosts have been told to obtain, and who has yet to answer.
@@ -68,6 +78,7 @@ class Delivery {
     return answer.id == id_;
   }
 
+  [[nodiscard]] uint64_t id() const { return id_.value_or(0); }
   [[nodiscard]] bool sent() const { return id_.has_value(); }
   [[nodiscard]] bool answered() const { return sent() && awaited_.empty(); }
   [[nodiscard]] bool done() const { return answered() && !refused_by_; }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/protocol/sealed_past.h"
+
 namespace simclock::cluster {
 
 bool Vote::promise(Epoch epoch) {
@@ -13,12 +15,13 @@ bool Vote::accept(const Ledger& ledger, const std::optional<CheckpointManifest>&
   if (ledger.version.epoch != promised || (accepted && ledger.version < accepted->ledger.version)) {
     return false;
   }
-  if (manifest && manifest->id == ledger.checkpoint) {
-    accepted = History{ledger, *manifest};
+  std::optional<Ledger> whole = unsealed(ledger, accepted ? accepted->ledger : Ledger{});
+  if (whole && manifest && manifest->id == ledger.checkpoint) {
+    accepted = History{std::move(*whole), *manifest};
     return true;
   }
-  if (accepted && accepted->manifest.id == ledger.checkpoint) {
-    accepted->ledger = ledger;
+  if (whole && accepted && accepted->manifest.id == ledger.checkpoint) {
+    accepted->ledger = std::move(*whole);
     return true;
   }
   return false;

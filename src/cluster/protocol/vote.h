@@ -15,7 +15,7 @@ struct Vote {
 
   // Both return whether the agent agrees.
   bool promise(Epoch epoch);
-  // `manifest` may be left out if the ledger's checkpoint is that of the last one accepted.
+  // `manifest` may be left out if the ledger's checkpoint is that of the last one accepted, and likewise its past.
   bool accept(const Ledger& ledger, const std::optional<CheckpointManifest>& manifest);
 
   SIMCLOCK_FIELDS(disk, promised, accepted)

@@ -65,7 +65,7 @@ void FolderLogs::secure(const Ledger& ledger) {
   std::unique_lock lock(mutex_);
   // A file of its own, since another command's may end in the middle of a frame.
   ledgers_ = ledgers_.empty() ? fmt::format("{:016x}{}", random_id(), kLedgers) : ledgers_;
-  const Bytes contents = encode_logged_ledger({}, ledger);
+  const Bytes contents = encode_logged_ledger({}, sealer_.next(ledger));
   write(ledgers_, lengths_[ledgers_], LogFrame::of(ledgers_, kLedgerFrame, contents.size()), contents, true);
   const std::set<fs::path> paths = std::exchange(unsynced_, {});
   lock.unlock();
@@ -140,11 +140,16 @@ bool FolderLogs::read(const std::string& log, uint64_t offset, uint64_t length,
 
 std::optional<Ledger> FolderLogs::last_ledger(Instant shown_until) const {
   std::optional<Ledger> last;
+  Ledger whole;
   const auto consider = [&](const LogFrame&, ByteView contents) {
     auto ledger = decode_logged_ledger(contents);
+    if (ledger && ledger->seal == 0) {
+      whole = *ledger;
+    }
     if (ledger && records::interval_of(ledger->shown_until) <= records::interval_of(shown_until) &&
         (!last || std::tie(ledger->shown_until, ledger->version) > std::tie(last->shown_until, last->version))) {
-      last = std::move(ledger);
+      ledger = unsealed(std::move(*ledger), whole);
+      last = ledger ? std::move(ledger) : last;
     }
   };
   for (const fs::path& file : list_folder(path_of(""))) {

@@ -8,7 +8,7 @@
 #include <set>
 
 #include "base/folders.h"
-#include "cluster/protocol/ledger.h"
+#include "cluster/protocol/sealed_past.h"
 #include "cluster/store/log_format.h"
 
 namespace simclock::cluster {
@@ -56,6 +56,7 @@ class FolderLogs {
   std::map<std::string, uint64_t> lengths_;  // Of what this object has written to each file.
   std::set<std::filesystem::path> unsynced_;
   std::string ledgers_;
+  PastSealer sealer_;
   std::map<std::pair<std::string, uint64_t>, bool> checked_;
   // Where readings have ended. A log is asked for in many parts, and each would else walk it from its start.
   std::map<std::string, std::map<uint64_t, Place>> places_;

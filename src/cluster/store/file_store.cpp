@@ -256,14 +256,23 @@ void FileStore::disown(const std::string& name) {
 }
 
 void FileStore::look_over_logs(const Ledger& ledger) {
-  for (const EpochLogs& epoch_logs : ledger.logs_by_epoch) {
-    // The stamp of a growing log says nothing here. Whoever extends it looks at that first.
-    const bool grows = epoch_logs.epoch == ledger.version.epoch.number;
-    for (const StoredFile& log : epoch_logs.logs) {
-      if (counts_as_copy(log.name) &&
-          !(grows ? stamp_of(folder_ / log.name).value_or(FileStamp{}).size >= log.length : holds(log))) {
+  // The stamp of a growing log says nothing here. Whoever extends it looks at that first.
+  for (const EpochLogs& last : std::span(ledger.logs_by_epoch).last(ledger.logs_by_epoch.empty() ? 0 : 1)) {
+    for (const StoredFile& log : last.logs) {
+      if (counts_as_copy(log.name) && stamp_of(folder_ / log.name).value_or(FileStamp{}).size < log.length) {
         disown(log.name);
       }
+    }
+  }
+  std::vector<StoredFile> finished;
+  for (const std::scoped_lock lock(mutex_); const auto& [name, checked] : checked_) {
+    if (name.starts_with(kLogsFolder) && !name.starts_with(growing_) && copies_.contains(name)) {
+      finished.push_back({name, checked.prefix.length(), checked.prefix.value()});
+    }
+  }
+  for (const StoredFile& log : finished) {
+    if (!holds(log)) {
+      disown(log.name);
     }
   }
 }
@@ -401,14 +410,16 @@ void FileStore::drop_abandoned_records(const Ledger& ledger) try {
       committed[log.name] = std::numeric_limits<uint64_t>::max();
     }
   }
-  // The cut takes the last ledgers from the logs, and until this epoch has logs no others hold one.
-  const Bytes ending = ledger.has_no_logs_yet() ? encode_logged_ledger(folder_, ledger) : Bytes{};
+  // The cut takes the last ledgers from the newest logs, and until this epoch has logs no others hold one.
+  const Bytes last_ledger = ledger.has_no_logs_yet() ? encode_logged_ledger(folder_, ledger) : Bytes{};
+  const std::string newest = committed.empty() ? "" : committed.rbegin()->first;
   const std::string first_live = fs::path(kLogsFolder) / ledger.version.epoch.name();
   for (const fs::path& path : list_folder(folder_ / kLogsFolder)) {
     const std::string name = path.lexically_relative(folder_);
     if (path.extension() != ".log" || name >= first_live) {
       continue;
     }
+    const ByteView ending = name.starts_with(newest.substr(0, newest.rfind('-'))) ? last_ledger : ByteView{};
     if (!committed.contains(name)) {
       remove(name);
     } else if (const FileStamp found = stamp_of(path).value_or(FileStamp{});

@@ -83,7 +83,7 @@ StoredFile LiveLog::append_and_sync(const std::vector<Frame>& frames) {
 uint64_t LiveLog::note(const Ledger& ledger) {
   const std::scoped_lock lock(mutex_);
   if (!ledger.outcome && ledger.proves_its_standing() && ledger.standing() != noted_ && try_to_reclaim()) {
-    write({kLedgerFrame, encode_logged_ledger(store_.folder(), ledger)});
+    write({kLedgerFrame, encode_logged_ledger(store_.folder(), sealer_.next(ledger))});
     noted_ = ledger.standing();
     noted_until_ = checksum_.length();
   }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/protocol/sealed_past.h"
 #include "cluster/store/file_store.h"
 #include "cluster/store/parity.h"
 
@@ -44,6 +45,7 @@ class LiveLog {
   StreamHash checksum_;
   ParityWriter parity_{store_.folder(), parity_name(name_)};
   std::optional<FileStamp> as_left_;
+  PastSealer sealer_;
   Standing noted_;
   uint64_t noted_until_ = 0;
 };

@@ -5,6 +5,7 @@
 #include "base/disk_wait.h"
 #include "base/file_descriptor.h"
 #include "base/serialize.h"
+#include "cluster/protocol/sealed_past.h"
 #include "cluster/store/disk.h"
 #include "cluster/store/log_format.h"
 #include "cluster/store/parity.h"
@@ -61,9 +62,12 @@ std::optional<LoggedLedger> last_ledger_in(const fs::path& run_folder, const std
     }
     at += frame->length;
   }
+  std::optional<LoggedLedger> last;
   for (; !ledgers.empty(); ledgers.pop_back()) {
-    if (auto logged = decode_logged(read_extent(run_folder, log, ledgers.back()))) {
-      return logged;
+    auto logged = decode_logged(read_extent(run_folder, log, ledgers.back()));
+    last = last ? last : logged;
+    if (last && logged && logged->ledger.seal == 0) {
+      return LoggedLedger{last->run, unsealed(last->ledger, logged->ledger).value_or(logged->ledger)};
     }
   }
   return std::nullopt;

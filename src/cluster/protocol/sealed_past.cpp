@@ -1,0 +1,72 @@
+#include "cluster/protocol/sealed_past.h"
+
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/hash.h"
+#include "base/serialize.h"
+
+namespace simclock::cluster {
+namespace {
+
+template <class T>
+std::vector<T> take_all_but_last(std::vector<T>& items) {
+  std::vector<T> taken = std::exchange(items, {});
+  if (!taken.empty()) {
+    items.push_back(std::move(taken.back()));
+    taken.pop_back();
+  }
+  return taken;
+}
+
+template <class T>
+void put_first(std::vector<T>& taken, std::vector<T>& items) {
+  items.insert(items.begin(), std::make_move_iterator(taken.begin()), std::make_move_iterator(taken.end()));
+}
+
+struct Past {
+  std::vector<Electorate> electorates;
+  std::vector<Version> ancestors;
+  std::vector<EpochLogs> logs_by_epoch;
+  std::vector<Recovery> recoveries;
+  SIMCLOCK_FIELDS(electorates, ancestors, logs_by_epoch, recoveries)
+
+  static Past take_from(Ledger& ledger) {
+    return {std::exchange(ledger.electorates, {}), std::exchange(ledger.ancestors, {}),
+            take_all_but_last(ledger.logs_by_epoch), take_all_but_last(ledger.recoveries)};
+  }
+
+  void put_into(Ledger& ledger) && {
+    ledger.electorates = std::move(electorates);
+    ledger.ancestors = std::move(ancestors);
+    put_first(logs_by_epoch, ledger.logs_by_epoch);
+    put_first(recoveries, ledger.recoveries);
+    ledger.seal = 0;
+  }
+
+  [[nodiscard]] uint64_t seal() const { return hash64(as_view(encode(*this))) | 1; }
+};
+
+}  // namespace
+
+Ledger PastSealer::next(Ledger ledger) {
+  Past past = Past::take_from(ledger);
+  ledger.seal = past.seal();
+  if (std::exchange(last_seal_, ledger.seal) != ledger.seal) {
+    std::move(past).put_into(ledger);
+  }
+  return ledger;
+}
+
+std::optional<Ledger> unsealed(Ledger ledger, Ledger earlier) {
+  if (ledger.seal != 0) {
+    Past past = Past::take_from(earlier);
+    if (past.seal() != ledger.seal) {
+      return std::nullopt;
+    }
+    std::move(past).put_into(ledger);
+  }
+  return ledger;
+}
+
+}  // namespace simclock::cluster
