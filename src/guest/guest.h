@@ -47,7 +47,7 @@ class Sink {
   virtual void output(Instant at, OutputStream stream, ByteView text) = 0;
   // From the guest's init: one of events::kSignNotes, or a restart.
   virtual void note(Instant /*at*/, std::string_view /*text*/) {}
-  // From `at` on, no awaited process runs and nothing waits to start. Called once at most.
+  // From `at` on, no awaited process runs and nothing waits to start. A restored guest says so again.
   virtual void settled(Instant at) = 0;
   // A process ended against its `expect`, or the guest cannot go on.
   virtual void failed(Instant at, std::string_view reason) = 0;
@@ -93,6 +93,12 @@ struct GrantResult {
   Instant latest_read;  // The latest instant that the guest has observed.
 };
 
+// What tells whether a run with other events to come may go on from a guest's state.
+struct Prospect {
+  Instant foreseen_until;   // It has looked at no later event.
+  bool is_at_rest = false;  // It would have settled, if no event were to start anything in it.
+};
+
 class Guest {
  public:
   virtual ~Guest() = default;
@@ -124,6 +130,7 @@ class Guest {
 
   // Between grants: writes all that is needed to go on in another worker of the same build, on any machine.
   virtual void save(ByteSink& image) = 0;
+  virtual Prospect prospect() { return {.foreseen_until = kNever}; }
 
   virtual void export_files(FileSink& sink) = 0;
   virtual Report report() = 0;

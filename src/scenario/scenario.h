@@ -31,6 +31,8 @@ inline constexpr const char* kBundledLoaderCache = ".ld.so.cache";
 inline constexpr const char* kBundledImages = ".images";
 // Among a guest's files in the results, a volume is this and its name.
 inline constexpr const char* kVolumeFolderPrefix = "simclock-volume.";
+// Where the Antithesis SDK is told to write.
+inline constexpr const char* kAssertionDevice = "/dev/antithesis";
 
 // A run ends this long after the exit that decides it.
 inline constexpr Duration kEndDelay = kNewsDelay;
@@ -369,6 +371,8 @@ struct Guest {
   std::vector<std::pair<std::string, std::string>> own_names;  // For its /etc/hosts, with their addresses.
   std::vector<Ipv4Address> later_addresses;                    // That events give it.
   NameService dns;
+  bool is_drawn_from = false;       // An event with a `when` draws among guests that include it.
+  bool reports_assertions = false;  // A check judges them, so it has kAssertionDevice.
 
   [[nodiscard]] const LinkSpec& uplink() const { return unequal_uplink ? *unequal_uplink : access; }
   [[nodiscard]] const std::string& host_name() const { return hostname.empty() ? name : hostname; }
@@ -384,7 +388,8 @@ struct Guest {
                   memory_bytes, sysctl, SinceFormat(3, fastest_access), SinceFormat(3, core_at), SinceFormat(4, group),
                   SinceFormat(5, user), SinceFormat(5, image), SinceFormat(5, mounts), SinceFormat(5, readiness),
                   SinceFormat(5, gives_signs), SinceFormat(5, hostname), SinceFormat(5, aliases),
-                  SinceFormat(5, own_names), SinceFormat(5, later_addresses), SinceFormat(5, dns))
+                  SinceFormat(5, own_names), SinceFormat(5, later_addresses), SinceFormat(5, dns),
+                  SinceFormat(6, is_drawn_from), SinceFormat(6, reports_assertions))
 };
 
 // One file that is sent to the hosts. A folder is listed too, before what it holds.
@@ -403,6 +408,21 @@ struct Metric {
   bool from_all = true;
   std::vector<GuestId> from;
   SIMCLOCK_FIELDS(name, pattern, reduction, from_all, from)
+};
+
+// A condition that a run's results must meet.
+struct Check {
+  enum class Kind : uint8_t { kMetric, kCommand, kAssertions };
+  std::string name;
+  Kind kind = Kind::kMetric;
+  std::string metric;
+  std::string at_least;  // As written, so that no digit is lost. Empty for no bound.
+  std::string at_most;
+  std::vector<std::string> command;  // It runs on the coordinator's machine, in `folder`.
+  std::string folder;
+  Duration timeout = 10min;     // In wall time.
+  std::vector<GuestId> guests;  // Whose assertions it judges.
+  SIMCLOCK_FIELDS(name, kind, metric, at_least, at_most, command, folder, timeout, guests)
 };
 
 // What `profile` asks of a replay: one guest's stacks over a span. No scenario file can ask for it.
@@ -429,7 +449,7 @@ struct Scenario {
   // See journal/trace-encoding.md.
   TraceLevel trace = TraceLevel::kHeaders;
   int64_t epoch_seconds = 1'893'456'000;  // CLOCK_REALTIME at the start: 2030-01-01T00:00:00Z.
-  bool rewrite_calls = true;              // Off, every system call traps. The result is the same.
+  bool rewrite_calls = true;              // Nothing reads it. Saved scenarios hold it.
   bool ends_early = true;                 // Off, the run goes on to `duration` after the awaited processes have ended.
   std::string shadow_folder;              // For a Shadow file, its data directory; otherwise empty.
   std::optional<Sampling> sampling;
@@ -439,6 +459,11 @@ struct Scenario {
   std::vector<std::string> warnings;
   std::vector<Profile> profiles{Profile{}};  // The built-in one comes first.
   std::vector<Metric> metrics;
+  std::vector<Check> checks;
+  bool is_of_study = false;  // So it need not itself reach every assertion.
+  // Other runs will go on from its state, with other events. So every guest keeps what a kill needs.
+  bool may_branch = false;
+  std::string as_drawn;  // YAML that gives the same run, with no flags and no event left to chance.
   std::vector<Watch> watches;
   std::vector<Pick> picks;
   std::vector<SettingsChange> changes;
@@ -448,7 +473,9 @@ struct Scenario {
   SIMCLOCK_FIELDS(duration, seed, window, trace, epoch_seconds, rewrite_calls, ends_early, shadow_folder, network,
                   guests, bundle, warnings, SinceFormat(3, profiles), SinceFormat(3, metrics), SinceFormat(3, watches),
                   SinceFormat(3, picks), SinceFormat(3, changes), SinceFormat(5, signs), SinceFormat(5, cues),
-                  SinceFormat(5, corruptions), SinceFormat(5, fault_seed), SinceFormat(6, sampling))
+                  SinceFormat(5, corruptions), SinceFormat(5, fault_seed), SinceFormat(6, sampling),
+                  SinceFormat(6, checks), SinceFormat(6, is_of_study), SinceFormat(6, may_branch),
+                  SinceFormat(6, as_drawn))
 };
 
 }  // namespace simclock::scenario
