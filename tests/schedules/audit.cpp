@@ -5,6 +5,7 @@
 
 #include "cluster/agent/agent.h"
 #include "cluster/protocol/lineage.h"
+#include "cluster/protocol/sealed_past.h"
 #include "cluster/store/vote_file.h"
 #include "records/analysis/audit/audit.h"
 #include "schedules/toy_guests.h"
@@ -84,6 +85,8 @@ Vote Audit::vote_of(Machine& host) {
 void Audit::on_taken(const Order& order) {
   if (const auto* request = std::get_if<Obtain>(&order.body)) {
     requests_[{&world().machine(), order.epoch, request->id}] = *request;
+  } else if (const auto* confirm = std::get_if<Confirm>(&order.body)) {
+    confirming_.insert({&world().machine(), {order.epoch, confirm->sequence}});
   }
 }
 
@@ -110,7 +113,8 @@ void Audit::on_sent(const Notice& notice) {
     // A host that loses its whole folder comes back as another voter.
     EXPECT_TRUE(!host.disk.find_synced(run_folder()) || vote_of(host).promised >= notice.epoch)
         << host.name << " has not synced its promise";
-  } else if (const auto* accepted = std::get_if<Accepted>(&notice.body)) {
+  } else if (const auto* accepted = std::get_if<Accepted>(&notice.body);
+             accepted != nullptr && !confirming_.contains({&host, {notice.epoch, accepted->sequence}})) {
     EXPECT_GE(vote_of(host).accepted.value_or(History{}).ledger.version, (Version{notice.epoch, accepted->sequence}))
         << host.name << " has not synced the ledger that it accepts";
   }
@@ -127,8 +131,9 @@ void Audit::on_sent(const Order& order) {
     if (commit->manifest) {
       manifests_[commit->manifest->id] = *commit->manifest;
     }
-    if (proposed_.emplace(commit->ledger.version, commit->ledger).second) {
-      on_proposed(commit->ledger);
+    if (const auto [entry, is_new] = proposed_.emplace(commit->ledger.version, commit->ledger); is_new) {
+      const Ledger earlier = entry == proposed_.begin() ? Ledger{} : std::prev(entry)->second;
+      on_proposed(entry->second = unsealed(commit->ledger, earlier).value_or(Ledger{}));
     }
   }
 }

@@ -52,6 +52,7 @@ class Audit {
   const std::vector<Machine*>& hosts_;
   std::map<const Machine*, std::set<std::string>> excused_;
   std::map<std::tuple<const Machine*, cluster::Epoch, uint64_t>, cluster::Obtain> requests_;
+  std::set<std::pair<const Machine*, cluster::Version>> confirming_;  // Ledgers that a host need not sync.
   std::map<cluster::CheckpointId, cluster::CheckpointManifest> manifests_;
   std::map<cluster::Version, cluster::Ledger> proposed_;
   std::set<cluster::CheckpointId> discarded_;

@@ -199,10 +199,11 @@ void HostedRun::commit(Work& work, const Commit& order) {
   if (storing_setup_.valid()) {
     storing_setup_.get();
   }
-  store_.look_over_logs(order.ledger);
+  const Ledger whole = vote.accepted->ledger;  // NOLINT(bugprone-unchecked-optional-access)
+  store_.look_over_logs(whole);
   save(work.assignment, std::move(vote));
-  const uint64_t noted_until = work.runner ? work.runner->acknowledge(order.ledger) : 0;
-  end_logs_with(store_, order.ledger);
+  const uint64_t noted_until = work.runner ? work.runner->acknowledge(whole) : 0;
+  end_logs_with(store_, whole);
   work.assignment.tell(Accepted{order.ledger.version.sequence, noted_until});
 }
 
