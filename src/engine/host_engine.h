@@ -1,7 +1,7 @@
 #pragma once
 
-// One host's share of one epoch of a run: its workers, and the relay between them and the other hosts.
-// It knows nothing of faults. When a peer goes silent, virtual time just stops.
+// One host's share of a plan: its workers, and the relay between them and the other hosts.
+// It notices no faults. When a peer goes silent, virtual time just stops, until another engine stands in for that one.
 
 #include <sys/types.h>
 
@@ -22,6 +22,7 @@
 #include "engine/sync/core_scheduler.h"
 #include "guest/guest.h"
 #include "guest/sightings.h"
+#include "network/transit.h"
 #include "records/segment.h"
 
 namespace simclock::engine {
@@ -71,8 +72,13 @@ struct HostJob {
   Instant permitted_until = kNever;  // The workers ask before they pass it.
   Duration beat = 5s;                // How often each link to another host shows that it is alive.
   uint32_t spare_cores = 0;          // Of this host, beside its workers'.
+  uint64_t most_kept_bytes = 0;      // For feed().
+  // The number of `restore`, if the other hosts have gone on from there with an engine that is lost. Each link then
+  // leads to one that feeds it. They hear nothing of this engine while it has a `hold_at`.
+  std::optional<network::CheckpointNumber> replays_from;
   SIMCLOCK_FIELDS(scenario, plan, host, worker_program, bundle_folder, known_answers, scratch_folder, cpus,
-                  traced_guests, restore, hold_at, stop_at, permitted_until, beat, spare_cores)
+                  traced_guests, restore, hold_at, stop_at, permitted_until, beat, spare_cores, most_kept_bytes,
+                  replays_from)
 };
 
 struct Recorded {
@@ -121,11 +127,18 @@ struct Finished {
   SIMCLOCK_FIELDS(worker, end, failures, reports)
 };
 
+// The workers have said again all that the other hosts had heard from the lost ones. Before this, nothing that any
+// worker of the run has recorded may be relied on, and none may be asked to hold.
+struct Replayed {
+  SIMCLOCK_NO_FIELDS
+};
+
 struct Broken {
   enum class Cause : uint8_t {
     kWorkerDied,  // Killed, crashed, or stopped by its host (a full disk): worth repeating.
     kHostUnfit,   // The host lacks a kernel feature or a resource.
     kPeerLink,
+    kReplayDiffers,
   };
   Cause cause = Cause::kWorkerDied;
   std::string reason;
@@ -133,7 +146,7 @@ struct Broken {
   SIMCLOCK_FIELDS(cause, reason, peer)
 };
 
-using EngineEvent = std::variant<Recorded, Holding, PermitWanted, CheckpointWritten, Finished, Broken>;
+using EngineEvent = std::variant<Recorded, Holding, PermitWanted, CheckpointWritten, Finished, Broken, Replayed>;
 
 struct WorkerProgress {
   uint32_t worker = 0;
@@ -208,7 +221,13 @@ class HostEngine {
   // `at` is the largest time that any worker of the run holds at. Workers run to it, write their pieces and go on.
   // They rely on what the checkpoint at `committed` has, which is the last that they wrote or restored to count.
   // Up to `spare_bytes` of memory are kept from then on, so that later checkpoints can be written while workers go on.
-  void checkpoint(Instant at, const std::filesystem::path& folder, Instant committed, uint64_t spare_bytes = 0);
+  void checkpoint(network::CheckpointNumber number, Instant at, const std::filesystem::path& folder, Instant committed,
+                  uint64_t spare_bytes = 0);
+  // That checkpoint counts, so nothing will be replayed from an earlier one.
+  void forget_before(network::CheckpointNumber committed);
+  // Sends an engine that stands in for `peer` all that was sent to that since the checkpoint, or closes the link if it
+  // has not all been kept. At its first word it takes the peer's place. If the link breaks before, the peer keeps it.
+  void feed(uint32_t peer, std::unique_ptr<PeerLink> link, network::CheckpointNumber since);
   // Returns whether there was any.
   bool give_up_spare_memory();
   void release();

@@ -10,6 +10,12 @@
 
 namespace simclock::network {
 
+// Checkpoints are numbered as they are ordered. The one from which a plan starts is 0.
+using CheckpointNumber = uint64_t;
+inline constexpr CheckpointNumber kCheckpointMarks = 255;
+// Never 0.
+constexpr uint8_t mark_of(CheckpointNumber checkpoint) { return 1 + checkpoint % kCheckpointMarks; }
+
 // A packet on its way. Its bytes follow it in memory, and the two are copied as one between workers and into
 // checkpoints. But a bulk segment has only its headers there, and holds its payload in its sender's pages, until it
 // leaves the worker or arrives.
@@ -31,9 +37,9 @@ struct Transit {
   uint16_t size : 15 = 0;
   uint16_t arrives_twice : 1 = 0;
   Fate fate = Fate::kDelivered;
-  // Between workers: whether the sender has taken an odd number of checkpoints. Once received: whether it had taken one
-  // that the receiver has yet to, so that the packet is no part of it.
-  bool overtook_checkpoint = false;
+  // Of the last checkpoint that the worker which passed it on had taken. It is no part of that one, even if it arrives
+  // before its receiver has taken it too.
+  uint8_t checkpoint_mark = 0;
 
   [[nodiscard]] bool dropped() const { return fate != Fate::kDelivered; }
   // It has crossed its last port, and waits for the instant of its arrival.

@@ -91,6 +91,53 @@ TEST_P(AnyPlan, RestoresAnotherPlansCheckpoint) {
   }
 }
 
+// The limit only ends a test that would hang.
+bool comes_true(const std::function<bool()>& condition) {
+  for (const WallTime limit = WallClock::now() + 2min; !condition(); std::this_thread::sleep_for(1ms)) {
+    if (WallClock::now() > limit) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void await_clock(TestCluster& cluster, Instant instant) {
+  ASSERT_TRUE(comes_true([&] { return cluster.host(0).progress().workers.at(0).clock >= instant; }));
+}
+
+// Every host is lost in turn, at whatever moment, and all are replayed from one checkpoint.
+Outcome with_every_host_replayed(const scenario::Scenario& scenario, const Plan& plan,
+                                 const std::filesystem::path& folder, Instant lost_at, uint64_t* messages = nullptr) {
+  const Instant last = kStart + scenario.duration;
+  TestCluster cluster(scenario, plan, {}, kStart + 100ms, last);
+  const RestorePoint point = cluster.checkpoint(kStart + 100ms, folder / "first").value();
+  await_clock(cluster, lost_at);
+  if (scenario.seed % 3 == 0) {
+    cluster.checkpoint(kStart + 200ms, folder / "abandoned");
+  }
+  for (const auto& [host, neighbours] : plan.neighbours) {
+    if ((scenario.seed + host) % 2 == 0) {
+      cluster.stand_in_for(host, point, 1, kStart + 200ms);
+      cluster.call_off_stand_in();
+    }
+    cluster.stand_in_for(host, point, 1, (scenario.seed / 2 + host) % 2 == 0 ? kNever : kStart + 300ms);
+    cluster.replace(host);
+  }
+  const RestorePoint later_point = cluster.checkpoint(kStart + 300ms, folder / "later").value();
+  cluster.permit(kNever);
+  Outcome outcome = cluster.finish();
+  EXPECT_EQ(TestCluster(scenario, plan_for(scenario, 1, 1), later_point).finish(), outcome);
+  if (messages != nullptr) {
+    *messages = cluster.messages();
+  }
+  return outcome;
+}
+
+TEST_P(AnyPlan, GivesTheSameResultIfHostsAreReplayed) {
+  const Instant lost_at = kStart + 100ms + 43ms * (GetParam() % 7);
+  EXPECT_EQ(with_every_host_replayed(scenario_, plan_for(scenario_, 3, 2), folder_, lost_at), alone_);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, AnyPlan, ::testing::Range<uint64_t>(0, 40));
 
 // A guest at each router.
@@ -129,6 +176,20 @@ TEST_P(SparseHosts, GiveTheSameResultThoughMostNeverTalk) {
   std::filesystem::remove_all(folder);
 }
 
+TEST_P(SparseHosts, AreReplayedWithoutCreepingThroughIdleTime) {
+  const uint64_t seed = GetParam();
+  const scenario::Scenario blank{.duration = 1000h, .seed = seed, .window = std::array{0ms, 3ms}[seed / 4]};
+  const scenario::Scenario scenario = line_of(12, blank, 2ms, 50h).scenario;
+  const Plan plan = plan_for(scenario, 6, 2);
+  ASSERT_LT(peers_of(plan, 5).size(), 5);
+  const std::filesystem::path folder = ::testing::TempDir() + "simclock-sparse-" + std::to_string(getpid());
+  uint64_t messages = 0;
+  EXPECT_EQ(with_every_host_replayed(scenario, plan, folder, kStart + 100h * (seed + 1), &messages),
+            TestCluster(scenario, plan_for(scenario, 1, 1)).finish());
+  EXPECT_LT(messages, 100'000);
+  std::filesystem::remove_all(folder);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SparseHosts, ::testing::Range<uint64_t>(0, 6));
 
 TEST(ManyHosts, EachRestoreFromAFewPieces) {
@@ -149,6 +210,41 @@ TEST(ManyHosts, EachRestoreFromAFewPieces) {
   EXPECT_EQ(TestCluster(sketch.scenario, smaller, point).finish(), cluster.finish());
   std::filesystem::remove_all(folder);
 }
+
+
+// The parameters are the lost guest's arguments, those of its replay, and what is said of the difference.
+using Arguments = std::vector<std::string>;
+class AReplayThatDiffers : public ::testing::TestWithParam<std::tuple<Arguments, Arguments, std::string>> {};
+
+TEST_P(AReplayThatDiffers, IsCaughtWithoutAnyRecords) {
+  const auto& [first, again, complaint] = GetParam();
+  scenario::Scenario scenario = line_of(2, {.duration = 3s}, 2ms, 1ms).scenario;
+  scenario.guests[1].processes[0].arguments = first;
+  const Plan plan = plan_for(scenario, 2, 1);
+  ASSERT_EQ(plan.workers.at(1).guests, std::vector<GuestId>{1});
+  TestCluster cluster(scenario, plan, {}, kStart + 100ms, kStart + 500ms);
+  const std::filesystem::path folder = ::testing::TempDir() + "simclock-differs-" + std::to_string(getpid());
+  const RestorePoint point = cluster.checkpoint(kStart + 100ms, folder).value();
+  await_clock(cluster, kStart + 500ms);
+  scenario.guests[1].processes[0].arguments = again;
+  cluster.stand_in_for(1, point, 1, kNever, scenario);
+  try {
+    cluster.replace(1, kNever);
+    ADD_FAILURE() << "it was accepted";
+  } catch (const std::runtime_error& error) {
+    EXPECT_NE(std::string(error.what()).find(complaint), std::string::npos) << error.what();
+  }
+  std::filesystem::remove_all(folder);
+}
+
+const Arguments kTalks = {"1000000", "300000000"};
+const Arguments kIsMute = {"1000000", "300000000", "mute"};
+const Arguments kIsMuteAndStays = {"1000000", "9000000000", "mute"};
+INSTANTIATE_TEST_SUITE_P(Ways, AReplayThatDiffers,
+                         ::testing::Values(std::tuple(kTalks, kIsMute, "left out"),
+                                           std::tuple(kIsMute, kTalks, "sent a packet"),
+                                           std::tuple(kIsMute, kIsMuteAndStays, "left out"),
+                                           std::tuple(kIsMuteAndStays, kIsMute, "told of an exit")));
 
 TEST(ManyHosts, NeedNoMoreLinksEachThanAFew) {
   const Sketch sketch = line_of(128, {.duration = 1s}, 5ms, 1ms);
@@ -241,16 +337,6 @@ TEST_P(StoppedIdleWorker, StopsTheOthersWithinAnInterval) {
 
 INSTANTIATE_TEST_SUITE_P(Idleness, StoppedIdleWorker,
                          ::testing::Combine(::testing::Values(1, 2), ::testing::Values(10ms, 1min)));
-
-// The limit only ends a test that would hang.
-bool comes_true(const std::function<bool()>& condition) {
-  for (const WallTime limit = WallClock::now() + 2min; !condition(); std::this_thread::sleep_for(1ms)) {
-    if (WallClock::now() > limit) {
-      return false;
-    }
-  }
-  return true;
-}
 
 // Without any one of these, its host would be left out after a timeout.
 TEST(ARelay, ReadsBeatsAndShowsAPulseWhileItsWorkersRingIsFull) {

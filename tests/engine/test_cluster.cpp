@@ -77,8 +77,16 @@ uint64_t Outcome::packets() const {
 }
 
 TestCluster::TestCluster(const scenario::Scenario& scenario, const Plan& plan,
-                         const std::optional<RestorePoint>& restore, Instant hold_at)
-    : worker_count_(plan.workers.size()), restored_(restore.value_or(RestorePoint{})) {
+                         const std::optional<RestorePoint>& restore, Instant hold_at, Instant permitted_until)
+    : worker_count_(plan.workers.size()),
+      restored_(restore.value_or(RestorePoint{})),
+      job_{.scenario = scenario,
+           .plan = plan,
+           .worker_program = CHATTER_WORKER,
+           .restore = restore,
+           .hold_at = hold_at,
+           .permitted_until = permitted_until,
+           .most_kept_bytes = 64 << 20} {
   std::signal(SIGPIPE, SIG_IGN);
   std::map<uint32_t, std::map<uint32_t, std::unique_ptr<PeerLink>>> links;
   for (const auto& worker : plan.workers) {
@@ -99,13 +107,9 @@ TestCluster::TestCluster(const scenario::Scenario& scenario, const Plan& plan,
     // Every other host's workers take turns on one core.
     const auto cpus =
         host % 2 == 1 && plan.workers.size() > links.size() ? std::vector{sched_getcpu()} : std::vector<int>{};
-    const HostJob job{.scenario = scenario,
-                      .plan = plan,
-                      .host = host,
-                      .worker_program = CHATTER_WORKER,
-                      .cpus = cpus,
-                      .restore = restore,
-                      .hold_at = hold_at};
+    HostJob job = job_;
+    job.host = host;
+    job.cpus = cpus;
     const auto shared =
         plan.shares_memory && !hosts_.empty() ? std::optional(hosts_[0]->memory_address()) : std::nullopt;
     hosts_.push_back(std::make_unique<HostEngine>(
@@ -117,7 +121,8 @@ void TestCluster::on_event(EngineEvent event) {
   const std::lock_guard lock(mutex_);
   if (const auto* recorded = std::get_if<Recorded>(&event)) {
     recorded_until_ = std::max(recorded_until_, recorded->segment.summary.until);
-  } else {
+  } else if (const auto* broken = std::get_if<Broken>(&event);
+             broken == nullptr || broken->cause != Broken::Cause::kPeerLink || !replaces_hosts_) {
     events_.push_back(std::move(event));
     changed_.notify_all();
   }
@@ -160,8 +165,9 @@ std::optional<RestorePoint> TestCluster::checkpoint(Instant earliest, const std:
   for (const Holding& holding : await<Holding>()) {
     at = std::max(at, holding.at);
   }
+  ++checkpoints_;
   for (const auto& host : hosts_) {
-    host->checkpoint(at, folder, restored_.at);
+    host->checkpoint(checkpoints_, at, folder, restored_.at);
   }
   const std::vector<CheckpointWritten> written = await<CheckpointWritten>();
   RestorePoint point{at, folder, {}, restored_.packs};
@@ -172,6 +178,49 @@ std::optional<RestorePoint> TestCluster::checkpoint(Instant earliest, const std:
     }
   }
   return written.empty() ? std::nullopt : std::optional(point);
+}
+
+void TestCluster::permit(Instant at) {
+  job_.permitted_until = at;
+  for (const auto& host : hosts_) {
+    host->permit(at);
+  }
+}
+
+void TestCluster::stand_in_for(uint32_t host, const RestorePoint& point, network::CheckpointNumber number,
+                               Instant hold_at, const std::optional<scenario::Scenario>& other_scenario) {
+  {
+    const std::lock_guard lock(mutex_);
+    replaces_hosts_ = true;
+    std::erase_if(events_, [](const EngineEvent& event) { return std::holds_alternative<Replayed>(event); });
+  }
+  HostJob job = job_;
+  job.scenario = other_scenario.value_or(job.scenario);
+  job.host = host;
+  job.restore = point;
+  job.replays_from = number;
+  job.hold_at = hold_at;
+  std::map<uint32_t, std::unique_ptr<PeerLink>> peers;
+  for (const uint32_t peer : peers_of(job.plan, host)) {
+    std::array<int, 2> pair{};
+    socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, pair.data());
+    peers[peer] = std::make_unique<SocketLink>(pair[0], link_uses_.at(host));
+    hosts_.at(peer)->feed(host, std::make_unique<SocketLink>(pair[1], link_uses_.at(peer)), number);
+  }
+  stand_in_ = std::make_unique<HostEngine>(job, std::move(peers), std::bind_front(&TestCluster::on_event, this));
+}
+
+void TestCluster::replace(uint32_t host, Instant permitted_until) {
+  hosts_.at(host) = std::move(stand_in_);
+  hosts_[host]->release();
+  permit(std::max(permitted_until, job_.permitted_until));
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [this] {
+    return std::ranges::any_of(events_, [](const EngineEvent& event) {
+      const auto* broken = std::get_if<Broken>(&event);
+      return broken != nullptr ? throw std::runtime_error(broken->reason) : std::holds_alternative<Replayed>(event);
+    });
+  });
 }
 
 Outcome TestCluster::finish() {

@@ -35,10 +35,18 @@ struct LinkUse {
 class TestCluster {
  public:
   TestCluster(const scenario::Scenario& scenario, const Plan& plan, const std::optional<RestorePoint>& restore = {},
-              Instant hold_at = kNever);
+              Instant hold_at = kNever, Instant permitted_until = kNever);
 
   // At `earliest`, or the first boundary that it can after that. Nothing if the run ended first.
   std::optional<RestorePoint> checkpoint(Instant earliest, const std::filesystem::path& folder);
+  // For every host, and for later stand-ins.
+  void permit(Instant at);
+  // Starts another engine from the checkpoint, which the host's peers feed. It waits at `hold_at`, if that is given.
+  void stand_in_for(uint32_t host, const RestorePoint& point, network::CheckpointNumber number,
+                    Instant hold_at = kNever, const std::optional<scenario::Scenario>& other_scenario = {});
+  void call_off_stand_in() { stand_in_.reset(); }
+  // Ends the host's engine, and waits until the stand-in has repeated its work. Throws if that comes out differently.
+  void replace(uint32_t host, Instant permitted_until = kStart);
   Outcome finish();
   [[nodiscard]] uint64_t messages() const;
   HostEngine& host(uint32_t number) { return *hosts_.at(number); }
@@ -59,7 +67,11 @@ class TestCluster {
   std::vector<EngineEvent> events_;
   Instant recorded_until_;
   std::map<uint32_t, LinkUse> link_uses_;
+  HostJob job_;
+  network::CheckpointNumber checkpoints_ = 0;
+  bool replaces_hosts_ = false;
   std::vector<std::unique_ptr<HostEngine>> hosts_;
+  std::unique_ptr<HostEngine> stand_in_;
 };
 
 }  // namespace simclock::engine

@@ -211,7 +211,9 @@ void Runner::run(const std::stop_token& stop) {
           log_.append(std::move(*segment), leaving.get_token());
         } else {
           mailbox_.post([this, other = std::make_shared<engine::EngineEvent>(std::move(event))] {
-            std::visit(Overloaded{[](engine::Recorded&) {}, [this](auto& each) { on_event(std::move(each)); }}, *other);
+            std::visit(Overloaded{[](engine::Recorded&) {}, [](engine::Replayed&) {},
+                                  [this](auto& each) { on_event(std::move(each)); }},
+                       *other);
           });
         }
       },
@@ -333,7 +335,7 @@ void Runner::end_hold(EndHold order) {
       // Every worker must still go through with it.
       checkpoint_fits_ = is_lack_of_room(error) ? false : throw;
     }
-    engine_->checkpoint(*order.at, store_.folder() / checkpoint.folder(), order.committed,
+    engine_->checkpoint(order.number, *order.at, store_.folder() / checkpoint.folder(), order.committed,
                         spools_checkpoints_ ? measure_capacity({}).memory_bytes / kSpoolsInFreeMemory : 0);
   });
 }
@@ -408,6 +410,7 @@ void Runner::on_event(const engine::Broken& event) const {
         return assignment_.tell(Trouble{Trouble::Kind::kOtherFile, event.reason});
       }
       return assignment_.tell(Trouble{Trouble::Kind::kWorker, event.reason});
+    case Cause::kReplayDiffers:
     case Cause::kHostUnfit:
       return assignment_.tell(Trouble{Trouble::Kind::kHost, event.reason});
     case Cause::kPeerLink:

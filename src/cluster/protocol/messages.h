@@ -93,7 +93,8 @@ struct EndHold {
   uint64_t round = 0;
   std::optional<Instant> at;
   Instant committed;  // Of the checkpoint that it may build on.
-  SIMCLOCK_FIELDS(round, at, committed)
+  network::CheckpointNumber number = 0;
+  SIMCLOCK_FIELDS(round, at, committed, number)
 };
 
 // This checkpoint has been committed. Remove what it does not need of those older, and of all others of earlier epochs.

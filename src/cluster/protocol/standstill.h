@@ -26,7 +26,8 @@ class Standstill {
   }
 
   void end(std::optional<Instant> checkpoint_at, Instant committed = {}) const {
-    team_.send(team_.runners, EndHold{number_, checkpoint_at, committed});
+    team_.checkpoints_ordered += checkpoint_at ? 1 : 0;
+    team_.send(team_.runners, EndHold{number_, checkpoint_at, committed, team_.checkpoints_ordered});
   }
 
  private:

@@ -56,6 +56,7 @@ struct Team {
   }
 
   uint64_t last_shipment = 0;
+  network::CheckpointNumber checkpoints_ordered = 0;
   // Of each file that was shipped to be kept: its targets and sources. No other host counts as a copy of it.
   std::map<std::string, Hosts> may_keep;
 };

@@ -119,14 +119,35 @@ CoreScheduler HostEngine::core_scheduler() { return state_->exchange.core_schedu
 
 void HostEngine::request_hold() { state_->order({WorkerCommand::Kind::kHold}); }
 
-void HostEngine::checkpoint(Instant at, const std::filesystem::path& folder, Instant committed, uint64_t spare_bytes) {
+void HostEngine::checkpoint(network::CheckpointNumber number, Instant at, const std::filesystem::path& folder,
+                            Instant committed, uint64_t spare_bytes) {
   state_->order({WorkerCommand::Kind::kCheckpoint, at, folder.string(), committed,
-                 spare_bytes / std::max<size_t>(state_->spools.size(), 1)});
+                 spare_bytes / std::max<size_t>(state_->spools.size(), 1), number});
 }
 
-bool HostEngine::give_up_spare_memory() { return std::ranges::count_if(state_->spools, &Spool::give_up_memory) > 0; }
+void HostEngine::forget_before(network::CheckpointNumber committed) {
+  if (state_->relay) {
+    state_->relay->forget_before(committed);
+  }
+}
 
-void HostEngine::release() { state_->order({WorkerCommand::Kind::kRelease}); }
+void HostEngine::feed(uint32_t peer, std::unique_ptr<PeerLink> link, network::CheckpointNumber since) {
+  if (state_->relay) {
+    state_->relay->feed(peer, std::move(link), since);
+  }
+}
+
+bool HostEngine::give_up_spare_memory() {
+  const bool kept_traffic = state_->relay && state_->relay->give_up_kept_traffic();
+  return std::ranges::count_if(state_->spools, &Spool::give_up_memory) > 0 || kept_traffic;
+}
+
+void HostEngine::release() {
+  if (state_->relay) {
+    state_->relay->let_speak();
+  }
+  state_->order({WorkerCommand::Kind::kRelease});
+}
 
 void HostEngine::permit(Instant until) {
   const std::lock_guard lock(state_->ordering);

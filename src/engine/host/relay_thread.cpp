@@ -40,10 +40,10 @@ RelayThread::RelayThread(const HostJob& job, Exchange& exchange, const FileDescr
                          const std::function<void(EngineEvent)>& on_event)
     : exchange_(exchange),
       bell_(bell),
-      links_(std::move(links)),
       on_event_(on_event),
       layout_(decode<PlanLayout>(job.plan.details)),
       relay_(exchange, job.plan, job.host, layout_, Grid(job.scenario.window),
+             {job.most_kept_bytes, job.replays_from, job.restore ? job.restore->at : kStart},
              [this] {
                if (stopping_) {
                  throw Stopping{};
@@ -54,15 +54,20 @@ RelayThread::RelayThread(const HostJob& job, Exchange& exchange, const FileDescr
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       may_spin_(exchange.relay_has_core() && !job.cpus.empty() &&
                 job.plan.lookahead_between_hosts + job.scenario.window < kLookaheadWorthSpinning),
-      beat_(job.beat) {
+      beat_(job.beat),
+      is_mute_(job.replays_from && job.hold_at != kNever),
+      keeps_traffic_(job.most_kept_bytes > 0) {
   watch(EPOLL_CTL_ADD, kBell, EPOLLIN | EPOLLET);
-  for (const auto& [host, link] : links_) {
+  for (auto& [host, line] : links) {
+    links_[host].line = std::move(line);
     watch(EPOLL_CTL_ADD, host, EPOLLIN);
   }
   thread_ = std::thread([this, taken = exchange.relay_has_core() ? job.cpus : std::vector<int>{}] {
     keep_off(taken);
     try {
       run();
+    } catch (const ReplayedDifferently& error) {
+      on_event_(Broken{Broken::Cause::kReplayDiffers, error.what()});
     } catch (const Stopping&) {
     }
   });
@@ -76,8 +81,72 @@ RelayThread::~RelayThread() {
 
 void RelayThread::watch(int operation, uint32_t host, uint32_t events) {
   epoll_event event{.events = events, .data = {.u32 = host}};
-  if (epoll_ctl(epoll_.get(), operation, host == kBell ? bell_.get() : links_.at(host)->descriptor(), &event) != 0) {
+  if (epoll_ctl(epoll_.get(), operation, host == kBell ? bell_.get() : links_.at(host).line->descriptor(), &event) !=
+      0) {
     throw_errno("cannot watch the link to another host");
+  }
+}
+
+void RelayThread::ask(std::function<void()> errand) {
+  const std::scoped_lock lock(errands_mutex_);
+  errands_.push_back(std::move(errand));
+  exchange_.call(exchange_.relay());
+}
+
+void RelayThread::run_errands() {
+  std::unique_lock lock(errands_mutex_);
+  const auto errands = std::exchange(errands_, {});
+  lock.unlock();
+  for (const auto& errand : errands) {
+    errand();
+  }
+}
+
+void RelayThread::forget_before(network::CheckpointNumber committed) {
+  ask([this, committed] { relay_.kept().forget_before(committed); });
+}
+
+bool RelayThread::give_up_kept_traffic() {
+  ask([this] { relay_.kept().give_up(); });
+  return keeps_traffic_.exchange(false);
+}
+
+void RelayThread::let_speak() {
+  ask([this] { is_mute_ = false; });
+}
+
+void RelayThread::feed(uint32_t host, std::shared_ptr<PeerLink> line, network::CheckpointNumber since) {
+  ask([this, host, line = std::move(line), since] {
+    if (!links_.contains(host) || !relay_.kept().has_all_since(since)) {
+      return;
+    }
+    const Bytes message = relay_.feed(host, since, std::bind_front(&RelayThread::send, this));
+    set_aside_.try_emplace(host, swap_link(host, {line}));
+    send_on_link(host, message);
+    // It may have read ahead while it was being set up.
+    serve(host, EPOLLIN);
+  });
+}
+
+RelayThread::Link RelayThread::swap_link(uint32_t host, Link link) {
+  if (!links_.at(host).is_broken) {
+    watch(EPOLL_CTL_DEL, host, 0);
+  }
+  std::swap(links_.at(host), link);
+  if (!links_.at(host).is_broken) {
+    watch(EPOLL_CTL_ADD, host, EPOLLIN | EPOLLOUT);
+  }
+  return link;
+}
+
+void RelayThread::tell_peers() {
+  if (is_mute_) {
+    relay_.keep_silent();
+  } else if (may_tell_peers()) {
+    relay_.tell_peers([this](uint32_t host, ByteView message) { send(host, message); });
+  }
+  if (relay_.has_replayed() && !std::exchange(has_replayed_, true)) {
+    on_event_(Replayed{});
   }
 }
 
@@ -91,12 +160,10 @@ void RelayThread::run() {
   hear_inbox();
   beat_if_due();
   Desk& desk = exchange_.desk(exchange_.relay());
-  const Relay::Send send = [this](uint32_t host, ByteView message) { this->send(host, message); };
   for (uint32_t seen = desk.calls.load(); !stopping_; seen = desk.calls.load()) {
     desk.beat();
-    if (may_tell_peers()) {
-      relay_.tell_peers(send);
-    }
+    run_errands();
+    tell_peers();
     const auto called = [&] { return desk.calls.load() != seen; };
     bool heard = false;
     if (may_spin_) {
@@ -112,24 +179,32 @@ void RelayThread::run() {
 }
 
 void RelayThread::send(uint32_t host, ByteView message) {
-  if (broken_.contains(host)) {
+  if (const auto old = set_aside_.find(host); old != set_aside_.end() && !old->second.is_broken) {
+    MessageParts::split(message, [&](ByteView part) { old->second.line->send(part); });
+  }
+  send_on_link(host, message);
+}
+
+void RelayThread::send_on_link(uint32_t host, ByteView message) {
+  Link& link = links_.at(host);
+  if (link.is_broken) {
     return;
   }
-  PeerLink& link = *links_.at(host);
-  MessageParts::split(message, [&](ByteView part) { link.send(part); });
+  MessageParts::split(message, [&](ByteView part) { link.line->send(part); });
   messages_sent_ += message.empty() ? 0 : 1;
-  if (link.flush()) {
-    unflushed_bytes_.erase(host);
+  if (link.line->flush()) {
+    link.unflushed_bytes = 0;
   } else {
-    unflushed_bytes_[host] += message.size();
+    link.unflushed_bytes += message.size();
     watch(EPOLL_CTL_MOD, host, EPOLLIN | EPOLLOUT);
   }
 }
 
 // Otherwise the workers' rings fill, and they wait. They go on taking packets, so every inbox still empties.
 bool RelayThread::may_tell_peers() const {
-  return held_by_.empty() &&
-         std::ranges::all_of(unflushed_bytes_, [](const auto& link) { return link.second <= Relay::kLongestBacklog; });
+  return std::ranges::none_of(links_, [](const auto& link) {
+    return link.second.asks_to_hold || link.second.unflushed_bytes > Relay::kLongestBacklog;
+  });
 }
 
 void RelayThread::ask_peers_to_hold(bool hold) {
@@ -141,17 +216,17 @@ void RelayThread::ask_peers_to_hold(bool hold) {
 }
 
 void RelayThread::post(uint32_t host, Bytes message) {
+  Link& link = links_.at(host);
   if (message.empty()) {
-    silent_beats_.try_emplace(host);
+    link.silent_beats = 0;
   } else if (message.size() > kRequestBytes) {
+    set_aside_.erase(host);
     inbox_bytes_ += message.size();
     inbox_.push_back({host, std::move(message)});
     // At once, since a link is read for as long as anything comes.
     ask_peers_to_hold(inbox_bytes_ > kFullInbox);
-  } else if (message.front() != 0) {
-    held_by_.insert(host);
   } else {
-    held_by_.erase(host);
+    link.asks_to_hold = message.front() != 0;
   }
 }
 
@@ -163,14 +238,12 @@ void RelayThread::beat_if_due() {
     return;
   }
   next_beat_ = now + beat_;
-  for (const auto& [host, link] : links_) {
+  for (auto& [host, link] : links_) {
     send(host, {});
-    if (expects_beats_) {
-      silent_beats_.try_emplace(host);
+    if (expects_beats_ || link.silent_beats) {
+      link.silent_beats = link.silent_beats.value_or(0) + 1;
     }
-  }
-  for (auto& [host, beats] : silent_beats_) {
-    if (++beats > kMostSilentBeats) {
+    if (link.silent_beats > kMostSilentBeats) {
       give_up(host, std::runtime_error("nothing comes through it any more"));
     }
   }
@@ -217,18 +290,18 @@ bool RelayThread::poll_links(int timeout_ms) {
 }
 
 void RelayThread::serve(uint32_t host, uint32_t events) {
-  PeerLink& link = *links_.at(host);
+  Link& link = links_.at(host);
   try {
-    if ((events & EPOLLOUT) != 0 && link.flush()) {
-      unflushed_bytes_.erase(host);
+    if ((events & EPOLLOUT) != 0 && link.line->flush()) {
+      link.unflushed_bytes = 0;
       watch(EPOLL_CTL_MOD, host, EPOLLIN);
     }
     // On a slow line, one message may take several beats.
-    if (const auto beats = silent_beats_.find(host); beats != silent_beats_.end() && (events & EPOLLIN) != 0) {
-      beats->second = 0;
+    if (link.silent_beats && (events & EPOLLIN) != 0) {
+      link.silent_beats = 0;
     }
-    link.receive([&, &parts = parts_[host]](ByteView part) {
-      if (auto message = parts.add(part)) {
+    link.line->receive([&](ByteView part) {
+      if (auto message = link.parts.add(part)) {
         post(host, std::move(*message));
       }
     });
@@ -238,7 +311,9 @@ void RelayThread::serve(uint32_t host, uint32_t events) {
 }
 
 void RelayThread::give_up(uint32_t host, const std::exception& error) {
-  if (broken_.insert(host).second) {
+  if (auto old = set_aside_.extract(host)) {
+    swap_link(host, std::move(old.mapped()));
+  } else if (!std::exchange(links_.at(host).is_broken, true)) {
     watch(EPOLL_CTL_DEL, host, 0);
     on_event_(Broken{Broken::Cause::kPeerLink, error.what(), host});
   }

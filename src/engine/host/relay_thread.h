@@ -3,7 +3,7 @@
 #include <atomic>
 #include <deque>
 #include <map>
-#include <set>
+#include <mutex>
 #include <thread>
 
 #include "engine/host/message_parts.h"
@@ -22,6 +22,13 @@ class RelayThread {
   ~RelayThread();
 
   void expect_beats() { expects_beats_ = true; }
+  // As those of HostEngine.
+  void forget_before(network::CheckpointNumber committed);
+  void feed(uint32_t host, std::shared_ptr<PeerLink> line, network::CheckpointNumber since);
+  // Returns whether any was being kept.
+  bool give_up_kept_traffic();
+  // A replay will not be called off.
+  void let_speak();
   [[nodiscard]] uint64_t messages_sent() const { return messages_sent_.load(std::memory_order_relaxed); }
   // 0 until it has started.
   [[nodiscard]] pid_t thread_id() const { return thread_id_; }
@@ -33,9 +40,24 @@ class RelayThread {
     Bytes message;
   };
 
+  struct Link {
+    std::shared_ptr<PeerLink> line;
+    MessageParts parts;
+    std::optional<int> silent_beats;  // Once its relay is known to run. Another may be slow to start.
+    size_t unflushed_bytes = 0;       // At most.
+    bool asks_to_hold = false;
+    bool is_broken = false;
+  };
+
   void run();
+  void ask(std::function<void()> errand);
+  void run_errands();
+  void tell_peers();
+  // Returns the link that the host had.
+  Link swap_link(uint32_t host, Link link);
   void watch(int operation, uint32_t host, uint32_t events);
   void send(uint32_t host, ByteView message);
+  void send_on_link(uint32_t host, ByteView message);
   void beat_if_due();
   void give_up(uint32_t host, const std::exception& error);
   // These two only send what is left to send, and put what has come in the inbox.
@@ -50,7 +72,9 @@ class RelayThread {
 
   Exchange& exchange_;
   const FileDescriptor& bell_;
-  Links links_;
+  std::map<uint32_t, Link> links_;
+  // To hosts whose stand-ins have yet to speak. They are sent all that those are, but are not listened to.
+  std::map<uint32_t, Link> set_aside_;
   const std::function<void(EngineEvent)>& on_event_;
   PlanLayout layout_;
   Relay relay_;
@@ -58,15 +82,15 @@ class RelayThread {
   bool may_spin_;
   Duration beat_;
   WallTime next_beat_;
-  std::map<uint32_t, int> silent_beats_;  // Of each host whose relay is known to run. Another may be slow to start.
-  std::set<uint32_t> broken_;
-  std::map<uint32_t, MessageParts> parts_;
   // A backlog waits in the guests that send it, where it counts against the host's memory and is held only once.
   std::deque<Letter> inbox_;
   size_t inbox_bytes_ = 0;  // Since it was last empty.
   bool peers_hold_ = false;
-  std::set<uint32_t> held_by_;
-  std::map<uint32_t, size_t> unflushed_bytes_;  // At most, on each link that has any.
+  bool is_mute_;
+  bool has_replayed_ = false;
+  std::mutex errands_mutex_;
+  std::vector<std::function<void()>> errands_;
+  std::atomic<bool> keeps_traffic_;
   std::atomic<bool> expects_beats_{false};
   std::atomic<bool> stopping_{false};
   std::atomic<uint64_t> messages_sent_{0};

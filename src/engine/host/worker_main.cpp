@@ -68,7 +68,8 @@ void await_turn_to_exit(const FileDescriptor& common_file, LocalIndex worker) {
     malloc_trim(0);
   });
   auto layout = decode<PlanLayout>(std::exchange(job.plan.details, {}));
-  Worker worker({world, job.plan, layout, id, job.restore, job.hold_at, job.stop_at}, exchange, agent, make_guest);
+  Worker worker({world, job.plan, layout, id, job.restore, job.hold_at, job.stop_at, job.replays_from.value_or(0)},
+                exchange, agent, make_guest);
   // The worker has compiled its share.
   layout.routes = {};
   malloc_trim(0);

@@ -1,11 +1,13 @@
 // A message is a Header, a WorkerState for each of the sender's workers if it is a neighbour, packets, SightingItems
-// and NewsItems.
+// and NewsItems. The first to a host that is replayed begins with a Receipt, after its length.
 
 #include "engine/sync/relay.h"
 
 #include <algorithm>
 #include <map>
 #include <stdexcept>
+
+#include "base/serialize.h"
 
 namespace simclock::engine {
 namespace {
@@ -18,7 +20,8 @@ struct Header {
 };
 
 struct SightingItem {
-  uint64_t topic;
+  events::Topic topic;
+  uint32_t origin;
   events::Sighting sighting;
 };
 
@@ -32,6 +35,11 @@ constexpr size_t kMostBytesHeldBack = 128 << 10;
 // A message this often is a small load on a host, and whatever is held back is lookahead lost.
 constexpr Duration kStrideThatCostsLittle = 500us;
 
+// A sign's rank counts back from kNever, and a pick's on from the start.
+Instant instant_of(const events::Sighting& sighting) {
+  return std::min(sighting.instant_of_sign(), at_ns(sighting.rank));
+}
+
 ByteView take(ByteView& message, size_t size) {
   if (size > message.size()) {
     throw std::runtime_error("a message from another host is cut short");
@@ -44,14 +52,19 @@ ByteView take(ByteView& message, size_t size) {
 }  // namespace
 
 Relay::Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const PlanLayout& layout, Grid grid,
-             std::function<void()> while_stuck)
+             const Replays& replays, std::function<void()> while_stuck)
     : exchange_(exchange),
       layout_(layout),
       grid_(grid),
       while_stuck_(std::move(while_stuck)),
       host_tree_(exchange, plan, own_host),
       peer_by_worker_(plan.workers.size()),
-      local_(exchange.local_workers().size()) {
+      local_(exchange.local_workers().size()),
+      own_host_(own_host),
+      own_news_heard_(local_.size()),
+      kept_(replays.from.value_or(0), replays.most_kept_bytes),
+      restored_at_(replays.restored_at),
+      is_behind_all_(replays.from.has_value()) {
   std::map<uint32_t, std::vector<WorkerId>> workers_by_host;
   for (WorkerId worker = 0; worker < plan.workers.size(); ++worker) {
     if (const uint32_t host = plan.workers[worker].host; plan.neighbours.at(own_host).contains(host)) {
@@ -61,7 +74,10 @@ Relay::Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const Plan
     }
   }
   for (const auto& [host, workers] : workers_by_host) {
-    Peer peer{.host = host, .workers = workers, .news = std::vector<News>(plan.workers.size())};
+    Peer peer{.host = host,
+              .workers = workers,
+              .states = std::vector<WorkerState>(workers.size()),
+              .news = std::vector<News>(plan.workers.size())};
     peer.message.resize(preamble_size(peer));
     for (const WorkerId from : exchange.local_workers()) {
       Lookahead& nearest = peer.lookaheads.emplace_back();
@@ -75,18 +91,37 @@ Relay::Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const Plan
     least_lookahead_ = std::min(least_lookahead_, peer.least_lookahead);
     peers_.push_back(std::move(peer));
   }
+  if (replays.from) {
+    stand_in_.emplace(peers_.size());
+  }
+}
+
+size_t Relay::index_of(uint32_t host) const {
+  return std::ranges::lower_bound(peers_, host, {}, &Peer::host) - peers_.begin();
+}
+
+size_t Relay::peer_for(ByteView packet) const {
+  return peer_by_worker_[layout_.ports[load<network::Transit>(packet.data()).port].worker];
 }
 
 size_t Relay::preamble_size(const Peer& peer) const {
   return sizeof(Header) + (peer.workers.empty() ? 0 : local_.size() * sizeof(WorkerState));
 }
 
-void Relay::tell_peers(const Send& send) {
+Relay::Snapshot Relay::follow_workers() {
   // The clocks are read first, so that the packets that they vouch for go with them.
   const Snapshot now = take_snapshot();
   collect_packets();
+  if (stand_in_) {
+    follow_replay(*stand_in_, now.clock);
+  }
+  return now;
+}
+
+void Relay::tell_peers(const Send& send) {
+  const Snapshot now = follow_workers();
   for (Peer& peer : peers_) {
-    if (is_due(peer, now)) {
+    if (!is_behind_all_ && is_due(peer, now)) {
       tell(peer, now, send);
     }
   }
@@ -107,8 +142,10 @@ Relay::Snapshot Relay::take_snapshot() {
 
 void Relay::collect_packets() {
   exchange_.receive(exchange_.relay(), [&](ByteView packet) {
-    const WorkerId worker = layout_.ports[load<network::Transit>(packet.data()).port].worker;
-    append(peers_[peer_by_worker_[worker]].message, packet);
+    kept_.note_sent(packet);
+    if (!stand_in_ || !is_repeat(*stand_in_, packet)) {
+      append(peers_[peer_for(packet)].message, packet);
+    }
   });
 }
 
@@ -118,7 +155,9 @@ Instant Relay::promise_to(const Peer& peer, const Snapshot& now) const {
     promise = std::min(promise, grid_.promise(local_[local].clock, peer.lookaheads[local]));
   }
   // A long skip is of no use to the peer until the workers here have agreed to it, and then one message says both.
-  return now.idle_until < now.clock + kLongestLead ? std::max(promise, now.idle_until + peer.least_lookahead) : promise;
+  return now.idle_until < now.clock + kLongestLead && now.clock >= skips_unheeded_until_
+             ? std::max(promise, now.idle_until + peer.least_lookahead)
+             : promise;
 }
 
 bool Relay::is_due(const Peer& peer, const Snapshot& now) const {
@@ -149,9 +188,11 @@ uint64_t Relay::add_sightings(Peer& peer) {
   uint64_t added = 0;
   peer.sightings.resize(exchange_.sightings().end());
   for (events::Topic topic = 0; topic < peer.sightings.size(); ++topic) {
-    if (const SightingItem item{topic, exchange_.sightings().read(topic)}; item.sighting != peer.sightings[topic]) {
-      peer.sightings[topic] = item.sighting;
-      append(peer.message, bytes_of(item));
+    if (const events::Sighting sighting = exchange_.sightings().read(topic); sighting != peer.sightings[topic]) {
+      peer.sightings[topic] = sighting;
+      const bool was_heard = topic < heard_sightings_.size() && heard_sightings_[topic].sighting == sighting;
+      append(peer.message,
+             bytes_of(SightingItem{topic, was_heard ? heard_sightings_[topic].origin : own_host_, sighting}));
       ++added;
     }
   }
@@ -183,34 +224,116 @@ void Relay::tell(Peer& peer, const Snapshot& now, const Send& send) {
   peer.outlook = now.outlook;
 }
 
+Bytes Relay::feed(uint32_t host, network::CheckpointNumber since, const Send& send) {
+  const size_t index = index_of(host);
+  Peer& peer = peers_[index];
+  const Snapshot now = follow_workers();
+  tell(peer, now, send);
+  Receipt receipt{.packets = kept_.received(index, since)};
+  std::ranges::transform(peer.states, std::back_inserter(receipt.clocks), &WorkerState::clock);
+  if (peer.workers.empty()) {
+    receipt.clocks = {peer.side.clock};
+  }
+  kept_.for_each_sent(since, [&](ByteView packet) {
+    if (peer_for(packet) == index) {
+      append(peer.message, packet);
+    }
+  });
+  std::ranges::fill(peer.news, News{});
+  peer.sightings.clear();
+  peer.news_version = 0;
+  // That host may be a whole lead behind this one.
+  skips_unheeded_until_ = now.clock + StandIn::kLongestOverlap + kLongestLead;
+  const std::string encoded = encode(receipt);
+  Bytes whole;
+  append(whole, bytes_of(encoded.size()));
+  append(whole, as_view(encoded));
+  tell(peer, now, [&](uint32_t, ByteView message) { append(whole, message); });
+  peer.message.shrink_to_fit();
+  return whole;
+}
+
 void Relay::hear(uint32_t host, ByteView message) {
-  const Peer& peer = *std::ranges::find(peers_, host, &Peer::host);
+  const size_t index = index_of(host);
+  Peer& peer = peers_[index];
+  std::optional<Receipt> receipt;
+  if (stand_in_ && stand_in_->awaits_feed_from(index)) {
+    const auto length = load<size_t>(take(message, sizeof(size_t)).data());
+    receipt = decode<Receipt>(std::string(as_text(take(message, length))));
+  }
   const auto header = load<Header>(take(message, sizeof(Header)).data());
   ByteView states = take(message, peer.workers.size() * sizeof(WorkerState));
-  pass_on(take(message, header.packet_bytes));
-  for (uint64_t left = header.sightings; left > 0; --left) {
-    const auto item = load<SightingItem>(take(message, sizeof(SightingItem)).data());
-    if (item.topic < SightingBoard::kMaxTopics) {
+  pass_on(index, take(message, header.packet_bytes));
+  hear_news(message, header.sightings);
+  Instant least_clock = kNever;
+  const auto update = [&](WorkerState& known, const WorkerState& told) {
+    known = {std::max(known.clock, told.clock), told.outlook};
+    least_clock = std::min(least_clock, known.clock);
+  };
+  for (WorkerState& known : peer.states) {
+    update(known, load<WorkerState>(take(states, sizeof(WorkerState)).data()));
+  }
+  if (host_tree_.is_branch(host)) {
+    update(peer.side, header.side);
+  }
+  remote_idle_until_ = std::max(remote_idle_until_, header.idle_until);
+  if (!stand_in_) {
+    show(peer);
+    exchange_.raise_idle_until(remote_idle_until_);
+  } else if (receipt) {
+    // A host that is no neighbour has heard only one clock for all.
+    receipt->clocks.resize(local_.size(), Instant(receipt->clocks.at(0)));
+    stand_in_->note_feed(index, std::move(*receipt), least_clock);
+    std::ranges::for_each(peers_, std::bind_front(&Relay::show, this));
+  } else {
+    show(peer);
+  }
+}
+
+// What a host hears of its own workers, they have posted already; or, if they are replayed, they must post it again.
+void Relay::hear_news(ByteView items, uint64_t sightings) {
+  for (; sightings > 0; --sightings) {
+    const auto item = load<SightingItem>(take(items, sizeof(SightingItem)).data());
+    if (item.topic >= SightingBoard::kMaxTopics) {
+      continue;
+    }
+    heard_sightings_.resize(std::max<size_t>(heard_sightings_.size(), item.topic + 1));
+    if (HeardSighting& best = heard_sightings_[item.topic]; best.sighting < item.sighting) {
+      best = {item.sighting, item.origin};
+    }
+    if (item.origin != own_host_) {
       exchange_.publish_sighting(item.topic, item.sighting);
     }
   }
-  while (!message.empty()) {
-    const auto item = load<NewsItem>(take(message, sizeof(NewsItem)).data());
-    if (item.worker < exchange_.worker_count() && exchange_.local_index_of(item.worker) == exchange_.relay()) {
+  while (!items.empty()) {
+    const auto item = load<NewsItem>(take(items, sizeof(NewsItem)).data());
+    if (item.worker >= exchange_.worker_count()) {
+      continue;
+    }
+    if (const LocalIndex local = exchange_.local_index_of(item.worker); local == exchange_.relay()) {
       exchange_.publish_news(item.worker, item.news);
+    } else {
+      News& heard = own_news_heard_[local];
+      heard = {std::min(heard.settled, item.news.settled), std::min(heard.failed, item.news.failed)};
     }
   }
-  for (const WorkerId worker : peer.workers) {
-    const auto state = load<WorkerState>(take(states, sizeof(WorkerState)).data());
-    exchange_.board(worker).set_outlook(state.outlook);
-    exchange_.publish_clock(worker, state.clock);
+}
+
+void Relay::show(const Peer& peer) {
+  if (stand_in_ && !stand_in_->is_fed()) {
+    return;
+  }
+  const auto outlook_of = [this](const WorkerState& state) {
     note_sent_until(state.outlook);
+    return stand_in_ && is_behind_all_ ? stand_in_->outlook_of_others(restored_at_) : state.outlook;
+  };
+  for (size_t at = 0; at < peer.workers.size(); ++at) {
+    exchange_.board(peer.workers[at]).set_outlook(outlook_of(peer.states[at]));
+    exchange_.publish_clock(peer.workers[at], peer.states[at].clock);
   }
-  if (host_tree_.is_branch(host)) {
-    host_tree_.hear(host, header.side);
-    note_sent_until(header.side.outlook);
+  if (host_tree_.is_branch(peer.host)) {
+    host_tree_.hear(peer.host, {peer.side.clock, outlook_of(peer.side)});
   }
-  exchange_.raise_idle_until(header.idle_until);
 }
 
 void Relay::note_sent_until(const Outlook& outlook) {
@@ -219,7 +342,7 @@ void Relay::note_sent_until(const Outlook& outlook) {
   }
 }
 
-void Relay::pass_on(ByteView packets) {
+void Relay::pass_on(size_t peer, ByteView packets) {
   while (!packets.empty()) {
     ByteView rest = packets;
     const auto header = load<network::Transit>(take(rest, sizeof(network::Transit)).data());
@@ -227,13 +350,74 @@ void Relay::pass_on(ByteView packets) {
     if (worker == kNoWorker || exchange_.local_index_of(worker) == exchange_.relay() || header.size > kLargestMtu) {
       throw std::runtime_error("another host sent a packet that does not belong here");
     }
-    exchange_.send(
-        exchange_.relay(), exchange_.local_index_of(worker), take(packets, sizeof header + header.size), [&] {
-          while_stuck_();
-          if (std::ranges::all_of(peers_, [](const Peer& peer) { return peer.message.size() < kLongestBacklog; })) {
-            collect_packets();
-          }
-        });
+    const ByteView packet = take(packets, sizeof header + header.size);
+    kept_.note_received(peer, packet);
+    exchange_.send(exchange_.relay(), exchange_.local_index_of(worker), packet, [&] {
+      while_stuck_();
+      if (std::ranges::all_of(peers_, [](const Peer& each) { return each.message.size() < kLongestBacklog; })) {
+        collect_packets();
+      }
+    });
+  }
+}
+
+bool Relay::is_repeat(StandIn& stand_in, ByteView packet) const {
+  if (stand_in.is_repeat(fingerprint_of_packet(packet))) {
+    return true;
+  }
+  const auto header = load<network::Transit>(packet.data());
+  const WorkerId from = layout_.ports[header.came_from].worker;
+  const PortPlace& to = layout_.ports[header.port];
+  const Instant heard = stand_in.clock_heard_by(peer_for(packet), exchange_.local_index_of(from));
+  if (header.at - to.offset < grid_.promise(heard, layout_.lookahead[from][to.worker])) {
+    throw ReplayedDifferently("sent a packet that the lost ones had not");
+  }
+  return false;
+}
+
+bool Relay::has_repeated_news(const StandIn& stand_in) const {
+  bool has_all = true;
+  Instant first_unheard = kNever;
+  for (LocalIndex local = 0; local < local_.size(); ++local) {
+    const News posted = exchange_.board(exchange_.local_workers()[local]).news();
+    for (const auto time : {&News::settled, &News::failed}) {
+      has_all &= posted.*time <= own_news_heard_[local].*time;
+      first_unheard = std::min(first_unheard, posted.*time < own_news_heard_[local].*time ? posted.*time : kNever);
+    }
+  }
+  for (events::Topic topic = 0; topic < std::max<size_t>(exchange_.sightings().end(), heard_sightings_.size());
+       ++topic) {
+    const events::Sighting posted = exchange_.sightings().read(topic);
+    const events::Sighting heard =
+        topic < heard_sightings_.size() ? heard_sightings_[topic].sighting : events::Sighting{};
+    has_all &= heard <= posted;
+    first_unheard = std::min(first_unheard, heard < posted ? instant_of(posted) : kNever);
+  }
+  if (first_unheard < stand_in.news_heard_until()) {
+    throw ReplayedDifferently("told of an exit or a line that the lost ones had not");
+  }
+  return has_all;
+}
+
+void Relay::follow_replay(StandIn& stand_in, Instant clock) {
+  if (stand_in.is_behind_all(clock)) {
+    return;
+  }
+  if (std::exchange(is_behind_all_, false)) {
+    std::ranges::for_each(peers_, std::bind_front(&Relay::show, this));
+    exchange_.skip_idle_time(std::max(clock, exchange_.idle_until()));
+  }
+  const bool has_repeated_all = has_replayed_ || (stand_in.has_repeated_packets() && has_repeated_news(stand_in));
+  has_replayed_ = has_repeated_all && stand_in.is_as_far_as_heard(local_);
+  if (!stand_in.is_past_the_loss(clock)) {
+    return;
+  }
+  if (!has_repeated_all) {
+    throw ReplayedDifferently("left out a packet, an exit or a line of the lost ones");
+  }
+  exchange_.raise_idle_until(remote_idle_until_);
+  if (has_replayed_) {
+    stand_in_.reset();
   }
 }
 

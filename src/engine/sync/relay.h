@@ -7,10 +7,12 @@
 #include "engine/sync/exchange.h"
 #include "engine/sync/grid.h"
 #include "engine/sync/host_tree.h"
+#include "engine/sync/kept_traffic.h"
+#include "engine/sync/stand_in.h"
 
 namespace simclock::engine {
 
-// Stands in for the other hosts' workers on this host. It gathers this host's packets and clocks into messages, and
+// Speaks for the other hosts' workers on this host. It gathers this host's packets and clocks into messages, and
 // decides when each peer is worth one. No I/O.
 class Relay {
  public:
@@ -19,24 +21,47 @@ class Relay {
   // The most bytes that should wait for one link.
   static constexpr size_t kLongestBacklog = 16 << 20;
 
+  // As in HostJob.
+  struct Replays {
+    uint64_t most_kept_bytes = 0;
+    std::optional<network::CheckpointNumber> from;
+    Instant restored_at;
+  };
+
   // `while_stuck` is called while a worker's ring is full. It may throw to give up.
   Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const PlanLayout& layout, Grid grid,
-        std::function<void()> while_stuck);
+        const Replays& replays, std::function<void()> while_stuck);
 
-  // Sends whatever is due.
+  // Sends whatever is due. Throws ReplayedDifferently.
   void tell_peers(const Send& send);
+  // In its place, for a replay that may yet be called off.
+  void keep_silent() { follow_workers(); }
   // Throws if the message is malformed.
   void hear(uint32_t host, ByteView message);
   // After a batch of hear().
   void consider_skipping();
 
+  KeptTraffic& kept() { return kept_; }
+  // Sends all that waits for the host, and returns the first message to one that stands in for it. Later messages suit
+  // both.
+  Bytes feed(uint32_t host, network::CheckpointNumber since, const Send& send);
+  [[nodiscard]] bool has_replayed() const { return has_replayed_; }
+
  private:
+  struct HeardSighting {
+    events::Sighting sighting;
+    uint32_t origin = 0;  // The host whose workers posted it.
+  };
   struct Peer {
     uint32_t host = 0;
     std::vector<WorkerId> workers;      // None, unless it is a neighbour.
     std::vector<Lookahead> lookaheads;  // From each local worker to the nearest of `workers`.
     Duration least_lookahead = kForever;
     Bytes message;  // Room for the header and worker states, then the packets so far.
+
+    // As last heard; but no clock goes back when a host is replayed.
+    std::vector<WorkerState> states;
+    WorkerState side;
 
     // As last told.
     Instant promise = kNotStarted;
@@ -55,15 +80,26 @@ class Relay {
   };
 
   [[nodiscard]] size_t preamble_size(const Peer& peer) const;
+  [[nodiscard]] size_t index_of(uint32_t host) const;
+  [[nodiscard]] size_t peer_for(ByteView packet) const;
   Snapshot take_snapshot();
+  Snapshot follow_workers();
   void collect_packets();
   [[nodiscard]] Instant promise_to(const Peer& peer, const Snapshot& now) const;
   [[nodiscard]] bool is_due(const Peer& peer, const Snapshot& now) const;
   // Those that it has not been told; gives how many.
   uint64_t add_sightings(Peer& peer);
   void tell(Peer& peer, const Snapshot& now, const Send& send);
+  void hear_news(ByteView items, uint64_t sightings);
+  // Lets this host's workers see the peer's.
+  void show(const Peer& peer);
   void note_sent_until(const Outlook& outlook);
-  void pass_on(ByteView packets);
+  void pass_on(size_t peer, ByteView packets);
+
+  // For workers that stand in for lost ones.
+  bool is_repeat(StandIn& stand_in, ByteView packet) const;
+  [[nodiscard]] bool has_repeated_news(const StandIn& stand_in) const;
+  void follow_replay(StandIn& stand_in, Instant clock);
 
   Exchange& exchange_;
   const PlanLayout& layout_;
@@ -75,6 +111,16 @@ class Relay {
   Duration least_lookahead_ = kForever;
   std::vector<WorkerState> local_;
   Instant remote_sent_until_ = kNotStarted;
+  Instant remote_idle_until_ = kNotStarted;
+  uint32_t own_host_;
+  std::vector<HeardSighting> heard_sightings_;  // By topic.
+  std::vector<News> own_news_heard_;            // By local worker, as others have passed it back.
+  KeptTraffic kept_;
+  Instant restored_at_;
+  std::optional<StandIn> stand_in_;
+  bool is_behind_all_ = false;
+  bool has_replayed_ = false;
+  Instant skips_unheeded_until_ = kNotStarted;  // By a host that is being replayed.
 };
 
 }  // namespace simclock::engine

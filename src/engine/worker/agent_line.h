@@ -13,7 +13,8 @@ struct WorkerCommand {
   std::string folder;
   Instant committed;  // Of the last checkpoint that counts.
   uint64_t spool_bytes = 0;
-  SIMCLOCK_FIELDS(kind, at, folder, committed, spool_bytes)
+  network::CheckpointNumber number = 0;
+  SIMCLOCK_FIELDS(kind, at, folder, committed, spool_bytes, number)
 };
 
 // A worker's line to its agent. The first two calls may block.

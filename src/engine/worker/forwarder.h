@@ -73,8 +73,8 @@ class Forwarder {
   // Those that have been taken, among the records of the interval that begins then.
   void record_samples(records::Recorder& recorder, Instant interval);
 
-  // At shifted time `at`. Packets that overtook the checkpoint are left out.
-  [[nodiscard]] ForwarderState save(Instant at);
+  // At shifted time `at`. Packets that bear its `mark` have overtaken the checkpoint, and are left out.
+  [[nodiscard]] ForwarderState save(Instant at, uint8_t mark);
   // Takes this worker's share of what a worker of any plan saved.
   void restore(const ForwarderState& state);
 

@@ -2,12 +2,13 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "engine/worker/forwarder.h"
 
 namespace simclock::engine {
 
-ForwarderState Forwarder::save(Instant at) {
+ForwarderState Forwarder::save(Instant at, uint8_t mark) {
   ForwarderState state{.foreseen_until = foreseen_until_};
   for (uint32_t local = 0; local < ports_.size(); ++local) {
     if (ports_[local].port.worth_saving(at + ports_[local].offset)) {
@@ -21,10 +22,9 @@ ForwarderState Forwarder::save(Instant at) {
   }
   for (const auto& queue : queues_) {
     queue.for_each([&](const Event& event) {
-      if (!event.packet->overtook_checkpoint) {
+      if (std::exchange(event.packet->checkpoint_mark, 0) != mark) {
         state.packets += as_text(network::made_whole(*event.packet).with_bytes());
       }
-      event.packet->overtook_checkpoint = false;
     });
   }
   return state;

@@ -57,7 +57,7 @@ CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forw
   const fs::path folder = order.folder;
   CheckpointWritten written{.worker = worker, .at = order.at, .began = coarse_wall_time()};
   ImageWriter images(memory, folder, worker, order.at, order.committed, spool);
-  NetworkPiece piece{forwarder.save(order.at), guests.statuses()};
+  NetworkPiece piece{forwarder.save(order.at, network::mark_of(order.number)), guests.statuses()};
   written.label = label_of(piece);
   try {
     // Never the run's own folder, which may have been moved.

@@ -24,6 +24,7 @@ class Worker final : private Forwarder::Exits {
     const std::optional<RestorePoint>& restore;
     Instant hold_at;
     Instant stop_at = kNever;
+    network::CheckpointNumber first_checkpoint = 0;
   };
 
   Worker(const Setup& setup, Exchange& exchange, AgentLine& agent, const GuestFactory& make_guest);
@@ -89,7 +90,7 @@ class Worker final : private Forwarder::Exits {
   std::optional<WorkerCommand> checkpoint_;
   ImageMemory images_;
   uint32_t orders_seen_ = 0;
-  bool odd_checkpoints_ = false;
+  uint8_t checkpoint_mark_ = network::mark_of(setup_.first_checkpoint);
 };
 
 }  // namespace simclock::engine

@@ -1,0 +1,107 @@
+#include "engine/sync/kept_traffic.h"
+
+#include <algorithm>
+#include <cstddef>
+#include <limits>
+#include <utility>
+
+#include "base/hash.h"
+
+namespace simclock::engine {
+namespace {
+
+using network::CheckpointNumber;
+using network::Transit;
+
+constexpr size_t kBlockBytes = 1 << 20;
+constexpr size_t kMarkOffset = offsetof(Transit, checkpoint_mark);
+
+}  // namespace
+
+uint64_t fingerprint_of_packet(ByteView packet) {
+  return hash64(packet.subspan(kMarkOffset + 1)) + mix64(hash64(packet.first(kMarkOffset)));
+}
+
+KeptTraffic::KeptTraffic(CheckpointNumber first, uint64_t most_bytes)
+    : most_bytes_(most_bytes), committed_(first), whole_from_(first) {}
+
+KeptTraffic::Stretch* KeptTraffic::room_for(ByteView packet, uint64_t bytes) {
+  const CheckpointNumber checkpoint =
+      committed_ +
+      (packet[kMarkOffset] + network::kCheckpointMarks - network::mark_of(committed_)) % network::kCheckpointMarks;
+  while (has_all_since(checkpoint) && bytes_ + bytes > most_bytes_) {
+    drop_before(whole_from_ + 1);
+  }
+  if (!has_all_since(checkpoint)) {
+    return nullptr;
+  }
+  Stretch& stretch = stretches_[checkpoint];
+  stretch.bytes += bytes;
+  bytes_ += bytes;
+  return &stretch;
+}
+
+void KeptTraffic::note_sent(ByteView packet) {
+  Stretch* stretch = room_for(packet, packet.size());
+  if (stretch == nullptr) {
+    return;
+  }
+  if (stretch->sent.empty() || stretch->sent.back().size() + packet.size() > kBlockBytes) {
+    if (spare_blocks_.empty()) {
+      spare_blocks_.emplace_back().reserve(kBlockBytes);
+    }
+    stretch->sent.emplace_back(std::move(spare_blocks_.back())).clear();
+    spare_blocks_.pop_back();
+  }
+  append(stretch->sent.back(), packet);
+}
+
+void KeptTraffic::note_received(size_t peer, ByteView packet) {
+  if (Stretch* stretch = room_for(packet, sizeof(uint64_t))) {
+    stretch->received.resize(std::max(stretch->received.size(), peer + 1));
+    stretch->received[peer].push_back(fingerprint_of_packet(packet));
+  }
+}
+
+void KeptTraffic::drop_before(CheckpointNumber checkpoint) {
+  whole_from_ = std::max(whole_from_, checkpoint);
+  for (; !stretches_.empty() && stretches_.begin()->first < whole_from_; stretches_.erase(stretches_.begin())) {
+    Stretch& oldest = stretches_.begin()->second;
+    bytes_ -= oldest.bytes;
+    std::ranges::move(oldest.sent, std::back_inserter(spare_blocks_));
+  }
+}
+
+void KeptTraffic::forget_before(CheckpointNumber committed) {
+  // So many have been discarded that the marks have gone round. Packets that follow this checkpoint, or already the
+  // next, may then lie in older stretches.
+  const bool is_confused = committed + 1 >= std::exchange(committed_, committed) + network::kCheckpointMarks;
+  drop_before(is_confused ? committed + 2 : committed);
+}
+
+void KeptTraffic::give_up() {
+  drop_before(std::numeric_limits<CheckpointNumber>::max());
+  spare_blocks_.clear();
+}
+
+void KeptTraffic::for_each_sent(CheckpointNumber since, const std::function<void(ByteView)>& visit) const {
+  for (auto stretch = stretches_.lower_bound(since); stretch != stretches_.end(); ++stretch) {
+    for (ByteView rest : stretch->second.sent) {
+      for (; !rest.empty(); rest = rest.subspan(network::first_transit_size(rest))) {
+        visit(rest.first(network::first_transit_size(rest)));
+      }
+    }
+  }
+}
+
+std::vector<uint64_t> KeptTraffic::received(size_t peer, CheckpointNumber since) const {
+  std::vector<uint64_t> all;
+  for (auto stretch = stretches_.lower_bound(since); stretch != stretches_.end(); ++stretch) {
+    if (peer < stretch->second.received.size()) {
+      std::ranges::copy(stretch->second.received[peer], std::back_inserter(all));
+    }
+  }
+  return all;
+}
+
+}  // namespace simclock::engine

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "network/transit.h"
+
+namespace simclock::engine {
+
+// Names a packet at one port, with all its bytes, whichever checkpoints its sender has taken.
+uint64_t fingerprint_of_packet(ByteView packet);
+
+// What a relay keeps so that any one of its peers can be replayed: the packets that it has sent since the last
+// checkpoint to count, and the fingerprints of those that it has received. Peers are numbered from 0.
+class KeptTraffic {
+ public:
+  // Beyond `most_bytes`, it gives up what follows the oldest checkpoint.
+  KeptTraffic(network::CheckpointNumber first, uint64_t most_bytes);
+
+  void note_sent(ByteView packet);
+  void note_received(size_t peer, ByteView packet);
+  void forget_before(network::CheckpointNumber committed);
+  void give_up();
+
+  [[nodiscard]] bool has_all_since(network::CheckpointNumber checkpoint) const { return whole_from_ <= checkpoint; }
+  // To any peer.
+  void for_each_sent(network::CheckpointNumber since, const std::function<void(ByteView)>& visit) const;
+  [[nodiscard]] std::vector<uint64_t> received(size_t peer, network::CheckpointNumber since) const;
+  [[nodiscard]] uint64_t bytes() const { return bytes_; }
+
+ private:
+  // The packets whose senders had taken one checkpoint, and no later one.
+  struct Stretch {
+    std::vector<Bytes> sent;
+    std::vector<std::vector<uint64_t>> received;  // By peer.
+    uint64_t bytes = 0;
+  };
+
+  // Counts the bytes in. Null if the packet's stretch is given up.
+  Stretch* room_for(ByteView packet, uint64_t bytes);
+  void drop_before(network::CheckpointNumber checkpoint);
+
+  uint64_t most_bytes_;
+  uint64_t bytes_ = 0;
+  network::CheckpointNumber committed_;
+  network::CheckpointNumber whole_from_;
+  std::map<network::CheckpointNumber, Stretch> stretches_;
+  std::vector<Bytes> spare_blocks_;  // Fresh pages would cost more than the copying does.
+};
+
+}  // namespace simclock::engine

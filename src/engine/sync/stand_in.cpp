@@ -1,0 +1,28 @@
+#include "engine/sync/stand_in.h"
+
+#include <algorithm>
+
+namespace simclock::engine {
+
+void StandIn::note_feed(size_t peer, Receipt receipt, Instant least_clock) {
+  clocks_heard_[peer] = std::move(receipt.clocks);
+  owed_.insert(receipt.packets.begin(), receipt.packets.end());
+  others_clock_ = std::min(others_clock_, least_clock);
+  --unfed_;
+}
+
+bool StandIn::is_as_far_as_heard(const std::vector<WorkerState>& workers) const {
+  return std::ranges::all_of(clocks_heard_, [&](const std::vector<Instant>& heard) {
+    return std::ranges::equal(workers, heard, std::greater_equal{}, &WorkerState::clock);
+  });
+}
+
+Instant StandIn::news_heard_until() const {
+  Instant until = kNotStarted;
+  for (const std::vector<Instant>& heard : clocks_heard_) {
+    until = std::max(until, std::ranges::min(heard));
+  }
+  return until;
+}
+
+}  // namespace simclock::engine
