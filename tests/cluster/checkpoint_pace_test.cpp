@@ -27,20 +27,28 @@ TEST(CheckpointPace, NeverPaysOverATwentieth) { EXPECT_EQ(interval_after(40s), 8
 
 TEST(CheckpointPace, IsPutOffByOneDearOneOnlySoFar) {
   CheckpointPace pace(0s);
-  pace.note_cost({600ms});
-  EXPECT_EQ(pace.interval(), 12s);
+  pace.note_cost({300ms});
+  EXPECT_EQ(pace.interval(), 6s);
   pace.note_cost({20ms});
   EXPECT_EQ(pace.interval(), 2s);
   pace.note_cost({8s});
-  EXPECT_EQ(pace.interval(), 25s);
+  EXPECT_EQ(pace.interval(), 8s);
 }
 
 TEST(CheckpointPace, CountsCopyingButNotWaitingForASlowDisk) {
   CheckpointPace pace(0s);
-  pace.note_cost({100ms, 200ms, 200'000'000});
+  pace.note_cost({100ms, 200ms, 200'000'000, 1s});
+  pace.note_cost({100ms, 200ms, 200'000'000, 1s});
   EXPECT_EQ(pace.interval(), 10s);
-  pace.note_cost({14ms, 3s, 2'000'000});
+  pace.note_cost({14ms, 3s, 2'000'000, 1s});
   EXPECT_EQ(pace.interval(), 2s);
+}
+
+TEST(CheckpointPace, DoesNotCountCopyingOnIdleCores) {
+  CheckpointPace pace(0s);
+  pace.note_cost({200ms, 3s, 1'000'000'000, 10ms});
+  pace.note_cost({200ms, 3s, 1'000'000'000, 10ms});
+  EXPECT_EQ(pace.interval(), 4200ms);
 }
 
 TEST(CheckpointPace, KeepsToTheUsersChoice) {

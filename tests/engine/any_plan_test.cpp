@@ -211,7 +211,6 @@ TEST(ManyHosts, EachRestoreFromAFewPieces) {
   std::filesystem::remove_all(folder);
 }
 
-
 // The parameters are the lost guest's arguments, those of its replay, and what is said of the difference.
 using Arguments = std::vector<std::string>;
 class AReplayThatDiffers : public ::testing::TestWithParam<std::tuple<Arguments, Arguments, std::string>> {};

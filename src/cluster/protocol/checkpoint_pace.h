@@ -19,13 +19,15 @@ class CheckpointPace {
     Duration standstill{};  // For which it kept the clock still.
     Duration copying{};     // From then until it counted.
     uint64_t bytes = 0;     // The most that any host wrote.
+    Duration queued{};      // For which workers waited for their cores meanwhile, in all.
   };
 
   // Workers keep in step, so while an agent takes the core of one to check, send or sync packs, all of them wait. Not
-  // all of the time that copying takes is computing, but syncing before it took about as long again.
+  // all of the time that copying takes is computing, but syncing before it took about as long again. On idle cores it
+  // costs nothing.
   void note_cost(const Cost& cost) {
     const Duration computing = cost.bytes * kCopyingForEachByte;
-    cost_before_ = std::exchange(cost_, cost.standstill + std::min(2 * cost.copying, computing));
+    cost_before_ = std::exchange(cost_, cost.standstill + std::min({2 * cost.copying, computing, cost.queued}));
   }
 
   // Until an epoch's first. After a fault it comes soon, so that the next does not repeat the same work.
@@ -48,7 +50,7 @@ class CheckpointPace {
   static constexpr Duration kUsual = 4s;
   // Recovering takes this long anyway.
   static constexpr Duration kShortest = 1s;
-  static constexpr Duration kLongestAfterOneDear = 25s;
+  static constexpr Duration kLongestAfterOneDear = 8s;
   // A checksum, TLS and the page cache, at both ends.
   static constexpr Duration kCopyingForEachByte = 3ns;
   static constexpr int kCostsInACheapInterval = 100;

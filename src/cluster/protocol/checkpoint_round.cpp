@@ -36,6 +36,12 @@ void CheckpointRound::on_checkpointed(HostId host, const Checkpointed& answer) {
   copy(host, share);
 }
 
+void CheckpointRound::on_usage(HostId host, const WorkerUsage& usage) {
+  if (at_) {
+    queued_.try_emplace(host, usage.queued, 0s).first->second.second = usage.queued;
+  }
+}
+
 void CheckpointRound::copy(HostId owner, Share& share) {
   Shipment shipment;
   if (team_.keeps_two_copies() && !lacks_room_) {
@@ -73,6 +79,9 @@ CheckpointPace::Cost CheckpointRound::cost(WallTime ended) const {
       bytes += piece.length;
     }
     cost.bytes = std::max(cost.bytes, bytes);
+  }
+  for (const auto& [host, told] : queued_) {
+    cost.queued += std::max(told.second - told.first, 0ns);
   }
   return cost;
 }

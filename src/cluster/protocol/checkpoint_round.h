@@ -18,6 +18,7 @@ class CheckpointRound {
 
   void on_held(HostId host, const Held& answer);
   void on_checkpointed(HostId host, const Checkpointed& answer);
+  void on_usage(HostId host, const WorkerUsage& usage);
   // Returns the pieces' owner, if the answer is about this checkpoint.
   std::optional<HostId> on_obtained(HostId host, const Obtained& answer);
 
@@ -58,6 +59,7 @@ class CheckpointRound {
   std::optional<Instant> at_;
   std::map<HostId, Share> shares_;
   Duration cost_{};
+  std::map<HostId, std::pair<Duration, Duration>> queued_;  // As first and last told.
   WallTime written_at_ = WallTime::max();
   std::optional<HostId> lacks_room_;
 };

@@ -132,7 +132,10 @@ std::optional<EpochDriver::Loss> EpochDriver::on_obtained(HostId host, const Obt
   return std::nullopt;
 }
 
-void EpochDriver::on_workers_seen(HostId host) {
+void EpochDriver::on_workers_seen(HostId host, const WorkerUsage& usage) {
+  if (round_) {
+    round_->on_usage(host, usage);
+  }
   if (at_work_.insert(host).second && at_work_ == team_.runners) {
     team_.send(team_.runners, ExpectBeats{});
   }

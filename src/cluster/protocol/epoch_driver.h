@@ -36,7 +36,7 @@ class EpochDriver {
   std::optional<Loss> on_obtained(HostId host, const Obtained& answer);
   void on_logged(HostId host, const Logged& notice) { logs_.on_logged(host, notice.log); }
   void on_listed(HostId host, const Listed& answer);
-  void on_workers_seen(HostId host);
+  void on_workers_seen(HostId host, const WorkerUsage& usage);
   void on_permit_wanted(Instant until) { roll_call_.on_wanted(until); }
   void on_present(HostId host, Instant until) { roll_call_.on_present(host, until); }
   void on_held(HostId host, const Held& answer);

@@ -122,7 +122,7 @@ void Leader::on_notice(HostId host, const Notice& notice) {
   roster_.of(host).last_heard = now_;
   if (const auto* heartbeat = std::get_if<Heartbeat>(&notice.body)) {
     if (driver_ && notice.epoch == epoch_ && !heartbeat->progress.workers.empty()) {
-      driver_->on_workers_seen(host);
+      driver_->on_workers_seen(host, heartbeat->usage);
     }
     return;
   }

@@ -29,7 +29,8 @@ struct ReplayedDifferently : std::runtime_error {
 class StandIn {
  public:
   // From the clock of any other worker at the loss, to an instant at which none of the lost had yet done anything.
-  static constexpr Duration kLongestOverlap = 2 * kLongestLead;
+  // They may still be running while their peers turn away from them one by one.
+  static constexpr Duration kLongestOverlap = 5 * kLongestLead;
 
   explicit StandIn(size_t peers) : clocks_heard_(peers), unfed_(peers) {}
 
