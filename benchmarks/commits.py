@@ -82,7 +82,7 @@ def hosts(options: argparse.Namespace) -> Rows:
 def voters(options: argparse.Namespace) -> Rows:
     for size in options.sizes:
         with loopback_cluster(size) as cluster:
-            start_run(cluster, 600, options.period_ms, "--placement", "auto", "--cores", "1")
+            start_run(cluster, 600, options.period_ms, "--cores", "1", *setting("guests.node.host=0"))
             yield observe(cluster, options.seconds)
 
 
@@ -125,17 +125,19 @@ def resume(options: argparse.Namespace) -> Rows:
         cluster.wait_until(lambda line: line["virtual_ns"] > reached)
         figures["s until the clock is back"] = time.monotonic() - began
         figures["coordinator's CPU s"] = cpu_seconds(cluster.coordinator)
-        cluster.wait_until(lambda line: line["saved_until_ns"] > reached)
-        return figures | {"s until more is saved": time.monotonic() - began}
+        summary = cluster.results / "summary.json"
+        cluster.wait_until(lambda line: json.loads(summary.read_text())["virtual_seconds"] * 1e9 > reached)
+        return figures | {"s until more is shown": time.monotonic() - began}
 
-    with loopback_cluster(3) as cluster:
-        start_run(cluster, 300, 2500, "--placement", "spread", "--cores", "1", "--checkpoint-every", "1s")
+    # Hosts that keep step would take ten times as long over a day.
+    with loopback_cluster(1) as cluster:
+        start_run(cluster, 300, 2500, "--cores", "1", "--checkpoint-every", "1s", *setting("guests.node.cpu=free"))
         yield from (resume_at(hours * 3600 * 10**9) for hours in options.sizes)
 
 
 def faults(options: argparse.Namespace) -> Rows:
     def start(cluster: Cluster) -> None:
-        start_run(cluster, 600, 50, "--placement", "auto", "--cores", "1", *setting("duration=100s"))
+        start_run(cluster, 600, 10, "--placement", "auto", "--cores", "4", *setting("duration=20s"))
 
     def digest(cluster: Cluster) -> str:
         if cluster.coordinator.wait() != 0:
@@ -180,6 +182,7 @@ def main() -> None:
     parser.add_argument("--hosts", type=int, default=8, help="for recoveries")
     parser.add_argument("--period-ms", type=int, default=10, help="for voters: between a guest's packets")
     options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that no folder is left.
     for size, figures in zip(options.sizes, measures[options.measure](options), strict=True):
         print(f"{size}:", ", ".join(f"{name} {value:.3g}" for name, value in figures.items()), flush=True)
 

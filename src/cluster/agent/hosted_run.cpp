@@ -1,5 +1,7 @@
 #include "cluster/agent/hosted_run.h"
 
+#include <malloc.h>
+
 #include <limits>
 #include <numeric>
 
@@ -321,6 +323,7 @@ void HostedRun::stop_work(std::optional<Epoch> rehearsed) {
     end_rehearsal();
   }
   work_.reset();
+  janitor_.post([](const auto&) { malloc_trim(0); });  // Its threads leave free memory in heaps of their own.
   remove_leftovers();
 }
 

@@ -12,6 +12,8 @@ namespace simclock::cluster {
 namespace {
 
 constexpr Duration kLeastRest = 500ms;
+// The coordinator hears of all of them.
+constexpr Duration kRestPerHost = 5ms;
 // Guests may have very many files.
 constexpr int kRestPerLook = 50;
 // Linux frees a killed process's memory in the background.
@@ -119,7 +121,8 @@ void Stocktaker::keep_telling() {
     for (Duration rest = kLeastRest; sleep_for(rest, stop);) {
       const WallTime began = WallClock::now();
       tell();
-      rest = std::max<Duration>(kLeastRest, kRestPerLook * (WallClock::now() - began));
+      rest = std::max<Duration>(
+          {kLeastRest, kRestPerLook * (WallClock::now() - began), kRestPerHost * assignment_.session->setup->hosts});
     }
   });
 }

@@ -176,7 +176,8 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
                                                       : Contact{.problem = surveyed[host].problem};
   });
   name_run_in(folder, summary);
-  RecordGatherer gatherer(folder.path(), setup.setup.scenario, with_library_names(invocation.other_runs, setup.setup));
+  RecordGatherer gatherer(folder.path(), setup.setup.scenario, with_library_names(invocation.other_runs, setup.setup),
+                          !resumption.as_new_run);
   try {
     beginning.seed = choose_seed({setup.setup, as_found, surveyed, gatherer}, resumption.as_new_run, summary);
   } catch (const CannotResume&) {
@@ -214,11 +215,15 @@ void describe_collected(Summary& summary, const Ledger& ledger, const scenario::
 }
 
 // Returns what is wrong, if saved records are lost.
-std::optional<std::string> gather_saved(RecordGatherer& gatherer, Ledger ledger, Site& site, const Hosts& sources,
-                                        const scenario::Scenario& scenario, Summary& summary) {
+std::optional<std::string> gather_saved(RecordGatherer& gatherer, Ledger ledger, Site& site,
+                                        const std::vector<Contact>& contacts, const scenario::Scenario& scenario,
+                                        Summary& summary) {
   std::string loss;
   try {
-    LogSources log_sources(sources, 0s);
+    LogSources log_sources(answering_hosts(contacts), 0s);
+    for (HostId host = 0; host < contacts.size(); ++host) {
+      log_sources.note_files(host, contacts[host].facts.inventory);
+    }
     gatherer.catch_up(ledger, site.address_book(), log_sources, {});
   } catch (const LogUnavailable& error) {
     loss = fmt::format(": {}", error.what());
@@ -250,8 +255,8 @@ std::optional<std::string> gather_saved(RecordGatherer& gatherer, Ledger ledger,
 
 // If the last epoch's logs are missing, an abandoned one looks like the last. In a run that does not repeat, its
 // records are of another history, which must not reach the folder.
-void try_guessed_ledger(const Ledger& ledger, const ResultsFolder& folder, Site& site, const Hosts& sources,
-                        const Setup& setup, const Summary& before) {
+void try_guessed_ledger(const Ledger& ledger, const ResultsFolder& folder, Site& site,
+                        const std::vector<Contact>& contacts, const Setup& setup, const Summary& before) {
   const fs::path trial = folder.path() / ".trial";
   records::remove_tree(trial);
   const OnExit tidy([&] {
@@ -264,7 +269,7 @@ void try_guessed_ledger(const Ledger& ledger, const ResultsFolder& folder, Site&
   RecordGatherer gatherer(trial, setup.scenario);
   gatherer.take_sent_files_from(std::bind_front(&SentSources::copy, SentSources(setup, site.address_book())));
   Summary summary = before;
-  gather_saved(gatherer, ledger, site, sources, setup.scenario, summary);
+  gather_saved(gatherer, ledger, site, contacts, setup.scenario, summary);
   if (summary.virtual_seconds != before.virtual_seconds || summary.digest != before.digest) {
     throw std::runtime_error(kNotTheSummarysLogs);
   }
@@ -428,9 +433,8 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
       }
     }
   };
-  const Hosts sources = answering_hosts(contacts);
   if (guessed && !is_repeatable(setup.scenario)) {
-    try_guessed_ledger(*guessed, folder, site, sources, setup, before);
+    try_guessed_ledger(*guessed, folder, site, contacts, setup, before);
   }
   RecordGatherer gatherer(folder.path(), setup.scenario, {.check = check_in_study});
   gatherer.take_sent_files_from(std::bind_front(&SentSources::copy, SentSources(setup, site.address_book())));
@@ -440,7 +444,7 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
   if (const auto forgotten = find_forgotten_records(ledger, summary); conflict || forgotten) {
     add_warning(summary, conflict.value_or(forgotten.value_or("")));
     // Two hosts that were not asked may have it all.
-    if (sources.size() + 2 > summary.hosts) {
+    if (answering_hosts(contacts).size() + 2 > summary.hosts) {
       describe_lack_of_copies(summary);
     }
     if (conflict || gatherer.shown().until >= at_ns(summary.saved_until_ns)) {
@@ -449,7 +453,7 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
     }
   }
   summary.build = build_text(setup.build);
-  std::optional<std::string> failure = gather_saved(gatherer, ledger, site, sources, setup.scenario, summary);
+  std::optional<std::string> failure = gather_saved(gatherer, ledger, site, contacts, setup.scenario, summary);
   if (guessed && !failure && !before.digest.empty()) {
     keep_what_only_the_summary_knew(summary, before);
   }

@@ -1,6 +1,7 @@
 #include "cluster/coordinator/coordinator.h"
 
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include <algorithm>
 #include <mutex>
@@ -8,6 +9,7 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "cluster/protocol/lineage.h"
+#include "cluster/transport/wire.h"
 #include "engine/plan/cost_model.h"
 #include "scenario/units.h"
 
@@ -17,6 +19,8 @@ namespace {
 constexpr Duration kTickEvery = 10ms;
 constexpr int kRestPerReview = 20;
 constexpr size_t kReaders = 16;
+// Each takes about 15 µs, and the clock may be waiting for the answers.
+constexpr size_t kSendsWorthAThread = 128;
 
 // Whatever is done by the clock alone may be this late.
 Duration longest_sleep(Duration age, Duration host_timeout) {
@@ -84,9 +88,7 @@ Summary Coordinator::run(Beginning beginning, const std::function<int()>& interr
   };
   attempt([this] { while_reporting([this] { publisher_.reset(); }); });
   if (committed_ && caught_up_) {
-    attempt([this] {
-      reporter_.on_shown(*committed_, while_reporting([this] { return gatherer_.publish(*committed_); }));
-    });
+    attempt([this] { reporter_.on_shown(*committed_, while_reporting([this] { return show(*committed_, {}); })); });
   }
   attempt([this] { while_reporting([this] { gatherer_.close(); }); });
   if (stuck_guest_) {
@@ -256,14 +258,17 @@ void Coordinator::fail_later(const std::exception& error) {
   mailbox_.post([this, verdict = failure_by(error)] { leader_.end(verdict); });
 }
 
-void Coordinator::send(HostId host, const Order& order) {
+void Coordinator::send_to_all(const Hosts& hosts, const Order& order) {
   // It may have to wait for another run of a study.
   if (const auto* commit = std::get_if<Commit>(&order.body);
       commit != nullptr && gatherer_.has_host_files_to_settle(commit->ledger)) {
     while_reporting([&] { gatherer_.settle_host_files(commit->ledger); });
   }
   has_proposed_ |= std::holds_alternative<Commit>(order.body);
-  links_[host].send(order);
+  const std::string message = to_wire(order);
+  const std::vector<HostId> listed(hosts.begin(), hosts.end());
+  in_parallel(listed.size(), 1 + listed.size() / kSendsWorthAThread,
+              [&](size_t item, size_t) { links_[listed[item]].send(as_view(message)); });
 }
 
 void Coordinator::drop(HostId host, const std::string& cause, Duration rest) {
@@ -292,6 +297,7 @@ void Coordinator::take_back_plan() {
 
 void Coordinator::adopt(const Hosts& members, const engine::Plan& plan) {
   readers_.clear();
+  malloc_trim(0);  // Each epoch's threads leave free memory in heaps of their own.
   reporter_.on_plan(members, plan);
   balancer_.begin_epoch(plan);
 }
@@ -342,10 +348,15 @@ bool Coordinator::folder_holds(const StoredFile& log) {
 void Coordinator::catch_up(const Ledger& ledger) {
   Hosts sources = hosts_of(leader_.driver()->team().voters);
   sources.insert(kResultsFolder);
-  publisher_->post([this, ledger, sources](const std::stop_token& stop) {
+  log_sources_ = std::make_unique<LogSources>(sources, kTimeoutsToAwaitSilent * address_book_.host_timeout);
+  for (const HostId host : sources) {
+    if (const Stock* stock = leader_.stocks().of(host)) {
+      log_sources_->note_files(host, stock->inventory);
+    }
+  }
+  publisher_->post([this, ledger](const std::stop_token& stop) {
     try {
-      LogSources log_sources(sources, kTimeoutsToAwaitSilent * address_book_.host_timeout);
-      gatherer_.catch_up(ledger, address_book_, log_sources, stop);
+      gatherer_.catch_up(ledger, address_book_, *log_sources_, stop);
       mailbox_.post([this] {
         if (adopts_) {
           reporter_.on_new_id(address_book_.run);
@@ -360,14 +371,24 @@ void Coordinator::catch_up(const Ledger& ledger) {
   });
 }
 
+Shown Coordinator::show(const Ledger& ledger, const std::stop_token& stop) {
+  gatherer_.mend_if_damaged(ledger, address_book_, *log_sources_, stop);
+  return gatherer_.publish(ledger);
+}
+
 void Coordinator::publish(const Ledger& ledger) {
+  // A slow disk under the results must not fall ever further behind.
+  *is_outdated_ = committed_ && committed_->version.epoch == ledger.version.epoch;
+  is_outdated_ = std::make_shared<std::atomic<bool>>();
   committed_ = ledger;
   if (!caught_up_) {
     return;
   }
-  publisher_->post([this, ledger](const std::stop_token&) {
+  publisher_->post([this, ledger, is_outdated = is_outdated_](const std::stop_token& stop) {
     try {
-      mailbox_.post([this, ledger, shown = gatherer_.publish(ledger)] { reporter_.on_shown(ledger, shown); });
+      if (!*is_outdated) {
+        mailbox_.post([this, ledger, shown = show(ledger, stop)] { reporter_.on_shown(ledger, shown); });
+      }
     } catch (const std::exception& error) {
       fail_later(error);
     }

@@ -55,9 +55,11 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   }
   Reader& reader_of(HostId host);
   void pass_on_part(HostId host, const PartWanted& wanted);
+  Shown show(const Ledger& ledger, const std::stop_token& stop);
   void fail_later(const std::exception& error);
 
-  void send(HostId host, const Order& order) override;
+  void send(HostId host, const Order& order) override { send_to_all({host}, order); }
+  void send_to_all(const Hosts& hosts, const Order& order) override;
   void drop(HostId host, const std::string& cause, Duration rest) override;
   engine::Plan plan(const Hosts& members, const CheckpointManifest& from) override;
   double least_fill(const Hosts& members, const CheckpointManifest& from) override;
@@ -95,6 +97,8 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   bool has_proposed_ = false;
   bool is_stopping_ = false;
   std::optional<Ledger> committed_;
+  std::shared_ptr<std::atomic<bool>> is_outdated_ = std::make_shared<std::atomic<bool>>();  // Its showing.
+  std::unique_ptr<LogSources> log_sources_;
   bool caught_up_ = false;
   std::optional<GuestId> stuck_guest_;
   std::map<GuestId, std::vector<engine::TracedCall>> last_calls_;

@@ -34,9 +34,9 @@ void HostLink::take_up(Contact contact) {
   listener_.on_joined(join_.host, contact);
 }
 
-void HostLink::send(const Order& order) {
+void HostLink::send(ByteView order) {
   if (connection_) {
-    connection_->send(as_view(to_wire(order)));
+    connection_->send(order);
   }
 }
 

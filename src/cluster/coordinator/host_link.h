@@ -32,7 +32,7 @@ class HostLink {
            Mailbox& mailbox, Listener& listener);
 
   // Does nothing while the host is not connected.
-  void send(const Order& order);
+  void send(ByteView order);
   // Nothing more is heard from the present connection.
   void drop(Duration rest);
 

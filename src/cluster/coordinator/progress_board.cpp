@@ -18,6 +18,8 @@ void ProgressBoard::begin_epoch(const engine::Plan& plan) {
   earlier_waits_ = waited();
   messages_.clear();
   workers_.clear();
+  clocks_.clear();
+  epochs_packets_ = 0;
   for (const engine::WorkerSummary& worker : plan.workers) {
     workers_.push_back({worker.host});
   }
@@ -36,26 +38,21 @@ void ProgressBoard::update(HostId host, const engine::HostProgress& progress, bo
     }
     const bool is_still = same_grant && news.pulse == worker.last->pulse;
     worker.clock_still_for = is_still ? worker.clock_still_for + gap : 0s;
+    if (worker.last) {
+      clocks_.extract(worker.last->clock);
+      epochs_packets_ -= worker.last->packets_sent;
+    }
+    clocks_.insert(news.clock);
+    epochs_packets_ += news.packets_sent;
     worker.last = news;
     worker.heard = now;
   }
-  uint64_t packets = 0;
-  for (const Worker& worker : workers_) {
-    packets += worker.last ? worker.last->packets_sent : 0;
-  }
-  packets_ = std::max(packets_, packets);
+  packets_ = std::max(packets_, epochs_packets_);
   high_water_ = std::max(high_water_, clock().value_or(kStart));
 }
 
 std::optional<Instant> ProgressBoard::clock() const {
-  std::optional<Instant> slowest;
-  for (const Worker& worker : workers_) {
-    if (!worker.last) {
-      return std::nullopt;
-    }
-    slowest = std::min(slowest.value_or(kNever), worker.last->clock);
-  }
-  return slowest;
+  return clocks_.empty() || clocks_.size() < workers_.size() ? std::nullopt : std::optional(*clocks_.begin());
 }
 
 uint64_t ProgressBoard::messages_between_hosts() const {

@@ -59,6 +59,9 @@ class ProgressBoard {
   };
 
   std::vector<Worker> workers_;
+  // Both are of the workers that have been heard from.
+  std::multiset<Instant> clocks_;
+  uint64_t epochs_packets_ = 0;
   std::map<HostId, uint64_t> messages_;
   Instant high_water_;
   uint64_t packets_;

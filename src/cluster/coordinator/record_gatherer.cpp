@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/anchored.h"
 #include "base/file_descriptor.h"
 #include "base/on_exit.h"
 #include "base/parallel.h"
@@ -55,20 +56,102 @@ Instant final_before(const Ledger& ledger, const EpochLogs& epoch_logs) {
   return &epoch_logs == &ledger.logs_by_epoch.back() ? ledger.checkpoint.at : std::next(&epoch_logs)->from;
 }
 
+std::filesystem::path made(const std::filesystem::path& folder) {
+  anchored::create_directories(folder);
+  return folder;
+}
+
+Instant binding_until(const Ledger& ledger, uint32_t epoch) {
+  Instant until = ledger.final_until();
+  for (const EpochLogs& later : ledger.logs_by_epoch) {
+    until = std::min(until, later.epoch > epoch ? later.takes_over_at : kNever);
+  }
+  return until;
+}
+
 }  // namespace
 
 RecordGatherer::RecordGatherer(const std::filesystem::path& folder, const scenario::Scenario& scenario,
-                               OtherRuns others)
-    : folder_(folder),
+                               OtherRuns others, bool uses_bookmark)
+    : folder_(made(folder)),
       scenario_(scenario),
       repeatable_(is_repeatable(scenario)),
-      writer_(folder, scenario),
+      bookmarker_(folder),
+      bookmark_(uses_bookmark ? bookmarker_.load() : std::nullopt),
+      writer_(open_writer()),
       found_(writer_.manifest()),
       origins_(folder),
       logs_(folder, repeatable_),
       blocks_(scenario),
       host_files_(std::move(others)),
       shown_{.until = writer_.shown_until(), .saved_until = found_.on_two_hosts_until, .totals = writer_.totals()} {}
+
+records::ResultsWriter RecordGatherer::open_writer() {
+  try {
+    if (bookmark_) {
+      return {folder_, scenario_, &bookmark_->writer};
+    }
+  } catch (const records::DamagedRecords&) {
+    bookmarker_.end_check();
+    bookmark_.reset();
+  }
+  return {folder_, scenario_};
+}
+
+// Before any log has been read.
+void RecordGatherer::open_without_bookmark() {
+  const std::scoped_lock lock(mutex_);
+  bookmarker_.end_check();
+  bookmark_.reset();
+  writer_ = open_writer();
+  found_ = writer_.manifest();
+  shown_.until = writer_.shown_until();
+  shown_.totals = writer_.totals();
+}
+
+void RecordGatherer::take_up_bookmark(Instant compares_from) {
+  // The hosts have been rolled back, or have given up their checkpoint.
+  if (bookmark_ && compares_from <= bookmark_->reach) {
+    open_without_bookmark();
+  }
+  if (bookmark_) {
+    reach_ = bookmark_->reach;
+    logs_.go_on_from(bookmark_->logs);
+    for (const LoggedSightings& logged : std::exchange(bookmark_->sightings, {})) {
+      host_files_.add(logged.host, logged.interval, logged.sightings);
+      bookmarker_.note(0, logged);
+    }
+  }
+}
+
+void RecordGatherer::advance_bookmarks(const Ledger& ledger) {
+  bookmarker_.advance(std::min(ledger.checkpoint.at, shown().until), std::bind_front(binding_until, std::cref(ledger)),
+                      [this] {
+                        // A frame reaches its outline last, so all else has at least as much.
+                        FolderLogs::Mark logs = logs_.mark();
+                        const std::scoped_lock lock(mutex_);
+                        return Bookmark{reach_, writer_.mark(), std::move(logs)};
+                      });
+}
+
+void RecordGatherer::mend_if_damaged(const Ledger& ledger, const AddressBook& address_book, LogSources& sources,
+                                     const std::stop_token& stop) {
+  if (!bookmarker_.has_found_damage(ledger.outcome.has_value())) {
+    return;
+  }
+  if (const std::scoped_lock lock(mutex_); std::exchange(bookmark_, std::nullopt)) {
+    writer_ = open_writer();
+  }
+  const auto add = [this](records::TapeId tape, ByteView segment, Bounds bounds) {
+    if (const std::scoped_lock lock(mutex_); repeatable_ || records::read_header(segment).from < bounds.final_before) {
+      writer_.add(tape, segment);
+    }
+  };
+  if (const auto lost = read_old_logs(inherited_, address_book, sources, !inherited_.outcome, add, stop)) {
+    throw LogUnavailable(*lost);
+  }
+  bookmarker_.end_check();
+}
 
 std::optional<std::string> RecordGatherer::conflict_with(const Ledger& ledger) const {
   for (const auto& [id, tape] : found_.tapes) {
@@ -98,11 +181,7 @@ void RecordGatherer::fail_if(const std::optional<records::Divergence>& differenc
 }
 
 RecordGatherer::Bounds RecordGatherer::bounds_of(const Ledger& ledger, const EpochLogs& epoch_logs) {
-  Instant binding_until = ledger.final_until();
-  for (const EpochLogs& later : ledger.logs_by_epoch) {
-    binding_until = std::min(binding_until, later.epoch > epoch_logs.epoch ? later.takes_over_at : kNever);
-  }
-  return {final_before(ledger, epoch_logs), binding_until};
+  return {final_before(ledger, epoch_logs), binding_until(ledger, epoch_logs.epoch)};
 }
 
 void RecordGatherer::note_takeovers(const Ledger& ledger) {
@@ -113,20 +192,24 @@ void RecordGatherer::note_takeovers(const Ledger& ledger) {
   writer_.note_takeovers(takeovers, ledger.final_until());
 }
 
-void RecordGatherer::remember_repeatable_tail(const Ledger& ledger) {
+// From where what the folder has may be repeated by an epoch that it does not know.
+Instant RecordGatherer::start_of_tail(const Ledger& ledger) const {
   const auto unseen = std::ranges::find_if(ledger.logs_by_epoch, [this](const EpochLogs& epoch_logs) {
     return std::ranges::none_of(found_.tapes, [&](const auto& tape) { return tape.first.epoch == epoch_logs.epoch; });
   });
-  const Instant from = unseen == ledger.logs_by_epoch.end() ? ledger.checkpoint.at : unseen->from;
-  index_tapes(found_blocks_, found_, from, std::max(found_.saved_until, ledger.final_until()));
+  return unseen == ledger.logs_by_epoch.end() ? ledger.checkpoint.at : unseen->from;
 }
 
 void RecordGatherer::index_tapes(records::BlockIndex& index, const records::RecordsManifest& manifest, Instant from,
                                  Instant final_until) const {
   for (const auto& [id, tape] : manifest.tapes) {
     const Instant until = std::min(writer_.manifest().abandoned_from(id.epoch), final_until);
-    records::TapeFile(records::records_folder(folder_) / id.file_name())
-        .read_between(from, kNever, tape.bytes, [&](ByteView segment) { fail_if(index.add(segment, until)); });
+    const std::string name = records::records_folder({}) / id.file_name();
+    const bool skips = bookmark_ && from > bookmark_->reach && bookmark_->writer.files.contains(name);
+    records::TapeFile(folder_ / name)
+        .read_between(
+            from, kNever, tape.bytes, [&](ByteView segment) { fail_if(index.add(segment, until)); },
+            skips ? bookmark_->writer.files.at(name).length : 0);
   }
 }
 
@@ -144,6 +227,7 @@ void RecordGatherer::recall_for_repeat(uint32_t epoch, ByteView segment) {
 records::SegmentSummary RecordGatherer::take(records::TapeId tape, ByteView segment, Bounds bounds) {
   records::SegmentSummary summary = records::check_segment(segment);
   const std::scoped_lock lock(mutex_);
+  reach_ = std::max(reach_, summary.until);
   fail_if(found_blocks_.compare(segment, bounds.binding_until));
   fail_if(recalled_blocks_.compare(segment, bounds.binding_until));
   // In a run that does not repeat, what an epoch recorded is of another history once a later one has a checkpoint.
@@ -168,10 +252,13 @@ void RecordGatherer::read_log(Reading& reading, RemoteFiles& remote, HostId sour
     } else if (frame.has_sightings()) {
       if (const auto logged = decode_sightings(frame.worker, contents); logged.interval < reading.binding_until) {
         host_files_.add(logged.host, logged.interval, logged.sightings);
+        bookmarker_.note(reading.epoch, logged);
       }
     }
     if (reading.is_outlined) {
-      logs_.add(log.name, parser.offset(), frame, contents, is_strict);
+      const bool is_checked =
+          is_strict || (reading.is_tail && (frame.worker != kLedgerFrame || decode_logged_ledger(contents)));
+      logs_.add(log.name, parser.offset(), frame, contents, is_checked);
     }
   };
   const uint64_t from = parser.rewind();
@@ -212,13 +299,15 @@ Gathered RecordGatherer::gather(const Gather& request, RemoteFiles& remote, cons
       throw;
     }
   };
-  Reading reading{
-      .log = request.log, .parser = {request.log.name, FrameAge::kPresent, request.from}, .on_segment = on_segment};
+  Reading reading{.log = request.log,
+                  .epoch = request.epoch.number,
+                  .parser = {request.log.name, FrameAge::kPresent, request.from},
+                  .on_segment = on_segment};
   read_log(reading, remote, request.owner, false, stop);
   return gathered;
 }
 
-void RecordGatherer::read_old_log(Reading reading, uint32_t epoch, RemoteFiles& remote, LogSources& sources,
+void RecordGatherer::read_old_log(Reading reading, RemoteFiles& remote, LogSources& sources,
                                   const std::stop_token& stop) {
   const StoredFile& log = reading.log;
   LogParser& parser = reading.parser;
@@ -229,7 +318,8 @@ void RecordGatherer::read_old_log(Reading reading, uint32_t epoch, RemoteFiles& 
     std::vector<HostId> unsound;
     const auto read_from = [&](HostId source, bool is_strict) {
       try {
-        if (!is_strict && (source == kResultsFolder || is_of_another_log(remote, source, log, epoch, stop))) {
+        if (!is_strict && (source == kResultsFolder ||
+                           (!reading.is_tail && is_of_another_log(remote, source, log, reading.epoch, stop)))) {
           return false;
         }
         read_log(reading, remote, source, is_strict, stop);
@@ -242,9 +332,13 @@ void RecordGatherer::read_old_log(Reading reading, uint32_t epoch, RemoteFiles& 
       }
       return false;
     };
-    // What a damaged copy gives cannot be taken back, so none is read while there is a sound one.
-    if (std::ranges::any_of(sources.in_order(), [&](HostId source) { return read_from(source, true); }) ||
-        std::ranges::any_of(std::exchange(unsound, {}), [&](HostId source) { return read_from(source, false); })) {
+    const auto read_from_any = [&](const std::vector<HostId>& hosts, bool is_strict) {
+      return std::ranges::any_of(hosts, [&](HostId source) { return read_from(source, is_strict); });
+    };
+    // What a damaged copy gives cannot be taken back, so none is read while there is a sound one. But a tail is read as
+    // a growing log is, since a host could check it only with all that comes before.
+    if (read_from_any(sources.in_order(log.name), !reading.is_tail) ||
+        read_from_any(reading.is_tail ? sources.in_order(log.name) : std::exchange(unsound, {}), reading.is_tail)) {
       return;
     }
     if (parser.rewind() != before) {
@@ -270,9 +364,14 @@ std::optional<LogUnavailable> RecordGatherer::read_old_logs(
     };
     in_parallel(epoch_logs.logs.size(), remotes.size(), [&](size_t item, size_t thread) {
       const StoredFile& log = epoch_logs.logs[item];
+      const uint64_t from = bookmark_ && bookmark_->logs.contains(log.name) ? bookmark_->logs.at(log.name).length : 0;
+      if (from >= log.length) {
+        return;
+      }
       try {
-        read_old_log({log, {log.name, age}, bounds.binding_until, are_outlined, on_segment}, epoch_logs.epoch,
-                     remotes[thread], sources, stop);
+        read_old_log(
+            {log, epoch_logs.epoch, {log.name, age, from}, bounds.binding_until, are_outlined, on_segment, from > 0},
+            remotes[thread], sources, stop);
       } catch (const LogUnavailable& error) {
         const std::scoped_lock lock(mutex_);
         lost = error;
@@ -296,9 +395,14 @@ void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_b
   if (const auto conflict = conflict_with(ledger)) {
     throw std::runtime_error(*conflict);
   }
+  inherited_ = ledger;
+  take_up_bookmark(std::min(start_of_tail(ledger), ledger.checkpoint.at));
+  for (const auto& [id, tape] : found_.tapes) {
+    reach_ = std::max(reach_, tape.until);
+  }
   note_takeovers(ledger);
   if (repeatable_) {
-    remember_repeatable_tail(ledger);
+    index_tapes(found_blocks_, found_, start_of_tail(ledger), std::max(found_.saved_until, ledger.final_until()));
   }
   checkpoints_epoch_ = ledger.checkpoint.epoch.number;
   blocks_.forget_before(forgotten_until_ = ledger.checkpoint.at);
@@ -317,6 +421,12 @@ void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_b
 }
 
 Shown RecordGatherer::publish(const Ledger& ledger) {
+  Shown shown = show(ledger);
+  ledger.outcome ? bookmarker_.remove() : advance_bookmarks(ledger);
+  return shown;
+}
+
+Shown RecordGatherer::show(const Ledger& ledger) {
   settle_host_files(ledger);
   // A ledger that was only guessed from the logs knows of no commit, and no run may be founded on it.
   if (ledger.last_commit && !ledger.outcome && ledger.shown_until > shown().until) {
@@ -375,6 +485,10 @@ Shown RecordGatherer::publish_all_that_is_whole() {
 }
 
 void RecordGatherer::close() {
+  // Even without the hosts, the folder is left as one that verifies.
+  if (inherited_.logs_by_epoch.empty() && bookmarker_.has_found_damage(true)) {
+    open_without_bookmark();
+  }
   const std::scoped_lock lock(mutex_);
   writer_.close();
 }

@@ -9,7 +9,7 @@
 #include "cluster/coordinator/log_sources.h"
 #include "cluster/coordinator/sighting_comparison.h"
 #include "cluster/protocol/protocol_io.h"
-#include "cluster/results/folder_logs.h"
+#include "cluster/results/bookmark.h"
 #include "cluster/results/tape_origins.h"
 #include "cluster/store/setup.h"
 #include "cluster/transport/address_book.h"
@@ -37,7 +37,9 @@ struct Shown {
 // Any thread may call it. A difference, like a failure of the folder's disk, throws std::runtime_error.
 class RecordGatherer {
  public:
-  RecordGatherer(const std::filesystem::path& folder, const scenario::Scenario& scenario, OtherRuns others = {});
+  // Only the build that began the run may use its bookmark.
+  RecordGatherer(const std::filesystem::path& folder, const scenario::Scenario& scenario, OtherRuns others = {},
+                 bool uses_bookmark = false);
 
   // Call it before the end is published, if guests may have left one of the scenario's large files.
   void take_sent_files_from(records::CopySentFile copy_sent) { copy_sent_ = std::move(copy_sent); }
@@ -53,6 +55,11 @@ class RecordGatherer {
   Gathered gather(const Gather& request, RemoteFiles& remote, const std::stop_token& stop);
   void catch_up(const Ledger& ledger, const AddressBook& address_book, LogSources& sources,
                 const std::stop_token& stop);
+
+  // Call it before each `publish`. If what came before the bookmark has turned out to be damaged, it reads that from
+  // the hosts after all. Only for an outcome does it wait to know.
+  void mend_if_damaged(const Ledger& ledger, const AddressBook& address_book, LogSources& sources,
+                       const std::stop_token& stop);
 
   // Before a new run starts from time 0 in place of that ledger's. It is then held to all that is left of its logs.
   void recall_remains(const Ledger& ledger, const AddressBook& address_book, LogSources& sources);
@@ -89,9 +96,14 @@ class RecordGatherer {
   };
 
   static Instant rests_until(const Ledger& ledger) { return ledger.outcome ? kNever : ledger.final_until(); }
+  records::ResultsWriter open_writer();
+  void open_without_bookmark();
+  void take_up_bookmark(Instant compares_from);
+  void advance_bookmarks(const Ledger& ledger);
+  Shown show(const Ledger& ledger);
   static Bounds bounds_of(const Ledger& ledger, const EpochLogs& epoch_logs);
   void note_takeovers(const Ledger& ledger);
-  void remember_repeatable_tail(const Ledger& ledger);
+  [[nodiscard]] Instant start_of_tail(const Ledger& ledger) const;
   void index_tapes(records::BlockIndex& index, const records::RecordsManifest& manifest, Instant from,
                    Instant final_until) const;
   void recall_for_repeat(uint32_t epoch, ByteView segment);
@@ -100,15 +112,16 @@ class RecordGatherer {
   // One log, as far as it has been read.
   struct Reading {
     const StoredFile& log;
+    uint32_t epoch = 0;
     LogParser parser;
     Instant binding_until = kNever;
     bool is_outlined = true;
     std::function<void(uint32_t worker, ByteView segment)> on_segment;
+    bool is_tail = false;  // It begins at the bookmark.
   };
   // Reads on from where the parser stands. `is_strict`: only from a copy that has the log's checksum.
   void read_log(Reading& reading, RemoteFiles& remote, HostId source, bool is_strict, const std::stop_token& stop);
-  void read_old_log(Reading reading, uint32_t epoch, RemoteFiles& remote, LogSources& sources,
-                    const std::stop_token& stop);
+  void read_old_log(Reading reading, RemoteFiles& remote, LogSources& sources, const std::stop_token& stop);
   // Returns what is lost, if anything.
   std::optional<LogUnavailable> read_old_logs(const Ledger& ledger, const AddressBook& address_book,
                                               LogSources& sources, bool are_outlined,
@@ -119,6 +132,10 @@ class RecordGatherer {
   const scenario::Scenario& scenario_;
   bool repeatable_;
   std::mutex mutex_;
+  Bookmarker bookmarker_;
+  std::optional<Bookmark> bookmark_;  // That this command has begun from.
+  Ledger inherited_;                  // That it has caught up with.
+  Instant reach_;                     // Of all the records that it knows of.
   records::ResultsWriter writer_;
   records::CopySentFile copy_sent_;
   records::RecordsManifest found_;  // What the folder held when it was opened.

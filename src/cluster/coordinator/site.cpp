@@ -21,6 +21,8 @@ namespace fs = std::filesystem;
 // A local agent is sure to answer, however busy the machine.
 constexpr Duration kTimeToReachLocal = 60s;
 constexpr Duration kTimeToReachRemote = 5s;
+// For orders, for waking the thread that listens, and for reading files.
+constexpr uint64_t kDescriptorsPerHost = 4;
 
 // The number of each host: the one that it had in the run, else its position if that is free, else the first free one.
 std::vector<HostId> assign_numbers(const std::vector<Contact>& contacts) {
@@ -63,6 +65,12 @@ Site::Site(const fs::path& cluster_file, const fs::path& results, uint32_t local
                         ? AddressBook{local_->key(), std::move(run), local_->addresses(), kTimeToReachLocal, true}
                         : AddressBook{Key::load(listed_.key_file), std::move(run), listed_.hosts, kTimeToReachRemote}) {
   raise_descriptor_limit();
+  const size_t hosts = address_book_.addresses.size();
+  if (const uint64_t limit = measure_capacity({}).descriptors; limit < kDescriptorsPerHost * hosts) {
+    throw InputError(
+        fmt::format("this command may open only {} file descriptors, and needs {} for {} hosts; raise `ulimit -Hn`",
+                    limit, kDescriptorsPerHost * hosts, hosts));
+  }
 }
 
 std::vector<HostEntry> Site::host_entries() const {

@@ -46,6 +46,9 @@ class ProtocolIo {
   virtual ~ProtocolIo() = default;
 
   virtual void send(HostId host, const Order& order) = 0;
+  virtual void send_to_all(const Hosts& hosts, const Order& order) {
+    std::ranges::for_each(hosts, [&](HostId host) { send(host, order); });
+  }
   // Closes the connection, and leaves the host alone for `rest` before trying it again.
   virtual void drop(HostId host, const std::string& cause, Duration rest) = 0;
   // For restoring `from`, on the members that the roster does not bar.

@@ -21,12 +21,7 @@ struct Team {
 
   void send(HostId host, decltype(Order::body) body) const { io.send(host, {epoch, std::move(body)}); }
 
-  void send(const Hosts& hosts, decltype(Order::body) body) const {
-    const Order order{epoch, std::move(body)};
-    for (const HostId host : hosts) {
-      io.send(host, order);
-    }
-  }
+  void send(const Hosts& hosts, decltype(Order::body) body) const { io.send_to_all(hosts, {epoch, std::move(body)}); }
 
   // Who keeps the second copy of what `owner` writes; itself if it is alone. If there are enough members without guests
   // it is best one of those, since copying then takes nothing from the hosts that set the pace.

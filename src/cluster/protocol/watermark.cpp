@@ -1,6 +1,7 @@
 #include "cluster/protocol/watermark.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace simclock::cluster {
 namespace {
@@ -20,17 +21,20 @@ Instant settled_until(Instant frontier, const Unresolved& unresolved) {
 }
 
 Watermark::Watermark(const CheckpointManifest& restored, size_t workers)
-    : reached_(workers, restored.id.at), unresolved_(restored.unresolved) {}
+    : reached_(workers, restored.id.at),
+      in_order_(reached_.begin(), reached_.end()),
+      unresolved_(restored.unresolved) {}
 
 void Watermark::add(uint32_t worker, const records::SegmentSummary& segment) {
-  reached_.at(worker) = segment.until;
+  in_order_.extract(std::exchange(reached_.at(worker), segment.until));
+  in_order_.insert(segment.until);
   add_to(unresolved_, segment.unresolved);
   if (segment.from < cut_) {
     add_to(unresolved_at_cut_, segment.unresolved);
   }
 }
 
-Instant Watermark::frontier() const { return reached_.empty() ? kNever : std::ranges::min(reached_); }
+Instant Watermark::frontier() const { return in_order_.empty() ? kNever : *in_order_.begin(); }
 
 void Watermark::mark(Instant cut) {
   cut_ = cut;

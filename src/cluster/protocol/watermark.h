@@ -29,6 +29,7 @@ class Watermark {
 
  private:
   std::vector<Instant> reached_;
+  std::multiset<Instant> in_order_;
   Unresolved unresolved_;
   Instant cut_;
   Unresolved unresolved_at_cut_;

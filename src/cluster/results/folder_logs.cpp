@@ -36,29 +36,45 @@ uint32_t epoch_of(const std::string& log) {
 
 fs::path FolderLogs::path_of(const std::string& name) const { return records::records_folder(results_.path()) / name; }
 
+std::string FolderLogs::path_of_outline(const std::string& log) {
+  return records::records_folder({}) / outline_of(log);
+}
+
+FolderLogs::Mark FolderLogs::mark() {
+  const std::scoped_lock lock(mutex_);
+  return added_;
+}
+
+void FolderLogs::go_on_from(Mark mark) {
+  const std::scoped_lock lock(mutex_);
+  added_ = std::move(mark);
+}
+
 // A later command writes the same bytes to the same places, which mends them and leaves the rest of the file alone.
-void FolderLogs::write(const std::string& name, uint64_t offset, const LogFrame& frame, ByteView contents,
+void FolderLogs::write(const std::string& name, records::FileStart& written, const LogFrame& frame, ByteView contents,
                        bool may_replace) {
   const fs::path path = path_of(name);
-  if (offset == 0) {
+  if (detached_.insert(name).second) {
     detach_from_hard_links(path);
     unsynced_.insert(path.parent_path());
   }
-  if (may_replace || offset >= stamp_of(path).value_or(FileStamp{}).size) {
+  if (may_replace || written.length >= stamp_of(path).value_or(FileStamp{}).size) {
     const auto file = FileDescriptor::open(path, O_WRONLY | O_CREAT);
-    file.seek(offset);
+    file.seek(written.length);
     file.write_all(bytes_of(frame));
     file.write_all(contents);
   }
   unsynced_.insert(path);
-  lengths_[name] = offset + sizeof frame + contents.size();
+  written.add(bytes_of(frame));
+  written.add(contents);
 }
 
 void FolderLogs::add(const std::string& log, uint64_t offset, const LogFrame& frame, ByteView contents,
                      bool is_checked) {
   const std::scoped_lock lock(mutex_);
-  const std::string name = outline_of(log);
-  write(name, offset == 0 ? 0 : lengths_[name], frame, is_in_tape(frame) ? ByteView{} : contents, is_checked);
+  Added added = offset == 0 ? Added{} : added_[log];
+  write(outline_of(log), added.outline, frame, is_in_tape(frame) ? ByteView{} : contents, is_checked);
+  added_[log] = {offset + sizeof frame + contents.size(), added.outline};
 }
 
 void FolderLogs::secure(const Ledger& ledger) {
@@ -66,7 +82,7 @@ void FolderLogs::secure(const Ledger& ledger) {
   // A file of its own, since another command's may end in the middle of a frame.
   ledgers_ = ledgers_.empty() ? fmt::format("{:016x}{}", random_id(), kLedgers) : ledgers_;
   const Bytes contents = encode_logged_ledger({}, sealer_.next(ledger));
-  write(ledgers_, lengths_[ledgers_], LogFrame::of(ledgers_, kLedgerFrame, contents.size()), contents, true);
+  write(ledgers_, ledgers_written_, LogFrame::of(ledgers_, kLedgerFrame, contents.size()), contents, true);
   const std::set<fs::path> paths = std::exchange(unsynced_, {});
   lock.unlock();
   records::sync_all({paths.begin(), paths.end()});

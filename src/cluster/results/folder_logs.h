@@ -10,6 +10,7 @@
 #include "base/folders.h"
 #include "cluster/protocol/sealed_past.h"
 #include "cluster/store/log_format.h"
+#include "records/store/file_start.h"
 
 namespace simclock::cluster {
 
@@ -19,12 +20,27 @@ namespace simclock::cluster {
 // Any thread may call it. Errors in writing throw std::system_error.
 class FolderLogs {
  public:
+  // How much of a log has been added, and the outline of that.
+  struct Added {
+    uint64_t length = 0;
+    records::FileStart outline;
+    SIMCLOCK_FIELDS(length, outline)
+  };
+  using Mark = std::map<std::string, Added>;
+
+  // In the results folder.
+  static std::string path_of_outline(const std::string& log);
+
   // The tapes of a run that does not repeat lack what a later epoch has replaced, so its outlines leave nothing out.
   FolderLogs(const std::filesystem::path& results, bool tapes_have_all)
       : results_(results), tapes_have_all_(tapes_have_all) {}
 
-  // Takes each log's frames in order, from its first. `offset` is the frame's in the log. `is_checked`: the copy that
-  // it comes from has the log's checksum. Only then may it replace what is here, which may be the last sound copy.
+  [[nodiscard]] Mark mark();
+  void go_on_from(Mark mark);
+
+  // Takes each log's frames in order, from its first or from the mark. `offset` is the frame's in the log.
+  // `is_checked`: the copy that it comes from has the log's checksum. Only then may it replace what is here, which may
+  // be the last sound copy.
   void add(const std::string& log, uint64_t offset, const LogFrame& frame, ByteView contents, bool is_checked);
   // Call it before the folder shows what the ledger adds. Returns once that and the outlines are on disk.
   void secure(const Ledger& ledger);
@@ -47,15 +63,18 @@ class FolderLogs {
 
   [[nodiscard]] std::filesystem::path path_of(const std::string& name) const;
   [[nodiscard]] bool is_in_tape(const LogFrame& frame) const { return tapes_have_all_ && frame.has_segment(); }
-  void write(const std::string& name, uint64_t offset, const LogFrame& frame, ByteView contents, bool may_replace);
+  void write(const std::string& name, records::FileStart& written, const LogFrame& frame, ByteView contents,
+             bool may_replace);
   Place place_before(const std::string& log, uint64_t offset);
 
   HeldFolder results_;
   bool tapes_have_all_;
   std::mutex mutex_;
-  std::map<std::string, uint64_t> lengths_;  // Of what this object has written to each file.
+  Mark added_;
+  std::set<std::string> detached_;  // From their hard links.
   std::set<std::filesystem::path> unsynced_;
   std::string ledgers_;
+  records::FileStart ledgers_written_;
   PastSealer sealer_;
   std::map<std::pair<std::string, uint64_t>, bool> checked_;
   // Where readings have ended. A log is asked for in many parts, and each would else walk it from its start.

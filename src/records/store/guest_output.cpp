@@ -40,8 +40,28 @@ OutputAppender::OutputAppender(const fs::path& results, std::vector<std::string>
   }
 }
 
-fs::path OutputAppender::path_of(const Owner& owner) const {
-  return guest_folder(results_.path(), guests_[owner.first]) / name_of(owner.second);
+fs::path OutputAppender::name_in_results(const Owner& owner) const {
+  return guest_folder({}, guests_[owner.first]) / name_of(owner.second);
+}
+
+fs::path OutputAppender::path_of(const Owner& owner) const { return results_.path() / name_in_results(owner); }
+
+FileStarts OutputAppender::written() const {
+  FileStarts files;
+  for (const auto& [owner, lengths] : lengths_) {
+    if (lengths.flushed.length > 0) {
+      files[name_in_results(owner)] = lengths.flushed;
+    }
+  }
+  return files;
+}
+
+void OutputAppender::go_on_from(const FileStarts& written) {
+  for (auto& [owner, lengths] : lengths_) {
+    if (const auto file = written.find(name_in_results(owner)); file != written.end()) {
+      lengths.flushed = file->second;
+    }
+  }
 }
 
 fs::path OutputAppender::path_to_change(const Owner& owner) const {
@@ -62,7 +82,8 @@ void OutputAppender::flush() {
   waiting_bytes_ = 0;
   for (const auto& [owner, text] : waiting_) {
     const Lengths& lengths = lengths_[owner];
-    const auto more = static_cast<off_t>(lengths.flushed + text.size() - std::max(lengths.found, lengths.flushed));
+    const auto more =
+        static_cast<off_t>(lengths.flushed.length + text.size() - std::max(lengths.found, lengths.flushed.length));
     const auto file =
         FileDescriptor::open(more > 0 ? path_to_change(owner) : path_of(owner), O_WRONLY | O_CREAT | O_NOFOLLOW);
     if (more > 0 && fallocate(file.get(), FALLOC_FL_KEEP_SIZE, lseek(file.get(), 0, SEEK_END), more) != 0 &&
@@ -78,27 +99,27 @@ void OutputAppender::flush() {
 void OutputAppender::write(const Owner& owner, ByteView text) {
   Lengths& lengths = lengths_[owner];
   size_t same = 0;
-  if (lengths.flushed < lengths.found) {
+  if (lengths.flushed.length < lengths.found) {
     const auto file = FileDescriptor::open(path_of(owner), O_RDONLY | O_NOFOLLOW);
     Bytes found(text.size());
-    file.seek(lengths.flushed);
+    file.seek(lengths.flushed.length);
     found.resize(file.read_fully(found));
     same = std::ranges::mismatch(found, text).in1 - found.begin();
     lengths.has_differed |= same < found.size();
   }
   if (same < text.size()) {
     const auto file = FileDescriptor::open(path_to_change(owner), O_WRONLY | O_NOFOLLOW);
-    file.seek(lengths.flushed + same);
+    file.seek(lengths.flushed.length + same);
     file.write_all(text.subspan(same));
   }
-  lengths.flushed += text.size();
+  lengths.flushed.add(text);
 }
 
 void OutputAppender::cut_strays(bool is_complete) {
   for (auto& [owner, lengths] : lengths_) {
-    if (lengths.found > lengths.flushed && (is_complete || lengths.has_differed)) {
-      anchored::resize_file(path_to_change(owner), lengths.flushed);
-      lengths.found = lengths.flushed;
+    if (lengths.found > lengths.flushed.length && (is_complete || lengths.has_differed)) {
+      anchored::resize_file(path_to_change(owner), lengths.flushed.length);
+      lengths.found = lengths.flushed.length;
     }
   }
 }

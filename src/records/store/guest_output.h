@@ -11,6 +11,7 @@
 #include "base/folders.h"
 #include "base/packet.h"
 #include "records/format/items.h"
+#include "records/store/file_start.h"
 
 namespace simclock::records {
 
@@ -27,6 +28,11 @@ class OutputAppender {
  public:
   OutputAppender(const std::filesystem::path& results, std::vector<std::string> guests);
 
+  // Of all that has been flushed.
+  [[nodiscard]] FileStarts written() const;
+  // Before the first append: takes that much as given already.
+  void go_on_from(const FileStarts& written);
+
   void append(GuestId guest, const Output& output);
   // Takes the room for all that is waiting first, so that a full disk shows none of it.
   void flush();
@@ -40,10 +46,11 @@ class OutputAppender {
 
   struct Lengths {
     uint64_t found = 0;  // In the file from an earlier time.
-    uint64_t flushed = 0;
+    FileStart flushed;
     bool has_differed = false;
   };
 
+  [[nodiscard]] std::filesystem::path name_in_results(const Owner& owner) const;
   [[nodiscard]] std::filesystem::path path_of(const Owner& owner) const;
   // Its path, once no other name leads to the file. Until something differs, hard links to it may stay.
   [[nodiscard]] std::filesystem::path path_to_change(const Owner& owner) const;

@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "base/fields.h"
 #include "base/file_descriptor.h"
 #include "base/packet.h"
 #include "records/format/interval.h"
@@ -27,6 +28,7 @@ struct TapeId {
   [[nodiscard]] std::string file_name() const;
   static std::optional<TapeId> from_file_name(const std::string& name);
   auto operator<=>(const TapeId&) const = default;  // NOLINT(modernize-use-nullptr): clang 14 errs.
+  SIMCLOCK_FIELDS(epoch, worker)
 };
 
 struct TapeInfo {
@@ -39,6 +41,7 @@ struct TapeInfo {
   // Takes in the tape's next segment, whose directory names `its_guests`.
   void extend(const SegmentFile& segment, const std::vector<GuestId>& its_guests);
   bool operator==(const TapeInfo&) const = default;
+  SIMCLOCK_FIELDS(guests, from, until, bytes, files_at)
 };
 
 struct RecordsManifest {

@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "base/folders.h"
 #include "base/on_exit.h"
+#include "base/serialize.h"
 #include "records/store/folder_tree.h"
 #include "records/store/guest_files.h"
 #include "records/store/guest_output.h"
@@ -51,13 +52,30 @@ bool has_entry(const fs::path& root, const std::string& path) try {
 
 }  // namespace
 
+template <class Archive>
+void serialize(Archive& archive, SegmentHeader& header) {
+  archive(cereal::binary_data(&header, sizeof header));
+}
+
 struct ResultsWriter::State final : RecordVisitor {
   struct Tape {
     std::optional<SegmentHeader> last;
     std::map<uint64_t, Bytes> early;  // By sequence number: segments that came before their turn.
     Instant run_end = kNever;
+    FileStart written;
 
     [[nodiscard]] uint64_t held() const { return last ? last->sequence + 1 : 0; }
+    SIMCLOCK_FIELDS(last, run_end, written)
+  };
+
+  struct Marked {
+    std::map<TapeId, Tape> tapes;
+    std::map<TapeId, TapeInfo> infos;
+    std::map<TapeId, uint64_t> unread_from;
+    int64_t lag = 0;
+    int64_t first_unread = 0;
+    Tally tally{0};
+    SIMCLOCK_FIELDS(tapes, infos, unread_from, lag, first_unread, tally)
   };
 
   State(const fs::path& results, const scenario::Scenario& scenario)
@@ -77,7 +95,8 @@ struct ResultsWriter::State final : RecordVisitor {
 
   // Enters a tape's next segment in the manifest, once it is checked and `store` has put it at the offset given.
   template <class Store>
-  void admit(TapeId id, SegmentFile& file, Store store) {
+  void admit(TapeId id, ByteView bytes, Store store) {
+    SegmentFile file(bytes);
     const SegmentHeader& header = file.header();
     const SegmentDirectory directory = read_directory(file);
     std::optional<SegmentHeader>& last = tapes[id].last;
@@ -92,12 +111,12 @@ struct ResultsWriter::State final : RecordVisitor {
     manifest.tapes[id].extend(file, directory.guests);
     manifest.lag = std::max(manifest.lag, header.lag);
     tapes[id].run_end = directory.run_end;
+    tapes[id].written.add(bytes);
     last = header;
   }
 
   void append(TapeId id, ByteView bytes) {
-    SegmentFile segment(bytes);
-    admit(id, segment, [&](uint64_t offset) {
+    admit(id, bytes, [&](uint64_t offset) {
       detach_from_hard_links(path_of(id));
       // Not O_APPEND: a write that failed may have left part of a segment.
       const auto file = FileDescriptor::open(path_of(id), O_WRONLY | O_CREAT);
@@ -114,15 +133,28 @@ struct ResultsWriter::State final : RecordVisitor {
   void adopt(TapeId id) {
     const TapeFile tape(path_of(id));
     const uint64_t size = fs::file_size(path_of(id));
-    uint64_t offset = 0;
+    uint64_t offset = tapes.contains(id) ? tapes.at(id).written.length : 0;
     try {
       for (Bytes bytes; offset < size; offset += bytes.size()) {
         tape.read_segment(offset, bytes);
-        SegmentFile segment(bytes);
-        admit(id, segment, [](uint64_t) {});
+        admit(id, bytes, [](uint64_t) {});
       }
     } catch (const DamagedRecords&) {
       return;
+    }
+  }
+
+  void go_on_from(const WriterMark& mark) {
+    auto marked = decode<Marked>(mark.state);
+    tapes = std::move(marked.tapes);
+    manifest.tapes = std::move(marked.infos);
+    manifest.lag = marked.lag;
+    first_unread = marked.first_unread;
+    tally = std::move(marked.tally);
+    outputs.go_on_from(mark.files);
+    deck.follow(manifest);
+    for (auto reader = deck.tapes().begin(); const auto& [id, info] : manifest.tapes) {
+      (*reader++)->start_at(marked.unread_from[id]);
     }
   }
 
@@ -175,8 +207,9 @@ struct ResultsWriter::State final : RecordVisitor {
   void write_output() {
     tally.land_before(manifest.limit());
     const int64_t first = std::exchange(first_unread, manifest.end_interval());
-    for (TapeReader* tape : deck.tapes()) {
+    for (auto info = manifest.tapes.begin(); TapeReader * tape : deck.tapes()) {
       tape->read(first, first_unread, *this);
+      unread_from[info++->first] = tape->offset();
     }
     outputs.flush();
     if (manifest.saved_until >= once_shown_until) {
@@ -293,6 +326,7 @@ struct ResultsWriter::State final : RecordVisitor {
   Tally tally;
   bool is_traced;
   int64_t first_unread = 0;
+  std::map<TapeId, uint64_t> unread_from;
   Instant shown_until;
   Instant final_end = kNever;  // The run's, once it has been shown or the run has an outcome.
   Instant once_shown_until;    // By an earlier writer; kNever if that is not known.
@@ -302,7 +336,7 @@ struct ResultsWriter::State final : RecordVisitor {
   std::exception_ptr failure;
 };
 
-ResultsWriter::ResultsWriter(const fs::path& folder, const scenario::Scenario& scenario) {
+ResultsWriter::ResultsWriter(const fs::path& folder, const scenario::Scenario& scenario, const WriterMark* mark) {
   anchored::create_directories(folder);
   // A guest may print or leave any secret that it was sent, has read from its host or has made.
   anchored::create_private_directory(records_folder(folder));
@@ -310,6 +344,9 @@ ResultsWriter::ResultsWriter(const fs::path& folder, const scenario::Scenario& s
   state_ = std::make_unique<State>(folder, scenario);
   describe_run(folder, scenario, state_->manifest);
   state_->unsynced.insert(folder);
+  if (mark != nullptr) {
+    state_->go_on_from(*mark);
+  }
   for (const auto& entry : fs::directory_iterator(records_folder(folder))) {
     if (const auto id = TapeId::from_file_name(entry.path().filename())) {
       state_->adopt(*id);
@@ -320,6 +357,8 @@ ResultsWriter::ResultsWriter(const fs::path& folder, const scenario::Scenario& s
   }
   const std::optional<RecordsManifest> found = manifest_before(folder);
   const RecordsManifest before = found.value_or(RecordsManifest{});
+  require(mark == nullptr || (found && before.end_interval() >= state_->first_unread && !state_->lacks_part_of(before)),
+          "the records do not go on from their mark");
   state_->once_shown_until = found ? before.saved_until : kNever;
   state_->final_end = before.has_ended() ? before.run_end : kNever;
   state_->manifest.on_two_hosts_until = before.on_two_hosts_until;
@@ -334,7 +373,19 @@ ResultsWriter::ResultsWriter(const fs::path& folder, const scenario::Scenario& s
   state_->show(until);
 }
 
+ResultsWriter& ResultsWriter::operator=(ResultsWriter&&) noexcept = default;
 ResultsWriter::~ResultsWriter() = default;
+
+WriterMark ResultsWriter::mark() const {
+  const State& state = *state_;
+  WriterMark mark{encode(State::Marked{state.tapes, state.manifest.tapes, state.unread_from, state.manifest.lag,
+                                       state.first_unread, state.tally}),
+                  state.outputs.written()};
+  for (const auto& [id, info] : state.manifest.tapes) {
+    mark.files[records_folder({}) / id.file_name()] = state.tapes.at(id).written;
+  }
+  return mark;
+}
 
 void ResultsWriter::add(TapeId tape, ByteView segment_file) {
   State::Tape& known = state_->tapes[tape];

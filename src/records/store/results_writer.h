@@ -8,12 +8,20 @@
 
 #include "records/format/damaged_records.h"
 #include "records/store/block_index.h"
+#include "records/store/file_start.h"
 #include "records/store/file_unpacker.h"
 #include "records/store/manifest.h"
 #include "records/store/totals.h"
 #include "scenario/scenario.h"
 
 namespace simclock::records {
+
+// All that a writer knew at one moment, for a later one of the same build.
+struct WriterMark {
+  std::string state;
+  FileStarts files;  // That the state describes.
+  SIMCLOCK_FIELDS(state, files)
+};
 
 // Writes records/ and guests/ in a results folder. Its memory does not grow with the length of the run.
 // One thread at a time may use it. Disk errors throw std::system_error. Once showing has failed, the folder stays as
@@ -22,7 +30,11 @@ class ResultsWriter {
  public:
   // If `folder` already has records (of this run: the caller checks), it keeps those that are whole and shows again
   // what they showed. It removes nothing that it cannot replace.
-  ResultsWriter(const std::filesystem::path& folder, const scenario::Scenario& scenario);
+  // Given a `mark`, it reads only what follows that, and the caller answers for the mark's files. If the rest is not
+  // whole, it then throws DamagedRecords.
+  ResultsWriter(const std::filesystem::path& folder, const scenario::Scenario& scenario,
+                const WriterMark* mark = nullptr);
+  ResultsWriter& operator=(ResultsWriter&&) noexcept;
   ~ResultsWriter();
 
   // Takes segments in any order, and ignores one that it has. Shows nothing of it yet. Where epochs overlap, readers
@@ -67,6 +79,7 @@ class ResultsWriter {
   // Flushes all to disk. Call it last, whether or not the run reached its end.
   void close();
 
+  [[nodiscard]] WriterMark mark() const;
   [[nodiscard]] const RecordsManifest& manifest() const;
   [[nodiscard]] Instant shown_until() const;
 

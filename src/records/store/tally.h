@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/fields.h"
 #include "records/format/segment_directory.h"
 #include "records/store/totals.h"
 
@@ -23,11 +24,15 @@ class Tally {
   [[nodiscard]] uint64_t sent() const { return sent_; }
   [[nodiscard]] uint64_t fates() const { return not_dropped_ + dropped_; }
 
+  SIMCLOCK_FIELDS(guest_digests_, kept_by_guest_, sent_, not_dropped_, dropped_, kept_, kept_and_lost_, least_lateness_,
+                  most_lateness_, in_flight_)
+
  private:
   struct InFlight {
     Instant due;
     GuestId guest = 0;
     bool is_in_digest = false;
+    SIMCLOCK_FIELDS(due, guest, is_in_digest)
   };
 
   std::vector<uint64_t> guest_digests_;

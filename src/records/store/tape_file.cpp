@@ -30,9 +30,9 @@ void TapeFile::read_segment(uint64_t offset, Bytes& segment) const {
 }
 
 void TapeFile::read_between(Instant from, Instant until, uint64_t bytes,
-                            const std::function<void(ByteView)>& on_segment) const {
+                            const std::function<void(ByteView)>& on_segment, uint64_t offset) const {
   Bytes segment;
-  for (uint64_t offset = 0; offset < bytes;) {
+  while (offset < bytes) {
     const SegmentHeader header = header_at(offset);
     if (header.from >= until) {
       return;

@@ -18,7 +18,9 @@ class TapeFile {
   [[nodiscard]] SegmentHeader header_at(uint64_t offset) const;
   void read_segment(uint64_t offset, Bytes& segment) const;
   // Of the segments in the tape's first `bytes`, reads those that close an interval between `from` and `until`.
-  void read_between(Instant from, Instant until, uint64_t bytes, const std::function<void(ByteView)>& on_segment) const;
+  // It looks at none before `offset`.
+  void read_between(Instant from, Instant until, uint64_t bytes, const std::function<void(ByteView)>& on_segment,
+                    uint64_t offset = 0) const;
 
  private:
   void read(uint64_t offset, MutableByteView bytes) const;

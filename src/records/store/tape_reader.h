@@ -46,6 +46,9 @@ class TapeReader {
 
   // Before the first read: skips what can be skipped of the time before `interval`.
   void seek(int64_t interval);
+  // Of the first segment that has not been read to its end. Unless packets are decoded, another reader can start there.
+  [[nodiscard]] uint64_t offset() const { return next_offset_ - (segment_ ? segment_->bytes.size() : 0); }
+  void start_at(uint64_t offset) { next_offset_ = offset; }
 
   // The next interval that has records; kNoInterval if there is none.
   int64_t next_interval();

@@ -1,0 +1,136 @@
+#include "cluster/results/bookmark.h"
+
+#include <algorithm>
+
+#include "base/anchored.h"
+#include "base/serialize.h"
+#include "cluster/store/disk.h"
+#include "cluster/store/sealed.h"
+#include "records/store/folder_tree.h"
+
+namespace simclock::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kKind = "SCBOOKM\n";
+// They take a few milliseconds.
+constexpr uint64_t kMostBytesToCheckAtOnce = 16 << 20;
+// Each syncs the output of every guest that has printed since the last.
+constexpr int kRestPerBookmark = 50;
+
+}  // namespace
+
+records::FileStarts Bookmark::files() const {
+  records::FileStarts all = writer.files;
+  for (const auto& [log, added] : logs) {
+    all[FolderLogs::path_of_outline(log)] = added.outline;
+  }
+  return all;
+}
+
+fs::path Bookmarker::path() const { return records::records_folder(results_.path()) / "bookmark"; }
+
+std::optional<Bookmark> Bookmarker::load() {
+  const std::string file = read_if_there(path());
+  const auto opened = unseal(kKind, file);
+  if (!opened) {
+    return std::nullopt;
+  }
+  auto bookmark = decode<Bookmark>(std::string(opened->payload));
+  records::FileStarts files = bookmark.files();
+  uint64_t bytes = 0;
+  for (const auto& [name, start] : files) {
+    if (stamp_of(results_.path() / name).value_or(FileStamp{}).size < start.length) {
+      return std::nullopt;
+    }
+    bytes += start.length;
+  }
+  std::packaged_task check([folder = results_.path(), files = std::move(files)](const std::stop_token& stop) {
+    return std::ranges::all_of(files, [&](const auto& each) { return each.second.is_in(folder / each.first, stop); });
+  });
+  is_intact_ = check.get_future();
+  checker_ = std::jthread(std::move(check));
+  if (has_found_damage(bytes <= kMostBytesToCheckAtOnce)) {
+    end_check();
+    return std::nullopt;
+  }
+  return bookmark;
+}
+
+bool Bookmarker::has_found_damage(bool waits) {
+  return is_intact_.valid() && (waits || is_intact_.wait_for(0s) == std::future_status::ready) && !is_intact_.get();
+}
+
+void Bookmarker::end_check() {
+  checker_ = {};
+  is_intact_ = {};
+}
+
+void Bookmarker::note(uint32_t epoch, const LoggedSightings& logged) {
+  const std::scoped_lock lock(mutex_);
+  const std::pair given(logged.interval, logged.host);
+  for (const auto& [kind, file, answer] : logged.sightings) {
+    auto& first = first_given_.try_emplace({epoch, kind, file, answer}, given).first->second;
+    first = std::min(first, given);
+  }
+}
+
+// Up to `reach`, each binds the run for ever or never, so its epoch no longer matters.
+std::vector<LoggedSightings> Bookmarker::settle_sightings(Instant reach, const BindingUntil& binding_until) {
+  const std::scoped_lock lock(mutex_);
+  for (auto each = first_given_.lower_bound({1, {}, {}, {}}); each != first_given_.end();) {
+    const auto given = each->second;
+    if (const auto entry = each++; given.first <= reach) {
+      auto node = first_given_.extract(entry);
+      if (given.first < binding_until(std::exchange(std::get<0>(node.key()), 0))) {
+        auto& first = first_given_.insert(std::move(node)).position->second;
+        first = std::min(first, given);
+      }
+    }
+  }
+  std::vector<LoggedSightings> settled;
+  for (const auto& [key, given] : first_given_) {
+    if (const auto& [epoch, kind, file, answer] = key; epoch == 0) {
+      settled.push_back({given.second, {{kind, file, answer}}, given.first});
+    }
+  }
+  // Only the first few thousand are told to workers.
+  std::ranges::stable_sort(settled, {}, &LoggedSightings::interval);
+  return settled;
+}
+
+void Bookmarker::advance(Instant final_until, const BindingUntil& binding_until,
+                         const std::function<Bookmark()>& draft) {
+  const WallTime began = WallClock::now();
+  if (final_until <= (draft_ ? draft_->reach : kStart) || began < rests_until_) {
+    return;
+  }
+  if (draft_) {
+    draft_->sightings = settle_sightings(draft_->reach, binding_until);
+    store(*draft_);
+  }
+  draft_ = draft();
+  rests_until_ = began + kRestPerBookmark * (WallClock::now() - began);
+}
+
+void Bookmarker::store(const Bookmark& bookmark) {
+  records::FileStarts files = bookmark.files();
+  std::vector<fs::path> grown;
+  for (const auto& [name, start] : files) {
+    if (synced_[name] != start) {
+      grown.push_back(results_.path() / name);
+    }
+  }
+  try {
+    records::sync_all(grown);
+    synced_ = std::move(files);
+    write_file_durably(path(), as_view(seal(kKind, encode(bookmark))));
+  } catch (const std::system_error&) {
+    // The last one stands. Whatever is needed of a failing disk reports it.
+  }
+}
+
+void Bookmarker::remove() { anchored::remove(path()); }
+
+}  // namespace simclock::cluster
