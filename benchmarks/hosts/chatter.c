@@ -1,5 +1,5 @@
-// chatter GUESTS PERIOD_MS: a light guest. In each period it sends a datagram to a random one of the first GUESTS
-// guests, and takes in those that have come. Every thousand periods it prints how many that makes.
+// chatter PEER PERIOD_MS: a light guest. In each period it sends a datagram to the guest with the number PEER, and
+// takes in those that have come. Every thousand periods it prints how many that makes.
 
 #include <arpa/inet.h>
 #include <stdio.h>
@@ -13,12 +13,12 @@ int main(int argc, char** argv) {
   if (argc != 3 || bind(sock, (struct sockaddr*)&address, sizeof address) != 0) {
     return 2;
   }
-  const uint32_t guests = strtoul(argv[1], NULL, 10);
+  const uint32_t peer = strtoul(argv[1], NULL, 10);
   const uint32_t period_us = strtoul(argv[2], NULL, 10) * 1000;
   char datagram[64] = {0};
+  address.sin_addr.s_addr = htonl(kFirstGuest + peer);
   usleep(arc4random_uniform(period_us));
   for (unsigned long periods = 1, received = 0;; ++periods) {
-    address.sin_addr.s_addr = htonl(kFirstGuest + arc4random_uniform(guests));
     sendto(sock, datagram, sizeof datagram, 0, (struct sockaddr*)&address, sizeof address);
     while (recv(sock, datagram, sizeof datagram, 0) > 0) {
       ++received;

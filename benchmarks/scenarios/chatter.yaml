@@ -1,4 +1,4 @@
-# Light guests in sites of ten, 50 ms apart, for commits.py, which sets `program`.
+# Light guests in sites of ten, 50 ms apart, that talk to the next site. It is for commits.py, which sets `program`.
 duration: 1000h
 vars: {guests: 600, period_ms: 50, program: chatter}
 
@@ -14,4 +14,5 @@ guests:
   node:
     count: "{{guests}}"
     at: "site{{index / 10}}"
-    run: "{{program}} {{count}} {{period_ms}}"
+    run: "{{program}} {{(index + 10) % count}} {{period_ms}}"
+    expect: running

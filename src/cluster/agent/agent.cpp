@@ -64,12 +64,14 @@ std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined
   joined.hung_up = hanging_up.get_token();
   const auto session = std::make_shared<const Session>(std::move(joined));
   // Orders wait for the disk, and the coordinator must hear from a host whose disk is only slow.
+  std::atomic<bool> has_answered_roll = false;
   const std::jthread pulse([&](const std::stop_token& stop) {
     StallWatch watch(folder);
-    while (sleep_for(std::min(session->address_book.host_timeout / 20, StallWatch::kLookEvery), stop)) {
+    const Duration longest_silence = session->address_book.host_timeout / 20;
+    while (sleep_for(std::min(longest_silence, StallWatch::kLookEvery), stop)) {
       if (auto stall = watch.look_at_disk_waits(WallClock::now())) {
         session->tell({}, std::move(*stall));
-      } else {
+      } else if (!has_answered_roll.exchange(false) || longest_silence < 2 * StallWatch::kLookEvery) {
         session->tell({}, Heartbeat{});
       }
     }
@@ -81,6 +83,7 @@ std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined
       auto order = from_wire<Order>(as_view(message));
       // The clock waits for this answer, so it must not wait for the disk.
       if (const auto* call = std::get_if<CallRoll>(&order.body)) {
+        has_answered_roll = true;
         return session->tell(order.epoch, Present{call->until});
       }
       orders.post([&, order = std::move(order)](const auto&) { run.handle(session, order); });

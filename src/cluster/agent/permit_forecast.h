@@ -19,8 +19,9 @@ class PermitForecast {
   std::optional<Instant> next(Instant clock, Instant asked, WallTime now) {
     const Duration gained = clock - std::exchange(clock_, clock);
     const Duration spent = now - std::exchange(looked_at_, now);
-    // At the end of an interval they may be held, or about to skip.
-    if (clock >= kNever || clock == records::start_of(records::interval_of(clock)) || asked > clock + lead_ * 2 / 3) {
+    // At the end of an interval they may be held, or about to skip. Each permit costs every host without guests two
+    // messages, so there are at most two in an interval.
+    if (clock >= kNever || clock == records::start_of(records::interval_of(clock)) || asked > clock + lead_ / 2) {
       return std::nullopt;
     }
     const bool runs_out_soon = in_seconds(asked - clock) * in_seconds(spent) < in_seconds(gained) * in_seconds(kNotice);
@@ -28,7 +29,7 @@ class PermitForecast {
   }
 
  private:
-  // A host answers only between the syncs of its commits.
+  // Enough for a thousand hosts to answer.
   static constexpr Duration kNotice = 40ms;
 
   Duration lead_;

@@ -18,7 +18,8 @@ namespace {
 
 constexpr Duration kTickEvery = 10ms;
 constexpr int kRestPerReview = 20;
-constexpr size_t kReaders = 16;
+// A reader waits for one host at a time, so with few of them a commit would wait for many hosts in turn.
+constexpr size_t kReaders = 256;
 // Each takes about 15 µs, and the clock may be waiting for the answers.
 constexpr size_t kSendsWorthAThread = 128;
 

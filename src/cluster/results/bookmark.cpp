@@ -17,7 +17,7 @@ constexpr std::string_view kKind = "SCBOOKM\n";
 // They take a few milliseconds.
 constexpr uint64_t kMostBytesToCheckAtOnce = 16 << 20;
 // Each syncs the output of every guest that has printed since the last.
-constexpr int kRestPerBookmark = 50;
+constexpr int kRestPerBookmark = 10;
 
 }  // namespace
 
@@ -106,11 +106,13 @@ void Bookmarker::advance(Instant final_until, const BindingUntil& binding_until,
   if (final_until <= (draft_ ? draft_->reach : kStart) || began < rests_until_) {
     return;
   }
-  if (draft_) {
-    draft_->sightings = settle_sightings(draft_->reach, binding_until);
-    store(*draft_);
+  if (!draft_) {
+    draft_ = draft();
+    return;
   }
-  draft_ = draft();
+  draft_->sightings = settle_sightings(draft_->reach, binding_until);
+  store(*draft_);
+  draft_.reset();
   rests_until_ = began + kRestPerBookmark * (WallClock::now() - began);
 }
 
