@@ -16,7 +16,7 @@
 #include <vector>
 
 #include "base/task.h"
-#include "engine/images/pack.h"
+#include "engine/images/spooled_pack.h"
 #include "engine/piece_label.h"
 #include "engine/planner.h"
 #include "engine/sync/core_scheduler.h"
@@ -112,10 +112,11 @@ struct CheckpointWritten {
   bool fits = true;  // If the disk lacked room, there are no pieces, and the worker goes on all the same.
   std::map<GuestId, uint64_t> memory_bytes;  // In each guest's image, which is all of it but the files.
   WallTime went_on;
-  uint64_t new_bytes = 0;            // Before compression.
-  std::vector<SpooledPack> spooled;  // The engine has made pieces of these by the time that it reports.
+  uint64_t spool_wanted = 0;
+  // A worker first sends one with nothing else for each such pack. The engine reports them among the pieces.
+  std::optional<SpooledPack> spooled;
   PieceLabel label;
-  SIMCLOCK_FIELDS(worker, at, label, pieces, packs, began, fits, memory_bytes, went_on, new_bytes, spooled)
+  SIMCLOCK_FIELDS(worker, at, label, pieces, packs, began, fits, memory_bytes, went_on, spool_wanted, spooled)
 };
 
 // Follows the worker's last segment. A hold or checkpoint that is still open will never be answered.

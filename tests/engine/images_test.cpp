@@ -44,19 +44,18 @@ class Images : public testing::Test {
     fs::create_directory(folder);
     const uint64_t before = stored();
     Bytes spool(spool_bytes_);
-    ImageWriter writer(memory_, folder, 0, now_, committed_at_, spool);
+    std::vector<SpooledPack> spooled;
+    ImageWriter writer(
+        memory_, folder, 0, now_, committed_at_,
+        {SpoolSlots(spool), spool.size(), spool.size(), [&](SpooledPack pack) { spooled.push_back(std::move(pack)); }});
     std::map<GuestId, StoredImage> images;
     for (const auto& [guest, state] : guests_) {
       images[guest] = writer.add(guest, [&, &state = state](ByteSink& sink) { save(state, sink); });
     }
     std::map<GuestId, Bytes> saved = guests_;
     writer.finish();
-    for (const auto& [name, offsets, lengths] : writer.new_packs().spooled()) {
-      PackWriter file(folder / name);
-      for (size_t chunk = 0; chunk < offsets.size(); ++chunk) {
-        file.add(ByteView(spool).subspan(offsets[chunk], lengths[chunk]));
-      }
-      file.finish();
+    for (const SpooledPack& pack : spooled) {
+      EXPECT_TRUE(pack.write(folder, SpoolSlots(spool)));
     }
     const uint64_t written = stored() - before;
     if (commits) {
@@ -281,7 +280,7 @@ TEST_P(DrawnImages, ComeBackWholeThroughAnyChangesAndAbandonedCheckpoints) {
     if (random_.chance(0.1)) {
       guests_[random_.below(4)] = committed_guests_[random_.below(4)];
     }
-    spool_bytes_ = by_lines ? random_.below(30 * kPage) : 0;
+    spool_bytes_ = by_lines ? random_.below(5) * SpoolSlots::kBytesEach : 0;
     checkpoint(random_.chance(0.7));
     if (random_.chance(0.2)) {
       restore();

@@ -26,8 +26,6 @@ constexpr Duration kLookEvery = 4ms;
 // Waking for that takes 1% of a core, which shows beside a lone worker.
 constexpr Duration kLookAtOneSlowWorkerEvery = 12ms;
 constexpr Duration kTellEvery = 100ms;
-// With fewer spare cores, writing a checkpoint beside the workers would delay them more than writing it themselves.
-constexpr size_t kMostWorkersForASpareCore = 8;
 constexpr uint64_t kSpoolsInFreeMemory = 8;
 
 Instant slowest_clock(const engine::HostProgress& progress) {
@@ -195,7 +193,6 @@ void Runner::run(const std::stop_token& stop) {
   job.cpus = cores.cpus();
   const size_t busy_cores = plan.shares_memory ? plan.workers.size() : workers_;
   job.spare_cores = std::max<size_t>(measure_capacity({}).cores, busy_cores) - busy_cores;
-  spools_checkpoints_ = job.spare_cores * kMostWorkersForASpareCore >= busy_cores;
   std::map<HostId, std::unique_ptr<engine::PeerLink>> relayed;
   if (!plan.shares_memory) {
     for (auto& [peer, link] : std::exchange(*links, {})) {
@@ -336,7 +333,7 @@ void Runner::end_hold(EndHold order) {
       checkpoint_fits_ = is_lack_of_room(error) ? false : throw;
     }
     engine_->checkpoint(order.number, *order.at, store_.folder() / checkpoint.folder(), order.committed,
-                        spools_checkpoints_ ? measure_capacity({}).memory_bytes / kSpoolsInFreeMemory : 0);
+                        measure_capacity({}).memory_bytes / kSpoolsInFreeMemory);
   });
 }
 

@@ -66,7 +66,6 @@ class Runner {
   engine::PieceLabels labels_;
   WallTime writing_since_ = WallTime::max();
   WallTime went_on_;
-  bool spools_checkpoints_ = false;
   bool checkpoint_fits_ = true;
   size_t checkpointed_ = 0;
   size_t finished_ = 0;

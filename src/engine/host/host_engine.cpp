@@ -44,7 +44,7 @@ struct HostEngine::State {
         descriptors(shared ? Exchange::open(*shared)
                            : Exchange::create(job.plan, job.host, job.cpus, sharing_for(job))),
         exchange(job.plan, job.host, descriptors),
-        spare_cores(std::max<size_t>(job.spare_cores, 1)) {}
+        writing_cores(job.spare_cores, exchange.local_workers().size()) {}
 
   void order(const WorkerCommand& order) {
     const std::lock_guard lock(ordering);
@@ -71,7 +71,7 @@ struct HostEngine::State {
   std::mutex reporting;
   std::map<WorkerId, Instant> reported_clocks;
   std::optional<ProgramCopier> copier;
-  SpareCores spare_cores;
+  WritingCores writing_cores;
   std::list<Spool> spools;
   std::list<WorkerProcess> processes;
   std::optional<RelayThread> relay;
@@ -92,7 +92,7 @@ HostEngine::HostEngine(const HostJob& job, std::map<uint32_t, std::unique_ptr<Pe
     if (job.plan.workers[worker].host == job.host) {
       state_->exchange.desk(state_->exchange.local_index_of(worker)).permitted_until = job.permitted_until;
       state_->processes.emplace_back(job.worker_program, worker, job_file, state_->descriptors,
-                                     state_->spools.emplace_back(state_->spare_cores, job.scratch_folder),
+                                     state_->spools.emplace_back(state_->writing_cores, job.scratch_folder),
                                      state_->on_event);
     }
   }

@@ -3,131 +3,248 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <future>
+
 #include "base/disk_reserve.h"
 #include "base/disk_wait.h"
 #include "base/error.h"
 #include "base/on_exit.h"
-#include "engine/host/worker_launch.h"
 #include "engine/worker/pieces.h"
 
 namespace simclock::engine {
 namespace {
 
 constexpr uint64_t kBytesAddedAtOnce = 1 << 20;
+// Enough packs to keep a few cores writing, while the worker fills the next.
+constexpr uint64_t kBytesLentUnready = 128 << 20;
 
-// A first checkpoint holds all the state. What compresses well has structure, and tends to change only in part.
-uint64_t expected_after(const CheckpointWritten& report, bool is_first) {
+uint64_t stored_bytes(const CheckpointWritten& report) {
   uint64_t stored = 0;
   for (const WrittenPack& pack : report.pieces) {
     stored += pack.length;
   }
-  const uint64_t bytes = is_first ? stored : report.new_bytes;
-  return bytes + bytes / 4;
+  return stored;
 }
 
 }  // namespace
 
-Spool::Spool(SpareCores& spare_cores, std::filesystem::path scratch)
-    : spare_cores_(spare_cores),
+void WritingCores::count_standing(int change) {
+  const std::scoped_lock lock(mutex_);
+  standing_ += change;
+  freed_.notify_all();
+}
+
+// A thread that takes one worker's core stops them all, so it had better be brief.
+void WritingCores::lock() {
+  std::unique_lock lock(mutex_);
+  freed_.wait(lock, [this] {
+    return taken_ == 0 || taken_ + standing_ < spare_ + (standing_ > 0 || !has_spare() ? workers_ : 0);
+  });
+  ++taken_;
+}
+
+void WritingCores::unlock() {
+  const std::scoped_lock lock(mutex_);
+  --taken_;
+  freed_.notify_one();
+}
+
+// One checkpoint's packs, each on a thread of its own.
+class Spool::Writing {
+ public:
+  explicit Writing(Spool& spool) : spool_(spool) {}
+  Writing(const Writing&) = delete;
+  ~Writing() {
+    running_.clear();
+    munmap(mapped_.data(), mapped_.size());
+    for (const std::string& replaced : borrowed_) {
+      unlink(replaced.c_str());
+    }
+  }
+
+  void begin(SpooledPack pack, const std::stop_token& stop) {
+    if (mapped_.empty() && !pack.slots.empty()) {
+      void* const start = mmap(nullptr, spool_.size_, PROT_READ | PROT_WRITE, MAP_SHARED, spool_.descriptor(), 0);
+      if (start == MAP_FAILED) {
+        throw_errno("cannot map a spool");
+      }
+      mapped_ = {static_cast<uint8_t*>(start), spool_.size_};
+    }
+    names_.push_back(pack.name);
+    for (const BorrowedBlocks& blocks : pack.borrowed) {
+      borrowed_.insert(blocks.file.replaced);
+    }
+    const auto write = [this, stop](const SpooledPack& pack, std::unique_lock<WritingCores> /*core*/) {
+      const SpoolSlots slots(mapped_);
+      const OnExit free(
+          [&] { std::ranges::for_each(pack.slots, [&](uint32_t slot) { slots.set_taken(slot, false); }); });
+      std::optional<WrittenPack> written;
+      if_it_fits([&] {
+        const DiskWait waiting(spool_.folder_);
+        written = pack.write(spool_.folder_, slots, stop);
+      });
+      return written;
+    };
+    running_.push_back(std::async(std::launch::async, write, std::move(pack), std::unique_lock(spool_.cores_)));
+    while (!running_.empty() && running_.front().wait_for(0s) == std::future_status::ready) {
+      await_oldest();
+    }
+  }
+
+  // Adds them to the worker's own pieces. If the disk lacks room, it removes all.
+  void finish(CheckpointWritten& report) {
+    if (!report.fits) {
+      fits_ = false;
+    }
+    while (!running_.empty()) {
+      await_oldest();
+    }
+    if (!names_.empty()) {
+      if_it_fits([this] { demand_room_for_files(spool_.scratch_); });
+    }
+    if ((report.fits = fits_)) {
+      report.pieces.insert(report.pieces.end(), written_.begin(), written_.end());
+      return;
+    }
+    std::ranges::transform(std::exchange(report.pieces, {}), std::back_inserter(names_), &WrittenPack::name);
+    for (const std::string& name : names_) {
+      std::filesystem::remove(spool_.folder_ / name);
+    }
+  }
+
+ private:
+  void if_it_fits(const std::function<void()>& work) {
+    try {
+      fits_ ? work() : void();
+    } catch (const std::system_error& error) {
+      fits_ = is_lack_of_room(error) ? false : throw;
+    }
+  }
+
+  void await_oldest() {
+    if (std::optional<WrittenPack> written = running_.front().get()) {
+      written_.push_back(std::move(*written));
+    }
+    running_.pop_front();
+  }
+
+  Spool& spool_;  // While it is lent, nothing changes its size or folder.
+  MutableByteView mapped_;
+  std::atomic<bool> fits_ = true;
+  std::vector<std::string> names_;
+  std::set<std::string> borrowed_;
+  std::vector<WrittenPack> written_;
+  std::deque<std::future<std::optional<WrittenPack>>> running_;
+};
+
+Spool::Spool(WritingCores& cores, std::filesystem::path scratch)
+    : cores_(cores),
       scratch_(std::move(scratch)),
       memory_(check_call(memfd_create("simclock-spool", MFD_CLOEXEC), "cannot make a spool")) {}
 
-uint64_t Spool::lend(std::filesystem::path folder, uint64_t most_bytes) {
-  const std::scoped_lock lock(mutex_);
-  folder_ = std::move(folder);
-  most_bytes_ = std::min(most_bytes, kMostSpoolBytes);
-  is_lent_ = true;
-  return size_;
+Spool::~Spool() {
+  thread_ = {};
+  cores_.count_standing(is_standing_ ? -1 : 0);
 }
 
-void Spool::write(CheckpointWritten report, const std::function<void(EngineEvent)>& then) {
-  thread_ = {};
-  thread_ = std::jthread([this, report = std::move(report), &then](const std::stop_token& stop) mutable {
-    try {
-      write_packs(report, stop);
-    } catch (const std::exception& error) {
-      return stop.stop_requested() ? void() : then(Broken{Broken::Cause::kWorkerDied, error.what()});
-    }
-    if (const std::scoped_lock lock(mutex_); !stop.stop_requested()) {
-      is_lent_ = false;
-    } else {
-      return;
-    }
-    const uint64_t wanted = expected_after(report, std::exchange(is_first_, false));
-    then(std::move(report));
-    resize(wanted / kBytesAddedAtOnce * kBytesAddedAtOnce, stop);
-  });
+void Spool::lend(WorkerCommand& order) {
+  is_lent_ = true;  // First, so that whoever is filling it lets go.
+  const std::scoped_lock lock(mutex_);
+  folder_ = order.folder;
+  most_bytes_ = std::min(order.most_spool_bytes, SpoolSlots::kMostBytes);
+  if (const uint64_t least = std::min(kBytesLentUnready, most_bytes_);
+      size_ < least && ftruncate(memory_.get(), static_cast<off_t>(least)) == 0) {
+    size_ = least;
+  }
+  order.most_spool_bytes = size_;
+  order.first_spool_bytes = cores_.has_one_for_each_worker() ? size_ : cores_.has_spare() ? ready_bytes_ : 0;
+}
+
+void Spool::write(CheckpointWritten part, const std::function<void(EngineEvent)>& then) {
+  const bool was_standing = std::exchange(is_standing_, part.spooled.has_value());
+  cores_.count_standing(int{is_standing_} - int{was_standing});
+  if (!was_standing) {
+    thread_ = {};
+    thread_ = std::jthread([this, &then](const std::stop_token& stop) {
+      try {
+        serve_checkpoint(then, stop);
+      } catch (const std::exception& error) {
+        stop.stop_requested() ? void() : then(Broken{Broken::Cause::kWorkerDied, error.what()});
+      }
+    });
+  }
+  const std::scoped_lock lock(mutex_);
+  parts_.push_back(std::move(part));
+  arrived_.notify_one();
+}
+
+std::optional<CheckpointWritten> Spool::next_part(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  if (!arrived_.wait(lock, stop, [this] { return !parts_.empty(); }) || stop.stop_requested()) {
+    return std::nullopt;
+  }
+  const OnExit pop([this] { parts_.pop_front(); });
+  return std::move(parts_.front());
+}
+
+void Spool::serve_checkpoint(const std::function<void(EngineEvent)>& then, const std::stop_token& stop) {
+  std::optional<Writing> writing(std::in_place, *this);
+  std::optional<CheckpointWritten> report;
+  bool was_used = false;
+  while ((report = next_part(stop)) && report->spooled) {
+    was_used |= !report->spooled->slots.empty();
+    writing->begin(std::move(*report->spooled), stop);
+  }
+  if (!report) {
+    return;
+  }
+  uint64_t wanted = was_used || cores_.has_spare() ? report->spool_wanted : 0;
+  // A first checkpoint holds all the state. What compresses well has structure, and tends to change only in part.
+  if (std::exchange(is_first_, false) && !was_used) {
+    wanted = std::min(wanted, stored_bytes(*report));
+  }
+  writing->finish(*report);
+  writing.reset();
+  if (stop.stop_requested()) {
+    return;
+  }
+  is_lent_ = false;
+  then(std::move(*report));
+  resize((wanted + wanted / 4) / kBytesAddedAtOnce * kBytesAddedAtOnce, stop);
 }
 
 void Spool::await_writing() {
   if (thread_.joinable()) {
-    if (const std::scoped_lock lock(mutex_); size_ < most_bytes_) {
-      most_bytes_ = size_;
+    if (const std::scoped_lock lock(mutex_); ready_bytes_ < most_bytes_) {
+      most_bytes_ = ready_bytes_;
     }
     thread_.join();
   }
 }
 
-// While it is lent, nothing else changes its size or folder.
-void Spool::write_packs(CheckpointWritten& report, const std::stop_token& stop) {
-  if (report.spooled.empty()) {
-    return;
-  }
-  const std::scoped_lock core(spare_cores_);
-  void* const start = mmap(nullptr, size_, PROT_READ, MAP_SHARED, memory_.get(), 0);
-  if (start == MAP_FAILED) {
-    throw_errno("cannot map a spool");
-  }
-  const OnExit unmap([&] { munmap(start, size_); });
-  try {
-    for (const SpooledPack& pack : report.spooled) {
-      const DiskWait waiting(folder_);
-      PackWriter file(folder_ / pack.name);
-      for (size_t chunk = 0; chunk < pack.offsets.size(); ++chunk) {
-        if (stop.stop_requested()) {
-          return;
-        }
-        file.add({static_cast<const uint8_t*>(start) + pack.offsets[chunk], pack.lengths[chunk]});
-      }
-      report.pieces.push_back(file.finish());
-    }
-    demand_room_for_files(scratch_);
-  } catch (const std::system_error& error) {
-    report.fits = is_lack_of_room(error) ? false : throw;
-    std::ranges::for_each(report.spooled, [this](const auto& pack) { std::filesystem::remove(folder_ / pack.name); });
-    for (const WrittenPack& pack : std::exchange(report.pieces, {})) {
-      std::filesystem::remove(folder_ / pack.name);
-    }
-  }
-  report.spooled.clear();
-}
-
 // If the host has no more memory, it stays smaller.
 void Spool::resize(uint64_t wanted, const std::stop_token& stop) {
   const auto shrink_and_see_if_done = [&] {
-    wanted = is_lent_ ? size_ : std::min(wanted, most_bytes_);
-    size_ = wanted < size_ && ftruncate(memory_.get(), static_cast<off_t>(wanted)) == 0 ? wanted : size_;
-    return size_ + kBytesAddedAtOnce > wanted;
+    wanted = std::min(wanted, most_bytes_);
+    if (!is_lent_ && wanted < size_ && ftruncate(memory_.get(), static_cast<off_t>(wanted)) == 0) {
+      size_ = wanted;
+      ready_bytes_ = std::min(ready_bytes_, size_);
+    }
+    return is_lent_ || ready_bytes_ + kBytesAddedAtOnce > wanted;
   };
   if (const std::scoped_lock lock(mutex_); shrink_and_see_if_done()) {
     return;
   }
   const Bytes zeros(kBytesAddedAtOnce);
   while (!stop.stop_requested()) {
-    const std::scoped_lock core(spare_cores_);
-    std::unique_lock lock(mutex_);
-    if (shrink_and_see_if_done()) {
+    const std::scoped_lock core(cores_);
+    // It must not be lent meanwhile, since the worker would fill what is being zeroed.
+    const std::scoped_lock lock(mutex_);
+    if (shrink_and_see_if_done() ||
+        pwrite(memory_.get(), zeros.data(), zeros.size(), static_cast<off_t>(ready_bytes_)) != std::ssize(zeros)) {
       return;
     }
-    const uint64_t end = size_;
-    lock.unlock();
-    const bool has_grown =
-        pwrite(memory_.get(), zeros.data(), zeros.size(), static_cast<off_t>(end)) == std::ssize(zeros);
-    lock.lock();
-    if (!has_grown || is_lent_ || size_ != end) {
-      return;
-    }
-    size_ += zeros.size();
+    size_ = std::max(size_, ready_bytes_ += zeros.size());
   }
 }
 

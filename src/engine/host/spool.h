@@ -1,66 +1,78 @@
 #pragma once
 
 #include <condition_variable>
+#include <deque>
 #include <functional>
 #include <mutex>
 #include <thread>
 
 #include "base/file_descriptor.h"
-#include "engine/host_engine.h"
+#include "engine/worker/agent_line.h"
 
 namespace simclock::engine {
 
-// A lock that as many threads can hold as there are cores.
-class SpareCores {
+// A lock that as many threads can hold as the host has cores for writing packs.
+class WritingCores {
  public:
-  explicit SpareCores(size_t count) : free_(count) {}
+  WritingCores(size_t spare, size_t workers) : spare_(spare), workers_(workers) {}
 
-  void lock() {
-    std::unique_lock lock(mutex_);
-    freed_.wait(lock, [this] { return free_ > 0; });
-    --free_;
-  }
-  void unlock() {
-    const std::scoped_lock lock(mutex_);
-    ++free_;
-    freed_.notify_one();
-  }
+  // With fewer, writing beside the workers delays them more than writing a little themselves.
+  [[nodiscard]] bool has_spare() const { return spare_ * kMostWorkersForASpareCore >= workers_; }
+  [[nodiscard]] bool has_one_for_each_worker() const { return spare_ >= workers_; }
+  // While any worker is taking a checkpoint, the others wait, and their cores are free.
+  void count_standing(int change);
+
+  void lock();
+  void unlock();
 
  private:
+  static constexpr size_t kMostWorkersForASpareCore = 8;
+
+  const size_t spare_;
+  const size_t workers_;
   std::mutex mutex_;
   std::condition_variable freed_;
-  size_t free_;
+  size_t standing_ = 0;
+  size_t taken_ = 0;
 };
 
-// Memory in which a worker leaves a checkpoint's new chunks, for its agent to compress and write while the run goes on.
+// An agent's side of a worker's spool: it writes the packs that the worker hands over.
 // Fresh memory costs more than writing does, so the agent makes it ready beforehand, by what the last checkpoint took.
 class Spool {
  public:
-  // It works only while it has one of the cores.
-  Spool(SpareCores& spare_cores, std::filesystem::path scratch);
+  Spool(WritingCores& cores, std::filesystem::path scratch);
+  ~Spool();
 
   [[nodiscard]] int descriptor() const { return memory_.get(); }
 
-  // For a checkpoint that is about to be ordered. Returns how many bytes the worker may fill.
-  uint64_t lend(std::filesystem::path folder, uint64_t most_bytes);
-  // Returns at once. `then` gets the report with all its pieces, or else Broken, unless this is destroyed first.
-  void write(CheckpointWritten report, const std::function<void(EngineEvent)>& then);
+  // For a checkpoint that is about to be ordered. Lowers its figures to what the worker may fill.
+  void lend(WorkerCommand& order);
+  // Returns at once. After the last part, `then` gets the report with all its pieces, or else Broken, unless this is
+  // destroyed first.
+  void write(CheckpointWritten part, const std::function<void(EngineEvent)>& then);
   void await_writing();
   // As soon as it is not in use. Returns whether it had any memory.
   bool give_up_memory();
 
  private:
-  void write_packs(CheckpointWritten& report, const std::stop_token& stop);
+  class Writing;
+
+  void serve_checkpoint(const std::function<void(EngineEvent)>& then, const std::stop_token& stop);
+  std::optional<CheckpointWritten> next_part(const std::stop_token& stop);
   void resize(uint64_t wanted, const std::stop_token& stop);
 
-  SpareCores& spare_cores_;
+  WritingCores& cores_;
   std::filesystem::path scratch_;  // Where the guests' files are.
   FileDescriptor memory_;
   std::mutex mutex_;
+  std::condition_variable_any arrived_;
+  std::deque<CheckpointWritten> parts_;
   std::filesystem::path folder_;
   uint64_t size_ = 0;
+  uint64_t ready_bytes_ = 0;  // So much of that has its pages.
   uint64_t most_bytes_ = 0;
-  bool is_lent_ = false;
+  std::atomic<bool> is_lent_ = false;
+  bool is_standing_ = false;  // The worker has handed over a part, but not its last.
   bool is_first_ = true;
   std::jthread thread_;
 };

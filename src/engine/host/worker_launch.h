@@ -17,8 +17,6 @@ enum WorkerDescriptor : int {
   kSpoolMemory,
 };
 
-inline constexpr uint64_t kMostSpoolBytes = uint64_t{4} << 30;
-
 void write_frame(const FileDescriptor& socket, const std::string& frame);
 // Throws at the end of the stream.
 std::string read_frame(const FileDescriptor& socket);

@@ -23,15 +23,15 @@ class SocketLine final : public AgentLine {
   MutableByteView spool() override { return spool_; }
 
   void map_spool() {
-    void* start =
-        mmap(nullptr, kMostSpoolBytes, PROT_READ | PROT_WRITE, MAP_SHARED, FileDescriptor(kSpoolMemory).get(), 0);
+    void* start = mmap(nullptr, SpoolSlots::kMostBytes, PROT_READ | PROT_WRITE, MAP_SHARED,
+                       FileDescriptor(kSpoolMemory).get(), 0);
     if (start == MAP_FAILED) {
       throw InputError(cause_of_refused_memory());
     }
     for (const int advice : {MADV_DONTFORK, MADV_DONTDUMP}) {
-      madvise(start, kMostSpoolBytes, advice);
+      madvise(start, SpoolSlots::kMostBytes, advice);
     }
-    spool_ = {static_cast<uint8_t*>(start), kMostSpoolBytes};
+    spool_ = {static_cast<uint8_t*>(start), SpoolSlots::kMostBytes};
   }
 
  private:

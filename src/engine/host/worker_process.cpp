@@ -49,7 +49,7 @@ void WorkerProcess::kill() {
 
 void WorkerProcess::send(WorkerCommand order) {
   if (order.kind == WorkerCommand::Kind::kCheckpoint) {
-    order.spool_bytes = spool_.lend(order.folder, order.spool_bytes);
+    spool_.lend(order);
   }
   try {
     write_frame(socket_, encode(order));

@@ -50,7 +50,7 @@ void ChunkIndex::add_chunk(PackId pack, uint32_t number, const std::optional<Chu
   }
   holder.chunks[number].length = length;
   holder.holds_patches = !hash;
-  if (hash) {
+  if (hash && *hash != kUnhashed) {
     holder.chunks[number].hash = *hash;
     places_.insert_or_assign(hash->low, Place{&holder, number});
   }
@@ -151,16 +151,6 @@ int64_t ChunkIndex::room_for_patches() const {
   return static_cast<int64_t>(room);
 }
 
-uint64_t ChunkIndex::compression() const {
-  uint64_t plain = 0;
-  uint64_t stored = 1;
-  for (const auto& [id, pack] : packs_) {
-    plain += pack.plain_bytes;
-    stored += pack.stored_bytes;
-  }
-  return std::clamp<uint64_t>(plain / stored, 1, 16);
-}
-
 // Below half, emptying a pack writes less than has changed in it. Above, it is done only for lack of space.
 void ChunkIndex::empty_wasteful(std::vector<Pack*> packs, double may_move) {
   const auto share_used = [](const Pack* pack) { return static_cast<double>(pack->used_bytes) / pack->plain_bytes; };
@@ -178,7 +168,9 @@ void ChunkIndex::empty_wasteful(std::vector<Pack*> packs, double may_move) {
 
 // A pack joins the smaller ones only if they double it, so that no chunk is moved many times.
 void ChunkIndex::merge_small(std::vector<Pack*> packs) {
-  std::erase_if(packs, [](const Pack* pack) { return pack->is_leaving || pack->stored_bytes >= kSmallPackBytes; });
+  std::erase_if(packs, [](const Pack* pack) {
+    return pack->is_leaving || pack->stored_bytes >= kSmallPackBytes || pack->used_bytes >= 3 * kSmallPackBytes;
+  });
   if (packs.size() <= kMostSmallPacks) {
     return;
   }

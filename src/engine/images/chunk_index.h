@@ -50,8 +50,6 @@ class ChunkIndex {
   void end_checkpoint();
   // Patches take room beside their bases. This many bytes of them keep the last checkpoint's packs within bounds.
   [[nodiscard]] int64_t room_for_patches() const;
-  // How many times smaller the packs are than their chunks, rounded down, from 1 to 16.
-  [[nodiscard]] uint64_t compression() const;
 
  private:
   struct Chunk {

@@ -1,5 +1,7 @@
 #include "engine/images/image_reader.h"
 
+#include <fcntl.h>
+
 #include <numeric>
 #include <stdexcept>
 
@@ -9,12 +11,14 @@ namespace {
 // Each pack is read in order, but for chunks that several guests share.
 constexpr size_t kFramesKept = 256;
 
-ChunkSpan take_first(std::span<ChunkSpan>& spans) {
+ChunkSpan take_first(std::span<ChunkSpan>& spans, uint32_t most = 1) {
   if (spans.empty()) {
     throw std::runtime_error("a guest's checkpoint is cut short");
   }
-  const ChunkSpan first{spans.front().pack, spans.front().first++, 1};
-  spans = spans.subspan(--spans.front().count == 0 ? 1 : 0);
+  ChunkSpan& rest = spans.front();
+  const ChunkSpan first{rest.pack, rest.first, std::min(rest.count, most)};
+  rest = {rest.pack, rest.first + first.count, rest.count - first.count};
+  spans = spans.subspan(rest.count == 0 ? 1 : 0);
   return first;
 }
 
@@ -56,6 +60,36 @@ void ImageReader::read(MutableByteView bytes) {
     unread_ = unread_.subspan(size);
     bytes = bytes.subspan(size);
   }
+}
+
+// What is copied is not checked here. The guest's file does that by its sums, when it is read.
+BlockMask ImageReader::read_blocks(const StretchToRestore& blocks) {
+  StoredStretch& stored = memory_.stretches[guest_].emplace_back(StoredStretch{blocks.stretch});
+  std::map<PackId, FileDescriptor> files;
+  const auto copy = [&](size_t first, const ChunkSpan& span) {
+    const std::optional<uint64_t> offset = open(span.pack).plain_offset_of(span.first, span.count);
+    if (offset && !files.contains(span.pack)) {
+      files[span.pack] = FileDescriptor::open(paths_.at(span.pack), O_RDONLY);
+    }
+    return offset && blocks.copy(first, span.count, files[span.pack].get(), *offset);
+  };
+  BlockMask in_room = 0;
+  for_each_run(blocks.stretch.with_data(), [&](size_t index, size_t count) {
+    for (const size_t end = index + count; index < end;) {
+      const ChunkSpan span = take_first(chunks_, end - index);
+      const bool is_copied = copy(index, span);
+      for (uint32_t chunk = span.first; chunk < span.first + span.count; ++chunk, ++index) {
+        if (!is_copied) {
+          copy_bytes(chunk_at({span.pack, chunk, 1}), &blocks.room[index * kSummedBytes]);
+          in_room |= mask_of(index, 1);
+        }
+        memory_.chunks.add_chunk(span.pack, chunk, kUnhashed, kSummedBytes);
+      }
+      chunks_read_ += span.count;
+      extend(stored.chunks, span);
+    }
+  });
+  return in_room;
 }
 
 ByteView ImageReader::next_chunk() {

@@ -11,7 +11,7 @@ namespace simclock::engine {
 
 // Reads one worker's images from a checkpoint, and enters their chunks in its memory, so that the next checkpoint takes
 // only what has changed. Damage throws std::runtime_error.
-class ImageReader final : private ByteSource {
+class ImageReader final : public ByteSource, public BlockSource {
  public:
   // `pieces` are the paths of the checkpoint's files. Only the packs that the images need have to be there.
   ImageReader(ImageMemory& memory, const std::vector<std::string>& pieces, Instant at);
@@ -27,6 +27,7 @@ class ImageReader final : private ByteSource {
   };
 
   void read(MutableByteView bytes) override;
+  BlockMask read_blocks(const StretchToRestore& blocks) override;
   void begin(Recipe recipe);
   // Each result is good until the next call.
   ByteView next_chunk();

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <utility>
 
+#include "base/doubt.h"
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/prefetch.h"
@@ -17,19 +18,35 @@ constexpr size_t kPagesAlwaysPatchable = 4096;
 constexpr uint8_t kCheckpointsPatchable = 8;
 // A position is a page's number, below a count of the times that addresses have gone back, as for each process.
 constexpr uint64_t kPositionsInASweep = uint64_t{1} << 36;
+// So few are read sooner than another pack is synced.
+constexpr size_t kBlocksReadBeforeBorrowing = 256;
 
-// For tests. Pages that are called unchanged are hashed all the same, and one that has changed ends the run. It is off
-// because it costs 0.1 s for each GB; set it to look for a wrong restore. See journal/cheaper-checkpoints.md.
-bool doubts_unchanged_pages() {
-  static const bool doubts = std::getenv("SIMCLOCK_DOUBT_PAGES") != nullptr;
-  return doubts;
+void check_sums(const StretchToSave& blocks) {
+  std::array<uint8_t, kSummedBytes> block;
+  for (size_t index = 0; index < Stretch::kBlocks; ++index) {
+    blocks.read(blocks.stretch.offset_of(index), block);
+    ensure(block_sum(block) == blocks.stretch.sums[index], "a checkpoint would have missed a change to a guest's file");
+  }
+}
+
+using Places = std::array<ChunkSpan, Stretch::kBlocks>;
+
+Places places_of(const StoredStretch& stored) {
+  Places places;
+  BlockMask rest = stored.stretch.with_data();
+  for (const ChunkSpan& span : stored.chunks) {
+    for (uint32_t chunk = span.first; chunk < span.first + span.count; ++chunk, rest &= rest - 1) {
+      places[std::countr_zero(rest)] = {span.pack, chunk, 1};
+    }
+  }
+  return places;
 }
 
 }  // namespace
 
 ImageWriter::ImageWriter(ImageMemory& memory, std::filesystem::path folder, uint32_t worker, Instant at,
-                         Instant committed, MutableByteView spool)
-    : memory_(memory), packs_(memory.chunks, spool, std::move(folder), worker, at) {
+                         Instant committed, AgentsHelp help)
+    : memory_(memory), packs_(memory.chunks, std::move(help), std::move(folder), worker, at) {
   // Only now are the last checkpoint's spooled packs written. If they are gone, so is that checkpoint.
   if (const auto last = std::exchange(memory_.unmeasured_packs, std::nullopt)) {
     for (const auto& [file, plain_bytes] : *last) {
@@ -45,9 +62,12 @@ ImageWriter::ImageWriter(ImageMemory& memory, std::filesystem::path folder, uint
 
 StoredImage ImageWriter::add(GuestId guest, const std::function<void(ByteSink&)>& save) {
   // Whatever happens, no page may be remembered from an earlier save than the last.
-  image_ = {.guest = guest, .old_pages = std::exchange(memory_.pages[guest], {})};
+  image_ = {.guest = guest,
+            .old_pages = std::exchange(memory_.pages[guest], {}),
+            .old_stretches = std::exchange(memory_.stretches[guest], {})};
   save(*this);
   memory_.pages[guest] = std::move(image_.pages);
+  memory_.stretches[guest] = std::move(image_.stretches);
   const uint64_t memory_bytes = image_.bytes;
   const Recipe recipe = std::exchange(image_.recipe, {});
   recipe.write_to(*this);
@@ -229,6 +249,77 @@ void ImageWriter::write_named(uint64_t name, const std::function<void()>& write_
     extend(before, span);
   }
   named_[key] = std::exchange(spans, std::move(before));
+}
+
+BlockMask ImageWriter::write_blocks(const StretchToSave& blocks) {
+  if (failure_) {
+    return 0;
+  }
+  if (doubts_unchanged_pages()) {
+    check_sums(blocks);
+  }
+  const Stretch& stretch = blocks.stretch;
+  StoredStretch stored = take_old_version(stretch);
+  const StoredStretch*& twin = stretches_by_sums_[long_hash64(bytes_of(stretch.sums))];
+  BlockMask borrowed = 0;
+  if (stored.stretch.sums != stretch.sums || !memory_.chunks.use(stored.chunks)) {
+    try {
+      if (twin != nullptr && twin->stretch.sums == stretch.sums) {
+        stored.chunks = twin->chunks;
+      } else {
+        borrowed = store_changes(blocks, stored);
+      }
+    } catch (const std::system_error&) {
+      failure_ = std::current_exception();
+      return 0;
+    }
+  }
+  stored.stretch = stretch;
+  for (const ChunkSpan& span : stored.chunks) {
+    list(span);
+    image_.bytes += blocks.is_memory ? span.count * kSummedBytes : 0;
+  }
+  twin = &image_.stretches.emplace_back(std::move(stored));
+  return borrowed;
+}
+
+StoredStretch ImageWriter::take_old_version(const Stretch& stretch) {
+  const auto place_of = [](const Stretch& one) { return std::pair(one.file, one.first_block); };
+  std::deque<StoredStretch>& old = image_.old_stretches;
+  while (!old.empty() && place_of(old.front().stretch) < place_of(stretch)) {
+    old.pop_front();
+  }
+  return !old.empty() && place_of(old.front().stretch) == place_of(stretch) ? std::move(old.front()) : StoredStretch{};
+}
+
+BlockMask ImageWriter::store_changes(const StretchToSave& blocks, StoredStretch& stored) {
+  const Stretch& stretch = blocks.stretch;
+  const auto is_unchanged = [&](size_t index) { return stored.stretch.sums[index] == stretch.sums[index]; };
+  const auto kind_of = [&](size_t index) {
+    return is_unchanged(index) ? NewPacks::Kind::kLasting : NewPacks::Kind::kChanged;
+  };
+  Places places = places_of(stored);
+  BlockMask missing = 0;
+  for_each_block(stretch.with_data(), [&](size_t index) {
+    missing |= is_unchanged(index) && memory_.chunks.use({&places[index], 1}) ? 0 : mask_of(index, 1);
+  });
+  const BlockMask borrowed =
+      packs_.can_borrow() && blocks_read_ >= kBlocksReadBeforeBorrowing ? missing & blocks.lendable : 0;
+  for_each_block(borrowed, [&](size_t index) {
+    places[index] = packs_.borrow(kind_of(index), blocks.paths, stretch.offset_of(index), stretch.sums[index]);
+  });
+  for_each_run(missing & ~borrowed, [&](size_t first, size_t count) {
+    static std::array<uint8_t, Stretch::kBytes> room;
+    blocks.read(stretch.offset_of(first), std::span(room).first(count * kSummedBytes));
+    blocks_read_ += count;
+    for (size_t done = 0; done < count; ++done) {
+      places[first + done] =
+          packs_.add(kind_of(first + done), kUnhashed, std::span(room).subspan(done * kSummedBytes, kSummedBytes));
+    }
+  });
+  stored.chunks.clear();
+  for_each_block(stretch.with_data(), [&](size_t index) { extend(stored.chunks, places[index]); });
+  return borrowed;
 }
 
 ChunkSpan ImageWriter::find_or_store(const ChunkHash& hash, ByteView chunk) {

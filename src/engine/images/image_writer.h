@@ -17,21 +17,21 @@ namespace simclock::engine {
 struct StoredImage {
   std::vector<ChunkSpan> recipe;  // Where the recipe is.
   std::set<PackId> packs;         // All that reading it takes.
-  uint64_t memory_bytes = 0;      // Uncompressed, new or not, but for the named stretches, which are of files.
+  uint64_t memory_bytes = 0;      // Uncompressed, new or not, but for what lies on the guest's disk.
 };
 
 // Writes one worker's images for one checkpoint. Disk errors throw std::system_error.
-class ImageWriter final : private ByteSink {
+class ImageWriter final : public ByteSink, public BlockSink {
  public:
   // `folder` is the checkpoint's, and `committed` the instant of the last that the hosts are sure to keep.
   ImageWriter(ImageMemory& memory, std::filesystem::path folder, uint32_t worker, Instant at, Instant committed,
-              MutableByteView spool = {});
+              AgentsHelp help = {});
 
   StoredImage add(GuestId guest, const std::function<void(ByteSink&)>& save);
   // Returns the new packs, but for the spooled ones.
   std::vector<WrittenPack> finish();
 
-  [[nodiscard]] const NewPacks& new_packs() const { return packs_; }
+  [[nodiscard]] NewPacks& new_packs() { return packs_; }
 
  private:
   // The one that is being written.
@@ -42,13 +42,16 @@ class ImageWriter final : private ByteSink {
     uint64_t bytes = 0;
     std::deque<StoredPage> pages;
     std::deque<StoredPage> old_pages;  // Those that it has not passed yet.
-    size_t doubted_pages = 0;          // The next so many were called unchanged.
+    std::deque<StoredStretch> stretches;
+    std::deque<StoredStretch> old_stretches;
+    size_t doubted_pages = 0;  // The next so many were called unchanged.
   };
 
   void write(ByteView bytes) override;
   void write_pages(Origin origin, ByteView pages) override;
   bool repeat_pages(Origin origin, size_t bytes) override;
   void write_named(uint64_t name, const std::function<void()>& write_them) override;
+  BlockMask write_blocks(const StretchToSave& blocks) override;
   template <class Step>
   void for_each_chunk(ByteView bytes, Step step);
   void list(const ChunkSpan& chunks);
@@ -59,11 +62,16 @@ class ImageWriter final : private ByteSink {
   [[nodiscard]] bool is_worth_patching(const StoredPage& page) const;
   void store_page(StoredPage& page, ByteView contents);
   bool store_as_patch(StoredPage& page, ByteView contents);
+  StoredStretch take_old_version(const Stretch& stretch);
+  // Returns the blocks that it has borrowed.
+  BlockMask store_changes(const StretchToSave& blocks, StoredStretch& stored);
   ChunkSpan find_or_store(const ChunkHash& hash, ByteView chunk);
 
   ImageMemory& memory_;
   decltype(ImageMemory::named) named_;
   NewPacks packs_;
+  std::unordered_map<uint64_t, const StoredStretch*> stretches_by_sums_;
+  size_t blocks_read_ = 0;
   int64_t room_for_patches_ = 0;
   std::exception_ptr failure_;  // A guest that is to go on must not be thrown out of saving itself.
   Image image_;

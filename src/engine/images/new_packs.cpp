@@ -12,56 +12,101 @@ constexpr uint64_t kFullPackBytes = 32 << 20;
 
 }  // namespace
 
-NewPacks::NewPacks(ChunkIndex& index, MutableByteView spool, std::filesystem::path folder, uint32_t worker, Instant at)
-    : index_(index), spool_(spool), folder_(std::move(folder)), worker_(worker), at_(at) {}
+NewPacks::NewPacks(ChunkIndex& index, AgentsHelp help, std::filesystem::path folder, uint32_t worker, Instant at)
+    : index_(index), help_(std::move(help)), folder_(std::move(folder)), worker_(worker), at_(at) {}
 
 NewPacks::Pack& NewPacks::begin_pack(bool is_spooled) {
   // The folder's name has the epoch and the instant.
-  const PackId id = hash64(as_view(folder_.filename().native()), uint64_t{worker_} << 32 | names_.size());
+  const PackId id = hash64(as_view(folder_.filename().native()), uint64_t{worker_} << 32 | packs_.size());
   index_.add_pack(id, at_);
-  Pack& pack = packs_.emplace_back(Pack{.id = id});
-  names_.push_back(pack_name(id));
+  Pack& pack = packs_.emplace_back(Pack{.id = id, .is_own = !is_spooled});
   if (is_spooled) {
-    pack.full_at = kFullPackBytes * index_.compression();
-    pack.spooled = spooled_.size();
-    spooled_.push_back({names_.back()});
+    pack.spooled = SpooledPack{pack_name(id)};
   } else {
-    pack.writer.emplace(folder_ / names_.back());
+    pack.writer.emplace(folder_ / pack_name(id));
   }
   return pack;
 }
 
-ChunkSpan NewPacks::add(Kind kind, const std::optional<ChunkHash>& hash, ByteView chunk) {
-  const uint64_t offset = std::exchange(plain_bytes_, plain_bytes_ + chunk.size());
-  const bool spools = plain_bytes_ <= spool_.size();
-  Pack*& pack = open_[static_cast<size_t>(kind)];
-  if (pack == nullptr || (spools ? pack->plain_bytes >= pack->full_at : !pack->writer)) {
-    pack = &begin_pack(spools);
+ChunkSpan NewPacks::enter(Pack& pack, const std::optional<ChunkHash>& hash, size_t length) {
+  pack.plain_bytes += length;
+  index_.add_chunk(pack.id, pack.chunks, hash, length);
+  return {pack.id, pack.chunks++, 1};
+}
+
+// Once the spool has been full, a few slots that have come free would only make a small pack.
+bool NewPacks::has_room_for_a_pack() const {
+  std::optional<uint32_t> slot = 0;
+  for (size_t wanted = has_filled_spool_ ? kFullPackBytes / 2 / SpoolSlots::kBytesEach : 1; slot && wanted > 0;
+       --wanted) {
+    slot = help_.spool.next_free(*slot, spool_bytes());
   }
-  const ChunkSpan place{pack->id, pack->chunks++, 1};
-  pack->plain_bytes += chunk.size();
-  index_.add_chunk(place.pack, place.first, hash, chunk.size());
-  if (pack->spooled) {
-    // A read maps 16 of the spool's pages at a fault, where a write maps one.
-    static_cast<void>(*static_cast<volatile uint8_t*>(&spool_[plain_bytes_ - 1]));
-    copy_bytes(chunk, &spool_[offset]);
-    SpooledPack& spooled = spooled_[*pack->spooled];
-    spooled.offsets.push_back(offset);
-    spooled.lengths.push_back(chunk.size());
-  } else if (pack->writer) {
+  return slot.has_value();
+}
+
+// The lowest, so that little of the spool is ever touched while the agent keeps up.
+bool NewPacks::add_slot(Pack& pack) {
+  std::vector<uint32_t>& slots = pack.spooled.value().slots;
+  std::optional<uint32_t> slot = help_.spool.next_free(slots.empty() ? 0 : slots.back(), spool_bytes());
+  slot = slot ? slot : help_.spool.next_free(0, spool_bytes());
+  if (!slot) {
+    has_filled_spool_ = true;
+    return false;
+  }
+  help_.spool.set_taken(*slot, true);
+  slots.push_back(*slot);
+  highest_slot_ = std::max(highest_slot_, *slot);
+  pack.room = help_.spool[*slot];
+  // A read maps 16 of the spool's pages at a fault, where a write maps one.
+  static_cast<void>(*static_cast<volatile uint8_t*>(pack.room.data()));
+  return true;
+}
+
+ChunkSpan NewPacks::add(Kind kind, const std::optional<ChunkHash>& hash, ByteView chunk) {
+  Pack*& pack = open_[static_cast<size_t>(kind)];
+  while (pack == nullptr || (pack->spooled && pack->room.size() < chunk.size() && !add_slot(*pack))) {
+    close(pack);
+    pack = &begin_pack(has_room_for_a_pack());
+  }
+  const ChunkSpan place = enter(*pack, hash, chunk.size());
+  if (pack->writer) {
     pack->writer->add(chunk);
-    if (pack->writer->stored_bytes() >= kFullPackBytes) {
-      close(*pack);
-    }
+    unspooled_bytes_ += chunk.size();
+  } else if (pack->spooled) {
+    copy_bytes(chunk, pack->room.data());
+    pack->room = pack->room.subspan(chunk.size());
+    pack->spooled->lengths.push_back(chunk.size());
+  }
+  if ((pack->writer ? pack->writer->stored_bytes() : pack->plain_bytes) >= kFullPackBytes) {
+    close(pack);
   }
   return place;
 }
 
-void NewPacks::close(Pack& pack) {
-  if (pack.writer) {
-    written_.push_back(pack.writer->finish());
-    pack.writer.reset();
+ChunkSpan NewPacks::borrow(Kind kind, const LentFile& file, uint64_t offset, uint64_t sum) {
+  Pack*& pack = open_to_borrow_[static_cast<size_t>(kind)];
+  pack = pack != nullptr ? pack : &begin_pack(true);
+  std::vector<BorrowedBlocks>& borrowed = pack->spooled.value().borrowed;
+  if (borrowed.empty() || borrowed.back().file.live != file.live) {
+    borrowed.push_back({file});
   }
+  borrowed.back().offsets.push_back(offset);
+  borrowed.back().sums.push_back(sum);
+  const ChunkSpan place = enter(*pack, kUnhashed, kSummedBytes);
+  if (pack->plain_bytes >= kFullPackBytes) {
+    close(pack);
+  }
+  return place;
+}
+
+void NewPacks::close(Pack*& pack) {
+  if (pack != nullptr && pack->writer) {
+    written_.push_back(pack->writer->finish());
+    pack->writer.reset();
+  } else if (pack != nullptr) {
+    help_.take(std::exchange(pack->spooled, std::nullopt).value());
+  }
+  pack = nullptr;
 }
 
 std::map<std::filesystem::path, uint64_t> NewPacks::plain_bytes_by_file() const {
@@ -73,10 +118,20 @@ std::map<std::filesystem::path, uint64_t> NewPacks::plain_bytes_by_file() const 
 }
 
 std::vector<WrittenPack> NewPacks::finish() {
-  for (Pack& pack : packs_) {
-    close(pack);
+  for (OpenPacks* packs : {&open_to_borrow_, &open_}) {
+    std::ranges::for_each(*packs, std::bind_front(&NewPacks::close, this));
   }
   return std::move(written_);
+}
+
+void NewPacks::abandon() {
+  for (Pack& pack : packs_) {
+    if (pack.is_own) {
+      std::filesystem::remove(folder_ / pack_name(pack.id));
+    } else if (pack.spooled) {
+      help_.take(std::move(*pack.spooled));
+    }
+  }
 }
 
 }  // namespace simclock::engine

@@ -19,6 +19,8 @@ constexpr std::string_view kPackPrefix = "pack-";
 // To read one chunk, its whole frame must be unpacked.
 constexpr size_t kFrameBytes = 64 << 10;
 constexpr size_t kBytesInOneWrite = 256 << 10;
+// A frame that shrinks by less than a 16th is not worth unpacking.
+constexpr int kLeastGain = 16;
 
 uint64_t checksum_of(ByteView bytes) { return ChunkHash::of(bytes, 0).high; }
 
@@ -39,8 +41,10 @@ std::optional<PackId> pack_at(const std::filesystem::path& file) {
   return is_pack ? std::optional(pack) : std::nullopt;
 }
 
-PackWriter::PackWriter(const std::filesystem::path& file) : path_(file) {
-  FileDescriptor::open(file, O_WRONLY | O_CREAT | O_TRUNC);
+PackWriter::PackWriter(const std::filesystem::path& file, Chunks chunks) : path_(file), chunks_(chunks) {
+  if (chunks == Chunks::kToWrite) {
+    FileDescriptor::open(file, O_WRONLY | O_CREAT | O_TRUNC);
+  }
 }
 
 void PackWriter::add(ByteView chunk) {
@@ -52,13 +56,22 @@ void PackWriter::add(ByteView chunk) {
 }
 
 void PackWriter::end_frame() {
-  const size_t room = LZ4_compressBound(open_frame_.size());
-  unwritten_.resize(std::max(unwritten_.size(), waiting_ + room));
-  uint8_t* const stored = &unwritten_[waiting_];
-  const uint32_t size =
-      LZ4_compress_default(as_text(open_frame_).data(), reinterpret_cast<char*>(stored), open_frame_.size(), room);
+  const int plain = static_cast<int>(open_frame_.size());
+  unwritten_.resize(std::max(unwritten_.size(), waiting_ + plain));
+  uint8_t* const stored = unwritten_.data() + waiting_;
+  uint32_t size = chunks_ == Chunks::kAreThere || plain == 0
+                      ? 0
+                      : LZ4_compress_default(as_text(open_frame_).data(), reinterpret_cast<char*>(stored), plain,
+                                             plain - plain / kLeastGain - 1);
+  if (size == 0) {
+    size = copy_bytes(open_frame_, stored) - stored;
+  }
   table_.frames.push_back({first_open_chunk_, stored_bytes_, size, checksum_of({stored, size})});
-  waiting_ += size;
+  if (chunks_ == Chunks::kAreThere) {
+    flushed_.add({stored, size});
+  } else {
+    waiting_ += size;
+  }
   stored_bytes_ += size;
   first_open_chunk_ = table_.chunk_lengths.size();
   open_frame_.clear();
@@ -120,11 +133,30 @@ std::span<const uint16_t> PackReader::lengths_in(uint32_t frame) const {
   return std::span(table_.chunk_lengths).subspan(first, end - first);
 }
 
-std::string PackReader::read_frame(uint32_t frame) const {
+size_t PackReader::plain_bytes_in(uint32_t frame) const {
   const std::span<const uint16_t> lengths = lengths_in(frame);
+  return std::accumulate(lengths.begin(), lengths.end(), size_t{0});
+}
+
+std::optional<uint64_t> PackReader::plain_offset_of(uint32_t first, uint32_t count) const {
+  const uint32_t frame = frame_of(first);
+  for (uint32_t each = frame, last = frame_of(first + count - 1); each <= last; ++each) {
+    if (table_.frames[each].stored_bytes != plain_bytes_in(each)) {
+      return std::nullopt;
+    }
+  }
+  const auto before = lengths_in(frame).first(first - table_.frames[frame].first_chunk);
+  return std::accumulate(before.begin(), before.end(), table_.frames[frame].offset);
+}
+
+std::string PackReader::read_frame(uint32_t frame) const {
+  const size_t plain_bytes = plain_bytes_in(frame);
   const PackTable::Frame& listed = table_.frames[frame];
-  const std::string stored = read_stored(listed.offset, listed.stored_bytes, listed.checksum);
-  std::string plain(std::accumulate(lengths.begin(), lengths.end(), size_t{0}), '\0');
+  std::string stored = read_stored(listed.offset, listed.stored_bytes, listed.checksum);
+  if (stored.size() == plain_bytes) {
+    return stored;
+  }
+  std::string plain(plain_bytes, '\0');
   if (LZ4_decompress_safe(stored.data(), plain.data(), stored.size(), plain.size()) != std::ssize(plain)) {
     throw std::runtime_error(file_.string() + " is damaged");
   }

@@ -1,7 +1,8 @@
 #pragma once
 
-// A pack is a file of chunks, numbered from 0, that never changes once it is written. It is a row of LZ4 blocks, its
-// frames, each of whole chunks; then a compressed PackTable; then the size and checksum of that, in 8 bytes each.
+// A pack is a file of chunks, numbered from 0, that never changes once it is written. It is a row of frames, each of
+// whole chunks; then a compressed PackTable; then the size and checksum of that, in 8 bytes each. A frame is an LZ4
+// block if that is shorter.
 
 #include <cstdint>
 #include <filesystem>
@@ -44,19 +45,14 @@ struct WrittenPack {
   SIMCLOCK_FIELDS(name, length, checksum)
 };
 
-// A pack whose chunks wait in memory, for another process to write.
-struct SpooledPack {
-  std::string name;
-  std::vector<uint32_t> offsets;
-  std::vector<uint16_t> lengths;
-  SIMCLOCK_FIELDS(name, offsets, lengths)
-};
-
 // It holds no descriptor between calls, which a guest's new process would inherit. Disk errors throw std::system_error,
 // and so does reaching the disk's reserve.
 class PackWriter {
  public:
-  explicit PackWriter(const std::filesystem::path& file);
+  // With the second, the file has all that will be added, end to end, and lacks only its table.
+  enum class Chunks : uint8_t { kToWrite, kAreThere };
+
+  explicit PackWriter(const std::filesystem::path& file, Chunks chunks = Chunks::kToWrite);
 
   void add(ByteView chunk);
   // The file is then whole, but not synced.
@@ -69,6 +65,7 @@ class PackWriter {
   void flush(ByteView bytes);
 
   std::filesystem::path path_;
+  Chunks chunks_;
   PackTable table_;
   uint32_t first_open_chunk_ = 0;
   Bytes open_frame_;
@@ -89,8 +86,11 @@ class PackReader {
   [[nodiscard]] std::span<const uint16_t> lengths_in(uint32_t frame) const;
   // Its chunks, end to end.
   [[nodiscard]] std::string read_frame(uint32_t frame) const;
+  // Where the file has these chunks end to end, unless any is compressed.
+  [[nodiscard]] std::optional<uint64_t> plain_offset_of(uint32_t first, uint32_t count) const;
 
  private:
+  [[nodiscard]] size_t plain_bytes_in(uint32_t frame) const;
   [[nodiscard]] std::string read_stored(uint64_t offset, uint64_t length, std::optional<uint64_t> checksum) const;
 
   std::filesystem::path file_;

@@ -12,9 +12,10 @@ struct WorkerCommand {
   Instant at;
   std::string folder;
   Instant committed;  // Of the last checkpoint that counts.
-  uint64_t spool_bytes = 0;
+  uint64_t most_spool_bytes = 0;  // See AgentsHelp.
   network::CheckpointNumber number = 0;
-  SIMCLOCK_FIELDS(kind, at, folder, committed, spool_bytes, number)
+  uint64_t first_spool_bytes = 0;
+  SIMCLOCK_FIELDS(kind, at, folder, committed, most_spool_bytes, number, first_spool_bytes)
 };
 
 // A worker's line to its agent. The first two calls may block.

@@ -53,10 +53,12 @@ std::string network_piece_name(uint32_t worker) { return kNetworkPiecePrefix + s
 bool is_network_piece(const fs::path& path) { return path.filename().string().starts_with(kNetworkPiecePrefix); }
 
 CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forwarder& forwarder, GuestPool& guests,
-                               ImageMemory& memory, MutableByteView spool) {
+                               ImageMemory& memory, AgentLine& agent) {
   const fs::path folder = order.folder;
   CheckpointWritten written{.worker = worker, .at = order.at, .began = coarse_wall_time()};
-  ImageWriter images(memory, folder, worker, order.at, order.committed, spool);
+  const auto hand_over = [&](SpooledPack pack) { agent.report(CheckpointWritten{.spooled = std::move(pack)}); };
+  ImageWriter images(memory, folder, worker, order.at, order.committed,
+                     {SpoolSlots(agent.spool()), order.first_spool_bytes, order.most_spool_bytes, hand_over});
   NetworkPiece piece{forwarder.save(order.at, network::mark_of(order.number)), guests.statuses()};
   written.label = label_of(piece);
   try {
@@ -71,8 +73,7 @@ CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forw
       written.packs[guest] = std::move(image.packs);
     }
     written.pieces = images.finish();
-    written.spooled = images.new_packs().spooled();
-    written.new_bytes = images.new_packs().plain_bytes();
+    written.spool_wanted = images.new_packs().spool_wanted();
     written.pieces.push_back(write_network_piece(folder / network_piece_name(worker), piece));
     demand_room_for_files(guest::world().folders().scratch);
   } catch (const std::system_error& error) {
@@ -80,11 +81,8 @@ CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forw
   }
   if (!written.fits) {
     written.pieces.clear();
-    written.spooled.clear();
     fs::remove(folder / network_piece_name(worker));
-    for (const std::string& name : images.new_packs().names()) {
-      fs::remove(folder / name);
-    }
+    images.new_packs().abandon();
   }
   written.went_on = coarse_wall_time();
   return written;

@@ -21,7 +21,7 @@ struct NetworkPiece {
 
 // If the disk lacks room, it leaves no file and says so in its answer.
 CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forwarder& forwarder, GuestPool& guests,
-                               ImageMemory& memory, MutableByteView spool);
+                               ImageMemory& memory, AgentLine& agent);
 
 // Throws as for a full disk, if a checkpoint has left guests too little room to write in that folder.
 void demand_room_for_files(const std::filesystem::path& scratch);

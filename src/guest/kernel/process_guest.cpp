@@ -3,6 +3,7 @@
 #include "base/buffer.h"
 #include "base/buffer_page.h"
 #include "guest/kernel/files/file_system.h"
+#include "guest/kernel/files/storage/cache_share.h"
 #include "guest/kernel/files/storage/descriptor_cache.h"
 #include "guest/kernel/files/tree/volume.h"
 #include "guest/kernel/guest_loop.h"
@@ -166,6 +167,7 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
 void prepare_process_guests(const machine::HostOptions& options, const std::function<void()>& shed) {
   kernel::register_syscalls();
   kernel::descriptor_cache::prepare();
+  kernel::CacheShare::prepare();
   machine::prepare_host(options, shed);
 }
 

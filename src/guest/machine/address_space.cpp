@@ -11,6 +11,7 @@
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/memory/own_pages.h"
 #include "guest/machine/memory/snapshot.h"
+#include "guest/machine/memory/write_watch.h"
 #include "guest/machine/translation/space_code.h"
 
 namespace simclock::machine {
@@ -61,7 +62,7 @@ void give_own_page_tables(RegionTable& regions) {
 AddressSpace::AddressSpace(HostProcesses& hosts, bool fixed_address)
     : hosts_(hosts), touched(&hosts.touched_bytes()), has_low_memory_(fixed_address), regions_(hosts.slot().user()) {
   layout.mapping_ceiling = slot().user().end;
-  lineage_.founder = hosts.number_space();
+  lineage_.founder = lineage_.number = hosts.number_space();
 }
 
 AddressSpace::~AddressSpace() {
@@ -430,6 +431,7 @@ Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
   child->has_shared_memory_ = has_shared_memory_;
   child->layout = layout;
   child->lineage_.founder = lineage_.founder;
+  child->kinship = {lineage_.number, {kAllAddresses}, true, kinship.is_watched};
   ++lineage_.forks;
   child->regions_ = regions_;
   child->lock_all(MemoryLock::kNone);
@@ -463,8 +465,11 @@ void AddressSpace::finish_fork() {
       madvise(region.range.data(), region.range.size(), MADV_DONTNEED);
     } else if (region.shared && region.file->is_in_memory()) {
       store_watch_.on_mapped(region);
+    } else if (kinship.is_from_fork && kinship.is_watched && WriteWatch::suits(region)) {
+      WriteWatch::watch_all(region.range, OwnPages().pagemap());
     }
   }
+  kinship.is_watched = false;  // A restore forks it again, but from another space.
   for (const Range range : std::exchange(omitted_, {})) {
     host_memory::unmap(range);
   }

@@ -75,6 +75,15 @@ struct Loan {
 struct Lineage {
   uint64_t founder = 0;  // The same for spaces that came from one another by fork.
   uint64_t forks = 0;    // That this one has made.
+  uint64_t number = 0;
+};
+
+// What held at a space's last checkpoint, or at its fork if that came later. See Family.
+struct Kinship {
+  uint64_t head = 0;  // The number of the space whose pages were the same in those ranges.
+  std::vector<Range> inherited;
+  bool is_from_fork = false;
+  bool is_watched = false;  // For writes.
 };
 
 // One process's memory. It lives in the worker's own address space if it can, and otherwise in a host process of its
@@ -140,6 +149,7 @@ class AddressSpace {
   TouchedPages touched;
   std::vector<Loan> borrowed;  // By the call that is being served. See `borrow`.
   FaultProbes probes;          // Only under Execution::kPriced.
+  mutable Kinship kinship;
   MemoryLock lock_of_new_mappings = MemoryLock::kNone;
   uint64_t largest_commitment = kGuestRamBytes;  // The most that one request may ask for.
 

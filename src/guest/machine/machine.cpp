@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/file_blocks.h"
 #include "guest/machine/arena.h"
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/memory/snapshot.h"
@@ -29,7 +30,7 @@ Slot claim_slot(uint32_t number) {
 }
 
 // These two keep what the worker's code allocates out of the guest's arena.
-class WorkerSink : public ByteSink {
+class WorkerSink : public ByteSink, public BlockSink {
  public:
   explicit WorkerSink(ByteSink& sink) : sink_(sink) {}
   void write(ByteView bytes) override {
@@ -52,17 +53,25 @@ class WorkerSink : public ByteSink {
       write_them();
     });
   }
+  BlockMask write_blocks(const StretchToSave& blocks) override {
+    const Machine::WorkerScope scope;
+    return simclock::write_blocks(sink_, blocks);
+  }
 
  private:
   ByteSink& sink_;
 };
 
-class WorkerSource : public ByteSource {
+class WorkerSource : public ByteSource, public BlockSource {
  public:
   explicit WorkerSource(ByteSource& source) : source_(source) {}
   void read(MutableByteView bytes) override {
     const Machine::WorkerScope scope;
     source_.read(bytes);
+  }
+  BlockMask read_blocks(const StretchToRestore& blocks) override {
+    const Machine::WorkerScope scope;
+    return simclock::read_blocks(source_, blocks);
   }
 
  private:

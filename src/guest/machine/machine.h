@@ -195,6 +195,7 @@ class Machine {
   void watch_stores_again() { hosts_.watch_stores_again(); }
   // For those pages of the guest's cache, or for anything. It includes the call above.
   void watch_loads_again(std::optional<Range> pages = std::nullopt) { hosts_.watch_loads_again(pages); }
+  [[nodiscard]] size_t count_spaces() const { return hosts_.spaces().size(); }
   // At least what its processes hold together.
   [[nodiscard]] uint64_t touched_bytes() { return hosts_.touched_bytes(); }
   // Every space takes the file's mappings from its host descriptor afresh. Pages of their own stay.

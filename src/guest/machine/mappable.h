@@ -19,6 +19,12 @@ class Mappable {
   // A host descriptor for the contents, good in all the guest's host processes until the next file operation.
   // If it becomes one of another file, with the same bytes, Machine::map_again must be called.
   virtual Result<int> host_descriptor(bool for_writing) = 0;
+  // That file may be a cache, which has only the bytes that the first of these has asked for, or `before_store`.
+  // Either may call Machine::watch_loads_again, to make room. The second says whether so many are worth it at a fault.
+  virtual void before_load(uint64_t /*offset*/, uint64_t /*length*/) {}
+  [[nodiscard]] virtual bool is_worth_loading(uint64_t /*offset*/, uint64_t /*length*/) const { return true; }
+  // For uses that are not watched. From now on it must have all its bytes.
+  virtual void hold_whole(bool /*takes_stores*/) {}
 
   // What /proc/self/maps shows. The inode number also tells futexes in shared mappings apart.
   [[nodiscard]] virtual std::string guest_path() const = 0;
@@ -51,8 +57,6 @@ class Mappable {
   // A part of a mapping of it gains or loses its lock, or changes under one.
   virtual void on_lock_change() {}
 
-  // The host is about to make a shared mapping of it that is writable.
-  virtual void expect_stores() {}
   // mprotect is about to make a shared mapping of it writable.
   virtual void on_writable() {}
   // While the first holds, a shared mapping may store only to the bytes for which the second does. When that ceases for
@@ -61,6 +65,8 @@ class Mappable {
   [[nodiscard]] virtual bool is_ready_for_stores(uint64_t /*offset*/, uint64_t /*length*/) const { return true; }
   // Comes before any watched byte changes, and again for the same bytes at least after Machine::watch_stores_again.
   virtual void before_store(uint64_t /*offset*/, uint64_t /*length*/) {}
+  // Whether checkpoints rely on that, so that it should come for few bytes besides those that do change.
+  [[nodiscard]] virtual bool tracks_stores() const { return false; }
   // For stores to whole pages that may not be ready. Gives how many of the bytes lie in the file and have room.
   virtual uint64_t take_room(uint64_t /*offset*/, uint64_t length) { return length; }
   // The same for any other use of them, which takes room only in a mount in memory.

@@ -122,6 +122,7 @@ void copy_pages(Range range, uint64_t offset, Contents& file) {
 
 // Visits the parts of `kept` where the region's file has data. Reading a hole would make the host supply a page for it.
 void for_each_run_of_data(const Region& region, Range kept, const machine::OwnPages::Visit& visit) {
+  region.file->hold_whole(false);
   const Result<int> descriptor = region.file->host_descriptor(false);
   ensure(static_cast<bool>(descriptor), "a mapped file has no descriptor");
   const auto next = [&](uint64_t address, int kind) {

@@ -59,6 +59,7 @@ Status load_segment(AddressSpace& space, const std::shared_ptr<Mappable>& file, 
 }  // namespace
 
 Result<ElfFile> ElfFile::read(Mappable& file) {
+  file.hold_whole(false);
   const int descriptor = TRY(file.host_descriptor(false));
   ElfFile elf;
   TRY(read_part(descriptor, &elf.header_, sizeof elf.header_, 0));

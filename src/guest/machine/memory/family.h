@@ -23,7 +23,10 @@ class Family {
   [[nodiscard]] AddressSpace& head() const { return *members_.front(); }
 
   // For a page of anonymous memory, in the member's own process. All the head's pages come first, in order.
-  PageKind classify(const AddressSpace& member, uint64_t page);
+  // One that is unchanged since the member's Kinship was made is seldom read.
+  PageKind classify(const AddressSpace& member, uint64_t page, bool is_unchanged);
+  // After all of a member's pages. It makes its Kinship anew.
+  void finish(const AddressSpace& member, bool is_watched);
 
  private:
   // No process can read another's memory, so they compare hashes.
@@ -32,8 +35,13 @@ class Family {
     XXH128_hash_t hash;
   };
 
+  [[nodiscard]] bool is_like_heads(const AddressSpace& member, uint64_t page, bool is_unchanged) const;
+
   std::vector<AddressSpace*> members_;
+  bool has_stranger_ = false;  // A member whose Kinship is with another than the head.
   std::vector<HashedPage> heads_pages_;
+  std::vector<Range> heads_unchanged_;
+  std::vector<Range> inherited_;  // By the member that is being saved.
 };
 
 }  // namespace simclock::machine

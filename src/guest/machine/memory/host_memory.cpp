@@ -169,9 +169,6 @@ Status map(const Region& region) {
     map_or_fail(region.range, protection, MAP_PRIVATE, shared_file, 0);
   } else if (region.file) {
     const int descriptor = TRY(region.file->host_descriptor(region.shared && region.may_write));
-    if (region.stores_to_file()) {
-      region.file->expect_stores();
-    }
     map_or_fail(region.range, protection, region.shared ? MAP_SHARED : MAP_PRIVATE, descriptor, region.offset);
   } else {
     map_or_fail(region.range, protection, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);

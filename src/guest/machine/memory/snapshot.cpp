@@ -36,15 +36,6 @@ void save_region(const Region& region, OwnPages& pages, const std::function<Page
   end_runs(image);
 }
 
-void save_watched_region(const Region& region, OwnPages& pages, const std::function<PageKind(uint64_t)>& kind_of,
-                         ByteSink& image) {
-  WriteWatch watch(region.range, pages.pagemap(), image);
-  save_region(
-      region, pages, [&](uint64_t page) { return watch.is_unchanged(page) ? PageKind::kWritten : kind_of(page); },
-      watch);
-  watch.watch_from_now();
-}
-
 // Keeps the head's anonymous mappings, since replacing parts of them would leave the host with one for each part.
 void map_over_head(const Region& region, const AddressSpace& head) {
   uint64_t reached = region.range.start;
@@ -131,7 +122,9 @@ bool has_more_own_bytes_than(const AddressSpace& space, uint64_t limit) {
 
 void save_private_pages(const AddressSpace& space, Family* family, ByteSink& image) {
   OwnPages pages;
+  bool is_watched = false;
   for (const Region& region : space.regions().all()) {
+    std::optional<WriteWatch> watch;
     TouchedPages recent;
     // The pages are here, even if the space is already bound to the process that it is moving to.
     space.for_each_uncounted(region.range, 0, [&](Range run) { recent.add(run); });
@@ -139,11 +132,12 @@ void save_private_pages(const AddressSpace& space, Family* family, ByteSink& ima
       if (!region.is_anonymous()) {
         return PageKind::kWritten;
       }
+      const bool is_unchanged = watch && watch->is_unchanged(page);
       // The next count must still find it, so it has to come back, and as this process's alone.
       if (recent.contains(page) && !space.touched.contains(page)) {
-        return kind_by_contents(page) == PageKind::kWritten ? PageKind::kWritten : PageKind::kBlank;
+        return is_unchanged || kind_by_contents(page) == PageKind::kWritten ? PageKind::kWritten : PageKind::kBlank;
       }
-      return family != nullptr ? family->classify(space, page) : kind_by_contents(page);
+      return family != nullptr ? family->classify(space, page, is_unchanged) : kind_by_contents(page);
     };
     if (!region.may_have_own_pages()) {
       continue;
@@ -152,12 +146,17 @@ void save_private_pages(const AddressSpace& space, Family* family, ByteSink& ima
     if (is_guarded) {
       host_memory::protect(region.range, PROT_READ);
     }
-    // A family's members find what they share by reading it.
-    const bool is_watched = family != nullptr && family->members().size() == 1 && WriteWatch::suits(region);
-    (is_watched ? save_watched_region : save_region)(region, pages, std::cref(kind_of), image);
+    if (family != nullptr && WriteWatch::suits(region)) {
+      watch.emplace(region.range, pages.pagemap(), image, space.kinship.is_from_fork);
+    }
+    save_region(region, pages, std::cref(kind_of), watch ? *watch : image);
+    is_watched |= watch && watch->watch_from_now();
     if (is_guarded) {
       space.guard(region);
     }
+  }
+  if (family != nullptr) {
+    family->finish(space, is_watched);
   }
 }
 

@@ -13,9 +13,9 @@ namespace simclock::machine {
 namespace {
 
 // Stretches grow, so that stores all over a large file neither keep faulting nor use up the host's mappings.
-constexpr uint64_t kFirstStretch = 64 * kKiB;
+constexpr uint64_t kFirstStretch = 16 * kKiB;
 constexpr uint64_t kFirstStretchOfLoads = 16 * kMiB;
-constexpr size_t kOpeningsForEachDoubling = 128;
+constexpr size_t kOpeningsForEachDoubling = 512;
 constexpr size_t kMostDoublings = 20;
 // Pages that are ready may lie apart, and then no stretch can grow. The host always has room for this many.
 constexpr size_t kSafeOpenings = 4096;
@@ -43,9 +43,11 @@ int without_stores(const Region& region) { return PROT_READ | (region.protection
 
 bool reaches_file(const Region& region, PageAccess access) { return region.shared && access == PageAccess::kStore; }
 
-// A page in memory is never clean, so it need not fault again for its first store, unless that may change code.
+// A page in memory is never clean, so it need not fault again for its first store, unless that may change code, or
+// a checkpoint wants to know.
 bool is_ready_for_both_alike(const Region& region) {
-  return region.stores_to_file() && region.file->is_in_memory() && !region.file->is_translated();
+  return region.stores_to_file() && region.file->is_in_memory() && !region.file->is_translated() &&
+         !region.file->tracks_stores();
 }
 
 bool is_ready(const Region& region, Range part, PageAccess access) {
@@ -102,8 +104,12 @@ void StoreWatch::on_unmapped(Range range) {
 void StoreWatch::on_mapped(const Region& region) {
   on_unmapped(region.range);
   if (watches_loads(region)) {
-    host_memory::protect(region.range, PROT_NONE);
-  } else if (watches_stores(region)) {
+    return host_memory::protect(region.range, PROT_NONE);
+  }
+  if (region.file && region.protection != PROT_NONE) {
+    region.file->hold_whole(region.stores_to_file());
+  }
+  if (watches_stores(region)) {
     host_memory::protect(region.range, without_stores(region));
   }
 }
@@ -126,7 +132,10 @@ Range StoreWatch::on_fault(const RegionTable& regions, const Region& region, uin
                             : grown(kFirstStretchOfLoads, openings().count());
   // A private mapping's own page needs nothing of the file.
   uint64_t size = kPageSize;
-  while (size < most && is_ready(region, stretch_round(region, address, 2 * size), access)) {
+  const auto may_open = [&](Range part) {
+    return is_ready(region, part, access) && region.file->is_worth_loading(region.offsets_of(part).start, part.size());
+  };
+  while (size < most && may_open(stretch_round(region, address, 2 * size))) {
     size *= 2;
   }
   const Range part = stretch_round(region, address, size);
@@ -144,6 +153,7 @@ void StoreWatch::let_through(const Region& region, Range part, PageAccess access
   if (reaches_file(region, access)) {
     return open(region, part);
   }
+  region.file->before_load(region.offsets_of(part).start, part.size());
   host_memory::protect(part, region.shared ? without_stores(region) : region.protection);
   openings().all.add({part.start, part.end});
   openings().for_this_round.subtract({part.start, part.end});

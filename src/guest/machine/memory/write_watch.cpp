@@ -51,6 +51,19 @@ const Watcher* become_watcher() {
   return &*place;
 }
 
+// Gives the part that can be protected from now on, which is empty if the host refuses.
+Range begin_watching(Range region) {
+  const Watcher* own = become_watcher();
+  // With its ends unwatched, the host can still join what is mapped next to it into one mapping.
+  const Range inside{region.start + kPageSize, region.end - kPageSize};
+  uffdio_register request{.range = {inside.start, inside.size()}, .mode = UFFDIO_REGISTER_MODE_WP};
+  return own != nullptr && ioctl(own->descriptor, UFFDIO_REGISTER, &request) == 0 ? inside : Range{};
+}
+
+void protect(Range pages, int pagemap) {
+  PagemapScan{.flags = PagemapScan::kProtect}.run(pagemap, pages, [](const PagemapScan::Run&) {});
+}
+
 }  // namespace
 
 void WriteWatch::prepare() {
@@ -80,9 +93,11 @@ void WriteWatch::stop(Range range) {
   }
 }
 
+void WriteWatch::watch_all(Range region, int pagemap) { protect(begin_watching(region), pagemap); }
+
 // A mapping that is replaced, moved or inherited is not watched, so none of its pages can pass for the old one's.
-WriteWatch::WriteWatch(Range region, int pagemap, ByteSink& image)
-    : region_(region), pagemap_(pagemap), process_(getpid()), image_(image) {
+WriteWatch::WriteWatch(Range region, int pagemap, ByteSink& image, bool is_since_fork)
+    : region_(region), pagemap_(pagemap), process_(getpid()), image_(image), is_since_fork_(is_since_fork) {
   PagemapScan{.reported = PagemapScan::kIsWatched | PagemapScan::kIsWritten}.run(
       pagemap, region, [this](const PagemapScan::Run& run) { runs_.push_back(run); });
 }
@@ -102,7 +117,7 @@ void WriteWatch::write_pages(Origin origin, ByteView pages) {
   while (!pages.empty()) {
     const PagemapScan::Run run = run_holding(origin.address, next_written_);
     const size_t size = std::min({pages.size(), run.range.end - origin.address, kBlockBytes});
-    if (!is_unchanged(run) || !image_.repeat_pages(origin, size)) {
+    if (!is_unchanged(run) || is_since_fork_ || !image_.repeat_pages(origin, size)) {
       image_.write_pages(origin, pages.first(size));
     }
     origin.address += size;
@@ -131,25 +146,22 @@ Range WriteWatch::part_worth_watching(Range block) const {
   return written * kHashesInAFault > sampled ? sample : block;
 }
 
-void WriteWatch::watch_from_now() const {
+bool WriteWatch::watch_from_now() {
   uint64_t bytes = 0;
   for (const PagemapScan::Run& run : runs_) {
     bytes += run.range.size();
   }
-  const Watcher* own = bytes >= kLeastWatchedBytes ? become_watcher() : nullptr;
-  // With its ends unwatched, the host can still join what is mapped next to it into one mapping.
-  const Range inside{region_.start + kPageSize, region_.end - kPageSize};
-  uffdio_register request{.range = {inside.start, inside.size()}, .mode = UFFDIO_REGISTER_MODE_WP};
-  if (own == nullptr || ioctl(own->descriptor, UFFDIO_REGISTER, &request) != 0) {
-    return;
+  const Range inside = bytes >= kLeastWatchedBytes ? begin_watching(region_) : Range{};
+  if (inside.empty()) {
+    return false;
   }
   for (uint64_t start = 0; const PagemapScan::Run& run : runs_) {
     for (start = std::max(start, run.range.start / kBlockBytes * kBlockBytes); start < run.range.end;
          start += kBlockBytes) {
-      PagemapScan{.flags = PagemapScan::kProtect}.run(
-          pagemap_, part_worth_watching(inside.within({start, start + kBlockBytes})), [](const PagemapScan::Run&) {});
+      protect(part_worth_watching(inside.within({start, start + kBlockBytes})), pagemap_);
     }
   }
+  return true;
 }
 
 }  // namespace simclock::machine

@@ -21,12 +21,16 @@ class WriteWatch final : public ByteSink {
   // Before the calling process moves these pages, which the host would do only in part.
   static void stop(Range range);
 
-  WriteWatch(Range region, int pagemap, ByteSink& image);
+  // For a child, so that its first checkpoint knows what it has written since its fork.
+  static void watch_all(Range region, int pagemap);
+
+  // Pages that have not changed since a fork have never been saved.
+  WriteWatch(Range region, int pagemap, ByteSink& image, bool is_since_fork = false);
 
   // For rising pages.
   bool is_unchanged(uint64_t page) { return is_unchanged(run_holding(page, next_asked_)); }
-  // Once all the pages are saved.
-  void watch_from_now() const;
+  // Once all the pages are saved. Returns whether it does.
+  bool watch_from_now();
 
   void write(ByteView bytes) override { image_.write(bytes); }
   void write_pages(Origin origin, ByteView pages) override;
@@ -40,6 +44,7 @@ class WriteWatch final : public ByteSink {
   int pagemap_;
   int process_;
   ByteSink& image_;
+  bool is_since_fork_;
   std::vector<PagemapScan::Run> runs_;
   size_t next_asked_ = 0;
   size_t next_written_ = 0;

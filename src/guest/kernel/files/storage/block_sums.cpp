@@ -67,9 +67,15 @@ uint64_t BlockSums::at(uint64_t block) const {
   return group == groups_.end() ? 0 : group->second[block % kGroup];
 }
 
-void BlockSums::set(uint64_t block, uint64_t sum) {
-  if (sum != 0 || at(block) != 0) {
-    groups_[block / kGroup][block % kGroup] = sum;
+uint64_t BlockSums::set(uint64_t block, uint64_t sum) {
+  return sum != 0 || at(block) != 0 ? std::exchange(groups_[block / kGroup][block % kGroup], sum) : 0;
+}
+
+void BlockSums::copy_to(uint64_t first, std::span<uint64_t> sums) const {
+  std::ranges::fill(sums, 0);
+  for (auto group = groups_.lower_bound(first / kGroup);
+       group != groups_.end() && group->first * kGroup < first + sums.size(); ++group) {
+    std::ranges::copy(group->second, &sums[group->first * kGroup - first]);
   }
 }
 

@@ -38,7 +38,10 @@ class SummedFile {
 class BlockSums {
  public:
   [[nodiscard]] uint64_t at(uint64_t block) const;
-  void set(uint64_t block, uint64_t sum);
+  // Gives the sum that it had.
+  uint64_t set(uint64_t block, uint64_t sum);
+  // Both `first` and their number are multiples of 32.
+  void copy_to(uint64_t first, std::span<uint64_t> sums) const;
   void clear(uint64_t first, uint64_t end);
   // The first from `block` on that is not 0.
   [[nodiscard]] std::optional<uint64_t> next_used(uint64_t block) const;

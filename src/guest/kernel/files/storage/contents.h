@@ -6,7 +6,7 @@
 
 #include "base/bytes.h"
 #include "guest/kernel/files/storage/host_path.h"
-#include "guest/kernel/files/storage/scratch_file.h"
+#include "guest/kernel/files/storage/scratch_folder.h"
 
 namespace simclock::kernel {
 

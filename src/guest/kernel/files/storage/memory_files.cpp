@@ -112,6 +112,13 @@ int MemoryFiles::descriptor(Handle file) const {
   return descriptor;
 }
 
+void MemoryFiles::clear(Handle file, uint64_t offset, uint64_t length) const {
+  if (length > 0 && TEMP_FAILURE_RETRY(fallocate(descriptor(file), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                                 static_cast<off_t>(offset), static_cast<off_t>(length))) != 0) {
+    host_failed("free the cache of", "a file");
+  }
+}
+
 void MemoryFiles::remove(Handle file) const {
   if (file.keeper < 0) {
     close(file.number);

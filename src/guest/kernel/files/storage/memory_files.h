@@ -23,6 +23,8 @@ class MemoryFiles {
   Handle create(uint64_t size);
   // Good until a few more files have been used.
   [[nodiscard]] int descriptor(Handle file) const;
+  // Frees those bytes, which then read as zeros.
+  void clear(Handle file, uint64_t offset, uint64_t length) const;
   void remove(Handle file) const;
 
   // When the guest leaves a worker, and when it has come to another.

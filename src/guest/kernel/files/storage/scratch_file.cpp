@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,35 +9,30 @@
 #include <utility>
 
 #include "base/content_id.h"
-#include "base/error.h"
-#include "base/hash.h"
-#include "guest/kernel/files/storage/descriptor_cache.h"
 #include "guest/kernel/files/storage/host_io.h"
-#include "guest/kernel/files/storage/host_room.h"
-#include "guest/world.h"
+#include "guest/kernel/files/storage/scratch_folder.h"
 
 namespace simclock::kernel {
 namespace {
 
 constexpr size_t kMostGatheredBytes = 16 << 10;
 constexpr size_t kLargestGatheredWrite = 2 << 10;
-// Of the files that are kept in memory with no mapping. The latest is kept for a while whatever its size.
-constexpr size_t kMostLatelyMapped = 8;
-constexpr uint64_t kMostLatelyMappedBytes = 256 << 20;
-constexpr uint64_t kLargeBytes = 4 << 20;
-// A checkpoint reads a stretch only if it has changed.
-constexpr uint64_t kStretchBytes = 1 << 20;
+// To load the first takes about as long as the fault that asks for it. The second is for a sequence, or a small file.
+constexpr uint64_t kBlocksLoadedAtRandom = 4;
+constexpr uint64_t kMostBlocksLoaded = 128;
+constexpr uint64_t kBlocksInAChunk = kChunkBytes / kSummedBytes;
 constexpr SummedBlock kZeros{};
 
-// In a checkpoint, this comes before each chunk of a file. An empty one ends the file.
-struct ChunkHeader {
-  uint64_t offset = 0;
-  uint64_t size = 0;
+// In a checkpoint, one of these leads each stretch of a file. The end's mark follows them, and then the file's tail.
+struct SummedStretch {
+  uint64_t first_block = 0;
+  Stretch::Sums sums{};
 };
+constexpr uint64_t kNoMoreStretches = UINT64_MAX;
 
 }  // namespace
 
-ScratchFile::ScratchFile(ScratchFolder& folder) : folder_(folder), number_(folder.next_number_++) {
+ScratchFile::ScratchFile(ScratchFolder& folder) : folder_(folder), disk_(folder.guest_, folder.next_number_++) {
   folder.files_.push_back(*this);
 }
 
@@ -46,59 +40,45 @@ ScratchFile::~ScratchFile() {
   if (folder_.gathered_.file == this) {
     folder_.gathered_.file = nullptr;
   }
-  if (is_in_memory()) {
+  if (cache_) {
+    cache_->held = {};
     std::erase(folder_.lately_mapped_, this);
-    folder_.memory_files_.remove(memory_);
+    remove_cache();
   }
-  remove_from_disk();
 }
 
-std::string ScratchFile::path() const { return folder_.path() + "/" + std::to_string(number_); }
-
-int ScratchFile::descriptor() const {
-  if (is_in_memory()) {
-    return folder_.memory_files_.descriptor(memory_);
+template <class View, class Visit>
+void ScratchFile::split(uint64_t offset, View bytes, Visit visit) const {
+  while (!bytes.empty()) {
+    const Pages rest = Pages::touched_by(offset, bytes.size());
+    const Pages cached = cache_ ? cache_->held.first_in(rest) : Pages{rest.end, rest.end};
+    const bool is_cached = cached.first == rest.first;
+    const View part =
+        bytes.first(std::min(bytes.size(), (is_cached ? cached.end : cached.first) * kSummedBytes - offset));
+    visit(offset, part, is_cached);
+    offset += part.size();
+    bytes = bytes.subspan(part.size());
   }
-  const descriptor_cache::Key key{folder_.guest_, number_};
-  int descriptor = descriptor_cache::find(key);
-  if (descriptor < 0) {
-    descriptor = open(path().c_str(), O_RDWR | O_CLOEXEC);
-    if (descriptor < 0) {
-      host_failed("reopen", path());
-    }
-    descriptor_cache::insert(key, descriptor);
-  }
-  return descriptor;
 }
 
 void ScratchFile::read(uint64_t offset, MutableByteView bytes) const {
   catch_up();
-  if (is_in_memory()) {
-    read_unchecked(offset, bytes);
-  } else if (!read_checked(offset, bytes)) {
-    end_worker("this host's disk has changed " + path() + ", which holds a guest's file");
-  }
-}
-
-void ScratchFile::read_unchecked(uint64_t offset, MutableByteView bytes) const {
-  if (!is_on_disk_ && !is_in_memory()) {
-    std::ranges::fill(bytes, 0);
-  } else if (!read_padded(descriptor(), offset, bytes)) {
-    host_failed("read", path());
-  }
+  split(offset, bytes, [this](uint64_t at, MutableByteView part, bool is_cached) {
+    if (is_cached && !read_padded(descriptor_for_mapping(), at, part)) {
+      host_failed("read the cache of", disk_.path());
+    }
+    if (!is_cached && !read_checked(at, part)) {
+      end_worker(damage_to_live_file(disk_.path()));
+    }
+  });
 }
 
 void ScratchFile::write(uint64_t offset, ByteView bytes) {
+  if (cache_ || bytes.size() > kLargestGatheredWrite) {
+    resize(std::max(size_, offset + bytes.size()));
+    return write_through(offset, bytes);
+  }
   size_ = std::max(size_, offset + bytes.size());
-  if (is_in_memory() && mappings_ == 0 && outgrows_memory(bytes.size())) {
-    std::erase(folder_.lately_mapped_, this);
-    move_to_disk();
-  }
-  if (is_in_memory() || bytes.size() > kLargestGatheredWrite) {
-    catch_up();
-    write_through(offset, bytes);
-    return;
-  }
   ScratchFolder::Gathered& run = folder_.gathered_;
   if (run.file != this || offset != run.offset + run.bytes.size() ||
       run.bytes.size() + bytes.size() > kMostGatheredBytes) {
@@ -113,38 +93,20 @@ void ScratchFile::write(uint64_t offset, ByteView bytes) {
 }
 
 void ScratchFile::write_through(uint64_t offset, ByteView bytes) {
-  if (is_in_memory()) {
-    write_to_memory(memory_, offset, bytes);
-    note_change(offset, offset + bytes.size());
-  } else {
-    update_sums(offset, bytes);
-    write_to_disk(offset, bytes);
-  }
+  split(offset, bytes, [this](uint64_t at, ByteView part, bool is_cached) {
+    if (is_cached) {
+      write_to_memory(at, part);
+      cache_->unsummed.add(Pages::touched_by(at, part.size()));
+    } else {
+      update_sums(at, part);
+      disk_.write(at, part);
+    }
+  });
 }
 
-void ScratchFile::write_to_memory(MemoryFiles::Handle memory, uint64_t offset, ByteView bytes) const {
-  if (!write_exactly(folder_.memory_files_.descriptor(memory), offset, bytes)) {
-    host_failed("find memory for", path());
-  }
-}
-
-void ScratchFile::write_to_disk(uint64_t offset, ByteView bytes) {
-  if (!std::exchange(is_on_disk_, true)) {
-    const auto try_to_create = [&] { return open(path().c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600); };
-    int created = try_to_create();
-    if (created < 0 && errno == ENOENT) {
-      mkdir(guest::world().folders().scratch.c_str(), 0700);
-      mkdir(folder_.path().c_str(), 0700);
-      created = try_to_create();
-    }
-    if (created < 0) {
-      host_failed("create", path());
-    }
-    descriptor_cache::insert({folder_.guest_, number_}, created);
-  }
-  take_host_room(std::max(bytes.size(), kSummedBytes));
-  if (!write_exactly(descriptor(), offset, bytes)) {
-    host_failed("write", path());
+void ScratchFile::write_to_memory(uint64_t offset, ByteView bytes) const {
+  if (!write_exactly(descriptor_for_mapping(), offset, bytes.first(std::min(bytes.size(), size_ - offset)))) {
+    host_failed("find memory for", disk_.path());
   }
 }
 
@@ -177,50 +139,49 @@ void ScratchFile::catch_up() const {
   }
 }
 
-void ScratchFile::note_change(uint64_t start, uint64_t end) {
-  ++changes_;
-  for (uint64_t stretch = start / kStretchBytes; stretch * kStretchBytes < end; ++stretch) {
-    last_changes_.set(stretch, changes_);
-  }
-}
-
 void ScratchFile::resize(uint64_t size) {
   catch_up();
-  if (size < size_ && is_in_memory()) {
-    last_change_of_all_ = ++changes_;
+  if (size == size_) {
+    return;
   }
-  if (size < size_ && !is_in_memory()) {
+  // The block in which it ended gains its tail, or the one in which it will end loses that.
+  const Pages edge = Pages::touched_by(std::min(size, size_), -std::min(size, size_) % kSummedBytes);
+  if (cache_ && cache_->held.contains(edge)) {
+    cache_->unsummed.add(edge);
+    cache_->unwritten.add(edge);
+  } else if (size < size_) {
     update_sum_within_block(size, ByteView(kZeros).first(-size % kSummedBytes));
-    sums_.clear((size + kSummedBytes - 1) / kSummedBytes, size_ / kSummedBytes + 1);
   }
-  if ((is_in_memory() || (is_on_disk_ && size < size_)) && ftruncate(descriptor(), static_cast<off_t>(size)) != 0) {
-    host_failed("resize", path());
+  if (size < size_) {
+    sums_.clear((size + kSummedBytes - 1) / kSummedBytes, blocks().end);
+    disk_.cut(size);
   }
   size_ = size;
+  if (cache_) {
+    if (ftruncate(descriptor_for_mapping(), static_cast<off_t>(size)) != 0) {
+      host_failed("resize the cache of", disk_.path());
+    }
+    recount_cache();
+  }
 }
 
 void ScratchFile::fill_with_zeros(uint64_t offset, uint64_t length) {
   catch_up();
-  if (!is_on_disk_ && !is_in_memory()) {
-    return;
-  }
-  if (!is_in_memory()) {
-    const uint64_t head = std::min(length, -offset % kSummedBytes);
-    const uint64_t tail = (length - head) % kSummedBytes;
-    update_sum_within_block(offset, ByteView(kZeros).first(head));
-    update_sum_within_block(offset + length - tail, ByteView(kZeros).first(tail));
-    sums_.clear((offset + head) / kSummedBytes, (offset + length - tail) / kSummedBytes);
-  } else {
-    last_change_of_all_ = ++changes_;
-  }
-  if (fallocate(descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length) == 0) {
-    return;
-  }
-  // Not every file system makes holes.
-  for (uint64_t done = 0; done < length; done += kZeros.size()) {
-    if (!write_exactly(descriptor(), offset + done, ByteView(kZeros).first(std::min(kZeros.size(), length - done)))) {
-      host_failed("write", path());
+  const uint64_t head = std::min(length, -offset % kSummedBytes);
+  const uint64_t tail = (length - head) % kSummedBytes;
+  for (const auto& [at, size] : {std::pair(offset, head), std::pair(offset + length - tail, tail)}) {
+    if (size > 0 && next_data(at) == at) {
+      write_through(at, ByteView(kZeros).first(size));
     }
+  }
+  const Pages whole = Pages::covered_by(offset, length);
+  if (whole.empty()) {
+    return;
+  }
+  sums_.clear(whole.first, whole.end);
+  disk_.clear(whole);
+  if (cache_) {
+    folder_.memory_files_.clear(cache_->memory, whole.first * kSummedBytes, whole.count() * kSummedBytes);
   }
 }
 
@@ -242,205 +203,274 @@ void ScratchFile::for_each_chunk(uint64_t start, uint64_t end, const ChunkVisito
 }
 
 uint64_t ScratchFile::next_data(uint64_t offset) const {
-  if (!is_in_memory()) {
-    const std::optional<uint64_t> block = sums_.next_used(offset / kSummedBytes);
-    return block ? std::max(offset, *block * kSummedBytes) : size_;
+  const std::optional<uint64_t> block = sums_.next_used(offset / kSummedBytes);
+  const uint64_t summed = block ? std::max(offset, *block * kSummedBytes) : size_;
+  if (!cache_ || summed <= offset || cache_->unsummed.first_in(Pages::touched_by(offset, summed - offset)).empty()) {
+    return summed;
   }
-  const off_t found = lseek(descriptor(), static_cast<off_t>(offset), SEEK_DATA);
+  const off_t found = lseek(descriptor_for_mapping(), static_cast<off_t>(offset), SEEK_DATA);
   if (found < 0 && errno != ENXIO) {
-    host_failed("find the data in", path());
+    host_failed("find the data in the cache of", disk_.path());
   }
-  return found < 0 ? size_ : found;
+  return found < 0 ? summed : std::min<uint64_t>(summed, found);
 }
 
-uint64_t ScratchFile::name_of(uint64_t start, uint64_t end) const {
-  if (is_in_memory()) {
-    return hash64(
-        bytes_of(std::array{number_, start, end, last_change_of_all_, last_changes_.at(start / kStretchBytes)}));
-  }
-  std::array<uint64_t, kStretchBytes / kSummedBytes> sums{};
-  for (uint64_t at = start; at < end; at += kSummedBytes) {
-    sums[(at - start) / kSummedBytes] = sums_.at(at / kSummedBytes);
-  }
-  return hash64(bytes_of(sums), mix64(start) + end);
+Pages ScratchFile::block_with_tail() const {
+  return cache_ ? cache_->held.first_in(Pages::touched_by(size_, -size_ % kSummedBytes)) : Pages{};
 }
 
-void ScratchFile::save(ByteSink& image) const {
-  catch_up();
-  for (uint64_t at = next_data(0); at < size_; at = next_data(at)) {
-    const uint64_t start = at / kStretchBytes * kStretchBytes;
-    at = std::min(start + kStretchBytes, size_);
-    const auto write_stretch = [&] {
-      for_each_chunk(start, at, [&](uint64_t offset, ByteView bytes) {
-        image.write(bytes_of(ChunkHeader{offset, bytes.size()}));
-        image.write(bytes);
-      });
-    };
-    if (takes_stores_) {
-      write_stretch();
-    } else {
-      image.write_named(name_of(start, at), write_stretch);
-    }
-  }
-  if (is_in_memory() && size_ % kSummedBytes != 0) {
-    visit_tail([&](MutableByteView tail) {
-      if (!is_all_zeros(tail)) {
-        image.write(bytes_of(ChunkHeader{size_, tail.size()}));
-        image.write(tail);
-      }
-    });
-  }
-  image.write(bytes_of(ChunkHeader{}));
-}
-
+// Only a mapping reaches those bytes.
 void ScratchFile::visit_tail(const std::function<void(MutableByteView)>& visit) const {
+  if (block_with_tail().empty()) {
+    return;
+  }
   const uint64_t within = size_ % kSummedBytes;
-  void* page =
-      mmap(nullptr, kSummedBytes, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor(), static_cast<off_t>(size_ - within));
+  void* page = mmap(nullptr, kSummedBytes, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_for_mapping(),
+                    static_cast<off_t>(size_ - within));
   if (page == MAP_FAILED) {
-    host_failed("map the end of", path());
+    host_failed("map the end of", disk_.path());
   }
   visit(MutableByteView(static_cast<uint8_t*>(page), kSummedBytes).subspan(within));
   munmap(page, kSummedBytes);
 }
 
 void ScratchFile::clear_tail() const {
-  if (is_in_memory() && size_ % kSummedBytes != 0) {
-    visit_tail([](MutableByteView tail) { std::ranges::fill(tail, 0); });
-  }
+  visit_tail([](MutableByteView tail) { std::ranges::fill(tail, 0); });
 }
 
-void ScratchFile::add_mapping() {
-  if (!is_in_memory()) {
-    move_to_memory();
+void ScratchFile::add_mapping(bool is_memory) {
+  if (!cache_) {
+    catch_up();
+    cache_ = std::make_unique<Cache>(Cache{.memory = folder_.memory_files_.create(size_)});
   }
   std::erase(folder_.lately_mapped_, this);
   ++mappings_;
+  cache_->is_memory = is_memory;
+  recount_cache();
 }
 
 void ScratchFile::drop_mapping() {
-  if (--mappings_ == 0) {
-    folder_.note_unmapped(*this);
+  if (--mappings_ > 0) {
+    return;
   }
+  cache_->is_memory = cache_->is_whole = cache_->takes_unseen_stores = cache_->tracks_stores = false;
+  cache_->open_to_stores = {};
+  for (PageSet* set : {&cache_->held, &cache_->unsummed, &cache_->unwritten}) {
+    set->remove({blocks().end, kAllBlocks.end});
+  }
+  recount_cache();
+  folder_.note_unmapped(*this);
 }
 
-bool ScratchFile::outgrows_memory(uint64_t more_bytes) {
-  const uint64_t before = std::exchange(bytes_written_, bytes_written_ + more_bytes);
-  if (before / kLargeBytes == bytes_written_ / kLargeBytes) {
-    return false;
-  }
-  struct stat status {};
-  if (fstat(descriptor(), &status) != 0) {
-    host_failed("measure", path());
-  }
-  return 2 * bytes_written_ >= static_cast<uint64_t>(status.st_blocks) * S_BLKSIZE;
-}
+int ScratchFile::descriptor_for_mapping() const { return folder_.memory_files_.descriptor(cache_->memory); }
 
-void ScratchFile::move_to_memory() {
-  const MemoryFiles::Handle memory = folder_.memory_files_.create(size_);
-  for_each_chunk(0, size_, [&](uint64_t offset, ByteView bytes) { write_to_memory(memory, offset, bytes); });
-  remove_from_disk();
-  memory_ = memory;
-  last_change_of_all_ = ++changes_;
-}
-
-void ScratchFile::move_to_disk() {
-  const MemoryFiles::Handle memory = memory_;
-  for_each_chunk(0, size_, [&](uint64_t offset, ByteView bytes) {
-    memory_ = {};  // It is read as a file in memory, and written as one on disk.
-    write_through(offset, bytes);
-    memory_ = memory;
-  });
-  folder_.memory_files_.remove(std::exchange(memory_, {}));
-  last_changes_ = {};
-  takes_stores_ = false;
-}
-
-void ScratchFile::remove_from_disk() {
-  sums_ = {};
-  if (std::exchange(is_on_disk_, false)) {
-    descriptor_cache::forget({folder_.guest_, number_});
-    ::unlink(path().c_str());
-  }
-}
-
-// This worker may have held the guest before.
-ScratchFolder::ScratchFolder(GuestId guest) : guest_(guest), memory_files_(guest) {
-  descriptor_cache::forget_all_of(guest_);
-}
-
-std::string ScratchFolder::path() const { return guest::world().scratch_folder_of(guest_); }
-
-void ScratchFolder::note_unmapped(ScratchFile& file) {
-  lately_mapped_.push_back(&file);
-  file.idle_rounds_ = 0;
-  file.bytes_written_ = 0;
-  if (file.size() >= kLargeBytes) {
-    on_large_unmapped();
-  }
-  uint64_t bytes = 0;
-  for (const ScratchFile* each : lately_mapped_) {
-    bytes += each->size();
-  }
-  while (lately_mapped_.size() > (bytes > kMostLatelyMappedBytes ? 1 : kMostLatelyMapped)) {
-    bytes -= lately_mapped_.front()->size();
-    lately_mapped_.front()->move_to_disk();
-    lately_mapped_.erase(lately_mapped_.begin());
-  }
-}
-
-bool ScratchFolder::put_back_idle_files() {
-  const auto is_large = [](const ScratchFile* file) { return file->size() >= kLargeBytes; };
-  std::erase_if(lately_mapped_, [&](ScratchFile* file) {
-    if (!is_large(file) || file->idle_rounds_++ < file->patience_) {
-      return false;
-    }
-    file->patience_ *= 2;
-    file->move_to_disk();
+bool ScratchFile::is_worth_loading(Pages blocks) const {
+  if (blocks.count() <= kBlocksLoadedAtRandom || cache_->must_stay() || cache_->held.contains(blocks)) {
     return true;
-  });
-  return std::ranges::any_of(lately_mapped_, is_large);
-}
-
-void ScratchFolder::close_descriptors() const {
-  descriptor_cache::forget_all_of(guest_);
-  for (const ScratchFile& file : files_) {
-    if (file.is_in_memory()) {
-      memory_files_.remove(file.memory_);
-    }
   }
-  memory_files_.dismiss_keepers();
+  const bool is_in_sequence =
+      blocks.first >= blocks.count() && cache_->held.contains({blocks.first - blocks.count(), blocks.first});
+  return blocks.count() <= kMostBlocksLoaded &&
+         (is_in_sequence || folder_.share_.has_room_for(size_ - std::min(size_, cache_->counted_bytes)));
 }
 
-void ScratchFolder::save(ByteSink& image) const {
-  for (const ScratchFile& file : files_) {
-    file.save(image);
+void ScratchFile::before_load(Pages blocks) {
+  if (cache_->held.contains(blocks)) {
+    return;
+  }
+  if (!cache_->must_stay()) {
+    folder_.make_room_for(blocks.within(this->blocks()).count() * kSummedBytes);
+  }
+  load(blocks);
+}
+
+void ScratchFile::before_store(Pages blocks) {
+  before_load(blocks);
+  cache_->open_to_stores.add(blocks);
+  cache_->unsummed.add(blocks);
+}
+
+void ScratchFile::hold_whole(bool takes_stores) {
+  if (!std::exchange(cache_->is_whole, true)) {
+    load(kAllBlocks);
+  }
+  if (takes_stores && !std::exchange(cache_->takes_unseen_stores, true)) {
+    before_store(kAllBlocks);
   }
 }
 
-// The arena was saved first, so the files hold what it had gathered, and its sums do not.
-void ScratchFolder::restore(ByteSource& image) {
-  descriptor_cache::forget_all_of(guest_);
-  gathered_.file = nullptr;
-  memory_files_.forget_keepers();
+void ScratchFile::load(Pages blocks) {
+  for (Pages rest = blocks.within(this->blocks()); !rest.empty();) {
+    const Pages cached = cache_->held.first_in(rest);
+    for_each_chunk(rest.first * kSummedBytes, std::min(size_, cached.first * kSummedBytes),
+                   std::bind_front(&ScratchFile::write_to_memory, this));
+    rest.first = cached.end;
+  }
+  cache_->held.add(blocks);
+  recount_cache();
+}
+
+// A block that has become a hole still has its old sum, so it is not skipped.
+void ScratchFile::sum_cached(Pages blocks) {
   std::array<uint8_t, kChunkBytes> chunk;
-  for (ScratchFile& file : files_) {
-    file.sums_ = {};
-    file.is_on_disk_ = false;
-    file.memory_ = file.is_in_memory() ? memory_files_.create(file.size()) : MemoryFiles::Handle{};
-    for (ChunkHeader header; image.read(mutable_bytes_of(header)), header.size != 0;) {
-      ensure(header.size <= chunk.size(), "a checkpoint holds a chunk of a file that is too long");
-      const auto bytes = std::span(chunk).first(header.size);
-      image.read(bytes);
-      if (header.offset < file.size()) {
-        file.write_through(header.offset, bytes);
-      } else {
-        file.visit_tail([&](MutableByteView tail) {
-          ensure(tail.size() == bytes.size(), "a checkpoint holds bytes past the end of a file");
-          copy_bytes(bytes, tail.data());
-        });
+  cache_->unsummed.for_each_in(blocks.within(this->blocks()), [&](Pages run) {
+    while (!run.empty()) {
+      const uint64_t data = next_data(run.first * kSummedBytes);
+      const Pages part = run.within({data / kSummedBytes, data / kSummedBytes + kBlocksInAChunk});
+      if (data >= size_ || part.empty()) {
+        return;
       }
+      read(part.first * kSummedBytes, std::span(chunk).first(part.count() * kSummedBytes));
+      BlockMask changed = 0;
+      for (size_t index = 0; index < part.count(); ++index) {
+        const uint64_t sum = block_sum(std::span(chunk).subspan(index * kSummedBytes));
+        changed |= static_cast<BlockMask>(sums_.set(part.first + index, sum) != sum) << index;
+      }
+      for_each_run(changed, [&](size_t first, size_t count) {
+        cache_->unwritten.add({part.first + first, part.first + first + count});
+      });
+      run.first = part.end;
     }
+  });
+}
+
+// A chunk at a time, so that what has just been summed is still in the processor's cache.
+void ScratchFile::write_back(Pages blocks) {
+  std::array<uint8_t, kChunkBytes> chunk;
+  const auto write_run = [&](Pages run) {
+    const auto bytes = std::span(chunk).first(run.count() * kSummedBytes);
+    read(run.first * kSummedBytes, bytes);
+    is_all_zeros(bytes) ? disk_.clear(run) : disk_.write(run.first * kSummedBytes, bytes);
+  };
+  cache_->held.for_each_in(blocks.within(this->blocks()), [&](Pages run) {
+    while (!run.empty()) {
+      const Pages unsummed = cache_->unsummed.first_in(run);
+      const uint64_t data = unsummed.empty() ? size_ : next_data(unsummed.first * kSummedBytes);
+      run.first = std::min(data < size_ ? data / kSummedBytes : run.end, cache_->unwritten.first_in(run).first);
+      const Pages part = run.within({run.first, run.first + kBlocksInAChunk});
+      sum_cached(part);
+      cache_->unwritten.for_each_in(part, write_run);
+      run.first = part.end;
+    }
+  });
+}
+
+void ScratchFile::recount_cache() {
+  const uint64_t bytes = cache_->must_stay() ? 0 : std::min(cache_->held.count(), blocks().count()) * kSummedBytes;
+  folder_.share_.change(std::exchange(cache_->counted_bytes, bytes), bytes);
+}
+
+void ScratchFile::note_closed() {
+  if (cache_ && !cache_->takes_unseen_stores) {
+    cache_->tracks_stores |= cache_->open_to_stores.count() > 0;
+    cache_->open_to_stores = {};
+  }
+}
+
+// This comes at other times after a restore, so it must keep the tail, which the disk cannot hold.
+void ScratchFile::empty_cache() {
+  if (!cache_ || cache_->must_stay()) {
+    return;
+  }
+  const Pages kept = block_with_tail();
+  const Pages leaving{0, size_ / kSummedBytes};
+  write_back(leaving);
+  folder_.memory_files_.clear(cache_->memory, 0, leaving.count() * kSummedBytes);
+  for (PageSet* set : {&cache_->held, &cache_->unsummed, &cache_->unwritten}) {
+    *set = {};
+    set->add(kept);
+  }
+  recount_cache();
+}
+
+void ScratchFile::remove_cache() {
+  write_back(kAllBlocks);
+  folder_.share_.change(cache_->counted_bytes, 0);
+  folder_.memory_files_.remove(std::exchange(cache_, nullptr)->memory);
+}
+
+uint64_t ScratchFile::bytes_open_to_stores() const {
+  return cache_ && !cache_->takes_unseen_stores ? cache_->open_to_stores.count_in(blocks()) * kSummedBytes : 0;
+}
+
+void ScratchFile::save(ByteSink& image) {
+  catch_up();
+  disk_.end_lending();
+  // To lend a file takes longer than to read a chunk.
+  const bool may_lend = size_ > kChunkBytes;
+  const LentFile paths = may_lend ? disk_.paths_for_lending() : LentFile{};
+  const std::function<void(uint64_t, MutableByteView)> reader = [this](auto at, auto bytes) { read(at, bytes); };
+  for (uint64_t at = next_data(0); at < size_;) {
+    Stretch stretch{.file = disk_.number(), .first_block = at / Stretch::kBytes * Stretch::kBlocks};
+    const Pages part{stretch.first_block, stretch.first_block + Stretch::kBlocks};
+    BlockMask on_disk = may_lend ? ~BlockMask{0} : 0;
+    if (cache_) {
+      sum_cached(part);
+      cache_->unwritten.for_each_in(part, [&](Pages run) { on_disk &= ~mask_of(run.first - part.first, run.count()); });
+    }
+    sums_.copy_to(part.first, stretch.sums);
+    image.write(bytes_of(SummedStretch{part.first, stretch.sums}));
+    for_each_run(write_blocks(image, {stretch, reader, paths, on_disk, cache_ && cache_->must_stay()}),
+                 [&](size_t first, size_t count) {
+                   disk_.lend({part.first + first, part.first + first + count});
+                 });
+    at = next_data(part.end * kSummedBytes);
+  }
+  image.write(bytes_of(kNoMoreStretches));
+  visit_tail([&](MutableByteView tail) { image.write(tail); });
+  note_summed();
+}
+
+void ScratchFile::note_summed() {
+  if (cache_) {
+    cache_->unsummed = cache_->open_to_stores;
+  }
+}
+
+// The arena was saved first, so its sums may be older than the image's. Every mapping comes back closed.
+void ScratchFile::restore(ByteSource& image, MutableByteView room) {
+  const Pages last = block_with_tail();
+  sums_ = {};
+  disk_.forget();
+  if (cache_) {
+    cache_->memory = folder_.memory_files_.create(size_);
+    cache_->counted_bytes = 0;
+    cache_->held = cache_->open_to_stores = {};
+    cache_->held.add(cache_->must_stay() ? kAllBlocks : Pages{});
+    cache_->open_to_stores.add(cache_->takes_unseen_stores ? kAllBlocks : Pages{});
+    cache_->unsummed = cache_->open_to_stores;
+    cache_->unwritten = {};
+  }
+  for (Stretch stretch{.file = disk_.number()};
+       image.read(mutable_bytes_of(stretch.first_block)), stretch.first_block != kNoMoreStretches;) {
+    image.read(mutable_bytes_of(stretch.sums));
+    restore_stretch(stretch, image, room);
+  }
+  if (!last.empty()) {
+    load(last);
+    visit_tail([&](MutableByteView tail) { image.read(tail); });
+  }
+}
+
+void ScratchFile::restore_stretch(const Stretch& stretch, ByteSource& image, MutableByteView room) {
+  const bool to_cache = cache_ && cache_->must_stay();
+  const auto blocks_at = [&](size_t first, size_t count) {
+    return Pages{stretch.first_block + first, stretch.first_block + first + count};
+  };
+  const auto copy = [&](size_t first, size_t count, int source, uint64_t offset) {
+    return !to_cache && disk_.copy_in(blocks_at(first, count), source, offset);
+  };
+  for_each_run(read_blocks(image, {stretch, room, std::cref(copy)}), [&](size_t first, size_t count) {
+    const ByteView bytes = room.subspan(first * kSummedBytes, count * kSummedBytes);
+    if (to_cache) {
+      write_to_memory(stretch.offset_of(first), bytes);
+      cache_->unwritten.add(blocks_at(first, count));
+    } else {
+      disk_.write(stretch.offset_of(first), bytes);
+    }
+  });
+  for (size_t index = 0; index < Stretch::kBlocks; ++index) {
+    sums_.set(stretch.first_block + index, stretch.sums[index]);
   }
 }
 

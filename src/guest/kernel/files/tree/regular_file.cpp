@@ -70,13 +70,26 @@ class RegularFile::Mapping final : public machine::Mappable {
   ScratchFile& own_file() {
     if (scratch_ == nullptr) {
       scratch_ = &file_->contents_.scratch_file();
-      scratch_->add_mapping();
+      scratch_->add_mapping(is_in_memory());
     }
     return *scratch_;
   }
 
   Result<int> host_descriptor(bool /*for_writing*/) override {
     return original() != nullptr ? original()->descriptor_for_mapping() : own_file().descriptor_for_mapping();
+  }
+  void before_load(uint64_t offset, uint64_t length) override {
+    if (scratch_ != nullptr) {
+      scratch_->before_load(Pages::touched_by(offset, length));
+    }
+  }
+  [[nodiscard]] bool is_worth_loading(uint64_t offset, uint64_t length) const override {
+    return scratch_ == nullptr || scratch_->is_worth_loading(Pages::touched_by(offset, length));
+  }
+  void hold_whole(bool takes_stores) override {
+    if (original() == nullptr) {
+      own_file().hold_whole(takes_stores);
+    }
   }
   [[nodiscard]] std::string guest_path() const override { return opened ? opened->link_text() : file_->shown_path(); }
   [[nodiscard]] uint64_t inode_number() const override { return file_->inode(); }
@@ -115,16 +128,10 @@ class RegularFile::Mapping final : public machine::Mappable {
       reads->pages().disk().cache.forget_locks();
     }
   }
-  void expect_stores() override {
-    if (scratch_ != nullptr) {
-      scratch_->expect_stores();
-    }
-  }
   void on_writable() override {
     if (!std::exchange(writable_, true)) {
       file_->add_writable_mapping();
     }
-    expect_stores();
   }
   [[nodiscard]] bool watches_stores() const override {
     return file_->mount() == Mount::kDisk || file_->memory_pages() != nullptr || mapped_in;
@@ -138,7 +145,11 @@ class RegularFile::Mapping final : public machine::Mappable {
   }
   // When this comes, and for how many bytes, differs after a restore. So nothing that a guest can see may follow from
   // it.
-  void before_store(uint64_t offset, uint64_t length) override { file_->before_change(offset, offset + length); }
+  void before_store(uint64_t offset, uint64_t length) override {
+    file_->before_change(offset, offset + length);
+    own_file().before_store(Pages::touched_by(offset, length));
+  }
+  [[nodiscard]] bool tracks_stores() const override { return scratch_ != nullptr && scratch_->tracks_stores(); }
   uint64_t take_room(uint64_t offset, uint64_t length) override { return file_->take_room(offset, length); }
   uint64_t fill_holes(uint64_t offset, uint64_t length) override { return file_->fill_holes(offset, length); }
 

@@ -7,6 +7,7 @@
 #include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/tree/pending_sync.h"
 #include "guest/kernel/memory/guest_memory.h"
+#include "guest/machine/machine.h"
 #include "guest/world.h"
 
 namespace simclock::kernel {
@@ -21,8 +22,9 @@ constexpr Duration kTick = 1ms;
 
 Volume::Volume(Kernel& kernel)
     : kernel_(kernel),
-      scratch_(kernel.id()),
-      idle_files_(kernel, scratch_),
+      scratch_(kernel.id(), kernel.spec().memory_bytes,
+               {.close_all = [&kernel] { kernel.machine().watch_loads_again(); },
+                .count_processes = [&kernel] { return kernel.machine().count_spaces(); }}),
       disk_(std::make_unique<Disk>(kernel)),
       write_back_(*this) {
   foresee_power_losses();

@@ -8,9 +8,8 @@
 #include <string_view>
 
 #include "guest/kernel/files/disk/memory_pages.h"
-#include "guest/kernel/files/storage/scratch_file.h"
+#include "guest/kernel/files/storage/scratch_folder.h"
 #include "guest/kernel/files/tree/file_handles.h"
-#include "guest/kernel/files/tree/idle_files.h"
 #include "guest/kernel/files/tree/journal.h"
 #include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/files/tree/stored_directory.h"
@@ -83,7 +82,6 @@ class Volume final {
 
   Kernel& kernel_;
   ScratchFolder scratch_;
-  IdleFiles idle_files_;
   std::unique_ptr<Disk> disk_;
   std::map<Mount, MemoryRoom> memory_rooms_;
   WriteBack write_back_;

@@ -1,0 +1,56 @@
+#pragma once
+
+// Packs that a worker only plans. Its agent writes them, on other cores and while the run goes on.
+
+#include <atomic>
+#include <stop_token>
+
+#include "base/file_blocks.h"
+#include "engine/images/pack.h"
+
+namespace simclock::engine {
+
+// Memory that a worker shares with its agent. The worker fills a slot, and the agent frees it once it is written.
+class SpoolSlots {
+ public:
+  static constexpr size_t kBytesEach = 64 << 10;
+  // The first slot has a byte for each of the others, which says whether it is taken.
+  static constexpr uint64_t kMostBytes = uint64_t{kBytesEach} * kBytesEach;
+
+  SpoolSlots() = default;
+  explicit SpoolSlots(MutableByteView memory) : memory_(memory) {}
+
+  // The first after that one which is free, and lies within so many bytes.
+  [[nodiscard]] std::optional<uint32_t> next_free(uint32_t slot, uint64_t within) const;
+  void set_taken(uint32_t slot, bool is_taken) const { std::atomic_ref(memory_[slot]).store(is_taken ? 1 : 0); }
+  [[nodiscard]] MutableByteView operator[](uint32_t slot) const {
+    return memory_.subspan(slot * kBytesEach, kBytesEach);
+  }
+
+ private:
+  MutableByteView memory_;
+};
+
+// Blocks of a guest's live file.
+struct BorrowedBlocks {
+  LentFile file;
+  std::vector<uint64_t> offsets;
+  std::vector<uint64_t> sums;
+  SIMCLOCK_FIELDS(file, offsets, sums)
+};
+
+// Its chunks are either all in the spool or all borrowed.
+struct SpooledPack {
+  std::string name;
+  std::vector<uint32_t> slots;  // Each has as many of the chunks as fit.
+  std::vector<uint16_t> lengths;
+  std::vector<BorrowedBlocks> borrowed;
+  SIMCLOCK_FIELDS(name, slots, lengths, borrowed)
+
+  // Borrowed blocks take no room if the file system can share them. Nothing if it was stopped. Disk errors throw
+  // std::system_error, and a live file that is damaged std::runtime_error.
+  [[nodiscard]] std::optional<WrittenPack> write(const std::filesystem::path& folder, SpoolSlots spool,
+                                                 const std::stop_token& stop = {}) const;
+};
+
+}  // namespace simclock::engine

@@ -1,0 +1,83 @@
+#include "guest/kernel/files/storage/scratch_folder.h"
+
+#include <utility>
+
+#include "guest/kernel/files/storage/descriptor_cache.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr size_t kMostLatelyMapped = 8;
+// To sum this much takes about as long as the faults by which a busy process opens its mappings again.
+constexpr uint64_t kBytesWorthClosingAProcess = 64 << 20;
+
+}  // namespace
+
+// This worker may have held the guest before.
+ScratchFolder::ScratchFolder(GuestId guest, uint64_t memory_bytes, Mappings mappings)
+    : guest_(guest), memory_files_(guest), share_(memory_bytes), mappings_(std::move(mappings)) {
+  descriptor_cache::forget_all_of(guest_);
+}
+
+void ScratchFolder::note_unmapped(ScratchFile& file) {
+  lately_mapped_.push_back(&file);
+  if (lately_mapped_.size() > kMostLatelyMapped) {
+    lately_mapped_.front()->remove_cache();
+    lately_mapped_.erase(lately_mapped_.begin());
+  }
+}
+
+void ScratchFolder::close_mappings() {
+  mappings_.close_all();
+  bytes_summed_while_open_ = 0;
+  std::ranges::for_each(files_, &ScratchFile::note_closed);
+}
+
+// Which blocks are in use is not known. Those soon come back, at a small part of what it cost to fill the caches.
+void ScratchFolder::make_room_for(uint64_t bytes) {
+  if (!share_.has_room_for(bytes)) {
+    close_mappings();
+    std::ranges::for_each(files_, &ScratchFile::empty_cache);
+  }
+}
+
+void ScratchFolder::save(ByteSink& image) {
+  // Other guests may have come to need their shares while this one loaded nothing.
+  make_room_for(0);
+  for (ScratchFile& file : files_) {
+    file.save(image);
+    bytes_summed_while_open_ += file.bytes_open_to_stores();
+  }
+  if (bytes_summed_while_open_ >= kBytesWorthClosingAProcess &&
+      bytes_summed_while_open_ >= kBytesWorthClosingAProcess * mappings_.count_processes()) {
+    close_mappings();
+    for (ScratchFile& file : files_) {
+      file.note_summed();
+    }
+  }
+}
+
+// The files hold what the arena had gathered.
+void ScratchFolder::restore(ByteSource& image) {
+  descriptor_cache::forget_all_of(guest_);
+  gathered_.file = nullptr;
+  memory_files_.forget_keepers();
+  share_.forget();
+  static std::array<uint8_t, Stretch::kBytes> room;
+  for (ScratchFile& file : files_) {
+    file.restore(image, room);
+  }
+}
+
+void ScratchFolder::close_descriptors() {
+  descriptor_cache::forget_all_of(guest_);
+  for (const ScratchFile& file : files_) {
+    if (file.cache_) {
+      memory_files_.remove(file.cache_->memory);
+    }
+  }
+  memory_files_.dismiss_keepers();
+  share_.leave_worker();
+}
+
+}  // namespace simclock::kernel
