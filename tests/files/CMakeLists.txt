@@ -1,1 +1,1 @@
-simclock_unit_tests(files LINKS simclock_kernel)
+simclock_unit_tests(files LINKS simclock_kernel simclock_engine)

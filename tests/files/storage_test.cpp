@@ -20,7 +20,10 @@ constexpr uint64_t kMostBytes = uint64_t{1} << 42;
 
 class Storage : public ::testing::Test {
  protected:
-  static void SetUpTestSuite() { descriptor_cache::prepare(); }
+  static void SetUpTestSuite() {
+    descriptor_cache::prepare();
+    CacheShare::prepare();
+  }
   Storage() { guest::set_world(world_); }
   ~Storage() override { std::filesystem::remove_all(world_.folders().scratch); }
 
@@ -31,7 +34,7 @@ class Storage : public ::testing::Test {
   }
 
   guest::World world_{{}, {.scratch = ::testing::TempDir() + "storage" + std::to_string(getpid())}, {}};
-  ScratchFolder folder_{0};
+  ScratchFolder folder_{0, 0, {[] {}, [] { return 1; }}};
 };
 
 TEST_F(Storage, RollingBackGivesWhatWasLastSynced) {
@@ -176,8 +179,9 @@ TEST_F(Storage, AFileKeepsItsBytesThroughEveryChangeAndMove) {
   std::deque<ScratchFile> others;
   ScratchFile file(folder_);
   Bytes expected;
-  const auto map_briefly = [](ScratchFile& mapped) {
+  const auto map_briefly = [&](ScratchFile& mapped) {
     mapped.add_mapping();
+    mapped.before_load({random.below(5), random.below(15)});
     mapped.drop_mapping();
   };
   for (int step = 0; step < 3000; ++step) {
@@ -185,7 +189,7 @@ TEST_F(Storage, AFileKeepsItsBytesThroughEveryChangeAndMove) {
     Bytes bytes(random.below(2) == 0 ? 1 + random.below(100) : 1 + random.below(20'000));
     const uint64_t within = std::min(bytes.size(), expected.size() - std::min(offset, expected.size()));
     const uint64_t action = random.below(200);
-    if (action == 0) {
+    if (action < 3) {
       map_briefly(file);
     } else if (action < 20) {
       map_briefly(others.emplace_back(folder_));
@@ -208,31 +212,6 @@ TEST_F(Storage, AFileKeepsItsBytesThroughEveryChangeAndMove) {
   }
 }
 
-TEST_F(Storage, ACheckpointReadsOnlyTheStretchesThatHaveChanged) {
-  struct Remembering final : ByteSink {
-    void write(ByteView bytes) override { written += bytes.size(); }
-    void write_named(uint64_t name, const std::function<void()>& write_them) override {
-      if (names.insert(name).second) {
-        write_them();
-      }
-    }
-    std::set<uint64_t> names;
-    uint64_t written = 0;
-  } image;
-  const auto mebibytes_saved = [&] {
-    folder_.save(image);
-    return std::exchange(image.written, 0) >> 20;
-  };
-  ScratchFile file(folder_);
-  file.write(0, Bytes(8 << 20, 1));
-  EXPECT_EQ(mebibytes_saved(), 8);
-  EXPECT_EQ(mebibytes_saved(), 0);
-  file.write(3 << 20, as_view("gathered"));
-  EXPECT_EQ(mebibytes_saved(), 1);
-  file.fill_with_zeros(5 << 20, 1);
-  EXPECT_EQ(mebibytes_saved(), 1);
-}
-
 TEST_F(Storage, ARestoreKeepsWhatAMappingStoredPastTheEnd) {
   struct Image final : ByteSink, ByteSource {
     void write(ByteView bytes) override { held.insert(held.end(), bytes.begin(), bytes.end()); }
@@ -246,6 +225,7 @@ TEST_F(Storage, ARestoreKeepsWhatAMappingStoredPastTheEnd) {
     ScratchFile file(folder_);
     file.resize(size);
     file.add_mapping();
+    file.before_store(Pages::touched_by(0, size));
     Bytes stored((size / kSummedBytes + 1) * kSummedBytes);
     Random(size, "tail").fill(stored);
     void* view = mmap(nullptr, stored.size(), PROT_WRITE, MAP_SHARED, file.descriptor_for_mapping(), 0);

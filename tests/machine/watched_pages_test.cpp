@@ -13,6 +13,7 @@
 #include "base/file_descriptor.h"
 #include "base/hash.h"
 #include "base/random.h"
+#include "guest/machine/user_memory.h"
 
 namespace simclock::machine {
 namespace {
@@ -133,6 +134,47 @@ TEST_F(WatchedPagesTest, CanBeMovedWholeAndGrown) {
     const Machine::Scope scope(*machine_);
     start = *space.remap({start, size, 2 * size, MREMAP_MAYMOVE | MREMAP_FIXED, target});
     EXPECT_EQ(hash_heap(), hash);
+  }
+}
+
+TEST_F(WatchedPagesTest, OfForksAreNotReadEitherAndComeBackAsTheyWere) {
+  static constexpr Range kHeap{Slot(kSlot).user().start + kGiB, Slot(kSlot).user().start + kGiB + kPages * kPageSize};
+  const auto hash_heap = [](uint64_t) { return hash64({kHeap.data(), kHeap.size()}); };
+  const auto change_a_page = [](uint64_t draw) -> uint64_t {
+    // So few that a parent and its child often change the same one, and to the same value.
+    return static_cast<bool>(UserPtr<uint64_t>{kHeap.start + draw % 16 * 300 * kPageSize}.write(draw / 16 % 3)) ? 1 : 0;
+  };
+  const auto fork_here = [](uint64_t) {
+    return reinterpret_cast<uint64_t>(new std::shared_ptr<AddressSpace>(*Machine::current().space_with_turn()->fork()));
+  };
+  std::vector<AddressSpace*> spaces{new_space().get()};
+  visit(*spaces[0], [](uint64_t) {
+    return *Machine::current().space_with_turn()->map(
+        {kHeap.start, kHeap.size(), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_FIXED});
+  });
+  fill(kHeap);
+  for (int round = 0; round < 16; ++round) {
+    if (round % 3 == 1) {
+      AddressSpace& parent = *spaces[round == 10 ? 1 : 0];
+      spaces.push_back(reinterpret_cast<std::shared_ptr<AddressSpace>*>(visit(parent, fork_here))->get());
+    }
+    std::vector<uint64_t> hashes;
+    for (AddressSpace* space : spaces) {
+      EXPECT_EQ(visit(*space, change_a_page, random_.next()) + visit(*space, change_a_page, random_.next()), 2);
+      hashes.push_back(visit(*space, hash_heap));
+    }
+    Doubter image;
+    machine_->save(image, [](Machine&, ByteSink&) {});
+    // A restore ends the watch, and so does the third fork, which moves the parent out of the worker.
+    EXPECT_EQ(image.called_unchanged > kPages / 2, round % 4 > 0 && round != 7 && host_can_watch()) << round;
+    EXPECT_LT(image.bytes.size(), kHeap.size() + 2 * kMiB) << round;
+    if (round % 4 == 3) {
+      Machine::destroy(*machine_);
+      machine_ = &restore(kSlot, image);
+      for (size_t index = 0; index < spaces.size(); ++index) {
+        EXPECT_EQ(visit(*spaces[index], hash_heap), hashes[index]) << round;
+      }
+    }
   }
 }
 

@@ -203,6 +203,8 @@ void Spool::serve_checkpoint(const std::function<void(EngineEvent)>& then, const
   if (std::exchange(is_first_, false) && !was_used) {
     wanted = std::min(wanted, stored_bytes(*report));
   }
+  // Changes come in bursts, so it shrinks slowly.
+  wanted = std::max(wanted + wanted / 4, ready_bytes_ - ready_bytes_ / 32);
   writing->finish(*report);
   writing.reset();
   if (stop.stop_requested()) {
@@ -210,7 +212,7 @@ void Spool::serve_checkpoint(const std::function<void(EngineEvent)>& then, const
   }
   is_lent_ = false;
   then(std::move(*report));
-  resize((wanted + wanted / 4) / kBytesAddedAtOnce * kBytesAddedAtOnce, stop);
+  resize(wanted / kBytesAddedAtOnce * kBytesAddedAtOnce, stop);
 }
 
 void Spool::await_writing() {

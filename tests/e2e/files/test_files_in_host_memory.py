@@ -1,56 +1,59 @@
-"""A mapped file is held in the host's memory. It leaves once it is no longer mapped, and counts while it is there."""
+"""A mapped file lies on the host's disk, and takes its memory only as a cache."""
 
 import contextlib
-import json
 import os
+import signal
 from pathlib import Path
 
 import pytest
 
-from support.harness import family_of, wait_for
-from support.vm_harness import python
+from support.harness import PROGRAMS, family_of, live_glob
+from support.recovering import OFTEN, until
+from support.small_programs import compile_c
 
 MIB = 1 << 20
-START = """
-import mmap
-fd = os.open("/tmp/file", os.O_RDWR | os.O_CREAT)
-os.ftruncate(fd, 10 << 30)
-def fill():
-    for mebibyte in range(64): os.pwrite(fd, b"x" * (1 << 20), mebibyte << 20)
-"""
-END = """
-print("done")
-time.sleep(100)
-assert all(os.pread(fd, 1 << 20, mebibyte << 20) == b"x" * (1 << 20) for mebibyte in range(64))
-"""
+
+
+def scenario_of(simclock, cpu="free"):
+    program = compile_c(simclock, (PROGRAMS / "files/large_mapping.c").read_text())
+    return {"duration": "100s", "guests": {"a": {"run": program, "memory": "16MiB", "cpu": cpu}}}
 
 
 def bytes_in_memory(run):
     files = {}
     for pid in family_of(run.process.pid):
-        for link in Path(f"/proc/{pid}/fd").glob("*"):
+        for link in live_glob(Path(f"/proc/{pid}/fd"), "*"):
             with contextlib.suppress(OSError):
                 if "memfd:guest-file" in os.readlink(link):
                     files[link.stat().st_ino] = link.stat().st_blocks * 512
     return sum(files.values())
 
 
-@pytest.mark.parametrize(
-    "steps, seconds, is_held",
-    [
-        ("mmap.mmap(fd, 4096).close(); fill()", 1, False),
-        ("fill(); mmap.mmap(fd, 4096).close()", 1, True),
-        ("fill(); mmap.mmap(fd, 4096).close()", 10, False),
-        ("view = mmap.mmap(fd, 4096); time.sleep(5); fill()", 10, True),
-    ],
-    ids=["written later", "lately mapped", "left alone", "still mapped"],
-)
-def test_a_file_is_in_memory_only_while_that_pays(simclock, steps, seconds, is_held):
-    guests = {"a": python(START + steps + END, "process", cpu="free"), "ticker": {"run": "sleep 50"}}
-    with simclock.held_at(seconds):
-        run = simclock.start({"duration": "200s", "guests": guests}, cores=1)
-        wait_for(lambda: any(line["virtual_ns"] >= 0.99e9 * seconds for line in run.progress), "the guest to be done")
-        held = bytes_in_memory(run)
-    assert held >= 64 * MIB if is_held else held < MIB
-    [host] = json.loads((run.wait().dir / "usage.json").read_text())["hosts"]
-    assert host["peak_memory_bytes"] > 64 * MIB or not is_held
+def test_a_mapped_file_takes_no_more_than_the_guests_memory_and_its_damage_is_found(simclock):
+    scenario = scenario_of(simclock)
+    with simclock.held_at(1) as gate:
+        run = simclock.start(scenario, hosts=3, cores=1, checkpoint_every="1h")
+        until(run, lambda line: line["virtual_ns"] == gate.nanoseconds)
+        assert 0 < bytes_in_memory(run) <= 17 * MIB
+        [file] = live_glob(run.dir, "agents/*/runs/*/scratch/*/work/guest*/*")
+        file.write_bytes(b"x" * file.stat().st_size)
+    assert "this host's disk has changed" in run.wait().summary["recoveries"][0]["cause"]
+    assert run.stdout("a") == "right\n" * 2
+
+
+@pytest.mark.parametrize("cpu, doubts", [("free", False), ("modelled", True)])
+def test_a_mapped_file_larger_than_its_cache_comes_through_crashes(simclock, monkeypatch, cpu, doubts):
+    scenario = scenario_of(simclock, cpu)
+    plain = simclock.start(scenario, cores=1, checkpoint_every="1h").wait()
+    if doubts:
+        monkeypatch.setenv("SIMCLOCK_DOUBT_PAGES", "1")
+    with simclock.held_at(1) as gate:
+        run = simclock.start(scenario, hosts=5, cores=1, **OFTEN)
+        for seconds in (1, 2, 3):
+            gate.move_to(seconds * 10**9)
+            until(run, lambda line: line["checkpoint_ns"] == gate.nanoseconds)
+            if seconds > 1:
+                os.kill(next(host["pid"] for host in run.hosts if host["guests"]), signal.SIGKILL)
+    assert run.wait().stdout("a") == "right\n" * 2
+    assert [recovery["resumed_from_ns"] for recovery in run.summary["recoveries"]] == [2e9, 3e9]
+    assert run.digest == plain.digest

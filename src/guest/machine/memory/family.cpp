@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/doubt.h"
+#include "base/error.h"
 #include "guest/machine/address_space.h"
 
 namespace simclock::machine {

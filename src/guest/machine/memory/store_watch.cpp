@@ -13,9 +13,11 @@ namespace simclock::machine {
 namespace {
 
 // Stretches grow, so that stores all over a large file neither keep faulting nor use up the host's mappings.
-constexpr uint64_t kFirstStretch = 16 * kKiB;
+constexpr uint64_t kFirstStretch = 64 * kKiB;
 constexpr uint64_t kFirstStretchOfLoads = 16 * kMiB;
-constexpr size_t kOpeningsForEachDoubling = 512;
+constexpr size_t kOpeningsForEachDoubling = 128;
+// A checkpoint reads all that is open to stores, so for its sake stretches are smaller, and grow more slowly.
+constexpr size_t kFinerWhenTracked = 4;
 constexpr size_t kMostDoublings = 20;
 // Pages that are ready may lie apart, and then no stretch can grow. The host always has room for this many.
 constexpr size_t kSafeOpenings = 4096;
@@ -127,8 +129,9 @@ Range StoreWatch::on_fault(const RegionTable& regions, const Region& region, uin
   const auto grown = [](uint64_t first, size_t opened) {
     return first << std::min(opened / kOpeningsForEachDoubling, kMostDoublings);
   };
+  const size_t finer = region.file->tracks_stores() ? kFinerWhenTracked : 1;
   const uint64_t most = reaches_file(region, access) && !opens_to_both
-                            ? grown(kFirstStretch, openings().made_in_this_round)
+                            ? grown(kFirstStretch / finer, openings().made_in_this_round / finer / finer)
                             : grown(kFirstStretchOfLoads, openings().count());
   // A private mapping's own page needs nothing of the file.
   uint64_t size = kPageSize;

@@ -1,6 +1,7 @@
 #include "guest/kernel/files/storage/block_sums.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace simclock::kernel {
 namespace {

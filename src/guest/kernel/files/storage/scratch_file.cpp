@@ -30,6 +30,12 @@ struct SummedStretch {
 };
 constexpr uint64_t kNoMoreStretches = UINT64_MAX;
 
+// The cached blocks that were last summed, each at its place in its stretch.
+struct {
+  std::array<uint8_t, Stretch::kBytes> bytes;
+  BlockMask blocks;
+} just_summed;
+
 }  // namespace
 
 ScratchFile::ScratchFile(ScratchFolder& folder) : folder_(folder), disk_(folder.guest_, folder.next_number_++) {
@@ -312,18 +318,21 @@ void ScratchFile::load(Pages blocks) {
 
 // A block that has become a hole still has its old sum, so it is not skipped.
 void ScratchFile::sum_cached(Pages blocks) {
-  std::array<uint8_t, kChunkBytes> chunk;
+  just_summed.blocks = 0;
   cache_->unsummed.for_each_in(blocks.within(this->blocks()), [&](Pages run) {
     while (!run.empty()) {
       const uint64_t data = next_data(run.first * kSummedBytes);
-      const Pages part = run.within({data / kSummedBytes, data / kSummedBytes + kBlocksInAChunk});
+      const Pages part = run.within({data / kSummedBytes, (data / Stretch::kBytes + 1) * Stretch::kBlocks});
       if (data >= size_ || part.empty()) {
         return;
       }
-      read(part.first * kSummedBytes, std::span(chunk).first(part.count() * kSummedBytes));
+      const size_t place = part.first % Stretch::kBlocks;
+      const auto chunk = std::span(just_summed.bytes).subspan(place * kSummedBytes, part.count() * kSummedBytes);
+      read(part.first * kSummedBytes, chunk);
+      just_summed.blocks |= mask_of(place, part.count());
       BlockMask changed = 0;
       for (size_t index = 0; index < part.count(); ++index) {
-        const uint64_t sum = block_sum(std::span(chunk).subspan(index * kSummedBytes));
+        const uint64_t sum = block_sum(chunk.subspan(index * kSummedBytes));
         changed |= static_cast<BlockMask>(sums_.set(part.first + index, sum) != sum) << index;
       }
       for_each_run(changed, [&](size_t first, size_t count) {
@@ -399,11 +408,19 @@ void ScratchFile::save(ByteSink& image) {
   // To lend a file takes longer than to read a chunk.
   const bool may_lend = size_ > kChunkBytes;
   const LentFile paths = may_lend ? disk_.paths_for_lending() : LentFile{};
-  const std::function<void(uint64_t, MutableByteView)> reader = [this](auto at, auto bytes) { read(at, bytes); };
+  const std::function<void(uint64_t, MutableByteView)> reader = [this](uint64_t at, MutableByteView bytes) {
+    const BlockMask wanted = mask_of(at / kSummedBytes % Stretch::kBlocks, bytes.size() / kSummedBytes);
+    if ((wanted & ~just_summed.blocks) == 0) {
+      std::copy_n(&just_summed.bytes[at % Stretch::kBytes], bytes.size(), bytes.data());
+    } else {
+      read(at, bytes);
+    }
+  };
   for (uint64_t at = next_data(0); at < size_;) {
     Stretch stretch{.file = disk_.number(), .first_block = at / Stretch::kBytes * Stretch::kBlocks};
     const Pages part{stretch.first_block, stretch.first_block + Stretch::kBlocks};
     BlockMask on_disk = may_lend ? ~BlockMask{0} : 0;
+    just_summed.blocks = 0;
     if (cache_) {
       sum_cached(part);
       cache_->unwritten.for_each_in(part, [&](Pages run) { on_disk &= ~mask_of(run.first - part.first, run.count()); });
@@ -460,7 +477,7 @@ void ScratchFile::restore_stretch(const Stretch& stretch, ByteSource& image, Mut
   const auto copy = [&](size_t first, size_t count, int source, uint64_t offset) {
     return !to_cache && disk_.copy_in(blocks_at(first, count), source, offset);
   };
-  for_each_run(read_blocks(image, {stretch, room, std::cref(copy)}), [&](size_t first, size_t count) {
+  for_each_run(simclock::read_blocks(image, {stretch, room, std::cref(copy)}), [&](size_t first, size_t count) {
     const ByteView bytes = room.subspan(first * kSummedBytes, count * kSummedBytes);
     if (to_cache) {
       write_to_memory(stretch.offset_of(first), bytes);
