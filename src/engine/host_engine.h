@@ -229,6 +229,8 @@ class HostEngine {
   // Sends an engine that stands in for `peer` all that was sent to that since the checkpoint, or closes the link if it
   // has not all been kept. At its first word it takes the peer's place. If the link breaks before, the peer keeps it.
   void feed(uint32_t peer, std::unique_ptr<PeerLink> link, network::CheckpointNumber since);
+  // Call it as the workers' memory grows, so that some is ready for the first checkpoint too.
+  void expect_state(uint64_t memory_bytes, const std::function<uint64_t()>& spare_bytes);
   // Returns whether there was any.
   bool give_up_spare_memory();
   void release();

@@ -268,6 +268,7 @@ HostEngine::~HostEngine() {
 void HostEngine::kill_workers() { state_->are_alive = false; }
 MemoryAddress HostEngine::memory_address() const { return {}; }
 CoreScheduler HostEngine::core_scheduler() { return {state_->cores, {}}; }
+void HostEngine::expect_state(uint64_t /*memory_bytes*/, const std::function<uint64_t()>& /*spare_bytes*/) {}
 bool HostEngine::give_up_spare_memory() { return false; }
 void HostEngine::expect_beats() {}
 std::vector<TracedCall> HostEngine::last_calls(uint32_t /*worker*/, GuestId /*guest*/) const { return {}; }

@@ -28,6 +28,8 @@ constexpr Duration kLookAtOneSlowWorkerEvery = 12ms;
 constexpr Duration kTellEvery = 100ms;
 constexpr uint64_t kSpoolsInFreeMemory = 8;
 
+uint64_t memory_for_spools() { return measure_capacity({}).memory_bytes / kSpoolsInFreeMemory; }
+
 Instant slowest_clock(const engine::HostProgress& progress) {
   Instant slowest = kNever;
   for (const engine::WorkerProgress& worker : progress.workers) {
@@ -259,6 +261,7 @@ void Runner::report_until(const std::stop_token& stop) {
         sleep_for(kForever, stop);
         return;
       }
+      engine_->expect_state(memory_bytes_, memory_for_spools);
       report_holdups(progress);
     }
     if (const int64_t interval = records::interval_of(slowest_clock(progress));
@@ -333,7 +336,7 @@ void Runner::end_hold(EndHold order) {
       checkpoint_fits_ = is_lack_of_room(error) ? false : throw;
     }
     engine_->checkpoint(order.number, *order.at, store_.folder() / checkpoint.folder(), order.committed,
-                        measure_capacity({}).memory_bytes / kSpoolsInFreeMemory);
+                        memory_for_spools());
   });
 }
 

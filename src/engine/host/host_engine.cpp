@@ -130,6 +130,13 @@ void HostEngine::forget_before(network::CheckpointNumber committed) {
     state_->relay->forget_before(committed);
   }
 }
+void HostEngine::expect_state(uint64_t memory_bytes, const std::function<uint64_t()>& spare_bytes) {
+  const size_t count = state_->spools.size();
+  for (Spool& spool : state_->spools) {
+    spool.expect_state(memory_bytes / count, [&] { return spare_bytes() / count; });
+  }
+}
+
 
 void HostEngine::feed(uint32_t peer, std::unique_ptr<PeerLink> link, network::CheckpointNumber since) {
   if (state_->relay) {

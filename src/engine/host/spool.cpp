@@ -17,6 +17,8 @@ namespace {
 constexpr uint64_t kBytesAddedAtOnce = 1 << 20;
 // Enough packs to keep a few cores writing, while the worker fills the next.
 constexpr uint64_t kBytesLentUnready = 128 << 20;
+// A worker that has so much gets as much ready for its first checkpoint, which keeps ten cores writing.
+constexpr uint64_t kLargeStateBytes = 384 << 20;
 
 uint64_t stored_bytes(const CheckpointWritten& report) {
   uint64_t stored = 0;
@@ -147,6 +149,15 @@ Spool::~Spool() {
   cores_.count_standing(is_standing_ ? -1 : 0);
 }
 
+void Spool::expect_state(uint64_t bytes, const std::function<uint64_t()>& most_bytes) {
+  if (bytes < kLargeStateBytes || !is_first_ || !cores_.has_spare() || preparer_.joinable()) {
+    return;
+  }
+  const std::scoped_lock lock(mutex_);
+  most_bytes_ = most_bytes();
+  preparer_ = std::jthread([this](const std::stop_token& stop) { resize(kLargeStateBytes, stop); });
+}
+
 void Spool::lend(WorkerCommand& order) {
   is_lent_ = true;  // First, so that whoever is filling it lets go.
   const std::scoped_lock lock(mutex_);
@@ -200,7 +211,7 @@ void Spool::serve_checkpoint(const std::function<void(EngineEvent)>& then, const
   }
   uint64_t wanted = was_used || cores_.has_spare() ? report->spool_wanted : 0;
   // A first checkpoint holds all the state. What compresses well has structure, and tends to change only in part.
-  if (std::exchange(is_first_, false) && !was_used) {
+  if (is_first_.exchange(false) && !was_used) {
     wanted = std::min(wanted, stored_bytes(*report));
   }
   // Changes come in bursts, so it shrinks slowly.

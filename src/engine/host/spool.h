@@ -45,6 +45,8 @@ class Spool {
 
   [[nodiscard]] int descriptor() const { return memory_.get(); }
 
+  // Until the first checkpoint, it goes by the worker's memory.
+  void expect_state(uint64_t bytes, const std::function<uint64_t()>& most_bytes);
   // For a checkpoint that is about to be ordered. Lowers its figures to what the worker may fill.
   void lend(WorkerCommand& order);
   // Returns at once. After the last part, `then` gets the report with all its pieces, or else Broken, unless this is
@@ -73,7 +75,8 @@ class Spool {
   uint64_t most_bytes_ = 0;
   std::atomic<bool> is_lent_ = false;
   bool is_standing_ = false;  // The worker has handed over a part, but not its last.
-  bool is_first_ = true;
+  std::atomic<bool> is_first_ = true;
+  std::jthread preparer_;
   std::jthread thread_;
 };
 

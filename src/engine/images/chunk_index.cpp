@@ -101,6 +101,14 @@ bool ChunkIndex::use(std::span<const ChunkSpan> spans) {
   return true;
 }
 
+void ChunkIndex::expect(std::span<const ChunkHash> hashes) const {
+  size_t known = 0;
+  for (const ChunkHash& hash : hashes) {
+    known += places_.count(hash.low);
+  }
+  [[maybe_unused]] const volatile size_t used = known;
+}
+
 template <class Predicate>
 void ChunkIndex::forget_packs_if(Predicate predicate) {
   last_found_ = {};

@@ -42,6 +42,8 @@ class ChunkIndex {
   // Both count what they find as in use, unless it is leaving. The second returns whether all of it may stay.
   std::optional<Found> use(const ChunkHash& hash);
   bool use(std::span<const ChunkSpan> spans);
+  // Their places in the table are then fetched from memory together, which is far quicker than one by one.
+  void expect(std::span<const ChunkHash> hashes) const;
 
   // Forgets packs that were made after the last checkpoint to be committed.
   void begin_checkpoint(Instant committed);

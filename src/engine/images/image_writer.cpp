@@ -13,6 +13,7 @@ namespace simclock::engine {
 namespace {
 
 constexpr size_t kBytesFetchedAhead = 2048;
+constexpr size_t kPagesHashedAtOnce = 16;
 // These are ready to be patched from the start. The others are for a while after they have changed.
 constexpr size_t kPagesAlwaysPatchable = 4096;
 constexpr uint8_t kCheckpointsPatchable = 8;
@@ -90,8 +91,6 @@ void ImageWriter::for_each_chunk(ByteView bytes, Step step) {
     while (!bytes.empty() && !failure_) {
       const ByteView chunk = bytes.first(std::min(bytes.size(), kLongestChunk));
       bytes = bytes.subspan(chunk.size());
-      // The processor's own prefetching starts afresh in each page.
-      prefetch(bytes.data(), std::min(bytes.size(), kBytesFetchedAhead));
       step(chunk);
     }
   } catch (const std::system_error&) {
@@ -117,11 +116,30 @@ void ImageWriter::write(ByteView bytes) {
   for_each_chunk(bytes, [this](ByteView chunk) { list(find_or_store(ChunkHash::of(chunk, image_.guest), chunk)); });
 }
 
+void ImageWriter::hash_ahead(ByteView pages, std::span<ChunkHash> hashes) {
+  hashes = hashes.first(std::min(hashes.size(), pages.size() / kLongestChunk));
+  for (ChunkHash& hash : hashes) {
+    const ByteView page = std::exchange(pages, pages.subspan(kLongestChunk)).first(kLongestChunk);
+    // The processor's own prefetching starts afresh in each page.
+    prefetch(pages.data(), std::min(pages.size(), kBytesFetchedAhead));
+    hash = ChunkHash::of(page, image_.guest);
+  }
+  if (std::exchange(lookups_, 0) >= kPagesHashedAtOnce / 2) {
+    memory_.chunks.expect(hashes);
+  }
+}
+
 void ImageWriter::write_pages(Origin origin, ByteView pages) {
+  std::array<ChunkHash, kPagesHashedAtOnce> hashes;
   for_each_chunk(pages, [&](ByteView contents) {
-    StoredPage page = next_page(origin.address + (contents.data() - pages.data()));
+    const size_t offset = contents.data() - pages.data();
+    const size_t number = offset / kLongestChunk % hashes.size();
+    if (number == 0) {
+      hash_ahead(pages.subspan(offset), hashes);
+    }
+    StoredPage page = next_page(origin.address + offset);
     const ChunkHash before = page.hash;
-    store_page(page, contents);
+    store_page(page, hashes[number], contents);
     if (image_.doubted_pages > 0) {
       --image_.doubted_pages;
       ensure(page.hash == before, "a checkpoint would have missed a change to a guest's memory");
@@ -186,8 +204,7 @@ bool ImageWriter::is_worth_patching(const StoredPage& page) const {
           (image_.pages.size() < kPagesAlwaysPatchable || page.checkpoints_unchanged < kCheckpointsPatchable));
 }
 
-void ImageWriter::store_page(StoredPage& page, ByteView contents) {
-  const ChunkHash hash = ChunkHash::of(contents, image_.guest);
+void ImageWriter::store_page(StoredPage& page, const ChunkHash& hash, ByteView contents) {
   const bool is_known = page.parts[0].count > 0;
   const bool has_changed = std::exchange(page.hash, hash) != hash;
   if (!has_changed) {
@@ -323,6 +340,7 @@ BlockMask ImageWriter::store_changes(const StretchToSave& blocks, StoredStretch&
 }
 
 ChunkSpan ImageWriter::find_or_store(const ChunkHash& hash, ByteView chunk) {
+  ++lookups_;
   const auto found = memory_.chunks.use(hash);
   if (found && !found->is_leaving) {
     return found->place;

@@ -54,13 +54,14 @@ class ImageWriter final : public ByteSink, public BlockSink {
   BlockMask write_blocks(const StretchToSave& blocks) override;
   template <class Step>
   void for_each_chunk(ByteView bytes, Step step);
+  void hash_ahead(ByteView pages, std::span<ChunkHash> hashes);
   void list(const ChunkSpan& chunks);
   void list(StoredPage&& page);
   // Returns the position of the next page.
   uint64_t pass_old_pages_before(uint64_t address);
   StoredPage next_page(uint64_t address);
   [[nodiscard]] bool is_worth_patching(const StoredPage& page) const;
-  void store_page(StoredPage& page, ByteView contents);
+  void store_page(StoredPage& page, const ChunkHash& hash, ByteView contents);
   bool store_as_patch(StoredPage& page, ByteView contents);
   StoredStretch take_old_version(const Stretch& stretch);
   // Returns the blocks that it has borrowed.
@@ -71,6 +72,7 @@ class ImageWriter final : public ByteSink, public BlockSink {
   decltype(ImageMemory::named) named_;
   NewPacks packs_;
   std::unordered_map<uint64_t, const StoredStretch*> stretches_by_sums_;
+  size_t lookups_ = 0;
   size_t blocks_read_ = 0;
   int64_t room_for_patches_ = 0;
   std::exception_ptr failure_;  // A guest that is to go on must not be thrown out of saving itself.

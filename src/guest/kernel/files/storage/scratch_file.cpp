@@ -308,7 +308,7 @@ void ScratchFile::hold_whole(bool takes_stores) {
 void ScratchFile::load(Pages blocks) {
   for (Pages rest = blocks.within(this->blocks()); !rest.empty();) {
     const Pages cached = cache_->held.first_in(rest);
-    for_each_chunk(rest.first * kSummedBytes, std::min(size_, cached.first * kSummedBytes),
+    for_each_chunk(rest.first * kSummedBytes, std::min(size_, std::min(cached.first, rest.end) * kSummedBytes),
                    std::bind_front(&ScratchFile::write_to_memory, this));
     rest.first = cached.end;
   }
