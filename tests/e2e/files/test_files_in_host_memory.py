@@ -10,6 +10,7 @@ import pytest
 from support.harness import PROGRAMS, family_of, live_glob
 from support.recovering import OFTEN, until
 from support.small_programs import compile_c
+from support.vm_harness import python
 
 MIB = 1 << 20
 
@@ -39,6 +40,26 @@ def test_a_mapped_file_takes_no_more_than_the_guests_memory_and_its_damage_is_fo
         file.write_bytes(b"x" * file.stat().st_size)
     assert "this host's disk has changed" in run.wait().summary["recoveries"][0]["cause"]
     assert run.stdout("a") == "right\n" * 2
+
+
+def test_a_large_file_of_the_host_is_not_copied_to_be_mapped(simclock, shared):
+    path = shared / "large"
+    with path.open("wb") as file:
+        os.pwrite(file.fileno(), b"last", 800 * MIB)
+    code = f"""
+import mmap
+view = mmap.mmap(os.open("{path}", os.O_RDONLY), 0, mmap.MAP_PRIVATE)
+view[1] = 7
+for _ in range(2):
+    print(view[:2], view[-4:], flush=True)
+    time.sleep(2)
+"""
+    with simclock.held_at(1) as gate:
+        run = simclock.start({"duration": "9s", "guests": {"a": python(code, "process")}}, hosts=3, cores=1, **OFTEN)
+        until(run, lambda line: line["checkpoint_ns"] == gate.nanoseconds)
+        assert 0 < bytes_in_memory(run) < MIB
+        os.kill(next(host["pid"] for host in run.hosts if host["guests"]), signal.SIGKILL)
+    assert run.wait().stdout("a") == "b'\\x00\\x07' b'last'\n" * 2
 
 
 @pytest.mark.parametrize("cpu, doubts", [("free", False), ("modelled", True)])

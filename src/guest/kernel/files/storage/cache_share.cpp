@@ -10,8 +10,6 @@
 namespace simclock::kernel {
 namespace {
 
-// Under a fifth of the 4 GiB that a core usually has. Behind it lies Linux's own cache, which takes what is free.
-constexpr uint64_t kWorkersBytes = 768 << 20;
 // Enough for all that one instruction or one copy uses.
 constexpr uint64_t kLeastBytes = 8 << 20;
 

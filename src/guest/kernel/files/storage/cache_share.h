@@ -7,6 +7,9 @@ namespace simclock::kernel {
 // One guest's share of the memory in which its worker caches mapped files. No guest can tell what is cached.
 class CacheShare {
  public:
+  // Under a fifth of the 4 GiB that a core usually has. Behind it lies Linux's own cache, which takes what is free.
+  static constexpr uint64_t kWorkersBytes = 768 << 20;
+
   // Call it in the worker's process, before a guest forks. Later calls do nothing.
   static void prepare();
 

@@ -10,6 +10,7 @@
 
 #include "base/content_id.h"
 #include "guest/kernel/files/storage/host_io.h"
+#include "guest/kernel/files/storage/host_path.h"
 #include "guest/kernel/files/storage/scratch_folder.h"
 
 namespace simclock::kernel {
@@ -42,6 +43,11 @@ ScratchFile::ScratchFile(ScratchFolder& folder) : folder_(folder), disk_(folder.
   folder.files_.push_back(*this);
 }
 
+ScratchFile::ScratchFile(ScratchFolder& folder, const HostPath& original, uint64_t size) : ScratchFile(folder) {
+  size_ = size;
+  original_ = std::make_unique<HostPath>(original);
+}
+
 ScratchFile::~ScratchFile() {
   if (folder_.gathered_.file == this) {
     folder_.gathered_.file = nullptr;
@@ -70,10 +76,13 @@ void ScratchFile::split(uint64_t offset, View bytes, Visit visit) const {
 void ScratchFile::read(uint64_t offset, MutableByteView bytes) const {
   catch_up();
   split(offset, bytes, [this](uint64_t at, MutableByteView part, bool is_cached) {
-    if (is_cached && !read_padded(descriptor_for_mapping(), at, part)) {
-      host_failed("read the cache of", disk_.path());
-    }
-    if (!is_cached && !read_checked(at, part)) {
+    if (is_cached) {
+      if (!read_padded(descriptor_for_mapping(), at, part)) {
+        host_failed("read the cache of", disk_.path());
+      }
+    } else if (original_) {
+      original_->read(at, part);
+    } else if (!read_checked(at, part)) {
       end_worker(damage_to_live_file(disk_.path()));
     }
   });
@@ -209,6 +218,9 @@ void ScratchFile::for_each_chunk(uint64_t start, uint64_t end, const ChunkVisito
 }
 
 uint64_t ScratchFile::next_data(uint64_t offset) const {
+  if (original_) {
+    return offset;
+  }
   const std::optional<uint64_t> block = sums_.next_used(offset / kSummedBytes);
   const uint64_t summed = block ? std::max(offset, *block * kSummedBytes) : size_;
   if (!cache_ || summed <= offset || cache_->unsummed.first_in(Pages::touched_by(offset, summed - offset)).empty()) {
@@ -416,7 +428,7 @@ void ScratchFile::save(ByteSink& image) {
       read(at, bytes);
     }
   };
-  for (uint64_t at = next_data(0); at < size_;) {
+  for (uint64_t at = original_ ? size_ : next_data(0); at < size_;) {
     Stretch stretch{.file = disk_.number(), .first_block = at / Stretch::kBytes * Stretch::kBlocks};
     const Pages part{stretch.first_block, stretch.first_block + Stretch::kBlocks};
     BlockMask on_disk = may_lend ? ~BlockMask{0} : 0;
@@ -453,10 +465,10 @@ void ScratchFile::restore(ByteSource& image, MutableByteView room) {
     cache_->memory = folder_.memory_files_.create(size_);
     cache_->counted_bytes = 0;
     cache_->held = cache_->open_to_stores = {};
-    cache_->held.add(cache_->must_stay() ? kAllBlocks : Pages{});
     cache_->open_to_stores.add(cache_->takes_unseen_stores ? kAllBlocks : Pages{});
     cache_->unsummed = cache_->open_to_stores;
     cache_->unwritten = {};
+    load(cache_->must_stay() ? kAllBlocks : Pages{});
   }
   for (Stretch stretch{.file = disk_.number()};
        image.read(mutable_bytes_of(stretch.first_block)), stretch.first_block != kNoMoreStretches;) {

@@ -11,6 +11,7 @@
 
 namespace simclock::kernel {
 
+class HostPath;
 class ScratchFolder;
 
 // What a guest wrote, on the host's disk. All that is read from there is checked. A mapping cannot be, so it is of a
@@ -20,6 +21,8 @@ class ScratchFile final
       private SummedFile {
  public:
   explicit ScratchFile(ScratchFolder& folder);
+  // Only a cache, for mapping a file of the host. It cannot be changed.
+  ScratchFile(ScratchFolder& folder, const HostPath& original, uint64_t size);
   ScratchFile(const ScratchFile&) = delete;
   ScratchFile& operator=(const ScratchFile&) = delete;
   ~ScratchFile();
@@ -110,6 +113,7 @@ class ScratchFile final
   uint64_t size_ = 0;
   BlockSums sums_;
   DiskFile disk_;
+  std::unique_ptr<HostPath> original_;
   std::unique_ptr<Cache> cache_;  // While it is mapped, and for a while after.
   uint32_t mappings_ = 0;
 };

@@ -62,21 +62,30 @@ class RegularFile::Mapping final : public machine::Mappable {
     }
     file_->mappings_that_may_write_ -= may_write_ ? 1 : 0;
     file_->drop_bytes_if_gone();
-    if (scratch_ != nullptr) {
+    if (scratch_ != view_.get()) {
       scratch_->drop_mapping();
     }
   }
 
   ScratchFile& own_file() {
-    if (scratch_ == nullptr) {
+    if (scratch_ == view_.get()) {
+      view_.reset();
       scratch_ = &file_->contents_.scratch_file();
       scratch_->add_mapping(is_in_memory());
     }
     return *scratch_;
   }
 
+  // A file of the host is mapped from one copy in its memory, unless this gives the mapping a cache of its own.
+  void cache_original() {
+    view_ = std::make_unique<ScratchFile>(file_->volume().scratch(), *original(), file_->size());
+    scratch_ = view_.get();
+    scratch_->add_mapping();
+  }
+  ScratchFile* cached_file() { return original() != nullptr ? view_.get() : &own_file(); }
+
   Result<int> host_descriptor(bool /*for_writing*/) override {
-    return original() != nullptr ? original()->descriptor_for_mapping() : own_file().descriptor_for_mapping();
+    return cached_file() != nullptr ? scratch_->descriptor_for_mapping() : original()->descriptor_for_mapping();
   }
   void before_load(uint64_t offset, uint64_t length) override {
     if (scratch_ != nullptr) {
@@ -87,8 +96,8 @@ class RegularFile::Mapping final : public machine::Mappable {
     return scratch_ == nullptr || scratch_->is_worth_loading(Pages::touched_by(offset, length));
   }
   void hold_whole(bool takes_stores) override {
-    if (original() == nullptr) {
-      own_file().hold_whole(takes_stores);
+    if (cached_file() != nullptr) {
+      scratch_->hold_whole(takes_stores);
     }
   }
   [[nodiscard]] std::string guest_path() const override { return opened ? opened->link_text() : file_->shown_path(); }
@@ -97,7 +106,7 @@ class RegularFile::Mapping final : public machine::Mappable {
   [[nodiscard]] RegularFile& file() const { return *file_; }
 
   [[nodiscard]] std::optional<uint64_t> checksum() const override {
-    return original() != nullptr ? std::optional(original()->checksum()) : std::nullopt;
+    return original() != nullptr && !view_ ? std::optional(original()->checksum()) : std::nullopt;
   }
   void mark_as_translated() override { file_->is_translated_ |= original() == nullptr; }
   [[nodiscard]] bool is_translated() const override { return file_->is_translated_; }
@@ -185,7 +194,8 @@ class RegularFile::Mapping final : public machine::Mappable {
   std::shared_ptr<RegularFile> file_;
   FileClaims::Claim claim_;
   bool may_write_;
-  ScratchFile* scratch_ = nullptr;
+  std::unique_ptr<ScratchFile> view_;
+  ScratchFile* scratch_ = nullptr;  // That, until the file is the guest's own.
   bool writable_ = false;
 };
 
@@ -596,6 +606,9 @@ void RegularFile::read_on_demand(machine::Mappable& mapping) {
   auto& own = dynamic_cast<Mapping&>(mapping);
   if (pages() != nullptr) {
     own.reads.emplace(*pages());
+    if (contents_.original() != nullptr && size() > CacheShare::kWorkersBytes) {
+      own.cache_original();
+    }
   }
   own.watches_holes = memory_pages() != nullptr;
 }
