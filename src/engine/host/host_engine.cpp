@@ -137,7 +137,6 @@ void HostEngine::expect_state(uint64_t memory_bytes, const std::function<uint64_
   }
 }
 
-
 void HostEngine::feed(uint32_t peer, std::unique_ptr<PeerLink> link, network::CheckpointNumber since) {
   if (state_->relay) {
     state_->relay->feed(peer, std::move(link), since);

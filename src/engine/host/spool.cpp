@@ -81,7 +81,7 @@ class Spool::Writing {
       const OnExit free(
           [&] { std::ranges::for_each(pack.slots, [&](uint32_t slot) { slots.set_taken(slot, false); }); });
       std::optional<WrittenPack> written;
-      if_it_fits([&] {
+      unless_failed([&] {
         const DiskWait waiting(spool_.folder_);
         written = pack.write(spool_.folder_, slots, stop);
       });
@@ -93,33 +93,40 @@ class Spool::Writing {
     }
   }
 
-  // Adds them to the worker's own pieces. If the disk lacks room, it removes all.
-  void finish(CheckpointWritten& report) {
+  // Adds them to the worker's own pieces. If anything has failed it removes all, and gives any cause but a lack of
+  // room.
+  std::optional<std::string> finish(CheckpointWritten& report) {
     if (!report.fits) {
-      fits_ = false;
+      has_failed_ = true;
     }
     while (!running_.empty()) {
       await_oldest();
     }
     if (!names_.empty()) {
-      if_it_fits([this] { demand_room_for_files(spool_.scratch_); });
+      unless_failed([this] { demand_room_for_files(spool_.scratch_); });
     }
-    if ((report.fits = fits_)) {
+    report.fits = !has_failed_;
+    if (report.fits) {
       report.pieces.insert(report.pieces.end(), written_.begin(), written_.end());
-      return;
+      return std::nullopt;
     }
     std::ranges::transform(std::exchange(report.pieces, {}), std::back_inserter(names_), &WrittenPack::name);
     for (const std::string& name : names_) {
-      std::filesystem::remove(spool_.folder_ / name);
+      unlink((spool_.folder_ / name).c_str());
     }
+    return failure_;
   }
 
  private:
-  void if_it_fits(const std::function<void()>& work) {
+  // A failure waits for the worker's last part, since the worker may outlive this checkpoint.
+  void unless_failed(const std::function<void()>& work) {
     try {
-      fits_ ? work() : void();
-    } catch (const std::system_error& error) {
-      fits_ = is_lack_of_room(error) ? false : throw;
+      has_failed_ ? void() : work();
+    } catch (const std::exception& error) {
+      const auto* of_system = dynamic_cast<const std::system_error*>(&error);
+      if (!has_failed_.exchange(true) && (of_system == nullptr || !is_lack_of_room(*of_system))) {
+        failure_ = error.what();
+      }
     }
   }
 
@@ -132,7 +139,8 @@ class Spool::Writing {
 
   Spool& spool_;  // While it is lent, nothing changes its size or folder.
   MutableByteView mapped_;
-  std::atomic<bool> fits_ = true;
+  std::atomic<bool> has_failed_ = false;
+  std::optional<std::string> failure_;
   std::vector<std::string> names_;
   std::set<std::string> borrowed_;
   std::vector<WrittenPack> written_;
@@ -216,13 +224,13 @@ void Spool::serve_checkpoint(const std::function<void(EngineEvent)>& then, const
   }
   // Changes come in bursts, so it shrinks slowly.
   wanted = std::max(wanted + wanted / 4, ready_bytes_ - ready_bytes_ / 32);
-  writing->finish(*report);
+  const std::optional<std::string> failure = writing->finish(*report);
   writing.reset();
   if (stop.stop_requested()) {
     return;
   }
   is_lent_ = false;
-  then(std::move(*report));
+  failure ? then(Broken{Broken::Cause::kWorkerDied, *failure}) : then(std::move(*report));
   resize(wanted / kBytesAddedAtOnce * kBytesAddedAtOnce, stop);
 }
 

@@ -11,7 +11,7 @@ struct WorkerCommand {
   Kind kind = Kind::kHold;
   Instant at;
   std::string folder;
-  Instant committed;  // Of the last checkpoint that counts.
+  Instant committed;              // Of the last checkpoint that counts.
   uint64_t most_spool_bytes = 0;  // See AgentsHelp.
   network::CheckpointNumber number = 0;
   uint64_t first_spool_bytes = 0;
