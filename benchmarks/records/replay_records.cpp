@@ -13,12 +13,12 @@
 namespace simclock::records {
 namespace {
 
-constexpr std::array<std::string_view, kColumnCount> kColumnNames = {
+constexpr std::array<std::string_view, kUsage> kColumnNames = {
     "directory",     "hashes",     "runs",        "flow low",   "flow high",   "new flows", "outcomes",
     "sizes",         "gap low",    "gap mid",     "gap high",   "latencies",   "mishaps",   "skeleton slots",
     "new skeletons", "surprises",  "ids",         "sequences",  "acks",        "windows",   "clocks",
     "echoes",        "checksums",  "tails",       "outputs",    "output text", "grants",    "port numbers",
-    "port packets",  "port bytes", "port queues", "port drops", "files"};
+    "port packets",  "port bytes", "port queues", "port drops", "files",       "users"};
 constexpr int64_t kIntervalsInSegment = 2;
 
 struct Costs {
@@ -109,7 +109,8 @@ void measure(const SavedRun& run) {
   const auto each = [&](auto total) { return static_cast<double>(total) / static_cast<double>(costs.packets); };
   for (size_t column = 0; column < kColumnCount; ++column) {
     if (each(costs.column_bytes[column]) >= 0.005) {
-      fmt::print("{:16}{:6.2f}\n", kColumnNames[column], each(costs.column_bytes[column]));
+      fmt::print("{:16}{:6.2f}\n", column < kUsage ? kColumnNames[column] : guest::Usage::kNames[column - kUsage],
+                 each(costs.column_bytes[column]));
     }
   }
   fmt::print("{} packets, each {:.2f} bytes, {:.0f} ns to record and {:.0f} ns to pack\n", costs.packets,

@@ -113,11 +113,9 @@ void add_trace(CLI::App& app) {
     std::vector<uint16_t> ports;
     std::vector<std::string> fates;
   };
-  static const std::map<std::string, decltype(&records::write_pcap)> kWriters = {{"csv", records::write_packets_csv},
-                                                                                 {"pcap", records::write_pcap},
-                                                                                 {"hops", records::write_hops_csv},
-                                                                                 {"grants", records::write_grants_csv},
-                                                                                 {"links", records::write_links_csv}};
+  static const std::map<std::string, decltype(&records::write_pcap)> kWriters = {
+      {"csv", records::write_packets_csv},   {"pcap", records::write_pcap},       {"hops", records::write_hops_csv},
+      {"grants", records::write_grants_csv}, {"links", records::write_links_csv}, {"usage", records::write_usage_csv}};
   const auto options = std::make_shared<Options>();
   CLI::App* command = app.add_subcommand("trace", "Write a run's trace to standard output");
   add_selection(*command, *options);
@@ -125,7 +123,8 @@ void add_trace(CLI::App& app) {
       ->type_name("NAME")
       ->allow_extra_args(false);
   command
-      ->add_option("--format", options->format, "Packets as csv or pcap; their hops; grants; or link and queue figures")
+      ->add_option("--format", options->format,
+                   "Packets as csv or pcap; their hops; grants; link and queue figures; or guests' usage")
       ->check(CLI::IsMember(kWriters))
       ->capture_default_str();
   command->add_option("--port", options->ports, "Only packets from or to this port. It may be repeated")
@@ -144,7 +143,7 @@ void add_trace(CLI::App& app) {
     records::Filter filter = options->filter(run);
     filter.ports = options->ports;
     filter.fates = fates_named(options->fates);
-    if ((options->format == "links" || options->format == "grants") &&
+    if ((options->format == "links" || options->format == "grants" || options->format == "usage") &&
         !(filter.ports.empty() && filter.fates.empty())) {
       throw InputError("--port and --fate choose packets, so they do not go with --format " + options->format);
     }

@@ -90,7 +90,7 @@ struct Recorder::State final : guest::FileSink {
   }
 
   void close_section() {
-    if (!section.blocks.empty() ||
+    if (!section.blocks.empty() || section.usages > 0 ||
         section.packet_runs + section.outputs + section.grants + section.port_samples + section.file_steps > 0 ||
         // Records that an earlier segment carried are waiting to learn their interval.
         (section.interval != kNoInterval && carried_early)) {
@@ -200,6 +200,11 @@ void Recorder::port(const PortSample& sample) {
     state_->items.write(sample, state_->columns);
     ++state_->section.port_samples;
   }
+}
+
+void Recorder::usage(const UsageSample& sample) {
+  state_->items.write(sample, state_->columns);
+  ++state_->section.usages;
 }
 
 guest::FileSink& Recorder::files(uint32_t local) {

@@ -42,6 +42,7 @@ class Recorder {
   void output(uint32_t local, Instant at, guest::OutputStream stream, ByteView text);
   void grant(uint32_t local, Instant horizon, Instant latest_read);
   void port(const PortSample& sample);
+  void usage(const UsageSample& sample);
   // After the end: the sink for one guest's files, good until the next call.
   guest::FileSink& files(uint32_t local);
 

@@ -15,6 +15,7 @@ HEAD = struct.Struct("<8sQIIQQQQQQQ")
 COLUMNS = """directory hashes runs flow_low flow_high new_flows outcomes sizes gap_low gap_middle gap_high latencies mishaps
 slots new_skeletons surprises ids sequences acks windows clocks echoes checksums tails
 outputs output_text grants port_numbers port_packets port_bytes port_queues port_drops files""".split()
+USAGE_COLUMNS = 14
 DROPS = dict(enumerate("queue_full loss link_down no_route partition guest_off guest_paused ttl_expired".split(), 2))
 
 # A dropped packet has no arrival and no delivery, and any other has no drop. `ends` are its addresses and ports.
@@ -70,7 +71,7 @@ class Segment:
         head = HEAD.unpack_from(data)
         _, self.checksum, self.version, self.fresh, _, _, self.previous, self.start, self.until, _, _ = head
         body = Cursor(data, HEAD.size)
-        sizes = [(body.number(), body.number()) for _ in COLUMNS]
+        sizes = [(body.number(), body.number()) for _ in range(len(COLUMNS) + USAGE_COLUMNS * (self.version >= 6))]
         self._columns = {name: (plain, body.take(stored)) for name, (plain, stored) in zip(COLUMNS, sizes)}
         self.guests = read_guests(self.column("directory"))
 
@@ -85,7 +86,7 @@ class Segment:
         for _ in range(2 * cursor.number()):
             cursor.number()
         for _ in range(cursor.number()):
-            interval, *counts = [cursor.number() for _ in range(6)]
+            interval, *counts = [cursor.number() for _ in range(6 + (self.version >= 6))]
             sections.append(Section(interval, counts[:3], *read_blocks(cursor, hashes, interval, guests, self.version)))
         return Directory(guests, window, payloads, sections)
 

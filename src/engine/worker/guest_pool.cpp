@@ -34,6 +34,7 @@ GuestPool::GuestPool(const guest::World& world, const PlanLayout& layout, Worker
       relieve_recorder_(std::move(relieve_recorder)),
       grid_(world.scenario().window),
       records_grants_(world.scenario().trace == scenario::TraceLevel::kFull),
+      usages_(guest_count),
       creep_watches_(guest_count),
       local_by_rank_(layout.order.guests.size()),
       outages_(guest_count),
@@ -144,6 +145,7 @@ void GuestPool::grant(uint32_t local, Instant horizon) {
   const guest::GrantResult result = members_[local].guest->run(horizon, *this);
   desk_.running.store(Desk::kNoGuest, std::memory_order_relaxed);
   Desk::add_to(desk_.grants, 1);
+  members_[local].may_have_used = true;
   ensure(result.latest_read <= horizon && result.next_wakeup >= horizon, "a guest did not stop at its horizon");
   wakeups_.set(local, std::min(result.next_wakeup, kNever));
   if (members_[local].has_events && !statuses_[local].kept.empty()) [[unlikely]] {
@@ -173,6 +175,31 @@ void GuestPool::follow_kept_packets(uint32_t local, Instant horizon) {
   }
   status.kept.erase(status.kept.begin(), status.kept.begin() + gone);
   status.kept_recorded -= gone;
+}
+
+// Which guests were granted time depends on the plan, so only a change makes a record.
+bool GuestPool::record_usage(Instant until) {
+  bool any_goes_on = false;
+  for (uint32_t local = 0; local < members_.size(); ++local) {
+    if (Member& member = members_[local]; member.may_have_used) {
+      guest::Usage usage;
+      member.guest->read_usage(until, usage);
+      if (usage.figures != usages_[local]) {
+        recorder_.usage({local, usage.since(std::exchange(usages_[local], usage.figures))});
+      }
+      member.may_have_used = usage.goes_on;
+      any_goes_on |= usage.goes_on;
+    }
+  }
+  return any_goes_on;
+}
+
+void GuestPool::skip_usage(Instant until) {
+  for (uint32_t local = 0; local < members_.size(); ++local) {
+    guest::Usage usage;
+    members_[local].guest->read_usage(until, usage);
+    usages_[local] = usage.figures;
+  }
 }
 
 void GuestPool::count_recorded(size_t bytes) {

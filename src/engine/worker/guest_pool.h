@@ -17,6 +17,7 @@
 #include "events/output_watcher.h"
 #include "events/timeline.h"
 #include "guest/reception.h"
+#include "guest/usage.h"
 #include "guest/world.h"
 
 namespace simclock::engine {
@@ -82,6 +83,11 @@ class GuestPool final : private guest::Sink {
   void warm_for(network::Transit& packet);
   bool warm_next_to_wake(Instant soon);
 
+  // Records what the guests have used since the last call. Returns whether any will use more without a grant.
+  bool record_usage(Instant until);
+  // For restored guests, whose usage until then is recorded already.
+  void skip_usage(Instant until);
+
   [[nodiscard]] size_t size() const { return members_.size(); }
   [[nodiscard]] std::vector<GuestStatus> statuses() const;
   guest::Guest& guest(uint32_t local) { return *members_[local].guest; }
@@ -93,6 +99,7 @@ class GuestPool final : private guest::Sink {
     Sends sends;
     GuestId id;
     bool has_events;
+    bool may_have_used = true;    // Anything, since its usage was last recorded.
     Instant warmed_for = kNever;  // A wake-up.
   };
 
@@ -141,7 +148,8 @@ class GuestPool final : private guest::Sink {
   bool records_grants_;
 
   std::vector<Member> members_;
-  std::vector<GuestStatus> statuses_;  // But for `sends`.
+  std::vector<GuestStatus> statuses_;          // But for `sends`.
+  std::vector<guest::Usage::Figures> usages_;  // As last recorded.
   std::vector<CreepWatch> creep_watches_;
   std::vector<uint32_t> local_by_rank_;
   std::vector<events::ForeseenOutages> outages_;

@@ -31,17 +31,24 @@ class SegmentCutter::FileFeeder final : public guest::FileSink {
 };
 
 SegmentCutter::SegmentCutter(WorkerId worker, Instant from, records::Recorder& recorder, Forwarder& forwarder,
-                             AgentLine& agent)
+                             GuestPool& guests, AgentLine& agent)
     : worker_(worker),
       recorder_(recorder),
       forwarder_(forwarder),
+      guests_(guests),
       agent_(agent),
       interval_(from),
       cut_until_(from),
       cut_at_(coarse_wall_time()) {}
 
-void SegmentCutter::record_interval() {
+void SegmentCutter::begin(Instant end) {
+  guests_.skip_usage(std::min(interval_, end));
+  entered_ = interval_ < end;
+}
+
+void SegmentCutter::record_interval(Instant end) {
   const Doing doing(Task::kRecords);
+  entered_ = interval_ < end && guests_.record_usage(std::min(interval_end(), end)) && interval_end() < end;
   forwarder_.sample_busy_ports();
   forwarder_.record_samples(recorder_, interval_);
   recorder_.close_interval(interval_);
@@ -49,9 +56,8 @@ void SegmentCutter::record_interval() {
   interval_ += records::kInterval;
 }
 
-void SegmentCutter::close_interval() {
-  record_interval();
-  entered_ = false;
+void SegmentCutter::close_interval(Instant end) {
+  record_interval(end);
   cut_if_old();
 }
 
@@ -81,17 +87,17 @@ void SegmentCutter::cut() {
   cut_at_ = coarse_wall_time();
 }
 
-void SegmentCutter::finish(GuestPool& guests, Instant end) {
+void SegmentCutter::finish(Instant end) {
   const Doing doing(Task::kFinishing);
   if (entered_) {
-    record_interval();
+    record_interval(end);
   }
   interval_ = std::max(interval_, interval_start(end));
   forwarder_.sample_all_ports(end);
-  record_interval();
-  for (uint32_t local = 0; local < guests.size(); ++local) {
+  record_interval(end);
+  for (uint32_t local = 0; local < guests_.size(); ++local) {
     FileFeeder feeder(*this, recorder_.files(local));
-    guests.guest(local).export_files(feeder);
+    guests_.guest(local).export_files(feeder);
   }
   date_sightings();
   interval_ = kNever;

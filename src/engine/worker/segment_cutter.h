@@ -10,11 +10,15 @@ namespace simclock::engine {
 // Closes a worker's intervals as its clock leaves them, and hands its records to the agent in segments of a fair size.
 class SegmentCutter {
  public:
-  SegmentCutter(WorkerId worker, Instant from, records::Recorder& recorder, Forwarder& forwarder, AgentLine& agent);
+  SegmentCutter(WorkerId worker, Instant from, records::Recorder& recorder, Forwarder& forwarder, GuestPool& guests,
+                AgentLine& agent);
+
+  // Once the guests are there. Here and below, `end` is the run's, as far as it is known.
+  void begin(Instant end);
 
   [[nodiscard]] Instant interval_end() const { return interval_ + records::kInterval; }
 
-  // The end of the interval, if a round has run in it. Those in which none has can be leapt.
+  // The end of the interval, if a round has run in it or a guest is busy. The others can be leapt.
   [[nodiscard]] Instant must_stop_at() const { return entered_ ? interval_end() : kNever; }
   // A round is about to start at `start`, which is not past must_stop_at().
   void enter(Instant start) {
@@ -24,23 +28,24 @@ class SegmentCutter {
     }
   }
   // The clock has reached interval_end().
-  void close_interval();
+  void close_interval(Instant end);
 
   void cut_if_large();
   void cut_if_old();
   void cut();
   // Records what the guests left in their folders, and cuts the last segment.
-  void finish(GuestPool& guests, Instant end);
+  void finish(Instant end);
 
  private:
   class FileFeeder;
 
-  void record_interval();
+  void record_interval(Instant end);
   void date_sightings();
 
   WorkerId worker_;
   records::Recorder& recorder_;
   Forwarder& forwarder_;
+  GuestPool& guests_;
   AgentLine& agent_;
   Instant interval_;
   bool entered_ = false;

@@ -9,6 +9,7 @@
 #include "guest/kernel/guest_loop.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/net/tcp/tcp_protocol.h"
+#include "guest/kernel/usage.h"
 #include "guest/machine/arena.h"
 #include "guest/machine/machine.h"
 #include "guest/world.h"
@@ -117,6 +118,8 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
       machine_.prefetch_working_set();
     }
   }
+
+  void read_usage(Instant at, Usage& usage) override { kernel::read_usage(loop_.kernel(), loop_.cpu(), at, usage); }
 
   void save(ByteSink& image) override {
     machine_.save(image, [](Machine& machine, ByteSink& rest) {

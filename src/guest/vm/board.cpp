@@ -40,6 +40,29 @@ void Board::add_counts_to(guest::Report& report) const {
   }
 }
 
+guest::Usage Board::usage(Instant at) const {
+  using enum guest::Usage::Figure;
+  constexpr uint64_t kPage = 4096;
+  // It asks for no more time while it is paused.
+  const uint64_t until = std::max<uint64_t>(std::min<uint64_t>(to_uptime(at), latest_.time), latest_.now);
+  simclock_usage used = latest_.usage;
+  simclock_use_for(&used, until - latest_.now);
+  guest::Usage usage;
+  for (const auto& [figure, value] : {std::pair{kCpu, used.cpu_ns},
+                                      {kUserCpu, kernel_prices_ ? used.user_ns : used.cpu_ns},
+                                      {kRunQueue, used.run_queue_ns},
+                                      {kDiskWait, used.disk_wait_ns},
+                                      {kMemory, used.held_pages * kPage},
+                                      {kCache, used.cached_pages * kPage},
+                                      {kDirty, used.dirty_pages * kPage},
+                                      {kRetransmits, latest_.tcp_retransmits}}) {
+    usage.figures[figure] = static_cast<int64_t>(value);
+  }
+  usage.goes_on = until < latest_.time && (used.busy_for > until - latest_.now || used.queued + used.disk_waiters > 0);
+  disk_statistics_.add_to(usage, at);
+  return usage;
+}
+
 void Board::boot_until(Instant instant) {
   serve();
   while (wanted() < instant) {
@@ -160,6 +183,8 @@ void Board::serve() {
 
 void Board::transfer(uint64_t bytes, ByteView written) {
   const Instant answered = disk_queue_.transfer(now(), bytes);
+  using Statistics = kernel::DiskStatistics;
+  disk_statistics_.add(written.empty() ? Statistics::kRead : Statistics::kWrite, now(), answered, bytes);
   const simclock_reply_kind outcome = disk_outcome();
   if (!written.empty() && outcome == SIMCLOCK_GO) {
     disk_faults_.note_write(load<simclock_sectors>(written.data()), now(), answered);
@@ -170,6 +195,7 @@ void Board::transfer(uint64_t bytes, ByteView written) {
 void Board::flush() {
   const simclock_reply_kind outcome = disk_outcome();
   const Instant answered = disk_queue_.flush(now());
+  disk_statistics_.add(kernel::DiskStatistics::kFlush, now(), answered, 0);
   if (outcome == SIMCLOCK_GO) {
     disk_faults_.note_flush(now(), answered);
   }

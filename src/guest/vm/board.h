@@ -7,6 +7,7 @@
 #include "base/packet.h"
 #include "guest/guest.h"
 #include "guest/kernel/files/disk/disk_queue.h"
+#include "guest/kernel/files/disk/disk_statistics.h"
 #include "guest/kernel/net/ip/uplink.h"
 #include "guest/vm/init/protocol.h"
 #include "guest/vm/kernel_prices.h"
@@ -84,6 +85,8 @@ class Board {
     return prices_ ? prices_->time_of(static_cast<machine::Work>(latest_.work)) : 0ns;
   }
   void add_counts_to(guest::Report& report) const;
+  // Since it was powered on. Nothing may be left to do before `at`.
+  [[nodiscard]] guest::Usage usage(Instant at) const;
 
  private:
   void resume(simclock_reply_kind kind, Instant at, Instant limit, ByteView payload = {});
@@ -103,6 +106,7 @@ class Board {
   DiskFile& disk_;
   DiskFaults& disk_faults_;
   kernel::DiskQueue disk_queue_;
+  kernel::DiskStatistics disk_statistics_;
   GuestId id_;
   kernel::Uplink& uplink_;
   Listener& listener_;

@@ -68,6 +68,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
       }
     } catch (const VmFailure& failure) {
       sink.failed(board_ ? std::max(now_, board_->now()) : now_, failure.what());
+      end_usage(now());
       power_off();
       has_failed_ = true;
     }
@@ -76,6 +77,16 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
 
   void note_picked(uint32_t pick) override { timeline_.note_picked(pick); }
   void note_cue(uint32_t cue, Instant at) override { timeline_.note_cue(spec_, cue, at); }
+
+  void read_usage(Instant at, guest::Usage& usage) override {
+    if (usage_at_boot_) {
+      usage = board_->usage(at);
+      usage.figures = usage.since(*usage_at_boot_);
+    }
+    for (size_t figure = 0; figure < guest::Usage::kFigureCount; ++figure) {
+      usage.figures[figure] += guest::Usage::is_level(figure) ? 0 : usage_of_earlier_boots_[figure];
+    }
+  }
 
   void save(ByteSink& image) override {
     image.write(bytes_of(Progress{progress_.horizon, fingerprint()}));
@@ -245,6 +256,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
         return boot();
       case EventKind::kKill:
         open_lines_.note_kill([this](OutputStream stream) { on_output(now_, stream, {}); });
+        end_usage(now_);
         tear_writes();
         power_off();
         return corrupt_while_off();
@@ -340,6 +352,14 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     board_->change_disk(settings_.disk);
     board_->count_programs(guest::world().scenario().profiles.at(spec_.cpu.profile), is_charged_for_computing());
     computed_ = board_->computed();
+    usage_at_boot_ = board_->usage(now_).figures;
+  }
+
+  void end_usage(Instant at) {
+    guest::Usage usage;
+    read_usage(at, usage);
+    usage_of_earlier_boots_ = usage.figures;
+    usage_at_boot_.reset();
   }
 
   void power_on(const scenario::Guest& guest, VmFolder::Purpose purpose) {
@@ -485,6 +505,8 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   std::deque<uint32_t> corruptions_;  // That are not over, by their places in the scenario.
   guest::CorruptionNotes corruption_notes_{[this](std::string_view text) { note(text); }};
   guest::Report report_;  // Of earlier boots.
+  guest::Usage::Figures usage_of_earlier_boots_{};
+  std::optional<guest::Usage::Figures> usage_at_boot_;  // Which takes none of the run's time. Nothing unless it is up.
   guest::OpenLines open_lines_;
   NoSink no_sink_;
   guest::Sink* sink_ = &no_sink_;

@@ -213,6 +213,40 @@ void write_grants_csv(const SavedRun& run, const Filter& filter, ByteSink& out) 
       [&](int64_t /*interval*/, auto rows) { write_rows(rows, out, format); });
 }
 
+void write_usage_csv(const SavedRun& run, const Filter& filter, ByteSink& out) {
+  using guest::Usage;
+  if (run.segment_version() < kVersionWithUsage) {
+    throw InputError(
+        fmt::format("the run in {} did not record usage: a release before 0.8.0 made it", run.folder.string()));
+  }
+  using Row = std::pair<GuestId, Usage::Figures>;
+  struct Collector final : RecordVisitor {
+    void usage(GuestId guest, int64_t /*interval*/, const Usage::Figures& figures) override {
+      rows.emplace_back(guest, figures);
+    }
+    std::vector<Row> rows;
+  };
+  const std::vector<std::string> names = guest_fields(run);
+  const auto write_interval = [&](int64_t interval, std::span<const Row> rows) {
+    write_rows(rows, out, [&](const Row& row, Text& text) {
+      if (!filter.has(row.first)) {
+        return;
+      }
+      fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{}"), to_ns(start_of(interval)), names[row.first]);
+      for (const int64_t figure : row.second) {
+        text.push_back(',');
+        if (figure != Usage::kUnknown) {
+          fmt::format_to(fmt::appender(text), FMT_COMPILE("{}"), figure);
+        }
+      }
+      text.push_back('\n');
+    });
+  };
+  out.write(as_view(fmt::format("time_ns,guest,{}\n", fmt::join(Usage::kNames, ","))));
+  for_each_row_batch<Collector>(
+      run, filter, {.usage = true}, [](const Row& a, const Row& b) { return a.first < b.first; }, write_interval);
+}
+
 void write_links_csv(const SavedRun& run, const Filter& filter, ByteSink& out) {
   run.require_trace(TraceLevel::kHeaders, "link figures");
   const network::PortNumbering ports(run.scenario);

@@ -72,17 +72,17 @@ void SavedRun::require_trace(scenario::TraceLevel level, std::string_view what) 
   }
 }
 
-bool SavedRun::has_old_segments() const {
+uint32_t SavedRun::segment_version() const {
   for (const auto& [id, info] : manifest.tapes) {
     try {
       Bytes segment;
       TapeFile(records_folder(folder) / id.file_name()).read_segment(0, segment);
-      return SegmentFile(segment).header().version < kVersionWithTurns;
+      return SegmentFile(segment).header().version;
     } catch (const DamagedRecords&) {
       continue;  // Whoever needs it will say so.
     }
   }
-  return false;
+  return kSegmentVersion;
 }
 
 TapeDeck SavedRun::open_tapes(ToDecode wanted, Instant from) const {

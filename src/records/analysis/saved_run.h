@@ -40,9 +40,11 @@ struct SavedRun {
   // Throws InputError, saying that `what` needs it, unless the run was traced at `level` or above.
   void require_trace(scenario::TraceLevel level, std::string_view what) const;
 
-  // Whether a release up to 0.3.0 made the run. A later `collect` writes every file anew but the segments, so this goes
-  // by the first sound one.
-  [[nodiscard]] bool has_old_segments() const;
+  // Tells which release made the run. A later `collect` writes every file anew but the segments, so this goes by the
+  // first sound one.
+  [[nodiscard]] uint32_t segment_version() const;
+  // Whether that was one up to 0.3.0.
+  [[nodiscard]] bool has_old_segments() const { return segment_version() < kVersionWithTurns; }
 
   // Readers that stand at or before `from`.
   [[nodiscard]] TapeDeck open_tapes(ToDecode wanted, Instant from = kStart) const;

@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "guest/usage.h"
 #include "records/format/damaged_records.h"
 
 namespace simclock::records {
@@ -54,7 +55,10 @@ enum Column : uint8_t {
   kPortQueues,
   kPortDrops,
   kFiles,
-  kColumnCount,
+  // From version 6: whose usage it is, and then a column for each figure.
+  kUsers,
+  kUsage,
+  kColumnCount = kUsage + guest::Usage::kFigureCount,
 };
 
 class ColumnWriter {

@@ -62,6 +62,23 @@ PortSample ItemCoder::read_port_sample(uint32_t version, ColumnReaders& columns)
           .shift = shift};
 }
 
+void ItemCoder::write(const UsageSample& sample, ColumnWriters& columns) {
+  columns[kUsers].signed_number(static_cast<int32_t>(sample.local - std::exchange(last_user_, sample.local)));
+  for (size_t column = kUsage; const int64_t figure : sample.figures) {
+    columns[column++].signed_number(figure);
+  }
+}
+
+UsageSample ItemCoder::read_usage(size_t guests, ColumnReaders& columns) {
+  last_user_ += static_cast<uint32_t>(columns[kUsers].signed_number());
+  require(last_user_ < guests, "a number is out of range");
+  UsageSample sample{last_user_};
+  for (size_t column = kUsage; int64_t & figure : sample.figures) {
+    figure = columns[column++].signed_number();
+  }
+  return sample;
+}
+
 void ItemCoder::write(const FileStep& step, ColumnWriters& columns) {
   ColumnWriter& out = columns[kFiles];
   out.number(step.local);

@@ -35,6 +35,12 @@ struct PortSample {
   int64_t shift = 0;  // From the interval in which it is recorded to that which it is of.
 };
 
+// What one guest used in an interval, with its levels at the end.
+struct UsageSample {
+  uint32_t local = 0;
+  guest::Usage::Figures figures{};
+};
+
 // One call of a guest::FileSink.
 struct FileStep {
   enum class Kind : uint8_t { kBegin, kContents, kEnd, kAsEarlier, kAsSent };
@@ -50,17 +56,20 @@ class ItemCoder {
   void write(const Output& output, ColumnWriters& columns);
   void write(const Grant& grant, ColumnWriters& columns);
   void write(const PortSample& sample, ColumnWriters& columns);
+  void write(const UsageSample& sample, ColumnWriters& columns);
   static void write(const FileStep& step, ColumnWriters& columns);
 
   Output read_output(size_t guests, ColumnReaders& columns);
   Grant read_grant(size_t guests, ColumnReaders& columns);
   PortSample read_port_sample(uint32_t version, ColumnReaders& columns);
+  UsageSample read_usage(size_t guests, ColumnReaders& columns);
   static FileStep read_file_step(size_t guests, ColumnReaders& columns);
 
  private:
   Instant last_output_;
   Instant last_horizon_;
   uint32_t last_port_ = 0;
+  uint32_t last_user_ = 0;
 };
 
 }  // namespace simclock::records

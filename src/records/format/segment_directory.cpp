@@ -38,7 +38,7 @@ void read_packet_figures(Block& block, int64_t interval, ColumnReader& in) {
 void write_section(const Section& section, ColumnWriter& out, ColumnWriter& hashes) {
   out.number(section.interval);
   for (const uint64_t count : {section.packet_runs, section.outputs, section.grants, section.port_samples,
-                               section.file_steps, section.blocks.size()}) {
+                               section.file_steps, section.usages, section.blocks.size()}) {
     out.number(count);
   }
   uint32_t previous = 0;
@@ -62,6 +62,7 @@ Section read_section(uint32_t version, size_t guests, ColumnReader& in, ColumnRe
        {&section.packet_runs, &section.outputs, &section.grants, &section.port_samples, &section.file_steps}) {
     *count = in.number();
   }
+  section.usages = version >= kVersionWithUsage ? in.number() : 0;
   uint32_t local = 0;
   for (uint64_t left = in.number(); left > 0; --left) {
     const uint64_t step = in.number_below((guests - local) * kStreamCount);

@@ -55,6 +55,7 @@ struct Section {
   uint64_t grants = 0;
   uint64_t port_samples = 0;
   uint64_t file_steps = 0;
+  uint64_t usages = 0;
   std::vector<Block> blocks;  // For the whole interval.
 };
 

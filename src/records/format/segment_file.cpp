@@ -15,6 +15,8 @@ constexpr size_t kLargestColumn = size_t{1} << 31;
 // Below this, a zstd frame's own overhead eats the gain.
 constexpr size_t kLeastToCompress = 32;
 
+size_t column_count(const SegmentHeader& header) { return header.version >= kVersionWithUsage ? kColumnCount : kUsers; }
+
 uint64_t checksum_of(ByteView file) { return hash64(file.subspan(offsetof(SegmentHeader, version))); }
 
 }  // namespace
@@ -42,7 +44,7 @@ Bytes SegmentPacker::pack(SegmentHeader& header, const ColumnWriters& columns) {
   Bytes file(sizeof header);
   ColumnWriter sizes;
   Bytes body;
-  for (const auto& column : columns) {
+  for (const auto& column : std::span(columns).first(column_count(header))) {
     const size_t start = body.size();
     append_compressed(body, column.view());
     sizes.number(column.view().size());
@@ -80,7 +82,7 @@ SegmentFile::SegmentFile(ByteView file) : header_(read_header(file)) {
   require(header_.checksum == checksum_of(file), "a segment's checksum is wrong");
   ColumnReader reader(file.subspan(sizeof header_));
   std::array<size_t, kColumnCount> stored_sizes{};
-  for (size_t i = 0; i < kColumnCount; ++i) {
+  for (size_t i = 0; i < column_count(header_); ++i) {
     columns_[i].size = reader.number_below(kLargestColumn);
     stored_sizes[i] = reader.number();
   }

@@ -21,7 +21,8 @@ inline constexpr uint32_t kVersionWithTurns = 3;
 inline constexpr uint32_t kVersionWithLossesInDigest = 4;
 // The digest covers which packets never reached their guest, however and whenever that came to be known.
 inline constexpr uint32_t kVersionWithFinalFates = 5;
-inline constexpr uint32_t kSegmentVersion = kVersionWithFinalFates;
+inline constexpr uint32_t kVersionWithUsage = 6;
+inline constexpr uint32_t kSegmentVersion = kVersionWithUsage;
 
 struct SegmentHeader {
   static constexpr std::array<char, 8> kMagic = {'S', 'I', 'M', 'C', 'L', 'O', 'C', 'K'};

@@ -11,7 +11,7 @@ bool is_wanted(Column column, const ToDecode& wanted) {
   return (wanted.packets && column >= kRuns && column <= kMishaps) ||
          (wanted.packet_bytes && column >= kSkeletonSlots && column <= kTails) ||
          (wanted.outputs && column >= kOutputs && column <= kOutputText) || (wanted.grants && column == kGrants) ||
-         (wanted.ports && column >= kPortNumbers && column <= kPortDrops);
+         (wanted.ports && column >= kPortNumbers && column <= kPortDrops) || (wanted.usage && column >= kUsers);
 }
 
 }  // namespace
@@ -142,6 +142,11 @@ void TapeReader::read_section(int64_t interval, bool shown, RecordVisitor& visit
   for (uint64_t i = 0; wanted_.ports && i < section.port_samples; ++i) {
     if (const PortSample sample = items.read_port_sample(last_header_->version, columns); shows_ports) {
       visitor.port(interval, sample);
+    }
+  }
+  for (uint64_t i = 0; wanted_.usage && i < section.usages; ++i) {
+    if (const UsageSample sample = items.read_usage(guests.size(), columns); shows(sample.local)) {
+      visitor.usage(guests[sample.local], interval, sample.figures);
     }
   }
   for (const Block& block : section.blocks) {

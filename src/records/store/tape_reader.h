@@ -19,6 +19,7 @@ struct ToDecode {
   bool outputs = false;
   bool grants = false;
   bool ports = false;
+  bool usage = false;
 };
 
 // Takes a tape's records. An interval's blocks come after its other records. Views are good only during the call.
@@ -31,6 +32,7 @@ class RecordVisitor {
   virtual void note(GuestId /*guest*/, Instant /*at*/, std::string_view /*text*/) {}
   virtual void grant(GuestId /*guest*/, const Grant& /*grant*/) {}
   virtual void port(int64_t /*interval*/, const PortSample& /*sample*/) {}
+  virtual void usage(GuestId /*guest*/, int64_t /*interval*/, const guest::Usage::Figures& /*figures*/) {}
   virtual void block(GuestId /*guest*/, int64_t /*interval*/, const Block& /*block*/) {}
 };
 

@@ -56,6 +56,7 @@ class Cpu {
   // Whether the worker wants calls traced. It may differ after a restore.
   void set_traced(bool traced) { traced_ = traced; }
   [[nodiscard]] uint64_t system_calls() const { return system_calls_; }
+  [[nodiscard]] const RestingThreads& resting() const { return resting_; }
   // Null under another model.
   FreeComputing* free_computing() { return std::get_if<FreeComputing>(&computing_); }
 

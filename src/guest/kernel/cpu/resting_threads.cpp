@@ -64,6 +64,11 @@ void RestingThreads::set_paused(bool paused) {
   }
 }
 
+Duration RestingThreads::share_of(size_t core, Duration idle) const {
+  const bool has_any = std::ranges::any_of(resting_, [&](const SpinRecord& spin) { return spin.core == core; });
+  return has_any && !is_paused_ ? std::max(idle - left_idle_[core], 0ns) : 0ns;
+}
+
 RestingThreads::Counts RestingThreads::count_by_core() const {
   Counts counts{};
   for (const SpinRecord& spin : resting_) {

@@ -23,6 +23,8 @@ class RestingThreads {
       charge_all();
     }
   }
+  // What `charge` would give to those on this core, if it had been idle for so long in all.
+  [[nodiscard]] Duration share_of(size_t core, Duration idle) const;
   // They get none of a pause's idle time.
   void set_paused(bool paused);
 

@@ -37,6 +37,9 @@ std::vector<Process*> holders_of_memory(Kernel& kernel) {
 uint64_t bytes_of(const Process* process) { return process->memory->touched.bytes(); }
 
 uint64_t bytes_held_by(const std::vector<Process*>& holders) {
+  if (holders.size() == 1) {
+    return bytes_of(holders.front());
+  }
   std::map<uint64_t, std::vector<const TouchedPages*>> families;
   for (const Process* process : holders) {
     std::vector<const TouchedPages*>& family = families[process->memory->lineage().founder];

@@ -10,6 +10,10 @@
 namespace simclock::kernel {
 
 [[nodiscard]] bool has_memory_limit(const Kernel& kernel);
+// Under `cpu: free` and with no limit, nothing hangs on a count of pages, so none is made until a program asks.
+[[nodiscard]] inline bool counts_pages(const Kernel& kernel) {
+  return kernel.spec().cpu.model != scenario::Cpu::Model::kFree || has_memory_limit(kernel);
+}
 
 // What programs are told, even if there is no limit.
 [[nodiscard]] uint64_t total_memory(const Kernel& kernel);

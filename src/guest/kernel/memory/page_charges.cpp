@@ -121,8 +121,8 @@ void charge_for_changes(Process& process) {
 Duration attend_to_pages(Thread& thread, Duration stretch) {
   Process& process = thread.process();
   PageAccount& account = process.pages;
-  if (thread.kernel().spec().cpu.model == scenario::Cpu::Model::kFree && !has_memory_limit(thread.kernel())) {
-    account.next_attention = kForever;  // Nothing hangs on a count, until the program asks.
+  if (!counts_pages(thread.kernel())) {
+    account.next_attention = kForever;
     return {};
   }
   const bool whole_is_due = account.ran >= account.everywhere.due || thread.kernel().now() >= account.overdue;

@@ -351,7 +351,7 @@ void Disk::lose_power() {
   queue_.lose_power();
   reads_ = writes_ = {};
   journal_writes_ = {};
-  statistics = {};
+  statistics.lose_power(kernel_.now());
   major_faults = 0;
   started_ = {};
   background_.clear();

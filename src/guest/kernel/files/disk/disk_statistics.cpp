@@ -1,6 +1,7 @@
 #include "guest/kernel/files/disk/disk_statistics.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace simclock::kernel {
 
@@ -39,6 +40,25 @@ DiskStatistics::Totals DiskStatistics::in_flight(Kind kind, Instant now) const {
     }
   }
   return totals;
+}
+
+void DiskStatistics::lose_power(Instant now) {
+  guest::Usage so_far;
+  add_to(so_far, now);
+  *this = {};
+  of_earlier_boots_ = so_far.figures;
+}
+
+void DiskStatistics::add_to(guest::Usage& usage, Instant now) const {
+  using enum guest::Usage::Figure;
+  std::ranges::transform(usage.figures, of_earlier_boots_, usage.figures.begin(), std::plus());
+  for (const auto& [kind, figure] : {std::pair{kRead, kBytesRead}, {kWrite, kBytesWritten}, {kFlush, kFlushes}}) {
+    const Totals done = answered(kind, now);
+    usage.figures[figure] += static_cast<int64_t>(kind == kFlush ? done.requests : done.bytes);
+    usage.figures[kDiskQueue] += (done.time + in_flight(kind, now).time).count();
+  }
+  usage.figures[kDiskBusy] += busy(now).count();
+  usage.goes_on |= busy_until_ > now;
 }
 
 }  // namespace simclock::kernel

@@ -5,6 +5,7 @@
 #include <list>
 
 #include "base/time.h"
+#include "guest/usage.h"
 
 namespace simclock::kernel {
 
@@ -26,6 +27,10 @@ class DiskStatistics {
   // How long it has had any request.
   [[nodiscard]] Duration busy(Instant now) const { return busy_ - (std::max(now, busy_until_) - now); }
 
+  // The figures above start again. Those of `add_to` cover every boot.
+  void lose_power(Instant now);
+  void add_to(guest::Usage& usage, Instant now) const;
+
  private:
   struct Request {
     Instant submitted;
@@ -37,6 +42,7 @@ class DiskStatistics {
   std::array<std::list<Request>, kFlush + 1> latest_;  // They include all that are in flight.
   Duration busy_{};
   Instant busy_until_ = Instant::min();
+  guest::Usage::Figures of_earlier_boots_{};
 };
 
 }  // namespace simclock::kernel

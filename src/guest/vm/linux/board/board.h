@@ -40,6 +40,8 @@ long simclock_take_corruption(void __user* into);
 long simclock_flip_bit(const struct simclock_flip __user* from);
 void simclock_nic_receive(const struct simclock_answer* packet);
 bool simclock_nic_is_full(void);
+// Notes how the guest stands, in simclock_usage.
+void simclock_begin_move(void);
 
 // 0 if the instruction there cannot be fetched.
 unsigned long simclock_translation_of(unsigned long address, bool is_stale, bool is_observed);
@@ -76,4 +78,6 @@ static struct simclock_translations* const simclock_translations = (void*)SIMCLO
 extern unsigned long simclock_interventions;  // Orders and pauses so far.
 extern u64 simclock_system_calls;
 extern u64 simclock_work;
+extern struct simclock_usage simclock_usage;
+extern bool simclock_is_in_user_code;
 extern bool simclock_counts_programs;

@@ -81,7 +81,7 @@ bool simclock_is_report_due(s64* reported_at) {
   return true;
 }
 
-u64 simclock_advance(u64 target) {
+static u64 ask_to_advance(u64 target) {
   static s64 reported_at;
   const struct simclock_answer* answer;
 
@@ -111,4 +111,13 @@ u64 simclock_advance(u64 target) {
     time_travel_add_event_rel(&finish, answer->reply.time - time_travel_now());
   }
   return answer->reply.time;
+}
+
+u64 simclock_advance(u64 target) {
+  u64 reached;
+
+  simclock_begin_move();
+  reached = ask_to_advance(target);
+  simclock_use_for(&simclock_usage, max(min(reached, target), time_travel_now()) - time_travel_now());
+  return reached;
 }

@@ -19,7 +19,8 @@ void simclock_tell(enum simclock_request_kind kind, u64 time, const void* payloa
                                                .now = time_travel_now(),
                                                .system_calls = simclock_system_calls,
                                                .work = simclock_work,
-                                               .is_nic_full = simclock_nic_is_full()};
+                                               .is_nic_full = simclock_nic_is_full(),
+                                               .usage = simclock_usage};
   if (init_net.mib.tcp_statistics && init_net.mib.net_statistics) {
     outgoing.request.tcp_retransmits = snmp_fold_field(init_net.mib.tcp_statistics, TCP_MIB_RETRANSSEGS);
     outgoing.request.tcp_timeouts = snmp_fold_field(init_net.mib.net_statistics, LINUX_MIB_TCPTIMEOUTS);

@@ -6,6 +6,13 @@
 
 #include "board.h"
 
+static u64 compute(u64 ns, bool is_user) {
+  simclock_is_in_user_code = is_user;
+  ns = time_travel_compute(ns, is_user);
+  simclock_is_in_user_code = false;
+  return ns;
+}
+
 #define PARTS_IN_A_PICOSECOND ((u64)SIMCLOCK_WORK_PER_CYCLE * SIMCLOCK_NO_CORRECTION)
 #define PARTS_IN_A_NANOSECOND (1000 * PARTS_IN_A_PICOSECOND)
 
@@ -31,7 +38,7 @@ static bool pay(unsigned long* debt, u64 parts_in_a_nanosecond, bool is_user) {
     if (simclock_interrupts_ns_left() > 0) {
       time_travel_compute(simclock_interrupts_ns_left(), false);
     } else if (*debt >= parts_in_a_nanosecond) {
-      const u64 ns = time_travel_compute(*debt / parts_in_a_nanosecond, is_user);
+      const u64 ns = compute(*debt / parts_in_a_nanosecond, is_user);
 
       *debt -= ns * parts_in_a_nanosecond;
     } else {

@@ -86,6 +86,20 @@ struct simclock_file_status {
   __u64 inode;  // With 0, one follows from the path.
 };
 
+// What the guest has used by a request's `now`, and how it stands while the clock makes its next move.
+struct simclock_usage {
+  __u64 cpu_ns, user_ns, run_queue_ns, disk_wait_ns;
+  __u64 busy_for, is_in_user_code, queued, disk_waiters;
+  __u64 held_pages, cached_pages, dirty_pages;
+};
+
+static inline void simclock_use_for(struct simclock_usage* usage, __u64 ns) {
+  usage->cpu_ns += ns < usage->busy_for ? ns : usage->busy_for;
+  usage->user_ns += ns * usage->is_in_user_code;
+  usage->run_queue_ns += ns * usage->queued;
+  usage->disk_wait_ns += ns * usage->disk_waiters;
+}
+
 struct simclock_request {
   __u64 kind;
   __u64 time;
@@ -95,6 +109,7 @@ struct simclock_request {
   __u64 tcp_timeouts;
   __u64 work;         // All that programs' own code has cost, whether or not they paid for it.
   __u64 is_nic_full;  // It can take no packet until it has found memory for the last.
+  struct simclock_usage usage;
 };
 
 enum simclock_reply_kind {

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace simclock::guest {
+
+// What a guest has used of its cores, disk and memory. docs/analysis.md defines the figures.
+struct Usage {
+  // The order is part of the records' format.
+  enum Figure : uint8_t {
+    kCpu,
+    kRunQueue,
+    kDiskBusy,
+    kDiskWait,
+    kMemory,
+    kCache,
+    kDirty,
+    kUserCpu,
+    kDiskQueue,
+    kBytesRead,
+    kBytesWritten,
+    kFlushes,
+    kRetransmits,
+    kFigureCount,
+  };
+  using Figures = std::array<int64_t, kFigureCount>;
+  static constexpr std::array<std::string_view, kFigureCount> kNames = {
+      "cpu_ns",         "run_queue_ns", "disk_busy_ns",  "disk_wait_ns",    "memory_bytes",       "cache_bytes",
+      "dirty_bytes",    "user_ns",      "disk_queue_ns", "disk_read_bytes", "disk_written_bytes", "disk_flushes",
+      "tcp_retransmits"};
+  static constexpr int64_t kUnknown = -1;
+
+  // A level is how much there is at an instant. The other figures add up as time passes.
+  static constexpr bool is_level(size_t figure) { return figure >= kMemory && figure <= kDirty; }
+
+  // What was added since `earlier`, with the levels as they are now.
+  [[nodiscard]] Figures since(const Figures& earlier) const {
+    Figures span = figures;
+    for (size_t figure = 0; figure < kFigureCount; ++figure) {
+      span[figure] -= is_level(figure) ? 0 : earlier[figure];
+    }
+    return span;
+  }
+
+  Figures figures{};
+  bool goes_on = false;  // They may grow with no grant, as in a long wait for the disk.
+};
+
+}  // namespace simclock::guest
