@@ -178,7 +178,7 @@ void add_logs(CLI::App& app) {
     if (options->follow) {
       records::wait_for_records(options->folder);
     }
-    const SavedRun run(options->folder);
+    const SavedRun run(options->folder, options->guests);
     TextOutput out;
     records::write_logs(run, options->filter(run), options->strace, options->follow, out);
     records::require_all_that_was_shown(run.folder, run.manifest);

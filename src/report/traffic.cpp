@@ -1,5 +1,7 @@
 #include "report/traffic.h"
 
+#include <tbb/enumerable_thread_specific.h>
+#include <tbb/parallel_for.h>
 #include <tsl/robin_map.h>
 
 #include <bit>
@@ -30,6 +32,14 @@ class LatencyHistogram {
     most_ = std::max(most_, latency);
   }
 
+  void operator+=(const LatencyHistogram& other) {
+    counts_.resize(std::max(counts_.size(), other.counts_.size()));
+    std::ranges::transform(other.counts_, counts_, counts_.begin(), std::plus());
+    total_ += other.total_;
+    least_ = std::min(least_, other.least_);
+    most_ = std::max(most_, other.most_);
+  }
+
   // In seconds; null if it is empty.
   [[nodiscard]] Json quantile(double share) const {
     if (total_ == 0) {
@@ -54,18 +64,29 @@ class LatencyHistogram {
   Duration most_ = -kForever;
 };
 
+// A delivered packet.
+struct Crossing {
+  Instant sent;
+  Duration one_way{};
+  GuestId source = 0;
+  GuestId destination = 0;
+
+  [[nodiscard]] uint64_t pair() const {
+    return mix64(uint64_t{std::min(source, destination)} << 32 | std::max(source, destination));
+  }
+};
+
 // A round trip is a packet's time in the network plus that of the last one going the other way between the same two
 // guests. So it has queues in it, but not a program's thinking or a delayed acknowledgement.
 class RoundTripMatcher {
  public:
-  std::optional<Duration> match(const ShownPacket& packet) {
-    const auto [low, high] = std::minmax(packet.source, packet.destination);
-    Unmatched& other = unmatched_[uint64_t{low} << 32 | high];
-    const Duration one_way = packet.delivered - packet.sent;
+  // In the order of sending.
+  std::optional<Duration> match(const Crossing& packet) {
+    Unmatched& other = unmatched_[packet.pair()];
     if (other.one_way > 0ns && other.source != packet.source) {
-      return one_way + std::exchange(other.one_way, 0ns);
+      return packet.one_way + std::exchange(other.one_way, 0ns);
     }
-    other = {packet.source, one_way};
+    other = {packet.source, packet.one_way};
     return std::nullopt;
   }
 
@@ -74,13 +95,23 @@ class RoundTripMatcher {
     GuestId source = 0;
     Duration one_way{};
   };
-  struct PairHash {
-    size_t operator()(uint64_t pair) const { return mix64(pair); }
-  };
 
-  tsl::robin_map<uint64_t, Unmatched, PairHash> unmatched_;
+  tsl::robin_map<uint64_t, Unmatched> unmatched_;
 };
 
+// Pairs of guests are dealt into this many lots, which are sorted and matched side by side.
+constexpr int kLotBits = 8;
+constexpr size_t kLots = 1 << kLotBits;
+constexpr size_t kPacketsWorthMatching = 50'000;
+
+template <class Figures>
+void add_each(Figures& sums, const Figures& more) {
+  for (size_t at = 0; at < sums.size(); ++at) {
+    sums[at] += more[at];
+  }
+}
+
+// One thread's share of the figures.
 class Traffic {
  public:
   explicit Traffic(const records::SavedRun& run)
@@ -88,21 +119,35 @@ class Traffic {
         packets_(axis_.size()),
         bytes_(axis_.size()),
         round_trips_(axis_.size()),
-        guests_(run.guest_count()) {}
+        guests_(run.guest_count() * kGuestFigures) {}
 
   void add(const ShownPacket& packet) {
-    const size_t bin = axis_.bin_of(packet.sent);
-    ++guests_[packet.source].packets_out;
-    guests_[packet.source].bytes_out += packet.size;
+    uint64_t* const sender = &guests_[packet.source * kGuestFigures];
+    ++sender[kPacketsOut];
+    sender[kBytesOut] += packet.size;
     if (packet.dropped()) {
-      ++drops_.try_emplace(packet.fate, axis_.size()).first->second[bin];
-      ++guests_[packet.source].lost;
+      ++drops_by(packet.fate)[axis_.bin_of(packet.sent)];
+      ++sender[kLost];
     } else if (packet.fate == Fate::kDelivered) {
-      add_delivered(packet);
-      if (const auto round_trip = matcher_.match(packet)) {
-        round_trips_[bin].add(*round_trip);
-        all_round_trips_.add(*round_trip);
-      }
+      const size_t bin = axis_.bin_of(packet.delivered);
+      ++packets_[bin];
+      bytes_[bin] += packet.size;
+      ++guests_[packet.destination * kGuestFigures + kPacketsIn];
+      guests_[packet.destination * kGuestFigures + kBytesIn] += packet.size;
+      const Crossing crossing{packet.sent, packet.delivered - packet.sent, packet.source, packet.destination};
+      unmatched[crossing.pair() >> (64 - kLotBits)].push_back(crossing);
+    }
+  }
+
+  void add_round_trip(Instant at, Duration round_trip) { round_trips_[axis_.bin_of(at)].add(round_trip); }
+
+  void merge(const Traffic& other) {
+    add_each(packets_, other.packets_);
+    add_each(bytes_, other.bytes_);
+    add_each(round_trips_, other.round_trips_);
+    add_each(guests_, other.guests_);
+    for (const auto& [fate, counts] : other.drops_) {
+      add_each(drops_by(fate), counts);
     }
   }
 
@@ -111,55 +156,82 @@ class Traffic {
     for (const auto& [fate, counts] : drops_) {
       json["drops"][std::string(name_of(fate))] = counts;
     }
+    LatencyHistogram all;
+    for (const LatencyHistogram& bin : round_trips_) {
+      all += bin;
+    }
     for (const auto& [name, share] : {std::pair{"min", 0.0}, {"p50", 0.5}, {"p99", 0.99}, {"max", 1.0}}) {
-      json["round_trip"][name] = all_round_trips_.quantile(share);
+      json["round_trip"][name] = all.quantile(share);
       for (const LatencyHistogram& bin : round_trips_) {
         json["round_trips"][name].push_back(bin.quantile(share));
       }
     }
-    for (const GuestTraffic& guest : guests_) {
-      json["guests"].push_back({guest.packets_out, guest.bytes_out, guest.packets_in, guest.bytes_in, guest.lost});
+    for (size_t first = 0; first < guests_.size(); first += kGuestFigures) {
+      json["guests"].push_back(std::span(guests_).subspan(first, kGuestFigures));
     }
     return json;
   }
 
- private:
-  struct GuestTraffic {
-    uint64_t packets_out = 0;
-    uint64_t bytes_out = 0;
-    uint64_t packets_in = 0;
-    uint64_t bytes_in = 0;
-    uint64_t lost = 0;
-  };
+  std::array<std::vector<Crossing>, kLots> unmatched;
 
-  void add_delivered(const ShownPacket& packet) {
-    const size_t bin = axis_.bin_of(packet.delivered);
-    ++packets_[bin];
-    bytes_[bin] += packet.size;
-    ++guests_[packet.destination].packets_in;
-    guests_[packet.destination].bytes_in += packet.size;
-  }
+ private:
+  enum GuestFigure : size_t { kPacketsOut, kBytesOut, kPacketsIn, kBytesIn, kLost, kGuestFigures };
+
+  std::vector<uint64_t>& drops_by(Fate fate) { return drops_.try_emplace(fate, axis_.size()).first->second; }
 
   TimeAxis axis_;
   std::vector<uint64_t> packets_;
   std::vector<uint64_t> bytes_;
   std::map<Fate, std::vector<uint64_t>> drops_;
-  RoundTripMatcher matcher_;
   std::vector<LatencyHistogram> round_trips_;
-  LatencyHistogram all_round_trips_;
-  std::vector<GuestTraffic> guests_;
+  std::vector<uint64_t> guests_;
 };
+
+void match_round_trips(tbb::enumerable_thread_specific<Traffic>& shares, std::vector<RoundTripMatcher>& matchers) {
+  std::vector<Traffic*> filled;
+  std::ranges::transform(shares, std::back_inserter(filled), [](Traffic& share) { return &share; });
+  tbb::parallel_for(size_t{0}, kLots, [&](size_t lot) {
+    std::vector<Crossing> crossings;
+    for (Traffic* share : filled) {
+      crossings.insert(crossings.end(), share->unmatched[lot].begin(), share->unmatched[lot].end());
+      share->unmatched[lot].clear();
+    }
+    std::ranges::sort(crossings, {},
+                      [](const Crossing& each) { return std::tuple(each.sent, each.source, each.one_way); });
+    Traffic& share = shares.local();
+    for (const Crossing& crossing : crossings) {
+      if (const auto round_trip = matchers[lot].match(crossing)) {
+        share.add_round_trip(crossing.sent, *round_trip);
+      }
+    }
+  });
+}
 
 }  // namespace
 
 Json traffic_figures(const records::SavedRun& run) {
-  Traffic traffic(run);
-  records::for_each_packet_batch(run, {}, [&](std::span<const ShownPacket> packets) {
-    for (const ShownPacket& packet : packets) {
-      traffic.add(packet);
+  tbb::enumerable_thread_specific<Traffic> shares([&] { return Traffic(run); });
+  std::vector<RoundTripMatcher> matchers(kLots);
+  size_t waiting = 0;
+  records::for_each_unsorted_batch(run, {}, [&](const std::vector<std::span<const ShownPacket>>& parts) {
+    tbb::parallel_for(size_t{0}, parts.size(), [&](size_t part) {
+      Traffic& share = shares.local();
+      for (const ShownPacket& packet : parts[part]) {
+        share.add(packet);
+      }
+    });
+    for (const std::span<const ShownPacket> part : parts) {
+      waiting += part.size();
+    }
+    if (waiting >= kPacketsWorthMatching) {
+      match_round_trips(shares, matchers);
+      waiting = 0;
     }
   });
-  return traffic.to_json();
+  match_round_trips(shares, matchers);
+  Traffic all(run);
+  shares.combine_each([&](const Traffic& share) { all.merge(share); });
+  return all.to_json();
 }
 
 }  // namespace simclock::report

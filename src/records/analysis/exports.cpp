@@ -50,7 +50,7 @@ void write_rows(std::span<const Row> rows, ByteSink& out, Format format) {
 // Reads the tapes an interval at a time, and hands over the rows that their collectors found, in the order of `less`.
 template <class Collector, class Less, class Take>
 void for_each_row_batch(const SavedRun& run, const Filter& filter, ToDecode wanted, Less less, Take take) {
-  const TapeDeck deck = run.open_tapes(wanted, filter.from);
+  const TapeDeck deck = run.open_tapes(wanted, filter.from, filter.guests);
   std::vector<Collector> collectors(deck.tapes().size());
   const int64_t end = std::min(run.manifest.end_interval(), filter.end_interval());
   for (int64_t interval = next_interval(deck); interval < end; interval = next_interval(deck)) {

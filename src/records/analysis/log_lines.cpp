@@ -34,14 +34,16 @@ std::filesystem::path file_of(const SavedRun& run, GuestId guest, guest::OutputS
 // Finds the places where a guest's output breaks off: before each kill, where its writer died, and at its end.
 class LogMerger::BreakFinder final : public RecordVisitor {
  public:
-  explicit BreakFinder(LogMerger& merger) : merger_(merger), streams_(merger.open_.size()) {
+  explicit BreakFinder(LogMerger& merger) : merger_(merger) {
     const SavedRun& run = merger.run_;
     const events::Decisions decisions = decisions_of(run);
     for (GuestId guest = 0; guest < run.guest_count(); ++guest) {
-      std::set<Instant>& kills = kills_.emplace_back();
+      if (!merger.filter_.has(guest)) {
+        continue;
+      }
       for (const auto& event : events::events_that_happen(run.scenario, guest, decisions, run.manifest.limit())) {
         if (event.kind == scenario::GuestEvent::Kind::kKill && event.at < run.manifest.limit()) {
-          kills.insert(event.at);
+          kills_[guest].insert(event.at);
         }
       }
     }
@@ -53,7 +55,7 @@ class LogMerger::BreakFinder final : public RecordVisitor {
     }
     Stream& stream = streams_[index_of(guest, output)];
     auto& breaks = merger_.open_[index_of(guest, output)].breaks;
-    undecided_.erase(&stream);
+    undecided_.erase(index_of(guest, output));
     if (output.text.empty()) {
       breaks[stream.bytes] = Ending::kCut;
       stream.next_kill = output.at;
@@ -68,7 +70,7 @@ class LogMerger::BreakFinder final : public RecordVisitor {
       const bool is_cut = stream.next_kill != kNever || output.text.size() % kLeastBuffer == 0;
       breaks[stream.bytes] = is_cut ? Ending::kCut : Ending::kEndOfOutput;
       if (output.at < merger_.filter_.until) {
-        undecided_.insert(&stream);
+        undecided_.insert(index_of(guest, output));
       }
     }
   }
@@ -79,8 +81,8 @@ class LogMerger::BreakFinder final : public RecordVisitor {
   // Nothing can be read from `damage` on, so only an earlier kill, or the end of the guest's own file, shows that a
   // line ends where it was last seen.
   void leave_lines_open(Instant damage) {
-    for (const Stream* stream : undecided_) {
-      const size_t index = stream - streams_.data();
+    for (const size_t index : undecided_) {
+      const Stream* stream = &streams_[index];
       const auto file = file_of(merger_.run_, index / kStreams, static_cast<guest::OutputStream>(index % kStreams));
       if (std::error_code gone;
           stream->next_kill >= damage && std::filesystem::file_size(file, gone) != stream->bytes) {
@@ -96,23 +98,22 @@ class LogMerger::BreakFinder final : public RecordVisitor {
   };
 
   LogMerger& merger_;
-  std::vector<Stream> streams_;
-  std::set<const Stream*> undecided_;
-  std::vector<std::set<Instant>> kills_;  // By guest.
+  std::unordered_map<size_t, Stream> streams_;
+  std::set<size_t> undecided_;
+  std::unordered_map<GuestId, std::set<Instant>> kills_;
 };
 
 // Lines are counted and joined from the start of the run, whatever the filter: output is small beside packets.
 LogMerger::LogMerger(const SavedRun& run, Filter filter, bool with_strace, Take take)
     : run_(run),
-      deck_(run.open_tapes({.outputs = true})),
+      deck_(run.open_tapes({.outputs = true}, kStart, filter.guests)),
       filter_(std::move(filter)),
       with_strace_(with_strace),
-      take_(std::move(take)),
-      open_(run.guest_count() * kStreams) {}
+      take_(std::move(take)) {}
 
 void LogMerger::read_all() {
   BreakFinder finder(*this);
-  const TapeDeck ahead = run_.open_tapes({.outputs = true});
+  const TapeDeck ahead = run_.open_tapes({.outputs = true}, kStart, filter_.guests);
   int64_t unread = 0;
   // No further past the filter than it takes, since what follows may be damaged.
   const auto is_needed = [&] { return unread < filter_.end_interval() || finder.needs_more(); };
@@ -147,7 +148,7 @@ void LogMerger::advance(const RecordsManifest& manifest) {
 }
 
 void LogMerger::finish() {
-  for (OpenLine& line : open_) {
+  for (auto& [index, line] : open_) {
     if (!line.text.empty()) {
       hold(line, "", Ending::kEndOfOutput);
     }

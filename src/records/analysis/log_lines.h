@@ -7,6 +7,7 @@
 #include <map>
 #include <memory_resource>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "records/analysis/saved_run.h"
@@ -79,7 +80,7 @@ class LogMerger : private RecordVisitor {
   bool with_strace_;
   Take take_;
   int64_t first_unread_ = 0;
-  std::vector<OpenLine> open_;  // By guest, then stream.
+  std::unordered_map<size_t, OpenLine> open_;  // By guest and stream.
   std::vector<LogLines> finished_;
   std::pmr::monotonic_buffer_resource finished_text_;
 };

@@ -139,10 +139,12 @@ auto place_of(const ShownPacket& packet, const PacketQuery& query) {
                     packet.recorded_in, packet.ordinal);
 }
 
+using Parts = std::vector<std::span<const ShownPacket>>;
+
 class Merger {
  public:
   Merger(const SavedRun& run, const PacketQuery& query, size_t tapes)
-      : query_(query), pauses_(pauses_of(run)), retransmissions_(run.guest_count()) {
+      : pauses_(pauses_of(run)), retransmissions_(run.guest_count()) {
     while (collectors_.size() < tapes) {
       collectors_.push_back(std::make_unique<Collector>(run.manifest, query, pauses_));
     }
@@ -150,16 +152,10 @@ class Merger {
 
   RecordVisitor& collector(size_t tape) { return *collectors_[tape]; }
 
-  void release_before(int64_t end, const std::function<void(std::span<const ShownPacket>)>& take) {
+  void release_before(int64_t end, const std::function<void(const Parts&)>& take) {
     for (int64_t interval = earliest(); interval < end; interval = earliest()) {
       mark_retransmissions(interval);
-      gather(interval);
-      tbb::parallel_sort(batch_, [this](const ShownPacket& a, const ShownPacket& b) {
-        return place_of(a, query_) < place_of(b, query_);
-      });
-      if (!batch_.empty()) {
-        take(batch_);
-      }
+      take(parts_of(interval));
       for (const auto& collector : collectors_) {
         collector->retire(interval);
       }
@@ -186,19 +182,18 @@ class Merger {
     retransmissions_.judge();
   }
 
-  void gather(int64_t interval) {
-    batch_.clear();
+  [[nodiscard]] Parts parts_of(int64_t interval) const {
+    Parts parts;
     for (const auto& collector : collectors_) {
       if (const auto bucket = collector->buckets.find(interval); bucket != collector->buckets.end()) {
-        batch_.insert(batch_.end(), bucket->second.packets.begin(), bucket->second.packets.end());
+        parts.emplace_back(bucket->second.packets);
       }
     }
+    return parts;
   }
 
-  const PacketQuery& query_;
   std::vector<guest::Pauses> pauses_;
   std::vector<std::unique_ptr<Collector>> collectors_;
-  std::vector<ShownPacket> batch_;
   Retransmissions retransmissions_;
 };
 
@@ -211,6 +206,22 @@ bool chooses(const Filter& filter, const ShownPacket& packet) {
 
 void for_each_packet_batch(const SavedRun& run, const PacketQuery& query,
                            const std::function<void(std::span<const ShownPacket>)>& take) {
+  std::vector<ShownPacket> batch;
+  for_each_unsorted_batch(run, query, [&](const Parts& parts) {
+    batch.clear();
+    for (const std::span<const ShownPacket> part : parts) {
+      batch.insert(batch.end(), part.begin(), part.end());
+    }
+    tbb::parallel_sort(
+        batch, [&](const ShownPacket& a, const ShownPacket& b) { return place_of(a, query) < place_of(b, query); });
+    if (!batch.empty()) {
+      take(batch);
+    }
+  });
+}
+
+void for_each_unsorted_batch(const SavedRun& run, const PacketQuery& query,
+                             const std::function<void(const Parts&)>& take) {
   const Instant from = query.with_retransmissions ? kStart : query.filter.from;
   const TapeDeck deck =
       run.open_tapes({.packets = true, .packet_bytes = query.with_bytes || query.with_retransmissions}, from);

@@ -35,4 +35,8 @@ struct PacketQuery {
 void for_each_packet_batch(const SavedRun& run, const PacketQuery& query,
                            const std::function<void(std::span<const ShownPacket>)>& take);
 
+// The same, but in several parts and in no order, which costs far less.
+void for_each_unsorted_batch(const SavedRun& run, const PacketQuery& query,
+                             const std::function<void(const std::vector<std::span<const ShownPacket>>&)>& take);
+
 }  // namespace simclock::records

@@ -42,27 +42,35 @@ std::vector<GuestId> guests_called(const std::vector<scenario::Guest>& guests, c
   return named;
 }
 
-}  // namespace
-
-SavedRun::SavedRun(std::filesystem::path results)
-    : folder(std::move(results)), manifest(read_manifest(folder)), scenario(read_run(folder, manifest)) {}
-
-void SavedRun::load_network() { read_network(folder, manifest, scenario); }
-
-std::vector<bool> SavedRun::select_guests(const std::vector<std::string>& patterns) const {
-  std::vector<bool> selected(patterns.empty() ? 0 : guest_count());
+std::vector<bool> select(const std::filesystem::path& folder, const std::vector<std::string>& patterns,
+                         const std::vector<scenario::Guest>& guests) {
+  std::vector<bool> selected(patterns.empty() ? 0 : guests.size());
   for (const std::string& pattern : patterns) {
-    const std::vector<GuestId> called = guests_called(scenario.guests, pattern);
+    const std::vector<GuestId> called = guests_called(guests, pattern);
     for (const GuestId guest : called) {
       selected[guest] = true;
     }
     if (called.empty()) {
       std::vector<std::string_view> known;
-      std::ranges::transform(scenario.guests, std::back_inserter(known), &scenario::Guest::name);
+      std::ranges::transform(guests, std::back_inserter(known), &scenario::Guest::name);
       throw InputError(fmt::format("{}: {}", folder.string(), scenario::unknown_name("guest", pattern, known)));
     }
   }
   return selected;
+}
+
+}  // namespace
+
+SavedRun::SavedRun(std::filesystem::path results, const std::vector<std::string>& patterns)
+    : folder(std::move(results)),
+      manifest(read_manifest(folder)),
+      scenario(
+          read_run(folder, manifest, patterns.empty() ? ChooseGuests() : std::bind_front(select, folder, patterns))) {}
+
+void SavedRun::load_network() { read_network(folder, manifest, scenario); }
+
+std::vector<bool> SavedRun::select_guests(const std::vector<std::string>& patterns) const {
+  return select(folder, patterns, scenario.guests);
 }
 
 void SavedRun::require_trace(scenario::TraceLevel level, std::string_view what) const {
@@ -85,8 +93,8 @@ uint32_t SavedRun::segment_version() const {
   return kSegmentVersion;
 }
 
-TapeDeck SavedRun::open_tapes(ToDecode wanted, Instant from) const {
-  TapeDeck deck(folder, guest_count(), wanted);
+TapeDeck SavedRun::open_tapes(ToDecode wanted, Instant from, std::vector<bool> guests) const {
+  TapeDeck deck(folder, guest_count(), wanted, std::move(guests));
   deck.follow(manifest);
   if (from > kStart) {
     tbb::parallel_for_each(deck.tapes(), [&](TapeReader* tape) { tape->seek(interval_of(from)); });

@@ -27,7 +27,8 @@ struct Filter {
 // A results folder, opened for reading. The run may still be going on.
 struct SavedRun {
   // Throws InputError if `results` is no results folder, and DamagedRecords.
-  explicit SavedRun(std::filesystem::path results);
+  // With patterns as for select_guests, it may know only the names and groups of the other guests.
+  explicit SavedRun(std::filesystem::path results, const std::vector<std::string>& patterns = {});
 
   // Fills in scenario.network.
   void load_network();
@@ -46,8 +47,8 @@ struct SavedRun {
   // Whether that was one up to 0.3.0.
   [[nodiscard]] bool has_old_segments() const { return segment_version() < kVersionWithTurns; }
 
-  // Readers that stand at or before `from`.
-  [[nodiscard]] TapeDeck open_tapes(ToDecode wanted, Instant from = kStart) const;
+  // Readers that stand at or before `from`. `guests` is as in a Filter.
+  [[nodiscard]] TapeDeck open_tapes(ToDecode wanted, Instant from = kStart, std::vector<bool> guests = {}) const;
 
   std::filesystem::path folder;
   RecordsManifest manifest;

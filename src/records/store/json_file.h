@@ -17,10 +17,12 @@ namespace simclock::records {
 
 using Json = nlohmann::json;
 
+inline std::string compact_text(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
+
 // Readers see the old file or the new one. Returns the checksum of the text.
 inline uint64_t write_json_file(const std::filesystem::path& path, Json json, const FileWriter& write = replace_file) {
   json["format"] = kFormatVersion;
-  const std::string text = json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+  const std::string text = compact_text(json) + "\n";
   write(path, as_view(text));
   return hash64(as_view(text));
 }
@@ -28,13 +30,11 @@ inline uint64_t write_json_file(const std::filesystem::path& path, Json json, co
 // Returns what `interpret` makes of the file. If it is absent or wrong, that is DamagedRecords, with the file's name.
 // A failure to read it says nothing about it, and is std::system_error.
 template <class Interpret>
-auto read_json_file(const std::filesystem::path& path, std::optional<uint64_t> checksum, Interpret interpret) {
+auto read_checked_text(const std::filesystem::path& path, std::optional<uint64_t> checksum, Interpret interpret) {
   try {
     const std::string text = read_file(path);
     require(!checksum || *checksum == hash64(as_view(text)), "its checksum is wrong");
-    const Json json = Json::parse(text);
-    require(json.at("format") == kFormatVersion, "its format is later than this release reads");
-    return interpret(json);
+    return interpret(text);
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::not_a_directory) {
       throw std::system_error(error.code(), "cannot read " + path.string());
@@ -43,6 +43,17 @@ auto read_json_file(const std::filesystem::path& path, std::optional<uint64_t> c
   } catch (const std::exception& error) {
     throw DamagedRecords(fmt::format("{}: {}", path.string(), error.what()));
   }
+}
+
+inline Json parse_versioned(const std::string& text) {
+  Json json = Json::parse(text);
+  require(json.at("format") == kFormatVersion, "its format is later than this release reads");
+  return json;
+}
+
+template <class Interpret>
+auto read_json_file(const std::filesystem::path& path, std::optional<uint64_t> checksum, Interpret interpret) {
+  return read_checked_text(path, checksum, [&](const std::string& text) { return interpret(parse_versioned(text)); });
 }
 
 inline Instant instant_from(const Json& nanoseconds) { return checked_instant(kStart, nanoseconds.get<uint64_t>()); }

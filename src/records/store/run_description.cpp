@@ -4,8 +4,11 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
+#include "records/store/folder_tree.h"
 #include "records/store/json_file.h"
+#include "records/store/json_list.h"
 
 namespace simclock::records {
 namespace {
@@ -338,14 +341,13 @@ void add_picks_and_changes(const Scenario& scenario, Json& json) {
   }
 }
 
-void read_picks_and_changes(const Json& json, Scenario& run) {
+void read_picks_and_changes(const Json& json, size_t guests, Scenario& run) {
   for (const Json& watch : json.value("watches", Json::array())) {
-    run.watches.push_back({watch.at("pattern"), indexes_from(watch.at("among"), json.at("guests").size())});
+    run.watches.push_back({watch.at("pattern"), indexes_from(watch.at("among"), guests)});
   }
   for (const Json& sign : json.value("signs", Json::array())) {
     run.signs.push_back(
-        {from_name<scenario::Sign::Kind>(sign.at("kind"), kSignNames),
-         index_from(sign.at("guest"), json.at("guests").size()),
+        {from_name<scenario::Sign::Kind>(sign.at("kind"), kSignNames), index_from(sign.at("guest"), guests),
          sign.contains("watch") ? index_from(sign.at("watch"), run.watches.size()) : scenario::Sign::kNoWatch});
     require(sign.contains("watch") || run.signs.back().kind != scenario::Sign::Kind::kPrinted, "a sign has no pattern");
   }
@@ -366,6 +368,37 @@ void read_picks_and_changes(const Json& json, Scenario& run) {
   }
 }
 
+// See json_list.h. The keys stay in order of name.
+std::string with_guests(const Json& run, const std::vector<scenario::Guest>& guests) {
+  std::vector<std::string> items(guests.size());
+  for_each_of_many(guests.size(), [&](GuestId guest) { items[guest] = compact_text(to_json(guests[guest])); });
+  std::set<std::string> members{fmt::format(R"("guests":[{}])", fmt::join(items, ","))};
+  for (const auto& [key, value] : run.items()) {
+    members.insert(fmt::format(R"("{}":{})", key, compact_text(value)));
+  }
+  return fmt::format("{{{}}}\n", fmt::join(members, ","));
+}
+
+std::vector<scenario::Guest> guests_from(const std::vector<std::string_view>& items, const Scenario& run,
+                                         const ChooseGuests& choose) {
+  std::vector<scenario::Guest> guests(items.size());
+  std::vector<bool> chosen;
+  // Otherwise what happens to one guest may depend on any other.
+  if (choose && run.picks.empty() && run.cues.empty()) {
+    for (GuestId guest = 0; guest < guests.size(); ++guest) {
+      guests[guest].name = plain_text_in(items[guest], "name");
+      guests[guest].group = plain_text_in(items[guest], "group");
+    }
+    chosen = choose(guests);
+  }
+  for_each_of_many(guests.size(), [&](GuestId guest) {
+    if (chosen.empty() || chosen[guest]) {
+      guests[guest] = guest_from(Json::parse(items[guest]), run);
+    }
+  });
+  return guests;
+}
+
 // A folder that is opened again keeps its files, which are on disk already.
 void write_if_changed(const std::filesystem::path& path, ByteView contents) {
   if (!std::filesystem::exists(path) || read_file(path) != as_text(contents)) {
@@ -380,30 +413,33 @@ bool may_restart(const Scenario& scenario) { return std::ranges::any_of(scenario
 void describe_run(const std::filesystem::path& results, const Scenario& scenario, RecordsManifest& manifest) {
   Json run{{"duration_ns", scenario.duration.count()}, {"seed", scenario.seed},
            {"window_ns", scenario.window.count()},     {"trace", kTraceLevels.at(static_cast<size_t>(scenario.trace))},
-           {"epoch_seconds", scenario.epoch_seconds},  {"guests", array_of(scenario.guests)}};
+           {"epoch_seconds", scenario.epoch_seconds},  {"format", kFormatVersion}};
   add_picks_and_changes(scenario, run);
   for (const scenario::Metric& metric : scenario.metrics) {
     run["metrics"].push_back(metric.name);
   }
-  manifest.run_checksum = write_json_file(records_folder(results) / "run.json", run, write_if_changed);
+  const std::string text = with_guests(run, scenario.guests);
+  write_if_changed(records_folder(results) / "run.json", as_view(text));
+  manifest.run_checksum = hash64(as_view(text));
   manifest.network_checksum =
       write_json_file(records_folder(results) / "network.json", network_json(scenario.network), write_if_changed);
 }
 
-Scenario read_run(const std::filesystem::path& results, const RecordsManifest& manifest) {
-  return read_json_file(records_folder(results) / "run.json", manifest.run_checksum, [](const Json& json) {
+Scenario read_run(const std::filesystem::path& results, const RecordsManifest& manifest, const ChooseGuests& choose) {
+  return read_checked_text(records_folder(results) / "run.json", manifest.run_checksum, [&](const std::string& text) {
+    const auto [guests, rest] = split_off_list(text, "guests");
+    const Json json = parse_versioned(rest);
+    require(json.at("guests") == Json::array(), "its guests are no list of objects");
     Scenario run{.duration = duration_from(json.at("duration_ns")),
                  .seed = json.at("seed"),
                  .window = duration_from(json.at("window_ns")),
                  .trace = from_name<scenario::TraceLevel>(json.at("trace"), kTraceLevels),
                  .epoch_seconds = json.at("epoch_seconds")};
-    read_picks_and_changes(json, run);
+    read_picks_and_changes(json, guests.size(), run);
     for (const Json& name : json.value("metrics", Json::array())) {
       run.metrics.push_back({.name = name});
     }
-    for (const Json& guest : json.at("guests")) {
-      run.guests.push_back(guest_from(guest, run));
-    }
+    run.guests = guests_from(guests, run, choose);
     return run;
   });
 }

@@ -1,5 +1,7 @@
 #include "records/store/tape_deck.h"
 
+#include <algorithm>
+
 namespace simclock::records {
 
 void TapeDeck::follow(const RecordsManifest& manifest) {
@@ -7,6 +9,9 @@ void TapeDeck::follow(const RecordsManifest& manifest) {
   in_order_.clear();
   epochs_.clear();
   for (const auto& [id, info] : manifest.tapes) {
+    if (!only_.empty() && std::ranges::none_of(info.guests, [this](GuestId guest) { return only_[guest]; })) {
+      continue;
+    }
     TapeReader& reader =
         readers_.try_emplace(id, records_folder(results_) / id.file_name(), guests_, wanted_).first->second;
     reader.extend(info, shares.tapes.at(id));

@@ -11,8 +11,9 @@ namespace simclock::records {
 // A reader for each tape of a run.
 class TapeDeck {
  public:
-  TapeDeck(std::filesystem::path results, size_t guests, ToDecode wanted)
-      : results_(std::move(results)), guests_(guests), wanted_(wanted) {}
+  // Unless `only` is empty, tapes that have none of those guests are left out.
+  TapeDeck(std::filesystem::path results, size_t guests, ToDecode wanted, std::vector<bool> only = {})
+      : results_(std::move(results)), guests_(guests), wanted_(wanted), only_(std::move(only)) {}
 
   // Call it before reading, and again when the run has recorded more.
   void follow(const RecordsManifest& manifest);
@@ -28,6 +29,7 @@ class TapeDeck {
   std::filesystem::path results_;
   size_t guests_;
   ToDecode wanted_;
+  std::vector<bool> only_;
   std::map<TapeId, TapeReader> readers_;
   std::vector<TapeReader*> in_order_;
   std::map<uint64_t, std::vector<TapeReader*>> epochs_;

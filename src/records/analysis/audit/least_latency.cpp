@@ -1,50 +1,34 @@
 #include "records/analysis/audit/least_latency.h"
 
 #include <fmt/format.h>
-#include <tbb/parallel_for_each.h>
+#include <tbb/enumerable_thread_specific.h>
+#include <tbb/parallel_for.h>
 
 #include <algorithm>
-#include <boost/graph/compressed_sparse_row_graph.hpp>
-#include <boost/graph/dijkstra_shortest_paths_no_color_map.hpp>
-#include <map>
+#include <numeric>
 
+#include "records/analysis/audit/shortest_paths.h"
 #include "records/analysis/text.h"
 
 namespace simclock::records {
 namespace {
 
-using scenario::RouterId;
-
-struct Hop {
-  int64_t nanoseconds;
-};
-using Graph = boost::compressed_sparse_row_graph<boost::directedS, boost::no_property, Hop, boost::no_property,
-                                                 uint32_t, uint32_t>;
-
 // Each link at the best that it ever is, for the smallest packet.
-Graph best_case_graph(const scenario::Network& network) {
-  const auto crossing = [&](uint32_t spec) {
-    return (network.specs[spec].latency + link_time(network.specs[spec].bandwidth, kIpHeaderBytes)).count();
-  };
-  std::vector<std::pair<RouterId, RouterId>> ends;
-  std::vector<Hop> hops;
+ShortestPaths best_case_paths(const scenario::Network& network) {
+  std::vector<int64_t> crossings;
+  crossings.reserve(network.specs.size());
+  for (const scenario::LinkSpec& spec : network.specs) {
+    crossings.push_back((spec.latency + link_time(spec.bandwidth, kIpHeaderBytes)).count());
+  }
+  std::vector<ShortestPaths::Link> links;
+  links.reserve(network.links.size());
   for (const auto& link : network.links) {
-    ends.insert(ends.end(), {{link.a, link.b}, {link.b, link.a}});
-    hops.insert(hops.end(), 2, {crossing(link.spec)});
+    links.push_back({link.a, link.b, crossings[link.spec]});
   }
   for (const auto& change : network.changes) {
-    const size_t forward = size_t{2} * change.link;
-    hops[forward] = hops[forward + 1] = {std::min(hops[forward].nanoseconds, crossing(change.spec))};
+    links[change.link].length = std::min(links[change.link].length, crossings[change.spec]);
   }
-  return {boost::edges_are_unsorted_multi_pass, ends.begin(), ends.end(), hops.begin(),
-          static_cast<uint32_t>(network.routers.size())};
-}
-
-std::vector<int64_t> distances_from(const Graph& graph, RouterId router) {
-  std::vector<int64_t> distances(num_vertices(graph));
-  boost::dijkstra_shortest_paths_no_color_map(
-      graph, router, boost::weight_map(get(&Hop::nanoseconds, graph)).distance_map(distances.data()));
-  return distances;
+  return {static_cast<uint32_t>(network.routers.size()), links};
 }
 
 }  // namespace
@@ -73,26 +57,24 @@ const std::vector<QuickestPackets::Entry>& QuickestPackets::finish() {
 
 void check_least_latency(const SavedRun& run, const std::vector<QuickestPackets*>& quickest, Findings& findings) {
   const auto& guests = run.scenario.guests;
-  const Graph graph = best_case_graph(run.scenario.network);
-  std::map<RouterId, std::vector<GuestId>> guests_at;
-  for (GuestId guest = 0; guest < guests.size(); ++guest) {
-    guests_at[guests[guest].router].push_back(guest);
-  }
-  const std::vector<std::pair<RouterId, std::vector<GuestId>>> routers(guests_at.begin(), guests_at.end());
-  tbb::parallel_for_each(routers, [&](const auto& router) {
-    std::vector<int64_t> distances;
-    for (const GuestId destination : router.second) {
-      for (const auto& packet : quickest[destination]->finish()) {
-        if (distances.empty()) {
-          distances = distances_from(graph, router.first);
-        }
-        const int64_t least = std::min(distances[guests[packet.source].router], kForever.count());
-        if (packet.between_routers.count() < least) {
-          findings.fail(Check::kNotEarly,
-                        fmt::format("the packet that {} sent to {} at {} s arrived {} ns sooner than any path allows",
-                                    run.name_of(packet.source), run.name_of(destination), seconds_text(packet.sent),
-                                    least - packet.between_routers.count()));
-        }
+  const ShortestPaths paths = best_case_paths(run.scenario.network);
+  std::vector<uint32_t> routers;
+  std::ranges::transform(guests, std::back_inserter(routers), &scenario::Guest::router);
+  std::vector<GuestId> in_order(guests.size());
+  std::iota(in_order.begin(), in_order.end(), 0);
+  std::ranges::sort(in_order, {}, [&](GuestId guest) { return paths.rank_of(routers[guest]); });
+  tbb::enumerable_thread_specific<ShortestPaths::Searches> all_searches;
+  tbb::parallel_for(size_t{0}, in_order.size(), [&](size_t turn) {
+    const GuestId destination = in_order[turn];
+    ShortestPaths::Searches& searches = all_searches.local();
+    for (const auto& packet : quickest[destination]->finish()) {
+      const int64_t least =
+          paths.distance(routers[destination], routers[packet.source], searches).value_or(kForever.count());
+      if (packet.between_routers.count() < least) {
+        findings.fail(Check::kNotEarly,
+                      fmt::format("the packet that {} sent to {} at {} s arrived {} ns sooner than any path allows",
+                                  run.name_of(packet.source), run.name_of(destination), seconds_text(packet.sent),
+                                  least - packet.between_routers.count()));
       }
     }
   });
