@@ -6,7 +6,9 @@
 #include "base/folder_lock.h"
 #include "base/parallel.h"
 #include "records/analysis/audit/audit.h"
+#include "records/analysis/metrics.h"
 #include "report/events.h"
+#include "report/guest_usage.h"
 #include "report/links.h"
 #include "report/output_tails.h"
 #include "report/pace.h"
@@ -58,13 +60,21 @@ Json run_facts(const SavedRun& run, const records::Totals& totals) {
   return json;
 }
 
+Json metric_figures(const SavedRun& run) {
+  const TimeAxis axis(run.manifest.limit(), 10ms);
+  return {{"bin", in_seconds(axis.width())}, {"series", records::measure_over_time(run, axis.width())}};
+}
+
 void add_figures(const SavedRun& run, Json& data) {
   const bool traced = run.scenario.trace != scenario::TraceLevel::kOff;
   Json traffic;
   Json links;
   Json map;
   Json output;
+  Json usage;
+  Json metrics;
   side_by_side({[&] { traffic = traced ? traffic_figures(run) : Json(); }, [&] { output = output_tails(run); },
+                [&] { usage = usage_figures(run); }, [&] { metrics = metric_figures(run); },
                 [&] {
                   const std::vector<PortTotals> ports = port_totals(run);
                   map = topology_map(run.scenario, ports);
@@ -73,7 +83,13 @@ void add_figures(const SavedRun& run, Json& data) {
                     write_file_durably(run.folder / "links.csv", as_view(ports_csv(run, ports)));
                   }
                 }});
-  data.update({{"traffic", traffic}, {"links", links}, {"map", map}, {"output", output}, {"events", event_list(run)}});
+  data.update({{"traffic", traffic},
+               {"links", links},
+               {"map", map},
+               {"output", output},
+               {"events", event_list(run)},
+               {"guest_usage", usage},
+               {"metrics", metrics}});
 }
 
 // Empty if the file is missing or broken. Where that matters, the audit says so.

@@ -99,6 +99,14 @@ class Gauge {
     }
   }
 
+  // Of what has been read since the last call. NaN if that gives none.
+  double take_figure() {
+    const auto figure = values_.empty() ? kNoNumber : static_cast<double>(reduce());
+    values_.clear();
+    misread_.clear();
+    return figure;
+  }
+
  private:
   // Given what follows a number until its line breaks off.
   static bool may_go_on(std::string_view rest) {
@@ -200,6 +208,40 @@ Measurements measure(const std::vector<Metric>& metrics, const std::filesystem::
     gauge.report(measurements);
   }
   return measurements;
+}
+
+std::map<std::string, std::map<int64_t, double>> measure_over_time(const SavedRun& run, Duration width) {
+  std::map<std::string, Gauge> gauges;
+  for (const Metric& metric : run.scenario.metrics) {
+    // Releases before 0.8.0 kept only its name.
+    if (!metric.pattern.empty()) {
+      gauges.try_emplace(metric.name, metric, run.guest_count());
+    }
+  }
+  std::map<std::string, std::map<int64_t, double>> series;
+  int64_t stretch = 0;
+  const auto end_stretch = [&] {
+    for (auto& [name, gauge] : gauges) {
+      if (const double figure = gauge.take_figure(); std::isfinite(figure)) {
+        series[name][stretch] = figure;
+      }
+    }
+  };
+  LogMerger merger(run, {}, false, [&](const LogLines& lines) {
+    if (const int64_t now = (lines.at - kStart) / width; now > stretch) {
+      end_stretch();
+      stretch = now;
+    }
+    const bool is_unfinished = lines.ending == LogLines::Ending::kCut || lines.ending == LogLines::Ending::kLength;
+    for (auto& [name, gauge] : gauges) {
+      gauge.read(lines, is_unfinished, run.name_of(lines.guest));
+    }
+  });
+  if (!gauges.empty()) {
+    merger.read_all();
+  }
+  end_stretch();
+  return series;
 }
 
 }  // namespace simclock::records

@@ -10,6 +10,8 @@
 
 namespace simclock::records {
 
+struct SavedRun;
+
 struct Measurements {
   std::map<std::string, double> figures;  // NaN for one that cannot be had.
   // Sums and means, whose last digits no guest printed, as they come out if the numbers are added as decimals.
@@ -22,5 +24,9 @@ struct Measurements {
 // last line with no newline: those of the others are unfinished.
 Measurements measure(const std::vector<scenario::Metric>& metrics, const std::filesystem::path& results,
                      const std::set<GuestId>& finished);
+
+// Each metric, reduced over every stretch of that width in which a line gave it a number. Stretches are numbered from
+// 0.
+std::map<std::string, std::map<int64_t, double>> measure_over_time(const SavedRun& run, Duration width);
 
 }  // namespace simclock::records

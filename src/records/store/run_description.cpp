@@ -23,6 +23,9 @@ constexpr std::array kTraceLevels = {"off", "headers", "full"};
 // In the order of scenario::Sign::Kind.
 constexpr std::array kSignNames = {"started", "ready", "completed", "printed"};
 
+// In the order of scenario::Metric::Reduction.
+constexpr std::array kReductions = {"last", "first", "min", "max", "sum", "mean", "median", "p90", "p99", "count"};
+
 template <class Enum, class Names>
 Enum from_name(const Json& name, const Names& names) {
   const auto found = std::find(names.begin(), names.end(), name.get<std::string>());
@@ -368,6 +371,15 @@ void read_picks_and_changes(const Json& json, size_t guests, Scenario& run) {
   }
 }
 
+scenario::Metric metric_from(const std::string& name, const Json& rules, size_t guests) {
+  const auto rule = rules.find(name);
+  if (rule == rules.end()) {
+    return {name};
+  }
+  return {name, rule->at("match"), from_name<scenario::Metric::Reduction>(rule->at("reduce"), kReductions),
+          !rule->contains("from"), indexes_from(rule->value("from", Json::array()), guests)};
+}
+
 // See json_list.h. The keys stay in order of name.
 std::string with_guests(const Json& run, const std::vector<scenario::Guest>& guests) {
   std::vector<std::string> items(guests.size());
@@ -417,6 +429,11 @@ void describe_run(const std::filesystem::path& results, const Scenario& scenario
   add_picks_and_changes(scenario, run);
   for (const scenario::Metric& metric : scenario.metrics) {
     run["metrics"].push_back(metric.name);
+    Json& rule = run["metric_rules"][metric.name] = {{"match", metric.pattern},
+                                                     {"reduce", kReductions.at(static_cast<size_t>(metric.reduction))}};
+    if (!metric.from_all) {
+      rule["from"] = metric.from;
+    }
   }
   const std::string text = with_guests(run, scenario.guests);
   write_if_changed(records_folder(results) / "run.json", as_view(text));
@@ -437,7 +454,7 @@ Scenario read_run(const std::filesystem::path& results, const RecordsManifest& m
                  .epoch_seconds = json.at("epoch_seconds")};
     read_picks_and_changes(json, guests.size(), run);
     for (const Json& name : json.value("metrics", Json::array())) {
-      run.metrics.push_back({.name = name});
+      run.metrics.push_back(metric_from(name, json.value("metric_rules", Json::object()), guests.size()));
     }
     run.guests = guests_from(guests, run, choose);
     return run;

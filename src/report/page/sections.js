@@ -60,12 +60,6 @@ function linksSection({ bin, series, busiest, deepest, lossiest, has_background 
   ];
 }
 
-function eventsSection(events) {
-  return [card({ title: "The scenario's events, numbered as on the charts", wide: true },
-    table([["#", ([index]) => String(index + 1)], ["#virtual time", ([, { at }]) => asInstant(at)], ["event", ([, { text }]) => text]],
-      [...events.entries()]))];
-}
-
 function paceSection({ bin, slowdown, moments, held_by: heldBy }) {
   const wall = moments.at(-1)[0];
   const overWall = (label, column) => ({ label, points: moments.map((moment) => ({ x: moment[0], y: moment[column] })) });
@@ -94,9 +88,13 @@ function paceSection({ bin, slowdown, moments, held_by: heldBy }) {
 function guestsSection() {
   const mostRows = 300;
   const usage = new Map(data.usage.guests?.map((guest) => [guest.name, [guest.system_calls, guest.real_cpu_seconds]]));
-  const guests = data.run.guests.map(([name, address], id) =>
-    ({ id, name, address, figures: [...(data.traffic?.guests[id] ?? []), ...(usage.get(name) ?? [0, 0])] }));
+  const inNanoseconds = (value) => asDuration(value / 1e9);
+  const used = !data.guest_usage ? [] : [["#CPU", inNanoseconds, "cpu_ns"], ["#run queue", inNanoseconds, "run_queue_ns"],
+    ["#disk wait", inNanoseconds, "disk_wait_ns"], ["#peak memory", (value) => (value < 0 ? "" : asBytes(value)), "memory_bytes"]];
+  const guests = data.run.guests.map(([name, address], id) => ({ id, name, address,
+    figures: [...used.map(([, , key]) => data.guest_usage.totals[key][id]), ...(data.traffic?.guests[id] ?? []), ...(usage.get(name) ?? [0, 0])] }));
   const figures = [
+    ...used,
     ...(data.traffic ? [["#packets out", asCount], ["#sent", asBytes], ["#packets in", asCount], ["#received", asBytes], ["#lost", asCount]] : []),
     ...(usage.size > 0 ? [["#system calls", asCount], ["#real CPU", asDuration]] : []),
   ];
@@ -128,10 +126,11 @@ function guestsSection() {
 function runSections() {
   const untraced = data.map && [note("This run has trace: off, so it kept no figures on packets or links.")];
   return [
-    ["Trust", trustSection()],
+    ["Outcome", outcomeSection()],
+    ["Usage", data.guest_usage && usageSection(data.guest_usage)],
     ["Traffic", data.traffic ? trafficSection(data.traffic) : untraced],
     ["Links", data.links && linksSection(data.links)],
-    ["Events", data.events?.length > 0 && eventsSection(data.events)],
+    ["Trust", trustSection()],
     ["Speed", data.pace && paceSection(data.pace)],
     ["Topology", data.map && [mapCard(data.map)]],
     ["Guests", data.output && guestsSection()],

@@ -52,10 +52,11 @@ function promises() {
   ];
 }
 
+const tile = (name, value, detail) =>
+  element("div", { class: "card" }, note(name), element("strong", {}, value), detail && note(detail));
+
 function tiles() {
   const { run, summary, traffic } = data;
-  const tile = (name, value, detail) =>
-    element("div", { class: "card" }, note(name), element("strong", {}, value), detail && note(detail));
   const roundTrip = traffic?.round_trip;
   return element("div", { class: "tiles" },
     tile("Virtual time", asDuration(run.shown), `seed ${run.seed}`),
@@ -79,8 +80,6 @@ function auditCard() {
 function trustSection() {
   const nanoseconds = (value) => asInstant(value / 1e9);
   return [
-    verdict(),
-    tiles(),
     card({ title: "The promises" }, table([
       ["", ([, [tone, word]]) => badge(tone, word)], ["promise", ([promise, [, , detail]]) => [promise, note(detail)]],
     ], promises())),

@@ -1,0 +1,79 @@
+
+// The first screen: what happened in the experiment.
+
+const checks = Object.entries(data.summary.checks ?? {}).sort(([, a], [, b]) => a.passed - b.passed);
+
+function checksBanner() {
+  const mostShown = 6;
+  const failed = checks.filter(([, { passed }]) => !passed).length;
+  return element("div", { class: `verdict ${failed ? "bad" : "good"}`, id: "checks" },
+    element("strong", {}, failed ? `The experiment failed ${failed} of ${counted(checks.length, "check")}`
+      : `The experiment passed ${counted(checks.length, "check")}`),
+    checks.slice(0, Math.max(mostShown, failed)).map(([name, { passed, detail }]) =>
+      element("p", { class: "check" }, badge(passed ? "good" : "bad", passed ? "passed" : "failed"), ` ${name}`, detail && `: ${detail}`)));
+}
+
+// The stretch of bins around the highest, in which the value stays above half of that.
+function peakOf(points, bin) {
+  let first = points.reduce((best, { y }, index) => (y > points[best].y ? index : best), 0);
+  let last = first;
+  const peak = points[first].y;
+  while (points[first - 1]?.y > peak / 2) first--;
+  while (points[last + 1]?.y > peak / 2) last++;
+  const [from, until] = [points[first].x, Number(Math.min(points[last].x + bin, data.run.shown).toFixed(9))];
+  return { peak, during: `${asInstant(from)} to ${asInstant(until)}`, flags: `--from ${from}s --until ${until}s` };
+}
+
+// Each is [subject, what it did, when, a command that tells more].
+function strains() {
+  const ofGuests = [
+    ["cpu_ns", 0.8, (peak) => `kept ${asNumber(peak)} cores busy`, ""],
+    ["run_queue_ns", 0.2, (peak) => `had ${asNumber(peak)} threads waiting for a core`, " --off-cpu"],
+    ["disk_wait_ns", 0.2, (peak) => `had ${asNumber(peak)} threads waiting for the disk`, " --off-cpu"],
+  ].flatMap(([key, least, words, flag]) => (data.guest_usage ? guestsByUse(key) : [])
+    .map((guest) => ({ ...guest, ...peakOf(usagePoints(guest, { key, scale: 1e-9 }), data.guest_usage.bin) }))
+    .filter(({ peak }) => peak >= least).slice(0, 2)
+    .map(({ name, peak, during, flags }) => [name, words(peak), during, `profile DIR ${name} ${flags}${flag}`]));
+  const ofLinks = (data.links?.busiest ?? []).filter((port) => port.peak_use >= 0.8).slice(0, 2).map(({ port, from, to, drops }) => {
+    const { peak, during, flags } = peakOf(overBins(data.links.bin, data.links.series[port].use), data.links.bin);
+    return [`${from} → ${to}`, `was ${asPercent(peak)} full, with ${counted(drops, "drop")} in all`, during, `trace DIR --format hops ${flags}`];
+  });
+  return [...ofGuests, ...ofLinks];
+}
+
+function strainsCard(wide) {
+  const rows = strains();
+  return card({ title: "What was under strain", wide }, rows.length === 0 ? note("No CPU, disk or link stood out.") : table([
+    ["at its peak", ([subject, words, , command]) => [`${subject} ${words}`, element("p", { class: "note" }, element("code", {}, `simclock ${command}`))]],
+    ["#when", ([, , during]) => during],
+  ], rows));
+}
+
+function eventsCard() {
+  return card({ title: "The scenario's events, numbered as on the charts" }, element("div", { id: "events" },
+    table([["#", ([index]) => String(index + 1)], ["#virtual time", ([, { at }]) => asInstant(at)], ["event", ([, { text }]) => text]],
+      [...data.events.entries()])));
+}
+
+// One number is no history, and has its tile already.
+function metricCharts() {
+  return Object.entries(data.metrics?.series ?? {}).filter(([, points]) => points.length > 1).map(([name, points]) => chartCard({
+    title: name, about: `The scenario's metric, taken over each ${asDuration(data.metrics.bin)} that has a line for it.`, format: asRounded,
+    series: [{ label: name, points: points.map(([bin, y]) => ({ x: Number((bin * data.metrics.bin).toPrecision(12)), y })) }],
+  }));
+}
+
+function outcomeSection() {
+  const metrics = Object.entries(data.summary.metrics ?? {});
+  const hasEvents = data.events?.length > 0;
+  return [
+    checks.length > 0 && checksBanner(),
+    verdict(),
+    metrics.length > 0 && element("div", { class: "tiles", id: "metrics" },
+      metrics.map(([name, value]) => tile(name, value?.toLocaleString("en", { maximumSignificantDigits: 10 }) ?? "none"))),
+    tiles(),
+    data.map && strainsCard(!hasEvents),
+    hasEvents && eventsCard(),
+    ...metricCharts(),
+  ];
+}
