@@ -67,6 +67,7 @@ int run_command(int argc, char** argv) {
   add_run_commands(app);
   add_status_command(app);
   add_record_commands(app);
+  add_profile_command(app);
   add_agent_commands(app);
   add_calibrate_command(app);
   add_vm_kernel_command(app);

@@ -4,13 +4,12 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
-#include <atomic>
-#include <csignal>
 
 #include "base/error.h"
 #include "base/folders.h"
 #include "cli/commands.h"
 #include "cli/completed_runs.h"
+#include "cli/interrupts.h"
 #include "cli/options.h"
 #include "cli/results_links.h"
 #include "cli/run_display.h"
@@ -34,17 +33,6 @@ constexpr Duration kShortestHostTimeout = 100ms;
 constexpr std::chrono::hours kLongestHostTimeout = 1000h;
 
 const WallTime kCommandBegan = WallClock::now();
-std::atomic<int> interrupts = 0;
-
-// What it returns says how many there have been.
-std::function<int()> catch_interrupts() {
-  struct sigaction action {};
-  action.sa_handler = [](int) { ++interrupts; };
-  action.sa_flags = SA_RESTART;
-  sigaction(SIGINT, &action, nullptr);
-  sigaction(SIGTERM, &action, nullptr);
-  return [] { return interrupts.load(); };
-}
 
 // Zero where a flag was not given.
 struct Timings {

@@ -35,6 +35,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// `profile` replays the run from it, even when the hosts have gone. No run fails for the lack of it.
+void keep_setup(const ResultsFolder& folder, const std::string& file) try {
+  if (const fs::path records = records::records_folder(folder.path()); !stored_setup_checksum(records)) {
+    replace_file(records / kSetupFile, as_view(file));
+  }
+} catch (const std::system_error&) {
+  return;
+}
+
 // Local agents are killed rather than waited for, so what they would have removed is removed here.
 void tidy_local_hosts(const ResultsFolder& folder, const Summary& summary) {
   for (HostId host = 0; summary.cluster_file.empty() && host < summary.hosts; ++host) {
@@ -61,6 +70,7 @@ Summary coordinate(const Invocation& invocation, ResultsFolder& folder, Site& si
   Reporter reporter(folder, setup.setup.scenario, std::move(summary), site.host_entries(), invocation.observer,
                     invocation.began);
   gatherer.take_sent_files_from(std::bind_front(&SentSources::copy, &setup.sent));
+  keep_setup(folder, setup.bytes);
   Coordinator coordinator(site.address_book(), setup, plan_source, gatherer, reporter);
   return coordinator.run(std::move(beginning), [&] {
     site.reap();
@@ -480,6 +490,7 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
   }
   complete_usage(folder, ledger, setup.scenario, summary.hosts);
   folder.mend_progress();
+  keep_setup(folder, encode_setup(setup));
   records::add_shadow_layout(setup.scenario, folder.path());
   folder.write(summary);
   if (failure) {

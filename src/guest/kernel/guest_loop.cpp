@@ -11,7 +11,12 @@ GuestLoop::GuestLoop(GuestId id, machine::Machine& machine)
     : kernel_(id, machine),
       snapshot_due_(kernel_.files().core_dumps().snapshot_due()),
       cpu_(kernel_),
-      supervisor_(kernel_, cpu_) {}
+      supervisor_(kernel_, cpu_) {
+  if (const auto& sampling = guest::world().scenario().sampling; sampling && sampling->guest == id) {
+    stacks_ = std::make_unique<StackSampler>(kernel_, cpu_.resting(), *sampling);
+    cpu_.sample_with(*stacks_);
+  }
+}
 
 Instant GuestLoop::deliver(Instant due, ByteView packet) {
   due = std::max(due, kernel_.now() + 1ns);
@@ -32,8 +37,11 @@ machine::AddressSpace* GuestLoop::advance() {
       kernel_.files().core_dumps().take_snapshot();
       snapshot_due_ = kernel_.files().core_dumps().snapshot_due();
     }
+    if (stacks_) [[unlikely]] {
+      stacks_->pass_until(std::min(next, horizon_), supervisor_.paused());
+    }
     if (next >= horizon_ || kernel_.outbox().full() || (!was_quick && owes_sign_of_life())) {
-      next_wakeup_ = std::min(next, snapshot_due_);
+      next_wakeup_ = std::min({next, snapshot_due_, stacks_ ? stacks_->due() : kNever});
       return nullptr;
     }
     kernel_.advance_to(next);
@@ -44,6 +52,9 @@ machine::AddressSpace* GuestLoop::advance() {
       handle_event();
     } else if (machine::AddressSpace* space = cpu_.step(std::min({event, horizon_, snapshot_due_}))) {
       return space;
+    }
+    if (stacks_) [[unlikely]] {
+      stacks_->after_step();
     }
     const Waiter* spinner = kernel_.scheduler().spinners.first();
     has_spun_ |= std::exchange(first_spinner_, spinner) != spinner && spinner != nullptr;

@@ -5,6 +5,7 @@
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/cpu/cpu.h"
 #include "guest/kernel/net/network_stack.h"
+#include "guest/kernel/stacks/stack_sampler.h"
 #include "guest/kernel/supervisor.h"
 #include "guest/world.h"
 
@@ -47,6 +48,8 @@ class GuestLoop {
   Kernel& kernel() { return kernel_; }
   Inbox& inbox() { return inbox_; }
   Cpu& cpu() { return cpu_; }
+  // Null unless `profile` is replaying this guest.
+  [[nodiscard]] const StackSampler* stacks() const { return stacks_.get(); }
   Supervisor& supervisor() { return supervisor_; }
 
  private:
@@ -70,6 +73,7 @@ class GuestLoop {
   Kernel kernel_;
   Inbox& inbox_ = kernel_.network().inbox();
   Instant snapshot_due_;  // The core dumps' own, which are cold.
+  std::unique_ptr<StackSampler> stacks_;
   Duration receive_delay_ = guest::world().scenario().network.receive_delay;
   Cpu cpu_;
   Supervisor supervisor_;

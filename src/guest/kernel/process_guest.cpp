@@ -130,7 +130,11 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
 
   void export_files(FileSink& sink) override {
     const Machine::Scope scope(machine_);
-    loop_.kernel().files().export_files(sink);
+    if (loop_.stacks() != nullptr) {
+      loop_.stacks()->file().export_to(sink);
+    } else if (!world().scenario().sampling) {
+      loop_.kernel().files().export_files(sink);
+    }
   }
 
   Report report() override {

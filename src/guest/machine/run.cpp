@@ -155,6 +155,9 @@ SIMCLOCK_INLINE_WHEN_LINKED Stop Machine::run_metered(AddressSpace& space, Conte
         return call_stop(context, Stop::Kind::kClockRead);
       case End::kBudgetUsed:
         return {Stop::Kind::kCounted};
+      case End::kOverdrawnAtCall:
+        // The code says how far a budget has to be overdrawn to stop here.
+        return {.kind = Stop::Kind::kCounted, .code = translation::kGraceAtCalls};
       case End::kFault:
         return describe_fault(space, run.fault());
       case End::kTelltale:

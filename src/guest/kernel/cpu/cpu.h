@@ -55,6 +55,11 @@ class Cpu {
 
   // Whether the worker wants calls traced. It may differ after a restore.
   void set_traced(bool traced) { traced_ = traced; }
+  void sample_with(StackSampler& stacks) {
+    if (auto* modelled = std::get_if<ModelledComputing>(&computing_)) {
+      modelled->stacks = &stacks;
+    }
+  }
   [[nodiscard]] uint64_t system_calls() const { return system_calls_; }
   [[nodiscard]] const RestingThreads& resting() const { return resting_; }
   // Null under another model.

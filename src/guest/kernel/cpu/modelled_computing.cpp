@@ -11,6 +11,7 @@
 #include "base/inlining.h"
 #include "guest/kernel/cpu/shared_locks.h"
 #include "guest/kernel/cpu/speed.h"
+#include "guest/kernel/stacks/stack_sampler.h"
 #include "guest/machine/observers/spin_finder.h"
 #include "guest/world.h"
 
@@ -115,7 +116,9 @@ SIMCLOCK_INLINE_WHEN_LINKED Burst ModelledComputing::run(Thread& thread) {
   const int64_t clock_before = clock.now;
   const Work budget_before = thread.budget;
   const Stop stop = looks ? run_looking_for_spin(thread)
-                          : machine.run_metered(memory, thread.context, thread.budget, sampler.observer(), &sampler);
+                    : stacks != nullptr && sampler.observer() == nullptr
+                        ? run_taking_stacks(thread)
+                        : machine.run_metered(memory, thread.context, thread.budget, sampler.observer(), &sampler);
   // After a rest it is looked at again at once. A clock read ends a row, since the same loop may go on with other data.
   if (stop.kind != Stop::Kind::kSpin) {
     in_a_row = stop.kind == Stop::Kind::kCounted && clock.now == clock_before ? in_a_row + 1 : 0;
@@ -199,6 +202,32 @@ Stop ModelledComputing::run_looking_for_spin(Thread& thread) {
   const Stop stop =
       kernel_.machine().run_metered(*thread.process().memory, thread.context, thread.budget, &finder, &thread.sampler);
   return stop.kind == Stop::Kind::kCounted && finder.spin() ? Stop::spinning(*finder.spin()) : stop;
+}
+
+// Runs the burst in parts. It must end where it would have, and its clock reads must give what they would have.
+Stop ModelledComputing::run_taking_stacks(Thread& thread) {
+  machine::ClockPage& clock = kernel_.machine().clock();
+  const uint32_t first_fraction = clock.fraction;
+  int64_t in_earlier_parts = 0;
+  for (auto pauses = decltype(thread.context.pauses){0};;) {
+    const int64_t wanted = std::min<Duration>(stacks->until_next(thread) + 1ns, 1s).count();
+    const Work part =
+        std::min<Work>(thread.budget, (wanted << kFractionBits) / std::max<int64_t>(clock.ns_per_work, 1) + 1);
+    Work left = part;
+    const Stop stop =
+        kernel_.machine().run_metered(*thread.process().memory, thread.context, left, nullptr, &thread.sampler);
+    thread.budget -= part - left;
+    pauses = thread.context.pauses += pauses;
+    if (stop.kind != Stop::Kind::kCounted || thread.budget + stop.code <= 0) {
+      clock.fraction = first_fraction;
+      clock.computed += in_earlier_parts;
+      return stop;
+    }
+    const Duration computed = time_since_last_read(clock, part - left) + Duration{clock.computed};
+    clock.computed -= computed.count();
+    in_earlier_parts += computed.count();
+    stacks->note_part_of_burst(thread, computed);
+  }
 }
 
 }  // namespace simclock::kernel

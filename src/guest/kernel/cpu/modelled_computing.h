@@ -9,6 +9,8 @@
 
 namespace simclock::kernel {
 
+class StackSampler;
+
 machine::Work work_of(scenario::Picoseconds time, const scenario::Profile& profile);
 machine::MissPrices miss_prices(const scenario::Profile& profile);
 
@@ -30,6 +32,8 @@ class ModelledComputing {
   Burst run(Thread& thread);
   void set_speed(uint32_t thousandths);
 
+  StackSampler* stacks = nullptr;
+
  private:
   [[nodiscard]] machine::Work work_in(Duration span) const;
   void aim_at_next_timer(Thread& thread, machine::ClockPage& clock) const;
@@ -37,6 +41,7 @@ class ModelledComputing {
   Duration allowance_for(Thread& thread);
   [[nodiscard]] bool is_time_to_look(const Thread& thread) const;
   machine::Stop run_looking_for_spin(Thread& thread);
+  machine::Stop run_taking_stacks(Thread& thread);
 
   Kernel& kernel_;
   uint64_t ns_per_work_ = 0;  // These two have 32 bits of fraction.

@@ -64,9 +64,18 @@ void RestingThreads::set_paused(bool paused) {
   }
 }
 
+std::vector<Thread*> RestingThreads::on(size_t core) const {
+  std::vector<Thread*> threads;
+  for (const SpinRecord& spin : resting_) {
+    if (spin.core == core) {
+      threads.push_back(&spin.thread);
+    }
+  }
+  return threads;
+}
+
 Duration RestingThreads::share_of(size_t core, Duration idle) const {
-  const bool has_any = std::ranges::any_of(resting_, [&](const SpinRecord& spin) { return spin.core == core; });
-  return has_any && !is_paused_ ? std::max(idle - left_idle_[core], 0ns) : 0ns;
+  return !on(core).empty() && !is_paused_ ? std::max(idle - left_idle_[core], 0ns) : 0ns;
 }
 
 RestingThreads::Counts RestingThreads::count_by_core() const {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <boost/intrusive/list.hpp>
+#include <vector>
 
 #include "guest/kernel/core/thread.h"
 
@@ -18,6 +19,7 @@ class RestingThreads {
   // Until its `spin` is unlinked.
   void add(Thread& thread);
   [[nodiscard]] size_t count() const { return resting_.size(); }
+  [[nodiscard]] std::vector<Thread*> on(size_t core) const;
   void charge() {
     if (!resting_.empty() && !is_paused_) [[unlikely]] {
       charge_all();

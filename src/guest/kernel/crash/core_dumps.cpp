@@ -81,29 +81,35 @@ CoreDumps::Dump CoreDumps::dump(Process& process, std::string folder, int first_
 }
 
 void CoreDumps::export_to(guest::FileSink& sink) const {
+  for (const std::list<Dump>* dumps : {&crashes_, &snapshots_}) {
+    for (const Dump& dump : *dumps) {
+      export_entry(sink, dump.folder, S_IFDIR | 0755);
+      if (!dump.program.empty()) {
+        export_entry(sink, dump.folder + "/" + guest::kProgramLinkName, S_IFLNK | 0777, nullptr, as_view(dump.program));
+      }
+      for (const auto& [name, contents] : dump.files) {
+        export_entry(sink, dump.folder + "/" + name, S_IFREG | 0644, &contents);
+      }
+    }
+  }
+}
+
+void export_entry(guest::FileSink& sink, const std::string& path, uint32_t mode, const Contents* contents,
+                  ByteView rest) {
   const auto in_worker = [](const auto& call) {
     const machine::Machine::WorkerScope scope;
     call();
   };
-  for (const std::list<Dump>* dumps : {&crashes_, &snapshots_}) {
-    for (const Dump& dump : *dumps) {
-      in_worker([&] {
-        sink.begin(dump.folder, S_IFDIR | 0755);
-        sink.end(0);
-        if (!dump.program.empty()) {
-          sink.begin(dump.folder + "/" + guest::kProgramLinkName, S_IFLNK | 0777);
-          sink.contents(0, as_view(dump.program));
-          sink.end(dump.program.size());
-        }
-      });
-      for (const auto& file : dump.files) {
-        in_worker([&] { sink.begin(dump.folder + "/" + file.first, S_IFREG | 0644); });
-        file.second.for_each_chunk(
-            [&](uint64_t offset, ByteView bytes) { in_worker([&] { sink.contents(offset, bytes); }); });
-        in_worker([&] { sink.end(file.second.size()); });
-      }
-    }
+  const auto add = [&](uint64_t offset, ByteView bytes) { in_worker([&] { sink.contents(offset, bytes); }); };
+  const uint64_t size = contents != nullptr ? contents->size() : 0;
+  in_worker([&] { sink.begin(path, mode); });
+  if (contents != nullptr) {
+    contents->for_each_chunk(add);
   }
+  if (!rest.empty()) {
+    add(size, rest);
+  }
+  in_worker([&] { sink.end(size + rest.size()); });
 }
 
 }  // namespace simclock::kernel

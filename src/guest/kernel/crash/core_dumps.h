@@ -12,6 +12,10 @@ namespace simclock::kernel {
 class Kernel;
 class Process;
 
+// Gives `sink`, inside a Machine::WorkerScope, an entry that is not in the guest's tree. `rest` follows any `contents`.
+void export_entry(guest::FileSink& sink, const std::string& path, uint32_t mode, const Contents* contents = nullptr,
+                  ByteView rest = {});
+
 // Core files of a guest's processes, each with the programs and libraries that no other machine would have. They are
 // kept outside the guest's file tree and take no virtual time, so the guest cannot tell, and they leave with its files.
 class CoreDumps {

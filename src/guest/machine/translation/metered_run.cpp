@@ -151,7 +151,7 @@ MeteredRun::Next MeteredRun::on_arrival(const Departure& departure, uint32_t num
     return end_step();
   }
   if (departure.may_stop && meter.is_used_up(departure.kind == Kind::kComputedCall ? kGraceAtCalls : 0)) {
-    return end(End::kBudgetUsed);
+    return end(departure.kind == Kind::kComputedCall ? End::kOverdrawnAtCall : End::kBudgetUsed);
   }
   // Translations can be dropped only between blocks.
   if ((departure.kind == Kind::kEdge || departure.kind == Kind::kCallee) && (departure.to_rest || !make_room())) {

@@ -18,7 +18,7 @@ namespace simclock::machine::translation {
 // block that faults is not charged. None of this depends on which translations exist or on how they are linked.
 class MeteredRun {
  public:
-  enum class End : uint8_t { kSyscall, kClockRead, kBudgetUsed, kFault, kTelltale };
+  enum class End : uint8_t { kSyscall, kClockRead, kBudgetUsed, kOverdrawnAtCall, kFault, kTelltale };
 
   // Subtracts what has run from the budget when it is destroyed. `sampler` is as for Machine::run_metered.
   // `price_of_serving` is added for each instruction that the worker has to carry out, but for clock reads.

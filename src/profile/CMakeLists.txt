@@ -1,0 +1,1 @@
+simclock_library(profile LINKS simclock_cluster dw elf iberty)
