@@ -102,14 +102,9 @@ fs::path replay(const SavedRun& recorded, const scenario::Sampling& span, cluste
   }
   settings.stuck_timeout = setup.settings.stuck_timeout;
   settings.host_timeout = setup.settings.host_timeout;
-  // The scenario's files are not read again, since they may have changed.
-  const std::vector<scenario::BundledFile> files = std::exchange(scenario.bundle, {});
+  invocation.bundle = &setup.bundle;
   cluster::Fingerprints hosts_files;
-  invocation.approve = [&](cluster::Setup& made) {
-    made.scenario.bundle = files;
-    made.bundle = setup.bundle;
-    hosts_files = made.fingerprints;
-  };
+  invocation.approve = [&](const cluster::Setup& made) { hosts_files = made.fingerprints; };
   const cluster::Summary summary =
       cluster::start_run(invocation, cluster::new_run_id(), scenario, settings, local_hosts);
   fs::path samples = records::guest_folder(invocation.results, name) / "files" / guest::samples::kFolder;

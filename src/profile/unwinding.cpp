@@ -133,7 +133,7 @@ class Unwinder {
       places.push_back(callee);
     }
     // An address to return to may lie just past the end of the function that made the call.
-    bool has_called = false;
+    bool has_called = head.returned_from != 0;
     for (std::optional<Registers> frame = head.registers; frame && places.size() < kMostFrames;) {
       const Place* place = place_at(head.pid, (*frame)[kRip] - (has_called ? 1 : 0));
       if (place == nullptr) {

@@ -95,6 +95,7 @@ struct Recorder::State final : guest::FileSink {
         // Records that an earlier segment carried are waiting to learn their interval.
         (section.interval != kNoInterval && carried_early)) {
       carried_early = section.interval == kNoInterval;
+      bytes_in_directory += sizeof section + section.blocks.size() * sizeof(Block);
       directory.sections.push_back(std::move(section));
     }
     section = {};
@@ -133,6 +134,7 @@ struct Recorder::State final : guest::FileSink {
   // The next segment.
   SegmentHeader header;
   SegmentDirectory directory;
+  size_t bytes_in_directory = 0;
   ItemCoder items;
   ColumnWriters columns;
 };
@@ -237,10 +239,7 @@ size_t Recorder::pending_bytes() const {
   for (const ColumnWriter& column : state_->columns) {
     bytes += column.view().size();
   }
-  for (const Section& section : state_->directory.sections) {
-    bytes += section.blocks.size() * sizeof(Block);
-  }
-  return bytes;
+  return bytes + state_->bytes_in_directory;
 }
 
 Segment Recorder::take_segment(Instant until) {
@@ -261,6 +260,7 @@ Segment Recorder::take_segment(Instant until) {
                   .previous_checksum = state.header.checksum,
                   .from = until};
   sections.clear();
+  state.bytes_in_directory = 0;
   state.items = {};
   for (ColumnWriter& column : state.columns) {
     column.clear();

@@ -83,7 +83,7 @@ Summary start_in(ResultsFolder& folder, const Invocation& invocation, const std:
   Site site(invocation.cluster_file, folder.path(), local_hosts, id);
   PlanSource plan_source(scenario, settings);
   plan_source.start_planner(site.address_book().is_local);
-  auto [setup, contacts] = site.survey_for_new_run(scenario, settings);
+  auto [setup, contacts] = site.survey_for_new_run(scenario, settings, invocation.bundle);
   invocation.approve(setup);
   const fs::path& cluster_file = invocation.cluster_file;
   if (cluster_file.empty()) {

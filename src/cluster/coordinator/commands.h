@@ -25,6 +25,8 @@ struct Invocation {
   std::function<void(const Setup&)> approve = [](const Setup&) {};
   OtherRuns other_runs;              // Of its study.
   std::optional<AddressBook> hosts;  // Of a run that exists, in place of those in the cluster file.
+  // For a replay: the scenario's files as they once were.
+  const std::vector<BundleEntry>* bundle = nullptr;
 };
 
 // As summary.json gives a build's id.

@@ -93,14 +93,17 @@ void Site::reap() {
 }
 
 std::pair<Setup, std::vector<Contact>> Site::survey_for_new_run(const scenario::Scenario& scenario,
-                                                                const RunSettings& settings) const {
+                                                                const RunSettings& settings,
+                                                                const std::vector<BundleEntry>* bundle) const {
   const uint32_t hosts = address_book_.addresses.size();
   AddressBook address_book = address_book_;
   address_book.host_timeout = std::max(address_book.host_timeout, settings.host_timeout);
   auto contacts =
       std::async(std::launch::async, [&] { return survey(address_book, files_taken_from_hosts(scenario)); });
   Channel::warm_up();
-  std::pair result{Setup{scenario, settings, hosts, build_id(), {}, pack_bundle(scenario)}, contacts.get()};
+  std::pair result{
+      Setup{scenario, settings, hosts, build_id(), {}, bundle != nullptr ? *bundle : pack_bundle(scenario)},
+      contacts.get()};
   result.first.fingerprints = usual_fingerprints(result.second);
   result.first.traits = usual_traits(result.second);
   for (Contact& contact : result.second) {

@@ -41,8 +41,9 @@ class Site {
 
   // Takes the hosts' programs and libraries as those that the run uses.
   // Throws InputError, which names every host that will not do.
-  [[nodiscard]] std::pair<Setup, std::vector<Contact>> survey_for_new_run(const scenario::Scenario& scenario,
-                                                                          const RunSettings& settings) const;
+  [[nodiscard]] std::pair<Setup, std::vector<Contact>> survey_for_new_run(
+      const scenario::Scenario& scenario, const RunSettings& settings,
+      const std::vector<BundleEntry>* bundle = nullptr) const;
   // For a run that exists. Hosts keep their numbers whatever their order in the cluster file now, so this may reorder
   // the directory, and leave gaps in it.
   std::vector<Contact> survey_run();

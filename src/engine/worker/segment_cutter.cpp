@@ -89,8 +89,9 @@ void SegmentCutter::cut() {
 
 void SegmentCutter::finish(Instant end) {
   const Doing doing(Task::kFinishing);
-  if (entered_) {
+  while (entered_) {
     record_interval(end);
+    cut_if_large();
   }
   interval_ = std::max(interval_, interval_start(end));
   forwarder_.sample_all_ports(end);

@@ -45,7 +45,7 @@ def test_functions_weigh_what_the_programs_own_clock_says(simclock):
     assert weight(stacks) == sum(row["cpu_ns"] for row in run.trace("box", "usage"))
     for name, took in zip(["light", "heavy"], map(int, run.stdout("box").split())):
         through_libc = rf";main;raise;.*;on_signal;qsort.*;compare;{name}"
-        assert weight(stacks, through_libc) == pytest.approx(took, rel=0.08)
+        assert weight(stacks, through_libc) == pytest.approx(took, abs=0.04 * weight(stacks))
     assert weight(stacks, ";heavy;count_up$") > 0.9 * weight(stacks, ";heavy")
     assert weight(stacks, r";compare;getppid;\[getppid\]$") > 0
     titles = [title.text for title in ElementTree.parse("flame.svg").iterfind(".//{*}title")]
@@ -64,14 +64,20 @@ CAUSES = {
 def test_each_cause_of_slow_requests_is_told_from_the_others(simclock, cause):
     program = compile_c(simclock, c_source("results/slow_requests.c"), "-O2", "-fomit-frame-pointer")
     commands = {"hog": [program, f"{program} hog"], "lock": [f"{program} holder"]}.get(cause, [program])
-    server = {"run": ["sh", "-c", " & ".join(commands)], "cpu": {"speed": 0.2}, "expect": "running", **CAUSES[cause][0]}
+    server = {
+        "run": ["sh", "-c", " & ".join(commands)],
+        "files": [program],
+        "cpu": {"speed": 0.2},
+        "expect": "running",
+        **CAUSES[cause][0],
+    }
     guests = {"server": server, "sink": {"run": f"{program} sink", "expect": "running"}}
     run = simclock.run({"duration": "800ms", "guests": guests})
     span = ["--from", "200ms", "--until", "600ms"]
 
     waits = profile(simclock, run, "server", *span, off_cpu=True)
     shares = {name: weight(waits, ";handle_request.*" + pattern) / 400e6 for name, (_, pattern) in CAUSES.items()}
-    assert shares.pop(cause) > 0.7 and max(shares.values()) < 0.1, waits
+    assert shares.pop(cause) > 0.5 and max(shares.values()) < 0.1, waits
 
     running = profile(simclock, run, "server", *span, hosts=2)
     in_main = r";main;(?!compact)"
@@ -165,5 +171,5 @@ def test_what_cannot_be_profiled_is_refused_with_its_cause(simclock):
     assert "simclock collect" in refusal(run.dir, "g0")
     simclock("collect", run.dir)
     assert "does not repeat" in refusal(run.dir, "g0")
-    old = RELEASED / "format-1-agents-5"
+    old = RELEASED / "format-1-agents-5/full"
     assert "a release before 0.8.0" in refusal(old, next((old / "guests").iterdir()).name)

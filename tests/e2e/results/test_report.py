@@ -54,11 +54,11 @@ def browser(simclock):
     browser.driver.quit()
 
 
-def test_the_page_opens_with_trust_and_its_figures_match_the_run(simclock, browser):
+def test_the_pages_figures_match_the_run(simclock, browser):
     run = simclock.run(MIXED, hosts=2, set="trace=full")
     browser.open_report(run)
     sections = [heading.text for heading in browser.all("h2")]
-    assert sections == ["Trust", "Traffic", "Links", "Events", "Speed", "Topology", "Guests"]
+    assert sections == ["Outcome", "Usage", "Traffic", "Links", "Trust", "Speed", "Topology", "Guests"]
     assert browser.all("#verdict.bad") == [] and run.digest in browser.text("#trust")
     assert [badge.text for badge in browser.all("#trust .badge")] == ["held"] * 5 + ["ok"] * 8
     assert "Partition: pinger | db" in browser.text("#events")
@@ -109,7 +109,7 @@ def test_failed_untraced_and_damaged_runs_say_so(simclock, browser):
     next((run.dir / "records").glob("*.tape")).write_bytes(b"")
     browser.open_report(run)
     assert "Do not trust these results" in browser.text("#verdict.bad")
-    assert [heading.text for heading in browser.all("h2")] == ["Trust", "Speed"]
+    assert [heading.text for heading in browser.all("h2")] == ["Outcome", "Trust", "Speed"]
 
 
 def irregular_graph(routers):

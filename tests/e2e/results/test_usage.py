@@ -112,5 +112,5 @@ def test_a_light_guests_row_takes_few_bytes(simclock):
 
 
 def test_an_earlier_releases_run_says_that_it_has_none(simclock):
-    said = simclock("trace", RELEASED / "format-1-agents-5", format="usage", status=2).stderr
+    said = simclock("trace", RELEASED / "format-1-agents-5/full", format="usage", status=2).stderr
     assert "did not record usage" in said
