@@ -1,3 +1,6 @@
 add_executable(replay-records replay_records.cpp)
-target_link_libraries(replay-records PRIVATE simclock_record_analysis)
-set_target_properties(replay-records PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+add_executable(write-results write_results.cpp)
+foreach(program replay-records write-results)
+  target_link_libraries(${program} PRIVATE simclock_record_analysis)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+endforeach()

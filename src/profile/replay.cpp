@@ -95,6 +95,7 @@ fs::path replay(const SavedRun& recorded, const scenario::Sampling& span, cluste
   scenario.sampling = span;
   scenario.trace = scenario::TraceLevel::kOff;
   scenario.metrics.clear();
+  scenario.checks.clear();
   scenario.shadow_folder.clear();
   for (scenario::Guest& guest : scenario.guests) {
     guest.host.reset();

@@ -55,6 +55,10 @@ std::string colour_of(const std::string& name) {
                                    : fmt::format("rgb(250,{},{})", 150 + hash % 75, 90 + (hash >> 8) % 50);
 }
 
+std::string without_go_path(const std::string& name) {
+  return name.substr(name.substr(0, name.find_first_of("([<: ")).rfind('/') + 1);
+}
+
 struct Picture {
   Duration total;
   std::string text;
@@ -69,9 +73,10 @@ struct Picture {
     text += fmt::format(R"(<svg x="{:.5f}%" y="{}" width="{:.5f}%" height="{}">)", 100 * share(start),
                         kHeadingHeight + row * kRowHeight, 100 * share(frame.time), kRowHeight);
     text += fmt::format(R"(<title>{0}: {1:.3f} ms, {2:.2f}%</title><rect width="100%" height="100%" fill="{3}"/>)"
-                        R"(<text x="4" y="13">{0}</text></svg>)"
+                        R"(<text x="4" y="13">{4}</text></svg>)"
                         "\n",
-                        as_xml(name), 1000 * in_seconds(frame.time), 100 * share(frame.time), colour_of(name));
+                        as_xml(name), 1000 * in_seconds(frame.time), 100 * share(frame.time), colour_of(name),
+                        as_xml(without_go_path(name)));
     for (const auto& [its_name, callee] : frame.callees) {
       draw(its_name, callee, start, row + 1);
       start += callee.time;

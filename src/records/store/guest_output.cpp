@@ -5,10 +5,12 @@
 
 #include <algorithm>
 #include <array>
+#include <mutex>
 
 #include "base/anchored.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "records/store/folder_tree.h"
 
 namespace simclock::records {
 namespace {
@@ -27,17 +29,20 @@ std::string_view name_of(OutputStream stream) {
 
 OutputAppender::OutputAppender(const fs::path& results, std::vector<std::string> guests)
     : results_(results), guests_(std::move(guests)) {
-  for (GuestId guest = 0; guest < guests_.size(); ++guest) {
-    const bool is_new = anchored::create_directories(guest_folder(results_.path(), guests_[guest]));
+  std::mutex mutex;
+  for_each_of_many(guests_.size(), [&](GuestId guest) {
+    const fs::path folder = guest_folder(results_.path(), guests_[guest]);
+    const bool is_new = anchored::create_directories(folder);
     for (const OutputStream stream : {OutputStream::kStdout, OutputStream::kStderr, OutputStream::kStrace}) {
-      const fs::path path = path_of({guest, stream});
+      const fs::path path = folder / name_of(stream);
       if (const anchored::Path place(path); !is_new && fs::exists(place.get())) {
+        const std::scoped_lock lock(mutex);
         lengths_[{guest, stream}].found = fs::file_size(place.get());
       } else if (stream != OutputStream::kStrace) {
         FileDescriptor::open(path, O_WRONLY | O_CREAT);
       }
     }
-  }
+  });
 }
 
 fs::path OutputAppender::name_in_results(const Owner& owner) const {
@@ -80,8 +85,14 @@ void OutputAppender::append(GuestId guest, const Output& output) {
 
 void OutputAppender::flush() {
   waiting_bytes_ = 0;
+  std::vector<std::pair<Owner, ByteView>> texts;
   for (const auto& [owner, text] : waiting_) {
-    const Lengths& lengths = lengths_[owner];
+    lengths_.try_emplace(owner);
+    texts.emplace_back(owner, text);
+  }
+  for_each_of_many(texts.size(), [&](size_t item) {
+    const auto& [owner, text] = texts[item];
+    const Lengths& lengths = lengths_.at(owner);
     const auto more =
         static_cast<off_t>(lengths.flushed.length + text.size() - std::max(lengths.found, lengths.flushed.length));
     const auto file =
@@ -90,14 +101,13 @@ void OutputAppender::flush() {
         (errno == ENOSPC || errno == EDQUOT)) {
       throw_errno("cannot write");
     }
-  }
-  for (const auto& [owner, text] : std::exchange(waiting_, {})) {
-    write(owner, text);
-  }
+  });
+  const auto written = std::exchange(waiting_, {});
+  for_each_of_many(texts.size(), [&](size_t item) { write(texts[item].first, texts[item].second); });
 }
 
 void OutputAppender::write(const Owner& owner, ByteView text) {
-  Lengths& lengths = lengths_[owner];
+  Lengths& lengths = lengths_.at(owner);
   size_t same = 0;
   if (lengths.flushed.length < lengths.found) {
     const auto file = FileDescriptor::open(path_of(owner), O_RDONLY | O_NOFOLLOW);

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <mutex>
 #include <set>
 
 #include "base/anchored.h"
@@ -302,15 +303,17 @@ struct ResultsWriter::State final : RecordVisitor {
   // A file from an earlier time gives way only if it is wrong, and only to one that is on disk.
   void put_files_in_place() const {
     std::vector<fs::path> replacements;
-    for (GuestId guest = 0; guest < guests.size(); ++guest) {
+    std::mutex mutex;
+    for_each_of_many(guests.size(), [&](GuestId guest) {
       if (const fs::path files = aside(guest).replace_extension();
           !fs::is_directory(fs::symlink_status(anchored::Path(files).get()))) {
         anchored::remove(files);
         anchored::rename(aside(guest), files);
       } else {
+        const std::scoped_lock lock(mutex);
         replacements.push_back(aside(guest));
       }
-    }
+    });
     sync_trees(replacements);
     for (const fs::path& replacement : replacements) {
       merge_tree(replacement, fs::path(replacement).replace_extension());
@@ -478,6 +481,13 @@ void ResultsWriter::finish(Instant end, const CopySentFile& copy_sent) {
 }
 
 void ResultsWriter::close() {
+  // One sync of the file system also waits for everyone else's data, but that is quicker than one for each of so many.
+  constexpr size_t kMostGuestsSyncedSingly = 10'000;
+  if (state_->guests.size() > kMostGuestsSyncedSingly) {
+    check_call(syncfs(FileDescriptor::open(state_->folder(), O_RDONLY).get()),
+               "cannot sync " + state_->folder().string());
+    return;
+  }
   sync_trees({records_folder(state_->folder()), state_->folder() / "guests"});
   sync_path(state_->folder());
 }

@@ -59,22 +59,22 @@ function valueAxis(log, format) {
   return { type: log ? "logarithmic" : "linear", beginAtZero: !log, ticks: { callback: log ? roundOnly : format } };
 }
 
-function datasetOf({ label, points }, index, { filled, stepped }) {
+function datasetOf({ label, points }, index, { filled, stepped, dotted }) {
   const alone = ({ dataIndex }) => (points[dataIndex - 1]?.y ?? points[dataIndex + 1]?.y ?? null) === null;
   return {
     label, stepped, data: stepped ? closed(points) : points, fill: filled, borderWidth: 1.6,
     borderColor: palette[index], backgroundColor: palette[index] + (filled ? "22" : ""),
-    pointRadius: (context) => (!stepped && alone(context) ? 2 : 0),
+    pointRadius: (context) => (dotted ? 2.5 : !stepped && alone(context) ? 2 : 0), showLine: !dotted,
   };
 }
 
-function chartCard({ title, about, series, format, overWallTime, mayBeLog, filled = false, stepped = false }) {
+function chartCard({ title, about, series, format, overWallTime, mayBeLog, filled = false, stepped = false, dotted, wide }) {
   const xName = overWallTime ? "wall time (s)" : "virtual time (s)";
   let log = Boolean(mayBeLog) && needsLogAxis(series);
   const canvas = element("canvas", { role: "img", "aria-label": title });
   const settings = {
     type: "line",
-    data: { datasets: series.map((each, index) => datasetOf(each, index, { filled, stepped })) },
+    data: { datasets: series.map((each, index) => datasetOf(each, index, { filled, stepped, dotted })) },
     plugins: overWallTime ? [] : [eventMarks],
     options: {
       maintainAspectRatio: false,
@@ -108,5 +108,5 @@ function chartCard({ title, about, series, format, overWallTime, mayBeLog, fille
     button("CSV", () => save(`${title}.csv`, `data:text/csv;charset=utf-8,${encodeURIComponent(csvOf(xName, series))}`)),
     button("PNG", () => save(`${title}.png`, canvas.toDataURL())),
   ];
-  return card({ title, tools }, note(about), element("div", { class: "plot" }, canvas));
+  return card({ title, tools, wide }, note(about), element("div", { class: "plot" }, canvas));
 }

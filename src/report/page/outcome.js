@@ -43,7 +43,8 @@ function strains() {
 
 function strainsCard(wide) {
   const rows = strains();
-  return card({ title: "What was under strain", wide }, rows.length === 0 ? note("No CPU, disk or link stood out.") : table([
+  return card({ title: "What was under strain", wide }, rows.length === 0 ? note(data.guest_usage ? "Nothing stood out." : "No link stood out. The release that made this run kept no figures on CPUs and disks.")
+    : table([
     ["at its peak", ([subject, words, , command]) => [`${subject} ${words}`, element("p", { class: "note" }, element("code", {}, `simclock ${command}`))]],
     ["#when", ([, , during]) => during],
   ], rows));
@@ -55,10 +56,13 @@ function eventsCard() {
       [...data.events.entries()])));
 }
 
+const asFigure = (value) => value.toLocaleString("en", { maximumSignificantDigits: 10 });
+
 // One number is no history, and has its tile already.
 function metricCharts() {
-  return Object.entries(data.metrics?.series ?? {}).filter(([, points]) => points.length > 1).map(([name, points]) => chartCard({
-    title: name, about: `The scenario's metric, taken over each ${asDuration(data.metrics.bin)} that has a line for it.`, format: asRounded,
+  return Object.entries(data.metrics?.series ?? {}).filter(([, points]) => points.length > 1).map(([name, points], index, all) => chartCard({
+    dotted: true, mayBeLog: true, wide: index % 2 === 0 && index === all.length - 1,
+    title: name, about: `The scenario's metric, taken over each ${asDuration(data.metrics.bin)} that has a line for it.`, format: asFigure,
     series: [{ label: name, points: points.map(([bin, y]) => ({ x: Number((bin * data.metrics.bin).toPrecision(12)), y })) }],
   }));
 }
@@ -70,7 +74,7 @@ function outcomeSection() {
     checks.length > 0 && checksBanner(),
     verdict(),
     metrics.length > 0 && element("div", { class: "tiles", id: "metrics" },
-      metrics.map(([name, value]) => tile(name, value?.toLocaleString("en", { maximumSignificantDigits: 10 }) ?? "none"))),
+      metrics.map(([name, value]) => tile(name, value === null ? "none" : asFigure(value)))),
     tiles(),
     data.map && strainsCard(!hasEvents),
     hasEvents && eventsCard(),

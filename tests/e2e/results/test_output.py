@@ -48,3 +48,13 @@ def test_diff_sees_the_output_of_a_shadow_hosts_second_process(simclock):
     first, again, other = (simclock.run(scenario, seed=seed) for seed in (1, 1, 2))
     simclock("diff", first.dir, again.dir)
     assert "sh.1001.stdout" in simclock("diff", first.dir, other.dir, status=1).stdout
+
+
+def test_the_logs_of_one_guest_read_no_other_workers_tape(simclock):
+    run = simclock.run({"duration": "1s", "guests": {"g": {"count": 2, "run": "echo {{index}}"}}}, hosts=2, cores=1)
+    whole = [simclock("logs", run.dir, guest).stdout for guest in ["g0", "g1"]]
+    next(run.dir.glob("records/*.tape")).unlink()
+    readable, lost = sorted(
+        (simclock("logs", run.dir, guest, status=None) for guest in ["g0", "g1"]), key=lambda done: done.returncode
+    )
+    assert (readable.returncode, lost.returncode) == (0, 1) and readable.stdout in whole

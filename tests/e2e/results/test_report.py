@@ -81,6 +81,27 @@ def test_the_pages_figures_match_the_run(simclock, browser):
     assert int(links["west", "east"]["drops"]) > 0 and int(links["west", "east"]["peak_queue_bytes"]) > 20_000
 
 
+def test_the_first_screen_has_the_checks_the_metrics_and_what_was_under_strain(simclock, browser):
+    saver = "for i in 1 2 3 4 5 6; do echo x > log; sync log; echo took $i; sleep 0.25; done"
+    guests = {"idle": {"count": 120, "run": "true"}, "db": {"run": ["sh", "-c", saver], "disk": {"spread": 0}}}
+    events = [{"at": "450ms", "guest": "db", "set": {"disk": {"fsync": "590ms"}}, "for": "200ms"}]
+    metrics = {"took": {"from": "db", "match": "took (.)", "reduce": "max"}}
+    run = simclock.run({"duration": "9s", "guests": guests, "events": events, "metrics": metrics})
+    browser.open_report(run)
+    assert browser.text("#metrics").split() == ["took", "6"]
+    assert "simclock profile DIR db --from 0.5s --until 1.1s --off-cpu" in browser.text("#outcome")
+    assert [(round(x, 1), y) for x, y in browser.chart("took")["took"]][:3] == [(0, 1), (0.2, 2), (1.1, 3)]
+    assert [y for _, y in browser.chart("Waits for the disk")["db"][6:11]] == pytest.approx([1] * 5)
+
+    rows = run.trace("db", "usage")
+    assert len(browser.chart("Memory")) == 6
+    assert browser.chart("Memory")["db"][8][1] == next(row for row in rows if row["time_ns"] == 8e8)["memory_bytes"]
+    Select(browser.all("#whose")[0]).select_by_visible_text("The mean of each large group")
+    used = sum(row["cpu_ns"] for row in run.trace("idle", "usage"))
+    assert browser.chart("CPU use")["idle"][0][1] == pytest.approx(used / 120 / 1e8)
+    assert browser.driver.get_log("browser") == []
+
+
 def test_output_and_names_stay_text(simclock, browser):
     (simclock.folder / "odd.gml").write_text(
         'graph [ node [ id 0 label "<b>x</b>, y" ] node [ id 1 label "z" ] edge [ source 0 target 1 ] ]'

@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: GPL-2.0
 // Adds up what the guest uses. Nothing in the kernel changes while the clock moves, so each move is counted whole.
+#include <linux/mm.h>
 #include <linux/sched/stat.h>
-#include <linux/vmstat.h>
 
 #include "board.h"
 
