@@ -101,6 +101,7 @@ fs::path replay(const SavedRun& recorded, const scenario::Sampling& span, cluste
     guest.host.reset();
     guest.core_at.reset();
   }
+  settings.checkpoint_every = setup.settings.checkpoint_every;
   settings.stuck_timeout = setup.settings.stuck_timeout;
   settings.host_timeout = setup.settings.host_timeout;
   invocation.bundle = &setup.bundle;

@@ -1,13 +1,18 @@
 """`profile`: stacks from a replay, weighed in virtual time."""
 
+import json
+import os
 import re
 import shutil
+import signal
 import subprocess
 from xml.etree import ElementTree
 
 import pytest
 
+from checker.evidence import read_progress
 from support import images
+from support.harness import PATIENCE, live_glob, wait_for
 from support.releases import RELEASED
 from support.small_programs import c_source, compile_c
 
@@ -89,6 +94,20 @@ def test_each_cause_of_slow_requests_is_told_from_the_others(simclock, cause):
 
     row = run.trace("server", "usage")[3]
     assert (row["disk_wait_ns"] > 50e6, row["run_queue_ns"] > 50e6) == (cause == "disk", cause == "hog")
+
+
+def test_a_hosts_crash_during_the_replay_loses_no_stacks(simclock, monkeypatch):
+    guests = {"g": {"count": 4, "run": "ping -q -i 0.002 g{{(index + 1) % count}}", "expect": "running"}}
+    run = simclock.run({"duration": "1s", "guests": guests}, checkpoint_every="50ms")
+    monkeypatch.setenv("TMPDIR", str(simclock.folder))
+    with simclock.held_at(0.6):
+        replay = simclock.spawn(["profile", run.dir, "g0", "--hosts=4", "--cores=1"], stdout=subprocess.PIPE, text=True)
+        hosts = wait_for(lambda: live_glob(simclock.folder, "simclock-profile-*/replay/hosts.json"), "the replay")[0]
+        wait_for(lambda: any(line["checkpoint_ns"] >= 4e8 for line in read_progress(hosts.parent)), "a checkpoint")
+        os.kill(json.loads(hosts.read_text())[0]["pid"], signal.SIGKILL)
+    lines = replay.communicate(timeout=PATIENCE)[0].splitlines()
+    assert sum(int(line.split()[-1]) for line in lines) == sum(row["cpu_ns"] for row in run.trace("g0", "usage"))
+    assert not hosts.parent.exists()
 
 
 GO = """package main
