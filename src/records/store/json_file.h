@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 
+#include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/hash.h"
 #include "records/format/segment_file.h"
@@ -40,6 +41,8 @@ auto read_checked_text(const std::filesystem::path& path, std::optional<uint64_t
       throw std::system_error(error.code(), "cannot read " + path.string());
     }
     throw DamagedRecords(fmt::format("{}: {}", path.string(), error.what()));
+  } catch (const InputError&) {
+    throw;
   } catch (const std::exception& error) {
     throw DamagedRecords(fmt::format("{}: {}", path.string(), error.what()));
   }

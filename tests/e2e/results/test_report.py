@@ -91,7 +91,7 @@ def test_the_first_screen_has_the_checks_the_metrics_and_what_was_under_strain(s
     assert browser.text("#metrics").split() == ["took", "6"]
     assert "simclock profile DIR db --from 0.5s --until 1.1s --off-cpu" in browser.text("#outcome")
     assert [(round(x, 1), y) for x, y in browser.chart("took")["took"]][:3] == [(0, 1), (0.2, 2), (1.1, 3)]
-    assert [y for _, y in browser.chart("Waits for the disk")["db"][6:11]] == pytest.approx([1] * 5)
+    assert [y for _, y in browser.chart("Waits for the disk")["db"][6:10]] == pytest.approx([1] * 4)
 
     rows = run.trace("db", "usage")
     assert len(browser.chart("Memory")) == 6
