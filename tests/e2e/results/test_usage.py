@@ -76,10 +76,11 @@ def test_the_sums_are_those_of_the_guests_own_proc(simclock, vm_kernel, kind):
     assert total(rows, "user_ns") / 1e7 == pytest.approx(user, abs=3)
     assert figures(rows[1:3], "cpu_ns") == [(INTERVAL,)] * 2
     assert rows[1]["run_queue_ns"] == pytest.approx(2 * INTERVAL, rel=0.05)
-    held = sum(int(re.search(rf"^{line}: *(\d+)", proc, re.MULTILINE)[1]) << 10 for line in ["AnonPages", "Shmem"])
+    held = sum(int(re.search(rf"^{line}:\s*(\d+)", proc, re.MULTILINE)[1]) << 10 for line in ["AnonPages", "Shmem"])
     assert rows[-1]["memory_bytes"] == pytest.approx(held, abs=MIB // 8) and held > 20 * MIB
-    written = 512 * int(re.search(r" vda (.*)", proc)[1].split()[6])
-    assert 4 * MIB <= total(rows, "disk_written_bytes") <= written
+    assert total(rows, "disk_written_bytes") == pytest.approx(4 * MIB, rel=0.02)
+    if kind == "process":
+        assert total(rows, "disk_busy_ns") // 1_000_000 == int(re.search(r" vda (.*)", proc)[1].split()[9])
 
 
 def test_the_rows_are_the_same_under_every_plan_and_through_a_crash(simclock, vm_kernel):

@@ -21,8 +21,8 @@ static double now(void) {
 
 static void* compute(void* unused) {
   for (const double end = now() + 0.35; now() < end;) {
-    for (int round = 0; round < 1000; ++round) {
-      never += round;
+    for (int round = 0; round < 100000; ++round) {
+      never = round;
     }
   }
   return unused;
