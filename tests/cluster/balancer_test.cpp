@@ -80,12 +80,11 @@ TEST_F(BalancerTest, SitsOutSlowSpellsThatCostLessThanAMove) {
   }
 }
 
-TEST_F(BalancerTest, TakesNoAccountOfTheTimeThatItLookedAway) {
+TEST_F(BalancerTest, TakesNoAccountOfTheTimeThatCheckpointsHoldTheClock) {
   EXPECT_FALSE(run(5s, 1));
-  for (int step = 0; step < 300; ++step) {
-    EXPECT_FALSE(run(kStep, 0.2));
-    balancer.look_away(now);
-  }
+  heartbeats[0].hindrances = {{Task::kCheckpoints}};
+  EXPECT_FALSE(run(30s, 0.2));
+  heartbeats[0].hindrances.clear();
   EXPECT_FALSE(run(5s, 1));
 }
 

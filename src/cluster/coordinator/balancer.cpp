@@ -16,6 +16,8 @@ constexpr uint32_t kEarlyReviews = 8;
 constexpr double kLeastSecondsToMoveWithinAHost = 0.2;
 // Of the slowdown. What fewer cores seem to gain counts only beyond this.
 constexpr double kDoubt = 0.05;
+// Of a reading, which otherwise says little about the plan. Cheap checkpoints come too often to read between them.
+constexpr double kMostCheckpointing = 0.25;
 // A smaller gain is within what the measurements can be wrong by.
 constexpr double kLeastGain = 0.25;
 constexpr double kKeptAfterACalmReading = 0.75;
@@ -52,11 +54,6 @@ void Balancer::begin_epoch(const engine::Plan& plan) {
   is_tight_ = engine::cost::is_tight(plan.lookahead_between_workers);
   seconds_lost_ = seconds_lost_to_width_ = seconds_translating_ = 0;
   has_asked_ = false;
-}
-
-void Balancer::look_away(WallTime now) {
-  reviewed_at_ = now;
-  meter_.start_reading();
 }
 
 // Both must agree: the first leaves out the cost of keeping in step, and the second is only a model of it.
@@ -109,7 +106,7 @@ std::optional<Measurements> Balancer::review(WallTime now, const Sketch& sketch)
   }
   reviewed_at_ = now;
   const std::optional<LoadMeter::Reading> reading = meter_.take_reading();
-  if (!reading) {
+  if (!reading || reading->checkpointing > kMostCheckpointing) {
     return std::nullopt;
   }
   ++readings_;

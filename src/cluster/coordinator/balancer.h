@@ -16,8 +16,6 @@ class Balancer {
   void begin_epoch(const engine::Plan& plan);
   void update(HostId host, const Heartbeat& heartbeat, WallTime now) { meter_.update(host, heartbeat, now); }
 
-  // The time up to now says nothing about the plan, as when a checkpoint has been stopping the clock.
-  void look_away(WallTime now);
   // Call it often. Returns what to plan by, once in an epoch at most. `sketch` gives the plan that would be made.
   std::optional<Measurements> review(WallTime now, const Sketch& sketch);
 

@@ -236,9 +236,6 @@ void Coordinator::watch_guests() {
 
 void Coordinator::watch_balance(WallTime now) {
   const EpochDriver* driver = leader_.driver();
-  if (driver != nullptr && driver->writing_checkpoint()) {
-    return balancer_.look_away(now);
-  }
   if (driver == nullptr || now < next_review_) {
     return;
   }

@@ -27,6 +27,7 @@ class LoadMeter {
     // Shares of the time for which the run was held back by these.
     double outside_workers = 0;
     double translating = 0;
+    double checkpointing = 0;
   };
 
   void begin_epoch(const engine::Plan& plan);
@@ -34,8 +35,6 @@ class LoadMeter {
 
   // Of the time since the last call. Nothing unless every worker's clock has moved in it.
   std::optional<Reading> take_reading();
-  // Forgets what has been seen since the last.
-  void start_reading();
   // The memory of the fullest host's workers.
   [[nodiscard]] uint64_t most_bytes() const;
   [[nodiscard]] bool is_split_on_one_host() const { return is_split_on_one_host_; }
@@ -46,6 +45,7 @@ class LoadMeter {
     Heartbeat heartbeat;
   };
 
+  void start_reading();
   [[nodiscard]] bool has_every_clock_moved() const;
   void read_speed(HostId host, Reading& reading);
   void read_hindrances(Reading& reading) const;

@@ -285,7 +285,8 @@ def test_a_host_with_another_build_is_named(make_rig):
     assert "host1 (10.7.1.2:7400): it runs a different build" in refusals(rig, GREETERS)
 
 
-def test_busy_guests_are_moved_to_an_idle_host_and_do_not_notice(simclock):
+@pytest.mark.parametrize("checkpoint_every", [None, "700ms"])
+def test_busy_guests_are_moved_to_an_idle_host_and_do_not_notice(simclock, checkpoint_every):
     work = "n=0; while sleep 0.1; do for i in {1..3000}; do :; done; echo $((++n)); done"
     line = [{"count": 7, "between": ["r{{index}}", "r{{index + 1}}"], "latency": "50ms"}]
     scenario = {
@@ -296,7 +297,7 @@ def test_busy_guests_are_moved_to_an_idle_host_and_do_not_notice(simclock):
             "idle": {"count": 4, "at": "r{{index + 4}}", "run": "sleep 1000h"},
         },
     }
-    run = simclock.start(scenario, hosts=2, cores=1)
+    run = simclock.start(scenario, hosts=2, cores=1, checkpoint_every=checkpoint_every)
     until_saved(run)
     assert [host["guests"] for host in run.hosts] == [4, 4]
     wait_for(lambda: run.status is not None or run.hosts[0]["guests"] != 4, "guests to move")
