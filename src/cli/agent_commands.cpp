@@ -63,7 +63,6 @@ void add_agent_commands(CLI::App& app) {
         options->is_local ? cluster::FolderUse::kInResults : cluster::FolderUse::kOwn);
     const FileDescriptor listener = open_listener(*options);
     cluster::Caretakers caretakers(host);
-    host.pass_caretaker_calls_to(std::bind_front(&cluster::Caretakers::answer, &caretakers));
     host.serve(listener);
   });
 

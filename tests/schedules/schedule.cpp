@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "cluster/agent/agent.h"
+#include "cluster/detached/caretaker.h"
 
 namespace simclock::schedules {
 namespace {
@@ -62,7 +63,9 @@ void Schedule::start_agent(HostId host) {
   agents[host] = &world.start(*hosts[host], [this, host] {
     try {
       Agent agent(kDataFolder, Key(""), [](const std::string& line) { narrate([&] { return line; }); });
-      agent.serve(listen_on({host_name(host), kPort}));
+      const FileDescriptor listener = listen_on({host_name(host), kPort});
+      Caretakers caretakers(agent);
+      agent.serve(listener);
     } catch (const InputError& error) {
       narrate([&] { return error.what(); });
       after(1s, [this, host] { start_agent(host); });

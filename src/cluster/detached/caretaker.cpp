@@ -223,6 +223,7 @@ void Caretaker::end_charter(Bulletin last_word, const std::stop_token& stop) {
 }
 
 Caretakers::Caretakers(Agent& agent) : agent_(agent) {
+  agent.pass_caretaker_calls_to(std::bind_front(&Caretakers::answer, this));
   for (const fs::path& folder : list_folder(agent.data_folder() / kRunsFolder)) {
     try {
       if (stamp_of(folder / kCharterFile)) {

@@ -58,12 +58,12 @@ class Caretaker {
 // Those of all an agent's runs.
 class Caretakers {
  public:
-  // Goes on with the runs that were left to this host before the agent started.
+  // Takes the agent's calls about them, and goes on with the runs that were left to this host before the agent started.
   explicit Caretakers(Agent& agent);
 
+ private:
   CaretakerNews answer(const std::string& run, const CaretakerCall& call);
 
- private:
   Agent& agent_;
   std::mutex mutex_;
   std::map<std::string, Caretaker> by_run_;

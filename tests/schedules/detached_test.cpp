@@ -1,0 +1,92 @@
+// Runs that are left to their hosts.
+
+#include "cluster/detached/detaching.h"
+#include "schedules/schedule.h"
+
+namespace simclock::schedules {
+namespace {
+
+// The machine that began it is lost.
+void detach(Schedule& schedule) {
+  Command& run = schedule.start_command(nullptr, [&](const Invocation& invocation) {
+    return detach_run(invocation, [&](const Invocation& first) {
+      return start_run(first, kRun, schedule.guests.scenario(), schedule.settings, 0);
+    });
+  });
+  EXPECT_TRUE(schedule.finish(run).detached || run.summary.ended) << run.summary.reason;
+}
+
+Command& attach(Schedule& schedule) {
+  return schedule.start_command(nullptr, [](const Invocation& invocation) { return attach_run(invocation, kRun); });
+}
+
+void expect_an_end_with_nobody_there(Schedule& schedule) {
+  EXPECT_TRUE(schedule.run_until([&] { return schedule.ledger().outcome.has_value(); }));
+}
+
+TEST(Detached, AHandoverIsNoRecovery) {
+  for_each_seed(20, [](uint64_t) {
+    Schedule schedule(1, 5);
+    detach(schedule);
+    Command& attached = attach(schedule);
+    schedule.expect_completed(attached);
+    EXPECT_TRUE(attached.summary.recoveries.empty()) << attached.summary.recoveries[0].cause;
+  });
+}
+
+TEST(Detached, SurvivesAnyFaultOfTheHostThatCoordinates) {
+  Tally takeovers;
+  for_each_seed(100, [&](uint64_t) {
+    Schedule schedule(3);
+    detach(schedule);
+    schedule.run_up_to(1200ms);
+    schedule.inflict(schedule.any_fault_before(Fault::kCount), schedule.hosts.size() - 1);
+    expect_an_end_with_nobody_there(schedule);
+    Command& attached = attach(schedule);
+    schedule.expect_saved_to_the_end(attached);
+    takeovers += std::ranges::count(attached.summary.recoveries, "coordinator", &Summary::Recovery::lost);
+  });
+  takeovers.expect_at_least(10);
+}
+
+TEST(Detached, SurvivesAFaultDuringATakeover) {
+  for_each_seed(60, [](uint64_t) {
+    Schedule schedule(5, 6);
+    detach(schedule);
+    schedule.run_up_to(800ms);
+    schedule.crash(schedule.hosts.size() - 1);
+    const uint64_t elections = schedule.count<Prepare>();
+    schedule.run_until([&] { return schedule.count<Prepare>() > elections || schedule.ledger().outcome; });
+    schedule.run_up_to(50ms);
+    schedule.inflict(schedule.any_fault_before(kFirstLossOfData), schedule.hosts.size() - 2);
+    schedule.run_up_to(5s);
+    schedule.heal();
+    expect_an_end_with_nobody_there(schedule);
+    schedule.expect_completed(attach(schedule));
+  });
+}
+
+TEST(Detached, AStoppedRunStaysSoWhoeverMissedIt) {
+  Tally stopped;
+  for_each_seed(40, [&](uint64_t) {
+    Schedule schedule(3);
+    detach(schedule);
+    schedule.run_up_to(300ms);
+    schedule.crash(schedule.any_host());
+    Command& stop = schedule.start_command(nullptr, [](const Invocation& invocation) {
+      stop_run(invocation.cluster_file, kRun);
+      return Summary{.status = "interrupted"};
+    });
+    EXPECT_EQ(schedule.finish(stop).status, "interrupted") << stop.summary.reason;
+    const uint64_t elections = schedule.count<Prepare>();
+    stopped += schedule.ledger().outcome ? 0 : 1;
+    schedule.heal();
+    schedule.run_for(30s);
+    EXPECT_EQ(schedule.count<Prepare>(), elections);
+    schedule.expect_completed(schedule.resume());
+  });
+  stopped.expect_at_least(10);
+}
+
+}  // namespace
+}  // namespace simclock::schedules
