@@ -111,10 +111,13 @@ void LoadMeter::read_hindrances(Reading& reading) const {
   for (const auto& [host, looks] : looks_) {
     all_looks += looks;
   }
+  // One host's checkpoint holds up all the others, however many they are.
+  const double own_looks =
+      all_looks - (hindrances_.contains(Task::kOtherHosts) ? hindrances_.at(Task::kOtherHosts) : 0);
   for (const auto& [task, count] : hindrances_) {
     const double share = count / all_looks;
     reading.translating += task == Task::kTranslating ? share : 0;
-    reading.checkpointing += task == Task::kCheckpoints ? share : 0;
+    reading.checkpointing += task == Task::kCheckpoints ? count / own_looks : 0;
     reading.outside_workers += task == Task::kCheckpoints || task > Task::kKeepingStep ? share : 0;
   }
 }
