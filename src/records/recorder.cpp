@@ -15,6 +15,9 @@ namespace {
 
 using scenario::TraceLevel;
 
+// Workers that survive a fault record again from their last fresh segment, so their agent keeps all since then.
+constexpr uint64_t kMostSegmentsInAChain = 64;
+
 // One guest's share of the interval that is still open. Its sends are apart, as they are on the hot path.
 struct OpenSends {
   uint64_t count = 0;
@@ -126,6 +129,7 @@ struct Recorder::State final : guest::FileSink {
   uint32_t file_owner = 0;
   std::set<ContentId> files_recorded;
   bool carried_early = false;
+  uint64_t last_fresh = 0;  // Its sequence number.
 
   // The open interval.
   Section section;
@@ -255,7 +259,9 @@ Segment Recorder::take_segment(Instant until) {
       .summary = {state.header.from, until, std::exchange(state.directory.unresolved, {}), state.header.sequence},
       .file = state.packer.pack(state.header, state.columns)};
 
-  state.header = {.fresh = state.packets.refresh_if_due() ? 1U : 0U,
+  state.last_fresh = state.header.fresh != 0 ? state.header.sequence : state.last_fresh;
+  const bool is_overdue = state.header.sequence + 1 - state.last_fresh >= kMostSegmentsInAChain;
+  state.header = {.fresh = state.packets.refresh_if_due(is_overdue) ? 1U : 0U,
                   .sequence = state.header.sequence + 1,
                   .previous_checksum = state.header.checksum,
                   .from = until};

@@ -33,6 +33,17 @@ struct Segment {
   SIMCLOCK_FIELDS(summary, file)
 };
 
+// Where a tape has come to.
+class TapeEnd {
+ public:
+  // Makes the segment the tape's next, whichever place it had on another.
+  void join(Segment& segment);
+
+ private:
+  uint64_t segments_ = 0;
+  uint64_t last_checksum_ = 0;
+};
+
 // Checks a segment file's version, length and checksum. Throws DamagedRecords.
 SegmentSummary check_segment(ByteView file);
 

@@ -10,6 +10,7 @@
 
 #include "base/disk_reserve.h"
 #include "base/file_descriptor.h"
+#include "records/format/segment_file.h"
 #include "schedules/toy_guests.h"
 
 namespace simclock::engine {
@@ -56,6 +57,7 @@ struct HostEngine::State {
     std::unique_ptr<PeerLink> link;
     std::optional<Instant> clock;
     std::optional<Instant> told;
+    std::optional<std::unique_ptr<PeerLink>> set_aside;  // Until the link's stand-in speaks.
   };
   struct CheckpointOrder {
     Instant at;
@@ -100,10 +102,10 @@ struct HostEngine::State {
     }
     ++toy_guests().restores;
     const fs::path folder = job.restore->folder;
-    for (uint32_t worker = 0; worker < job.restore->network_pieces; ++worker) {
-      read_piece(folder / network_piece_name(worker));
-    }
     for (const Worker& worker : workers) {
+      for (const uint32_t piece : PieceFinder(job.restore->labels).pieces_for(job.plan.workers[worker.id].territory)) {
+        read_piece(folder / network_piece_name(piece));
+      }
       for (const GuestId guest : worker.guests) {
         const ToyGuests::Image& image = written[clock][guest] =
             toy_guests().checkpoints.at(folder.filename()).at(guest);
@@ -120,17 +122,34 @@ struct HostEngine::State {
   // Returns what to wait for.
   std::vector<pollfd> relay() {
     std::vector<pollfd> wanted;
+    for (auto& [share, link] : std::exchange(to_feed, {})) {
+      Peer& peer = peers.at(share);
+      std::swap(peer.link, link);
+      if (!peer.set_aside) {
+        peer.set_aside = std::move(link);
+      }
+      peer.told.reset();
+    }
     for (auto& each : peers) {
       Peer& peer = each.second;
       try {
         if (peer.link) {
-          if (std::exchange(peer.told, clock) != clock) {
+          if (!is_mute && std::exchange(peer.told, clock) != clock) {
             peer.link->send(bytes_of(clock));
           }
-          peer.link->receive([&](ByteView message) { peer.clock = load<Instant>(message.data()); });
+          peer.link->receive([&](ByteView message) {
+            peer.clock = std::max(peer.clock.value_or(kStart), load<Instant>(message.data()));
+            peer.set_aside.reset();
+          });
           wanted.push_back({peer.link->descriptor(), static_cast<short>(POLLIN | (peer.link->flush() ? 0 : POLLOUT))});
         }
       } catch (const std::runtime_error& error) {
+        if (auto old = std::exchange(peer.set_aside, {})) {
+          peer.link = std::move(*old);
+          peer.told.reset();
+          ring();
+          continue;
+        }
         broken_links.push_back(std::move(peer.link));
         on_event(Broken{Broken::Cause::kPeerLink, error.what(), each.first});
       }
@@ -140,9 +159,17 @@ struct HostEngine::State {
 
   // Returns whether there was anything to do.
   bool step() {
-    if (std::exchange(is_asked_to_hold, false)) {
-      hold_at = clock + (busy_until ? records::kInterval : 0s);
-      std::ranges::for_each(workers, [this](const Worker& worker) { on_event(Holding{worker.id, hold_at}); });
+    const auto is_reached = [this](const auto& peer) {
+      return peer.second.clock.value_or(kNever) <= clock + records::kInterval;
+    };
+    if (is_replaying && std::ranges::all_of(peers, is_reached)) {
+      is_replaying = false;
+      world().random.chance(toy_guests().chance_that_a_replay_differs)
+          ? die({Broken::Cause::kReplayDiffers, "it differs"})
+          : on_event(Replayed{});
+    } else if (is_asked_to_hold) {
+      EXPECT_FALSE(is_replaying || checkpoint) << "workers were asked to hold too soon";
+      answer_hold();
     } else if (checkpoint && checkpoint->at == clock) {
       write_checkpoint(*std::exchange(checkpoint, std::nullopt));
     } else if (busy_until) {
@@ -161,6 +188,12 @@ struct HostEngine::State {
     return true;
   }
 
+  void answer_hold() {
+    is_asked_to_hold = false;
+    hold_at = clock + (busy_until ? records::kInterval : 0s);
+    std::ranges::for_each(workers, [this](const Worker& worker) { on_event(Holding{worker.id, hold_at}); });
+  }
+
   void end_interval() {
     ToyGuests& toys = toy_guests();
     const int64_t interval = records::interval_of(clock);
@@ -174,7 +207,9 @@ struct HostEngine::State {
       toys.intervals_run += worker.guests.size();
       worker.recorder.close_interval(records::start_of(interval));
       records::Segment segment = worker.recorder.take_segment(is_last ? kNever : clock);
-      toys.segments.insert({interval, {worker.guests, std::string(as_text(segment.file))}});
+      // Its header changes if it is put on a later tape.
+      toys.segments.insert(
+          {interval, {worker.guests, std::string(as_text(segment.file).substr(sizeof(records::SegmentHeader)))}});
       on_event(Recorded{worker.id, std::move(segment)});
       if (is_last) {
         are_alive = false;
@@ -204,6 +239,7 @@ struct HostEngine::State {
 
   void write_pieces(const Worker& worker, const CheckpointOrder& order, CheckpointWritten& answer) {
     Random& random = world().random;
+    answer.label.territory = job.plan.workers[worker.id].territory;
     answer.pieces.push_back(write_piece(order.folder / network_piece_name(worker.id), 1 + random.below(100)));
     for (const GuestId guest : worker.guests) {
       ToyGuests::Image image{links[guest], written[order.committed][guest].packs};
@@ -230,6 +266,11 @@ struct HostEngine::State {
   std::optional<WallTime> busy_until;
   bool is_asked_to_hold = false;
   bool are_alive = true;
+  bool is_replaying = job.replays_from.has_value();
+  bool is_mute = is_replaying && job.hold_at != kNever;
+  network::CheckpointNumber kept_since = job.replays_from.value_or(0);
+  network::CheckpointNumber last_ordered = kept_since;
+  std::vector<std::pair<uint32_t, std::unique_ptr<PeerLink>>> to_feed;
   std::optional<CheckpointOrder> checkpoint;
   std::list<Worker> workers;
   std::map<GuestId, uint64_t> links;
@@ -278,14 +319,28 @@ void HostEngine::request_hold() {
   state_->ring();
 }
 
-void HostEngine::checkpoint(Instant at, const fs::path& folder, Instant committed, uint64_t /*spare_bytes*/) {
+void HostEngine::forget_before(network::CheckpointNumber committed) { state_->kept_since = committed; }
+
+void HostEngine::feed(uint32_t peer, std::unique_ptr<PeerLink> link, network::CheckpointNumber since) {
+  if (since >= state_->kept_since && !world().random.chance(toy_guests().chance_that_traffic_was_not_kept)) {
+    state_->to_feed.emplace_back(peer, std::move(link));
+    state_->ring();
+  }
+}
+
+void HostEngine::checkpoint(network::CheckpointNumber number, Instant at, const fs::path& folder, Instant committed,
+                            uint64_t /*spare_bytes*/) {
   EXPECT_GE(at, state_->clock) << "workers have passed the checkpoint";
+  EXPECT_GT(number, std::exchange(state_->last_ordered, number));
   state_->checkpoint = {at, folder, committed};
   release();
 }
 
 void HostEngine::release() {
-  state_->is_asked_to_hold = false;
+  if (state_->is_asked_to_hold && state_->are_alive) {
+    state_->answer_hold();
+  }
+  state_->is_mute = false;
   state_->hold_at = kNever;
   state_->ring();
 }

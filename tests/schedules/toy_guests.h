@@ -46,6 +46,8 @@ struct ToyGuests {
   bool repeat = true;
   Duration time_for_interval = 60ms;  // At most.
   uint64_t pack_bytes = 100;
+  double chance_that_a_replay_differs = 0.05;
+  double chance_that_traffic_was_not_kept = 0.02;
   std::map<const Machine*, WorkerFaults> faults;
 
   // What the test knows and the product does not. A checkpoint goes by its folder's last name.

@@ -145,8 +145,8 @@ void HostedRun::handle(const std::shared_ptr<const Session>& session, Order orde
   try {
     if (order.epoch < vote_file_.vote().promised) {
       session->tell(vote_file_.vote().promised, Outbid{});
-    } else if (std::holds_alternative<Prepare>(order.body)) {
-      take_turn(*session) ? prepare(assignment) : session->link->close();
+    } else if (const auto* request = std::get_if<Prepare>(&order.body)) {
+      take_turn(*session) ? prepare(assignment, *request) : session->link->close();
     } else if (!work_ || work_->assignment.session != session) {
       return;
     } else if (work_->assignment.epoch == order.epoch) {
@@ -161,7 +161,7 @@ void HostedRun::handle(const std::shared_ptr<const Session>& session, Order orde
   }
 }
 
-void HostedRun::prepare(const Assignment& assignment) {
+void HostedRun::prepare(const Assignment& assignment, const Prepare& order) {
   // An epoch is begun once. Its workers would else be stopped, and could be started a second time.
   if (work_ && work_->assignment.session == assignment.session && work_->assignment.epoch == assignment.epoch) {
     return;
@@ -175,14 +175,18 @@ void HostedRun::prepare(const Assignment& assignment) {
   } else {
     Stocktaker(assignment, store_).tell();
   }
-  stop_work(rehearsal_ && rehearsal_->assignment.session == assignment.session ? std::optional(assignment.epoch)
-                                                                               : std::nullopt);
+  const bool is_same_session = work_ && work_->assignment.session == assignment.session;
+  stop_work(is_same_session ? std::optional(assignment.epoch) : std::nullopt, is_same_session && order.keeps_workers);
   Vote vote = vote_file_.vote();
   vote.promise(assignment.epoch);
   save(assignment, vote);
   store_.begin_epoch(assignment.epoch);
   work_ = rehearsal_ ? std::move(rehearsal_) : std::make_unique<Work>(assignment, store_, janitor_);
-  assignment.tell(Promised{std::move(vote), store_.inventory()});
+  Promised promise{std::move(vote), store_.inventory()};
+  for (const auto& [share, runner] : survivors_) {
+    promise.survivors[share] = runner->epoch();
+  }
+  assignment.tell(std::move(promise));
 }
 
 void HostedRun::save(const Assignment& assignment, Vote vote) {
@@ -204,7 +208,11 @@ void HostedRun::commit(Work& work, const Commit& order) {
   const Ledger whole = vote.accepted->ledger;  // NOLINT(bugprone-unchecked-optional-access)
   store_.look_over_logs(whole);
   save(work.assignment, std::move(vote));
-  const uint64_t noted_until = work.runner ? work.runner->acknowledge(whole) : 0;
+  if (order.ledger.witnesses.contains(work.assignment.session->host) && !survivors_.empty()) {
+    survivors_.clear();
+    remove_unused_scratch();
+  }
+  const uint64_t noted_until = work.foreman ? work.foreman->acknowledge(whole) : 0;
   end_logs_with(store_, whole);
   work.assignment.tell(Accepted{order.ledger.version.sequence, noted_until});
 }
@@ -213,8 +221,8 @@ void HostedRun::confirm(Work& work, const Confirm& order) {
   // It proves nothing, so it does not go into the log.
   const Ledger own_part{.logs_by_epoch = {{.logs = order.logs}}};
   store_.look_over_logs(own_part);
-  if (work.runner) {
-    work.runner->acknowledge(own_part);
+  if (work.foreman) {
+    work.foreman->acknowledge(own_part);
   }
   work.assignment.tell(Accepted{order.sequence});
 }
@@ -222,8 +230,11 @@ void HostedRun::confirm(Work& work, const Confirm& order) {
 // The order shows that a ledger of this epoch is committed, which settles how much of the earlier logs counts.
 void HostedRun::prune(Epoch epoch, const Prune& order) {
   if (const auto& accepted = vote_file_.vote().accepted; accepted && accepted->ledger.version.epoch == epoch) {
-    // Otherwise a later one has been proposed, and its order will follow.
-    if (accepted->manifest.id == order.keep) {
+    for (const auto& [share, runner] : runners()) {
+      runner->note_committed(order.keep);
+    }
+    // Otherwise a later one has been proposed or will be, and its order will follow.
+    if (accepted->manifest.id == order.keep && may_remove_checkpoints()) {
       janitor_.post([this, pruning = Pruning(accepted->manifest, epoch)](const auto&) { store_.prune(pruning); });
     }
     janitor_.post([this, ledger = accepted->ledger](const auto&) { store_.drop_abandoned_records(ledger); });
@@ -232,8 +243,8 @@ void HostedRun::prune(Epoch epoch, const Prune& order) {
 
 void HostedRun::carry_out(Work& work, Order& order) {
   const auto with_runner = [&](auto act) {
-    if (work.runner) {
-      act(*work.runner);
+    for (const auto& [share, runner] : work.foreman ? runners() : decltype(runners()){}) {
+      act(*runner);
     }
   };
   std::visit(
@@ -253,12 +264,11 @@ void HostedRun::carry_out(Work& work, Order& order) {
                    copier.obtain(std::move(request));
                  },
                  [&](Start& start) {
-                   if (!work.runner) {
-                     work.runner.emplace(work.assignment, store_, work.bulk_copier, work.stocktaker, work.peers,
-                                         std::move(start), store_.folder() / kScratchFolder / order.epoch.name());
-                   } else if (!start.hold_at) {
-                     work.runner->permit(start.permitted_until);
-                     work.runner->go_on();
+                   Foreman& foreman = work.foreman ? *work.foreman
+                                                   : work.foreman.emplace(work.assignment, store_, work.bulk_copier,
+                                                                          work.stocktaker, work.peers, start);
+                   if (!start.hold_at) {
+                     foreman.go_on(start, std::exchange(survivors_, {}));
                    }
                  },
                  [](const CallRoll&) {},
@@ -287,8 +297,10 @@ void HostedRun::rehearse(Work& work, const Rehearse& order) {
     end_rehearsal();
     work.bulk_copier.obtain(std::move(undoing));
   }
-  if (work.runner) {
-    work.runner->lend_cores(order.next.has_value());
+  uint64_t memory_bytes = 0;
+  for (const auto& [share, runner] : runners()) {
+    runner->lend_cores(order.next && !order.replays);
+    memory_bytes += runner->memory_bytes();
   }
   if (!order.next) {
     return;
@@ -298,7 +310,7 @@ void HostedRun::rehearse(Work& work, const Rehearse& order) {
   const uint64_t stored =
       std::transform_reduce(inventory.begin(), inventory.end(), uint64_t{0}, std::plus{},
                             [](const auto& file) { return file.first.starts_with(kLogsFolder) ? 0 : file.second; });
-  if (!has_room_for_twice(work.runner ? work.runner->memory_bytes() : 0, stored, store_.folder())) {
+  if (!order.replays && !has_room_for_twice(memory_bytes, stored, store_.folder())) {
     return assignment.tell(Trouble{Trouble::Kind::kHost, "it has no room to rehearse"});
   }
   rehearsal_ = std::make_unique<Work>(assignment, store_, janitor_);
@@ -318,13 +330,34 @@ void HostedRun::end_rehearsal() {
   });
 }
 
-void HostedRun::stop_work(std::optional<Epoch> rehearsed) {
+void HostedRun::stop_work(std::optional<Epoch> rehearsed, bool keeps_workers) {
   if (rehearsal_ && rehearsal_->assignment.epoch != rehearsed) {
     end_rehearsal();
+  }
+  if (!keeps_workers) {
+    survivors_.clear();
+  } else if (work_->foreman) {
+    survivors_.merge(work_->foreman->leave());
   }
   work_.reset();
   janitor_.post([](const auto&) { malloc_trim(0); });  // Its threads leave free memory in heaps of their own.
   remove_leftovers();
+}
+
+std::map<Share, Runner*> HostedRun::runners() const {
+  std::map<Share, Runner*> all;
+  for (const auto& [share, runner] : work_ && work_->foreman ? work_->foreman->runners() : survivors_) {
+    all[share] = runner.get();
+  }
+  for (const auto& [share, runner] : survivors_) {
+    all.emplace(share, runner.get());
+  }
+  return all;
+}
+
+bool HostedRun::may_remove_checkpoints() const {
+  return std::ranges::none_of(runners(),
+                              [](const auto& runner) { return runner.second->may_still_write_checkpoint(); });
 }
 
 // Also those of a crash of this agent. There must be no work but a rehearsal.
@@ -336,11 +369,21 @@ void HostedRun::remove_leftovers() {
     }
   }
   for (const std::string& folder : store_.unfinished_checkpoints()) {
-    discard(folder);
+    if (may_remove_checkpoints()) {
+      discard(folder);
+    }
   }
+  remove_unused_scratch();
+}
+
+void HostedRun::remove_unused_scratch() {
   std::error_code ignored;
   for (const auto& entry : fs::directory_iterator(store_.folder() / kScratchFolder, ignored)) {
-    if (rehearsal_ && entry.path().filename() == rehearsal_->assignment.epoch.name()) {
+    const auto is_its_own = [&](const auto& runner) {
+      return runner.second->scratch().filename() == entry.path().filename();
+    };
+    if ((rehearsal_ && entry.path().filename() == rehearsal_->assignment.epoch.name()) ||
+        std::ranges::any_of(survivors_, is_its_own)) {
       continue;
     }
     janitor_.post([this, folder = entry.path()](const auto&) { store_.remove_scratch(folder); });
@@ -361,7 +404,12 @@ void HostedRun::add_peer(const PeerCall& call, std::unique_ptr<Channel> channel)
   const std::scoped_lock lock(mutex_);
   for (Work* work : {work_.get(), rehearsal_.get()}) {
     if (work != nullptr && work->assignment.epoch == call.epoch) {
-      return work->peers.add(call.from, std::move(channel));
+      if (!call.feeder) {
+        work->peers.add(call.from, std::move(channel));
+      } else if (const auto feeders = runners(); feeders.contains(*call.feeder)) {
+        feeders.at(*call.feeder)->feed(call.from, std::move(channel), call.since);
+      }
+      return;
     }
   }
 }

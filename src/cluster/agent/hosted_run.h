@@ -5,7 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "cluster/agent/runner.h"
+#include "cluster/agent/foreman.h"
 #include "cluster/protocol/callers.h"
 #include "cluster/store/vote_file.h"
 
@@ -54,11 +54,11 @@ class HostedRun {
     Copier log_copier;
     Copier bulk_copier;
     Copier rereader;
-    std::optional<Runner> runner;
+    std::optional<Foreman> foreman;
     std::vector<Wanted> fetched;  // In a rehearsal: what the host did not have before.
   };
 
-  void prepare(const Assignment& assignment);
+  void prepare(const Assignment& assignment, const Prepare& order);
   void commit(Work& work, const Commit& order);
   void confirm(Work& work, const Confirm& order);
   void prune(Epoch epoch, const Prune& order);
@@ -67,9 +67,13 @@ class HostedRun {
   void discard(const std::string& checkpoint_folder);
   void rehearse(Work& work, const Rehearse& order);
   void end_rehearsal();
+  // Those of the work, and the survivors.
+  [[nodiscard]] std::map<Share, Runner*> runners() const;
+  [[nodiscard]] bool may_remove_checkpoints() const;
   void remove_leftovers();
+  void remove_unused_scratch();
   // But for that of `rehearsed`, if it has been.
-  void stop_work(std::optional<Epoch> rehearsed = {});
+  void stop_work(std::optional<Epoch> rehearsed = {}, bool keeps_workers = false);
 
   bool take_turn(const Session& session);
 
@@ -81,6 +85,7 @@ class HostedRun {
   std::optional<uint64_t> joined_folder_;   // Its inode, at the last join.
   std::shared_future<void> storing_setup_;  // If it fails, so does every commit until the next join.
   MailboxThread janitor_;                   // Removing gigabytes must not hold up a vote.
+  Foreman::Runners survivors_;              // From a Prepare that keeps them until the Start.
   std::unique_ptr<Work> work_;
   std::unique_ptr<Work> rehearsal_;  // Of an epoch that has not been promised. Only while there is work.
 };

@@ -46,6 +46,11 @@ void LogWriter::append(engine::Recorded segment, const std::stop_token& stop) {
   changed_.notify_all();
 }
 
+void LogWriter::rely_on(std::shared_ptr<BundleWatch> files) {
+  const std::scoped_lock lock(mutex_);
+  bundles_.push_back(std::move(files));
+}
+
 uint64_t LogWriter::acknowledge(const Ledger& ledger) {
   const uint64_t noted_until = log_.note(ledger);
   const std::scoped_lock lock(mutex_);
@@ -78,7 +83,10 @@ std::optional<std::vector<LogWriter::Frame>> LogWriter::await_batch(const std::s
 void LogWriter::write_until(const std::stop_token& stop) {
   log_.begin();
   while (const auto batch = await_batch(stop)) {
-    bundle_.check();
+    std::unique_lock lock(mutex_);
+    const auto bundles = bundles_;
+    lock.unlock();
+    std::ranges::for_each(bundles, &BundleWatch::check);
     assignment_.tell(Logged{log_.append_and_sync(*batch)});
   }
 }

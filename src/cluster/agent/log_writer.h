@@ -20,7 +20,7 @@ class LogWriter {
   // Blocks while too much is not yet committed, which is how a slow disk anywhere slows the clock.
   void append(engine::Recorded segment, const std::stop_token& stop);
   // From now on nothing is logged if any of these files has changed, since guests may have seen that and recorded it.
-  void rely_on(const std::vector<std::filesystem::path>& files) { bundle_.watch(files); }
+  void rely_on(std::shared_ptr<BundleWatch> files);
   // Notes how much of the log an accepted ledger has, and keeps the ledger in the log. Returns
   // Accepted::noted_until. Throws std::system_error.
   uint64_t acknowledge(const Ledger& ledger);
@@ -35,11 +35,11 @@ class LogWriter {
   std::optional<std::vector<Frame>> await_batch(const std::stop_token& stop);
 
   Assignment assignment_;
-  BundleWatch bundle_;
   std::string name_;
   LiveLog log_;
   std::mutex mutex_;
   std::condition_variable_any changed_;
+  std::vector<std::shared_ptr<BundleWatch>> bundles_;
   std::vector<Frame> waiting_;
   uint64_t appended_ = 0;
   uint64_t acknowledged_ = 0;

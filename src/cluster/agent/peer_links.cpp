@@ -51,4 +51,15 @@ std::optional<PeerLinks::Links> PeerLinks::connect(const Hosts& peers, const std
   return std::exchange(links_, {});
 }
 
+PeerLinks::Links PeerLinks::call_feeders(const Replay& replay, Share share, const Shares& peers,
+                                         const std::stop_token& stop) {
+  const std::vector<Share> feeders(peers.begin(), peers.end());
+  in_parallel(feeders.size(), kCallsAtOnce, [&](size_t item, size_t) {
+    const PeerCall purpose{assignment_.epoch, share, feeders[item], replay.checkpoint};
+    add(feeders[item], assignment_.session->address_book.call(replay.homes.at(feeders[item]), purpose, stop));
+  });
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(links_, {});
+}
+
 }  // namespace simclock::cluster

@@ -23,6 +23,8 @@ class PeerLinks {
 
   // Returns nothing if stopped, or if a peer cannot be reached, which it tells the coordinator.
   std::optional<Links> connect(const Hosts& peers, const std::stop_token& stop);
+  // For the share that is replayed. It calls all its peers, which are shares too. Throws NetworkError.
+  Links call_feeders(const Replay& replay, Share share, const Shares& peers, const std::stop_token& stop);
 
  private:
   void call(HostId peer, const std::stop_token& stop);

@@ -21,12 +21,17 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kWorkFolder = "work";
+constexpr const char* kNotFed = "a host could not send again what it had sent to the lost workers";
 // Progress is told whenever the clock enters a new interval, which a fast run does every few milliseconds.
 constexpr Duration kLookEvery = 4ms;
 // Waking for that takes 1% of a core, which shows beside a lone worker.
 constexpr Duration kLookAtOneSlowWorkerEvery = 12ms;
 constexpr Duration kTellEvery = 100ms;
 constexpr uint64_t kSpoolsInFreeMemory = 8;
+// What is kept for replays takes at most this share of the memory that is free at the start, and this much.
+constexpr uint64_t kKeptTrafficInFreeMemory = 16;
+constexpr uint64_t kMostKeptTraffic = uint64_t{2} << 30;
+constexpr uint64_t kKeptRecordsInKeptTraffic = 4;
 
 uint64_t memory_for_spools() { return measure_capacity({}).memory_bytes / kSpoolsInFreeMemory; }
 
@@ -88,53 +93,128 @@ Hosts partners_in_memory(const engine::Plan& plan, HostId host) {
 
 }  // namespace
 
-Runner::Runner(Assignment assignment, FileStore& store, Copier& copier, Stocktaker& stocktaker, PeerLinks& peers,
-               Start start, fs::path scratch)
-    : assignment_(std::move(assignment)),
-      store_(store),
-      copier_(copier),
-      stocktaker_(stocktaker),
-      peers_(peers),
+Runner::Runner(Workplace& workplace, Start start, Share share)
+    : session_(workplace.assignment.session),
+      store_(workplace.store),
+      share_(share),
       start_(std::move(start)),
-      scratch_(std::move(scratch)),
-      workers_(std::ranges::count(start_.plan.workers, assignment_.session->host, &engine::WorkerSummary::host)),
-      log_(assignment_, store),
+      scratch_(store_.folder() / kScratchFolder / workplace.assignment.epoch.name()),
+      workers_(std::ranges::count(start_.plan.workers, share, &engine::WorkerSummary::host)),
+      workplace_(&workplace),
+      epoch_(workplace.assignment.epoch),
+      is_replaying_(start_.replay.has_value()),
+      homes_(start_.replay.value_or(Replay{}).homes),
       thread_([this](const std::stop_token& stop) {
         try {
           run(stop);
         } catch (const OtherProgram& error) {
-          assignment_.tell(Trouble{Trouble::Kind::kOtherProgram, error.what()});
+          const std::scoped_lock lock(mutex_);
+          give_up({Trouble::Kind::kOtherProgram, error.what()});
         } catch (const std::exception& error) {
-          assignment_.tell(
-              Trouble{is_fault_of_disk(error) ? Trouble::Kind::kDisk : Trouble::Kind::kHost, error.what()});
+          const std::scoped_lock lock(mutex_);
+          give_up({is_fault_of_disk(error) ? Trouble::Kind::kDisk : Trouble::Kind::kHost, error.what()});
         }
       }) {}
 
+void Runner::tell(decltype(Notice::body) notice) const {
+  if (workplace_ != nullptr) {
+    workplace_->tell(share_, std::move(notice));
+  }
+}
+
+void Runner::give_up(Trouble trouble) {
+  is_sound_ = false;
+  tell(std::move(trouble));
+}
+
+bool Runner::leave() {
+  const std::scoped_lock lock(mutex_);
+  if (engine_ == nullptr || !is_sound_ || is_replaying_) {
+    return false;
+  }
+  answers_for_nobody_ = answers_due_;
+  const std::scoped_lock records_lock(records_mutex_);
+  workplace_ = nullptr;
+  return true;
+}
+
+bool Runner::move_to(Workplace& workplace, const Start& start) {
+  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock records_lock(records_mutex_);
+  const Replay replay = start.replay.value_or(Replay{});
+  homes_ = replay.homes;
+  if (replay.lost) {
+    replaced_.insert(*replay.lost);
+  }
+  if (engine_ == nullptr || !is_sound_ || !std::ranges::includes(replaced_, out_of_reach_) ||
+      !kept_.has_all_since(start.from.at)) {
+    return false;
+  }
+  workplace_ = &workplace;
+  epoch_ = workplace.assignment.epoch;
+  workplace.stocktaker.note_guests(start_.plan, share_, scratch_ / kWorkFolder);
+  workplace.stocktaker.note_images(image_bytes_);
+  workplace.log.rely_on(bundle_);
+  // These are in memory anyway, and the commit that would make room for them needs this thread.
+  std::stop_source impatient;
+  impatient.request_stop();
+  kept_.begin_new_tapes([&](engine::Recorded each) { workplace.log.append(std::move(each), impatient.get_token()); });
+  before_epoch_ = engine_->progress();
+  if (std::exchange(rounds_, {}).current()) {
+    engine_->release();
+  }
+  if (permit_wanted_ > permitted_until_) {
+    tell(engine::PermitWanted{permit_wanted_});
+  }
+  if (finished_ == workers_) {
+    tell(Done{outcome_});
+  }
+  return true;
+}
+
+void Runner::record(engine::Recorded recorded, std::stop_source& ending) {
+  const std::scoped_lock lock(records_mutex_);
+  kept_.forget_before(committed_);
+  kept_.add(recorded);
+  if (workplace_ != nullptr) {
+    std::stop_source either;
+    const std::stop_callback on_leaving(workplace_->leaving, [&] { either.request_stop(); });
+    const std::stop_callback on_ending(ending.get_token(), [&] { either.request_stop(); });
+    workplace_->log.append(std::move(recorded), either.get_token());
+  }
+}
+
 engine::HostJob Runner::prepare_job() {
-  const Setup& setup = *assignment_.session->setup;
+  const Setup& setup = *session_->setup;
   // The programs may lie on another disk, which can hang too.
   const DiskWait waiting(store_.folder());
   check_unchanged(setup, start_.files_read);
-  ProgramWays ways = require_programs(*assignment_.session);
+  ProgramWays ways = require_programs(*session_);
   start_.files_read.merge(ways.files);
   start_.answers_given.merge(ways.answers);
   engine::HostJob job{.scenario = setup.scenario,
                       .plan = start_.plan,
-                      .host = assignment_.session->host,
+                      .host = share_,
                       .worker_program = worker_program(),
                       .bundle_folder = scratch_ / "bundle",
                       .scratch_folder = scratch_ / kWorkFolder,
                       .traced_guests = setup.settings.traced_guests};
   job.stop_at = setup.settings.stop_at;
-  job.beat = assignment_.session->address_book.host_timeout;
+  job.beat = session_->address_book.host_timeout;
   job.hold_at = start_.hold_at.value_or(kNever);
   job.permitted_until = start_.permitted_until;
+  job.replays_from = start_.replay ? std::optional(start_.replay->checkpoint) : std::nullopt;
+  if (is_repeatable(setup.scenario) && allows_replays(job.plan)) {
+    job.most_kept_bytes = std::min(measure_capacity({}).memory_bytes / kKeptTrafficInFreeMemory, kMostKeptTraffic);
+    kept_ = KeptRecords(job.most_kept_bytes / kKeptRecordsInKeptTraffic);
+  }
   job.plan.details = decompress(job.plan.details);
   // The run's own folder must not be made again, if it was moved or removed.
   for (const fs::path& folder : {scratch_.parent_path(), scratch_, fs::path(job.scratch_folder)}) {
     fs::create_directory(folder);
   }
-  log_.rely_on(unpack_bundle(setup.bundle, job.bundle_folder, SentStore(store_.folder())));
+  bundle_->watch(unpack_bundle(setup.bundle, job.bundle_folder, SentStore(store_.folder())));
+  workplace_->log.rely_on(bundle_);
   job.known_answers = describe_bundle(setup.bundle, job.bundle_folder);
   for (const auto& [file, checksum] : start_.files_read) {
     job.known_answers.push_back({guest::Sighting::Kind::kContents, file, std::string(as_text(bytes_of(checksum)))});
@@ -154,14 +234,12 @@ engine::HostJob Runner::prepare_job() {
 size_t Runner::cores_wanted(const engine::Plan& plan) const {
   std::map<HostId, uint32_t> workers;
   const size_t wanted = std::ranges::count_if(plan.workers, [&](const engine::WorkerSummary& worker) {
-    return (plan.shares_memory || worker.host == assignment_.session->host) &&
-           ++workers[worker.host] <= worker.host_cores;
+    return (plan.shares_memory || worker.host == share_) && ++workers[worker.host] <= worker.host_cores;
   });
   return std::min(wanted, allowed_cpus().size());
 }
 
-std::optional<engine::MemoryAddress> Runner::await_memory(Channel& link, HostId maker,
-                                                          const std::stop_token& stop) const {
+std::optional<engine::MemoryAddress> Runner::await_memory(Channel& link, HostId maker, const std::stop_token& stop) {
   try {
     const ByteView address = link.await_message({kForever, stop});
     if (address.size() == sizeof(engine::MemoryAddress)) {
@@ -173,13 +251,25 @@ std::optional<engine::MemoryAddress> Runner::await_memory(Channel& link, HostId 
   return std::nullopt;
 }
 
+std::optional<PeerLinks::Links> Runner::connect(const engine::Plan& plan, const std::stop_token& stop) {
+  const Shares peers = plan.shares_memory ? partners_in_memory(plan, share_) : engine::peers_of(plan, share_);
+  try {
+    return start_.replay ? workplace_->peers.call_feeders(*start_.replay, share_, peers, stop)
+                         : workplace_->peers.connect(peers, stop);
+  } catch (const NetworkError& error) {
+    if (!stop.stop_requested()) {
+      workplace_->tell(share_, Trouble{Trouble::Kind::kCannotReplay, fmt::format("{}: {}", kNotFed, error.what())});
+    }
+    return std::nullopt;
+  }
+}
+
 void Runner::run(const std::stop_token& stop) {
-  copier_.await_room_of_old_files();
+  workplace_->copier.await_room_of_old_files();
   engine::HostJob job = prepare_job();
   const engine::Plan& plan = job.plan;
-  stocktaker_.note_guests(plan, job.scratch_folder);
-  auto links =
-      peers_.connect(plan.shares_memory ? partners_in_memory(plan, job.host) : engine::peers_of(plan, job.host), stop);
+  workplace_->stocktaker.note_guests(plan, share_, job.scratch_folder);
+  auto links = connect(plan, stop);
   if (!links) {
     return;
   }
@@ -191,7 +281,7 @@ void Runner::run(const std::stop_token& stop) {
       return;
     }
   }
-  WorkerCores cores(shared ? 0 : cores_wanted(plan));
+  WorkerCores cores(shared ? 0 : cores_wanted(plan), start_.replay.has_value());
   job.cpus = cores.cpus();
   const size_t busy_cores = plan.shares_memory ? plan.workers.size() : workers_;
   job.spare_cores = std::max<size_t>(measure_capacity({}).cores, busy_cores) - busy_cores;
@@ -207,28 +297,32 @@ void Runner::run(const std::stop_token& stop) {
       job, std::move(relayed),
       [&](engine::EngineEvent event) {
         if (auto* segment = std::get_if<engine::Recorded>(&event)) {
-          log_.append(std::move(*segment), leaving.get_token());
+          record(std::move(*segment), leaving);
         } else {
           mailbox_.post([this, other = std::make_shared<engine::EngineEvent>(std::move(event))] {
-            std::visit(Overloaded{[](engine::Recorded&) {}, [](engine::Replayed&) {},
-                                  [this](auto& each) { on_event(std::move(each)); }},
-                       *other);
+            const std::scoped_lock lock(mutex_);
+            std::visit(Overloaded{[](engine::Recorded&) {}, [this](auto& each) { on_event(std::move(each)); }}, *other);
           });
         }
       },
       shared);
   const OnExit let_go([&] { leaving.request_stop(); });
   // This thread too may wait for ever for the disk, as when it makes a checkpoint's folder.
-  const std::stop_callback end_workers(assignment_.session->hung_up, [&] { engine.kill_workers(); });
+  const std::stop_callback end_workers(session_->hung_up, [&] { engine.kill_workers(); });
   for (const auto& [peer, link] : *links) {
     if (job.host == maker) {
       link->send(bytes_of(engine.memory_address()));
     }
   }
-  engine_ = &engine;
-  permit_wanted_ = job.permitted_until;
+  permit_wanted_ = permitted_until_ = job.permitted_until;
   cores.keep(engine.core_scheduler(), job);
   cores_ = &cores;
+  const auto show = [this](engine::HostEngine* shown) {
+    const std::scoped_lock lock(mutex_);
+    engine_ = shown;
+  };
+  show(&engine);
+  const OnExit hide([&] { show(nullptr); });
   report_until(stop);
 }
 
@@ -237,10 +331,14 @@ void Runner::report_until(const std::stop_token& stop) {
   Instant measured_clock;
   bool is_slow = false;
   int64_t told_interval = -1;
-  PermitForecast forecast(assignment_.session->setup->scenario.window);
+  PermitForecast forecast(session_->setup->scenario.window);
   MemoryGauge memory_gauge;
   while (!stop.stop_requested()) {
     mailbox_.run_next(workers_ == 1 && is_slow ? kLookAtOneSlowWorkerEvery : kLookEvery, stop);
+    std::unique_lock lock(mutex_);
+    if (workplace_ == nullptr) {
+      continue;
+    }
     engine::HostProgress progress = engine_->progress();
     watch_.glance(progress, WallClock::now());
     if (const auto until = forecast.next(slowest_clock(progress), permit_wanted_, WallClock::now())) {
@@ -252,12 +350,15 @@ void Runner::report_until(const std::stop_token& stop) {
       measured_at = WallClock::now();
       is_slow = slowest_clock(progress) - std::exchange(measured_clock, slowest_clock(progress)) < kTellEvery;
       memory_bytes_ = watch_.measure().memory_bytes;
-      stocktaker_.note_workers(memory_bytes_, slowest_clock(progress));
+      workplace_->stocktaker.note_workers(share_, memory_bytes_, slowest_clock(progress));
       if (const auto shortage = memory_gauge.find_shortage(memory_bytes_);
           shortage && !engine_->give_up_spare_memory()) {
-        stocktaker_.weigh_by_ending([this] { engine_->kill_workers(); }, stop);
-        stocktaker_.tell();
-        assignment_.tell(Trouble{Trouble::Kind::kShortOfMemory, *shortage});
+        // It keeps its workplace from now on, and must not keep an election waiting.
+        is_sound_ = false;
+        lock.unlock();
+        workplace_->stocktaker.weigh_by_ending([this] { engine_->kill_workers(); }, stop);
+        workplace_->stocktaker.tell();
+        tell(Trouble{Trouble::Kind::kShortOfMemory, *shortage});
         sleep_for(kForever, stop);
         return;
       }
@@ -266,27 +367,58 @@ void Runner::report_until(const std::stop_token& stop) {
     }
     if (const int64_t interval = records::interval_of(slowest_clock(progress));
         std::exchange(told_interval, interval) != interval || due) {
-      assignment_.tell(watch_.next_heartbeat(std::move(progress), cores_->count()));
+      tell_progress(std::move(progress));
     }
   }
 }
 
+void Runner::tell_progress(engine::HostProgress progress) {
+  progress.messages_sent -= before_epoch_.messages_sent;
+  for (size_t at = 0; at < before_epoch_.workers.size(); ++at) {
+    progress.workers[at].waited -= before_epoch_.workers[at].waited;
+  }
+  tell(watch_.next_heartbeat(std::move(progress), cores_->count()));
+}
+
 void Runner::report_holdups(const engine::HostProgress& progress) {
   if (auto stall = stall_watch_.look_at(engine_->take_pulses(), WallClock::now())) {
-    assignment_.tell(std::move(*stall));
+    tell(std::move(*stall));
   }
   for (const engine::WorkerProgress& worker : progress.workers) {
     const bool same_grant = std::exchange(grants_seen_[worker.worker], worker.grants) == worker.grants;
     if (const auto guest = same_grant && worker.running ? worker.running : worker.creeping) {
       if (LastCalls last{*guest, engine_->last_calls(worker.worker, *guest)}; !last.calls.empty()) {
-        assignment_.tell(std::move(last));
+        tell(std::move(last));
       }
     }
   }
 }
 
+void Runner::post_order(std::function<void()> order) {
+  mailbox_.post([this, epoch = epoch_, order = std::move(order)] {
+    if (const std::scoped_lock lock(mutex_); workplace_ != nullptr && epoch == epoch_) {
+      order();
+    }
+  });
+}
+
+void Runner::feed(Share peer, std::unique_ptr<engine::PeerLink> link, network::CheckpointNumber since) {
+  mailbox_.post([this, peer, link = std::make_shared<decltype(link)>(std::move(link)), since] {
+    engine_->feed(peer, std::move(*link), since);
+  });
+}
+
+void Runner::note_committed(const CheckpointId& checkpoint) {
+  committed_ = checkpoint.at;
+  post_order([this, checkpoint] {
+    if (checkpoint == last_ordered_.first && checkpoint.at > kStart) {
+      engine_->forget_before(last_ordered_.second);
+    }
+  });
+}
+
 void Runner::go_on() {
-  mailbox_.post([this] {
+  post_order([this] {
     if (std::exchange(start_.hold_at, std::nullopt)) {
       engine_->release();
     }
@@ -294,129 +426,161 @@ void Runner::go_on() {
 }
 
 void Runner::permit(Instant until) {
-  mailbox_.post([this, until] {
+  post_order([this, until] {
     permit_wanted_ = std::max(permit_wanted_, until);
+    permitted_until_ = std::max(permitted_until_, until);
     engine_->permit(until);
   });
 }
 
 void Runner::expect_beats() {
-  mailbox_.post([this] { engine_->expect_beats(); });
+  post_order([this] { engine_->expect_beats(); });
 }
 
 void Runner::lend_cores(bool lent) {
-  mailbox_.post([this, lent] { cores_->lend(lent); });
+  post_order([this, lent] { cores_->lend(lent); });
 }
 
 void Runner::hold(Hold order) {
-  mailbox_.post([this, order] {
-    if (finished_ > 0) {
-      return assignment_.tell(Held{order.round, kNever});
+  post_order([this, order] {
+    // Waiting for an earlier epoch's checkpoint could be for ever, since the others may now hold short of it.
+    if (finished_ > 0 || answers_for_nobody_ > 0) {
+      return tell(Held{order.round, kNever});
     }
     if (rounds_.begin(order.round)) {
       holding_.clear();
+      answers_due_ += workers_;
       engine_->request_hold();
     }
   });
 }
 
 void Runner::end_hold(EndHold order) {
-  mailbox_.post([this, order] {
+  post_order([this, order] {
     if (!rounds_.end(order.round)) {
       return;
     }
     if (!order.at) {
       return engine_->release();
     }
-    const CheckpointId checkpoint{assignment_.epoch, *order.at};
+    const CheckpointId checkpoint{epoch_, *order.at};
+    writing_ = {.answer = {.at = *order.at}};
     try {
       store_.begin_checkpoint(checkpoint);
     } catch (const std::system_error& error) {
       // Every worker must still go through with it.
-      checkpoint_fits_ = is_lack_of_room(error) ? false : throw;
+      writing_.answer.fits = is_lack_of_room(error) ? false : throw;
     }
+    last_ordered_ = {checkpoint, order.number};
+    answers_due_ += workers_;
     engine_->checkpoint(order.number, *order.at, store_.folder() / checkpoint.folder(), order.committed,
                         memory_for_spools());
   });
 }
 
+// Workers go through with the orders of an epoch that they have left.
+bool Runner::take_answer() {
+  --answers_due_;
+  const bool is_wanted = answers_for_nobody_ == 0;
+  answers_for_nobody_ -= is_wanted ? 0 : 1;
+  return is_wanted;
+}
+
+void Runner::on_event(engine::Replayed event) {
+  is_replaying_ = false;
+  tell(event);
+}
+
 void Runner::on_event(engine::Holding event) {
+  if (!take_answer()) {
+    return;
+  }
   holding_.push_back(event.at);
   if (const auto round = rounds_.current(); round && holding_.size() == workers_) {
-    assignment_.tell(Held{*round, std::ranges::max(holding_)});
+    tell(Held{*round, std::ranges::max(holding_)});
   }
 }
 
 void Runner::on_event(engine::PermitWanted event) {
   if (event.until > permit_wanted_) {
     permit_wanted_ = event.until;
-    assignment_.tell(event);
+    tell(event);
   }
 }
 
 void Runner::on_event(const engine::CheckpointWritten& event) {
-  for (const auto& [name, length, checksum] : event.pieces) {
-    const fs::path folder = CheckpointId{assignment_.epoch, event.at}.folder();
-    pieces_.push_back({folder / fs::path(name).filename(), length, checksum});
+  if (!take_answer()) {
+    return;
   }
-  writing_since_ = std::min(writing_since_, event.began);
-  went_on_ = std::max(went_on_, event.went_on);
-  checkpoint_fits_ &= event.fits;
-  packs_.insert(event.packs.begin(), event.packs.end());
-  labels_[event.worker] = event.label;
-  stocktaker_.note_images(event.memory_bytes);
-  if (++checkpointed_ % workers_ == 0) {
-    log_.hurry();
-    stocktaker_.tell();
-    const Duration cost = went_on_ - std::exchange(writing_since_, WallTime::max());
-    Checkpointed answer{.at = event.at,
-                        .pieces = std::exchange(pieces_, {}),
-                        .cost = cost,
-                        .packs = std::exchange(packs_, {}),
-                        .labels = std::exchange(labels_, {})};
-    if (std::exchange(checkpoint_fits_, true)) {
-      copier_.seal_checkpoint(std::move(answer));
-    } else {
-      assignment_.tell(Checkpointed{.at = event.at, .cost = cost, .fits = false});
-    }
+  Checkpointed& answer = writing_.answer;
+  for (const auto& [name, length, checksum] : event.pieces) {
+    answer.pieces.push_back({last_ordered_.first.folder() / fs::path(name).filename(), length, checksum});
+  }
+  writing_.since = std::min(writing_.since, event.began);
+  writing_.went_on = std::max(writing_.went_on, event.went_on);
+  answer.fits &= event.fits;
+  answer.labels[event.worker] = event.label;
+  answer.packs.insert(event.packs.begin(), event.packs.end());
+  for (const auto& [guest, bytes] : event.memory_bytes) {
+    image_bytes_[guest] = bytes;
+  }
+  workplace_->stocktaker.note_images(event.memory_bytes);
+  if (++writing_.workers_done == workers_) {
+    workplace_->log.hurry();
+    workplace_->stocktaker.tell();
+    answer.cost = writing_.went_on - writing_.since;
+    tell(std::move(answer));
   }
 }
 
 void Runner::on_event(engine::Finished event) {
   if (const auto round = rounds_.current()) {
-    assignment_.tell(Held{*round, kNever});
+    tell(Held{*round, kNever});
   }
   outcome_.end = event.end;
   outcome_.failures.insert(outcome_.failures.end(), event.failures.begin(), event.failures.end());
   outcome_.reports.merge(event.reports);
   if (++finished_ == workers_) {
-    log_.hurry();
-    assignment_.tell(watch_.next_heartbeat(engine_->progress(), cores_->count()));
-    assignment_.tell(Done{std::move(outcome_)});
+    answers_for_nobody_ = answers_due_ = 0;
+    if (workplace_ != nullptr) {
+      workplace_->log.hurry();
+    }
+    tell_progress(engine_->progress());
+    tell(Done{outcome_});
   }
 }
 
-void Runner::on_event(const engine::Broken& event) const {
+void Runner::on_event(const engine::Broken& event) {
   using Cause = engine::Broken::Cause;
   switch (event.cause) {
     case Cause::kWorkerDied:
       if (event.reason.find(kFillsItsDisk) != std::string::npos) {
-        stocktaker_.tell();
-        return assignment_.tell(Trouble{Trouble::Kind::kShortOfDisk, event.reason});
+        if (workplace_ != nullptr) {
+          workplace_->stocktaker.tell();
+        }
+        return give_up({Trouble::Kind::kShortOfDisk, event.reason});
       }
       // The scenario's own files are made afresh for the next workers.
       if (event.reason.find(guest::kIsOtherVersion) != std::string::npos &&
           event.reason.find(scratch_.native()) == std::string::npos) {
-        return assignment_.tell(Trouble{Trouble::Kind::kOtherFile, event.reason});
+        return give_up({Trouble::Kind::kOtherFile, event.reason});
       }
-      return assignment_.tell(Trouble{Trouble::Kind::kWorker, event.reason});
+      return give_up({Trouble::Kind::kWorker, event.reason});
     case Cause::kReplayDiffers:
+      return give_up({Trouble::Kind::kCannotReplay, event.reason});
     case Cause::kHostUnfit:
-      return assignment_.tell(Trouble{Trouble::Kind::kHost, event.reason});
+      return give_up({Trouble::Kind::kHost, event.reason});
     case Cause::kPeerLink:
-      return assignment_.tell(Trouble{Trouble::Kind::kPeer,
-                                      fmt::format("lost its link to {}: {}", host_name(event.peer), event.reason),
-                                      event.peer});
+      if (is_replaying_) {
+        return give_up({Trouble::Kind::kCannotReplay, fmt::format("{}: {}", kNotFed, event.reason)});
+      }
+      if (replaced_.contains(event.peer)) {
+        return;
+      }
+      out_of_reach_.insert(event.peer);
+      const HostId peer = homes_.contains(event.peer) ? homes_.at(event.peer) : event.peer;
+      return tell(
+          Trouble{Trouble::Kind::kPeer, fmt::format("lost its link to {}: {}", host_name(peer), event.reason), peer});
   }
 }
 

@@ -25,13 +25,13 @@ uint64_t free_memory() { return measure_capacity({}).memory_bytes; }
 
 }  // namespace
 
-void Stocktaker::note_guests(const engine::Plan& plan, std::filesystem::path scratch) {
+void Stocktaker::note_guests(const engine::Plan& plan, Share share, const std::filesystem::path& scratch) {
   const uint64_t free = free_memory();
   const std::scoped_lock lock(mutex_);
   seen_.free_at_start = free;
-  seen_.scratch = std::move(scratch);
   for (const engine::WorkerSummary& worker : plan.workers) {
-    for (size_t at = 0; worker.host == assignment_.session->host && at < worker.guests.size(); ++at) {
+    for (size_t at = 0; worker.host == share && at < worker.guests.size(); ++at) {
+      seen_.folders[worker.guests[at]] = guest::scratch_folder_in(scratch, worker.guests[at]);
       seen_.weights[worker.guests[at]] = 1 + (at < worker.sizes.size() ? worker.sizes[at].memory_bytes : 0);
     }
   }
@@ -45,9 +45,9 @@ void Stocktaker::note_images(const std::map<GuestId, uint64_t>& memory_bytes) {
   }
 }
 
-void Stocktaker::note_workers(uint64_t memory_bytes, Instant clock) {
+void Stocktaker::note_workers(Share share, uint64_t memory_bytes, Instant clock) {
   const std::scoped_lock lock(mutex_);
-  seen_.memory_bytes = memory_bytes;
+  seen_.memory_bytes += memory_bytes - std::exchange(memory_by_share_[share], memory_bytes);
   seen_.clock = clock;
 }
 
@@ -98,7 +98,7 @@ Stock Stocktaker::take_stock() {
   for (const auto& [guest, weight] : seen.weights) {
     // An image also has the memory of the guest's own processes, which the workers' does not.
     const uint64_t memory = std::max<uint64_t>(seen.memory_bytes * (weight / all_weights), seen.images[guest]);
-    stock.guests[guest] = {memory, bytes_taken_by(guest::scratch_folder_in(seen.scratch, guest))};
+    stock.guests[guest] = {memory, bytes_taken_by(seen.folders[guest])};
     file_bytes += stock.guests[guest].file_bytes;
   }
   file_bytes_ = file_bytes;

@@ -15,11 +15,11 @@ class Stocktaker {
  public:
   Stocktaker(Assignment assignment, const FileStore& store) : assignment_(std::move(assignment)), store_(store) {}
 
-  // `scratch` is the folder of the workers' guests.
-  void note_guests(const engine::Plan& plan, std::filesystem::path scratch);
+  // `scratch` is the folder of the share's guests.
+  void note_guests(const engine::Plan& plan, Share share, const std::filesystem::path& scratch);
   // How much memory each had in a checkpoint, which is all that tells the guests of a host apart.
   void note_images(const std::map<GuestId, uint64_t>& memory_bytes);
-  void note_workers(uint64_t memory_bytes, Instant clock);
+  void note_workers(Share share, uint64_t memory_bytes, Instant clock);
   // Guests' own processes and VMs hold memory that cannot be counted while they run. It shows once `end_workers` has
   // given it back.
   void weigh_by_ending(const std::function<void()>& end_workers, const std::stop_token& stop);
@@ -35,7 +35,7 @@ class Stocktaker {
 
  private:
   struct Seen {
-    std::filesystem::path scratch;
+    std::map<GuestId, std::string> folders;
     std::map<GuestId, uint64_t> weights;
     std::map<GuestId, uint64_t> images;
     uint64_t memory_bytes = 0;
@@ -50,6 +50,7 @@ class Stocktaker {
   const FileStore& store_;
   std::mutex mutex_;
   Seen seen_;
+  std::map<Share, uint64_t> memory_by_share_;
   std::atomic<uint64_t> file_bytes_{0};
   std::jthread thread_;
 };

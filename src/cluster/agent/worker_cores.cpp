@@ -19,6 +19,13 @@ constexpr Duration kSurveyInNeedEvery = 2 * IdleCores::kShortestSpan;
 
 }  // namespace
 
+WorkerCores::WorkerCores(size_t wanted, bool are_replayed) : wanted_(wanted), held_(claim_.take_up_to(wanted)) {
+  if (are_replayed && held_.size() < wanted) {
+    std::ranges::for_each(std::exchange(held_, {}), [this](int cpu) { claim_.give_up(cpu); });
+    wanted_ = 0;
+  }
+}
+
 void WorkerCores::keep(engine::CoreScheduler scheduler, const engine::HostJob& job) {
   if (wanted_ > 0 && engine::can_change_cores(job.scenario)) {
     keeper_.emplace(scheduler, static_cast<Machine&>(*this), wanted_,

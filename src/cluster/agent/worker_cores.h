@@ -13,7 +13,9 @@ namespace simclock::cluster {
 // The cores of one epoch's workers: it claims them, and shows the real machine to their CoreKeeper.
 class WorkerCores final : private CoreKeeper::Machine {
  public:
-  explicit WorkerCores(size_t wanted) : wanted_(wanted), held_(claim_.take_up_to(wanted)) {}
+  // Workers that are replayed take no cores unless there are enough for all. They then run on any, and those of the
+  // workers that wait for them are idle.
+  WorkerCores(size_t wanted, bool are_replayed);
 
   [[nodiscard]] const std::vector<int>& cpus() const { return held_; }
 

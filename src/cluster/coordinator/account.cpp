@@ -135,8 +135,8 @@ void describe_lack_of_copies(Summary& summary) { describe_copies(summary, {}, Co
 void describe_recoveries(Summary& summary, const std::vector<Recovery>& recoveries) {
   summary.recoveries.clear();
   for (const Recovery& each : recoveries) {
-    summary.recoveries.push_back(
-        {each.lost, each.cause, to_ns(each.at), to_ns(each.resumed_from), in_seconds(each.wall)});
+    summary.recoveries.push_back({each.lost, each.cause, to_ns(each.at), to_ns(each.resumed_from),
+                                  in_seconds(each.wall), each.guests_repeated.value_or(summary.guests)});
   }
 }
 

@@ -15,6 +15,7 @@ struct Restart {
   std::string lost;
   std::string cause;
   std::optional<WallTime> since;  // When the fault began, if not now.
+  bool keeps_workers = false;     // The fault is no reason for a new plan.
 };
 
 struct LeaveOut {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "cluster/protocol/inherited_versions.h"
@@ -30,12 +31,13 @@ Duration commit_gap(const Policy& policy, Duration epochs_age) {
 
 }  // namespace
 
-EpochDriver::EpochDriver(Team team, const Policy& policy, History inherited, engine::Plan plan, Holdings holdings,
+EpochDriver::EpochDriver(Team team, const Policy& policy, History inherited, Deployment deployment, Holdings holdings,
                          bool knows_files_read, WallTime now)
     : team_(std::move(team)),
       policy_(policy),
       began_(now),
-      plan_(std::move(plan)),
+      deployment_(std::move(deployment)),
+      plan_(deployment_.placed()),
       holdings_(std::move(holdings)),
       watermark_(inherited.manifest, plan_.workers.size()),
       patrol_(team_, policy.host_timeout, now),
@@ -46,8 +48,16 @@ EpochDriver::EpochDriver(Team team, const Policy& policy, History inherited, eng
   }
   found_copies_ = holdings_.count_copies(inherited.ledger, std::bind_front(&Roster::machine_of, &team_.roster));
   awaits_pruning_ = counts_on_pruning(inherited);
+  const engine::Plan restored = deployment_.restored();
+  if (const auto& replay = deployment_.replay) {
+    is_replaying_ = replay->lost.has_value();
+    guests_repeated_ = std::transform_reduce(restored.workers.begin(), restored.workers.end(), size_t{0}, std::plus{},
+                                             [](const engine::WorkerSummary& worker) { return worker.guests.size(); });
+    checkpoint_number_ = replay->checkpoint;
+    team_.checkpoints_ordered = replay->checkpoints_ordered;
+  }
   // Nothing is shown before a commit, so the workers need not wait for this epoch's first.
-  restore_.send(team_, Obtain::Purpose::kRestore, holdings_.to_restore(team_, inherited.manifest, plan_));
+  restore_.send(team_, Obtain::Purpose::kRestore, holdings_.to_restore(team_, inherited.manifest, restored));
   start_when_restored(inherited, now);
   propose_members(std::move(inherited), now);
 }
@@ -174,8 +184,22 @@ void EpochDriver::advance(WallTime now, bool caught_up, const std::vector<Recove
   }
 }
 
-Start EpochDriver::start_order(const engine::Plan& plan, const History& history) const {
-  Start start{plan, history.manifest.id, history.manifest.labels, files_read_since(history.manifest, kNever)};
+std::optional<Survivors> EpochDriver::survivors() const {
+  if (!policy_.repeatable || !allows_replays(plan_) || !started_ || is_replaying_ || is_cramped_ ||
+      proposal().ledger.outcome) {
+    return std::nullopt;
+  }
+  Replay present{.checkpoint = checkpoint_number_, .checkpoints_ordered = team_.checkpoints_ordered};
+  for (size_t worker = 0; worker < plan_.workers.size(); ++worker) {
+    present.homes[deployment_.plan.workers[worker].host] = plan_.workers[worker].host;
+  }
+  return Survivors(deployment_.plan, std::move(present), team_.epoch, proposal().manifest.id);
+}
+
+Start EpochDriver::start_order(const Deployment& deployment, const History& history) const {
+  Start start{deployment.plan, history.manifest.id, history.manifest.labels,
+              files_read_since(history.manifest, kNever)};
+  start.replay = deployment.replay;
   start.answers_given = team_.io.answers_given();
   unpack_inherited_versions(start.files_read, start.answers_given);
   for (const StoredFile& piece : history.manifest.pieces) {
@@ -191,13 +215,13 @@ void EpochDriver::start_when_restored(const History& history, WallTime now) {
     return;
   }
   if (!std::exchange(restored_, true)) {
-    holdings_.claim(holdings_.to_restore(team_, history.manifest, plan_));
+    holdings_.claim(holdings_.to_restore(team_, history.manifest, deployment_.restored()));
   }
   if (!knows_files_read_) {
     return;
   }
   started_ = true;
-  Start start = start_order(plan_, history);
+  Start start = start_order(deployment_, history);
   start.permitted_until = roll_call_.permitted_until();
   team_.send(team_.runners, std::move(start));
   next_checkpoint_ =
@@ -228,7 +252,7 @@ void EpochDriver::advance_checkpoint(WallTime now) {
   }
   const bool is_due = next_checkpoint_ == WallTime{} ||
                       (now >= next_checkpoint_ && watermark_.frontier() >= policy_.no_checkpoint_before);
-  if (!round_ && started_ && has_committed_ && !is_cramped_ && is_due && outcomes_.empty() &&
+  if (!round_ && started_ && !is_replaying_ && has_committed_ && !is_cramped_ && is_due && outcomes_.empty() &&
       !proposal().ledger.outcome) {
     next_checkpoint_ = now + pace_.interval();
     round_began_ = now;
@@ -257,9 +281,7 @@ std::optional<Outcome> EpochDriver::joint_outcome() const {
   }
   Outcome joint;
   for (const auto& [host, outcome] : outcomes_) {
-    joint.end = outcome.end;
-    joint.failures.insert(joint.failures.end(), outcome.failures.begin(), outcome.failures.end());
-    joint.reports.insert(outcome.reports.begin(), outcome.reports.end());
+    joint.include(outcome);
   }
   return joint;
 }
@@ -280,7 +302,9 @@ void EpochDriver::commit_news(WallTime now, const std::vector<Recovery>& recover
   // Until the old files have two copies again, nothing new may rest on them, and none may be pruned.
   std::optional<Outcome> outcome;
   std::optional<CheckpointManifest> manifest;
-  if (repaired() && !last.outcome) {
+  // Nor may anything rest on what lost workers have said, until their stand-ins have said the same.
+  const bool may_go_further = repaired() && !is_replaying_;
+  if (may_go_further && !last.outcome) {
     outcome = joint_outcome();
     if (outcome) {
       manifest = CheckpointManifest{.id = {team_.epoch, kNever}};
@@ -289,6 +313,7 @@ void EpochDriver::commit_news(WallTime now, const std::vector<Recovery>& recover
     }
     if (manifest) {
       manifest->files_read = files_read_since(proposal().manifest, manifest->id.at);
+      checkpoint_number_ = team_.checkpoints_ordered;
     }
   }
   const bool urgent = last.electorates.size() > 1 || manifest;
@@ -305,7 +330,7 @@ void EpochDriver::commit_news(WallTime now, const std::vector<Recovery>& recover
   }
   const CheckpointManifest& next_manifest = manifest ? *manifest : proposal().manifest;
   next.checkpoint = next_manifest.id;
-  if (repaired()) {
+  if (may_go_further) {
     next.shown_until = final_until(next, next_manifest);
     next.saved_until = team_.keeps_two_copies() ? next.shown_until : next.saved_until;
   }

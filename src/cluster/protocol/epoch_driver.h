@@ -6,6 +6,7 @@
 #include "cluster/protocol/checkpoint_round.h"
 #include "cluster/protocol/committer.h"
 #include "cluster/protocol/copy_count.h"
+#include "cluster/protocol/deployment.h"
 #include "cluster/protocol/holdings.h"
 #include "cluster/protocol/live_logs.h"
 #include "cluster/protocol/log_patrol.h"
@@ -26,9 +27,9 @@ class EpochDriver {
     std::optional<HostId> owner;
   };
 
-  // `plan` is empty if the history already has an outcome. `knows_files_read`: all that guests have read of their hosts
-  // is known, so the workers need not wait for the records of earlier coordinators.
-  EpochDriver(Team team, const Policy& policy, History inherited, engine::Plan plan, Holdings holdings,
+  // The plan is empty if the history already has an outcome. `knows_files_read`: all that guests have read of their
+  // hosts is known, so the workers need not wait for the records of earlier coordinators.
+  EpochDriver(Team team, const Policy& policy, History inherited, Deployment deployment, Holdings holdings,
               bool knows_files_read, WallTime now);
   EpochDriver(const EpochDriver&) = delete;
 
@@ -42,6 +43,7 @@ class EpochDriver {
   void on_held(HostId host, const Held& answer);
   void on_checkpointed(HostId host, const Checkpointed& answer);
   void on_done(HostId host, const Done& notice) { outcomes_.emplace(host, notice.outcome); }
+  void on_replayed() { is_replaying_ = false; }
   void on_gathered(const Gathered& gathered);
 
   // Takes whatever steps are due. `caught_up`: the records of earlier coordinators have been read.
@@ -59,7 +61,11 @@ class EpochDriver {
   [[nodiscard]] bool is_cramped() const { return is_cramped_; }
   [[nodiscard]] bool has_made_room() const { return tidying_ && tidying_->done(); }
 
-  [[nodiscard]] Start start_order(const engine::Plan& plan, const History& history) const;
+  [[nodiscard]] Start start_order(const Deployment& deployment, const History& history) const;
+  // Nothing if its workers cannot outlive it.
+  [[nodiscard]] std::optional<Survivors> survivors() const;
+  // Nothing if all are.
+  [[nodiscard]] std::optional<uint64_t> guests_repeated() const { return guests_repeated_; }
   [[nodiscard]] const Team& team() const { return team_; }
   [[nodiscard]] const engine::Plan& plan() const { return plan_; }
   [[nodiscard]] bool depends_on(HostId host) const { return committer_.involves(host); }
@@ -106,7 +112,8 @@ class EpochDriver {
   Team team_;
   Policy policy_;
   WallTime began_;
-  engine::Plan plan_;
+  Deployment deployment_;
+  engine::Plan plan_;  // As it is placed.
   Holdings holdings_;
   LiveLogs logs_{team_};
   Committer committer_{team_, logs_, policy_.clerks};
@@ -126,7 +133,10 @@ class EpochDriver {
   bool knows_files_read_;
   bool restored_ = false;
   bool started_ = false;
-  Hosts at_work_;  // The runners that have told of their workers.
+  bool is_replaying_ = false;
+  std::optional<uint64_t> guests_repeated_;
+  network::CheckpointNumber checkpoint_number_ = 0;  // Of the proposal's.
+  Hosts at_work_;                                    // The runners that have told of their workers.
   bool has_committed_ = false;
   bool is_announced_ = true;  // The last commit.
   std::optional<CheckpointId> pruned_to_;

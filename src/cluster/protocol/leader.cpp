@@ -38,9 +38,9 @@ void Leader::on_connected(HostId host, uint32_t machine, const Vote& vote) {
   } else if (belongs_to_rival(vote)) {
     end(kSuperseded);
   } else if (election_ && vote.promised > epoch_) {
-    call_election();
+    call_election(true);
   } else if (election_) {
-    io_.send(host, {epoch_, Prepare{}});
+    ask_for_promise(host);
   }
 }
 
@@ -94,8 +94,13 @@ void Leader::resume(std::optional<Instant> reached) {
   call_election();
 }
 
-void Leader::call_election() {
+std::optional<Survivors> Leader::survivors_of(const EpochDriver& driver) const {
+  return driver.proposal().manifest.id == no_replay_from_ ? std::nullopt : driver.survivors();
+}
+
+void Leader::call_election(bool keeps_workers) {
   if (driver_) {
+    survivors_ = survivors_of(*driver_);
     latest_ = driver_->proposal();
     if (const auto saved_until = driver_->committer().reported_saved_until()) {
       announced_saved_until_ = saved_until;
@@ -107,12 +112,19 @@ void Leader::call_election() {
   if (rehearsal_ && (rehearsal_->team().epoch == epoch_ || rehearsal_->team().epoch.number != highest_epoch_)) {
     rehearsal_.reset();
   }
+  if (!keeps_workers || (rehearsal_ && !rehearsal_->replays())) {
+    survivors_.reset();
+  }
   epoch_ = rehearsal_ ? rehearsal_->team().epoch : Epoch{++highest_epoch_, policy_.coordinator};
   epoch_began_ = now_;
   election_.emplace();
   for (const HostId host : roster_.connected()) {
-    io_.send(host, {epoch_, Prepare{}});
+    ask_for_promise(host);
   }
+}
+
+void Leader::ask_for_promise(HostId host) {
+  io_.send(host, {epoch_, Prepare{survivors_ && !recovery_.has_stalled_worker(host)}});
 }
 
 void Leader::on_notice(HostId host, const Notice& notice) {
@@ -157,9 +169,16 @@ void Leader::on_notice(HostId host, const Notice& notice) {
 
 void Leader::dispatch(HostId host, const Notice& notice) {
   if (const auto* trouble = std::get_if<Trouble>(&notice.body)) {
+    if (trouble->kind == Trouble::Kind::kCannotReplay) {
+      recoveries_.give_up_replay(blame(host, trouble->reason));
+      return call_election();
+    }
     return act(recovery_.on_trouble(scene(), host, *trouble));
   }
   if (const auto* promise = std::get_if<Promised>(&notice.body); promise != nullptr && election_) {
+    if (survivors_) {
+      survivors_->on_promised(host, *promise);
+    }
     return election_->on_promised(host, *promise);
   }
   if (!driver_) {
@@ -178,6 +197,7 @@ void Leader::dispatch(HostId host, const Notice& notice) {
                         [&](const Present& answer) { driver.on_present(host, answer.until); },
                         [&](const Held& answer) { driver.on_held(host, answer); },
                         [&](const Checkpointed& answer) { driver.on_checkpointed(host, answer); },
+                        [&](const engine::Replayed&) { driver.on_replayed(); },
                         [&](const Done& done) { driver.on_done(host, done); }, [](const auto&) {}},
              notice.body);
 }
@@ -205,7 +225,7 @@ void Leader::act(const Decision& decision) {
   std::visit(Overloaded{[](const GoOn&) {},
                         [this](const Restart& restart) {
                           note_fault(restart.lost, restart.cause, restart.since.value_or(now_));
-                          call_election();
+                          call_election(restart.keeps_workers);
                         },
                         [this](const LeaveOut& leave) { leave_out(leave); },
                         [this](const MakeRoom& room) {
@@ -251,10 +271,10 @@ void Leader::leave_out(const LeaveOut& decision) {
   if (election_) {
     election_->forget(host);
   } else if (driver_ && driver_->can_dismiss(host)) {
-    recoveries_.resumed_from(recoveries_.high_water());
+    recoveries_.resumed_from(recoveries_.high_water(), 0);
     driver_->dismiss(host, now_);
   } else {
-    call_election();
+    call_election(true);
   }
 }
 
@@ -279,7 +299,7 @@ void Leader::tick(WallTime now) {
     next_rehearsal_ = std::max(next_rehearsal_, now_ + time_to_suspect());
   }
   if (driver_ && !verdict_) {
-    rehearsal_ ? review_rehearsal(*rehearsal_) : consider_rehearsing(*driver_);
+    rehearsal_ ? review_rehearsal(*rehearsal_, *driver_) : consider_rehearsing(*driver_);
   }
   advance();
 }
@@ -401,15 +421,22 @@ void Leader::start_driver(const Election& election, History history) {
     const Instant reached = std::max(recoveries_.high_water(), history.ledger.shown_until);
     policy_.no_checkpoint_before = reached + std::min(reached - kStart, kNever - reached);
   }
-  if (rehearsal_ && !rehearsal_->was_right(team, history)) {
-    return call_election();
+  if (rehearsal_ && !rehearsal_->was_right(team, history, survivors_)) {
+    return call_election(true);
   }
-  engine::Plan plan;
+  Deployment deployment;
   try {
     if (!history.ledger.outcome) {
       recovery_.avoid_stalling_hosts(team.members, history.manifest, now_);
-      plan = rehearsal_ ? rehearsal_->plan() : io_.plan(team.members, history.manifest);
-      io_.adopt(team.members, plan);
+      auto chosen = rehearsal_   ? rehearsal_->deployment()
+                    : survivors_ ? survivors_->deploy(team, history.manifest)
+                                 : Deployment{io_.plan(team.members, history.manifest)};
+      if (!chosen) {
+        // A new plan counts on the room that they hold.
+        return call_election();
+      }
+      deployment = std::move(*chosen);
+      io_.adopt(team.members, deployment.placed());
     }
   } catch (const InputError& error) {
     return end({scene().nothing_has_run() ? Verdict::Kind::kUnfit : Verdict::Kind::kFailed, error.what()});
@@ -417,7 +444,7 @@ void Leader::start_driver(const Election& election, History history) {
   if (!latest_) {
     recoveries_.inherit(history.ledger.recoveries);
   }
-  recovery_.begin_epoch(plan);
+  recovery_.begin_epoch(deployment.placed());
   recoveries_.note_members(history.ledger.members(), team.members);
   history.ledger.recoveries = recoveries_.entries();
   if (!team.keeps_two_copies()) {
@@ -426,10 +453,12 @@ void Leader::start_driver(const Election& election, History history) {
     history.ledger.saved_until = saved_beside_lone_host(history.ledger, others, announced_saved_until_);
   }
   latest_ = driver_
-                .emplace(std::move(team), policy_, std::move(history), std::move(plan), election.holdings(),
+                .emplace(std::move(team), policy_, std::move(history), std::move(deployment), election.holdings(),
                          is_new_run_ || reading_ == Reading::kCaughtUp, now_)
                 .proposal();
   election_.reset();
+  survivors_.reset();
+  no_replay_from_.reset();
   awaiting_.clear();
   rounds_seen_ = 0;
   wants_new_plan_ = false;
@@ -463,7 +492,7 @@ void Leader::advance_driver(EpochDriver& driver) {
   }
   if (driver.running() && !driver.is_cramped()) {
     const Ledger& ledger = driver.proposal().ledger;
-    recoveries_.resumed_from(ledger.outcome ? ledger.outcome->end : ledger.checkpoint.at);
+    recoveries_.resumed_from(ledger.outcome ? ledger.outcome->end : ledger.checkpoint.at, driver.guests_repeated());
   }
   driver.advance(now_, reading_ == Reading::kCaughtUp, recoveries_.entries());
   recovery_.retries().note_standing(driver.team().members.size(), scene().standing().shown_until);

@@ -87,9 +87,12 @@ class Leader {
   void compare_histories(const Ledger& ledger, const std::map<HostId, Vote>& votes);
   [[nodiscard]] Duration time_to_suspect() const;
   void consider_rehearsing(const EpochDriver& driver);
-  void review_rehearsal(const Rehearsal& rehearsal);
+  void review_rehearsal(const Rehearsal& rehearsal, const EpochDriver& driver);
+  [[nodiscard]] std::optional<Survivors> survivors_of(const EpochDriver& driver) const;
   [[nodiscard]] bool awaits_last_checkpoint(Duration waited) const;
-  void call_election();
+  // `keeps_workers`: if the next epoch can go on with them.
+  void call_election(bool keeps_workers = false);
+  void ask_for_promise(HostId host);
   void advance();
   void advance_election(const Election& election);
   void await_missing_hosts(const std::string& obstacle);
@@ -118,8 +121,10 @@ class Leader {
   std::optional<Instant> announced_saved_until_;  // By this coordinator, in an epoch that is over.
   std::optional<Election> election_;
   std::optional<EpochDriver> driver_;
+  std::optional<Survivors> survivors_;  // During an election.
   std::optional<Rehearsal> rehearsal_;
-  Backoff suspicion_;  // It grows with each rehearsal that was not needed.
+  std::optional<CheckpointId> no_replay_from_;  // Its rehearsal has failed.
+  Backoff suspicion_;                           // It grows with each rehearsal that was not needed.
   WallTime next_rehearsal_;
   uint64_t rounds_seen_ = 0;
   enum class Reading : uint8_t { kNotAsked, kAsked, kCaughtUp } reading_ = Reading::kNotAsked;

@@ -47,22 +47,28 @@ void Leader::consider_rehearsing(const EpochDriver& driver) {
   next_rehearsal_ = now_ + policy_.host_timeout;
   try {
     const CheckpointManifest& manifest = driver.proposal().manifest;
-    Start start = driver.start_order(io_.plan(members, manifest), driver.proposal());
-    if (!io_.has_room_to_rehearse(members, manifest, start.plan)) {
-      return io_.take_back_plan();
+    Team team{io_, roster_, {highest_epoch_ + 1, policy_.coordinator}, {}, members};
+    const auto survivors = survivors_of(driver);
+    auto deployment = survivors ? survivors->deploy(team, manifest) : std::nullopt;
+    if (!deployment) {
+      deployment = Deployment{io_.plan(members, manifest)};
+      if (!io_.has_room_to_rehearse(members, manifest, deployment->plan)) {
+        return io_.take_back_plan();
+      }
     }
+    ++highest_epoch_;
+    Start start = driver.start_order(*deployment, driver.proposal());
     // Virtual time stays where the silent hosts have stopped it.
     start.hold_at =
         std::max(kStart + records::kInterval * records::interval_of(recoveries_.high_water()), start.from.at);
     start.permitted_until = *start.hold_at;
-    rehearsal_.emplace(Team{io_, roster_, {++highest_epoch_, policy_.coordinator}, {}, members}, epoch_,
-                       std::move(suspects), manifest, std::move(start));
+    rehearsal_.emplace(std::move(team), epoch_, std::move(suspects), manifest, std::move(start));
   } catch (const InputError&) {
     // The guests do not fit without those hosts, which the recovery will say if it comes to one.
   }
 }
 
-void Leader::review_rehearsal(const Rehearsal& rehearsal) {
+void Leader::review_rehearsal(const Rehearsal& rehearsal, const EpochDriver& driver) {
   const bool has_answered = std::ranges::any_of(rehearsal.suspects(), [&](HostId host) {
     return now_ - roster_.last_heard(host) < first_time_to_suspect(policy_) / 2;
   });
@@ -72,12 +78,17 @@ void Leader::review_rehearsal(const Rehearsal& rehearsal) {
   }
   const bool is_moot =
       std::ranges::none_of(rehearsal.suspects(), [&](HostId host) { return roster_.is_connected(host); });
-  if (has_answered || is_moot || rehearsal.is_spoilt()) {
+  if (has_answered && !rehearsal.replays()) {
+    io_.take_back_plan();
+  }
+  const bool is_outdated = rehearsal.checkpoint() != driver.proposal().manifest.id;
+  if (is_outdated || (rehearsal.is_spoilt() && rehearsal.replays())) {
+    no_replay_from_ = rehearsal.checkpoint();
+    next_rehearsal_ = now_;
+  }
+  if (has_answered || is_moot || is_outdated || rehearsal.is_spoilt()) {
     rehearsal.call_off();
     rehearsal_.reset();
-  }
-  if (has_answered) {
-    io_.take_back_plan();
   }
 }
 

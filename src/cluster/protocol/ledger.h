@@ -123,8 +123,9 @@ struct Recovery {
   std::string cause;
   Instant at;
   Instant resumed_from;
-  Duration wall{};  // From the last sign of life until the clock was back at `at`.
-  SIMCLOCK_FIELDS(lost, cause, at, resumed_from, wall)
+  Duration wall{};                          // From the last sign of life until the clock was back at `at`.
+  std::optional<uint64_t> guests_repeated;  // Unless all were.
+  SIMCLOCK_FIELDS(lost, cause, at, resumed_from, wall, SinceFormat(6, guests_repeated))
 };
 
 // How the experiment itself ended.
@@ -132,6 +133,13 @@ struct Outcome {
   Instant end;
   std::vector<std::string> failures;
   std::map<GuestId, guest::Report> reports;
+
+  // Of other workers.
+  void include(const Outcome& other) {
+    end = other.end;
+    failures.insert(failures.end(), other.failures.begin(), other.failures.end());
+    reports.insert(other.reports.begin(), other.reports.end());
+  }
   SIMCLOCK_FIELDS(end, failures, reports)
 };
 

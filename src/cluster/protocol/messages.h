@@ -5,6 +5,7 @@
 
 #include <variant>
 
+#include "cluster/protocol/replay.h"
 #include "cluster/protocol/stall.h"
 #include "cluster/protocol/stock.h"
 #include "cluster/protocol/vote.h"
@@ -14,7 +15,8 @@ namespace simclock::cluster {
 
 // Stop whatever belongs to an older epoch, and promise never to help one again.
 struct Prepare {
-  SIMCLOCK_NO_FIELDS
+  bool keeps_workers = false;  // They live on, unheard, until the next Start or Prepare.
+  SIMCLOCK_FIELDS(keeps_workers)
 };
 
 struct Commit {
@@ -63,7 +65,8 @@ struct Start {
   std::optional<Instant> hold_at;  // In a rehearsal. The workers wait there for a Start without it.
   Instant permitted_until = kNever;
   Fingerprints answers_given;  // Nor other answers than these.
-  SIMCLOCK_FIELDS(plan, from, labels, packs, files_read, hold_at, permitted_until, answers_given)
+  std::optional<Replay> replay;
+  SIMCLOCK_FIELDS(plan, from, labels, packs, files_read, hold_at, permitted_until, answers_given, replay)
 };
 
 // For a host without guests, when the workers want to run up to there. Answered with Present.
@@ -113,7 +116,8 @@ struct Discard {
 // `next`, ends it. Answered, in that epoch, with Listed or Trouble.
 struct Rehearse {
   std::optional<Epoch> next;
-  SIMCLOCK_FIELDS(next)
+  bool replays = false;  // It will start only one share, for which there is room.
+  SIMCLOCK_FIELDS(next, replays)
 };
 
 // Answered with Listed.
@@ -140,7 +144,8 @@ struct Order {
 struct Promised {
   Vote vote;
   Inventory inventory;
-  SIMCLOCK_FIELDS(vote, inventory)
+  std::map<Share, Epoch> survivors;  // The workers that it has kept, and the epoch that they last worked for.
+  SIMCLOCK_FIELDS(vote, inventory, survivors)
 };
 
 struct Listed {
@@ -194,7 +199,7 @@ struct Present {
 
 struct Held {
   uint64_t round = 0;
-  Instant at;  // kNever if a worker has finished.
+  Instant at;  // kNever if a worker has finished, or is busy with a checkpoint of an earlier epoch.
   SIMCLOCK_FIELDS(round, at)
 };
 
@@ -227,6 +232,7 @@ struct Trouble {
     kOtherProgram,  // It lacks the run's version of a program or library. It can still vote and keep copies.
     kOtherFile,     // A worker has found the same of some file, and ended.
     kWrongAddress,  // The address of `peer` leads it to another host.
+    kCannotReplay,  // No fault: all workers must go back to the checkpoint.
   };
   Kind kind = Kind::kWorker;
   std::string reason;
@@ -275,7 +281,7 @@ struct LastCalls {
 struct Notice {
   Epoch epoch;
   std::variant<Promised, Listed, Outbid, Accepted, Obtained, Logged, Held, Checkpointed, Done, Trouble, Heartbeat,
-               Stall, Stock, LastCalls, engine::PermitWanted, Present, PartWanted>
+               Stall, Stock, LastCalls, engine::PermitWanted, engine::Replayed, Present, PartWanted>
       body;
   SIMCLOCK_FIELDS(epoch, body)
 };

@@ -38,12 +38,26 @@ class RecoveryLog {
     }
   }
 
-  void resumed_from(Instant checkpoint) {
+  void resumed_from(Instant checkpoint, std::optional<uint64_t> guests_repeated = {}) {
     if (pending_) {
-      entries_.push_back({left_out_.empty() ? pending_->lost : host_names(left_out_), pending_->cause,
-                          std::max(pending_->at, checkpoint), checkpoint});
+      entries_.push_back({left_out_.empty() ? pending_->lost : host_names(left_out_),
+                          pending_->cause,
+                          std::max(pending_->at, checkpoint),
+                          checkpoint,
+                          {},
+                          guests_repeated});
       pending_.reset();
       left_out_.clear();
+    }
+  }
+
+  // All guests go back after all, which is no further fault.
+  void give_up_replay(const std::string& why) {
+    if (pending_) {
+      pending_->cause += "; " + why;
+    } else if (!entries_.empty()) {
+      entries_.back().guests_repeated.reset();
+      entries_.back().cause += "; " + why;
     }
   }
 

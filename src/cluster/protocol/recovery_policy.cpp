@@ -58,6 +58,8 @@ Decision RecoveryPolicy::on_trouble(const Scene& scene, HostId host, const Troub
       return scene.is_first_epoch && scene.standing().shown_until == kStart ? unfit : on_cut(scene, host, trouble);
     case Trouble::Kind::kPeer:
       return on_cut(scene, host, trouble);
+    case Trouble::Kind::kCannotReplay:
+      break;
   }
   return GoOn{};
 }
@@ -76,7 +78,7 @@ Decision RecoveryPolicy::on_cut(const Scene& scene, HostId host, const Trouble& 
   // The first cuts of a split must not be forgotten before the last are found, however long a restore takes.
   roster_.believe_together(retries_.cuts());
   // Both ends may still answer us, so only the clock shows when the cut began.
-  return Restart{host_name(trouble.peer), cause, scene.clock_moved_at};
+  return Restart{host_name(trouble.peer), cause, scene.clock_moved_at, true};
 }
 
 Decision RecoveryPolicy::on_death_of_worker(const Scene& scene, HostId host, const std::string& reason) {
@@ -98,7 +100,7 @@ Decision RecoveryPolicy::on_death_of_worker(const Scene& scene, HostId host, con
     retries_.blame_for_deaths(host);
     return LeaveOut{host, reason, true};
   }
-  return Restart{host_name(host), blame(host, reason)};
+  return Restart{host_name(host), blame(host, reason), {}, true};
 }
 
 bool RecoveryPolicy::finds_another_for_guests(const Scene& scene, const Hosts& hosts, HostId instead_of) {

@@ -42,6 +42,9 @@ class RecoveryPolicy {
 
   [[nodiscard]] bool can_do_without(const Scene& scene, const Hosts& hosts) const;
 
+  // Its agent may take its workers to be sound.
+  [[nodiscard]] bool has_stalled_worker(HostId host) const { return host == restarting_; }
+
   RetryPolicy& retries() { return retries_; }
   CheckpointFallback& fallback() { return fallback_; }
   RoomPolicy& room() { return room_; }

@@ -4,13 +4,14 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/protocol/deployment.h"
 #include "cluster/protocol/holdings.h"
 
 namespace simclock::cluster {
 
-// The work of a recovery, begun while the silent hosts may yet answer. The others restore the last checkpoint beside
-// their waiting workers, and repeat what followed it. Nobody has promised its epoch, so nothing of it counts unless an
-// election then comes out just as it assumed.
+// The work of a recovery, begun while the silent hosts may yet answer. Beside their waiting workers, the others restore
+// those that would be lost, or else all, and repeat what followed the checkpoint. Nobody has promised its epoch, so
+// nothing of it counts unless an election then comes out just as it assumed.
 class Rehearsal {
  public:
   // `team` is of the next epoch, and `start` is what it would be sent. Its hosts are now in the `present` one.
@@ -23,9 +24,12 @@ class Rehearsal {
 
   [[nodiscard]] const Team& team() const { return team_; }
   [[nodiscard]] const Hosts& suspects() const { return suspects_; }
-  [[nodiscard]] const engine::Plan& plan() const { return start_.plan; }
+  [[nodiscard]] Deployment deployment() const { return {start_.plan, start_.replay}; }
+  [[nodiscard]] bool replays() const { return start_.replay.has_value(); }
+  [[nodiscard]] CheckpointId checkpoint() const { return manifest_.id; }
   [[nodiscard]] bool is_spoilt() const { return spoilt_; }
-  [[nodiscard]] bool was_right(const Team& elected, const History& history) const;
+  [[nodiscard]] bool was_right(const Team& elected, const History& history,
+                               const std::optional<Survivors>& survivors) const;
   // What its workers have reported, for the epoch that takes them over.
   [[nodiscard]] const std::vector<std::pair<HostId, Notice>>& reports() const { return reports_; }
 

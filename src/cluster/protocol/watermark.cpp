@@ -21,11 +21,16 @@ Instant settled_until(Instant frontier, const Unresolved& unresolved) {
 }
 
 Watermark::Watermark(const CheckpointManifest& restored, size_t workers)
-    : reached_(workers, restored.id.at),
+    : began_at_(restored.id.at),
+      reached_(workers, restored.id.at),
       in_order_(reached_.begin(), reached_.end()),
       unresolved_(restored.unresolved) {}
 
 void Watermark::add(uint32_t worker, const records::SegmentSummary& segment) {
+  // The tape of a worker that has survived a fault may begin before the checkpoint.
+  if (segment.from < began_at_) {
+    return;
+  }
   in_order_.extract(std::exchange(reached_.at(worker), segment.until));
   in_order_.insert(segment.until);
   add_to(unresolved_, segment.unresolved);

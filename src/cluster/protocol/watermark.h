@@ -28,6 +28,7 @@ class Watermark {
   [[nodiscard]] const Unresolved& unresolved_at_cut() const { return unresolved_at_cut_; }
 
  private:
+  Instant began_at_;
   std::vector<Instant> reached_;
   std::multiset<Instant> in_order_;
   Unresolved unresolved_;

@@ -54,6 +54,7 @@ struct Summary {
     int64_t at_ns = 0;
     int64_t resumed_from_ns = 0;
     double wall_seconds = 0;
+    uint64_t guests_repeated = 0;
   };
 
   std::string run;

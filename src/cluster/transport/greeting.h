@@ -33,7 +33,10 @@ struct Inquiry {
 struct PeerCall {
   Epoch epoch;
   HostId from = 0;
-  SIMCLOCK_FIELDS(epoch, from)
+  // If the caller replays the share `from`: the share that is to feed it, and since which checkpoint.
+  std::optional<uint32_t> feeder;
+  uint64_t since = 0;
+  SIMCLOCK_FIELDS(epoch, from, feeder, since)
 };
 
 // Any number of ReadRequests follow.

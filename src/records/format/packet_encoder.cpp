@@ -133,9 +133,9 @@ void PacketEncoder::write_skeleton(const Skeleton& skeleton, ColumnWriters& colu
   columns[kNewSkeletons].fixed(skeleton);
 }
 
-bool PacketEncoder::refresh_if_due() {
+bool PacketEncoder::refresh_if_due(bool is_overdue) {
   const bool cheap = packets_ >= std::max(kLeastPacketsBeforeRefresh, kPacketsPerFlowBeforeRefresh * flows_);
-  if (!cheap && flows_ < kMostFlows + kMoreFlowsPerGuest * guests_.size()) {
+  if (!cheap && !is_overdue && flows_ < kMostFlows + kMoreFlowsPerGuest * guests_.size()) {
     return false;
   }
   *this = PacketEncoder(guests_.size(), window_);

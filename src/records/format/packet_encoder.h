@@ -20,7 +20,7 @@ class PacketEncoder {
 
   // Between segments. Forgets all history if that is now cheap, or if dead flows have piled up, and says whether it
   // did. Readers can start at such a point.
-  bool refresh_if_due();
+  bool refresh_if_due(bool is_overdue);
 
  private:
   struct alignas(64) Flow {

@@ -36,6 +36,13 @@ SegmentHeader read_header(ByteView start_of_file) {
   return header;
 }
 
+void seal(MutableByteView file, SegmentHeader& header) {
+  header.size = file.size();
+  std::memcpy(file.data(), &header, sizeof header);
+  header.checksum = checksum_of(file);
+  std::memcpy(file.data(), &header, sizeof header);
+}
+
 SegmentPacker::SegmentPacker() : compressor_(ZSTD_createCCtx(), ZSTD_freeCCtx) {
   ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_compressionLevel, 1);
 }
@@ -53,10 +60,7 @@ Bytes SegmentPacker::pack(SegmentHeader& header, const ColumnWriters& columns) {
   append(file, sizes.view());
   append(file, body);
 
-  header.size = file.size();
-  std::memcpy(file.data(), &header, sizeof header);
-  header.checksum = checksum_of(file);
-  std::memcpy(file.data(), &header, sizeof header);
+  seal(file, header);
   return file;
 }
 

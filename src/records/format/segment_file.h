@@ -44,6 +44,9 @@ static_assert(sizeof(SegmentHeader) == 80);
 // Checks only what the header alone can show.
 SegmentHeader read_header(ByteView start_of_file);
 
+// Puts the header at the start of the file, with its size and checksum filled in.
+void seal(MutableByteView file, SegmentHeader& header);
+
 class SegmentPacker {
  public:
   SegmentPacker();

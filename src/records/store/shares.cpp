@@ -19,7 +19,8 @@ void share_out_ports(const RecordsManifest& manifest, size_t guests, Shares& sha
   std::map<uint64_t, Epoch> epochs;
   for (const auto& [id, tape] : manifest.tapes) {
     Epoch& epoch = epochs[id.epoch];
-    epoch = {epoch.guests + tape.guests.size(), interval_of(tape.from),
+    // The tape of a worker that survived the epoch before may begin ahead of the checkpoint.
+    epoch = {epoch.guests + tape.guests.size(), std::max(epoch.first, interval_of(tape.from)),
              std::min({epoch.end, interval_of(tape.until), shares.tapes.at(id).end_interval})};
   }
   std::erase_if(epochs, [&](const auto& each) { return each.second.guests != guests; });

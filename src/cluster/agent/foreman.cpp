@@ -1,0 +1,129 @@
+#include "cluster/agent/foreman.h"
+
+#include <algorithm>
+
+namespace simclock::cluster {
+
+Foreman::Foreman(const Assignment& assignment, FileStore& store, Copier& copier, Stocktaker& stocktaker,
+                 PeerLinks& peers, const Start& start)
+    : shares_(start.replay ? start.replay->shares_on(assignment.session->host).size() : 1),
+      log_(assignment, store),
+      workplace_{assignment,          store, copier, stocktaker, peers, log_, std::bind_front(&Foreman::tell, this),
+                 leaving_.get_token()} {
+  const HostId host = assignment.session->host;
+  if (const auto share = start.replay ? start.replay->lost : host;
+      share && (!start.replay || start.replay->homes.at(*share) == host)) {
+    runners_[*share] = std::make_unique<Runner>(workplace_, start, *share);
+  }
+}
+
+void Foreman::go_on(const Start& start, Runners survivors) {
+  if (std::exchange(has_gone_on_, true)) {
+    return;
+  }
+  for (const Share share : start.replay ? start.replay->shares_on(workplace_.assignment.session->host) : Shares{}) {
+    if (runners_.contains(share)) {
+      continue;
+    }
+    auto survivor = survivors.extract(share);
+    if (!survivor || !survivor.mapped()->move_to(workplace_, start)) {
+      return workplace_.assignment.tell(Trouble{Trouble::Kind::kCannotReplay, "its workers cannot go on as they are"});
+    }
+    runners_.insert(std::move(survivor));
+  }
+  for (const auto& [share, runner] : runners_) {
+    runner->permit(start.permitted_until);
+    runner->go_on();
+  }
+}
+
+Foreman::Runners Foreman::leave() {
+  leaving_.request_stop();
+  Runners survivors;
+  for (auto next = runners_.begin(); next != runners_.end();) {
+    if (const auto runner = next++; has_gone_on_ && runner->second->leave()) {
+      survivors.insert(runners_.extract(runner));
+    }
+  }
+  return survivors;
+}
+
+void Foreman::tell(Share share, decltype(Notice::body) notice) {
+  const std::scoped_lock lock(mutex_);
+  std::visit(
+      [&]<class Body>(Body& body) {
+        if constexpr (!requires { this->join(share, body); }) {
+          workplace_.assignment.tell(std::move(body));
+        } else if (auto whole = join(share, std::move(body))) {
+          if constexpr (std::is_same_v<Body, Checkpointed>) {
+            if (whole->fits) {
+              return workplace_.copier.seal_checkpoint(std::move(*whole));
+            }
+          }
+          workplace_.assignment.tell(std::move(*whole));
+        }
+      },
+      notice);
+}
+
+std::optional<Held> Foreman::join(Share share, const Held& held) {
+  std::erase_if(held_, [&](const auto& other) { return other.second.round < held.round; });
+  held_[share] = held;
+  Held whole = held;
+  size_t answers = 0;
+  for (const auto& [other, its] : held_) {
+    answers += its.round == held.round ? 1 : 0;
+    whole.at = std::max(whole.at, its.at);
+  }
+  return answers == shares_ || held.at == kNever ? std::optional(whole) : std::nullopt;
+}
+
+std::optional<Checkpointed> Foreman::join(Share share, Checkpointed written) {
+  if (written_.size() + 1 < shares_) {
+    written_[share] = std::move(written);
+    return std::nullopt;
+  }
+  for (auto& [other, its] : std::exchange(written_, {})) {
+    std::ranges::move(its.pieces, std::back_inserter(written.pieces));
+    written.packs.merge(its.packs);
+    written.labels.merge(its.labels);
+    written.cost = std::max(written.cost, its.cost);
+    written.fits &= its.fits;
+  }
+  return written.fits ? std::move(written) : Checkpointed{.at = written.at, .cost = written.cost, .fits = false};
+}
+
+std::optional<Done> Foreman::join(Share share, Done done) {
+  done_[share] = std::move(done);
+  if (done_.size() < shares_) {
+    return std::nullopt;
+  }
+  Done whole;
+  for (const auto& [each, its] : done_) {
+    whole.outcome.include(its.outcome);
+  }
+  return whole;
+}
+
+std::optional<Heartbeat> Foreman::join(Share share, Heartbeat heartbeat) {
+  Heartbeat whole{.seen_running = std::move(heartbeat.seen_running)};
+  heartbeats_[share] = std::move(heartbeat);
+  if (heartbeats_.size() < shares_) {
+    return std::nullopt;
+  }
+  // The looks of one share stand for the host's wall time.
+  Heartbeat& first = heartbeats_.begin()->second;
+  whole.hindrances = std::exchange(first.hindrances, {});
+  whole.cores = first.cores;
+  whole.usage.absent = first.usage.absent;
+  for (const auto& [each, its] : heartbeats_) {
+    std::ranges::copy(its.progress.workers, std::back_inserter(whole.progress.workers));
+    whole.progress.messages_sent += its.progress.messages_sent;
+    whole.usage.memory_bytes += its.usage.memory_bytes;
+    whole.usage.running += its.usage.running;
+    whole.usage.queued += its.usage.queued;
+  }
+  return whole;
+}
+
+}  // namespace simclock::cluster

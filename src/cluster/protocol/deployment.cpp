@@ -1,0 +1,103 @@
+#include "cluster/protocol/deployment.h"
+
+#include <algorithm>
+
+namespace simclock::cluster {
+namespace {
+
+// Each try weighs the room of all hosts.
+constexpr size_t kHomesToTry = 3;
+
+engine::Plan part_of(engine::Plan plan, std::optional<Share> share) {
+  std::erase_if(plan.workers, [&](const engine::WorkerSummary& worker) { return worker.host != share; });
+  return plan;
+}
+
+engine::Plan placed_on(engine::Plan plan, const std::map<Share, HostId>& homes) {
+  plan.details.clear();
+  plan.details.shrink_to_fit();
+  for (engine::WorkerSummary& worker : plan.workers) {
+    worker.host = homes.contains(worker.host) ? homes.at(worker.host) : worker.host;
+  }
+  return plan;
+}
+
+}  // namespace
+
+engine::Plan Deployment::placed() const { return placed_on(plan, replay.value_or(Replay{}).homes); }
+
+engine::Plan Deployment::restored() const {
+  return replay ? placed_on(part_of(plan, replay->lost), replay->homes) : placed();
+}
+
+void Survivors::on_promised(HostId host, const Promised& promise) {
+  for (const Share share : present_.shares_on(host)) {
+    if (!promise.survivors.contains(share) || promise.survivors.at(share) != epoch_) {
+      ended_.insert(share);
+    }
+  }
+}
+
+Shares Survivors::missing(const Team& team) const {
+  Shares shares = ended_;
+  const Hosts barred = team.roster.barred();
+  for (const auto& [share, home] : present_.homes) {
+    if (!team.members.contains(home) || barred.contains(home)) {
+      shares.insert(share);
+    }
+  }
+  return shares;
+}
+
+bool Survivors::still_suit(const Replay& replay, const Team& team) const {
+  return missing(team) == (replay.lost ? Shares{*replay.lost} : Shares{});
+}
+
+std::optional<Deployment> Survivors::deploy(const Team& team, const CheckpointManifest& from) const {
+  const Shares lost = missing(team);
+  if (lost.size() > 1 || from.id != checkpoint_) {
+    return std::nullopt;
+  }
+  Replay replay = present_;
+  for (const Share share : lost) {
+    const auto home = find_home(share, team, from);
+    if (!home) {
+      return std::nullopt;
+    }
+    replay.lost = share;
+    replay.homes[share] = *home;
+  }
+  return Deployment{plan_, std::move(replay)};
+}
+
+// The host with the fewest workers, since the run goes on there; and of those, the one that has least to fetch.
+std::optional<HostId> Survivors::find_home(Share share, const Team& team, const CheckpointManifest& from) const {
+  std::map<HostId, std::pair<size_t, uint64_t>> burdens;
+  std::set<engine::PackId> packs;
+  for (const engine::WorkerSummary& worker : plan_.workers) {
+    burdens[present_.homes.at(worker.host)].first += worker.host != share ? 1 : 0;
+    for (const GuestId guest : worker.guests) {
+      if (worker.host == share && from.packs.contains(guest)) {
+        packs.insert(from.packs.at(guest).begin(), from.packs.at(guest).end());
+      }
+    }
+  }
+  std::vector<HostId> hosts;
+  std::ranges::set_difference(team.members, team.roster.barred(), std::back_inserter(hosts));
+  for (const StoredFile& piece : from.pieces) {
+    if (const auto pack = engine::pack_at(piece.name); pack && packs.contains(*pack)) {
+      for (const HostId host : hosts) {
+        const Stock* stock = team.roster.stocks().of(host);
+        burdens[host].second += stock != nullptr && stock->inventory.contains(piece.name) ? 0 : piece.length;
+      }
+    }
+  }
+  std::ranges::stable_sort(hosts, {}, [&](HostId host) { return burdens[host]; });
+  hosts.resize(std::min(hosts.size(), kHomesToTry));
+  const auto home = std::ranges::find_if(hosts, [&, part = placed_on(part_of(plan_, share), {})](HostId host) {
+    return team.io.has_room_to_rehearse(team.members, from, placed_on(part, {{share, host}}));
+  });
+  return home == hosts.end() ? std::nullopt : std::optional(*home);
+}
+
+}  // namespace simclock::cluster

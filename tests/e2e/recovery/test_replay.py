@@ -1,0 +1,128 @@
+"""Only the guests that a fault has taken are repeated. Up to four local hosts share a memory, so these runs have five."""
+
+import os
+import signal
+
+import pytest
+
+from support.eventful import python
+from support.harness import ROOT, Simclock, children_of, signal_family, wait_for
+from support.recovering import until
+
+SMALL = ROOT / "examples/corvid/small.yaml"
+FIVE = dict(hosts=5, cores=1, placement="spread", host_timeout="60s")
+
+
+@pytest.fixture(scope="module")
+def reference(tmp_path_factory):
+    return Simclock(tmp_path_factory.mktemp("reference")).run(SMALL, cores=1)
+
+
+def reach(run, gate, share_of=None, reference=None):
+    if share_of:
+        gate.move_to(int(reference.summary["virtual_seconds"] * share_of * 10) * 100_000_000)
+    until(run, lambda line: line["virtual_ns"] >= gate.nanoseconds)
+
+
+def workers_of(run, host):
+    return children_of(run.hosts[host]["pid"])
+
+
+def assert_is_the_same(run, reference):
+    assert run.wait().digest == reference.digest
+    assert run.everything_guests_left() == reference.everything_guests_left()
+    for format in ("csv", "links"):
+        assert run.trace(format=format) == reference.trace(format=format)
+    run.verify()
+
+
+def test_hosts_and_workers_that_are_lost_in_turn_are_each_replayed_alone(simclock, reference):
+    with simclock.held_at(0.1) as gate:
+        run = simclock.start(SMALL, checkpoint_every="1s", **FIVE)
+        reach(run, gate, 0.3, reference)
+        spared = workers_of(run, 0)
+        lost = [run.hosts[host]["guests"] for host in (3, 1)]
+        for share_of, victim in ((0.45, workers_of(run, 3)[0]), (0.7, run.hosts[1]["pid"])):
+            until(run, lambda line: line["checkpoint_ns"] >= gate.nanoseconds)
+            reach(run, gate, share_of, reference)
+            os.kill(victim, signal.SIGKILL)
+            reach(run, gate, share_of + 0.15, reference)
+        assert set(spared) <= set(workers_of(run, 0))
+    assert_is_the_same(run, reference)
+    assert [recovery["guests_repeated"] for recovery in run.summary["recoveries"]] == lost
+
+
+def test_two_that_are_lost_together_take_all_back(simclock, reference):
+    with simclock.held_at(0.1) as gate:
+        run = simclock.start(SMALL, checkpoint_every="1h", **FIVE)
+        reach(run, gate, 0.6, reference)
+        # No replay of the first can be over before the second is lost.
+        second, workers = run.hosts[2]["pid"], workers_of(run, 2) + workers_of(run, 3)
+        os.kill(second, signal.SIGSTOP)
+        for worker in workers:
+            os.kill(worker, signal.SIGKILL)
+        os.kill(second, signal.SIGCONT)
+    assert_is_the_same(run, reference)
+    assert run.summary["recoveries"][-1]["guests_repeated"] == run.summary["guests"]
+
+
+def test_a_run_that_is_killed_after_a_replay_is_resumed(simclock, reference):
+    with simclock.held_at(0.1) as gate:
+        run = simclock.start(SMALL, checkpoint_every="1h", **FIVE)
+        reach(run, gate, 0.4, reference)
+        run.process.send_signal(signal.SIGINT)
+        run = simclock.start_resume(run.wait(1).dir)
+        reach(run, gate, 0.6, reference)
+        os.kill(workers_of(run, 1)[0], signal.SIGKILL)
+        reach(run, gate, 0.8, reference)
+        until(run, lambda line: line["saved_until_ns"] >= gate.nanoseconds - 200_000_000)
+        signal_family(run.process.pid, signal.SIGKILL)
+        run.wait(None)
+    run = simclock.start_resume(run.dir)
+    assert_is_the_same(run, reference)
+    assert 0 < run.summary["recoveries"][1]["guests_repeated"] < run.summary["guests"]
+
+
+def test_a_host_that_answers_again_keeps_its_place_against_its_stand_in(simclock, reference):
+    with simclock.held_at(0.1) as gate:
+        run = simclock.start(SMALL, checkpoint_every="1h", **FIVE | dict(host_timeout="11s"))
+        reach(run, gate, 0.5, reference)
+        silent = run.hosts[4]["pid"]
+        os.kill(silent, signal.SIGSTOP)
+        gate.move_to(gate.nanoseconds + 200_000_000)
+        wait_for(
+            lambda: sum(len(workers_of(run, host)) for host in range(4)) > 4 or run.summary["recoveries"], "a stand-in"
+        )
+        os.kill(silent, signal.SIGCONT)
+    assert_is_the_same(run, reference)
+
+
+def test_what_replayed_guests_printed_and_how_they_ended_still_decides_events(simclock):
+    speaker = python("for turn in range(3):\n    until(1 + turn + {{index}} / 10)\n    print('leads', turn)")
+    scenario = {
+        "duration": "1h",
+        "network": {"link": {"latency": "1ms"}},
+        "guests": {
+            "speaker": {**speaker, "count": 5, "expect": "any"},
+            "follower": {**python("print('here')\nuntil(600)"), "count": 5},
+        },
+        "events": [
+            {"at": "2.35s", "pause": {"last_printed": "leads", "among": "speaker"}, "for": "2s"},
+            *(
+                {"when": {"printed": "leads 1", "by": f"speaker{n}"}, "pause": f"follower{n}", "for": "1s"}
+                for n in range(5)
+            ),
+        ],
+    }
+    plain = simclock.run(scenario)
+    with simclock.held_at(100) as gate:
+        run = simclock.start(scenario, checkpoint_every="1h", **FIVE)
+        for host in range(5):
+            reach(run, gate)
+            until(run, lambda line: line["saved_until_ns"] >= gate.nanoseconds - 50e9)
+            os.kill(workers_of(run, host)[0], signal.SIGKILL)
+            wait_for(lambda: len(run.summary["recoveries"]) > host, "the recovery")
+            gate.move_to(gate.nanoseconds + 100_000_000_000)
+    assert_is_the_same(run, plain)
+    assert run.summary["events"] == plain.summary["events"]
+    assert [recovery["guests_repeated"] for recovery in run.summary["recoveries"]] == [2] * 5

@@ -1,0 +1,90 @@
+// The loss of one share, which alone goes back to the checkpoint; and what may happen meanwhile.
+
+#include "schedules/schedule.h"
+
+namespace simclock::schedules {
+namespace {
+
+Command& run_with_workers_everywhere(Schedule& schedule) {
+  schedule.guests.repeat = true;
+  schedule.guests.intervals = 40;
+  schedule.settings.placement = engine::Placement::kSpread;
+  Command& run = schedule.run();
+  schedule.run_until([&] { return schedule.ledger().saved_until > kStart; });
+  schedule.run_up_to(700ms);
+  return run;
+}
+
+HostId any_runner(Schedule& schedule) {
+  HostId host = schedule.any_host();
+  for (size_t left = schedule.hosts.size(); left > 0 && !schedule.has_workers(host); --left) {
+    host = (host + 1) % schedule.hosts.size();
+  }
+  return host;
+}
+
+void lose_a_share(Schedule& schedule, uint64_t way) {
+  const HostId host = any_runner(schedule);
+  if (way % 3 == 0) {
+    schedule.crash(host);
+  } else if (way % 3 == 1) {
+    schedule.pause(*schedule.agents[host], 1h);
+  } else {
+    schedule.guests.faults[schedule.hosts[host]].breakdown = engine::Broken{.reason = "it was killed"};
+  }
+}
+
+TEST(Replays, RepeatOnlyWhatWasLost) {
+  for_each_seed(30, [](uint64_t seed) {
+    Schedule schedule(3);
+    schedule.guests.chance_that_a_replay_differs = schedule.guests.chance_that_traffic_was_not_kept = 0;
+    Command& run = run_with_workers_everywhere(schedule);
+    lose_a_share(schedule, seed);
+    schedule.expect_saved_to_the_end(run);
+    ASSERT_EQ(run.summary.recoveries.size(), 1U);
+    EXPECT_LT(run.summary.recoveries[0].guests_repeated, schedule.guests.count) << run.summary.recoveries[0].cause;
+    EXPECT_GT(schedule.count<engine::Replayed>(), 0U);
+  });
+}
+
+TEST(Replays, ShowNothingMoreUntilTheyHaveRepeatedAll) {
+  for_each_seed(15, [](uint64_t seed) {
+    Schedule schedule(3);
+    schedule.guests.chance_that_a_replay_differs = 1;
+    Command& run = run_with_workers_everywhere(schedule);
+    std::map<Epoch, Instant> shown_in_replays;
+    schedule.on_order = [&](const Order& order) {
+      if (const auto* start = std::get_if<Start>(&order.body); start != nullptr && start->replay && !start->hold_at) {
+        shown_in_replays.emplace(order.epoch, schedule.ledger().shown_until);
+      } else if (const Epoch epoch = schedule.ledger().version.epoch; shown_in_replays.contains(epoch)) {
+        EXPECT_EQ(schedule.ledger().shown_until, shown_in_replays.at(epoch));
+      }
+    };
+    lose_a_share(schedule, seed);
+    schedule.expect_saved_to_the_end(run);
+    ASSERT_EQ(run.summary.recoveries.size(), 1U);
+    EXPECT_EQ(run.summary.recoveries[0].guests_repeated, schedule.guests.count);
+  });
+}
+
+TEST(Replays, SurviveAnyFaultMeanwhile) {
+  Tally replayed;
+  for_each_seed(40, [&](uint64_t seed) {
+    Schedule schedule(5, 6);
+    Command& run = run_with_workers_everywhere(schedule);
+    lose_a_share(schedule, seed);
+    seed % 4 == 0   ? schedule.run_until_next<Prepare>()
+    : seed % 4 == 1 ? schedule.run_until_next<engine::Replayed>()
+                    : schedule.run_until_next<Start>();
+    schedule.run_up_to(100ms);
+    schedule.inflict(schedule.any_fault_before(kFirstLossOfData), schedule.any_host());
+    schedule.run_up_to(5s);
+    replayed += schedule.count<engine::Replayed>();
+    schedule.heal();
+    schedule.expect_completed(schedule.resume(seed % 5 == 0 ? nullptr : &run.machine));
+  });
+  replayed.expect_at_least(12);
+}
+
+}  // namespace
+}  // namespace simclock::schedules
