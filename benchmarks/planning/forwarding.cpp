@@ -27,11 +27,11 @@ size_t bytes_in_use() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
 
 class Network final : public Forwarder::Exits {
  public:
-  Network(const scenario::Scenario& scenario, const Plan& plan, const PlanLayout& layout)
+  Network(const scenario::Scenario& scenario, const Plan& plan, const HostLayout& layout)
       : plan_(plan), decisions_(scenario, {}) {
     for (WorkerId worker = 0; worker < plan.workers.size(); ++worker) {
       forwarders_.emplace_back(scenario, layout, worker, decisions_, *this);
-      for (const Lookahead& lookahead : layout.lookahead[worker]) {
+      for (const auto& [to, lookahead] : layout.lookahead.from[worker]) {
         round_ = std::min(round_, lookahead.least());
       }
     }
@@ -105,7 +105,7 @@ class Network final : public Forwarder::Exits {
 
 }  // namespace
 
-void time_forwarding(const scenario::Scenario& scenario, const Plan& plan, const PlanLayout& layout) {
+void time_forwarding(const scenario::Scenario& scenario, const Plan& plan, const HostLayout& layout) {
   const size_t bytes_before = bytes_in_use();
   Network network(scenario, plan, layout);
   network.run();  // Whatever is made on first use is not timed.

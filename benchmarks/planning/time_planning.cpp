@@ -6,7 +6,6 @@
 #include <ctime>
 #include <set>
 
-#include "base/serialize.h"
 #include "engine/planner.h"
 #include "engine/worker/forwarding_table.h"
 #include "forwarding.h"
@@ -52,7 +51,7 @@ void time_planning(const std::vector<std::string>& arguments) {
   const auto planner = timed("routes", [&] { return std::make_unique<Planner>(scenario); });
   timed("sketch", [&] { return planner->sketch(request); });
   const Plan plan = timed("plan", [&] { return planner->plan(request); });
-  const auto layout = timed("decode", [&] { return decode<PlanLayout>(plan.details); });
+  const auto layout = timed("decode", [&] { return HostLayout(scenario, plan); });
   timed("compile", [&] { return ForwardingTable(scenario, layout, 0); });
   print_plan(plan);
   time_forwarding(scenario, plan, layout);

@@ -20,14 +20,21 @@ rlim_t limit_of(__rlimit_resource resource) {
 }  // namespace
 
 FileDescriptor make_sparse_memory_file(const char* name, uint64_t size) {
+  FileDescriptor file(memfd_create(name, MFD_CLOEXEC));
+  if (!file) {
+    throw_errno(std::string("making the shared memory ") + name);
+  }
+  resize_sparse_memory_file(file, size);
+  return file;
+}
+
+void resize_sparse_memory_file(const FileDescriptor& file, uint64_t size) {
   if (limit_of(RLIMIT_FSIZE) < size) {
     throw InputError("guests need an unlimited file size (ulimit -f)");
   }
-  FileDescriptor file(memfd_create(name, MFD_CLOEXEC));
-  if (!file || ftruncate(file.get(), static_cast<off_t>(size)) != 0) {
-    throw_errno(std::string("making the shared memory ") + name);
+  if (ftruncate(file.get(), static_cast<off_t>(size)) != 0) {
+    throw_errno("making room in shared memory");
   }
-  return file;
 }
 
 std::string cause_of_refused_memory() {

@@ -18,8 +18,8 @@ std::unique_ptr<guest::Guest> make_guest(GuestId id, uint32_t slot, ByteSource* 
 
 int main(int argument_count, char** arguments) {
   simclock::machine::ensure_fixed_layout(arguments);
-  simclock::engine::run_worker(argument_count, arguments, [](const std::function<void()>& shed) {
-    simclock::guest::prepare_process_guests({}, shed);
+  simclock::engine::run_worker(argument_count, arguments, [] {
+    simclock::guest::prepare_process_guests({});
     return simclock::make_guest;
   });
 }

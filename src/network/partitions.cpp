@@ -4,19 +4,19 @@
 
 namespace simclock::network {
 
-Partitions::Partitions(const scenario::Scenario& scenario, const events::Decisions& decisions) : decisions_(decisions) {
+PartitionSides::PartitionSides(const scenario::Scenario& scenario) {
   if (!scenario.network.partitions.empty()) {
-    by_guest_.resize(scenario.guests.size());
+    by_guest.resize(scenario.guests.size());
   }
   for (const auto& partition : scenario.network.partitions) {
     for (const auto& [pick, side] : partition.picked) {
       for (const GuestId guest : scenario.watches[scenario.picks[pick].watch].among) {
-        by_guest_[guest].push_back({&partition, side, pick});
+        by_guest[guest].push_back({&partition, side, pick});
       }
     }
     for (uint32_t side = 0; side < partition.sides.size(); ++side) {
       for (const GuestId guest : partition.sides[side]) {
-        by_guest_[guest].push_back({&partition, side, scenario::kNoPick});
+        by_guest[guest].push_back({&partition, side, scenario::kNoPick});
       }
     }
   }

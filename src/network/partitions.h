@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "events/decisions.h"
@@ -8,10 +9,24 @@
 
 namespace simclock::network {
 
+// The sides of partitions that each guest may be on.
+struct PartitionSides {
+  struct Membership {
+    const scenario::Partition* partition;
+    uint32_t side;
+    scenario::PickId pick;
+  };
+
+  explicit PartitionSides(const scenario::Scenario& scenario);
+
+  std::vector<std::vector<Membership>> by_guest;  // Of one partition, those by a pick come first.
+};
+
 // The scenario's partitions between guests.
 class Partitions {
  public:
-  Partitions(const scenario::Scenario& scenario, const events::Decisions& decisions);
+  Partitions(const PartitionSides& sides, const events::Decisions& decisions)
+      : decisions_(decisions), by_guest_(sides.by_guest) {}
 
   [[nodiscard]] bool separate(GuestId source, GuestId destination, Instant sent) const;
   // When it begins and ends, as far as is known.
@@ -20,14 +35,10 @@ class Partitions {
   [[nodiscard]] std::optional<uint32_t> side_of(GuestId guest, const scenario::Partition& partition) const;
 
  private:
-  struct Membership {
-    const scenario::Partition* partition;
-    uint32_t side;
-    scenario::PickId pick;
-  };
+  using Membership = PartitionSides::Membership;
 
   const events::Decisions& decisions_;
-  std::vector<std::vector<Membership>> by_guest_;  // Of one partition, those by a pick come first.
+  std::span<const std::vector<Membership>> by_guest_;
 };
 
 }  // namespace simclock::network

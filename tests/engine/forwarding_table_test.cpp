@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
-#include "base/serialize.h"
 #include "engine/planner.h"
 #include "network/sketch.h"
 
@@ -29,7 +28,7 @@ scenario::Scenario mesh_with_failures() {
 
 class CompiledWorker {
  public:
-  CompiledWorker(const scenario::Scenario& scenario, const PlanLayout& layout, WorkerId worker)
+  CompiledWorker(const scenario::Scenario& scenario, const HostLayout& layout, WorkerId worker)
       : forwarding_table_(scenario, layout, worker), ports_(forwarding_table_.take_ports()) {}
 
   [[nodiscard]] PortId after(PortId port, const network::Transit& packet) const {
@@ -46,7 +45,7 @@ TEST(ForwardingTable, SendEveryPacketTheWayThatTheRouteTableDoes) {
   const scenario::Scenario scenario = mesh_with_failures();
   const Plan plan = Planner(scenario).plan({.hosts = {{.cores = 4}}});
   ASSERT_GT(plan.workers.size(), 1);
-  const auto layout = decode<PlanLayout>(plan.details);
+  const HostLayout layout(scenario, plan);
   std::vector<CompiledWorker> workers;
   workers.reserve(plan.workers.size());
   for (WorkerId worker = 0; worker < plan.workers.size(); ++worker) {

@@ -9,7 +9,7 @@ namespace {
 
 TEST(Pacer, ThatAgreesToTheLastSkipLeavesAPeerNoHorizonShortOfNever) {
   const Plan plan{.workers = {{.host = 0}, {.host = 1}}};
-  const PlanLayout layout{.lookahead = Lookaheads(2, std::vector(2, Lookahead{.from_guests = 20us}))};
+  const PlanLayout layout{.lookahead = {{{}, {}}, {.from_guests = 20us}}};
   const auto first_memory = Exchange::create(plan, 0, {}, CoreScheduler::Sharing::kByTheHost);
   const auto second_memory = Exchange::create(plan, 1, {}, CoreScheduler::Sharing::kByTheHost);
   Exchange first(plan, 0, first_memory);
@@ -43,7 +43,7 @@ class QuietWorkers : public ::testing::Test {
   }
 
   const Plan plan_{.workers = {{.host = 0}, {.host = 0}, {.host = 0}}};
-  const PlanLayout layout_{.lookahead = Lookaheads(3, std::vector(3, Lookahead{.from_guests = 20us}))};
+  const PlanLayout layout_{.lookahead = {{{}, {}, {}}, {.from_guests = 20us}}};
   const Exchange::Descriptors memory_ = Exchange::create(plan_, 0, {}, CoreScheduler::Sharing::kByTheHost);
   Exchange exchange_{plan_, 0, memory_};
   std::deque<Pacer> pacers_;

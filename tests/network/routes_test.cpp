@@ -262,7 +262,8 @@ TEST(Partitions, SeparateOnlyDifferentSidesWhileInForce) {
   }
   sketch.scenario.network.partitions = {{at_ns(10), at_ns(20), {{0}, {1, 2}}}, {at_ns(30), kNever, {{0}, {1}}, true}};
   const events::Decisions decisions(sketch.scenario, {});
-  const Partitions partitions(sketch.scenario, decisions);
+  const PartitionSides sides(sketch.scenario);
+  const Partitions partitions(sides, decisions);
   EXPECT_TRUE(partitions.separate(2, 0, at_ns(10)));
   EXPECT_FALSE(partitions.separate(2, 0, at_ns(20)));
   EXPECT_FALSE(partitions.separate(1, 2, at_ns(15)));

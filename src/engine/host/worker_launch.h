@@ -10,7 +10,7 @@ namespace simclock::engine {
 
 enum WorkerDescriptor : int {
   kAgentSocket = 3,  // Orders one way and events the other, each a frame.
-  kJobFile,          // An encoded HostJob.
+  kJobFile,          // An encoded HostJob, until the first worker has made a CommonHeap of it.
   kExchangeMemory,
   kRelayBell,
   kTaskMemory,

@@ -6,6 +6,9 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <fstream>
+
+#include "base/common_heap.h"
 #include "base/error.h"
 #include "base/serialize.h"
 #include "base/sparse_memory.h"
@@ -47,31 +50,46 @@ void await_turn_to_exit(const FileDescriptor& common_file, LocalIndex worker) {
   fcntl(common_file.get(), F_SETLKW, &turn);
 }
 
+HostJob decode_job(std::istream& encoded) {
+  HostJob job;
+  cereal::BinaryInputArchive{encoded}(job);
+  return job;
+}
+
+// All that is as large as the scenario, and the same for each of a host's workers.
+struct Common {
+  explicit Common(std::istream& encoded)
+      : job(decode_job(encoded)),
+        world(std::move(job.scenario), {job.bundle_folder, job.scratch_folder}, job.traced_guests),
+        layout(world.scenario(), job.plan, job.host) {}
+
+  HostJob job;
+  guest::World world;
+  HostLayout layout;
+};
+
+const Common& read_job() {
+  std::ifstream encoded(fmt::format("/proc/self/fd/{}", kJobFile));
+  return CommonHeap::make_once<Common>(FileDescriptor(kJobFile), [&] { return Common(encoded); });
+}
+
 [[noreturn]] void simulate(WorkerId id, AgentLine& agent, const PrepareGuests& prepare_guests) {
   const SharedTask task{FileDescriptor(kTaskMemory)};
   current_task = &task.cell();
-  auto job = decode<HostJob>(read_file(fmt::format("/proc/self/fd/{}", kJobFile)));
+  const auto& [job, world, layout] = read_job();
   const Exchange::Descriptors descriptors{FileDescriptor(kExchangeMemory), FileDescriptor(kRelayBell)};
   Exchange exchange(job.plan, job.host, descriptors);
   exchange.core_scheduler().join(exchange.local_index_of(id));
   raise_descriptor_limit();
 
-  guest::World world(std::move(job.scenario), {job.bundle_folder, job.scratch_folder}, job.traced_guests);
   guest::set_world(world);
   guest::sightings::prepare();
-  for (const auto& [kind, path, answer] : std::exchange(job.known_answers, {})) {
+  for (const auto& [kind, path, answer] : job.known_answers) {
     guest::sightings::remember(kind, path, answer, false);
   }
-  const GuestFactory make_guest = prepare_guests([&] {
-    std::exchange(job, {});
-    world.forget_topology();
-    malloc_trim(0);
-  });
-  auto layout = decode<PlanLayout>(std::exchange(job.plan.details, {}));
+  const GuestFactory make_guest = prepare_guests();
   Worker worker({world, job.plan, layout, id, job.restore, job.hold_at, job.stop_at, job.replays_from.value_or(0)},
                 exchange, agent, make_guest);
-  // The worker has compiled its share.
-  layout.routes = {};
   malloc_trim(0);
   *current_task = Task::kKeepingStep;
   worker.run();

@@ -6,8 +6,8 @@
 
 namespace simclock::engine {
 
-// Called once the World is set. Its argument frees what only the engine needs, in a copy of the process.
-using PrepareGuests = std::function<GuestFactory(const std::function<void()>& shed)>;
+// Called once the World is set.
+using PrepareGuests = std::function<GuestFactory()>;
 
 // The whole life of a worker process, as WorkerProcess starts it.
 [[noreturn]] void run_worker(int argument_count, char** arguments, const PrepareGuests& prepare_guests);

@@ -1,30 +1,42 @@
 #include "engine/plan/forecast.h"
 
 #include <algorithm>
+#include <map>
 
 namespace simclock::engine {
 namespace {
 
 using Share = GuestPlacement::Share;
 
-// `between(from, to)` is the lookahead between two of `count` parts.
-template <class Between>
-cost::Coupling coupling_among(size_t count, Between between) {
-  std::vector<std::vector<Duration>> inbound(count);
-  cost::Coupling coupling;
-  for (size_t to = 0; to < count; ++to) {
-    for (size_t from = 0; from < count; ++from) {
-      if (from != to) {
-        coupling.lookahead = std::min(coupling.lookahead, inbound[to].emplace_back(between(from, to)));
-      }
+// Gathers the lookaheads between some workers or hosts.
+class Parts {
+ public:
+  Parts(size_t count, Duration of_news) : inbound_(count), of_news_(of_news) {}
+
+  void add(size_t from, size_t to, Duration lookahead) {
+    if (from != to) {
+      Duration& least = inbound_[to].try_emplace(from, lookahead).first->second;
+      least = std::min(least, lookahead);
+      least_ = std::min(least_, lookahead);
     }
   }
-  const auto is_near = [&](Duration lookahead) { return lookahead / cost::kNearFactor <= coupling.lookahead; };
-  for (const std::vector<Duration>& lookaheads : inbound) {
-    coupling.parts = std::max<size_t>(coupling.parts, 1 + std::ranges::count_if(lookaheads, is_near));
+
+  [[nodiscard]] cost::Coupling coupling() const {
+    const auto is_near = [&](Duration lookahead) { return lookahead / cost::kNearFactor <= least_; };
+    size_t parts = is_near(of_news_) ? inbound_.size() : 1;
+    for (const auto& senders : inbound_) {
+      parts = std::max<size_t>(parts, 1 + std::ranges::count_if(senders, is_near, &Senders::value_type::second));
+    }
+    return inbound_.size() > 1 ? cost::Coupling{least_, parts} : cost::Coupling{};
   }
-  return coupling;
-}
+
+ private:
+  using Senders = std::map<size_t, Duration>;
+
+  std::vector<Senders> inbound_;
+  Duration of_news_;
+  Duration least_ = of_news_;
+};
 
 }  // namespace
 
@@ -44,32 +56,32 @@ std::vector<double> loads_by_worker(const PlanBasis& basis, const std::vector<Po
 }
 
 double forecast(const PlanBasis& basis, const std::vector<PortPlace>& ports, const Lookaheads& lookaheads) {
-  const auto between_workers = [&](WorkerId from, WorkerId to) {
-    return std::min(lookaheads[from][to].from_guests + basis.scenario.window, lookaheads[from][to].from_shared);
+  const auto with_window = [&](const Lookahead& lookahead) {
+    return std::min(lookahead.from_guests + basis.scenario.window, lookahead.from_shared);
   };
   const std::vector<Share>& shares = basis.guests.shares;
+  const auto share_of = [&](WorkerId worker) {
+    return std::ranges::upper_bound(shares, worker, {}, &Share::end_worker) - shares.begin();
+  };
   const std::vector<double> loads = loads_by_worker(basis, ports);
   double slowest = 0;
+  Parts hosts(shares.size(), with_window(lookaheads.of_news));
   for (const Share& share : shares) {
     cost::Crew crew = share.crew();
-    for (WorkerId worker = share.first_worker; worker < share.end_worker; ++worker) {
-      crew.add_worker(loads[worker]);
-    }
-    const cost::Coupling workers = coupling_among(crew.workers, [&](size_t from, size_t to) {
-      return between_workers(share.first_worker + from, share.first_worker + to);
-    });
-    slowest = std::max(slowest, cost::on_one_host(crew, workers) / share.host.speed);
-  }
-  const cost::Coupling hosts = coupling_among(shares.size(), [&](size_t sender, size_t receiver) {
-    Duration least = kForever;
-    for (WorkerId from = shares[sender].first_worker; from < shares[sender].end_worker; ++from) {
-      for (WorkerId to = shares[receiver].first_worker; to < shares[receiver].end_worker; ++to) {
-        least = std::min(least, between_workers(from, to));
+    Parts workers(share.end_worker - share.first_worker, with_window(lookaheads.of_news));
+    for (WorkerId from = share.first_worker; from < share.end_worker; ++from) {
+      crew.add_worker(loads[from]);
+      for (const auto& [to, lookahead] : lookaheads.from[from]) {
+        if (share_of(from) == share_of(to)) {
+          workers.add(from - share.first_worker, to - share.first_worker, with_window(lookahead));
+        } else {
+          hosts.add(share_of(from), share_of(to), with_window(lookahead));
+        }
       }
     }
-    return least;
-  });
-  return slowest + cost::between_hosts(hosts, shares.size(), basis.guests.host_round_trip);
+    slowest = std::max(slowest, cost::on_one_host(crew, workers.coupling()) / share.host.speed);
+  }
+  return slowest + cost::between_hosts(hosts.coupling(), shares.size(), basis.guests.host_round_trip);
 }
 
 }  // namespace simclock::engine

@@ -6,6 +6,7 @@
 // offset 0. Offsets move each path's latency out of the hops inside a worker and into the hops between workers, where
 // it is lookahead. A port still sees its own events in true order, so results do not depend on the offsets.
 
+#include <algorithm>
 #include <vector>
 
 #include "base/fields.h"
@@ -27,8 +28,15 @@ enum class Stage : uint8_t {
 struct PortPlace {
   Duration offset{};
   WorkerId worker = kNoWorker;
-  Stage stage = Stage::kShared;
-  SIMCLOCK_FIELDS(offset, worker, stage)
+  Stage stage : 2 = Stage::kShared;
+  uint32_t index : 30 = 0;  // Among its worker's ports. A HostLayout works it out.
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    Stage whole = stage;
+    archive(offset, worker, whole);
+    stage = whole;
+  }
 };
 
 // The least shifted time that a packet takes from one worker to another; or, within a worker, back to its inbound
@@ -36,13 +44,26 @@ struct PortPlace {
 struct Lookahead {
   Duration from_guests = kForever;  // From guests and outbound ports, which run ahead to the window's next grid point.
   Duration from_shared = kForever;
-  bool carries_packets = false;  // If not, it is only the time within which news must come.
 
   [[nodiscard]] Duration least() const { return std::min(from_guests, from_shared); }
-  SIMCLOCK_FIELDS(from_guests, from_shared, carries_packets)
+  SIMCLOCK_FIELDS(from_guests, from_shared)
 };
 
-using Lookaheads = std::vector<std::vector<Lookahead>>;  // [from][to]
+struct Lookaheads {
+  using Row = std::vector<std::pair<WorkerId, Lookahead>>;
+
+  std::vector<Row> from;  // By worker: to those that it passes packets to, in order.
+  Lookahead of_news;      // For any other pair: the time within which news must come.
+
+  [[nodiscard]] const Lookahead& between(WorkerId sender, WorkerId receiver) const {
+    const auto found = std::ranges::lower_bound(from[sender], receiver, {}, &Row::value_type::first);
+    return found != from[sender].end() && found->first == receiver ? found->second : of_news;
+  }
+  [[nodiscard]] bool carries_packets(WorkerId sender, WorkerId receiver) const {
+    return &between(sender, receiver) != &of_news;
+  }
+  SIMCLOCK_FIELDS(from, of_news)
+};
 
 struct PlanLayout {
   network::GuestOrder order;

@@ -47,13 +47,18 @@ Plan summary_of(const GuestPlacement& guests, const Cuts& cuts) {
     }
   }
   for (WorkerId from = 0; from < plan.workers.size(); ++from) {
-    std::set<uint32_t>& neighbours = plan.neighbours[plan.workers[from].host];
-    for (WorkerId to = 0; to < plan.workers.size(); ++to) {
-      const bool on_one_host = plan.workers[from].host == plan.workers[to].host;
-      Duration& least = on_one_host ? plan.lookahead_between_workers : plan.lookahead_between_hosts;
-      least = from == to ? least : std::min(least, cuts.lookahead[from][to].least());
-      if (!on_one_host && (cuts.lookahead[from][to].carries_packets || cuts.lookahead[to][from].carries_packets)) {
-        neighbours.insert(plan.workers[to].host);
+    const uint32_t host = plan.workers[from].host;
+    const auto note = [&](WorkerId to, const Lookahead& lookahead) {
+      Duration& least = plan.workers[to].host == host ? plan.lookahead_between_workers : plan.lookahead_between_hosts;
+      least = from == to ? least : std::min(least, lookahead.least());
+    };
+    plan.neighbours[host];
+    note(std::max(from, 1U) - 1, cuts.lookahead.of_news);  // A host's workers stand together.
+    for (const auto& [to, lookahead] : cuts.lookahead.from[from]) {
+      note(to, lookahead);
+      if (const uint32_t other = plan.workers[to].host; other != host) {
+        plan.neighbours[host].insert(other);
+        plan.neighbours[other].insert(host);
       }
     }
   }

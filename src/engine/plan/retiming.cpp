@@ -57,9 +57,9 @@ std::vector<PortPlace> classify_ports(const PlanBasis& basis, Duration first_cut
     const Duration spent = -turns.to_guests(port);
     const Duration halfway = spent + (unspent - spent) / 2;
     if (to.first == to.last && !numbering.is_uplink(port)) {
-      ports[port] = {spent, to.first, Stage::kInbound};
+      ports[port] = PortPlace{spent, to.first, Stage::kInbound};
     } else if (from.first == from.last) {
-      ports[port] = {unspent, from.first, Stage::kOutbound};
+      ports[port] = PortPlace{unspent, from.first, Stage::kOutbound};
     } else if (from.is_on_one_host(basis.guests) == to.is_on_one_host(basis.guests)) {
       ports[port].offset = std::max(halfway, unspent - first_cut);
     } else if (from.is_on_one_host(basis.guests)) {
@@ -85,20 +85,32 @@ Lookaheads find_lookaheads(const PlanBasis& basis, const std::vector<PortPlace>&
   // News of an exit must reach every worker before the end that it brings, even where no packet goes. The worker that
   // hears it may have let its own guests run a window ahead.
   const Lookahead news{.from_guests = scenario::kEndDelay - basis.scenario.window};
-  Lookaheads lookaheads(worker_count, std::vector(worker_count, news));
+  std::vector<std::vector<PortId>> ports_of(worker_count);
   for (const PortId port : turns.used_ports()) {
-    const PortPlace& from = ports[port];
-    for (const PortId next : turns.after(port)) {
-      const PortPlace& to = ports[next];
-      const Duration hop = slack(turns, ports, port, next);
-      ensure(hop > 0ns, "retiming left a hop that takes no time");
-      if (from.worker != to.worker || (from.stage != Stage::kInbound && to.stage == Stage::kInbound)) {
-        Lookahead& lookahead = lookaheads[from.worker][to.worker];
-        Duration& least = from.stage == Stage::kOutbound ? lookahead.from_guests : lookahead.from_shared;
-        least = std::min(least, hop);
-        lookahead.carries_packets = true;
+    ports_of[ports[port].worker].push_back(port);
+  }
+  Lookaheads lookaheads{.of_news = news};
+  std::vector<uint32_t> positions(worker_count);  // In the row that is being made, unless left from an earlier one.
+  for (const std::vector<PortId>& own_ports : ports_of) {
+    Lookaheads::Row& row = lookaheads.from.emplace_back();
+    for (const PortId port : own_ports) {
+      const PortPlace& from = ports[port];
+      for (const PortId next : turns.after(port)) {
+        const PortPlace& to = ports[next];
+        const Duration hop = slack(turns, ports, port, next);
+        ensure(hop > 0ns, "retiming left a hop that takes no time");
+        if (from.worker != to.worker || (from.stage != Stage::kInbound && to.stage == Stage::kInbound)) {
+          if (positions[to.worker] >= row.size() || row[positions[to.worker]].first != to.worker) {
+            positions[to.worker] = row.size();
+            row.emplace_back(to.worker, news);
+          }
+          Lookahead& lookahead = row[positions[to.worker]].second;
+          Duration& least = from.stage == Stage::kOutbound ? lookahead.from_guests : lookahead.from_shared;
+          least = std::min(least, hop);
+        }
       }
     }
+    std::ranges::sort(row, {}, &Lookaheads::Row::value_type::first);
   }
   return lookaheads;
 }

@@ -69,7 +69,9 @@ Exchange::Exchange(const Plan& plan, uint32_t host, const Descriptors& descripto
   local_index_by_worker_.assign(plan.workers.size(), relay());
   for (LocalIndex local_index = 0; local_index < relay(); ++local_index) {
     local_index_by_worker_[local_workers_[local_index]] = local_index;
+    senders_.push_back(local_index);
   }
+  senders_.push_back(relay());
   const size_t size = memory_size(worker_count(), relay() + 1);
   void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptors.memory.get(), 0);
   if (memory == MAP_FAILED || madvise(memory, size, MADV_DONTFORK) != 0) {
@@ -87,6 +89,12 @@ Exchange::Exchange(const Plan& plan, uint32_t host, const Descriptors& descripto
 }
 
 Exchange::~Exchange() { munmap(header_, memory_size(worker_count(), relay() + 1)); }
+
+void Exchange::listen_as(WorkerId worker, const Lookaheads& lookaheads) {
+  std::erase_if(senders_, [&](LocalIndex from) {
+    return from != relay() && !lookaheads.carries_packets(local_workers_[from], worker);
+  });
+}
 
 void Exchange::publish_clock(WorkerId worker, Instant clock) {
   boards_[worker].clock.store(clock);

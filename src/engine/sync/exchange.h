@@ -137,12 +137,15 @@ class Exchange {
     desks_[to].stamp.store(++packets_stamped_ * (relay() + 1) + from, std::memory_order_release);
   }
 
+  // From now on, this view receives only from those that can have packets for that worker.
+  void listen_as(WorkerId worker, const Lookaheads& lookaheads);
+
   template <class Take>
   void receive(LocalIndex to, Take take) {
-    for (LocalIndex from = 0; from <= relay(); ++from) {
+    for (const LocalIndex from : senders_) {
       ring(from, to).prefetch_state();
     }
-    for (LocalIndex from = 0; from <= relay(); ++from) {
+    for (const LocalIndex from : senders_) {
       ring(from, to).drain(take);
     }
   }
@@ -165,6 +168,7 @@ class Exchange {
 
   std::vector<WorkerId> local_workers_;
   std::vector<LocalIndex> local_index_by_worker_;
+  std::vector<LocalIndex> senders_;
   int relay_bell_;
   bool relay_has_core_ = false;
   uint64_t packets_stamped_ = 0;

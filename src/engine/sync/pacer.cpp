@@ -47,9 +47,9 @@ Pacer::Pacer(Exchange& exchange, const PlanLayout& layout, WorkerId worker, Grid
     if (other == worker) {
       continue;
     }
-    peers_.push_back({other, layout.lookahead[other][worker]});
+    peers_.push_back({other, layout.lookahead.between(other, worker)});
     least_inbound_ = std::min(least_inbound_, peers_.back().lookahead.least());
-    const Duration outbound = layout.lookahead[worker][other].least();
+    const Duration outbound = layout.lookahead.between(worker, other).least();
     least_outbound_ = std::min(least_outbound_, outbound);
     if (exchange.local_index_of(other) == exchange.relay()) {
       least_to_other_hosts_ = std::min(least_to_other_hosts_, outbound);

@@ -10,15 +10,15 @@ namespace simclock::engine {
 namespace {
 
 std::vector<Duration> shortest_chains_to(WorkerId target, const Lookaheads& lookaheads) {
-  std::vector<Duration> chains(lookaheads.size(), kForever);
+  std::vector<Duration> chains(lookaheads.from.size(), kForever);
   chains[target] = 0ns;
-  std::vector<WorkerId> open(lookaheads.size());
+  std::vector<WorkerId> open(lookaheads.from.size());
   std::iota(open.begin(), open.end(), 0);
   while (!open.empty()) {
     const WorkerId nearest = *std::ranges::min_element(open, {}, [&](WorkerId each) { return chains[each]; });
     std::erase(open, nearest);
     for (const WorkerId from : open) {
-      chains[from] = std::min(chains[from], lookaheads[from][nearest].least() + chains[nearest]);
+      chains[from] = std::min(chains[from], lookaheads.between(from, nearest).least() + chains[nearest]);
     }
   }
   return chains;
@@ -36,7 +36,7 @@ QuietHorizon::QuietHorizon(Exchange& exchange, const Lookaheads& lookaheads, Wor
                         .board = &exchange.board(other),
                         .stamp = &exchange.desk(exchange.local_index_of(other)).stamp,
                         .from = chains_[other],
-                        .to = lookaheads[worker][other].least()});
+                        .to = lookaheads.between(worker, other).least()});
       round_trip_ = std::min(round_trip_, peers_.back().to + peers_.back().from);
     }
   }

@@ -82,8 +82,8 @@ Relay::Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const Plan
     for (const WorkerId from : exchange.local_workers()) {
       Lookahead& nearest = peer.lookaheads.emplace_back();
       for (const WorkerId to : workers) {
-        nearest.from_guests = std::min(nearest.from_guests, layout.lookahead[from][to].from_guests);
-        nearest.from_shared = std::min(nearest.from_shared, layout.lookahead[from][to].from_shared);
+        nearest.from_guests = std::min(nearest.from_guests, layout.lookahead.between(from, to).from_guests);
+        nearest.from_shared = std::min(nearest.from_shared, layout.lookahead.between(from, to).from_shared);
         peer_by_worker_[to] = peers_.size();
       }
       peer.least_lookahead = std::min(peer.least_lookahead, nearest.least());
@@ -369,7 +369,7 @@ bool Relay::is_repeat(StandIn& stand_in, ByteView packet) const {
   const WorkerId from = layout_.ports[header.came_from].worker;
   const PortPlace& to = layout_.ports[header.port];
   const Instant heard = stand_in.clock_heard_by(peer_for(packet), exchange_.local_index_of(from));
-  if (header.at - to.offset < grid_.promise(heard, layout_.lookahead[from][to.worker])) {
+  if (header.at - to.offset < grid_.promise(heard, layout_.lookahead.between(from, to.worker))) {
     throw ReplayedDifferently("sent a packet that the lost ones had not");
   }
   return false;

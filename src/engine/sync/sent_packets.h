@@ -15,12 +15,15 @@ namespace simclock::engine {
 // is due. So the time up to there can be skipped, whether or not its receiver has heard of it.
 class SentPackets {
  public:
-  // From this worker to each.
-  explicit SentPackets(std::vector<Lookahead> lookaheads) : lookaheads_(std::move(lookaheads)) {}
+  SentPackets(const Lookaheads& lookaheads, WorkerId worker) : lookaheads_(lookaheads.from.size()) {
+    for (const auto& [to, lookahead] : lookaheads.from[worker]) {
+      lookaheads_[to] = lookahead.least();
+    }
+  }
 
   void add(WorkerId to, Instant due, Instant clock) {
     constexpr Duration kSoon = 100us;
-    const Duration lookahead = lookaheads_[to].least();
+    const Duration lookahead = lookaheads_[to];
     if (due - clock > kRoundsWorthSkipping * lookahead + kSoon) {
       pass(clock);
       distant_.emplace(due - lookahead, due);
@@ -46,7 +49,7 @@ class SentPackets {
     }
   }
 
-  std::vector<Lookahead> lookaheads_;
+  std::vector<Duration> lookaheads_;  // To each worker that it passes packets to.
   Instant sent_until_ = kNotStarted;
   std::priority_queue<Distant, std::vector<Distant>, std::greater<>> distant_;
 };

@@ -40,14 +40,14 @@ void lower_ttl(Transit& packet) {
 
 }  // namespace
 
-Forwarder::Forwarder(const scenario::Scenario& scenario, const PlanLayout& layout, WorkerId worker,
+Forwarder::Forwarder(const scenario::Scenario& scenario, const HostLayout& layout, WorkerId worker,
                      const events::Decisions& decisions, Exits& exits)
     : scenario_(scenario),
       layout_(layout),
       exits_(exits),
       numbering_(scenario),
-      history_(scenario),
-      partitions_(scenario, decisions),
+      history_(layout.history),
+      partitions_(layout.partition_sides, decisions),
       cued_links_(scenario.network, decisions),
       forwarding_table_(scenario, layout, worker),
       is_own_guest_(scenario.guests.size()) {
@@ -147,7 +147,7 @@ Instant Forwarder::enqueue(OwnedTransit packet) {
   const PortPlace& place = layout_.ports[packet->port];
   const Event event{.due = due_of(*packet),
                     .packet = packet.get(),
-                    .local = forwarding_table_.index_of(packet->port),
+                    .local = place.index,
                     .came_from = packet->came_from,
                     .bytes_to_fetch = static_cast<uint32_t>(packet.release()->with_bytes().size())};
   queue_of(place.stage).push(event);

@@ -39,7 +39,7 @@ class Forwarder {
     ~Exits() = default;
   };
 
-  Forwarder(const scenario::Scenario& scenario, const PlanLayout& layout, WorkerId worker,
+  Forwarder(const scenario::Scenario& scenario, const HostLayout& layout, WorkerId worker,
             const events::Decisions& decisions, Exits& exits);
   Forwarder(const Forwarder&) = delete;
   Forwarder& operator=(const Forwarder&) = delete;
@@ -131,7 +131,7 @@ class Forwarder {
   const PlanLayout& layout_;
   Exits& exits_;
   network::PortNumbering numbering_;
-  network::LinkHistory history_;
+  const network::LinkHistory& history_;
   network::Partitions partitions_;
   network::CuedLinkStates cued_links_;
   ForwardingTable forwarding_table_;

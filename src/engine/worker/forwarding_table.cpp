@@ -39,12 +39,12 @@ class Rows {
   std::unordered_map<std::string, uint32_t> starts_;
 };
 
-// By router: whether one of the worker's ports leads to it.
-std::vector<bool> routers_after(const scenario::Scenario& scenario, const PlanLayout& layout, WorkerId worker) {
+// By router: whether one of these ports leads to it.
+std::vector<bool> routers_after(const scenario::Scenario& scenario, std::span<const PortId> ports) {
   const network::PortNumbering numbering(scenario);
   std::vector<bool> routers(scenario.network.routers.size());
-  for (PortId id = 0; id < layout.ports.size(); ++id) {
-    if (layout.ports[id].worker == worker && !numbering.is_downlink(id)) {
+  for (const PortId id : ports) {
+    if (!numbering.is_downlink(id)) {
       routers[numbering.far_router(id)] = true;
     }
   }
@@ -55,20 +55,18 @@ std::vector<bool> routers_after(const scenario::Scenario& scenario, const PlanLa
 
 class ForwardingTable::Compiler {
  public:
-  Compiler(const scenario::Scenario& scenario, const PlanLayout& layout, WorkerId worker, ForwardingTable& out)
+  Compiler(const scenario::Scenario& scenario, const HostLayout& layout, ForwardingTable& out)
       : numbering_(scenario),
         layout_(layout),
-        routes_(layout.routes.unpack(routers_after(scenario, layout, worker))),
+        ids_(layout.ports_of[out.worker_]),
+        routes_(layout.routes.unpack(routers_after(scenario, ids_))),
         out_(out),
         versions_(out.versions_),
         rules_(out.rules_),
         rule_numbers_(out.rule_numbers_),
-        lists_(out.lists_),
-        exit_indexes_(layout.ports.size(), kElsewhere) {}
+        lists_(out.lists_) {}
 
-  void compile(WorkerId worker) {
-    number_ports(worker);
-    const std::vector<uint32_t> inputs = count_inputs();
+  void compile() {
     std::unordered_map<RouterId, ForwardingEntry> by_router;
     for (const PortId id : ids_) {
       ForwardingEntry table_entry{.is_downlink = true};
@@ -78,7 +76,8 @@ class ForwardingTable::Compiler {
       }
       table_entry.stage = layout_.ports[id].stage;
       // No route goes back over the link that it came by.
-      table_entry.has_one_feeder = !numbering_.is_access(id) && inputs[owner_of(id)] - (is_used(id ^ 1) ? 1 : 0) == 1;
+      table_entry.has_one_feeder =
+          !numbering_.is_access(id) && layout_.inputs[numbering_.far_router(id ^ 1)] - (is_used(id ^ 1) ? 1 : 0) == 1;
       if (const std::optional<uint32_t> next = only_way_after(id)) {
         table_entry.has_one_way = true;
         table_entry.first_port = *next;
@@ -88,37 +87,7 @@ class ForwardingTable::Compiler {
   }
 
  private:
-  // An uplink counts as its router's, next to the downlink.
-  [[nodiscard]] RouterId owner_of(PortId port) const { return numbering_.far_router(port ^ 1); }
-
   [[nodiscard]] bool is_used(PortId port) const { return layout_.ports[port].worker != kNoWorker; }
-
-  // By router: the ports of any worker that lead to it.
-  [[nodiscard]] std::vector<uint32_t> count_inputs() const {
-    std::vector<uint32_t> inputs(routes_.router_count());
-    for (PortId id = 0; id < layout_.ports.size(); ++id) {
-      if (is_used(id) && !numbering_.is_downlink(id)) {
-        ++inputs[numbering_.far_router(id)];
-      }
-    }
-    return inputs;
-  }
-
-  // A router's equal ports mostly share a stage, and so come to stand in a row.
-  void number_ports(WorkerId worker) {
-    for (PortId id = 0; id < layout_.ports.size(); ++id) {
-      if (layout_.ports[id].worker == worker) {
-        ids_.push_back(id);
-      }
-    }
-    std::ranges::sort(ids_, {}, [&](PortId id) {
-      return std::tuple{owner_of(id), numbering_.is_access(id), layout_.ports[id].stage, id};
-    });
-    out_.indexes_.assign(layout_.ports.size(), kElsewhere);
-    for (uint32_t index = 0; index < ids_.size(); ++index) {
-      out_.indexes_[ids_[index]] = index;
-    }
-  }
 
   [[nodiscard]] std::optional<uint32_t> only_way_after(PortId port) const {
     if (numbering_.is_downlink(port)) {
@@ -134,11 +103,12 @@ class ForwardingTable::Compiler {
         }
       }
     }
-    return way && out_.indexes_[*way] != kElsewhere ? std::optional{out_.indexes_[*way]} : std::nullopt;
+    return way && out_.index_of(*way) != kElsewhere ? std::optional{out_.index_of(*way)} : std::nullopt;
   }
 
   ForwardingEntry compile_router(RouterId router) {
-    const auto row = std::ranges::lower_bound(ids_, router, {}, [&](PortId id) { return owner_of(id); });
+    const auto row =
+        std::ranges::lower_bound(ids_, router, {}, [&](PortId id) { return numbering_.far_router(id ^ 1); });
     ForwardingEntry table_entry{router, static_cast<uint32_t>(row - ids_.begin()),
                                 static_cast<uint32_t>(out_.exits_.size())};
     std::vector<Version> versions;
@@ -198,31 +168,32 @@ class ForwardingTable::Compiler {
   }
 
   Hop hop_to(PortId port, const ForwardingEntry& table_entry) {
-    if (out_.indexes_[port] != kElsewhere) {
-      return {out_.indexes_[port] - table_entry.first_port, false};
+    if (const uint32_t index = out_.index_of(port); index != kElsewhere) {
+      return {index - table_entry.first_port, false};
     }
-    if (exit_indexes_[port] == kElsewhere) {
-      exit_indexes_[port] = out_.exits_.size();
+    const auto [exit, is_new] = exit_indexes_.try_emplace(port, out_.exits_.size());
+    if (is_new) {
       out_.exits_.push_back({layout_.ports[port].offset, port, layout_.ports[port].worker});
     }
-    return {exit_indexes_[port] - table_entry.first_exit, true};
+    return {exit->second - table_entry.first_exit, true};
   }
 
   network::PortNumbering numbering_;
-  const PlanLayout& layout_;
+  const HostLayout& layout_;
+  std::span<const PortId> ids_;
   RouteTable routes_;
   ForwardingTable& out_;
   Rows<Version> versions_;
   Rows<Rule> rules_;
   Rows<uint8_t> rule_numbers_;
   Rows<Hop> lists_;
-  std::vector<PortId> ids_;
-  std::vector<uint32_t> exit_indexes_;  // By port.
+  std::unordered_map<PortId, uint32_t> exit_indexes_;
   std::vector<Hop> hops_;
 };
 
-ForwardingTable::ForwardingTable(const scenario::Scenario& scenario, const PlanLayout& layout, WorkerId worker) {
-  Compiler(scenario, layout, worker, *this).compile(worker);
+ForwardingTable::ForwardingTable(const scenario::Scenario& scenario, const HostLayout& layout, WorkerId worker)
+    : places_(layout.ports), worker_(worker) {
+  Compiler(scenario, layout, *this).compile();
 }
 
 }  // namespace simclock::engine

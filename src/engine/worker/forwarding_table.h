@@ -5,7 +5,7 @@
 
 #include "base/huge_pages.h"
 #include "base/prefetch.h"
-#include "engine/plan/plan_layout.h"
+#include "engine/worker/host_layout.h"
 #include "network/flow_hash.h"
 #include "network/transit.h"
 
@@ -42,11 +42,13 @@ class ForwardingTable {
 
   static constexpr uint32_t kElsewhere = ~uint32_t{0};
 
-  ForwardingTable(const scenario::Scenario& scenario, const PlanLayout& layout, WorkerId worker);
+  ForwardingTable(const scenario::Scenario& scenario, const HostLayout& layout, WorkerId worker);
 
   // The worker's ports, in the order in which it numbers them. Each is to keep its own forwarding entry.
   [[nodiscard]] std::vector<std::pair<network::PortId, ForwardingEntry>> take_ports() { return std::move(ports_); }
-  [[nodiscard]] uint32_t index_of(network::PortId port) const { return indexes_[port]; }
+  [[nodiscard]] uint32_t index_of(network::PortId port) const {
+    return places_[port].worker == worker_ ? places_[port].index : kElsewhere;
+  }
   [[nodiscard]] const Exit& exit(Hop hop) const { return exits_[hop.index]; }
 
   [[nodiscard, gnu::always_inline]] Hop next(const ForwardingEntry& table_entry, const network::Transit& packet) const {
@@ -113,7 +115,8 @@ class ForwardingTable {
   }
 
   std::vector<std::pair<network::PortId, ForwardingEntry>> ports_;
-  HotTable<uint32_t> indexes_;  // By port.
+  std::span<const PortPlace> places_;
+  WorkerId worker_;
   HotTable<Exit> exits_;
   HotTable<Version> versions_;
   HotTable<Rule> rules_;

@@ -36,7 +36,7 @@ GuestPool::GuestPool(const guest::World& world, const PlanLayout& layout, Worker
       records_grants_(world.scenario().trace == scenario::TraceLevel::kFull),
       usages_(guest_count),
       creep_watches_(guest_count),
-      local_by_rank_(layout.order.guests.size()),
+      local_by_slot_(guest::kSlotCount),
       outages_(guest_count),
       watcher_(world.scenario(), decisions, std::move(post_news)),
       wakeups_(guest_count),
@@ -52,7 +52,7 @@ GuestPool::GuestPool(const guest::World& world, const PlanLayout& layout, Worker
 
 void GuestPool::add(GuestStatus status, std::unique_ptr<guest::Guest> guest) {
   running_ = members_.size();
-  local_by_rank_[layout_.order.ranks[status.guest]] = running_;
+  local_of(layout_.order.ranks[status.guest]) = running_;
   Desk::add_to(desk_.packets_sent, status.sends.count);
   members_.push_back(
       {std::move(guest), status.sends, status.guest, !world_.scenario().guests[status.guest].events.empty()});
@@ -72,11 +72,11 @@ std::vector<GuestStatus> GuestPool::statuses() const {
 }
 
 void GuestPool::expect(Instant due, network::Transit& packet) {
-  prefetcher_.expect(*members_[local_by_rank_[packet.destination]].guest, due, packet.bytes());
+  prefetcher_.expect(*members_[local_of(packet.destination)].guest, due, packet.bytes());
 }
 
 void GuestPool::warm_for(network::Transit& packet) {
-  members_[local_by_rank_[packet.destination]].guest->warm_up_fully(packet.bytes());
+  members_[local_of(packet.destination)].guest->warm_up_fully(packet.bytes());
 }
 
 bool GuestPool::warm_next_to_wake(Instant soon) {
@@ -213,7 +213,7 @@ void GuestPool::count_recorded(size_t bytes) {
 }
 
 void GuestPool::receive(network::OwnedTransit packet) {
-  const uint32_t local = local_by_rank_[packet->destination];
+  const uint32_t local = local_of(packet->destination);
   arrivals_.add(local, std::move(packet));
 }
 

@@ -112,6 +112,7 @@ class GuestPool final : private guest::Sink {
     auto operator<=>(const Decision&) const = default;  // NOLINT(modernize-use-nullptr): clang 14 errs.
   };
 
+  uint32_t& local_of(network::Rank rank) { return local_by_slot_[rank % guest::kSlotCount]; }
   void expect(Decision decision);
   void tell_decisions(Instant horizon);
   void tell_cue(scenario::CueId cue);
@@ -151,7 +152,7 @@ class GuestPool final : private guest::Sink {
   std::vector<GuestStatus> statuses_;          // But for `sends`.
   std::vector<guest::Usage::Figures> usages_;  // As last recorded.
   std::vector<CreepWatch> creep_watches_;
-  std::vector<uint32_t> local_by_rank_;
+  std::vector<uint32_t> local_by_slot_;
   std::vector<events::ForeseenOutages> outages_;
   events::OutputWatcher watcher_;
   std::map<scenario::CueId, std::set<uint32_t>> waiting_for_;  // Those who have yet to be told of it.

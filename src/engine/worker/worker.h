@@ -19,7 +19,7 @@ class Worker final : private Forwarder::Exits {
   struct Setup {
     const guest::World& world;
     const Plan& plan;
-    const PlanLayout& layout;
+    const HostLayout& layout;
     WorkerId id;
     const std::optional<RestorePoint>& restore;
     Instant hold_at;
@@ -80,7 +80,6 @@ class Worker final : private Forwarder::Exits {
   Instant clock_;                  // Everything before this shifted time is done.
   Instant horizon_ = kNotStarted;  // Every packet that is due before this is here.
   Instant end_;                    // For guests. The network goes on until it is empty.
-  bool ends_when_settled_;
   bool cut_short_by_failure_ = false;
   uint32_t news_seen_ = 0;
 

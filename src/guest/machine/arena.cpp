@@ -8,6 +8,7 @@
 #include <new>
 #include <utility>
 
+#include "base/common_heap.h"
 #include "base/error.h"
 
 namespace simclock::machine {
@@ -254,7 +255,11 @@ void* Arena::allocate_large(uint32_t size_class) {
 
 namespace {
 
-void* or_throw(void* memory) {
+void* allocate_for_worker(size_t size, size_t alignment) {
+  if (CommonHeap::is_filling) [[unlikely]] {
+    return CommonHeap::allocate(size, alignment);
+  }
+  void* memory = alignment <= kGrain ? std::malloc(size) : std::aligned_alloc(alignment, size + -size % alignment);
   if (memory == nullptr) {
     throw std::bad_alloc();
   }
@@ -265,7 +270,7 @@ void release_anywhere(void* memory) {
   const auto address = reinterpret_cast<uint64_t>(memory);
   if (kSlotsAndPackedArenas.contains(address)) {
     arena_of(Slot::holding(address)).release(memory);
-  } else {
+  } else if (!CommonHeap::holds(memory)) {
     std::free(memory);
   }
 }
@@ -277,13 +282,14 @@ void release_anywhere(void* memory) {
 using simclock::machine::Arena;
 
 void* operator new(size_t size) {
-  return Arena::current != nullptr ? Arena::current->allocate(size) : simclock::machine::or_throw(std::malloc(size));
+  return Arena::current != nullptr ? Arena::current->allocate(size)
+                                   : simclock::machine::allocate_for_worker(size, simclock::machine::kGrain);
 }
 
 void* operator new(size_t size, std::align_val_t alignment) {
   const auto bytes = static_cast<size_t>(alignment);
   return Arena::current != nullptr ? Arena::current->allocate_aligned(size, bytes)
-                                   : simclock::machine::or_throw(std::aligned_alloc(bytes, size + -size % bytes));
+                                   : simclock::machine::allocate_for_worker(size, bytes);
 }
 
 void operator delete(void* memory) noexcept { simclock::machine::release_anywhere(memory); }

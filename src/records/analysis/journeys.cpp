@@ -56,7 +56,8 @@ class Replay {
         decisions_(decisions_of(run)),
         numbering_(scenario_),
         history_(scenario_),
-        partitions_(scenario_, decisions_),
+        partition_sides_(scenario_),
+        partitions_(partition_sides_, decisions_),
         order_(network::order_guests(scenario_)),
         states_(scenario_),
         cued_links_(scenario_.network, decisions_),
@@ -213,6 +214,7 @@ class Replay {
   events::Decisions decisions_;
   network::PortNumbering numbering_;
   network::LinkHistory history_;
+  network::PartitionSides partition_sides_;
   network::Partitions partitions_;
   network::GuestOrder order_;
   network::LinkStates states_;

@@ -149,7 +149,8 @@ void add_guest_events(const Scenario& scenario, const events::Decisions& decisio
 }
 
 void add_partitions(const Scenario& scenario, const events::Decisions& decisions, std::vector<PastEvent>& past) {
-  const network::Partitions partitions(scenario, decisions);
+  const network::PartitionSides all_sides(scenario);
+  const network::Partitions partitions(all_sides, decisions);
   for (const auto& partition : scenario.network.partitions) {
     std::vector<std::vector<GuestId>> sides(partition.sides.size());
     for (GuestId guest = 0; guest < scenario.guests.size(); ++guest) {

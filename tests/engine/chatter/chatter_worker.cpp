@@ -129,7 +129,7 @@ class Chatter final : public guest::Guest {
 
 int main(int argument_count, char** arguments) {
   using namespace simclock;
-  engine::run_worker(argument_count, arguments, [](const std::function<void()>& /*shed*/) {
+  engine::run_worker(argument_count, arguments, [] {
     return [](GuestId id, uint32_t, ByteSource* image) { return std::make_unique<Chatter>(id, image); };
   });
 }
