@@ -38,19 +38,24 @@ Slots slots_of(Row row) {
   return slots;
 }
 
-std::vector<Row> fill_parts(const std::vector<Row>& groups, const std::vector<double>& loads, double most_load) {
+struct WeighedRow {
+  Row row;
+  double load;
+  Slots slots;
+};
+
+std::vector<Row> fill_parts(const std::vector<WeighedRow>& groups, double most_load) {
   std::vector<Row> parts;
   double load = 0;
   Slots taken;
-  for (size_t group = 0; group < groups.size(); ++group) {
-    const Slots wanted = slots_of(groups[group]);
-    if (!parts.empty() && load + loads[group] <= most_load && (taken & wanted).none()) {
-      parts.back() = joined(parts.back(), groups[group]);
-      load += loads[group];
+  for (const auto& [group, its_load, wanted] : groups) {
+    if (!parts.empty() && load + its_load <= most_load && (taken & wanted).none()) {
+      parts.back() = joined(parts.back(), group);
+      load += its_load;
       taken |= wanted;
     } else {
-      parts.push_back(groups[group]);
-      load = loads[group];
+      parts.push_back(group);
+      load = its_load;
       taken = wanted;
     }
   }
@@ -160,17 +165,21 @@ std::vector<size_t> match_to_capacities(const std::vector<Row>& parts, const std
 bool fits_in_a_worker(Row row) { return slots_of(row).count() == row.size(); }
 
 std::vector<Row> pack(const std::vector<Row>& groups, size_t most_parts) {
-  std::vector<double> loads(groups.size());
-  std::ranges::transform(groups, loads.begin(), load_of);
+  std::vector<double> loads;
+  std::vector<WeighedRow> weighed;
+  weighed.reserve(groups.size());
+  for (const Row group : groups) {
+    weighed.push_back({group, loads.emplace_back(load_of(group)), slots_of(group)});
+  }
   double too_low = 0;
   double enough = std::accumulate(loads.begin(), loads.end(), 0.0) * 2;
-  most_parts = std::max(most_parts, fill_parts(groups, loads, enough).size());
+  most_parts = std::max(most_parts, fill_parts(weighed, enough).size());
   for (int halving = 0; halving < kHalvings; ++halving) {
     const double middle = (too_low + enough) / 2;
-    (fill_parts(groups, loads, middle).size() <= most_parts ? enough : too_low) = middle;
+    (fill_parts(weighed, middle).size() <= most_parts ? enough : too_low) = middle;
   }
   // No part can be idler than the busiest group, so the others may as well be filled to that.
-  return fill_parts(groups, loads, std::max(enough, std::ranges::max(loads)));
+  return fill_parts(weighed, std::max(enough, std::ranges::max(loads)));
 }
 
 }  // namespace simclock::engine

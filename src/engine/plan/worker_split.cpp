@@ -54,8 +54,13 @@ std::vector<Row> split_among_workers(Row row, const cost::Crew& host) {
     if (!std::ranges::all_of(groups, fits_in_a_worker)) {
       continue;
     }
-    for (const size_t count : worker_counts(host)) {
-      consider(pack(groups, count));
+    // All the counts that are too few to hold the guests give the same workers.
+    for (size_t packed = 0; const size_t count : worker_counts(host)) {
+      if (count > packed) {
+        std::vector<Row> workers = pack(groups, count);
+        packed = workers.size();
+        consider(std::move(workers));
+      }
     }
     // Where the groups do not divide evenly among the cores, the host's scheduler can even them out.
     if (groups.size() <= 2 * host.cores) {
