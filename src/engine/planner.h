@@ -74,6 +74,13 @@ struct WorkerSummary {
   SIMCLOCK_FIELDS(host, guests, ports, host_cores, sizes, territory)
 };
 
+// The tree through which hosts hear of the clocks that they are not told directly.
+struct ClockTree {
+  Duration least_lookahead = kForever;  // Neighbours that are at least this far apart write only to pass packets.
+  uint32_t children = 2;
+  SIMCLOCK_FIELDS(least_lookahead, children)
+};
+
 // Who runs what. Any plan gives the same result, and a checkpoint can be restored under any plan.
 struct Plan {
   std::vector<WorkerSummary> workers;
@@ -87,8 +94,9 @@ struct Plan {
   bool shares_memory = false;
   double fill = 0;         // Of the fullest memory or disk: the share of its room that the guests are reckoned to need.
   double hop_seconds = 0;  // What all of a packet's hops are expected to cost.
-  SIMCLOCK_FIELDS(workers, lookahead_between_workers, lookahead_between_hosts, predicted_slowdown, details, neighbours,
-                  shares_memory, fill, hop_seconds)
+  ClockTree tree;
+  SIMCLOCK_FIELDS(workers, tree, lookahead_between_workers, lookahead_between_hosts, predicted_slowdown, details,
+                  neighbours, shares_memory, fill, hop_seconds)
 };
 
 // Works out routes once; plans are then cheap enough to make again after a fault. `scenario` must outlive it.

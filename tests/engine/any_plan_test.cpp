@@ -138,6 +138,13 @@ TEST_P(AnyPlan, GivesTheSameResultIfHostsAreReplayed) {
   EXPECT_EQ(with_every_host_replayed(scenario_, plan_for(scenario_, 3, 2), folder_, lost_at), alone_);
 }
 
+TEST_P(AnyPlan, GivesTheSameResultIfClocksGoThroughTheTree) {
+  Plan plan = plan_for(scenario_, 5, 1 + GetParam() % 2);
+  plan.tree = {plan.lookahead_between_hosts * (GetParam() % 3 == 0 ? 4 : 1), GetParam() % 5 == 0 ? 4U : 2U};
+  const Instant lost_at = kStart + 100ms + 43ms * (GetParam() % 7);
+  EXPECT_EQ(with_every_host_replayed(scenario_, plan, folder_, lost_at), alone_);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, AnyPlan, ::testing::Range<uint64_t>(0, 40));
 
 // A guest at each router.
@@ -174,6 +181,17 @@ TEST_P(SparseHosts, GiveTheSameResultThoughMostNeverTalk) {
     EXPECT_LT(cluster.messages(), 100'000);
   }
   std::filesystem::remove_all(folder);
+}
+
+TEST_P(SparseHosts, SkipIdleTimeIfClocksGoThroughTheTree) {
+  const uint64_t seed = GetParam();
+  const scenario::Scenario blank{.duration = 1000h, .seed = seed, .window = std::array{0ms, 3ms}[seed / 4]};
+  const scenario::Scenario scenario = line_of(9, blank, 2ms, 100h).scenario;
+  Plan plan = plan_for(scenario, 9, 1);
+  plan.tree.least_lookahead = plan.lookahead_between_hosts;
+  TestCluster cluster(scenario, plan);
+  EXPECT_EQ(cluster.finish(), TestCluster(scenario, plan_for(scenario, 1, 1)).finish());
+  EXPECT_LT(cluster.messages(), 100'000);
 }
 
 TEST_P(SparseHosts, AreReplayedWithoutCreepingThroughIdleTime) {

@@ -57,14 +57,16 @@ double on_one_host(const Crew& crew, Coupling workers) {
   return work + unevenness(crew, workers) + round / seconds_of(workers);
 }
 
+double flight_seconds(Duration round_trip) { return (in_seconds(round_trip) + kRelaySeconds) / 2; }
+
 // A host can advance by a lookahead for each message's flight, and waits for the slowest of its near peers' messages.
 // A stall anywhere else reaches it too, though some of that is absorbed on the way.
 double between_hosts(Coupling near, size_t hosts, Duration round_trip) {
   if (hosts <= 1) {
     return 0;
   }
-  const double flight = (in_seconds(round_trip) + kRelaySeconds) / 2;
-  return flight * (1 + std::log2(near.parts) + kShareOfFarStalls * std::log2(hosts)) / seconds_of(near);
+  return flight_seconds(round_trip) * (1 + std::log2(near.parts) + kShareOfFarStalls * std::log2(hosts)) /
+         seconds_of(near);
 }
 
 double rating(double slowdown, size_t parts) {

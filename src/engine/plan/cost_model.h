@@ -25,6 +25,9 @@ inline constexpr size_t kMostHostsToShareMemory = 4;
 inline constexpr double kWakeUpSeconds = 12e-6;
 inline constexpr double kMergingHopSeconds = 0.2e-6;
 inline constexpr double kPassingHopSeconds = 0.03e-6;
+// What it costs a relay to write a message and to read one, and how often it tells a neighbour its clocks.
+inline constexpr double kMessageSeconds = 20e-6;
+inline constexpr double kMessagesInALookahead = 2.5;
 inline constexpr double kRelayedPacketSeconds = 3e-6;
 
 // The workers, or hosts, that hold each other back most.
@@ -54,6 +57,8 @@ struct Crew {
 };
 
 double on_one_host(const Crew& crew, Coupling workers);
+// From one host's workers to another's.
+double flight_seconds(Duration round_trip);
 // What waiting for messages adds to the slowest host's own slowdown.
 double between_hosts(Coupling near, size_t hosts, Duration round_trip);
 

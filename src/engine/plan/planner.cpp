@@ -3,6 +3,7 @@
 #include <malloc.h>
 
 #include "base/serialize.h"
+#include "engine/plan/clock_tree.h"
 #include "engine/plan/forecast.h"
 #include "engine/plan/retiming.h"
 #include "engine/plan/territories.h"
@@ -119,6 +120,7 @@ Plan Planner::plan(const PlanRequest& request) const {
     }
   }
   Plan plan = summary_of(*best, cuts);
+  plan.tree = choose_clock_tree(*best, cuts.lookahead, scenario.window);
   plan.hop_seconds = traffic.hop_seconds();
   std::vector<Territory> territories = find_territories(scenario, order, cuts.ports, plan.workers.size());
   for (WorkerId id = 0; WorkerSummary & worker : plan.workers) {

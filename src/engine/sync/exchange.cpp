@@ -13,6 +13,7 @@
 #include <memory>
 
 #include "base/error.h"
+#include "engine/sync/tree_shape.h"
 
 namespace simclock::engine {
 
@@ -59,7 +60,7 @@ Exchange::Descriptors Exchange::open(const MemoryAddress& address) {
 }
 
 Exchange::Exchange(const Plan& plan, uint32_t host, const Descriptors& descriptors)
-    : relay_bell_(descriptors.relay_bell.get()) {
+    : watched_workers_(workers_watched_by(plan, host)), relay_bell_(descriptors.relay_bell.get()) {
   for (WorkerId worker = 0; worker < plan.workers.size(); ++worker) {
     if (is_local(plan, plan.workers[worker], host)) {
       local_workers_.push_back(worker);
@@ -187,7 +188,7 @@ void Exchange::raise_idle_until(Instant until) {
 // since, or ever will, stems from the events that they list.
 void Exchange::skip_idle_time(Instant worthwhile) {
   Outlook all{kNever, kNotStarted, kNever};
-  for (WorkerId worker = 0; worker < worker_count(); ++worker) {
+  for (const WorkerId worker : watched_workers_) {
     all.include(boards_[worker].outlook());
     if (all.next_event <= worthwhile || all.sent_until > all.clock) {
       return;

@@ -73,6 +73,8 @@ class Exchange {
   ~Exchange();
 
   [[nodiscard]] size_t worker_count() const { return local_index_by_worker_.size(); }
+  // Only their boards show clocks and outlooks.
+  [[nodiscard]] const std::vector<WorkerId>& watched_workers() const { return watched_workers_; }
   // By local index.
   [[nodiscard]] const std::vector<WorkerId>& local_workers() const { return local_workers_; }
   [[nodiscard]] LocalIndex relay() const { return local_workers_.size(); }
@@ -166,6 +168,7 @@ class Exchange {
   void call_urgently(LocalIndex local_index);
   static void back_off(uint32_t attempt);
 
+  std::vector<WorkerId> watched_workers_;
   std::vector<WorkerId> local_workers_;
   std::vector<LocalIndex> local_index_by_worker_;
   std::vector<LocalIndex> senders_;

@@ -1,6 +1,7 @@
 #include "engine/sync/host_tree.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "engine/sync/grid.h"
 #include "scenario/scenario.h"
@@ -8,59 +9,24 @@
 namespace simclock::engine {
 namespace {
 
-// More make the tree shallower, and its inner hosts busier.
-constexpr size_t kChildren = 2;
-
 // A clock is passed on whenever it reaches another mark. Marks, unlike strides, add no lag at each hop.
-constexpr Duration kBetweenMarks = records::kInterval / 2;
-static_assert(kBetweenMarks <= scenario::kNewsDelay - scenario::kMaxWindow,
+constexpr Duration kMostBetweenMarks = records::kInterval / 2;
+static_assert(kMostBetweenMarks <= scenario::kNewsDelay - scenario::kMaxWindow,
               "a worker must be able to reach the next mark");
 
-Instant last_mark(Instant clock) {
+Instant last_mark(Instant clock, Duration between_marks) {
   const Instant start = interval_start(clock);
-  return start + (clock - start) / kBetweenMarks * kBetweenMarks;
+  return start + (clock - start) / between_marks * between_marks;
 }
-
-// The hosts, in order, are the tree's levels one after another.
-class Tree {
- public:
-  explicit Tree(const Plan& plan) {
-    for (const auto& [host, neighbours] : plan.neighbours) {
-      hosts_.push_back(host);
-      is_needed_ |= neighbours.size() + 1 < plan.neighbours.size();
-    }
-  }
-
-  [[nodiscard]] bool is_needed() const { return is_needed_; }
-
-  [[nodiscard]] uint32_t first_hop(uint32_t from, uint32_t to) const {
-    const size_t start = position_of(from);
-    for (size_t at = position_of(to); at > start; at = parent_of(at)) {
-      if (parent_of(at) == start) {
-        return hosts_[at];
-      }
-    }
-    return hosts_[parent_of(start)];
-  }
-
- private:
-  static size_t parent_of(size_t position) { return (position - 1) / kChildren; }
-  [[nodiscard]] size_t position_of(uint32_t host) const {
-    return std::ranges::lower_bound(hosts_, host) - hosts_.begin();
-  }
-
-  std::vector<uint32_t> hosts_;
-  bool is_needed_ = false;
-};
 
 }  // namespace
 
 std::set<uint32_t> HostTree::branches_of(const Plan& plan, uint32_t host) {
-  const Tree tree(plan);
+  const TreeShape shape(plan, host);
   std::set<uint32_t> branches;
   for (const auto& [other, neighbours] : plan.neighbours) {
-    if (tree.is_needed() && other != host) {
-      branches.insert(tree.first_hop(host, other));
+    if (const auto branch = shape.branch_towards(other)) {
+      branches.insert(*branch);
     }
   }
   return branches;
@@ -68,13 +34,15 @@ std::set<uint32_t> HostTree::branches_of(const Plan& plan, uint32_t host) {
 
 HostTree::HostTree(Exchange& exchange, const Plan& plan, uint32_t host)
     : exchange_(exchange),
-      worth_skipping_(std::min(plan.lookahead_between_hosts, kBetweenMarks) * kRoundsWorthSkipping) {
-  const Tree tree(plan);
-  for (WorkerId worker = 0; worker < plan.workers.size() && tree.is_needed(); ++worker) {
-    if (const uint32_t other = plan.workers[worker].host; other != host) {
-      Branch& branch = branches_[tree.first_hop(host, other)];
+      shape_(plan, host),
+      between_marks_(std::clamp(plan.tree.least_lookahead / 2, 1ns, kMostBetweenMarks)),
+      worth_skipping_(std::min(plan.lookahead_between_hosts, kMostBetweenMarks) * kRoundsWorthSkipping) {
+  for (const WorkerId worker : exchange.watched_workers()) {
+    const uint32_t other = plan.workers[worker].host;
+    if (const auto towards = shape_.branch_towards(other)) {
+      Branch& branch = branches_[*towards];
       if (!plan.neighbours.at(host).contains(other)) {
-        branch.distant_workers.push_back(worker);
+        branch.distant_worker = worker;
       }
     }
   }
@@ -91,7 +59,7 @@ WorkerState HostTree::state_for(uint32_t branch, WorkerState own) const {
 
 bool HostTree::is_due(uint32_t branch, const WorkerState& state, Instant sent_until) const {
   const WorkerState& told = branches_.at(branch).told;
-  if (last_mark(state.clock) > last_mark(told.clock)) {
+  if (last_mark(state.clock, between_marks_) > last_mark(told.clock, between_marks_)) {
     return true;
   }
   if (state.outlook.next_event - state.clock <= worth_skipping_) {
@@ -102,12 +70,32 @@ bool HostTree::is_due(uint32_t branch, const WorkerState& state, Instant sent_un
          is_news_for_skipping(told.outlook, state.outlook, sent_until);
 }
 
+std::vector<Waybill> HostTree::tell(uint32_t branch, const WorkerState& state) {
+  branches_.at(branch).told = state;
+  return std::exchange(branches_.at(branch).untold, {});
+}
+
 void HostTree::hear(uint32_t branch, const WorkerState& state) {
   Branch& from = branches_.at(branch);
   from.heard = state;
-  for (const WorkerId worker : from.distant_workers) {
-    exchange_.board(worker).set_outlook(state.outlook);
-    exchange_.publish_clock(worker, state.clock);
+  if (const auto worker = from.distant_worker) {
+    exchange_.board(*worker).set_outlook(state.outlook);
+    exchange_.publish_clock(*worker, state.clock);
+  }
+}
+
+void HostTree::pass_on(const Waybill& waybill) {
+  if (const auto towards = shape_.branch_towards(waybill.to)) {
+    Branch& branch = branches_.at(*towards);
+    branch.untold.push_back(waybill);
+    Waybill& latest = branch.latest[uint64_t{waybill.from} << 32 | waybill.to];
+    latest = {waybill.from, waybill.to, std::max(latest.message, waybill.message)};
+  }
+}
+
+void HostTree::repeat_waybills(uint32_t branch) {
+  for (const auto& [hosts, waybill] : branches_.at(branch).latest) {
+    branches_.at(branch).untold.push_back(waybill);
   }
 }
 

@@ -43,7 +43,7 @@ Pacer::Pacer(Exchange& exchange, const PlanLayout& layout, WorkerId worker, Grid
       core_scheduler_(exchange.core_scheduler()),
       grid_(grid),
       rest_budget_(SpinBudget::kUsual + exchange.worker_count() * kRestForEachWorker) {
-  for (WorkerId other = 0; other < exchange.worker_count(); ++other) {
+  for (const WorkerId other : exchange.watched_workers()) {
     if (other == worker) {
       continue;
     }

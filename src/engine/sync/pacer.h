@@ -74,7 +74,7 @@ class Pacer {
   };
 
   [[nodiscard]] Duration lookahead_from(WorkerId other) const {
-    return other == worker_ ? kForever : peers_[other < worker_ ? other : other - 1].lookahead.least();
+    return other == worker_ ? kForever : std::ranges::lower_bound(peers_, other, {}, &Peer::worker)->lookahead.least();
   }
   void agree_to_skip(Instant idle_until);
   void call_relay();

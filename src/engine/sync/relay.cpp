@@ -1,5 +1,5 @@
-// A message is a Header, a WorkerState for each of the sender's workers if it is a neighbour, packets, SightingItems
-// and NewsItems. The first to a host that is replayed begins with a Receipt, after its length.
+// A message is a Header, a WorkerState for each of the sender's workers if it is a neighbour, packets, Waybills,
+// SightingItems and NewsItems. The first to a host that is replayed begins with a Receipt, after its length.
 
 #include "engine/sync/relay.h"
 
@@ -15,7 +15,9 @@ namespace {
 struct Header {
   Instant idle_until;
   WorkerState side;  // For a branch of the host tree.
+  MessageSerial serial;
   uint64_t packet_bytes;
+  uint64_t waybills;
   uint64_t sightings;
 };
 
@@ -79,17 +81,27 @@ Relay::Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const Plan
               .states = std::vector<WorkerState>(workers.size()),
               .news = std::vector<News>(plan.workers.size())};
     peer.message.resize(preamble_size(peer));
+    Duration either_way = kForever;
     for (const WorkerId from : exchange.local_workers()) {
       Lookahead& nearest = peer.lookaheads.emplace_back();
       for (const WorkerId to : workers) {
         nearest.from_guests = std::min(nearest.from_guests, layout.lookahead.between(from, to).from_guests);
         nearest.from_shared = std::min(nearest.from_shared, layout.lookahead.between(from, to).from_shared);
+        either_way = std::min({either_way, nearest.least(), layout.lookahead.between(to, from).least()});
         peer_by_worker_[to] = peers_.size();
       }
       peer.least_lookahead = std::min(peer.least_lookahead, nearest.least());
     }
     least_lookahead_ = std::min(least_lookahead_, peer.least_lookahead);
+    if (either_way >= plan.tree.least_lookahead) {
+      peer.branch = host_tree_.shape().branch_towards(host);
+    }
     peers_.push_back(std::move(peer));
+  }
+  for (size_t index = 0; index < peers_.size(); ++index) {
+    if (const auto branch = peers_[index].branch; branch && *branch != peers_[index].host) {
+      peers_[index_of(*branch)].beyond.push_back(index);
+    }
   }
   if (replays.from) {
     stand_in_.emplace(peers_.size());
@@ -122,6 +134,7 @@ void Relay::tell_peers(const Send& send) {
   const Snapshot now = follow_workers();
   for (Peer& peer : peers_) {
     if (!is_behind_all_ && is_due(peer, now)) {
+      tell_beyond(peer, now, send);
       tell(peer, now, send);
     }
   }
@@ -160,13 +173,17 @@ Instant Relay::promise_to(const Peer& peer, const Snapshot& now) const {
              : promise;
 }
 
+bool Relay::has_freight(const Peer& peer) const {
+  return peer.message.size() > preamble_size(peer) || peer.is_owed_a_serial;
+}
+
 bool Relay::is_due(const Peer& peer, const Snapshot& now) const {
   const Instant sent_until = std::max(now.outlook.sent_until, remote_sent_until_);
   if (host_tree_.is_branch(peer.host) &&
       host_tree_.is_due(peer.host, host_tree_.state_for(peer.host, {now.clock, now.outlook}), sent_until)) {
     return true;
   }
-  if (peer.workers.empty()) {
+  if (peer.workers.empty() || (peer.branch && !stand_in_ && !has_freight(peer))) {
     return false;
   }
   // Any stride up to the lookahead keeps the run moving. Near peers set the pace, so they hear more often.
@@ -199,11 +216,28 @@ uint64_t Relay::add_sightings(Peer& peer) {
   return added;
 }
 
+void Relay::tell_beyond(const Peer& branch, const Snapshot& now, const Send& send) {
+  for (const size_t index : branch.beyond) {
+    if (stand_in_ || has_freight(peers_[index])) {
+      tell(peers_[index], now, send);
+    }
+  }
+}
+
 void Relay::tell(Peer& peer, const Snapshot& now, const Send& send) {
   Header header{.idle_until = now.idle_until, .packet_bytes = peer.message.size() - preamble_size(peer)};
   if (host_tree_.is_branch(peer.host)) {
     header.side = host_tree_.state_for(peer.host, {now.clock, now.outlook});
-    host_tree_.told(peer.host, header.side);
+    for (const Waybill& waybill : host_tree_.tell(peer.host, header.side)) {
+      append(peer.message, bytes_of(waybill));
+      ++header.waybills;
+    }
+  } else if (peer.branch) {
+    const MessageSerial serial{now.clock, ++messages_told_};
+    host_tree_.pass_on({own_host_, peer.host, serial});
+    // The tree may have clocks from the lost host that vouch for packets which a stand-in has yet to send again. So its
+    // messages settle no waybill, and only their own clocks count.
+    header.serial = stand_in_ ? MessageSerial{} : serial;
   }
   if (const uint32_t version = exchange_.news_version(); version != peer.news_version) {
     peer.news_version = version;
@@ -222,12 +256,14 @@ void Relay::tell(Peer& peer, const Snapshot& now, const Send& send) {
   peer.promise = promise_to(peer, now);
   peer.interval = interval_start(now.clock);
   peer.outlook = now.outlook;
+  peer.is_owed_a_serial = stand_in_.has_value();
 }
 
 Bytes Relay::feed(uint32_t host, network::CheckpointNumber since, const Send& send) {
   const size_t index = index_of(host);
   Peer& peer = peers_[index];
   const Snapshot now = follow_workers();
+  tell_beyond(peer, now, send);
   tell(peer, now, send);
   Receipt receipt{.packets = kept_.received(index, since)};
   std::ranges::transform(peer.states, std::back_inserter(receipt.clocks), &WorkerState::clock);
@@ -242,6 +278,9 @@ Bytes Relay::feed(uint32_t host, network::CheckpointNumber since, const Send& se
   std::ranges::fill(peer.news, News{});
   peer.sightings.clear();
   peer.news_version = 0;
+  if (host_tree_.is_branch(host)) {
+    host_tree_.repeat_waybills(host);
+  }
   // That host may be a whole lead behind this one.
   skips_unheeded_until_ = now.clock + StandIn::kLongestOverlap + kLongestLead;
   const std::string encoded = encode(receipt);
@@ -250,6 +289,7 @@ Bytes Relay::feed(uint32_t host, network::CheckpointNumber since, const Send& se
   append(whole, as_view(encoded));
   tell(peer, now, [&](uint32_t, ByteView message) { append(whole, message); });
   peer.message.shrink_to_fit();
+  peer.is_owed_a_serial = true;  // If the old host goes on, it gets the waybill of a message that it did not.
   return whole;
 }
 
@@ -264,6 +304,8 @@ void Relay::hear(uint32_t host, ByteView message) {
   const auto header = load<Header>(take(message, sizeof(Header)).data());
   ByteView states = take(message, peer.workers.size() * sizeof(WorkerState));
   pass_on(index, take(message, header.packet_bytes));
+  peer.heard = std::max(peer.heard, header.serial);
+  hear_waybills(take(message, header.waybills * sizeof(Waybill)));
   hear_news(message, header.sightings);
   Instant least_clock = kNever;
   const auto update = [&](WorkerState& known, const WorkerState& told) {
@@ -319,21 +361,46 @@ void Relay::hear_news(ByteView items, uint64_t sightings) {
   }
 }
 
-void Relay::show(const Peer& peer) {
+void Relay::hear_waybills(ByteView waybills) {
+  while (!waybills.empty()) {
+    const auto waybill = load<Waybill>(take(waybills, sizeof(Waybill)).data());
+    if (waybill.to == own_host_) {
+      MessageSerial& announced = peers_.at(index_of(waybill.from)).announced;
+      announced = std::max(announced, waybill.message);
+    } else {
+      host_tree_.pass_on(waybill);
+    }
+  }
+}
+
+void Relay::show(Peer& peer) {
   if (stand_in_ && !stand_in_->is_fed()) {
     return;
   }
-  const auto outlook_of = [this](const WorkerState& state) {
-    note_sent_until(state.outlook);
-    return stand_in_ && is_behind_all_ ? stand_in_->outlook_of_others(restored_at_) : state.outlook;
-  };
-  for (size_t at = 0; at < peer.workers.size(); ++at) {
-    exchange_.board(peer.workers[at]).set_outlook(outlook_of(peer.states[at]));
-    exchange_.publish_clock(peer.workers[at], peer.states[at].clock);
-  }
+  show_workers(peer);
   if (host_tree_.is_branch(peer.host)) {
-    host_tree_.hear(peer.host, {peer.side.clock, outlook_of(peer.side)});
+    host_tree_.hear(peer.host, {peer.side.clock, outlook_to_show(peer.side)});
+    for (const size_t other : peer.beyond) {
+      show_workers(peers_[other]);
+    }
   }
+}
+
+void Relay::show_workers(Peer& peer) {
+  for (size_t at = 0; at < peer.workers.size(); ++at) {
+    WorkerState& state = peer.states[at];
+    if (peer.branch) {
+      const WorkerState& side = peers_[index_of(*peer.branch)].side;
+      state = {peer.heard >= peer.announced ? std::max(state.clock, side.clock) : state.clock, side.outlook};
+    }
+    exchange_.board(peer.workers[at]).set_outlook(outlook_to_show(state));
+    exchange_.publish_clock(peer.workers[at], state.clock);
+  }
+}
+
+Outlook Relay::outlook_to_show(const WorkerState& state) {
+  note_sent_until(state.outlook);
+  return stand_in_ && is_behind_all_ ? stand_in_->outlook_of_others(restored_at_) : state.outlook;
 }
 
 void Relay::note_sent_until(const Outlook& outlook) {

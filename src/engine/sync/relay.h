@@ -59,9 +59,15 @@ class Relay {
     Duration least_lookahead = kForever;
     Bytes message;  // Room for the header and worker states, then the packets so far.
 
+    std::optional<uint32_t> branch;  // The host through which its clocks come, if it leaves them to the tree.
+    std::vector<size_t> beyond;      // Of a branch: the peers whose clocks come through it.
+    bool is_owed_a_serial = false;
+
     // As last heard; but no clock goes back when a host is replayed.
     std::vector<WorkerState> states;
     WorkerState side;
+    MessageSerial heard;
+    MessageSerial announced;  // By waybills.
 
     // As last told.
     Instant promise = kNotStarted;
@@ -86,13 +92,19 @@ class Relay {
   Snapshot follow_workers();
   void collect_packets();
   [[nodiscard]] Instant promise_to(const Peer& peer, const Snapshot& now) const;
+  [[nodiscard]] bool has_freight(const Peer& peer) const;
   [[nodiscard]] bool is_due(const Peer& peer, const Snapshot& now) const;
   // Those that it has not been told; gives how many.
   uint64_t add_sightings(Peer& peer);
+  // What waits for the peers beyond a branch must leave before the branch hears the clock.
+  void tell_beyond(const Peer& branch, const Snapshot& now, const Send& send);
   void tell(Peer& peer, const Snapshot& now, const Send& send);
+  void hear_waybills(ByteView waybills);
   void hear_news(ByteView items, uint64_t sightings);
   // Lets this host's workers see the peer's.
-  void show(const Peer& peer);
+  void show(Peer& peer);
+  void show_workers(Peer& peer);
+  Outlook outlook_to_show(const WorkerState& state);
   void note_sent_until(const Outlook& outlook);
   void pass_on(size_t peer, ByteView packets);
 
@@ -113,6 +125,7 @@ class Relay {
   Instant remote_sent_until_ = kNotStarted;
   Instant remote_idle_until_ = kNotStarted;
   uint32_t own_host_;
+  uint64_t messages_told_ = 0;
   std::vector<HeardSighting> heard_sightings_;  // By topic.
   std::vector<News> own_news_heard_;            // By local worker, as others have passed it back.
   KeptTraffic kept_;

@@ -1,0 +1,2 @@
+add_executable(pinger pinger.c)
+target_compile_definitions(pinger PRIVATE _GNU_SOURCE)
