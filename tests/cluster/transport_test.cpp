@@ -15,6 +15,14 @@ namespace {
 
 const Patience kPatience{60s};
 
+std::unique_ptr<Channel> answer(FileDescriptor socket, const Key& key, const Patience& patience) {
+  auto channel = Channel::begin_answering(std::move(socket), key);
+  while (const short event = channel->go_on_shaking_hands()) {
+    await_socket(channel->descriptor(), event, patience);
+  }
+  return channel;
+}
+
 class ChannelTest : public testing::Test {
  protected:
   std::unique_ptr<Channel> dial(const char* key) { return Channel::dial(address, Key(key), kPatience); }
@@ -22,7 +30,7 @@ class ChannelTest : public testing::Test {
   FileDescriptor listener = listen_on({"127.0.0.1", 0});
   HostAddress address{"127.0.0.1", local_port(listener)};
   std::future<std::unique_ptr<Channel>> answered = std::async(
-      std::launch::async, [this] { return Channel::answer(accept_from(listener), Key("the right key\n"), kPatience); });
+      std::launch::async, [this] { return answer(accept_from(listener), Key("the right key\n"), kPatience); });
 };
 
 TEST_F(ChannelTest, CarriesMessagesOfAnySizeWithoutBlocking) {
@@ -79,8 +87,8 @@ TEST_F(ChannelTest, CarriesCompressedMessagesAmongPlainOnes) {
 TEST_F(ChannelTest, IsNotFailedByAnotherChannelOfItsThread) {
   const auto broken = dial("the right key");
   answered.get().reset();
-  answered = std::async(std::launch::async,
-                        [this] { return Channel::answer(accept_from(listener), Key("the right key"), kPatience); });
+  answered =
+      std::async(std::launch::async, [this] { return answer(accept_from(listener), Key("the right key"), kPatience); });
   const auto healthy = dial("the right key");
   const auto callee = answered.get();
   const auto write_for_ever = [&] {
@@ -98,14 +106,16 @@ TEST_F(ChannelTest, IsNotFailedByAnotherChannelOfItsThread) {
 TEST_F(ChannelTest, ACallerOutwaitsItsPatienceOnlyWhileItIsReassured) {
   const auto caller = dial("the right key");
   const auto callee = answered.get();
-  std::atomic<bool> is_well{true};
-  Reassurer reassurer(*callee, 1s, [&] { return is_well.load(); });
-  const std::jthread slow([&] {
-    std::this_thread::sleep_for(1500ms);
-    is_well = false;
-    reassurer.send_and_wait(as_view("at last"));
+  std::jthread slow([&] {
+    {
+      const Reassurer well(*callee, 1s);
+      std::this_thread::sleep_for(1500ms);
+    }
+    callee->send_and_wait(as_view("at last"), kPatience);
   });
   EXPECT_EQ(as_text(caller->await_message({1s})), "at last");
+  slow.join();
+  const Reassurer unwell(*callee, 1s, [] { return false; });
   EXPECT_THROW(caller->await_message({300ms}), NetworkError);
 }
 

@@ -174,7 +174,7 @@ struct HostEngine::State {
       write_checkpoint(*std::exchange(checkpoint, std::nullopt));
     } else if (busy_until) {
       return WallClock::now() >= *busy_until && (end_interval(), true);
-    } else if (clock >= std::min(hold_at, job.stop_at) ||
+    } else if (clock >= std::min({hold_at, job.stop_at, toy_guests().gate}) ||
                std::ranges::any_of(peers, [this](const auto& peer) { return peer.second.clock < clock; })) {
       return false;
     } else if (clock < permitted_until) {
@@ -296,6 +296,8 @@ HostEngine::HostEngine(const HostJob& job, std::map<uint32_t, std::unique_ptr<Pe
   for (auto& [peer, link] : peers) {
     state_->peers[peer].link = std::move(link);
   }
+  size_t& most_links = toy_guests().most_links[&world().scheduler.process()];
+  most_links = std::max(most_links, peers.size());
   ++toy_guests().engines[&world().scheduler.process()];
   state_->thread = std::jthread(std::bind_front(&State::run, state_.get()));
 }

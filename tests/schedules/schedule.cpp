@@ -104,8 +104,8 @@ Command& Schedule::start_command(Machine* machine, Body body) {
 }
 
 Command& Schedule::begin_run() {
-  return start_command(nullptr, [this, scenario = guests.scenario()](const Invocation& invocation) {
-    return start_run(invocation, kRun, scenario, settings, 0);
+  return start_command(nullptr, [this](const Invocation& invocation) {
+    return start_run(invocation, kRun, guests.scenario(), settings, 0);
   });
 }
 

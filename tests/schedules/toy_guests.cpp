@@ -10,6 +10,7 @@
 namespace simclock::schedules {
 namespace {
 
+constexpr size_t kLargeFileBytes = 300'000;
 constexpr Duration kSentAfter = 50ms;
 constexpr Duration kFlight = 60ms;
 // An empty UDP datagram.
@@ -35,6 +36,12 @@ scenario::Scenario ToyGuests::scenario() const {
       "/scenario.yaml");
   for (scenario::Guest& guest : scenario.guests) {
     guest.processes.clear();
+  }
+  if (has_large_file) {
+    Bytes bytes(kLargeFileBytes);
+    world().random.fill(bytes);
+    disk.put("/large", std::string(as_text(bytes)));
+    scenario.bundle.push_back({"/large", "large"});
   }
   return scenario;
 }

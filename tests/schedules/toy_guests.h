@@ -45,6 +45,8 @@ struct ToyGuests {
   int64_t intervals = 20;
   bool repeat = true;
   Duration time_for_interval = 60ms;  // At most.
+  Instant gate = kNever;              // No worker passes it.
+  bool has_large_file = false;        // Which is sent apart from the setup.
   uint64_t pack_bytes = 100;
   double chance_that_a_replay_differs = 0.05;
   double chance_that_traffic_was_not_kept = 0.02;
@@ -55,6 +57,7 @@ struct ToyGuests {
   std::map<std::string, std::map<GuestId, Image>> checkpoints;
   std::map<std::string, uint64_t> piece_checksums;  // By the last two names of their paths.
   std::map<const Process*, uint32_t> engines;       // That are running.
+  std::map<const Process*, size_t> most_links;      // That an engine has had.
   uint64_t restores = 0;
   uint64_t intervals_run = 0;  // Summed over guests.
 };

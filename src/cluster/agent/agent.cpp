@@ -10,6 +10,7 @@
 #include "base/on_exit.h"
 #include "base/parallel.h"
 #include "base/secrets.h"
+#include "cluster/agent/doorman.h"
 #include "cluster/agent/hosted_run.h"
 #include "cluster/agent/machine.h"
 #include "cluster/agent/rereading.h"
@@ -17,7 +18,6 @@
 #include "cluster/agent/stall_watch.h"
 #include "cluster/agent/timing.h"
 #include "cluster/agent/traits.h"
-#include "cluster/store/parity.h"
 #include "cluster/transport/reassurer.h"
 
 namespace simclock::cluster {
@@ -28,7 +28,6 @@ namespace fs = std::filesystem;
 constexpr size_t kFingerprintsAtOnce = 4;
 // An agent that was killed in the middle of a sync keeps its folder until the disk answers.
 constexpr Duration kTimeToDie = 5s;
-constexpr Duration kTimeToGreet = 30s;
 // Between its inquiry and its join, a coordinator waits for the other hosts.
 constexpr Duration kTimeToJoin = 10min;
 // By then a coordinator that cannot be reached has long given this host up. One that is only paused still
@@ -132,30 +131,28 @@ Agent::Agent(const fs::path& data_folder, const Key& key, Log log, FolderUse use
 
 void Agent::serve(const FileDescriptor& listener) {
   Channel::warm_up();
-  while (true) {
-    try {
-      FileDescriptor socket = accept_from(listener);
-      auto visit = std::make_unique<Strangers::Visit>(strangers_, socket);
-      std::thread(&Agent::serve_connection, this, std::move(socket), std::move(visit)).detach();
-    } catch (const std::exception&) {
-      // Out of descriptors or threads, until some connection ends.
-      std::this_thread::sleep_for(10ms);
-    }
+  std::thread(&FileServer::serve, &file_server_).detach();
+  keep_the_door(listener, key_, std::bind_front(&Agent::hand_over, this));
+}
+
+// Every other host may call at once, so their calls get no threads of their own.
+void Agent::hand_over(std::unique_ptr<Channel> channel, Greeting greeting) {
+  if (greeting.asks_who) {
+    channel->send(as_view(to_wire(own_numbers_.in(greeting.run))));
+  }
+  if (std::holds_alternative<FileCall>(greeting.purpose)) {
+    file_server_.add(std::move(channel), run_folder(data_folder_, greeting.run), greeting.patience);
+  } else if (std::holds_alternative<PeerCall>(greeting.purpose)) {
+    ushers_.post(greeting.run, [this, greeting, held = std::make_shared<decltype(channel)>(std::move(channel))] {
+      serve_connection(std::move(*held), greeting);
+    });
+  } else {
+    std::thread(&Agent::serve_connection, this, std::move(channel), std::move(greeting)).detach();
   }
 }
 
-void Agent::serve_connection(FileDescriptor socket, std::unique_ptr<Strangers::Visit> visit) {
+void Agent::serve_connection(std::unique_ptr<Channel> channel, const Greeting& greeting) {
   try {
-    std::unique_ptr<Channel> channel = Channel::answer(std::move(socket), key_, {kTimeToGreet});
-    visit.reset();
-    const ByteView greeting_bytes = channel->await_message({kTimeToGreet});
-    if (greeting_bytes.size() >= sizeof kWireVersion && load<uint32_t>(greeting_bytes.data()) != kWireVersion) {
-      return say(*channel, Facts{}, {kTimeToGreet});
-    }
-    const auto greeting = from_wire<Greeting>(greeting_bytes);
-    if (greeting.asks_who) {
-      say(*channel, own_numbers_.in(greeting.run), {kTimeToGreet});
-    }
     if (const auto* inquiry = std::get_if<Inquiry>(&greeting.purpose)) {
       serve_coordinator(std::move(channel), greeting.run, *inquiry, greeting.patience);
     } else if (const auto* call = std::get_if<PeerCall>(&greeting.purpose)) {
@@ -165,11 +162,9 @@ void Agent::serve_connection(FileDescriptor socket, std::unique_ptr<Strangers::V
     } else if (const auto* about = std::get_if<CaretakerCall>(&greeting.purpose)) {
       const auto answer = [&](Reassurer&) { return caretaker_desk_(greeting.run, *about); };
       say(*channel, while_reassuring(*channel, greeting.patience, run_folder(data_folder_, greeting.run), answer),
-          {kTimeToGreet});
+          {kTimeToJoin});
     } else if (const auto* check = std::get_if<CopyCheck>(&greeting.purpose)) {
       serve_copy_check(*channel, *check, run_folder(data_folder_, greeting.run), greeting.patience);
-    } else {
-      serve_files(*channel, greeting.run, greeting.patience);
     }
   } catch (const std::exception&) {
     // The caller sees the connection close, and it is the one with a user to tell.
@@ -261,24 +256,6 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
   log_(fmt::format("joined run {} as {}", id, host_name(join.host)));
   const std::string cause = follow_orders(*run, folder, std::move(session));
   log_(fmt::format("left run {}: {}", id, cause));
-}
-
-void Agent::serve_files(Channel& channel, const std::string& id, Duration patience) const {
-  const fs::path folder = run_folder(data_folder_, id);
-  break_when_cut_off(channel.descriptor(), kTimeToJoin);
-  while (true) {
-    const auto request = hear<ReadRequest>(channel, {});
-    while_reassuring(channel, patience, folder, [&](Reassurer& answer) {
-      const auto send = [&](ByteView chunk) { answer.send_and_wait(chunk); };
-      const bool is_sent =
-          request.checksum ? read_if_right(folder, {request.name, request.offset + request.length, *request.checksum},
-                                           request.offset, send, [&] { answer.note_progress(); })
-                           : read_mended(folder, request.name, request.offset, request.length, send);
-      if (!is_sent && request.length > 0) {
-        answer.send_and_wait({});
-      }
-    });
-  }
 }
 
 std::pair<std::optional<HostId>, Vote> Agent::vote_in(const std::string& run) {

@@ -9,8 +9,8 @@
 #include "base/folder_lock.h"
 #include "cluster/agent/bookings.h"
 #include "cluster/agent/data_folder.h"
+#include "cluster/agent/file_server.h"
 #include "cluster/agent/own_numbers.h"
-#include "cluster/agent/strangers.h"
 #include "cluster/transport/channel.h"
 #include "cluster/transport/greeting.h"
 
@@ -21,7 +21,7 @@ class HostedRun;
 // Where an agent with this data folder keeps a run.
 std::filesystem::path run_folder(const std::filesystem::path& data_folder, const std::string& run);
 
-// One host of a cluster. It serves any number of runs, each connection on a thread of its own.
+// One host of a cluster. It serves any number of runs, and gives each command's connection a thread.
 class Agent {
  public:
   // Takes a line for the operator, from any thread.
@@ -45,11 +45,11 @@ class Agent {
   std::pair<std::optional<HostId>, Vote> vote_in(const std::string& run);
 
  private:
-  void serve_connection(FileDescriptor socket, std::unique_ptr<Strangers::Visit> visit);
+  void hand_over(std::unique_ptr<Channel> channel, Greeting greeting);
+  void serve_connection(std::unique_ptr<Channel> channel, const Greeting& greeting);
   void serve_coordinator(std::unique_ptr<Channel> channel, const std::string& id, const Inquiry& inquiry,
                          Duration patience);
   Facts gather_facts(HostedRun& run, const std::filesystem::path& folder, const Inquiry& inquiry) const;
-  void serve_files(Channel& channel, const std::string& id, Duration patience) const;
   std::shared_ptr<HostedRun> find_run(const std::string& id);
 
   std::filesystem::path data_folder_;
@@ -59,7 +59,8 @@ class Agent {
   CaretakerDesk caretaker_desk_;
   uint64_t instance_ = random_id();
   FolderLock folder_lock_;
-  Strangers strangers_;
+  FileServer file_server_;
+  RunThreads ushers_{1};  // They take other hosts' links to their runs, which may be waiting for the disk.
   Bookings bookings_;
   OwnNumbers own_numbers_;
   std::mutex mutex_;

@@ -28,11 +28,13 @@ struct Unreachable : std::exception {
 
 Copier::Copier(Assignment assignment, FileStore& store, const Stocktaker& stocktaker, Detour& detour,
                MailboxThread& janitor, size_t threads)
-    : assignment_(std::move(assignment)), store_(store), stocktaker_(stocktaker), detour_(detour), janitor_(janitor) {
-  for (size_t thread = 0; thread < threads; ++thread) {
-    remotes_.emplace_back(assignment_.session->address_book);
-  }
-}
+    : assignment_(std::move(assignment)),
+      store_(store),
+      stocktaker_(stocktaker),
+      detour_(detour),
+      janitor_(janitor),
+      threads_(threads),
+      live_logs_(assignment_.session->address_book) {}
 
 void Copier::post(std::function<decltype(Notice::body)(const std::stop_token&)> job) {
   lane_.post([this, job = std::move(job)](const std::stop_token& stop) {
@@ -79,9 +81,15 @@ Obtained Copier::obtain_all(const Obtain& request, const std::stop_token& stop) 
     shed(request.files);
     return Obtained{request.id};
   }
+  // Only a growing log is soon wanted from the same host again.
+  const bool is_live = request.purpose == Obtain::Purpose::kLiveLog;
+  std::vector<RemoteFiles> remotes;
+  while (!is_live && remotes.size() < threads_) {
+    remotes.emplace_back(assignment_.session->address_book, 1);
+  }
   try {
-    in_parallel(request.files.size(), remotes_.size(), [&](size_t item, size_t thread) {
-      obtain_one(request.files[item], request.purpose, remotes_[thread], stop);
+    in_parallel(request.files.size(), is_live ? 1 : threads_, [&](size_t item, size_t thread) {
+      obtain_one(request.files[item], request.purpose, is_live ? live_logs_ : remotes[thread], stop);
     });
   } catch (const Missing& missing) {
     return Obtained{request.id, missing.what()};
@@ -189,7 +197,7 @@ void Copier::obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFil
 void Copier::seal_checkpoint(Checkpointed answer) {
   post([this, answer = std::move(answer)](const std::stop_token&) {
     std::vector<std::string> names(answer.pieces.size());
-    in_parallel(names.size(), remotes_.size(), [&](size_t item, size_t) {
+    in_parallel(names.size(), threads_, [&](size_t item, size_t) {
       names[item] = answer.pieces[item].name;
       if (!store_.holds_new_piece(answer.pieces[item])) {
         throw std::runtime_error(names[item] + " was damaged as it was written");

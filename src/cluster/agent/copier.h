@@ -35,7 +35,8 @@ class Copier {
   const Stocktaker& stocktaker_;
   Detour& detour_;
   MailboxThread& janitor_;
-  std::vector<RemoteFiles> remotes_;  // One for each thread.
+  size_t threads_;
+  RemoteFiles live_logs_;
   SourceOrder source_order_;
   MailboxThread lane_;
 };

@@ -264,8 +264,7 @@ bool read_mended(const fs::path& run_folder, const std::string& name, uint64_t o
                  const std::function<void(ByteView)>& on_chunk) {
   const fs::path file = path_inside(run_folder, name);
   std::error_code ignored;
-  const bool may_mend = may_have_parity(name) && fs::exists(run_folder / parity_name(name), ignored) &&
-                        (name != kSetupFile || !stored_setup_checksum(run_folder));
+  const bool may_mend = may_have_parity(name) && fs::exists(run_folder / parity_name(name), ignored);
   const uint64_t size = may_mend ? stamp_of(file).value_or(FileStamp{}).size : 0;
   while (length > 0 && offset < size) {
     const uint64_t from = offset - offset % kBlockBytes;
@@ -280,25 +279,6 @@ bool read_mended(const fs::path& run_folder, const std::string& name, uint64_t o
     length -= chunk.size();
   }
   return read_copy(file, offset, length, on_chunk);
-}
-
-bool read_if_right(const fs::path& run_folder, const StoredFile& file, uint64_t offset,
-                   const std::function<void(ByteView)>& on_chunk, const std::function<void()>& on_progress) {
-  for (const bool mends : {false, true}) {
-    const auto read_from = [&](uint64_t from, const std::function<void(ByteView)>& take) {
-      return mends ? read_mended(run_folder, file.name, from, file.length - from, take)
-                   : read_copy(path_inside(run_folder, file.name), from, file.length - from, take);
-    };
-    StreamHash checksum;
-    const auto add = [&](ByteView chunk) {
-      checksum.add(chunk);
-      on_progress();
-    };
-    if (offset <= file.length && read_from(0, add) && checksum.value() == file.checksum) {
-      return read_from(offset, on_chunk);
-    }
-  }
-  return false;
 }
 
 bool read_and_renew_parity(const fs::path& run_folder, const std::string& name, uint64_t length,

@@ -59,11 +59,6 @@ class ParityWriter {
 bool read_mended(const std::filesystem::path& run_folder, const std::string& name, uint64_t offset, uint64_t length,
                  const std::function<void(ByteView)>& on_chunk);
 
-// Hands over the file from `offset` on, as it is or else mended, but only once that has been seen to have its checksum.
-// Whole frames of another log, or another log's parity, pass every other check. `on_progress` is called meanwhile.
-bool read_if_right(const std::filesystem::path& run_folder, const StoredFile& file, uint64_t offset,
-                   const std::function<void(ByteView)>& on_chunk, const std::function<void()>& on_progress);
-
 // `read` hands over a file's `length` bytes, and says whether those very bytes were right, which is also the result. If
 // they were, and the stored parity is not theirs, it is made again in a second reading, which must be right too.
 bool read_and_renew_parity(const std::filesystem::path& run_folder, const std::string& name, uint64_t length,

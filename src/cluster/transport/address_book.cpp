@@ -32,8 +32,14 @@ std::unique_ptr<Channel> AddressBook::call(HostId host, decltype(Greeting::purpo
 bool RemoteFiles::read(HostId host, const ReadRequest& request, const std::function<void(ByteView)>& on_chunk,
                        const std::stop_token& stop) {
   // A connection that is left in the middle of an answer is of no more use, so it is put back only at the end.
-  std::unique_ptr<Channel> channel = std::move(idle_[host]);
-  if (!channel) {
+  std::unique_ptr<Channel> channel;
+  if (const auto kept = std::ranges::find(idle_, host, &decltype(idle_)::value_type::first); kept != idle_.end()) {
+    channel = std::move(kept->second);
+    idle_.erase(kept);
+  } else {
+    if (idle_.size() == most_kept_) {
+      idle_.erase(idle_.begin());
+    }
     channel = address_book_.call(host, FileCall{}, stop);
   }
   break_when_cut_off(channel->descriptor(), address_book_.host_timeout);
@@ -51,7 +57,7 @@ bool RemoteFiles::read(HostId host, const ReadRequest& request, const std::funct
     on_chunk(chunk);
     left -= chunk.size();
   }
-  idle_[host] = std::move(channel);
+  idle_.emplace_back(host, std::move(channel));
   return left == 0;
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <functional>
-#include <map>
+#include <limits>
 #include <memory>
 
 #include "cluster/transport/channel.h"
@@ -36,10 +36,12 @@ struct AddressBook {
                                               const std::stop_token& stop) const;
 };
 
-// Reads from the hosts' folders for the run, and keeps its connections open. For one thread at a time.
+// Reads from the hosts' folders for the run. For one thread at a time.
 class RemoteFiles {
  public:
-  explicit RemoteFiles(AddressBook address_book) : address_book_(std::move(address_book)) {}
+  // It keeps its connections to the last `most_kept` hosts open.
+  explicit RemoteFiles(AddressBook address_book, size_t most_kept = std::numeric_limits<size_t>::max())
+      : address_book_(std::move(address_book)), most_kept_(most_kept) {}
 
   // Returns false if the host lacks some of the bytes. Throws NetworkError if it cannot be reached.
   bool read(HostId host, const ReadRequest& request, const std::function<void(ByteView)>& on_chunk,
@@ -47,7 +49,8 @@ class RemoteFiles {
 
  private:
   AddressBook address_book_;
-  std::map<HostId, std::unique_ptr<Channel>> idle_;
+  size_t most_kept_;
+  std::vector<std::pair<HostId, std::unique_ptr<Channel>>> idle_;  // Oldest first.
 };
 
 }  // namespace simclock::cluster

@@ -95,10 +95,9 @@ std::unique_ptr<Channel> Channel::dial(const HostAddress& address, const Key& ke
   return channel;
 }
 
-std::unique_ptr<Channel> Channel::answer(FileDescriptor socket, const Key& key, const Patience& patience) {
+std::unique_ptr<Channel> Channel::begin_answering(FileDescriptor socket, const Key& key) {
   auto channel = std::make_unique<Channel>(std::move(socket), key);
   SSL_set_accept_state(channel->tls_.get());
-  channel->shake_hands(patience);
   return channel;
 }
 
@@ -113,13 +112,22 @@ Channel::Channel(FileDescriptor socket, const Key& key)
 
 Channel::~Channel() = default;
 
+short Channel::go_on_shaking_hands() {
+  const int result = call_afresh(SSL_do_handshake, tls_.get());
+  const short event = result == 1 ? short{0} : blocked_on(result);
+  throw_if_broken();
+  return event;
+}
+
 void Channel::shake_hands(const Patience& patience) {
-  for (int result = 0; (result = call_afresh(SSL_do_handshake, tls_.get())) != 1;) {
-    const short event = blocked_on(result);
-    if (event == 0) {
-      throw NetworkError(broken_);
-    }
+  while (const short event = go_on_shaking_hands()) {
     await_socket(socket_.get(), event, patience);
+  }
+}
+
+void Channel::throw_if_broken() const {
+  if (!broken_.empty()) {
+    throw NetworkError(broken_);
   }
 }
 
@@ -243,19 +251,23 @@ void Channel::send_and_wait(ByteView message, const Patience& patience) {
   while (!flush()) {
     await_socket(socket_.get(), POLLOUT, patience);
   }
-  if (!broken_.empty()) {
-    throw NetworkError(broken_);
+  throw_if_broken();
+}
+
+std::optional<ByteView> Channel::take_message() {
+  std::optional<ByteView> message = next_message();
+  while (!message && read_more()) {
+    message = next_message();
   }
+  return message;
 }
 
 ByteView Channel::await_message(const Patience& patience) {
   while (true) {
-    if (const auto message = next_message()) {
+    if (const auto message = take_message()) {
       return *message;
     }
-    if (!read_more()) {
-      await_socket(socket_.get(), POLLIN, patience);
-    }
+    await_socket(socket_.get(), POLLIN, patience);
   }
 }
 

@@ -22,7 +22,11 @@ void shut_out_openssl_configuration();
 class Channel final : public engine::PeerLink {
  public:
   static std::unique_ptr<Channel> dial(const HostAddress& address, const Key& key, const Patience& patience);
-  static std::unique_ptr<Channel> answer(FileDescriptor socket, const Key& key, const Patience& patience);
+
+  // The other end, which never waits. The second returns the poll event after which to call it again, or 0 once it is
+  // done.
+  static std::unique_ptr<Channel> begin_answering(FileDescriptor socket, const Key& key);
+  short go_on_shaking_hands();
 
   // Starts OpenSSL, which takes milliseconds, so that the first channel need not.
   static void warm_up();
@@ -44,6 +48,10 @@ class Channel final : public engine::PeerLink {
   // Takes no more from the socket than this message, so that a later reader may wait on the descriptor.
   // The view is good until the next call.
   ByteView await_message(const Patience& patience);
+  // The same without waiting.
+  std::optional<ByteView> take_message();
+  // A failure to send is otherwise passed over.
+  void throw_if_broken() const;
 
   // RFC 8446 (5.5) allows an AES-GCM key about 24 million full records.
   static constexpr uint64_t kRecordsForAKey = 1 << 16;

@@ -5,17 +5,15 @@
 #include "cluster/transport/mailbox.h"
 
 namespace simclock::cluster {
-namespace {
 
-constexpr int kReassurancesInAPatience = 10;
-// An agent may have large files to read. One that takes longer than this has hung in a way that it cannot see.
-constexpr Duration kTimeToAnswer = 60s;
-
-}  // namespace
+Duration time_between_reassurances(Duration patience) {
+  constexpr int kReassurancesInAPatience = 10;
+  return std::clamp<Duration>(patience / kReassurancesInAPatience, 1ms, 100ms);
+}
 
 Reassurer::Reassurer(Channel& channel, Duration patience, std::function<bool()> is_well)
     : channel_(channel), thread_([this, patience, is_well = std::move(is_well)](const std::stop_token& stop) {
-        while (sleep_for(std::clamp<Duration>(patience / kReassurancesInAPatience, 1ms, 100ms), stop)) {
+        while (sleep_for(time_between_reassurances(patience), stop)) {
           const std::scoped_lock lock(mutex_);
           if (is_well() && WallClock::now() < sent_at_ + kTimeToAnswer) {
             channel_.reassure();
@@ -25,12 +23,6 @@ Reassurer::Reassurer(Channel& channel, Duration patience, std::function<bool()> 
 
 void Reassurer::note_progress() {
   const std::scoped_lock lock(mutex_);
-  sent_at_ = WallClock::now();
-}
-
-void Reassurer::send_and_wait(ByteView message) {
-  const std::scoped_lock lock(mutex_);
-  channel_.send_and_wait(message, {});
   sent_at_ = WallClock::now();
 }
 

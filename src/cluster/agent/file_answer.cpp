@@ -1,0 +1,51 @@
+#include "cluster/agent/file_answer.h"
+
+#include "cluster/store/disk.h"
+#include "cluster/store/parity.h"
+#include "cluster/store/setup.h"
+
+namespace simclock::cluster {
+namespace {
+
+constexpr uint64_t kBytesAtOnce = 4 * kChunkBytes;
+
+}  // namespace
+
+bool FileAnswer::read(uint64_t offset, uint64_t length, const Send& take) const {
+  return mends_ == true ? read_mended(folder_, left_.name, offset, length, take)
+                        : read_copy(path_inside(folder_, left_.name), offset, length, take);
+}
+
+// Whole frames of another log, or another log's parity, pass every other check. So the file is tried as it is, and only
+// then mended.
+bool FileAnswer::go_on_checking() {
+  const uint64_t end = left_.offset + left_.length;
+  const bool is_read = read(checked_.length(), std::min(end - checked_.length(), kBytesAtOnce),
+                            [this](ByteView chunk) { checked_.add(chunk); });
+  if (is_read && checked_.length() < end) {
+    return true;
+  }
+  if (is_read && checked_.value() == left_.checksum) {
+    left_.checksum.reset();
+    return true;
+  }
+  checked_ = {};
+  return std::exchange(mends_, true) == false;
+}
+
+void FileAnswer::go_on(const Send& send) {
+  if (!mends_) {
+    // The setup's parity may be that of an earlier one.
+    mends_ = !left_.checksum && (left_.name != kSetupFile || !stored_setup_checksum(folder_));
+  }
+  const uint64_t length = left_.checksum ? 0 : std::min(left_.length, kBytesAtOnce);
+  if (left_.checksum ? go_on_checking() : read(left_.offset, length, send)) {
+    left_.offset += length;
+    left_.length -= length;
+  } else {
+    left_.length = 0;
+    send({});
+  }
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,140 @@
+// Coordinators that die, are interrupted, or have rivals.
+
+#include "schedules/schedule.h"
+
+namespace simclock::schedules {
+namespace {
+
+using testing::ContainsRegex;
+
+void cut_all_power(Schedule& schedule) {
+  for (Machine* host : schedule.hosts) {
+    schedule.world.cut_power(*host);
+  }
+  schedule.world.cut_power(schedule.commands.back().machine);
+}
+
+TEST(Coordinators, AllMachinesMayLosePowerAgainAndAgainAndOneStayOff) {
+  for_each_seed(80, [](uint64_t) {
+    Schedule schedule(3);
+    Machine& desk = schedule.run().machine;
+    for (uint64_t left = 1 + schedule.random.below(4); left > 0; --left) {
+      schedule.run_up_to(schedule.random.chance(0.5) ? 150ms : 1200ms);
+      cut_all_power(schedule);
+      schedule.heal();
+      if (left == 1 && schedule.ledger().members().size() > 2) {
+        schedule.kill_agent(schedule.any_host());
+      }
+      schedule.resume(&desk);
+    }
+    schedule.expect_saved_to_the_end(schedule.commands.back());
+  });
+}
+
+TEST(Coordinators, AFolderThatSaysItHasEndedOutlastsAPowerLoss) {
+  for_each_seed(30, [](uint64_t) {
+    Schedule schedule(1, 3);
+    Command& run = schedule.run();
+    schedule.expect_completed(run);
+    cut_all_power(schedule);
+    Audit::check_results(run.machine, run.summary);
+  });
+}
+
+TEST(Coordinators, AResumeBeforeTheFirstLedgerNeedsOnlyAQuorum) {
+  for_each_seed(50, [](uint64_t) {
+    Schedule schedule(3);
+    Command& run = schedule.begin_run();
+    schedule.run_until_next<Prepare>();
+    schedule.run_up_to(25ms);
+    schedule.crash(run);
+    schedule.run_for(1s);
+    schedule.crash(schedule.any_host());
+    schedule.expect_saved_to_the_end(schedule.resume());
+  });
+}
+
+TEST(Coordinators, AnyFaultAsARunBeginsRefusesItOrIsSurvived) {
+  Tally completed;
+  for_each_seed(80, [&](uint64_t) {
+    Schedule schedule(3);
+    Command& run = schedule.begin_run();
+    schedule.run_up_to(80ms);
+    const HostId victim = schedule.any_host();
+    schedule.inflict(schedule.any_fault_before(Fault::kCount), victim);
+    if (schedule.finish(run).status == "error" && schedule.audit.saved_until() == kStart) {
+      EXPECT_THAT(run.summary.reason, testing::HasSubstr(host_name(victim)));
+    } else {
+      schedule.expect_saved_to_the_end(run);
+      completed += 1;
+    }
+  });
+  completed.expect_at_least(40);
+}
+
+TEST(Coordinators, OfTwoResumesAtOnceOneFinishes) {
+  for_each_seed(50, [](uint64_t) {
+    Schedule schedule(2);
+    Command& run = schedule.run();
+    schedule.run_up_to(1s);
+    schedule.crash(run);
+    Command& first = schedule.resume();
+    schedule.run_up_to(30ms);
+    Command& second = schedule.resume();
+    for (Command* command : {&first, &second}) {
+      EXPECT_THAT(schedule.finish(*command).reason, ContainsRegex("^$|^another coordinator has taken over"));
+    }
+    EXPECT_TRUE(first.summary.ended || second.summary.ended);
+  });
+}
+
+TEST(Coordinators, OfTheSidesOfAnEvenSplitOnlyThatWithTheLowestHostGoesOn) {
+  for_each_seed(20, [](uint64_t seed) {
+    const size_t hosts = 2 + 2 * (seed % 2);
+    Schedule schedule(hosts, hosts);
+    Command& run = schedule.run();
+    schedule.run_up_to(500ms);
+    schedule.crash(run);
+    Command& even = schedule.resume();
+    Command& odd = schedule.resume();
+    for (HostId host = 0; host < hosts; ++host) {
+      schedule.cut((host % 2 == 0 ? odd : even).machine, *schedule.hosts[host]);
+    }
+    EXPECT_THAT(schedule.finish(odd).reason, testing::StartsWith("no majority"));
+    EXPECT_THAT(schedule.finish(even).reason, ContainsRegex("^$|^both copies"));
+  });
+}
+
+TEST(Coordinators, AnInterruptEndsWithACheckpointThatResumeStartsFrom) {
+  for_each_seed(50, [](uint64_t) {
+    Schedule schedule(1);
+    Command& run = schedule.run();
+    schedule.run_until([&] { return schedule.guests.intervals_run > 4 * schedule.guests.count; });
+    schedule.run_for(300ms);
+    schedule.run_up_to(500ms);
+    ++run.interrupts;
+    if (!schedule.finish(run).ended) {
+      EXPECT_EQ(run.summary.reason, "interrupted");
+      schedule.on_order = [&](const Order& order) {
+        if (const auto* start = std::get_if<Start>(&order.body)) {
+          EXPECT_GE(to_ns(start->from.at), std::max<int64_t>(run.summary.checkpoint_ns, 1));
+        }
+      };
+      schedule.expect_completed(schedule.resume(&run.machine));
+    }
+  });
+}
+
+// There are then hosts that sync only some of the ledgers, and hosts without guests.
+TEST(Coordinators, AStormAmongManyHostsCanBeResumed) {
+  for_each_seed(25, [](uint64_t) {
+    Schedule schedule(9);
+    schedule.run();
+    schedule.storm(kFirstLossOfData);
+    schedule.heal();
+    schedule.expect_saved_to_the_end(schedule.resume());
+  });
+}
+
+}  // namespace
+}  // namespace simclock::schedules
