@@ -23,6 +23,8 @@ from typing import Any
 
 from experiment import SIMCLOCK, Figures, Options, read_progress
 
+EVERY = "--checkpoint-every="
+
 
 class Run:
     def __init__(self, folder: Path, hosts: int, options: Options) -> None:
@@ -130,7 +132,7 @@ def checkpoints(arguments: argparse.Namespace, options: Options) -> Figures:
         start = run.now("virtual_ns")
         speed = run.speed_during(lambda: run.await_checkpoints(turns))
         end = run.now("virtual_ns")
-    with running(arguments.hosts, [*options, "--checkpoint-every", "24h"]) as run:
+    with running(arguments.hosts, [*(word for word in options if not word.startswith(EVERY)), f"{EVERY}24h"]) as run:
         run.wait_for(lambda: run.now("virtual_ns") >= start)
         without = run.speed_during(lambda: run.wait_for(lambda: run.now("virtual_ns") >= end))
     return {
@@ -149,7 +151,9 @@ def main() -> None:
     parser.add_argument("hosts", type=int)
     parser.add_argument("--checkpoints", type=int, default=2, help="that count before the measurement begins")
     parser.add_argument("--seconds", type=int, default=48, help="of churn")
+    parser.add_argument("--checkpoint-every")
     arguments, options = parser.parse_known_args()
+    options += [EVERY + arguments.checkpoint_every] if arguments.checkpoint_every else []
     figures = measures[arguments.measure](arguments, options)
     print("; ".join(f"{name}: {value:.3g}" for name, value in figures.items()))
 
