@@ -47,14 +47,14 @@ class CheckpointPace {
 
  private:
   // With the time to notice a crash and to restore, one should cost under 8 s.
-  static constexpr Duration kUsual = 2s;
+  static constexpr Duration kUsual = 4s;
   // Recovering takes this long anyway.
   static constexpr Duration kShortest = 1s;
-  static constexpr Duration kLongestAfterOneDear = 2s;
+  static constexpr Duration kLongestAfterOneDear = 8s;
   // A checksum, TLS and the page cache, at both ends.
   static constexpr Duration kCopyingForEachByte = 3ns;
   static constexpr int kCostsInACheapInterval = 100;
-  static constexpr int kCostsInAnyInterval = 2;
+  static constexpr int kCostsInAnyInterval = 20;
 
   Duration chosen_;
   std::optional<Duration> cost_;
