@@ -1,7 +1,10 @@
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <semaphore.h>
 
 #include <CLI/CLI.hpp>
+#include <csignal>
+#include <thread>
 
 #include "base/error.h"
 #include "cli/commands.h"
@@ -38,6 +41,25 @@ FileDescriptor open_listener(const AgentOptions& options) {
   return listener;
 }
 
+// A second SIGTERM ends the agent at once.
+void drain_on_sigterm(cluster::Agent& agent, cluster::Caretakers& caretakers) {
+  static sem_t asked;
+  sem_init(&asked, 0, 0);
+  struct sigaction action {};
+  action.sa_handler = [](int) { sem_post(&asked); };
+  action.sa_flags = static_cast<int>(SA_RESTART | SA_RESETHAND);
+  sigaction(SIGTERM, &action, nullptr);
+  std::thread([&] {
+    while (sem_wait(&asked) != 0) {
+    }
+    agent.drain();
+    while (caretakers.are_handing_over()) {
+      std::this_thread::sleep_for(20ms);
+    }
+    std::_Exit(0);
+  }).detach();
+}
+
 }  // namespace
 
 void add_agent_commands(CLI::App& app) {
@@ -63,6 +85,7 @@ void add_agent_commands(CLI::App& app) {
         options->is_local ? cluster::FolderUse::kInResults : cluster::FolderUse::kOwn);
     const FileDescriptor listener = open_listener(*options);
     cluster::Caretakers caretakers(host);
+    drain_on_sigterm(host, caretakers);
     host.serve(listener);
   });
 

@@ -81,11 +81,10 @@ void print_placement(const engine::Plan& plan, size_t hosts) {
 
 // A checkpoint that cannot be compressed, with what it no longer needs and the next one's changes; and the records,
 // which are in the results folder too.
-void print_disk(const scenario::Scenario& scenario, size_t hosts) {
+void print_disk(const scenario::Scenario& scenario, size_t copies) {
   constexpr double kStoredForEachByteOfState = 1.25;
   // At each trace level.
   constexpr std::array kBytesOfAPacket{0.1, 7.0, 300.0};
-  const size_t copies = std::min<size_t>(hosts, 2);
   const double state = scenario.guests.size() * engine::cost::kAssumedGuestBytes;
   const double records = scenario.guests.size() * engine::cost::kAssumedPacketsOfAGuest *
                          kBytesOfAPacket.at(static_cast<size_t>(scenario.trace));
@@ -96,7 +95,7 @@ void print_disk(const scenario::Scenario& scenario, size_t hosts) {
                             scenario::format_bytes(records * (copies + 1))));
 }
 
-void print_costs(const engine::Plan& plan, const scenario::Scenario& scenario, size_t hosts) {
+void print_costs(const engine::Plan& plan, const scenario::Scenario& scenario, size_t copies) {
   const size_t guests = scenario.guests.size();
   const auto lookahead = [](Duration least) { return least >= kForever ? "unlimited" : format_duration(least); };
   print_row("lookahead", fmt::format("{} between workers, {} between hosts", lookahead(plan.lookahead_between_workers),
@@ -104,7 +103,7 @@ void print_costs(const engine::Plan& plan, const scenario::Scenario& scenario, s
   print_row("memory", fmt::format("about {}, if a guest takes {}",
                                   scenario::format_bytes(guests * engine::cost::kAssumedGuestBytes),
                                   scenario::format_bytes(engine::cost::kAssumedGuestBytes)));
-  print_disk(scenario, hosts);
+  print_disk(scenario, copies);
   print_row("slowdown", fmt::format("about {}, if each guest sends {} packets a second",
                                     rounded(plan.predicted_slowdown), engine::cost::kAssumedPacketsOfAGuest));
 }
@@ -148,10 +147,13 @@ void print_larger_windows(scenario::Scenario& scenario, const engine::Planner& p
 
 void check(const ScenarioOptions& scenario_options, const ClusterOptions& host_options) {
   scenario::Scenario scenario = scenario_options.load(host_options);
-  const engine::PlanRequest request = cluster::preflight(
-      scenario,
-      {.placement = host_options.placement(), .core_limit = host_options.cores, .spares = host_options.spares()},
-      host_options.cluster_file, host_options.hosts);
+  const engine::PlanRequest request = cluster::preflight(scenario,
+                                                         {.placement = host_options.placement(),
+                                                          .core_limit = host_options.cores,
+                                                          .spares = host_options.spares(),
+                                                          .copies = host_options.copies(),
+                                                          .local_racks = host_options.racks},
+                                                         host_options.cluster_file, host_options.hosts);
   const engine::Planner planner(scenario);
   const engine::Plan plan = planner.plan(request);
   for (const std::string& warning : scenario.warnings) {
@@ -159,7 +161,7 @@ void check(const ScenarioOptions& scenario_options, const ClusterOptions& host_o
   }
   print_scenario(scenario);
   print_placement(plan, request.hosts.size());
-  print_costs(plan, scenario, request.hosts.size());
+  print_costs(plan, scenario, std::min<size_t>(request.hosts.size(), host_options.copies()));
   if (request.placement == engine::Placement::kSpread && hosts_used(plan) > 1) {
     print_fewer_hosts(planner, request, plan.predicted_slowdown);
   }

@@ -17,6 +17,7 @@ void add_check_command(CLI::App& app);
 // run, resume and collect.
 void add_run_commands(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_hosts_command(CLI::App& app);
 // agent and keygen.
 void add_agent_commands(CLI::App& app);
 // verify, trace, logs, report and diff.

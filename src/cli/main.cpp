@@ -66,6 +66,7 @@ int run_command(int argc, char** argv) {
   add_check_command(app);
   add_run_commands(app);
   add_status_command(app);
+  add_hosts_command(app);
   add_record_commands(app);
   add_profile_command(app);
   add_agent_commands(app);

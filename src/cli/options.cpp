@@ -87,6 +87,10 @@ std::vector<uint32_t> ClusterOptions::spares() const {
   return numbers;
 }
 
+uint32_t ClusterOptions::copies() const {
+  return cluster_file.empty() ? local_copies : scenario::load_cluster_file(cluster_file).copies.value_or(local_copies);
+}
+
 void add_scenario_options(CLI::App& command, ScenarioOptions& options) {
   scenario::Overrides& overrides = options.overrides;
   command.add_option("SCENARIO", options.file, "The scenario file, or - for standard input")
@@ -110,6 +114,14 @@ void add_scenario_options(CLI::App& command, ScenarioOptions& options) {
 void add_host_options(CLI::App& command, ClusterOptions& options) {
   CLI::Option* hosts = add_count_option(command, "--hosts", options.hosts, scenario::kMaxHosts,
                                         "Host agents on this machine (default 1)");
+  add_count_option(command, "--racks", options.racks, scenario::kMaxHosts, "Treats those hosts as so many racks")
+      ->needs(hosts);
+  const auto store_copies = [&options](const std::string& text) {
+    options.local_copies = scenario::parse_integer(text, scenario::kLeastCopies, scenario::kMostCopies);
+  };
+  add_parsed_option(command, "--copies", store_copies, "How many of those hosts keep each file (default 2)")
+      ->type_name("2|3")
+      ->needs(hosts);
   command.add_option("--cluster", options.cluster_file, "A cluster file that lists agents which are already running")
       ->type_name("FILE")
       ->excludes(hosts);

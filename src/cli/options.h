@@ -34,6 +34,8 @@ void add_scenario_options(CLI::App& command, ScenarioOptions& options);
 
 struct ClusterOptions {
   uint32_t hosts = 1;
+  uint32_t racks = 0;
+  uint32_t local_copies = 2;
   uint32_t cores = 0;                  // 0 if not given.
   std::filesystem::path cluster_file;  // Empty if not given.
   std::optional<engine::Placement> chosen_placement;
@@ -43,9 +45,10 @@ struct ClusterOptions {
   }
   [[nodiscard]] uint32_t count() const;
   [[nodiscard]] std::vector<uint32_t> spares() const;
+  [[nodiscard]] uint32_t copies() const;
 };
 
-// --hosts, --cluster, --cores and --placement.
+// --hosts, --racks, --copies, --cluster, --cores and --placement.
 void add_host_options(CLI::App& command, ClusterOptions& options);
 
 // A flag whose value `store` parses. The flag is named in any InputError.

@@ -156,7 +156,9 @@ void run(const RunOptions& options, const CLI::App& command) {
   cluster::RunSettings settings{.placement = options.hosts.placement(),
                                 .core_limit = options.hosts.cores,
                                 .traced_guests = find_guests(scenario, options.traced),
-                                .spares = options.hosts.spares()};
+                                .spares = options.hosts.spares(),
+                                .copies = options.hosts.copies(),
+                                .local_racks = options.hosts.racks};
   options.timings.apply(settings);
   settings.stop_at = options.stop_at > 0s ? kStart + options.stop_at : kNever;
   const std::string id = options.id.empty() ? cluster::new_run_id() : options.id;

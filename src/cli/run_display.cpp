@@ -97,10 +97,11 @@ void print_summary(const cluster::Summary& summary, const std::filesystem::path&
   fmt::print("{}: {:.6g} s of virtual time in {:.2f} s (slowdown {:.3g}), {} packets, digest {}\n", summary.status,
              summary.virtual_seconds, summary.wall_seconds, summary.slowdown, summary.packets.sent, summary.digest);
   if (summary.hosts > 1 && summary.copies > 1) {
-    fmt::print("Saved on two hosts until {}. Recoveries: {}.\n", format_ns(summary.saved_until_ns),
-               summary.recoveries.size());
+    fmt::print("Saved on {} hosts until {}. Recoveries: {}.\n", summary.copies > 2 ? "three" : "two",
+               format_ns(summary.saved_until_ns), summary.recoveries.size());
     if (summary.machines_with_copies == 1) {
-      fmt::print("Both copies are on one machine, and may be lost together; --cluster can put them on two.\n");
+      fmt::print("{} copies are on one machine, and may be lost together; --cluster can put them on {}.\n",
+                 summary.copies > 2 ? "All" : "Both", summary.copies > 2 ? "three" : "two");
     }
   } else if (summary.hosts > 1) {
     fmt::print("Saved until {}, but the hosts do not have two copies of all results. Recoveries: {}.\n",

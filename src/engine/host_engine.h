@@ -234,8 +234,9 @@ class HostEngine {
   // Returns whether there was any.
   bool give_up_spare_memory();
   void release();
-  // Lets the workers run up to the start of an interval, or to the end if it is kNever. A permit never shrinks.
-  void permit(Instant until);
+  // Lets the workers run up to the start of an interval, or to the end if it is kNever. A longer permit stands, unless
+  // this one `replaces` it. A worker that is past the new one then stops where it is.
+  void permit(Instant until, bool replaces = false);
   // From now on, a link is given up for its silence even if nothing has ever come through it.
   void expect_beats();
 

@@ -30,12 +30,16 @@ HostAddress parse_host_address(std::string_view text) {
 ClusterFile load_cluster_file(const std::filesystem::path& file) {
   const Document document(read_input_file(file), file);
   const Field root = document.root();
-  root.allow_keys({"key_file", "hosts", "spares"});
+  root.allow_keys({"key_file", "hosts", "spares", "copies"});
 
   ClusterFile cluster;
   const Field key_file = root.require("key_file");
   cluster.key_file = path_beside(file, key_file.text());
   key_file.blame([&] { return read_input_file(cluster.key_file); });
+
+  if (const auto copies = root.find("copies")) {
+    cluster.copies = copies->integer(kLeastCopies, kMostCopies);
+  }
 
   const Field hosts = root.require("hosts");
   std::vector<Field> items = hosts.items();
@@ -46,7 +50,13 @@ ClusterFile load_cluster_file(const std::filesystem::path& file) {
   cluster.spares = spares.size();
   items.insert(items.end(), spares.begin(), spares.end());
   for (const Field& item : items) {
-    const HostAddress address = item.as(parse_host_address);
+    std::optional<Field> rack;
+    if (item.is_map()) {
+      item.allow_keys({"address", "rack"});
+      rack = item.find("rack");
+    }
+    cluster.racks.push_back(rack ? rack->text() : "");
+    const HostAddress address = (item.is_map() ? item.require("address") : item).as(parse_host_address);
     if (address.port == 0) {
       item.fail("no agent can be reached on port 0");
     }

@@ -1,4 +1,4 @@
-// Each run gets a small cluster of its own: the hosts for its guests, and spares that hold its second copy and vote.
+// Each run gets a small cluster of its own: the hosts for its guests, and spares that hold its other copies and vote.
 
 #include <fmt/format.h>
 
@@ -26,10 +26,6 @@ using cluster::HostId;
 // A run's hosts, with none for its spares.
 using Cores = std::map<HostId, uint32_t>;
 
-// The fewest that can lose any one and go on.
-constexpr size_t kLeastMembers = 3;
-// The fewest that keep two copies.
-constexpr size_t kLeastKeepers = 2;
 constexpr Duration kTimeToAnswer = 5s;
 constexpr Duration kRestOfABusyHost = 1s;
 // For a host to come back, before runs do without a third, and before the study stops for want of a second.
@@ -110,12 +106,17 @@ class ClusterLanes final : public Lanes {
         file_(scenario::load_cluster_file(study.cluster_file)),
         address_book_{cluster::Key::load(file_.key_file), cluster::new_run_id(), file_.hosts, kTimeToAnswer},
         bytes_of_a_run_(study.guests * engine::cost::kAssumedGuestBytes),
-        hosts_(address_book_, study.cores, std::max<size_t>(runs, 1), bytes_of_a_run_) {
-    if (!has_up(has_begun ? kLeastKeepers : kLeastMembers)) {
+        hosts_(address_book_, file_.spares, study.cores, std::max<size_t>(runs, 1), bytes_of_a_run_) {
+    if (!has_up(has_begun ? copies() : least_members())) {
       throw InputError(hosts_.problems());
     }
     if (hosts_.count_up() < hosts_.size()) {
       fmt::print(stderr, "simclock: the study goes on without these hosts:\n{}\n", hosts_.problems());
+    }
+    for (HostId host = 0; host < hosts_.size(); ++host) {
+      if (const auto& difference = hosts_[host].difference) {
+        fmt::print(stderr, "simclock: {}\n", cluster::describe_unlike(host, *difference));
+      }
     }
     uint64_t lanes = 0;
     uint64_t memory = 0;
@@ -130,9 +131,9 @@ class ClusterLanes final : public Lanes {
         own.descriptors - std::min<uint64_t>(own.descriptors, kOwnDescriptors + 2 * hosts_.size());
     const uint64_t coordinators =
         std::min(own.memory_bytes / (kCoordinatorBytes + study.guests * kCoordinatorBytesForAGuest),
-                 connections / kLeastMembers);
+                 connections / least_members());
     most_at_once_ = std::max<uint64_t>(std::min({runs, lanes, memory / bytes_of_a_run_, coordinators}), 1);
-    if (!has_up(kLeastMembers)) {
+    if (!has_up(least_members())) {
       lacks_member_since_ = WallClock::now() - kTimeToAwaitMember;
     }
   }
@@ -161,10 +162,15 @@ class ClusterLanes final : public Lanes {
     if (!lacks_keeper_since_ || WallClock::now() < *lacks_keeper_since_ + kTimeToAwaitKeeper) {
       return std::nullopt;
     }
-    return "too few hosts are left to keep two copies:\n" + hosts_.problems();
+    return fmt::format("too few hosts are left to keep {} copies:\n{}", copies() > 2 ? "three" : "two",
+                       hosts_.problems());
   }
 
  private:
+  [[nodiscard]] size_t copies() const { return file_.copies.value_or(scenario::kLeastCopies); }
+  // The fewest that can lose all copies but one, and go on.
+  [[nodiscard]] size_t least_members() const { return 2 * copies() - 1; }
+
   [[nodiscard]] std::optional<cluster::Summary> run_begun_in(const fs::path& results) const try {
     return cluster::ResultsFolder(results).summary();
   } catch (const std::runtime_error&) {
@@ -221,7 +227,9 @@ class ClusterLanes final : public Lanes {
   }
 
   // A cluster that is smaller than that needs all its hosts.
-  [[nodiscard]] bool has_up(size_t hosts) const { return hosts_.count_up() >= std::min(hosts, hosts_.size()); }
+  [[nodiscard]] bool has_up(size_t hosts) const {
+    return hosts_.count_up() >= std::min(hosts, hosts_.size()) && !runners().empty();
+  }
 
   [[nodiscard]] bool is_in_use() const {
     return std::ranges::any_of(all_hosts(), [this](HostId host) { return hosts_[host].used_cores > 0; });
@@ -235,8 +243,8 @@ class ClusterLanes final : public Lanes {
 
   bool has_enough_hosts() {
     const WallTime now = WallClock::now();
-    lacks_member_since_ = has_up(kLeastMembers) ? std::nullopt : std::optional(lacks_member_since_.value_or(now));
-    lacks_keeper_since_ = has_up(kLeastKeepers) ? std::nullopt : std::optional(lacks_keeper_since_.value_or(now));
+    lacks_member_since_ = has_up(least_members()) ? std::nullopt : std::optional(lacks_member_since_.value_or(now));
+    lacks_keeper_since_ = has_up(copies()) ? std::nullopt : std::optional(lacks_keeper_since_.value_or(now));
     if (!lacks_member_since_) {
       has_warned_ = false;
       return true;
@@ -245,10 +253,11 @@ class ClusterLanes final : public Lanes {
       return false;
     }
     if (!std::exchange(has_warned_, true)) {
-      fmt::print(
-          stderr,
-          "simclock: until a third host is back, new runs have two copies, but stop if either host is lost:\n{}\n",
-          hosts_.problems());
+      fmt::print(stderr, "simclock: {}:\n{}\n",
+                 copies() > 2
+                     ? "until five hosts are back, new runs have three copies, but may stop if two hosts are lost"
+                     : "until a third host is back, new runs have two copies, but stop if either host is lost",
+                 hosts_.problems());
     }
     return true;
   }
@@ -256,7 +265,7 @@ class ClusterLanes final : public Lanes {
   // Those that take guests: a spare stands in for each host that is lost.
   [[nodiscard]] std::vector<HostId> runners() const {
     std::vector<HostId> up = all_hosts();
-    std::erase_if(up, [this](HostId host) { return !hosts_[host].is_up; });
+    std::erase_if(up, [this](HostId host) { return !hosts_[host].is_up || hosts_[host].difference; });
     up.resize(std::min(up.size(), hosts_.size() - file_.spares));
     return up;
   }
@@ -314,25 +323,44 @@ class ClusterLanes final : public Lanes {
     return memory >= bytes_of_a_run_ || even_if_busy ? cores : Cores{};
   }
 
-  // The next in the file, so that all hosts are spares equally often; on another machine where there is one.
+  // In the racks that have fewest of the run's hosts, and able to take over its guests. Then on another machine, and
+  // the next in the file, so that all hosts are spares equally often.
   void add_spares(Cores& cores) const {
     std::vector<HostId> next = all_hosts();
     const HostId last = cores.rbegin()->first;
     std::rotate(next.begin(), next.begin() + last, next.end());
-    std::stable_partition(next.begin(), next.end(),
-                          [&](HostId host) { return hosts_[host].capacity.machine != hosts_[last].capacity.machine; });
-    const size_t members = std::max(cores.size() + 1, kLeastMembers);
-    for (const HostId host : next) {
-      if (cores.size() < members && hosts_[host].is_up) {
-        cores.try_emplace(host, 0);
+    std::erase_if(next, [&](HostId host) { return !hosts_[host].is_up || cores.contains(host); });
+    const auto in_rack_of = [&](HostId host) -> size_t {
+      const std::string& rack = file_.racks[host];
+      return std::ranges::count_if(cores,
+                                   [&](const auto& each) { return !rack.empty() && file_.racks[each.first] == rack; });
+    };
+    const size_t members = std::max(cores.size() + 1, least_members());
+    while (!next.empty()) {
+      const auto best = std::ranges::min_element(next, {}, [&](HostId host) {
+        return std::tuple(in_rack_of(host), hosts_[host].difference.has_value(),
+                          hosts_[host].capacity.machine == hosts_[last].capacity.machine);
+      });
+      // A rack with half of them would take the majority with it.
+      const auto outvotes = [&](const auto& each) { return 2 * in_rack_of(each.first) >= cores.size(); };
+      if (cores.size() >= members &&
+          (std::ranges::none_of(cores, outvotes) || 2 * in_rack_of(*best) + 1 >= cores.size())) {
+        return;
       }
+      cores.emplace(*best, 0);
+      next.erase(best);
     }
   }
 
   void write_cluster_file(const fs::path& file, const Cores& cores) const {
     nlohmann::json cluster{{"key_file", file_.key_file.string()}};
     for (const auto& [host, count] : cores) {
-      cluster[count > 0 ? "hosts" : "spares"].push_back(file_.hosts[host].text());
+      const nlohmann::json address = file_.hosts[host].text();
+      cluster[count > 0 ? "hosts" : "spares"].push_back(
+          file_.racks[host].empty() ? address : nlohmann::json{{"address", address}, {"rack", file_.racks[host]}});
+    }
+    if (file_.copies) {
+      cluster["copies"] = *file_.copies;
     }
     write_file_durably(file, as_view(cluster.dump(2) + '\n'));
   }

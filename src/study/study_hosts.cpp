@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/agent/machine.h"
+#include "cluster/agent/traits.h"
 
 namespace simclock::study {
 namespace {
@@ -39,14 +40,15 @@ void StudyHost::rest(std::string why) {
   }
 }
 
-StudyHosts::StudyHosts(cluster::AddressBook address_book, uint32_t cores, size_t runs, uint64_t bytes_of_a_run)
+StudyHosts::StudyHosts(cluster::AddressBook address_book, size_t spares, uint32_t cores, size_t runs,
+                       uint64_t bytes_of_a_run)
     : address_book_(std::move(address_book)),
       cores_(cores),
       runs_(runs),
       bytes_of_a_run_(bytes_of_a_run),
       hosts_(address_book_.addresses.size()) {
   const std::vector<cluster::Contact> contacts = cluster::survey(address_book_, {});
-  traits_ = cluster::usual_traits(contacts);
+  traits_ = cluster::usual_traits(contacts, spares);
   for (HostId host = 0; host < hosts_.size(); ++host) {
     hear(hosts_[host], contacts[host]);
   }
@@ -70,6 +72,7 @@ void StudyHosts::hear(StudyHost& host, const cluster::Contact& contact) {
     return host.lose("it is listed twice");
   }
   host.is_up = true;
+  host.difference = cluster::compare_traits(contact.facts.traits, traits_);
   host.instance = contact.facts.instance;
   host.capacity = host.lane_cores == 0 ? contact.facts.capacity : host.capacity;
 }

@@ -18,7 +18,8 @@ struct StudyHost {
   cluster::Capacity capacity;  // Its share of its machine's. It has no cores until it has answered.
   uint64_t instance = 0;
   bool is_up = false;
-  std::string problem;  // If it is not.
+  std::string problem;                    // If it is not.
+  std::optional<std::string> difference;  // From the hosts that run the guests. It can still be a spare.
   uint32_t lane_cores = 0;
   uint32_t used_cores = 0;  // By this study.
   WallTime busy_until;      // With other commands' runs.
@@ -27,7 +28,7 @@ struct StudyHost {
   std::future<cluster::Contact> inquiry;
 
   [[nodiscard]] uint32_t free_lanes() const {
-    return is_up ? (capacity.cores - std::min(used_cores, capacity.cores)) / lane_cores : 0;
+    return is_up && !difference ? (capacity.cores - std::min(used_cores, capacity.cores)) / lane_cores : 0;
   }
   [[nodiscard]] uint64_t lane_memory() const { return capacity.memory_bytes / (capacity.cores / lane_cores); }
 
@@ -40,7 +41,7 @@ struct StudyHost {
 class StudyHosts {
  public:
   // Asks all hosts. `cores` is what a run is to have of each; if 0, `runs` of that many bytes share them out.
-  StudyHosts(cluster::AddressBook address_book, uint32_t cores, size_t runs, uint64_t bytes_of_a_run);
+  StudyHosts(cluster::AddressBook address_book, size_t spares, uint32_t cores, size_t runs, uint64_t bytes_of_a_run);
   StudyHosts(const StudyHosts&) = delete;
   ~StudyHosts() { stop_.request_stop(); }
 

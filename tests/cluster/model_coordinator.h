@@ -81,6 +81,9 @@ class Coordinator final : private ProtocolIo {
   double least_fill(const cluster::Hosts& members, const CheckpointManifest& from) override {
     return plan(members, from).fill;
   }
+  size_t hosts_worth_using(const cluster::Hosts& members, const CheckpointManifest& /*from*/) override {
+    return members.size();
+  }
   bool has_room_to_rehearse(const cluster::Hosts& /*members*/, const CheckpointManifest& /*from*/,
                             const engine::Plan& /*plan*/) override {
     return true;

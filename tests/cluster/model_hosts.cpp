@@ -130,6 +130,12 @@ void Hosts::handle(HostId host, uint64_t connection, const Order& order, const R
 void Hosts::carry_out(HostId host, uint64_t connection, const Order& order, const Reply& reply) {
   Vote& vote = all[host].disk.vote;
   std::optional<Work>& work = all[host].work;
+  if (const auto* probe = std::get_if<Probe>(&order.body)) {
+    Probed answer{probe->hosts};
+    std::erase_if(answer.unreached,
+                  [&](HostId peer) { return all[peer].up && !cuts.contains(std::minmax(host, peer)); });
+    return reply({order.epoch, answer});
+  }
   if (order.epoch < vote.promised) {
     return reply({vote.promised, Outbid{}});
   }
@@ -159,7 +165,8 @@ void Hosts::carry_out(HostId host, uint64_t connection, const Order& order, cons
   }
   Work& mine = *work;
   std::visit(
-      Overloaded{[](const Prepare&) {}, [](const FilePart&) {}, [](const ExpectBeats&) {},
+      Overloaded{[](const Prepare&) {}, [](const FilePart&) {}, [](const Probe&) {}, [](const HostList&) {},
+                 [](const HostAnswer&) {}, [](const ExpectBeats&) {},
                  [&](const Commit& commit) {
                    if (vote.accept(commit.ledger, commit.manifest)) {
                      tell(host, Accepted{commit.ledger.version.sequence});
@@ -169,7 +176,12 @@ void Hosts::carry_out(HostId host, uint64_t connection, const Order& order, cons
                  [&](const Obtain& request) { later(host, [=, this] { obtain(host, request); }); },
                  [&](const Start& begin) { start(host, begin); },
                  [&](const CallRoll& call) { tell(host, Present{call.until}); },
-                 [&](const Permit& permit) { mine.permitted_until = std::max(mine.permitted_until, permit.until); },
+                 [&](const Permit& permit) {
+                   mine.permitted_until = permit.replaces ? permit.until : std::max(mine.permitted_until, permit.until);
+                   if (permit.replaces) {
+                     tell(host, engine::PermitWanted{mine.clock + records::kInterval});
+                   }
+                 },
                  [&](const Hold& hold) {
                    if (mine.rounds.begin(hold.round)) {
                      tell(host, Held{hold.round, mine.clock < kEnd ? mine.clock : kNever});

@@ -87,13 +87,14 @@ TEST(RoomSchedules, AHostThatFailsWheneverItIsTakenBackDoesNotKeepTheRunAtItsSta
       return driver != nullptr && driver->running() && driver->team().members.contains(1);
     };
     uint32_t losses = 0;
-    for (; coordinator.alive() && losses < 30; ++losses) {
+    for (; coordinator.alive() && losses < 1000; ++losses) {
       schedule.crash(1);
       schedule.run_for(300ms);
       schedule.hosts.all[1].up = true;
       schedule.run_until([&] { return is_member() || !coordinator.alive(); });
     }
-    EXPECT_LT(losses, 30U);
+    EXPECT_THAT(losses, testing::AllOf(testing::Gt(30U), testing::Lt(1000U)));
+    EXPECT_LE(coordinator.leader.epoch().number, 4U) << "only its first loss and one at the end may begin an epoch";
     EXPECT_EQ(schedule.finish(coordinator).kind, Verdict::Kind::kEnded);
   }
 }

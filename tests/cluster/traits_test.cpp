@@ -9,7 +9,7 @@ namespace {
 
 TEST(Traits, AreTheSameEachTime) { EXPECT_EQ(measure_traits(), measure_traits()); }
 
-TEST(Traits, TheOddHostOutIsRefusedForAnyOfThem) {
+TEST(Traits, TheOddHostOutIsKnownByAnyOfThem) {
   const Traits real = measure_traits();
   ASSERT_GE(real.size(), 7U);
   for (const auto& [name, sum] : real) {
@@ -18,9 +18,12 @@ TEST(Traits, TheOddHostOutIsRefusedForAnyOfThem) {
       contact.facts = {.capacity = {.disk_bytes = 1 << 30, .descriptors = 4096}, .traits = real};
     }
     contacts[0].facts.traits[name] = sum + 1;
-    const cluster::Setup setup{.traits = usual_traits(contacts)};
-    EXPECT_THAT(objection(contacts[0].facts, setup).value_or(""), testing::EndsWith("differs in " + name));
-    EXPECT_EQ(objection(contacts[1].facts, setup), std::nullopt);
+    const cluster::Setup setup{.traits = usual_traits(contacts, 0)};
+    EXPECT_THAT(compare_traits(contacts[0].facts.traits, setup.traits).value_or(""),
+                testing::EndsWith("differs in " + name));
+    EXPECT_EQ(setup.traits, real);
+    EXPECT_EQ(objection(contacts[0].facts, setup), std::nullopt);
+    EXPECT_EQ(usual_traits(contacts, 3), contacts[0].facts.traits) << "spares have no say";
   }
 }
 

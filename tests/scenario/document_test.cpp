@@ -171,7 +171,12 @@ TEST(ClusterFile, ListsHostsAndAKeyBesideIt) {
   const ClusterFile cluster = load("key_file: cluster.key\nhosts: [rack1-a:7400, '[::1]:7401']");
   EXPECT_EQ(cluster.key_file, folder.path / "cluster.key");
   EXPECT_THAT(cluster.hosts, ElementsAre(HostAddress{"rack1-a", 7400}, HostAddress{"::1", 7401}));
-  for (const char* hosts : {"[]", "[a]", "[a:1, a:1]", "[a:70000]", "[a:0]"}) {
+  const ClusterFile racked = load("key_file: cluster.key\ncopies: 3\nhosts: [{address: a1:7400, rack: a}, c1:7400]");
+  EXPECT_THAT(racked.hosts, ElementsAre(HostAddress{"a1", 7400}, HostAddress{"c1", 7400}));
+  EXPECT_THAT(racked.racks, ElementsAre("a", ""));
+  EXPECT_EQ(racked.copies, 3U);
+  for (const char* hosts : {"[{rack: a}]", "[{address: a:1, row: 1}]", "[a:1]\ncopies: 1", "[a:1]\ncopies: 4", "[]",
+                            "[a]", "[a:1, a:1]", "[a:70000]", "[a:0]"}) {
     EXPECT_THROW(load(std::string("key_file: cluster.key\nhosts: ") + hosts), InputError) << hosts;
   }
   EXPECT_THROW(load("key_file: absent.key\nhosts: [a:1]"), InputError);

@@ -347,8 +347,8 @@ void HostEngine::release() {
   state_->ring();
 }
 
-void HostEngine::permit(Instant until) {
-  state_->permitted_until = std::max(state_->permitted_until, until);
+void HostEngine::permit(Instant until, bool replaces) {
+  state_->permitted_until = replaces ? until : std::max(state_->permitted_until, until);
   state_->ring();
 }
 

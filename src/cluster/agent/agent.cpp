@@ -18,6 +18,7 @@
 #include "cluster/agent/stall_watch.h"
 #include "cluster/agent/timing.h"
 #include "cluster/agent/traits.h"
+#include "cluster/store/host_list_file.h"
 #include "cluster/transport/reassurer.h"
 
 namespace simclock::cluster {
@@ -57,11 +58,29 @@ void serve_copy_check(Channel& channel, const CopyCheck& request, const fs::path
   say(channel, sound, {kTimeToJoin});
 }
 
+Probed probe(AddressBook address_book, const Hosts& hosts, const std::stop_token& stop) {
+  address_book.host_timeout /= 2;
+  std::mutex mutex;
+  Probed answer;
+  in_parallel(hosts.size(), 2, [&](size_t item, size_t) {
+    const HostId host = *std::next(hosts.begin(), item);
+    try {
+      std::ignore = address_book.call(host, FileCall{}, stop);
+    } catch (const std::runtime_error&) {
+      const std::scoped_lock lock(mutex);
+      answer.unreached.insert(host);
+    }
+  });
+  return answer;
+}
+
 // Returns why the connection ended.
-std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined) {
+std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined, Switchboard& switchboard) {
   std::stop_source hanging_up;
   joined.hung_up = hanging_up.get_token();
   const auto session = std::make_shared<const Session>(std::move(joined));
+  switchboard.plug(*session);
+  const OnExit unplug([&] { switchboard.unplug(*session); });
   // Orders wait for the disk, and the coordinator must hear from a host whose disk is only slow.
   std::atomic<bool> has_answered_roll = false;
   const std::jthread pulse([&](const std::stop_token& stop) {
@@ -76,6 +95,7 @@ std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined
     }
   });
   MailboxThread orders;
+  std::jthread probing;
   std::string cause;
   try {
     session->link->listen([&](const std::string& message) {
@@ -84,6 +104,17 @@ std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined
       if (const auto* call = std::get_if<CallRoll>(&order.body)) {
         has_answered_roll = true;
         return session->tell(order.epoch, Present{call->until});
+      }
+      if (auto* answer = std::get_if<HostAnswer>(&order.body)) {
+        return switchboard.on_answer(std::move(*answer));
+      }
+      if (const auto* list = std::get_if<HostList>(&order.body)) {
+        session->address_book.update(list->addresses());
+      } else if (const auto* wanted = std::get_if<Probe>(&order.body)) {
+        probing = std::jthread([&, epoch = order.epoch, hosts = wanted->hosts](const std::stop_token& stop) {
+          session->tell(epoch, probe(session->address_book, hosts, stop));
+        });
+        return;
       }
       orders.post([&, order = std::move(order)](const auto&) { run.handle(session, order); });
     });
@@ -163,12 +194,21 @@ void Agent::serve_connection(std::unique_ptr<Channel> channel, const Greeting& g
       const auto answer = [&](Reassurer&) { return caretaker_desk_(greeting.run, *about); };
       say(*channel, while_reassuring(*channel, greeting.patience, run_folder(data_folder_, greeting.run), answer),
           {kTimeToJoin});
+    } else if (const auto* request = std::get_if<HostRequest>(&greeting.purpose)) {
+      say(*channel, switchboard_.ask(greeting.run, *request), {kTimeToJoin});
     } else if (const auto* check = std::get_if<CopyCheck>(&greeting.purpose)) {
       serve_copy_check(*channel, *check, run_folder(data_folder_, greeting.run), greeting.patience);
     }
   } catch (const std::exception&) {
     // The caller sees the connection close, and it is the one with a user to tell.
   }
+}
+
+void Agent::drain() {
+  is_draining_ = true;
+  log_("draining; a second SIGTERM ends the agent at once");
+  switchboard_.drain(
+      [this](const std::string& run, const std::string& why) { log_(fmt::format("staying in run {}: {}", run, why)); });
 }
 
 Facts Agent::gather_facts(HostedRun& run, const fs::path& folder, const Inquiry& inquiry) const {
@@ -182,7 +222,7 @@ Facts Agent::gather_facts(HostedRun& run, const fs::path& folder, const Inquiry&
               .instance = instance_,
               .data_folder = data_folder_,
               .capacity = measure_capacity(data_folder_),
-              .defect = find_defect()};
+              .defect = is_draining_ ? "its agent is being drained" : find_defect()};
   std::vector<uint64_t> fingerprints(inquiry.files.size());
   compute_in_parallel(fingerprints.size(), kFingerprintsAtOnce, [&](size_t index) {
     const DiskWait waiting(folder);
@@ -201,6 +241,7 @@ Facts Agent::gather_facts(HostedRun& run, const fs::path& folder, const Inquiry&
     run.remove_unless_voted();
   }
   run.describe(facts);
+  facts.host_list = stored_host_list(folder).value_or(HostList{}).version;
   if (!facts.vote.accepted) {
     const VoteFile on_disk(folder);
     facts.has_lost_vote = on_disk.has_lost_one();
@@ -254,7 +295,7 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
   break_when_cut_off(channel->descriptor(), kTimeoutsToKeepWorking * session.address_book.host_timeout);
   session.link = std::make_shared<Duplex>(std::move(channel));
   log_(fmt::format("joined run {} as {}", id, host_name(join.host)));
-  const std::string cause = follow_orders(*run, folder, std::move(session));
+  const std::string cause = follow_orders(*run, folder, std::move(session), switchboard_);
   log_(fmt::format("left run {}: {}", id, cause));
 }
 

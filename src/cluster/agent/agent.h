@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -11,6 +12,7 @@
 #include "cluster/agent/data_folder.h"
 #include "cluster/agent/file_server.h"
 #include "cluster/agent/own_numbers.h"
+#include "cluster/agent/switchboard.h"
 #include "cluster/transport/channel.h"
 #include "cluster/transport/greeting.h"
 
@@ -37,6 +39,8 @@ class Agent {
   void pass_caretaker_calls_to(CaretakerDesk desk) { caretaker_desk_ = std::move(desk); }
 
   [[noreturn]] void serve(const FileDescriptor& listener);
+  // Joins no more runs, and returns once those that it is in have let it go.
+  void drain();
 
   [[nodiscard]] const std::filesystem::path& data_folder() const { return data_folder_; }
   [[nodiscard]] const Key& key() const { return key_; }
@@ -63,6 +67,8 @@ class Agent {
   RunThreads ushers_{1};  // They take other hosts' links to their runs, which may be waiting for the disk.
   Bookings bookings_;
   OwnNumbers own_numbers_;
+  Switchboard switchboard_;
+  std::atomic<bool> is_draining_ = false;
   std::mutex mutex_;
   std::map<std::string, std::weak_ptr<HostedRun>> runs_;
 };

@@ -9,6 +9,7 @@
 #include "base/overloaded.h"
 #include "base/secrets.h"
 #include "cluster/agent/machine.h"
+#include "cluster/store/host_list_file.h"
 #include "cluster/store/logged_ledger.h"
 #include "cluster/store/parity.h"
 
@@ -147,6 +148,9 @@ void HostedRun::handle(const std::shared_ptr<const Session>& session, Order orde
       session->tell(vote_file_.vote().promised, Outbid{});
     } else if (const auto* request = std::get_if<Prepare>(&order.body)) {
       take_turn(*session) ? prepare(assignment, *request) : session->link->close();
+    } else if (const auto* list = std::get_if<HostList>(&order.body)) {
+      const DiskWait waiting(store_.folder());
+      store_host_list(store_.folder(), *list);
     } else if (!work_ || work_->assignment.session != session) {
       return;
     } else if (work_->assignment.epoch == order.epoch) {
@@ -247,44 +251,46 @@ void HostedRun::carry_out(Work& work, Order& order) {
       act(*runner);
     }
   };
-  std::visit(
-      Overloaded{[](const Prepare&) {}, [&](const Commit& proposal) { commit(work, proposal); },
-                 [&](const Confirm& request) { confirm(work, request); },
-                 [&](Obtain& request) {
-                   if (&work == rehearsal_.get()) {
-                     std::ranges::copy_if(request.files, std::back_inserter(work.fetched),
-                                          [this](const Wanted& wanted) {
-                                            return !stamp_of(path_inside(store_.folder(), wanted.file.name));
-                                          });
-                   }
-                   if (request.purpose == Obtain::Purpose::kReread && storing_setup_.valid()) {
-                     storing_setup_.get();
-                   }
-                   Copier& copier = work.copier_for(request.purpose);
-                   copier.obtain(std::move(request));
-                 },
-                 [&](Start& start) {
-                   Foreman& foreman = work.foreman ? *work.foreman
-                                                   : work.foreman.emplace(work.assignment, store_, work.bulk_copier,
-                                                                          work.stocktaker, work.peers, start);
-                   if (!start.hold_at) {
-                     foreman.go_on(start, std::exchange(survivors_, {}));
-                   }
-                 },
-                 [](const CallRoll&) {},
-                 [&](const Permit& permit) { with_runner([&](Runner& runner) { runner.permit(permit.until); }); },
-                 [&](const ExpectBeats&) { with_runner([](Runner& runner) { runner.expect_beats(); }); },
-                 [&](FilePart& part) { work.detour.on_answer(std::move(part)); },
-                 [&](const Hold& hold) { with_runner([&](Runner& runner) { runner.hold(hold); }); },
-                 [&](const EndHold& end) { with_runner([&](Runner& runner) { runner.end_hold(end); }); },
-                 [&](const Prune& request) { prune(order.epoch, request); },
-                 [&](const Rehearse& request) { rehearse(work, request); },
-                 [&](const List&) {
-                   work.stocktaker.tell();
-                   work.assignment.tell(Listed{store_.inventory()});
-                 },
-                 [&](const Discard& request) { discard(request.checkpoint.folder()); }},
-      order.body);
+  std::visit(Overloaded{[](const Prepare&) {}, [&](const Commit& proposal) { commit(work, proposal); },
+                        [&](const Confirm& request) { confirm(work, request); },
+                        [&](Obtain& request) {
+                          if (&work == rehearsal_.get()) {
+                            std::ranges::copy_if(request.files, std::back_inserter(work.fetched),
+                                                 [this](const Wanted& wanted) {
+                                                   return !stamp_of(path_inside(store_.folder(), wanted.file.name));
+                                                 });
+                          }
+                          if (request.purpose == Obtain::Purpose::kReread && storing_setup_.valid()) {
+                            storing_setup_.get();
+                          }
+                          Copier& copier = work.copier_for(request.purpose);
+                          copier.obtain(std::move(request));
+                        },
+                        [&](Start& start) {
+                          Foreman& foreman = work.foreman
+                                                 ? *work.foreman
+                                                 : work.foreman.emplace(work.assignment, store_, work.bulk_copier,
+                                                                        work.stocktaker, work.peers, start);
+                          if (!start.hold_at) {
+                            foreman.go_on(start, std::exchange(survivors_, {}));
+                          }
+                        },
+                        [](const CallRoll&) {}, [](const Probe&) {}, [](const HostList&) {}, [](const HostAnswer&) {},
+                        [&](const Permit& permit) {
+                          with_runner([&](Runner& runner) { runner.permit(permit.until, permit.replaces); });
+                        },
+                        [&](const ExpectBeats&) { with_runner([](Runner& runner) { runner.expect_beats(); }); },
+                        [&](FilePart& part) { work.detour.on_answer(std::move(part)); },
+                        [&](const Hold& hold) { with_runner([&](Runner& runner) { runner.hold(hold); }); },
+                        [&](const EndHold& end) { with_runner([&](Runner& runner) { runner.end_hold(end); }); },
+                        [&](const Prune& request) { prune(order.epoch, request); },
+                        [&](const Rehearse& request) { rehearse(work, request); },
+                        [&](const List&) {
+                          work.stocktaker.tell();
+                          work.assignment.tell(Listed{store_.inventory()});
+                        },
+                        [&](const Discard& request) { discard(request.checkpoint.folder()); }},
+             order.body);
 }
 
 void HostedRun::discard(const std::string& checkpoint_folder) {

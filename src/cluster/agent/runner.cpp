@@ -425,11 +425,12 @@ void Runner::go_on() {
   });
 }
 
-void Runner::permit(Instant until) {
-  post_order([this, until] {
-    permit_wanted_ = std::max(permit_wanted_, until);
-    permitted_until_ = std::max(permitted_until_, until);
-    engine_->permit(until);
+void Runner::permit(Instant until, bool replaces) {
+  post_order([this, until, replaces] {
+    permit_wanted_ = replaces ? until : std::max(permit_wanted_, until);
+    permitted_until_ = replaces ? until : std::max(permitted_until_, until);
+    engine_->permit(until, replaces);
+    on_event(engine::PermitWanted{permit_needed_});
   });
 }
 
@@ -502,6 +503,7 @@ void Runner::on_event(engine::Holding event) {
 }
 
 void Runner::on_event(engine::PermitWanted event) {
+  permit_needed_ = std::max(permit_needed_, event.until);
   if (event.until > permit_wanted_) {
     permit_wanted_ = event.until;
     tell(event);

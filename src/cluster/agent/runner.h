@@ -47,7 +47,7 @@ class Runner {
 
   // From where its Start told it to wait, if it did.
   void go_on();
-  void permit(Instant until);
+  void permit(Instant until, bool replaces = false);
   void expect_beats();
   void lend_cores(bool lent);
   [[nodiscard]] uint64_t memory_bytes() const { return memory_bytes_; }
@@ -107,6 +107,7 @@ class Runner {
   engine::HostProgress before_epoch_;
   engine::HostEngine* engine_ = nullptr;
   WorkerCores* cores_ = nullptr;
+  Instant permit_needed_;  // The most that the workers have asked for, which they do only once.
   Instant permit_wanted_;
   Instant permitted_until_;
   HoldRounds rounds_;

@@ -122,10 +122,10 @@ void describe_shown(Summary& summary, const Shown& shown) {
 
 void describe_copies(Summary& summary, const Ledger& ledger, const std::optional<CopyCount>& count) {
   // Hosts that were rolled back, or that a new run has begun afresh on, lack some of what was saved.
-  // Only a count shows that a second copy is back.
-  const bool lacks_some =
-      to_ns(ledger.saved_until) < summary.saved_until_ns || (count ? count->hosts < 2 : summary.copies == 1);
-  summary.copies = lacks_some ? 1 : ledger.copies();
+  const bool lacks_some = to_ns(ledger.saved_until) < summary.saved_until_ns;
+  // Only a count shows that a copy is back.
+  const uint32_t counted = count ? count->hosts : summary.copies > 0 ? summary.copies : ledger.copies();
+  summary.copies = lacks_some ? 1 : std::clamp(counted, 1U, ledger.copies());
   const uint32_t machines = summary.cluster_file.empty() ? 1 : count ? count->machines : summary.machines_with_copies;
   summary.machines_with_copies = summary.copies == 1 ? 1 : std::min(machines, summary.copies);
 }

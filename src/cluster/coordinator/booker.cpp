@@ -9,12 +9,12 @@
 namespace simclock::cluster {
 
 // A missed booking costs only speed, so it must not hold up a recovery for long.
-Booker::Booker(AddressBook address_book)
-    : address_book_(std::move(address_book)), channels_(address_book_.addresses.size()) {
+Booker::Booker(AddressBook address_book) : address_book_(std::move(address_book)) {
   address_book_.host_timeout = std::min<Duration>(address_book_.host_timeout, 2s);
 }
 
 std::map<HostId, uint32_t> Booker::book(const std::map<HostId, uint32_t>& cores) {
+  channels_.resize(std::max<size_t>(channels_.size(), cores.empty() ? 0 : cores.rbegin()->first + 1));
   std::vector<std::optional<uint32_t>> taken(channels_.size());
   in_parallel(channels_.size(), channels_.size(), [&](size_t host, size_t) {
     std::unique_ptr<Channel> channel = std::move(channels_[host]);

@@ -67,8 +67,12 @@ Summary coordinate(const Invocation& invocation, ResultsFolder& folder, Site& si
   summary.host_timeout = setup.setup.settings.host_timeout;
   summary.detached = false;
   summary.coordinator.clear();
-  Reporter reporter(folder, setup.setup.scenario, std::move(summary), site.host_entries(), invocation.observer,
-                    invocation.began);
+  beginning.hosts = site.host_list(setup.setup.settings);
+  if (summary.virtual_seconds == 0) {
+    summary.copies = std::min<size_t>(beginning.hosts.hosts.size(), setup.setup.settings.copies);
+  }
+  Reporter reporter(folder, setup.setup.scenario, std::move(summary), site.host_entries(beginning.hosts),
+                    invocation.observer, invocation.began);
   gatherer.take_sent_files_from(std::bind_front(&SentSources::copy, &setup.sent));
   keep_setup(folder, setup.bytes);
   Coordinator coordinator(site.address_book(), setup, plan_source, gatherer, reporter);
@@ -168,6 +172,7 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
   if (stored.build != build_id()) {
     throw InputError("this is a different build of simclock from the one that began the run, and could not repeat it");
   }
+  stored.settings.copies = site.copies().value_or(stored.settings.copies);
   resumption.adjust(stored.settings);
   const SetupFile setup(std::move(stored), site.address_book());
   const AddressBook as_found = site.address_book();

@@ -92,7 +92,7 @@ Contact inquire(const AddressBook& address_book, HostId host, const std::vector<
       next != host && !address_book.addresses[next].host.empty()) {
     inquiry.neighbour = address_book.addresses[next];
     inquiry.time_cores = std::ranges::any_of(address_book.addresses, [&](const HostAddress& other) {
-      return other.host != address_book.addresses[host].host;
+      return other.host != address_book.address_of(host).host;
     });
   }
   Contact contact;
@@ -150,10 +150,13 @@ bool abandon_run(const AddressBook& address_book, const Hosts& hosts) {
   return is_gone;
 }
 
-Fingerprints usual_fingerprints(const std::vector<Contact>& contacts) {
+Fingerprints usual_fingerprints(const std::vector<Contact>& contacts, const Traits& traits) {
   std::map<std::pair<std::string, uint64_t>, size_t> hosts_with;
   Fingerprints usual;
   for (const Contact& contact : contacts) {
+    if (contact.facts.traits != traits) {
+      continue;
+    }
     for (const auto& [file, fingerprint] : contact.facts.fingerprints) {
       const size_t count = ++hosts_with[{file, fingerprint}];
       if (uint64_t& leader = usual[file]; leader == 0 || (fingerprint != 0 && count > hosts_with[{file, leader}])) {
@@ -164,15 +167,21 @@ Fingerprints usual_fingerprints(const std::vector<Contact>& contacts) {
   return usual;
 }
 
-Traits usual_traits(const std::vector<Contact>& contacts) {
-  std::map<Traits, size_t> hosts_with;
+Traits usual_traits(const std::vector<Contact>& contacts, size_t spares) {
+  std::map<Traits, std::pair<size_t, uint64_t>> hosts_and_cores;
   Traits usual;
-  for (const Contact& contact : contacts) {
-    if (const Traits& its = contact.facts.traits; !its.empty() && ++hosts_with[its] > hosts_with[usual]) {
-      usual = its;
+  for (const Contact& contact : std::span(contacts).first(contacts.size() - spares)) {
+    if (const Traits& its = contact.facts.traits; !its.empty()) {
+      auto& group = hosts_and_cores[its];
+      group = {group.first + 1, group.second + contact.facts.capacity.cores};
+      usual = group > hosts_and_cores[usual] ? its : usual;
     }
   }
   return usual;
+}
+
+std::string describe_unlike(HostId host, const std::string& difference) {
+  return fmt::format("{} votes and keeps copies, but gets no guests: {}", host_name(host), difference);
 }
 
 std::optional<std::string> objection(const Facts& facts, const Setup& setup) {
@@ -181,9 +190,6 @@ std::optional<std::string> objection(const Facts& facts, const Setup& setup) {
   }
   if (facts.build != setup.build) {
     return "it runs a different build of simclock";
-  }
-  if (auto difference = compare_traits(facts.traits, setup.traits)) {
-    return difference;
   }
   if (const uint64_t needed = kOwnDescriptors + kDescriptorsPerHost * setup.hosts;
       facts.capacity.descriptors < needed) {
@@ -213,7 +219,8 @@ std::optional<std::string> objection(const Facts& facts, const Setup& setup) {
                        scenario::format_bytes(facts.capacity.disk_bytes), facts.data_folder,
                        scenario::format_bytes(needed));
   }
-  return differing_file(facts, setup);
+  // One that gets no guests needs none of their programs.
+  return compare_traits(facts.traits, setup.traits) ? std::nullopt : differing_file(facts, setup);
 }
 
 void enlist(Contact& contact, Join join, const SetupFile& setup, const std::function<bool(Duration)>& gives_up,

@@ -49,11 +49,15 @@ void release_checkpoints(const AddressBook& address_book, const std::vector<Cont
 // Has them remove a run of which no ledger was ever proposed. Returns whether all have.
 bool abandon_run(const AddressBook& address_book, const Hosts& hosts);
 
-// What most of the hosts have, so that it is the odd one out that gets named.
-Fingerprints usual_fingerprints(const std::vector<Contact>& contacts);
-Traits usual_traits(const std::vector<Contact>& contacts);
+// Those of the largest group of hosts that behave alike; of equals, the one with more cores. The last `spares` do not
+// count.
+Traits usual_traits(const std::vector<Contact>& contacts, size_t spares);
+// What most of the hosts with those traits have, so that it is the odd one out that gets named.
+Fingerprints usual_fingerprints(const std::vector<Contact>& contacts, const Traits& traits);
 
-// Why a host with these facts must not run this setup, if so.
+std::string describe_unlike(HostId host, const std::string& difference);
+
+// Why a host with these facts must not join a run of this setup, if so.
 std::optional<std::string> objection(const Facts& facts, const Setup& setup);
 
 // Checks a host that has answered an inquiry, and sends it the setup and the files that it lacks. Rejects the contact

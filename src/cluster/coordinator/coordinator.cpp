@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/parallel.h"
+#include "cluster/agent/traits.h"
 #include "cluster/protocol/lineage.h"
 #include "cluster/transport/wire.h"
 #include "engine/plan/cost_model.h"
@@ -35,7 +36,8 @@ Policy policy_for(const Setup& setup, const RecordGatherer& gatherer) {
           .repeatable = is_repeatable(setup.scenario),
           .epochs_used = gatherer.last_epoch(),
           .checkpoint_every = setup.settings.checkpoint_every,
-          .host_timeout = setup.settings.host_timeout};
+          .host_timeout = setup.settings.host_timeout,
+          .copies = setup.settings.copies};
 }
 
 }  // namespace
@@ -60,6 +62,10 @@ auto Coordinator::while_reporting(Work work) {
 
 Summary Coordinator::run(Beginning beginning, const std::function<int()>& interrupts) {
   adopts_ = !beginning.adopts.empty();
+  if (beginning.is_new_run) {
+    std::ranges::for_each(find_weak_spots(beginning.hosts, setup_.setup.settings.copies),
+                          [this](auto& line) { warn(line); });
+  }
   if (!enlist_unless_interrupted(beginning, interrupts)) {
     remove_failed_try();
     return reporter_.conclude(leader_, {Verdict::Kind::kInterrupted, "interrupted"}, gatherer_.shown());
@@ -73,7 +79,7 @@ Summary Coordinator::run(Beginning beginning, const std::function<int()>& interr
   }
   loop(interrupts);
   Verdict verdict = leader_.verdict().value_or(Verdict{});
-  links_.clear();
+  desk_.close();
   readers_.clear();
   remove_failed_try();
   if (verdict.kind == Verdict::Kind::kUnfit) {
@@ -133,7 +139,7 @@ void Coordinator::enlist_all(Beginning& beginning, const std::stop_token& stop) 
   std::vector<Contact>& contacts = beginning.contacts;
   for (HostId host = 0; host < contacts.size(); ++host) {
     if (contacts[host].channel) {
-      numbers_.assign(host, contacts[host].facts);
+      desk_.numbers().assign(host, contacts[host].facts);
       asked_to_join_.insert(host);
     }
   }
@@ -168,9 +174,8 @@ void Coordinator::connect(Beginning& beginning) {
     if (!contacts[host].channel) {
       on_rejected(host, contacts[host].problem);
     }
-    links_.emplace_back(address_book_, setup_, join_of(host, beginning), std::move(contacts[host]), numbers_, mailbox_,
-                        static_cast<Listener&>(*this));
   }
+  desk_.open(beginning.hosts, join_of(0, beginning), std::move(contacts));
 }
 
 void Coordinator::loop(const std::function<int()>& interrupts) {
@@ -182,7 +187,8 @@ void Coordinator::loop(const std::function<int()>& interrupts) {
       mailbox_.run_next(
           std::min(longest_sleep(WallClock::now() - began, address_book_.host_timeout), reporter_.time_to_next_line()));
       if (const WallTime now = WallClock::now(); now >= ticked_at + kTickEvery) {
-        leader_.tick(ticked_at = now);
+        desk_.tick();
+        leader_.tick(ticked_at = WallClock::now());
         watch_guests();
         stop_if_there();
         watch_balance(now);
@@ -266,16 +272,23 @@ void Coordinator::send_to_all(const Hosts& hosts, const Order& order) {
   const std::string message = to_wire(order);
   const std::vector<HostId> listed(hosts.begin(), hosts.end());
   in_parallel(listed.size(), 1 + listed.size() / kSendsWorthAThread,
-              [&](size_t item, size_t) { links_[listed[item]].send(as_view(message)); });
+              [&](size_t item, size_t) { desk_.link(listed[item]).send(as_view(message)); });
 }
 
 void Coordinator::drop(HostId host, const std::string& cause, Duration rest) {
-  links_[host].drop(rest);
+  desk_.link(host).drop(rest);
   reporter_.on_lost(host, cause);
 }
 
 double Coordinator::least_fill(const Hosts& members, const CheckpointManifest& from) {
   return while_reporting([&] { return plan_source_.sketch(situation(members, from)).fill; });
+}
+
+size_t Coordinator::hosts_worth_using(const Hosts& members, const CheckpointManifest& from) {
+  const engine::Plan plan = while_reporting([&] { return plan_source_.sketch(situation(members, from)); });
+  Hosts used;
+  std::ranges::transform(plan.workers, std::inserter(used, used.end()), &engine::WorkerSummary::host);
+  return used.size();
 }
 
 bool Coordinator::can_make_room_for_checkpoints(const Hosts& members, const CheckpointManifest& from,
@@ -296,6 +309,7 @@ void Coordinator::take_back_plan() {
 void Coordinator::adopt(const Hosts& members, const engine::Plan& plan) {
   readers_.clear();
   malloc_trim(0);  // Each epoch's threads leave free memory in heaps of their own.
+  desk_.inform_hosts();
   reporter_.on_plan(members, plan);
   balancer_.begin_epoch(plan);
 }
@@ -395,8 +409,14 @@ void Coordinator::publish(const Ledger& ledger) {
 
 void Coordinator::on_joined(HostId host, const Contact& contact) {
   asked_to_join_.insert(host);
+  desk_.on_joined(host);
   plan_source_.note_host(host, contact.facts);
   reporter_.on_joined(host, contact.facts);
+  const auto difference = compare_traits(contact.facts.traits, setup_.setup.traits);
+  if (difference) {
+    warn(describe_unlike(host, *difference));
+  }
+  leader_.describe(host, desk_.rack_of(host), difference.has_value());
   leader_.on_connected(host, plan_source_.machine_of(host), contact.joined.vote);
 }
 
@@ -422,6 +442,9 @@ void Coordinator::on_notice(HostId host, const Notice& notice) {
     last_calls_[last->guest] = last->calls;
   }
   leader_.on_notice(host, notice);
+  if (const auto* request = std::get_if<HostRequest>(&notice.body)) {
+    desk_.on_request(host, *request);
+  }
 }
 
 }  // namespace simclock::cluster

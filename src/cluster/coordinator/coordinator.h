@@ -1,10 +1,9 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <optional>
 
-#include "cluster/coordinator/host_link.h"
+#include "cluster/coordinator/host_desk.h"
 #include "cluster/coordinator/plan_source.h"
 #include "cluster/coordinator/reporter.h"
 
@@ -20,6 +19,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
     bool is_new_run = false;
     bool is_handed_over = false;           // As for a Resumption.
     std::set<std::string> disputed_steps;  // As for Join.
+    HostList hosts;
   };
 
   Coordinator(const AddressBook& address_book, const SetupFile& setup, PlanSource& plan_source,
@@ -63,6 +63,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   void drop(HostId host, const std::string& cause, Duration rest) override;
   engine::Plan plan(const Hosts& members, const CheckpointManifest& from) override;
   double least_fill(const Hosts& members, const CheckpointManifest& from) override;
+  size_t hosts_worth_using(const Hosts& members, const CheckpointManifest& from) override;
   bool has_room_to_rehearse(const Hosts& members, const CheckpointManifest& from, const engine::Plan& plan) override {
     return plan_source_.has_room_to_rehearse(situation(members, from), plan);
   }
@@ -102,8 +103,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   bool caught_up_ = false;
   std::optional<GuestId> stuck_guest_;
   std::map<GuestId, std::vector<engine::TracedCall>> last_calls_;
-  HostNumbers numbers_;
-  std::deque<HostLink> links_;
+  HostDesk desk_{address_book_, setup_, leader_, reporter_, mailbox_, *this};
   std::map<size_t, Reader> readers_;
   std::optional<MailboxThread> publisher_{std::in_place};
 };

@@ -60,9 +60,10 @@ std::optional<CopySurvey> survey_copies(const Ledger& ledger, const Setup& setup
       }
     }
     survey.count.add_file(holders, [&](HostId host) { return contacts[host].facts.capacity.machine; });
-    if (holders.size() < 2 && !survey.shortage) {
+    if (holders.size() < std::min<size_t>(members.size(), ledger.wanted_copies) && !survey.shortage) {
       survey.shortage = holders.empty() ? fmt::format("no host still has a copy of {} that is whole", shown_as)
-                                        : fmt::format("only {} still has a copy of {}", host_names(holders), shown_as);
+                                        : fmt::format("only {} still {} a copy of {}", host_names(holders),
+                                                      holders.size() > 1 ? "have" : "has", shown_as);
     }
   };
   for (const StoredFile& log : request.logs) {

@@ -1,5 +1,7 @@
 #include "cluster/coordinator/local_agents.h"
 
+#include <fmt/format.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -9,6 +11,7 @@
 #include <thread>
 
 #include "base/child_process.h"
+#include "base/error.h"
 
 namespace simclock::cluster {
 namespace {
@@ -16,6 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kTimeToDie = 30s;
+constexpr const char* kKeyName = "simclock-local";
 
 }  // namespace
 
@@ -29,17 +33,28 @@ LocalAgents::LocalAgents(const fs::path& results, uint32_t count) {
 
 fs::path LocalAgents::data_folder(const fs::path& results, HostId host) { return results / "agents" / host_name(host); }
 
+std::optional<Key> LocalAgents::key_of(pid_t pid) {
+  const fs::path input = fmt::format("/proc/{}/fd/0", pid);
+  std::error_code gone;
+  return fs::read_symlink(input, gone).native().starts_with(fmt::format("/memfd:{}", kKeyName))
+             ? std::optional(Key::load(input))
+             : std::nullopt;
+}
+
 void LocalAgents::start(const fs::path& data_folder) {
   // The socket is made here, so that it can be called before the agent has even started.
   const FileDescriptor listener = listen_on({"127.0.0.1", 0});
   addresses_.push_back({"127.0.0.1", local_port(listener)});
-  // The key goes by a pipe, where no other user and no guest can read it.
-  HostPipe key;
-  std::exchange(key.writer, {}).write_all(as_view(key_text_));
+  // The key is in no folder, so only this user's commands can read it, and no guest can.
+  const FileDescriptor key(memfd_create(kKeyName, MFD_CLOEXEC));
+  if (!key) {
+    throw_errno("cannot make a file for the key");
+  }
+  key.write_all(as_view(key_text_));
   // Ctrl-C does not reach it, so it is still there to take the last checkpoint.
   const pid_t pid = start_child({{fs::read_symlink("/proc/self/exe"), "agent", "--listen-fd", "3", "--data",
                                   data_folder, "--key-file", "/dev/stdin", "--local"},
-                                 {key.reader.get(), STDOUT_FILENO, STDERR_FILENO, listener.get()}});
+                                 {key.get(), STDOUT_FILENO, STDERR_FILENO, listener.get()}});
   agents_.push_back({pid});
 }
 

@@ -22,6 +22,8 @@ class LocalAgents {
   ~LocalAgents();
 
   static std::filesystem::path data_folder(const std::filesystem::path& results, HostId host);
+  // Of the local agent with that pid, while it lives.
+  static std::optional<Key> key_of(pid_t pid);
 
   [[nodiscard]] Key key() const { return Key(key_text_); }
   [[nodiscard]] const std::vector<HostAddress>& addresses() const { return addresses_; }

@@ -74,8 +74,6 @@ Reporter::Reporter(ResultsFolder& folder, const scenario::Scenario& scenario, Su
   summary_.status = "running";
   summary_.reason.clear();
   summary_.hosts = hosts_.size();
-  const bool shows_single_copy = summary_.copies == 1 && summary_.virtual_seconds > 0;
-  summary_.copies = shows_single_copy ? 1 : std::min<size_t>(hosts_.size(), 2);
   summary_.machines_with_copies = summary_.cluster_file.empty() ? 1 : summary_.machines_with_copies;
   describe_scenario(summary_, scenario_);
   write_summary_in_background();
@@ -83,11 +81,13 @@ Reporter::Reporter(ResultsFolder& folder, const scenario::Scenario& scenario, Su
 }
 
 void Reporter::on_joined(HostId host, const Facts& facts) {
+  const bool is_back = !hosts_[host].added || !hosts_[host].data_dir.empty();
   hosts_[host].data_dir = facts.data_folder;
   hosts_[host].state = "waiting";
   rejected_.erase(host);
   if (summary_.epoch > 0 && last_line_.wall_seconds > earlier_.wall_seconds) {
-    observer_.on_news(host_name(host) + " is back, and will be used from the next checkpoint on");
+    observer_.on_news(host_name(host) + (is_back ? " is back" : " has been added") +
+                      ", and may get guests at the next checkpoint");
     folder_.write(hosts_);
   }
 }
@@ -99,11 +99,26 @@ void Reporter::on_lost(HostId host, const std::string& cause) {
 }
 
 void Reporter::on_rejected(HostId host, const std::string& problem) {
-  if (!hosts_[host].address.empty() && rejected_.insert(host).second) {
+  if (!hosts_[host].address.empty() && hosts_[host].state != "drained" && rejected_.insert(host).second) {
     const std::string warning = fmt::format("{} ({}) is left out: {}", host_name(host), hosts_[host].address, problem);
     add_warning(summary_, warning);
     observer_.on_news(warning);
   }
+}
+
+void Reporter::on_added(HostId host, const ListedHost& listed) {
+  if (host == hosts_.size()) {
+    hosts_.push_back({.name = host_name(host), .address = listed.address.text(), .rack = listed.rack, .added = true});
+  }
+  hosts_[host].state = "waiting";
+  summary_.hosts = hosts_.size();
+  folder_.write(hosts_);
+}
+
+void Reporter::on_drained(HostId host, bool for_good) {
+  hosts_[host].state = "drained";
+  observer_.on_news(host_name(host) + (for_good ? " is drained" : " is drained, until its agent starts again"));
+  folder_.write(hosts_);
 }
 
 void Reporter::warn(const std::string& warning) { add_warning(summary_, warning); }
@@ -151,6 +166,16 @@ void Reporter::on_heartbeat(HostId host, const Heartbeat& heartbeat, bool stalle
 
 void Reporter::on_shown(const Ledger& ledger, const Shown& shown) {
   describe_shown(summary_, shown);
+  bool has_new_members = false;
+  for (const HostId host : ledger.members()) {
+    if (host < hosts_.size() && hosts_[host].state == "waiting" && ledger.version.epoch.number == summary_.epoch) {
+      hosts_[host].state = "member";
+      has_new_members = true;
+    }
+  }
+  if (has_new_members) {
+    folder_.write(hosts_);
+  }
   shown_ledger_ = ledger;
   summary_.checkpoint_ns = ledger.outcome ? summary_.checkpoint_ns : to_ns(ledger.checkpoint.at);
   outcome_ = ledger.outcome;
@@ -323,6 +348,8 @@ Summary Reporter::conclude(const Leader& leader, Verdict verdict, const Shown& s
     describe_lack_of_copies(summary_);
   } else if (summary_.hosts > 1 && shown_ledger_ && shown_ledger_->copies() < 2) {
     add_warning(summary_, "only one host was left, so results past saved_until_ns have a single copy");
+  } else if (shown_ledger_ && shown_ledger_->wanted_copies > 2 && shown_ledger_->copies() == 2) {
+    add_warning(summary_, "only two hosts were left, so the results have two copies and not three");
   }
   summary_written_ = {};
   try {

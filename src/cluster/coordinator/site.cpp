@@ -11,6 +11,8 @@
 #include "cluster/agent/machine.h"
 #include "cluster/agent/program_ways.h"
 #include "cluster/coordinator/host_files.h"
+#include "cluster/results/results_folder.h"
+#include "cluster/store/host_list_file.h"
 #include "scenario/limits.h"
 
 namespace simclock::cluster {
@@ -71,17 +73,35 @@ Site::Site(const fs::path& cluster_file, const fs::path& results, uint32_t local
         fmt::format("this command may open only {} file descriptors, and needs {} for {} hosts; raise `ulimit -Hn`",
                     limit, kDescriptorsPerHost * hosts, hosts));
   }
+  for (const HostAddress& address : local_ ? local_->addresses() : listed_.hosts) {
+    const size_t position = list_.hosts.size();
+    list_.hosts.push_back(
+        local_ ? ListedHost{address}
+               : ListedHost{address, listed_.racks[position], position >= listed_.hosts.size() - listed_.spares});
+  }
 }
 
-std::vector<HostEntry> Site::host_entries() const {
+Site::Site(AddressBook hosts) : address_book_(std::move(hosts)) {
+  for (const HostAddress& address : address_book_.addresses) {
+    list_.hosts.push_back({address});
+  }
+}
+
+HostList Site::host_list(const RunSettings& settings) const {
+  return in_local_racks(list_, local_ ? settings.local_racks : 0);
+}
+
+std::vector<HostEntry> Site::host_entries(const HostList& list) const {
   std::vector<HostEntry> entries;
   for (HostId host = 0; host < address_book_.addresses.size(); ++host) {
-    const HostAddress& address = address_book_.addresses[host];
+    const ListedHost& its = list.hosts[host];
     entries.push_back({.name = host_name(host),
-                       .address = address.host.empty() ? "" : address.text(),
+                       .address = its.address.host.empty() ? "" : its.address.text(),
                        .data_dir = local_ ? LocalAgents::data_folder(results_, host).string() : "",
-                       .state = "lost",
-                       .pid = local_ ? local_->pid(host) : 0});
+                       .state = its.is_drained ? "drained" : "lost",
+                       .pid = local_ ? local_->pid(host) : 0,
+                       .rack = its.rack,
+                       .added = its.was_added});
   }
   return entries;
 }
@@ -104,8 +124,8 @@ std::pair<Setup, std::vector<Contact>> Site::survey_for_new_run(const scenario::
   std::pair result{
       Setup{scenario, settings, hosts, build_id(), {}, bundle != nullptr ? *bundle : pack_bundle(scenario)},
       contacts.get()};
-  result.first.fingerprints = usual_fingerprints(result.second);
-  result.first.traits = usual_traits(result.second);
+  result.first.traits = usual_traits(result.second, settings.spares.size());
+  result.first.fingerprints = usual_fingerprints(result.second, result.first.traits);
   for (Contact& contact : result.second) {
     if (const auto why = contact.channel ? objection(contact.facts, result.first) : std::nullopt) {
       contact.reject(*why);
@@ -117,35 +137,88 @@ std::pair<Setup, std::vector<Contact>> Site::survey_for_new_run(const scenario::
   return result;
 }
 
+bool Site::list_added(const HostAddress& address) {
+  if (local_ || std::ranges::count(list_.hosts, address, &ListedHost::address) > 0) {
+    return false;
+  }
+  list_.hosts.push_back({.address = address, .was_added = true});
+  address_book_.addresses.push_back(address);
+  return true;
+}
+
+std::vector<Contact> Site::survey_with_changes() {
+  try {
+    // Every host of the cluster file may have gone since.
+    for (const HostEntry& entry : results_.empty() ? std::vector<HostEntry>{} : ResultsFolder(results_).hosts()) {
+      if (entry.added && entry.state != "drained") {
+        list_added(scenario::parse_host_address(entry.address));
+      }
+    }
+  } catch (const std::runtime_error&) {
+    // A damaged hosts.json is written anew.
+  }
+  std::vector<Contact> contacts;
+  HostList stored;
+  for (bool has_grown = true; std::exchange(has_grown, false);) {
+    contacts = survey(address_book_, {});
+    for (HostId host = 0; host < contacts.size(); ++host) {
+      if (const Facts& facts = contacts[host].facts; facts.host_list > stored.version) {
+        stored = decode_host_list(fetch_file(host, facts, kHostListFile)).value_or(stored);
+      }
+    }
+    for (const ListedHost& host : stored.hosts) {
+      has_grown |= host.was_added && !host.is_drained && list_added(host.address);
+    }
+  }
+  list_.version = stored.version;
+  for (size_t position = 0; position < contacts.size(); ++position) {
+    ListedHost& host = list_.hosts[position];
+    const HostId number =
+        local_ ? position : std::ranges::find(stored.hosts, host.address, &ListedHost::address) - stored.hosts.begin();
+    if (number >= stored.hosts.size()) {
+      continue;
+    }
+    const ListedHost& known = stored.hosts[number];
+    const ListedHost& roles = position < listed_.hosts.size() ? host : known;
+    host = {host.address, roles.rack, roles.is_spare, known.was_added, known.is_drained};
+    if (known.is_drained) {
+      contacts[position] = {};
+    }
+    if (std::optional<HostId>& its = contacts[position].facts.host; known.is_drained || known.was_added) {
+      its = its.value_or(number);
+    }
+  }
+  return contacts;
+}
+
 std::vector<Contact> Site::survey_run() {
-  std::vector<Contact> contacts = survey(address_book_, {});
+  std::vector<Contact> contacts = survey_with_changes();
   if (local_) {
+    address_book_.addresses = list_.addresses();
     return contacts;
   }
   const std::vector<HostId> numbers = assign_numbers(contacts);
   std::vector<Contact> by_number(std::ranges::max(numbers) + 1);
-  std::vector<HostAddress> addresses(by_number.size());
+  const std::vector<ListedHost> by_position = std::exchange(list_.hosts, std::vector<ListedHost>(by_number.size()));
   for (size_t position = 0; position < contacts.size(); ++position) {
     by_number[numbers[position]] = std::move(contacts[position]);
-    addresses[numbers[position]] = address_book_.addresses[position];
-    if (!listed_.hosts.empty()) {
-      is_spare_[numbers[position]] = position >= contacts.size() - listed_.spares;
-    }
+    list_.hosts[numbers[position]] = by_position[position];
   }
-  address_book_.addresses = std::move(addresses);
+  address_book_.addresses = list_.addresses();
   return by_number;
 }
 
 Roles Site::roles_in(const Setup& setup) const {
   Roles roles{.spares = {setup.settings.spares.begin(), setup.settings.spares.end()}};
-  for (const auto& [host, is_spare] : is_spare_) {
-    if (is_spare) {
+  for (HostId host = 0; host < list_.hosts.size(); ++host) {
+    if (list_.hosts[host].is_spare) {
       roles.spares.insert(host);
-    } else {
+    } else if (!listed_.hosts.empty() && !list_.hosts[host].address.host.empty()) {
       roles.spares.erase(host);
     }
   }
-  roles.hosts = std::max<size_t>(setup.hosts, address_book_.addresses.size()) - roles.spares.size();
+  const size_t added = std::ranges::count_if(list_.hosts, &ListedHost::was_added);
+  roles.hosts = std::max<size_t>(setup.hosts, list_.hosts.size() - added) - roles.spares.size();
   return roles;
 }
 

@@ -9,6 +9,7 @@
 #include "cluster/coordinator/contact.h"
 #include "cluster/coordinator/local_agents.h"
 #include "cluster/coordinator/plan_source.h"
+#include "cluster/protocol/host_list.h"
 #include "cluster/results/documents.h"
 #include "scenario/cluster_file.h"
 
@@ -33,10 +34,13 @@ class Site {
        std::string run);
 
   // They keep the roles that they had.
-  explicit Site(AddressBook hosts) : address_book_(std::move(hosts)) {}
+  explicit Site(AddressBook hosts);
 
   AddressBook& address_book() { return address_book_; }
-  [[nodiscard]] std::vector<HostEntry> host_entries() const;
+  [[nodiscard]] HostList host_list(const RunSettings& settings) const;
+  [[nodiscard]] std::vector<HostEntry> host_entries(const HostList& list) const;
+  // If the cluster file says.
+  [[nodiscard]] std::optional<uint32_t> copies() const { return listed_.copies; }
   void reap();
 
   // Takes the hosts' programs and libraries as those that the run uses.
@@ -45,7 +49,8 @@ class Site {
       const scenario::Scenario& scenario, const RunSettings& settings,
       const std::vector<BundleEntry>* bundle = nullptr) const;
   // For a run that exists. Hosts keep their numbers whatever their order in the cluster file now, so this may reorder
-  // the directory, and leave gaps in it.
+  // the directory, and leave gaps in it. Those that were added in mid-run count too, and those that were drained do
+  // not.
   std::vector<Contact> survey_run();
   // As the surveyed cluster file gives them. A host that it leaves out keeps the one that it began with.
   [[nodiscard]] Roles roles_in(const Setup& setup) const;
@@ -55,6 +60,10 @@ class Site {
   [[nodiscard]] std::set<std::string> fetch_disputed_steps(const std::vector<Contact>& contacts) const;
 
  private:
+  // Returns whether it is new.
+  bool list_added(const HostAddress& address);
+  // By position in the list, which it brings up to date.
+  std::vector<Contact> survey_with_changes();
   // A small file of the run's folder there. Empty if the host does not give it.
   [[nodiscard]] std::string fetch_file(HostId host, const Facts& facts, const std::string& name) const;
 
@@ -62,7 +71,7 @@ class Site {
   scenario::ClusterFile listed_;
   std::optional<LocalAgents> local_;
   AddressBook address_book_;
-  std::map<HostId, bool> is_spare_;
+  HostList list_;
 };
 
 std::map<HostId, Vote> votes_of(const std::vector<Contact>& contacts);

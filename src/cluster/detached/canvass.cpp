@@ -64,7 +64,9 @@ std::optional<size_t> Canvass::successor() const {
   const Instant final_until = this->final_until();
   std::optional<size_t> best;
   for (const auto& [position, news] : answers) {
-    if (news.can_stand &&
+    // One that has no vote may have been drained.
+    const bool has_vote = !seat_voters(with_newest_ledger(*this).electorates.back(), news.seat).empty();
+    if (news.can_stand && has_vote &&
         (!best || tries_in_vain(news, final_until) <= tries_in_vain(answers.at(*best), final_until))) {
       best = position;
     }

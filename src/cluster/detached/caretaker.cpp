@@ -186,12 +186,18 @@ void Caretaker::oversee(const Stored& known, const std::stop_token& stop) {
                            summary->reason.empty() ? summary->status : summary->reason));
     if (summary->another_may_succeed) {
       note_failure(summary->reason, tell_all(known.charter, stop).final_until());
+    } else if (summary->status == "interrupted" && is_of_this_term && known.charter.is_in_force()) {
+      // This host was drained. The next goes on as if the run had just been left to it.
+      Charter charter = known.charter;
+      charter.epoch = summary->epoch;
+      ++charter.revision;
+      tell_all(charter, stop);
     } else if (is_of_this_term && !summary->was_superseded) {
       end_charter(deputy_->bulletin(), stop);
     }
     return;
   }
-  if (!is_of_this_term || !known.charter.is_in_force()) {
+  if (!is_of_this_term || !known.charter.is_in_force() || deputy_->has_drained(known.own)) {
     return deputy_->interrupt();
   }
   Charter charter = known.charter;
@@ -233,6 +239,11 @@ Caretakers::Caretakers(Agent& agent) : agent_(agent) {
       agent.log(fmt::format("cannot look after run {}: {}", folder.filename().string(), error.what()));
     }
   }
+}
+
+bool Caretakers::are_handing_over() {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(by_run_, [](const auto& each) { return each.second.coordinates(); });
 }
 
 CaretakerNews Caretakers::answer(const std::string& run, const CaretakerCall& call) {

@@ -19,6 +19,10 @@ class Caretaker {
 
   // From any thread. Throws if the host's disk fails.
   CaretakerNews answer(const CaretakerCall& call);
+  [[nodiscard]] bool coordinates() const {
+    const std::scoped_lock lock(mutex_);
+    return deputy_ != nullptr;
+  }
 
  private:
   struct Stored {
@@ -63,6 +67,8 @@ class Caretakers {
 
  private:
   CaretakerNews answer(const std::string& run, const CaretakerCall& call);
+  // Once the agent is drained: whether it still coordinates a run.
+  bool are_handing_over();
 
   Agent& agent_;
   std::mutex mutex_;

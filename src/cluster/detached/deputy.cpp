@@ -67,6 +67,12 @@ std::vector<HostAddress> Deputy::addresses() const {
   return addresses_of(hosts_);
 }
 
+bool Deputy::has_drained(const HostAddress& host) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = std::ranges::find(hosts_, host.text(), &HostEntry::address);
+  return entry != hosts_.end() && entry->state == "drained";
+}
+
 std::optional<Summary> Deputy::result() const {
   return result_.wait_for(0s) == std::future_status::ready ? std::optional(result_.get()) : std::nullopt;
 }

@@ -31,6 +31,7 @@ class Deputy {
   [[nodiscard]] Bulletin bulletin() const;
   // Of the run's hosts as they are now. Empty until it has a plan.
   [[nodiscard]] std::vector<HostAddress> addresses() const;
+  [[nodiscard]] bool has_drained(const HostAddress& host) const;
   // Its last summary, once it has ended.
   [[nodiscard]] std::optional<Summary> result() const;
 

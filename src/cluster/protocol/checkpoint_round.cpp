@@ -10,7 +10,7 @@ namespace simclock::cluster {
 CheckpointRound::CheckpointRound(Team& team, Watermark& watermark, uint64_t number, Instant previous, Instant committed)
     : team_(team), watermark_(watermark), standstill_(team, number), previous_(previous), committed_(committed) {}
 
-void CheckpointRound::on_held(HostId host, const Held& answer) {
+void CheckpointRound::on_held(HostId host, const Held& answer, const std::function<void(Instant)>& before_going_on) {
   standstill_.on_held(host, answer);
   const std::optional<Instant> latest = standstill_.latest();
   if (!latest || !std::exchange(holding_, false)) {
@@ -20,6 +20,7 @@ void CheckpointRound::on_held(HostId host, const Held& answer) {
     at_ = latest;
     watermark_.mark(*latest);
   }
+  before_going_on(*latest);
   standstill_.end(at_, committed_);
 }
 
@@ -44,10 +45,9 @@ void CheckpointRound::on_usage(HostId host, const WorkerUsage& usage) {
 
 void CheckpointRound::copy(HostId owner, Share& share) {
   Shipment shipment;
-  if (team_.keeps_two_copies() && !lacks_room_) {
-    std::vector<Wanted>& files = shipment[team_.partner_of(owner)];
+  for (const HostId partner : lacks_room_ ? Hosts{} : team_.partners_of(owner)) {
     for (const StoredFile& piece : share.pieces) {
-      files.push_back({piece, {owner}});
+      shipment[partner].push_back({piece, {owner}});
     }
   }
   share.delivery = {};

@@ -16,7 +16,8 @@ class CheckpointRound {
   // checkpoint that this one builds on.
   CheckpointRound(Team& team, Watermark& watermark, uint64_t number, Instant previous, Instant committed);
 
-  void on_held(HostId host, const Held& answer);
+  // Once all are held, it calls `before_going_on` with the instant that they are to run to.
+  void on_held(HostId host, const Held& answer, const std::function<void(Instant)>& before_going_on);
   void on_checkpointed(HostId host, const Checkpointed& answer);
   void on_usage(HostId host, const WorkerUsage& usage);
   // Returns the pieces' owner, if the answer is about this checkpoint.

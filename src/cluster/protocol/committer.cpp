@@ -8,9 +8,8 @@
 namespace simclock::cluster {
 
 void Committer::propose(History history, WallTime now) {
-  const bool is_news = sequence_ == 0 || history.manifest.id != proposal_.manifest.id;
   proposal_.manifest = std::move(history.manifest);
-  begin_round(std::move(history.ledger), is_news ? Round::kNewCheckpoint : Round::kNews, now);
+  begin_round(std::move(history.ledger), Round::kNewCheckpoint, now);
 }
 
 void Committer::begin_round(Ledger ledger, Round round, WallTime now) {
@@ -70,7 +69,8 @@ Hosts Committer::find_audience() const {
 Hosts Committer::choose_clerks() const {
   const Ledger& ledger = proposal_.ledger;
   // An epoch that goes on from records with one copy withholds its ledger, and so briefs nobody before its repair.
-  if (ledger.outcome || ledger.electorates.size() > 1 || ledger.saved_until < ledger.shown_until) {
+  if (ledger.outcome || ledger.electorates.size() > 1 || ledger.saved_until < ledger.shown_until ||
+      ledger.members() != team_.members) {
     return {};
   }
   Hosts clerks = logs_.sole_keepers_of_one(ledger.logs_by_epoch.back().logs);

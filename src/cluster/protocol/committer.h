@@ -23,7 +23,7 @@ class Committer {
  public:
   Committer(Team& team, const LiveLogs& logs, size_t clerks) : team_(team), logs_(logs), clerks_wanted_(clerks) {}
 
-  // Fills in the version.
+  // Fills in the version. Every voter gets all of it.
   void propose(History history, WallTime now);
   // The same, with the checkpoint of the last.
   void propose(Ledger ledger, WallTime now) { begin_round(std::move(ledger), Round::kNews, now); }

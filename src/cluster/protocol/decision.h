@@ -16,6 +16,7 @@ struct Restart {
   std::string cause;
   std::optional<WallTime> since;  // When the fault began, if not now.
   bool keeps_workers = false;     // The fault is no reason for a new plan.
+  Hosts cut;                      // Its two ends, if that was the fault.
 };
 
 struct LeaveOut {

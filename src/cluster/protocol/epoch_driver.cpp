@@ -72,8 +72,10 @@ void EpochDriver::propose_members(History inherited, WallTime now) {
     committer_.withhold();
   }
   const Electorate voters = electorate_of(team_);
+  ledger.wanted_copies = team_.wanted_copies;
   ledger.witnesses = hosts_of(voters);
-  std::erase_if(ledger.witnesses, [this](HostId host) { return team_.members.contains(host); });
+  std::erase_if(ledger.witnesses,
+                [this](HostId host) { return team_.members.contains(host) || team_.leaving.contains(host); });
   // The same disks under other numbers would break a tie differently.
   std::erase_if(ledger.electorates, [&](const Electorate& last) {
     return last.size() == voters.size() &&
@@ -94,6 +96,7 @@ void EpochDriver::on_accepted(HostId host, const Accepted& answer, WallTime now)
     return;
   }
   has_committed_ = true;
+  are_voters_committed_ = proposal().ledger.electorates.size() == 1;
   is_announced_ = false;
   const CheckpointId& checkpoint = proposal().ledger.checkpoint;
   if (std::exchange(pruned_to_, checkpoint) != checkpoint) {
@@ -153,7 +156,9 @@ void EpochDriver::on_workers_seen(HostId host, const WorkerUsage& usage) {
 
 void EpochDriver::on_held(HostId host, const Held& answer) {
   if (round_) {
-    round_->on_held(host, answer);
+    round_->on_held(host, answer, [this](Instant at) {
+      roll_call_.stay_at(stays_ && at < kNever ? std::optional(at) : std::nullopt);
+    });
   }
 }
 
@@ -179,7 +184,7 @@ void EpochDriver::advance(WallTime now, bool caught_up, const std::vector<Recove
   advance_checkpoint(now);
   advance_patrol(now);
   // A change of members must not wait while a whole log is copied to a new partner.
-  if (!committer_.busy() && (is_announced_ || proposal().ledger.electorates.size() > 1)) {
+  if (!committer_.busy() && (is_announced_ || proposal().ledger.electorates.size() > 1) && !seat_members(now)) {
     commit_news(now, recoveries);
   }
 }

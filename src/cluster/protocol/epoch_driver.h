@@ -17,7 +17,7 @@
 namespace simclock::cluster {
 
 // The coordinator's work in one epoch, from the election on: restore, run, make copies, take checkpoints, commit.
-// It only goes forward. Any fault but the loss of a host without guests ends it, and the leader starts another.
+// It only goes forward. Hosts without guests may come and go. Any other fault ends it, and the leader starts another.
 class EpochDriver {
  public:
   // A file that a host could not find a sound copy of.
@@ -51,6 +51,21 @@ class EpochDriver {
   // Whether the workers can go on as they are if this host is left out.
   [[nodiscard]] bool can_dismiss(HostId host) const;
   void dismiss(HostId host, WallTime now);
+  [[nodiscard]] bool has_dismissed(HostId host) const { return dismissed_.contains(host); }
+  // The workers run, and no change of members is under way. Only then may hosts be admitted or retired.
+  [[nodiscard]] bool is_settled() const;
+  // It has promised this epoch. `clock` is the slowest worker's.
+  void admit(HostId host, uint64_t disk, Instant clock, WallTime now);
+  // It has no guests, and is voted out once the other members have its copies.
+  void retire(HostId host, WallTime now);
+  // Those that cannot leave after all, and why.
+  std::map<HostId, std::string> take_hosts_kept_back() { return std::exchange(kept_back_, {}); }
+
+  // The workers wait there, so that another plan can take over with nothing to repeat.
+  void stay_at_next_checkpoint() { stays_ = true; }
+  [[nodiscard]] bool stays_at_checkpoint() const { return roll_call_.stays_at() == proposal().ledger.checkpoint.at; }
+  // After a try at a checkpoint, if the epoch is not to end.
+  void go_on() { roll_call_.stay_at(std::nullopt); }
   // Does nothing more if one is on its way.
   void checkpoint_soon() { next_checkpoint_ = {}; }
 
@@ -68,15 +83,17 @@ class EpochDriver {
   [[nodiscard]] std::optional<uint64_t> guests_repeated() const { return guests_repeated_; }
   [[nodiscard]] const Team& team() const { return team_; }
   [[nodiscard]] const engine::Plan& plan() const { return plan_; }
-  [[nodiscard]] bool depends_on(HostId host) const { return committer_.involves(host); }
+  [[nodiscard]] bool depends_on(HostId host) const { return committer_.involves(host) || entering_.contains(host); }
   [[nodiscard]] const History& proposal() const { return committer_.proposal(); }
   [[nodiscard]] const Committer& committer() const { return committer_; }
   [[nodiscard]] bool has_committed() const { return has_committed_; }
   // Every file that it inherited has been checked, and is on as many members as it can be.
-  [[nodiscard]] bool repaired() const { return repair_.done() && logs_.recopied(); }
+  [[nodiscard]] bool repaired() const { return has_all_copies() && entering_.empty(); }
   // Of the logs. Nothing while there are none, or while a host that is away may have some that are being made again.
   [[nodiscard]] std::optional<CopyCount> count_copies() const;
-  [[nodiscard]] const std::optional<std::string>& short_of_copies() const { return patrol_.short_of_copies(); }
+  [[nodiscard]] const std::optional<std::string>& short_of_copies() const {
+    return unclaimed_ ? unclaimed_ : patrol_.short_of_copies();
+  }
   [[nodiscard]] bool running() const { return started_; }
   // Some host's workers have come to the run's end.
   [[nodiscard]] bool finishing() const { return !outcomes_.empty(); }
@@ -98,6 +115,12 @@ class EpochDriver {
   void propose_members(History inherited, WallTime now);
   void start_when_restored(const History& history, WallTime now);
   [[nodiscard]] Fingerprints files_read_since(const CheckpointManifest& manifest, Instant before) const;
+  [[nodiscard]] bool has_all_copies() const { return repair_.done() && logs_.recopied(); }
+  void propose_voters(const Hosts& added, const Hosts& removed, WallTime now);
+  // Returns whether it has proposed a ledger.
+  bool seat_members(WallTime now);
+  void keep_back_leavers(const std::string& why);
+  void repair_again();
   void begin_repair(const History& history);
   [[nodiscard]] bool counts_on_pruning(const History& history) const;
   void advance_room(WallTime now);
@@ -129,7 +152,13 @@ class EpochDriver {
   Delivery pruned_;
   bool is_cramped_ = false;
   std::optional<Tidying> tidying_;
-  Hosts unlisted_;  // Those whose files the next repair has yet to hear of.
+  Hosts unlisted_;                        // Those whose files the next repair has yet to hear of.
+  std::optional<std::string> unclaimed_;  // A file that none of them has.
+  Hosts entering_;                        // Members that no ledger names yet.
+  Hosts dismissed_;
+  std::map<HostId, std::string> kept_back_;
+  bool are_voters_committed_ = false;
+  bool stays_ = false;
   bool knows_files_read_;
   bool restored_ = false;
   bool started_ = false;

@@ -8,6 +8,13 @@ namespace simclock::cluster {
 
 void EpochDriver::begin_repair(const History& history) {
   Keeping keeping = choose_keepers(team_, holdings_, history, plan_);
+  if (!keeping.fits && !team_.leaving.empty()) {
+    keep_back_leavers("the other disks have no room for its copies");
+    keeping = choose_keepers(team_, holdings_, history, plan_);
+  }
+  if (keeping.shares_a_rack) {
+    team_.io.warn("all copies of some files lay in one rack, since no disk in another had room for them");
+  }
   surplus_ = std::move(keeping.surplus);
   repair_.send(team_, Obtain::Purpose::kKeep, keeping.kept);
   keepers_.clear();
@@ -53,7 +60,7 @@ bool EpochDriver::counts_on_pruning(const History& history) const {
 }
 
 void EpochDriver::advance_room(WallTime now) {
-  if (restored_ && !repair_.sent() && unlisted_.empty() && !committer_.is_briefing()) {
+  if (restored_ && !repair_.sent() && unlisted_.empty() && !unclaimed_ && !committer_.is_briefing()) {
     begin_repair(proposal());
   }
   if (repaired() || is_cramped_ || awaits_pruning_) {

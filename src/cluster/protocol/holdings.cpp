@@ -79,7 +79,8 @@ void Holdings::add_to(Shipment& shipment, const Team& team, HostId target, const
   Wanted wanted{file};
   for (const HostId holder : holders(file)) {
     if (holder != target) {
-      (team.members.contains(holder) ? wanted.sources : wanted.outsiders).push_back(holder);
+      (team.members.contains(holder) || team.leaving.contains(holder) ? wanted.sources : wanted.outsiders)
+          .push_back(holder);
     }
   }
   if (file.name.starts_with(kLogsFolder)) {

@@ -53,19 +53,24 @@ class KeeperChoice {
     };
     Hosts keepers{std::ranges::max(holders.empty() ? candidates : holders, {},
                                    [&](HostId host) { return std::pair(convenience(host), room_[host]); })};
-    // A copy that is refused is none.
-    const Hosts fitting = only(candidates, [&](HostId host) {
-      return !keepers.contains(host) && (holders.contains(host) || unseen_bytes(host, file) <= room_[host]);
-    });
     Hosts roomy = roomy_;
     // A copy is not moved just for room, which would take more at first.
     if (candidates != holders) {
       roomy.insert(holders.begin(), holders.end());
     }
-    if (const auto next =
-            next_keeper(team_.roster, {keepers, fitting.empty() ? candidates : fitting, roomy, convenience})) {
-      keepers.insert(*next);
+    const HostId first = *keepers.begin();
+    for (size_t copy = 1; copy < team_.copies(); ++copy) {
+      // A copy that is refused is none.
+      const Hosts fitting = only(candidates, [&](HostId host) {
+        return !keepers.contains(host) && (holders.contains(host) || unseen_bytes(host, file) <= room_[host]);
+      });
+      keeping_.fits &= !fitting.empty();
+      keepers.insert(next_keeper(team_.roster, {keepers, fitting.empty() ? candidates : fitting, roomy, convenience})
+                         .value_or(first));
     }
+    const auto is_beside_first = [&](HostId host) { return team_.roster.share_a_rack(first, host); };
+    keeping_.shares_a_rack |=
+        std::ranges::all_of(keepers, is_beside_first) && !std::ranges::all_of(candidates, is_beside_first);
     for (const HostId keeper : keepers) {
       room_[keeper] -= holders.contains(keeper) ? 0 : unseen_bytes(keeper, file);
       holdings_.add_to(keeping_.kept, team_, keeper, file);
@@ -119,7 +124,7 @@ Keeping choose_keepers(const Team& team, const Holdings& holdings, const History
 Keeping choose_surplus(const Team& team, const Holdings& holdings, const History& history) {
   KeeperChoice choice(team, holdings, history, {});
   for (const StoredFile& file : history.files()) {
-    if (const Hosts holders = choice.members_with(file); holders.size() > 2) {
+    if (const Hosts holders = choice.members_with(file); holders.size() > team.copies()) {
       choice.place(file, holders);
     }
   }

@@ -14,12 +14,6 @@ namespace {
 
 const Verdict kSuperseded{Verdict::Kind::kSuperseded, "another coordinator has taken over the run"};
 
-// No later checkpoint may fit either, and the next loss would end the run. That is worth going back for.
-bool must_grow_without_checkpoint(const EpochDriver& driver) {
-  constexpr size_t kMembersToSurviveALoss = 3;
-  return driver.lacked_room() && driver.team().members.size() < kMembersToSurviveALoss;
-}
-
 }  // namespace
 
 void Leader::on_connected(HostId host, uint32_t machine, const Vote& vote) {
@@ -105,8 +99,10 @@ void Leader::call_election(bool keeps_workers) {
     if (const auto saved_until = driver_->committer().reported_saved_until()) {
       announced_saved_until_ = saved_until;
     }
+    membership_.reset();
     driver_.reset();
   }
+  cut_search_.reset();
   votes_at_start_.clear();
   // A rehearsal has one chance of being elected. Any other epoch's Prepare ends it.
   if (rehearsal_ && (rehearsal_->team().epoch == epoch_ || rehearsal_->team().epoch.number != highest_epoch_)) {
@@ -160,6 +156,10 @@ void Leader::on_notice(HostId host, const Notice& notice) {
   } else if (std::holds_alternative<Outbid>(notice.body)) {
     if (notice.epoch > epoch_ && (election_ || (driver_ && driver_->depends_on(host)))) {
       end(kSuperseded);
+    } else if (notice.epoch > epoch_ && driver_) {
+      // A mere promise to a rival keeps the host out of this epoch, but not out of the next.
+      highest_epoch_ = std::max(highest_epoch_, notice.epoch.number);
+      driver_->stay_at_next_checkpoint();
     }
   } else if (notice.epoch == epoch_) {
     dispatch(host, notice);
@@ -181,16 +181,22 @@ void Leader::dispatch(HostId host, const Notice& notice) {
     }
     return election_->on_promised(host, *promise);
   }
-  if (!driver_) {
+  if (const auto* answer = std::get_if<Probed>(&notice.body); answer != nullptr && cut_search_) {
+    return cut_search_->on_probed(host, *answer);
+  }
+  if (!driver_ || !membership_) {
     return;
   }
   EpochDriver& driver = *driver_;
+  Membership& membership = *membership_;
   std::visit(Overloaded{[&](const Accepted& answer) { driver.on_accepted(host, answer, now_); },
                         [&](const Obtained& answer) {
                           if (const auto loss = driver.on_obtained(host, answer)) {
                             act(recovery_.on_lost_file(scene(), *loss));
                           }
                         },
+                        [&](const Probed& answer) { membership.on_probed(host, answer, now_); },
+                        [&](const Promised& promise) { membership.on_promised(host, promise); },
                         [&](const Logged& logged) { driver.on_logged(host, logged); },
                         [&](const Listed& answer) { driver.on_listed(host, answer); },
                         [&](const engine::PermitWanted& wanted) { driver.on_permit_wanted(wanted.until); },
@@ -216,7 +222,7 @@ void Leader::on_caught_up() {
 
 void Leader::lose(HostId host, const std::string& cause) {
   if (!verdict_) {
-    leave_out({host, cause});
+    leave_out({host, cause}, true);
     advance();
   }
 }
@@ -226,10 +232,14 @@ void Leader::act(const Decision& decision) {
                         [this](const Restart& restart) {
                           note_fault(restart.lost, restart.cause, restart.since.value_or(now_));
                           call_election(restart.keeps_workers);
+                          if (restart.cut.size() == 2) {
+                            cut_search_.emplace(io_, roster_, epoch_, restart.cut, now_ + policy_.host_timeout);
+                          }
                         },
-                        [this](const LeaveOut& leave) { leave_out(leave); },
+                        [this](const LeaveOut& leave) { leave_out(leave, false); },
                         [this](const MakeRoom& room) {
                           note_fault(host_name(room.host), room.cause, now_);
+                          keep_back_leavers(room.cause);
                           if (driver_) {
                             driver_->make_room();
                           }
@@ -243,7 +253,7 @@ void Leader::note_fault(const std::string& lost, const std::string& cause, WallT
   recoveries_.fault(lost, cause, since);
 }
 
-void Leader::leave_out(const LeaveOut& decision) {
+void Leader::leave_out(const LeaveOut& decision, bool was_plain) {
   const auto& [host, cause, will_recur] = decision;
   Duration rest = RetryPolicy::kRestAfterLoss;
   if (will_recur) {
@@ -254,11 +264,16 @@ void Leader::leave_out(const LeaveOut& decision) {
   if (!roster_.is_connected(host)) {
     return;
   }
-  lacks_copies_ |= tells_of_spoilt_log(cause);
+  if (const History* history = scene().history; history != nullptr && tells_of_spoilt_log(cause)) {
+    note_copies_left(history->ledger.copies() - 1);
+  }
   if (const auto verdict = recovery_.on_lost_host(scene(), host, cause)) {
     return end(*verdict);
   }
-  roster_.disconnect(host, now_);
+  roster_.disconnect(host, was_plain, now_);
+  if (membership_) {
+    membership_->forget(host);
+  }
   io_.drop(host, cause, rest);
   votes_at_start_.erase(host);
   if (rehearsal_ && rehearsal_->team().members.contains(host)) {
@@ -298,6 +313,9 @@ void Leader::tick(WallTime now) {
   if (gap > time_to_suspect() / 2) {
     next_rehearsal_ = std::max(next_rehearsal_, now_ + time_to_suspect());
   }
+  if (membership_ && !verdict_ && !interrupted_at_) {
+    membership_->advance(recoveries_.clock(), now_);
+  }
   if (driver_ && !verdict_) {
     rehearsal_ ? review_rehearsal(*rehearsal_, *driver_) : consider_rehearsing(*driver_);
   }
@@ -325,7 +343,7 @@ std::optional<std::pair<HostId, Duration>> Leader::longest_silent() const {
 }
 
 std::optional<CopyCount> Leader::count_copies() const {
-  return lacks_copies_ ? CopyCount{1, 1} : driver_ ? driver_->count_copies() : std::nullopt;
+  return copies_left_ ? CopyCount{*copies_left_, 1} : driver_ ? driver_->count_copies() : std::nullopt;
 }
 
 void Leader::interrupt() {
@@ -339,9 +357,26 @@ void Leader::interrupt() {
 void Leader::replan() {
   wants_new_plan_ = true;
   if (driver_) {
+    driver_->stay_at_next_checkpoint();
     driver_->checkpoint_soon();
   }
   advance();
+}
+
+HostAnswer Leader::drain(HostId host) {
+  HostAnswer answer = membership_ && !verdict_ ? membership_->drain(host, now_) : HostAnswer{};
+  if (membership_ && answer.kind == HostAnswer::Kind::kDone) {
+    membership_->forget(host);
+    roster_.disconnect(host, true, now_);
+    roster_.of(host) = HostStanding(policy_.host_timeout);
+  }
+  return answer;
+}
+
+void Leader::keep_back_leavers(const std::string& why) {
+  for (const HostId host : roster_.where(&HostStanding::is_leaving)) {
+    roster_.of(host).keep_back(why, now_);
+  }
 }
 
 void Leader::end(Verdict verdict) {
@@ -369,13 +404,15 @@ void Leader::advance() {
 }
 
 void Leader::advance_election(const Election& election) {
-  if (election.votes().size() < roster_.connected().size()) {
+  if (election.votes().size() < roster_.connected().size() || (cut_search_ && !cut_search_->conclude(now_))) {
     return;
   }
+  cut_search_.reset();
   std::optional<History> history = newest_history(election.votes(), latest_);
   compare_histories(history ? history->ledger : Ledger{}, election.votes());
-  if (const auto count = history ? election.holdings().count_copies(history->ledger, std::identity{}) : std::nullopt) {
-    lacks_copies_ |= count->hosts < 2;
+  if (const auto count = history ? election.holdings().count_copies(history->ledger, std::identity{}) : std::nullopt;
+      count && count->hosts < policy_.copies) {
+    note_copies_left(count->hosts);
   }
   if (verdict_ ||
       std::ranges::any_of(election.votes(), [this](const auto& each) { return belongs_to_rival(each.second); })) {
@@ -410,10 +447,12 @@ void Leader::await_missing_hosts(const std::string& obstacle) {
 
 void Leader::start_driver(const Election& election, History history) {
   Team team{io_, roster_, epoch_, voters_of(election.votes()), roster_.reachable_group(roster_.connected(), now_)};
-  if (!history.ledger.outcome &&
-      std::ranges::all_of(team.members, [this](HostId host) { return roster_.of(host).bar.has_value(); }) &&
-      !roster_.lift_bars(history.ledger.shown_until)) {
-    return await_missing_hosts("no host can run the guests: " + roster_.of(*team.members.begin()).bar.value_or(""));
+  team.wanted_copies = policy_.copies;
+  set_aside_leavers(team, roster_, now_);
+  if (const auto why = history.ledger.outcome
+                           ? std::nullopt
+                           : roster_.find_lack_of_runners(team.members, history.ledger.shown_until)) {
+    return await_missing_hosts("no host can run the guests: " + *why);
   }
   roster_.stocks().recall(history.manifest);
   if (recovery_.fallback().apply(election, history, epoch_, hosts_to_search())) {
@@ -456,6 +495,7 @@ void Leader::start_driver(const Election& election, History history) {
                 .emplace(std::move(team), policy_, std::move(history), std::move(deployment), election.holdings(),
                          is_new_run_ || reading_ == Reading::kCaughtUp, now_)
                 .proposal();
+  membership_.emplace(*driver_, roster_);
   election_.reset();
   survivors_.reset();
   no_replay_from_.reset();
@@ -471,7 +511,7 @@ void Leader::start_driver(const Election& election, History history) {
 }
 
 void Leader::advance_driver(EpochDriver& driver) {
-  lacks_copies_ &= !driver.repaired();
+  copies_left_ = driver.repaired() ? std::nullopt : copies_left_;
   if (driver.has_made_room()) {
     return call_election();
   }
@@ -485,17 +525,11 @@ void Leader::advance_driver(EpochDriver& driver) {
     reading_ = Reading::kAsked;
     io_.catch_up(driver.proposal().ledger);
   }
-  // A host joins at a checkpoint, and brings the room whose lack put those off.
-  if (policy_.no_checkpoint_before > kStart && has_hosts_to_add(driver)) {
-    policy_.no_checkpoint_before = kStart;
-    driver.checkpoint_soon();
-  }
   if (driver.running() && !driver.is_cramped()) {
     const Ledger& ledger = driver.proposal().ledger;
     recoveries_.resumed_from(ledger.outcome ? ledger.outcome->end : ledger.checkpoint.at, driver.guests_repeated());
   }
   driver.advance(now_, reading_ == Reading::kCaughtUp, recoveries_.entries());
-  recovery_.retries().note_standing(driver.team().members.size(), scene().standing().shown_until);
   if (const auto file = driver.short_of_copies()) {
     act(recovery_.on_lack_of_copies(scene(), *file));
   } else if (driver.complete() && reading_ == Reading::kCaughtUp) {
@@ -506,27 +540,24 @@ void Leader::advance_driver(EpochDriver& driver) {
   }
 }
 
-bool Leader::has_hosts_to_add(const EpochDriver& driver) const {
-  Hosts candidates = roster_.trusted(now_);
-  candidates.insert(driver.team().members.begin(), driver.team().members.end());
-  return roster_.reachable_group(candidates, now_).size() > driver.team().members.size();
-}
-
 // This is the moment when a new epoch costs least.
-void Leader::after_checkpoint(const EpochDriver& driver) {
+void Leader::after_checkpoint(EpochDriver& driver) {
   wants_new_plan_ |=
       !roster_.where([this](const HostStanding& its) { return its.is_avoided && !its.stalls.avoids(now_); }).empty();
+  for (const HostId host : driver.lacked_room() ? driver.team().runners : Hosts{}) {
+    if (HostStanding& its = roster_.of(host); its.is_leaving) {
+      its.keep_back("the disks have no room for the checkpoint by which its guests would move", now_);
+    }
+  }
   if (interrupted_at_) {
     end({Verdict::Kind::kInterrupted,
          driver.lacked_room() ? "interrupted, and a last checkpoint did not fit on the disk" : "interrupted"});
   } else if (const auto host = driver.lacked_room(); recovery_.room().moves_to_make_room(driver) && host) {
     act(Restart{host_name(*host), blame(*host, "its disk has no room for a checkpoint")});
-  } else if (const CheckpointId last = driver.proposal().ledger.checkpoint;
-             (last.epoch == epoch_ && (wants_new_plan_ || has_hosts_to_add(driver))) ||
-             (must_grow_without_checkpoint(driver) && has_hosts_to_add(driver) &&
-              recovery_.retries().allows_going_back(now_ - epoch_began_, driver.team().members.size(),
-                                                    scene().standing().shown_until))) {
+  } else if (driver.stays_at_checkpoint() || (wants_new_plan_ && driver.proposal().ledger.checkpoint.epoch == epoch_)) {
     call_election();
+  } else {
+    driver.go_on();
   }
 }
 

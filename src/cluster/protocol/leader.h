@@ -3,8 +3,9 @@
 #include <optional>
 #include <string>
 
+#include "cluster/protocol/cut_search.h"
 #include "cluster/protocol/election.h"
-#include "cluster/protocol/epoch_driver.h"
+#include "cluster/protocol/membership.h"
 #include "cluster/protocol/recovery_log.h"
 #include "cluster/protocol/recovery_policy.h"
 #include "cluster/protocol/rehearsal.h"
@@ -24,6 +25,11 @@ class Leader {
  public:
   Leader(const Policy& policy, ProtocolIo& io, WallTime now) : policy_(policy), io_(io), now_(now) {}
 
+  // Before each on_connected, unless neither holds. See HostStanding.
+  void describe(HostId host, const std::string& rack, bool is_unlike) {
+    roster_.of(host).rack = rack;
+    roster_.of(host).is_unlike = is_unlike;
+  }
   // `vote` is what the host had on its disk when it was reached.
   void on_connected(HostId host, uint32_t machine, const Vote& vote);
 
@@ -53,6 +59,13 @@ class Leader {
   // Both take a checkpoint first, so that no work is lost.
   void interrupt();
   void replan();
+  // Call it until it is no longer under way. Once it is done, the host counts as neither connected nor listed.
+  HostAnswer drain(HostId host);
+  // The user wants the host used. Returns why it could not join, if it has been tried.
+  const std::string& expect(HostId host) {
+    roster_.of(host).was_asked_for = true;
+    return roster_.of(host).refusal;
+  }
   void end(Verdict verdict);
 
   [[nodiscard]] const std::optional<Verdict>& verdict() const { return verdict_; }
@@ -79,7 +92,8 @@ class Leader {
   void dispatch(HostId host, const Notice& notice);
   [[nodiscard]] Scene scene() const;
   void act(const Decision& decision);
-  void leave_out(const LeaveOut& decision);
+  void leave_out(const LeaveOut& decision, bool was_plain);
+  void note_copies_left(uint32_t copies) { copies_left_ = std::min(copies, copies_left_.value_or(copies)); }
   void note_fault(const std::string& lost, const std::string& cause, WallTime since);
   // And for how long they have been.
   [[nodiscard]] std::pair<Hosts, Duration> awaited_voters() const;
@@ -98,8 +112,8 @@ class Leader {
   void await_missing_hosts(const std::string& obstacle);
   void start_driver(const Election& election, History history);
   void advance_driver(EpochDriver& driver);
-  [[nodiscard]] bool has_hosts_to_add(const EpochDriver& driver) const;
-  void after_checkpoint(const EpochDriver& driver);
+  void keep_back_leavers(const std::string& why);
+  void after_checkpoint(EpochDriver& driver);
   [[nodiscard]] bool belongs_to_rival(const Vote& vote) const;
 
   Policy policy_;
@@ -109,7 +123,7 @@ class Leader {
   WallTime rested_at_;  // When hosts that were left out for their own trouble are first called again.
   Roster roster_{policy_.host_timeout};
   RecoveryPolicy recovery_{policy_, io_, roster_};
-  bool lacks_copies_ = false;  // Of a log.
+  std::optional<uint32_t> copies_left_;  // Of a log that has been found to have too few.
   RecoveryLog recoveries_;
   std::optional<Verdict> verdict_;
 
@@ -120,8 +134,10 @@ class Leader {
   std::optional<History> latest_;                 // The last that this coordinator proposed, or its seed.
   std::optional<Instant> announced_saved_until_;  // By this coordinator, in an epoch that is over.
   std::optional<Election> election_;
+  std::optional<CutSearch> cut_search_;  // Only in an election.
   std::optional<EpochDriver> driver_;
-  std::optional<Survivors> survivors_;  // During an election.
+  std::optional<Survivors> survivors_;    // During an election.
+  std::optional<Membership> membership_;  // Of that driver.
   std::optional<Rehearsal> rehearsal_;
   std::optional<CheckpointId> no_replay_from_;  // Its rehearsal has failed.
   Backoff suspicion_;                           // It grows with each rehearsal that was not needed.

@@ -172,6 +172,7 @@ struct Ledger {
   // While a clerk has no newer ledger, no more than this has been called saved. Every clerk can prove it.
   Instant announceable_until;
   uint64_t seal = 0;  // Unless it is whole: the hash of its past, which it then lacks. See sealed_past.h.
+  uint32_t wanted_copies = 2;
 
   [[nodiscard]] std::vector<StoredFile> logs() const;
   // Of its own epoch, in a run that goes on.
@@ -180,7 +181,9 @@ struct Ledger {
   }
   [[nodiscard]] Hosts members() const;
   // Of all that is shown. A host that has just returned to a lone one does not have it yet.
-  [[nodiscard]] uint32_t copies() const { return members().size() > 1 && saved_until >= shown_until ? 2 : 1; }
+  [[nodiscard]] uint32_t copies() const {
+    return saved_until >= shown_until ? std::max<size_t>(std::min<size_t>(members().size(), wanted_copies), 1) : 1;
+  }
   [[nodiscard]] Standing standing() const { return {shown_until, saved_until, checkpoint}; }
   // Whether any one copy of it shows that its standing was committed.
   [[nodiscard]] bool proves_its_standing() const;
@@ -188,7 +191,8 @@ struct Ledger {
   [[nodiscard]] Instant final_until() const { return std::max(shown_until, checkpoint.at); }
   SIMCLOCK_FIELDS(version, electorates, shown_until, saved_until, checkpoint, logs_by_epoch, recoveries, outcome,
                   SinceFormat(3, ancestors), SinceFormat(4, witnesses), SinceFormat(4, announceable_until),
-                  SinceFormat(4, last_commit), SinceFormat(4, committed), SinceFormat(6, seal))
+                  SinceFormat(4, last_commit), SinceFormat(4, committed), SinceFormat(6, seal),
+                  SinceFormat(6, wanted_copies))
 };
 
 struct History {

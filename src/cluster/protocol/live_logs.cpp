@@ -81,9 +81,11 @@ void LiveLogs::copy(HostId owner, Log& log) {
   }
 }
 
-void LiveLogs::replace_partner(HostId host) {
+void LiveLogs::review_partners(const Hosts& newcomers) {
+  const auto is_new = [&](HostId host) { return newcomers.contains(host); };
   for (auto& [owner, log] : logs_) {
-    if (log.partners.contains(host)) {
+    if (log.partners.size() + 1 != team_.copies() || !std::ranges::includes(team_.members, log.partners) ||
+        (!newcomers.empty() && std::ranges::any_of(team_.partners_of(owner), is_new))) {
       log.partners.clear();
       log.once_asked = log.copying.length;
       log.once_copied = std::max(log.once_copied, log.copied.length);

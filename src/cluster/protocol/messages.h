@@ -5,6 +5,7 @@
 
 #include <variant>
 
+#include "cluster/protocol/host_list.h"
 #include "cluster/protocol/replay.h"
 #include "cluster/protocol/stall.h"
 #include "cluster/protocol/stock.h"
@@ -78,7 +79,8 @@ struct CallRoll {
 // The workers may run up to there. It follows an engine::PermitWanted, once all are Present.
 struct Permit {
   Instant until;
-  SIMCLOCK_FIELDS(until)
+  bool replaces = false;  // Even a longer one.
+  SIMCLOCK_FIELDS(until, replaces)
 };
 
 // Every runner has started its relay, so none has a reason to be silent on a link.
@@ -133,10 +135,16 @@ struct FilePart {
   SIMCLOCK_FIELDS(id, bytes, failure)
 };
 
+// Call these hosts, whatever has been promised. Answered with Probed.
+struct Probe {
+  Hosts hosts;
+  SIMCLOCK_FIELDS(hosts)
+};
+
 struct Order {
   Epoch epoch;
   std::variant<Prepare, Commit, Confirm, Obtain, Start, Hold, EndHold, Prune, Discard, Rehearse, List, CallRoll, Permit,
-               FilePart, ExpectBeats>
+               FilePart, ExpectBeats, Probe, HostList, HostAnswer>
       body;
   SIMCLOCK_FIELDS(epoch, body)
 };
@@ -146,6 +154,11 @@ struct Promised {
   Inventory inventory;
   std::map<Share, Epoch> survivors;  // The workers that it has kept, and the epoch that they last worked for.
   SIMCLOCK_FIELDS(vote, inventory, survivors)
+};
+
+struct Probed {
+  Hosts unreached;
+  SIMCLOCK_FIELDS(unreached)
 };
 
 struct Listed {
@@ -281,7 +294,8 @@ struct LastCalls {
 struct Notice {
   Epoch epoch;
   std::variant<Promised, Listed, Outbid, Accepted, Obtained, Logged, Held, Checkpointed, Done, Trouble, Heartbeat,
-               Stall, Stock, LastCalls, engine::PermitWanted, engine::Replayed, Present, PartWanted>
+               Stall, Stock, LastCalls, engine::PermitWanted, engine::Replayed, Present, PartWanted, Probed,
+               HostRequest>
       body;
   SIMCLOCK_FIELDS(epoch, body)
 };

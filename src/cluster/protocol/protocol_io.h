@@ -56,6 +56,8 @@ class ProtocolIo {
   virtual engine::Plan plan(const Hosts& members, const CheckpointManifest& from) = 0;
   // The fill that such a plan would have.
   virtual double least_fill(const Hosts& members, const CheckpointManifest& from) = 0;
+  // And how many hosts it would give guests.
+  virtual size_t hosts_worth_using(const Hosts& members, const CheckpointManifest& from) = 0;
   // Whether the hosts have room for its guests beside those that they have now.
   virtual bool has_room_to_rehearse(const Hosts& members, const CheckpointManifest& from, const engine::Plan& plan) = 0;
   // Whether a new plan would leave the disks room for a checkpoint, and much more of it than the `present` one does.
@@ -89,6 +91,7 @@ struct Policy {
   Duration checkpoint_every{};   // As for CheckpointPace.
   Instant no_checkpoint_before;  // Unless one is asked for.
   Duration host_timeout = 5s;
+  uint32_t copies = 2;
   Duration commit_gap = 100ms;
   size_t clerks = 7;  // As for Committer.
 };

@@ -66,6 +66,10 @@ Decision RecoveryPolicy::on_trouble(const Scene& scene, HostId host, const Troub
 
 Decision RecoveryPolicy::on_cut(const Scene& scene, HostId host, const Trouble& trouble) {
   const std::string cause = blame(host, trouble.reason);
+  // It was for an order that has since been given anew.
+  if (scene.driver != nullptr && scene.driver->has_dismissed(trouble.peer)) {
+    return GoOn{};
+  }
   if (!retries_.allows_cut(host, trouble.peer, scene.standing())) {
     // A host that is no member is only ever called for a file that no member has.
     const bool for_last_copy = scene.driver != nullptr && !scene.driver->team().members.contains(trouble.peer);
@@ -78,7 +82,7 @@ Decision RecoveryPolicy::on_cut(const Scene& scene, HostId host, const Trouble& 
   // The first cuts of a split must not be forgotten before the last are found, however long a restore takes.
   roster_.believe_together(retries_.cuts());
   // Both ends may still answer us, so only the clock shows when the cut began.
-  return Restart{host_name(trouble.peer), cause, scene.clock_moved_at, true};
+  return Restart{host_name(trouble.peer), cause, scene.clock_moved_at, true, {host, trouble.peer}};
 }
 
 Decision RecoveryPolicy::on_death_of_worker(const Scene& scene, HostId host, const std::string& reason) {
@@ -104,7 +108,7 @@ Decision RecoveryPolicy::on_death_of_worker(const Scene& scene, HostId host, con
 }
 
 bool RecoveryPolicy::finds_another_for_guests(const Scene& scene, const Hosts& hosts, HostId instead_of) {
-  const auto is_other = [&](HostId host) { return host != instead_of; };
+  const auto is_other = [&](HostId host) { return host != instead_of && !roster_.of(host).is_unlike; };
   return std::ranges::any_of(hosts, [&](HostId host) { return is_other(host) && !roster_.of(host).bar; }) ||
          (std::ranges::any_of(hosts, is_other) && roster_.lift_bars(scene.standing().shown_until));
 }
@@ -125,7 +129,8 @@ Decision RecoveryPolicy::on_lost_file(const Scene& scene, const EpochDriver::Los
 }
 
 Decision RecoveryPolicy::on_lack_of_copies(const Scene& scene, const std::string& file) {
-  const std::string cause = fmt::format("fewer than two hosts have read a sound copy of {}", file);
+  const std::string cause = fmt::format("fewer than {} hosts have read a sound copy of {}",
+                                        scene.driver->team().copies() > 2 ? "three" : "two", file);
   if (retries_.allows(Fault::kLoss, scene.standing())) {
     return Restart{"", cause};
   }
@@ -133,7 +138,8 @@ Decision RecoveryPolicy::on_lack_of_copies(const Scene& scene, const std::string
 }
 
 std::optional<Verdict> RecoveryPolicy::on_lost_host(const Scene& scene, HostId host, const std::string& cause) {
-  if (scene.driver == nullptr || !scene.driver->depends_on(host) || retries_.allows(Fault::kLoss, scene.standing())) {
+  if (scene.driver == nullptr || !scene.driver->depends_on(host) || scene.driver->can_dismiss(host) ||
+      retries_.allows(Fault::kLoss, scene.standing())) {
     return std::nullopt;
   }
   return Verdict{Verdict::Kind::kFailed, "hosts keep failing, last " + blame(host, cause) + kResumeAdvice};

@@ -33,7 +33,7 @@ class RecoveryPolicy {
   Decision on_lack_of_copies(const Scene& scene, const std::string& file);
   // `is_last`: all the others have voted.
   [[nodiscard]] Decision on_late_vote(const Scene& scene, HostId host, Duration waited, bool is_last) const;
-  // Counts the loss of a host. The run ends if too many have been lost since it last got anywhere.
+  // Counts a loss that ends the epoch. The run ends if too many have been lost since it last got anywhere.
   std::optional<Verdict> on_lost_host(const Scene& scene, HostId host, const std::string& cause);
 
   // Keeps the next plan off those whose workers keep stalling, if the other members have room for the guests.
@@ -45,7 +45,6 @@ class RecoveryPolicy {
   // Its agent may take its workers to be sound.
   [[nodiscard]] bool has_stalled_worker(HostId host) const { return host == restarting_; }
 
-  RetryPolicy& retries() { return retries_; }
   CheckpointFallback& fallback() { return fallback_; }
   RoomPolicy& room() { return room_; }
 

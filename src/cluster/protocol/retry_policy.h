@@ -45,21 +45,6 @@ class RetryPolicy {
     return blamed_ == host;
   }
 
-  // Whether an epoch of that age may go back to an old checkpoint to take in a host. One that fails each time would
-  // keep the run there for good, so the wait doubles without limit, until the run gets further with the host.
-  bool allows_going_back(Duration age, size_t members, Instant shown_until) {
-    if (age < going_back_.wait) {
-      return false;
-    }
-    going_back_ = {2 * going_back_.wait, members, shown_until};
-    return true;
-  }
-  void note_standing(size_t members, Instant shown_until) {
-    if (members > going_back_.members && shown_until > going_back_.shown_until) {
-      going_back_ = {};
-    }
-  }
-
  private:
   static constexpr size_t kMostPairs = 256;
 
@@ -83,11 +68,6 @@ class RetryPolicy {
   std::optional<HostId> blamed_;
   std::map<Fault, uint32_t> counts_;
   std::set<std::pair<HostId, HostId>> cuts_;
-  struct {
-    Duration wait = kRestAfterLoss;
-    size_t members = 0;  // Before the last try.
-    Instant shown_until;
-  } going_back_;
 };
 
 }  // namespace simclock::cluster

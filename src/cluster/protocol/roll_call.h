@@ -22,7 +22,7 @@ class RollCall {
     }
   }
 
-  [[nodiscard]] Instant permitted_until() const { return answers_.empty() ? kNever : *answers_.begin(); }
+  [[nodiscard]] Instant permitted_until() const { return std::min(answered_until(), stays_at_.value_or(kNever)); }
 
   void on_wanted(Instant until) {
     if (until > asked_) {
@@ -46,9 +46,33 @@ class RollCall {
     on_present(host, kNever);
   }
 
+  // If the workers have needed no permits, they now do from `next` on.
+  void admit(HostId host, Instant next) {
+    if (!called_.insert(host).second) {
+      return;
+    }
+    const bool is_first = answered_until() == kNever;
+    answered_[host] = answers_.insert(is_first ? asked_ = next : answered_until());
+    if (is_first) {
+      team_.send(team_.runners, Permit{permitted_until(), true});
+    }
+    team_.send(host, CallRoll{asked_});
+  }
+
+  // The workers go no further than that, whoever answers, until it is called without one.
+  void stay_at(std::optional<Instant> limit) {
+    if (std::exchange(stays_at_, limit) != limit) {
+      team_.send(team_.runners, Permit{permitted_until(), true});
+    }
+  }
+  [[nodiscard]] std::optional<Instant> stays_at() const { return stays_at_; }
+
  private:
+  [[nodiscard]] Instant answered_until() const { return answers_.empty() ? kNever : *answers_.begin(); }
+
   Team& team_;
   Hosts called_;
+  std::optional<Instant> stays_at_;
   Instant asked_ = kNever;
   std::multiset<Instant> answers_;  // Each host's last.
   std::map<HostId, std::multiset<Instant>::iterator> answered_;

@@ -8,6 +8,7 @@ namespace simclock::cluster {
 namespace {
 
 constexpr Duration kFirstProbation = 250ms;
+constexpr Duration kLongestWaitAfterPlainLoss = 500ms;
 // Long enough for a host to have been tried again, which takes a checkpoint.
 constexpr Duration kTimeToForgive = 2min;
 
@@ -32,20 +33,17 @@ void Roster::connect(HostId host, uint32_t machine, WallTime now) {
   its.went_silent = false;
   its.refusal.clear();
   its.bar.reset();
+  its.is_leaving = false;
 }
 
-void Roster::disconnect(HostId host, WallTime now) {
+void Roster::disconnect(HostId host, bool was_plain, WallTime now) {
   connected_.erase(host);
   forget_cuts(host);
   HostStanding& its = of(host);
   its.went_silent = is_silent(host, now);
   its.trusted_from = now + its.probation.strike(kFirstProbation, kTimeToForgive, now);
-}
-
-Hosts Roster::trusted(WallTime now) const {
-  Hosts hosts = connected_;
-  std::erase_if(hosts, [&](HostId host) { return now < of(host).trusted_from; });
-  return hosts;
+  its.welcome_from =
+      was_plain && !its.went_silent ? std::min(its.trusted_from, now + kLongestWaitAfterPlainLoss) : its.trusted_from;
 }
 
 std::string Roster::explain_absences(const std::string& last_cause) const {
@@ -63,7 +61,7 @@ std::string Roster::explain_absences(const std::string& last_cause) const {
 }
 
 Hosts Roster::barred() const {
-  return where([](const HostStanding& its) { return its.bar || its.is_avoided; });
+  return where([](const HostStanding& its) { return its.is_unlike || its.bar || its.is_avoided; });
 }
 
 void Roster::avoid(const Hosts& hosts) {
@@ -80,6 +78,15 @@ bool Roster::lift_bars(Instant shown_until) {
   bars_lifted_at_ = shown_until;
   std::ranges::for_each(hosts, [this](HostId host) { of(host).bar.reset(); });
   return true;
+}
+
+std::optional<std::string> Roster::find_lack_of_runners(Hosts members, Instant shown_until) {
+  std::erase_if(members, [this](HostId host) { return of(host).is_unlike; });
+  if (members.empty()) {
+    return "all that are left could give other results than those that began the run";
+  }
+  const bool are_barred = std::ranges::all_of(members, [this](HostId host) { return of(host).bar.has_value(); });
+  return are_barred && !lift_bars(shown_until) ? of(*members.begin()).bar : std::nullopt;
 }
 
 void Roster::report_cut(HostId one, HostId other, WallTime now, Duration believed_for) {
@@ -99,9 +106,24 @@ void Roster::believe_together(const std::set<std::pair<HostId, HostId>>& cuts) {
 
 void Roster::forget_cuts(HostId host) {
   std::erase_if(cuts_, [&](const auto& cut) { return cut.first.first == host || cut.first.second == host; });
+  for (auto& [other, its] : standings_) {
+    its.apart_from = other == host || its.apart_from == host ? std::nullopt : its.apart_from;
+  }
+}
+
+bool Roster::is_cut_from(HostId host, const Hosts& others, WallTime now) const {
+  return std::ranges::any_of(cuts_, [&](const auto& each) {
+    const auto [one, other] = each.first;
+    return now < each.second.believed_until && (one == host || other == host) &&
+           others.contains(one == host ? other : one);
+  });
 }
 
 Hosts Roster::reachable_group(Hosts candidates, WallTime now) const {
+  std::erase_if(candidates, [this, all = candidates](HostId host) {
+    const std::optional<HostId> other = of(host).apart_from;
+    return other && all.contains(*other);
+  });
   while (true) {
     std::map<HostId, size_t> blame;
     for (const auto& [ends, cut] : cuts_) {

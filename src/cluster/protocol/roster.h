@@ -20,13 +20,12 @@ class Roster {
   [[nodiscard]] Hosts where(const std::function<bool(const HostStanding&)>& holds) const;
 
   void connect(HostId host, uint32_t machine, WallTime now);
-  void disconnect(HostId host, WallTime now);
+  // `was_plain`: the loss showed at once, so it did not hold up the run.
+  void disconnect(HostId host, bool was_plain, WallTime now);
 
   [[nodiscard]] bool is_connected(HostId host) const { return connected_.contains(host); }
   [[nodiscard]] bool is_silent(HostId host, WallTime now) const { return now - last_heard(host) > host_timeout_; }
   [[nodiscard]] const Hosts& connected() const { return connected_; }
-  // Those that are connected, and not on probation.
-  [[nodiscard]] Hosts trusted(WallTime now) const;
   [[nodiscard]] WallTime last_heard(HostId host) const { return of(host).last_heard; }
   // What a connected host says has stood still on it, if anything.
   [[nodiscard]] const Stall* stall_of(HostId host, WallTime now) const {
@@ -40,6 +39,8 @@ class Roster {
   void avoid(const Hosts& hosts);
   // Their files may be back. Returns false if there are none, or if this was tried since the run last got further.
   bool lift_bars(Instant shown_until);
+  // Why none of them can have guests, if so. It lifts the bars if it must.
+  std::optional<std::string> find_lack_of_runners(Hosts members, Instant shown_until);
 
   // Nothing but trying shows that a cut has healed, so it is believed for a time, and for longer when it comes again.
   void report_cut(HostId one, HostId other, WallTime now, Duration believed_for);
@@ -48,6 +49,7 @@ class Roster {
   // The host's own failure explains why others could not reach it.
   void forget_cuts(HostId host);
 
+  [[nodiscard]] bool is_cut_from(HostId host, const Hosts& others, WallTime now) const;
   // `candidates`, less as few as it takes for all the rest to reach each other.
   [[nodiscard]] Hosts reachable_group(Hosts candidates, WallTime now) const;
 
@@ -55,6 +57,9 @@ class Roster {
   [[nodiscard]] const StockBook& stocks() const { return stocks_; }
   // Of a host that has been connected.
   [[nodiscard]] uint32_t machine_of(HostId host) const { return of(host).machine; }
+  [[nodiscard]] bool share_a_rack(HostId one, HostId other) const {
+    return !of(one).rack.empty() && of(one).rack == of(other).rack;
+  }
   [[nodiscard]] uint32_t numbers_in_use() const { return standings_.empty() ? 0 : standings_.rbegin()->first + 1; }
 
  private:

@@ -18,22 +18,28 @@ struct Team {
   Electorate voters;  // All who promised, members or not.
   Hosts members;
   Hosts runners;  // The members that have guests.
+  uint32_t wanted_copies = 2;
+  Hosts leaving;  // They get nothing more, but vote and keep what they have until the members have it too.
 
   void send(HostId host, decltype(Order::body) body) const { io.send(host, {epoch, std::move(body)}); }
 
   void send(const Hosts& hosts, decltype(Order::body) body) const { io.send_to_all(hosts, {epoch, std::move(body)}); }
 
-  // Who keeps the second copy of what `owner` writes; itself if it is alone. If there are enough members without guests
-  // it is best one of those, since copying then takes nothing from the hosts that set the pace.
-  [[nodiscard]] HostId partner_of(HostId owner) const {
+  // Who keep the other copies of what `owner` writes. If there are enough members without guests it is best those,
+  // since copying then takes nothing from the hosts that set the pace.
+  [[nodiscard]] Hosts partners_of(HostId owner) const {
     const auto is_idle = [this](HostId host) {
-      return members.size() >= 2 * runners.size() && !runners.contains(host);
+      return members.size() >= wanted_copies * runners.size() && !runners.contains(host);
     };
-    return next_keeper(roster, {{owner}, members, roster.stocks().roomy_among(members), is_idle}).value_or(owner);
+    CopyChoice choice{{owner}, members, roster.stocks().roomy_among(members), is_idle};
+    for (size_t copy = 1; copy < copies(); ++copy) {
+      choice.keepers.insert(next_keeper(roster, choice).value_or(owner));
+    }
+    choice.keepers.erase(owner);
+    return choice.keepers;
   }
-  [[nodiscard]] Hosts partners_of(HostId owner) const { return {partner_of(owner)}; }
   [[nodiscard]] bool keeps_two_copies() const { return members.size() > 1; }
-  [[nodiscard]] size_t copies() const { return keeps_two_copies() ? 2 : 1; }
+  [[nodiscard]] size_t copies() const { return std::min<size_t>(members.size(), wanted_copies); }
 
   // Returns the id that the hosts will answer with.
   uint64_t ship(Obtain::Purpose purpose, const Shipment& shipment, bool is_at_end = false) {

@@ -42,7 +42,7 @@ SIMCLOCK_JSON_KEYS(Summary, run, status, reason, digest, virtual_seconds, wall_s
                    hosts, packets, lateness_ns, tcp, messages_between_hosts, saved_until_ns, copies,
                    machines_with_copies, recoveries, warnings, metrics, events, corrupted, events_after_end, ended,
                    duration_ns, checkpoint_ns, epoch, build, cluster_file, detached, coordinator)
-SIMCLOCK_JSON_KEYS(HostEntry, name, address, data_dir, guests, workers, state, pid)
+SIMCLOCK_JSON_KEYS(HostEntry, name, address, data_dir, guests, workers, state, pid, rack, added)
 SIMCLOCK_JSON_KEYS(WallTimeUse, by_cause, by_guest)
 SIMCLOCK_JSON_KEYS(ProgressLine, wall_seconds, virtual_ns, saved_until_ns, packets, checkpoint_ns, epoch, activity,
                    held_by_host, held_by_guest, note, wall_time)

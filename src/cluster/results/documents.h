@@ -104,8 +104,10 @@ struct HostEntry {
   std::string data_dir;
   uint64_t guests = 0;
   uint64_t workers = 0;
-  std::string state;  // "member", "lost", or "waiting" to be taken back.
+  std::string state;  // "member", "lost", "drained", or "waiting" to be taken in.
   int pid = 0;        // Left out unless the agent is local.
+  std::string rack;
+  bool added = false;
 };
 
 // A line of progress.jsonl.

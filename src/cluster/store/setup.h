@@ -31,8 +31,10 @@ struct RunSettings {
   // by itself. See journal/sharing-a-cluster.md.
   std::vector<HostId> spares;
   Instant stop_at = kNever;  // A study's warm-up takes a checkpoint there, and never goes further.
+  uint32_t copies = 2;
+  uint32_t local_racks = 0;  // Local hosts are dealt out among so many, in order.
   SIMCLOCK_FIELDS(placement, core_limit, checkpoint_every, host_timeout, stuck_timeout, traced_guests,
-                  SinceFormat(3, spares), SinceFormat(3, stop_at))
+                  SinceFormat(3, spares), SinceFormat(3, stop_at), SinceFormat(6, copies), SinceFormat(6, local_racks))
 };
 
 // All that a run starts from: its checkpoint at time 0. Every host keeps it, so any of them can tell a new coordinator.

@@ -6,16 +6,28 @@
 
 namespace simclock::cluster {
 
+void AddressBook::update(std::vector<HostAddress> all) const {
+  const std::scoped_lock lock(latest->mutex);
+  latest->all = std::move(all);
+}
+
+HostAddress AddressBook::address_of(HostId host) const {
+  const std::scoped_lock lock(latest->mutex);
+  const std::vector<HostAddress>& all = latest->all.empty() ? addresses : latest->all;
+  return host < all.size() ? all[host] : HostAddress{};
+}
+
 std::unique_ptr<Channel> AddressBook::call(HostId host, decltype(Greeting::purpose) purpose,
                                            const std::stop_token& stop) const {
-  if (host >= addresses.size() || addresses[host].host.empty()) {
+  const HostAddress address = address_of(host);
+  if (address.host.empty()) {
     throw CallFailed("it is not in the cluster file");
   }
   const Patience patience{host_timeout, stop};
   std::unique_ptr<Channel> channel;
   Hosts reached;
   try {
-    channel = Channel::dial(addresses[host], key, patience);
+    channel = Channel::dial(address, key, patience);
     say(*channel, Greeting{.run = run, .purpose = std::move(purpose), .patience = host_timeout, .asks_who = asks_who},
         patience);
     reached = asks_who ? hear<JoinedAs>(*channel, patience).hosts : Hosts{};
@@ -24,7 +36,7 @@ std::unique_ptr<Channel> AddressBook::call(HostId host, decltype(Greeting::purpo
   }
   if (!reached.empty() && !reached.contains(host)) {
     throw WrongHost(fmt::format("{} leads to {}; each address must lead to the same agent from every host",
-                                addresses[host].text(), host_name(*reached.begin())));
+                                address.text(), host_name(*reached.begin())));
   }
   return channel;
 }

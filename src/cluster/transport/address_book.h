@@ -3,6 +3,7 @@
 #include <functional>
 #include <limits>
 #include <memory>
+#include <mutex>
 
 #include "cluster/transport/channel.h"
 #include "cluster/transport/greeting.h"
@@ -21,6 +22,12 @@ class WrongHost : public CallFailed {
   using CallFailed::CallFailed;
 };
 
+// Addresses that have changed in mid-run. All copies of an address book share them, on any thread.
+struct LatestAddresses {
+  std::mutex mutex;
+  std::vector<HostAddress> all;
+};
+
 // How to reach the hosts of one run.
 struct AddressBook {
   Key key;
@@ -30,7 +37,11 @@ struct AddressBook {
   bool is_local = false;  // The command started the agents itself.
   // An agent's. It has the addresses from the coordinator, to which one such as `localhost` may mean another host.
   bool asks_who = false;
+  std::shared_ptr<LatestAddresses> latest = std::make_shared<LatestAddresses>();
 
+  void update(std::vector<HostAddress> all) const;
+  // Empty if it is not to be called.
+  [[nodiscard]] HostAddress address_of(HostId host) const;
   // Connects and greets. Throws CallFailed.
   [[nodiscard]] std::unique_ptr<Channel> call(HostId host, decltype(Greeting::purpose) purpose,
                                               const std::stop_token& stop) const;

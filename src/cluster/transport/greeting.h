@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/content_id.h"
+#include "cluster/protocol/host_list.h"
 #include "cluster/protocol/vote.h"
 #include "cluster/transport/charter.h"
 #include "cluster/transport/socket.h"
@@ -76,7 +77,7 @@ struct BookedByOthers {
 struct Greeting {
   uint32_t wire_version = kWireVersion;
   std::string run;
-  std::variant<Inquiry, PeerCall, FileCall, BookingCall, CopyCheck, CaretakerCall> purpose;
+  std::variant<Inquiry, PeerCall, FileCall, BookingCall, CopyCheck, CaretakerCall, HostRequest> purpose;
   Duration patience = 5s;  // The caller gives up on an agent that sends nothing for this long.
   bool asks_who = false;   // The first answer is then JoinedAs.
   SIMCLOCK_FIELDS(wire_version, run, purpose, patience, asks_who)
@@ -117,12 +118,14 @@ struct Facts {
   Vote vote;
   Inventory inventory;
   uint64_t setup_checksum = 0;  // 0 if it has no sound setup.
+  Version host_list;
   // Only if its vote has no ledger: see VoteFile.
   bool has_lost_vote = false;
   std::optional<Ledger> lost_ledger;
   std::optional<std::string> failure;  // Why it could not find out. Nothing else is then told.
   SIMCLOCK_FIELDS(wire_version, build, instance, data_folder, capacity, defect, fingerprints, traits, round_trip,
-                  core_time, host, founded_as, vote, inventory, setup_checksum, has_lost_vote, lost_ledger, failure)
+                  core_time, host, founded_as, vote, inventory, setup_checksum, host_list, has_lost_vote, lost_ledger,
+                  failure)
 };
 
 // More than a jumbo frame. It goes each way at a join, so that a host that exchanges only small packets stays out.

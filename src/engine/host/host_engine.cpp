@@ -155,12 +155,12 @@ void HostEngine::release() {
   state_->order({WorkerCommand::Kind::kRelease});
 }
 
-void HostEngine::permit(Instant until) {
+void HostEngine::permit(Instant until, bool replaces) {
   const std::lock_guard lock(state_->ordering);
   for (const WorkerProcess& process : state_->processes) {
     const LocalIndex local_index = state_->exchange.local_index_of(process.worker());
     std::atomic<Instant>& permitted = state_->exchange.desk(local_index).permitted_until;
-    permitted = std::max(permitted.load(), until);
+    permitted = replaces ? until : std::max(permitted.load(), until);
     state_->exchange.call(local_index);
   }
 }

@@ -270,25 +270,41 @@ def other_decoder(simclock):
     return ["env", f"LD_LIBRARY_PATH={folder}"]
 
 
-def test_a_host_that_could_give_other_results_never_joins_a_run(make_rig, other_decoder):
+def test_a_host_that_could_give_other_results_never_gets_guests(make_rig, other_decoder):
     rig = make_rig(3)
     with rig.tool.held_at(2):
         run = killed(saved(rig.start(SHORT)))
     rig.kill_agent(0)
     rig.start_agent(0, other_decoder)
-    said = rig.start(SHORT).wait(status=2).said
-    assert re.findall(r"host\d", said) == ["host0"] and "libZydis" in said
-    resumed = rig.resume(run.dir).wait()
-    assert any("host0" in warning and "libZydis" in warning for warning in resumed.warnings)
-    assert resumed.hosts[0]["state"] == "lost"
+    for each in [rig.start(SHORT).wait(), rig.resume(run.dir).wait()]:
+        [said] = [warning for warning in each.warnings if "libZydis" in warning]
+        assert re.findall(r"host\d", said) == ["host0"]
+        assert (each.hosts[0]["state"], each.hosts[0]["guests"]) == ("member", 0)
 
 
-def test_a_study_leaves_out_hosts_that_could_give_other_results(make_rig, other_decoder):
+def test_a_run_keeps_to_the_kind_of_host_that_it_began_on(make_rig, other_decoder):
+    def change_kind(host):
+        rig.kill_agent(host)
+        rig.start_agent(host, other_decoder)
+
+    rig = make_rig(3)
+    with rig.tool.held_at(2):
+        run = killed(saved(rig.start(SHORT)))
+    for host in rig.hosts:
+        change_kind(host)
+    assert "no host can run the guests" in rig.resume(run.dir, host_timeout="2s").wait(status=1).summary["reason"]
+    rig.kill_agent(2)
+    rig.start_agent(2)
+    resumed = rig.resume(run.dir, host_timeout="1h").wait()
+    assert [host["guests"] > 0 for host in resumed.hosts] == [False, False, True] and resumed.summary["copies"] == 2
+
+
+def test_a_study_gives_no_guests_to_hosts_that_could_give_other_results(make_rig, other_decoder):
     rig = make_rig(4)
     rig.kill_agent(3)
     rig.start_agent(3, other_decoder)
     said = rig.start(SHORT, placement=None, seeds="1").wait().said
-    assert re.search(r"goes on without these hosts:\nhost3 .*libZydis", said)
+    assert re.search(r"host3 .*gets no guests.*libZydis", said)
 
 
 def test_no_run_joins_a_study_from_hosts_that_could_give_other_results(make_rig, other_decoder):

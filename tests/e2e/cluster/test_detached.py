@@ -150,3 +150,14 @@ def test_what_cannot_be_detached_or_attached_is_refused(simclock, make_rig):
     assert "no host that answers" in rig.command("attach", folder, folder, run="unknown").wait(status=2).said
     assert not folder.exists()
     assert "--cluster and --run" in simclock("stop", status=2).stderr
+
+
+def test_a_coordinator_whose_host_is_drained_hands_over_without_a_recovery(simclock, make_rig):
+    rig = make_rig(4)
+    with halfway(rig) as run:
+        [first] = coordinators(rig, run)
+        rig.agents[first].terminate()
+        assert rig.agents[first].wait(120) == 0
+    attached = attach(rig, run)
+    check_result(simclock, attached)
+    assert attached.summary["recoveries"] == []

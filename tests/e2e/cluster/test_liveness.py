@@ -11,7 +11,6 @@ import pytest
 
 from checker.evidence import recorded_until
 from support.harness import SCENARIOS, children_of, family_of, signal_family, wait_for
-from support.open_bugs import on_the_way, open_bug
 from support.rig import DESKS
 from support.small_programs import c_source
 
@@ -201,34 +200,24 @@ def test_a_checkpoint_that_does_not_fit_costs_a_warning(make_rig, host):
     until(resumed, lambda: resumed.progress[-1]["checkpoint_ns"] > reached, "a checkpoint")
 
 
-@pytest.mark.parametrize(
-    "returns, limit",
-    [(4, {}), pytest.param(10, {"patience": 10}, marks=open_bug("the wait doubles with each return that was in vain"))],
-)
-def test_a_host_is_taken_back_again_and_again_while_no_checkpoint_fits(simclock, make_rig, returns, limit):
+def test_a_host_is_taken_back_again_and_again_while_no_checkpoint_fits(simclock, make_rig):
     def losses():
         return sum(each["lost"] == "host2" and "disk" not in each["cause"] for each in run.summary["recoveries"])
 
-    def restart_until_a_member(**patience):
-        with on_the_way():
+    # The clock gets no further, so no wait for it to do so could end.
+    with simclock.held_at(2):
+        rig = make_rig(3)
+        for host in rig.hosts:
+            rig.resize_disk(host, "40m")
+        run = rig.start(HOARDERS, placement=None, checkpoint_every="300ms", host_timeout="1h")
+        until(run, lambda: any(line["virtual_ns"] == 2e9 for line in run.progress), "the gate")
+        until(run, lambda: any("did not fit" in text for text in run.warnings), "the warning")
+        for _ in range(11):
             before = losses()
             rig.kill_agent(2)
             until(run, lambda: losses() > before and run.hosts[2]["state"] != "member", "the loss")
             rig.start_agent(2)
-        wait_for(lambda: run.hosts[2]["state"] == "member", "the host to be taken back", **patience)
-
-    # The clock gets no further, so no wait for it to do so could end.
-    with simclock.held_at(2):
-        with on_the_way():
-            rig = make_rig(3)
-            for host in rig.hosts:
-                rig.resize_disk(host, "40m")
-            run = rig.start(HOARDERS, placement=None, checkpoint_every="300ms", host_timeout="1h")
-            until(run, lambda: any(line["virtual_ns"] == 2e9 for line in run.progress), "the gate")
-            until(run, lambda: any("did not fit" in text for text in run.warnings), "the warning")
-            restart_until_a_member()
-        for _ in range(returns):
-            restart_until_a_member(**limit)
+            wait_for(lambda: run.hosts[2]["state"] == "member", "the host to be taken back", patience=60)
 
 
 @pytest.mark.parametrize(

@@ -52,11 +52,13 @@ def test_workers_keep_to_one_kind_of_core(simclock, cores, study):
     run.wait()
 
 
-def test_an_agent_that_has_only_the_other_kind_is_refused(make_rig, cores):
+def test_an_agent_that_has_only_the_other_kind_gets_no_guests(make_rig, cores):
     usual, odd = cores
     rig = make_rig(3)
     for host, core in enumerate([odd, usual, usual]):
         rig.kill_agent(host)
         rig.start_agent(host, on_cores(rig.tool, [core], odd))
-    said = rig.start(SCENARIO).wait(status=2).said
+    run = rig.start(SCENARIO).wait()
+    [said] = run.warnings
+    assert (run.hosts[0]["state"], run.hosts[0]["guests"]) == ("member", 0)
     assert re.findall(r"host\d", said) == ["host0"] and "could give other results" in said

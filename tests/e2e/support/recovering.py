@@ -18,6 +18,12 @@ def checkpointed(run):
     return until(run, lambda line: line["checkpoint_ns"] > 0 and line["saved_until_ns"] > 0)
 
 
+def run_to(run, gate, seconds):
+    """And until that instant is saved, with a checkpoint."""
+    gate.move_to(seconds * 10**9)
+    return until(run, lambda line: line["checkpoint_ns"] == line["saved_until_ns"] == gate.nanoseconds)
+
+
 # It loads the id of its worker's process from the worker's own data, so it prints another number in each epoch.
 UNREPEATABLE = r"""
 #include <stdio.h>

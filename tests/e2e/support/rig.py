@@ -73,10 +73,14 @@ class Rig:
         # Unless we are root, the old options name a uid that means nothing inside the namespace.
         return f"mount --options-mode ignore -o remount,size={size} /run/disk{host}"
 
-    def cluster_file(self, hosts, spares=()):
+    def cluster_file(self, hosts, spares=(), racks=None, **more):
+        def entry(host):
+            address = f"{self.address(host)}:{PORT}"
+            return {"address": address, "rack": racks[host]} if racks else address
+
         lists = {"hosts": hosts, "spares": spares}
-        addresses = {key: [f"{self.address(host)}:{PORT}" for host in each] for key, each in lists.items() if each}
-        return self.tool.scenario_file({"key_file": str(self.key), **addresses})
+        addresses = {key: [*map(entry, each)] for key, each in lists.items() if each}
+        return self.tool.scenario_file({"key_file": str(self.key), **addresses, **more})
 
     def data(self, host):
         return Path(f"/proc/{self._hub.pid}/root/run/disk{host}/data")

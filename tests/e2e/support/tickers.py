@@ -17,8 +17,8 @@ def checkpointed(rig, **options):
         yield run
 
 
-def check_result(simclock, run):
+def check_result(simclock, run, copies=2):
     plain = simclock.run(TICKERS)
-    assert run.wait().digest == plain.digest and run.summary["copies"] == 2
+    assert run.wait().digest == plain.digest and run.summary["copies"] == copies
     assert run.everything_guests_left() == plain.everything_guests_left()
     run.verify()

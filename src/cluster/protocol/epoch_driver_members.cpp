@@ -1,0 +1,142 @@
+// The EpochDriver's part that changes the members without guests while the workers go on. First the copies are put
+// where the new members call for, and nothing more counts as saved until they are. Then the voters change as they do
+// between epochs, by a ledger that names both sets. Only a host that is lost is voted out at once.
+
+#include "cluster/protocol/epoch_driver.h"
+#include "cluster/protocol/lineage.h"
+#include "records/format/interval.h"
+
+namespace simclock::cluster {
+
+bool EpochDriver::is_settled() const {
+  return started_ && !is_replaying_ && has_committed_ && repaired() && !is_cramped_ && !finishing() &&
+         !proposal().ledger.outcome && team_.leaving.empty() && are_voters_committed_;
+}
+
+bool EpochDriver::can_dismiss(HostId host) const {
+  const Ledger& ledger = proposal().ledger;
+  Electorate others = ledger.electorates.back();
+  others.erase(host);
+  // A lone member has no witnesses.
+  return !is_cramped_ && !team_.runners.contains(host) && started_ && has_committed_ && !ledger.outcome &&
+         (team_.members.size() - team_.members.count(host) > 1 || others.size() == 1) &&
+         has_quorum(ledger.electorates, others);
+}
+
+void EpochDriver::dismiss(HostId host, WallTime now) {
+  const bool had_copies = team_.members.erase(host) > 0 || !repaired();
+  team_.voters.erase(host);
+  team_.leaving.erase(host);
+  entering_.erase(host);
+  dismissed_.insert(host);
+  if (team_.copies() < team_.wanted_copies) {
+    keep_back_leavers(host_name(host) + " was lost meanwhile");
+  }
+  roll_call_.dismiss(host);
+  propose_voters({}, {host}, now);
+  if (had_copies) {
+    repair_again();
+  }
+}
+
+void EpochDriver::admit(HostId host, uint64_t disk, Instant clock, WallTime now) {
+  const bool makes_safer = would_spread_copies(team_.roster, team_.members, host, team_.wanted_copies);
+  team_.members.insert(host);
+  team_.voters[host] = disk;
+  entering_.insert(host);
+  dismissed_.erase(host);
+  found_copies_.reset();
+  roll_call_.admit(host, records::start_of(records::interval_of(clock) + 1));
+  // It brings the room whose lack has put them off.
+  if (std::exchange(policy_.no_checkpoint_before, kStart) > kStart) {
+    checkpoint_soon();
+  }
+  if (makes_safer) {
+    propose_voters({}, {}, now);
+    repair_again();
+  }
+}
+
+void EpochDriver::retire(HostId host, WallTime now) {
+  team_.leaving.insert(host);
+  if (team_.members.erase(host) > 0) {
+    propose_voters({}, {}, now);
+    repair_again();
+  }
+}
+
+void EpochDriver::keep_back_leavers(const std::string& why) {
+  for (const HostId host : std::exchange(team_.leaving, {})) {
+    kept_back_[host] = why;
+    if (!proposal().ledger.witnesses.contains(host)) {
+      team_.members.insert(host);
+    }
+  }
+}
+
+// Every voter syncs it even if none changes, since logs may be about to reach hosts that are no clerks.
+void EpochDriver::propose_voters(const Hosts& added, const Hosts& removed, WallTime now) {
+  History next = proposal();
+  Ledger& ledger = next.ledger;
+  Electorate voters = ledger.electorates.back();
+  std::ranges::for_each(added, [&](HostId host) { voters[host] = team_.voters.at(host); });
+  std::ranges::for_each(removed, [&](HostId host) { voters.erase(host); });
+  std::erase_if(ledger.witnesses, [&](HostId host) { return added.contains(host) || removed.contains(host); });
+  if (voters != ledger.electorates.back()) {
+    if (voters.size() == 1) {
+      ledger.saved_until = saved_beside_lone_host(ledger, {}, committer_.reported_saved_until());
+    }
+    ledger.electorates.push_back(std::move(voters));
+  }
+  are_voters_committed_ = false;
+  committer_.propose(std::move(next), now);
+}
+
+bool EpochDriver::seat_members(WallTime now) {
+  if ((entering_.empty() && team_.leaving.empty()) || !has_all_copies() || proposal().ledger.electorates.size() > 1) {
+    return false;
+  }
+  std::ranges::for_each(team_.leaving, [this](HostId host) { roll_call_.dismiss(host); });
+  pruned_to_.reset();  // A host that has been away has old checkpoints.
+  propose_voters(std::exchange(entering_, {}), std::exchange(team_.leaving, {}), now);
+  return true;
+}
+
+void EpochDriver::repair_again() {
+  if (round_ && round_->id() != proposal().ledger.checkpoint) {
+    round_->copy_again();
+  }
+  logs_.review_partners(entering_);
+  patrol_.start_over();
+  repair_ = {};
+  found_copies_.reset();
+  surplus_.clear();
+  holdings_ = {};
+  unlisted_ = hosts_of(proposal().ledger.electorates.back());
+  unlisted_.insert(entering_.begin(), entering_.end());
+  team_.send(unlisted_, List{});
+}
+
+void EpochDriver::on_listed(HostId host, const Listed& answer) {
+  if (tidying_) {
+    return tidying_->on_listed(host, answer);
+  }
+  if (unlisted_.erase(host) == 0) {
+    return;
+  }
+  holdings_.claim(host, answer.inventory);
+  if (!unlisted_.empty()) {
+    return;
+  }
+  History settled = proposal();
+  // The growing logs see to themselves.
+  settled.ledger.logs_by_epoch.back().logs.clear();
+  // An election waits for the hosts that had it.
+  if (const std::vector<StoredFile> lost = holdings_.unclaimed(settled.files()); !lost.empty()) {
+    unclaimed_ = lost.front().name;
+  } else {
+    begin_repair(settled);
+  }
+}
+
+}  // namespace simclock::cluster

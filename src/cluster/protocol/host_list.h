@@ -1,0 +1,59 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/protocol/ledger.h"
+#include "scenario/cluster_file.h"
+
+namespace simclock::cluster {
+
+struct ListedHost {
+  scenario::HostAddress address;  // Empty for a number that no host has now.
+  std::string rack;               // A host without one shares it with no other.
+  bool is_spare = false;
+  bool was_added = false;   // In mid-run, so the cluster file may not list it.
+  bool is_drained = false;  // It is not called, though the cluster file may list it.
+  SIMCLOCK_FIELDS(address, rack, is_spare, was_added, is_drained)
+};
+
+// The hosts that a run may call, by number. Only the ledger says which of them count, so a stale list costs no promise.
+struct HostList {
+  Version version;
+  std::vector<ListedHost> hosts;
+
+  // Empty for those that are not to be called.
+  [[nodiscard]] std::vector<scenario::HostAddress> addresses() const;
+  SIMCLOCK_FIELDS(version, hosts)
+};
+
+// Any agent passes it on to its coordinator. It is repeated for as long as the answer is kUnderWay.
+struct HostRequest {
+  enum class Kind : uint8_t {
+    kAdd,
+    kDrain,
+    kLeave,  // Drains the sender, which is taken back if it starts again.
+  };
+  Kind kind = Kind::kAdd;
+  std::string host;  // As the user named it.
+  std::string rack;
+  uint64_t id = 0;
+  SIMCLOCK_FIELDS(kind, host, rack, id)
+};
+
+struct HostAnswer {
+  enum class Kind : uint8_t { kUnderWay, kDone, kRefused, kNoCoordinator };
+  Kind kind = Kind::kUnderWay;
+  std::string text;  // The host's name, or why it is refused.
+  uint64_t id = 0;
+  SIMCLOCK_FIELDS(kind, text, id)
+};
+
+// Deals the hosts out among so many racks, in order. With none, it changes nothing.
+HostList in_local_racks(HostList list, uint32_t racks);
+
+// A line for each loss that the racks or `copies` lead users to think that a run on these hosts would get through, and
+// that it would not. Throws InputError if there are too few hosts for the copies.
+std::vector<std::string> find_weak_spots(const HostList& list, uint32_t copies);
+
+}  // namespace simclock::cluster

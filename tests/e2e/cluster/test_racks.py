@@ -1,0 +1,102 @@
+"""Copies lie in different racks, and three of them outlast any two hosts."""
+
+import collections
+import itertools
+import os
+import shutil
+import signal
+
+import pytest
+
+from support.harness import live_glob
+from support.recovering import run_to
+from support.tickers import TICKERS, check_result
+
+
+def holders(data_folders):
+    """Of each log and piece."""
+    found = collections.defaultdict(set)
+    for number, folder in enumerate(data_folders):
+        for pattern in ["records/*-host*.log", "checkpoints/*/pack-*"]:
+            for file in live_glob(folder, "runs/*/" + pattern):
+                found[file.relative_to(folder)].add(number)
+    newest = max(name.parent for name in found if name.name.startswith("pack"))
+    return [hosts for name, hosts in found.items() if name.suffix == ".log" or name.parent == newest]
+
+
+def destroy(run, numbers):
+    hosts = [run.hosts[number] for number in numbers]
+    for number in [signal.SIGSTOP, signal.SIGKILL]:
+        for host in hosts:
+            os.kill(host["pid"], number)
+    for host in hosts:
+        shutil.rmtree(host["data_dir"], ignore_errors=True)
+
+
+def test_one_rack_after_another_may_be_destroyed(simclock):
+    with simclock.held_at(1) as gate:
+        run = run_to(simclock.start(TICKERS, hosts=8, racks=4, cores=1, checkpoint_every="100ms"), gate, 1)
+        for seconds, rack in [(2, 0), (3, 3)]:
+            destroy(run, [2 * rack, 2 * rack + 1])
+            run_to(run, gate, seconds)
+    check_result(simclock, run)
+    assert {each["resumed_from_ns"] for each in run.summary["recoveries"]} == {1e9, 2e9} and not run.warnings
+
+
+def test_copies_lie_in_two_racks_wherever_those_are_in_the_list(simclock, make_rig):
+    """Without racks, each host's copies would be with the other host of its own."""
+    racks = "abcabc"
+    rig = make_rig(6)
+    with simclock.held_at(1) as gate:
+        run = rig.start(TICKERS, cluster=rig.cluster_file(rig.hosts, racks=racks), checkpoint_every="100ms")
+        run_to(run, gate, 1)
+        assert all(len({racks[host] for host in hosts}) == 2 for hosts in holders(map(rig.data, rig.hosts)))
+        rig.kill_agent(1)
+        run_to(run, gate, 2)
+        rig.pause(3)
+        rig.kill_agent(0)
+        rig.kill_agent(3)
+    check_result(simclock, run)
+    assert run.summary["recoveries"][-1]["resumed_from_ns"] == 2e9
+
+
+@pytest.mark.parametrize("pair", [pair for pair in itertools.combinations(range(5), 2) if pair[0] == 0], ids=str)
+def test_three_copies_outlast_two_hosts(simclock, pair):
+    with simclock.held_at(1) as gate:
+        run = run_to(simclock.start(TICKERS, hosts=5, copies=3, cores=1, checkpoint_every="100ms"), gate, 1)
+        assert {len(hosts) for hosts in holders(run.dir.glob("agents/*"))} == {3}
+        destroy(run, pair)
+    check_result(simclock, run, copies=3)
+    assert run.summary["recoveries"][-1]["resumed_from_ns"] == 1e9 and "Saved on three hosts" in run.said
+
+
+def test_the_summary_counts_the_copies_that_are_left(simclock):
+    with simclock.held_at(1) as gate:
+        run = run_to(simclock.start(TICKERS, hosts=3, copies=3, cores=1, checkpoint_every="100ms"), gate, 1)
+        assert run.summary["copies"] == 3
+        destroy(run, [1])
+    check_result(simclock, run, copies=2)
+    assert "two copies and not three" in run.warnings[-1]
+
+
+def test_collect_finds_that_a_third_copy_has_gone(simclock):
+    run = simclock.run(TICKERS, hosts=3, copies=3, cores=1)
+    next(run.dir.glob("agents/host2/runs/*/records/*-host0.log")).unlink()
+    assert "only host0, host1 still have" in simclock("collect", run.dir).stderr
+    assert run.summary["copies"] == 2
+
+
+@pytest.mark.parametrize("command", ["check", "run"])
+@pytest.mark.parametrize(
+    "options, status, said",
+    [
+        (dict(hosts=2, copies=3), 2, "3 copies need at least 3 hosts"),
+        (dict(hosts=3, copies=4), 2, "--copies"),
+        (dict(hosts=4, copies=3), 0, "it takes 5 hosts"),
+        (dict(hosts=4, racks=2), 0, "no majority without the hosts of rack 0"),
+        (dict(hosts=3, racks=1), 0, "all hosts are in rack 0"),
+    ],
+)
+def test_what_cannot_be_honoured_is_said(simclock, command, options, status, said):
+    scenario = simclock.scenario_file({"duration": "1s", "guests": {"a": {"run": "true"}}})
+    assert said in simclock(command, scenario, status=status, **options).stderr
