@@ -23,6 +23,8 @@ void add_agent_commands(CLI::App& app);
 // verify, trace, logs, report and diff.
 void add_record_commands(CLI::App& app);
 void add_profile_command(CLI::App& app);
+// events and shrink.
+void add_search_commands(CLI::App& app);
 void add_calibrate_command(CLI::App& app);
 void add_vm_kernel_command(CLI::App& app);
 void add_completion_command(CLI::App& app);

@@ -20,7 +20,7 @@ constexpr const char* kFooter = R"(Examples:
   simclock report results/first
 
 `simclock COMMAND --help` lists a command's flags.
-Exit status: 0 completed, 1 the run or audit failed or was interrupted, 2 bad input.)";
+Exit status: 0 completed, 1 the run, a check or the audit failed or was interrupted, 2 bad input.)";
 
 // Otherwise the first files and connections that are opened take their numbers, and get what is printed.
 void fill_closed_standard_streams() {
@@ -69,6 +69,7 @@ int run_command(int argc, char** argv) {
   add_hosts_command(app);
   add_record_commands(app);
   add_profile_command(app);
+  add_search_commands(app);
   add_agent_commands(app);
   add_calibrate_command(app);
   add_vm_kernel_command(app);

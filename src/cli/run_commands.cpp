@@ -7,12 +7,14 @@
 
 #include "base/error.h"
 #include "base/folders.h"
+#include "cli/checkers.h"
 #include "cli/commands.h"
 #include "cli/completed_runs.h"
 #include "cli/interrupts.h"
 #include "cli/options.h"
 #include "cli/results_links.h"
 #include "cli/run_display.h"
+#include "cli/state_options.h"
 #include "cli/study_commands.h"
 #include "cluster/coordinator/commands.h"
 #include "cluster/detached/detaching.h"
@@ -78,14 +80,15 @@ void follow(const fs::path& results, const fs::path& cluster_file, bool detaches
             const std::function<cluster::Summary(const cluster::Invocation&)>& work) {
   RunDisplay display;
   const cluster::Invocation invocation{results, cluster_file, display.observer(), catch_interrupts(), kCommandBegan};
-  const cluster::Summary summary = detaches ? cluster::detach_run(invocation, work) : work(invocation);
+  cluster::Summary summary = detaches ? cluster::detach_run(invocation, work) : work(invocation);
   display.clear();
   if (summary.detached || (detaches && summary.ended)) {
     print_detached(summary, results);
     return detaches ? fmt::print("{}\n", summary.run) : throw CommandFailed{};
   }
+  run_pending_checks(summary, results, invocation.interrupts);
   print_summary(summary, results);
-  if (summary.status != "completed") {
+  if ((summary.status != "completed" && !summary.holds_state) || summary.verdict == "failed") {
     throw CommandFailed{};
   }
 }
@@ -130,8 +133,7 @@ struct RunOptions {
   std::vector<std::string> traced;
   StudyOptions study;
   std::string id;
-  Duration stop_at{};  // Zero if not given.
-  fs::path warm_up;
+  StateOptions state;
   bool is_of_study = false;
   bool detaches = false;
 };
@@ -150,6 +152,8 @@ void run(const RunOptions& options, const CLI::App& command) {
   const scenario::Scenario scenario = [&] {
     const scenario::InputLog log = input_log_for(study_folder);
     scenario::Scenario loaded = at_first_point(options.scenario, axes).load(options.hosts);
+    loaded.is_of_study = options.is_of_study;
+    options.state.prepare(loaded, options.out, !axes.empty());
     inputs = log.read();
     return loaded;
   }();
@@ -160,30 +164,36 @@ void run(const RunOptions& options, const CLI::App& command) {
                                 .copies = options.hosts.copies(),
                                 .local_racks = options.hosts.racks};
   options.timings.apply(settings);
-  settings.stop_at = options.stop_at > 0s ? kStart + options.stop_at : kNever;
+  settings.stop_at = options.state.stop_at();
   const std::string id = options.id.empty() ? cluster::new_run_id() : options.id;
   const fs::path usual_out =
       scenario.shadow_folder.empty() ? fs::path("results") / id : fs::path(scenario.shadow_folder);
   for (const std::string& warning : scenario.warnings) {
     print_warning(warning);
   }
-  const fs::path out = options.out.empty() ? usual_out : options.out;
+  const fs::path out = !options.out.empty()             ? options.out
+                       : options.state.folder().empty() ? usual_out
+                                                        : options.state.folder();
   records::require_room_for_shadow_layout(scenario, out);
   if (!axes.empty()) {
-    return start_study(plan_study(command, options.scenario, options.hosts, axes, out), out, catch_interrupts());
+    PlannedStudy planned = plan_study(command, options.scenario, options.hosts, axes, out);
+    planned.study.stops_on_failure = options.study.stops_on_failure;
+    return start_study(std::move(planned), out, catch_interrupts());
   }
   if (!options.is_of_study) {
     keep_out_of_studies(out);
   }
   follow(out, options.hosts.cluster_file, options.detaches, [&](cluster::Invocation invocation) {
-    invocation.warm_up = options.warm_up;
+    options.state.apply(invocation);
     invocation.other_runs = other_runs_of(out, options.is_of_study);
     if (options.is_of_study) {
       invocation.approve = [&](const cluster::Setup& setup) {
         enter_in_study(study_folder, options.scenario.file, inputs, setup.fingerprints, setup.traits);
       };
     }
-    return start_run(invocation, id, scenario, settings, options.hosts.hosts);
+    cluster::Summary summary = start_run(invocation, id, scenario, settings, options.hosts.hosts);
+    options.state.conclude(summary, out);
+    return summary;
   });
 }
 
@@ -205,11 +215,8 @@ void add_run(CLI::App& app) {
   // Gains the check that the run's inputs are those of the study's other runs. It is off because a lone run has no
   // others, and only a study turns it on. There is no gain to measure. See journal/checking-what-guests-read.md.
   command.add_flag("--of-study", options->is_of_study)->group("");
-  // For its warm-ups, and the runs that go on from one. Sharing a warm-up of 90% cut the CPU time of 100 runs 6 to 7
-  // times. They are off because only a study knows which runs begin alike, and it turns them on. See
-  // journal/shared-warm-ups.md.
-  add_duration_option(command, "--stop-at", options->stop_at, "")->group("");
-  command.add_option("--warm-up", options->warm_up)->group("");
+  options->state.add_to(command);
+  command.get_option("--save")->excludes("--detach");
   command.callback([options, &command] { run(*options, command); });
 }
 

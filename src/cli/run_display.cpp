@@ -5,8 +5,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <boost/algorithm/string/replace.hpp>
-#include <cstring>
 #include <fstream>
 #include <set>
 
@@ -53,11 +51,7 @@ void print_last_errors(const std::string& guest, const std::filesystem::path& re
 }  // namespace
 
 std::string resume_command(const std::filesystem::path& results, std::string_view verb) {
-  const std::string& folder = results.native();
-  const bool plain = std::ranges::all_of(
-      folder, [](unsigned char letter) { return std::isalnum(letter) != 0 || std::strchr("_-./", letter) != nullptr; });
-  return fmt::format("`simclock {} {}`", verb,
-                     plain ? folder : "'" + boost::replace_all_copy(folder, "'", "'\\''") + "'");
+  return fmt::format("`simclock {} {}`", verb, records::shell_word(results));
 }
 
 std::string counted(size_t count, std::string_view noun) {
@@ -90,12 +84,23 @@ void print_warning(const std::string& warning) {
   }
 }
 
+void print_verdict(const cluster::Summary& summary) {
+  if (!summary.checks.empty()) {
+    fmt::print("Verdict: {}\n", records::harmless(summary.verdict));
+  }
+  for (const auto& [name, check] : summary.checks) {
+    fmt::print("  {} {}: {}\n", records::harmless(name), check.passed ? "passed" : "FAILED",
+               records::indented(check.detail, "    "));
+  }
+}
+
 void print_summary(const cluster::Summary& summary, const std::filesystem::path& results) {
   for (const std::string& warning : summary.warnings) {
     print_warning(warning);
   }
-  fmt::print("{}: {:.6g} s of virtual time in {:.2f} s (slowdown {:.3g}), {} packets, digest {}\n", summary.status,
-             summary.virtual_seconds, summary.wall_seconds, summary.slowdown, summary.packets.sent, summary.digest);
+  fmt::print("{}: {:.6g} s of virtual time in {:.2f} s (slowdown {:.3g}), {} packets, digest {}\n",
+             summary.holds_state ? "stopped" : summary.status, summary.virtual_seconds, summary.wall_seconds,
+             summary.slowdown, summary.packets.sent, summary.digest);
   if (summary.hosts > 1 && summary.copies > 1) {
     fmt::print("Saved on {} hosts until {}. Recoveries: {}.\n", summary.copies > 2 ? "three" : "two",
                format_ns(summary.saved_until_ns), summary.recoveries.size());
@@ -109,13 +114,17 @@ void print_summary(const cluster::Summary& summary, const std::filesystem::path&
   } else {
     fmt::print("With one host there is one copy, so nothing counts as saved; --hosts 2 keeps two.\n");
   }
+  print_verdict(summary);
   fmt::print("Results of run {} are in {}\n", summary.run, results.string());
   std::fflush(stdout);
   if (!summary.reason.empty()) {
     tell(fmt::format("simclock: {}\n", records::harmless(summary.reason)));
     print_last_errors(summary.reason.substr(0, summary.reason.find(": ")), results);
   }
-  if (summary.status == "interrupted") {
+  if (summary.holds_state) {
+    fmt::print("It holds the state at {}. `simclock run SCENARIO --from {}` goes on from there.\n",
+               format_ns(summary.checkpoint_ns), records::shell_word(results));
+  } else if (summary.status == "interrupted") {
     tell(fmt::format("simclock: {} goes on from {}\n", resume_command(results), format_ns(summary.checkpoint_ns)));
   }
 }

@@ -24,6 +24,8 @@ std::string describe_progress(const cluster::ProgressLine& line, const cluster::
 void print_warning(const std::string& warning);
 void print_summary(const cluster::Summary& summary, const std::filesystem::path& results);
 void print_detached(const cluster::Summary& summary, const std::filesystem::path& results);
+// With each check, if there are any.
+void print_verdict(const cluster::Summary& summary);
 
 class RunDisplay {
  public:

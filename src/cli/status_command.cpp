@@ -70,6 +70,7 @@ void print_status(const std::filesystem::path& results) {
       : abandoned                    ? "interrupted: its coordinator has gone, and `simclock resume` goes on with it"
                                      : summary->status,
       summary->reason.empty() || summary->reason == summary->status ? "" : ": " + records::harmless(summary->reason));
+  print_verdict(*summary);
   if (auto recent = folder.recent_progress(kRecentBytes); !recent.empty()) {
     const bool live = summary->status == "running" && !abandoned;
     if (!live) {

@@ -19,7 +19,9 @@
 #include "cluster/coordinator/host_files.h"
 #include "cluster/results/results_folder.h"
 #include "cluster/store/disk.h"
+#include "records/analysis/text.h"
 #include "scenario/document/input_log.h"
+#include "study/branches.h"
 #include "study/runner.h"
 #include "study/table.h"
 #include "study/warm_ups.h"
@@ -67,7 +69,7 @@ void note_arguments(Study& study, const CLI::App& command) {
     const auto is_one_of = [option](std::initializer_list<const char*> names) {
       return std::ranges::any_of(names, [option](const char* name) { return option->check_lname(name); });
     };
-    if (is_one_of({"seeds", "vary", "out", "cluster", "cores"})) {
+    if (is_one_of({"seeds", "vary", "out", "cluster", "cores", "stop-on-failure"})) {
       continue;
     }
     for (const std::string& value : option->results()) {
@@ -154,12 +156,35 @@ void take_back(const Study& study, const std::vector<Point>& asked, const Earlie
   }
 }
 
+void print_failures(const report::StudyTable& table, const fs::path& folder) {
+  constexpr size_t kMostRunsShown = 10;
+  for (const report::StudyFailure& failure : table.failures) {
+    fmt::print("{}:\n", records::harmless(failure.title));
+    if (!failure.detail.empty()) {
+      fmt::print("  {}\n", records::indented(failure.detail, "  "));
+    }
+    for (const auto& run : std::span(failure.runs).first(std::min(failure.runs.size(), kMostRunsShown))) {
+      fmt::print("  {}: {}\n    {}\n", records::harmless(run.name), records::indented(run.detail, "    "),
+                 records::harmless(run.command));
+    }
+    if (failure.runs.size() > kMostRunsShown) {
+      fmt::print("  and {} more\n", failure.runs.size() - kMostRunsShown);
+    }
+    if (!failure.runs.empty()) {
+      fmt::print("  `simclock shrink {} --out smallest.yaml` finds the faults that matter.\n",
+                 records::shell_word(folder / failure.runs.front().folder));
+    }
+    fmt::print("\n");
+  }
+}
+
 void run_and_tabulate(const Study& study, const std::vector<Point>& points, const fs::path& folder,
                       const std::function<int()>& interrupts) {
   const HeldFolder held(folder);
   study::run_points(study, points, folder, interrupts);
   const report::StudyTable table = study::tabulate(study, folder);
   const fs::path page = study::write_tables(study, table, held.path());
+  print_failures(table, folder);
   fmt::print("{}\nThe runs and this table, as {}, are in {}\nThe plots are in {}\n", study::aligned(table),
              study.varies_only_the_seed() ? "seeds.csv" : "runs.csv", folder.string(), page.string());
   const size_t column = table.missed_column();
@@ -167,11 +192,15 @@ void run_and_tabulate(const Study& study, const std::vector<Point>& points, cons
     print_warning(fmt::format("in {}, an event picked nobody or came after the end; see the column {}",
                               counted(missed, "run"), table.heading[column]));
   }
+  if (!table.failures.empty()) {
+    fmt::print("Verdict: failed. The failures are listed above the table.\n");
+  }
   if (interrupts() > 0) {
     fmt::print("{} goes on with the study.\n", resume_command(folder));
   }
-  if (!std::ranges::all_of(
-          points, [&](const Point& point) { return study::status_of(folder / study.name_of(point)) == "completed"; })) {
+  if (!table.failures.empty() || !std::ranges::all_of(points, [&](const Point& point) {
+        return study::status_of(folder / study.name_of(point)) == "completed";
+      })) {
     throw CommandFailed{};
   }
 }
@@ -196,12 +225,16 @@ void StudyOptions::add_to(CLI::App& run_command) {
           "--vary", store_axes, "Run once for each value of a key, such as vars.timeout=100,200; repeatable")
       ->type_name("KEY=LIST")
       ->allow_extra_args(false);
+  run_command.add_flag("--stop-on-failure", stops_on_failure, "Start no more runs of a study once one has failed");
 }
 
 std::vector<Axis> StudyOptions::axes() const {
   std::vector<Axis> all = varied;
   if (seeds) {
     all.push_back(*seeds);
+  }
+  if (all.empty() && stops_on_failure) {
+    throw InputError("--stop-on-failure is for a study, so it needs --vary or --seeds");
   }
   return all;
 }
@@ -250,7 +283,7 @@ PlannedStudy plan_study(const CLI::App& run_command, const ScenarioOptions& opti
       }
     }
   }
-  if (study.cluster_file.empty() && !study.varies_only_the_seed() && has_events(first_scenario)) {
+  if (!study.goes_on_from_a_state() && !study.varies_only_the_seed() && has_events(first_scenario)) {
     study.warm_ups = study::plan_warm_ups(study.points, [&](const Point& point) {
       ScenarioOptions at_point = options;
       for (size_t axis = 0; axis < axes.size(); ++axis) {
@@ -290,6 +323,9 @@ void start_study(PlannedStudy planned, const fs::path& folder, const std::functi
   }
   const std::vector<Point> points = study.points;
   Earlier earlier{Study::read(folder)};
+  if (earlier.study) {
+    study::LateSyncs::recover(*earlier.study, folder);
+  }
   study.join(folder);
   earlier.inputs = cluster::read_if_there(folder / study::kInputsFile);
   refuse_linked_runs(study, folder);
@@ -332,9 +368,9 @@ void resume_study(const fs::path& folder, const std::function<int()>& interrupts
   if (const auto changed = study::InputBook(folder, study.scenario_file).find_changed(study.cluster_file.empty())) {
     throw InputError(fmt::format("{} has changed since the study began", changed->string()));
   }
+  study::LateSyncs::recover(study, folder);
   std::vector<Point> points = study.points;
-  std::erase_if(points,
-                [&](const Point& point) { return study::status_of(folder / study.name_of(point)) == "completed"; });
+  std::erase_if(points, [&](const Point& point) { return study::is_done(folder / study.name_of(point)); });
   run_and_tabulate(study, points, folder, interrupts);
   for (const Point& point : study.points) {
     if (std::ranges::count(points, point) == 0) {

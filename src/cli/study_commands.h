@@ -13,10 +13,11 @@
 
 namespace simclock::cli {
 
-// --vary and --seeds.
+// --vary, --seeds and --stop-on-failure.
 struct StudyOptions {
   std::vector<study::Axis> varied;
   std::optional<study::Axis> seeds;
+  bool stops_on_failure = false;
 
   void add_to(CLI::App& run_command);
   // Empty for a single run.

@@ -17,7 +17,10 @@ struct PieceLabel {
   Instant settled = kNever;       // When the last of its guests settled.
   Instant failed = kNever;        // When the first of them failed.
   std::map<events::Topic, events::Sighting> sightings;
-  SIMCLOCK_FIELDS(territory, first_packet, settled, failed, sightings)
+  // As guest::Prospect has them, for all its guests and packets.
+  Instant foreseen_until;
+  bool is_at_rest = true;
+  SIMCLOCK_FIELDS(territory, first_packet, settled, failed, sightings, foreseen_until, is_at_rest)
 };
 
 // By the worker that wrote the piece.

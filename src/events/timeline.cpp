@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "events/disk_forecast.h"
+
 namespace simclock::events {
 namespace {
 
@@ -58,6 +60,27 @@ std::span<const GuestEvent> cued_events(const scenario::Guest& guest) {
           guest.events.end()};
 }
 
+bool must_land_on_time(const scenario::Scenario& scenario, const scenario::Guest& guest) {
+  return guest.access.reorder > 0 || guest.is_drawn_from ||
+         std::ranges::any_of(guest.events, [&](const GuestEvent& event) {
+           return is_left_open(event) ||
+                  (event.kind == Kind::kSet && scenario.changes[event.value].sets("access.reorder"));
+         });
+}
+
+bool is_forecast(const scenario::Scenario& scenario, const GuestEvent& event) {
+  return event.changes_settings() && (DiskForecast::is_changed_by(scenario.changes[event.value]) ||
+                                      scenario.changes[event.value].sets(scenario::SettingsChange::kQueuedToo));
+}
+
+bool ends_when_settled(const scenario::Scenario& scenario) {
+  return scenario.ends_early && std::ranges::any_of(scenario.guests, [](const scenario::Guest& guest) {
+           return std::ranges::any_of(guest.processes, [](const scenario::Process& process) {
+             return process.role == scenario::Process::Role::kRun && process.expect.awaited();
+           });
+         });
+}
+
 bool starts_programs(const GuestEvent& event) {
   return event.kind == Kind::kStart || event.kind == Kind::kRecover || event.kind == Kind::kExec;
 }
@@ -100,10 +123,19 @@ void Timeline::hear_cues(const scenario::Guest& guest, const Decisions& decision
   }
 }
 
+void Timeline::foresee(const scenario::Guest& guest) {
+  coming_.clear();
+  for (const auto& [cue, at] : std::exchange(cues_, {})) {
+    note_cue(guest, cue, at);
+  }
+  std::erase_if(coming_, [&](const Coming& coming) { return coming.at <= reached_; });
+}
+
 void Timeline::forget_coming_decisions(const scenario::Scenario& scenario, GuestId guest) {
   std::erase_if(cues_, [&](const auto& cue) { return cue.second > reached_; });
   std::erase_if(coming_, [&](const Coming& coming) {
-    return !cues_.contains(scenario.guests[guest].events.end()[coming.place].cued.cue);
+    const GuestEvent& event = scenario.guests[guest].events.end()[coming.place];
+    return !cues_.contains(event.cued.cue) || !is_forecast(scenario, event);
   });
   std::erase_if(picked_by_, [&](PickId id) {
     const scenario::Pick& pick = scenario.picks[id];

@@ -29,7 +29,10 @@ class Timeline {
   void note_cue(const scenario::Guest& guest, CueId cue, Instant at);
   [[nodiscard]] const std::set<PickId>& picked_by() const { return picked_by_; }
   [[nodiscard]] const std::map<CueId, Instant>& cues() const { return cues_; }
-  // Those after the last event that it took. Whether they are known yet depends on the placement.
+  // A checkpoint may be restored under other events to come than it was taken under.
+  void foresee(const scenario::Guest& guest);
+  // For a forecast: those after the last event that it took, since whether they are known yet depends on the placement.
+  // Of the events whose cues have fallen, it keeps only those that a forecast is about.
   void forget_coming_decisions(const scenario::Scenario& scenario, GuestId guest);
 
   // Moves past the next event, and gives it, with its instant, unless it changes nothing.
@@ -77,6 +80,16 @@ std::span<const scenario::GuestEvent> cued_events(const scenario::Guest& guest);
 inline bool is_left_open(const scenario::GuestEvent& event) {
   return event.pick != scenario::kNoPick || (event.cued && (event.is_outage() || event.changes_settings()));
 }
+
+// What becomes of a packet may hang on a pick or a cue, which is not known ahead of the horizon; or a later one may
+// overtake it. It must then wait at the guest's downlink until it arrives.
+bool must_land_on_time(const scenario::Scenario& scenario, const scenario::Guest& guest);
+
+// Whether it changes the speed of packets or disk requests that are queued already.
+bool is_forecast(const scenario::Scenario& scenario, const scenario::GuestEvent& event);
+
+// Whether the run ends once all its guests have settled.
+bool ends_when_settled(const scenario::Scenario& scenario);
 
 // While such an event is to come, the run does not end early.
 bool starts_programs(const scenario::GuestEvent& event);

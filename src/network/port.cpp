@@ -193,7 +193,7 @@ PortState Port::save(PortId id) const {
       state.waiting.emplace_back(starts, size);
       return true;
     });
-    state.random = std::bit_cast<decltype(state.random)>(extras_->random);
+    state.random = is_plain() ? state.random : std::bit_cast<decltype(state.random)>(extras_->random);
   }
   return state;
 }
@@ -207,7 +207,10 @@ void Port::restore(const PortState& state, const LinkHistory& history) {
   if (extras_->cued) {
     extras_->cued->restore(state.heard_until);
   }
-  extras_->random = std::bit_cast<Random>(state.random);
+  // It may have been plain under the events to come that it was saved with.
+  if (state.random != PortState{}.random) {
+    extras_->random = std::bit_cast<Random>(state.random);
+  }
   for (const auto& [starts, size] : state.waiting) {
     extras_->waiting.add(starts, size);
   }

@@ -9,6 +9,7 @@
 #include "base/prefetch.h"
 #include "records/format/packet_encoder.h"
 #include "records/format/stream_hash.h"
+#include "scenario/limits.h"
 
 namespace simclock::records {
 namespace {
@@ -40,7 +41,7 @@ struct Recorder::State final : guest::FileSink {
         packets(ids.size(), scenario.window),
         header{.fresh = 1, .from = from},
         directory{.guests = ids,
-                  .run_end = kStart + scenario.duration,
+                  .run_end = kStart + (scenario.may_branch ? scenario::kMaxDuration : scenario.duration),
                   .window = scenario.window,
                   .payloads = level == TraceLevel::kFull} {}
 

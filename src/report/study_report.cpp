@@ -4,6 +4,9 @@
 
 namespace simclock::report {
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StudyFailure::Run, name, folder, detail, command)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StudyFailure, title, detail, runs)
+
 std::filesystem::path write_study_report(const StudyTable& table, const std::filesystem::path& folder) {
   constexpr const char* kPage =
 #include "report/study_page.inc"
@@ -13,6 +16,8 @@ std::filesystem::path write_study_report(const StudyTable& table, const std::fil
                      {"heading", table.heading},
                      {"keys", table.keys},
                      {"metrics", table.metrics},
+                     {"has_checks", table.has_checks},
+                     {"failures", table.failures},
                      {"rows", table.rows}});
 }
 

@@ -6,8 +6,22 @@
 
 namespace simclock::report {
 
-// The columns are the varied keys, what every run has (its status first), the metrics, how many of its events did not
-// happen, and its folder.
+// The runs that failed in one way.
+struct StudyFailure {
+  struct Run {
+    std::string name;
+    std::string folder;
+    std::string detail;
+    std::string command;  // That repeats it.
+  };
+
+  std::string title;
+  std::string detail;  // If the study as a whole has failed so.
+  std::vector<Run> runs;
+};
+
+// The columns are the varied keys, what every run has (its status and any verdict first), the metrics, how many of its
+// events did not happen, and its folder.
 struct StudyTable {
   using Row = std::vector<std::string>;
 
@@ -15,6 +29,8 @@ struct StudyTable {
   size_t keys = 0;
   size_t metrics = 0;
   std::vector<Row> rows;
+  bool has_checks = false;
+  std::vector<StudyFailure> failures;  // Only if it has checks.
 
   [[nodiscard]] size_t missed_column() const { return heading.size() - 2; }
 };

@@ -5,6 +5,10 @@
 #include <array>
 #include <ctime>
 
+#include "base/folders.h"
+#include "scenario/check_reader.h"
+#include "scenario/document/input_file.h"
+#include "scenario/document/yaml_writer.h"
 #include "scenario/events/event_reader.h"
 #include "scenario/guests/guest_reader.h"
 #include "scenario/metric_reader.h"
@@ -15,11 +19,12 @@
 namespace simclock::scenario {
 namespace {
 
+constexpr auto kKeys = std::to_array<std::string_view>({"duration", "seed", "fault_seed", "window", "trace", "epoch",
+                                                        "rewrite_calls", "end_early", "folder", "vars", "network",
+                                                        "guests", "events", "metrics", "checks"});
+
 // An extra key is allowed if it is plainly there to hold what aliases refer to.
 void check_top_level_keys(const Field& root) {
-  constexpr auto kKeys =
-      std::to_array<std::string_view>({"duration", "seed", "fault_seed", "window", "trace", "epoch", "rewrite_calls",
-                                       "end_early", "vars", "network", "guests", "events", "metrics"});
   for (const Field& entry : root.entries()) {
     const bool holds_anchors = entry.key().starts_with("x-") || entry.is_anchored();
     if (std::ranges::find(kKeys, entry.key()) == kKeys.end() && !holds_anchors && entry.key() != "$schema") {
@@ -76,9 +81,48 @@ void read_settings(const Field& root, const Overrides& overrides, Scenario& scen
   }
 }
 
+// A file beside which its relative paths are to be found.
+std::filesystem::path place_of(const Field& root, const std::filesystem::path& file) {
+  const auto folder = root.find("folder");
+  if (!folder) {
+    return file;
+  }
+  const std::filesystem::path place = path_beside(file, folder->text());
+  if (std::error_code absent; !std::filesystem::is_directory(place, absent)) {
+    folder->fail(fmt::format("{} is not a folder", place.string()));
+  }
+  return place / file.filename();
+}
+
+// Empty if a flag or a path has bytes that YAML cannot hold.
+std::string write_as_drawn(const Field& root, const std::filesystem::path& file, const Scenario& scenario,
+                           const std::string& events) try {
+  DocumentNode all = map_of_nodes("", {literal_node("folder", without_dots(path_beside(file, "."))),
+                                       literal_node("duration", format_exactly(scenario.duration)),
+                                       literal_node("seed", std::to_string(scenario.seed)),
+                                       literal_node("fault_seed", std::to_string(scenario.fault_seed))});
+  if (scenario.window > 0ns) {
+    all.children.push_back(literal_node("window", format_exactly(scenario.window)));
+  }
+  for (const std::string_view key : kKeys) {
+    if (const DocumentNode* entry = root.node().find(key);
+        entry != nullptr && all.find(key) == nullptr && key != "window" && key != "events") {
+      all.children.push_back(*entry);
+    }
+  }
+  if (DocumentNode* variables = all.find("vars")) {
+    std::erase_if(variables->children,
+                  [](const DocumentNode& each) { return each.kind > DocumentNode::Kind::kScalar; });
+  }
+  return write_scenario(all) + events;
+} catch (const InputError&) {
+  return "";
+}
+
 }  // namespace
 
-Scenario read_native_scenario(const Document& document, const std::filesystem::path& file, const Overrides& overrides) {
+Scenario read_native_scenario(const Document& document, const std::filesystem::path& own_file,
+                              const Overrides& overrides) {
   Scenario scenario;
   Scope scope;
   const Field root = document.root(&scope);
@@ -87,6 +131,7 @@ Scenario read_native_scenario(const Document& document, const std::filesystem::p
   root.read("seed", scenario.seed, parse_seed);
   scenario.seed = overrides.seed.value_or(scenario.seed);
   scope.define("seed", std::to_string(scenario.seed));
+  const std::filesystem::path file = place_of(root, own_file);
   const Field guests = root.require("guests");
   define_group_counts(guests, scope);
   read_settings(root, overrides, scenario);
@@ -111,11 +156,16 @@ Scenario read_native_scenario(const Document& document, const std::filesystem::p
   }
   scenario.fault_seed = scenario.seed;
   root.read("fault_seed", scenario.fault_seed, parse_seed);
-  read_events(root.items_of("events"), scenario.fault_seed, guest_list, topology, cues, programs, scenario);
+  const auto events =
+      read_events(root.items_of("events"), scenario.fault_seed, guest_list, topology, cues, programs, scenario);
   if (const auto background = network ? network->find("background") : std::nullopt) {
     read_background(*background, topology);
   }
   scenario.metrics = read_metrics(root.entries_of("metrics"), guest_list);
+  read_checks(root.entries_of("checks"), file, guest_list, scenario);
+  scenario.duration = overrides.duration.value_or(scenario.duration);
+  scenario.window = overrides.window.value_or(scenario.window);
+  scenario.as_drawn = events ? write_as_drawn(root, file, scenario, *events) : "";
   return scenario;
 }
 

@@ -294,6 +294,14 @@ std::string format_duration(Duration duration) {
   return duration == Duration{} ? "0" : format_scaled(duration.count(), kUnits);
 }
 
+std::string format_exactly(Duration duration) {
+  const bool is_long = duration >= 1s;
+  const Duration unit = is_long ? 1s : 1ms;
+  std::string digits = fmt::format("{}.{:0{}}", duration / unit, (duration % unit).count(), is_long ? 9 : 6);
+  digits.erase(digits.find_last_not_of('0') + 1);
+  return digits.substr(0, digits.size() - (digits.ends_with('.') ? 1 : 0)) + (is_long ? "s" : "ms");
+}
+
 std::string format_bytes(uint64_t bytes) {
   constexpr auto kUnits = std::to_array<Unit>({{"TB", 1e12}, {"GB", 1e9}, {"MB", 1e6}, {"KB", 1e3}, {"B", 1}});
   return format_scaled(bytes, kUnits);

@@ -44,6 +44,8 @@ std::vector<uint64_t> parse_seeds(std::string_view text);
 
 // For people: three significant digits, in the largest unit that fits.
 std::string format_duration(Duration duration);
+// With every digit that it has.
+std::string format_exactly(Duration duration);
 std::string format_bytes(uint64_t bytes);
 
 }  // namespace simclock::scenario

@@ -56,14 +56,14 @@ void set_aside(const fs::path& results) {
 
 }  // namespace
 
-void clear_false_start(const fs::path& results) {
+void clear_false_start(const fs::path& results, bool is_warm_up) {
   // It must judge the very folder that it clears.
   const anchored::Path place(results);
   cluster::ResultsFolder folder(place.get());
   if (!fs::exists(place.get()) || is_locked(results) || can_be_resumed(folder)) {
     return;
   }
-  if (may_hold_records(place.get())) {
+  if (!is_warm_up && may_hold_records(place.get())) {
     return set_aside(results);
   }
   folder.remove_run();

@@ -6,6 +6,7 @@ namespace simclock::study {
 
 // A run that was stopped before it had saved anything may be unknown to its hosts, and one with no sound summary cannot
 // be resumed. This frees the folder of such a run for a new start. What may hold any record is set aside, not removed.
-void clear_false_start(const std::filesystem::path& results);
+// Nothing of a warm-up is set aside.
+void clear_false_start(const std::filesystem::path& results, bool is_warm_up = false);
 
 }  // namespace simclock::study

@@ -18,9 +18,13 @@
 #include "base/file_descriptor.h"
 #include "base/folders.h"
 #include "cluster/agent/machine.h"
+#include "cluster/coordinator/warm_up.h"
+#include "records/analysis/past_events.h"
 #include "records/analysis/text.h"
+#include "records/format/interval.h"
 #include "records/store/folder_tree.h"
 #include "scenario/units.h"
+#include "study/branches.h"
 #include "study/false_starts.h"
 #include "study/inputs.h"
 #include "study/lanes.h"
@@ -36,9 +40,26 @@ constexpr const char* kFolderOfStudy = "--study-fd=3";
 
 // A warm-up, for as long as runs need it.
 struct SharedPast {
-  enum class State : uint8_t { kWanted, kRunning, kOver };
+  // While it is unknown when its cues fall, its runs begin at the start.
+  enum class State : uint8_t { kUntimed, kWanted, kRunning, kOver };
 
-  const Point* first = nullptr;
+  // From one of its runs that has ended.
+  void learn_time_from(const fs::path& results) try {
+    const records::SavedRun run(results);
+    const events::Decisions decisions = records::decisions_of(run);
+    Instant last = kStart + until;
+    for (const auto& [cue, after] : plan->after_cues_ns) {
+      last = std::min(last, cue < run.scenario.cues.size() ? decisions.instant_of_cue(cue) + Duration(after) : kStart);
+    }
+    if (run.manifest.complete && last >= kStart + records::kInterval && last < run.manifest.limit()) {
+      until = records::start_of(records::interval_of(last)) - kStart;
+      state = State::kWanted;
+    }
+  } catch (const std::runtime_error&) {
+    return;  // Another run may tell.
+  }
+
+  const WarmUp* plan = nullptr;
   Duration until{};
   fs::path results;
   size_t runs_left = 0;
@@ -87,7 +108,9 @@ class StudyRunner {
     for (const Point& point : points) {
       waiting_.push_back(&point);
     }
+    remove_translations(folder_.path());
     find_shared_pasts();
+    late_syncs_.emplace(folder_.path(), short_branches());
   }
 
   void run(const std::function<int()>& interrupts) {
@@ -107,8 +130,11 @@ class StudyRunner {
       if (const auto why = waiting_.empty() || !launches_.empty() ? std::nullopt : lanes_->dead_end()) {
         start_no_more(*why);
       }
-      std::this_thread::sleep_for(5ms);
+      late_syncs_->tick();
+      std::this_thread::sleep_for(2ms);
     }
+    late_syncs_->finish();
+    remove_translations(folder_.path());
     if (!is_stopping_) {
       give_up_warm_ups();
     }
@@ -151,15 +177,34 @@ class StudyRunner {
         }
       }
       if (fs::exists(results_of(warm_up)) ? !runs.empty() : runs.size() > 1 && must_take_turns) {
-        pasts_.push_back({&warm_up.points.front(), Duration(warm_up.until_ns), results_of(warm_up), runs.size()});
+        pasts_.push_back({&warm_up, Duration(warm_up.until_ns), results_of(warm_up), runs.size(),
+                          warm_up.after_cues_ns.empty() ? SharedPast::State::kWanted : SharedPast::State::kUntimed});
         std::ranges::for_each(runs, [this](const Point* point) { past_by_run_[point] = &pasts_.back(); });
       }
     }
   }
 
+  // With one host nothing counts as saved, so nothing need be on disk until the study says that it is done.
+  [[nodiscard]] std::vector<std::string> short_branches() const {
+    std::vector<std::string> names;
+    for (const Point* point : waiting_) {
+      if (study_.cluster_file.empty() && study_.local_hosts == 1 &&
+          (past_of(point) != nullptr || (study_.goes_on_from_a_state() && !fs::exists(results_of(*point))))) {
+        names.push_back(study_.name_of(*point));
+      }
+    }
+    return names;
+  }
+
+  static void remove_warm_up(const fs::path& results) {
+    cluster::release_warm_up(results);
+    records::remove_tree(results);
+    anchored::remove(cluster_file_of(results));
+  }
+
   // No run may be under way, since it could be taking its links to one.
   void give_up_warm_ups() {
-    std::ranges::for_each(study_.warm_ups, [this](const WarmUp& each) { records::remove_tree(results_of(each)); });
+    std::ranges::for_each(study_.warm_ups, [this](const WarmUp& each) { remove_warm_up(results_of(each)); });
     past_by_run_.clear();
     pasts_.clear();
     needs_room_of_warm_ups_ = false;
@@ -191,10 +236,7 @@ class StudyRunner {
     command.insert(command.end(), study_.arguments.begin(), study_.arguments.end());
     command.insert(command.end(), study_.host_arguments.begin(), study_.host_arguments.end());
     command.insert(command.end(), lane.arguments.begin(), lane.arguments.end());
-    for (size_t axis = 0; axis < point.size(); ++axis) {
-      const std::string& key = study_.keys[axis];
-      command.push_back(key == kSeedKey ? "--seed=" + point[axis] : fmt::format("--set={}={}", key, point[axis]));
-    }
+    std::ranges::copy(study_.flags_for(point), std::back_inserter(command));
     return command;
   }
 
@@ -238,7 +280,7 @@ class StudyRunner {
     SharedPast* const past = past_of(&point);
     SharedPast* const warms = past != nullptr && past->state == SharedPast::State::kWanted ? past : nullptr;
     const fs::path results = warms != nullptr ? warms->results : results_of(point);
-    clear_false_start(results);
+    clear_false_start(results, warms != nullptr);
     std::unique_ptr<StudyLane> lane = lanes_->open(results, waiting_.size());
     if (!lane) {
       return false;
@@ -248,11 +290,12 @@ class StudyRunner {
       if (launches_.empty() && warms->runs_left == waiting_.size()) {
         lane->cpus.reset();  // Nothing else can run meanwhile.
       }
-      lane->arguments.push_back(fmt::format("--stop-at={}ns", warms->until.count()));
+      lane->arguments.insert(lane->arguments.end(), {fmt::format("--until={}ns", warms->until.count()),
+                                                     "--save=" + fs::absolute(results).string()});
       fmt::print(stderr, "{} runs share their first {}\n", warms->runs_left, scenario::format_duration(warms->until));
     } else {
       waiting_.erase(next);
-      if (past != nullptr) {
+      if (past != nullptr && past->state == SharedPast::State::kOver) {
         lane->arguments.push_back("--warm-up=" + fs::absolute(past->results).string());
       }
     }
@@ -260,10 +303,14 @@ class StudyRunner {
     detach_from_hard_links(log_path);
     const auto log = FileDescriptor::open(log_path, O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW);
     const uint64_t log_begins = lseek(log.get(), 0, SEEK_END);
-    const pid_t pid = start_child({.arguments = command_for(warms != nullptr ? *warms->first : point, results, *lane),
-                                   .descriptors = {STDIN_FILENO, log.get(), log.get(), folder_.descriptor()},
-                                   .cpus = lane->cpus,
-                                   .folder = working_folder()});
+    const pid_t pid =
+        start_child({.arguments = command_for(warms != nullptr ? warms->plan->points.front() : point, results, *lane),
+                     .descriptors = {STDIN_FILENO, log.get(), log.get(), folder_.descriptor()},
+                     .cpus = lane->cpus,
+                     .folder = working_folder(),
+                     // A warm-up's translations would lack the code that faults lead to.
+                     .environment = environment_of_branch(warms != nullptr ? "" : folder_.path(),
+                                                          late_syncs_->begin(results.filename()))});
     launches_.push_back({&point, std::move(lane), pid, warms, log_begins});
     return true;
   }
@@ -306,6 +353,7 @@ class StudyRunner {
       return true;
     }
     const Point& point = *launch.point;
+    late_syncs_->end(study_.name_of(point));
     const bool was_refused = WIFEXITED(status) && WEXITSTATUS(status) == kExitOfARefusal;
     if (was_refused && !take_refusal(launch)) {
       return true;
@@ -317,17 +365,24 @@ class StudyRunner {
       return true;
     }
     if (SharedPast* past = past_of(&point); past != nullptr && !is_stopping_ && --past->runs_left == 0) {
-      records::remove_tree(past->results);
+      remove_warm_up(past->results);
+    } else if (past != nullptr && past->state == SharedPast::State::kUntimed &&
+               past->runs_left > 2 * lanes_->most_at_once()) {
+      past->learn_time_from(results_of(point));
     }
     if (!was_refused) {
       // So that even a run that died before it made its folder has a row.
       anchored::create_directories(results_of(point));
     }
     const std::string outcome = was_refused ? "refused" : status_of(results_of(point));
-    fmt::print(stderr, "{}: {}{}\n", study_.describe(point), outcome,
+    const std::string verdict = was_refused ? "" : verdict_of(results_of(point));
+    fmt::print(stderr, "{}: {}{}{}\n", study_.describe(point), outcome, verdict.empty() ? "" : ", verdict " + verdict,
                was_refused || outcome == "failed" ? "; see " + log_of(results_of(point)).string() : "");
     if (const std::string reason = reason_of(results_of(point)); !was_refused && reason.ends_with(kOtherVersion)) {
       start_no_more(reason);
+    }
+    if (study_.stops_on_failure && (verdict == "failed" || outcome == "failed")) {
+      start_no_more(study_.describe(point) + " has failed");
     }
     return true;
   }
@@ -339,6 +394,7 @@ class StudyRunner {
   std::deque<const Point*> waiting_;
   std::list<SharedPast> pasts_;
   std::map<const Point*, SharedPast*> past_by_run_;
+  std::optional<LateSyncs> late_syncs_;
   std::list<Launch> launches_;
   bool is_stopping_ = false;
   bool needs_room_of_warm_ups_ = false;

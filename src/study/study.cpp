@@ -15,7 +15,7 @@
 
 namespace simclock::study {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WarmUp, until_ns, points)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WarmUp, until_ns, points, after_cues_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Batch, points, host_arguments, guests, local_hosts, cores, cluster_file,
                                    needs_whole_cluster)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Study, build, working_folder, arguments, scenario_arguments, scenario_file,
@@ -129,7 +129,7 @@ void Study::join(const fs::path& folder) {
     throw InputError(fmt::format("the study in {} {}, {}", folder.string(), difference, kCannotJoin));
   }
   if (!earlier) {
-    for (const char* name : {"runs.csv", "report.html", kInputsFile}) {
+    for (const char* name : {"runs.csv", "report.html", "junit.xml", kInputsFile}) {
       require_free(folder / name);
     }
   }
@@ -199,6 +199,20 @@ std::string Study::name_of(const WarmUp& warm_up) const {
 
 bool Study::has_begun_in(const fs::path& folder) const {
   return std::ranges::any_of(points, [&](const Point& point) { return is_there(folder / name_of(point)); });
+}
+
+std::vector<std::string> Study::flags_for(const Point& point) const {
+  std::vector<std::string> flags;
+  flags.reserve(keys.size());
+  for (size_t axis = 0; axis < keys.size(); ++axis) {
+    flags.push_back(keys[axis] == kSeedKey ? "--seed=" + point[axis]
+                                           : fmt::format("--set={}={}", keys[axis], point[axis]));
+  }
+  return flags;
+}
+
+bool Study::goes_on_from_a_state() const {
+  return std::ranges::any_of(host_arguments, [](const std::string& flag) { return flag.starts_with("--from="); });
 }
 
 std::string Study::describe(const Point& point) const {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -18,6 +19,8 @@ inline constexpr const char* kStudyFile = "study.json";
 struct WarmUp {
   int64_t until_ns = 0;
   std::vector<Point> points;
+  // It ends no later than so long after each of these cues, which a first run must find.
+  std::map<uint32_t, int64_t> after_cues_ns;
 };
 
 // Where and how one command wanted its runs to go. None of it changes a result.
@@ -53,6 +56,9 @@ struct Study {
   [[nodiscard]] bool has_begun_in(const std::filesystem::path& folder) const;
   // Such as "vars.timeout=500 seed=3", or "seed 3".
   [[nodiscard]] std::string describe(const Point& point) const;
+  // Those of `run` that set its values.
+  [[nodiscard]] std::vector<std::string> flags_for(const Point& point) const;
+  [[nodiscard]] bool goes_on_from_a_state() const;
   [[nodiscard]] bool varies_only_the_seed() const { return keys.size() == 1 && keys.front() == kSeedKey; }
 
   std::string build;
@@ -66,6 +72,9 @@ struct Study {
   std::vector<Point> points;
   std::vector<WarmUp> warm_ups;
   bool names_may_clash = false;  // It is from a release up to 0.3.0.
+  // It gains the time of the runs after the first failure. It is off because how often a check fails is a result too.
+  // Turn it on to hunt for one. `resume` does not keep it. See journal/verdicts.md.
+  bool stops_on_failure = false;
 
   std::vector<Batch> earlier_batches;
 

@@ -13,6 +13,7 @@
 #include "base/folder_lock.h"
 #include "records/analysis/text.h"
 #include "study/old_sums.h"
+#include "study/verdicts.h"
 
 namespace simclock::study {
 namespace {
@@ -80,6 +81,16 @@ std::string count_missed_events(Json& summary) {
   return ended_early && empty_picks == 0 ? "" : std::to_string(empty_picks);
 }
 
+std::string failed_checks(Json& summary) {
+  std::vector<std::string> names;
+  for (const auto& [name, check] : summary["checks"].items()) {
+    if (!check.contains("passed") || check["passed"] != true) {
+      names.push_back(name);
+    }
+  }
+  return fmt::format("{}", fmt::join(names, " "));
+}
+
 std::optional<long double> as_number(std::string_view text) {
   long double number = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
@@ -128,10 +139,27 @@ std::string status_of(const fs::path& results) {
 
 std::string reason_of(const fs::path& results) { return cell_for(summary_in(results)["reason"]); }
 
+std::string verdict_of(const fs::path& results) { return cell_for(summary_in(results)["verdict"]); }
+
+bool is_done(const fs::path& results) {
+  Json summary = summary_in(results);
+  const Json& checks = summary["checks"];
+  return summary["status"] == "completed" &&
+         std::none_of(checks.begin(), checks.end(), [](const Json& check) { return check.contains("pending"); });
+}
+
 StudyTable tabulate(const Study& study, const fs::path& folder) {
   StudyTable table{.heading = study.keys, .keys = study.keys.size(), .metrics = study.metrics.size()};
   for (const auto& [name, place] : kColumns) {
     table.heading.emplace_back(name);
+  }
+  const std::vector<Point> points = in_order(study);
+  const Verdicts verdicts(study, points, folder);
+  const size_t verdict_column = table.keys + 1;
+  table.failures = verdicts.failures();
+  table.has_checks = verdicts.has_checks();
+  if (table.has_checks) {
+    table.heading.insert(table.heading.begin() + verdict_column, {"verdict", "failed_checks"});
   }
   for (const std::string& metric : study.metrics) {
     const bool is_taken =
@@ -139,7 +167,7 @@ StudyTable tabulate(const Study& study, const fs::path& folder) {
     table.heading.push_back(is_taken ? "metrics." + metric : metric);
   }
   table.heading.insert(table.heading.end(), {kMissedColumn, kFolderColumn});
-  for (const Point& point : in_order(study)) {
+  for (const Point& point : points) {
     if (!fs::exists(folder / study.name_of(point))) {
       continue;
     }
@@ -147,6 +175,9 @@ StudyTable tabulate(const Study& study, const fs::path& folder) {
     StudyTable::Row& row = table.rows.emplace_back(point);
     for (const auto& [name, place] : kColumns) {
       row.push_back(cell_for(summary[Json::json_pointer(place)], 6));
+    }
+    if (table.has_checks) {
+      row.insert(row.begin() + verdict_column, {cell_for(summary["verdict"]), failed_checks(summary)});
     }
     const auto computed = sums_of(study, point, folder);
     for (const std::string& metric : study.metrics) {
@@ -157,6 +188,11 @@ StudyTable tabulate(const Study& study, const fs::path& folder) {
     }
     row.push_back(count_missed_events(summary));
     row.push_back(study.name_of(point));
+  }
+  if (table.has_checks) {
+    std::ranges::stable_sort(table.rows, {}, [&](const StudyTable::Row& row) {
+      return std::pair(row[verdict_column] != "failed", std::string_view(row[verdict_column + 1]));
+    });
   }
   return table;
 }
@@ -192,6 +228,9 @@ fs::path write_tables(const Study& study, const StudyTable& table, const fs::pat
       append_csv(seeds, row);
     }
     write_file_durably(folder / "seeds.csv", as_view(seeds));
+  }
+  if (table.has_checks) {
+    write_file_durably(folder / "junit.xml", as_view(Verdicts(study, in_order(study), folder).junit()));
   }
   return report::write_study_report(table, folder);
 }

@@ -15,13 +15,20 @@ std::string status_of(const std::filesystem::path& results);
 // Why it failed, if its summary says.
 std::string reason_of(const std::filesystem::path& results);
 
-// A row for each run that has begun, from its summary.json, in order of the varied keys.
+// Empty if it has none.
+std::string verdict_of(const std::filesystem::path& results);
+
+// Whether it has completed, and all its checks have been made.
+bool is_done(const std::filesystem::path& results);
+
+// A row for each run that has begun, from its summary.json, in order of the varied keys. Failed verdicts come first.
 report::StudyTable tabulate(const Study& study, const std::filesystem::path& folder);
 
 // For a terminal.
 std::string aligned(const report::StudyTable& table);
 
-// Writes runs.csv and report.html, and seeds.csv if only the seed varies. Returns the page's path.
+// Writes runs.csv and report.html, junit.xml if there are checks, and seeds.csv if only the seed varies. Returns the
+// page's path.
 std::filesystem::path write_tables(const Study& study, const report::StudyTable& table,
                                    const std::filesystem::path& folder);
 

@@ -8,37 +8,44 @@
 namespace simclock::study {
 namespace {
 
-// It bounds the search. One more warm-up for so many runs costs next to nothing.
-constexpr size_t kMostRunsOfAWarmUp = 1000;
-
 struct Candidate {
   cluster::ScenarioOutline outline;
   const Point* point;
+  Instant with_previous;  // Until when it has the past of the one before it.
 };
 
-// The best grouping of the first so many candidates.
-struct Grouping {
-  double seconds_saved = 0;
-  size_t last_group_size = 1;
-  Instant last_group_until;
-};
-
-std::vector<Grouping> group_neighbours(const std::vector<Candidate>& candidates) {
-  std::vector<Instant> with_previous(candidates.size());
-  std::vector<Grouping> best(candidates.size() + 1);
-  for (size_t end = 2; end <= candidates.size(); ++end) {
-    with_previous[end - 1] = candidates[end - 1].outline.common_until(candidates[end - 2].outline);
-    best[end].seconds_saved = best[end - 1].seconds_saved;
-    Instant until = kNever;
-    for (size_t size = 2; size <= std::min(end, kMostRunsOfAWarmUp) && until > kStart; ++size) {
-      until = std::min(until, with_previous[end - size + 1]);
-      const double saved = best[end - size].seconds_saved + static_cast<double>(size - 1) * in_seconds(until - kStart);
-      if (saved > best[end].seconds_saved) {
-        best[end] = {saved, size, until};
+// One warm-up serves all of them, unless splitting them where they part soonest would save half as much again. Virtual
+// time is a poor guide to cost, since a store's first second is its dearest, and each warm-up keeps its runs waiting.
+void group(std::span<const Candidate> row, std::vector<WarmUp>& warm_ups) {
+  constexpr double kLeastGainOfASplit = 1.5;
+  const auto common_until = [](std::span<const Candidate> part) {
+    return part.size() < 2 ? kStart
+                           : std::ranges::min_element(part.subspan(1), {}, &Candidate::with_previous)->with_previous;
+  };
+  const auto saved_by = [&](std::span<const Candidate> part) {
+    return static_cast<double>(part.size() - 1) * in_seconds(common_until(part) - kStart);
+  };
+  const Instant until = common_until(row);
+  std::vector<std::span<const Candidate>> parts;
+  double saved_by_parts = 0;
+  for (auto first = row.begin(); first != row.end(); first += std::ssize(parts.back())) {
+    parts.emplace_back(first, std::find_if(first + 1, row.end(), [&](const Candidate& each) {
+                         return each.with_previous - kStart <= (until - kStart) * kLeastGainOfASplit;
+                       }));
+    saved_by_parts += saved_by(parts.back());
+  }
+  if (saved_by_parts > kLeastGainOfASplit * saved_by(row)) {
+    std::ranges::for_each(parts, [&](std::span<const Candidate> part) { group(part, warm_ups); });
+  } else if (until > kStart) {
+    WarmUp& warm_up = warm_ups.emplace_back(WarmUp{.until_ns = to_ns(until)});
+    for (const Candidate& candidate : row) {
+      warm_up.points.push_back(*candidate.point);
+      for (const auto& [cue, after] : candidate.outline.common_after_cues(row.front().outline)) {
+        int64_t& least = warm_up.after_cues_ns.try_emplace(cue, after.count()).first->second;
+        least = std::min(least, after.count());
       }
     }
   }
-  return best;
 }
 
 }  // namespace
@@ -54,16 +61,11 @@ std::vector<WarmUp> plan_warm_ups(const std::vector<Point>& points,
     }
   }
   std::ranges::stable_sort(candidates, {}, &Candidate::outline);
-  const std::vector<Grouping> best = group_neighbours(candidates);
-  std::vector<WarmUp> warm_ups;
-  for (size_t end = candidates.size(); end > 0; end -= best[end].last_group_size) {
-    if (best[end].last_group_size > 1) {
-      WarmUp& warm_up = warm_ups.emplace_back(WarmUp{.until_ns = to_ns(best[end].last_group_until)});
-      for (size_t index = end - best[end].last_group_size; index < end; ++index) {
-        warm_up.points.push_back(*candidates[index].point);
-      }
-    }
+  for (size_t index = 1; index < candidates.size(); ++index) {
+    candidates[index].with_previous = candidates[index].outline.common_until(candidates[index - 1].outline);
   }
+  std::vector<WarmUp> warm_ups;
+  group(candidates, warm_ups);
   return warm_ups;
 }
 

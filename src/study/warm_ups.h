@@ -8,7 +8,7 @@
 
 namespace simclock::study {
 
-// Groups the points so that the most virtual time is run only once. `load` gives a point's scenario; if it throws
+// Groups the points so that their common past is run only once. `load` gives a point's scenario; if it throws
 // InputError, that point shares nothing.
 std::vector<WarmUp> plan_warm_ups(const std::vector<Point>& points,
                                   const std::function<scenario::Scenario(const Point&)>& load);

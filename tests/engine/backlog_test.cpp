@@ -83,7 +83,7 @@ class Backlogs : public ::testing::Test {
   static Instant foreseen_in(const RestorePoint& point) {
     Instant foreseen = point.at;
     for (const auto& [piece, label] : point.labels) {
-      foreseen = std::max(foreseen, foreseen_until(std::filesystem::path(point.folder) / network_piece_name(piece)));
+      foreseen = std::max(foreseen, label.foreseen_until);
     }
     return foreseen;
   }

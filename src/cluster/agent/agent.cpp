@@ -12,6 +12,7 @@
 #include "base/secrets.h"
 #include "cluster/agent/doorman.h"
 #include "cluster/agent/hosted_run.h"
+#include "cluster/agent/loans.h"
 #include "cluster/agent/machine.h"
 #include "cluster/agent/rereading.h"
 #include "cluster/agent/sent_intake.h"
@@ -282,6 +283,7 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
     joined.vote = while_reassuring(*channel, patience, folder, [&](Reassurer&) {
       claim_data_folder(data_folder_, use_);
       session.setup = run->join(join, setup_file);
+      take_loan(join.loan, session.address_book, folder);
       const DiskWait waiting(folder);
       session.ways = keep_ways_to(session.setup->fingerprints, folder, join.adopts, join.disputed_steps);
       return run->vote();

@@ -11,6 +11,7 @@
 #include "cluster/agent/agent.h"
 #include "cluster/agent/hosted_run.h"
 #include "cluster/agent/machine.h"
+#include "cluster/coordinator/checks.h"
 #include "cluster/coordinator/coordinator.h"
 #include "cluster/coordinator/copy_survey.h"
 #include "cluster/coordinator/existing_run.h"
@@ -26,6 +27,7 @@
 #include "cluster/store/parity.h"
 #include "records/analysis/recount.h"
 #include "records/analysis/shadow_layout.h"
+#include "records/store/drawn_scenario.h"
 #include "records/store/folder_tree.h"
 #include "scenario/limits.h"
 #include "scenario/units.h"
@@ -76,10 +78,16 @@ Summary coordinate(const Invocation& invocation, ResultsFolder& folder, Site& si
   gatherer.take_sent_files_from(std::bind_front(&SentSources::copy, &setup.sent));
   keep_setup(folder, setup.bytes);
   Coordinator coordinator(site.address_book(), setup, plan_source, gatherer, reporter);
-  return coordinator.run(std::move(beginning), [&] {
+  Summary last = coordinator.run(std::move(beginning), [&] {
     site.reap();
     return invocation.interrupts();
   });
+  if (last.status == "interrupted" && at_ns(last.checkpoint_ns) == setup.setup.settings.stop_at) {
+    last.holds_state = true;
+    last.reason.clear();
+    folder.write(last);
+  }
+  return last;
 }
 
 Summary start_in(ResultsFolder& folder, const Invocation& invocation, const std::string& id,
@@ -94,17 +102,15 @@ Summary start_in(ResultsFolder& folder, const Invocation& invocation, const std:
     link_kept_images(folder.path(), setup, site.address_book());
     share_sent_files_in_study(folder.path(), setup, site.address_book());
   }
-  History founding = founding_history(setup.hosts);
-  if (auto past =
-          invocation.warm_up.empty() ? std::nullopt : adopt_warm_up(invocation.warm_up, folder.path(), id, setup)) {
-    founding = std::move(*past);
-    invocation.observer.on_news("this run goes on from the study's warm-up, at " +
-                                scenario::format_duration(founding.ledger.checkpoint.at - kStart));
-  }
+  WarmStart start = adopt_warm_up(invocation, folder.path(), site.address_book(), setup)
+                        .value_or(WarmStart{founding_history(setup.hosts)});
   RecordGatherer gatherer(folder.path(), scenario, with_library_names(invocation.other_runs, setup));
   return coordinate(invocation, folder, site, SetupFile(std::move(setup), site.address_book()), plan_source, gatherer,
                     {.run = id, .cluster_file = cluster_file.empty() ? "" : fs::absolute(cluster_file)},
-                    {.contacts = std::move(contacts), .seed = std::move(founding), .is_new_run = true});
+                    {.contacts = std::move(contacts),
+                     .seed = std::move(start.history),
+                     .is_new_run = true,
+                     .loans = std::move(start.loans)});
 }
 
 // Whether the folder's run can be removed with no loss. A cluster's hosts may have saved more than it shows, and its
@@ -377,7 +383,7 @@ Summary start_run(const Invocation& invocation, const std::string& id, const sce
 Summary resume_run(const Invocation& invocation, const Resumption& resumption) {
   ResultsFolder folder(invocation.results);
   Summary summary = identify_run(folder, invocation, resumption.run);
-  if (summary.ended) {
+  if (summary.ended || summary.holds_state) {
     return summary;
   }
   try {
@@ -478,6 +484,8 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
   try {
     describe_events(summary, setup.scenario, folder.path());
     describe_metrics(summary, setup.scenario, folder.path());
+    describe_checks(summary, setup.scenario, folder.path());
+    records::keep_drawn_scenario(folder.path(), setup.scenario.as_drawn);
   } catch (const std::runtime_error& error) {
     if (!failure) {
       throw;

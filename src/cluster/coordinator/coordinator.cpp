@@ -155,6 +155,7 @@ void Coordinator::enlist_all(Beginning& beginning, const std::stop_token& stop) 
     Contact& contact = contacts[host];
     Join join = join_of(host, beginning);
     join.founds = beginning.is_new_run;
+    join.loan = beginning.loans.contains(host) ? beginning.loans.at(host) : Loan{};
     enlist(contact, join, setup_, gives_up, stop);
     if (const std::scoped_lock lock(mutex); contact.channel) {
       joined.on_promised(host, {contact.joined.vote, contact.facts.inventory});

@@ -20,6 +20,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
     bool is_handed_over = false;           // As for a Resumption.
     std::set<std::string> disputed_steps;  // As for Join.
     HostList hosts;
+    std::map<HostId, Loan> loans;
   };
 
   Coordinator(const AddressBook& address_book, const SetupFile& setup, PlanSource& plan_source,

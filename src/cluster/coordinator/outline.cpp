@@ -1,9 +1,9 @@
-// Whatever makes a run's state depend on an event that has not yet come must be named here, or studies go wrong.
+// A run's state must be blind to the events to come, or say in its Prospect how far ahead it has looked. Whatever does
+// neither must be part of the envelope here, or runs that go on from another's state go wrong.
 
 #include "cluster/coordinator/outline.h"
 
 #include <algorithm>
-#include <map>
 #include <set>
 
 #include "base/hash.h"
@@ -17,7 +17,9 @@
 namespace simclock::cluster {
 namespace {
 
+using scenario::CueId;
 using scenario::GuestEvent;
+using scenario::kNoCue;
 using scenario::Scenario;
 using Kind = GuestEvent::Kind;
 using Step = ScenarioOutline::Step;
@@ -32,185 +34,186 @@ Duration slack_of(const Scenario& scenario) {
   return 2 * scenario.window + (scenario.picks.empty() ? 0ns : scenario::kNewsDelay);
 }
 
-// What a guest's state shows of its events to come.
-struct Prospects {
-  bool kill = false;       // It keeps what is needed to undo unsynced writes.
-  bool start = false;      // The run does not end before that.
-  bool interrupt = false;  // Under `cpu: free`, long computations are counted.
+Instant boundary_before(Instant at) { return records::start_of(records::interval_of(std::max(at - 1ns, kStart))); }
 
-  void add(const GuestEvent& event, const scenario::Guest& guest) {
-    kill |= event.kind == Kind::kKill;
-    start |= events::starts_programs(event);
-    interrupt |= guest.cpu.model == scenario::Cpu::Model::kFree;
-  }
-  SIMCLOCK_FIELDS(kill, start, interrupt)
-};
+Instant instant_of(CueId cue, Duration after, ScenarioOutline::Cues cues) {
+  return std::min((cue == kNoCue ? kStart : cue < cues.size() ? cues[cue] : kNever) + after, kNever);
+}
 
-// What a paused guest is sent is held or lost according to how the pause will end.
-std::vector<uint64_t> hash_endings_of_pauses(std::span<const GuestEvent> events) {
-  std::vector<uint64_t> endings(events.size());
-  size_t first = 0;
-  int64_t pauses = 0;
-  for (size_t index = 0; index < events.size(); ++index) {
-    const GuestEvent& event = events[index];
-    // Events of one instant take effect together.
-    if (pauses > 0 || (index > 0 && endings[first] != 0 && events[index - 1].at == event.at)) {
-      endings[first] = hash_of(endings[first], event);
-    } else {
-      first = index;
-    }
-    pauses += event.kind == Kind::kPause ? 1 : event.kind == Kind::kResume && event.ends_one ? -1 : 0;
+// A spec's number depends on which others there are.
+uint64_t hash_spec(const scenario::Network& network, uint32_t spec) {
+  return hash_of(network.specs[spec], network.spec_towards(spec, 0), network.spec_towards(spec, 1));
+}
+
+// By leaving out, so that a new field counts unless it is named here.
+uint64_t hash_setting(Scenario rest) {
+  for (scenario::Guest& guest : rest.guests) {
+    std::erase_if(guest.events, [](const GuestEvent& event) { return event.kind != Kind::kRelease; });
+    std::erase_if(guest.processes, [](const auto& process) { return process.role == scenario::Process::Role::kExec; });
+    guest.fastest_access.reset();
+    guest.later_addresses.clear();
+    guest.gives_signs = guest.is_drawn_from = false;
   }
-  return endings;
+  scenario::Network& network = rest.network;
+  std::map<uint32_t, uint64_t> hashes;
+  uint64_t specs = 0;
+  for (scenario::Link& link : network.links) {
+    const auto [known, is_new] = hashes.try_emplace(link.spec);
+    known->second = is_new ? hash_spec(network, link.spec) : known->second;
+    specs = hash64(bytes_of(known->second), specs);
+    link.spec = 0;
+  }
+  const auto leave_out = [](auto&... parts) { ((parts = {}), ...); };
+  leave_out(network.specs, network.directions, network.changes, network.cued_links, network.partitions,
+            network.background, rest.picks, rest.watches, rest.signs, rest.cues, rest.changes, rest.corruptions,
+            rest.fault_seed, rest.duration);
+  // No guest sees these, and the files are compared by their contents.
+  leave_out(rest.warnings, rest.metrics, rest.checks, rest.is_of_study, rest.may_branch, rest.as_drawn, rest.bundle);
+  return hash_of(specs, rest);
 }
 
 class Outliner {
  public:
-  explicit Outliner(const Scenario& scenario) : scenario_(scenario) {}
-
-  std::vector<Step> outline() {
+  explicit Outliner(const Scenario& scenario) : scenario_(scenario) {
     for (GuestId guest = 0; guest < scenario_.guests.size(); ++guest) {
-      add_guest_events(guest);
+      add_guest(guest);
     }
-    add_picks();
+    add_watches();
     add_partitions();
     add_link_changes();
     add_background();
-    add_all_but_events();
-    std::ranges::stable_sort(happenings_, {}, &Happening::at);
+  }
 
+  [[nodiscard]] uint64_t envelope() const { return envelope_; }
+
+  ScenarioOutline::Tracks tracks() {
+    std::ranges::stable_sort(happenings_, {}, [](const Happening& each) { return std::pair(each.at, each.cued); });
     // A packet's whole way, and its fate at a guest that is off or paused, may be worked out as soon as it is sent.
     scenario::LongestJourney journey(scenario_);
-    const Duration slack = slack_of(scenario_);
-    std::vector<Step> steps{{kStart, from_the_start_, journey.time() + slack}};
+    ScenarioOutline::Tracks tracks{{kNoCue, {}}};
+    Instant disk_looks_ahead_from = kNever;  // Its queue may be of any length.
     for (const Happening& happening : happenings_) {
+      const Duration foresight = std::max(journey.time(), happening.cued ? 0ns : happening.at - disk_looks_ahead_from);
+      tracks[happening.cued.cue].push_back({happening.cued ? happening.cued.delay : happening.at - kStart,
+                                            happening.meaning, happening.numbering, foresight + slack_of(scenario_)});
       if (happening.settings != nullptr) {
-        journey.add(happening.guest, *happening.settings);
+        journey.add(happening.guest, happening.settings->values);
+        if (events::DiskForecast::is_changed_by(*happening.settings)) {
+          disk_looks_ahead_from = std::min(disk_looks_ahead_from, happening.at);
+        }
       }
       if (happening.link_change != nullptr) {
         journey.add(*happening.link_change);
       }
-      steps.push_back({happening.at, happening.hash, journey.time() + slack});
     }
-    return steps;
+    return tracks;
   }
 
  private:
   struct Happening {
     Instant at;
-    uint64_t hash = 0;
-    const scenario::GuestSettings* settings = nullptr;
-    const scenario::LinkChange* link_change = nullptr;
+    scenario::Cued cued;
+    uint64_t meaning = 0;
+    uint64_t numbering = 0;
+    const scenario::SettingsChange* settings = nullptr;
     GuestId guest = 0;  // Whose settings they are.
+    const scenario::LinkChange* link_change = nullptr;
   };
 
   template <class... Parts>
-  void add_from_the_start(const Parts&... parts) {
-    from_the_start_ = hash_of(from_the_start_, parts...);
+  void add_to_envelope(const Parts&... parts) {
+    envelope_ = hash_of(envelope_, parts...);
   }
 
-  // A spec's number depends on which others there are.
-  [[nodiscard]] uint64_t hash_spec(uint32_t spec) const {
-    const scenario::Network& network = scenario_.network;
-    return hash_of(network.specs[spec], network.spec_towards(spec, 0), network.spec_towards(spec, 1));
-  }
-
-  [[nodiscard]] uint64_t hash_event(const scenario::Guest& guest, const GuestEvent& event) const {
-    if (event.kind == Kind::kKill && guest.disk.crash == scenario::Disk::Crash::kTorn) {
-      return hash_of(event, scenario_.fault_seed);
-    }
-    return event.changes_settings()       ? hash_of(event, scenario_.changes[event.value])
-           : event.kind == Kind::kCorrupt ? hash_of(event, scenario_.corruptions[event.value])
-                                          : hash_of(event);
-  }
-
-  // A cue may fall at any time, so its events count from the start. From one that changes settings, the guest's disk
-  // and link look ahead at all its others.
-  void add_cued_events(GuestId id) {
-    const std::span<const GuestEvent> cued = events::cued_events(scenario_.guests[id]);
-    const bool looks_ahead = std::ranges::any_of(cued, &GuestEvent::changes_settings);
-    for (const GuestEvent& event : looks_ahead ? scenario_.guests[id].events : cued) {
-      add_from_the_start(id, hash_event(scenario_.guests[id], event));
-      if (event.kind == Kind::kSet) {
-        happenings_.push_back({kStart, 0, &scenario_.changes[event.value].values, nullptr, id});
-      }
+  [[nodiscard]] uint64_t meaning_of(const scenario::Guest& guest, const GuestEvent& event) const {
+    switch (event.kind) {
+      case Kind::kKill:
+        return guest.disk.crash == scenario::Disk::Crash::kTorn ? scenario_.fault_seed : 0;
+      case Kind::kSet:
+      case Kind::kUnset:
+        return hash_of(scenario_.changes[event.value].keys, scenario_.changes[event.value].values);
+      case Kind::kCorrupt:
+        return hash_of(scenario_.corruptions[event.value]);
+      case Kind::kExec:
+        return hash_of(guest.processes[event.value]);
+      case Kind::kSignal:
+      case Kind::kMove:
+        return event.value;
+      default:
+        return 0;
     }
   }
 
-  void add_guest_events(GuestId id) {
+  void add_guest(GuestId id) {
     const scenario::Guest& guest = scenario_.guests[id];
-    add_cued_events(id);
-    const auto fixed = std::span(guest.events).first(guest.events.size() - events::cued_events(guest).size());
-    const std::vector<uint64_t> endings = hash_endings_of_pauses(fixed);
-    const size_t first = happenings_.size();
-    happenings_.resize(first + fixed.size());
-    Prospects prospects;
-    bool lands_on_time = false;  // Packets then wait at its downlink, and not in the guest.
-    // From the first change of its speed, a disk looks ahead to the last. It keeps its place among all the events.
-    std::optional<uint64_t> seen_by_disk;
-    for (size_t index = fixed.size(); index-- > 0;) {
-      const GuestEvent& event = guest.events[index];
-      Happening& happening = happenings_[first + index] = {
-          event.at, hash_of(id, hash_event(scenario_.guests[id], event), prospects, endings[index])};
-      if (event.kind == Kind::kSet) {
-        const scenario::SettingsChange& change = scenario_.changes[event.value];
-        happening.settings = &change.values;
-        happening.guest = id;
-        lands_on_time |= change.sets("access.reorder");
+    for (const GuestEvent& event : guest.events) {
+      const uint64_t meaning = hash_of(id, event.kind, meaning_of(guest, event));
+      if (event.kind != Kind::kRelease) {
+        happenings_.push_back({event.at, event.cued, meaning, hash_of(event),
+                               event.kind == Kind::kSet ? &scenario_.changes[event.value] : nullptr, id});
       }
-      if (event.changes_settings() && events::DiskForecast::is_changed_by(scenario_.changes[event.value])) {
-        seen_by_disk = happening.hash = hash_of(happening.hash, seen_by_disk.value_or(0));
-      } else if (seen_by_disk) {
-        seen_by_disk = hash_of(*seen_by_disk, event);
+      // A forecast keeps such an event by its place from the end.
+      if (event.cued && events::is_forecast(scenario_, event)) {
+        add_to_envelope(meaning, event, &guest.events.back() - &event);
       }
-      lands_on_time |= event.pick != scenario::kNoPick;
-      prospects.add(event, guest);
     }
-    add_from_the_start(prospects, lands_on_time);
+    add_to_envelope(events::must_land_on_time(scenario_, guest), guest.gives_signs, guest.later_addresses,
+                    guest.fastest_access.value_or(guest.access).latency);
   }
 
   // Lines that match are kept under the number of their watch's next pick.
-  void add_picks() {
+  void add_watches() {
+    add_to_envelope(scenario_.watches, scenario_.signs);
+    for (const scenario::Cue& cue : scenario_.cues) {
+      add_to_envelope(cue.signs);
+    }
     for (const std::vector<scenario::PickId>& picks : events::picks_by_watch(scenario_)) {
       const auto pick_or_none = [&](size_t index) { return index < picks.size() ? picks[index] : scenario::kNoPick; };
-      add_from_the_start(pick_or_none(0));
+      add_to_envelope(pick_or_none(0));
       for (size_t index = 0; index < picks.size(); ++index) {
         const scenario::Pick& pick = scenario_.picks[picks[index]];
-        happenings_.push_back({pick.cued ? kStart : pick.at, hash_of(pick, picks[index], pick_or_none(index + 1))});
+        happenings_.push_back({pick.at, pick.cued, hash_of(scenario_.watches[pick.watch]),
+                               hash_of(picks[index], pick_or_none(index + 1))});
       }
     }
   }
 
   void add_partitions() {
     for (const scenario::Partition& partition : scenario_.network.partitions) {
-      const uint64_t hash = hash_of(partition.from, partition.sides, partition.one_way, partition.picked,
-                                    partition.cued, partition.length);
-      happenings_.push_back({partition.cued ? kStart : partition.from, hash});
-      if (partition.until != kNever) {
-        happenings_.push_back({partition.until, hash});
+      Happening edge{partition.from, partition.cued,
+                     hash_of(partition.from, partition.cued.delay, partition.sides, partition.one_way),
+                     hash_of(partition.picked)};
+      happenings_.push_back(edge);
+      if (partition.cued ? partition.length != kForever : partition.until != kNever) {
+        edge.at = partition.until;
+        edge.cued.delay += partition.cued ? partition.length : 0ns;
+        happenings_.push_back(edge);
       }
     }
   }
 
-  // A link that ever changes has other state than a steady one. Its least latency decides the order of the guests, and
-  // how long the news of a drop takes.
+  // A link's least latency decides the order of the guests, and its least delay how long the news of a drop takes.
   void add_link_changes() {
     const scenario::Network& network = scenario_.network;
-    std::map<scenario::LinkId, Duration> least_latencies;
+    add_to_envelope(network.cued_links);
+    std::vector<Duration> bounds;
+    for (const scenario::Link& link : network.links) {
+      bounds.push_back(network.specs[link.spec].latency);
+    }
     for (const scenario::LinkChange& change : network.changes) {
-      // Links that have cues name their specs by number.
-      const bool is_cued = change.at == kNever;
-      happenings_.push_back({is_cued ? kStart : change.at,
-                             hash_of(change.link, hash_spec(change.spec), is_cued ? change.spec : 0), nullptr,
-                             &change});
-      Duration& least = least_latencies.try_emplace(change.link, network.specs[network.links[change.link].spec].latency)
-                            .first->second;
-      least = std::min(least, network.specs[change.spec].latency);
+      const uint64_t meaning = hash_of(change.link, hash_spec(network, change.spec));
+      if (change.at == kNever) {
+        add_to_envelope(meaning, change.spec);
+      } else {
+        happenings_.push_back({.at = change.at, .meaning = meaning, .link_change = &change});
+      }
+      bounds[change.link] = std::min(bounds[change.link], network.specs[change.spec].latency);
     }
     const network::LinkHistory history(scenario_);
-    for (const auto& [link, latency] : least_latencies) {
-      add_from_the_start(link, latency, history.least_delay(2 * link), history.least_delay(2 * link + 1));
+    for (network::PortId port = network::PortNumbering(scenario_).count(); port-- > 0;) {
+      bounds.push_back(history.least_delay(port));
     }
+    add_to_envelope(bounds);
   }
 
   // An event on one link changes the background traffic that gets through to the next.
@@ -218,79 +221,112 @@ class Outliner {
     std::set<uint32_t> ports;
     for (const scenario::BackgroundLoad& load : scenario_.network.background) {
       ports.insert(load.port);
-      happenings_.push_back({load.from, hash_of(load.port, load.rate, true)});
+      happenings_.push_back({load.from, {}, hash_of(load.port, load.rate, true)});
       if (load.until != kNever) {
-        happenings_.push_back({load.until, hash_of(load.port, load.rate, false)});
+        happenings_.push_back({load.until, {}, hash_of(load.port, load.rate, false)});
       }
     }
-    add_from_the_start(ports);
-  }
-
-  // By leaving out, so that a new field counts unless it is named here.
-  void add_all_but_events() {
-    Scenario rest = scenario_;
-    for (scenario::Guest& guest : rest.guests) {
-      guest.events.clear();
-    }
-    std::map<uint32_t, uint64_t> hashes;
-    for (scenario::Link& link : rest.network.links) {
-      const auto [known, is_new] = hashes.try_emplace(link.spec);
-      known->second = is_new ? hash_spec(link.spec) : known->second;
-      from_the_start_ = hash64(bytes_of(known->second), from_the_start_);
-      link.spec = 0;
-    }
-    rest.network.specs.clear();
-    rest.network.directions.clear();
-    rest.network.changes.clear();
-    rest.network.partitions.clear();
-    rest.network.background.clear();
-    rest.picks.clear();
-    rest.changes.clear();
-    rest.corruptions.clear();
-    rest.fault_seed = 0;
-    rest.warnings.clear();
-    add_from_the_start(rest);
+    add_to_envelope(ports);
   }
 
   const Scenario& scenario_;
-  uint64_t from_the_start_ = 0;
+  uint64_t envelope_ = 0;
   std::vector<Happening> happenings_;
 };
 
 }  // namespace
 
-ScenarioOutline::ScenarioOutline(const Scenario& scenario) : slack_(slack_of(scenario)) {
-  // A VM is restored by running it again, which would save nothing.
+ScenarioOutline::ScenarioOutline(const Scenario& scenario)
+    : end_(kStart + scenario.duration), slack_(slack_of(scenario)) {
   if (std::ranges::all_of(scenario.guests, [](const scenario::Guest& guest) {
         return guest.kind == scenario::GuestKind::kProcess && guest.cpu.repeats();
       })) {
-    steps_ = Outliner(scenario).outline();
-    for (Step& step : steps_) {
-      step.at = std::min(step.at, kStart + scenario.duration);
+    Outliner outliner(scenario);
+    setting_ = hash_setting(scenario);
+    envelope_ = outliner.envelope();
+    tracks_ = outliner.tracks();
+  }
+}
+
+std::map<CueId, Step> ScenarioOutline::partings(const Tracks& others, bool minds_numbering) const {
+  const auto are_alike = [&](const Step& one, const Step& two) {
+    return one.after == two.after && one.meaning == two.meaning && (!minds_numbering || one.numbering == two.numbering);
+  };
+  const auto steps_of = [](const Tracks& tracks, CueId cue) {
+    return tracks.contains(cue) ? std::span(tracks.at(cue)) : std::span<const Step>();
+  };
+  std::map<CueId, Step> found;
+  for (const Tracks* tracks : {&tracks_, &others}) {
+    for (const auto& [cue, steps] : *tracks) {
+      const auto first =
+          std::ranges::mismatch(steps, steps_of(tracks == &others ? tracks_ : others, cue), are_alike).in1;
+      if (first != steps.end()) {
+        Step& earliest = found.try_emplace(cue, *first).first->second;
+        earliest = std::min(earliest, *first);
+      }
     }
   }
+  return found;
 }
 
 Instant ScenarioOutline::common_until(const ScenarioOutline& other) const {
-  Instant until = kStart;
-  for (size_t next = 1;
-       next <= std::min(steps_.size(), other.steps_.size()) && steps_[next - 1] == other.steps_[next - 1]; ++next) {
-    const auto next_in = [next](const std::vector<Step>& steps) {
-      return next < steps.size() ? steps[next].at : kNever;
-    };
-    // Equal scenarios share no more than comes before their last event, since they may end long before `duration`.
-    if (const Instant parting = std::min(next_in(steps_), next_in(other.steps_)); parting != kNever) {
-      until = std::max(until, parting - steps_[next - 1].foresight - 1ns);
-    }
+  if (!can_share() || setting_ != other.setting_ || envelope_ != other.envelope_) {
+    return kStart;
   }
-  return records::start_of(records::interval_of(until));
+  const Instant end = std::min(end_, other.end_);
+  const auto parted = partings(other.tracks_, true);
+  if (!parted.contains(kNoCue) && tracks_.size() + other.tracks_.size() > 2) {
+    return boundary_before(end);
+  }
+  // An event may slow a link so much that an earlier instant is the last safe one. Equal scenarios share no more than
+  // comes before their last event, since they may end long before `duration`.
+  const Duration parting = parted.contains(kNoCue) ? parted.at(kNoCue).after : kForever;
+  Duration common = parted.contains(kNoCue) ? parting - parted.at(kNoCue).foresight : 0ns;
+  for (const Step& step : tracks_.at(kNoCue)) {
+    common = std::max(common, step.after <= parting ? step.after - step.foresight : 0ns);
+  }
+  return boundary_before(std::min(kStart + common, end));
 }
 
-bool ScenarioOutline::agrees_until(const ScenarioOutline& other, Instant foreseen_until) const {
-  const auto [own, others] = std::ranges::mismatch(steps_, other.steps_);
-  const Instant parting =
-      std::min(own == steps_.end() ? kNever : own->at, others == other.steps_.end() ? kNever : others->at);
-  return foreseen_until + slack_ < parting;
+std::map<CueId, Duration> ScenarioOutline::common_after_cues(const ScenarioOutline& other) const {
+  std::map<CueId, Duration> common;
+  for (const auto& [cue, step] : partings(other.tracks_, true)) {
+    common[cue] = step.after - step.foresight - 1ns;
+  }
+  common.erase(kNoCue);
+  return common;
+}
+
+Instant ScenarioOutline::calm_until(Cues cues) const {
+  Instant until = can_share() ? end_ : kStart;
+  for (const auto& [cue, step] : partings({}, true)) {
+    until = std::min(until, instant_of(cue, step.after, cues) - step.foresight);
+  }
+  return boundary_before(until);
+}
+
+bool ScenarioOutline::has_past_of(const ScenarioOutline& other, Instant at, Cues cues) const {
+  // In another envelope, the cues may have other numbers.
+  return setting_ == other.setting_ && std::ranges::all_of(partings(other.tracks_, false), [&](const auto& parting) {
+           return instant_of(parting.first, parting.second.after, envelope_ == other.envelope_ ? cues : Cues{}) >= at;
+         });
+}
+
+bool ScenarioOutline::agrees_until(const ScenarioOutline& other, Instant foreseen_until, Cues cues) const {
+  const Instant needed = foreseen_until + slack_;
+  return can_share() && setting_ == other.setting_ && envelope_ == other.envelope_ &&
+         (end_ == other.end_ || needed < std::min(end_, other.end_)) &&
+         std::ranges::all_of(partings(other.tracks_, true), [&](const auto& parting) {
+           return needed < instant_of(parting.first, parting.second.after, cues);
+         });
+}
+
+std::vector<Instant> instants_of_cues(const Scenario& scenario, const events::Decisions& decisions) {
+  std::vector<Instant> instants(scenario.cues.size());
+  for (CueId cue = 0; cue < instants.size(); ++cue) {
+    instants[cue] = decisions.instant_of_cue(cue);
+  }
+  return instants;
 }
 
 }  // namespace simclock::cluster

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include "cluster/coordinator/backtrace.h"
+#include "cluster/coordinator/checks.h"
 #include "records/analysis/shadow_layout.h"
 #include "records/format/interval.h"
+#include "records/store/drawn_scenario.h"
 #include "scenario/units.h"
 
 namespace simclock::cluster {
@@ -34,6 +36,7 @@ Summary with_outcome(Summary summary, const Outcome& outcome, const scenario::Sc
   describe_events(summary, scenario, results);
   add_backtraces(summary, scenario, results);
   describe_metrics(summary, scenario, results);
+  describe_checks(summary, scenario, results);
   return summary;
 }
 
@@ -73,6 +76,7 @@ Reporter::Reporter(ResultsFolder& folder, const scenario::Scenario& scenario, Su
       last_line_(earlier_) {
   summary_.status = "running";
   summary_.reason.clear();
+  summary_.checks.clear();
   summary_.hosts = hosts_.size();
   summary_.machines_with_copies = summary_.cluster_file.empty() ? 1 : summary_.machines_with_copies;
   describe_scenario(summary_, scenario_);
@@ -325,6 +329,9 @@ Summary Reporter::conclude(const Leader& leader, Verdict verdict, const Shown& s
   // Nothing would make up for a part of this once the summary says that the run has ended.
   try {
     records::add_shadow_layout(scenario_, folder_.path());
+    if (shown.until > kStart) {
+      records::keep_drawn_scenario(folder_.path(), scenario_.as_drawn);
+    }
     if (verdict.kind == Verdict::Kind::kEnded && outcome_) {
       summary_ = with_outcome(summary_, *outcome_, scenario_, folder_.path());
     }
@@ -337,6 +344,7 @@ Summary Reporter::conclude(const Leader& leader, Verdict verdict, const Shown& s
     summary_.was_superseded = verdict.kind == Verdict::Kind::kSuperseded;
     summary_.another_may_succeed = verdict.kind == Verdict::Kind::kFailed &&
                                    (verdict.is_of_own_machine || !leader.has_led() || !leader.awaiting().empty());
+    describe_checks(summary_, scenario_, folder_.path());
     try {
       describe_events(summary_, scenario_, folder_.path());
     } catch (const std::runtime_error& error) {

@@ -4,9 +4,34 @@
 
 #include "base/error.h"
 
+#define SIMCLOCK_JSON_KEYS NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT
+
+namespace simclock::records {
+SIMCLOCK_JSON_KEYS(Assertion, kind, place, reached, held, violation)
+}
+
 namespace simclock::cluster {
 
-#define SIMCLOCK_JSON_KEYS NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT
+SIMCLOCK_JSON_KEYS(Summary::Pending, command, folder, timeout_ns)
+
+void to_json(nlohmann::json& json, const Summary::Check& check) {
+  json = {{"passed", check.passed}, {"detail", check.detail}};
+  if (check.assertions) {
+    json["assertions"] = *check.assertions;
+  }
+  if (check.pending) {
+    json["pending"] = *check.pending;
+  }
+}
+void from_json(const nlohmann::json& json, Summary::Check& check) {
+  check = {json.value("passed", false), json.value("detail", "")};
+  if (json.contains("assertions")) {
+    json["assertions"].get_to(check.assertions.emplace());
+  }
+  if (json.contains("pending")) {
+    json["pending"].get_to(check.pending.emplace());
+  }
+}
 
 void to_json(nlohmann::json& json, const Summary::Figure& figure) {
   if (!figure.whole) {
@@ -41,7 +66,8 @@ SIMCLOCK_JSON_KEYS(Summary::Recovery, lost, cause, at_ns, resumed_from_ns, wall_
 SIMCLOCK_JSON_KEYS(Summary, run, status, reason, digest, virtual_seconds, wall_seconds, slowdown, guests, routers,
                    hosts, packets, lateness_ns, tcp, messages_between_hosts, saved_until_ns, copies,
                    machines_with_copies, recoveries, warnings, metrics, events, corrupted, events_after_end, ended,
-                   duration_ns, checkpoint_ns, epoch, build, cluster_file, detached, coordinator)
+                   duration_ns, checkpoint_ns, epoch, build, cluster_file, detached, coordinator, verdict, checks,
+                   holds_state)
 SIMCLOCK_JSON_KEYS(HostEntry, name, address, data_dir, guests, workers, state, pid, rack, added)
 SIMCLOCK_JSON_KEYS(WallTimeUse, by_cause, by_guest)
 SIMCLOCK_JSON_KEYS(ProgressLine, wall_seconds, virtual_ns, saved_until_ns, packets, checkpoint_ns, epoch, activity,
@@ -59,6 +85,15 @@ std::string to_json_text(const Document& document, int indent) {
       if (host["pid"] == 0) {
         host.erase("pid");
       }
+    }
+  }
+  if constexpr (std::is_same_v<Document, Summary>) {
+    if (!document.holds_state) {
+      json.erase("holds_state");
+    }
+    if (document.checks.empty()) {
+      json.erase("verdict");
+      json.erase("checks");
     }
   }
   if constexpr (std::is_same_v<Document, ProgressLine>) {

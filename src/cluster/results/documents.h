@@ -11,6 +11,7 @@
 
 #include "base/packet.h"
 #include "cluster/results/wall_time.h"
+#include "records/analysis/assertions.h"
 
 namespace simclock::cluster {
 
@@ -48,6 +49,18 @@ struct Summary {
     uint64_t offset = 0;
     uint64_t bit = 0;
   };
+  // A check's command that has yet to run.
+  struct Pending {
+    std::vector<std::string> command;
+    std::string folder;
+    int64_t timeout_ns = 0;
+  };
+  struct Check {
+    bool passed = false;
+    std::string detail;
+    std::optional<records::Assertions> assertions;
+    std::optional<Pending> pending;
+  };
   struct Recovery {
     std::string lost;
     std::string cause;
@@ -77,10 +90,13 @@ struct Summary {
   std::vector<Recovery> recoveries;
   std::vector<std::string> warnings;
   std::map<std::string, Figure> metrics;
+  std::string verdict;  // Both are left out unless the scenario has checks, and the run has completed or failed.
+  std::map<std::string, Check> checks;
   std::vector<Event> events;
   std::vector<Flip> corrupted;
   uint64_t events_after_end = 0;  // That were due within the duration, but the run ended early.
   bool ended = false;             // The experiment reached its end, so there is nothing to resume.
+  bool holds_state = false;       // It has stopped where --until said, for other runs to go on from. Else left out.
   int64_t duration_ns = 0;
   int64_t checkpoint_ns = 0;
   uint32_t epoch = 0;

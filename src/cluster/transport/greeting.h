@@ -131,6 +131,20 @@ struct Facts {
 // More than a jumbo frame. It goes each way at a join, so that a host that exchanges only small packets stays out.
 inline constexpr size_t kBallastBytes = 10'000;
 
+// A new run's share of a state that another run has saved. It also gets whatever its host has of that run.
+struct Loan {
+  struct File {
+    StoredFile file;
+    std::vector<HostId> holders;  // Among `lenders`.
+    SIMCLOCK_FIELDS(file, holders)
+  };
+
+  std::string run;  // Empty if there is none.
+  std::vector<HostAddress> lenders;
+  std::vector<File> files;
+  SIMCLOCK_FIELDS(run, lenders, files)
+};
+
 // The run's setup follows in chunks, if `setup_bytes` is not 0. Answered with Joined; then orders and notices flow.
 struct Join {
   HostId host = 0;
@@ -141,8 +155,9 @@ struct Join {
   bool founds = false;                   // The run is new, and has had no epoch yet.
   std::set<std::string> disputed_steps;  // Of the hosts' ways to the programs.
   std::string ballast;
+  Loan loan;
 
-  SIMCLOCK_FIELDS(host, addresses, host_timeout, setup_bytes, adopts, founds, disputed_steps, ballast)
+  SIMCLOCK_FIELDS(host, addresses, host_timeout, setup_bytes, adopts, founds, disputed_steps, ballast, loan)
 };
 
 struct Joined {

@@ -19,15 +19,6 @@ constexpr size_t kPortsThatStayCached = 128;
 constexpr uint32_t kHeadBytes = sizeof(Transit) + kCacheLine;
 constexpr Duration kSoon = 200ns;
 
-// What becomes of a packet may hang on a pick or a cue, which is not known ahead of the horizon; or a later one may
-// overtake it.
-bool must_land_on_time(const scenario::Scenario& scenario, const scenario::Guest& guest) {
-  return guest.access.reorder > 0 || std::ranges::any_of(guest.events, [&](const scenario::GuestEvent& event) {
-           return events::is_left_open(event) || (event.kind == scenario::GuestEvent::Kind::kSet &&
-                                                  scenario.changes[event.value].sets("access.reorder"));
-         });
-}
-
 // At the router that is about to send it by `port`.
 void lower_ttl(Transit& packet) {
   if (packet.ttl > 1) [[likely]] {
@@ -58,7 +49,7 @@ Forwarder::Forwarder(const scenario::Scenario& scenario, const HostLayout& layou
     ++port_counts_[static_cast<size_t>(table_entry.stage)];
     if (table_entry.is_downlink) {
       is_own_guest_[numbering_.guest_of(id)] = true;
-      if (must_land_on_time(scenario, scenario.guests[numbering_.guest_of(id)])) {
+      if (events::must_land_on_time(scenario, scenario.guests[numbering_.guest_of(id)])) {
         ports_.back().lands_on_time = 1;
         ports_.back().table_entry.has_one_feeder = false;
       }

@@ -59,8 +59,14 @@ void GuestPool::add(GuestStatus status, std::unique_ptr<guest::Guest> guest) {
   for (const scenario::GuestEvent& event : events::cued_events(world_.scenario().guests[status.guest])) {
     waiting_for_[event.cued.cue].insert(running_);
   }
+  // One that was at rest says again whether it has settled, since other events may now be to come.
+  const Instant settled = status.settled;
+  status.settled = members_.back().guest->prospect().is_at_rest ? kNever : settled;
   statuses_.push_back(std::move(status));
   wakeups_.set(running_, members_.back().guest->run(kStart, *this).next_wakeup);
+  if (Instant& told = statuses_.back().settled; told != kNever) {
+    told = std::min(told, settled);
+  }
 }
 
 std::vector<GuestStatus> GuestPool::statuses() const {
@@ -306,7 +312,9 @@ void GuestPool::still_running(Instant clock, bool has_spun) {
 
 void GuestPool::settled(Instant at) {
   statuses_[running_].settled = at;
-  exchange_.publish_news(worker_, news_from(statuses_));
+  if (const bool has_all_guests = statuses_.size() == outages_.size(); has_all_guests) {
+    exchange_.publish_news(worker_, news_from(statuses_));
+  }
 }
 
 void GuestPool::failed(Instant at, std::string_view reason) {

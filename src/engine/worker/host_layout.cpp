@@ -6,17 +6,6 @@
 #include "base/serialize.h"
 
 namespace simclock::engine {
-namespace {
-
-bool awaits_a_process(const scenario::Scenario& scenario) {
-  return std::ranges::any_of(scenario.guests, [](const scenario::Guest& guest) {
-    return std::ranges::any_of(guest.processes, [](const scenario::Process& process) {
-      return process.role == scenario::Process::Role::kRun && process.expect.awaited();
-    });
-  });
-}
-
-}  // namespace
 
 HostLayout::HostLayout(const scenario::Scenario& scenario, const Plan& plan, std::optional<uint32_t> host)
     : PlanLayout(decode<PlanLayout>(plan.details)),
@@ -24,7 +13,7 @@ HostLayout::HostLayout(const scenario::Scenario& scenario, const Plan& plan, std
       partition_sides(scenario),
       ports_of(plan.workers.size()),
       inputs(scenario.network.routers.size()),
-      ends_when_settled(scenario.ends_early && awaits_a_process(scenario)) {
+      ends_when_settled(events::ends_when_settled(scenario)) {
   const network::PortNumbering numbering(scenario);
   for (network::PortId id = 0; id < ports.size(); ++id) {
     const WorkerId worker = ports[id].worker;

@@ -22,9 +22,14 @@ WrittenPack write_network_piece(const fs::path& path, const NetworkPiece& piece)
   return file.finish();
 }
 
-PieceLabel label_of(const NetworkPiece& piece) {
+PieceLabel label_of(const NetworkPiece& piece, GuestPool& guests) {
   const News news = news_from(piece.statuses);
-  PieceLabel label{.settled = news.settled, .failed = news.failed};
+  PieceLabel label{.settled = news.settled, .failed = news.failed, .foreseen_until = piece.forwarder.foreseen_until};
+  for (uint32_t local = 0; local < guests.size(); ++local) {
+    const guest::Prospect prospect = guests.guest(local).prospect();
+    label.foreseen_until = std::max(label.foreseen_until, prospect.foreseen_until);
+    label.is_at_rest &= prospect.is_at_rest;
+  }
   for (ByteView rest = as_view(piece.forwarder.packets); !rest.empty();
        rest = rest.subspan(network::first_transit_size(rest))) {
     label.first_packet = std::min(label.first_packet, load<network::Transit>(rest.data()).at);
@@ -50,8 +55,6 @@ void demand_room_for_files(const fs::path& scratch) {
 
 std::string network_piece_name(uint32_t worker) { return kNetworkPiecePrefix + std::to_string(worker); }
 
-bool is_network_piece(const fs::path& path) { return path.filename().string().starts_with(kNetworkPiecePrefix); }
-
 CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forwarder& forwarder, GuestPool& guests,
                                ImageMemory& memory, AgentLine& agent) {
   const fs::path folder = order.folder;
@@ -60,7 +63,7 @@ CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forw
   ImageWriter images(memory, folder, worker, order.at, order.committed,
                      {SpoolSlots(agent.spool()), order.first_spool_bytes, order.most_spool_bytes, hand_over});
   NetworkPiece piece{forwarder.save(order.at, network::mark_of(order.number)), guests.statuses()};
-  written.label = label_of(piece);
+  written.label = label_of(piece, guests);
   try {
     // Never the run's own folder, which may have been moved.
     fs::create_directory(folder.parent_path());

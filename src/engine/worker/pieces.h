@@ -28,10 +28,4 @@ void demand_room_for_files(const std::filesystem::path& scratch);
 
 NetworkPiece read_network_piece(const std::filesystem::path& path);
 
-bool is_network_piece(const std::filesystem::path& path);
-// No event of the scenario that comes after this has been applied to any packet of the worker that wrote the piece.
-inline Instant foreseen_until(const std::filesystem::path& network_piece) {
-  return read_network_piece(network_piece).forwarder.foreseen_until;
-}
-
 }  // namespace simclock::engine

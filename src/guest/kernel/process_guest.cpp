@@ -2,16 +2,19 @@
 
 #include "base/buffer.h"
 #include "base/buffer_page.h"
+#include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/storage/cache_share.h"
 #include "guest/kernel/files/storage/descriptor_cache.h"
 #include "guest/kernel/files/tree/volume.h"
 #include "guest/kernel/guest_loop.h"
+#include "guest/kernel/net/ip/ip_layer.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/net/tcp/tcp_protocol.h"
 #include "guest/kernel/usage.h"
 #include "guest/machine/arena.h"
 #include "guest/machine/machine.h"
+#include "guest/machine/translation/heritage.h"
 #include "guest/world.h"
 
 namespace simclock::guest {
@@ -128,7 +131,17 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
     });
   }
 
+  Prospect prospect() override {
+    kernel::Kernel& kernel = loop_.kernel();
+    const kernel::FreeComputing* computing = loop_.cpu().free_computing();
+    return {computing != nullptr && computing->has_looked_ahead()
+                ? kNever
+                : std::max(kernel.files().volume().disk().foreseen_until(), kernel.network().ip().uplink().idle_at()),
+            loop_.supervisor().is_at_rest()};
+  }
+
   void export_files(FileSink& sink) override {
+    machine::translation::bequeath();
     const Machine::Scope scope(machine_);
     if (loop_.stacks() != nullptr) {
       loop_.stacks()->file().export_to(sink);
@@ -155,6 +168,7 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
     report.chores["passes_of_the_turn"] = machine_.passes_of_the_turn();
     report.chores["grants"] = loop_.grants();
     report.chores["tcp_bytes_copied"] = kernel.network().tcp().bytes_copied();
+    report.chores["workers_new_blocks"] = machine::translation::count_new_blocks();
     report.chores["host_signals"] = machine_.signals;
     loop_.supervisor().add_to(report);
     return report;
@@ -176,6 +190,7 @@ void prepare_process_guests(const machine::HostOptions& options, const std::func
   kernel::descriptor_cache::prepare();
   kernel::CacheShare::prepare();
   machine::prepare_host(options, shed);
+  machine::translation::inherit();
 }
 
 std::unique_ptr<Guest> start_process_guest(GuestId id, uint32_t slot) {

@@ -341,20 +341,32 @@ bool Services::all_that_run(bool (*is_so)(const Service&)) const {
   return true;
 }
 
-void Services::review() {
+bool Services::is_at_rest() const {
   if (has_settled_ || (is_held_ && is_powered_)) {
-    return;
+    return has_settled_;
   }
   for (size_t process = 0; process < services_.size(); ++process) {
     const Service& service = services_[process];
     const bool is_waited_for = spec_of(process).expect.awaited();
     if (process != check_ &&
         (service.runs ? is_waited_for : service.start != kNever && (is_waited_for || !service.restarts.pending))) {
-      return;
+      return false;
     }
   }
-  if (!init_.timeline().may_start_programs(init_.spec())) {
+  return true;
+}
+
+void Services::review() {
+  if (!has_settled_ && is_at_rest() && !init_.timeline().may_start_programs(init_.spec())) {
     has_settled_ = true;
+    init_.settle();
+  }
+}
+
+void Services::foresee() {
+  services_.resize(init_.spec().processes.size());
+  has_settled_ = is_at_rest() && !init_.timeline().may_start_programs(init_.spec());
+  if (has_settled_) {
     init_.settle();
   }
 }

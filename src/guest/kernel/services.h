@@ -49,6 +49,8 @@ class Services {
 
   Services(Init& init, const scenario::Guest& spec);
 
+  // After a restore, which may be under other events to come.
+  void foresee();
   void power_on();
   void power_off();
   void set_paused(bool paused);
@@ -68,6 +70,8 @@ class Services {
   void on_listening(uint16_t port);
 
   [[nodiscard]] bool is_due_to_start(size_t process) const { return services_[process].start != kNever; }
+  // No awaited process runs and nothing waits to start, unless by an event to come.
+  [[nodiscard]] bool is_at_rest() const;
   [[nodiscard]] bool has_settled() const { return has_settled_; }
   // As if the run were to end now.
   void add_to(guest::Report& report) const;

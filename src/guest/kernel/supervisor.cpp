@@ -60,7 +60,7 @@ void Supervisor::act() {
   }
   services_.act();
   resuming_ = (was_paused || resuming_) && !paused_;
-  foresee();
+  plan();
 }
 
 void Supervisor::finish_resuming() {
@@ -192,7 +192,7 @@ void Supervisor::kill_all() {
 void Supervisor::on_child_exit(int pid, int status) {
   if (const auto ended = running_.extract(pid)) {
     services_.on_exit(ended.mapped(), status);
-    foresee();
+    plan();
   }
 }
 
@@ -200,6 +200,13 @@ bool Supervisor::may_interrupt() const {
   return services_.has_settled() || next_action_ != kNever || timeline_.has_more(spec());
 }
 
-void Supervisor::foresee() { next_action_ = std::min(timeline_.next_at(spec()), services_.next_action()); }
+void Supervisor::foresee() {
+  timeline_.foresee(spec());
+  last_pids_.resize(spec().processes.size());
+  services_.foresee();
+  plan();
+}
+
+void Supervisor::plan() { next_action_ = std::min(timeline_.next_at(spec()), services_.next_action()); }
 
 }  // namespace simclock::kernel

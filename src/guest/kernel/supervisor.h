@@ -28,6 +28,7 @@ class Supervisor final : private InitProcess, private Services::Init {
   void act();
   // A checkpoint may be restored under other events to come than it was taken under.
   void foresee();
+  [[nodiscard]] bool is_at_rest() const { return services_.is_at_rest(); }
 
   // While so, no thread runs and no timer fires.
   [[nodiscard]] bool paused() const { return paused_; }
@@ -57,6 +58,7 @@ class Supervisor final : private InitProcess, private Services::Init {
   void settle() override { kernel_.outbox().add_settled(now()); }
   void fail(std::string_view reason) override { kernel_.outbox().add_failure(now(), reason); }
 
+  void plan();
   void apply(const scenario::GuestEvent& event);
   void follow_settings();
   NameServer::State& names();

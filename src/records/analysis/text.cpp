@@ -5,6 +5,9 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
+#include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
+
 namespace simclock::records {
 
 std::string harmless(std::string_view text) {
@@ -31,6 +34,18 @@ std::string protocol_name(uint8_t protocol) {
     default:
       return std::to_string(protocol);
   }
+}
+
+std::string indented(std::string_view text, const std::string& margin) {
+  return boost::replace_all_copy(harmless(text), "\n", '\n' + margin);
+}
+
+std::string shell_word(const std::string& word) {
+  const bool plain = !word.empty() && std::ranges::all_of(word, [](unsigned char letter) {
+    return std::isalnum(letter) != 0 ||
+           std::string_view("_-./=").find(static_cast<char>(letter)) != std::string_view::npos;
+  });
+  return plain ? word : "'" + boost::replace_all_copy(word, "'", "'\\''") + "'";
 }
 
 std::string csv_field(std::string_view text) {

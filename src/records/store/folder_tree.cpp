@@ -9,6 +9,7 @@
 
 #include "base/anchored.h"
 #include "base/content_id.h"
+#include "base/deferred_syncs.h"
 #include "base/error.h"
 #include "base/parallel.h"
 
@@ -173,6 +174,9 @@ void for_each_of_many(size_t count, const std::function<void(size_t item)>& work
 void sync_all(const std::vector<fs::path>& paths) {
   // Syncs that wait together share one flush of the disk.
   constexpr size_t kSyncsAtOnce = 32;
+  if (are_syncs_deferred()) {
+    return;
+  }
   if (paths.size() > kSyncsAtOnce) {
     // Then one commit of the file system's journal serves them all.
     for_each_of_many(paths.size(), [&](size_t item) {

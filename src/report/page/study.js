@@ -6,7 +6,9 @@ const keyColumns = columnsFrom(0, data.keys);
 const statusColumn = data.keys;
 const [missedColumn, folderColumn] = columnsFrom(data.heading.length - 2, 2);
 const metricColumns = columnsFrom(missedColumn - data.metrics, data.metrics);
-const figureColumns = [...metricColumns, ...columnsFrom(statusColumn + 1, missedColumn - data.keys - data.metrics - 2)];
+const verdictColumns = columnsFrom(statusColumn + 1, data.has_checks ? 2 : 0);
+const timeColumn = statusColumn + 1 + verdictColumns.length;
+const figureColumns = [...metricColumns, ...columnsFrom(timeColumn, missedColumn - timeColumn - data.metrics - 1)];
 const isSeed = (column) => ["seed", "fault_seed"].includes(data.heading[column]);
 const completed = data.rows.filter((row) => row[statusColumn] === "completed");
 const asFigure = (value) => Number(value.toPrecision(5)).toLocaleString("en", { maximumSignificantDigits: 5 });
@@ -122,10 +124,22 @@ function plotCards() {
 function runsCard() {
   const mostRows = 1000;
   const column = (index) => [(figureColumns.includes(index) ? "#" : "") + data.heading[index], (row) => row[index]];
-  const shown = [...keyColumns, statusColumn, ...metricColumns, statusColumn + 1, missedColumn, folderColumn];
+  const shown = [...keyColumns, statusColumn, ...verdictColumns, ...metricColumns, timeColumn, missedColumn, folderColumn];
   return card({ title: `${counted(data.rows.length, "run")}, of which ${asCount(completed.length)} completed`, wide: true },
     note(`runs.csv, beside this page, has every column${data.rows.length > mostRows ? `, and the rows past the first ${asCount(mostRows)}` : ""}.`),
     table(shown.map(column), data.rows.slice(0, mostRows)));
 }
 
-drawPage(`simclock study: ${data.name}`, [["Figures", plotCards()], ["Runs", [runsCard()]]]);
+function verdictCards() {
+  const mostRows = 100;
+  const columns = [["run", ({ name }) => name], ["what was found", ({ detail }) => element("pre", {}, detail)],
+                   ["to repeat it", ({ command }) => element("pre", {}, command)]];
+  const cards = data.failures.map(({ title, detail, runs }) => card({ title, wide: true, tools: [badge("bad", "failed")] },
+    detail && element("pre", {}, detail),
+    runs.length > mostRows && note(`runs.csv and junit.xml have those past the first ${mostRows}.`),
+    runs.length > 0 && table(columns, runs.slice(0, mostRows))));
+  const title = `${counted(completed.length, "run")} passed every check`;
+  return cards.length > 0 ? cards : [card({ title, wide: true, tools: [completed.length > 0 && badge("good", "passed")] })];
+}
+
+drawPage(`simclock study: ${data.name}`, [["Verdict", data.has_checks && verdictCards()], ["Figures", plotCards()], ["Runs", [runsCard()]]]);

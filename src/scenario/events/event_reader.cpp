@@ -9,10 +9,12 @@
 
 #include "base/random.h"
 #include "scenario/document/budget.h"
+#include "scenario/document/yaml_writer.h"
 #include "scenario/events/guest_timeline.h"
 #include "scenario/events/link_timeline.h"
 #include "scenario/events/ranges.h"
 #include "scenario/events/settings_change.h"
+#include "scenario/events/transcript.h"
 #include "scenario/guests/name_reader.h"
 #include "scenario/guests/process_reader.h"
 #include "scenario/limits.h"
@@ -33,8 +35,14 @@ struct Span {
 };
 
 bool has_pick(const Field& targets) {
-  return targets.is_map() ? targets.find("last_printed").has_value()
+  return targets.is_map() ? targets.find("last_printed") || std::ranges::any_of(targets.items_of("drawn"), has_pick)
                           : targets.is_list() && std::ranges::any_of(targets.items(), has_pick);
+}
+
+std::vector<GuestId> sorted_set(std::vector<GuestId> guests) {
+  std::ranges::sort(guests);
+  guests.erase(std::unique(guests.begin(), guests.end()), guests.end());
+  return guests;
 }
 
 Field action_of(const Field& event) {
@@ -51,12 +59,17 @@ void refuse_key(const Field& event, std::string_view key, const Field& action) {
 class EventReader {
  public:
   EventReader(GuestList& guest_list, Topology& topology, CueReader& cues, Programs& programs, Scenario& scenario)
-      : guest_list_(guest_list), topology_(topology), cues_(cues), programs_(programs), scenario_(scenario) {}
+      : guest_list_(guest_list),
+        topology_(topology),
+        cues_(cues),
+        programs_(programs),
+        scenario_(scenario),
+        transcript_(guest_list, scenario) {}
 
   void read(const Field& event, Random random) {
-    event.allow_keys({"at",     "when",      "delay",   "for",     "count", "every", "kill",   "start", "pause",
-                      "resume", "partition", "one_way", "link",    "set",   "guest", "signal", "with",  "crash",
-                      "exec",   "command",   "expect",  "corrupt", "files", "bits",  "address"});
+    event.allow_keys({"at",     "when",      "delay",   "for",     "count", "every", "kill",    "start", "pause",
+                      "resume", "partition", "one_way", "link",    "set",   "guest", "signal",  "with",  "crash",
+                      "exec",   "command",   "expect",  "corrupt", "files", "bits",  "address", "seed"});
     random_ = random;
     if (const auto every = event.find("every"); every && !event.find("count")) {
       every->fail("'every' needs a 'count' of occurrences");
@@ -69,14 +82,20 @@ class EventReader {
         copy.fail("this goes on past the limit of " + format_duration(kMaxDuration));
       }
       copy.blame([] { Budget::spend(kBytesOfAnOccurrence); });
+      if (from.cue != kNoCue) {
+        transcript_.add(when_);
+      }
+      transcript_.add(from.cue == kNoCue ? "at" : "delay", from.offset);
       read_occurrence(copy, from);
+      transcript_.end_occurrence();
     });
   }
 
-  void finish() {
+  std::optional<std::string> finish() {
     apply_guest_actions(std::move(guest_actions_), scenario_);
     const auto apply = [&] { apply_link_faults(link_faults_, topology_); };
     last_cued_link_ ? last_cued_link_->blame(apply) : apply();
+    return transcript_.text();
   }
 
  private:
@@ -90,12 +109,18 @@ class EventReader {
       return {kNoCue, draw_duration(event.require("at"))};
     }
     refuse_key(event, "at", *when);
-    const CueId cue = cues_.read_when(*when, [&](const Field& who) { return read_targets(who, std::nullopt).guests; });
+    const CueId cue = cues_.read_when(*when, [&](const Field& who) {
+      Targets targets = read_targets(who, std::nullopt);
+      when_ = Transcript::copy_of(*when);
+      *when_.find(who.key()) = transcript_.node_for(who.key(), targets);
+      return targets.guests;
+    });
     // Lines count for a pick until kNewsDelay before it, and a guest must know as it prints whether that time is past.
     return {cue, std::max(delay ? draw_duration(*delay) : 0ns, has_pick(action_of(event)) ? kNewsDelay : 0ns)};
   }
 
   void read_occurrence(const Field& event, Moment from) {
+    candidates_.clear();
     const Field action = action_of(event);
     const std::string& verb = action.key();
     const auto only_for = [&](std::string_view key, std::initializer_list<std::string_view> verbs) {
@@ -112,6 +137,7 @@ class EventReader {
     only_for("expect", {"exec"});
     only_for("files", {"corrupt"});
     only_for("bits", {"corrupt"});
+    only_for("seed", {"corrupt"});
     const auto length = event.find("for");
     const Span span{from, length ? draw_duration(*length) : kForever};
     if (length && span.length == 0ns) {
@@ -127,6 +153,14 @@ class EventReader {
     if (const auto address = event.find("address")) {
       read_moves(*address);
     }
+    for (const char* key : {"one_way", "with", "expect", "files", "bits", "address"}) {
+      if (const auto given = event.find(key)) {
+        transcript_.add(Transcript::copy_of(*given));
+      }
+    }
+    if (length) {
+      transcript_.add("for", span.length);
+    }
   }
 
   void read_guest_action(const Field& event, const Field& action, Span span) {
@@ -136,9 +170,11 @@ class EventReader {
       // A list that grows takes up to three times its size.
       event.blame([] { Budget::spend(3 * sizeof(SettingsChange)); });
       scenario_.changes.emplace_back();
-      with_ranges_drawn(event.require("set"), random_,
-                        [&](const Field& set) { scenario_.changes.back() = read_settings_change(set, is_temporary); });
+      DocumentNode set = read_set(event.require("set"), [&](const Field& drawn) {
+        scenario_.changes.back() = read_settings_change(drawn, is_temporary);
+      });
       add_guest_action(action, span, Kind::kSet, Kind::kUnset, scenario_.changes.size() - 1);
+      transcript_.add(std::move(set));
     } else if (verb == "kill") {
       add_guest_action(action, span, Kind::kKill, Kind::kStart, is_temporary ? ++temporary_holds_ : 0);
     } else if (verb == "pause") {
@@ -151,14 +187,42 @@ class EventReader {
     } else if (verb == "corrupt") {
       read_corruption(event);
       add_guest_action(action, span, Kind::kCorrupt, Kind::kCorrupt, scenario_.corruptions.size() - 1);
+      transcript_.add(literal_node("seed", std::to_string(scenario_.corruptions.back().seed)));
     } else {
       const Kind kind = verb == "signal" ? Kind::kSignal : verb == "start" ? Kind::kStart : Kind::kResume;
       add_guest_action(action, span, kind, kind, kind == Kind::kSignal ? event.require("with").as(parse_signal) : 0);
     }
   }
 
+  // Gives it as it was drawn.
+  DocumentNode read_set(const Field& set, const std::function<void(const Field&)>& read) {
+    DocumentNode last;
+    with_ranges_drawn(set, random_, [&](const Field& drawn) {
+      read(drawn);
+      last = Transcript::copy_of(drawn);
+    });
+    return last;
+  }
+
+  // Packets wait longer for a guest that such an event may hit. So that the past does not depend on the draw, they wait
+  // for all that could have been drawn.
+  Targets read_victims(const Field& action, Moment at, Kind kind) {
+    Targets targets = read_targets(action, at);
+    if (const GuestEvent event{.kind = kind};
+        at.cue == kNoCue || candidates_.empty() || !(event.is_outage() || event.changes_settings())) {
+      transcript_.add(transcript_.node_for(action.key(), targets));
+      return targets;
+    }
+    for (const GuestId guest : candidates_) {
+      scenario_.guests[guest].is_drawn_from = true;
+    }
+    transcript_.add(map_of_nodes(action.key(), {transcript_.node_for("drawn", targets),
+                                                transcript_.node_for("from", {sorted_set(candidates_)})}));
+    return targets;
+  }
+
   void add_guest_action(const Field& action, Span span, Kind kind, Kind undoing, uint32_t value = 0) {
-    const Targets targets = read_targets(action, span.from);
+    const Targets targets = read_victims(action, span.from, kind);
     const auto add = [&](Moment at, Kind what, bool ends_one) {
       guest_actions_.push_back(
           {{.at = at.fixed(), .kind = what, .ends_one = ends_one, .value = value, .cued = at.cued()}, targets, action});
@@ -184,6 +248,7 @@ class EventReader {
         guest_list_.count_process(guest.processes.back(), command);
       }
     });
+    transcript_.add(Transcript::copy_of_command(command));
   }
 
   // For the start that has just been added. Every guest's name server is told, just before it.
@@ -221,6 +286,7 @@ class EventReader {
     }
     scenario_.corruptions.push_back(
         {files.text(), static_cast<uint32_t>(event.integer_or("bits", 1, 1, kMostBits)), random_.next()});
+    event.read("seed", scenario_.corruptions.back().seed, parse_seed);
   }
 
   // A draw that leaves another side empty would cut nobody off, so it is made again.
@@ -239,11 +305,27 @@ class EventReader {
         partition.until = partition.from + span.length;
       }
       if (read_sides(action, span.from, partition)) {
+        transcribe(partition);
         topology_.network().partitions.push_back(std::move(partition));
         return;
       }
     }
     action.fail("the guests that are drawn leave another side empty; draw fewer");
+  }
+
+  void transcribe(const Partition& partition) {
+    std::vector<Targets> sides;
+    for (const std::vector<GuestId>& side : partition.sides) {
+      sides.push_back({side});
+    }
+    for (const auto& [pick, side] : partition.picked) {
+      sides[side].picks.push_back(pick);
+    }
+    DocumentNode list = list_of_nodes("partition");
+    for (const Targets& side : sides) {
+      list.children.push_back(transcript_.node_for("", side));
+    }
+    transcript_.add(std::move(list));
   }
 
   // A guest that is named twice is refused, unless it was drawn by chance: then it leaves any side that names it.
@@ -283,7 +365,7 @@ class EventReader {
 
   void read_link_fault(const Field& action, const Field& set, bool one_way, Span span) {
     LinkPatch settings;
-    with_ranges_drawn(set, random_, [&](const Field& drawn) { settings = read_link_patch(drawn, {"down"}); });
+    DocumentNode as_drawn = read_set(set, [&](const Field& drawn) { settings = read_link_patch(drawn, {"down"}); });
     if (span.from.cue != kNoCue) {
       last_cued_link_ = action;
     }
@@ -297,20 +379,42 @@ class EventReader {
                                 {!one_way || !path.is_backwards, !one_way || path.is_backwards}});
       }
     }
+    transcript_.add(std::move(as_drawn));
+  }
+
+  // Its ends name it, unless others run beside it.
+  std::vector<Path> only_link(LinkId id) {
+    const Network& network = topology_.network();
+    const std::string& a = network.routers[network.links[id].a];
+    const std::string& b = network.routers[network.links[id].b];
+    transcript_.add(topology_.paths_between(a, b).size() == 1
+                        ? list_of_nodes("link", {literal_node("", a), literal_node("", b)})
+                        : map_of_nodes("link", {literal_node("number", std::to_string(id))}));
+    return {Path{id}};
   }
 
   std::vector<Path> read_paths(const Field& action) {
     const size_t links = topology_.network().links.size();
+    if (action.is_map() && links > 0) {
+      action.allow_keys({"number"});
+      return only_link(action.require("number").integer(0, static_cast<int64_t>(links) - 1));
+    }
     if (!action.is_list() && links > 0 && action.text() == "any") {
-      return {Path{static_cast<LinkId>(random_.below(links))}};
+      return only_link(random_.below(links));
     }
     const auto ends = read_link_ends(action);
+    transcript_.add(Transcript::copy_of(action));
     return action.blame([&] { return topology_.paths_between(ends.first, ends.second); });
   }
 
   // Guests, groups, draws such as {any: db}, and picks, which need the event's time. In order, and none twice.
   // Draws avoid the guests in `drawn`, and add theirs to it.
   Targets read_targets(const Field& field, std::optional<Moment> at, std::set<GuestId>* drawn = nullptr) {
+    if (const auto outcome = field.is_map() ? field.find("drawn") : std::nullopt) {
+      field.allow_keys({"drawn", "from"});
+      std::ranges::copy(read_targets(field.require("from"), std::nullopt).guests, std::back_inserter(candidates_));
+      return read_targets(*outcome, at, drawn);
+    }
     const std::set<GuestId> taken = drawn != nullptr ? *drawn : std::set<GuestId>{};
     Targets targets;
     std::vector<GuestId>& guests = targets.guests;
@@ -327,8 +431,7 @@ class EventReader {
       }
       guests.insert(guests.end(), more.begin(), more.end());
     }
-    std::ranges::sort(guests);
-    guests.erase(std::unique(guests.begin(), guests.end()), guests.end());
+    guests = sorted_set(std::move(guests));
     return targets;
   }
 
@@ -355,8 +458,12 @@ class EventReader {
   }
 
   std::vector<GuestId> draw_guests(const Field& draw, const std::set<GuestId>& taken) {
-    draw.allow_keys({"any", "count", "last_printed", "among"});
+    draw.allow_keys({"any", "count", "last_printed", "among", "drawn", "from"});
+    for (const char* key : {"drawn", "from"}) {
+      refuse_key(draw, key, draw.require("any"));
+    }
     std::vector<GuestId> pool = read_targets(draw.require("any"), std::nullopt).guests;
+    std::ranges::copy(pool, std::back_inserter(candidates_));
     const auto count = static_cast<size_t>(draw.integer_or("count", 1, 0, kMaxGuests));
     const size_t free = std::ranges::count_if(pool, [&](GuestId guest) { return !taken.contains(guest); });
     if (count > free) {
@@ -392,6 +499,9 @@ class EventReader {
   Programs& programs_;
   Scenario& scenario_;
   std::map<std::tuple<std::string, std::vector<GuestId>, CueId>, uint32_t> watches_;
+  Transcript transcript_;
+  DocumentNode when_;                // Of the present occurrence, as it was drawn.
+  std::vector<GuestId> candidates_;  // Of its draws.
   Random random_;
   uint32_t temporary_holds_ = 0;
   int64_t touched_ = 0;
@@ -402,13 +512,13 @@ class EventReader {
 
 }  // namespace
 
-void read_events(const std::vector<Field>& events, uint64_t seed, GuestList& guest_list, Topology& topology,
-                 CueReader& cues, Programs& programs, Scenario& scenario) {
+std::optional<std::string> read_events(const std::vector<Field>& events, uint64_t seed, GuestList& guest_list,
+                                       Topology& topology, CueReader& cues, Programs& programs, Scenario& scenario) {
   EventReader reader(guest_list, topology, cues, programs, scenario);
   for (size_t i = 0; i < events.size(); ++i) {
     reader.read(events[i], Random(seed, fmt::format("event {}", i)));
   }
-  reader.finish();
+  return reader.finish();
 }
 
 }  // namespace simclock::scenario

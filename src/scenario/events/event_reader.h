@@ -10,7 +10,8 @@
 namespace simclock::scenario {
 
 // Reads a scenario's `events` into its guests and network. `seed` decides whatever they leave to chance.
-void read_events(const std::vector<Field>& events, uint64_t seed, GuestList& guest_list, Topology& topology,
-                 CueReader& cues, Programs& programs, Scenario& scenario);
+// Gives them as they were drawn, if YAML can hold their text.
+std::optional<std::string> read_events(const std::vector<Field>& events, uint64_t seed, GuestList& guest_list,
+                                       Topology& topology, CueReader& cues, Programs& programs, Scenario& scenario);
 
 }  // namespace simclock::scenario

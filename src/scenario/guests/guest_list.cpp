@@ -80,6 +80,26 @@ void GuestList::check_limits(size_t guests, const Field& written) const {
   }
 }
 
+std::vector<std::string> GuestList::names_for(const std::vector<GuestId>& guests) const {
+  std::map<std::string_view, size_t> counts;
+  for (const GuestId guest : guests) {
+    ++counts[guests_[guest].group];
+  }
+  std::vector<std::string> names;
+  for (const GuestId id : guests) {
+    const Guest& guest = guests_[id];
+    const std::vector<GuestId>& group = groups_.at(guest.group);
+    if (counts[guest.group] < group.size() || ids_.contains(boost::to_lower_copy(guest.group))) {
+      // A guest's name may be written in any case, and that of a group which it shares may not.
+      const bool is_shared = guest.name != guest.group && groups_.contains(guest.name);
+      names.push_back(is_shared ? boost::to_upper_copy(guest.name) : guest.name);
+    } else if (id == group.front()) {
+      names.push_back(guest.group);
+    }
+  }
+  return names;
+}
+
 std::vector<GuestId> GuestList::named(const std::string& name) const {
   const auto group = groups_.find(name);
   if (const auto guest = ids_.find(boost::to_lower_copy(name)); guest != ids_.end()) {

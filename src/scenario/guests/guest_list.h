@@ -30,6 +30,8 @@ class GuestList {
 
   // A guest, or all of a group. Throws InputError.
   [[nodiscard]] std::vector<GuestId> named(const std::string& name) const;
+  // The fewest names that stand for just these guests, of which none is there twice.
+  [[nodiscard]] std::vector<std::string> names_for(const std::vector<GuestId>& guests) const;
   [[nodiscard]] std::vector<Guest>& guests() const { return guests_; }
 
   // Refuses an alias that is another guest's name.

@@ -149,3 +149,11 @@ def test_sharing_is_seen_through_a_link_and_through_a_files_folder(simclock, sho
     (simclock.folder / "current").symlink_to("pages")
     assert "setup and web share the folder" in check("./current:/www:ro", status=2)
     assert "setup and web each have their own copy of index.html" in check("./pages/index.html:/www/index.html:ro")
+
+
+def test_a_failed_project_shrinks_to_a_scenario_of_its_own(simclock, shop):
+    checks = "checks={enough: {metric: visits, at_least: 3}}"
+    run = simclock.run(shop, images="images", set=["env.VISITS=2", checks], status=1)
+    assert simclock.run(run.dir / "records/scenario.yaml", status=1).digest == run.digest
+    assert simclock("shrink", run.dir, out="smallest.yaml").stdout.startswith("events: []")
+    assert simclock.run(simclock.folder / "smallest.yaml", status=1).summary["status"] == "completed"

@@ -1,70 +1,17 @@
 """Runs of a study that differ only in later events share their past, and are as they would have been alone."""
 
 import csv
+import json
+import os
 import signal
 import sys
 
 import pytest
 
+from support.disk_faults import DiskFault
 from support.harness import Run, wait_for
-
-# Writes with and without a sync, and through a mapping, talks to its peers, and says what a restart finds.
-NODE = """
-import mmap, os, select, signal, socket, sys, time, zlib
-signal.signal(signal.SIGUSR1, lambda *_: print("signalled", time.time(), flush=True))
-log, mapped = os.open("log", os.O_RDWR | os.O_CREAT | os.O_APPEND), os.open("mapped", os.O_RDWR | os.O_CREAT)
-print("found", [zlib.crc32(os.pread(file, 1 << 20, 0)) for file in (log, mapped)], flush=True)
-os.ftruncate(mapped, 1 << 16)
-memory = mmap.mmap(mapped, 0)
-peers = [socket.gethostbyname(name) for name in sys.argv[1:] if name != socket.gethostname()]
-udp = socket.socket(type=socket.SOCK_DGRAM)
-udp.bind(("", 7))
-for turn in range(100000):
-    for peer in peers:
-        socket.socket(type=socket.SOCK_DGRAM).sendto(b"%d" % turn, (peer, 7))
-    while select.select([udp], [], [], 0)[0]:
-        os.write(log, b"%r %s\\n" % (time.time(), udp.recv(99)))
-    memory[turn * 997 % len(memory)] = turn % 255 + 1
-    if turn in (5, 20):
-        os.sync()
-    if turn < 30 and os.urandom(1)[0] < 40:
-        print("leading", flush=True)
-    time.sleep(0.007)
-"""
-LINKS = [{"between": list(ends), "latency": "9ms"} for ends in ("ab", "ac", "bd", "cd")]
-LEADER = {"last_printed": "leading", "among": "db"}
-LEADING = {"printed": "leading", "by": "db"}
-LATE = {"at": "1s..1.15s", "for": "20ms..150ms"}
-EVENTS = {
-    "kill": [LATE | {"kill": {"any": "db"}}],
-    "kill for good": [{"at": "1s..1.3s", "kill": "db0"}],
-    "second kill": [{"at": "400ms", "for": "20ms", "kill": "db0"}, LATE | {"kill": "db0"}],
-    "pause": [LATE | {"pause": {"any": ["db", "far"]}}],
-    "partition": [{"at": "500ms", "for": "500ms..700ms", "partition": [{"any": ["db0"]}, "far"]}],
-    "link": [LATE | {"link": ["a", "b"], "set": {"down": True}}, LATE | {"link": ["c", "d"], "set": {"loss": "50%"}}],
-    "signal": [{"at": "1s..1.3s", "signal": {"any": "db"}, "with": "SIGUSR1"}],
-    "set": [LATE | {"guest": "db1", "set": {"access": {"latency": "1ms", "loss": "30%"}, "cpu": {"speed": 0.5}}}],
-    "last_printed": [LATE | {"kill": LEADER}, {"at": "1.16s..1.3s", "partition": [LEADER, "far"]}],
-    "crash": [LATE | {"crash": "db0"}, {"at": "1.16s..1.3s", "exec": "far", "command": "echo here"}],
-    "after cues": [
-        {"when": LEADING, "delay": "50ms", "for": "80ms", "kill": LEADER},
-        {"when": LEADING, "delay": "1s", "for": "80ms", "pause": "far"},
-        {"when": LEADING, "delay": "600ms", "for": "500ms", "link": ["a", "b"], "set": {"down": True}},
-        LATE | {"kill": "db1"},
-    ],
-}
-
-
-def scenario_with(simclock, events, **defaults):
-    (simclock.folder / "node.py").write_text(NODE)
-    run = [sys.executable, "-S", "node.py", "db0", "db1", "far"]
-    node = {"run": run, "files": ["node.py"], "expect": "running", "access": {"latency": "3ms"}} | defaults
-    return {
-        "duration": "1.6s",
-        "network": {"routers": list("abcd"), "links": LINKS},
-        "guests": {"db": node | {"count": 2, "at": "a"}, "far": node | {"at": "d"}},
-        "events": events,
-    }
+from support.late_faults import EVENTS, LEADING, scenario_with
+from support.local_cluster import start_cluster
 
 
 def start_study(simclock, scenario, seeds=4, **options):
@@ -89,7 +36,19 @@ def check_against_single_runs(simclock, study, scenario):
 @pytest.mark.parametrize("kind", EVENTS)
 def test_runs_that_share_a_warm_up_are_as_they_would_be_alone(simclock, kind):
     scenario = scenario_with(simclock, EVENTS[kind])
-    assert check_against_single_runs(simclock, start_study(simclock, scenario).wait(), scenario) >= 3
+    study = start_study(simclock, scenario).wait()
+    assert check_against_single_runs(simclock, study, scenario) == 4
+    assert study.said.count("share their") == 1
+
+
+def test_one_warm_up_serves_all_hosts_of_a_cluster(simclock):
+    scenario = scenario_with(simclock, EVENTS["kill"])
+    study = simclock.run(
+        scenario, vary="fault_seed=1..7", cores=4096, cluster=start_cluster(simclock, simclock.folder, 6)
+    )
+    assert check_against_single_runs(simclock, study, scenario) == 7
+    assert study.said.count("share their") == 1
+    assert not any("time 0" in file.read_text() for file in study.dir.glob("*/summary.json"))
 
 
 @pytest.mark.parametrize("settings", [{"cpu": "free"}, {"disk": {"writeback": "450ms"}}], ids=str)
@@ -99,13 +58,14 @@ def test_a_warm_up_is_shared_on_several_hosts(simclock, settings):
     assert check_against_single_runs(simclock, study, scenario) >= 3
 
 
-def test_runs_whose_cued_events_differ_share_nothing(simclock):
-    events = [{"when": LEADING, "delay": "100ms..300ms", "partition": ["db", "far"]}, LATE | {"kill": "db0"}]
-    scenario = scenario_with(simclock, events)
-    assert check_against_single_runs(simclock, start_study(simclock, scenario, seeds=3).wait(), scenario) == 0
+def test_runs_whose_cued_events_differ_share_what_comes_before_those(simclock):
+    events = [{"when": LEADING, "delay": "600ms..800ms", "for": "50ms", "kill": {"any": "db"}}]
+    scenario = scenario_with(simclock, events, access={"latency": "3ms", "loss": "5%"})
+    # The first finds when the cue falls.
+    assert check_against_single_runs(simclock, start_study(simclock, scenario, seeds=5).wait(), scenario) == 4
 
 
-def test_a_pause_whose_end_differs_is_not_shared(simclock):
+def test_a_pause_may_end_differently_in_each_run(simclock):
     events = [{"at": "500ms", "for": "600ms", "pause": "db0"}, {"at": "1s..1.2s", "kill": "db0"}]
     scenario = scenario_with(simclock, events)
     study = start_study(simclock, scenario, seeds=6).wait()
@@ -178,9 +138,9 @@ def test_an_interrupted_study_goes_on_from_its_warm_up(simclock, awaited):
 
 def test_runs_begin_at_the_start_if_the_warm_up_is_damaged_or_of_another_past(simclock):
     scenario = scenario_with(simclock, EVENTS["kill for good"])
-    warm_up = simclock.run(scenario, stop_at="800ms", status=1)
+    warm_up = simclock.run(scenario, until="800ms", save="state")
     assert "warm-up" in simclock.run(scenario, warm_up=warm_up.dir, set="fault_seed=2").said
-    assert "warm-up" not in simclock.run(scenario_with(simclock, EVENTS["pause"]), warm_up=warm_up.dir).said
+    assert "warm-up" not in simclock.run(scenario_with(simclock, EVENTS["second kill"]), warm_up=warm_up.dir).said
     next(warm_up.dir.glob("agents/**/network-0")).write_text("damaged")
     assert "warm-up" not in simclock.run(scenario, warm_up=warm_up.dir).said
 
@@ -201,8 +161,46 @@ def test_a_warm_up_that_looked_further_ahead_than_was_planned_is_not_adopted(sim
             "events": [{"at": "2s", "link": ["a", "b"], "set": {"loss": loss}}],
         }
 
-    deep, short = (simclock.run(scenario(queue, "50%"), stop_at="500ms", status=1) for queue in ("1MB", "3KB"))
+    deep, short = (simclock.run(scenario(queue, "50%"), until="500ms", save=queue) for queue in ("1MB", "3KB"))
     next(deep.dir.glob("agents/**/setup")).write_bytes(next(short.dir.glob("agents/**/setup")).read_bytes())
     run = simclock.run(scenario("3KB", "1%"), warm_up=deep.dir)
     assert ("warm-up" in run.said) == is_adopted
     assert run.digest == simclock.run(scenario("3KB", "1%")).digest
+
+
+def test_runs_that_a_power_loss_may_have_spoilt_are_made_again(simclock):
+    scenario = scenario_with(simclock, EVENTS["kill"])
+    with simclock.held_at(1.4):
+        study = start_study(simclock, scenario, seeds=2)
+        wait_for((study.dir / "fault_seed-1/hosts.json").exists, "a run")
+        boot, *listed = (study.dir / ".unsynced").read_text().splitlines()
+    study.wait()
+    assert "fault_seed-2" in listed and not list(study.dir.glob(".*"))
+    (study.dir / "fault_seed-2/guests/db0/stdout").write_text("")
+    (study.dir / ".unsynced").write_text("another boot\nfault_seed-2\n")
+    check_against_single_runs(simclock, simclock.start_resume(study.dir).wait(), scenario)
+
+
+def test_a_branch_translates_little_and_is_on_disk_once_the_study_ends(simclock):
+    fault, out = DiskFault(simclock).begin("sync", "*/fault_seed-3/*", times=0), simclock.fresh_path("study")
+    scenario = simclock.scenario_file(scenario_with(simclock, EVENTS["kill"]))
+    one_core = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
+    Run(
+        simclock,
+        out,
+        ["run", scenario, "--vary=fault_seed=1..3", "--cores=4096", "--out", out],
+        [*one_core, *fault.wrapper],
+    ).wait()
+    first, last = (json.loads((out / f"fault_seed-{seed}/usage.json").read_text())["guests"] for seed in (1, 3))
+    assert last[0]["chores"]["workers_new_blocks"] < first[0]["chores"]["workers_new_blocks"] / 3
+    synced = [path for _, path in fault.calls]
+    assert sum("records/scenario.yaml" in path for path in synced) >= 1
+
+
+def test_a_run_whose_syncs_are_deferred_makes_none(simclock):
+    fault, out = DiskFault(simclock).begin("sync", "*", times=0), simclock.fresh_path("results")
+    scenario = simclock.scenario_file("{duration: 2s, guests: {g: {run: echo hello}}}")
+    Run(
+        simclock, out, ["run", scenario, "--out", out], [*fault.wrapper, f"SIMCLOCK_SYNCS_DEFERRED_UNTIL={2**62}"]
+    ).wait()
+    assert fault.calls == []

@@ -38,6 +38,7 @@ bool expects_signals(const Process& process) {
 
 // If so, letting time pass could not end a loop, and the burst can only be a computation or hang on Linux too.
 bool FreeComputing::is_alone() const {
+  has_looked_ahead_ = true;
   if (kernel_.processes().init->may_interrupt() || kernel_.scheduler().runnable_count() > 1) {
     return false;
   }

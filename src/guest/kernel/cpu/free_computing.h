@@ -37,6 +37,8 @@ class FreeComputing {
     }
   }
   HiddenLoad& hidden_load() { return hidden_load_; }
+  // Whether a burst has been so long that it mattered whether any event was to come.
+  [[nodiscard]] bool has_looked_ahead() const { return has_looked_ahead_; }
 
  private:
   [[nodiscard]] bool is_alone() const;
@@ -58,6 +60,7 @@ class FreeComputing {
   Duration sampled_{};
   Duration kernel_work_{};  // That hidden_load_ has yet to hear of.
   HiddenLoad hidden_load_;
+  mutable bool has_looked_ahead_ = false;
 };
 
 }  // namespace simclock::kernel

@@ -13,11 +13,12 @@ namespace simclock::machine::translation {
 namespace {
 
 constexpr uint64_t kHeapBytes = 8 * kGiB;
-// The file holds the code, the lookups, the tables and the heap.
+// The file holds the code, the lookups, the tables, the low sites and the heap.
 constexpr uint64_t kLookupsInFile = kTranslations.size();
 constexpr uint64_t kTablesInFile = kLookupsInFile + kLookups.size();
 constexpr uint64_t kStopsInFile = kTablesInFile + kTables.size();
-constexpr uint64_t kFileBytes = kStopsInFile + kHugePageSize + kHeapBytes;
+constexpr uint64_t kLowSitesInFile = kStopsInFile + kHugePageSize;
+constexpr uint64_t kFileBytes = kLowSitesInFile + kHugePageSize + kHeapBytes;
 // More than one visit to the translator can use.
 constexpr uint64_t kRoomForCode = kMiB;
 constexpr uint64_t kRoomInHeap = kGiB;
@@ -28,19 +29,32 @@ constexpr size_t kMostDepartures = Translations::kDepartureCode.size() / Transla
 
 constexpr size_t kDeparturesOfAShortGeneration = 700;
 
+// It stays open, since that is how the agent finds a worker's shared memory.
+FileDescriptor file;
 Range writable;
 Range heap;
 uint32_t short_generations = 0;
 
-// Anywhere, if the range starts at 0.
-Range map_shared(Range range, int protection, int file, uint64_t offset) {
-  void* start = mmap(range.data(), range.size(), protection, MAP_SHARED | (range.start != 0 ? MAP_FIXED_NOREPLACE : 0),
-                     file, static_cast<off_t>(offset));
+Range map_shared(Range range, int protection, uint64_t offset) {
+  void* start = mmap(range.data(), range.size(), protection, MAP_SHARED | MAP_FIXED_NOREPLACE, file.get(),
+                     static_cast<off_t>(offset));
   if (start == MAP_FAILED) {
     fail_on_host("map room for translated code");
   }
   madvise(start, range.size(), MADV_DONTDUMP);
   return {reinterpret_cast<uint64_t>(start), reinterpret_cast<uint64_t>(start) + range.size()};
+}
+
+// Among the worker's own mappings, and the same in all workers unless those differ by a great deal.
+Range place_for_file() {
+  constexpr uint64_t kStep = 1022 * kMiB;
+  void* room = mmap(nullptr, kFileBytes + kStep, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (room == MAP_FAILED) {
+    fail_on_host("map room for translated code");
+  }
+  munmap(room, kFileBytes + kStep);
+  const uint64_t start = (reinterpret_cast<uint64_t>(room) / kStep + 1) * kStep;
+  return {start, start + kFileBytes};
 }
 
 uint64_t huge_page_ceil(uint64_t address) { return (address + kHugePageSize - 1) / kHugePageSize * kHugePageSize; }
@@ -51,19 +65,21 @@ uint8_t* Translations::prepare(bool fill_up_early) {
   short_generations = fill_up_early ? 8 : 0;
   static_assert(kTables.start + sizeof(Tables) <= Returns::kAddress && sizeof(Returns::stops) == kReturnStops.size() &&
                 sizeof(Lookups) <= kLookups.size());
-  // It stays open, since that is how the agent finds a worker's shared memory.
-  static const FileDescriptor file = make_sparse_memory_file("simclock-translations", kFileBytes);
-  map_shared(kTranslations, PROT_READ | PROT_EXEC, file.get(), 0);
-  map_shared(kLookups, PROT_READ, file.get(), kLookupsInFile);
-  map_shared(kTables, PROT_READ | PROT_WRITE, file.get(), kTablesInFile);
-  map_shared(kReturnStops, PROT_READ, file.get(), kStopsInFile);
-  writable = map_shared({0, kFileBytes}, PROT_READ | PROT_WRITE, file.get(), 0);
+  static_assert(sizeof(LowSites) <= kHugePageSize);
+  file = make_sparse_memory_file("simclock-translations", kFileBytes);
+  map_shared(kTranslations, PROT_READ | PROT_EXEC, 0);
+  map_shared(kLookups, PROT_READ, kLookupsInFile);
+  map_shared(kTables, PROT_READ | PROT_WRITE, kTablesInFile);
+  map_shared(kReturnStops, PROT_READ, kStopsInFile);
+  writable = map_shared(place_for_file(), PROT_READ | PROT_WRITE, 0);
   heap = {writable.end - kHeapBytes, writable.end};
   instance_ = reinterpret_cast<Translations**>(heap.data());
   forms_ = static_cast<FormTable*>(host_memory::allocate(sizeof(FormTable), MAP_SHARED));
-  low_sites_ = static_cast<LowSites*>(host_memory::allocate(sizeof(LowSites), MAP_SHARED));
+  low_sites_ = reinterpret_cast<LowSites*>(writable.data() + kLowSitesInFile);
   return writable.data();
 }
+
+Translations::Memory Translations::memory() { return {file, writable}; }
 
 Lookups& Translations::writable_lookups() { return *reinterpret_cast<Lookups*>(writable.data() + kLookupsInFile); }
 

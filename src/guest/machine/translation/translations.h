@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "base/hash.h"
 #include "guest/machine/layout.h"
 #include "guest/machine/pricing/work.h"
@@ -273,6 +274,12 @@ class Translations {
   // Before the worker has any host process. Tests can have the first few generations fill up early.
   // Code cannot be written to where it runs, so this returns a second mapping, far from any guest's stray pointers.
   static uint8_t* prepare(bool fill_up_early);
+  // All that there is lies in one file, which that mapping shows whole.
+  struct Memory {
+    const FileDescriptor& file;
+    Range mapping;
+  };
+  static Memory memory();
   // Null until some guest has run metered code.
   static Translations* existing() { return *instance_; }
   // Drops all that there is. The caller must make the routines.
@@ -290,6 +297,7 @@ class Translations {
   [[nodiscard]] size_t block_count() const;
   // Puts the tables and the hot code on huge pages, once there is enough to be worth it.
   void prepare_pages();
+  void forget_pages() { on_huge_pages_up_to_ = kHotCode.start; }
 
   template <class T, class... Arguments>
   T* make(Arguments&&... arguments) {

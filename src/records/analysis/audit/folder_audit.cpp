@@ -13,6 +13,7 @@
 
 #include "base/content_id.h"
 #include "base/folder_lock.h"
+#include "records/analysis/kept_verdict.h"
 #include "records/analysis/summary.h"
 #include "records/store/folder_tree.h"
 #include "records/store/guest_files.h"
@@ -155,6 +156,9 @@ void check_summary(const SavedRun& run, const Totals& recorded, Findings& findin
   compare_totals(summary.totals, recorded, findings);
   if (const auto kept = summary.metrics ? other_metrics_kept(run, *summary.metrics) : std::nullopt) {
     findings.fail(Check::kSummary, fmt::format("metrics is {}, but the records give {}", *summary.metrics, *kept));
+  }
+  if (const auto difference = summary.metrics ? find_other_verdict(run.folder) : std::nullopt) {
+    findings.fail(Check::kSummary, *difference);
   }
 }
 

@@ -5,6 +5,7 @@
 #include "guest/kernel/files/calls/calls.h"
 #include "guest/kernel/files/calls/disk_wait.h"
 #include "guest/kernel/files/disk/disk.h"
+#include "guest/kernel/files/system/assertion_output.h"
 #include "guest/kernel/files/tree/volume.h"
 
 namespace simclock::kernel {
@@ -32,7 +33,12 @@ SyscallResult sys_truncate(Thread& thread, UserString path, int64_t size) {
 }
 
 SyscallResult sys_ftruncate(Thread& thread, int fd, int64_t size) {
-  auto* open = dynamic_cast<OpenRegularFile*>(TRY(thread.descriptors().get(fd)));
+  File* file = TRY(thread.descriptors().get(fd));
+  // Older SDKs empty their output first, and write nothing if they cannot.
+  if (dynamic_cast<AssertionOutput*>(file) != nullptr) {
+    return 0;
+  }
+  auto* open = dynamic_cast<OpenRegularFile*>(file);
   return open != nullptr && open->open_for_writing() ? resize(thread, open->file(), size) : Errno{EINVAL};
 }
 

@@ -23,6 +23,7 @@ class Disk final : private Timer {
   explicit Disk(Kernel& kernel);
 
   [[nodiscard]] const scenario::Disk& settings() const { return queue_.settings(); }
+  [[nodiscard]] Instant foreseen_until() const { return queue_.foreseen_until(); }
   void follow(const scenario::Disk& settings, const events::DiskForecast& forecast) {
     queue_.follow(settings, forecast);
   }

@@ -30,6 +30,8 @@ class DiskQueue {
   Instant flush(Instant now);
   // When the bytes of all the requests so far will have moved.
   [[nodiscard]] Instant drained_at() const { return drained_at_; }
+  // It has looked at no later event.
+  [[nodiscard]] Instant foreseen_until() const { return forecasts_ ? drained_at_ : kStart; }
 
   void lose_power();
 

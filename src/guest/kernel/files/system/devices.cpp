@@ -4,9 +4,12 @@
 
 #include <array>
 
+#include "guest/kernel/core/kernel.h"
 #include "guest/kernel/core/thread.h"
+#include "guest/kernel/files/system/assertion_output.h"
 #include "guest/kernel/files/terminal/sides.h"
 #include "guest/kernel/files/tree/special_nodes.h"
+#include "guest/kernel/files/tree/volume.h"
 
 namespace simclock::kernel {
 namespace {
@@ -15,6 +18,8 @@ constexpr uint32_t kMemoryMajor = 1;
 enum MemoryMinor : uint32_t { kNull = 3, kZero = 5, kFull = 7, kRandom = 8, kUrandom = 9 };
 constexpr uint32_t kTerminalMajor = 5;
 enum TerminalMinor : uint32_t { kOwnTerminal = 0, kNewTerminal = 2 };
+// Among the numbers that Linux leaves for local use. The device is not listed, and only some guests have it.
+constexpr uint32_t kAssertionMajor = 240;
 
 struct DeviceEntry {
   std::string_view name;
@@ -87,6 +92,9 @@ void Device::describe(struct stat& status) const {
 }
 
 Result<std::shared_ptr<File>> Device::open(Process& process, int flags) {
+  if (type() == S_IFCHR && major(number_) == kAssertionMajor && volume().kernel().spec().reports_assertions) {
+    return std::make_shared<AssertionOutput>(shared_from_this(), flags);
+  }
   const auto is_this = [&](const DeviceEntry& entry) {
     return entry.link == nullptr && makedev(entry.major, entry.minor) == number_;
   };
@@ -101,6 +109,9 @@ Result<std::shared_ptr<File>> Device::open(Process& process, int flags) {
 }
 
 Result<std::shared_ptr<Node>> DeviceDirectory::load(std::string_view name) {
+  if (volume().kernel().spec().reports_assertions && "/dev/" + std::string(name) == scenario::kAssertionDevice) {
+    return std::make_shared<Device>(info_for(name, S_IFCHR | 0666), makedev(kAssertionMajor, 0));
+  }
   const DeviceEntry* entry = std::ranges::find(kEntries, name, &DeviceEntry::name);
   if (entry == std::end(kEntries)) {
     return Errno{ENOENT};

@@ -157,9 +157,10 @@ std::optional<Duration> Volume::oldest_unsynced_bytes() const {
 }
 
 void Volume::foresee_power_losses() {
+  last_power_loss_ = guest::world().scenario().may_branch ? kNever : Instant::min();
   for (const scenario::GuestEvent& event : kernel_.spec().events) {
     if (event.kind == scenario::GuestEvent::Kind::kKill) {
-      last_power_loss_ = event.at;
+      last_power_loss_ = std::max(last_power_loss_, event.at);
     }
   }
 }

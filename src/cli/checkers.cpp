@@ -1,0 +1,114 @@
+#include "cli/checkers.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <boost/algorithm/string/trim.hpp>
+#include <csignal>
+#include <thread>
+
+#include "base/child_process.h"
+#include "base/utf8.h"
+#include "cluster/coordinator/checks.h"
+#include "cluster/results/results_folder.h"
+#include "scenario/units.h"
+
+namespace simclock::cli {
+namespace {
+
+using cluster::Summary;
+
+// The end of what a command prints.
+class Tail {
+ public:
+  explicit Tail(const FileDescriptor& pipe) : pipe_(pipe.get()) {}
+
+  // Returns whether there was any more.
+  bool read_more(int patience_ms) {
+    constexpr size_t kMostKept = 2000;
+    std::array<char, 1 << 16> block;
+    pollfd wanted{.fd = pipe_, .events = POLLIN};
+    if (poll(&wanted, 1, pipe_ < 0 ? std::min(patience_ms, 1) : patience_ms) <= 0) {
+      return false;
+    }
+    const ssize_t size = read(pipe_, block.data(), block.size());
+    pipe_ = size == 0 ? -1 : pipe_;
+    text_.append(block.data(), std::max<ssize_t>(size, 0));
+    text_.erase(0, text_.size() - std::min(text_.size(), kMostKept));
+    return size > 0;
+  }
+  [[nodiscard]] std::string text() const { return valid_utf8(boost::trim_copy(text_)); }
+
+ private:
+  int pipe_;
+  std::string text_;
+};
+
+// Nothing if it was interrupted.
+std::optional<Summary::Check> run_checker(const Summary::Pending& checker, const std::filesystem::path& results,
+                                          const std::function<int()>& interrupts) try {
+  std::vector<std::string> words{"/bin/sh", "-c", R"(exec "$@")", "simclock"};
+  words.insert(words.end(), checker.command.begin(), checker.command.end());
+  words.push_back(without_dots(results));
+  HostPipe output;
+  const auto nothing = FileDescriptor::open("/dev/null", O_RDONLY);
+  const pid_t pid = start_child({.arguments = words,
+                                 .descriptors = {nothing.get(), output.writer.get(), output.writer.get()},
+                                 .folder = checker.folder});
+  output.writer = {};
+  Tail tail(output.reader);
+  const WallTime began = WallClock::now();
+  const Duration timeout(checker.timeout_ns);
+  siginfo_t end{};
+  while (waitid(P_PID, pid, &end, WEXITED | WNOHANG | WNOWAIT) == 0 && end.si_pid == 0 && interrupts() == 0 &&
+         WallClock::now() - began < timeout) {
+    tail.read_more(20);
+  }
+  kill(-pid, SIGKILL);
+  waitpid(pid, nullptr, 0);
+  tail.read_more(0);
+  if (end.si_pid == 0 && interrupts() > 0) {
+    return std::nullopt;
+  }
+  const bool has_exited = end.si_pid != 0 && end.si_code == CLD_EXITED;
+  const std::string said = tail.text();
+  const std::string ending =
+      has_exited        ? fmt::format("its command exited with {}", end.si_status)
+      : end.si_pid != 0 ? fmt::format("its command died of signal {}", end.si_status)
+                        : "its command took longer than its `timeout` of " + scenario::format_duration(timeout);
+  const bool passed = has_exited && end.si_status == 0;
+  return Summary::Check{passed, said.empty() ? ending : passed ? said : said + '\n' + ending};
+} catch (const std::system_error& error) {
+  return Summary::Check{false,
+                        fmt::format("its command could not be run in {}: {}", checker.folder, error.code().message())};
+}
+
+}  // namespace
+
+void run_pending_checks(Summary& summary, const std::filesystem::path& results,
+                        const std::function<int()>& interrupts) {
+  if (!cluster::has_pending_checks(summary)) {
+    return;
+  }
+  for (auto& [name, check] : summary.checks) {
+    if (check.pending && interrupts() == 0) {
+      check = run_checker(*check.pending, results, interrupts).value_or(check);
+    }
+  }
+  // `collect` may have written the summary meanwhile.
+  cluster::ResultsFolder folder(results);
+  folder.lock();
+  std::optional<Summary> latest = folder.summary();
+  if (!latest || latest->run != summary.run) {
+    throw std::runtime_error(fmt::format("{} no longer holds the run that was checked", results.string()));
+  }
+  latest->checks = std::move(summary.checks);
+  cluster::describe_verdict(summary = std::move(*latest), folder.path());
+  folder.write(summary);
+}
+
+}  // namespace simclock::cli

@@ -1,0 +1,74 @@
+#include "cli/state_options.h"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "base/error.h"
+#include "base/folders.h"
+#include "cluster/coordinator/outline.h"
+#include "cluster/coordinator/warm_up.h"
+#include "records/format/interval.h"
+
+namespace simclock::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool are_apart(const fs::path& state, const fs::path& results) {
+  return !results.empty() && fs::weakly_canonical(without_dots(state)) != fs::weakly_canonical(without_dots(results));
+}
+
+}  // namespace
+
+void StateOptions::add_to(CLI::App& run_command) {
+  add_period_option(run_command, "--until", until_, "Stop at this virtual time, for --save");
+  CLI::Option* until = run_command.get_option("--until");
+  until->needs(run_command.add_option("--save", save_, "Keep the state at --until there, for --from")
+                   ->type_name("DIR")
+                   ->needs(until));
+  run_command.add_option("--from", from_, "Go on from a saved state, with any later events")->type_name("DIR");
+  run_command.add_option("--warm-up", warm_up_)->group("");
+}
+
+Instant StateOptions::stop_at() const {
+  return save_.empty() ? kNever : records::start_of(records::interval_of(kStart + until_));
+}
+
+void StateOptions::prepare(scenario::Scenario& scenario, const fs::path& results, bool is_study) const {
+  if (save_.empty()) {
+    return;
+  }
+  if (is_study) {
+    throw InputError("--save keeps the state of one run, so it cannot go with --vary or --seeds");
+  }
+  if (stop_at() == kStart || until_ >= scenario.duration) {
+    throw InputError("--until must be at least 100ms, and less than the scenario's duration");
+  }
+  if (!cluster::ScenarioOutline(scenario).can_share()) {
+    throw InputError("--save cannot keep a guest of `kind: vm` or with `cpu: measured`");
+  }
+  if (std::error_code absent;
+      are_apart(save_, results) && fs::exists(save_, absent) && !(fs::is_directory(save_) && fs::is_empty(save_))) {
+    throw InputError(fmt::format("{} is there already; choose another --save", save_.string()));
+  }
+  scenario.may_branch = true;
+  scenario.checks.clear();
+}
+
+void StateOptions::apply(cluster::Invocation& invocation) const {
+  invocation.insists_on_warm_up = !from_.empty();
+  invocation.warm_up = from_.empty() ? warm_up_ : from_;
+}
+
+void StateOptions::conclude(const cluster::Summary& summary, const fs::path& results) const {
+  if (!save_.empty() && summary.status == "completed") {
+    throw std::runtime_error(
+        fmt::format("the run ended at {:g} s, before --until, so no state is saved", summary.virtual_seconds));
+  }
+  if (!save_.empty() && summary.holds_state && are_apart(save_, results)) {
+    cluster::link_warm_up(results, save_);
+  }
+}
+
+}  // namespace simclock::cli

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <filesystem>
+
+#include "cluster/results/documents.h"
+#include "scenario/scenario.h"
+
+namespace simclock::cluster {
+
+// How the detail ends of a check whose metric could not be taken.
+inline constexpr const char* kLacksFigure = " has no figure";
+
+// Makes the scenario's checks of a run whose summary has its status and metrics. It runs no command: one that has not
+// run yet is left pending, and counts as failed until then.
+void describe_checks(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results);
+
+// From the status and the checks. Once it is final, the records get it too.
+void describe_verdict(Summary& summary, const std::filesystem::path& results);
+
+bool has_pending_checks(const Summary& summary);
+
+}  // namespace simclock::cluster

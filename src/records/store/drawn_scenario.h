@@ -1,0 +1,16 @@
+#pragma once
+
+// records/scenario.yaml: the run's scenario, with its flags applied and its events as they were drawn.
+
+#include <filesystem>
+#include <string>
+
+namespace simclock::records {
+
+// It keeps nothing if the text is empty.
+void keep_drawn_scenario(const std::filesystem::path& results, const std::string& text);
+
+// Throws InputError if there is none, or if it has been damaged.
+std::string read_drawn_scenario(const std::filesystem::path& results);
+
+}  // namespace simclock::records

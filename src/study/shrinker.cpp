@@ -1,0 +1,259 @@
+#include "study/shrinker.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "base/error.h"
+#include "base/hash.h"
+#include "cluster/coordinator/checks.h"
+#include "cluster/coordinator/outline.h"
+#include "cluster/results/results_folder.h"
+#include "cluster/store/setup.h"
+#include "records/analysis/past_events.h"
+#include "records/analysis/text.h"
+#include "records/store/drawn_scenario.h"
+#include "scenario/document/yaml.h"
+#include "scenario/document/yaml_writer.h"
+#include "scenario/load.h"
+#include "scenario/units.h"
+#include "study/simpler_events.h"
+#include "study/trials.h"
+
+namespace simclock::study {
+namespace {
+
+namespace fs = std::filesystem;
+using cluster::Summary;
+using scenario::DocumentNode;
+
+DocumentNode read_drawn(const fs::path& results) {
+  if (std::error_code absent; fs::exists(results / kStudyFile, absent)) {
+    throw InputError(fmt::format("{} holds a study; name the folder of one of its runs", results.string()));
+  }
+  DocumentNode root =
+      scenario::parse_yaml(records::read_drawn_scenario(results), {std::make_shared<std::string>(results), 1});
+  for (const char* key : {"events", "folder", "fault_seed"}) {
+    if (root.find(key) == nullptr) {
+      root.origin.fail(fmt::format("its scenario has no '{}'", key));
+    }
+  }
+  return root;
+}
+
+bool has_setting_for_crashes(const DocumentNode& node) {
+  return (node.key == "disk" && node.find("crash") != nullptr) ||
+         std::ranges::any_of(node.children, has_setting_for_crashes);
+}
+
+// What must stay wrong. A check that fails only because the run has broken down in another way does not count.
+class Failure {
+ public:
+  Failure(const Summary& summary, std::string check) : check_(std::move(check)) {
+    const auto failed = std::ranges::find_if(summary.checks, [&](const auto& each) {
+      return !each.second.passed && (check_.empty() || each.first == check_);
+    });
+    if (!summary.ended) {
+      throw InputError("the run has not reached its end; `simclock resume` goes on with it");
+    }
+    if (failed == summary.checks.end() && !check_.empty()) {
+      throw InputError(fmt::format("the run has no failed check named '{}'", check_));
+    }
+    if (failed == summary.checks.end() && summary.status == "completed") {
+      throw InputError("nothing failed in this run, so there is nothing to shrink");
+    }
+    check_ = failed == summary.checks.end() ? "" : failed->first;
+    signs_ = signs_in(summary);
+    // One of the broken assertions is enough.
+    signs_.resize(std::min<size_t>(signs_.size(), 3));
+  }
+
+  [[nodiscard]] std::string text() const {
+    return check_.empty() ? "the run fails" : records::harmless(check_) + " fails";
+  }
+  [[nodiscard]] bool is_in(const Summary& summary) const {
+    const std::vector<std::string> signs = signs_in(summary);
+    return std::ranges::all_of(signs_, [&](const std::string& sign) { return std::ranges::count(signs, sign) > 0; });
+  }
+
+ private:
+  [[nodiscard]] std::vector<std::string> signs_in(const Summary& summary) const {
+    std::vector<std::string> signs{"reason: " + summary.reason.substr(0, summary.reason.find_first_of(";\n"))};
+    const auto found = summary.checks.find(check_);
+    if (found == summary.checks.end() || found->second.passed) {
+      return signs;
+    }
+    signs.emplace_back(found->second.detail.ends_with(cluster::kLacksFigure) ? "could not be made" : "failed");
+    for (const auto& [message, assertion] : found->second.assertions.value_or(records::Assertions{})) {
+      if (!assertion.violation.empty()) {
+        signs.push_back("broken: " + message);
+      }
+    }
+    return signs;
+  }
+
+  std::string check_;
+  std::vector<std::string> signs_;
+};
+
+class Shrinker {
+ public:
+  explicit Shrinker(const Shrinking& shrinking)
+      : shrinking_(shrinking),
+        root_(read_drawn(shrinking.results)),
+        summary_(cluster::ResultsFolder(shrinking.results).summary().value_or(Summary{})),
+        failure_(summary_, shrinking.check),
+        schedule_(std::exchange(root_.find("events")->children, {})),
+        scenario_(load(text_with(schedule_))),
+        cues_(cluster::instants_of_cues(scenario_, records::decisions_of(records::SavedRun(shrinking.results)))),
+        trials_(scenario_.guests.size(), shrinking.cores, shrinking.interrupts) {
+    if (!cluster::is_repeatable(scenario_)) {
+      throw InputError("a run with `cpu: measured` does not repeat, so it cannot be shrunk");
+    }
+  }
+
+  std::string run() {
+    fmt::print(stderr, "Shrinking {} while {}, {} at a time\n", count_events(), failure_.text(),
+               trials_.most_at_once());
+    warm_up();
+    confirm();
+    for (size_t next = 0, idle = 0; idle < kSimplifications.size() && shrinking_.interrupts() == 0; ++next) {
+      const Simplification& way = kSimplifications[next % kSimplifications.size()];
+      for (++idle; try_first(way.doing, way.propose(schedule_, scenario_)); idle = 1) {
+        write();
+        report(way.doing);
+        warm_up();
+      }
+    }
+    return scenario::write_scenario(scenario::map_of_nodes("", {scenario::list_of_nodes("events", schedule_)}));
+  }
+
+ private:
+  [[nodiscard]] std::string count_events() const {
+    return fmt::format("{} event{}", schedule_.size(), schedule_.size() == 1 ? "" : "s");
+  }
+
+  [[nodiscard]] std::string text_with(Schedule events, bool names_folder = true) const {
+    DocumentNode root = root_;
+    root.find("events")->children = std::move(events);
+    std::erase_if(root.children, [&](const DocumentNode& entry) { return !names_folder && entry.key == "folder"; });
+    return scenario::write_scenario(root);
+  }
+
+  [[nodiscard]] scenario::Scenario load(const std::string& text) const {
+    return scenario::parse_scenario(text, shrinking_.results / "records/scenario.yaml");
+  }
+
+  void report(std::string_view doing) {
+    reported_at_ = WallClock::now();
+    fmt::print(stderr, "{:.0f} s, {} runs, {}: {} left\n", in_seconds(reported_at_ - began_), runs_, doing,
+               count_events());
+  }
+
+  // No edit brings an event forward. A new state is worth its making once it saves a good part of a run.
+  void warm_up() {
+    const Instant end = kStart + std::chrono::ceil<Duration>(std::chrono::duration<double>(summary_.virtual_seconds));
+    const Instant until = cluster::ScenarioOutline(scenario_).calm_until(cues_);
+    if (until < end && until - trials_.warm_until() > (end - trials_.warm_until()) / 8) {
+      trials_.warm_up(text_with(schedule_), until);
+    }
+  }
+
+  void confirm() {
+    const auto repeats = [&](size_t, const Summary& summary) {
+      if (summary.digest != summary_.digest) {
+        fmt::print(stderr,
+                   "simclock: warning: the run has another digest now, so its files or simclock have changed\n");
+      }
+      return failure_.is_in(summary);
+    };
+    if (!trials_.find_first({1, [&](size_t) { return text_with(schedule_); }, repeats})) {
+      throw std::runtime_error(shrinking_.interrupts() > 0 ? "interrupted" : "the failure did not come again");
+    }
+    ++runs_;
+    write();
+  }
+
+  // Takes the first that keeps the failure, and returns whether there was one.
+  bool try_first(std::string_view doing, const Edits& edits) {
+    const auto edited = [&](size_t edit) {
+      Schedule events = schedule_;
+      edits[edit](events);
+      return events;
+    };
+    std::set<uint64_t> begun;
+    const auto text_of = [&](size_t edit) -> std::optional<std::string> {
+      std::string text = text_with(edited(edit));
+      if (const uint64_t hash = hash64(as_view(text)); harmless_.contains(hash) || !begun.insert(hash).second) {
+        return std::nullopt;
+      }
+      try {
+        std::ignore = load(text);
+      } catch (const InputError&) {
+        return std::nullopt;  // Such as a `start` that has lost its `kill`.
+      }
+      return text;
+    };
+    const auto keeps_failure = [&](size_t edit, const Summary& summary) {
+      ++runs_;
+      if (WallClock::now() > reported_at_ + 5s) {
+        report(doing);
+      }
+      if (!failure_.is_in(summary)) {
+        harmless_.insert(hash64(as_view(text_with(edited(edit)))));
+      }
+      return failure_.is_in(summary);
+    };
+    const auto found = trials_.find_first({edits.size(), text_of, keeps_failure});
+    if (found) {
+      schedule_ = edited(*found);
+      scenario_ = load(text_with(schedule_));
+    }
+    return found.has_value();
+  }
+
+  void write() const {
+    std::error_code absent;
+    const bool is_beside =
+        fs::equivalent(root_.find("folder")->text, fs::absolute(shrinking_.out).parent_path(), absent);
+    write_file_durably(shrinking_.out, as_view(text_with(schedule_, !is_beside)));
+  }
+
+  const Shrinking& shrinking_;
+  DocumentNode root_;  // With no events.
+  Summary summary_;
+  Failure failure_;
+  Schedule schedule_;
+  scenario::Scenario scenario_;
+  std::vector<Instant> cues_;
+  Trials trials_;
+  std::set<uint64_t> harmless_;  // The scenarios that have been run and did not fail so.
+  size_t runs_ = 0;
+  WallTime began_ = WallClock::now();
+  WallTime reported_at_ = began_;
+};
+
+}  // namespace
+
+std::string drawn_events(const fs::path& results) {
+  DocumentNode root = read_drawn(results);
+  // Which sectors a kill tears is drawn only then.
+  const bool may_tear = has_setting_for_crashes(root);
+  std::erase_if(root.children, [&](const DocumentNode& entry) {
+    return entry.key != "events" && !(may_tear && entry.key == "fault_seed");
+  });
+  return scenario::write_scenario(root);
+}
+
+std::string shrink(const Shrinking& shrinking) {
+  std::error_code absent;
+  if (fs::exists(fs::symlink_status(shrinking.out, absent))) {
+    throw InputError(fmt::format("{} is there already; choose another --out", shrinking.out.string()));
+  }
+  if (const fs::path folder = fs::absolute(shrinking.out).parent_path(); !fs::is_directory(folder, absent)) {
+    throw InputError(fmt::format("--out: {} is not a folder", folder.string()));
+  }
+  return Shrinker(shrinking).run();
+}
+
+}  // namespace simclock::study

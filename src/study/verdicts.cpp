@@ -1,0 +1,131 @@
+#include "study/verdicts.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "cluster/coordinator/checks.h"
+#include "cluster/results/results_folder.h"
+#include "records/analysis/text.h"
+#include "study/table.h"
+
+namespace simclock::study {
+namespace {
+
+namespace fs = std::filesystem;
+using report::StudyFailure;
+
+std::string command_for(const Study& study, const Point& point) {
+  std::vector<std::string> words{"simclock", "run", without_dots(study.scenario_file)};
+  std::ranges::copy(study.scenario_arguments, std::back_inserter(words));
+  std::ranges::copy(study.flags_for(point), std::back_inserter(words));
+  std::ranges::transform(words, words.begin(), records::shell_word);
+  return fmt::format("{}", fmt::join(words, " "));
+}
+
+cluster::Summary summary_in(const fs::path& results) try {
+  return cluster::ResultsFolder(results).summary().value_or(cluster::Summary{});
+} catch (const std::runtime_error& error) {
+  return {.reason = error.what()};
+}
+
+std::string xml_text(const std::string& text) {
+  std::string safe = records::harmless(valid_utf8(text));
+  for (const auto& [plain, escaped] : {std::pair{"&", "&amp;"},
+                                       {"<", "&lt;"},
+                                       {">", "&gt;"},
+                                       {"\"", "&quot;"},
+                                       {"\ufffe", "\ufffd"},
+                                       {"\uffff", "\ufffd"}}) {
+    boost::replace_all(safe, plain, escaped);
+  }
+  return safe;
+}
+
+}  // namespace
+
+Verdicts::Verdicts(const Study& study, const std::vector<Point>& points, const fs::path& folder) {
+  for (const Point& point : points) {
+    const fs::path results = folder / study.name_of(point);
+    const cluster::Summary summary = summary_in(results);
+    const auto add = [&](Check& check, bool passed, const std::string& detail) {
+      if (passed) {
+        check.passed.push_back(study.describe(point));
+      } else {
+        check.failed.push_back({study.describe(point), study.name_of(point), detail, command_for(study, point)});
+      }
+    };
+    if (summary.status == "completed" || status_of(results) == "failed") {
+      add(completion_, summary.status == "completed",
+          summary.reason.empty() ? "see " + log_of(study.name_of(point)).string() : summary.reason);
+    }
+    for (const auto& [name, outcome] : summary.checks) {
+      Check& check = checks_[name];
+      // A run that has broken off is listed for that, and not again for each figure that it lacks.
+      if (summary.status == "completed" || (summary.ended && !outcome.detail.ends_with(cluster::kLacksFigure))) {
+        add(check, outcome.passed, outcome.detail);
+      }
+      if (outcome.assertions) {
+        records::Assertions& all = check.assertions ? *check.assertions : check.assertions.emplace();
+        for (const auto& [message, assertion] : *outcome.assertions) {
+          all[message].add(assertion);
+        }
+      }
+    }
+  }
+}
+
+std::string Verdicts::Check::shortfall() const {
+  return assertions ? fmt::format("{}", fmt::join(records::shortfalls(*assertions), "\n")) : "";
+}
+
+std::vector<StudyFailure> Verdicts::failures() const {
+  std::vector<StudyFailure> failures;
+  const auto share = [](const Check& check) {
+    return fmt::format("{} of {} runs", check.failed.size(), check.failed.size() + check.passed.size());
+  };
+  if (has_checks() && !completion_.failed.empty()) {
+    failures.push_back({share(completion_) + " did not complete", "", completion_.failed});
+  }
+  for (const auto& [name, check] : checks_) {
+    if (!check.failed.empty()) {
+      failures.push_back({fmt::format("{} failed in {}", name, share(check)), "", check.failed});
+    }
+    if (std::string shortfall = check.shortfall(); !shortfall.empty()) {
+      failures.push_back({name + " failed over the whole study", std::move(shortfall)});
+    }
+  }
+  return failures;
+}
+
+std::string Verdicts::Check::as_suite(const std::string& name) const {
+  std::vector<StudyFailure::Run> faults = failed;
+  if (std::string missing = shortfall(); !missing.empty()) {
+    faults.push_back({.name = "the whole study", .detail = std::move(missing)});
+  }
+  std::string text = fmt::format("  <testsuite name=\"{}\" tests=\"{}\" failures=\"{}\">\n", xml_text(name),
+                                 faults.size() + passed.size(), faults.size());
+  const auto start_case = [&](const std::string& run) {
+    return fmt::format(R"(    <testcase classname="{}" name="{}")", xml_text(name), xml_text(run));
+  };
+  for (const StudyFailure::Run& run : faults) {
+    text +=
+        fmt::format("{}><failure message=\"{}\">{}\n{}</failure></testcase>\n", start_case(run.name),
+                    xml_text(run.detail.substr(0, run.detail.find('\n'))), xml_text(run.detail), xml_text(run.command));
+  }
+  for (const std::string& run : passed) {
+    text += start_case(run) + "/>\n";
+  }
+  return text + "  </testsuite>\n";
+}
+
+std::string Verdicts::junit() const {
+  std::string text =
+      "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<testsuites>\n" + completion_.as_suite("the run completes");
+  for (const auto& [name, check] : checks_) {
+    text += check.as_suite(name);
+  }
+  return text + "</testsuites>\n";
+}
+
+}  // namespace simclock::study

@@ -1,0 +1,136 @@
+"""A run from a saved state is the run that it would have been from time 0."""
+
+import sys
+
+import pytest
+
+from support.late_faults import EVENTS, LEADING, scenario_with
+from support.local_cluster import start_cluster
+
+GOES_ON = "goes on from the saved state"
+# A state must know of these from the start.
+NEED_NOTICE = {"last_printed", "set"}
+EARLY = {"second kill", "partition", "after cues"}
+
+
+def check_goes_on(simclock, scenario, state="state", is_served=True, **options):
+    run = simclock.run(scenario, **{"from": state}, **options)
+    alone = simclock.run(scenario)
+    assert (GOES_ON in run.said) == is_served, run.said
+    assert run.digest == alone.digest
+    assert run.everything_guests_left() == alone.everything_guests_left()
+    assert run.summary["virtual_seconds"] == alone.summary["virtual_seconds"]
+    assert run.warnings == alone.warnings
+    run.verify()
+    return alone
+
+
+@pytest.mark.parametrize("kind", sorted(set(EVENTS) - EARLY))
+def test_a_state_saved_with_no_events_takes_any(simclock, kind):
+    simclock("run", simclock.scenario_file(scenario_with(simclock, [])), until="0.85s", save="state")
+    check_goes_on(simclock, scenario_with(simclock, EVENTS[kind]), is_served=kind not in NEED_NOTICE)
+
+
+def test_events_that_were_to_come_may_be_left_out_and_the_duration_may_grow(simclock):
+    def scenario(events, duration):
+        guests = {"db": {"run": "sleep 100", "expect": "running"}, "client": {"run": "sleep 3"}}
+        return {"duration": duration, "guests": guests, "events": events}
+
+    restart = [{"at": "1.5s", "kill": "db", "for": "4s"}]
+    simclock.run(scenario(restart, "2s"), until="1s", save="restarts")
+    assert check_goes_on(simclock, scenario([], "9s"), "restarts").summary["virtual_seconds"] < 4
+    simclock.run(scenario([], "9s"), until="1s", save="calm")
+    assert check_goes_on(simclock, scenario(restart, "9s"), "calm", hosts=2).summary["virtual_seconds"] > 5
+
+
+def test_a_run_that_would_have_ended_before_the_state_does_so(simclock):
+    scenario = {
+        "duration": "9s",
+        "guests": {"db": {"run": "sleep 100", "expect": "running"}, "client": {"run": "true"}},
+    }
+    simclock.run(scenario | {"events": [{"at": "2s", "kill": "db", "for": "1s"}]}, until="1s", save="state")
+    check_goes_on(simclock, scenario, is_served=False)
+    check_goes_on(simclock, scenario | {"events": [{"at": "4s", "exec": "db", "command": "date"}]})
+
+
+def test_a_state_whose_disk_has_looked_past_a_new_event_is_not_used(simclock):
+    script = """
+import os, time
+file = os.open("data", os.O_RDWR | os.O_CREAT)
+os.write(file, b"x" * (6 << 20)), os.fsync(file), os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
+time.sleep(1.1)
+for start in range(6):
+    os.posix_fadvise(file, start << 20, 1 << 20, os.POSIX_FADV_WILLNEED)
+os.pread(file, 6 << 20, 0)
+print(time.time())
+"""
+
+    def scenario(*speeds):
+        events = [{"at": at, "guest": "a", "set": {"disk": {"bandwidth": speed}}} for at, speed in speeds]
+        return {
+            "duration": "30s",
+            "end_early": False,
+            "guests": {"a": {"run": [sys.executable, "-Sc", script]}},
+            "events": events,
+        }
+
+    simclock.run(scenario(("1s", "1MBps")), until="2s", save="state")
+    check_goes_on(simclock, scenario(("1s", "1MBps"), ("3s", "9MBps")), is_served=False)
+    check_goes_on(simclock, scenario(("1s", "1MBps"), ("20s", "9MBps")))
+
+
+def test_a_state_moves_between_hosts_and_its_run_survives_a_crash(simclock):
+    calm, scenario = scenario_with(simclock, []), scenario_with(simclock, EVENTS["kill"])
+    cluster = start_cluster(simclock, simclock.folder, 3)
+    simclock.run(calm, until="400ms", save="early", cluster=cluster, placement="spread")
+    check_goes_on(simclock, scenario, "early", cluster=cluster)
+    assert GOES_ON in simclock.run(calm, until="800ms", save="state", hosts=2, **{"from": "early"}).said
+    alone = check_goes_on(simclock, scenario)
+    assert GOES_ON in simclock.check_crash_changes_nothing(scenario, alone, after=0.9, **{"from": "state"}).said
+
+
+def test_cued_events_may_change_after_their_cue_has_fallen(simclock):
+    def scenario(*delays):
+        return scenario_with(
+            simclock, [{"when": LEADING, "delay": each, "for": "20ms", "kill": {"any": "db"}} for each in delays]
+        )
+
+    simclock.run(scenario("100ms", "900ms"), until="800ms", save="state")
+    check_goes_on(simclock, scenario("100ms", "800ms", "1s"))
+
+
+@pytest.mark.parametrize(
+    "options, complaint",
+    [
+        ({"from": "state", "seed": 2}, "differs from its own"),
+        ({"from": "state", "set": "events=[{at: 500ms, pause: g}]"}, "events from 1s on"),
+        ({"from": "state", "duration": "1s"}, "when this run is over"),
+        ({"from": "nowhere"}, "holds no saved state"),
+        ({"until": "1s"}, "--save"),
+        ({"until": "9s", "save": "other"}, "less than the scenario's duration"),
+        ({"until": "1s", "save": "state"}, "is there already"),
+        ({"until": "1s", "save": "other", "seeds": "1..2"}, "one run"),
+        ({"until": "1s", "save": "other", "set": "guests.g.cpu=measured"}, "measured"),
+    ],
+    ids=lambda each: each if isinstance(each, str) else "",
+)
+def test_what_cannot_be_meant_is_refused(simclock, options, complaint):
+    scenario = "{duration: 5s, guests: {g: {run: sleep 2}}}"
+    simclock.run(scenario, until="1s", save="state")
+    refused = simclock.run(scenario, status=2, **options)
+    assert complaint in refused.said and not refused.dir.exists()
+
+
+def test_a_changed_file_is_refused_and_an_early_end_saves_nothing(simclock):
+    scenario = "{duration: 5s, guests: {g: {run: sleep 2, files: [data]}}}"
+    (simclock.folder / "data").write_text("one")
+    assert "no state is saved" in simclock.run(scenario, until="3s", save="state", status=1).said
+    simclock.run(scenario, until="1s", save="state")
+    (simclock.folder / "data").write_text("two")
+    assert "data has changed" in simclock.run(scenario, status=2, **{"from": "state"}).said
+
+
+def test_a_study_goes_on_from_a_saved_state(simclock):
+    simclock.run(scenario_with(simclock, []), until="800ms", save="state")
+    study = simclock.run(scenario_with(simclock, EVENTS["kill"]), vary="fault_seed=1..2", **{"from": "state"})
+    assert [GOES_ON in log.read_text() for log in study.dir.glob("*.log")] == [True, True]
