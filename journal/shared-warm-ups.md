@@ -63,5 +63,35 @@ Besides the tests, 66 random scenarios mixed all kinds of events before and afte
 paths, lossy and slow links, three windows, and one or two hosts. All 239 runs that shared had the digest of a separate run,
 and passed `verify`.
 
+## One state for every schedule
+All the above is how it was until 0.7.0. A search of 100 schedules on Valkey, each killing three of six nodes, made 28 warm-ups.
+We planned an envelope that the scenario would declare. But `--from` takes events that were never written down, and `events` must give
+the same digest without its `any`. So preparing for a fault must not show in the digest, and then little need be declared.
+
+| what looked ahead | now |
+| --- | --- |
+| Undo logs | A run that saves its state keeps them for every guest. A branch drops them as it would after a guest's last kill. |
+| Settling | A restored guest says again whether it has settled. |
+| The events of a cue that has fallen; the processes of `exec` | They are worked out again at each restore. |
+| A link's random state | A port that was plain when it was saved keeps the stream that it was made with. |
+| How a pause ends | The state had already stopped depending on it. |
+| Disks, uplinks, long bursts under `cpu: free` | Each guest says how far it has looked, and the checkpoint's manifest keeps that. |
+| `duration` | Such a run's segments do not name one. |
+
+A second wrong guess was that making packets wait at a downlink could be hidden too, by keeping lost packets in order among them. A packet that
+waits is also recorded in the interval of its arrival, and the digest goes by intervals. So that stays in the envelope, and an event
+with a `when` makes packets wait for every guest that its `any` could draw. Patterns, cues and links' least delays stay there too.
+
+A study cannot know when a cue will fall. Stopping the warm-up on news of it fails with a short `delay`, since other workers may have passed the last boundary by then.
+So the first runs begin at time 0, on lanes that would have been idle, and the warm-up is timed from the first that ends.
+
+On a cluster, each run has other hosts. Keeping a holder of the state in every run would make it the second copy of all, and relaying through the
+coordinator would use one machine's link. So two hosts of the new run fetch each file from its holders as they join, and the protocol
+starts from what they have.
+
+Besides the tests, random pairs of scenarios with common early events and different late ones ran from each other's state, with guests that rename,
+remove and truncate files and print their free disk and memory. All had the digest and files of a run from time 0. So did ZooKeeper and etcd.
+
 ## Left to do
-Studies on a cluster share nothing. Runs that part in stages share only one warm-up, and not a tree of them.
+A new `when` or `last_printed` could be served too, by reading the saved output again and if waiting at a downlink did not show in the digest.
+Runs that part in stages share only one warm-up, and not a tree of them.

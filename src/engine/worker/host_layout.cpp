@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/serialize.h"
+#include "events/timeline.h"
 
 namespace simclock::engine {
 
