@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "base/random.h"
 
 namespace simclock::records {
@@ -51,6 +53,22 @@ TEST(ShortestPaths, AgreeWithEveryPairWorkedOutAtOnce) {
   }
 }
 
+TEST(ShortestPaths, OneSearchServesAllLeavesOfAFabric) {
+  Links links;
+  for (uint32_t leaf = 2; leaf < 30; ++leaf) {
+    links.insert(links.end(), {{leaf, 0, 3}, {leaf, 1, 5}});
+  }
+  const auto least = by_floyd_and_warshall(30, links);
+  const ShortestPaths paths(30, links);
+  ShortestPaths::Searches searches;
+  for (uint32_t leaf = 2; leaf < 30; ++leaf) {
+    for (uint32_t to = 0; to < 30; ++to) {
+      ASSERT_EQ(paths.distance(leaf, to, searches), least[leaf][to]);
+    }
+  }
+  EXPECT_EQ(searches.routers_searched, 30);
+}
+
 // Each site is a ring of 50 routers that hangs on one hub, and each of its routers hears from every site.
 uint64_t routers_searched(uint32_t sites) {
   constexpr uint32_t kInSite = 50;
@@ -64,9 +82,8 @@ uint64_t routers_searched(uint32_t sites) {
   }
   const ShortestPaths paths(hub + 1, links);
   std::vector<uint32_t> in_order(hub + 1);
-  for (uint32_t router = 0; router <= hub; ++router) {
-    in_order[paths.rank_of(router) - 1] = router;
-  }
+  std::iota(in_order.begin(), in_order.end(), 0);
+  std::ranges::sort(in_order, {}, [&](uint32_t router) { return paths.turn_of(router); });
   ShortestPaths::Searches searches;
   for (const uint32_t from : in_order) {
     for (uint32_t to = 7; to < hub; to += kInSite) {

@@ -62,7 +62,7 @@ void check_least_latency(const SavedRun& run, const std::vector<QuickestPackets*
   std::ranges::transform(guests, std::back_inserter(routers), &scenario::Guest::router);
   std::vector<GuestId> in_order(guests.size());
   std::iota(in_order.begin(), in_order.end(), 0);
-  std::ranges::sort(in_order, {}, [&](GuestId guest) { return paths.rank_of(routers[guest]); });
+  std::ranges::sort(in_order, {}, [&](GuestId guest) { return paths.turn_of(routers[guest]); });
   tbb::enumerable_thread_specific<ShortestPaths::Searches> all_searches;
   tbb::parallel_for(size_t{0}, in_order.size(), [&](size_t turn) {
     const GuestId destination = in_order[turn];

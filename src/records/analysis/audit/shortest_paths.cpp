@@ -1,8 +1,10 @@
 #include "records/analysis/audit/shortest_paths.h"
 
 #include <algorithm>
+#include <boost/container_hash/hash.hpp>
 #include <numeric>
 #include <queue>
+#include <utility>
 
 namespace simclock::records {
 
@@ -20,11 +22,16 @@ ShortestPaths::Graph::Graph(uint32_t routers, const std::vector<Link>& links)
 }
 
 ShortestPaths::ShortestPaths(uint32_t routers, const std::vector<Link>& links) : nodes_(routers) {
-  const std::vector<uint32_t> ranked = find_blocks(Graph(routers, links));
+  const Graph graph(routers, links);
+  const std::vector<uint32_t> ranked = find_blocks(graph);
   separate_blocks(ranked, links);
   std::vector<int64_t> from_head(blocks_.starts.size());
+  std::unordered_map<size_t, uint32_t> turns;
   for (const uint32_t router : ranked) {
-    if (Node& node = nodes_[router]; node.depth > 0) {
+    Node& node = nodes_[router];
+    const auto steps = graph.from(router);
+    node.turn = turns.try_emplace(boost::hash_range(steps.begin(), steps.end()), node.rank).first->second;
+    if (node.depth > 0) {
       if (node.block == router) {
         std::ranges::copy(search(router, place_of_head(router)), &from_head[place_of_head(router)]);
       }
@@ -103,9 +110,11 @@ std::vector<int64_t> ShortestPaths::search(uint32_t block, uint32_t from_place) 
   for (open.emplace(distances[from_place - first] = 0, from_place); !open.empty();) {
     const auto [distance, place] = open.top();
     open.pop();
-    const uint32_t end = distance == distances[place - first] ? blocks_.starts[place + 1] : 0;
-    for (uint32_t step = blocks_.starts[place]; step < end; ++step) {
-      if (const auto [next, length] = blocks_.steps[step]; distance + length < distances[next - first]) {
+    if (distance > distances[place - first]) {
+      continue;
+    }
+    for (const auto& [next, length] : blocks_.from(place)) {
+      if (distance + length < distances[next - first]) {
         open.emplace(distances[next - first] = distance + length, next);
       }
     }
@@ -135,12 +144,17 @@ std::optional<int64_t> ShortestPaths::distance(uint32_t from, uint32_t to, Searc
     return through_root - 2 * a->from_root;
   }
   auto& [source, distances] = searches.last[a->block];
-  if (source != a->place) {
-    source = a->place;
-    distances = search(a->block, source);
-    searches.routers_searched += distances.size();
+  const uint32_t first = place_of_head(a->block);
+  if (const uint32_t last = std::exchange(source, a->place); last != source) {
+    // Two routers with the same neighbours are equally far from all others.
+    if (!distances.empty() && std::ranges::equal(blocks_.from(last), blocks_.from(source))) {
+      std::swap(distances[last - first], distances[source - first]);
+    } else {
+      distances = search(a->block, source);
+      searches.routers_searched += distances.size();
+    }
   }
-  return through_root - a->from_root - b->from_root + distances[b->place - place_of_head(b->block)];
+  return through_root - a->from_root - b->from_root + distances[b->place - first];
 }
 
 }  // namespace simclock::records

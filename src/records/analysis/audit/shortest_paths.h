@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <unordered_map>
 #include <vector>
 
@@ -20,12 +21,12 @@ class ShortestPaths {
   };
   ShortestPaths(uint32_t routers, const std::vector<Link>& links);
 
-  // One thread's last search in each block. Questions are cheapest in the order of `rank_of` their `from`.
+  // One thread's last search in each block. Questions are cheapest in the order of `turn_of` their `from`.
   struct Searches {
     std::unordered_map<uint32_t, std::pair<uint32_t, std::vector<int64_t>>> last;
     uint64_t routers_searched = 0;
   };
-  [[nodiscard]] uint32_t rank_of(uint32_t router) const { return nodes_[router].rank; }
+  [[nodiscard]] uint32_t turn_of(uint32_t router) const { return nodes_[router].turn; }
   // Nothing if there is no path.
   std::optional<int64_t> distance(uint32_t from, uint32_t to, Searches& searches) const;
 
@@ -33,6 +34,9 @@ class ShortestPaths {
   // Each router's neighbours, and how far they are.
   struct Graph {
     Graph(uint32_t routers, const std::vector<Link>& links);
+    [[nodiscard]] auto from(uint32_t router) const {
+      return std::span(steps).subspan(starts[router], starts[router + 1] - starts[router]);
+    }
 
     std::vector<uint32_t> starts;
     std::vector<std::pair<uint32_t, int64_t>> steps;
@@ -40,6 +44,7 @@ class ShortestPaths {
   // A block's router that is nearest the tree's root is its *head*, and belongs to the block above.
   struct Node {
     uint32_t rank = 0;   // From 1, in a depth-first search.
+    uint32_t turn = 0;   // The rank of the first with the same neighbours, such as a leaf of its pod.
     uint32_t block = 0;  // Named by its first router after the head.
     uint32_t head = 0;
     uint32_t depth = 0;       // How many heads are above it.
