@@ -124,7 +124,9 @@ func main() { done := make(chan int); go outer(done); <-done }
 def test_go_has_names_and_callers_even_when_stripped(simclock, flags):
     (simclock.folder / "work.go").write_text(GO)
     subprocess.run(["go", "build", *flags, "work.go"], check=True)
-    stacks = profile(simclock, alone(simclock, "./work", cpu={"cores": 2}), "box")
+    run = alone(simclock, "./work", cpu={"cores": 2})
+    (simclock.folder / "work").write_text("a later version")
+    stacks = profile(simclock, run, "box")
     assert weight(stacks, r";runtime\.goexit;.*main\.outer;main\.inner$") > 0.6 * weight(stacks)
 
 
