@@ -7,6 +7,7 @@
 #include "cluster/agent/agent.h"
 #include "cluster/agent/machine.h"
 #include "cluster/coordinator/local_agents.h"
+#include "cluster/results/kept_setup.h"
 #include "guest/stack_samples.h"
 #include "records/analysis/text.h"
 #include "records/store/guest_output.h"
@@ -18,7 +19,7 @@ namespace fs = std::filesystem;
 using records::SavedRun;
 
 cluster::Setup setup_of(const SavedRun& run) {
-  const fs::path file = records::records_folder(run.folder) / cluster::kSetupFile;
+  const fs::path file = records::records_folder(run.folder) / cluster::kKeptSetupFile;
   auto setup = fs::exists(file) ? cluster::decode_setup(read_file(file)) : std::nullopt;
   if (run.segment_version() < records::kVersionWithUsage) {
     throw InputError("a release before 0.8.0 made this run, and this one cannot repeat it; run its scenario again");

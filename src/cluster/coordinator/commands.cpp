@@ -24,6 +24,7 @@
 #include "cluster/coordinator/summary_ledger.h"
 #include "cluster/coordinator/warm_up.h"
 #include "cluster/protocol/lineage.h"
+#include "cluster/results/kept_setup.h"
 #include "cluster/store/parity.h"
 #include "records/analysis/recount.h"
 #include "records/analysis/shadow_layout.h"
@@ -39,8 +40,9 @@ namespace fs = std::filesystem;
 
 // `profile` replays the run from it, even when the hosts have gone. No run fails for the lack of it.
 void keep_setup(const ResultsFolder& folder, const std::string& file) try {
-  if (const fs::path records = records::records_folder(folder.path()); !stored_setup_checksum(records)) {
-    replace_file(records / kSetupFile, as_view(file));
+  const fs::path kept = records::records_folder(folder.path()) / kKeptSetupFile;
+  if (!fs::exists(kept) || !setup_checksum(read_file(kept))) {
+    replace_file(kept, as_view(file));
   }
 } catch (const std::system_error&) {
   return;

@@ -14,6 +14,7 @@
 #include "base/error.h"
 #include "base/secrets.h"
 #include "base/time.h"
+#include "cluster/results/kept_setup.h"
 #include "cluster/store/disk.h"
 #include "cluster/store/parity.h"
 #include "cluster/store/setup.h"
@@ -69,8 +70,9 @@ bool is_unused_data(const fs::path& agents) try {
 // Whether records/ and guests/ are as a run makes them before its first commit, with nothing of the user's.
 bool has_no_records(const fs::path& results) {
   const auto is_of_run = [](const fs::directory_entry& entry) {
-    constexpr std::array kNames{"run.json",      "run.json.partial",   "network.json", "network.json.partial",
-                                "manifest.json", "manifest.json.next", "origins.json", "origins.json.partial"};
+    constexpr std::array kNames{"run.json",     "run.json.partial",       "network.json",  "network.json.partial",
+                                kKeptSetupFile, kUnfinishedKeptSetupFile, "manifest.json", "manifest.json.next",
+                                "origins.json", "origins.json.partial"};
     return fs::is_regular_file(entry.symlink_status()) && std::ranges::count(kNames, entry.path().filename()) > 0;
   };
   const auto has_no_output = [](const fs::directory_entry& entry) {

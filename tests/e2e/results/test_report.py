@@ -94,7 +94,7 @@ def test_the_first_screen_has_the_checks_the_metrics_and_what_was_under_strain(s
     assert [y for _, y in browser.chart("Waits for the disk")["db"][6:10]] == pytest.approx([1] * 4)
 
     rows = run.trace("db", "usage")
-    assert len(browser.chart("Memory")) == 6
+    assert len(browser.chart("CPU use")) == 6
     assert browser.chart("Memory")["db"][8][1] == next(row for row in rows if row["time_ns"] == 8e8)["memory_bytes"]
     Select(browser.all("#whose")[0]).select_by_visible_text("The mean of each large group")
     used = sum(row["cpu_ns"] for row in run.trace("idle", "usage"))
