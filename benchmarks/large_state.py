@@ -118,7 +118,7 @@ def measure_checkpoints(simclock: Path, folder: Path, kind: str, mebibytes: int)
 def measure_memory(simclock: Path, folder: Path, kind: str, mebibytes: int) -> Figures:
     scenario = prepare(folder, kind, mebibytes, [1, 0.01], memory="1GiB")
     began = time.monotonic()
-    command: list[str | Path] = [simclock, "run", scenario, "--out", folder / "results", "--checkpoint-every", "1h"]
+    command: list[str | Path] = [simclock, "run", scenario, "--out", folder / "results"]
     subprocess.run(command, check=True, capture_output=True)
     [host] = json.loads((folder / "results/usage.json").read_text())["hosts"]
     return {"peak memory, GB": host["peak_memory_bytes"] / 1e9, "wall s": time.monotonic() - began}

@@ -10,6 +10,9 @@ namespace {
 
 // Each pack is read in order, but for chunks that several guests share.
 constexpr size_t kFramesKept = 256;
+constexpr size_t kFramesKeptForAPack = 2;
+// Fewer are gathered in memory sooner than they are copied by a call of their own.
+constexpr size_t kLeastBlocksCopied = 4;
 
 ChunkSpan take_first(std::span<ChunkSpan>& spans, uint32_t most = 1) {
   if (spans.empty()) {
@@ -77,7 +80,7 @@ BlockMask ImageReader::read_blocks(const StretchToRestore& blocks) {
   for_each_run(blocks.stretch.with_data(), [&](size_t index, size_t count) {
     for (const size_t end = index + count; index < end;) {
       const ChunkSpan span = take_first(chunks_, end - index);
-      const bool is_copied = copy(index, span);
+      const bool is_copied = span.count >= kLeastBlocksCopied && copy(index, span);
       for (uint32_t chunk = span.first; chunk < span.first + span.count; ++chunk, ++index) {
         if (!is_copied) {
           copy_bytes(chunk_at({span.pack, chunk, 1}), &blocks.room[index * kSummedBytes]);
@@ -146,7 +149,7 @@ const ImageReader::Frame& ImageReader::frame(PackId pack, uint32_t number) {
     frames_.splice(frames_.begin(), frames_, kept->second);
     return frames_.front();
   }
-  if (frames_.size() == kFramesKept) {
+  if (frames_.size() == kFramesKept + kFramesKeptForAPack * packs_.size()) {
     frames_by_place_.erase({frames_.back().pack, frames_.back().number});
     frames_.pop_back();
   }

@@ -21,6 +21,8 @@ using translation::SpaceCode;
 
 constexpr int kAccessBits = PROT_READ | PROT_WRITE | PROT_EXEC;
 constexpr int kProtSem = 8;
+// Most children end before any checkpoint, and a small one is soon read.
+constexpr uint64_t kLeastBytesWatchedFromAFork = 16 * kMiB;
 
 bool fits_address_space(uint64_t address, uint64_t length) {
   return Range{0, kUserAddressLimit}.contains(address, length);
@@ -431,7 +433,6 @@ Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
   child->has_shared_memory_ = has_shared_memory_;
   child->layout = layout;
   child->lineage_.founder = lineage_.founder;
-  child->kinship = {lineage_.number, {kAllAddresses}, true, kinship.is_watched};
   ++lineage_.forks;
   child->regions_ = regions_;
   child->lock_all(MemoryLock::kNone);
@@ -439,6 +440,9 @@ Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
   child->store_watch_.inherit(store_watch_);
   child->largest_commitment = largest_commitment;
   count_pages();
+  const bool watches_child = kinship.is_watched && touched.bytes() >= kLeastBytesWatchedFromAFork;
+  child->kinship =
+      watches_child ? Kinship{lineage_.number, {kAllAddresses}, true, true} : Kinship{.is_from_fork = true};
   touched.share_with(child->touched);
   probe_private_pages();
   child->probes = probes;

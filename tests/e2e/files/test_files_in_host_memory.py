@@ -1,6 +1,7 @@
 """A mapped file lies on the host's disk, and takes its memory only as a cache."""
 
 import contextlib
+import json
 import os
 import signal
 from pathlib import Path
@@ -30,16 +31,34 @@ def bytes_in_memory(run):
     return sum(files.values())
 
 
-def test_a_mapped_file_takes_no_more_than_the_guests_memory_and_its_damage_is_found(simclock):
+def test_a_mapped_file_takes_half_the_guests_memory_and_its_damage_is_found(simclock):
     scenario = scenario_of(simclock)
     with simclock.held_at(1) as gate:
         run = simclock.start(scenario, hosts=3, cores=1, checkpoint_every="1h")
         until(run, lambda line: line["virtual_ns"] == gate.nanoseconds)
-        assert 0 < bytes_in_memory(run) <= 17 * MIB
+        assert 0 < bytes_in_memory(run) <= 9 * MIB
         [file] = live_glob(run.dir, "agents/*/runs/*/scratch/*/work/guest*/*")
         file.write_bytes(b"x" * file.stat().st_size)
     assert "this host's disk has changed" in run.wait().summary["recoveries"][0]["cause"]
     assert run.stdout("a") == "right\n" * 2
+
+
+def test_a_cache_counts_in_its_hosts_peak_memory(simclock):
+    code = """
+import mmap
+fd = os.open("/tmp/file", os.O_RDWR | os.O_CREAT)
+for _ in range(64): os.write(fd, b"x" * (1 << 20))
+view = mmap.mmap(fd, 0)
+print(view.find(b"y"))
+time.sleep(2)
+"""
+    with simclock.held_at(1) as gate:
+        run = simclock.start({"duration": "9s", "guests": {"a": python(code, "process", cpu="free")}}, cores=1)
+        reached = until(run, lambda line: line["virtual_ns"] == gate.nanoseconds).progress[-1]["wall_seconds"]
+        # The clock is told at once, but memory only with the next heartbeat, which must come within the host timeout.
+        until(run, lambda line: line["wall_seconds"] > reached + 5)
+    [host] = json.loads((run.wait().dir / "usage.json").read_text())["hosts"]
+    assert host["peak_memory_bytes"] > 64 * MIB
 
 
 def test_a_large_file_of_the_host_is_not_copied_to_be_mapped(simclock, shared):

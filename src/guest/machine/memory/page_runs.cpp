@@ -24,6 +24,9 @@ void write_run(const Run& run, ByteSink& image) {
 
 PageKind kind_by_contents(uint64_t page) {
   static constexpr std::array<uint8_t, kPageSize> kZeros{};
+  // Most pages are told by their first line, so this would do little but wait for memory.
+  constexpr uint64_t kPagesAhead = 8;
+  __builtin_prefetch(host_pointer(page) + kPagesAhead * kPageSize);
   const bool blank = std::memcmp(host_pointer(page), kZeros.data(), kPageSize) == 0;
   return blank ? PageKind::kLeftOut : PageKind::kWritten;
 }

@@ -12,7 +12,7 @@ namespace simclock::machine {
 namespace {
 
 // Each watched region takes two more of the host's mappings, and small ones change too much to gain.
-constexpr uint64_t kLeastWatchedBytes = 16 * kMiB;
+constexpr uint64_t kLeastWatchedBytes = 2 * kMiB;
 // A write to a protected page costs as much as hashing this many. So of a busy block only a sample is protected.
 constexpr uint64_t kHashesInAFault = 4;
 constexpr uint64_t kBlockBytes = 2 * kMiB;

@@ -29,11 +29,11 @@ void CacheShare::prepare() {
 }
 
 // A guest may use what the others leave, and is sure of an equal part.
-bool CacheShare::has_room_for(uint64_t more_bytes) const {
+bool CacheShare::has_room_for(uint64_t more_bytes, uint64_t changed_bytes) const {
   const uint64_t wanted = bytes_ + more_bytes;
   const uint64_t guests = totals->guests + (bytes_ == 0 ? 1 : 0);
   const bool suits_worker = totals->bytes + more_bytes <= kWorkersBytes || wanted <= kWorkersBytes / guests;
-  return wanted <= kLeastBytes || (suits_worker && (most_bytes_ == 0 || wanted <= most_bytes_));
+  return wanted <= kLeastBytes || (suits_worker && (most_bytes_ == 0 || wanted + changed_bytes <= most_bytes_));
 }
 
 void CacheShare::change(uint64_t from_bytes, uint64_t to_bytes) {

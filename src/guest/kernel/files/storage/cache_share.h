@@ -16,7 +16,8 @@ class CacheShare {
   // 0 is no limit of the guest's own.
   explicit CacheShare(uint64_t most_bytes) : most_bytes_(most_bytes) {}
 
-  [[nodiscard]] bool has_room_for(uint64_t more_bytes) const;
+  // Changed bytes count twice against the guest's own limit, since a checkpoint copies them to its spool.
+  [[nodiscard]] bool has_room_for(uint64_t more_bytes, uint64_t changed_bytes = 0) const;
   void change(uint64_t from_bytes, uint64_t to_bytes);
   void leave_worker() { change(bytes_, 0); }
   // What it has counted was another worker's.

@@ -304,7 +304,8 @@ void ScratchFile::before_load(Pages blocks) {
 
 void ScratchFile::before_store(Pages blocks) {
   before_load(blocks);
-  cache_->open_to_stores.add(blocks);
+  const uint64_t opened = cache_->open_to_stores.add(blocks);
+  folder_.bytes_opened_to_stores_ += cache_->must_stay() ? 0 : opened * kSummedBytes;
   cache_->unsummed.add(blocks);
 }
 
@@ -376,8 +377,10 @@ void ScratchFile::write_back(Pages blocks) {
   });
 }
 
+// The block that may have to stay is left out, so that emptying the caches always makes room.
 void ScratchFile::recount_cache() {
-  const uint64_t bytes = cache_->must_stay() ? 0 : std::min(cache_->held.count(), blocks().count()) * kSummedBytes;
+  const uint64_t held = std::min(cache_->held.count(), blocks().count());
+  const uint64_t bytes = cache_->must_stay() || held == 0 ? 0 : (held - 1) * kSummedBytes;
   folder_.share_.change(std::exchange(cache_->counted_bytes, bytes), bytes);
 }
 

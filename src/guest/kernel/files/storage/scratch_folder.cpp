@@ -15,7 +15,7 @@ constexpr uint64_t kBytesWorthClosingAProcess = 64 << 20;
 
 // This worker may have held the guest before.
 ScratchFolder::ScratchFolder(GuestId guest, uint64_t memory_bytes, Mappings mappings)
-    : guest_(guest), memory_files_(guest), share_(memory_bytes), mappings_(std::move(mappings)) {
+    : guest_(guest), memory_files_(guest), share_(memory_bytes / 2), mappings_(std::move(mappings)) {
   descriptor_cache::forget_all_of(guest_);
 }
 
@@ -29,13 +29,13 @@ void ScratchFolder::note_unmapped(ScratchFile& file) {
 
 void ScratchFolder::close_mappings() {
   mappings_.close_all();
-  bytes_summed_while_open_ = 0;
+  bytes_opened_to_stores_ = bytes_summed_while_open_ = 0;
   std::ranges::for_each(files_, &ScratchFile::note_closed);
 }
 
 // Which blocks are in use is not known. Those soon come back, at a small part of what it cost to fill the caches.
 void ScratchFolder::make_room_for(uint64_t bytes) {
-  if (!share_.has_room_for(bytes)) {
+  if (!share_.has_room_for(bytes, bytes_opened_to_stores_)) {
     close_mappings();
     std::ranges::for_each(files_, &ScratchFile::empty_cache);
   }

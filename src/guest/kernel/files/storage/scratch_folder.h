@@ -16,7 +16,7 @@ class ScratchFolder {
     std::function<size_t()> count_processes;
   };
 
-  // The caches take no more than the guest's memory, unless that is 0.
+  // The caches take no more than half the guest's memory, unless that is 0.
   ScratchFolder(GuestId guest, uint64_t memory_bytes, Mappings mappings);
 
   // The contents of every file, for a checkpoint.
@@ -43,7 +43,9 @@ class ScratchFolder {
   MemoryFiles memory_files_;
   CacheShare share_;
   Mappings mappings_;
-  uint64_t bytes_summed_while_open_ = 0;  // By checkpoints, since the mappings were last closed.
+  // Both since the mappings were last closed. The first is of caches that can be emptied.
+  uint64_t bytes_opened_to_stores_ = 0;
+  uint64_t bytes_summed_while_open_ = 0;
   uint64_t next_number_ = 0;
   boost::intrusive::list<ScratchFile, boost::intrusive::constant_time_size<false>> files_;
   std::vector<ScratchFile*> lately_mapped_;  // They keep their caches, in case they are mapped again. Oldest first.

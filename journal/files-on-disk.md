@@ -1,0 +1,63 @@
+# Keeping a real store's data on disk
+
+## The problem
+A mapping cannot be checked for a host's damage, so a mapped file was moved whole into a memfd. etcd's and LMDB's databases thus lay in
+the host's memory, however large. Checkpoints read each changed MiB of a file while the clock stood still, and all of a file that had been
+mapped writable, of shared memory, and of processes that had a live fork. Figures are from `benchmarks/large_state.py`, in single runs
+on eight cores of a shared virtual machine whose other cores were overloaded. Fresh memory costs it 0.5 to 1 s a GB.
+
+## Mappings of a cache
+We weighed three ways to let a mapped block leave memory, and built the last.
+
+| way | why not |
+| --- | --- |
+| Map the file on disk, with no name, so that nothing else can write it | A disk that returns wrong bytes still reaches the guest. |
+| userfaultfd, to fill holes of the memfd as they are touched | Containers refuse it, so the other way would have to exist too. |
+| The faults that the disk's model already takes. A mapping is closed but for pages that are ready, and no guest can tell what is open. | |
+
+Opening a part now reads its blocks into the memfd, checked. To make room, all the guest's mappings are closed, and all its caches are
+written back and emptied. We did not build a finer choice: nothing says which blocks are in use, and each round costs every process its
+faults again. Only the block in which a file ends stays, since a mapping can store past the end, and the disk cannot hold that.
+
+The random test of the cache found one bug before it was released. `PageSet::first_in` gives an empty run that may *start* beyond the
+range, so a load ran on to the next cached block, and left bytes that nothing counted.
+
+The timer that put idle files back on disk, and the rule for files that outgrew their stay, are gone: a write no longer fills the cache.
+
+## Borrowing blocks
+Each block has a sum already, so a worker knows what has changed without reading. It gives its agent only offsets and sums. The guest may
+overwrite a block before the agent gets there. A lock or a reflinked snapshot would do, but the first stalls the guest and the second needs
+XFS. Instead the worker copies such a block to the same place in a side file first, and the agent takes whichever of the two has the right
+sum. If neither has, the disk has damaged it. The agent removes the side file when it is done, which is how the worker learns of that.
+
+Where the file system can, the agent clones the blocks into the pack, and checks them there. On XFS, a file of 400 MiB with two copies of
+its checkpoint took 918 MiB, of which the live file alone took 515.
+
+Blocks are known by place, not by a hash in the index, which took about 100 bytes for each. A sum of 64 bits is too short to find equal
+blocks among millions. So equal blocks are stored once only if their whole stretch of 256 KiB is equal.
+
+## Shared memory
+It is a cache that is never emptied, and the same faults say what has been stored to. Closing it at every checkpoint would cost each of
+PostgreSQL's processes hundreds of faults to spare 128 MB of reading. So it is closed once checkpoints have read 64 MiB for each process.
+Borrowing it as files are borrowed would only move the copying to the guest's next store.
+
+## Forks
+A page that neither a child nor the head of its family has written since they were equal is still equal, so neither is read. A large child
+is protected from its fork on, or the first checkpoint of each `BGSAVE` would hash both heaps.
+
+## Writing on many cores
+A worker used to fill its spool and hand it over at the end, so a first checkpoint, with no spool, was written by one core. It now hands
+over each full pack, and takes the slots again once they are written. We did not fork the worker to get a snapshot: arenas are shared
+memory, and every page that is written afterwards would fault, which costs more than copying it.
+
+A spool of 128 MiB that was not made ready gave 0.57 s a GB for a first checkpoint of 512 MiB. A large worker now gets 384 MiB beforehand.
+
+## Small guests
+A quarter of corvid-wan on eight cores has no spare core, and its checkpoints cost what they did: LZ4 has nearly half. An acceleration of 6
+gained 5% of that, so we left it. Watching mappings from 2 MiB, and not from 16, changed nothing there that we could measure.
+
+## Disk
+Both hosts must keep the old checkpoint until the new one is whole on both. So with a share *c* of incompressible state changed, no design
+that keeps two copies at all times peaks under 2 + 2*c* times the state. We measure 2.1 times at 1%, and 4.2 when everything changes.
+Punching holes in packs would spare the rewriting of half-dead ones, and reach that bound in between. It needs a checksum of a pack's live
+parts in each manifest, and we did not build it.
