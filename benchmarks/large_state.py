@@ -18,7 +18,7 @@ from experiment import ROOT, SIMCLOCK, Figures, read_progress
 
 KINDS = ["heap", "child", "forked", "shared", "mapped", "file"]
 # The share of the pages that changes before each checkpoint. Those without a name let the last phase's effects pass.
-PHASES = [
+PHASES: list[tuple[str, list[float]]] = [
     ("first", [1.0]),
     ("", [0] * 2),
     ("unchanged", [0] * 10),
