@@ -34,7 +34,9 @@ class Run:
         self.agents = [self.start_agent(host) for host in range(hosts)]
         (folder / "cluster.json").write_text(json.dumps({"key_file": "key", "hosts": self.addresses}))
         words = ["--cluster", f"{folder}/cluster.json", "--out", str(self.results), "--placement", "spread"]
-        self.command = subprocess.Popen([SIMCLOCK, "run", *words, *options], stderr=(folder / "log").open("w"))
+        self.command = subprocess.Popen(
+            [SIMCLOCK, "run", *words, *options], stderr=(folder / "log").open("w"), text=True
+        )
 
     def start_agent(self, host: int) -> "subprocess.Popen[str]":
         words = ["--listen", self.addresses[host], "--data", f"host{host}", "--key-file", "key"]

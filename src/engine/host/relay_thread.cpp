@@ -58,9 +58,9 @@ RelayThread::RelayThread(const HostJob& job, Exchange& exchange, const FileDescr
       is_mute_(job.replays_from && job.hold_at != kNever),
       keeps_traffic_(job.most_kept_bytes > 0) {
   watch(EPOLL_CTL_ADD, kBell, EPOLLIN | EPOLLET);
-  for (auto& [host, line] : links) {
-    links_[host].line = std::move(line);
-    watch(EPOLL_CTL_ADD, host, EPOLLIN);
+  for (auto& given : links) {
+    links_[given.first].line = std::move(given.second);
+    watch(EPOLL_CTL_ADD, given.first, EPOLLIN);
   }
   thread_ = std::thread([this, taken = exchange.relay_has_core() ? job.cpus : std::vector<int>{}] {
     keep_off(taken);
