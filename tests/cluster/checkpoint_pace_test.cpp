@@ -23,12 +23,12 @@ TEST(CheckpointPace, TakesCheapOnesOftenForOnePercent) {
 
 TEST(CheckpointPace, PaysMoreRatherThanWaitLongerThanUsual) { EXPECT_EQ(interval_after(150ms), 4s); }
 
-TEST(CheckpointPace, NeverPaysOverATwentieth) { EXPECT_EQ(interval_after(40s), 800s); }
+TEST(CheckpointPace, NeverPaysOverASixteenth) { EXPECT_EQ(interval_after(40s), 640s); }
 
 TEST(CheckpointPace, IsPutOffByOneDearOneOnlySoFar) {
   CheckpointPace pace(0s);
   pace.note_cost({300ms});
-  EXPECT_EQ(pace.interval(), 6s);
+  EXPECT_EQ(pace.interval(), 4800ms);
   pace.note_cost({20ms});
   EXPECT_EQ(pace.interval(), 2s);
   pace.note_cost({8s});
@@ -39,7 +39,7 @@ TEST(CheckpointPace, CountsCopyingButNotWaitingForASlowDisk) {
   CheckpointPace pace(0s);
   pace.note_cost({100ms, 200ms, 200'000'000, 1s});
   pace.note_cost({100ms, 200ms, 200'000'000, 1s});
-  EXPECT_EQ(pace.interval(), 10s);
+  EXPECT_EQ(pace.interval(), 8s);
   pace.note_cost({14ms, 3s, 2'000'000, 1s});
   EXPECT_EQ(pace.interval(), 2s);
 }
@@ -48,7 +48,7 @@ TEST(CheckpointPace, DoesNotCountCopyingOnIdleCores) {
   CheckpointPace pace(0s);
   pace.note_cost({200ms, 3s, 1'000'000'000, 10ms});
   pace.note_cost({200ms, 3s, 1'000'000'000, 10ms});
-  EXPECT_EQ(pace.interval(), 4200ms);
+  EXPECT_EQ(pace.interval(), 4s);
 }
 
 TEST(CheckpointPace, KeepsToTheUsersChoice) {

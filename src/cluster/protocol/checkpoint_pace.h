@@ -54,7 +54,7 @@ class CheckpointPace {
   // A checksum, TLS and the page cache, at both ends.
   static constexpr Duration kCopyingForEachByte = 3ns;
   static constexpr int kCostsInACheapInterval = 100;
-  static constexpr int kCostsInAnyInterval = 20;
+  static constexpr int kCostsInAnyInterval = 16;
 
   Duration chosen_;
   std::optional<Duration> cost_;
