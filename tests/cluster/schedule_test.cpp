@@ -106,6 +106,12 @@ TEST(Schedules, LosingAHostWithoutGuestsRepeatsNothing) {
   EXPECT_GT(dismissals, kSchedules / 4);
 }
 
+std::string causes_of(const std::vector<Recovery>& recoveries) {
+  std::string lines;
+  std::ranges::for_each(recoveries, [&](const Recovery& each) { lines += each.cause + '\n'; });
+  return lines;
+}
+
 TEST(Schedules, SlowDisksCostAFewRecoveriesAtMost) {
   for_each_seed([](uint64_t seed) {
     Schedule schedule(seed, 1);
@@ -121,7 +127,7 @@ TEST(Schedules, SlowDisksCostAFewRecoveriesAtMost) {
     EXPECT_EQ(verdict.kind, Verdict::Kind::kEnded) << verdict.reason;
     const std::vector<Recovery>& recoveries = schedule.coordinators.back().leader.recoveries();
     EXPECT_LE(recoveries.size(), all_are_slow ? 0 : 3)
-        << recoveries.back().cause << "; a sync takes " << sync_time.count();
+        << causes_of(recoveries) << "a sync takes " << sync_time.count();
   });
 }
 
@@ -133,7 +139,7 @@ TEST(Schedules, AHostWhoseWorkersAlwaysStallCostsThreeStalls) {
     // With or without progress between the stalls.
     victim.workers_stall_after = schedule.up_to(300ms);
     expect_saved_to_the_end(schedule, schedule.coordinators.back());
-    EXPECT_LE(schedule.coordinators.back().leader.recoveries().size(), 3);
+    EXPECT_LE(schedule.coordinators.back().leader.recoveries().size(), 3) << causes_of(schedule.coordinators.back().leader.recoveries());
     EXPECT_LT(schedule.timeline.now - WallTime{}, 30s);
   });
 }
