@@ -23,6 +23,7 @@ such as a stalled tunnel, are still found a pair at a time.
 **Wrong guesses.**
 
 - A newcomer's growing logs were left with their partners, so copies stayed on one machine after another had returned. A seeded schedule showed it.
+- We then gave those logs other partners. The old one still counted its copy, found it too short, and reported damage. So a log only gains partners, until one stops voting.
 - A worker asks for each permit only once. If a permit shrinks, its agent must repeat the request, or the run waits for ever.
 
 **Not built.** All members vote alike, so a rack with half of the hosts takes the majority with it. Weighing votes by rack would mend that for three or more uneven racks,

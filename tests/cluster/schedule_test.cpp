@@ -126,8 +126,7 @@ TEST(Schedules, SlowDisksCostAFewRecoveriesAtMost) {
     const Verdict verdict = schedule.finish(schedule.coordinators.back());
     EXPECT_EQ(verdict.kind, Verdict::Kind::kEnded) << verdict.reason;
     const std::vector<Recovery>& recoveries = schedule.coordinators.back().leader.recoveries();
-    EXPECT_LE(recoveries.size(), all_are_slow ? 0 : 3)
-        << causes_of(recoveries) << "a sync takes " << sync_time.count();
+    EXPECT_LE(recoveries.size(), all_are_slow ? 0 : 3) << causes_of(recoveries) << "a sync takes " << sync_time.count();
   });
 }
 
@@ -139,7 +138,8 @@ TEST(Schedules, AHostWhoseWorkersAlwaysStallCostsThreeStalls) {
     // With or without progress between the stalls.
     victim.workers_stall_after = schedule.up_to(300ms);
     expect_saved_to_the_end(schedule, schedule.coordinators.back());
-    EXPECT_LE(schedule.coordinators.back().leader.recoveries().size(), 3) << causes_of(schedule.coordinators.back().leader.recoveries());
+    EXPECT_LE(schedule.coordinators.back().leader.recoveries().size(), 3)
+        << causes_of(schedule.coordinators.back().leader.recoveries());
     EXPECT_LT(schedule.timeline.now - WallTime{}, 30s);
   });
 }

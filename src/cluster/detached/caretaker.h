@@ -65,10 +65,11 @@ class Caretakers {
   // Takes the agent's calls about them, and goes on with the runs that were left to this host before the agent started.
   explicit Caretakers(Agent& agent);
 
- private:
-  CaretakerNews answer(const std::string& run, const CaretakerCall& call);
   // Once the agent is drained: whether it still coordinates a run.
   bool are_handing_over();
+
+ private:
+  CaretakerNews answer(const std::string& run, const CaretakerCall& call);
 
   Agent& agent_;
   std::mutex mutex_;

@@ -99,6 +99,7 @@ bool EpochDriver::seat_members(WallTime now) {
   std::ranges::for_each(team_.leaving, [this](HostId host) { roll_call_.dismiss(host); });
   pruned_to_.reset();  // A host that has been away has old checkpoints.
   propose_voters(std::exchange(entering_, {}), std::exchange(team_.leaving, {}), now);
+  logs_.review_partners({});
   return true;
 }
 

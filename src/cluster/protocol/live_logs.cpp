@@ -82,11 +82,18 @@ void LiveLogs::copy(HostId owner, Log& log) {
 }
 
 void LiveLogs::review_partners(const Hosts& newcomers) {
+  const auto is_member = [&](HostId host) { return team_.members.contains(host); };
   const auto is_new = [&](HostId host) { return newcomers.contains(host); };
   for (auto& [owner, log] : logs_) {
-    if (log.partners.size() + 1 != team_.copies() || !std::ranges::includes(team_.members, log.partners) ||
-        (!newcomers.empty() && std::ranges::any_of(team_.partners_of(owner), is_new))) {
-      log.partners.clear();
+    // One that still votes must go on copying, or it would take its shorter copy for a damaged one.
+    const bool has_lost_some =
+        std::erase_if(log.partners, [&](HostId host) { return !is_member(host) && !team_.leaving.contains(host); }) > 0;
+    const bool needs_more = std::ranges::count_if(log.partners, is_member) + size_t{1} < team_.copies() ||
+                            (!newcomers.empty() && std::ranges::any_of(team_.partners_of(owner), is_new));
+    if (needs_more) {
+      log.partners.merge(team_.partners_of(owner));
+    }
+    if (has_lost_some || needs_more) {
       log.once_asked = log.copying.length;
       log.once_copied = std::max(log.once_copied, log.copied.length);
       log.copied = {};

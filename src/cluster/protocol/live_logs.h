@@ -24,7 +24,7 @@ class LiveLogs {
   // Asks for whatever step is due. Reading must wait until what came before this epoch has been read.
   void advance(bool may_gather);
 
-  // After the members have changed. A log that has too few partners among them gets others, and so does one for
+  // After the members have changed. A log that has too few partners among them gets more, and so does one for
   // which one of the `newcomers` is better.
   void review_partners(const Hosts& newcomers);
   // Whether all that was ever copied has all its copies on members.

@@ -229,9 +229,10 @@ void FileStore::detach(const std::string& name) const {
 
 void FileStore::begin_epoch(Epoch epoch) {
   const std::scoped_lock lock(mutex_);
-  // The log that a rehearsal of this epoch began goes on as it is.
-  growing_ = fs::path(kLogsFolder) / epoch.name();
-  std::erase_if(copies_, [&](const std::string& name) { return !name.starts_with(growing_); });
+  // The log that a rehearsal of this epoch began goes on as it is. A host that returns to the epoch has fallen behind.
+  const std::string prefix = fs::path(kLogsFolder) / epoch.name();
+  const bool returns = std::exchange(growing_, prefix) == prefix;
+  std::erase_if(copies_, [&](const std::string& name) { return returns || !name.starts_with(growing_); });
   // The epoch before may have ended since a worker met rot in one of them, which changes no stamp.
   std::erase_if(checked_, [](const auto& file) { return file.first.starts_with(kCheckpointsFolder); });
 }
