@@ -1,8 +1,8 @@
 // Clusters that have more voters than clerks.
 
+#include "base/serialize.h"
 #include "cluster/protocol/election.h"
 #include "cluster/protocol/lineage.h"
-#include "cluster/transport/wire.h"
 #include "schedules/schedule.h"
 
 namespace simclock::schedules {
@@ -15,42 +15,74 @@ const size_t kClerks = Policy{}.clerks;
 std::pair<size_t, size_t> cost_of_a_ledger(size_t hosts, uint32_t recoveries) {
   Schedule schedule(hosts, hosts);
   schedule.guests.repeat = true;
-  schedule.settings.checkpoint_every = 1h;
+  schedule.guests.intervals = 80;
+  schedule.settings.checkpoint_every = 1s;
   Command& run = schedule.run();
   while (schedule.ledger().version.epoch.number <= recoveries && run.is_alive()) {
     const Epoch epoch = schedule.ledger().version.epoch;
-    schedule.run_until_next<Logged>();
+    const Instant saved = schedule.audit.saved_until();
+    schedule.run_until([&] { return schedule.audit.saved_until() > saved + 200ms; });
     for (HostId host = 0; host < hosts; ++host) {
-      schedule.inflict(Fault::kConnectionsBreak, host);
+      if (schedule.has_workers(host)) {
+        schedule.inflict(Fault::kWorkerDies, host);
+        break;
+      }
     }
     schedule.run_until([&] { return schedule.ledger().version.epoch > epoch || !run.is_alive(); });
   }
-  std::map<Version, std::pair<size_t, size_t>> costs;
+  std::map<Version, size_t> bytes;
+  std::map<Version, size_t> confirmations;
   schedule.on_order = [&](Order order) {
-    auto* commit = std::get_if<Commit>(&order.body);
-    if (commit != nullptr && commit->ledger.saved_until > commit->ledger.committed.saved_until) {
+    if (const auto* confirm = std::get_if<Confirm>(&order.body)) {
+      ++confirmations[{order.epoch, confirm->sequence}];
+    } else if (auto* commit = std::get_if<Commit>(&order.body);
+               commit != nullptr && commit->ledger.saved_until > commit->ledger.committed.saved_until) {
       commit->ledger.logs_by_epoch.pop_back();
       commit->ledger.recoveries.resize(std::max<size_t>(commit->ledger.recoveries.size(), 1) - 1);
-      auto& [receivers, bytes] = costs[commit->ledger.version];
-      ++receivers;
-      bytes = to_wire(order).size();
+      bytes[commit->ledger.version] = encode(order).size();
     }
   };
   schedule.expect_saved_to_the_end(run);
   schedule.on_order = [](const Order&) {};
   std::pair least(SIZE_MAX, SIZE_MAX);
-  for (const auto& [version, cost] : costs) {
-    least = std::min(least, cost);
+  for (const auto& [version, size] : bytes) {
+    least = std::min(least, {hosts - confirmations[version], size});
   }
   return least;
 }
 
 TEST(Clerks, ACommitGrowsWithNeitherTheHostsNorThePast) {
   for_each_seed(4, [](uint64_t seed) {
-    const auto [receivers, bytes] = cost_of_a_ledger(seed % 2 == 0 ? 8 : 24, seed < 2 ? 0 : 6);
+    const auto [receivers, bytes] = cost_of_a_ledger(seed % 2 == 0 ? 8 : 24, seed < 2 ? 0 : 4);
     EXPECT_EQ(receivers, kClerks);
     EXPECT_LT(bytes, 256U);
   });
+}
+
+TEST(Clerks, AloneHearOfLaterCheckpointsWhichOutliveAPowerCutOfAll) {
+  Tally left_to_clerks;
+  for_each_seed(12, [&](uint64_t) {
+    Schedule schedule(kClerks + 2);
+    schedule.settings.checkpoint_every = 100ms;
+    Command& run = schedule.run();
+    for (int checkpoints = 0; checkpoints < 4; ++checkpoints) {
+      const CheckpointId last = schedule.ledger().checkpoint;
+      schedule.run_until([&] { return schedule.ledger().checkpoint > last || !run.is_alive(); });
+    }
+    schedule.run_up_to(300ms);
+    schedule.crash(run);
+    for (HostId host = 0; host < schedule.hosts.size(); ++host) {
+      schedule.crash(host);
+      const std::optional<History> accepted = Audit::vote_of(*schedule.hosts[host]).accepted;
+      EXPECT_TRUE(accepted) << "its manifest was pruned";
+      left_to_clerks += accepted && accepted->ledger.checkpoint < schedule.ledger().committed.checkpoint ? 1 : 0;
+    }
+    schedule.heal();
+    Command& resumed = schedule.resume();
+    schedule.expect_saved_to_the_end(resumed);
+    EXPECT_FALSE(resumed.has_said("gone or damaged"));
+  });
+  left_to_clerks.expect_at_least(12);
 }
 
 // Returns whether there are such hosts, and enough of them to go on.
@@ -74,15 +106,17 @@ bool expect_hosts_that_know_less_to_lack_a_log(Schedule& schedule) {
 
 TEST(Clerks, EveryQuorumThatCouldGoOnHasOne) {
   Tally quorums_without;
-  for_each_seed(12, [&](uint64_t) {
+  for_each_seed(8, [&](uint64_t) {
     Schedule schedule(2 * kClerks + 2);
+    schedule.guests.intervals = 60;
     schedule.run();
-    std::function<void()> look = [&] {
+    for (int look = 0; look < 40; ++look) {
+      schedule.run_up_to(200ms);
       quorums_without += expect_hosts_that_know_less_to_lack_a_log(schedule) ? 1 : 0;
-      schedule.after(100ms, look);
-    };
-    look();
-    schedule.run_up_to(2s);
+      if (schedule.random.chance(0.05)) {
+        schedule.inflict(schedule.any_fault_before(kFirstLossOfData), schedule.any_host());
+      }
+    }
     schedule.storm(kFirstLossOfData);
     schedule.heal();
     schedule.expect_saved_to_the_end(schedule.resume());

@@ -35,6 +35,8 @@ constexpr Duration kTimeToJoin = 10min;
 // By then a coordinator that cannot be reached has long given this host up. One that is only paused still
 // acknowledges, until its socket's buffer is full.
 constexpr int kTimeoutsToKeepWorking = 6;
+// The coordinator may hear from a thousand such hosts, and the clock waits for them anyway.
+constexpr Duration kPulseWithoutGuests = 250ms;
 
 std::string receive_setup(Channel& channel, uint64_t length) {
   std::string file;
@@ -86,13 +88,11 @@ std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined
   std::atomic<bool> has_answered_roll = false;
   const std::jthread pulse([&](const std::stop_token& stop) {
     StallWatch watch(folder);
-    const Duration longest_silence = session->address_book.host_timeout / 20;
-    while (sleep_for(std::min(longest_silence, StallWatch::kLookEvery), stop)) {
-      if (auto stall = watch.look_at_disk_waits(WallClock::now())) {
-        session->tell({}, std::move(*stall));
-      } else if (!has_answered_roll.exchange(false) || longest_silence < 2 * StallWatch::kLookEvery) {
-        session->tell({}, Heartbeat{});
-      }
+    for (Duration rest = StallWatch::kLookEvery;
+         sleep_for(std::min(session->address_book.host_timeout / 20, rest), stop);) {
+      const std::optional<Stall> stall = watch.look_at_disk_waits(WallClock::now());
+      stall ? session->tell({}, *stall) : session->tell({}, Heartbeat{});
+      rest = has_answered_roll.exchange(false) && !stall ? kPulseWithoutGuests : StallWatch::kLookEvery;
     }
   });
   MailboxThread orders;

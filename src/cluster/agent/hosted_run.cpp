@@ -238,8 +238,10 @@ void HostedRun::prune(Epoch epoch, const Prune& order) {
       runner->note_committed(order.keep);
     }
     // Otherwise a later one has been proposed or will be, and its order will follow.
-    if (accepted->manifest.id == order.keep && may_remove_checkpoints()) {
-      janitor_.post([this, pruning = Pruning(accepted->manifest, epoch)](const auto&) { store_.prune(pruning); });
+    if (const CheckpointManifest& own = accepted->manifest; own.id <= order.keep && may_remove_checkpoints()) {
+      CheckpointManifest kept{.id = order.keep, .pieces = own.id == order.keep ? own.pieces : order.pieces};
+      kept.pieces.push_back({own.id.folder() + "/" + kManifestFile});  // The vote needs it.
+      janitor_.post([this, pruning = Pruning(kept, epoch)](const auto&) { store_.prune(pruning); });
     }
     janitor_.post([this, ledger = accepted->ledger](const auto&) { store_.drop_abandoned_records(ledger); });
   }

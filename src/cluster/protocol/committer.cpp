@@ -8,11 +8,23 @@
 namespace simclock::cluster {
 
 void Committer::propose(History history, WallTime now) {
+  // The others must know of one of this epoch, whose removal keeps them from going on by themselves.
+  const bool is_for_clerks = history.manifest.id != proposal_.manifest.id &&
+                             known_to_all_ > CheckpointId{team_.epoch, kStart} && is_lost_with_clerks(history.manifest);
   proposal_.manifest = std::move(history.manifest);
-  begin_round(std::move(history.ledger), Round::kNewCheckpoint, now);
+  begin_round(std::move(history.ledger), is_for_clerks ? Round::kCheckpoint : Round::kForAll, now);
+}
+
+bool Committer::is_lost_with_clerks(const CheckpointManifest& manifest) const {
+  return std::ranges::any_of(manifest.pieces, [&, folder = manifest.id.folder()](const StoredFile& piece) {
+    const auto keepers = team_.may_keep.find(piece.name);
+    return piece.name.starts_with(folder) && keepers != team_.may_keep.end() &&
+           std::ranges::includes(clerks_, keepers->second);
+  });
 }
 
 void Committer::begin_round(Ledger ledger, Round round, WallTime now) {
+  moved_at_ = sequence_ == 0 || ledger.shown_until > proposal_.ledger.shown_until ? now : moved_at_;
   if (sequence_ > 0 && !busy_) {
     ledger.last_commit = proposal_.ledger.version;
     ledger.committed = proposal_.ledger.standing();
@@ -29,11 +41,15 @@ void Committer::begin_round(Ledger ledger, Round round, WallTime now) {
   busy_ = true;
   accepted_by_.clear();
 
-  Commit order{sealer_.next(proposal_.ledger),
-               round == Round::kNewCheckpoint ? std::optional(proposal_.manifest) : std::nullopt};
-  if (order.ledger.seal == 0 || order.manifest) {
+  Commit order{sealer_.next(proposal_.ledger)};
+  if (order.ledger.seal == 0 || round == Round::kForAll) {
     audience_ = find_audience();
     clerks_.clear();
+  }
+  const CheckpointId& checkpoint = proposal_.manifest.id;
+  const bool some_lack_it = clerks_.empty() && std::exchange(known_to_all_, checkpoint) != checkpoint;
+  if (some_lack_it || round == Round::kForAll || round == Round::kCheckpoint) {
+    order.manifest = proposal_.manifest;
   }
   const Hosts& syncing = clerks_.empty() ? audience_ : clerks_;
   awaited_ = round == Round::kProof ? syncing : audience_;

@@ -10,9 +10,10 @@ namespace simclock::cluster {
 // Commits one ledger at a time. That takes an answer from every voter, and from a quorum of each earlier electorate
 // that it names.
 //
-// All of them sync a ledger that changes the past, the checkpoint or the outcome. Any other is synced only by a few
-// *clerks*, and the rest just confirm that they still follow this epoch and have their logs. The clerks include all who
-// keep one log that every voter's ledger names. No run goes on without that log, so none goes on without a clerk.
+// All of them sync a ledger that changes the past or ends the run. Most others are synced only by a few *clerks*, and
+// the rest just confirm that they still follow this epoch and have their logs. Every voter's ledger then names a log
+// that only clerks keep, and each checkpoint that only they know of has such a piece. So whoever could go on has a
+// clerk.
 //
 // A host cannot tell whether its last ledger was committed. So one that takes the run further is followed by another
 // that says it was. Any one clerk can then prove all that users are told.
@@ -23,7 +24,7 @@ class Committer {
  public:
   Committer(Team& team, const LiveLogs& logs, size_t clerks) : team_(team), logs_(logs), clerks_wanted_(clerks) {}
 
-  // Fills in the version. Every voter gets all of it.
+  // Fills in the version. Every voter gets all of it, unless it is a checkpoint that can be left to the clerks.
   void propose(History history, WallTime now);
   // The same, with the checkpoint of the last.
   void propose(Ledger ledger, WallTime now) { begin_round(std::move(ledger), Round::kNews, now); }
@@ -36,6 +37,8 @@ class Committer {
   [[nodiscard]] bool busy() const { return busy_; }
   [[nodiscard]] const History& proposal() const { return proposal_; }
   [[nodiscard]] WallTime proposed_at() const { return proposed_at_; }
+  // When the last proposal was made that showed more.
+  [[nodiscard]] WallTime moved_at() const { return moved_at_; }
   // As on_accepted last reported it, if it has.
   [[nodiscard]] std::optional<Instant> reported_saved_until() const { return reported_saved_until_; }
   // Those who have yet to answer, while the proposal is not committed.
@@ -45,11 +48,12 @@ class Committer {
   [[nodiscard]] bool is_briefing() const { return sequence_ <= 1 && busy_ && !is_withheld_; }
 
  private:
-  enum class Round : uint8_t { kNewCheckpoint, kNews, kProof };
+  enum class Round : uint8_t { kForAll, kCheckpoint, kNews, kProof };
 
   void begin_round(Ledger ledger, Round round, WallTime now);
   [[nodiscard]] Hosts find_audience() const;
   [[nodiscard]] Hosts choose_clerks() const;
+  [[nodiscard]] bool is_lost_with_clerks(const CheckpointManifest& manifest) const;
   [[nodiscard]] bool is_accepted() const;
 
   Team& team_;
@@ -57,7 +61,9 @@ class Committer {
   size_t clerks_wanted_;
   History proposal_;
   PastSealer sealer_;
+  std::optional<CheckpointId> known_to_all_;
   WallTime proposed_at_;
+  WallTime moved_at_;
   std::optional<Instant> reported_saved_until_;
   uint64_t sequence_ = 0;
   bool busy_ = false;

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "cluster/protocol/inherited_versions.h"
-#include "cluster/protocol/pruning.h"
 
 namespace simclock::cluster {
 namespace {
@@ -100,9 +99,7 @@ void EpochDriver::on_accepted(HostId host, const Accepted& answer, WallTime now)
   is_announced_ = false;
   const CheckpointId& checkpoint = proposal().ledger.checkpoint;
   if (std::exchange(pruned_to_, checkpoint) != checkpoint) {
-    team_.send(team_.members, Prune{checkpoint});
-    const Pruning pruning(proposal().manifest, team_.epoch);
-    std::erase_if(team_.may_keep, [&](const auto& file) { return pruning.removes(file.first); });
+    order_pruning();
   }
   announce_when_logged();
 }
@@ -322,7 +319,10 @@ void EpochDriver::commit_news(WallTime now, const std::vector<Recovery>& recover
     }
   }
   const bool urgent = last.electorates.size() > 1 || manifest;
-  if (!urgent && now < committer_.proposed_at() + commit_gap(policy_, now - began_)) {
+  // In a slow run, most commits only lengthen the logs. Those must not put off one that shows more.
+  const bool shows_more = repaired() && final_until(last, proposal().manifest) > last.shown_until;
+  if (!urgent &&
+      now < (shows_more ? committer_.moved_at() : committer_.proposed_at()) + commit_gap(policy_, now - began_)) {
     return;
   }
 

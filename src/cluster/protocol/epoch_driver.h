@@ -123,6 +123,7 @@ class EpochDriver {
   void repair_again();
   void begin_repair(const History& history);
   [[nodiscard]] bool counts_on_pruning(const History& history) const;
+  void order_pruning();
   void advance_room(WallTime now);
   void advance_patrol(WallTime now);
   void advance_checkpoint(WallTime now);

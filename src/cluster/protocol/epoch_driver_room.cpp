@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/protocol/epoch_driver.h"
+#include "cluster/protocol/pruning.h"
 
 namespace simclock::cluster {
 
@@ -57,6 +58,21 @@ bool EpochDriver::counts_on_pruning(const History& history) const {
            const Stock* stock = team_.roster.stocks().of(host);
            return stock != nullptr && matters_beside(bytes_of_checkpoints(*stock), stock->disk_free_bytes);
          });
+}
+
+void EpochDriver::order_pruning() {
+  const CheckpointManifest& manifest = proposal().manifest;
+  std::map<HostId, std::vector<StoredFile>> kept;
+  for (const StoredFile& piece : manifest.pieces) {
+    Hosts hosts = team_.may_keep[piece.name];
+    std::ranges::copy(holdings_.holders(piece), std::inserter(hosts, hosts.end()));
+    std::ranges::for_each(hosts, [&](HostId host) { kept[host].push_back(piece); });
+  }
+  for (const HostId member : team_.members) {
+    team_.send(member, Prune{manifest.id, std::move(kept[member])});
+  }
+  const Pruning pruning(manifest, team_.epoch);
+  std::erase_if(team_.may_keep, [&](const auto& file) { return pruning.removes(file.first); });
 }
 
 void EpochDriver::advance_room(WallTime now) {

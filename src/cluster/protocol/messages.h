@@ -105,7 +105,8 @@ struct EndHold {
 // This checkpoint has been committed. Remove what it does not need of those older, and of all others of earlier epochs.
 struct Prune {
   CheckpointId keep;
-  SIMCLOCK_FIELDS(keep)
+  std::vector<StoredFile> pieces;  // Those that the host may have, in case it has not had the manifest.
+  SIMCLOCK_FIELDS(keep, pieces)
 };
 
 // Remove a checkpoint that no ledger will ever name.

@@ -41,7 +41,7 @@ std::optional<StoredVote> decode_vote(const std::string& file) {
 bool has_manifest(const CheckpointId& checkpoint) { return kStart < checkpoint.at && checkpoint.at < kNever; }
 
 fs::path manifest_path(const fs::path& folder, const CheckpointId& checkpoint) {
-  return folder / checkpoint.folder() / "manifest";
+  return folder / checkpoint.folder() / kManifestFile;
 }
 
 std::optional<CheckpointManifest> load_manifest(const fs::path& folder, const CheckpointId& checkpoint) {

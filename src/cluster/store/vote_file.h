@@ -10,6 +10,9 @@
 
 namespace simclock::cluster {
 
+// In a checkpoint's folder.
+inline constexpr const char* kManifestFile = "manifest";
+
 // An agent's vote in one run, on disk. The manifest lies with its checkpoint, since it is large and seldom changes.
 class VoteFile {
  public:

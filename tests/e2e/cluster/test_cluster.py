@@ -127,6 +127,16 @@ def test_too_few_descriptors_are_named(simclock):
     assert process.returncode == 2
 
 
+def test_so_are_too_few_for_the_coordinator_before_it_calls_any_host(simclock):
+    simclock("keygen", "key")
+    servers = [socket.create_server(("127.0.0.1", 0)) for _ in range(100)]
+    cluster = simclock.scenario_file({"key_file": "key", "hosts": ["%s:%d" % each.getsockname() for each in servers]})
+    words = ["run", simclock.scenario_file(GREETERS), "--out", "out", "--cluster", cluster]
+    process = simclock.spawn(words, ["prlimit", "--nofile=399"], stderr=subprocess.PIPE)
+    assert b"needs 400 for 100 hosts" in process.communicate()[1]
+    assert process.returncode == 2
+
+
 def test_a_full_dev_shm_changes_nothing(simclock):
     scenario = {
         "duration": "5s",

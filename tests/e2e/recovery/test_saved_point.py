@@ -2,6 +2,7 @@
 
 import json
 import re
+import struct
 
 import pytest
 
@@ -50,8 +51,13 @@ def test_nor_does_one_that_is_resumed_alone_between_a_commits_two_ledgers(make_r
     run = saved(rig.start({**ENDLESS, "guests": {"a": {**TICKERS["a"], "host": 0}}}, host_timeout="1h"))
     votes = [rig.data(host) / "runs" / run.summary["run"] / "vote" for host in rig.hosts]
 
+    def proof_in(vote):
+        """The version of the last commit that it proves, which is the one before its own, and that one's standing."""
+        epoch, sequence = struct.unpack_from("<QQ", vote, 41)
+        return vote[vote.rindex(struct.pack("<QQ", epoch, sequence - 1)) :]
+
     def differ_in(part):
-        return len({vote.read_bytes()[part] for vote in votes}) == 2
+        return len({proof_in(vote.read_bytes())[part] for vote in votes}) == 2
 
     def hold_back(host, releasing):
         earlier = len(faults[host].calls)
@@ -59,13 +65,12 @@ def test_nor_does_one_that_is_resumed_alone_between_a_commits_two_ledgers(make_r
         if releasing:
             faults[1 - host].end()
         wait_for(lambda: any(what == "hit" for what, _ in faults[host].calls[earlier:]), "a ledger", patience=60)
-        # A vote ends with the version of the last commit that it proves, and with that one's standing.
-        wait_for(lambda: differ_in(slice(-48, -32)), "the other host to accept it", patience=60)
+        wait_for(lambda: differ_in(slice(0, 16)), "the other host to accept it", patience=60)
 
     def only_the_first_has_a_proof():
         hold_back(0, releasing=False)
         hold_back(1, releasing=True)
-        if differ_in(slice(-24, -16)):
+        if differ_in(slice(24, 32)):
             return True
         before = votes[1].read_bytes()
         faults[1].end()
