@@ -55,11 +55,11 @@ def observe(cluster: Cluster, seconds: float) -> Figures:
     wait_for_saving(cluster)
     lines = [line for line in read_progress(cluster.results) if line["wall_seconds"] >= first["wall_seconds"]]
 
-    def when(key: str, instant: int) -> float:
+    def when(key: str, instant: float) -> float:
         return lines[bisect.bisect_left(lines, instant, key=lambda line: line[key])]["wall_seconds"]
 
     span, wall = last["virtual_ns"] - first["virtual_ns"], last["wall_seconds"] - first["wall_seconds"]
-    instants = range(first["virtual_ns"] + 1, last["virtual_ns"], span // 1000)
+    instants = [first["virtual_ns"] + span * step / 1000 for step in range(1, 1000)]
     pairs = itertools.pairwise(lines)
     commits = [first, *(line for before, line in pairs if line["saved_until_ns"] > before["saved_until_ns"])]
     return {
@@ -126,7 +126,7 @@ def resume(options: argparse.Namespace) -> Rows:
         figures["s until the clock is back"] = time.monotonic() - began
         figures["coordinator's CPU s"] = cpu_seconds(cluster.coordinator)
         summary = cluster.results / "summary.json"
-        cluster.wait_until(lambda line: json.loads(summary.read_text())["virtual_seconds"] * 1e9 > reached)
+        cluster.wait_until(lambda line: float(json.loads(summary.read_text())["virtual_seconds"]) * 1e9 > reached)
         return figures | {"s until more is shown": time.monotonic() - began}
 
     # Hosts that keep step would take ten times as long over a day.

@@ -9,11 +9,10 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
 
 from experiment import SIMCLOCK
 
-Line = dict[str, Any]
+Line = dict[str, float]
 
 
 def cpu_seconds(process: subprocess.Popen[bytes]) -> float:

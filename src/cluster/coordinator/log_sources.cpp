@@ -13,7 +13,7 @@ void LogSources::note_files(HostId host, const Inventory& inventory) {
 std::vector<HostId> LogSources::in_order(const std::string& log) {
   std::vector<HostId> hosts = hosts_;
   if (const auto holders = holders_.find(log); holders != holders_.end()) {
-    std::ranges::stable_partition(hosts, [&](HostId host) { return holders->second.contains(host); });
+    std::stable_partition(hosts.begin(), hosts.end(), [&](HostId host) { return holders->second.contains(host); });
   }
   return order_.sorted(std::move(hosts));
 }
