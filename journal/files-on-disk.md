@@ -52,6 +52,27 @@ memory, and every page that is written afterwards would fault, which costs more 
 
 A spool of 128 MiB that was not made ready gave 0.57 s a GB for a first checkpoint of 512 MiB. A large worker now gets 384 MiB beforehand.
 
+## Figures
+Seconds of standstill for each GB: before, with 512 MiB, and now, with 1 GiB. The machine was busier for the second, and where two runs were
+made both are given.
+
+| state | first checkpoint | nothing changed | 1% changed | all changed |
+| --- | --- | --- | --- | --- |
+| A heap | 0.91; 0.31 and 0.53 | 0.012; 0.013 | 0.025; 0.022 and 0.029 | 0.66; 0.26 and 0.29 |
+| The heap of a second program | 0.86; 0.44 | 0.006; 0.007 | 0.015; 0.011 and 0.016 | 0.46; 0.20 and 0.23 |
+| A heap with a live fork, which keeps the old pages | 1.03; 0.62 | 0.19; 0.015 | 0.23; 0.039 | 0.74; 0.65 |
+| Shared memory | 1.24; 0.38 and 0.43 | 0.21; 0.004 | 0.23; 0.039 and 0.048 | 0.57; 0.41 and 0.46 |
+| A mapped file | 1.10; 0.36 and 0.38 | 0.23; 0.004 | 0.32; 0.044 and 0.049 | 0.73; 0.19 |
+| A written file, now only, with 512 MiB | 0.019 | 0.006 | 0.012 | 0.023 |
+
+A whole `resume` takes 0.8 to 1.3 s a GB, and 2.1 with the fork. A mapped file of 10 GB, with `memory: 1GiB` and no checkpoints, took 0.85 GB
+while a guest's cache could have 768 MiB. A checkpoint's spool comes on top, so the cache now has half the guest's memory, in which changes count twice.
+
+What is left for a heap is hashing (0.06), the hashes of lines with their memory (0.1), the index (0.05) and the copy. A first checkpoint
+also waits for fresh memory. Shared memory spends half of its time in `pread`; a mapping of the worker's own might halve that.
+We tried keeping the hashes of lines for only a 16th of a long row of changed pages. A heap whose every page changed in one line then
+still took no patches at its fourth checkpoint, probably because the samples kept dead packs alive. We dropped it without timing it.
+
 ## Small guests
 A quarter of corvid-wan on eight cores has no spare core, and its checkpoints cost what they did: LZ4 has nearly half. An acceleration of 6
 gained 5% of that, so we left it. Watching mappings from 2 MiB, and not from 16, changed nothing there that we could measure.
