@@ -188,7 +188,7 @@ def test_what_cannot_be_profiled_is_refused_with_its_cause(simclock):
     assert "nobody" in refusal(run.dir, "nobody")
     assert "records end at" in refusal(run.dir, "g0", "--from", "5s")
     assert "no folder" in refusal(run.dir, "g0", "--flame-graph", "nowhere/flame.svg")
-    (run.dir / "records/scenario").unlink()
+    (run.dir / "records/replay").unlink()
     assert "simclock collect" in refusal(run.dir, "g0")
     simclock("collect", run.dir)
     assert "does not repeat" in refusal(run.dir, "g0")

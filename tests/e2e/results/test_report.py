@@ -86,8 +86,12 @@ def test_the_first_screen_has_the_checks_the_metrics_and_what_was_under_strain(s
     guests = {"idle": {"count": 120, "run": "true"}, "db": {"run": ["sh", "-c", saver], "disk": {"spread": 0}}}
     events = [{"at": "450ms", "guest": "db", "set": {"disk": {"fsync": "590ms"}}, "for": "200ms"}]
     metrics = {"took": {"from": "db", "match": "took (.)", "reduce": "max"}}
-    run = simclock.run({"duration": "9s", "guests": guests, "events": events, "metrics": metrics})
+    checks = {"began": {"metric": "took", "at_least": 1}, "quick": {"metric": "took", "at_most": 5}}
+    run = simclock.run(
+        {"duration": "9s", "guests": guests, "events": events, "metrics": metrics, "checks": checks}, status=1
+    )
     browser.open_report(run)
+    assert browser.text("#outcome").startswith("Outcome\nThe experiment failed 1 of 2 checks\nfailed quick: ")
     assert browser.text("#metrics").split() == ["took", "6"]
     assert "simclock profile DIR db --from 0.5s --until 1.1s --off-cpu" in browser.text("#outcome")
     assert [(round(x, 1), y) for x, y in browser.chart("took")["took"]][:3] == [(0, 1), (0.2, 2), (1.1, 3)]
