@@ -44,6 +44,22 @@ what limits a tenfold run, and gains only on the largest runs. Two runs each, on
 | `trace`, one bulk flow of 7.3 million packets | 1.2 to 1.3 s | 1.2 s |
 | `trace`, 1,500 s of sparse pings | 0.53 s | 0.59 s |
 
+## Ten times the lab
+Each row is on eight cores. "Cells" are Corvid's networks with 1,200 light guests each, which ping others of their cell.
+
+| | 0.6.0 | now | by |
+| --- | --- | --- | --- |
+| `verify`, one cell; ten | 0.14 s; 10.3 s | 0.07 s; 0.50 s | Searching only the biconnected block in which two routers' ways meet |
+| `verify`, one fat tree of 8,000 routers | 1.6 CPU s | 0.5 CPU s | One search for routers with the same neighbours. With blocks alone it took 2.2: the tree is one block, and our search is slower than Boost's. |
+| `logs` of one guest of 12,000 | 0.30 s | 0.05 s | Reading only its tapes, and parsing only its part of `run.json` |
+| `report`, 7.7 million packets | 1.6 s | 0.7 s | Matching round trips in 256 lots of pairs, in place of one sort and one thread |
+
+A search that stops early was not built: it is still a square where every guest talks to all. `logs` still reads all of `run.json` to
+check it and find the names, which is 0.4 s at 100,000 guests.
+
+Each guest has four entries in the results folder. Eight threads now make and fill them, and beyond 10,000 guests one `syncfs` replaces a
+sync of each. Making them gains least, with only two cores busy; the likely cause is that Linux locks `guests/` for each new folder.
+
 ## The report
 Round trips could have come from TCP's acknowledgements, but a delayed acknowledgement would then look like 40 ms of
 network. Pairing each packet with the last one going the other way works for any protocol, and shows queues alone.

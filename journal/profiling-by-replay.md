@@ -20,7 +20,7 @@ Only the chosen design of each row was built.
 The first version gave a lone spinner one row of 950 ms: with no event left, the worker went straight to its end.
 
 With 1,200 guests that each get two packets in an interval, which is the worst case, usage takes 1.8% of the run's CPU time by `perf`,
-and adds 4.4% to the tapes.
+and adds 4.4% to the tapes. It adds 0.7% to those of corvid-wan.
 
 ## Stacks
 

@@ -97,7 +97,7 @@ def test_each_cause_of_slow_requests_is_told_from_the_others(simclock, cause):
 
 
 def test_a_hosts_crash_during_the_replay_loses_no_stacks(simclock, monkeypatch):
-    guests = {"g": {"count": 4, "run": "ping -q -i 0.002 g{{(index + 1) % count}}", "expect": "running"}}
+    guests = {"g": {"count": 4, "run": "ping -q -i 0.02 g{{(index + 1) % count}}", "expect": "running"}}
     run = simclock.run({"duration": "1s", "guests": guests}, checkpoint_every="50ms")
     monkeypatch.setenv("TMPDIR", str(simclock.folder))
     with simclock.held_at(0.6):

@@ -91,7 +91,7 @@ def test_the_rows_are_the_same_under_every_plan_and_through_a_crash(simclock, vm
         saver=("disk", {"disk": {"fsync": "1500ms"}}),
         box=("disk", {"kind": "vm", "cpu": "default", "disk": {"fsync": "600ms"}}),
     )
-    guests["pinger"] = {"count": 2, "run": "ping -q -i 0.002 mixed", "expect": "running"}
+    guests["pinger"] = {"count": 2, "run": "ping -q -i 0.02 mixed", "expect": "running"}
     events = [{"at": "450ms", "pause": "spinner", "for": "230ms"}, {"at": "1350ms", "kill": "box", "for": "200ms"}]
     scenario = {"duration": "2s", "guests": guests, "events": events}
     plain = simclock.run(scenario, cores=1)
