@@ -180,7 +180,7 @@ class SavedState {
         }
       }
       expect(!lent.holders.empty(), "the hosts that answer do not have all of it");
-      std::ranges::rotate(lent.holders, lent.holders.begin() + ++turn % lent.holders.size());
+      std::swap(lent.holders.front(), lent.holders[++turn % lent.holders.size()]);
       for (HostId host = turn % runners; supplied.size() < std::min<size_t>(count, 2); host = (host + 1) % count) {
         if (supplied.insert(host).second) {
           loans[host].files.push_back(lent);

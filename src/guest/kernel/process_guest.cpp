@@ -168,7 +168,7 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
     report.chores["passes_of_the_turn"] = machine_.passes_of_the_turn();
     report.chores["grants"] = loop_.grants();
     report.chores["tcp_bytes_copied"] = kernel.network().tcp().bytes_copied();
-    report.chores["workers_new_blocks"] = machine::translation::count_new_blocks();
+    report.chores["inherited_blocks"] = machine::translation::count_inherited_blocks();
     report.chores["host_signals"] = machine_.signals;
     loop_.supervisor().add_to(report);
     return report;

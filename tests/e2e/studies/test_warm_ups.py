@@ -181,7 +181,7 @@ def test_runs_that_a_power_loss_may_have_spoilt_are_made_again(simclock):
     check_against_single_runs(simclock, simclock.start_resume(study.dir).wait(), scenario)
 
 
-def test_a_branch_translates_little_and_is_on_disk_once_the_study_ends(simclock):
+def test_a_branch_inherits_translations_and_is_on_disk_once_the_study_ends(simclock):
     fault, out = DiskFault(simclock).begin("sync", "*/fault_seed-3/*", times=0), simclock.fresh_path("study")
     scenario = simclock.scenario_file(scenario_with(simclock, EVENTS["kill"]))
     one_core = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
@@ -192,7 +192,7 @@ def test_a_branch_translates_little_and_is_on_disk_once_the_study_ends(simclock)
         [*one_core, *fault.wrapper],
     ).wait()
     first, last = (json.loads((out / f"fault_seed-{seed}/usage.json").read_text())["guests"] for seed in (1, 3))
-    assert last[0]["chores"]["workers_new_blocks"] < first[0]["chores"]["workers_new_blocks"] / 3
+    assert last[0]["chores"]["inherited_blocks"] > first[0]["chores"]["inherited_blocks"] == 0
     synced = [path for _, path in fault.calls]
     assert sum("records/scenario.yaml" in path for path in synced) >= 1
 

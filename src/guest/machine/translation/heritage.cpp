@@ -87,10 +87,7 @@ void inherit() {
   inherited_blocks = Translations::existing()->block_count();
 }
 
-size_t count_new_blocks() {
-  const size_t blocks = Translations::existing() != nullptr ? Translations::existing()->block_count() : 0;
-  return blocks - std::min(blocks, inherited_blocks);
-}
+size_t count_inherited_blocks() { return inherited_blocks; }
 
 void bequeath() try {
   static bool has_tried = false;

@@ -15,7 +15,6 @@ void inherit();
 // Between grants, once the run is over. Only the first worker to try writes the file.
 void bequeath();
 
-// How many more blocks this worker has than it inherited.
-size_t count_new_blocks();
+size_t count_inherited_blocks();
 
 }  // namespace simclock::machine::translation
