@@ -76,6 +76,8 @@ TEST(Racks, OneThatIsCutOffIsFoundInOneEpoch) {
   for_each_seed(20, [&](uint64_t) {
     Schedule schedule(9, 9);
     deal_into_racks(schedule, 3);
+    // A replay that fails costs an epoch of its own.
+    schedule.guests.chance_that_traffic_was_not_kept = schedule.guests.chance_that_a_replay_differs = 0;
     Command& run = run_slowly(schedule);
     const HostId rack = schedule.random.below(3);
     for (HostId inside = rack; inside < 9; inside += 3) {
