@@ -19,6 +19,9 @@ Opening a part now reads its blocks into the memfd, checked. To make room, all t
 written back and emptied. We did not build a finer choice: nothing says which blocks are in use, and each round costs every process its
 faults again. Only the block in which a file ends stays, since a mapping can store past the end, and the disk cannot hold that.
 
+300,000 random loads from a file that fits took as long as before. From one of twice the cache's size they took 14.7 s in place of 4.2,
+with half the memory and the same digest.
+
 The random test of the cache found one bug before it was released. `PageSet::first_in` gives an empty run that may *start* beyond the
 range, so a load ran on to the next cached block, and left bytes that nothing counted.
 
