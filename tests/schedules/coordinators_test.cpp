@@ -7,20 +7,13 @@ namespace {
 
 using testing::ContainsRegex;
 
-void cut_all_power(Schedule& schedule) {
-  for (Machine* host : schedule.hosts) {
-    schedule.world.cut_power(*host);
-  }
-  schedule.world.cut_power(schedule.commands.back().machine);
-}
-
 TEST(Coordinators, AllMachinesMayLosePowerAgainAndAgainAndOneStayOff) {
   for_each_seed(80, [](uint64_t) {
     Schedule schedule(3);
     Machine& desk = schedule.run().machine;
     for (uint64_t left = 1 + schedule.random.below(4); left > 0; --left) {
       schedule.run_up_to(schedule.random.chance(0.5) ? 150ms : 1200ms);
-      cut_all_power(schedule);
+      schedule.cut_all_power();
       schedule.heal();
       if (left == 1 && schedule.ledger().members().size() > 2) {
         schedule.kill_agent(schedule.any_host());
@@ -36,7 +29,12 @@ TEST(Coordinators, AFolderThatSaysItHasEndedOutlastsAPowerLoss) {
     Schedule schedule(1, 3);
     Command& run = schedule.run();
     schedule.expect_completed(run);
-    cut_all_power(schedule);
+    for (const std::string name : {"summary.json", "hosts.json", "usage.json", "progress.jsonl"}) {
+      const Disk::File file = run.machine.disk.find(kResults + ('/' + name));
+      EXPECT_TRUE(file == run.machine.disk.find_synced(kResults + ('/' + name)) && file->bytes == file->synced_bytes)
+          << name;
+    }
+    schedule.cut_all_power();
     Audit::check_results(run.machine, run.summary);
   });
 }
@@ -122,6 +120,48 @@ TEST(Coordinators, AnInterruptEndsWithACheckpointThatResumeStartsFrom) {
       };
       schedule.expect_completed(schedule.resume(&run.machine));
     }
+  });
+}
+
+// The audit objects if what `collect` has shown is not what the run goes on from.
+TEST(Coordinators, WhatCollectShowsFromSomeHostsTheOthersGoOnFrom) {
+  for_each_seed(60, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.repeat = false;
+    schedule.settings.checkpoint_every = 100ms;
+    schedule.run();
+    const Instant shown = kStart + schedule.up_to(500ms);
+    schedule.run_until([&] { return schedule.ledger().shown_until > shown; });
+    Machine* first = nullptr;
+    schedule.on_notice = [&](const Notice& notice) {
+      first = std::holds_alternative<Accepted>(notice.body) ? &schedule.world.machine() : first;
+    };
+    schedule.run_until([&] { return first != nullptr; });
+    Machine& knows_most = *first;
+    schedule.cut_all_power();
+    schedule.heal();
+    schedule.finish(schedule.collect());
+    schedule.world.cut_power(knows_most);
+    schedule.expect_saved_to_the_end(schedule.resume());
+  });
+}
+
+TEST(Coordinators, OrdersThatArriveLateFromOneThatWasCutOffHarmNoSuccessor) {
+  for_each_seed(50, [](uint64_t) {
+    Schedule schedule(3);
+    schedule.guests.time_for_interval = 150ms;
+    Command& run = schedule.run();
+    schedule.run_up_to(300ms);
+    const Duration span = 1500ms + schedule.up_to(1s);
+    for (Machine* host : schedule.hosts) {
+      schedule.world.network.cut_until[{&run.machine, host}] = schedule.world.scheduler.now + span;
+    }
+    schedule.inflict(Fault::kWorkerDies, schedule.any_host());
+    schedule.run_for(300ms);
+    schedule.inflict(Fault::kRestart, schedule.any_host());
+    schedule.run_for(1100ms);
+    schedule.world.kill(*run.process);
+    schedule.expect_saved_to_the_end(schedule.resume());
   });
 }
 

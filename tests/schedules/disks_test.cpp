@@ -36,13 +36,23 @@ TEST(Disks, ARunEndsWithTwoSoundCopiesOfLogsThatRottedOrWentUnseen) {
 }
 
 TEST(Disks, LogsThatHaveRottedOnEveryHostAreMendedFromTheirParity) {
-  for_each_seed(40, [](uint64_t) {
+  for_each_seed(50, [](uint64_t seed) {
     Schedule schedule(2);
     run_until_some_is_saved(schedule);
     schedule.run_up_to(300ms);
     schedule.heal();
     for (HostId host = 0; host < schedule.hosts.size(); ++host) {
       schedule.rot(host, kLogsFolder);
+    }
+    if (seed % 2 == 0) {
+      for (Machine* host : schedule.hosts) {
+        host->disk.sync_all();
+      }
+      schedule.resume();
+      schedule.run_until_next<Obtain>();
+      schedule.run_up_to(20ms);
+      schedule.cut_all_power();
+      schedule.heal();
     }
     schedule.expect_saved_to_the_end(schedule.resume());
     expect_two_copies_of_each_log(schedule);

@@ -101,6 +101,7 @@ class Schedule final : private Wiretap {
   // The process dies, or its machine loses power. A command's machine is on again at once.
   void crash(HostId host);
   void crash(Command& command);
+  void cut_all_power();
   void kill_agent(HostId host) { world.kill(*agents[host]); }
   void start_agent(HostId host);
   void pause(Process& process, Duration span);

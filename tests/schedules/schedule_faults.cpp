@@ -25,6 +25,14 @@ void Schedule::crash(Command& command) {
   command.machine.is_on = true;
 }
 
+void Schedule::cut_all_power() {
+  narrate([] { return "all lose power"; });
+  for (Machine* host : hosts) {
+    world.cut_power(*host);
+  }
+  world.cut_power(commands.back().machine);
+}
+
 void Schedule::pause(Process& process, Duration span) {
   narrate([&] { return fmt::format("{} pauses for {} s", process.machine.name, in_seconds(span)); });
   process.paused_until = world.scheduler.now + span;

@@ -48,6 +48,29 @@ TEST(Storms, OneHostsFailureAmongThreeOrMoreAlwaysRecovers) {
   restores.expect_at_least(75);
 }
 
+TEST(Storms, OneCoordinatorOutlastsOneFaultAfterAnother) {
+  for_each_seed(20, [](uint64_t) {
+    Schedule schedule(3);
+    schedule.guests.intervals = 100;
+    Command& run = schedule.run();
+    // Only what is saved by all hosts shows that the last fault has been made good.
+    const auto is_whole = [&] { return schedule.ledger().members().size() == schedule.hosts.size(); };
+    for (int faults = 0; faults < 8 && run.is_alive(); ++faults) {
+      schedule.run_up_to(300ms);
+      const HostId victim = schedule.any_host();
+      schedule.inflict(schedule.any_fault_before(Fault::kRot), victim);
+      schedule.run_up_to(2s);
+      schedule.world.heal();
+      schedule.start_agent(victim);
+      do {
+        const Instant saved = schedule.audit.saved_until() + 500ms;
+        schedule.run_until([&] { return !run.is_alive() || schedule.audit.saved_until() > saved; });
+      } while (run.is_alive() && !is_whole() && schedule.world.age() < 10min);
+    }
+    schedule.expect_completed(run);
+  });
+}
+
 TEST(Storms, AnyThatLosesNoDiskCanBeResumed) {
   for_each_seed(100, [](uint64_t seed) {
     Schedule schedule(2);

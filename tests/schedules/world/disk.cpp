@@ -245,7 +245,7 @@ Disk::File Disk::back_up() const { return copy_of(root_); }
 
 void Disk::restore(const File& backup) {
   root_ = copy_of(backup);
-  settle([](Inode&) {});
+  sync_all();
 }
 
 }  // namespace simclock::schedules

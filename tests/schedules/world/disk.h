@@ -64,6 +64,9 @@ class Disk {
   void put(const std::string& path, std::string bytes);
   // Of what was not synced, each file and folder keeps none, some or all.
   void lose_power();
+  void sync_all() {
+    settle([](Inode&) {});
+  }
   void rot(Inode& file);
   [[nodiscard]] File back_up() const;
   void restore(const File& backup);
