@@ -142,7 +142,7 @@ void Audit::on_sent(const Order& order) {
 void Audit::on_proposed(const Ledger& ledger) {
   check_lineage(ledger);
   // A later coordinator may have removed what it names.
-  if (ledger.version.epoch < newest_epoch_ && !may_fork) {
+  if (ledger.version.epoch < proposal_.ledger.version.epoch && !may_fork) {
     return;
   }
   const bool goes_on = proposal_.ledger.version.epoch == ledger.version.epoch;

@@ -67,6 +67,23 @@ TEST(Replays, ShowNothingMoreUntilTheyHaveRepeatedAll) {
   });
 }
 
+// The fake workers object to a number that is used twice.
+TEST(Replays, NumberCheckpointsOnFromOneThatWasOrderedDuringTheirRehearsal) {
+  Tally rehearsed;
+  for_each_seed(15, [&](uint64_t) {
+    Schedule schedule(3);
+    Command& run = run_with_workers_everywhere(schedule);
+    const HostId victim = any_runner(schedule);
+    schedule.run_until_next<Hold>();
+    schedule.agents[victim]->paused_until = schedule.world.scheduler.now + 400ms;
+    schedule.run_until_next<EndHold>();
+    rehearsed += schedule.count<Rehearse>() > 0 ? 1 : 0;
+    schedule.kill_agent(victim);
+    schedule.expect_saved_to_the_end(run);
+  });
+  rehearsed.expect_at_least(5);
+}
+
 TEST(Replays, SurviveAnyFaultMeanwhile) {
   Tally replayed;
   for_each_seed(40, [&](uint64_t seed) {

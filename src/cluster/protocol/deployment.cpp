@@ -50,7 +50,9 @@ Shares Survivors::missing(const Team& team) const {
 }
 
 bool Survivors::still_suit(const Replay& replay, const Team& team) const {
-  return missing(team) == (replay.lost ? Shares{*replay.lost} : Shares{});
+  // Survivors would else take the next checkpoint's number for that of one ordered since.
+  return replay.checkpoints_ordered == present_.checkpoints_ordered &&
+         missing(team) == (replay.lost ? Shares{*replay.lost} : Shares{});
 }
 
 std::optional<Deployment> Survivors::deploy(const Team& team, const CheckpointManifest& from) const {
