@@ -204,9 +204,8 @@ bool RecoveryPolicy::can_do_without(const Scene& scene, const Hosts& hosts) cons
   const Stall* its_stall = roster_.stall_of(*hosts.begin(), scene.now);
   const Duration as_slow = its_stall != nullptr ? its_stall->lasting / 2 : 0s;
   const auto is_sound = [&](HostId other) {
-    const Stall* stall = roster_.stall_of(other, scene.now);
     return !hosts.contains(other) && roster_.is_connected(other) &&
-           (stall == nullptr || stall->part == Stall::Part::kWorker || stall->lasting < as_slow);
+           roster_.of(other).stalls.slowness(scene.now) <= as_slow;
   };
   if (scene.history == nullptr || scene.history->ledger.electorates.empty()) {
     return 2 * std::ranges::count_if(roster_.connected(), is_sound) > std::ssize(roster_.connected());

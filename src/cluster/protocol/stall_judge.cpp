@@ -6,6 +6,8 @@ namespace {
 // Longer than from one checkpoint to the next, which is when slow disks show.
 constexpr int kTimeoutsToForget = 60;
 constexpr Duration kLongestBetweenReports = 600ms;
+// Disks that are equally slow are seldom equally far into a sync.
+constexpr int kStallsToRemember = 4;
 // The patience at a third stall.
 constexpr int kTimeoutsToAvoid = 4;
 // So that trying a host again takes a small and falling share of the run.
@@ -18,6 +20,10 @@ void StallJudge::note(const Stall& stall, WallTime now) {
   if (const Stall* known = this->stall(now); known == nullptr || known->part <= stall.part) {
     stall_ = stall;
     heard_ = now;
+  }
+  if (stall.part == Stall::Part::kAgent && 2 * stall.lasting >= slowness(now)) {
+    slowness_ = std::max(slowness(now), stall.lasting);
+    slow_until_ = now + kStallsToRemember * slowness_;
   }
   if (stall.lasting >= host_timeout_) {
     patience_.remind(kTimeoutsToForget * host_timeout_, now);

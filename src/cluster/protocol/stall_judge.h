@@ -24,11 +24,15 @@ class StallJudge {
   [[nodiscard]] bool avoids(WallTime now) const { return now < avoided_until_; }
   // What the host is still reporting, if anything.
   [[nodiscard]] const Stall* stall(WallTime now) const;
+  // The longest that its disk or relay has lately stood still.
+  [[nodiscard]] Duration slowness(WallTime now) const { return now < slow_until_ ? slowness_ : 0s; }
 
  private:
   Duration host_timeout_;
   std::optional<Stall> stall_;
   WallTime heard_;
+  Duration slowness_{};
+  WallTime slow_until_;
   Backoff patience_;
   Duration lost_to_workers_{};  // In the whole run.
   WallTime avoided_until_;
