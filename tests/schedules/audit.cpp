@@ -43,7 +43,7 @@ std::string Audit::run_folder() {
 void Audit::excuse(const Machine& host, const std::vector<std::string>& names) {
   for (const std::string& name : names) {
     // A vote counts only with its checkpoint's manifest.
-    excused_[&host].insert(name.ends_with("/manifest") ? kVote : name);
+    excused_[&host].insert(name.ends_with("/manifest") ? kVote : name.substr(0, name.find(".partial")));
   }
 }
 

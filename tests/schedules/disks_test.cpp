@@ -98,6 +98,40 @@ TEST(Disks, ALargeFileOfTheScenarioOutlastsItsOriginalAndAnyOneFault) {
   });
 }
 
+// Linux goes on showing the bytes, and the next sync succeeds without them.
+TEST(Disks, WhatAFailedSyncLeftUnwrittenIsNeverCounted) {
+  for_each_seed(40, [](uint64_t) {
+    Schedule schedule(2, 2);
+    Command& run = run_until_some_is_saved(schedule);
+    // So that there are whole files for it to copy.
+    schedule.kill_agent(1);
+    schedule.run_until([&] { return schedule.ledger().shown_until > schedule.ledger().saved_until; });
+    schedule.heal();
+    schedule.resume(&run.machine);
+    schedule.run_until_next<Obtain>();
+    schedule.hosts[1]->disk.syncs_to_fail = 1;
+    schedule.run_until_next<Trouble>();
+    schedule.heal();
+    schedule.expect_completed(schedule.resume(&run.machine));
+  });
+}
+
+TEST(Disks, AVoteThatCannotBeReadForAMomentIsNotGivenUp) {
+  for_each_seed(40, [](uint64_t) {
+    Schedule schedule(1, 2);
+    schedule.run();
+    schedule.run_up_to(500ms);
+    for (int tries = 0; tries < 8; ++tries) {
+      schedule.heal();
+      schedule.hosts[0]->disk.failure_chance = 0.02;
+      schedule.resume();
+      schedule.run_for(100ms);
+    }
+    schedule.heal();
+    schedule.expect_completed(schedule.resume());
+  });
+}
+
 TEST(Disks, SlowOnesCostAFewRecoveriesAtMost) {
   for_each_seed(15, [](uint64_t seed) {
     Schedule schedule(1);

@@ -78,7 +78,8 @@ class Disk {
   Duration sync_time = 4ms;  // Usually at most.
   Duration added_sync_time{};
   WallTime hangs_until;
-  double failure_chance = 0;  // Of each read, write and sync.
+  double failure_chance = 0;   // Of each read, write and sync.
+  uint32_t syncs_to_fail = 0;  // The next so many that have bytes to write.
   mutable bool shows_only_synced = false;
   uint64_t writes = 0;  // Each wakes those who wait on this.
 

@@ -57,7 +57,7 @@ void World::heal() {
   for (Machine& machine : machines) {
     machine.is_on = true;
     machine.frozen_until = machine.disk.hangs_until = {};
-    machine.disk.failure_chance = 0;
+    machine.disk.failure_chance = machine.disk.syncs_to_fail = 0;
     machine.disk.added_sync_time = 0s;
     machine.disk.capacity = Disk::kAmpleBytes;
     scheduler.wake(&machine.disk.hangs_until);
