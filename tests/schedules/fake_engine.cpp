@@ -124,9 +124,12 @@ struct HostEngine::State {
     std::vector<pollfd> wanted;
     for (auto& [share, link] : std::exchange(to_feed, {})) {
       Peer& peer = peers.at(share);
-      std::swap(peer.link, link);
-      if (!peer.set_aside) {
-        peer.set_aside = std::move(link);
+      if (link && !peer.set_aside) {
+        peer.set_aside = std::exchange(peer.link, std::move(link));
+      } else if (link) {
+        peer.link = std::move(link);
+      } else if (auto old = std::exchange(peer.set_aside, {})) {
+        peer.link = std::move(*old);
       }
       peer.told.reset();
     }
@@ -324,7 +327,7 @@ void HostEngine::request_hold() {
 void HostEngine::forget_before(network::CheckpointNumber committed) { state_->kept_since = committed; }
 
 void HostEngine::feed(uint32_t peer, std::unique_ptr<PeerLink> link, network::CheckpointNumber since) {
-  if (since >= state_->kept_since && !world().random.chance(toy_guests().chance_that_traffic_was_not_kept)) {
+  if (!link || (since >= state_->kept_since && !world().random.chance(toy_guests().chance_that_traffic_was_not_kept))) {
     state_->to_feed.emplace_back(peer, std::move(link));
     state_->ring();
   }

@@ -32,7 +32,8 @@ void Foreman::go_on(const Start& start, Runners survivors) {
     runners_.insert(std::move(survivor));
   }
   for (const auto& [share, runner] : runners_) {
-    runner->permit(start.permitted_until);
+    // Survivors may have needed none until now.
+    runner->permit(start.permitted_until, true);
     runner->go_on();
   }
 }

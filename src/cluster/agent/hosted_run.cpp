@@ -307,6 +307,7 @@ void HostedRun::rehearse(Work& work, const Rehearse& order) {
   }
   uint64_t memory_bytes = 0;
   for (const auto& [share, runner] : runners()) {
+    runner->stop_feeding();
     runner->lend_cores(order.next && !order.replays);
     memory_bytes += runner->memory_bytes();
   }
@@ -346,6 +347,11 @@ void HostedRun::stop_work(std::optional<Epoch> rehearsed, bool keeps_workers) {
     survivors_.clear();
   } else if (work_->foreman) {
     survivors_.merge(work_->foreman->leave());
+  }
+  for (const auto& [share, runner] : survivors_) {
+    if (!rehearsal_) {
+      runner->stop_feeding();
+    }
   }
   work_.reset();
   janitor_.post([](const auto&) { malloc_trim(0); });  // Its threads leave free memory in heaps of their own.
@@ -415,6 +421,7 @@ void HostedRun::add_peer(const PeerCall& call, std::unique_ptr<Channel> channel)
       if (!call.feeder) {
         work->peers.add(call.from, std::move(channel));
       } else if (const auto feeders = runners(); feeders.contains(*call.feeder)) {
+        work->peers.fit_out(*channel, std::make_shared<Compressor>());
         feeders.at(*call.feeder)->feed(call.from, std::move(channel), call.since);
       }
       return;

@@ -13,12 +13,16 @@ constexpr Duration kRoundTripWorthCompressing = 300us;
 
 }  // namespace
 
-void PeerLinks::add(HostId peer, std::unique_ptr<Channel> channel) {
+void PeerLinks::fit_out(Channel& channel, std::shared_ptr<Compressor> compressor) const {
   // A stalled run sends nothing, so only the kernel's probes can tell a cut from a wait.
-  break_when_cut_off(channel->descriptor(), assignment_.session->address_book.host_timeout);
-  if (least_round_trip(channel->descriptor()) >= kRoundTripWorthCompressing) {
-    channel->compress_with(compressor_);
+  break_when_cut_off(channel.descriptor(), assignment_.session->address_book.host_timeout);
+  if (least_round_trip(channel.descriptor()) >= kRoundTripWorthCompressing) {
+    channel.compress_with(std::move(compressor));
   }
+}
+
+void PeerLinks::add(HostId peer, std::unique_ptr<Channel> channel) {
+  fit_out(*channel, compressor_);
   const std::scoped_lock lock(mutex_);
   links_.emplace(peer, std::move(channel));
   added_.notify_all();

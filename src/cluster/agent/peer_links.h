@@ -18,6 +18,8 @@ class PeerLinks {
 
   explicit PeerLinks(Assignment assignment) : assignment_(std::move(assignment)) {}
 
+  // For a relay. The links of one relay may share a compressor.
+  void fit_out(Channel& channel, std::shared_ptr<Compressor> compressor) const;
   // From any thread, and possibly before this host has been told to start.
   void add(HostId peer, std::unique_ptr<Channel> channel);
 

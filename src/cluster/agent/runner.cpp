@@ -145,6 +145,7 @@ bool Runner::move_to(Workplace& workplace, const Start& start) {
   homes_ = replay.homes;
   if (replay.lost) {
     replaced_.insert(*replay.lost);
+    on_trial_.erase(*replay.lost);
   }
   if (engine_ == nullptr || !is_sound_ || !std::ranges::includes(replaced_, out_of_reach_) ||
       !kept_.has_all_since(start.from.at)) {
@@ -162,9 +163,6 @@ bool Runner::move_to(Workplace& workplace, const Start& start) {
   before_epoch_ = engine_->progress();
   if (std::exchange(rounds_, {}).current()) {
     engine_->release();
-  }
-  if (permit_wanted_ > permitted_until_) {
-    tell(engine::PermitWanted{permit_wanted_});
   }
   if (finished_ == workers_) {
     tell(Done{outcome_});
@@ -314,7 +312,7 @@ void Runner::run(const std::stop_token& stop) {
       link->send(bytes_of(engine.memory_address()));
     }
   }
-  permit_wanted_ = permitted_until_ = job.permitted_until;
+  permit_wanted_ = job.permitted_until;
   cores.keep(engine.core_scheduler(), job);
   cores_ = &cores;
   const auto show = [this](engine::HostEngine* shown) {
@@ -403,9 +401,16 @@ void Runner::post_order(std::function<void()> order) {
 }
 
 void Runner::feed(Share peer, std::unique_ptr<engine::PeerLink> link, network::CheckpointNumber since) {
+  on_trial_.insert(peer);
   mailbox_.post([this, peer, link = std::make_shared<decltype(link)>(std::move(link)), since] {
     engine_->feed(peer, std::move(*link), since);
   });
+}
+
+void Runner::stop_feeding() {
+  for (const Share peer : std::exchange(on_trial_, {})) {
+    mailbox_.post([this, peer] { engine_->feed(peer, nullptr, 0); });
+  }
 }
 
 void Runner::note_committed(const CheckpointId& checkpoint) {
@@ -428,7 +433,6 @@ void Runner::go_on() {
 void Runner::permit(Instant until, bool replaces) {
   post_order([this, until, replaces] {
     permit_wanted_ = replaces ? until : std::max(permit_wanted_, until);
-    permitted_until_ = replaces ? until : std::max(permitted_until_, until);
     engine_->permit(until, replaces);
     on_event(engine::PermitWanted{permit_needed_});
   });

@@ -38,6 +38,8 @@ class Runner {
   // After that. Returns false, and stays away, if it cannot do as the order says.
   bool move_to(Workplace& workplace, const Start& start);
   void feed(Share peer, std::unique_ptr<engine::PeerLink> link, network::CheckpointNumber since);
+  // Turns back to the peers whose stand-ins no Start has confirmed. Those may be on a host that has gone silent.
+  void stop_feeding();
   void note_committed(const CheckpointId& checkpoint);
   // The last that it has worked for.
   [[nodiscard]] Epoch epoch() const { return epoch_; }
@@ -99,6 +101,7 @@ class Runner {
   bool is_sound_ = true;
   bool is_replaying_;
   std::map<Share, HostId> homes_;
+  Shares on_trial_;  // Their stand-ins are being fed. Only the callers' lock guards it.
   Shares out_of_reach_;
   Shares replaced_;  // Their stand-ins say if a link to them breaks. Word of that here may be about the old link.
   size_t answers_due_ = 0;
@@ -109,7 +112,6 @@ class Runner {
   WorkerCores* cores_ = nullptr;
   Instant permit_needed_;  // The most that the workers have asked for, which they do only once.
   Instant permit_wanted_;
-  Instant permitted_until_;
   HoldRounds rounds_;
   std::vector<Instant> holding_;
   struct {

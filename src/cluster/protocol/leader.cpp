@@ -141,7 +141,7 @@ void Leader::on_notice(HostId host, const Notice& notice) {
     rehearsal_->on_notice(host, notice);
     // What spoils a rehearsal need not be the host's fault. If it is, it shows again in an epoch of its own.
     if (notice.epoch == epoch_ && std::holds_alternative<Trouble>(notice.body)) {
-      call_election();
+      call_election(true);
       return advance();
     }
   }

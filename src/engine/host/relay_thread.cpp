@@ -117,7 +117,10 @@ void RelayThread::let_speak() {
 
 void RelayThread::feed(uint32_t host, std::shared_ptr<PeerLink> line, network::CheckpointNumber since) {
   ask([this, host, line = std::move(line), since] {
-    if (!links_.contains(host) || !relay_.kept().has_all_since(since)) {
+    if (auto old = line ? decltype(set_aside_)::node_type() : set_aside_.extract(host)) {
+      swap_link(host, std::move(old.mapped()));
+    }
+    if (!line || !links_.contains(host) || !relay_.kept().has_all_since(since)) {
       return;
     }
     const Bytes message = relay_.feed(host, since, std::bind_front(&RelayThread::send, this));
