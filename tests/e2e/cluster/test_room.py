@@ -180,7 +180,8 @@ def test_a_host_that_missed_the_end_gives_its_room_back(simclock, make_rig, hoar
 
 
 def test_a_rehearsal_that_is_called_off_keeps_nothing_that_it_fetched(simclock, make_rig, hoarders):
-    rig = make_rig(4)
+    # One host alone would be replayed where its packs are.
+    rig, silent = make_rig(6), (1, 2)
     for host in rig.hosts:
         mock_memory(rig, host)
 
@@ -189,9 +190,11 @@ def test_a_rehearsal_that_is_called_off_keeps_nothing_that_it_fetched(simclock, 
         return max(map(packs.count, packs))
 
     with checkpointed(simclock, rig, hoarders(8, memory=10)) as run:
-        rig.pause(1)
+        for host in silent:
+            rig.pause(host)
         wait_for(lambda: most_copies() > 2, "a rehearsal to fetch a pack")
-        rig.unpause(1)
+        for host in silent:
+            rig.unpause(host)
         wait_for(lambda: most_copies() == 2, "the third copies to go", patience=60)
     assert run.wait().summary["recoveries"] == []
 

@@ -282,12 +282,12 @@ def test_a_log_that_a_rehearsal_began_is_read_again(simclock, make_rig):
         run = rig.start(scenario, host_timeout="3s", checkpoint_every="1h")
         wait_for(lambda: any(line["saved_until_ns"] >= 1e9 for line in run.progress), "a second to be saved")
         rig.pause(3)
-        pattern = "records/000002-*-host1.log"
-        [log] = wait_for(lambda: live_glob(folder_of(rig, 1, run), pattern), "a rehearsal")
+        pattern = "records/000002-*-host0.log"  # Of equal hosts, the first stands in.
+        [log] = wait_for(lambda: live_glob(folder_of(rig, 0, run), pattern), "a rehearsal")
         wait_for(lambda: run.summary["epoch"] > 1 and log.stat().st_size > 200, "the recovery")
         rig.kill_agent(3)
         rot(log, 100)
-    assert any("host1: its copy of records/" in each["cause"] for each in run.wait().summary["recoveries"])
+    assert any("host0: its copy of records/" in each["cause"] for each in run.wait().summary["recoveries"])
     check_any_host_may_be_lost(rig, run, [0, 1, 2])
 
 
