@@ -82,6 +82,8 @@ gained 5% of that, so we left it. Watching mappings from 2 MiB, and not from 16,
 
 ## Disk
 Both hosts must keep the old checkpoint until the new one is whole on both. So with a share *c* of incompressible state changed, no design
-that keeps two copies at all times peaks under 2 + 2*c* times the state. We measure 2.1 times at 1%, and 4.2 when everything changes.
+that keeps two copies at all times peaks under 2 + 2*c* times the state. We measure 4.2 when everything changes.
+With a scattered 1% of a file changing each time, it is 2.1 after five checkpoints. After 23, when packs are being rewritten, it is 2.47 for 1 GiB
+and 2.69 for 256 MiB. A recovery then makes those 3.6 and 3.8, with the dead host's copy.
 Punching holes in packs would spare the rewriting of half-dead ones, and reach that bound in between. It needs a checksum of a pack's live
 parts in each manifest, and we did not build it.
