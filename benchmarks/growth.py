@@ -9,7 +9,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from experiment import ROOT, SIMCLOCK, Figures, children_cpu_seconds, experiment, setting
+from experiment import ROOT, SIMCLOCK, Figures, Options, children_cpu_seconds, experiment, setting
 from memory import children_of
 
 LIGHT = "../benchmarks/scale/light.yaml"
@@ -24,8 +24,8 @@ def bytes_below(pid: int) -> int:
     return total
 
 
-def guests(count: int) -> Figures:
-    samples = []
+def guests(count: int, flags: Options) -> Figures:
+    samples: list[int] = []
 
     def sample(_: Path) -> None:
         while not os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
@@ -33,7 +33,7 @@ def guests(count: int) -> Figures:
                 samples.append(bytes_below(os.getpid()))
             time.sleep(count / 20_000)
 
-    with experiment(LIGHT, [*setting(f"vars.guests={count}"), "--cores", "8"], sample) as run:
+    with experiment(LIGHT, [*setting(f"vars.guests={count}"), "--cores", "8", *flags], sample) as run:
         return {
             "MB a guest": max(samples) / count / 1e6,
             "CPU ms a guest": run.cpu_seconds / count * 1e3,
@@ -42,9 +42,9 @@ def guests(count: int) -> Figures:
         }
 
 
-def hosts(count: int) -> Figures:
+def hosts(count: int, flags: Options) -> Figures:
     flat = setting("vars.guests=1280", "vars.per_site=10", "vars.hubs=1", "vars.reach=2ms")
-    with experiment(LIGHT, [*flat, "--hosts", str(count), "--cores", "1", "--host-timeout", "60s"]) as run:
+    with experiment(LIGHT, [*flat, "--hosts", str(count), "--cores", "1", "--host-timeout", "60s", *flags]) as run:
         return {
             "packets": run.summary["packets"]["sent"],
             "messages": run.summary["messages_between_hosts"],
@@ -53,9 +53,9 @@ def hosts(count: int) -> Figures:
         }
 
 
-def cells(count: int) -> Figures:
+def cells(count: int, flags: Options) -> Figures:
     before = children_cpu_seconds()
-    options = [*setting(f"vars.cells={count}"), "--hosts", str(8 * count), "--cores", "4"]
+    options = [*setting(f"vars.cells={count}"), "--hosts", str(8 * count), "--cores", "4", *flags]
     subprocess.run(
         [SIMCLOCK, "check", ROOT / "examples/corvid/ten-cells.yaml", *options], check=True, capture_output=True
     )
@@ -68,13 +68,13 @@ def main() -> None:
         "hosts": (hosts, [8, 32, 128]),
         "cells": (cells, [1, 3, 10]),
     }
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, epilog="Other flags are passed to simclock.")
     parser.add_argument("what", choices=measures)
     parser.add_argument("counts", type=int, nargs="*")
-    options = parser.parse_args()
+    options, flags = parser.parse_known_args()
     measure, usual_counts = measures[options.what]
     for count in options.counts or usual_counts:
-        figures = ", ".join(f"{name} {value:.4g}" for name, value in measure(count).items())
+        figures = ", ".join(f"{name} {value:.4g}" for name, value in measure(count, flags).items())
         print(f"{count} {options.what}: {figures}", flush=True)
 
 

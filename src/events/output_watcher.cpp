@@ -14,26 +14,33 @@ constexpr size_t kLongestLine = 64 << 10;
 
 }  // namespace
 
-OutputWatcher::OutputWatcher(const scenario::Scenario& scenario, const Decisions& decisions, Post post)
-    : scenario_(scenario),
-      decisions_(decisions),
-      post_(std::move(post)),
-      watches_of_(scenario.watches.empty() ? 0 : scenario.guests.size()) {
-  for (std::vector<PickId>& picks : picks_by_watch(scenario)) {
-    const scenario::Watch& watch = scenario.watches[watches_.size()];
-    std::unique_ptr<RE2>& pattern = patterns_[watch.pattern];
+OutputWatcher::OutputWatcher(const scenario::Scenario& scenario, const Decisions& decisions, Post post,
+                             std::span<const GuestId> only)
+    : scenario_(scenario), decisions_(decisions), post_(std::move(post)) {
+  std::vector<bool> is_watched(scenario.guests.size(), only.empty());
+  for (const GuestId guest : only) {
+    is_watched[guest] = true;
+  }
+  for (uint32_t id = 0; id < scenario.watches.size(); ++id) {
+    for (const GuestId guest : scenario.watches[id].among) {
+      if (is_watched[guest]) {
+        watches_of_[guest].push_back(&watches_[id]);
+      }
+    }
+  }
+  std::vector<std::vector<PickId>> picks = picks_by_watch(scenario);
+  for (auto& [id, watch] : watches_) {
+    std::unique_ptr<RE2>& pattern = patterns_[scenario.watches[id].pattern];
     if (!pattern) {
-      pattern = std::make_unique<RE2>(watch.pattern, RE2::Quiet);
+      pattern = std::make_unique<RE2>(scenario.watches[id].pattern, RE2::Quiet);
     }
-    for (const GuestId guest : watch.among) {
-      watches_of_[guest].push_back(watches_.size());
-    }
-    watches_.push_back({pattern.get(), std::move(picks)});
+    watch = {pattern.get(), std::move(picks[id])};
   }
   for (scenario::SignId id = 0; id < scenario.signs.size(); ++id) {
-    if (const scenario::Sign& sign = scenario.signs[id]; sign.watch != scenario::Sign::kNoWatch) {
-      watches_[sign.watch].sign = id;
-    } else {
+    const scenario::Sign& sign = scenario.signs[id];
+    if (const auto watch = watches_.find(sign.watch); watch != watches_.end()) {
+      watch->second.sign = id;
+    } else if (sign.watch == scenario::Sign::kNoWatch && is_watched[sign.guest]) {
       signs_by_note_[{sign.guest, kSignNotes.at(static_cast<size_t>(sign.kind))}] = id;
     }
   }
@@ -60,14 +67,13 @@ void OutputWatcher::read(GuestId guest, Instant at, bool is_error_stream, ByteVi
 
 void OutputWatcher::read_line(GuestId guest, Instant at, const std::string& line, WatchedOutput& so_far) const {
   std::optional<std::string> text;  // As metrics see it: no part of a pattern matches a byte that is not UTF-8.
-  for (const uint32_t index : watches_of_[guest]) {
-    const Watch& watch = watches_[index];
-    if (const auto topic = topic_of(watch, at, so_far)) {
+  for (const Watch* watch : watches_of_.at(guest)) {
+    if (const auto topic = topic_of(*watch, at, so_far)) {
       if (!text) {
         text = valid_utf8(line);
       }
-      if (RE2::PartialMatch(*text, *watch.pattern)) {
-        post(*topic, watch.sign ? Sighting::for_sign(at) : Sighting::for_pick(guest, at), so_far);
+      if (RE2::PartialMatch(*text, *watch->pattern)) {
+        post(*topic, watch->sign ? Sighting::for_sign(at) : Sighting::for_pick(guest, at), so_far);
       }
     }
   }

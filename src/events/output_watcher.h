@@ -4,7 +4,9 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <span>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "events/decisions.h"
@@ -28,11 +30,13 @@ class OutputWatcher {
  public:
   using Post = std::function<void(Topic, Sighting)>;
 
-  // `decisions` must know each cue that has fallen by the time of the output.
-  OutputWatcher(const scenario::Scenario& scenario, const Decisions& decisions, Post post);
+  // `decisions` must know each cue that has fallen by the time of the output. If `only` is not empty, no other
+  // guests are watched.
+  OutputWatcher(const scenario::Scenario& scenario, const Decisions& decisions, Post post,
+                std::span<const GuestId> only = {});
   ~OutputWatcher();
 
-  [[nodiscard]] bool watches(GuestId guest) const { return !watches_of_.empty() && !watches_of_[guest].empty(); }
+  [[nodiscard]] bool watches(GuestId guest) const { return watches_of_.contains(guest); }
   void read(GuestId guest, Instant at, bool is_error_stream, ByteView text, WatchedOutput& so_far) const;
   void read_note(GuestId guest, Instant at, std::string_view note, WatchedOutput& so_far) const;
 
@@ -52,8 +56,8 @@ class OutputWatcher {
   const Decisions& decisions_;
   Post post_;
   std::map<std::string, std::unique_ptr<re2::RE2>> patterns_;
-  std::vector<Watch> watches_;
-  std::vector<std::vector<uint32_t>> watches_of_;  // By guest.
+  std::map<uint32_t, Watch> watches_;
+  std::unordered_map<GuestId, std::vector<const Watch*>> watches_of_;
   std::map<std::pair<GuestId, std::string_view>, scenario::SignId> signs_by_note_;
 };
 

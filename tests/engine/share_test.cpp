@@ -20,7 +20,11 @@ uint64_t private_kibibytes_among(uint32_t sites) {
     sketch.link(hub, border, {.latency = 1ms});
     const auto edges = sketch.fat_tree(8, border);
     for (uint32_t guest = 0; guest < 200; ++guest) {
-      sides[site % 2].push_back(sketch.scenario.guests.size());
+      const auto id = static_cast<GuestId>(sketch.scenario.guests.size());
+      sides[site % 2].push_back(id);
+      for (const auto kind : {scenario::Sign::Kind::kStarted, scenario::Sign::Kind::kReady}) {
+        sketch.scenario.signs.push_back({.kind = kind, .guest = id});
+      }
       chatter(sketch.guest(edges[guest % edges.size()]), 1s, 1s);
     }
   }
@@ -43,8 +47,8 @@ uint64_t private_kibibytes_among(uint32_t sites) {
 }
 
 TEST(AWorker, HoldsNoMoreForTheGuestsAndRoutersOfOthers) {
-  // A copy of the scenario would take over a kibibyte for each guest.
-  EXPECT_LT(private_kibibytes_among(150), private_kibibytes_among(2) + 4096);
+  // That is 35 bytes for each further guest. A copy of the scenario would take over a thousand.
+  EXPECT_LT(private_kibibytes_among(150), private_kibibytes_among(2) + 1024);
 }
 
 }  // namespace

@@ -19,9 +19,9 @@ News news_from(std::span<const GuestStatus> statuses) {
   return news;
 }
 
-GuestPool::GuestPool(const guest::World& world, const PlanLayout& layout, WorkerId worker, size_t guest_count,
-                     Exchange& exchange, const events::Decisions& decisions, Forwarder& forwarder,
-                     records::Recorder& recorder, std::function<void()> relieve_recorder,
+GuestPool::GuestPool(const guest::World& world, const PlanLayout& layout, WorkerId worker,
+                     std::span<const GuestId> guests, Exchange& exchange, const events::Decisions& decisions,
+                     Forwarder& forwarder, records::Recorder& recorder, std::function<void()> relieve_recorder,
                      events::OutputWatcher::Post post_news)
     : world_(world),
       layout_(layout),
@@ -34,13 +34,13 @@ GuestPool::GuestPool(const guest::World& world, const PlanLayout& layout, Worker
       relieve_recorder_(std::move(relieve_recorder)),
       grid_(world.scenario().window),
       records_grants_(world.scenario().trace == scenario::TraceLevel::kFull),
-      usages_(guest_count),
-      creep_watches_(guest_count),
+      usages_(guests.size()),
+      creep_watches_(guests.size()),
       local_by_slot_(guest::kSlotCount),
-      outages_(guest_count),
-      watcher_(world.scenario(), decisions, std::move(post_news)),
-      wakeups_(guest_count),
-      arrivals_(guest_count) {
+      outages_(guests.size()),
+      watcher_(world.scenario(), decisions, std::move(post_news), guests),
+      wakeups_(guests.size()),
+      arrivals_(guests.size()) {
   for (scenario::PickId id = 0; id < world.scenario().picks.size(); ++id) {
     if (const scenario::Pick& pick = world.scenario().picks[id]; pick.cued) {
       cued_picks_.emplace(pick.cued.cue, id);

@@ -52,7 +52,7 @@ using GuestFactory = std::function<std::unique_ptr<guest::Guest>(GuestId id, uin
 // One worker's guests: grants them time, and carries what they send and print to the network and the records.
 class GuestPool final : private guest::Sink {
  public:
-  GuestPool(const guest::World& world, const PlanLayout& layout, WorkerId worker, size_t guest_count,
+  GuestPool(const guest::World& world, const PlanLayout& layout, WorkerId worker, std::span<const GuestId> guests,
             Exchange& exchange, const events::Decisions& decisions, Forwarder& forwarder, records::Recorder& recorder,
             std::function<void()> relieve_recorder, events::OutputWatcher::Post post_news);
 
