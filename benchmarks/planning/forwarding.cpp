@@ -57,7 +57,7 @@ class Network final : public Forwarder::Exits {
     double most_hops = 0;
     for (Forwarder& forwarder : forwarders_) {
       double hops = 0;
-      for (const auto& sample : forwarder.save(now_).unsampled) {
+      for (const auto& sample : forwarder.save(now_, 0).unsampled) {
         hops += std::bit_cast<records::PortSample>(sample).packets;
       }
       all_hops += hops;
