@@ -124,6 +124,29 @@ TEST(Clerks, EveryQuorumThatCouldGoOnHasOne) {
   quorums_without.expect_at_least(1);
 }
 
+TEST(Clerks, ManyHostsThatAreLostAtOnceDoNotEachCostEveryVoterALedger) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(64, 64);
+    schedule.guests.intervals = 40;
+    Command& run = schedule.run();
+    schedule.run_until_next<Confirm>();
+    size_t most_electorates = 0;
+    schedule.on_order = [&](const Order& order) {
+      if (const auto* commit = std::get_if<Commit>(&order.body)) {
+        most_electorates = std::max(most_electorates, commit->ledger.electorates.size());
+      }
+    };
+    for (HostId host = 0; host < 28; ++host) {
+      if (!schedule.has_workers(host)) {
+        schedule.kill_agent(host);
+      }
+    }
+    schedule.expect_saved_to_the_end(run);
+    schedule.on_order = [](const Order&) {};
+    EXPECT_LE(most_electorates, 12U);
+  });
+}
+
 TEST(Clerks, OneHostsFailureAlwaysRecovers) {
   for_each_seed(25, [](uint64_t) {
     Schedule schedule(kClerks + 1);

@@ -188,6 +188,12 @@ void Coordinator::loop(const std::function<int()>& interrupts) {
       mailbox_.run_next(
           std::min(longest_sleep(WallClock::now() - began, address_book_.host_timeout), reporter_.time_to_next_line()));
       if (const WallTime now = WallClock::now(); now >= ticked_at + kTickEvery) {
+        // A host whose messages wait in the mailbox is not silent.
+        const auto silent = leader_.longest_silent();
+        while (silent && silent->second > address_book_.host_timeout / 2 && !leader_.verdict() &&
+               WallClock::now() < now + address_book_.host_timeout && mailbox_.run_next(0s)) {
+          reporter_.tick(leader_);
+        }
         desk_.tick();
         leader_.tick(ticked_at = WallClock::now());
         watch_guests();

@@ -17,6 +17,11 @@ bool EpochDriver::can_dismiss(HostId host) const {
   const Ledger& ledger = proposal().ledger;
   Electorate others = ledger.electorates.back();
   others.erase(host);
+  // Each loss before the last is committed sends every voter a longer ledger. For very many, one election is cheaper.
+  constexpr size_t kMostSeatsInPassing = 512;
+  if ((ledger.electorates.size() - 1) * others.size() > kMostSeatsInPassing) {
+    return false;
+  }
   // A lone member has no witnesses.
   return !is_cramped_ && !team_.runners.contains(host) && started_ && has_committed_ && !ledger.outcome &&
          (team_.members.size() - team_.members.count(host) > 1 || others.size() == 1) &&
