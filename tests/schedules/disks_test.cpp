@@ -106,6 +106,7 @@ TEST(Disks, WhatAFailedSyncLeftUnwrittenIsNeverCounted) {
     // So that there are whole files for it to copy.
     schedule.kill_agent(1);
     schedule.run_until([&] { return schedule.ledger().shown_until > schedule.ledger().saved_until; });
+    schedule.run_for(200ms);
     schedule.heal();
     schedule.resume(&run.machine);
     schedule.run_until_next<Obtain>();
