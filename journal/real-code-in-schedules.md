@@ -30,7 +30,7 @@ host, and `collect` must find what was called saved.
 | [The results are not synced](bug-results-not-synced.md) | 0 |
 | [No mending from parity; a mended last copy replaces the old before it is synced](bug-records-are-saved-onto-a-rotten-log.md) | 0; 8 |
 | [A failed read is taken for an empty file](bug-failed-read-deleted-votes.md) | 0, but 160 storms had missed it, so it got a test of its own |
-| Bytes that a failed sync left unwritten stay in the cache | not found |
+| Bytes that a failed sync left unwritten stay in the cache | 0, once a test aimed the failure at a whole copy; 250 storms had missed it |
 
 The tests for the older bugs were written with them in mind. Unprompted, the schedules found
 [a checkpoint's number used twice](bug-a-rehearsed-replay-reused-a-checkpoints-number.md) and

@@ -108,9 +108,12 @@ TEST(Disks, WhatAFailedSyncLeftUnwrittenIsNeverCounted) {
     schedule.run_until([&] { return schedule.ledger().shown_until > schedule.ledger().saved_until; });
     schedule.run_for(200ms);
     schedule.heal();
+    const std::string copy = Audit::run_folder() + '/' + log_name(schedule.ledger().version.epoch, 0);
+    Disk& disk = schedule.hosts[1]->disk;
     schedule.resume(&run.machine);
-    schedule.run_until_next<Obtain>();
-    schedule.hosts[1]->disk.syncs_to_fail = 1;
+    while (!disk.find(copy) && schedule.world.scheduler.wait(&disk.writes, schedule.world.scheduler.now + 10s)) {
+    }
+    disk.syncs_to_fail = 1;
     schedule.run_until_next<Trouble>();
     schedule.heal();
     schedule.expect_completed(schedule.resume(&run.machine));

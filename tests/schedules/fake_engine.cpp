@@ -160,6 +160,12 @@ struct HostEngine::State {
     return wanted;
   }
 
+  // If they have a permit.
+  [[nodiscard]] bool may_go_on() const {
+    return clock < std::min({hold_at, job.stop_at, toy_guests().gate}) &&
+           std::ranges::none_of(peers, [this](const auto& peer) { return peer.second.clock < clock; });
+  }
+
   // Returns whether there was anything to do.
   bool step() {
     const auto is_reached = [this](const auto& peer) {
@@ -177,13 +183,10 @@ struct HostEngine::State {
       write_checkpoint(*std::exchange(checkpoint, std::nullopt));
     } else if (busy_until) {
       return WallClock::now() >= *busy_until && (end_interval(), true);
-    } else if (clock >= std::min({hold_at, job.stop_at, toy_guests().gate}) ||
-               std::ranges::any_of(peers, [this](const auto& peer) { return peer.second.clock < clock; })) {
-      return false;
-    } else if (clock < permitted_until) {
+    } else if (may_go_on() && clock < permitted_until) {
       const Duration most = toy_guests().time_for_interval;
       busy_until = WallClock::now() + most / 2 + world().up_to(most / 2);
-    } else if (std::exchange(asked_at, clock) != clock) {
+    } else if (may_go_on() && std::exchange(asked_at, clock) != clock) {
       on_event(PermitWanted{clock + records::kInterval});
     } else {
       return false;
@@ -296,8 +299,8 @@ HostEngine::HostEngine(const HostJob& job, std::map<uint32_t, std::unique_ptr<Pe
       state_->workers.emplace_back(job, worker, state_->clock);
     }
   }
-  for (auto& [peer, link] : peers) {
-    state_->peers[peer].link = std::move(link);
+  for (auto& peer : peers) {
+    state_->peers[peer.first].link = std::move(peer.second);
   }
   size_t& most_links = toy_guests().most_links[&world().scheduler.process()];
   most_links = std::max(most_links, peers.size());

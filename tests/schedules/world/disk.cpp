@@ -49,7 +49,10 @@ const std::string& Disk::bytes_in(const Inode& file) const {
 }
 
 Disk::File Disk::find(std::string_view path, File from) const {
-  File reached = from && !path.starts_with('/') ? std::move(from) : root_;
+  File reached = std::move(from);
+  if (!reached || path.starts_with('/')) {
+    reached = root_;
+  }
   while (reached && !path.empty()) {
     const std::string_view name = path.substr(0, path.find('/'));
     path.remove_prefix(std::min(name.size() + 1, path.size()));
