@@ -18,7 +18,14 @@ to reassure its caller, and each of a copier's threads kept its connection to ev
 | 24 | 35 | 13 |
 | 48 | 36 | 13 |
 
-The threads rise until the 16 that dial other hosts are all in use.
+The threads rise until the 16 that dial other hosts are all in use. With real agents on a line of routers (`benchmarks/agent_threads.py`, one run each), which
+also has the gain of restoring from local pieces:
+
+| hosts | 0.6.0: threads; sockets | now |
+| --- | --- | --- |
+| 10 | 26; 28 | 23; 17 |
+| 20 | 36; 50 | 22; 18 |
+| 40 | 56; 89 | 20; 17 |
 
 **Not built.**
 - A pool of threads that block on their sockets is less code, but six callers that have hung would stop all others.
