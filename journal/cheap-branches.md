@@ -24,6 +24,11 @@ On eight cores of a machine whose other 24 were overloaded, and without link-tim
 | study | 0.6.0 | now |
 | --- | --- | --- |
 | 100 Valkey schedules | 32.3 s, 236 CPU s, 28 warm-ups | 16.1 s, 105 CPU s, one warm-up |
+| The next 100, at a load average of several hundred | 40.0 s, 216 CPU s, 28 warm-ups | 26.2 s, 113 CPU s |
+| The next 100, at about 130 | 36.0 s, 210 CPU s, 26 warm-ups | 20.2 s, 113 CPU s |
+
+So the goal of twice as many was met in one round of three. Studies of 24 seeds, which share only translations, showed no gain: they took 41 and
+42 CPU s, against 41 and 35 for a build from before all of this release's changes to checkpoints and records.
 
 `slow-start` of `benchmarks/searching.py` gave 25,100 schedules an hour over 80 schedules, against 3,400 from time 0: 7.5 times as many.
 
