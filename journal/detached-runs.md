@@ -23,4 +23,7 @@ These were weighed on paper. Only the chosen ones were built, so there are no fi
 | Is a failure final? | Yes, unless hosts were lacking or the coordinator's own disk failed | Trying again after `repeated differently` would hide it, since what was never saved does not bind a `resume`. If every failure were final, a coordinator that was cut off would stop a healthy run when the cut healed. |
 | How is the coordinator watched? | Each host calls it, the less often the further back it is in line | Heartbeats to all would cost the coordinator a thousand calls several times in each timeout. |
 
+The seeded schedules found one hole in that list of passing failures: a rotten tape in the deputy's folder failed the whole run. Any error
+that names that folder now removes it, and another host takes over.
+
 The deputy's folder costs its host one more copy of the records, and a successor must read them all before it goes on.

@@ -1,6 +1,7 @@
 #include "cluster/detached/deputy.h"
 
 #include "cluster/coordinator/commands.h"
+#include "records/store/folder_tree.h"
 
 namespace simclock::cluster {
 
@@ -33,6 +34,12 @@ Summary Deputy::coordinate(const AddressBook& hosts, bool is_handed_over) try {
                               .began = WallClock::now(),
                               .hosts = hosts};
   Summary summary = resume_run(invocation, {.run = hosts.run, .is_handed_over = is_handed_over});
+  // However its own folder was spoilt, the error names the file. That is no fault of the run.
+  if (!summary.ended && summary.reason.find(folder_.native()) != std::string::npos) {
+    summary.another_may_succeed = true;
+    records::remove_tree(folder_);
+    return summary;
+  }
   const ResultsFolder folder(folder_);
   note(folder.last_progress(), summary);
   Usage usage = folder.usage();
