@@ -109,6 +109,25 @@ TEST(Replays, AreCalledOffThoughTheStandInsHostHasGoneSilent) {
   rehearsed.expect_at_least(4);
 }
 
+TEST(Replays, AreNotFollowedAtOnceByAMoveWhenTheHostReturns) {
+  Tally unmoved;
+  for_each_seed(18, [&](uint64_t) {
+    Schedule schedule(4, 4);
+    schedule.guests.chance_that_a_replay_differs = schedule.guests.chance_that_traffic_was_not_kept = 0;
+    schedule.guests.time_for_interval = 400ms;
+    Command& run = run_with_workers_everywhere(schedule);
+    const HostId host = any_runner(schedule);
+    schedule.kill_agent(host);
+    schedule.run_until_next<engine::Replayed>();
+    const uint64_t restores = schedule.guests.restores;
+    schedule.start_agent(host);
+    schedule.run_for(2500ms);  // In about half of the seeds, the balancer finds a move worthwhile by then.
+    unmoved += schedule.ledger().members().contains(host) && schedule.guests.restores == restores ? 1 : 0;
+    schedule.expect_saved_to_the_end(run);
+  });
+  unmoved.expect_at_least(3);
+}
+
 TEST(Replays, SurviveAnyFaultMeanwhile) {
   Tally replayed;
   for_each_seed(40, [&](uint64_t seed) {

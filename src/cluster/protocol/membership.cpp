@@ -10,6 +10,9 @@ namespace simclock::cluster {
 namespace {
 
 constexpr Duration kRestAfterFailedProbe = 1s;
+// A move restores all guests, which costs more than the replay did. Until then the host is idle, and so takes the next
+// share that is lost; and the balancer moves guests sooner if that pays.
+constexpr Duration kRestAfterReplay = 15s;
 
 Hosts staying(Hosts hosts, const Roster& roster) {
   std::erase_if(hosts, [&](HostId host) { return roster.of(host).is_leaving; });
@@ -108,9 +111,10 @@ void Membership::invite(HostId host, Instant clock, WallTime now) {
 // A host that keeps failing costs nothing while it has no guests, so only those wait for the end of its probation.
 void Membership::consider_moving_guests(WallTime now) try {
   bool is_awaited = false;
+  const Duration rest = driver_.guests_repeated() ? kRestAfterReplay : 0s;
   const auto is_ready = [&](HostId host) {
     is_awaited |= std::exchange(roster_.of(host).was_asked_for, false);
-    return is_awaited || now >= roster_.of(host).trusted_from;
+    return is_awaited || now >= roster_.of(host).trusted_from + rest;
   };
   if (std::erase_if(newcomers_, is_ready) > 0 &&
       team_.io.hosts_worth_using(team_.members, driver_.proposal().manifest) > team_.runners.size()) {

@@ -22,7 +22,7 @@ class RelayThread {
   ~RelayThread();
 
   void expect_beats() { expects_beats_ = true; }
-  // As those of HostEngine.
+  // As those of HostEngine. A feed without a line turns back to the peer, unless its stand-in has spoken.
   void forget_before(network::CheckpointNumber committed);
   void feed(uint32_t host, std::shared_ptr<PeerLink> line, network::CheckpointNumber since);
   // Returns whether any was being kept.
