@@ -32,6 +32,9 @@ void scan(Range memory, const char* what, IsStray is_stray, std::vector<std::str
   }
 }
 
+// Each file's groups of pages are numbered from a multiple of this, so thousands of files reach any address.
+constexpr uint64_t kRoundNumber = 1 << 24;
+
 // Addresses within the worker's heap at which no object lies.
 Range heap_gap;
 
@@ -65,7 +68,7 @@ std::vector<std::string> find_stray_pointers(std::span<const uint32_t> slots) {
   for (const uint32_t number : slots) {
     const Slot slot(number);
     const auto leaves_slot = [&](uint64_t, uint64_t word) {
-      return (heap.contains(word) && word % 8 == 0 && !heap_gap.contains(word)) ||
+      return (heap.contains(word) && word % 8 == 0 && word % kRoundNumber != 0 && !heap_gap.contains(word)) ||
              (is_in_arena(word, slots) && Slot::holding(word).number() != number);
     };
     for (const Range block : machine::arena_of(slot).blocks_in_use()) {

@@ -156,6 +156,10 @@ void Testbed::output(Instant at, guest::OutputStream stream, ByteView text) {
 }
 
 void Testbed::settled(Instant at) {
+  // A restored guest says so again, and a worker too keeps the first time.
+  if (state_.members[running_].settled) {
+    return;
+  }
   absorb(at, 0, {});
   state_.members[running_].settled = true;
   state_.last_settled = std::max(state_.last_settled, at);
