@@ -21,3 +21,4 @@ ends, and a return waits over a minute only after eight in a row that were in va
 
 **Not built: adding a member without a restore.** A host without guests must be able to stop the clock, and workers that began without permits cannot be given a limit later. Its loss, or any trouble in its first copying,
 would also have to cost no going back, down to a lone host. Without all that, the limit above would be needed anyway.
+It has since been [built](hosts-that-come-and-go.md), and the wait is gone.

@@ -18,3 +18,5 @@ figure of free room is taken off all later ones, in case a quota is the cause; b
 
 **Tries at breaking:** by a tester of the fix, model-run. A host that failed again each time [kept the run at its start](bug-a-failing-host-kept-the-run-at-its-start.md), which is mended. With three disks that were each full
 in turn, a run with `cpu: measured` went on.
+
+The going back has since been [replaced](hosts-that-come-and-go.md).

@@ -26,5 +26,9 @@ such as a stalled tunnel, are still found a pair at a time.
 - We then gave those logs other partners. The old one still counted its copy, found it too short, and reported damage. So a log only gains partners, until one stops voting.
 - A worker asks for each permit only once. If a permit shrinks, its agent must repeat the request, or the run waits for ever.
 
+**On a real store.** corvid-ceph with 16 OSDs ran on eight agents in four racks, on one busy machine, with disks of 1,500 MiB that were 35% to 62% full at the first fault. A host went silent and was
+restarted, a rack was cut off, and a host was killed and wiped. The three recoveries took 5.1, 9.4 and 0.9 s with a timeout of 5 s, the fullest disk reached 88%, and the digest was the undisturbed one.
+That was one run. With 64 OSDs the machine was too crowded to reach the first fault.
+
 **Not built.** All members vote alike, so a rack with half of the hosts takes the majority with it. Weighing votes by rack would mend that for three or more uneven racks,
 but would lose the promise about any two hosts. The run warns instead.

@@ -1,12 +1,13 @@
 """Hosts that are added to a running run, drained from it, or come back to it."""
 
+import json
 import os
 import shutil
 import signal
 
 import pytest
 
-from support.harness import Run, flags, wait_for
+from support.harness import Run, flags, live_glob, wait_for
 from support.recovering import run_to, until
 from support.rig import DESKS, PORT
 from support.tickers import TICKERS, check_result, checkpointed
@@ -150,3 +151,18 @@ def test_a_host_that_returns_joins_the_same_epoch_and_can_stop_its_clock(simcloc
     rig.unpause(1)
     check_result(simclock, run)
     assert run.summary["epoch"] == 1
+
+
+def test_a_studys_runs_span_its_racks_and_let_an_agent_go(simclock, make_rig):
+    def documents(pattern):
+        return [json.loads(file.read_text()) for file in live_glob(study.dir, pattern)]
+
+    rig = make_rig(6)
+    with simclock.held_at(1):
+        study = rig.start(TICKERS, cluster=rig.cluster_file(rig.hosts, racks="aabbcc"), placement=None, seeds="1..6")
+        wait_for(lambda: any(each["saved_until_ns"] for each in documents("seed-1/summary.json")), "the first run")
+        rig.agents[0].terminate()
+        assert rig.agents[0].wait(120) == 0
+    study.wait()
+    assert [each["recoveries"] for each in documents("seed-1/summary.json")] == [[]]
+    assert [{host["rack"] for host in hosts} for hosts in documents("seed-*/hosts.json")] == [set("abc")] * 6
