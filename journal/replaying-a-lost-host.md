@@ -23,7 +23,12 @@ meanwhile, one dear checkpoint puts the next off by 8 s in place of 25, and chec
 lost 8.3 and 6.9 s in place of 20.8, with checkpoints 12 s apart in place of 45, at a cost of up to 6%. At a load of 450 it lost 22 s. That guest runs faster in a rehearsal,
 where it needs no permits; one that only computes loses the whole turn, and about 3 s.
 
-With 2,560 light guests on 40 hosts, of which one was killed every 8 s, 66% of the speed was left. Going back to a checkpoint of every second left 48%.
+| 2,560 light guests on 40 hosts, one killed every 8 s and started again | speed left |
+| --- | --- |
+| 0.6.0 | 26% |
+| All go back, with a checkpoint every second | 48% |
+| A replay, and a new plan when the host returns | 66%; 31% once workers waited for that plan's checkpoint |
+| A replay, and the returned host stays idle for 15 s | 61%, on a machine that was twice as slow; the clock stood about 1 s for each kill |
 
 ## The design
 **A replay is an ordinary epoch.** We first meant to go on within the epoch, as for a host without guests. The stand-in's tape would then have had to join the lost one's
