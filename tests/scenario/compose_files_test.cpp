@@ -2,6 +2,7 @@
 
 #include "base/serialize.h"
 #include "scenario/compose_folder.h"
+#include "scenario/meaning.h"
 
 namespace simclock::scenario {
 namespace {
@@ -174,9 +175,9 @@ guests:
   s: {image: images/app, args: [env, "{{'{{'}}x}}"], user: db, memory: 1GiB, expect: warn,
       mounts: {/a: {from: a.conf, read_only: true}}}
 events: [{at: 1s, kill: s}])");
-  EXPECT_EQ(encode(load(service("command: [env, '{{x}}'], user: db, mem_limit: 1g, volumes: [./a.conf:/a:ro]") +
-                        "x-simclock: {events: [{at: 1s, kill: s}]}")),
-            encode(native));
+  EXPECT_EQ(meaning_of(load(service("command: [env, '{{x}}'], user: db, mem_limit: 1g, volumes: [./a.conf:/a:ro]") +
+                            "x-simclock: {events: [{at: 1s, kill: s}]}")),
+            meaning_of(native));
 }
 
 TEST_F(ComposeFiles, NoKeyIsDroppedInSilence) {

@@ -4,6 +4,7 @@
 #include "scenario/cluster_file.h"
 #include "scenario/document/scope.h"
 #include "scenario/folder.h"
+#include "scenario/meaning.h"
 
 namespace simclock::scenario {
 namespace {
@@ -67,7 +68,7 @@ events:
 )";
   for (const std::string& text :
        {"\xef\xbb\xbf" + kClean, boost::replace_all_copy(kClean, "\n", "\r\n"), utf16, merged, kClean + "---\n"}) {
-    EXPECT_EQ(encode(folder.load(text)), encode(folder.load(kClean))) << text;
+    EXPECT_EQ(meaning_of(folder.load(text)), meaning_of(folder.load(kClean))) << text;
   }
 }
 

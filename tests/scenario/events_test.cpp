@@ -2,6 +2,7 @@
 
 #include "base/serialize.h"
 #include "scenario/folder.h"
+#include "scenario/meaning.h"
 
 namespace simclock::scenario {
 namespace {
@@ -138,7 +139,7 @@ TEST(Events, RandomFaultsFollowTheSeed) {
   - {at: 7s, partition: [{any: db}, db]}
   - {at: 8s, link: any, set: {down: true}}
 )";
-  EXPECT_EQ(encode(with_events(events, 5)), encode(with_events(events, 5)));
+  EXPECT_EQ(meaning_of(with_events(events, 5)), meaning_of(with_events(events, 5)));
   std::set<GuestId> isolated;
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     const Scenario scenario = with_events(events, seed);

@@ -64,6 +64,7 @@ class Chatter final : public guest::Guest {
     }
   }
 
+  guest::Prospect prospect() override { return {}; }
   void export_files(guest::FileSink&) override {}
   guest::Report report() override { return {.system_calls = state_.received, .kernel_bytes = state_.hash}; }
 
