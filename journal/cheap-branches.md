@@ -28,7 +28,8 @@ On eight cores of a machine whose other 24 were overloaded, and without link-tim
 | The next 100, at about 130 | 36.0 s, 210 CPU s, 26 warm-ups | 20.2 s, 113 CPU s |
 
 So the goal of twice as many was met in one round of three. Studies of 24 seeds, which share only translations, showed no gain: they took 41 and
-42 CPU s, against 41 and 35 for a build from before all of this release's changes to checkpoints and records.
+42 CPU s, against 41 and 35 for a build from before all of this release's changes to checkpoints and records. In one build, three runs from time 0
+took 5.8, 5.2 and 6.5 CPU s without inherited translations, and 4.9, 5.1 and 5.6 with them.
 
 `slow-start` of `benchmarks/searching.py` gave 25,100 schedules an hour over 80 schedules, against 3,400 from time 0: 7.5 times as many.
 
