@@ -90,6 +90,17 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [rehearsing-a-recovery](rehearsing-a-recovery.md): recovering while a silent host may yet answer.
 - [refilling-hosts](refilling-hosts.md): the results folder as a third copy, claims from one count, and why parity stays.
 - [standstills](standstills.md): checkpoints that skip cold pages and are written in the background, permits, and a run's start and end.
+- [files-on-disk](files-on-disk.md): mapped files as a cache, and checkpoints that borrow their blocks.
+- [replaying-a-lost-host](replaying-a-lost-host.md): repeating only what was lost, against frequent checkpoints.
+- [local-pieces](local-pieces.md): restoring a worker from a few pieces.
+- [a-workers-share](a-workers-share.md): what a worker holds of a large scenario.
+- [clerks](clerks.md): commits that only seven hosts sync.
+- [bookmarks](bookmarks.md): resuming without reading the whole past.
+- [an-agents-threads](an-agents-threads.md): serving any number of hosts with a few threads.
+- [hosts-that-come-and-go](hosts-that-come-and-go.md): racks, drains, and members that change within an epoch.
+- [detached-runs](detached-runs.md): a coordinator on the hosts, and its successor.
+- [real-code-in-schedules](real-code-in-schedules.md): the real agent and commands over a fake disk, clock and network.
+- [ten-times-on-real-hosts](ten-times-on-real-hosts.md): ten cells on 80 machines, and 600 OSDs on 40.
 
 ## 7. Computing and disks take time, counted from the guest's own execution
 
@@ -119,6 +130,9 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [earlier-figures](earlier-figures.md): the figures of 0.3.0 and 0.7.0, on real hosts too.
 - [whole-program-optimisation](whole-program-optimisation.md): what optimising the worker at link time gains.
 - [where-the-wall-time-went](where-the-wall-time-went.md): sampling the hindmost worker, for `status`.
+- [profiling-by-replay](profiling-by-replay.md): usage and stacks that change no guest.
+- [verdicts](verdicts.md): where checks run, drawn events, and shrinking.
+- [cheap-branches](cheap-branches.md): what many short runs from one state cost.
 
 ## Shelved work on top of 0.3.0
 
@@ -184,6 +198,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A new run from time 0 forgot the logs that were left](bug-a-new-run-from-time-0-forgot-the-logs.md)
 - [With `cpu: measured` and `last_printed`, a crash failed the run](bug-a-pick-was-called-a-different-repeat.md)
 - [A rack that was cut off stopped a run for minutes](bug-a-rack-that-is-cut-off-stops-a-run-for-minutes.md)
+- [A replay that was rehearsed gave two checkpoints one number](bug-a-rehearsed-replay-reused-a-checkpoints-number.md)
 - [A relay held any backlog in memory](bug-a-relay-held-any-backlog.md)
 - [A repeat from time 0 removed the only way on](bug-a-repeat-removed-the-only-way-on.md)
 - [Disks that lost only their last commit took back what was saved](bug-a-rollback-of-one-commit-went-unseen.md)
@@ -216,6 +231,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A call read mapped holes for which `/dev/shm` had no room](bug-calls-read-holes-that-had-no-room.md)
 - [A call got the bytes of a mapped page that the disk failed to read](bug-calls-read-pages-that-the-disk-cannot.md)
 - [The carry flag in a fault's frame depended on the neighbours](bug-carry-flag-depended-on-neighbours.md)
+- [Cheap checkpoints blinded the balancer](bug-cheap-checkpoints-blinded-the-balancer.md)
 - [The checker took a killed coordinator's last writes for a broken promise](bug-checker-took-a-ragged-end-for-a-fault.md)
 - [A checkpoint just after a fork could change the result](bug-checkpoint-finished-a-fork-early.md)
 - [A checkpoint took the room that guests' files needed](bug-checkpoint-takes-the-room-of-files.md)
@@ -256,6 +272,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Emptying old scratch files followed a link](bug-emptying-scratch-followed-a-link.md)
 - [A run was `ended` before its results were whole](bug-ended-before-the-results-were-whole.md)
 - [An endless walk over scattered pages is called stuck late](bug-endless-scattered-walk-is-called-stuck-late.md)
+- [Hosts whose disks were all equally slow were left out in turn](bug-equally-slow-disks-were-left-out-in-turn.md)
 - [The example of a cut-off etcd leader, and its test, assumed one round of election](bug-etcd-test-assumes-one-round.md)
 - [An even split failed a run whose coordinator reached every host](bug-even-split-runs-out-of-cuts.md)
 - [A throttled link and a slowed CPU outlasted their events](bug-events-outlasted-their-ends.md)
@@ -345,6 +362,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Parity that a power cut took was never made again](bug-lost-parity-was-never-made-again.md)
 - [A reader with `SO_RCVLOWAT` crawled once its guest's TCP memory was used up](bug-low-water-mark-crawled-without-memory.md)
 - [A flipped bit in an earlier release's manifest gave part of the run](bug-manifest-without-a-checksum.md)
+- [Losing a hundred hosts at once lost all the others too](bug-many-losses-at-once-lost-every-host.md)
 - [A restore lost what a mapping had stored past a file's end](bug-mapped-bytes-past-the-end-lost-at-restore.md)
 - [Stores to a mapping were never written in the background](bug-mapped-stores-never-written-in-the-background.md)
 - [A mapped file's pages were lost to a program once a neighbour had been code](bug-mapping-died-beside-code.md)
