@@ -24,7 +24,10 @@ log that is removed is noticed at the next commit.
   agents did. The same argument covers them, by a piece in place of a log. An epoch's first still goes to all: with only time 0 in their
   ledgers, the others would lack no piece.
 - **The results folder is a copy of the log too.** A `resume` that reached no clerk took it from there, and went on from an old ledger. The
-  schedules found that. The folder no longer stands in while seven voters are missing.
+  schedules found that. Our first mend refused the folder while seven voters were missing, which failed runs that used to go on.
+- **A sound voter no longer showed that all the clerks had been rolled back.** One mend serves both. In a commit's last round, each other voter syncs
+  the commit's version, in place, with one `fdatasync`. No election goes on from an older ledger. `resume` looks for the missing one in the clerks' logs and
+  lost votes, and in the folder, which now keeps each proposal. The figures below are from before this.
 - **A repair could give that log to a host before the new epoch's ledger.** It now waits for the first commit.
 - **The agent put the ledger into its log as it had been sent,** with a hash in place of its past. Without any vote, `collect` then crashed.
 

@@ -172,7 +172,10 @@ void Hosts::carry_out(HostId host, uint64_t connection, const Order& order, cons
                      tell(host, Accepted{commit.ledger.version.sequence});
                    }
                  },
-                 [&](const Confirm& confirm) { tell(host, Accepted{confirm.sequence}); },
+                 [&](const Confirm& confirm) {
+                   vote.confirmed = std::max(vote.confirmed, confirm.committed.value_or(Version{}));
+                   tell(host, Accepted{confirm.sequence});
+                 },
                  [&](const Obtain& request) { later(host, [=, this] { obtain(host, request); }); },
                  [&](const Start& begin) { start(host, begin); },
                  [&](const CallRoll& call) { tell(host, Present{call.until}); },

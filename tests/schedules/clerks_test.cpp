@@ -124,6 +124,106 @@ TEST(Clerks, EveryQuorumThatCouldGoOnHasOne) {
   quorums_without.expect_at_least(1);
 }
 
+// A run that dies, with all its agents, once only its clerks' ledgers say what is saved.
+struct StoppedRun {
+  explicit StoppedRun(Duration checkpoint_every) {
+    schedule.guests.repeat |= checkpoint_every > 1s;
+    schedule.guests.intervals = 60;
+    schedule.settings.checkpoint_every = checkpoint_every;
+    Command& run = schedule.run();
+    desk = &run.machine;
+    schedule.run_until([&] { return schedule.audit.saved_until() >= kStart + 500ms; });
+    for (Machine* host : schedule.hosts) {
+      backups.push_back(host->disk.back_up());
+    }
+    const Instant backed_up = schedule.ledger().saved_until;
+    schedule.run_until([&] { return schedule.audit.saved_until() >= backed_up + 1s; });
+    schedule.run_up_to(150ms);
+    schedule.world.kill(*run.process);
+    schedule.run_for(1s);
+    for (HostId host = 0; host < schedule.hosts.size(); ++host) {
+      schedule.kill_agent(host);
+      if (const Vote vote = Audit::vote_of(*schedule.hosts[host]);
+          vote.confirmed <= vote.accepted.value_or(History{}).ledger.version) {
+        clerks.insert(host);
+      }
+    }
+  }
+
+  Schedule schedule{2 * kClerks + 2};
+  Machine* desk = nullptr;
+  std::vector<Disk::File> backups;
+  Hosts clerks;
+};
+
+TEST(Clerks, TheResultsFolderStandsInForAllOfThem) {
+  Tally losses;
+  for_each_seed(8, [&](uint64_t seed) {
+    StoppedRun run(1h);
+    Schedule& schedule = run.schedule;
+    if (run.clerks.size() == kClerks) {
+      losses += 1;
+      for (const HostId clerk : seed % 2 == 0 ? run.clerks : Hosts{}) {
+        schedule.wipe(clerk);
+      }
+      schedule.heal();
+      for (const HostId clerk : seed % 2 == 1 ? run.clerks : Hosts{}) {
+        schedule.kill_agent(clerk);
+      }
+      Command& resumed = schedule.resume(run.desk);
+      schedule.expect_saved_to_the_end(resumed);
+      EXPECT_FALSE(resumed.has_said("records them again"));
+    }
+  });
+  losses.expect_at_least(6);
+}
+
+TEST(Clerks, TheirLogsStandInForAllTheirVotes) {
+  Tally losses;
+  for_each_seed(8, [&](uint64_t) {
+    StoppedRun run(100ms);
+    Schedule& schedule = run.schedule;
+    if (run.clerks.size() == kClerks) {
+      losses += 1;
+      for (const HostId clerk : run.clerks) {
+        schedule.remove(clerk, "vote");
+      }
+      schedule.heal();
+      const Instant saved = schedule.audit.saved_until();
+      EXPECT_GE(schedule.finish(schedule.collect()).saved_until_ns, to_ns(saved));
+      Command& resumed = schedule.resume();
+      schedule.expect_saved_to_the_end(resumed);
+      EXPECT_FALSE(resumed.has_said("from its start"));
+    }
+  });
+  losses.expect_at_least(6);
+}
+
+TEST(Clerks, AnyOtherVoterShowsThatAllWereRolledBack) {
+  Tally losses;
+  for_each_seed(6, [&](uint64_t) {
+    StoppedRun run(1h);
+    Schedule& schedule = run.schedule;
+    if (run.clerks.size() == kClerks) {
+      losses += 1;
+      bool is_one_sound = false;
+      for (HostId host = 0; host < schedule.hosts.size(); ++host) {
+        if (run.clerks.contains(host) || std::exchange(is_one_sound, true)) {
+          schedule.roll_back(host, run.backups[host]);
+        }
+      }
+      schedule.heal();
+      for (const auto start : {&Schedule::collect, &Schedule::resume}) {
+        Command& command = (schedule.*start)(nullptr);
+        schedule.finish(command);
+        EXPECT_TRUE(command.has_said(kLastLedger)) << command.summary.reason;
+      }
+      schedule.expect_saved_to_the_end(schedule.resume(run.desk));
+    }
+  });
+  losses.expect_at_least(4);
+}
+
 TEST(Clerks, ManyHostsThatAreLostAtOnceDoNotEachCostEveryVoterALedger) {
   for_each_seed(2, [](uint64_t) {
     Schedule schedule(64, 64);

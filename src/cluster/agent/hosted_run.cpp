@@ -225,6 +225,9 @@ void HostedRun::confirm(Work& work, const Confirm& order) {
   // It proves nothing, so it does not go into the log.
   const Ledger own_part{.logs_by_epoch = {{.logs = order.logs}}};
   store_.look_over_logs(own_part);
+  if (order.committed) {
+    vote_file_.confirm(*order.committed);
+  }
   if (work.foreman) {
     work.foreman->acknowledge(own_part);
   }

@@ -202,7 +202,9 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
   RecordGatherer gatherer(folder.path(), setup.setup.scenario, with_library_names(invocation.other_runs, setup.setup),
                           !resumption.as_new_run);
   try {
-    beginning.seed = choose_seed({setup.setup, as_found, surveyed, gatherer}, resumption.as_new_run, summary);
+    const Remains remains{setup.setup, as_found, surveyed, gatherer};
+    beginning.recalled = recall_clerks_history(remains);
+    beginning.seed = choose_seed(remains, beginning.recalled, resumption.as_new_run, summary);
   } catch (const CannotResume&) {
     gatherer.close();
     describe_shown(summary, gatherer.shown());
@@ -498,6 +500,10 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
   describe_copies(summary, ledger, survey ? std::optional(survey->count) : std::nullopt);
   if (survey && survey->shortage) {
     add_warning(summary, *survey->shortage);
+  }
+  if (!guessed && !failure && is_behind(newest_history(votes).value_or(History{}).ledger, votes)) {
+    failure = "more was saved than this, but " + describe_lost_file(kLastLedger);
+    add_warning(summary, *failure);
   }
   if (const auto other = find_other_history(ledger, votes, is_repeatable(setup.scenario))) {
     add_warning(summary, *other);

@@ -75,7 +75,8 @@ Summary Coordinator::run(Beginning beginning, const std::function<int()>& interr
   if (beginning.seed) {
     leader_.found(std::move(*beginning.seed));
   } else {
-    leader_.resume(beginning.is_handed_over ? std::nullopt : std::optional(reporter_.board().high_water()));
+    leader_.resume(beginning.is_handed_over ? std::nullopt : std::optional(reporter_.board().high_water()),
+                   std::move(beginning.recalled));
   }
   loop(interrupts);
   Verdict verdict = leader_.verdict().value_or(Verdict{});
@@ -274,6 +275,10 @@ void Coordinator::send_to_all(const Hosts& hosts, const Order& order) {
   if (const auto* commit = std::get_if<Commit>(&order.body);
       commit != nullptr && gatherer_.has_host_files_to_settle(commit->ledger)) {
     while_reporting([&] { gatherer_.settle_host_files(commit->ledger); });
+  }
+  if (const auto* commit = std::get_if<Commit>(&order.body);
+      commit != nullptr && commit->ledger.seal != 0 && hosts.size() >= Policy{}.clerks) {
+    gatherer_.logs().note_proposal(commit->ledger);
   }
   has_proposed_ |= std::holds_alternative<Commit>(order.body);
   const std::string message = to_wire(order);

@@ -21,6 +21,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
     std::set<std::string> disputed_steps;  // As for Join.
     HostList hosts;
     std::map<HostId, Loan> loans;
+    std::optional<History> recalled;  // As for Leader::resume.
   };
 
   Coordinator(const AddressBook& address_book, const SetupFile& setup, PlanSource& plan_source,

@@ -10,6 +10,7 @@
 #include "cluster/protocol/election.h"
 #include "cluster/protocol/inherited_versions.h"
 #include "cluster/protocol/lineage.h"
+#include "cluster/store/vote_file.h"
 #include "cluster/transport/key.h"
 
 namespace simclock::cluster {
@@ -108,11 +109,63 @@ void complete_new_run(const Remains& remains, History& seed, Summary& summary) {
   seed.ledger.electorates.clear();
 }
 
+// If no host has it, the checkpoint is lost like one that lacks a piece.
+CheckpointManifest fetch_manifest(const Remains& remains, const CheckpointId& id, const CheckpointManifest& earlier) {
+  const std::string name = id.folder() + "/" + kManifestFile;
+  for (const HostId host : answering_hosts(remains.contacts)) {
+    const Inventory& inventory = remains.contacts[host].facts.inventory;
+    std::string file;
+    try {
+      if (inventory.contains(name)) {
+        RemoteFiles(remains.address_book)
+            .read(host, {name, 0, inventory.at(name)}, [&](ByteView chunk) { file += as_text(chunk); }, {});
+      }
+    } catch (const NetworkError&) {
+      continue;
+    }
+    if (auto manifest = decode_manifest(file)) {
+      return std::move(*manifest);
+    }
+  }
+  return {.id = id,
+          .pieces = std::vector(id.at < kNever ? 1 : 0, StoredFile{name, UINT64_MAX}),
+          .files_read = earlier.files_read};
+}
+
 }  // namespace
 
-std::optional<History> choose_seed(const Remains& remains, bool as_new_run, Summary& summary) {
+// Any later proposal of the newest ledger's epoch is as safe to go on from as if a voter had accepted it.
+std::optional<History> recall_clerks_history(const Remains& remains) {
   const std::map<HostId, Vote> votes = votes_of(remains.contacts);
-  std::optional<History> history = as_new_run ? choose_history(votes, remains.gatherer) : newest_history(votes);
+  std::optional<History> history = newest_history(votes);
+  if (!history || !is_behind(history->ledger, votes)) {
+    return std::nullopt;
+  }
+  Ledger& ledger = history->ledger;
+  const FolderLogs& folder = remains.gatherer.logs();
+  std::optional<Ledger> proposal = folder.last_proposal(ledger);
+  // No host may have heard of its new checkpoint, and the last one is still whole.
+  if (proposal && proposal->checkpoint != proposal->committed.checkpoint) {
+    proposal = proven_part_of(*proposal);
+  }
+  const std::optional testified = newest_history(testimonies_of(remains.contacts)).value_or(History{}).ledger;
+  for (const std::optional<Ledger>& found : {testified, folder.last_ledger(kNever), proposal}) {
+    if (found && found->version.epoch == ledger.version.epoch && found->version > ledger.version) {
+      ledger = *found;
+    }
+  }
+  if (ledger.checkpoint != history->manifest.id) {
+    history->manifest = fetch_manifest(remains, ledger.checkpoint, history->manifest);
+  }
+  return history;
+}
+
+std::optional<History> choose_seed(const Remains& remains, const std::optional<History>& recalled, bool as_new_run,
+                                   Summary& summary) {
+  const std::map<HostId, Vote> votes = votes_of(remains.contacts);
+  std::optional<History> history = recalled     ? recalled
+                                   : as_new_run ? choose_history(votes, remains.gatherer)
+                                                : newest_history(votes);
   if (const auto orphans = history ? std::nullopt : find_orphaned_records(remains.contacts)) {
     if (!as_new_run) {
       throw CannotResume(

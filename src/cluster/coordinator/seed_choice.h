@@ -16,8 +16,12 @@ struct Remains {
   RecordGatherer& gatherer;
 };
 
+// If no clerk's vote is left: the last epoch's newest ledger in their logs and lost votes, or in the results folder.
+std::optional<History> recall_clerks_history(const Remains& remains);
+
 // What to found the run on, unless it goes on from the hosts' own ledgers. It adds warnings to the summary, and takes
 // back its claim of two copies if the hosts lack what was saved. Throws CannotResume.
-std::optional<History> choose_seed(const Remains& remains, bool as_new_run, Summary& summary);
+std::optional<History> choose_seed(const Remains& remains, const std::optional<History>& recalled, bool as_new_run,
+                                   Summary& summary);
 
 }  // namespace simclock::cluster

@@ -30,15 +30,7 @@ bool CheckpointFallback::is_lost(const Election& election, const History& histor
 
 std::optional<std::string> CheckpointFallback::obstacle_to(const Election& election, const History& history,
                                                            size_t must_ask) const {
-  // Whoever has the logs of another coordinator's last epoch has met one of its clerks, unless the folder stands in.
-  const Ledger& ledger = history.ledger;
-  const Electorate seats = ledger.electorates.empty() ? Electorate{} : ledger.electorates.back();
-  const bool may_lack_clerks = !ledger.outcome && ledger.version.epoch.coordinator != policy_.coordinator &&
-                               seats.size() >= seat_voters(seats, voters_of(election.votes())).size() + policy_.clerks;
-  const auto folder_holds = [&](const StoredFile& log) {
-    return !(may_lack_clerks && log.name.find(ledger.version.epoch.name()) != std::string::npos) &&
-           io_.folder_holds(log);
-  };
+  const auto folder_holds = std::bind_front(&ProtocolIo::folder_holds, &io_);
   if (is_lost(election, history, must_ask)) {
     return election.obstacle({history.ledger}, folder_holds);
   }

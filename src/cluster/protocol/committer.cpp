@@ -52,7 +52,9 @@ void Committer::begin_round(Ledger ledger, Round round, WallTime now) {
     order.manifest = proposal_.manifest;
   }
   const Hosts& syncing = clerks_.empty() ? audience_ : clerks_;
-  awaited_ = round == Round::kProof ? syncing : audience_;
+  const bool is_last_proof =
+      round == Round::kProof && proposal_.ledger.announceable_until >= proposal_.ledger.saved_until;
+  awaited_ = round == Round::kProof && !is_last_proof ? syncing : audience_;
   if (!is_withheld_) {
     team_.send(syncing, std::move(order));
   }
@@ -60,7 +62,8 @@ void Committer::begin_round(Ledger ledger, Round round, WallTime now) {
     auto kept = logs_.secured_by_keeper();
     for (const HostId host : awaited_) {
       if (!syncing.contains(host)) {
-        team_.send(host, Confirm{sequence_, std::move(kept[host])});
+        team_.send(host, Confirm{sequence_, std::move(kept[host]),
+                                 is_last_proof ? proposal_.ledger.last_commit : std::nullopt});
       }
     }
   }

@@ -16,7 +16,8 @@ namespace simclock::cluster {
 // clerk.
 //
 // A host cannot tell whether its last ledger was committed. So one that takes the run further is followed by another
-// that says it was. Any one clerk can then prove all that users are told.
+// that says it was. Any one clerk can then prove all that users are told. The other voters sync just its version, so
+// that any one of them shows if every clerk has forgotten it.
 //
 // A third follows, which says that the second was committed, and only that one is reported. So a voter that goes on
 // alone knows what the others can prove, and one whose disk is sound shows that those who cannot were rolled back.

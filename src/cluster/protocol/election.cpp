@@ -26,6 +26,9 @@ std::optional<std::string> Election::obstacle(const History& history,
   if (auto reason = lacking_quorum(history.ledger, votes_)) {
     return reason;
   }
+  if (is_behind(history.ledger, votes_)) {
+    return describe_lost_file(kLastLedger);
+  }
   for (const StoredFile& file : holdings_.unclaimed(history.files())) {
     if (!file.name.starts_with(kLogsFolder) || !folder_holds(file)) {
       return describe_lost_file(file.name);

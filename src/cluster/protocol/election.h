@@ -29,6 +29,8 @@ class Election {
 // Why `votes` may not decide anything after `ledger`, if they may not.
 std::optional<std::string> lacking_quorum(const Ledger& ledger, const std::map<HostId, Vote>& votes);
 
+inline constexpr const char* kLastLedger = "the last ledger that was committed";
+
 std::string describe_spoilt_copy(const std::string& name);
 bool tells_of_spoilt_log(const std::string& cause);
 std::string describe_lost_file(const std::string& name);

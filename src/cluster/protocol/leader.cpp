@@ -66,7 +66,8 @@ void Leader::found(History seed) {
   advance();
 }
 
-void Leader::resume(std::optional<Instant> reached) {
+void Leader::resume(std::optional<Instant> reached, std::optional<History> recalled) {
+  recalled_ = std::move(recalled);
   const auto newest = newest_history(votes_at_start_);
   if (!newest) {
     return end({Verdict::Kind::kFailed, "no majority: no host that could join has this run's data" +
@@ -408,7 +409,7 @@ void Leader::advance_election(const Election& election) {
     return;
   }
   cut_search_.reset();
-  std::optional<History> history = newest_history(election.votes(), latest_);
+  std::optional<History> history = newest_history(election.votes(), latest_ ? latest_ : recalled_);
   compare_histories(history ? history->ledger : Ledger{}, election.votes());
   if (const auto count = history ? election.holdings().count_copies(history->ledger, std::identity{}) : std::nullopt;
       count && count->hosts < policy_.copies) {

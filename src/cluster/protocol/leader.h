@@ -44,7 +44,8 @@ class Leader {
   void found(History seed);
   // `reached`: how far the last coordinator is known to have come. Nothing if it handed the run over, which is no
   // fault.
-  void resume(std::optional<Instant> reached);
+  // `recalled` is a ledger that the last coordinator proposed, if the votes are behind and one was found elsewhere.
+  void resume(std::optional<Instant> reached, std::optional<History> recalled = {});
 
   void on_notice(HostId host, const Notice& notice);
   void on_gathered(const Gathered& gathered);
@@ -131,6 +132,7 @@ class Leader {
   uint32_t highest_epoch_ = policy_.epochs_used;
   Epoch epoch_;
   WallTime epoch_began_;
+  std::optional<History> recalled_;
   std::optional<History> latest_;                 // The last that this coordinator proposed, or its seed.
   std::optional<Instant> announced_saved_until_;  // By this coordinator, in an epoch that is over.
   std::optional<Election> election_;

@@ -13,6 +13,12 @@ std::vector<Version> lineage_of(const Ledger& ledger) {
   return versions;
 }
 
+bool descends_from(const Ledger& ledger, const Version& commit) {
+  return std::ranges::any_of(lineage_of(ledger), [&](const Version& version) {
+    return version.epoch == commit.epoch && version.sequence >= commit.sequence;
+  });
+}
+
 }  // namespace
 
 std::optional<Version> last_proven_commit(const Ledger& ledger) {
@@ -80,16 +86,16 @@ bool have_parted(const Ledger& one, const Ledger& other) {
   const auto& [older, newer] = one.version < other.version ? std::tie(one, other) : std::tie(other, one);
   const std::optional<Version> commit = last_proven_commit(older);
   // Formats before the third list no ancestors.
-  return commit && !newer.ancestors.empty() && std::ranges::none_of(lineage_of(newer), [&](const Version& version) {
-           return version.epoch == commit->epoch && version.sequence >= commit->sequence;
-         });
+  return commit && !newer.ancestors.empty() && !descends_from(newer, *commit);
 }
 
 std::optional<std::string> find_other_history(const Ledger& ledger, const std::map<HostId, Vote>& votes,
                                               bool repeatable) {
   std::vector<std::string> names;
   for (const auto& [host, vote] : votes) {
-    if (vote.accepted && have_parted(ledger, vote.accepted->ledger)) {
+    const bool has_confirmed_another =
+        Version{} < vote.confirmed && vote.confirmed < ledger.version && !descends_from(ledger, vote.confirmed);
+    if (has_confirmed_another || (vote.accepted && have_parted(ledger, vote.accepted->ledger))) {
       names.push_back(host_name(host));
     }
   }

@@ -30,8 +30,9 @@ struct Commit {
 // changed.
 struct Confirm {
   uint64_t sequence = 0;
-  std::vector<StoredFile> logs;  // The growing ones that the host keeps, as that ledger has them.
-  SIMCLOCK_FIELDS(sequence, logs)
+  std::vector<StoredFile> logs;      // The growing ones that the host keeps, as that ledger has them.
+  std::optional<Version> committed;  // A commit that has taken the run further, to be synced as Vote::confirmed.
+  SIMCLOCK_FIELDS(sequence, logs, committed)
 };
 
 struct Wanted {

@@ -66,6 +66,10 @@ std::optional<History> newest_history(const std::map<HostId, Vote>& votes, std::
   return known;
 }
 
+bool is_behind(const Ledger& ledger, const std::map<HostId, Vote>& votes) {
+  return std::ranges::any_of(votes, [&](const auto& each) { return each.second.confirmed > ledger.version; });
+}
+
 Electorate voters_of(const std::map<HostId, Vote>& votes) {
   Electorate voters;
   for (const auto& [host, vote] : votes) {

@@ -12,13 +12,14 @@ struct Vote {
   uint64_t disk = 0;  // Drawn afresh whenever the agent finds no sound vote on its disk.
   Epoch promised;
   std::optional<History> accepted;
+  Version confirmed;  // The last commit of the clerks that this host has been told of.
 
   // Both return whether the agent agrees.
   bool promise(Epoch epoch);
   // `manifest` may be left out if the ledger's checkpoint is that of the last one accepted, and likewise its past.
   bool accept(const Ledger& ledger, const std::optional<CheckpointManifest>& manifest);
 
-  SIMCLOCK_FIELDS(disk, promised, accepted)
+  SIMCLOCK_FIELDS(disk, promised, accepted, confirmed)
 };
 
 // Under the seat's own number.
@@ -33,6 +34,10 @@ bool has_quorum(const std::vector<Electorate>& electorates, const Electorate& vo
 
 // The newest of what `votes` have accepted and `known`.
 std::optional<History> newest_history(const std::map<HostId, Vote>& votes, std::optional<History> known = {});
+
+// Whether some of `votes` know of a commit that is newer than the ledger. Only clerks, or the results folder, have
+// that.
+bool is_behind(const Ledger& ledger, const std::map<HostId, Vote>& votes);
 
 Electorate voters_of(const std::map<HostId, Vote>& votes);
 

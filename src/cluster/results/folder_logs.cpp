@@ -22,6 +22,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kOutline = ".outline";
 constexpr const char* kLedgers = ".ledgers";
+constexpr const char* kProposal = "proposal";
 
 std::string outline_of(const std::string& log) { return fs::path(log).filename().replace_extension(kOutline); }
 
@@ -88,10 +89,21 @@ void FolderLogs::secure(const Ledger& ledger) {
   records::sync_all({paths.begin(), paths.end()});
 }
 
+void FolderLogs::note_proposal(const Ledger& sealed) const try {
+  replace_file(path_of(kProposal), encode_logged_ledger({}, sealed));
+} catch (const std::runtime_error&) {
+  // Showing the ledger meets the same, and reports it.
+}
+
+std::optional<Ledger> FolderLogs::last_proposal(const Ledger& earlier) const {
+  const std::optional<Ledger> sealed = decode_logged_ledger(as_view(read_if_there(path_of(kProposal))));
+  return sealed ? unsealed(*sealed, earlier) : std::nullopt;
+}
+
 void FolderLogs::remove_all() {
   const std::scoped_lock lock(mutex_);
   for (const fs::path& file : list_folder(path_of(""))) {
-    if (file.extension() == kOutline || file.extension() == kLedgers) {
+    if (file.extension() == kOutline || file.extension() == kLedgers || file.filename() == kProposal) {
       anchored::remove(file);
     }
   }

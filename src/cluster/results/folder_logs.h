@@ -44,6 +44,8 @@ class FolderLogs {
   void add(const std::string& log, uint64_t offset, const LogFrame& frame, ByteView contents, bool is_checked);
   // Call it before the folder shows what the ledger adds. Returns once that and the outlines are on disk.
   void secure(const Ledger& ledger);
+  // For a ledger that only clerks may get. It is not synced, and a failure is passed over.
+  void note_proposal(const Ledger& sealed) const;
   void remove_all();
 
   // Whether it gives the log with the right checksum. It reads all of it, but only the first time.
@@ -52,6 +54,8 @@ class FolderLogs {
   bool read(const std::string& log, uint64_t offset, uint64_t length, const std::function<void(ByteView)>& on_chunk);
   // The newest that goes no further than what the folder shows.
   [[nodiscard]] std::optional<Ledger> last_ledger(Instant shown_until) const;
+  // The last that was noted, if `earlier` has its past.
+  [[nodiscard]] std::optional<Ledger> last_proposal(const Ledger& earlier) const;
 
  private:
   // The start of a frame.

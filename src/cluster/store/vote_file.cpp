@@ -1,5 +1,6 @@
 #include "cluster/store/vote_file.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include "base/disk_wait.h"
@@ -18,9 +19,11 @@ namespace fs = std::filesystem;
 
 constexpr const char* kVoteFile = "vote";
 constexpr const char* kSpareFile = "ledger";
+constexpr const char* kConfirmedFile = "confirmed";
 constexpr const char* kFounderFile = "founder";
 constexpr const char* kSetAsidePrefix = "vote-set-aside-";
 constexpr std::string_view kVoteKind = "SCVOTE\n\n";
+constexpr std::string_view kConfirmedKind = "SCCONFM\n";
 constexpr std::string_view kFounderKind = "SCFOUND\n";
 constexpr std::string_view kManifestKind = "SCMANIF\n";
 
@@ -49,10 +52,7 @@ std::optional<CheckpointManifest> load_manifest(const fs::path& folder, const Ch
   if (!has_manifest(checkpoint) && !stamp_of(path)) {
     return CheckpointManifest{.id = checkpoint};
   }
-  const std::string file = read_if_there(path);
-  const auto opened = unseal(kManifestKind, file);
-  return opened ? std::optional(decode_stored<CheckpointManifest>(std::string(opened->payload), opened->format))
-                : std::nullopt;
+  return decode_manifest(read_if_there(path));
 }
 
 void save_manifest(const fs::path& folder, const CheckpointManifest& manifest) {
@@ -66,6 +66,10 @@ void save_manifest(const fs::path& folder, const CheckpointManifest& manifest) {
 
 VoteFile::VoteFile(fs::path folder)
     : folder_(std::move(folder)), vote_{.disk = random_id()}, on_disk_(read_if_there(folder_ / kVoteFile)) {
+  const std::string confirmed = read_if_there(folder_ / kConfirmedFile);
+  if (const auto opened = unseal(kConfirmedKind, confirmed)) {
+    vote_.confirmed = decode_stored<Version>(std::string(opened->payload), opened->format);
+  }
   const auto stored = decode_vote(on_disk_);
   if (!stored) {
     is_suspect_ = stamp_of(folder_ / kVoteFile).has_value();
@@ -158,6 +162,22 @@ void VoteFile::save(HostId host, Vote vote) {
   }
 }
 
+void VoteFile::confirm(Version commit) {
+  if (commit <= vote_.confirmed) {
+    return;
+  }
+  const fs::path path = folder_ / kConfirmedFile;
+  const std::string contents = seal(kConfirmedKind, encode(commit));
+  const DiskWait waiting(path);
+  if (const auto stamp = stamp_of(path); stamp && stamp->names == 1 && stamp->size == contents.size()) {
+    FileDescriptor::open(path, O_WRONLY).write_all(as_view(contents));
+    sync_or_forget(path);
+  } else {
+    write_file_durably(path, as_view(contents));
+  }
+  vote_.confirmed = commit;
+}
+
 bool VoteFile::void_if_tampered(std::optional<uint64_t> folder_inode) {
   const std::string found = read_if_there(folder_ / kVoteFile);
   if (folder_inode && inode_of(folder_) != folder_inode) {
@@ -172,8 +192,14 @@ bool VoteFile::void_if_tampered(std::optional<uint64_t> folder_inode) {
     return false;
   }
   set_aside();
-  vote_ = {.disk = random_id(), .promised = vote_.promised};
+  vote_ = {.disk = random_id(), .promised = vote_.promised, .confirmed = vote_.confirmed};
   return true;
+}
+
+std::optional<CheckpointManifest> decode_manifest(const std::string& file) {
+  const auto opened = unseal(kManifestKind, file);
+  return opened ? std::optional(decode_stored<CheckpointManifest>(std::string(opened->payload), opened->format))
+                : std::nullopt;
 }
 
 void mark_founder(const fs::path& folder, HostId host) {

@@ -31,6 +31,8 @@ class VoteFile {
 
   // Returns once the vote is on disk.
   void save(HostId host, Vote vote);
+  // The same for Vote::confirmed alone, which takes one sync of a few bytes.
+  void confirm(Version commit);
 
   // If the file is not as this object left it, the folder was removed or rolled back: gives up the vote for good, and
   // returns true. But if the folder no longer has that inode, another has taken its path, and that one's vote is left
@@ -49,6 +51,9 @@ class VoteFile {
   bool is_suspect_ = false;                  // There is a file, and the vote is not from it.
   std::optional<FileStamp> manifest_stamp_;  // As this object left it.
 };
+
+// Nothing if the file is damaged.
+std::optional<CheckpointManifest> decode_manifest(const std::string& file);
 
 // Until the first ledger names the voters, only this tells the disks that a run began on from those that joined it
 // later, or were wiped. The first returns once it is on disk. Saving a vote with a ledger takes the mark away.
