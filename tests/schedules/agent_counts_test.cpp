@@ -22,11 +22,12 @@ TEST(AgentCounts, ARecoveryTakesFewThreadsAndConnectionsAtAnySize) {
       schedule.settings.host_timeout = 20s;
       Command& run = schedule.run();
       schedule.run_until([&] { return run.summary.checkpoint_ns > 0; });
-      // No recovery can do without restoring all workers then.
-      schedule.inflict(Fault::kWorkerDies, 0);
+      // All workers are restored then. Ones that were kept for a replay would have links of their own too.
+      schedule.world.kill(*run.process);
       schedule.kill_agent(1);
+      schedule.run_for(1s);
       schedule.guests.gate = kNever;
-      schedule.expect_saved_to_the_end(run);
+      schedule.expect_saved_to_the_end(schedule.resume(&run.machine));
       EXPECT_GE(schedule.guests.restores, hosts - 1);
       size_t threads = 0;
       size_t connections = 0;
