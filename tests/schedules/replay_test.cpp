@@ -88,6 +88,40 @@ TEST(Replays, NumberCheckpointsOnFromOneThatWasOrderedDuringTheirRehearsal) {
   rehearsed.expect_at_least(5);
 }
 
+// Its keeper would get no more of it, and take its copy for a damaged one.
+TEST(Replays, PutNoGrowingLogIntoARepairThoughTheirRestoreIsSlow) {
+  Tally late_repairs;
+  for_each_seed(12, [&](uint64_t) {
+    Schedule schedule(5);
+    schedule.guests.time_for_interval = 200ms;
+    schedule.settings.checkpoint_every = 2s;
+    Command& run = run_with_workers_everywhere(schedule);
+    schedule.run_until([&] { return schedule.ledger().checkpoint.at > kStart; });
+    std::optional<Epoch> restoring;
+    schedule.on_order = [&](const Order& order) {
+      const auto* obtain = std::get_if<Obtain>(&order.body);
+      if (obtain != nullptr && obtain->purpose == Obtain::Purpose::kRestore && obtain->id == 1) {
+        restoring = order.epoch;
+      } else if (obtain != nullptr && obtain->purpose == Obtain::Purpose::kKeep && !schedule.ledger().outcome) {
+        late_repairs += schedule.ledger().has_no_logs_yet() ? 0 : 1;
+        for (const Wanted& wanted : obtain->files) {
+          EXPECT_FALSE(wanted.file.name.starts_with("records/" + order.epoch.name())) << wanted.file.name;
+        }
+      }
+    };
+    // As if large packs took that long to check.
+    schedule.delay_of = [&](const Notice& notice) -> Duration {
+      const auto* answer = std::get_if<Obtained>(&notice.body);
+      return answer != nullptr && answer->id == 1 && notice.epoch == restoring ? 900ms : 0ms;
+    };
+    schedule.run_for(600ms);  // So that the rehearsal has records to write.
+    schedule.pause(*schedule.agents[any_runner(schedule)], 1h);
+    schedule.expect_saved_to_the_end(run);
+    EXPECT_FALSE(run.has_said("gone or damaged"));
+  });
+  late_repairs.expect_at_least(1);
+}
+
 TEST(Replays, AreCalledOffThoughTheStandInsHostHasGoneSilent) {
   Tally rehearsed;
   for_each_seed(12, [&](uint64_t) {

@@ -142,6 +142,7 @@ class Schedule final : private Wiretap {
   // Both are called as the message is sent, on its sender's thread, and must let no time pass.
   std::function<void(const Order&)> on_order = [](const Order&) {};
   std::function<void(const Notice&)> on_notice = [](const Notice&) {};
+  using Wiretap::delay_of;
 
  private:
   void on_sent(const Order& order) override;

@@ -76,6 +76,9 @@ std::string tapped_to_wire(const Order& order) {
 }
 
 std::string tapped_to_wire(const Notice& notice) {
+  if (const Duration delay = tap->delay_of(notice); delay > 0s) {
+    world().scheduler.sleep(delay);
+  }
   world().scheduler.at_once([&] { tap->on_sent(notice); });
   return real_to_wire(notice);
 }

@@ -16,6 +16,8 @@ class Wiretap {
   virtual void on_sent(const cluster::Order& order) = 0;
   virtual void on_taken(const cluster::Order& order) = 0;
   virtual void on_sent(const cluster::Notice& notice) = 0;
+  // For how long the notice's sender first stands still.
+  std::function<Duration(const cluster::Notice&)> delay_of = [](const cluster::Notice&) { return Duration{}; };
 };
 
 // For people.

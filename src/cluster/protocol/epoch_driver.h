@@ -121,6 +121,8 @@ class EpochDriver {
   bool seat_members(WallTime now);
   void keep_back_leavers(const std::string& why);
   void repair_again();
+  // The proposal without the growing logs, which see to their own copies.
+  [[nodiscard]] History settled_history() const;
   void begin_repair(const History& history);
   [[nodiscard]] bool counts_on_pruning(const History& history) const;
   void order_pruning();

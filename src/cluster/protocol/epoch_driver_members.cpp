@@ -134,9 +134,7 @@ void EpochDriver::on_listed(HostId host, const Listed& answer) {
   if (!unlisted_.empty()) {
     return;
   }
-  History settled = proposal();
-  // The growing logs see to themselves.
-  settled.ledger.logs_by_epoch.back().logs.clear();
+  const History settled = settled_history();
   // An election waits for the hosts that had it.
   if (const std::vector<StoredFile> lost = holdings_.unclaimed(settled.files()); !lost.empty()) {
     unclaimed_ = lost.front().name;

@@ -7,6 +7,14 @@
 
 namespace simclock::cluster {
 
+History EpochDriver::settled_history() const {
+  History settled = proposal();
+  if (!settled.ledger.outcome) {
+    settled.ledger.logs_by_epoch.back().logs.clear();
+  }
+  return settled;
+}
+
 void EpochDriver::begin_repair(const History& history) {
   Keeping keeping = choose_keepers(team_, holdings_, history, plan_);
   if (!keeping.fits && !team_.leaving.empty()) {
@@ -77,7 +85,7 @@ void EpochDriver::order_pruning() {
 
 void EpochDriver::advance_room(WallTime now) {
   if (restored_ && !repair_.sent() && unlisted_.empty() && !unclaimed_ && !committer_.is_briefing()) {
-    begin_repair(proposal());
+    begin_repair(settled_history());
   }
   if (repaired() || is_cramped_ || awaits_pruning_) {
     committer_.release(now);
@@ -93,11 +101,7 @@ void EpochDriver::advance_room(WallTime now) {
     team_.ship(Obtain::Purpose::kShed, std::exchange(surplus_, {}));
   }
   if (is_cramped_ && !tidying_ && restore_.answered() && (!restored_ || repair_.answered())) {
-    History settled = proposal();
-    if (!settled.ledger.outcome) {
-      settled.ledger.logs_by_epoch.back().logs.clear();
-    }
-    tidying_.emplace(team_, std::move(settled));
+    tidying_.emplace(team_, settled_history());
   }
 }
 
