@@ -478,6 +478,7 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
     }
   }
   summary.build = build_text(setup.build);
+  keep_setup(folder, encode_setup(setup));  // Before the folder's last sync.
   std::optional<std::string> failure = gather_saved(gatherer, ledger, site, contacts, setup.scenario, summary);
   if (guessed && !failure && !before.digest.empty()) {
     keep_what_only_the_summary_knew(summary, before);
@@ -511,7 +512,6 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
   }
   complete_usage(folder, ledger, setup.scenario, summary.hosts);
   folder.mend_progress();
-  keep_setup(folder, encode_setup(setup));
   records::add_shadow_layout(setup.scenario, folder.path());
   folder.write(summary);
   if (failure) {
