@@ -300,6 +300,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     while (!corruptions_.empty()) {
       const size_t left = corruptions_.size();
       boot();
+      usage_at_boot_.reset();  // To the run it is still off.
       board_->order_unseen(now_, Order{.kind = Order::Kind::kCorrupt}.encoded(),
                            [&] { return corruptions_.size() < left; });
       if (corruptions_.size() == left) {
