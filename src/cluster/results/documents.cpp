@@ -29,7 +29,7 @@ void from_json(const nlohmann::json& json, Summary::Check& check) {
     json["assertions"].get_to(check.assertions.emplace());
   }
   if (json.contains("pending")) {
-    json["pending"].get_to(check.pending.emplace());
+    from_json(json["pending"], check.pending.emplace(Summary::Pending{}));
   }
 }
 

@@ -128,7 +128,7 @@ def test_what_a_paused_guest_keeps_is_in_flight_until_the_run_ends_though_a_pick
     guests = {name: {"run": ["sh", "-c", f"echo {name}; sleep 9"], "expect": "any"} for name in "ac"}
     guests["b"] = {"start": "1100ms", "run": "ping -q -c 10 -i 0.01 a", "expect": "any"}
     events = [{"at": "1s", "pause": "a"}, {"at": "2s", "kill": {"last_printed": "^c", "among": ["a", "c"]}}]
-    run = simclock.run({"duration": "3s", "guests": guests, "events": events}, stop_at="1500ms", status=1)
+    run = simclock.run({"duration": "3s", "guests": guests, "events": events}, until="1500ms", save="state")
     assert run.summary["packets"] == {"sent": 10, "delivered": 0, "dropped": 0}
     assert [row["fate"] for row in run.trace()] == ["in_flight"] * 10
     run.verify()

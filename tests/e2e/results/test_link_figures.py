@@ -169,6 +169,6 @@ def test_an_unfinished_run_shows_no_row_of_a_link_that_grows_later(simclock):
     steady = ["python3", "-c", FLOOD + "    __import__('time').sleep(0.001)"]
     guests = {"sink": SERVER | {"at": "r2"}, "n": {"at": "r0", "run": steady, "expect": "running", "cpu": "free"}}
     scenario = {"duration": "3s", "network": line, "guests": guests}
-    early = simclock.run(scenario, cores=1, stop_at="2s", status=1).trace(format="links")
+    early = simclock.run(scenario, cores=1, until="2s", save="state").trace(format="links")
     late = simclock.run(scenario, cores=1).trace(format="links")
     assert len(early) > 10 and [row for row in early if row not in late] == []

@@ -131,5 +131,5 @@ def test_a_folder_that_is_collected_after_a_loss_shows_just_what_is_whole(simclo
 def test_an_interrupted_run_lists_the_events_that_have_happened(simclock):
     guests = {"g": {"count": 2, **shell("while sleep 0.1; do echo; done"), "expect": "any"}}
     scenario = {"duration": "9s", "guests": guests, "events": [{"at": "1s", "kill": "g0"}, {"at": "5s", "kill": "g1"}]}
-    run = simclock.run(scenario, stop_at="2s", status=1)
+    run = simclock.run(scenario, until="2s", save="state")
     assert [(event["at_ns"], event["action"]) for event in run.summary["events"]] == [(10**9, "kill")]
