@@ -200,6 +200,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A rack that was cut off stopped a run for minutes](bug-a-rack-that-is-cut-off-stops-a-run-for-minutes.md)
 - [A replay that was rehearsed gave two checkpoints one number](bug-a-rehearsed-replay-reused-a-checkpoints-number.md)
 - [A relay held any backlog in memory](bug-a-relay-held-any-backlog.md)
+- [A repair copied part of a growing log, and its keeper was left out](bug-a-repair-copied-a-growing-log.md)
 - [A repeat from time 0 removed the only way on](bug-a-repeat-removed-the-only-way-on.md)
 - [Disks that lost only their last commit took back what was saved](bug-a-rollback-of-one-commit-went-unseen.md)
 - [A Shadow host's processes with one `start_time` raced](bug-a-shadow-hosts-processes-raced.md)
@@ -533,6 +534,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A VM's long `rep` string held off signals](bug-vm-long-string-held-off-signals.md)
 - [A VM with no memory free lost an order, and its programs never ran again](bug-vm-lost-an-order-for-lack-of-memory.md)
 - [A VM lost signals that had waited through a pause](bug-vm-lost-signals-kept-through-a-pause.md)
+- [A VM lost the last x87 address on a busy host](bug-vm-lost-the-x87-address-on-a-busy-host.md)
 - [A VM asked its host for mappings that hosts treat differently](bug-vm-mappings-depended-on-the-host.md)
 - [A VM's program got SIGSEGV at the host's limit on mappings](bug-vm-met-the-hosts-mapping-limit.md)
 - [A VM's cache misses and its kernel's copies were free](bug-vm-misses-and-copies-were-free.md)

@@ -66,6 +66,7 @@ void simclock_enter_program(struct uml_pt_regs* registers) {
   is_counting = translation != 0;
   stepped_telltale = is_counting && simclock_is_single_stepped(registers) ? address : 0;
   if (!is_counting) {
+    variables->x87_site = x87_state(registers)->rip;
     return;
   }
   granted_work = max(thread->budget, thread->least_budget);
@@ -199,6 +200,9 @@ int simclock_leave_program(struct uml_pt_regs* registers, int signal, int* code)
   struct simclock_string string = variables->long_string;
   struct simclock_run run;
 
+  // Also after a run in place, in which the host may have lost the address. CPUs differ in when they record the others.
+  x87_state(registers)->rip = variables->x87_site;
+  x87_state(registers)->rdp = x87_state(registers)->fop = 0;
   if (is_watching) {
     simclock_disarm_watchpoints();
   }
@@ -212,9 +216,6 @@ int simclock_leave_program(struct uml_pt_regs* registers, int signal, int* code)
     }
     return signal;
   }
-  // CPUs differ in when they record the other two.
-  x87_state(registers)->rip = variables->x87_site;
-  x87_state(registers)->rdp = x87_state(registers)->fop = 0;
   run = (struct simclock_run){.work = granted_work - variables->work_left + variables->string_credit,
                               .string_work = -variables->string_credit,
                               .sightings = variables->next_sighting / SIGHTING_BYTES + thread->sightings_wanted,
