@@ -55,3 +55,6 @@ four recoveries, eight members, two copies and no warning, and passed `verify`. 
 A model-run tester repeated that twice for 0.6.0, on disks of 1,634 MiB that were 18% and 49% full at the first fault. The pause stopped only the agent. Both runs ended
 with the undisturbed digest and two copies, and passed `verify`. But both ran out of room, gave up their checkpoint and repeated from the start, which took 83 and 74 s. We
 did not find out whether the smaller disks or this release's changes made that difference.
+
+**One partner took all the copies.** A repair judged which hosts had room only once, so the farthest host got copies until 8 MiB were left, and then had no room for the next checkpoint.
+Replays made that common, since they leave two hosts' packs on one. Room is now judged after each file: `test_a_lost_hosts_copies_do_not_all_go_to_one_disk`.

@@ -14,10 +14,7 @@ constexpr int64_t kShareForSpareLogs = 16;
 class KeeperChoice {
  public:
   KeeperChoice(const Team& team, const Holdings& holdings, const History& history, const engine::Plan& plan)
-      : team_(team),
-        holdings_(holdings),
-        readers_(readers_of_packs(history.manifest, plan)),
-        roomy_(team.roster.stocks().roomy_among(team.members)) {
+      : team_(team), holdings_(holdings), readers_(readers_of_packs(history.manifest, plan)) {
     const StockBook& stocks = team.roster.stocks();
     std::map<HostId, uint64_t> files;
     for (const engine::WorkerSummary& worker : plan.workers) {
@@ -53,7 +50,7 @@ class KeeperChoice {
     };
     Hosts keepers{std::ranges::max(holders.empty() ? candidates : holders, {},
                                    [&](HostId host) { return std::pair(convenience(host), room_[host]); })};
-    Hosts roomy = roomy_;
+    Hosts roomy = still_roomy();
     // A copy is not moved just for room, which would take more at first.
     if (candidates != holders) {
       roomy.insert(holders.begin(), holders.end());
@@ -93,6 +90,15 @@ class KeeperChoice {
     return hosts;
   }
 
+  // By what is left after the copies placed so far. One partner would else take all of a lost host's, and be full.
+  [[nodiscard]] Hosts still_roomy() const {
+    std::vector<int64_t> rooms;
+    std::ranges::transform(room_, std::back_inserter(rooms), [](const auto& each) { return each.second; });
+    const auto typical = rooms.begin() + std::ssize(rooms) / 2;
+    std::ranges::nth_element(rooms, typical);
+    return only(team_.members, [&](HostId host) { return room_.at(host) >= *typical / 2; });
+  }
+
   // What the host did not have of the file when it took stock.
   [[nodiscard]] int64_t unseen_bytes(HostId host, const StoredFile& file) const {
     const Stock* stock = team_.roster.stocks().of(host);
@@ -103,7 +109,6 @@ class KeeperChoice {
   const Team& team_;
   const Holdings& holdings_;
   std::map<engine::PackId, Hosts> readers_;
-  Hosts roomy_;
   std::map<HostId, int64_t> room_;
   std::map<HostId, int64_t> spare_logs_;
   Keeping keeping_;

@@ -3,6 +3,7 @@
 import contextlib
 import csv
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -11,6 +12,7 @@ import pytest
 
 from support.disk_faults import DiskFault
 from support.harness import PROGRAMS, Run, flags, live_glob, wait_for
+from support.recovering import run_to, until
 
 
 @pytest.fixture
@@ -72,6 +74,17 @@ def test_half_full_disks_survive_a_lost_host(simclock, make_rig, hoarders):
     assert run.wait().digest == simclock.run(scenario).digest
     assert [recovery["resumed_from_ns"] > 0 for recovery in run.summary["recoveries"]] == [True]
     assert states(run).count("member") == 5 and run.summary["copies"] == 2
+
+
+def test_a_lost_hosts_copies_do_not_all_go_to_one_disk(simclock, make_rig, hoarders):
+    rig = small_disks(make_rig, 6, "220m")
+    with simclock.held_at(1) as gate:
+        run = run_to(rig.start(hoarders(30, memory=10), checkpoint_every="300ms", host_timeout="1h"), gate, 1)
+        rig.kill_agent(2)
+        gate.move_to(2 * 10**9)
+        until(run, lambda line: line["saved_until_ns"] == 2e9)
+        assert min(shutil.disk_usage(rig.data(host)).free for host in rig.hosts) > 32 << 20
+    assert len(run.wait().summary["recoveries"]) == 1 and not run.warnings
 
 
 def test_guests_whose_files_outgrow_a_disk_are_spread_and_no_host_is_left_out(simclock, make_rig, hoarders):
