@@ -168,7 +168,10 @@ void Scheduler::make_ready(Thread& thread) {
   if (const auto alarm = std::exchange(thread.alarm, std::nullopt)) {
     timers_.erase(*alarm);
   }
-  ready_.push_back(&thread);
+  // A killed thread may have waited for what has since been freed, and whether its address is used again is chance.
+  if (thread.process.is_alive) {
+    ready_.push_back(&thread);
+  }
 }
 
 // Keys are addresses, which differ from run to run. Those with one key stay in the order in which they came.
