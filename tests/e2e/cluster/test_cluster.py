@@ -1,5 +1,6 @@
 """Running on several hosts: what is written where, what is refused, and that nothing is left behind."""
 
+import errno
 import shutil
 import signal
 import socket
@@ -10,7 +11,8 @@ from pathlib import Path
 import pytest
 
 from checker.evidence import recorded_until
-from support.harness import BUILD, ROOT, SIMCLOCK, Run, family_of, signal_family, wait_for
+from support.disk_faults import DiskFault
+from support.harness import BUILD, ROOT, SIMCLOCK, Run, family_of, flags, signal_family, wait_for
 
 GREETERS = {"duration": "5s", "guests": {"a": {"count": 5, "run": "echo hello {{name}}"}}}
 # It never ends by itself, and forks, so that there are guests' processes to leave behind.
@@ -307,7 +309,10 @@ def test_busy_guests_are_moved_to_an_idle_host_and_do_not_notice(simclock, check
             "idle": {"count": 4, "at": "r{{index + 4}}", "run": "sleep 1000h"},
         },
     }
-    run = simclock.start(scenario, hosts=2, cores=1, checkpoint_every=checkpoint_every)
+    # A host whose core other programs crowd is not idle, and rightly gets no guests. So the agents cannot see those.
+    blinkers, out = DiskFault(simclock).begin("open", "/proc/*/schedstat", errno.ENOENT), simclock.fresh_path("results")
+    options = flags(dict(out=out, hosts=2, cores=1, checkpoint_every=checkpoint_every, host_timeout="1h"))
+    run = Run(simclock, out, ["run", simclock.scenario_file(scenario), *options], blinkers.wrapper)
     until_saved(run)
     assert [host["guests"] for host in run.hosts] == [4, 4]
     wait_for(lambda: run.status is not None or run.hosts[0]["guests"] != 4, "guests to move")

@@ -10,8 +10,8 @@ from support.rig import DESKS
 from support.tickers import TICKERS, check_result
 
 
-def detach(rig, scenario=TICKERS):
-    started = rig.start(scenario, detach=True, checkpoint_every="100ms", host_timeout="2s").wait()
+def detach(rig, scenario=TICKERS, host_timeout="2s"):
+    started = rig.start(scenario, detach=True, checkpoint_every="100ms", host_timeout=host_timeout).wait()
     assert started.said.splitlines()[-1] == started.summary["run"]
     return started
 
@@ -35,10 +35,10 @@ def coordinators(rig, started):
 
 
 @contextlib.contextmanager
-def halfway(rig):
+def halfway(rig, **options):
     """Holds a run at a checkpoint. Nobody is attached to it any more."""
     with rig.tool.held_at(2):
-        watcher = attach(rig, detach(rig))
+        watcher = attach(rig, detach(rig, **options))
         await_checkpoint(watcher, 2)
         watcher.process.kill()
         watcher.process.wait()
@@ -154,7 +154,7 @@ def test_what_cannot_be_detached_or_attached_is_refused(simclock, make_rig):
 
 def test_a_coordinator_whose_host_is_drained_hands_over_without_a_recovery(simclock, make_rig):
     rig = make_rig(4)
-    with halfway(rig) as run:
+    with halfway(rig, host_timeout="1h") as run:
         [first] = coordinators(rig, run)
         rig.agents[first].terminate()
         assert rig.agents[first].wait(120) == 0
