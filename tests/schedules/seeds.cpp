@@ -92,6 +92,7 @@ Tally::~Tally() { munmap(count_, sizeof *count_); }
 
 void Tally::expect_at_least(uint64_t least) const {
   if (kOneSeed == nullptr && kOtherSeeds == nullptr && !testing::Test::HasFailure()) {
+    fmt::print("counted {}, and needs {}\n", *count_, least);
     EXPECT_GE(*count_, least);
   }
 }
