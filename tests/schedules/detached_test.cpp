@@ -44,9 +44,9 @@ TEST(Detached, SurvivesAnyFaultOfTheHostThatCoordinates) {
     expect_an_end_with_nobody_there(schedule);
     Command& attached = attach(schedule);
     schedule.expect_saved_to_the_end(attached);
-    takeovers += std::ranges::count(attached.summary.recoveries, "coordinator", &Summary::Recovery::lost);
+    takeovers += std::ranges::count(attached.summary.recoveries, "the run was resumed", &Summary::Recovery::cause);
   });
-  takeovers.expect_at_least(10);
+  takeovers.expect_at_least(20);
 }
 
 TEST(Detached, SurvivesAFaultDuringATakeover) {

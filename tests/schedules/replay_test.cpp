@@ -34,8 +34,22 @@ void lose_a_share(Schedule& schedule, uint64_t way) {
   }
 }
 
-// A slow disk can make a second host seem silent, and then all go back.
 TEST(Replays, RepeatOnlyWhatWasLost) {
+  for_each_seed(30, [](uint64_t seed) {
+    Schedule schedule(3);
+    schedule.settings.host_timeout = RunSettings{}.host_timeout;
+    schedule.guests.chance_that_a_replay_differs = schedule.guests.chance_that_traffic_was_not_kept = 0;
+    Command& run = run_with_workers_everywhere(schedule);
+    lose_a_share(schedule, seed);
+    schedule.expect_saved_to_the_end(run);
+    ASSERT_EQ(run.summary.recoveries.size(), 1U);
+    EXPECT_LT(run.summary.recoveries[0].guests_repeated, schedule.guests.count) << run.summary.recoveries[0].cause;
+    EXPECT_GT(schedule.count<engine::Replayed>(), 0U);
+  });
+}
+
+// A slow disk can then make a second host seem silent, and all go back.
+TEST(Replays, MostlyDoSoWithAShortTimeoutToo) {
   Tally replayed;
   for_each_seed(30, [&](uint64_t seed) {
     Schedule schedule(3);
