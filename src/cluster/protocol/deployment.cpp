@@ -76,16 +76,9 @@ std::optional<Deployment> Survivors::deploy(const Team& team, const CheckpointMa
 std::optional<HostId> Survivors::find_home(Share share, const Team& team, const CheckpointManifest& from) const {
   std::map<HostId, std::pair<size_t, uint64_t>> burdens;
   std::set<engine::PackId> packs;
-  const StockBook& stocks = team.roster.stocks();
-  std::map<HostId, uint64_t> state_there;
-  uint64_t state = 0;
   for (const engine::WorkerSummary& worker : plan_.workers) {
     burdens[present_.homes.at(worker.host)].first += worker.host != share ? 1 : 0;
     for (const GuestId guest : worker.guests) {
-      if (const auto size = stocks.sizes().find(guest); size != stocks.sizes().end()) {
-        (worker.host == share ? state : state_there[present_.homes.at(worker.host)]) +=
-            size->second.memory_bytes + size->second.file_bytes;
-      }
       if (worker.host == share && from.packs.contains(guest)) {
         packs.insert(from.packs.at(guest).begin(), from.packs.at(guest).end());
       }
@@ -96,17 +89,11 @@ std::optional<HostId> Survivors::find_home(Share share, const Team& team, const 
   for (const StoredFile& piece : from.pieces) {
     if (const auto pack = engine::pack_at(piece.name); pack && packs.contains(*pack)) {
       for (const HostId host : hosts) {
-        const Stock* stock = stocks.of(host);
+        const Stock* stock = team.roster.stocks().of(host);
         burdens[host].second += stock != nullptr && stock->inventory.contains(piece.name) ? 0 : piece.length;
       }
     }
   }
-  // A new home needs room to restore the share, and then for a checkpoint in which all its guests have changed.
-  std::erase_if(hosts, [&](HostId host) {
-    const Stock* stock = stocks.of(host);
-    return host != present_.homes.at(share) && stock != nullptr &&
-           stock->disk_free_bytes < state_there[host] + 2 * state;
-  });
   std::ranges::stable_sort(hosts, {}, [&](HostId host) { return burdens[host]; });
   hosts.resize(std::min(hosts.size(), kHomesToTry));
   const auto home = std::ranges::find_if(hosts, [&, part = placed_on(part_of(plan_, share), {})](HostId host) {
