@@ -65,6 +65,9 @@ Testbed::Testbed(RunState& state, const Options& options)
     guests_.push_back(image.empty() ? guest::start_process_guest(id, slot)
                                     : guest::restore_process_guest(id, slot, source));
     ensure(source.rest.empty(), "a restore read less than was saved");
+    if (state.members[id].settled) {
+      restored_as_settled_.insert(id);
+    }
   }
 }
 
@@ -98,6 +101,7 @@ void Testbed::grant(Instant horizon) {
       const guest::GrantResult result = guests_[running_]->run(horizon, *this);
       ensure(result.latest_read < horizon && result.next_wakeup >= horizon, "a guest did not keep to its grant");
       state_.members[running_].next_wakeup = result.next_wakeup;
+      restored_as_settled_.erase(running_);
     }
   }
 }
@@ -156,8 +160,8 @@ void Testbed::output(Instant at, guest::OutputStream stream, ByteView text) {
 }
 
 void Testbed::settled(Instant at) {
-  // A restored guest says so again, and a worker too keeps the first time.
-  if (state_.members[running_].settled) {
+  // A restored guest says so again in its first grant, and a worker too then keeps the first time.
+  if (restored_as_settled_.contains(running_)) {
     return;
   }
   absorb(at, 0, {});

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -73,6 +74,7 @@ class Testbed final : private guest::Sink {
   Random cuts_;
   std::vector<std::unique_ptr<guest::Guest>> guests_;
   std::vector<uint32_t> slots_;
+  std::set<GuestId> restored_as_settled_;
   GuestId running_ = 0;
 };
 

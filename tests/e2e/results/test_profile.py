@@ -82,7 +82,7 @@ def test_each_cause_of_slow_requests_is_told_from_the_others(simclock, cause):
 
     waits = profile(simclock, run, "server", *span, off_cpu=True)
     shares = {name: weight(waits, ";handle_request.*" + pattern) / 400e6 for name, (_, pattern) in CAUSES.items()}
-    assert shares.pop(cause) > 0.5 and max(shares.values()) < 0.1, waits
+    assert shares.pop(cause) > (0.5 if cause == "hog" else 0.7) and max(shares.values()) < 0.1, waits
 
     running = profile(simclock, run, "server", *span, hosts=2)
     in_main = r";main;(?!compact)"
