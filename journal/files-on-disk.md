@@ -87,3 +87,10 @@ With a scattered 1% of a file changing each time, it is 2.1 after five checkpoin
 and 2.69 for 256 MiB. A recovery then makes those 3.6 and 3.8, with the dead host's copy.
 Punching holes in packs would spare the rewriting of half-dead ones, and reach that bound in between. It needs a checksum of a pack's live
 parts in each manifest, and we did not build it.
+
+## A review's tries
+A random program mixed about forty kinds of call on mapped files, memory files and large files of the host, in up to three processes and their forks.
+It printed what it does on Linux, and had the digest of the code without a cache, through checkpoints, a host's crash, a dead worker and two resumes.
+LMDB, with and without `MDB_WRITEMAP`, and a mapped SQLite lost no commit in five torn power losses with 32 MiB of memory. Nothing needed mending.
+
+Two rare uses still fill a cache beyond its share: a core dump reads in the whole of each file that it takes any page of, and `MADV_REMOVE` reads in what it removes.

@@ -60,3 +60,7 @@ Over half of a relay's time there is in the kernel, for 146,000 messages.
 
 The busiest lost worker repeats its own computing, which took about three quarters of the first time above. Cutting its guests into more workers needs a finer plan that keeps the
 offsets at the share's edge. Dealing its workers out to several hosts would spare the move that follows if no host is idle. Neither was built.
+
+## A review's tries
+About twenty random scenarios on five to seven hosts mixed `when`, `last_printed`, link changes, background traffic, bulk and VMs. Each had four kills or pauses, the last
+within 200 ms of the end. Five more ran through the host tree, and six lost workers while checkpoints of files were being written. All kept their digests, events and traces.
