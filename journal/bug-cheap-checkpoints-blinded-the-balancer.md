@@ -16,3 +16,7 @@ of the kind. Traces beside the cluster tests then showed two real but lesser fau
 
 With both mended, a loop of the test still took 197, 19, 134 and 86 s. The traces had shown the answer all along: 8 to 19 readings in 30 s.
 We had read their values, and not counted them.
+
+**One more cause** showed in a reviewer's loop, once in eight tries at a load of 150. A single stall marked an idle host as slow, and nothing
+cleared that while its wake-ups had to queue. A stall now counts only in its own reading. The end-to-end test also hides the machine's run
+queues from the agents, so that a crowded machine cannot make its idle host a slow one.

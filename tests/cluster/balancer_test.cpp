@@ -145,6 +145,18 @@ class IdleHostTest : public testing::Test {
 
 TEST_F(IdleHostTest, DoesNotTakeAWorkerThatIsHeldUpForABusyOne) { EXPECT_TRUE(moves_within(10s, 0.7, even)); }
 
+TEST_F(IdleHostTest, ForgetsOneStallOfAHostThatWakesLate) {
+  EXPECT_FALSE(moves_within(2s, 0, lopsided));
+  heartbeats[1].usage.absent += 800ms;
+  bool has_moved = false;
+  while (!has_moved && now < WallTime(20s)) {
+    heartbeats[1].usage.running += 100us;
+    heartbeats[1].usage.queued += 1ms;
+    has_moved = moves_within(100ms, 0, even);
+  }
+  EXPECT_TRUE(has_moved);
+}
+
 TEST_F(IdleHostTest, MovesAlthoughEveryFifthReadingShowsNoGain) {
   bool has_moved = false;
   for (int spell = 0; spell < 4 && !has_moved; ++spell) {

@@ -99,8 +99,9 @@ void LoadMeter::read_speed(HostId host, Reading& reading) {
   const WorkerUsage& before = first_.at(host).heartbeat.usage;
   const WorkerUsage& after = last_.at(host).heartbeat.usage;
   const double wall = in_seconds(last_.at(host).at - first_.at(host).at);
-  double& speed = speed_.try_emplace(host, 1).first->second;
-  speed = speed_between(before, after, wall, speed);
+  double& share = share_of_a_core_.try_emplace(host, 1).first->second;
+  share = speed_between(before, after, wall, share);
+  double& speed = speed_[host] = share;
   if (const double absence = in_seconds(after.absent - before.absent) / wall; absence > 1 - kUndisturbed) {
     speed = std::min(speed, 1 - (reading.absence[host] = std::min(absence, kMostAbsence)));
   }

@@ -63,7 +63,8 @@ class LoadMeter {
   std::map<HostId, uint32_t> looks_;
   double hop_seconds_ = 0;
   bool is_split_on_one_host_ = false;
-  std::map<HostId, double> speed_;  // A host that has no guests now keeps the speed that it last showed.
+  std::map<HostId, double> share_of_a_core_;  // Its speed but for absences, which even an idle host shows afresh.
+  std::map<HostId, double> speed_;            // A host that has no guests now keeps the speed that it last showed.
 };
 
 }  // namespace simclock::cluster
