@@ -151,24 +151,52 @@ The design rests on seven decisions. The first entry under each explains it, and
 
 ## Left undone
 
-Large state, scale, verdicts and the manual's rewrite have not been begun. Of the work on speed, [most targets are missed](../docs/performance.md). Designs left to try:
+The manual's rewrite has not been begun. [Performance](../docs/performance.md) says which targets are missed.
+
+Of large state and faults:
+
+- **corvid-ceph on real hosts** has no undisturbed digest to compare with, and no power loss. On one machine it went through three faults at 16 OSDs, but not at 64.
+  The balancer plans by the moment's load, which starves some hosts and fills others. [The entry](ten-times-on-real-hosts.md) has what it needs.
+- **Checkpoints:** holes in packs would cut the peak disk. Shared memory and live forks stop the clock too long. A full cache of mapped files is emptied whole, and small LMDB
+  stores are about twice as slow as before. Core dumps and `MADV_REMOVE` may pass the cache's limit. Btrfs was not tried, and CI tries no shared blocks.
+- **Replay** does not spread a lost share over several hosts or cores, nor work with up to four local hosts, nor serve a drain. It fell back on a rollback in both of Ceph's faults.
+  A rehearsal for a late host, followed by another's fault, does so too. Relaying bulk traffic has become dearer.
+- **The code has not become smaller.** Room still has five rules, rehearsals stay, and so does the model in tests/cluster. `shed` and `World::forget_topology` are dead code.
+- A rack with half of the hosts takes the majority with it. A study cannot be detached, and a takeover reads all the logs and has not been timed.
+
+Of scale:
+
+- **Ten cells** wait for whichever host is slowest at the moment. **Voters** must answer for each 100 ms of virtual time; a tree for the roll call is left to try.
+- Records still pass through the coordinator before a commit, every host still gets the whole scenario, and every pair of near hosts keeps a connection.
+- Memory is not flat: over 100 recoveries the coordinator grows from 23 to 54 MB, and over a day an agent from 12 to 29, untraced.
+- 100,000 guests have not been through a checkpoint, and their folders take 20 s. `AgentCounts.ARecovery…` exceeds its bound by one on seed 1, which CI does not draw.
+- Once, in a flat network, clocks ran 1 s past a host that was cut only from its peers. It probably had no guests. One schedule hung on an interim build, unexplained.
+
+Of answers:
+
+- Each branch still starts an agent, for 0.3 s. A local study of 24 seeds was 12 to 32% slower than before on a busy machine, untraced.
+- The real Antithesis SDKs and Porcupine were tried by hand only, and the example has a checker of its own. `profile` of Rust was too.
+- `--from` starts at time 0 for a new `when`, `last_printed`, address or faster link. VMs cannot be saved or profiled, and report no assertions.
+- Nobody but their authors has tried to break verdicts, `shrink`, `profile` or `hosts add`. Many new tests were looped fewer than 20 times.
+
+Of speed, these designs are left to try:
 
 - **corvid-dc:** running a woken guest past the horizon, chores and fresh pages in waiting time, fewer grants for each packet, and using all 32 cores.
 - **The plan:** splitting a hot site, moves that cost milliseconds, turns that keep caches warm, and a prediction for stores. Short idle runs are up to 1.6 times
   slower than on one core. The mesh now gets 16 workers, and may be no faster than on 8. At a load average of 100, runs with microseconds of lookahead are 1.4 times slower than in 0.7.0, untraced.
-- **The mesh:** 1,000 nodes have not run to the end. In the simpler scenario at 250 nodes, the watcher had not ended by 180 s on seeds 951 and 953; those seeds were not run on 0.6.0.
+- **The mesh:** 1,000 nodes have not run to the end. In the simpler scenario at 250 nodes, the watcher had not ended by 180 s on seeds 951 and 953; on 951 the cluster was not whole by the fixed kill. Neither was run on 0.6.0.
 - **Translations** are not shared among workers, a full store still drops them all, and writes to generated code are no cheaper. Passing the turn is a sixth of PostgreSQL.
   `cpu: free` is still slower than in 0.6.0 for pure computing. The agent and coordinator still take 7% of a core.
 - **Bulk TCP** is still copied between workers, and for any guest that has had a host process.
-- **Checkpoints:** an epoch's first, and all without spare cores, still stop the clock for 0.85 s a changed GB. Only one Linux version was tried.
+- **Checkpoints** without spare cores still stop the clock for 0.85 s a changed GB. Only one Linux version was tried.
 - **Accuracy** was checked against recorded native times, and the plots were not redrawn. awk, perl and g++ are 7 to 13% dearer than in 0.7.0, and further from Linux.
 - **Measuring:** only one pair of whole runs was undisturbed on both sides, and 0.6.0 ran the three stores once. The last fix makes large programs observe up to 42% more, untimed.
-  `test_files_in_host_memory` fails about once in 580 under load. Several new tests were looped fewer than 20 times. The costs of a fork in docs/guest-machine.md are 0.7.0's.
+  corvid-dc's trace is 9% larger than in 0.6.0, untraced. The costs of a fork in docs/guest-machine.md are 0.7.0's.
 
 Of 0.7.0's work:
 
-- **The README's known issues.** Short spells of misses, and locks whose waiters count, had attempts that failed. A wild store above 5.5 GiB, the digests of `when`
-  against `at`, and a host that keeps restarting without room for a checkpoint each have a design left to try. A slow, finite walk in a free VM is a regression.
+- **The README's known issues.** Short spells of misses, and locks whose waiters count, had attempts that failed. A wild store above 5.5 GiB and the digests of `when`
+  against `at` each have a design left to try. A slow, finite walk in a free VM is a regression.
 - **Parity stays,** so the cluster's code grew. A plain `resume` on rolled-back disks repeats, and does not refill. A `resume` with no majority leaves `copies` as it
   was. A `resume --as-new-run` that is killed leaves its folder on the hosts. From a host's fifth self-reported fault in a row, a run may need a `resume`.
   `seed_choice.cpp` has two checks that overlap.

@@ -71,3 +71,16 @@ The network limits these runs. Its *floor* is the slowdown of synchronising the 
 
 [guest-network.md](../docs/guest-network.md#memory) has the memory of an idle connection, whose target is 2 KB.
 [compatibility.md](../docs/compatibility.md) has other programs' figures.
+
+## 0.8.0 before the work on state and scale
+
+The method is that of docs/performance.md, on seeds 951 to 953. In runs marked †, other tenants took cores away.
+
+| measure | name | 0.6.0 | 8093b963 | limit | target |
+| --- | --- | --- | --- | --- | --- |
+| corvid-dc, loaded slowdown | `dc` | 4.54, 5.00†, 11.9† | 3.11, 5.79†, 2.95 | 0.8 | 2.5 times faster: **missed**, at 1.5 |
+| corvid-wan, loaded slowdown | `wan` | 1.60, 1.68†, 3.70† | 1.44, 2.07†, 1.51 | 0.5 | 1.4 times: **missed**, at 1.1 |
+| corvid-wan, start-up, s | `wan` | 4.96, 5.16†, 7.08† | 3.40, 5.69†, 3.41 | | 1.5 times: **just missed**, at 1.46 |
+| corvid-wan, CPU time a packet, µs | `wan` | 25.0, 26.9†, 37.0† | 23.0, 29.9†, 24.0 | | |
+| Trace bytes a packet | `wan` | 7.10 to 7.15 | 7.15 to 7.19 | | Within a tenth: met |
+| `verify`, million packets a second | `wan` | 121, 124†, 98† | 109, 81†, 113 | | Within a tenth: at the edge |
