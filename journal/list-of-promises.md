@@ -1,8 +1,8 @@
 # The list of promises
 
-Every promise of the README and the manual of 0.7.0, in a form that can be checked from outside. A number never changes its subject, and
+Every promise of the README and the manual of 0.8.0, in a form that can be checked from outside. A number never changes its subject, and
 [the last section](#what-was-weakened) records each weakening, so that later work is not held merely to a manual that it has rewritten.
-P1 to P86 date from 0.3.0, P87 to P92 from 0.6.0, and P93 to P111 from 0.7.0. [promise-checks.md](promise-checks.md) has the results.
+P1 to P86 date from 0.3.0, P87 to P92 from 0.6.0, P93 to P111 from 0.7.0, and P112 to P129 from 0.8.0. [promise-checks.md](promise-checks.md) has the results.
 
 A source is a page of `docs/` unless it says otherwise; *main* is one of the five below. *T* is `--host-timeout`
 (5 s by default). *Saved* means before `saved_until_ns`. The last column says whether the seeded trials of that page cover it:
@@ -49,14 +49,14 @@ A source is a page of `docs/` unless it says otherwise; *main* is one of the fiv
 | P12 | Unmodified programs compute what they would on Linux: memory, registers, code that changes, forks, mappings and files keep their contents, also across a restore. | compatibility, translation, guest-machine | part: its own guests, Redis, etcd |
 | P13 | A run ends at `duration`, 100 ms after the last awaited exit, or as a failure 100 ms after an exit against `expect`. Status is 0 if completed, 1 if failed or interrupted, 2 for bad input, and agrees with `summary.json`, which gives a reason. | scenario, commands | yes, but not status 2 |
 | P14 | No command hangs. A stall costs about one *T*, a wrong MTU three, a stalled tunnel five. A run waits 12 *T* for lost hosts, 24 for slow disks, and 96 at most for a host that does not vote. A stuck guest fails the run after `--stuck-timeout`. | failure-model | part: not MTUs, tunnels or stuck guests |
-| P15 | Nothing but the agents outlives a command. Workers die with their agent, and stop when the coordinator dies. Local agents end with the command. | promises, cluster | yes |
+| P15 | Nothing but the agents, and a detached run until its end, outlives a command. Workers die with their agent, and stop when the coordinator dies. Local agents end with the command. | promises, cluster | yes |
 | P16 | `progress.jsonl` is honest: its first four keys never decrease, across resumes and power cuts too, and no more is saved than has happened. `summary.json` is replaced atomically, and its counts match the trace. | cluster, promises | yes |
-| P17 | Bad input ends with status 2 before anything starts, and names file, line, key and cause. So do a used folder, a flag that has no effect, and unfit hosts (key, build, programs, CPU, kernel, disk, listed twice). | scenario, commands, cluster | no |
+| P17 | Bad input ends with status 2 before anything starts, and names file, line, key and cause. So do a used folder, a flag that has no effect, and unfit hosts (key, build, programs, kernel, disk, listed twice). | scenario, commands, cluster | no |
 | P68 | `status` names what holds the clock back. A second Ctrl-C ends a command at once. | cluster, commands | no |
 | P69 | `--set` and `--vary` change any value. Anchors and templates mean what they say, and the stated limits can be reached. | scenario | part: a few keys |
 | P79 | What is missing fails with its stated error and a warning. The programs of compatibility.md run. | README, compatibility | part: Redis, etcd |
 | P80 | A crash leaves a core file that gdb opens. Neither that nor `core_at` takes virtual time. | debugging | no |
-| P82 | Any host with Linux 5.11 and an x86-64-v3 CPU will do, if all of a run's are of one kind. | README | no |
+| P82 | Any host with Linux 5.11 and an x86-64-v3 CPU will do. Guests run on the largest group that behaves alike, and the others vote and keep copies. | README, cluster | no |
 | P86 | Shadow's configurations run unchanged, with its latencies and layout of output. | shadow | no |
 | P107 | A guest with an `image` takes nothing from the hosts, and has one digest on any of them. Its layers, user, mounts and volumes mean what they do in Docker. An image that is damaged, climbs out or holds a key is refused before the run. | images | part: a folder as the image, through hosts' faults |
 | P108 | A Compose file runs as it is. Each key has its meaning, or is named in a warning or refused. | compose | no |
@@ -80,6 +80,9 @@ A source is a page of `docs/` unless it says otherwise; *main* is one of the fiv
 | P94 | `machines_with_copies` says how many machines hold the copies, and the command says when that is one. | failure-model, cluster | part: local hosts |
 | P95 | Another log's frames count as damage, and are never shown. | failure-model | no |
 | P96 | One command at a time writes a results folder or a study, and one agent uses a data folder, also between machines whose locks reach each other. | records | part: one machine |
+| P113 | Copies lie in different racks, also after a repair, or a warning says so. All that is saved outlasts any one rack, and the run goes on if that had fewer than half of the hosts. | cluster, failure-model | yes, but not in studies |
+| P114 | With `copies: 3`, saved means synced on three hosts while the run has three. Of five or more, any two may be lost at once. | cluster, failure-model | yes |
+| P123 | Though only seven clerks sync most ledgers, any hosts that have all the files can prove all that is saved. | failure-model | part: up to 11 hosts |
 
 ## Recovery
 
@@ -94,11 +97,16 @@ A source is a page of `docs/` unless it says otherwise; *main* is one of the fiv
 | P30 | A host's file that changes, or differs between hosts, is seen in its first version only, or the run fails and names it. P66: guests move on from a host that lacks it, and `resume` needs the first build. | failure-model | yes, but not builds |
 | P31 | A damaged or removed copy of a log, a checkpoint or a sent file is found (at the next commit, or at a rereading every 2 *T*) and made again. If a piece of the checkpoint is lost everywhere, the run repeats from time 0. | failure-model | yes, but not that repeat |
 | P32 | Plans keep within each host's memory and disk. A checkpoint that does not fit is dropped with a warning, and a run that does not fit fails and says why. Checkpoints go when the run ends. | failure-model, cluster | part: small disks |
-| P33 | A lost host that answers again becomes a member at the next recovery or checkpoint, at most a minute later. While no checkpoint fits, the wait starts at 250 ms and doubles with each return with which the run got no further. `recoveries` and `hosts.json` name the right host. | failure-model, cluster | no |
+| P33 | A lost host that answers again becomes a member without a restore, at most a minute later, and gets guests at the next checkpoint if a plan would use it. `recoveries` and `hosts.json` name the right host. | failure-model, cluster | part: its copies count |
 | P64 | A slow disk slows the clock, and nothing is dropped. A rehearsal that is called off changes nothing. | failure-model | part: results |
 | P65 | A sent file is held once on each host and checked by block. If its original changes or goes, a host's copy is used, or the run fails and says so. | failure-model | part: damaged copies |
 | P67 | A checkpoint can be restored under any plan, and writes only what has changed. | engine | part: restores |
 | P90 | If the cluster splits, one side goes on if the coordinator reaches a quorum and a copy of each file there. | failure-model | part: one host's cuts |
+| P112 | A lost host or worker takes only that host's guests back to the checkpoint, but in the listed cases. Nothing more is saved until they have sent again all that others had heard. After a fault in the replay, all guests go back. | failure-model | part: results, not who goes back |
+| P115 | `hosts add` and `hosts drain` return once the change is made, cost no recovery, and are remembered by `resume`. A drained host holds nothing that the run needs. | cluster | yes |
+| P116 | SIGTERM drains an agent from all its runs, and it then exits with 0. One that cannot be spared stays. It is taken back when it starts again. | cluster | part: one run, which can spare it |
+| P117 | A detached run survives the loss of any one of three or more machines, its coordinator's too, and goes on by itself after all have restarted. `attach` needs only the id, keeps P16 to P21, and ends as `run` would. | cluster, commands | yes |
+| P118 | `stop` interrupts a detached run, which stays so until a `resume`. Ending `attach` changes nothing. `resume` takes a running run back. | cluster, commands | yes |
 
 ## `resume` and `collect`
 
@@ -109,6 +117,7 @@ A source is a page of `docs/` unless it says otherwise; *main* is one of the fiv
 | P36 | `resume` only audits a run that has ended, and exits with 1 if its records fall short. Neither it nor `collect` rewrites correct output. | failure-model, commands | yes |
 | P37 | `collect` needs no majority, only one sound copy of each log. It shows only what was committed, and exits with 1 if saved records are gone from the hosts that answer. | failure-model | yes |
 | P38 | `resume --as-new-run` goes on without a majority, under a new id: from a whole checkpoint, or from time 0 if the run repeats. The hosts are refilled first. A try that fails changes no result, and is removed from the hosts unless one is out of reach or a ledger was proposed. If the folder lacks a log too, `copies` is 1 until it has been recorded again. | failure-model | yes |
+| P119 | `resume` in the run's own folder reads only what follows the bookmark. Earlier records and output are still checked and mended, and losing the bookmark costs only time. | failure-model, records | part: results, not what is read |
 
 ## Studies, warm-ups and shared clusters
 
@@ -119,8 +128,13 @@ A source is a page of `docs/` unless it says otherwise; *main* is one of the fiv
 | P41 | `resume` of a study keeps finished runs and completes the rest. Runs of another build, settings or input, the hosts' files included, never join its table. | studies | part: `resume` |
 | P42 | A metric is the stated reduction of the first group of the matching lines, or `null` with a warning. A number that may be cut short is left out, and a whole one keeps 64 bits. | studies | part: `count`, `max` |
 | P43 | An agent serves several runs at once, and they change nothing of each other's. Each run of a study on a cluster has two copies and survives the loss of a host. A booking ends with its command, or 30 s after. | cluster, studies | part: results, not bookings |
+| P129 | An agent's threads do not grow with the number of hosts. | cluster | no |
 | P44 | Spares vote and hold copies, and get guests only while a host is lost. Moves change no result and are not listed as recoveries. | cluster | part: results, and faults during a move |
 | P84 | A study takes more values of the same keys, can be moved, replaces no file but its own, and leaves out hosts that do not answer or that differ. | studies | no |
+| P120 | A run `--from` a saved state has the digest and the complete results of one from time 0. Another scenario, file or build is refused, and a state that cannot serve is not used. | studies | part: the same scenario, on a cluster with faults |
+| P124 | The `verdict` is `passed` just if the run completed and every check passed, and otherwise the status is 1. A check that cannot be made has failed. No kill loses an assertion. | verdicts | no |
+| P125 | The events that `events` prints give the same digest. | verdicts | no |
+| P126 | `shrink` writes a scenario that fails in the same way, and that no single one of its steps makes smaller. It is the same on any number of cores. | verdicts | no |
 
 ## Events and picks
 
@@ -150,6 +164,7 @@ A source is a page of `docs/` unless it says otherwise; *main* is one of the fiv
 | P78 | Only the names, contents and modes of the hosts' files reach a guest, and never an error of its host's disk. | guest-files | part: errors |
 | P100 | Under `crash: torn`, a `kill` keeps or loses each unsynced sector. What a sync has confirmed is never torn, and nothing appears that was not written. | guest-files | part: what was synced, and what appears |
 | P101 | `corrupt` flips just the bits that `summary.json` lists, at its instant, and they outlast a `kill`. They follow from `fault_seed`. | guest-files | part: guests that are on |
+| P128 | A mapped file may be larger than its cache. Every mapping, `read` and `write` of it sees the same bytes, also across a restore. | guest-files | part: a guest's own file |
 
 ## VM guests
 
@@ -162,11 +177,13 @@ A source is a page of `docs/` unless it says otherwise; *main* is one of the fiv
 
 | | promise | source | checked |
 | --- | --- | --- | --- |
-| P55 | `verify` passes a sound folder, and fails one with damaged records, changed output or files, a wrong summary or metric, or two histories. P85: `trace` and `logs` fail on damage too. | analysis | yes, but not P85 |
+| P55 | `verify` passes a sound folder, and fails one with damaged records, changed output or files, a wrong summary or metric, or two histories. P85: `trace` and `logs` fail on damage to the tapes that they read. | analysis | yes, but not P85 |
 | P56 | `trace` and `logs` give the same rows for every placement and history of faults, and `logs` agrees with `guests/`. They, `verify` and `report` work in mid-run and need no agent. `diff` exits with 1 just when runs differ. | analysis | yes, but not `report` |
 | P57 | pcap, `hops`, `links`, filters and `logs --follow` agree with the CSV trace. The sums of `links` are exact for a run that reached its end. | analysis | part: the sums of `links` |
 | P58 | Every later release reads format 1, and `collect` reads what earlier releases left on hosts. A results folder can be copied, and moved between commands. | records, failure-model | part: moving |
 | P91 | The digest covers every packet's bytes, times and final fate, and all output with its times. | records | no |
+| P121 | Usage has a row for each guest and 100 ms in which it used anything. The rows are the same for every placement and history of faults, and are in no digest. | analysis, records | part: that they are the same |
+| P122 | `profile` changes nothing in the folder, and prints nothing unless its replay is as recorded. Its weights on the CPU add up to `cpu_ns`. | profiling | part: the weights, after hosts' faults |
 
 ## Security
 
@@ -177,8 +194,21 @@ A source is a page of `docs/` unless it says otherwise; *main* is one of the fiv
 | P61 | Running needs no root. A guest reads only what the agent's user can. Names in a CSV cannot become formulas, and the report needs no network. | commands, cluster, analysis | no |
 | P92 | Guests can read no key, unless it is compressed or encoded, and no agent's `runs`, and a scenario that sends a key is refused. An agent refuses a data folder that others could change. | cluster | no |
 | P97 | `records/`, `guests/` and the hosts' `runs` are closed to other users until their owner opens them. A scenario's files keep their permission bits. | records, guest-files | no |
+| P127 | Only `run`, `resume`, `attach` and `shrink` run a check's command. | verdicts | no |
 
 ## What was weakened
+
+### In 0.8.0
+
+| promise | 0.7.0 | 0.8.0 |
+| --- | --- | --- |
+| P22, P88 | Every voter synced every commit, so any one that was not rolled back showed that others were. | Of more than seven hosts, only a clerk or the results folder does. |
+| P28 | Any difference in what a recovery repeated failed the run. | A replay that differs only in traffic that was never saved takes all guests back instead. |
+| P21 | `resume` checked the folder's records and output before it went on. | It checks those before the bookmark while the run goes on, so damage stays in sight for longer. |
+| P85 | `logs` failed on damage to any tape. | With chosen guests, it reads and checks only their tapes. |
+| P97 | Sharing `records/` shared only the records. | It also shares the scenario's environment and small files. |
+
+P33 has its bound back, and P82 no longer refuses hosts of another kind.
 
 ### In 0.7.0
 
@@ -201,11 +231,10 @@ where the expected failure had eleven. P18 and P91 are back to what 0.3.0 promis
 | P14 | Waits of 12 or 24 *T* | Also 96 *T* for a host that does not vote |
 | P22 | Only a rollback of the last commit goes unseen. | Any rollback of all the disks that answer does, but for the results folder. |
 | P28 | Everything repeated is compared. | What was never saved does not bind a `resume`. Beside `measured`, a guest that `last_printed` may have picked is not compared. |
-| P33 | A host is a member again at most a minute after the next checkpoint. | With no room for a checkpoint, it may take longer. |
 | P34 | `resume` goes on after any crash. | Not if no host had `setup`, and only with `--as-new-run` if no quorum had joined |
 | P38 | A try that fails changes nothing. | It changes no result, and may leave a folder on the hosts. |
 | P50, P51 | A sync saves the file. Writes are never torn or reordered. | A sync saves its pages, and only a page is never torn. |
 | P58 | A folder can be moved while the run goes on. | That fails the command. |
 | P60 | A wild pointer can hit another guest. | It can hit the worker too, even under `isolate`. |
-| P82, P83 | Any x86-64-v3 hosts will do, and `kind` is the only edit for a VM. | They must have one kind of CPU, and the guest its default settings. |
+| P82, P83 | Any x86-64-v3 hosts will do, and `kind` is the only edit for a VM. | Those with guests must have one kind of CPU, and the guest its default settings. |
 | P9, P10 | Light-load latency is 2 to 5 times too low, and the worst TCP row is 15% off. | It is 2 to 6 times, and single transfers differ by more. |

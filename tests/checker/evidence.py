@@ -82,6 +82,7 @@ class Evidence:
         self.window = self.run["window_ns"]
         self.is_witness = {name.rstrip("0123456789") for name in self.names} - LOAD == {"probe", "server", "client"}
         self.glimpses = []
+        self.may_fail_together = []  # Lists of hosts: each rack, or with three copies each pair.
         self.silences = []
         self.leftovers = []
         self.exit_status = None

@@ -30,9 +30,10 @@ def time_of_last_shown(evidence, shown):
 def saved_survives_any_one_host(evidence):
     for glimpse in evidence.glimpses:
         claim = max(glimpse.claim, time_of_last_shown(evidence, glimpse.shown) + 1)
-        for lost in glimpse.disks:
-            others = set().union(*(held for host, held in glimpse.disks.items() if host != lost))
+        for hosts in [*([host] for host in glimpse.disks), *evidence.may_fail_together]:
+            others = set().union(*(held for host, held in glimpse.disks.items() if host not in hosts))
             if missing := shortfall(evidence, others, claim):
+                lost = " and ".join(hosts)
                 yield f"{glimpse.when}, {glimpse.claim} was called saved and {claim} shown; without {lost}, {missing}"
 
 

@@ -223,6 +223,10 @@ IN_EVIDENCE = {
     "a repeat differs": ("repeats_are_equal", repeat_differently),
     "output is shown before it is saved": ("saved_survives_any_one_host", show_what_one_host_has),
     "a packet's fate is not saved": ("saved_survives_any_one_host", save_without_a_packet_s_fate),
+    "both copies are in one rack": (
+        "saved_survives_any_one_host",
+        lambda it: it.may_fail_together.extend([["host0", "host1"], ["host0", "host2"]]),
+    ),
     "output is taken back": (
         "nothing_shown_is_taken_back",
         lambda it: it.glimpses.append(Glimpse("early", 0, {}, {"probe0": (5, hash(b"other"))})),

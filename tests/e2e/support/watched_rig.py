@@ -34,6 +34,7 @@ class WatchedRig(Rig):
     def __init__(self, tool, hosts, sync_microseconds):
         self.library = Library()
         self.moments = []
+        self.may_fail_together = []
         self._sync_microseconds = sync_microseconds
         self._folders = []
         self._damaged = {}
@@ -240,6 +241,7 @@ class WatchedRig(Rig):
             evidence = Evidence(run.dir, self.library)
             evidence.glimpses = [moment.glimpse for moment in self.moments if moment.folder == run.dir]
             evidence.silences = list(self.silences(run.dir))
+        evidence.may_fail_together = [[f"host{host}" for host in hosts] for hosts in self.may_fail_together]
         evidence.exit_status = run.status
         return evidence
 
