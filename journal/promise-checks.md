@@ -366,6 +366,38 @@ that said `starting` in mid-run, and it took a steady exchange of packets with a
 - The checker was 0.6.0's with these additions, and no check was changed. It lacks what 0.7.0's added: images, `crash`, `exec`, torn disks and the loss of every host's logs.
   The figures of `wall_time`, a shortage of memory for spools and a host without `userfaultfd` were not tried.
 
+## The check of replays, clerks, racks and detached runs
+A model-run checker that wrote none of the code ran it for 0.8.0, at a load of about 90 to 250. No breach was left out. It added P112 to P129 to the list, and these kinds of trial.
+
+| kind | what it does |
+| --- | --- |
+| Replays | Loses up to six hosts or workers in turn. Most losses are followed by a second fault, in the replay or just after it. Six trials also had 25 events with a `when`, and their results were only compared with an undisturbed run's. |
+| Clerks | Runs 8 to 11 hosts through power cuts, wiped and rolled-back disks and rival coordinators. |
+| Racks; three copies | Crashes, pauses, wipes, fills or cuts off a whole rack, or two hosts at once. `collect` is then tried without each rack, or each pair. |
+| Changes | Adds and drains hosts, by command and by SIGTERM, with a fault meanwhile. A host that a command has drained loses its disk at once, which excuses nothing. |
+| Detached | Aims most faults at the host that coordinates, and others at the takeover, `attach` and `stop`. |
+| Saved states | Goes on `--from` a state on a cluster, after a power cut or a wiped disk. |
+
+Every trial also compares the rows of usage, and a fifth hold `profile`'s weights against them. Half have a guest whose mapped file is larger than its cache.
+
+| commit | seeds | trials | with VMs | faults | replays | breaches |
+| --- | --- | --- | --- | --- | --- | --- |
+| c70f8335 | 23621 to 23632, 23640 to 23662 | 35 | 2 | 171 | 71 | **1** |
+| 2865c666 | 23700 to 23782, 23900 to 23905 | 89 | 9 | 387 | 141 | **6** |
+| 806db735, which has the mend | From 24000, only of the new kinds | 94 | 7 | 376 | 67 | 0 |
+
+**P21 was broken in seven detached runs, all in one way.** `attach` or `collect` into a new folder wrote `records/replay` after the folder's last sync,
+so a power cut lost the file that `profile` needs. No result differed. It is mended in 4bc2a9dd, after which 38 detached trials were sound.
+
+- Hosts now remember each other, so leaving one out of the cluster file may no longer keep `collect` from it. The audit now also removes the route to it.
+- The checker finds its 21 planted violations, and five new ones. It also finds the lost records when the cluster file is secretly given no racks, or two copies for three.
+  It first missed the last of those twice: it believed the summary's `copies`, and then tried only 11 of 36 pairs. The last audit of a trial now tries them all.
+- Seed 23624 failed to set up, because the checker had put the saved state on a disk that the coordinator could not see.
+- Two of the 202 kept cases of old bugs could no longer be set up: `check` accepted 2,000 guests in 300 MB, and they take 333 MB. That is mended in 2b29cf63.
+- Verdicts, `events`, `shrink`, hosts of two kinds, racks in a study and more than 11 hosts were not tried.
+
+Our own checker now takes away each rack or pair of hosts too, in `test_promises_of_larger_clusters.py`. Its four tests passed with 12 seeds.
+
 ## What was added to our own checker
 `tests/e2e/test_promises_under_strain.py` has kinds of fault that those trials lack. Each of its ten tests passed with 20 seeds.
 

@@ -33,7 +33,7 @@ def saved_survives_any_one_host(evidence):
         for hosts in [*([host] for host in glimpse.disks), *evidence.may_fail_together]:
             others = set().union(*(held for host, held in glimpse.disks.items() if host not in hosts))
             if missing := shortfall(evidence, others, claim):
-                lost = " and ".join(hosts)
+                lost = " and ".join(map(str, hosts))
                 yield f"{glimpse.when}, {glimpse.claim} was called saved and {claim} shown; without {lost}, {missing}"
 
 
