@@ -82,7 +82,7 @@ A source is a page of `docs/` unless it says otherwise; *main* is one of the fiv
 | P96 | One command at a time writes a results folder or a study, and one agent uses a data folder, also between machines whose locks reach each other. | records | part: one machine |
 | P113 | Copies lie in different racks, also after a repair, or a warning says so. All that is saved outlasts any one rack, and the run goes on if that had fewer than half of the hosts. | cluster, failure-model | yes, but not in studies |
 | P114 | With `copies: 3`, saved means synced on three hosts while the run has three. Of five or more, any two may be lost at once. | cluster, failure-model | yes |
-| P123 | Though only seven clerks sync most ledgers, any hosts that have all the files can prove all that is saved. | failure-model | part: up to 11 hosts |
+| P123 | Though only seven clerks sync most ledgers, any hosts that have all the files can prove all that is saved. If every clerk forgets a commit, any other voter shows that. | failure-model | part: up to 11 hosts, and not the loss of every clerk |
 
 ## Recovery
 
@@ -202,7 +202,6 @@ A source is a page of `docs/` unless it says otherwise; *main* is one of the fiv
 
 | promise | 0.7.0 | 0.8.0 |
 | --- | --- | --- |
-| P22, P88 | Every voter synced every commit, so any one that was not rolled back showed that others were. | Of more than seven hosts, only a clerk or the results folder does. |
 | P28 | Any difference in what a recovery repeated failed the run. | A replay that differs only in traffic that was never saved takes all guests back instead. |
 | P21 | `resume` checked the folder's records and output before it went on. | It checks those before the bookmark while the run goes on, so damage stays in sight for longer. |
 | P85 | `logs` failed on damage to any tape. | With chosen guests, it reads and checks only their tapes. |

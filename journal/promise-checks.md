@@ -367,7 +367,7 @@ that said `starting` in mid-run, and it took a steady exchange of packets with a
   The figures of `wall_time`, a shortage of memory for spools and a host without `userfaultfd` were not tried.
 
 ## The check of replays, clerks, racks and detached runs
-A model-run checker that wrote none of the code ran it for 0.8.0, at a load of about 90 to 250. No breach was left out. It added P112 to P129 to the list, and these kinds of trial.
+A model-run checker that wrote none of the code ran it for 0.8.0, at a load of about 65 to 250. No breach was left out. It added P112 to P129 to the list, and these kinds of trial.
 
 | kind | what it does |
 | --- | --- |
@@ -385,9 +385,14 @@ Every trial also compares the rows of usage, and a fifth hold `profile`'s weight
 | c70f8335 | 23621 to 23632, 23640 to 23662 | 35 | 2 | 171 | 71 | **1** |
 | 2865c666 | 23700 to 23782, 23900 to 23905 | 89 | 9 | 387 | 141 | **6** |
 | 806db735, which has the mend | From 24000, only of the new kinds | 94 | 7 | 376 | 67 | 0 |
+| 2b29cf63 | 24501 to 24604 | 104 | 16 | 335 | 88 | **1** |
+| 2b29cf63 | Stops: 24501 to 24505 | 5 | 0 | 60 | 0 | 0 |
 
 **P21 was broken in seven detached runs, all in one way.** `attach` or `collect` into a new folder wrote `records/replay` after the folder's last sync,
 so a power cut lost the file that `profile` needs. No result differed. It is mended in 4bc2a9dd, after which 38 detached trials were sound.
+
+**P115 was broken by seed 24564.** `hosts drain` of the host that coordinated a detached run returned before that host had handed the run over. It was switched off at once,
+which cost a takeover: one timeout, and a recovery in which every guest went back. The results were right. This was not mended when the check ended.
 
 - Hosts now remember each other, so leaving one out of the cluster file may no longer keep `collect` from it. The audit now also removes the route to it.
 - The checker finds its 21 planted violations, and five new ones. It also finds the lost records when the cluster file is secretly given no racks, or two copies for three.
