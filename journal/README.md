@@ -162,6 +162,8 @@ Of large state and faults:
 - **Replay** does not spread a lost share over several hosts or cores, nor work with up to four local hosts, nor serve a drain. It fell back on a rollback in both of Ceph's faults.
   A rehearsal for a late host, followed by another's fault, does so too. Relaying bulk traffic has become dearer.
 - **The code has not become smaller.** Room still has five rules, rehearsals stay, and so does the model in tests/cluster. `shed` and `World::forget_topology` are dead code.
+- **Mend this first: a replay can hang.** `AnyPlan.GivesTheSameResultIfHostsAreReplayed/25` stood still for nine minutes in one of four CI runs. The four workers that we looked at
+  waited for their horizons, and the relays were idle. It is not known whether the engine or the test's harness is at fault. The test is unchanged.
 - **One promise is still broken,** at a cost of time only: `hosts drain` of a detached run's coordinator returns before the hand-over (P115, seed 24564).
 - A rack with half of the hosts takes the majority with it. A study cannot be detached, and a takeover reads all the logs and has not been timed.
 
