@@ -40,11 +40,6 @@ class World {
   // Links never damage a packet, but a VM can, as with `tc`.
   [[nodiscard]] bool may_damage_packets() const { return may_damage_packets_; }
 
-  // For a copy of the worker that only ever runs guests.
-  void forget_topology() {
-    scenario_.network = {.mtu = scenario_.network.mtu, .receive_delay = scenario_.network.receive_delay};
-  }
-
  private:
   scenario::Scenario scenario_;
   Folders folders_;

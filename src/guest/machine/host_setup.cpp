@@ -51,7 +51,7 @@ void ensure_fixed_layout(char** argv) {
   throw_errno("starting again with another address layout");
 }
 
-void prepare_host(const HostOptions& options, const std::function<void()>& shed) {
+void prepare_host(const HostOptions& options) {
   HostCpu::prepare();
   host_memory::prepare();
   translation::Emitter::prepare(translation::Translations::prepare(options.forget_translations));
@@ -61,7 +61,7 @@ void prepare_host(const HostOptions& options, const std::function<void()>& shed)
     working_set::trace_first_wakes();
   }
   if (options.use_nursery) {
-    spawning::open_nursery(shed);
+    spawning::open_nursery();
   }
 }
 

@@ -97,10 +97,8 @@ struct HostOptions {
 
 // Installs the traps. Once for each worker; throws InputError if the host lacks a feature. Afterwards the worker may
 // install no signal handler, since one would run with a guest's stack and thread pointer.
-// Host processes start as copies of the worker as it is now, and every page of it makes their forks slower. So `shed`
-// is called in the first copy, to free what guests do not need.
-void prepare_host(
-    const HostOptions& options = {}, const std::function<void()>& shed = [] {});
+// Host processes start as copies of the worker as it is now, and every private page of it makes their forks slower.
+void prepare_host(const HostOptions& options = {});
 
 // How a guest's code is run.
 enum class Execution : uint8_t {

@@ -63,8 +63,7 @@ int checked(int pid) {
   return pid;
 }
 
-void fill_orders(void* shed, void*) {
-  (*static_cast<std::function<void()>*>(shed))();
+void fill_orders(void*, void*) {
   for (;;) {
     await(order->state, SpawnRequest::kPlaced, true);
     order->result = clone_self(order->task);
@@ -86,7 +85,7 @@ int own_pid() { return self; }
 
 int fork_self(Task task) { return checked(clone_self(task)); }
 
-void open_nursery(std::function<void()> shed) { nursery = fork_self({fill_orders, &shed}); }
+void open_nursery() { nursery = fork_self({fill_orders}); }
 
 bool has_nursery() { return nursery != 0; }
 

@@ -4,7 +4,6 @@
 
 #include <atomic>
 #include <cstdint>
-#include <functional>
 
 namespace simclock::machine::spawning {
 
@@ -25,8 +24,8 @@ int fork_self(Task task);
 
 // The nursery is an idle copy of the worker, made before that has a guest or a network. Forking costs time for every
 // mapping and private page of the process that forks, so it is far cheaper to have the nursery do it.
-// These are for the worker's process. The nursery calls `shed` as it starts.
-void open_nursery(std::function<void()> shed);
+// These are for the worker's process.
+void open_nursery();
 [[nodiscard]] bool has_nursery();
 int fork_nursery(Task task);
 
