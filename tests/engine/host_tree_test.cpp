@@ -44,7 +44,7 @@ TEST(AFlatNetwork, OfFewOrDistantHostsTellsClocksDirectly) {
 }
 
 // Three relays without workers, of which the first is the tree's root. Messages wait until the test delivers them.
-class Waybills : public ::testing::Test {
+class Relays : public ::testing::Test {
  protected:
   struct Host {
     Host(const Plan& plan, const PlanLayout& layout, uint32_t host, const Relay::Replays& replays)
@@ -57,8 +57,8 @@ class Waybills : public ::testing::Test {
     Relay relay;
   };
 
-  Waybills() {
-    plan_.tree.least_lookahead = plan_.lookahead_between_hosts;
+  explicit Relays(bool through_the_tree = false) {
+    plan_.tree.least_lookahead = through_the_tree ? plan_.lookahead_between_hosts : kForever;
     for (uint32_t host = 0; host < 3; ++host) {
       start(host, {});
     }
@@ -95,6 +95,10 @@ class Waybills : public ::testing::Test {
     hosts_.at(host).exchange.publish_clock(host, clock);
     hosts_.at(host).relay.tell_peers(sender(host));
   }
+  void skip(uint32_t host, Instant until) {
+    hosts_.at(host).exchange.raise_idle_until(until);
+    hosts_.at(host).relay.tell_peers(sender(host));
+  }
   void deliver(uint32_t from, uint32_t to) {
     for (const Bytes& message : std::exchange(links_[{from, to}], {})) {
       hosts_.at(to).relay.hear(from, message);
@@ -113,6 +117,32 @@ class Waybills : public ::testing::Test {
   const PlanLayout layout_ = decode<PlanLayout>(plan_.details);
   std::map<uint32_t, Host> hosts_;
   std::map<std::pair<uint32_t, uint32_t>, std::deque<Bytes>> links_;
+};
+
+TEST_F(Relays, LetASkipSpeakForTheClocksWithinIt) {
+  reach(1, kStart + 3ms);
+  skip(1, kStart + 50ms);
+  reach(1, kStart + 40ms);
+  deliver(1, 2);
+  EXPECT_EQ(clock_of_1_at_2(), kStart + 3ms);
+}
+
+// It takes no skip from others, and would wait for ever.
+TEST_F(Relays, TellAStandInThoseClocksThoughTheyBeganAfterIt) {
+  reach(1, kStart + 3ms);
+  for (const uint32_t host : {2, 1}) {
+    replace(host);
+    reach(host, kStart + 3ms);
+  }
+  skip(1, kStart + 50ms);
+  reach(1, kStart + 40ms);
+  deliver(1, 2);
+  EXPECT_EQ(clock_of_1_at_2(), kStart + 40ms);
+}
+
+class Waybills : public Relays {
+ protected:
+  Waybills() : Relays(true) {}
 };
 
 TEST_F(Waybills, AreNotNeededWhereNoPacketGoes) {

@@ -14,6 +14,7 @@ namespace {
 
 struct Header {
   Instant idle_until;
+  uint64_t heeds_skips;
   WorkerState side;  // For a branch of the host tree.
   MessageSerial serial;
   uint64_t packet_bytes;
@@ -168,7 +169,7 @@ Instant Relay::promise_to(const Peer& peer, const Snapshot& now) const {
     promise = std::min(promise, grid_.promise(local_[local].clock, peer.lookaheads[local]));
   }
   // A long skip is of no use to the peer until the workers here have agreed to it, and then one message says both.
-  return now.idle_until < now.clock + kLongestLead && now.clock >= skips_unheeded_until_
+  return now.idle_until < now.clock + kLongestLead && peer.heeds_skips
              ? std::max(promise, now.idle_until + peer.least_lookahead)
              : promise;
 }
@@ -225,7 +226,9 @@ void Relay::tell_beyond(const Peer& branch, const Snapshot& now, const Send& sen
 }
 
 void Relay::tell(Peer& peer, const Snapshot& now, const Send& send) {
-  Header header{.idle_until = now.idle_until, .packet_bytes = peer.message.size() - preamble_size(peer)};
+  Header header{.idle_until = now.idle_until,
+                .heeds_skips = stand_in_ ? 0U : 1U,
+                .packet_bytes = peer.message.size() - preamble_size(peer)};
   if (host_tree_.is_branch(peer.host)) {
     header.side = host_tree_.state_for(peer.host, {now.clock, now.outlook});
     for (const Waybill& waybill : host_tree_.tell(peer.host, header.side)) {
@@ -281,8 +284,7 @@ Bytes Relay::feed(uint32_t host, network::CheckpointNumber since, const Send& se
   if (host_tree_.is_branch(host)) {
     host_tree_.repeat_waybills(host);
   }
-  // That host may be a whole lead behind this one.
-  skips_unheeded_until_ = now.clock + StandIn::kLongestOverlap + kLongestLead;
+  peer.heeds_skips = false;
   const std::string encoded = encode(receipt);
   Bytes whole;
   append(whole, bytes_of(encoded.size()));
@@ -318,6 +320,7 @@ void Relay::hear(uint32_t host, ByteView message) {
   if (host_tree_.is_branch(host)) {
     update(peer.side, header.side);
   }
+  peer.heeds_skips = header.heeds_skips != 0;
   remote_idle_until_ = std::max(remote_idle_until_, header.idle_until);
   if (!stand_in_) {
     show(peer);

@@ -68,6 +68,7 @@ class Relay {
     WorkerState side;
     MessageSerial heard;
     MessageSerial announced;  // By waybills.
+    bool heeds_skips = true;  // A stand-in does not, so it must be told the clocks all the way through one.
 
     // As last told.
     Instant promise = kNotStarted;
@@ -133,7 +134,6 @@ class Relay {
   std::optional<StandIn> stand_in_;
   bool is_behind_all_ = false;
   bool has_replayed_ = false;
-  Instant skips_unheeded_until_ = kNotStarted;  // By a host that is being replayed.
 };
 
 }  // namespace simclock::engine
