@@ -165,6 +165,37 @@ TEST_F(IdleHostTest, MovesAlthoughEveryFifthReadingShowsNoGain) {
   EXPECT_TRUE(has_moved);
 }
 
+// Two hosts of one worker with two guests. At any time the guests of one host fill its core, and the others are idle.
+bool moves_if_the_busy_host_changes_every(Duration spell) {
+  Balancer balancer;
+  balancer.begin_epoch({.workers = {{0, {0, 1}}, {1, {2, 3}}}});
+  const engine::Plan first_parted{.workers = {{0, {0}}, {1, {1, 2, 3}}}, .predicted_slowdown = 0.5};
+  const engine::Plan second_parted{.workers = {{0, {0, 1, 2}}, {1, {3}}}, .predicted_slowdown = 0.5};
+  const auto part_the_busier_pair = [&](const Measurements& so) {
+    return so.guest_load[0] > so.guest_load[2] ? first_parted : second_parted;
+  };
+  std::map<HostId, Heartbeat> heartbeats;
+  for (Duration since{}; since < 60s; since += 100ms) {
+    const WallTime now(since + 100ms);
+    for (HostId host = 0; host < 2; ++host) {
+      Heartbeat& heartbeat = heartbeats[host];
+      heartbeat.progress.workers.resize(1, {.worker = host});
+      heartbeat.progress.workers[0].clock += 100ms;
+      (since / spell % 2 == host ? heartbeat.usage.running : heartbeat.progress.workers[0].waited) += 100ms;
+      balancer.update(host, heartbeat, now);
+    }
+    if (balancer.review(now, part_the_busier_pair)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+TEST(LumpyLoad, IsNoReasonToMove) {
+  EXPECT_FALSE(moves_if_the_busy_host_changes_every(1s));
+  EXPECT_TRUE(moves_if_the_busy_host_changes_every(20s));
+}
+
 // One host of four workers that never seem to wait, with a guest each. The run goes at real time.
 class WidthTest : public testing::Test {
  protected:

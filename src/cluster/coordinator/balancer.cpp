@@ -1,6 +1,7 @@
 #include "cluster/coordinator/balancer.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <utility>
 
@@ -21,6 +22,7 @@ constexpr double kMostCheckpointing = 0.25;
 // A smaller gain is within what the measurements can be wrong by.
 constexpr double kLeastGain = 0.25;
 constexpr double kKeptAfterACalmReading = 0.75;
+constexpr uint32_t kReadingsInAMean = 4;
 constexpr double kLeastSecondsToMove = 3;
 // Guests' memory is written, copied to a second host, and read again.
 constexpr double kMovedBytesPerSecond = 5e8;
@@ -68,6 +70,21 @@ double Balancer::gain_from(const engine::Plan& plan, const LoadMeter::Reading& r
   return std::min(relief * waits_too, reading.slowdown - plan.predicted_slowdown);
 }
 
+Measurements Balancer::expected_after(const LoadMeter::Reading& reading) const {
+  Measurements expected = reading.measured;
+  if (!usual_load_.empty()) {
+    expected.guest_load = usual_load_;
+  }
+  return expected;
+}
+
+void Balancer::learn_loads(const LoadMeter::Reading& reading) {
+  const double weight = 1.0 / std::min(++readings_, kReadingsInAMean);
+  usual_load_.resize(reading.measured.guest_load.size());
+  std::ranges::transform(usual_load_, reading.measured.guest_load, usual_load_.begin(),
+                         [&](double usual, double latest) { return std::lerp(usual, latest, weight); });
+}
+
 double Balancer::seconds_to_move(double least) const {
   // Each move makes the next harder to justify, in case the measurements mislead.
   return (least + static_cast<double>(meter_.most_bytes()) / kMovedBytesPerSecond) * (1 + moves_);
@@ -109,11 +126,13 @@ std::optional<Measurements> Balancer::review(WallTime now, const Sketch& sketch)
   if (!reading || reading->checkpointing > kMostCheckpointing) {
     return std::nullopt;
   }
-  ++readings_;
   // The model may have been wrong about the last move, and then the way back is known to be better.
   const double regret = before_move_ ? reading->slowdown - before_move_->slowdown : 0;
   const bool going_back = regret > kLeastGain * reading->slowdown;
-  const double gain = going_back ? regret : gain_from(sketch(reading->measured), *reading);
+  // A plan is judged by a reading that it was not made from. A slow run's reading covers so little virtual time that
+  // a few guests have all of its work, and hindsight would always find a better plan.
+  const double gain = going_back ? regret : gain_from(sketch(expected_after(*reading)), *reading);
+  learn_loads(*reading);
   if (!going_back) {
     before_move_.reset();
   }
@@ -131,7 +150,7 @@ std::optional<Measurements> Balancer::review(WallTime now, const Sketch& sketch)
     in_force_ = std::move(before_move_->planned_by);
     before_move_.reset();
   } else {
-    before_move_ = {std::exchange(in_force_, fewer.value_or(reading->measured)), reading->slowdown};
+    before_move_ = {std::exchange(in_force_, fewer.value_or(expected_after(*reading))), reading->slowdown};
   }
   return in_force_;
 }

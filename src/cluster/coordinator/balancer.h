@@ -26,11 +26,14 @@ class Balancer {
   };
 
   [[nodiscard]] double gain_from(const engine::Plan& plan, const LoadMeter::Reading& reading) const;
+  [[nodiscard]] Measurements expected_after(const LoadMeter::Reading& reading) const;
+  void learn_loads(const LoadMeter::Reading& reading);
   [[nodiscard]] double seconds_to_move(double least) const;
   std::optional<Measurements> weigh_fewer_cores(const LoadMeter::Reading& reading, const Sketch& sketch);
 
   LoadMeter meter_;
   std::vector<engine::WorkerSummary> workers_;
+  std::vector<double> usual_load_;  // By guest: a running mean of the readings.
   Measurements in_force_;
   std::optional<BeforeMove> before_move_;  // Until the move has been seen to do no harm.
   WallTime reviewed_at_;
