@@ -200,6 +200,7 @@ void Coordinator::loop(const std::function<int()>& interrupts) {
         watch_guests();
         stop_if_there();
         watch_balance(now);
+        watch_disks();
         for (const int asked = interrupts(); interrupts_seen < asked; ++interrupts_seen) {
           interrupt();
         }
@@ -259,11 +260,27 @@ void Coordinator::watch_balance(WallTime now) {
   };
   if (auto measured = balancer_.review(now, sketch)) {
     plan_source_.note_measurements(std::move(*measured));
-    reporter_.on_move();
+    reporter_.on_move("promises to be faster");
     leader_.replan();
   }
   // With hundreds of hosts to choose among, a sketch takes seconds.
   next_review_ = now + kRestPerReview * (WallClock::now() - now);
+}
+
+// Guests move by a checkpoint, so waiting until none fits would cost all that the run does meanwhile.
+void Coordinator::watch_disks() {
+  const EpochDriver* driver = leader_.driver();
+  if (driver == nullptr || driver->finishing() || driver->lacked_room()) {
+    return;
+  }
+  const CheckpointManifest& latest = driver->proposal().manifest;
+  if (latest.id.epoch == driver->team().epoch && std::exchange(disks_seen_at_, latest.id) != latest.id &&
+      while_reporting([&] {
+        return plan_source_.is_filling_unevenly(situation(driver->team().members, latest), driver->plan());
+      })) {
+    reporter_.on_move("leaves the fullest disk more room");
+    leader_.replan();
+  }
 }
 
 void Coordinator::fail_later(const std::exception& error) {

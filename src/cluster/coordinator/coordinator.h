@@ -52,6 +52,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   void watch_guests();
   void stop_if_there();
   void watch_balance(WallTime now);
+  void watch_disks();
   [[nodiscard]] PlanSource::Situation situation(const Hosts& members, const CheckpointManifest& from) const {
     return {members, leader_.stocks(), from, leader_.roster().barred()};
   }
@@ -95,6 +96,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   Leader leader_;
   Balancer balancer_;
   WallTime next_review_;
+  CheckpointId disks_seen_at_;
   bool adopts_ = false;
   Hosts asked_to_join_;
   bool has_proposed_ = false;

@@ -56,6 +56,8 @@ class PlanSource {
   [[nodiscard]] engine::Plan sketch(const Situation& situation, const std::optional<Measurements>& measured = {}) const;
   [[nodiscard]] bool has_room_to_rehearse(const Situation& situation, const engine::Plan& plan) const;
   [[nodiscard]] bool can_make_room_for_checkpoints(const Situation& situation, const engine::Plan& present) const;
+  // Whether checkpoints still fit, but some host's guests could not double, and another plan would be much emptier.
+  [[nodiscard]] bool is_filling_unevenly(const Situation& situation, const engine::Plan& present) const;
 
  private:
   [[nodiscard]] engine::PlanRequest request(const Situation& situation) const;

@@ -140,7 +140,9 @@ void Reporter::on_new_id(const std::string& run) {
   folder_.write(summary_);
 }
 
-void Reporter::on_move() { observer_.on_news("another plan promises to be faster, so guests are being moved"); }
+void Reporter::on_move(std::string_view merit) {
+  observer_.on_news(fmt::format("another plan {}, so guests are being moved", merit));
+}
 
 void Reporter::on_plan(const Hosts& members, const engine::Plan& plan) {
   // Scripts wait for hosts.json, and then read the run's id from the summary.

@@ -38,7 +38,7 @@ class Reporter {
   void warn_at_once(const std::string& warning);
   // The folder is that run's from here on. Returns once that is on disk.
   void on_new_id(const std::string& run);
-  void on_move();
+  void on_move(std::string_view merit);
   void on_plan(const Hosts& members, const engine::Plan& plan);
   void on_heartbeat(HostId host, const Heartbeat& heartbeat, bool stalled);
   void on_shown(const Ledger& ledger, const Shown& shown);

@@ -96,6 +96,18 @@ def test_guests_whose_files_outgrow_a_disk_are_spread_and_no_host_is_left_out(si
     assert run.digest == simclock.run(scenario).digest
 
 
+def test_large_guests_are_parted_while_a_checkpoint_of_them_still_fits(simclock, make_rig, hoarders):
+    scenario = hoarders(8, files="{{60 * ((9 - index) / 8)}}")  # Only the first two, which share a host.
+    rig = small_disks(make_rig, 4, "400m")
+    with simclock.held_at(1) as gate:
+        run = rig.start(scenario, checkpoint_every="300ms", host_timeout="1h")
+        for second in range(1, 6):
+            run_to(run, gate, second)
+    assert "leaves the fullest disk more room" in run.wait().said
+    assert not run.summary["recoveries"] and not run.warnings
+    assert run.digest == simclock.run(scenario).digest
+
+
 def test_a_guest_that_outgrows_its_hosts_memory_at_once_moves_and_the_host_stays(simclock, make_rig, hoarders):
     rig = make_rig(2)
     mock_memory(rig, 0)(5000)
