@@ -35,5 +35,5 @@ and its expected failure dropped, though that still fails under `cpu: free`. Bot
 
 [Misses and copies](bug-vm-misses-and-copies-were-free.md) were priced afterwards.
 
-**Cost:** real time, memory and address space: see [the manual](../docs/vm-guests.md#computing). Every VM's timings and digest change.
+**Cost:** real time, memory and address space: see [the figures](figures-of-parts.md#vm-guests). Every VM's timings and digest change.
 A VM that spins now runs to the end of the scenario, and is no longer called stuck.

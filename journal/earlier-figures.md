@@ -69,8 +69,7 @@ The network limits these runs. Its *floor* is the slowdown of synchronising the 
 | --- | --- | --- |
 | Kernel memory of a Corvid guest, connections included, from `usage.json` | 1 MB | 274 KB |
 
-[guest-network.md](../docs/guest-network.md#memory) has the memory of an idle connection, whose target is 2 KB.
-[compatibility.md](../docs/compatibility.md) has other programs' figures.
+[Another entry](figures-of-parts.md) has other programs' figures, and the memory of an idle connection, whose target is 2 KB.
 
 ## 0.8.0 before the work on state and scale
 

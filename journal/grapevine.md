@@ -45,7 +45,7 @@ Replaying a lost host needed three rules. A waybill names a message by its sende
 again, and a count of packets would be met by the wrong ones. A stand-in's messages settle no waybill until it is past the loss.
 And each host keeps the latest waybill of each pair that it has passed on, since the lost host may have been on its way.
 
-docs/cluster.md has the figures. Each pair still has a connection, and a beat on it in each host timeout.
+[Another entry](figures-of-parts.md#large-runs) has the figures. Each pair still has a connection, and a beat on it in each host timeout.
 
 Bulk traffic is another matter. With 16 pairs across a fat tree on eight hosts, the relays took 6 CPU seconds for each GB: 57% in
 Linux, 25% in TLS and the rest in our code. A lookahead of 24 µs leaves a message only 11 KB, so the cost is that of the messages.

@@ -8,7 +8,7 @@ pipelines, PostgreSQL had a slowdown of 6.8, and the JVM took seconds to start. 
 We first ran the same work natively (`benchmarks/machine/programs.py`). The shell took 2.4 to 5 s there too, and
 PostgreSQL and the JVM were quicker as guests. Of thirteen workloads none took more than 1.7 times its native CPU time.
 The old figures came from a machine with a load average over 100, and a slowdown says little about a program that mostly
-computes. [docs/compatibility.md](../docs/compatibility.md#against-linux) has the table.
+computes. [Another entry](figures-of-parts.md#programs-against-linux) has the table.
 
 The real gaps were at sizes that no example reaches. So we timed each kind of thing that a guest can hold at one size
 and at ten times that (`benchmarks/machine/growth.py`).

@@ -29,7 +29,7 @@ A source is a page of `docs/` unless it says otherwise; *main* is one of the fiv
 | P6 | Guests perceive no gap. Whatever happens to hosts, sleeps end on time, the two clocks stay together, and no timeout, election or lease fires for it. | main, promises, guest-kernel | yes |
 | P7 | An idle round trip is at least the topology's and at most 10 µs and two windows more at the default `receive_delay`, apart from what programs compute. A drop-tail queue gives the arrivals and drops that arithmetic does. | promises, accuracy | part: lower bound, and the idle path exactly |
 | P8 | `CLOCK_MONOTONIC` starts at 100 s and `CLOCK_REALTIME` at `epoch` plus `clock.offset`. `clock.drift` scales all clocks. Nothing tells a guest the host's time, nor its CPU unless it has `cpu: measured`. | guest-kernel, guest-machine | part: clocks, `rdtsc`, `rdrand` |
-| P9 | TCP follows Linux 6.12, with the timers that tcp.md lists. Goodput and completion times are within 10% of a VM guest's. | promises, tcp, accuracy | no |
+| P9 | TCP follows Linux 6.12, with the timers that guest-network.md lists. Goodput and completion times are within 10% of a VM guest's. | promises, tcp, accuracy | no |
 | P10 | Under `modelled`, service times are within about 1.7 times of a real server's, and every loop takes time. Under `free`, a call costs 500 ns and a clock read 25 ns, and hidden load is warned of. | accuracy, cpu | no |
 | P70 | Packets take the path of least latency, chosen among equals by flow. Links never reorder. `loss`, `jitter`, `ecn`, `reorder` and `duplicate` act at their rates. | scenario | part: the idle path |
 | P71 | Background traffic fills the same queues as guests' packets, at its rate, and is in no trace. | scenario | part: faults change none |
@@ -54,7 +54,7 @@ A source is a page of `docs/` unless it says otherwise; *main* is one of the fiv
 | P17 | Bad input ends with status 2 before anything starts, and names file, line, key and cause. So do a used folder, a flag that has no effect, and unfit hosts (key, build, programs, kernel, disk, listed twice). | scenario, commands, cluster | no |
 | P68 | `status` names what holds the clock back. A second Ctrl-C ends a command at once. | cluster, commands | no |
 | P69 | `--set` and `--vary` change any value. Anchors and templates mean what they say, and the stated limits can be reached. | scenario | part: a few keys |
-| P79 | What is missing fails with its stated error and a warning. The programs of compatibility.md run. | README, compatibility | part: Redis, etcd |
+| P79 | What is missing fails with its stated error and a warning. The programs of examples.md run. | README, compatibility | part: Redis, etcd |
 | P80 | A crash leaves a core file that gdb opens. Neither that nor `core_at` takes virtual time. | debugging | no |
 | P82 | Any host with Linux 5.11 and an x86-64-v3 CPU will do. Guests run on the largest group that behaves alike, and the others vote and keep copies. | README, cluster | no |
 | P86 | Shadow's configurations run unchanged, with its latencies and layout of output. | shadow | no |

@@ -24,7 +24,7 @@ the packed file itself would save more disk, but one damaged block would then re
 
 A host also read its copy in full when it joined, and again at the run's end if there were two hosts. Workers check each block
 anyway, and no result needs the image, so a new run now does neither. That step was not timed by itself.
-[Images](../docs/images.md#cost) has the figures after both.
+[Another entry](figures-of-parts.md#images) has the figures after both.
 
 ## What went wrong
 

@@ -143,7 +143,7 @@ same scenario on one host. Neither `straggler` run slowed its host the full five
 | our own memory | target | 0.2.0 |
 | --- | --- | --- |
 | Kernel memory of a Corvid guest, connections included, from `usage.json` | 1 MB | 0.26 MB (0.12 to 0.36); a busy guest's is rounded up to 0.66 MB by huge pages |
-| Each end of an idle connection ([method](../docs/guest-network.md#memory)) | 2 KB | 1.3 KB |
+| Each end of an idle connection ([method](figures-of-parts.md#an-idle-connection)) | 2 KB | 1.3 KB |
 
 A whole Corvid run takes 7.5 GB.
 

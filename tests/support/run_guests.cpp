@@ -1,4 +1,5 @@
-// Runs programs as guests on a testbed, and can check that how they are run changes nothing. See docs/guest-kernel.md.
+// Runs programs as guests on a testbed, and can check that how they are run changes nothing.
+// See docs/internals/kernel.md.
 
 #include <fcntl.h>
 #include <sys/prctl.h>

@@ -7,7 +7,7 @@ import pytest
 
 from support.harness import ROOT
 
-MANUAL = ROOT / "docs/debugging.md"
+MANUAL = ROOT / "docs/guides/debug-a-guest.md"
 PROGRAM = """
 #include <cstdio>
 #include <cstdlib>

@@ -54,6 +54,8 @@ def test_the_package_runs_the_main_job(installed):
         "share/simclock/scenario.schema.json",
         "share/doc/simclock/copyright",
         "share/doc/simclock/docs/tutorial.md",
+        "share/doc/simclock/docs/guides/run-a-cluster.md",
+        "share/doc/simclock/docs/internals/architecture.md",
     ]:
         assert (installed / name).stat().st_size > 0
 
