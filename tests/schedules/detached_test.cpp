@@ -1,5 +1,6 @@
 // Runs that are left to their hosts.
 
+#include "cluster/coordinator/host_change.h"
 #include "cluster/detached/detaching.h"
 #include "schedules/schedule.h"
 
@@ -30,6 +31,25 @@ TEST(Detached, AHandoverIsNoRecovery) {
     detach(schedule);
     Command& attached = attach(schedule);
     schedule.expect_completed(attached);
+    EXPECT_TRUE(attached.summary.recoveries.empty()) << attached.summary.recoveries[0].cause;
+  });
+}
+
+TEST(Detached, TheHostThatCoordinatesMayBeSwitchedOffOnceItIsDrained) {
+  for_each_seed(12, [](uint64_t) {
+    Schedule schedule(4);
+    schedule.settings.host_timeout = RunSettings{}.host_timeout;
+    schedule.guests.time_for_interval = 1s;
+    detach(schedule);
+    const HostId last = schedule.hosts.size() - 1;
+    Command& drain = schedule.start_command(nullptr, [&](const Invocation& invocation) {
+      change_hosts(invocation.results, invocation.cluster_file, kRun, {HostRequest::Kind::kDrain, host_name(last)});
+      return Summary{.status = "done"};
+    });
+    ASSERT_EQ(schedule.finish(drain).status, "done") << drain.summary.reason;
+    schedule.crash(last);
+    Command& attached = attach(schedule);
+    schedule.expect_saved_to_the_end(attached);
     EXPECT_TRUE(attached.summary.recoveries.empty()) << attached.summary.recoveries[0].cause;
   });
 }

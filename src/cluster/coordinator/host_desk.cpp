@@ -66,7 +66,9 @@ void HostDesk::on_request(HostId sender, const HostRequest& request) {
 HostAnswer HostDesk::drain(const std::string& name) {
   for (HostId host = 0; host < list_.hosts.size(); ++host) {
     if (const ListedHost& its = list_.hosts[host]; name == host_name(host) || name == its.address.text()) {
-      return its.is_drained ? HostAnswer{kDone, host_name(host)} : drain(host, true);
+      const HostAnswer answer = its.is_drained ? HostAnswer{kDone, host_name(host)} : drain(host, true);
+      // The run needs this coordinator's own host until another has taken over, which will then answer.
+      return answer.kind == kDone && its.address == address_book_.coordinator ? HostAnswer{} : answer;
     }
   }
   throw InputError(fmt::format("the run has no host named '{}'; `simclock status` lists its hosts", name));

@@ -166,7 +166,9 @@ void Caretaker::look_for_coordinator(const Stored& known, const std::stop_token&
     heard_at_ = WallClock::now();
   }
   if (is_next) {
-    deputy_ = std::make_unique<Deputy>(folder_ / kDeputysFolder, address_book(known.charter), known.charter.began,
+    AddressBook hosts = address_book(known.charter);
+    hosts.coordinator = known.own;
+    deputy_ = std::make_unique<Deputy>(folder_ / kDeputysFolder, std::move(hosts), known.charter.began,
                                        found.epoch() <= known.charter.epoch);
     deputys_term_ = known.charter.term;
     told_at_ = {};
