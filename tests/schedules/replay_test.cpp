@@ -85,6 +85,19 @@ TEST(Replays, ShowNothingMoreUntilTheyHaveRepeatedAll) {
   });
 }
 
+TEST(Replays, SayWhyTheyFailedEvenInARehearsal) {
+  for_each_seed(6, [](uint64_t seed) {
+    Schedule schedule(3);
+    schedule.settings.host_timeout = RunSettings{}.host_timeout;
+    schedule.guests.chance_that_traffic_was_not_kept = 1;
+    Command& run = run_with_workers_everywhere(schedule);
+    lose_a_share(schedule, seed);
+    schedule.expect_saved_to_the_end(run);
+    ASSERT_EQ(run.summary.recoveries.size(), 1U);
+    EXPECT_THAT(run.summary.recoveries[0].cause, ::testing::HasSubstr("could not send again"));
+  });
+}
+
 // The fake workers object to a number that is used twice.
 TEST(Replays, NumberCheckpointsOnFromOneThatWasOrderedDuringTheirRehearsal) {
   Tally rehearsed;

@@ -140,6 +140,9 @@ void Leader::on_notice(HostId host, const Notice& notice) {
   }
   if (rehearsal_ && notice.epoch == rehearsal_->team().epoch) {
     rehearsal_->on_notice(host, notice);
+    if (const auto* trouble = std::get_if<Trouble>(&notice.body); trouble != nullptr && rehearsal_->replays()) {
+      no_replay_because_ = blame(host, trouble->reason);
+    }
     // What spoils a rehearsal need not be the host's fault. If it is, it shows again in an epoch of its own.
     if (notice.epoch == epoch_ && std::holds_alternative<Trouble>(notice.body)) {
       call_election(true);
@@ -484,6 +487,10 @@ void Leader::start_driver(const Election& election, History history) {
   if (!latest_) {
     recoveries_.inherit(history.ledger.recoveries);
   }
+  if (no_replay_from_ == history.manifest.id && !no_replay_because_.empty()) {
+    recoveries_.explain(no_replay_because_);
+  }
+  no_replay_because_.clear();
   recovery_.begin_epoch(deployment.placed());
   recoveries_.note_members(history.ledger.members(), team.members);
   history.ledger.recoveries = recoveries_.entries();

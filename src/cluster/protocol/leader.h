@@ -142,7 +142,8 @@ class Leader {
   std::optional<Membership> membership_;  // Of that driver.
   std::optional<Rehearsal> rehearsal_;
   std::optional<CheckpointId> no_replay_from_;  // Its rehearsal has failed.
-  Backoff suspicion_;                           // It grows with each rehearsal that was not needed.
+  std::string no_replay_because_;
+  Backoff suspicion_;  // It grows with each rehearsal that was not needed.
   WallTime next_rehearsal_;
   uint64_t rounds_seen_ = 0;
   enum class Reading : uint8_t { kNotAsked, kAsked, kCaughtUp } reading_ = Reading::kNotAsked;

@@ -51,11 +51,17 @@ class RecoveryLog {
     }
   }
 
+  // Adds to the cause of the recovery that is under way, if any is.
+  void explain(const std::string& more) {
+    if (pending_) {
+      pending_->cause += "; " + more;
+    }
+  }
+
   // All guests go back after all, which is no further fault.
   void give_up_replay(const std::string& why) {
-    if (pending_) {
-      pending_->cause += "; " + why;
-    } else if (!entries_.empty()) {
+    explain(why);
+    if (!pending_ && !entries_.empty()) {
       entries_.back().guests_repeated.reset();
       entries_.back().cause += "; " + why;
     }
