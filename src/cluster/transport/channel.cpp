@@ -158,6 +158,19 @@ void Channel::reassure() {
 }
 
 bool Channel::flush() {
+  // OpenSSL writes record by record, and each would cost both hosts a packet and the reader a waking.
+  const bool is_long = unsent_.size() - unsent_from_ > kLongestRecord;
+  if (is_long) {
+    gather_writes(socket_.get(), true);
+  }
+  const bool is_done = write_records();
+  if (is_long) {
+    gather_writes(socket_.get(), false);
+  }
+  return is_done;
+}
+
+bool Channel::write_records() {
   while (unsent_from_ < unsent_.size() && broken_.empty()) {
     size_t written = 0;
     const int result =

@@ -58,6 +58,7 @@ class Channel final : public engine::PeerLink {
   [[nodiscard]] uint64_t keys_renewed() const { return keys_renewed_; }
 
  private:
+  bool write_records();
   void renew_key_if_due();
   void shake_hands(const Patience& patience);
   // Returns the poll event that a TLS call is waiting for; 0 if it failed for good, with the cause in broken_.

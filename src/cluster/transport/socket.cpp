@@ -95,6 +95,8 @@ FileDescriptor connect_to(const HostAddress& address, const Patience& patience) 
   throw NetworkError(std::generic_category().message(error));
 }
 
+void gather_writes(int socket, bool on) { set_option(socket, IPPROTO_TCP, TCP_CORK, on ? 1 : 0); }
+
 Duration least_round_trip(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;

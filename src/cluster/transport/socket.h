@@ -31,6 +31,9 @@ uint16_t local_port(const FileDescriptor& socket);
 FileDescriptor accept_from(const FileDescriptor& listener);
 FileDescriptor connect_to(const HostAddress& address, const Patience& patience);
 
+// While this is on, the socket sends only full packets.
+void gather_writes(int socket, bool on);
+
 // The quickest that the kernel has seen on this connection, the one that opened it included.
 Duration least_round_trip(int socket);
 
