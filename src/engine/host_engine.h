@@ -72,13 +72,13 @@ struct HostJob {
   Instant permitted_until = kNever;  // The workers ask before they pass it.
   Duration beat = 5s;                // How often each link to another host shows that it is alive.
   uint32_t spare_cores = 0;          // Of this host, beside its workers'.
-  uint64_t most_kept_bytes = 0;      // For feed().
+  // How many bytes may be kept for feed(), as things stand. Workers are not told.
+  std::function<uint64_t()> most_kept_bytes = [] { return 0; };
   // The number of `restore`, if the other hosts have gone on from there with an engine that is lost. Each link then
   // leads to one that feeds it. They hear nothing of this engine while it has a `hold_at`.
   std::optional<network::CheckpointNumber> replays_from;
   SIMCLOCK_FIELDS(scenario, plan, host, worker_program, bundle_folder, known_answers, scratch_folder, cpus,
-                  traced_guests, restore, hold_at, stop_at, permitted_until, beat, spare_cores, most_kept_bytes,
-                  replays_from)
+                  traced_guests, restore, hold_at, stop_at, permitted_until, beat, spare_cores, replays_from)
 };
 
 struct Recorded {

@@ -67,7 +67,7 @@ class Relays : public ::testing::Test {
 
   void start(uint32_t host, std::optional<network::CheckpointNumber> replays_from) {
     hosts_.erase(host);
-    hosts_.try_emplace(host, plan_, layout_, host, Relay::Replays{1 << 24, replays_from, kStart});
+    hosts_.try_emplace(host, plan_, layout_, host, Relay::Replays{[] { return 1 << 24; }, replays_from, kStart});
   }
   void replace(uint32_t lost) {
     start(lost, 0);

@@ -21,7 +21,7 @@ int sent_since(const KeptTraffic& kept, CheckpointNumber checkpoint) {
 }
 
 TEST(KeptTraffic, HoldsOnlyWhatFollowsTheLastCheckpointHoweverManyThereHaveBeen) {
-  KeptTraffic kept(0, 1 << 20);
+  KeptTraffic kept(0, [] { return 1 << 20; });
   for (CheckpointNumber last = 1; last < 1000; ++last) {
     // Workers take a checkpoint one after another.
     send(kept, last, 2);
@@ -33,7 +33,7 @@ TEST(KeptTraffic, HoldsOnlyWhatFollowsTheLastCheckpointHoweverManyThereHaveBeen)
 }
 
 TEST(KeptTraffic, GivesUpTheOldestBeyondItsLimit) {
-  KeptTraffic kept(0, 100 * sizeof(Transit));
+  KeptTraffic kept(0, [] { return 100 * sizeof(Transit); });
   send(kept, 0, 80);
   send(kept, 1, 30);
   send(kept, 0, 1);
@@ -45,8 +45,21 @@ TEST(KeptTraffic, GivesUpTheOldestBeyondItsLimit) {
   EXPECT_EQ(kept.bytes(), 5 * sizeof(Transit));
 }
 
+TEST(KeptTraffic, FollowsALimitThatChanges) {
+  constexpr int kPackets = (20 << 20) / sizeof(Transit);
+  uint64_t limit = 30 << 20;
+  KeptTraffic kept(0, [&] { return limit; });
+  limit = 100 << 20;
+  send(kept, 0, 2 * kPackets);
+  EXPECT_EQ(sent_since(kept, 0), 2 * kPackets);
+  limit = 30 << 20;
+  send(kept, 1, kPackets);
+  EXPECT_EQ(sent_since(kept, 0), -1);
+  EXPECT_EQ(sent_since(kept, 1), kPackets);
+}
+
 TEST(KeptTraffic, VouchesForNothingOnceDiscardedCheckpointsHaveUsedUpTheMarks) {
-  KeptTraffic kept(0, 1 << 20);
+  KeptTraffic kept(0, [] { return 1 << 20; });
   send(kept, 300, 1);
   kept.forget_before(300);
   EXPECT_FALSE(kept.has_all_since(300));

@@ -86,7 +86,7 @@ TestCluster::TestCluster(const scenario::Scenario& scenario, const Plan& plan,
            .restore = restore,
            .hold_at = hold_at,
            .permitted_until = permitted_until,
-           .most_kept_bytes = 64 << 20} {
+           .most_kept_bytes = [] { return 64 << 20; }} {
   std::signal(SIGPIPE, SIG_IGN);
   std::map<uint32_t, std::map<uint32_t, std::unique_ptr<PeerLink>>> links;
   for (const auto& worker : plan.workers) {

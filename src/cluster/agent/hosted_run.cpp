@@ -425,7 +425,7 @@ void HostedRun::add_peer(const PeerCall& call, std::unique_ptr<Channel> channel)
         work->peers.add(call.from, std::move(channel));
       } else if (const auto feeders = runners(); feeders.contains(*call.feeder)) {
         work->peers.fit_out(*channel, std::make_shared<Compressor>());
-        feeders.at(*call.feeder)->feed(call.from, std::move(channel), call.since);
+        feeders.at(*call.feeder)->feed(call, std::move(channel));
       }
       return;
     }

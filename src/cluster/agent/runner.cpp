@@ -28,10 +28,11 @@ constexpr Duration kLookEvery = 4ms;
 constexpr Duration kLookAtOneSlowWorkerEvery = 12ms;
 constexpr Duration kTellEvery = 100ms;
 constexpr uint64_t kSpoolsInFreeMemory = 8;
-// What is kept for replays takes at most this share of the memory that is free at the start, and this much.
-constexpr uint64_t kKeptTrafficInFreeMemory = 16;
-constexpr uint64_t kMostKeptTraffic = uint64_t{2} << 30;
-constexpr uint64_t kKeptRecordsInKeptTraffic = 4;
+// Of what is still free, so that any number of agents can share a machine.
+constexpr uint64_t kKeptTrafficInFreeMemory = 3;
+// Of what is free at the start.
+constexpr uint64_t kKeptRecordsInFreeMemory = 64;
+constexpr uint64_t kMostKeptRecords = 512 << 20;
 
 uint64_t memory_for_spools() { return measure_capacity({}).memory_bytes / kSpoolsInFreeMemory; }
 
@@ -203,8 +204,8 @@ engine::HostJob Runner::prepare_job() {
   job.permitted_until = start_.permitted_until;
   job.replays_from = start_.replay ? std::optional(start_.replay->checkpoint) : std::nullopt;
   if (is_repeatable(setup.scenario) && allows_replays(job.plan)) {
-    job.most_kept_bytes = std::min(measure_capacity({}).memory_bytes / kKeptTrafficInFreeMemory, kMostKeptTraffic);
-    kept_ = KeptRecords(job.most_kept_bytes / kKeptRecordsInKeptTraffic);
+    job.most_kept_bytes = [] { return measure_capacity({}).memory_bytes / kKeptTrafficInFreeMemory; };
+    kept_ = KeptRecords(std::min(measure_capacity({}).memory_bytes / kKeptRecordsInFreeMemory, kMostKeptRecords));
   }
   job.plan.details = decompress(job.plan.details);
   // The run's own folder must not be made again, if it was moved or removed.
@@ -400,10 +401,12 @@ void Runner::post_order(std::function<void()> order) {
   });
 }
 
-void Runner::feed(Share peer, std::unique_ptr<engine::PeerLink> link, network::CheckpointNumber since) {
-  on_trial_.insert(peer);
-  mailbox_.post([this, peer, link = std::make_shared<decltype(link)>(std::move(link)), since] {
-    engine_->feed(peer, std::move(*link), since);
+void Runner::feed(const PeerCall& call, std::unique_ptr<engine::PeerLink> link) {
+  if (call.epoch != epoch_) {
+    on_trial_.insert(call.from);
+  }
+  mailbox_.post([this, call, link = std::make_shared<decltype(link)>(std::move(link))] {
+    engine_->feed(call.from, std::move(*link), call.since);
   });
 }
 

@@ -37,7 +37,7 @@ class Runner {
   bool leave();
   // After that. Returns false, and stays away, if it cannot do as the order says.
   bool move_to(Workplace& workplace, const Start& start);
-  void feed(Share peer, std::unique_ptr<engine::PeerLink> link, network::CheckpointNumber since);
+  void feed(const PeerCall& call, std::unique_ptr<engine::PeerLink> link);
   // Turns back to the peers whose stand-ins no Start has confirmed. Those may be on a host that has gone silent.
   void stop_feeding();
   void note_committed(const CheckpointId& checkpoint);

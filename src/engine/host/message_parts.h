@@ -27,6 +27,13 @@ class MessageParts {
     return part.size() == kFullPart ? std::nullopt : std::optional(std::exchange(so_far_, {}));
   }
 
+  // Takes a message back for its memory, since fresh pages would cost more than the copying does.
+  void reuse(Bytes message) {
+    if (so_far_.empty() && so_far_.capacity() < message.capacity() && message.capacity() <= kFullPart / 4) {
+      (so_far_ = std::move(message)).clear();
+    }
+  }
+
  private:
   Bytes so_far_;
 };

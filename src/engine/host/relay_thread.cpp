@@ -19,8 +19,8 @@ constexpr auto kSpinTime = 200us;
 // A host that is silent to all is left out by the coordinator well before that.
 constexpr int kMostSilentBeats = 5;
 constexpr int kLooksPerBeat = 4;
-// A message of one byte asks its receiver to send no more for now, or to go on. An empty one is a beat.
-constexpr size_t kRequestBytes = 1;
+// A message of one byte. An empty one is a beat.
+enum class Word : uint8_t { kGoOn, kHold, kWasNotKept };
 // To hold stops all traffic from every peer, so it is the last resort.
 constexpr size_t kFullInbox = 4 * Relay::kLongestBacklog;
 
@@ -56,7 +56,7 @@ RelayThread::RelayThread(const HostJob& job, Exchange& exchange, const FileDescr
                 job.plan.lookahead_between_hosts + job.scenario.window < kLookaheadWorthSpinning),
       beat_(job.beat),
       is_mute_(job.replays_from && job.hold_at != kNever),
-      keeps_traffic_(job.most_kept_bytes > 0) {
+      keeps_traffic_(job.most_kept_bytes() > 0) {
   watch(EPOLL_CTL_ADD, kBell, EPOLLIN | EPOLLET);
   for (auto& given : links) {
     links_[given.first].line = std::move(given.second);
@@ -120,8 +120,11 @@ void RelayThread::feed(uint32_t host, std::shared_ptr<PeerLink> line, network::C
     if (auto old = line ? decltype(set_aside_)::node_type() : set_aside_.extract(host)) {
       swap_link(host, std::move(old.mapped()));
     }
-    if (!line || !links_.contains(host) || !relay_.kept().has_all_since(since)) {
+    if (!line || !links_.contains(host)) {
       return;
+    }
+    if (!relay_.kept().has_all_since(since)) {
+      return line->send(bytes_of(Word::kWasNotKept));
     }
     const Bytes message = relay_.feed(host, since, std::bind_front(&RelayThread::send, this));
     set_aside_.try_emplace(host, swap_link(host, {line}));
@@ -213,7 +216,7 @@ bool RelayThread::may_tell_peers() const {
 void RelayThread::ask_peers_to_hold(bool hold) {
   if (std::exchange(peers_hold_, hold) != hold) {
     for (const auto& [host, link] : links_) {
-      send(host, bytes_of(static_cast<uint8_t>(hold)));
+      send(host, bytes_of(hold ? Word::kHold : Word::kGoOn));
     }
   }
 }
@@ -222,14 +225,16 @@ void RelayThread::post(uint32_t host, Bytes message) {
   Link& link = links_.at(host);
   if (message.empty()) {
     link.silent_beats = 0;
-  } else if (message.size() > kRequestBytes) {
+  } else if (message.size() > sizeof(Word)) {
     set_aside_.erase(host);
     inbox_bytes_ += message.size();
     inbox_.push_back({host, std::move(message)});
     // At once, since a link is read for as long as anything comes.
     ask_peers_to_hold(inbox_bytes_ > kFullInbox);
+  } else if (Word{message.front()} == Word::kWasNotKept) {
+    throw std::runtime_error("it lacked the memory to keep that much");
   } else {
-    link.asks_to_hold = message.front() != 0;
+    link.asks_to_hold = Word{message.front()} == Word::kHold;
   }
 }
 
@@ -263,10 +268,11 @@ bool RelayThread::serve_links(int timeout_ms) {
 
 void RelayThread::hear_inbox() {
   while (!inbox_.empty()) {
-    const Letter letter = std::move(inbox_.front());
+    Letter letter = std::move(inbox_.front());
     inbox_.pop_front();
     try {
       relay_.hear(letter.host, letter.message);
+      links_.at(letter.host).parts.reuse(std::move(letter.message));
     } catch (const std::exception& error) {
       give_up(letter.host, error);
       // Their clocks would vouch for packets that are lost.

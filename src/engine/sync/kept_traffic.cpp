@@ -1,5 +1,8 @@
 #include "engine/sync/kept_traffic.h"
 
+#include <sys/mman.h>
+#include <sys/user.h>
+
 #include <algorithm>
 #include <cstddef>
 #include <limits>
@@ -14,23 +17,40 @@ using network::CheckpointNumber;
 using network::Transit;
 
 constexpr size_t kBlockBytes = 1 << 20;
+constexpr uint64_t kBytesBetweenAskings = 16 << 20;
 constexpr size_t kMarkOffset = offsetof(Transit, checkpoint_mark);
+
+// One call for all its pages is cheaper than a fault for each.
+Bytes fresh_block(bool is_likely_to_fill) {
+  Bytes block;
+  block.reserve(kBlockBytes);
+  if (is_likely_to_fill) {
+    madvise(block.data() + -reinterpret_cast<uintptr_t>(block.data()) % PAGE_SIZE, kBlockBytes - PAGE_SIZE,
+            MADV_POPULATE_WRITE);
+  }
+  return block;
+}
 
 }  // namespace
 
 uint64_t fingerprint_of_packet(ByteView packet) {
-  return hash64(packet.subspan(kMarkOffset + 1)) + mix64(hash64(packet.first(kMarkOffset)));
+  return long_hash64(packet.subspan(kMarkOffset + 1)) + mix64(hash64(packet.first(kMarkOffset)));
 }
 
-KeptTraffic::KeptTraffic(CheckpointNumber first, uint64_t most_bytes)
-    : most_bytes_(most_bytes), committed_(first), whole_from_(first) {}
+KeptTraffic::KeptTraffic(CheckpointNumber first, std::function<uint64_t()> most_bytes)
+    : ask_for_limit_(std::move(most_bytes)), committed_(first), whole_from_(first) {}
 
 KeptTraffic::Stretch* KeptTraffic::room_for(ByteView packet, uint64_t bytes) {
   const CheckpointNumber checkpoint =
       committed_ +
       (packet[kMarkOffset] + network::kCheckpointMarks - network::mark_of(committed_)) % network::kCheckpointMarks;
+  if (bytes_since_asking_ += bytes; bytes_since_asking_ > kBytesBetweenAskings) {
+    bytes_since_asking_ = 0;
+    most_bytes_ = ask_for_limit_();
+  }
   while (has_all_since(checkpoint) && bytes_ + bytes > most_bytes_) {
     drop_before(whole_from_ + 1);
+    spare_blocks_.clear();
   }
   if (!has_all_since(checkpoint)) {
     return nullptr;
@@ -48,7 +68,7 @@ void KeptTraffic::note_sent(ByteView packet) {
   }
   if (stretch->sent.empty() || stretch->sent.back().size() + packet.size() > kBlockBytes) {
     if (spare_blocks_.empty()) {
-      spare_blocks_.emplace_back().reserve(kBlockBytes);
+      spare_blocks_.push_back(fresh_block(!stretch->sent.empty()));
     }
     stretch->sent.emplace_back(std::move(spare_blocks_.back())).clear();
     spare_blocks_.pop_back();
@@ -76,6 +96,7 @@ void KeptTraffic::forget_before(CheckpointNumber committed) {
   // So many have been discarded that the marks have gone round. Packets that follow this checkpoint, or already the
   // next, may then lie in older stretches.
   const bool is_confused = committed + 1 >= std::exchange(committed_, committed) + network::kCheckpointMarks;
+  spare_blocks_.clear();  // They have gone unused since the last.
   drop_before(is_confused ? committed + 2 : committed);
 }
 

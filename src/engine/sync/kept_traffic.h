@@ -15,8 +15,8 @@ uint64_t fingerprint_of_packet(ByteView packet);
 // checkpoint to count, and the fingerprints of those that it has received. Peers are numbered from 0.
 class KeptTraffic {
  public:
-  // Beyond `most_bytes`, it gives up what follows the oldest checkpoint.
-  KeptTraffic(network::CheckpointNumber first, uint64_t most_bytes);
+  // Beyond `most_bytes`, which it asks now and then, it gives up what follows the oldest checkpoint.
+  KeptTraffic(network::CheckpointNumber first, std::function<uint64_t()> most_bytes);
 
   void note_sent(ByteView packet);
   void note_received(size_t peer, ByteView packet);
@@ -41,7 +41,9 @@ class KeptTraffic {
   Stretch* room_for(ByteView packet, uint64_t bytes);
   void drop_before(network::CheckpointNumber checkpoint);
 
-  uint64_t most_bytes_;
+  std::function<uint64_t()> ask_for_limit_;
+  uint64_t most_bytes_ = ask_for_limit_();
+  uint64_t bytes_since_asking_ = 0;
   uint64_t bytes_ = 0;
   network::CheckpointNumber committed_;
   network::CheckpointNumber whole_from_;

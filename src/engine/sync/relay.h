@@ -23,7 +23,7 @@ class Relay {
 
   // As in HostJob.
   struct Replays {
-    uint64_t most_kept_bytes = 0;
+    std::function<uint64_t()> most_kept_bytes;
     std::optional<network::CheckpointNumber> from;
     Instant restored_at;
   };

@@ -6,6 +6,7 @@ import signal
 import time
 from pathlib import Path
 
+import pytest
 from support.harness import family_of, wait_for
 from support.small_programs import c_source, compile_c
 
@@ -16,7 +17,8 @@ def peak_megabytes(pid):
     return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) / 1000
 
 
-def test_agents_hold_little_of_a_burst_for_a_stopped_worker(simclock, make_rig):
+@pytest.mark.parametrize("repeats", [False, True])
+def test_agents_hold_little_of_a_burst_for_a_stopped_worker(simclock, make_rig, repeats):
     rig = make_rig(2)
     fast = {"bandwidth": "400Gbps"}
     sink = "import socket, time; s = socket.socket(2, 2); s.bind(('', 9)); time.sleep(9)"
@@ -30,6 +32,8 @@ def test_agents_hold_little_of_a_burst_for_a_stopped_worker(simclock, make_rig):
             "sink": {**guest, "at": "b", "host": 1, "run": ["python3", "-c", sink], "expect": "running"},
         },
     }
+    if not repeats:
+        scenario["guests"]["sink"]["cpu"] = "measured"
     with simclock.held_at(1) as gate:
         run = rig.start(scenario, host_timeout="60s", checkpoint_every="1h")
         wait_for(lambda: any(line["virtual_ns"] >= 1e9 for line in run.progress), "the gate")
@@ -44,6 +48,6 @@ def test_agents_hold_little_of_a_burst_for_a_stopped_worker(simclock, make_rig):
         wait_for(lambda: run.progress[-1]["virtual_ns"] >= 1.1e9, "the burst")
         peaks = [peak_megabytes(agent) for agent in agents]
     assert run.wait().summary["packets"]["delivered"] > 280_000
-    # The sender keeps one copy of each packet for a replay, whether or not its receiver takes it.
-    kept = run.summary["packets"]["sent"] * BYTES_OF_A_KEPT_PACKET / 1024 / 1000
+    # If the run can be replayed, the sender keeps one copy of each packet, whether or not its receiver takes it.
+    kept = run.summary["packets"]["sent"] * BYTES_OF_A_KEPT_PACKET / 1024 / 1000 if repeats else 0
     assert max(peaks[0] - kept, peaks[1]) < 200
