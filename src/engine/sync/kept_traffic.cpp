@@ -1,5 +1,8 @@
 #include "engine/sync/kept_traffic.h"
 
+#include <sys/mman.h>
+#include <sys/user.h>
+
 #include <algorithm>
 #include <cstddef>
 #include <limits>
@@ -13,11 +16,20 @@ namespace {
 using network::CheckpointNumber;
 using network::Transit;
 
-// The first is too small for a huge page, which a host with little traffic would not fill.
-constexpr size_t kFirstBlockBytes = HugePages::kPageBytes / 2;
-constexpr size_t kBlockBytes = 2 * HugePages::kPageBytes;
+constexpr size_t kBlockBytes = 1 << 20;
 constexpr uint64_t kBytesBetweenAskings = 16 << 20;
 constexpr size_t kMarkOffset = offsetof(Transit, checkpoint_mark);
+
+// One call for all its pages is cheaper than a fault for each.
+Bytes fresh_block(bool is_likely_to_fill) {
+  Bytes block;
+  block.reserve(kBlockBytes);
+  if (is_likely_to_fill) {
+    madvise(block.data() + -reinterpret_cast<uintptr_t>(block.data()) % PAGE_SIZE, kBlockBytes - PAGE_SIZE,
+            MADV_POPULATE_WRITE);
+  }
+  return block;
+}
 
 }  // namespace
 
@@ -54,16 +66,14 @@ void KeptTraffic::note_sent(ByteView packet) {
   if (stretch == nullptr) {
     return;
   }
-  std::list<Block>& blocks = stretch->sent;
-  if (blocks.empty() || blocks.back().used + packet.size() > blocks.back().pages.bytes().size()) {
+  if (stretch->sent.empty() || stretch->sent.back().size() + packet.size() > kBlockBytes) {
     if (spare_blocks_.empty()) {
-      spare_blocks_.emplace_back(blocks.empty() ? kFirstBlockBytes : kBlockBytes);
+      spare_blocks_.push_back(fresh_block(!stretch->sent.empty()));
     }
-    blocks.splice(blocks.end(), spare_blocks_, spare_blocks_.begin());
-    blocks.back().used = 0;
+    stretch->sent.emplace_back(std::move(spare_blocks_.back())).clear();
+    spare_blocks_.pop_back();
   }
-  std::ranges::copy(packet, &blocks.back().pages.bytes()[blocks.back().used]);
-  blocks.back().used += packet.size();
+  append(stretch->sent.back(), packet);
 }
 
 void KeptTraffic::note_received(size_t peer, ByteView packet) {
@@ -78,7 +88,7 @@ void KeptTraffic::drop_before(CheckpointNumber checkpoint) {
   for (; !stretches_.empty() && stretches_.begin()->first < whole_from_; stretches_.erase(stretches_.begin())) {
     Stretch& oldest = stretches_.begin()->second;
     bytes_ -= oldest.bytes;
-    spare_blocks_.splice(spare_blocks_.end(), oldest.sent);
+    std::ranges::move(oldest.sent, std::back_inserter(spare_blocks_));
   }
 }
 
@@ -97,9 +107,8 @@ void KeptTraffic::give_up() {
 
 void KeptTraffic::for_each_sent(CheckpointNumber since, const std::function<void(ByteView)>& visit) const {
   for (auto stretch = stretches_.lower_bound(since); stretch != stretches_.end(); ++stretch) {
-    for (const Block& block : stretch->second.sent) {
-      for (ByteView rest = block.pages.bytes().first(block.used); !rest.empty();
-           rest = rest.subspan(network::first_transit_size(rest))) {
+    for (ByteView rest : stretch->second.sent) {
+      for (; !rest.empty(); rest = rest.subspan(network::first_transit_size(rest))) {
         visit(rest.first(network::first_transit_size(rest)));
       }
     }

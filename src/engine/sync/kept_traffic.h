@@ -1,11 +1,9 @@
 #pragma once
 
 #include <functional>
-#include <list>
 #include <map>
 #include <vector>
 
-#include "base/huge_pages.h"
 #include "network/transit.h"
 
 namespace simclock::engine {
@@ -32,15 +30,9 @@ class KeptTraffic {
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
 
  private:
-  struct Block {
-    explicit Block(size_t size) : pages(size) {}
-
-    HugePages pages;
-    size_t used = 0;
-  };
   // The packets whose senders had taken one checkpoint, and no later one.
   struct Stretch {
-    std::list<Block> sent;
+    std::vector<Bytes> sent;
     std::vector<std::vector<uint64_t>> received;  // By peer.
     uint64_t bytes = 0;
   };
@@ -56,7 +48,7 @@ class KeptTraffic {
   network::CheckpointNumber committed_;
   network::CheckpointNumber whole_from_;
   std::map<network::CheckpointNumber, Stretch> stretches_;
-  std::list<Block> spare_blocks_;  // Fresh pages would cost more than the copying does.
+  std::vector<Bytes> spare_blocks_;  // Fresh pages would cost more than the copying does.
 };
 
 }  // namespace simclock::engine
