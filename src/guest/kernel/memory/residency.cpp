@@ -10,6 +10,8 @@ namespace simclock::kernel {
 using machine::kPageSize;
 using machine::Range;
 
+// Unlike Linux, this misses private anonymous pages that have only been read. In shared memory that is used in
+// thousands of separate places, it can also miss a page that holds only zeros.
 Bytes find_resident_pages(machine::AddressSpace& memory, Range range) {
   Bytes resident(range.size() / kPageSize);
   const auto bytes_for = [&](Range part) {

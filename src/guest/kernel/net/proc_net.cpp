@@ -37,6 +37,7 @@ std::string last_tcp_columns(const tcp::Listing& listing) {
 }
 
 // The two columns after the inode are a count of references and a pointer, which Linux hides too.
+// The queues count only data, where Linux's count a SYN or FIN too.
 std::string socket_table(const Subject& about, sa_family_t family, int protocol) {
   std::string text = family == AF_INET6
                          ? "  sl  local_address                         remote_address                        "

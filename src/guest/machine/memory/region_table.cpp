@@ -5,6 +5,7 @@
 namespace simclock::machine {
 namespace {
 
+// Adjacent parts of a file that separate calls have mapped stay apart, so /proc/PID/maps has more lines than on Linux.
 bool continues(const Region& first, const Region& second) {
   // The host lets loads through where there has been code, and withholds them from the rest.
   return first.file == second.file && first.leads_into(second) &&

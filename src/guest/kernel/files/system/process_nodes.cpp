@@ -70,6 +70,7 @@ class DescriptorInfoFolder final : public PerDescriptorFolder {
                                   bool closes_on_exec) override {
     const Node& node = *node_of(volume(), file);
     const Result<int64_t> position = file->seek(0, SEEK_CUR);
+    // Only the lines that all files have. Linux adds more for epoll, eventfd and their like.
     const std::string text =
         format("pos:\t%ld\nflags:\t0%o\nmnt_id:\t%d\nino:\t%lu\n", position ? *position : 0,
                file->status_flags | (closes_on_exec ? O_CLOEXEC : 0), static_cast<int>(node.mount()) + 1, node.inode());
@@ -155,6 +156,7 @@ class OpenMemory final : public SeekableFile {
   std::weak_ptr<machine::AddressSpace> space_;
 };
 
+// Unlike Linux's, it keeps to the pages' protections.
 class MemoryFile final : public Node {
  public:
   MemoryFile(const NodeInfo& info, int pid) : Node(info), pid_(pid) {}

@@ -89,6 +89,8 @@ SocketAddress InetSocket::local_address() const {
   return SocketAddress(bytes_of(mapped_wildcard));
 }
 
+// With SO_BINDTODEVICE, a packet belongs to its sender's device, or else to the one that has its address. Unlike on
+// Linux, a socket that is bound to lo hears nothing at eth0's address, even from another that is.
 Result<Flow> InetSocket::flow_to(const GivenAddress& destination, Ipv4Address source, int device) const {
   const IpVersions usable = common(destination.versions, versions());
   if (device != 0 && device != kLoopbackIndex && device != kEthernetIndex) {
