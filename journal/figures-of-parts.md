@@ -258,3 +258,135 @@ Writing the results folder takes 0.25, 2.4 and 20 s for 1,000, 10,000 and 100,00
 
 Memory follows the busiest 100 ms, not the length of the run. Tapes are read in parallel, so the records of a run that had
 one worker are read on one core. `build/bin/replay-records DIR` shows what each field of a run's packets costs.
+
+## Accuracy, row by row
+
+[The manual](../docs/accuracy.md) gives the commands for these, and only their ranges.
+
+### The paths of bulk transfers
+
+| Round trip | Bottleneck | Queue | Transfer |
+| --- | --- | --- | --- |
+| 0.5 ms | 1 Gbit/s | 512 KB | 100 MB |
+| 4 ms | 100 Mbit/s | 512 KB, marking from 12 KB | 30 MB |
+| 10 ms | 100 Mbit/s | 125 KB | 10 MB |
+| 50 ms | 100 Mbit/s | 625 KB | 100 MB; 30 MB at 1% loss |
+
+### Data centres and reordering
+
+Nine transfers of 20 MB, one after another, at 10 Gbit/s with loss, or at 5 Gbit/s through a shallow queue. Rows begin with the
+round trip. These figures and the next are medians of a run's transfers.
+
+| Median completion time (ms) | process guests | VMs | difference |
+| --- | --- | --- | --- |
+| 20 µs, 0.1% loss | 17.67 ± 0.056 | 17.72 ± 0.074 | -0.3% |
+| 60 µs, 0.1% loss | 31.97 ± 0.73 | 31.68 ± 0.56 | +0.9% |
+| 200 µs, 0.1% loss | 88.27 ± 5 | 87.74 ± 3.5 | +0.6% |
+| 20 µs, 30 KB queue | 34.2 | 34.13 | +0.2% |
+| 200 µs, 30 KB queue | 65.53 | 68.48 | -4.3% |
+| 60 µs, 0.1% loss, MTU 9000 | 16.43 ± 0.0066 | 16.44 ± 0.0042 | -0.1% |
+| 200 µs, 100 KB queue, MTU 9000 | 32.99 | 33.01 | 0.0% |
+
+A guest's delay in waking is a good part of such a round trip, so both kinds run these rows and the next with `cpu: free`.
+
+Half a microsecond can decide which segments a shallow queue loses, on Linux too. So give such a path some `jitter`, and compare means.
+Take 3 MB at 5 Gbit/s through 20 KB, to a reader that wakes 4 to 24 µs late:
+
+- With no jitter, one of 49 paths can be 31% quicker or 26% slower than Linux, and they are 1% slower in the mean.
+- With 2 µs of jitter, Linux's own 31 transfers on one path lie 40% to 95% apart. Our mean is within 6% of its own on each of six paths, five of which
+  were among the worst without jitter.
+
+Transfers that add up to 100 MB, at 1 Gbit/s, with `access.reorder` at the sink:
+
+| Median completion time (ms) | process guests | VMs | difference |
+| --- | --- | --- | --- |
+| 200 µs, 5000 KB, 1% reordered | 43.58 ± 0.042 | 43.56 ± 0.031 | 0.0% |
+| 200 µs, 5000 KB, 10% reordered | 108.4 ± 1.3 | 109.1 ± 1 | -0.7% |
+| 2000 µs, 1000 KB, 10% reordered | 32.27 ± 1.2 | 30.99 ± 0.9 | +4.1% |
+| 10000 µs, 1000 KB, 1% reordered | 82.39 ± 0.04 | 82.39 ± 0.037 | 0.0% |
+| 10000 µs, 1000 KB, 10% reordered | 84.37 ± 0.038 | 84.39 ± 0.057 | 0.0% |
+
+### Two flows on one bottleneck
+
+Each sends 100 MB on the 10 ms path, with 200 µs of jitter. The second starts 0.9 s after the first.
+
+| Goodput (Mbit/s) | process guests | VMs | difference |
+| --- | --- | --- | --- |
+| first flow | 57.07 ± 1.7 | 57.1 ± 2 | -0.1% |
+| second flow | 49.2 ± 0.16 | 49.48 ± 0.043 | -0.6% |
+
+### Drawn incasts
+
+A client asks all its servers at once over connections that stay open, for 100 to 400 rounds, and their answers meet at its downlink. Each row gives
+the servers and the size of an answer, the queue, the bandwidth, the round trip, the MTU, and the CPU model of both kinds. A round takes its bytes' time,
+a probe's wait or a timeout, so the figure is a geometric mean.
+
+| A round (ms) | process guests | VMs | difference |
+| --- | --- | --- | --- |
+| 1: 6 × 29 KB, 40 KB, 1 Gbit/s, 200 µs, 1500, modelled | 1.857 ± 0.0068 | 1.858 ± 0.0086 | -0.1% |
+| 2: 32 × 109 KB, 500 KB, 1 Gbit/s, 100 µs, 1500, free | 30.25 ± 0.15 | 30.11 ± 0.024 | +0.5% |
+| 3: 6 × 31 KB, 54 KB, 1 Gbit/s, 200 µs, 1500, modelled | 1.942 ± 0.0048 | 1.978 ± 0.01 | -1.8% |
+| 4: 6 × 11 KB, 23 KB, 10 Gbit/s, 20 µs, 1500, free | 0.3799 ± 0.0075 | 0.3697 ± 0.0068 | +2.8% |
+| 5: 16 × 9 KB, 79 KB, 10 Gbit/s, 20 µs, 9000, modelled | 4.367 ± 0.16 | 4.414 ± 0.092 | -1.1% |
+| 6: 32 × 29 KB, 327 KB, 1 Gbit/s, 100 µs, 1500, free | 9.603 ± 0.28 | 9.04 ± 0.3 | +6.2% |
+| 7: 8 × 109 KB, 372 KB, 10 Gbit/s, 20 µs, 1500, modelled | 0.8373 ± 0.012 | 0.8108 ± 0.0055 | +3.3% |
+| 8: 6 × 14 KB, 20 KB, 10 Gbit/s, 20 µs, 1500, free | 0.4235 ± 0.016 | 0.434 ± 0.015 | -2.4% |
+| 9: 12 × 34 KB, 69 KB, 10 Gbit/s, 20 µs, 1500, modelled | 1.668 ± 0.13 | 1.777 ± 0.088 | -6.1% |
+| 10: 16 × 4 KB, 28 KB, 10 Gbit/s, 40 µs, 9000, free | 219.1 ± 0.38 | 220.3 ± 0.17 | -0.5% |
+| 11: 12 × 82 KB, 321 KB, 10 Gbit/s, 40 µs, 1500, modelled | 0.9678 ± 0.03 | 0.9696 ± 0.02 | -0.2% |
+| 12: 12 × 10 KB, 21 KB, 10 Gbit/s, 20 µs, 1500, free | 5.346 ± 0.062 | 5.29 ± 0.13 | +1.1% |
+| 13: 8 × 11 KB, 38 KB, 1 Gbit/s, 40 µs, 1500, modelled | 1.058 ± 0.012 | 1.078 ± 0.0058 | -1.9% |
+| 14: 4 × 34 KB, 32 KB, 1 Gbit/s, 100 µs, 1500, free | 1.354 ± 0.0069 | 1.361 ± 0.0047 | -0.5% |
+| 15: 6 × 4 KB, 20 KB, 1 Gbit/s, 40 µs, 9000, modelled | 215.4 ± 0.43 | 216.2 ± 0.18 | -0.4% |
+| 16: 8 × 20 KB, 51 KB, 10 Gbit/s, 200 µs, 1500, free | 1.059 ± 0.012 | 1.077 ± 0.022 | -1.7% |
+| 17: 16 × 17 KB, 159 KB, 10 Gbit/s, 100 µs, 1500, modelled | 1.644 ± 0.061 | 1.73 ± 0.06 | -5.0% |
+| 18: 6 × 6 KB, 20 KB, 10 Gbit/s, 40 µs, 1500, free | 2.134 ± 0.061 | 1.978 ± 0.068 | +7.9% |
+| 19: 24 × 4 KB, 40 KB, 1 Gbit/s, 200 µs, 1500, modelled | 9.732 ± 0.075 | 9.906 ± 0.046 | -1.8% |
+| 20: 24 × 44 KB, 243 KB, 1 Gbit/s, 20 µs, 9000, free | 14.84 ± 0.75 | 15.42 ± 0.6 | -3.8% |
+
+The plot's `modelled` rows are of an earlier run, with slightly other prices.
+
+### Retries through an outage
+
+A partition of 45 s begins during a transfer, or before its SYN. Times count from the first packet lost.
+
+| Time of the retry (s) | process guests | VMs | difference |
+| --- | --- | --- | --- |
+| data 1 | 0.259 | 0.259 | 0.0% |
+| data 2 | 0.699 | 0.699 | 0.0% |
+| data 3 | 1.563 | 1.611 | -3.0% |
+| data 4 | 3.291 | 3.403 | -3.3% |
+| data 5 | 6.747 | 6.923 | -2.5% |
+| data 6 | 13.66 | 14.16 | -3.5% |
+| data 7 | 27.48 | 28.49 | -3.5% |
+| SYN 1 | 1 | 1.051 | -4.8% |
+| SYN 2 | 2 | 2.075 | -3.6% |
+| SYN 3 | 3 | 3.099 | -3.2% |
+| SYN 4 | 4 | 4.123 | -3.0% |
+| SYN 5 | 5 | 5.147 | -2.9% |
+| SYN 6 | 7 | 7.195 | -2.7% |
+| SYN 7 | 11 | 11.23 | -2.0% |
+| SYN 8 | 19 | 19.67 | -3.4% |
+| SYN 9 | 35 | 36.06 | -2.9% |
+
+Linux's timer wheel rounds each wait up. Ours are exact from half a second on.
+
+### A network volume
+
+The disk was `{latency: 600us, iops: 3000, bandwidth: 125MBps, fsync: 2ms}`.
+
+| network volume | by the settings | cpu: free | cpu: modelled | kind: vm |
+| --- | --- | --- | --- | --- |
+| Random 4 KiB reads a second, depth 1 | 1,580 | 1,577 | 1,553 | 1,577 |
+| Random 4 KiB reads a second, depth 4 | 3,000 | 2,997 | 2,997 | 2,997 |
+| Random 4 KiB reads a second, depth 16 | 3,000 | 2,997 | 2,997 | 2,997 |
+| Direct reads in sequence, MB/s | 125 | 125 | 125 | 125 |
+| Direct writes in sequence, MB/s | 125 | 125 | 125 | 125 |
+| 4 KiB writes synced a second, 1 job | 492 | 491 | 486 | 377 |
+| 4 KiB writes synced a second, 32 jobs | 3,000 | 2,992 | 2,995 | 2,906 |
+| Buffered writes of 1 GiB, MB/s | 131 | 131 | 131 | 129 |
+| Buffered writes within the cache, MB/s | no limit | 1,677,477 | 14,477 | 1,677,547 |
+| Cold reads in sequence, MB/s | 125 | 123 | 122 | 125 |
+| Warm reads in sequence, MB/s | no limit | 104,842 | 17,662 | 104,842 |
+| Cold random 4 KiB reads a second | 1,580 | 1,579 | 1,554 | 1,579 |
+| Warm random 4 KiB reads a second | no limit | 1,489,455 | 1,170,286 | 1,489,455 |
