@@ -3,6 +3,7 @@
 #include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
 #include <sys/random.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -118,6 +119,28 @@ TEST_F(WatchedPagesTest, AreCalledUnchangedOnlyIfTheyAre) {
   Machine::destroy(*machine_);
   machine_ = &restore(kSlot, last);
   EXPECT_EQ(hash64({heap.data(), heap.size()}), hash);
+}
+
+TEST_F(WatchedPagesTest, FaultOnlyOnceIfTheSameFewAreWrittenAgainAndAgain) {
+  constexpr uint64_t kWritten = 128;
+  const auto start = reinterpret_cast<uint64_t>(map(*new_space(), kPages * kPageSize));
+  fill({start, start + kPages * kPageSize});
+  const auto faults_so_far = [] {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_minflt;
+  };
+  uint64_t faults = 0;
+  for (int round = 0; round < 6; ++round) {
+    Doubter image;
+    machine_->save(image, [](Machine&, ByteSink&) {});
+    faults -= faults_so_far();
+    for (uint64_t page = 0; page < kPages; page += kPages / kWritten) {
+      fill({start + page * kPageSize, start + (page + 1) * kPageSize});
+    }
+    faults += faults_so_far();
+  }
+  EXPECT_LT(faults, 3 * kWritten);
 }
 
 TEST_F(WatchedPagesTest, CanBeMovedWholeAndGrown) {

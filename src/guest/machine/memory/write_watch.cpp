@@ -147,11 +147,16 @@ Range WriteWatch::part_worth_watching(Range block) const {
 }
 
 bool WriteWatch::watch_from_now() {
-  uint64_t bytes = 0;
+  uint64_t bytes_read = 0;
   for (const PagemapScan::Run& run : runs_) {
-    bytes += run.range.size();
+    bytes_read += is_unchanged(run) ? 0 : run.range.size();
   }
-  const Range inside = bytes >= kLeastWatchedBytes ? begin_watching(region_) : Range{};
+  // A few written pages are left open, since a server writes to much the same ones again. All workers read theirs at
+  // once, but each may have to wait for any other's faults.
+  if (bytes_read < kLeastWatchedBytes) {
+    return std::ranges::any_of(runs_, [](const PagemapScan::Run& run) { return is_unchanged(run); });
+  }
+  const Range inside = begin_watching(region_);
   if (inside.empty()) {
     return false;
   }
