@@ -45,6 +45,30 @@ def test_a_server_that_mostly_waits_and_grows_slowly_is_left_alone(simclock):
     assert 0 < more["page_counts"] < 50
 
 
+def test_servers_that_mostly_wait_have_their_pages_counted_at_the_same_instants(simclock):
+    """One after another, each count would hold up every worker."""
+    main = """#include <sys/resource.h>
+    int main(void) {
+      char* log = map(MAP_PRIVATE);
+      for (int turn = 0; turn < 6000; ++turn) {
+        usleep(5000);
+        log[turn * 256] = 1;
+        struct rusage usage;
+        getrusage(RUSAGE_SELF, &usage);
+        printf("%f %ld\\n", now() - 100, usage.ru_maxrss);
+      }
+    }"""
+    guests = {"a": {"count": 3, "start": "0s..1s", "run": compile_c(simclock, START + main, "-w")}}
+    run = simclock.run({"duration": "60s", "guests": guests})
+    grid = 2**27 / 1e9
+    on_the_grid = []
+    for guest in "a0", "a1", "a2":
+        sizes = [tuple(map(float, line.split())) for line in run.stdout(guest).splitlines()[200:]]
+        on_the_grid += [a // grid != b // grid for (a, old), (b, new) in zip(sizes, sizes[1:]) if new != old]
+        assert sizes[-1][1] - sizes[0][1] == approx(len(sizes) / 4, rel=0.1)
+    assert len(on_the_grid) > 30 and sum(on_the_grid) > 0.8 * len(on_the_grid)
+
+
 SHORT_LIVES = """
 static void* run(void* rounds) { work((long)rounds); }
 int main(int count, char** words) {

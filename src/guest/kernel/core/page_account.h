@@ -35,11 +35,14 @@ struct PageAccount {
   uint32_t last_speed = 1000;  // In thousandths, at that burst.
   bool is_growing = false;     // The last count of the whole found pages.
   Duration last_count{};
+  Instant counted_at;  // The whole, whoever wanted that; and `ran` then.
+  Duration ran_when_counted{};
   Schedule everywhere{.due{}};
   Schedule in_new_mappings;
   boost::container::static_vector<machine::Range, 4> new_mappings;  // The latest comes last.
   uint32_t idle_questions = 0;                                      // Since its size last changed much, to this:
   uint64_t bytes_at_news = 0;
+  uint64_t questions = 0;
 
   Duration last_probe{};      // When one was last met.
   uint64_t timed_faults = 0;  // The host's, which `cpu: measured` has charged already and no count has yet found.

@@ -31,6 +31,7 @@ class ProcessTimers;
 class Terminal;
 class Thread;
 class RingWork;
+class Timer;
 struct AsyncIoContexts;
 struct PathContext;
 
@@ -100,6 +101,7 @@ class Process {
   Switches switches_of_ended_threads;
   ProcessSignals signals;
   std::unique_ptr<ProcessTimers> timers;  // Null until it sets one.
+  std::unique_ptr<Timer> page_count;      // Null until one is put off.
 
   // Statuses are as wait gives them.
   std::optional<int> exit_status;        // Set once it is bound to exit.

@@ -39,6 +39,12 @@ constexpr Duration kLongestWatchInterval = 256us;
 constexpr uint32_t kPromptQuestions = 4;
 constexpr uint32_t kMostQuestionsForOneCount = 256;
 constexpr uint64_t kNewsworthyShare = 16;
+constexpr uint64_t kQuestionsOfAHabit = 16;
+
+// Counts are put off to a multiple of this, which keeps time with no program's timer.
+constexpr Duration kCountingGrid{1 << 27};
+// A process mostly waits if it runs for less than this share of the time.
+constexpr int kShareOfAWaiter = 8;
 
 // For a question that follows so many with no news: the first few, then the 16th, the 64th and every 256th.
 bool earns_a_count(uint32_t idle_questions) {
@@ -63,11 +69,20 @@ Duration collect(Process& process) {
   return process.kernel().cost_of(&Profile::page_touched, take_unpaid(process.pages, pages));
 }
 
+void count_now(Process& process) {
+  process.memory->count_pages();
+  ++process.kernel().chores.page_counts;
+  process.pages.counted_at = process.kernel().now();
+  process.pages.ran_when_counted = process.pages.ran;
+  if (process.page_count) {
+    process.page_count->cancel();
+  }
+}
+
 void count_everywhere(Process& process) {
   PageAccount& account = process.pages;
   AddressSpace& memory = *process.memory;
-  memory.count_pages();
-  ++process.kernel().chores.page_counts;
+  count_now(process);
   // The rest were of other kinds.
   account.timed_faults = std::min(account.timed_faults, memory.touched.pages_added);
   const bool limited = has_memory_limit(process.kernel());
@@ -81,6 +96,53 @@ void count_everywhere(Process& process) {
                                                      : std::clamp(2 * interval, usual, kLongestBackOff * usual);
   account.everywhere.due = account.ran + std::min(interval, std::max(account.ran, kFirstInterval));
   account.overdue = limited ? process.kernel().now() + kLongestWaitUnderALimit : kNever;
+}
+
+// What counts have found is paid for from `began` on, over as long as has passed since the last.
+void owe_for_pages_found(Process& process, Duration began) {
+  PageAccount& account = process.pages;
+  const Duration since_last = account.ran - std::exchange(account.last_count, account.ran);
+  if (const Duration more = collect(process); more > 0ns) {
+    account.debt += more;
+    account.repaid_by = std::max(account.repaid_by, began + since_last);
+  }
+}
+
+class PutOffCount final : public Timer {
+ public:
+  explicit PutOffCount(Process& process) : Timer(process.kernel().timers(), TimeBase::kTrue), process_(process) {}
+
+ private:
+  void on_expiry() override {
+    if (process_.memory && process_.pages.leaver == 0) {
+      count_everywhere(process_);
+      owe_for_pages_found(process_, process_.pages.ran);
+      process_.pages.next_attention = {};
+    }
+  }
+
+  Process& process_;
+};
+
+// A count takes several lookaheads of a data centre, so every worker waits for it. Those of servers that mostly wait
+// are therefore made at the same instants in all guests, and so side by side. See journal/the-critical-path.md.
+bool put_off_count(Process& process, Duration least_gap) {
+  PageAccount& account = process.pages;
+  Kernel& kernel = process.kernel();
+  const Duration passed = kernel.now() - account.counted_at;
+  const Duration ran = account.ran - account.ran_when_counted;
+  if (account.last_count == 0ns || passed < least_gap || ran > passed / kShareOfAWaiter || has_memory_limit(kernel)) {
+    return false;
+  }
+  if (!process.page_count) {
+    process.page_count = std::make_unique<PutOffCount>(process);
+  }
+  if (process.page_count->deadline() == kNever) {
+    process.page_count->set(kernel.now() - kernel.now().time_since_epoch() % kCountingGrid + kCountingGrid);
+    // If it gets busy meanwhile, it is counted after all.
+    account.everywhere.due = std::max(account.everywhere.due, account.ran + ran / 2);
+  }
+  return account.ran < account.everywhere.due;
 }
 
 void count_in_new_mappings(PageAccount& account, AddressSpace& memory) {
@@ -125,7 +187,8 @@ Duration attend_to_pages(Thread& thread, Duration stretch) {
     account.next_attention = kForever;
     return {};
   }
-  const bool whole_is_due = account.ran >= account.everywhere.due || thread.kernel().now() >= account.overdue;
+  const bool whole_is_due = (account.ran >= account.everywhere.due && !put_off_count(process, kCountingGrid)) ||
+                            thread.kernel().now() >= account.overdue;
   const bool part_is_due = account.ran >= account.in_new_mappings.due;
   if (part_is_due) {
     count_in_new_mappings(account, *process.memory);
@@ -136,11 +199,7 @@ Duration attend_to_pages(Thread& thread, Duration stretch) {
   }
   const Duration began = account.ran - stretch;
   if (whole_is_due || part_is_due) {
-    const Duration since_last = account.ran - std::exchange(account.last_count, account.ran);
-    if (const Duration more = collect(process); more > 0ns) {
-      account.debt += more;
-      account.repaid_by = std::max(account.repaid_by, began + since_last);
-    }
+    owe_for_pages_found(process, began);
   }
   const Duration term = account.repaid_by - began;
   const Duration instalment{term > stretch
@@ -224,9 +283,9 @@ PageUse count_page_use(Process& process) {
     account.bytes_at_news = touched.bytes();
     account.idle_questions = 0;
   }
-  if (earns_a_count(account.idle_questions++)) {
-    ++process.kernel().chores.page_counts;
-    process.memory->count_pages();
+  const bool is_habit = ++account.questions >= kQuestionsOfAHabit;
+  if (earns_a_count(account.idle_questions++) && !(is_habit && put_off_count(process, 0ns))) {
+    count_now(process);
     if (touched.pages_added > 0) {
       account.next_attention = account.everywhere.due = {};
     }
