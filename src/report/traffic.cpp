@@ -5,10 +5,10 @@
 #include <tsl/robin_map.h>
 
 #include <bit>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <nlohmann/json.hpp>
 #include <utility>
 
-#include "base/hash.h"
 #include "records/analysis/packet_order.h"
 #include "report/time_axis.h"
 
@@ -16,7 +16,6 @@ namespace simclock::report {
 namespace {
 
 using Json = nlohmann::json;
-using records::ShownPacket;
 
 // Keeps the top eight bits of each duration, so a percentile is within 0.4%.
 class LatencyHistogram {
@@ -66,42 +65,42 @@ class LatencyHistogram {
 
 // A delivered packet.
 struct Crossing {
-  Instant sent;
-  Duration one_way{};
-  GuestId source = 0;
-  GuestId destination = 0;
+  uint64_t pair;       // The lower-numbered guest, and then the other.
+  uint64_t departure;  // When it was sent, and then a bit that is set if the higher-numbered sent it.
+  Duration one_way;
 
-  [[nodiscard]] uint64_t pair() const {
-    return mix64(uint64_t{std::min(source, destination)} << 32 | std::max(source, destination));
+  [[nodiscard]] GuestId lower() const { return pair >> 32; }
+  [[nodiscard]] Instant sent() const { return at_ns(static_cast<int64_t>(departure / 2)); }
+  // Without branches, since no processor could predict them.
+  bool operator<(const Crossing& other) const {
+    __extension__ using Wide = unsigned __int128;
+    return (Wide{pair} << 64 | departure) <
+           (Wide{other.pair} << 64 | (other.departure + (one_way < other.one_way ? 1 : 0)));
   }
 };
 
 // A round trip is a packet's time in the network plus that of the last one going the other way between the same two
 // guests. So it has queues in it, but not a program's thinking or a delayed acknowledgement.
+// It is for the pairs in which one guest is the lower, since those fit in a core's cache.
 class RoundTripMatcher {
  public:
   // In the order of sending.
   std::optional<Duration> match(const Crossing& packet) {
-    Unmatched& other = unmatched_[packet.pair()];
-    if (other.one_way > 0ns && other.source != packet.source) {
-      return packet.one_way + std::exchange(other.one_way, 0ns);
+    Duration& other = unmatched_[static_cast<GuestId>(packet.pair)];
+    const int way = packet.departure % 2 == 0 ? 1 : -1;
+    if (other * way < 0ns) {
+      return packet.one_way - std::exchange(other, 0ns) * way;
     }
-    other = {packet.source, packet.one_way};
+    other = packet.one_way * way;
     return std::nullopt;
   }
 
  private:
-  struct Unmatched {
-    GuestId source = 0;
-    Duration one_way{};
-  };
-
-  tsl::robin_map<uint64_t, Unmatched> unmatched_;
+  tsl::robin_pg_map<GuestId, Duration> unmatched_;  // By the higher guest, and negative if that sent it.
 };
 
 // Pairs of guests are dealt into this many lots, which are sorted and matched side by side.
-constexpr int kLotBits = 8;
-constexpr size_t kLots = 1 << kLotBits;
+constexpr size_t kLots = 1024;
 constexpr size_t kPacketsWorthMatching = 50'000;
 
 template <class Figures>
@@ -112,30 +111,42 @@ void add_each(Figures& sums, const Figures& more) {
 }
 
 // One thread's share of the figures.
-class Traffic {
+class Traffic final : public records::RecordVisitor {
  public:
-  explicit Traffic(const records::SavedRun& run)
-      : axis_(run.manifest.limit(), 1us),
+  Traffic(const records::SavedRun& run, const records::ShownFates& fates)
+      : fates_(fates),
+        saved_until_(run.manifest.saved_until),
+        axis_(run.manifest.limit(), 1us),
         packets_(axis_.size()),
         bytes_(axis_.size()),
         round_trips_(axis_.size()),
         guests_(run.guest_count() * kGuestFigures) {}
 
-  void add(const ShownPacket& packet) {
-    uint64_t* const sender = &guests_[packet.source * kGuestFigures];
-    ++sender[kPacketsOut];
-    sender[kBytesOut] += packet.size;
-    if (packet.dropped()) {
-      ++drops_by(packet.fate)[axis_.bin_of(packet.sent)];
-      ++sender[kLost];
-    } else if (packet.fate == Fate::kDelivered) {
-      const size_t bin = axis_.bin_of(packet.delivered);
-      ++packets_[bin];
-      bytes_[bin] += packet.size;
-      ++guests_[packet.destination * kGuestFigures + kPacketsIn];
-      guests_[packet.destination * kGuestFigures + kBytesIn] += packet.size;
-      const Crossing crossing{packet.sent, packet.delivered - packet.sent, packet.source, packet.destination};
-      unmatched[crossing.pair() >> (64 - kLotBits)].push_back(crossing);
+  void packets(GuestId destination, int64_t interval, std::span<const records::TracedPacket> packets) override {
+    uint64_t* const receiver = &guests_[destination * kGuestFigures];
+    for (const records::TracedPacket& packet : packets) {
+      if (packet.sent >= saved_until_) {
+        continue;
+      }
+      uint64_t* const sender = &guests_[packet.source * kGuestFigures];
+      ++sender[kPacketsOut];
+      sender[kBytesOut] += packet.size;
+      if (const Fate fate = fates_.of(packet, destination, interval); fate == Fate::kDelivered) {
+        const size_t bin = axis_.bin_of(packet.delivered);
+        ++packets_[bin];
+        bytes_[bin] += packet.size;
+        ++receiver[kPacketsIn];
+        receiver[kBytesIn] += packet.size;
+        const auto [lower, higher] = std::minmax(packet.source, destination);
+        unmatched[lower % kLots].push_back(
+            {uint64_t{lower} << 32 | higher,
+             static_cast<uint64_t>(to_ns(packet.sent)) * 2 + (packet.source > destination ? 1 : 0),
+             packet.delivered - packet.sent});
+        ++unmatched_count;
+      } else if (fate != Fate::kInFlight) {
+        ++drops_by(fate)[axis_.bin_of(packet.sent)];
+        ++sender[kLost];
+      }
     }
   }
 
@@ -173,12 +184,15 @@ class Traffic {
   }
 
   std::array<std::vector<Crossing>, kLots> unmatched;
+  size_t unmatched_count = 0;  // Only the sum over all shares means anything.
 
  private:
   enum GuestFigure : size_t { kPacketsOut, kBytesOut, kPacketsIn, kBytesIn, kLost, kGuestFigures };
 
   std::vector<uint64_t>& drops_by(Fate fate) { return drops_.try_emplace(fate, axis_.size()).first->second; }
 
+  const records::ShownFates& fates_;
+  Instant saved_until_;
   TimeAxis axis_;
   std::vector<uint64_t> packets_;
   std::vector<uint64_t> bytes_;
@@ -187,21 +201,34 @@ class Traffic {
   std::vector<uint64_t> guests_;
 };
 
-void match_round_trips(tbb::enumerable_thread_specific<Traffic>& shares, std::vector<RoundTripMatcher>& matchers) {
+using Shares = tbb::enumerable_thread_specific<Traffic>;
+
+size_t count_unmatched(const Shares& shares) {
+  return std::transform_reduce(shares.begin(), shares.end(), size_t{0}, std::plus{},
+                               std::mem_fn(&Traffic::unmatched_count));
+}
+
+void match_round_trips(Shares& shares, std::vector<RoundTripMatcher>& matchers, Instant sent_before) {
   std::vector<Traffic*> filled;
   std::ranges::transform(shares, std::back_inserter(filled), [](Traffic& share) { return &share; });
-  tbb::parallel_for(size_t{0}, kLots, [&](size_t lot) {
+  tbb::parallel_for(tbb::blocked_range<size_t>(0, kLots), [&](const auto& lots) {
+    Traffic& own = shares.local();
     std::vector<Crossing> crossings;
-    for (Traffic* share : filled) {
-      crossings.insert(crossings.end(), share->unmatched[lot].begin(), share->unmatched[lot].end());
-      share->unmatched[lot].clear();
-    }
-    std::ranges::sort(crossings, {},
-                      [](const Crossing& each) { return std::tuple(each.sent, each.source, each.one_way); });
-    Traffic& share = shares.local();
-    for (const Crossing& crossing : crossings) {
-      if (const auto round_trip = matchers[lot].match(crossing)) {
-        share.add_round_trip(crossing.sent, *round_trip);
+    for (size_t lot = lots.begin(); lot < lots.end(); ++lot, crossings.clear()) {
+      for (Traffic* share : filled) {
+        std::vector<Crossing>& its = share->unmatched[lot];
+        const auto due = std::partition(its.rbegin(), its.rend(), [&](const Crossing& each) {
+                           return each.sent() < sent_before;
+                         }).base();
+        crossings.insert(crossings.end(), due, its.end());
+        its.erase(due, its.end());
+      }
+      own.unmatched_count -= crossings.size();
+      boost::sort::pdqsort_branchless(crossings.begin(), crossings.end());
+      for (const Crossing& crossing : crossings) {
+        if (const auto round_trip = matchers[crossing.lower()].match(crossing)) {
+          own.add_round_trip(crossing.sent(), *round_trip);
+        }
       }
     }
   });
@@ -210,26 +237,21 @@ void match_round_trips(tbb::enumerable_thread_specific<Traffic>& shares, std::ve
 }  // namespace
 
 Json traffic_figures(const records::SavedRun& run) {
-  tbb::enumerable_thread_specific<Traffic> shares([&] { return Traffic(run); });
-  std::vector<RoundTripMatcher> matchers(kLots);
-  size_t waiting = 0;
-  records::for_each_unsorted_batch(run, {}, [&](const std::vector<std::span<const ShownPacket>>& parts) {
-    tbb::parallel_for(size_t{0}, parts.size(), [&](size_t part) {
-      Traffic& share = shares.local();
-      for (const ShownPacket& packet : parts[part]) {
-        share.add(packet);
-      }
-    });
-    for (const std::span<const ShownPacket> part : parts) {
-      waiting += part.size();
+  const records::ShownFates fates(run);
+  Shares shares([&] { return Traffic(run, fates); });
+  std::vector<RoundTripMatcher> matchers(run.guest_count());
+  size_t left_over = 0;
+  const auto match_if_worth_it = [&](int64_t whole_before) {
+    if (whole_before == records::kNoInterval ||
+        count_unmatched(shares) >= left_over + left_over / 4 + kPacketsWorthMatching) {
+      match_round_trips(shares, matchers, records::start_of(whole_before));
+      left_over = count_unmatched(shares);
     }
-    if (waiting >= kPacketsWorthMatching) {
-      match_round_trips(shares, matchers);
-      waiting = 0;
-    }
-  });
-  match_round_trips(shares, matchers);
-  Traffic all(run);
+  };
+  records::read_in_step(
+      run, run.open_tapes({.packets = true}), {}, [&](size_t) -> Traffic& { return shares.local(); },
+      match_if_worth_it);
+  Traffic all(run, fates);
   shares.combine_each([&](const Traffic& share) { all.merge(share); });
   return all.to_json();
 }

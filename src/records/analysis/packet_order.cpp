@@ -8,7 +8,6 @@
 #include <tuple>
 
 #include "events/timeline.h"
-#include "guest/reception.h"
 #include "records/analysis/past_events.h"
 #include "records/analysis/retransmissions.h"
 
@@ -47,8 +46,8 @@ class Collector final : public RecordVisitor {
     std::pmr::monotonic_buffer_resource bytes;
   };
 
-  Collector(const RecordsManifest& manifest, const PacketQuery& query, std::span<const guest::Pauses> pauses)
-      : manifest_(manifest), query_(query), pauses_(pauses) {}
+  Collector(const RecordsManifest& manifest, const PacketQuery& query, const ShownFates& fates)
+      : manifest_(manifest), query_(query), fates_(fates) {}
 
   void packets(GuestId destination, int64_t interval, std::span<const TracedPacket> packets) override {
     const Filter& filter = query_.filter;
@@ -92,16 +91,9 @@ class Collector final : public RecordVisitor {
 
   // False if it is not to be shown.
   bool collect(ShownPacket packet) {
-    if (packet.dropped() ? packet.recorded_in >= manifest_.end_interval() : packet.delivered >= manifest_.limit()) {
-      packet.fate = Fate::kInFlight;
-    } else if (!packet.dropped() && !pauses_.empty()) {
-      packet.fate = pauses_[packet.destination].fate_of(packet.delivered, manifest_.limit());
-      if (packet.fate == Fate::kInFlight && manifest_.has_ended()) {
-        packet.fate = Fate::kGuestPaused;
-      }
-      if (packet.dropped()) {
-        packet.arrival = packet.delivered = kNever;
-      }
+    packet.fate = fates_.of(packet, packet.destination, packet.recorded_in);
+    if (packet.dropped()) {
+      packet.arrival = packet.delivered = kNever;
     }
     if (!chooses(query_.filter, packet)) {
       return false;
@@ -126,7 +118,7 @@ class Collector final : public RecordVisitor {
 
   const RecordsManifest& manifest_;
   const PacketQuery& query_;
-  std::span<const guest::Pauses> pauses_;
+  const ShownFates& fates_;
   uint64_t ordinal_ = 0;
   std::vector<decltype(buckets)::node_type> retired_;
 };
@@ -139,23 +131,21 @@ auto place_of(const ShownPacket& packet, const PacketQuery& query) {
                     packet.recorded_in, packet.ordinal);
 }
 
-using Parts = std::vector<std::span<const ShownPacket>>;
-
 class Merger {
  public:
   Merger(const SavedRun& run, const PacketQuery& query, size_t tapes)
-      : pauses_(pauses_of(run)), retransmissions_(run.guest_count()) {
+      : fates_(run), retransmissions_(run.guest_count()) {
     while (collectors_.size() < tapes) {
-      collectors_.push_back(std::make_unique<Collector>(run.manifest, query, pauses_));
+      collectors_.push_back(std::make_unique<Collector>(run.manifest, query, fates_));
     }
   }
 
   RecordVisitor& collector(size_t tape) { return *collectors_[tape]; }
 
-  void release_before(int64_t end, const std::function<void(const Parts&)>& take) {
+  void release_before(int64_t end, const std::function<void(std::span<ShownPacket>)>& take) {
     for (int64_t interval = earliest(); interval < end; interval = earliest()) {
       mark_retransmissions(interval);
-      take(parts_of(interval));
+      take(gather(interval));
       for (const auto& collector : collectors_) {
         collector->retire(interval);
       }
@@ -182,22 +172,30 @@ class Merger {
     retransmissions_.judge();
   }
 
-  [[nodiscard]] Parts parts_of(int64_t interval) const {
-    Parts parts;
+  std::span<ShownPacket> gather(int64_t interval) {
+    batch_.clear();
     for (const auto& collector : collectors_) {
       if (const auto bucket = collector->buckets.find(interval); bucket != collector->buckets.end()) {
-        parts.emplace_back(bucket->second.packets);
+        batch_.insert(batch_.end(), bucket->second.packets.begin(), bucket->second.packets.end());
       }
     }
-    return parts;
+    return batch_;
   }
 
-  std::vector<guest::Pauses> pauses_;
+  ShownFates fates_;
+  std::vector<ShownPacket> batch_;
   std::vector<std::unique_ptr<Collector>> collectors_;
   Retransmissions retransmissions_;
 };
 
 }  // namespace
+
+ShownFates::ShownFates(const SavedRun& run) : manifest_(run.manifest), pauses_(pauses_of(run)) {}
+
+Fate ShownFates::beside_pauses(Instant delivered, GuestId destination) const {
+  const Fate fate = pauses_[destination].fate_of(delivered, manifest_.limit());
+  return fate == Fate::kInFlight && manifest_.has_ended() ? Fate::kGuestPaused : fate;
+}
 
 bool chooses(const Filter& filter, const ShownPacket& packet) {
   return (filter.has(packet.destination) || filter.has(packet.source)) && filter.has(packet.sent) &&
@@ -206,35 +204,33 @@ bool chooses(const Filter& filter, const ShownPacket& packet) {
 
 void for_each_packet_batch(const SavedRun& run, const PacketQuery& query,
                            const std::function<void(std::span<const ShownPacket>)>& take) {
-  std::vector<ShownPacket> batch;
-  for_each_unsorted_batch(run, query, [&](const Parts& parts) {
-    batch.clear();
-    for (const std::span<const ShownPacket> part : parts) {
-      batch.insert(batch.end(), part.begin(), part.end());
-    }
-    tbb::parallel_sort(
-        batch, [&](const ShownPacket& a, const ShownPacket& b) { return place_of(a, query) < place_of(b, query); });
-    if (!batch.empty()) {
-      take(batch);
-    }
+  const Filter times{.from = query.with_retransmissions ? kStart : query.filter.from, .until = query.filter.until};
+  const TapeDeck deck =
+      run.open_tapes({.packets = true, .packet_bytes = query.with_bytes || query.with_retransmissions}, times.from);
+  Merger merger(run, query, deck.tapes().size());
+  read_in_step(run, deck, times, std::bind_front(&Merger::collector, &merger), [&](int64_t whole_before) {
+    merger.release_before(whole_before, [&](std::span<ShownPacket> batch) {
+      tbb::parallel_sort(
+          batch, [&](const ShownPacket& a, const ShownPacket& b) { return place_of(a, query) < place_of(b, query); });
+      if (!batch.empty()) {
+        take(batch);
+      }
+    });
   });
 }
 
-void for_each_unsorted_batch(const SavedRun& run, const PacketQuery& query,
-                             const std::function<void(const Parts&)>& take) {
-  const Instant from = query.with_retransmissions ? kStart : query.filter.from;
-  const TapeDeck deck =
-      run.open_tapes({.packets = true, .packet_bytes = query.with_bytes || query.with_retransmissions}, from);
+void read_in_step(const SavedRun& run, const TapeDeck& deck, const Filter& times,
+                  const std::function<RecordVisitor&(size_t)>& visitor_for,
+                  const std::function<void(int64_t)>& on_whole) {
   const int64_t lag = run.manifest.lag;
-  const int64_t end = std::min(std::min(run.manifest.end_interval(), query.filter.end_interval()) + lag, kNoInterval);
-  Merger merger(run, query, deck.tapes().size());
+  const int64_t end = std::min(std::min(run.manifest.end_interval(), times.end_interval()) + lag, kNoInterval);
   for (int64_t interval = next_interval(deck); interval < end; interval = next_interval(deck)) {
-    merger.release_before(interval - lag, take);
+    on_whole(interval - lag);
     tbb::parallel_for(size_t{0}, deck.tapes().size(), [&](size_t tape) {
-      deck.tapes()[tape]->read(interval_of(from), interval + 1, merger.collector(tape));
+      deck.tapes()[tape]->read(interval_of(times.from), interval + 1, visitor_for(tape));
     });
   }
-  merger.release_before(kNoInterval, take);
+  on_whole(kNoInterval);
 }
 
 }  // namespace simclock::records

@@ -5,6 +5,7 @@
 #include <functional>
 #include <span>
 
+#include "guest/reception.h"
 #include "records/analysis/saved_run.h"
 
 namespace simclock::records {
@@ -16,6 +17,27 @@ struct ShownPacket : TracedPacket {
   Instant at;                      // What it is ordered by.
   int64_t recorded_in = 0;         // With `ordinal`, its place in its destination's stream.
   uint64_t ordinal = 0;
+};
+
+// Turns a recorded fate into that of a ShownPacket.
+class ShownFates {
+ public:
+  explicit ShownFates(const SavedRun& run);
+
+  [[nodiscard]] Fate of(const TracedPacket& packet, GuestId destination, int64_t recorded_in) const {
+    if (packet.dropped()) {
+      return recorded_in >= manifest_.end_interval() ? Fate::kInFlight : packet.fate;
+    }
+    return packet.delivered >= manifest_.limit() ? Fate::kInFlight
+           : pauses_.empty()                     ? packet.fate
+                                                 : beside_pauses(packet.delivered, destination);
+  }
+
+ private:
+  [[nodiscard]] Fate beside_pauses(Instant delivered, GuestId destination) const;
+
+  const RecordsManifest& manifest_;
+  std::vector<guest::Pauses> pauses_;
 };
 
 // Packets from or to the filter's guests and ports, sent in its span of time, with one of its fates.
@@ -35,8 +57,11 @@ struct PacketQuery {
 void for_each_packet_batch(const SavedRun& run, const PacketQuery& query,
                            const std::function<void(std::span<const ShownPacket>)>& take);
 
-// The same, but in several parts and in no order, which costs far less.
-void for_each_unsorted_batch(const SavedRun& run, const PacketQuery& query,
-                             const std::function<void(const std::vector<std::span<const ShownPacket>>&)>& take);
+// For those who need no order within an interval, which costs far less. It reads all tapes side by side, an interval at
+// a time. `visitor_for` is called on the thread that is about to read that tape. In between, `on_whole` gets the
+// interval before which every packet that was sent has been visited; at last, kNoInterval.
+void read_in_step(const SavedRun& run, const TapeDeck& deck, const Filter& times,
+                  const std::function<RecordVisitor&(size_t tape)>& visitor_for,
+                  const std::function<void(int64_t)>& on_whole);
 
 }  // namespace simclock::records
