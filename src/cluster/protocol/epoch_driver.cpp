@@ -21,11 +21,14 @@ Electorate electorate_of(const Team& team) {
 }
 
 // A commit takes each clerk a dozen syncs, so a run that has lasted a while waits a little longer.
-Duration commit_gap(const Policy& policy, Duration epochs_age) {
+// It also takes every other voter a sync and two answers, and the roll call must not queue behind those for long.
+Duration commit_gap(const Policy& policy, const Team& team, Duration epochs_age) {
   constexpr int kGapsInTheAge = 10;
   constexpr int kMostLengthening = 4;
-  return std::clamp(std::min(epochs_age, policy.host_timeout) / kGapsInTheAge, policy.commit_gap,
-                    kMostLengthening * policy.commit_gap);
+  constexpr Duration kGapPerIdleVoter = 1500us;
+  return std::max<Duration>(std::clamp(std::min(epochs_age, policy.host_timeout) / kGapsInTheAge, policy.commit_gap,
+                                       kMostLengthening * policy.commit_gap),
+                            kGapPerIdleVoter * (team.voters.size() - team.runners.size()));
 }
 
 }  // namespace
@@ -321,8 +324,8 @@ void EpochDriver::commit_news(WallTime now, const std::vector<Recovery>& recover
   const bool urgent = last.electorates.size() > 1 || manifest;
   // In a slow run, most commits only lengthen the logs. Those must not put off one that shows more.
   const bool shows_more = repaired() && final_until(last, proposal().manifest) > last.shown_until;
-  if (!urgent &&
-      now < (shows_more ? committer_.moved_at() : committer_.proposed_at()) + commit_gap(policy_, now - began_)) {
+  if (!urgent && now < (shows_more ? committer_.moved_at() : committer_.proposed_at()) +
+                           commit_gap(policy_, team_, now - began_)) {
     return;
   }
 
