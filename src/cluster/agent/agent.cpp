@@ -37,6 +37,7 @@ constexpr Duration kTimeToJoin = 10min;
 constexpr int kTimeoutsToKeepWorking = 6;
 // The coordinator may hear from a thousand such hosts, and the clock waits for them anyway.
 constexpr Duration kPulseWithoutGuests = 250ms;
+constexpr Duration kTimeBetweenRollCalls = 1s;  // In all but slow runs.
 
 std::string receive_setup(Channel& channel, uint64_t length) {
   std::string file;
@@ -85,14 +86,20 @@ std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined
   switchboard.plug(*session);
   const OnExit unplug([&] { switchboard.unplug(*session); });
   // Orders wait for the disk, and the coordinator must hear from a host whose disk is only slow.
-  std::atomic<bool> has_answered_roll = false;
+  std::atomic<WallTime> answered_roll_at = WallClock::now() - kTimeBetweenRollCalls;
   const std::jthread pulse([&](const std::stop_token& stop) {
     StallWatch watch(folder);
-    for (Duration rest = StallWatch::kLookEvery;
-         sleep_for(std::min(session->address_book.host_timeout / 20, rest), stop);) {
+    const Duration longest_rest = std::min(session->address_book.host_timeout / 20, kPulseWithoutGuests);
+    for (Duration rest = StallWatch::kLookEvery; sleep_for(std::min(longest_rest, rest), stop);) {
       const std::optional<Stall> stall = watch.look_at_disk_waits(WallClock::now());
-      stall ? session->tell({}, *stall) : session->tell({}, Heartbeat{});
-      rest = has_answered_roll.exchange(false) && !stall ? kPulseWithoutGuests : StallWatch::kLookEvery;
+      // An answer to the roll call does for a heartbeat.
+      const Duration quiet_for = WallClock::now() - answered_roll_at.load();
+      if (!stall && quiet_for < longest_rest / 2) {
+        rest = longest_rest - quiet_for;
+      } else {
+        stall ? session->tell({}, *stall) : session->tell({}, Heartbeat{});
+        rest = !stall && quiet_for < kTimeBetweenRollCalls ? longest_rest : StallWatch::kLookEvery;
+      }
     }
   });
   MailboxThread orders;
@@ -103,7 +110,7 @@ std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined
       auto order = from_wire<Order>(as_view(message));
       // The clock waits for this answer, so it must not wait for the disk.
       if (const auto* call = std::get_if<CallRoll>(&order.body)) {
-        has_answered_roll = true;
+        answered_roll_at = WallClock::now();
         return session->tell(order.epoch, Present{call->until});
       }
       if (auto* answer = std::get_if<HostAnswer>(&order.body)) {

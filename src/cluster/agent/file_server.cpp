@@ -1,7 +1,6 @@
 #include "cluster/agent/file_server.h"
 
 #include <poll.h>
-#include <sys/eventfd.h>
 
 #include "base/error.h"
 #include "cluster/agent/file_answer.h"
@@ -35,8 +34,7 @@ struct FileServer::Call {
   std::exception_ptr failure;
 };
 
-FileServer::FileServer()
-    : bell_(check_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")), readers_(kReadersForARun) {}
+FileServer::FileServer() : readers_(kReadersForARun) {}
 
 FileServer::~FileServer() = default;
 
@@ -44,19 +42,18 @@ void FileServer::add(std::unique_ptr<Channel> channel, const std::filesystem::pa
   break_when_cut_off(channel->descriptor(), kLongestCut);
   const std::scoped_lock lock(mutex_);
   added_.emplace_back(std::move(channel), run_folder, patience);
-  eventfd_write(bell_.get(), 1);
+  bell_.ring();
 }
 
 void FileServer::serve() {
   std::list<Call> calls;
   while (true) {
-    eventfd_t rings = 0;
-    eventfd_read(bell_.get(), &rings);
+    bell_.silence();
     {
       const std::scoped_lock lock(mutex_);
       calls.splice(calls.end(), added_);
     }
-    std::vector<pollfd> wanted{{bell_.get(), POLLIN}};
+    std::vector<pollfd> wanted{bell_.watch()};
     Duration rest = kLongestCut;
     calls.remove_if([&](Call& call) {
       try {
@@ -123,7 +120,7 @@ void FileServer::read_for(Call& call) {
   const std::scoped_lock lock(call.mutex);
   call.failure = failure;
   call.has_reader = false;
-  eventfd_write(bell_.get(), 1);
+  bell_.ring();
 }
 
 }  // namespace simclock::cluster

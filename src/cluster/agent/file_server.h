@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "cluster/agent/run_threads.h"
-#include "cluster/transport/channel.h"
+#include "cluster/transport/duplex.h"
 
 namespace simclock::cluster {
 
@@ -29,7 +29,7 @@ class FileServer {
   short tend(Call& call);
   void read_for(Call& call);
 
-  FileDescriptor bell_;  // An eventfd that wakes serve.
+  Bell bell_;
   std::mutex mutex_;
   std::list<Call> added_;
   RunThreads readers_;

@@ -21,8 +21,8 @@ constexpr Duration kTickEvery = 10ms;
 constexpr int kRestPerReview = 20;
 // A reader waits for one host at a time, so with few of them a commit would wait for many hosts in turn.
 constexpr size_t kReaders = 256;
-// Each takes about 15 µs, and the clock may be waiting for the answers.
-constexpr size_t kSendsWorthAThread = 128;
+// A tick looks at every host several times.
+constexpr Duration kRestPerHostInATick = 50us;
 
 // Whatever is done by the clock alone may be this late.
 Duration longest_sleep(Duration age, Duration host_timeout) {
@@ -184,11 +184,13 @@ void Coordinator::loop(const std::function<int()>& interrupts) {
   int interrupts_seen = 0;
   WallTime ticked_at;
   const WallTime began = WallClock::now();
+  const Duration tick_every = std::clamp<Duration>(kRestPerHostInATick * setup_.setup.hosts, kTickEvery,
+                                                   longest_sleep(kForever, address_book_.host_timeout));
   while (!leader_.verdict()) {
     try {
       mailbox_.run_next(
           std::min(longest_sleep(WallClock::now() - began, address_book_.host_timeout), reporter_.time_to_next_line()));
-      if (const WallTime now = WallClock::now(); now >= ticked_at + kTickEvery) {
+      if (const WallTime now = WallClock::now(); now >= ticked_at + tick_every) {
         // A host whose messages wait in the mailbox is not silent.
         const auto silent = leader_.longest_silent();
         while (silent && silent->second > address_book_.host_timeout / 2 && !leader_.verdict() &&
@@ -299,13 +301,13 @@ void Coordinator::send_to_all(const Hosts& hosts, const Order& order) {
   }
   has_proposed_ |= std::holds_alternative<Commit>(order.body);
   const std::string message = to_wire(order);
-  const std::vector<HostId> listed(hosts.begin(), hosts.end());
-  in_parallel(listed.size(), 1 + listed.size() / kSendsWorthAThread,
-              [&](size_t item, size_t) { desk_.link(listed[item]).send(as_view(message)); });
+  for (const HostId host : hosts) {
+    desk_.send(host, as_view(message));
+  }
 }
 
 void Coordinator::drop(HostId host, const std::string& cause, Duration rest) {
-  desk_.link(host).drop(rest);
+  desk_.drop(host, rest);
   reporter_.on_lost(host, cause);
 }
 

@@ -7,15 +7,36 @@
 #include "scenario/limits.h"
 
 namespace simclock::cluster {
+namespace {
+
+// A message takes about 20 µs to send, and the clock may be waiting for all the answers.
+constexpr size_t kHostsInATrunk = 32;
+
+}  // namespace
 
 using enum HostAnswer::Kind;
 
 void HostDesk::open(HostList list, Join join, std::vector<Contact> contacts) {
   list_ = std::move(list);
   join_ = std::move(join);
-  for (join_.host = 0; join_.host < contacts.size(); ++join_.host) {
-    links_.emplace_back(address_book_, setup_, join_, std::move(contacts[join_.host]), numbers_, mailbox_, listener_);
+  for (Contact& contact : contacts) {
+    add_link(std::move(contact));
   }
+}
+
+void HostDesk::add_link(Contact contact) {
+  Trunk& trunk = links_.size() % kHostsInATrunk == 0 ? trunks_.emplace_back(mailbox_) : trunks_.back();
+  links_.emplace_back(address_book_, setup_, join_, links_.size(), std::move(contact), numbers_, mailbox_, trunk,
+                      listener_);
+}
+
+void HostDesk::close() {
+  links_.clear();
+  trunks_.clear();
+}
+
+void HostDesk::send(HostId host, ByteView order) {
+  trunks_.size() > 1 ? links_[host].leave_to_trunk(order) : links_[host].send(order);
 }
 
 void HostDesk::inform_hosts() {
@@ -26,7 +47,7 @@ void HostDesk::inform_hosts() {
   list_.version.epoch = leader_.epoch();
   const std::string order = to_wire(Order{leader_.epoch(), list_});
   for (const HostId host : std::exchange(uninformed_, {})) {
-    links_[host].send(as_view(order));
+    send(host, as_view(order));
   }
 }
 
@@ -60,7 +81,7 @@ void HostDesk::on_request(HostId sender, const HostRequest& request) {
     answer = {kRefused, error.what()};
   }
   answer.id = request.id;
-  links_[sender].send(as_view(to_wire(Order{leader_.epoch(), std::move(answer)})));
+  send(sender, as_view(to_wire(Order{leader_.epoch(), std::move(answer)})));
 }
 
 HostAnswer HostDesk::drain(const std::string& name) {
@@ -147,8 +168,7 @@ HostAnswer HostDesk::add(const HostRequest& request) {
 void HostDesk::enter(HostId host, const HostAddress& address, const std::string& rack) {
   if (host == list_.hosts.size()) {
     list_.hosts.push_back({.address = address, .rack = rack, .was_added = true});
-    join_.host = host;
-    links_.emplace_back(address_book_, setup_, join_, Contact{}, numbers_, mailbox_, listener_);
+    add_link({});
   }
   list_.hosts[host].is_drained = false;
   reporter_.on_added(host, list_.hosts[host]);

@@ -24,8 +24,9 @@ class HostDesk {
   HostNumbers& numbers() { return numbers_; }
   // `join` is for any host, and `contacts` are how the first tries to enlist them went.
   void open(HostList list, Join join, std::vector<Contact> contacts);
-  void close() { links_.clear(); }
-  HostLink& link(HostId host) { return links_[host]; }
+  void close();
+  void send(HostId host, ByteView order);
+  void drop(HostId host, Duration rest) { links_[host].drop(rest); }
   [[nodiscard]] const std::string& rack_of(HostId host) const { return list_.hosts[host].rack; }
 
   void on_joined(HostId host) { uninformed_.insert(host); }
@@ -35,6 +36,7 @@ class HostDesk {
   void tick();
 
  private:
+  void add_link(Contact contact);
   HostAnswer add(const HostRequest& request);
   HostAnswer drain(const std::string& name);
   HostAnswer drain(HostId host, bool for_good);
@@ -54,6 +56,7 @@ class HostDesk {
   std::map<HostId, bool> draining_;                     // And whether for good.
   std::map<std::string, std::future<Contact>> checks_;  // Of the hosts to add, by address.
   HostNumbers numbers_;
+  std::deque<Trunk> trunks_;
   std::deque<HostLink> links_;
 };
 

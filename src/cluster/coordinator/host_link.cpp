@@ -11,27 +11,40 @@ constexpr int kTimeoutsToDeliver = 3;
 
 }  // namespace
 
-HostLink::HostLink(const AddressBook& address_book, const SetupFile& setup, Join join, Contact contact,
-                   HostNumbers& numbers, Mailbox& mailbox, Listener& listener)
+HostLink::HostLink(const AddressBook& address_book, const SetupFile& setup, const Join& join, HostId host,
+                   Contact contact, HostNumbers& numbers, Mailbox& mailbox, Trunk& trunk, Listener& listener)
     : address_book_(address_book),
       setup_(setup),
-      join_(std::move(join)),
+      join_(join),
+      host_(host),
       numbers_(numbers),
       mailbox_(mailbox),
+      trunk_(trunk),
       listener_(listener) {
   if (contact.channel) {
     take_up(std::move(contact));
   } else {
-    drop(kRedialEvery);
+    begin_redialling(kRedialEvery);
   }
 }
 
 void HostLink::take_up(Contact contact) {
+  redialling_ = {};
   // Heartbeats do not show that orders arrive: behind a wrong MTU, only the large ones are lost.
   break_when_undelivered(contact.channel->descriptor(), kTimeoutsToDeliver * join_.host_timeout);
-  connection_ = std::make_shared<Duplex>(std::move(contact.channel));
-  lane_.post([this, connection = connection_](const std::stop_token& stop) { listen(connection, stop); });
-  listener_.on_joined(join_.host, contact);
+  const auto while_current = [this, hang_ups = hang_ups_](auto task) -> Mailbox::Task {
+    return [this, hang_ups, task = std::move(task)] { hang_ups == hang_ups_ ? task() : void(); };
+  };
+  connection_ = trunk_.add(
+      std::move(contact.channel),
+      [=, this](const std::string& message) {
+        return while_current(
+            [this, notice = from_wire<Notice>(as_view(message))] { listener_.on_notice(host_, notice); });
+      },
+      [=, this](const std::string& cause) {
+        return while_current([this, cause] { listener_.on_broken(host_, cause); });
+      });
+  listener_.on_joined(host_, contact);
 }
 
 void HostLink::send(ByteView order) {
@@ -40,14 +53,33 @@ void HostLink::send(ByteView order) {
   }
 }
 
-void HostLink::drop(Duration rest) {
+void HostLink::leave_to_trunk(ByteView order) {
+  if (connection_) {
+    connection_->leave_to_listener(order);
+  }
+}
+
+void HostLink::hang_up() {
   if (connection_) {
     std::exchange(connection_, nullptr)->close();
+    ++hang_ups_;
   }
-  lane_.post([this, rest](const std::stop_token& stop) { redial(rest, stop); });
+}
+
+void HostLink::drop(Duration rest) {
+  if (connection_) {
+    hang_up();
+    begin_redialling(rest);
+  }
+}
+
+void HostLink::begin_redialling(Duration rest) {
+  redialling_ = std::jthread([this, rest](const std::stop_token& stop) { redial(rest, stop); });
 }
 
 void HostLink::redial(Duration rest, const std::stop_token& stop) {
+  Join join = join_;
+  join.host = host_;
   // It grows, so that a disk that is only slow joins in the end.
   Duration longest_stall = join_.host_timeout;
   const auto gives_up = [&](Duration stall) {
@@ -56,38 +88,18 @@ void HostLink::redial(Duration rest, const std::stop_token& stop) {
     return is_too_long;
   };
   for (; sleep_for(rest, stop); rest = kRedialEvery) {
-    const auto contact =
-        std::make_shared<Contact>(inquire(address_book_, join_.host, setup_.fingerprinted_files(), stop));
+    const auto contact = std::make_shared<Contact>(inquire(address_book_, host_, setup_.fingerprinted_files(), stop));
     if (!contact->channel) {
       continue;
     }
-    if (const auto problem = numbers_.claim(join_.host, contact->facts)) {
+    if (const auto problem = numbers_.claim(host_, contact->facts)) {
       contact->reject(*problem);
     }
-    enlist(*contact, join_, setup_, gives_up, stop);
+    enlist(*contact, join, setup_, gives_up, stop);
     if (contact->channel) {
       return mailbox_.post([this, contact] { take_up(std::move(*contact)); });
     }
-    mailbox_.post([this, contact] { listener_.on_rejected(join_.host, contact->problem); });
-  }
-}
-
-void HostLink::listen(const std::shared_ptr<Duplex>& connection, const std::stop_token& stop) {
-  const std::stop_callback hang_up(stop, [&] { connection->close(); });
-  const auto post_while_current = [&](Mailbox::Task task) {
-    mailbox_.post([this, connection, task = std::move(task)] {
-      if (connection == connection_) {
-        task();
-      }
-    });
-  };
-  try {
-    connection->listen([&](const std::string& message) {
-      post_while_current(
-          [this, notice = from_wire<Notice>(as_view(message))] { listener_.on_notice(join_.host, notice); });
-    });
-  } catch (const NetworkError& error) {
-    post_while_current([this, cause = std::string(error.what())] { listener_.on_broken(join_.host, cause); });
+    mailbox_.post([this, contact] { listener_.on_rejected(host_, contact->problem); });
   }
 }
 

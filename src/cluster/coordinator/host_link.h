@@ -7,8 +7,7 @@
 #include "cluster/coordinator/contact.h"
 #include "cluster/coordinator/host_numbers.h"
 #include "cluster/protocol/messages.h"
-#include "cluster/transport/duplex.h"
-#include "cluster/transport/mailbox.h"
+#include "cluster/transport/trunk.h"
 
 namespace simclock::cluster {
 
@@ -27,28 +26,35 @@ class HostLink {
     virtual void on_broken(HostId host, const std::string& cause) = 0;
   };
 
-  // `contact` is how the first try to enlist the host went.
-  HostLink(const AddressBook& address_book, const SetupFile& setup, Join join, Contact contact, HostNumbers& numbers,
-           Mailbox& mailbox, Listener& listener);
+  // `join` is for any host, and `contact` is how the first try to enlist the host went.
+  HostLink(const AddressBook& address_book, const SetupFile& setup, const Join& join, HostId host, Contact contact,
+           HostNumbers& numbers, Mailbox& mailbox, Trunk& trunk, Listener& listener);
+  HostLink(const HostLink&) = delete;
+  ~HostLink() { hang_up(); }
 
-  // Does nothing while the host is not connected.
+  // Both do nothing while the host is not connected.
   void send(ByteView order);
+  void leave_to_trunk(ByteView order);
   // Nothing more is heard from the present connection.
   void drop(Duration rest);
 
  private:
   void take_up(Contact contact);
+  void begin_redialling(Duration rest);
   void redial(Duration rest, const std::stop_token& stop);
-  void listen(const std::shared_ptr<Duplex>& connection, const std::stop_token& stop);
+  void hang_up();
 
   const AddressBook& address_book_;
   const SetupFile& setup_;
-  Join join_;
+  const Join& join_;
+  HostId host_;
   HostNumbers& numbers_;
   Mailbox& mailbox_;
+  Trunk& trunk_;
   Listener& listener_;
   std::shared_ptr<Duplex> connection_;
-  MailboxThread lane_;
+  uint64_t hang_ups_ = 0;
+  std::jthread redialling_;
 };
 
 }  // namespace simclock::cluster

@@ -58,7 +58,9 @@ SSL_CTX* shared_context() {
 // OpenSSL explains a call by the thread's queue of errors and by errno, whichever connection left something there.
 template <class Call, class... Arguments>
 int call_afresh(Call call, Arguments... arguments) {
-  ERR_clear_error();
+  if (ERR_peek_error() != 0) {  // Clearing goes through all of its slots.
+    ERR_clear_error();
+  }
   errno = 0;
   return call(arguments...);
 }
@@ -140,13 +142,17 @@ short Channel::blocked_on(int result) {
   return 0;
 }
 
-void Channel::send(ByteView message) {
+void Channel::queue(ByteView message) {
   ensure(message.size() <= kLongestMessage, "a message is too long for a channel");
-  const bool socket_is_full = !unsent_.empty();
   const auto shrunk = compressor_ ? compressor_->shrink(message) : std::nullopt;
   const ByteView body = shrunk ? as_view(*shrunk) : message;
   append(unsent_, bytes_of(static_cast<Length>(body.size() | (shrunk ? kCompressedFlag : 0))));
   append(unsent_, body);
+}
+
+void Channel::send(ByteView message) {
+  const bool socket_is_full = !unsent_.empty();
+  queue(message);
   if (!socket_is_full) {
     flush();
   }

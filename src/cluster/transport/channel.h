@@ -42,6 +42,8 @@ class Channel final : public engine::PeerLink {
   bool flush() override;
   void receive(const std::function<void(ByteView)>& on_message) override;
 
+  // Sends it at the next flush.
+  void queue(ByteView message);
   // Sends bytes that are no message. They renew the patience of a peer that is waiting for one.
   void reassure();
   void send_and_wait(ByteView message, const Patience& patience);

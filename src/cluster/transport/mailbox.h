@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <condition_variable>
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <span>
 #include <stop_token>
 #include <thread>
 
@@ -16,10 +18,14 @@ class Mailbox {
  public:
   using Task = std::function<void()>;
 
-  void post(Task task) {
-    const std::scoped_lock lock(mutex_);
-    tasks_.push_back(std::move(task));
-    posted_.notify_one();
+  void post(Task task) { post_all({&task, 1}); }
+  // It moves from them.
+  void post_all(std::span<Task> tasks) {
+    if (!tasks.empty()) {
+      const std::scoped_lock lock(mutex_);
+      std::ranges::move(tasks, std::back_inserter(tasks_));
+      posted_.notify_one();
+    }
   }
 
   // Waits up to `limit` for a task, and runs it. Returns whether there was one.

@@ -77,7 +77,6 @@ SIMCLOCK_FAKE(SSL_set_verify) { return 1; }
 SIMCLOCK_FAKE(SSL_set_read_ahead) { return 1; }
 SIMCLOCK_FAKE(SSL_set_accept_state) { return 1; }
 SIMCLOCK_FAKE(SSL_key_update) { return 1; }
-SIMCLOCK_FAKE(ERR_clear_error) { return 0; }
 SIMCLOCK_FAKE(ERR_peek_error) { return 0; }
 SIMCLOCK_FAKE(SHA256) { return 0; }
 
