@@ -302,8 +302,6 @@ HostEngine::HostEngine(const HostJob& job, std::map<uint32_t, std::unique_ptr<Pe
   for (auto& peer : peers) {
     state_->peers[peer.first].link = std::move(peer.second);
   }
-  size_t& most_links = toy_guests().most_links[&world().scheduler.process()];
-  most_links = std::max(most_links, peers.size());
   ++toy_guests().engines[&world().scheduler.process()];
   state_->thread = std::jthread(std::bind_front(&State::run, state_.get()));
 }

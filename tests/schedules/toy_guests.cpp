@@ -30,9 +30,14 @@ scenario::Scenario ToyGuests::scenario() const {
   Disk& disk = world().machine().disk;
   disk.put("/toy", std::string("\177ELF\2") + std::string(13, '\0') + '>');
   disk.find("/toy")->mode |= S_IXUSR;
+  const std::string ring =
+      fmt::format("network: {{routers: {{r: {{count: {0}}}}}, links: [{{count: {0}, between: {1}, latency: 10ms}}]}}, ",
+                  routers_in_a_ring, "['r{{index}}', 'r{{(index + 1) % count}}']");
+  const std::string place = fmt::format("at: 'r{{{{index * {} / count}}}}', ", routers_in_a_ring);
   scenario::Scenario scenario = scenario::parse_scenario(
-      fmt::format("{{duration: {}ms, guests: {{toy: {{count: {}, cpu: {}, run: /toy, expect: running}}}}}}",
-                  (end() - kStart) / 1ms, count, repeat ? "modelled" : "measured"),
+      fmt::format("{{duration: {}ms, {}guests: {{toy: {{{}count: {}, cpu: {}, run: /toy, expect: running}}}}}}",
+                  (end() - kStart) / 1ms, routers_in_a_ring > 0 ? ring : "", routers_in_a_ring > 0 ? place : "", count,
+                  repeat ? "modelled" : "measured"),
       "/scenario.yaml");
   for (scenario::Guest& guest : scenario.guests) {
     guest.processes.clear();

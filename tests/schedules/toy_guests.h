@@ -44,6 +44,7 @@ struct ToyGuests {
   GuestId count = 6;
   int64_t intervals = 20;
   bool repeat = true;
+  size_t routers_in_a_ring = 0;       // Without any, every host's guests are near every other's.
   Duration time_for_interval = 60ms;  // At most.
   Instant gate = kNever;              // No worker passes it.
   bool has_large_file = false;        // Which is sent apart from the setup.
@@ -57,7 +58,6 @@ struct ToyGuests {
   std::map<std::string, std::map<GuestId, Image>> checkpoints;
   std::map<std::string, uint64_t> piece_checksums;  // By the last two names of their paths.
   std::map<const Process*, uint32_t> engines;       // That are running.
-  std::map<const Process*, size_t> most_links;      // That an engine has had.
   uint64_t restores = 0;
   uint64_t intervals_run = 0;  // Summed over guests.
 };
