@@ -237,7 +237,7 @@ void Leader::act(const Decision& decision) {
                           note_fault(restart.lost, restart.cause, restart.since.value_or(now_));
                           call_election(restart.keeps_workers);
                           if (restart.cut.size() == 2) {
-                            cut_search_.emplace(io_, roster_, epoch_, restart.cut, now_ + policy_.host_timeout);
+                            cut_search_.emplace(io_, roster_, epoch_, restart.cut, now_, policy_.host_timeout);
                           }
                         },
                         [this](const LeaveOut& leave) { leave_out(leave, false); },
@@ -408,10 +408,13 @@ void Leader::advance() {
 }
 
 void Leader::advance_election(const Election& election) {
-  if (election.votes().size() < roster_.connected().size() || (cut_search_ && !cut_search_->conclude(now_))) {
+  if ((cut_search_ && !cut_search_->advance(now_)) || election.votes().size() < roster_.connected().size()) {
     return;
   }
-  cut_search_.reset();
+  if (cut_search_) {
+    cut_search_->conclude();
+    cut_search_.reset();
+  }
   std::optional<History> history = newest_history(election.votes(), latest_ ? latest_ : recalled_);
   compare_histories(history ? history->ledger : Ledger{}, election.votes());
   if (const auto count = history ? election.holdings().count_copies(history->ledger, std::identity{}) : std::nullopt;
