@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <malloc.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -21,6 +22,15 @@ constexpr const char* kFooter = R"(Examples:
 
 `simclock COMMAND --help` lists a command's flags.
 Exit status: 0 completed, 1 the run, a check or the audit failed or was interrupted, 2 bad input.)";
+
+// Each epoch has new threads. The C library would give them up to eight heaps a core, each of which stays as large as
+// it ever was. The commands that read results are short, and their threads would only wait for each other's heaps.
+void limit_heaps_for(std::string_view command) {
+  constexpr int kMostHeaps = 4;
+  if (command == "agent" || command == "run" || command == "resume") {
+    mallopt(M_ARENA_MAX, kMostHeaps);
+  }
+}
 
 // Otherwise the first files and connections that are opened take their numbers, and get what is printed.
 void fill_closed_standard_streams() {
@@ -86,6 +96,7 @@ int run_command(int argc, char** argv) {
     return 0;
   }
   check_command_name(app, argv[1]);
+  limit_heaps_for(argv[1]);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
