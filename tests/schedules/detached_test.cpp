@@ -88,8 +88,10 @@ TEST(Detached, SurvivesAFaultDuringATakeover) {
 
 TEST(Detached, AStoppedRunStaysSoWhoeverMissedIt) {
   Tally stopped;
-  for_each_seed(40, [&](uint64_t) {
+  for_each_seed(60, [&](uint64_t seed) {
     Schedule schedule(3);
+    // Left to themselves, most runs end before they can be stopped.
+    schedule.guests.gate = seed < 40 ? kNever : records::start_of(15);
     detach(schedule);
     schedule.run_up_to(300ms);
     schedule.crash(schedule.any_host());
@@ -100,12 +102,13 @@ TEST(Detached, AStoppedRunStaysSoWhoeverMissedIt) {
     EXPECT_EQ(schedule.finish(stop).status, "interrupted") << stop.summary.reason;
     const uint64_t elections = schedule.count<Prepare>();
     stopped += schedule.ledger().outcome ? 0 : 1;
+    schedule.guests.gate = kNever;
     schedule.heal();
     schedule.run_for(30s);
     EXPECT_EQ(schedule.count<Prepare>(), elections);
     schedule.expect_completed(schedule.resume());
   });
-  stopped.expect_at_least(10);
+  stopped.expect_at_least(20);
 }
 
 }  // namespace
