@@ -210,6 +210,33 @@ TEST_P(SparseHosts, AreReplayedWithoutCreepingThroughIdleTime) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SparseHosts, ::testing::Range<uint64_t>(0, 6));
 
+class SplitRacks : public ::testing::TestWithParam<uint64_t> {};
+
+// Each rack is on two hosts, so all ports between racks are shared.
+TEST_P(SplitRacks, GiveTheSameResultIfAWindowSetsTheirPortsApart) {
+  Sketch sketch{{.duration = 400ms, .seed = GetParam(), .window = 2ms}};
+  const std::array spines{sketch.router(), sketch.router()};
+  for (int rack = 0; rack < 3; ++rack) {
+    const auto leaf = sketch.router();
+    std::ranges::for_each(spines, [&](auto spine) { sketch.link(leaf, spine); });
+    for (int guest = 0; guest < 4; ++guest) {
+      chatter(sketch.guest(leaf), 1ms * (1 + GetParam()), 350ms);
+    }
+  }
+  PlanRequest request{.host_round_trip = 1ms};
+  for (uint32_t host = 0; host < 6; ++host) {
+    request.hosts.push_back({.cores = 3, .machine = host});
+  }
+  const Plan plan = Planner(sketch.scenario).plan(request);
+  ASSERT_TRUE(std::ranges::any_of(plan.workers, [](const WorkerSummary& worker) { return worker.guests.empty(); }));
+  const std::filesystem::path folder = ::testing::TempDir() + "simclock-racks-" + std::to_string(getpid());
+  EXPECT_EQ(with_every_host_replayed(sketch.scenario, plan, folder, kStart + 100ms + 31ms * GetParam()),
+            TestCluster(sketch.scenario, plan_for(sketch.scenario, 1, 1)).finish());
+  std::filesystem::remove_all(folder);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SplitRacks, ::testing::Range<uint64_t>(0, 6));
+
 TEST(ManyHosts, EachRestoreFromAFewPieces) {
   const Sketch sketch = line_of(24, {.duration = 500ms}, 5ms, 20ms);
   const Plan plan = plan_for(sketch.scenario, 12, 1);

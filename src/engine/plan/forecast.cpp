@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "engine/plan/port_workers.h"
+
 namespace simclock::engine {
 namespace {
 
@@ -56,8 +58,12 @@ std::vector<double> loads_by_worker(const PlanBasis& basis, const std::vector<Po
 }
 
 double forecast(const PlanBasis& basis, const std::vector<PortPlace>& ports, const Lookaheads& lookaheads) {
-  const auto with_window = [&](const Lookahead& lookahead) {
-    return std::min(lookahead.from_guests + basis.scenario.window, lookahead.from_shared);
+  const Duration window = basis.scenario.window;
+  const Duration of_news = lookaheads.of_news.least() + window;
+  const std::vector<bool> has_shared_ports = have_shared_ports(basis.guests.workers.size(), ports);
+  // A worker without shared ports waits for others' only once in a window, for a message there and one back.
+  const auto with_window = [&](const Lookahead& lookahead, WorkerId to) {
+    return std::min(lookahead.from_guests + window, lookahead.from_shared + (has_shared_ports[to] ? 0ns : window / 2));
   };
   const std::vector<Share>& shares = basis.guests.shares;
   const auto share_of = [&](WorkerId worker) {
@@ -65,17 +71,17 @@ double forecast(const PlanBasis& basis, const std::vector<PortPlace>& ports, con
   };
   const std::vector<double> loads = loads_by_worker(basis, ports);
   double slowest = 0;
-  Parts hosts(shares.size(), with_window(lookaheads.of_news));
+  Parts hosts(shares.size(), of_news);
   for (const Share& share : shares) {
     cost::Crew crew = share.crew();
-    Parts workers(share.end_worker - share.first_worker, with_window(lookaheads.of_news));
+    Parts workers(share.end_worker - share.first_worker, of_news);
     for (WorkerId from = share.first_worker; from < share.end_worker; ++from) {
       crew.add_worker(loads[from]);
       for (const auto& [to, lookahead] : lookaheads.from[from]) {
         if (share_of(from) == share_of(to)) {
-          workers.add(from - share.first_worker, to - share.first_worker, with_window(lookahead));
+          workers.add(from - share.first_worker, to - share.first_worker, with_window(lookahead, to));
         } else {
-          hosts.add(share_of(from), share_of(to), with_window(lookahead));
+          hosts.add(share_of(from), share_of(to), with_window(lookahead, to));
         }
       }
     }

@@ -5,6 +5,7 @@
 #include "base/serialize.h"
 #include "engine/plan/clock_tree.h"
 #include "engine/plan/forecast.h"
+#include "engine/plan/port_workers.h"
 #include "engine/plan/retiming.h"
 #include "engine/plan/territories.h"
 
@@ -13,17 +14,31 @@ namespace {
 
 // Another placement is tried in full only if it promises this much more than the best so far has turned out to give.
 constexpr double kWorthTrying = 0.9;
+constexpr double kWorthMoreWorkers = 0.5;
 
 struct Cuts {
+  GuestPlacement guests;
   std::vector<PortPlace> ports;
   Lookaheads lookahead;
   double slowdown = 0;
 };
 
+Cuts rated(const PlanBasis& basis, Cuts cuts) {
+  const PlanBasis its{basis.scenario, basis.turns, basis.workload, cuts.guests};
+  cuts.lookahead = find_lookaheads(its, cuts.ports);
+  cuts.slowdown = forecast(its, cuts.ports, cuts.lookahead);
+  return cuts;
+}
+
 Cuts cut_network(const PlanBasis& basis, Duration first_cut) {
-  Cuts cuts{.ports = place_ports(basis, first_cut)};
-  cuts.lookahead = find_lookaheads(basis, cuts.ports);
-  cuts.slowdown = forecast(basis, cuts.ports, cuts.lookahead);
+  Cuts cuts = rated(basis, {basis.guests, place_ports(basis, first_cut)});
+  if (basis.scenario.window > 0ns) {
+    Cuts apart{cuts.guests, cuts.ports};
+    set_shared_ports_apart(apart.guests, apart.ports);
+    if (apart = rated(basis, std::move(apart)); apart.slowdown < cuts.slowdown * kWorthMoreWorkers) {
+      return apart;
+    }
+  }
   return cuts;
 }
 
@@ -40,8 +55,8 @@ Cuts cut_network(const PlanBasis& basis) {
   return cuts;
 }
 
-Plan summary_of(const GuestPlacement& guests, const Cuts& cuts) {
-  Plan plan{.workers = guests.workers, .predicted_slowdown = cuts.slowdown, .fill = guests.fill};
+Plan summary_of(const Cuts& cuts) {
+  Plan plan{.workers = cuts.guests.workers, .predicted_slowdown = cuts.slowdown, .fill = cuts.guests.fill};
   for (const PortPlace& port : cuts.ports) {
     if (port.worker != kNoWorker) {
       ++plan.workers[port.worker].ports;
@@ -119,8 +134,8 @@ Plan Planner::plan(const PlanRequest& request) const {
       }
     }
   }
-  Plan plan = summary_of(*best, cuts);
-  plan.tree = choose_clock_tree(*best, cuts.lookahead, scenario.window);
+  Plan plan = summary_of(cuts);
+  plan.tree = choose_clock_tree(cuts.guests, cuts.lookahead, scenario.window);
   plan.hop_seconds = traffic.hop_seconds();
   std::vector<Territory> territories = find_territories(scenario, order, cuts.ports, plan.workers.size());
   for (WorkerId id = 0; WorkerSummary & worker : plan.workers) {

@@ -126,3 +126,19 @@ def test_what_replayed_guests_printed_and_how_they_ended_still_decides_events(si
     assert_is_the_same(run, plain)
     assert run.summary["events"] == plain.summary["events"]
     assert [recovery["guests_repeated"] for recovery in run.summary["recoveries"]] == [2] * 5
+
+
+def test_a_worker_that_has_only_ports_is_lost_and_replayed(simclock):
+    scenario = {
+        "duration": "1h",
+        "window": "5ms",
+        "network": {"fabrics": {"dc": {"leaf_spine": {"leaves": 3, "spines": 2}}}},
+        "guests": {"g": {"count": 12, "at": "dc.leaf{{index % 3}}", "run": "ping -c 9 -i 0.1 g{{(index + 1) % 12}}"}},
+    }
+    with simclock.held_at(0.3) as gate:
+        run = simclock.start(scenario, checkpoint_every="300ms", **FIVE | dict(hosts=6))
+        until(run, lambda line: line["checkpoint_ns"] >= gate.nanoseconds)
+        os.kill(next(host["pid"] for host in run.hosts if host["workers"] == 2), signal.SIGKILL)
+    assert run.wait().digest == simclock.run(scenario).digest
+    assert run.summary["recoveries"] and run.summary["virtual_seconds"] < 2
+    run.verify()
