@@ -8,3 +8,16 @@ which takes 40 hosts and a coordinator. The same hosts make the undisturbed run 
 
 On one machine, 64 OSDs on eight agents with half-full disks kept the digest of a run on one host, through a crash, a partition and a host lost for good.
 Each was a replay of one host's guests, and took 1.0, 5.1 and 1.5 s.
+
+## What the second try found
+
+We stopped it after 17 minutes, at a slowdown of 200, and gave the hosts back. All were half idle, and four held the clock in turn. Those four had the ports between the racks, one spine's each.
+A window lets guests run ahead, but not ports, and a worker has one clock for both. So each of the four waited for the other three in every 11 µs, for a round trip of 2 ms.
+
+| option | result |
+| --- | --- |
+| All shared ports on one host | Not built: 150 GB would pass through one relay. |
+| A second clock for each worker | Not built: it changes every round, and the relay's messages. |
+| **A worker without guests for each host's shared ports** | Only the planner changes. On nine local hosts, 36 guests took 1.6 s for 3.3, and 15,000 messages for 43,000. |
+
+The third try asks the same question with that plan.
