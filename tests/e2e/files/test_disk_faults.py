@@ -145,6 +145,13 @@ def test_a_failed_write_is_told_once_to_each_that_had_the_file_open(simclock, ki
     ]
 
 
+@pytest.mark.parametrize("kind, pages", [("vm", "clean"), ("process", "clean"), ("process", "dirty")])
+def test_sync_file_range_tells_of_a_failed_write_when_it_waits(simclock, kind, pages):
+    events = [{"at": "1s", "guest": "a", "set": {"disk": {"errors": "100%"}}, "for": "1s"}]
+    run = simclock.run(scenario_of(simclock, kind, "start", events, disk={"failed_sync": pages}))
+    assert reports_of(run) == [{"ranges": ["EIO", "ok", "EIO"], "syncs": ["ok", "ok"]}]
+
+
 def test_a_sync_does_not_confirm_a_page_that_fails_during_its_flush(simclock):
     events = [{"at": "1s", "guest": "a", "set": {"disk": {"errors": "100%"}}, "for": "1s"}]
     disk = {"failed_sync": "clean", "fsync": "300ms", "spread": "0%"}

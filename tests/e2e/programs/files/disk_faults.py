@@ -160,4 +160,21 @@ def overlap():
     report(is_confirmed=ctypes.CDLL(None).fdatasync(first) == 0)
 
 
-{"tear": tear, "corrupt": corrupt, "fail": fail, "tell": tell, "overlap": overlap}[sys.argv[1]]()
+def start():
+    libc = ctypes.CDLL(None, use_errno=True)
+    wait_before, write, wait_after = 1, 2, 4
+
+    def outcome(result):
+        return errno.errorcode[ctypes.get_errno()] if result else "ok"
+
+    files = [synced(name, b"o" * PAGE) for name in ("at once", "in turn")]
+    wait_until(1.5)
+    for fd in files:
+        os.pwrite(fd, b"n" * PAGE, 0)
+    steps = [(files[0], write | wait_after), (files[1], write), (files[1], wait_before)]
+    ranges = [outcome(libc.sync_file_range(fd, 0, 0, flags)) for fd, flags in steps]
+    wait_until(2.5)
+    report(ranges=ranges, syncs=[outcome(libc.fdatasync(fd)) for fd in files])
+
+
+{"start": start, "tear": tear, "corrupt": corrupt, "fail": fail, "tell": tell, "overlap": overlap}[sys.argv[1]]()

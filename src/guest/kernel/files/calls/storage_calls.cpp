@@ -148,10 +148,14 @@ SyscallResult sys_sync_file_range(Thread& thread, int fd, int64_t offset, int64_
       continue;
     }
     thread.call.progress = flag;
+    DiskWork work{.awaits_room = true};
     if (flag == SYNC_FILE_RANGE_WRITE) {
       write_early(open->file(), offset, length_or_rest(length));
+    } else {
+      // As on Linux, a wait hears of a failure anywhere in the file, and the next fsync then does not.
+      work = disk.started_writes(pages);
+      work.asks = {.file = open->file().pages()->all(), .listener = NodeFile::listener_of(open)};
     }
-    const DiskWork work = flag == SYNC_FILE_RANGE_WRITE ? DiskWork{.awaits_room = true} : disk.started_writes(pages);
     if (waits_for_disk(thread, {work}, kStored)) {
       return block_or_fail(thread);
     }

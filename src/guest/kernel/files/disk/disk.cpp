@@ -176,6 +176,7 @@ bool Disk::write(DiskWork& work, Pages run) {
     return true;
   }
   started_.remove(run);
+  refused_.remove(run);
   const std::optional<Instant> answered = transfer(work, DiskStatistics::kWrite, run.count() * Pages::kBytesEach);
   if (answered) {
     writes_.add(kernel_.now(), run, *answered);
@@ -183,7 +184,7 @@ bool Disk::write(DiskWork& work, Pages run) {
     failed.add(run);
     failures_to_tell.add(run);
   } else {
-    ++write_failures;
+    refused_.add(run);
     return false;
   }
   cache.mark_clean(run);
@@ -292,6 +293,7 @@ Instant Disk::read_now(Pages pages) {
 
 DiskWork Disk::started_writes(Pages pages) const {
   DiskWork work{.answered = writes_.last_answer_for(pages)};
+  take_runs_to_write(work, refused_, pages);
   take_runs_to_write(work, started_, pages);
   return work;
 }
@@ -353,7 +355,7 @@ void Disk::lose_power() {
   journal_writes_ = {};
   statistics.lose_power(kernel_.now());
   major_faults = 0;
-  started_ = {};
+  started_ = refused_ = {};
   background_.clear();
   background_runs_ = false;
   ++power_losses_;

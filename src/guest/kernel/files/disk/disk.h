@@ -45,6 +45,7 @@ class Disk final : private Timer {
   // Whether they are cached, and no longer on their way.
   [[nodiscard]] bool has_in_memory(Pages pages) const;
   // The work of waiting for those of the pages that are on their way to the disk.
+  // It tries those again that have failed and stayed dirty, so whoever waits for it learns the truth.
   [[nodiscard]] DiskWork started_writes(Pages pages) const;
 
   // Gives how many dirty pages the writer must now see written, so that it cannot outrun the disk.
@@ -66,8 +67,7 @@ class Disk final : private Timer {
   PageCache cache;
   DiskStatistics statistics;  // Since the last boot.
   uint64_t major_faults = 0;
-  uint64_t write_failures = 0;  // That have left their pages dirty.
-  PageSet with_data;            // The rest of a file is holes, which take no time to read.
+  PageSet with_data;  // The rest of a file is holes, which take no time to read.
   PageSet allocated;
   // Under `failed_sync: clean`, the pages whose writes have failed. They are cached and clean, yet not on the disk.
   PageSet failed;
@@ -110,6 +110,7 @@ class Disk final : private Timer {
   JournalWrites journal_writes_;
   std::list<DiskWork> background_;
   PageSet started_;  // To be written as soon as the disk has time.
+  PageSet refused_;  // Their last writes have failed, and left them dirty.
   uint64_t started_cursor_ = 0;
   uint64_t backlog_cursor_ = 0;
   uint64_t next_file_number_ = 0;

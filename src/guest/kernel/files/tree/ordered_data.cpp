@@ -11,9 +11,8 @@ namespace simclock::kernel {
 namespace {
 
 // A page that is dirty may also have been written, and changed again since.
-bool is_unwritten(const Disk& disk, Pages pages, uint64_t earlier_failures) {
-  return !disk.cache.dirty().first_in(pages).empty() &&
-         (disk.write_failures > earlier_failures || disk.started_writes(pages).has_transfers());
+bool is_unwritten(const Disk& disk, Pages pages) {
+  return !disk.cache.dirty().first_in(pages).empty() && disk.started_writes(pages).has_transfers();
 }
 
 }  // namespace
@@ -93,7 +92,6 @@ void OrderedData::abandon_if(Predicate is_useless) {
 
 void OrderedData::write_early(uint64_t offset, uint64_t length, bool is_awaited) {
   const FilePages& pages = *file_.pages();
-  const uint64_t write_failures = pages.disk().write_failures;
   pages.disk().start_writing(pages.touched_by(offset, length));
   if (!file_.has_unsynced_changes()) {
     return;
@@ -105,7 +103,7 @@ void OrderedData::write_early(uint64_t offset, uint64_t length, bool is_awaited)
     is_awaited |= is_repeated && earlier.is_awaited;
     return is_repeated;
   });
-  early_writes_.push_back({file_.begin_sync(offset, length), running(), is_awaited, write_failures});
+  early_writes_.push_back({file_.begin_sync(offset, length), running(), is_awaited});
   join_next_commit();
 }
 
@@ -136,7 +134,7 @@ void OrderedData::begin_commit(DiskWork& work) {
     const Pages on_disk = pages.on_disk(write.sync.pages).within(pages.all());
     if (write.is_awaited) {
       pages.disk().cache.dirty().for_each_in(on_disk, [&](Pages run) { work.runs_to_write.push_back(run); });
-    } else if (is_unwritten(pages.disk(), on_disk, write.write_failures)) {
+    } else if (is_unwritten(pages.disk(), on_disk)) {
       write.transaction = running() + 1;
     }
   }

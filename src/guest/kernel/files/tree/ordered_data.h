@@ -52,7 +52,6 @@ class OrderedData
     FileSync sync;
     Transaction transaction = 0;
     bool is_awaited = false;
-    uint64_t write_failures = 0;  // The disk's, as it began.
   };
 
   [[nodiscard]] Transaction running() const;
