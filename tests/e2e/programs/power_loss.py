@@ -21,7 +21,6 @@ def change_files():
         write(name, "old")
     write("big", "x" * 100_000)
     write("cut", "old")
-    write("cut_at_a_page", "o" * 5000)
     os.sync()
 
     write("appended", "+synced", os.O_APPEND, sync=True)
@@ -32,9 +31,7 @@ def change_files():
     write("never_synced", "new")
     write("/dev/shm/in_memory", "new", sync=True)
     os.truncate("cut", 1)
-    write("cut", "+saved with the zeroed page", os.O_APPEND)
-    os.truncate("cut_at_a_page", 4096)
-    write("cut_at_a_page", "+lost", os.O_APPEND)
+    write("cut", "+lost", os.O_APPEND)
     mapping = mmap.mmap(write("mapped", ""), 0)
     mapping[0:1] = b"S"
     mapping.flush()

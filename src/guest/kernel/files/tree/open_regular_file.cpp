@@ -76,7 +76,7 @@ void OpenRegularFile::note_write(FilePages& pages, uint64_t offset, size_t count
   OrderedData& data = *file().ordered_data();
   if (is_direct()) {
     data.note_new_pages(Pages::touched_by(offset, count), pages.note_direct_write(offset, count, work_of_writes_));
-    data.add_to_commit(offset, count);
+    data.note_direct_write(offset, count);
     count_io(file().volume().kernel(), kBytesToDisk, count);
   } else {
     data.note_new_pages(Pages::touched_by(offset, count), pages.note_write(offset, count, work_of_writes_));

@@ -41,9 +41,6 @@ bool OrderedData::note_write(uint64_t offset, uint64_t length, uint64_t old_size
   if (does) {
     note_layout_change();
   }
-  if (offset > old_size) {
-    note_zeroing_at(old_size);
-  }
   return does;
 }
 
@@ -56,28 +53,19 @@ void OrderedData::note_new_pages(Pages pages, Novelty novelty) {
   }
 }
 
-void OrderedData::add_to_commit(uint64_t offset, uint64_t length) {
-  in_next_commit_ += FileRange(offset, offset + length);
+void OrderedData::note_direct_write(uint64_t offset, uint64_t length) {
+  written_directly_ += FileRange(offset, offset + length);
   join_next_commit();
 }
 
-void OrderedData::note_zeroing_at(uint64_t offset) {
-  const FilePages& pages = *file_.pages();
-  if (!machine::is_page_aligned(offset) && pages.disk().with_data.contains(pages.touched_by(offset, 1)) &&
-      new_pages_.within(Pages::touched_by(offset, 1)).empty()) {
-    add_to_commit(machine::page_floor(offset), Pages::kBytesEach);
-  }
-}
-
-void OrderedData::note_size(uint64_t old_size) {
+void OrderedData::note_size() {
   const uint64_t size = file_.size();
   note_layout_change();
   is_being_rewritten_ |= size == 0;
   placed_end_ = machine::page_ceil(size) <= placed_end_ ? end_of_last_page() : placed_end_;
   new_pages_ = new_pages_.within(Pages::touched_by(0, size));
   has_unplaced_pages_ &= !new_pages_.empty();
-  in_next_commit_ -= FileRange(machine::page_ceil(size), UINT64_MAX);
-  note_zeroing_at(std::min(size, old_size));
+  written_directly_ -= FileRange(size, UINT64_MAX);
 }
 
 void OrderedData::note_sync(uint64_t offset, uint64_t length) {
@@ -90,8 +78,8 @@ void OrderedData::note_sync(uint64_t offset, uint64_t length) {
   if (offset < file_.size() && offset + length >= file_.size()) {
     placed_end_ = end_of_last_page();
   }
-  if (!in_next_commit_.empty()) {
-    in_next_commit_ -= FileRange(offset, offset + length);
+  if (!written_directly_.empty()) {
+    written_directly_ -= FileRange(offset, offset + length);
   }
 }
 
@@ -134,11 +122,11 @@ void OrderedData::note_close() {
 // The commit that would save these also deletes the file.
 void OrderedData::note_gone() {
   abandon_if([&](const EarlyWrite& write) { return write.transaction == running(); });
-  in_next_commit_.clear();
+  written_directly_.clear();
 }
 
 void OrderedData::begin_commit(DiskWork& work) {
-  for (const FileRange& range : std::exchange(in_next_commit_, {})) {
+  for (const FileRange& range : std::exchange(written_directly_, {})) {
     early_writes_.push_back({file_.begin_sync(range.lower(), range.upper() - range.lower()), running(), true});
   }
   const FilePages& pages = *file_.pages();
@@ -159,7 +147,7 @@ void OrderedData::finish_commit(Transaction transaction) {
     }
     return write.transaction <= transaction;
   });
-  if (early_writes_.empty() && in_next_commit_.empty()) {
+  if (early_writes_.empty() && written_directly_.empty()) {
     unlink();
   }
 }
@@ -167,7 +155,7 @@ void OrderedData::finish_commit(Transaction transaction) {
 void OrderedData::lose_power() {
   unlink();
   abandon_if([](const EarlyWrite&) { return true; });
-  in_next_commit_.clear();
+  written_directly_.clear();
   new_pages_ = {};
   has_unplaced_pages_ = is_being_rewritten_ = false;
   placed_end_ = end_of_last_page();

@@ -28,12 +28,9 @@ class OrderedData
   // `old_size` is the file's before the write. Gives whether the write changes more in the journal than times.
   bool note_write(uint64_t offset, uint64_t length, uint64_t old_size);
   void note_new_pages(Pages pages, Novelty novelty);
-  // The next commit saves these bytes as they are then.
-  void add_to_commit(uint64_t offset, uint64_t length);
+  void note_direct_write(uint64_t offset, uint64_t length);
   // After a truncation, even to the same size.
-  void note_size(uint64_t old_size);
-  // ext4 zeroes a page from or up to that offset. If the page has its place, the next commit writes all of it.
-  void note_zeroing_at(uint64_t offset);
+  void note_size();
   void note_sync(uint64_t offset, uint64_t length);
   [[nodiscard]] Transaction layout_changed_in() const { return layout_changed_in_; }
 
@@ -72,7 +69,7 @@ class OrderedData
   bool is_being_rewritten_ = false;
   // Up to here an append needs no new place, so it changes the journal at once.
   uint64_t placed_end_ = 0;
-  FileRanges in_next_commit_;
+  FileRanges written_directly_;
   std::list<EarlyWrite> early_writes_;
 };
 

@@ -310,8 +310,7 @@ Status RegularFile::resize(uint64_t size) {
   if (size > kLargestSize) {
     return Errno{EFBIG};
   }
-  const uint64_t old_size = this->size();
-  if (size != old_size) {
+  if (const uint64_t old_size = this->size(); size != old_size) {
     if ((seals & (size > this->size() ? F_SEAL_GROW : F_SEAL_SHRINK)) != 0) {
       return Errno{EPERM};
     }
@@ -326,7 +325,7 @@ Status RegularFile::resize(uint64_t size) {
   }
   mark_modified();
   if (mount() == Mount::kDisk) {
-    changing_data().note_size(old_size);
+    changing_data().note_size();
   }
   announce(IN_MODIFY);
   return {};
@@ -346,10 +345,6 @@ Status RegularFile::fill_with_zeros(uint64_t offset, uint64_t length) {
   }
   contents_.fill_with_zeros(start, end - start);
   note_step({UndoLog::Kind::kHole, offset, offset + length});
-  if (ordered_data_ && start < end) {
-    ordered_data_->note_zeroing_at(offset);
-    ordered_data_->note_zeroing_at(offset + length);
-  }
   after_change();
   return {};
 }
