@@ -5,8 +5,8 @@ add_custom_command(OUTPUT ${completion} COMMAND simclock completion bash > ${com
 add_custom_target(completion ALL DEPENDS ${completion})
 add_dependencies(programs completion)
 
-# An agent looks for the worker beside itself.
-install(TARGETS simclock simclock-worker DESTINATION bin)
+# simclock looks for the others beside itself.
+install(TARGETS simclock simclock-worker simclock-carrier DESTINATION bin)
 install(FILES ${completion} DESTINATION share/bash-completion/completions RENAME simclock)
 install(FILES simclock-agent.service DESTINATION lib/systemd/system)
 install(FILES scenario.schema.json DESTINATION share/simclock)

@@ -72,6 +72,13 @@ scenario::Scenario ScenarioOptions::load(const ClusterOptions& hosts) const {
   }
   scenario::Scenario loaded = scenario::load_scenario(file, all);
   bundle_vm_kernel(loaded);
+  const auto copies = [](const auto& guest) {
+    return std::ranges::any_of(guest.mounts, &scenario::GuestMount::is_copy);
+  };
+  if (std::ranges::any_of(loaded.guests, copies)) {
+    const auto carrier = std::filesystem::read_symlink("/proc/self/exe").parent_path() / scenario::kBundledCarrier;
+    loaded.bundle.push_back({std::filesystem::canonical(carrier), scenario::kBundledCarrier});
+  }
   return loaded;
 }
 

@@ -53,7 +53,7 @@ void bundle_vm_kernel(scenario::Scenario& scenario) {
     throw InputError(vm->name + " is of kind: vm, and the VM kernel is not built yet. Run: simclock build-vm-kernel");
   }
   scenario::InputLog::note_alias("vm-kernel", kernel);
-  scenario.bundle.push_back({kernel, guest::kBundledVmKernel});
+  scenario.bundle.push_back({fs::canonical(kernel), guest::kBundledVmKernel});
 }
 
 void add_vm_kernel_command(CLI::App& app) {

@@ -29,6 +29,8 @@ inline constexpr const char* kWorkingFolder = "/home/guest";
 inline constexpr const char* kBundledLoaderCache = ".ld.so.cache";
 // In the bundle: the folder of the packed images, each under the name of its contents. Guests do not see it.
 inline constexpr const char* kBundledImages = ".images";
+// In the bundle: the program that copies a folder from one guest to another.
+inline constexpr const char* kBundledCarrier = "simclock-carrier";
 // Among a guest's files in the results, a volume is this and its name.
 inline constexpr const char* kVolumeFolderPrefix = "simclock-volume.";
 // Where the Antithesis SDK is told to write.
@@ -150,8 +152,9 @@ struct Expectation {
 };
 
 struct Process {
-  // One of the guest's `run`, the command of its `ready`, or that of an `exec` event.
-  enum class Role : uint8_t { kRun, kCheck, kExec };
+  // One of the guest's `run`, the command of its `ready`, or that of an `exec` event. The last two are the carrier,
+  // which runs as root: it fills the guest's mounts before its `run`, or gives folders to other guests after that.
+  enum class Role : uint8_t { kRun, kCheck, kExec, kTake, kGive };
 
   std::string program;                   // An absolute path as the guest sees it.
   std::vector<std::string> arguments;    // From argv[0].
@@ -163,6 +166,8 @@ struct Process {
   std::string wrapped_program;  // What messages name, if `program` is only there to start it.
   Role role = Role::kRun;
   Restart restart;
+
+  [[nodiscard]] bool is_carrier() const { return role >= Role::kTake; }
   SIMCLOCK_FIELDS(program, arguments, environment, start, stop, stop_signal, expect, SinceFormat(2, wrapped_program),
                   SinceFormat(5, role), SinceFormat(5, restart))
 };
@@ -179,13 +184,14 @@ struct GuestMount {
   enum class Kind : uint8_t { kWhatIsThere, kBundled, kText, kEmpty, kInMemory };
   std::string path;  // Absolute, and through none of the image's links.
   Kind kind = Kind::kWhatIsThere;
-  std::string source;  // The file or folder, relative to the bundle, or the text.
+  std::string source;  // The file or folder, relative to the bundle; the text; or what `copy` says.
   std::string volume;  // The name under which the results get the folder, if they do.
   bool read_only = false;
   uint64_t size = 0;         // Of one in memory. 0 is half of the guest's memory.
   uint32_t permissions = 0;  // Of a text or a new folder.
 
   [[nodiscard]] bool in_memory() const { return kind == Kind::kInMemory; }
+  [[nodiscard]] bool is_copy() const { return (kind == Kind::kWhatIsThere || kind == Kind::kEmpty) && !source.empty(); }
   SIMCLOCK_FIELDS(path, kind, source, volume, read_only, size, permissions)
 };
 

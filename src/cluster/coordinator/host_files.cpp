@@ -72,7 +72,7 @@ std::vector<std::string> files_taken_from_hosts(const scenario::Scenario& scenar
       continue;
     }
     for (const scenario::Process& process : guest.processes) {
-      if (scenario::text_at(guest, process.program) == nullptr) {
+      if (scenario::text_at(guest, process.program) == nullptr && !scenario::is_copied(guest, process.program)) {
         as_guests_see.insert(origin_of(process.program, guest));
       }
       if (!process.wrapped_program.empty()) {
@@ -84,10 +84,13 @@ std::vector<std::string> files_taken_from_hosts(const scenario::Scenario& scenar
   std::set<fs::path> bundled;
   for (const scenario::BundledFile& file : scenario.bundle) {
     bundled.insert(file.source);
-    if (as_guests_see.erase(fs::path(scenario::kBundleMount) / file.name) > 0) {
+    if (as_guests_see.contains(fs::path(scenario::kBundleMount) / file.name) &&
+        access(file.source.c_str(), R_OK) == 0) {
       programs.push_back(file.source);
     }
   }
+  // A link in the bundle may lead to a program that only the guest can find.
+  std::erase_if(as_guests_see, [](const fs::path& path) { return scenario::is_within(path, scenario::kBundleMount); });
   programs.insert(programs.end(), as_guests_see.begin(), as_guests_see.end());
   std::vector<std::vector<std::string>> loaded(programs.size());
   in_parallel(programs.size(), kLoadersAtOnce,

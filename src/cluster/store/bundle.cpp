@@ -33,10 +33,14 @@ constexpr uint64_t kMostBytesInSetup = 4 << 20;
 constexpr size_t kReadersAtOnce = 8;
 
 BundleEntry pack(const scenario::BundledFile& file, bool in_setup) {
-  const fs::file_status status = fs::status(file.source);
+  const fs::file_status status = fs::symlink_status(file.source);
   const auto mode = static_cast<uint32_t>(status.permissions() & fs::perms::all);
   if (fs::is_directory(status)) {
     return {.name = file.name, .kind = BundleEntry::Kind::kFolder, .mode = mode};
+  }
+  if (fs::is_symlink(status)) {
+    return {
+        .name = file.name, .kind = BundleEntry::Kind::kLink, .contents = fs::read_symlink(file.source), .mode = mode};
   }
   if (scenario::is_bundled_image(file.name)) {
     return {.name = file.name, .sent_as = rootfs::id_of_packed(file.source)};
@@ -101,7 +105,8 @@ std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario) {
   std::vector<bool> in_setup;
   uint64_t room = kMostBytesInSetup;
   for (const scenario::BundledFile& file : scenario.bundle) {
-    const uint64_t size = reading(file, [&] { return stamp_of(file.source).value_or(FileStamp{}).size; });
+    const uint64_t size = reading(
+        file, [&] { return fs::is_symlink(file.source) ? 0 : stamp_of(file.source).value_or(FileStamp{}).size; });
     in_setup.push_back(size <= std::clamp<uint64_t>(room, kSummedBytes, kLargestInSetup));
     room -= in_setup.back() ? std::min(room, size) : 0;
   }
@@ -176,6 +181,12 @@ std::vector<guest::Sighting> describe_bundle(const std::vector<BundleEntry>& bun
     };
     if (entry.kind == BundleEntry::Kind::kFolder) {
       add(guest::Sighting::Kind::kStatus, guest::HostFileStatus{.mode = S_IFDIR | mode_of(entry)});
+      continue;
+    }
+    if (entry.kind == BundleEntry::Kind::kLink) {
+      add(guest::Sighting::Kind::kStatus,
+          guest::HostFileStatus{.mode = S_IFLNK | mode_of(entry), .size = size_of(entry)});
+      facts.push_back({guest::Sighting::Kind::kLink, path_inside(folder, entry.name), entry.contents});
       continue;
     }
     add(guest::Sighting::Kind::kStatus,

@@ -17,7 +17,8 @@
 namespace simclock::cluster {
 
 struct BundleEntry {
-  enum class Kind : uint8_t { kFolder, kFile, kProgram };
+  // A link's contents are its target. It is unpacked as a plain file, so that it leads nowhere on a host.
+  enum class Kind : uint8_t { kFolder, kFile, kProgram, kLink };
   std::string name;
   Kind kind = Kind::kFile;
   std::string contents;

@@ -29,29 +29,37 @@ const scenario::GuestEvent* release_of(const scenario::Guest& spec) {
   return release == spec.events.end() ? nullptr : &*release;
 }
 
+std::optional<size_t> process_with(Role role, const scenario::Guest& spec) {
+  const auto found = std::ranges::find(spec.processes, role, &scenario::Process::role);
+  return found == spec.processes.end() ? std::nullopt : std::optional<size_t>(found - spec.processes.begin());
+}
+
 }  // namespace
 
 Services::Services(Init& init, const scenario::Guest& spec)
-    : init_(init), services_(spec.processes.size()), is_held_(release_of(spec) != nullptr) {
-  if (const auto check = std::ranges::find(spec.processes, Role::kCheck, &scenario::Process::role);
-      check != spec.processes.end()) {
-    check_ = check - spec.processes.begin();
-  }
-}
+    : init_(init),
+      services_(spec.processes.size()),
+      check_(process_with(Role::kCheck, spec)),
+      taker_(process_with(Role::kTake, spec)),
+      giver_(process_with(Role::kGive, spec)),
+      is_held_(release_of(spec) != nullptr) {}
 
 void Services::power_on() {
   is_powered_ = true;
   if (!is_held_) {
-    launch();
+    launch(init_.now());
   }
 }
 
-void Services::launch() {
+void Services::launch(Instant earliest) {
+  if (taker_) {
+    return schedule(*taker_, earliest);
+  }
   for (size_t process = 0; process < services_.size(); ++process) {
     if (is_run(process) && init_.timeline().is_kept_down()) {
       services_[process].is_crashed = services_[process].is_kept_down = true;
     } else if (is_run(process)) {
-      schedule(process, init_.now());
+      schedule(process, earliest);
     }
   }
 }
@@ -97,18 +105,18 @@ void Services::apply(const scenario::GuestEvent& event) {
     case EventKind::kExec:
       return schedule(event.value, init_.now());
     default:
-      return release();
+      return release(init_.now());
   }
 }
 
-void Services::release() {
+void Services::release(Instant earliest) {
   is_held_ = false;
   if (!is_powered_) {
     return;
   }
-  launch();
+  launch(earliest);
   for (size_t process = 0; process < services_.size(); ++process) {
-    if (is_run(process) && spec_of(process).stop.value_or(kNever) <= init_.now() && spec_of(process).expect.awaited()) {
+    if (is_run(process) && spec_of(process).stop.value_or(kNever) <= earliest && spec_of(process).expect.awaited()) {
       init_.fail(describe_unmet(spec_of(process), "was still waiting for its `after` at its `stop`"));
     }
   }
@@ -257,6 +265,9 @@ void Services::on_exit(size_t process, int status) {
     return on_check_end(status);
   }
   const scenario::Process& spec = spec_of(process);
+  if (spec.is_carrier()) {
+    return on_carrier_end(process, status);
+  }
   has_one_died_ |= fatal_signal(status) != 0;
   const bool is_own_doing = !is_excused(service, status);
   if (service.is_recalled) {
@@ -271,9 +282,24 @@ void Services::on_exit(size_t process, int status) {
     }
     if (all_that_run([](const Service& each) { return each.has_succeeded; })) {
       give(Sign::kCompleted);
+      if (giver_) {
+        schedule(*giver_, init_.now() + kLeastReaction);
+      }
     }
   }
   review();
+}
+
+void Services::on_carrier_end(size_t process, int status) {
+  if (status == 0) {
+    taker_.reset();
+    release(init_.now() + kLeastReaction);
+  } else if (services_[process].is_crashed) {
+    schedule(process, init_.now() + kLeastReaction);
+  } else {
+    init_.fail(fmt::format("a folder could not be copied {} another guest: {} {}", process == giver_ ? "to" : "from",
+                           name_of(spec_of(process)), describe_exit(status)));
+  }
 }
 
 bool Services::restart_by_policy(size_t process, int status, bool is_own_doing) {
@@ -342,7 +368,7 @@ bool Services::all_that_run(bool (*is_so)(const Service&)) const {
 }
 
 bool Services::is_at_rest() const {
-  if (has_settled_ || (is_held_ && is_powered_)) {
+  if (has_settled_ || ((is_held_ || taker_) && is_powered_)) {
     return has_settled_;
   }
   for (size_t process = 0; process < services_.size(); ++process) {
@@ -386,10 +412,15 @@ void Services::add_to(guest::Report& report) const {
       }
       continue;
     }
-    report.has_finished &= !service.runs;
+    if (process == taker_ && service.runs) {
+      report.warnings.emplace_back("it was still copying a folder from another guest at the end");
+    }
+    report.has_finished &= !service.runs || process == giver_;
     if (is_held_ && is_powered_ && is_run(process) && spec.expect.awaited()) {
       unmet("was still waiting at the end for " +
             guest::world().scenario().cues[release_of(init_.spec())->cued.cue].text);
+    } else if (taker_ && is_powered_ && is_run(process) && spec.expect.awaited()) {
+      unmet("was still waiting at the end for the copy of another guest's folder");
     } else if (service.start != kNever && service.restarts.pending && spec.expect.awaited()) {
       unmet(describe_exit(*service.restarts.pending) + " and had not started again at the end");
     } else if (service.start != kNever && !service.restarts.pending && spec.expect.judged()) {

@@ -99,10 +99,10 @@ class Services {
   // The present, less the time spent in pauses.
   [[nodiscard]] Instant time_awake() const { return std::min(init_.now(), paused_at_) - paused_for_; }
 
-  void launch();
+  void launch(Instant earliest);
   // Unless its `stop` has passed by then.
   void schedule(size_t process, Instant earliest);
-  void release();
+  void release(Instant earliest);
   void signal_all(int signal);
   void crash(bool keeps_down);
   void recover();
@@ -113,12 +113,15 @@ class Services {
   bool restart_by_policy(size_t process, int status, bool is_own_doing);
   void schedule_check();
   void on_check_end(int status);
+  void on_carrier_end(size_t process, int status);
   void give(scenario::Sign::Kind sign);
   void review();
 
   Init& init_;
   std::vector<Service> services_;
   std::optional<size_t> check_;
+  std::optional<size_t> taker_;  // Until it has filled the mounts.
+  std::optional<size_t> giver_;
   std::optional<int> last_check_;  // Its status.
   Instant checking_since_ = kNever;
   uint32_t failed_checks_ = 0;

@@ -22,6 +22,7 @@ namespace simclock::kernel {
 namespace {
 
 using EventKind = scenario::GuestEvent::Kind;
+using Role = scenario::Process::Role;
 
 // How often a process that waits for its turn looks again.
 constexpr Duration kTurnPeriod = 10us;
@@ -153,14 +154,20 @@ Instant Supervisor::turn_of(size_t process) const {
 void Supervisor::start(size_t process) {
   last_started_ = now();
   const scenario::Process& wanted = spec().processes[process];
-  const Result<int> pid = spawn_process(kernel_, {AT_FDCWD, wanted.program, 0, wanted.arguments, wanted.environment});
+  // The carrier fills read-only mounts too, before the guest's own programs start.
+  if (wanted.role == Role::kTake || wanted.role == Role::kRun) {
+    kernel_.files().volume().has_read_only_mount =
+        wanted.role == Role::kRun && std::ranges::any_of(spec().mounts, &scenario::GuestMount::read_only);
+  }
+  const Result<int> pid = spawn_process(kernel_, {AT_FDCWD, wanted.program, 0, wanted.arguments, wanted.environment},
+                                        wanted.is_carrier() ? scenario::User::root() : spec().user);
   last_pids_[process] = pid ? *pid : 0;
   if (!pid) {
     services_.on_cannot_start(process, pid.error().code);
     return services_.on_exit(process, W_EXITCODE(1, 0));
   }
   running_[*pid] = process;
-  if (wanted.role == scenario::Process::Role::kCheck) {
+  if (wanted.role == Role::kCheck) {
     kernel_.files().discard_output(*kernel_.processes().find(*pid));
   }
 }

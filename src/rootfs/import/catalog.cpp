@@ -24,13 +24,14 @@ std::string stem_of(const fs::path& path) {
 
 struct Candidate {
   Origin origin;
-  std::string identity;  // The same for copies of one image. Empty if guests cannot run it.
+  std::string identity;              // The same for copies of one image. Empty if guests cannot run it.
+  std::vector<std::string> digests;  // Empty unless it would have a registry's.
 };
 
 using Candidates = std::map<std::string, std::vector<Candidate>>;
 
 // An old archive often lies beside a new one, and either choice could test the wrong build.
-Origin only_one_of(const std::vector<Candidate>& candidates, const std::string& name) {
+const Candidate& only_one_of(const std::vector<Candidate>& candidates, const std::string& name) {
   const Candidate* chosen = &candidates.front();
   for (const Candidate& other : candidates) {
     if (chosen->identity.empty()) {
@@ -41,7 +42,7 @@ Origin only_one_of(const std::vector<Candidate>& candidates, const std::string& 
                                    chosen->origin.path.string(), other.origin.path.string(), name));
     }
   }
-  return chosen->origin;
+  return *chosen;
 }
 
 struct Catalog {
@@ -75,20 +76,26 @@ struct Catalog {
     for (const Manifest& manifest : read_manifests(parts)) {
       // Every kind of archive names a configuration by its digest, which covers the layers too.
       const std::string identity = manifest.platform == kOwnPlatform ? fs::path(manifest.config.part).stem() : "";
+      // Without containerd's store, `docker save` writes manifests of its own making.
+      const auto digests = is_saved_by_docker(parts) ? std::vector<std::string>{} : manifest.digests;
+      for (const std::string& digest : manifest.digests) {
+        by_digest.try_emplace(digest, Origin{path, digest});
+      }
       if (manifest.names.empty()) {
-        by_file[usual_name(stem_of(path))].push_back({{path}, identity});
+        by_file[usual_name(stem_of(path))].push_back({{path}, identity, digests});
       }
       for (const std::string& name : manifest.names) {
         const bool may_be_tag = name.find_first_of(":/") == std::string::npos;
         (may_be_tag ? by_file : named)[usual_name(may_be_tag ? stem_of(path) + ":" + name : name)].push_back(
-            {{path, name}, identity});
+            {{path, name}, identity, digests});
         if (may_be_tag) {
-          untagged[usual_name(name)].push_back({{path, name}, identity});
+          untagged[usual_name(name)].push_back({{path, name}, identity, digests});
         }
       }
     }
   }
 
+  std::map<std::string, Origin> by_digest;
   Candidates named;
   Candidates by_file;   // A file's name has no slash, so it stands for the last part of a name.
   Candidates untagged;  // What looked like a tag may be a name.
@@ -97,15 +104,25 @@ struct Catalog {
 
 }  // namespace
 
-std::optional<Origin> find_image(const fs::path& folder, std::string_view name) {
+std::optional<FoundImage> find_image(const fs::path& folder, std::string_view name) {
   const Catalog catalog(folder);
-  // A digest after the tag is that of a registry's copy, which `docker save` does not keep.
+  const std::string digest(name.find('@') == std::string_view::npos ? "" : name.substr(name.find('@') + 1));
+  if (const auto found = catalog.by_digest.find(digest); found != catalog.by_digest.end()) {
+    return FoundImage{found->second};
+  }
   const std::string whole = usual_name(name.substr(0, name.find('@')));
   for (const auto& [origins, key] : {std::pair{&catalog.named, whole},
                                      {&catalog.by_file, whole.substr(whole.rfind('/') + 1)},
                                      {&catalog.untagged, whole}}) {
     if (const auto found = origins->find(key); found != origins->end()) {
-      return only_one_of(found->second, whole);
+      const Candidate& image = only_one_of(found->second, whole);
+      if (!digest.empty() && !image.digests.empty()) {
+        throw InputError(fmt::format(
+            "'{}' in {} has the digest {}, not {}. Save the right one with `skopeo copy --all --preserve-digests`, or "
+            "leave the digest out to run this one",
+            whole, image.origin.path.string(), image.digests.front(), digest));
+      }
+      return FoundImage{image.origin, !digest.empty()};
     }
   }
   return std::nullopt;

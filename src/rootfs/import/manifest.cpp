@@ -48,11 +48,11 @@ std::vector<Manifest> read_docker_list(const Parts& parts) {
 }
 
 std::vector<Manifest> read_oci_index(const Parts& parts) {
-  // An index may name others, which pass their names on.
-  std::vector<std::pair<Json, std::vector<std::string>>> descriptors;
-  const auto add_all = [&](const Json& index, const std::vector<std::string>& names) {
+  // An index may name others, which pass their names and digests on.
+  std::vector<std::pair<Json, Manifest>> descriptors;
+  const auto add_all = [&](const Json& index, const Manifest& inherited) {
     for (Json& descriptor : field<std::vector<Json>>(index, "manifests")) {
-      descriptors.emplace_back(std::move(descriptor), names);
+      descriptors.emplace_back(std::move(descriptor), inherited);
     }
     if (descriptors.size() > kMostDescriptors) {
       throw InputError(fmt::format("it lists more manifests than the limit of {}", kMostDescriptors));
@@ -61,18 +61,19 @@ std::vector<Manifest> read_oci_index(const Parts& parts) {
   add_all(Json::parse(parts.document(kOciIndex)), {});
   std::vector<Manifest> manifests;
   for (size_t next = 0; next < descriptors.size(); ++next) {  // NOLINT(modernize-loop-convert): it grows.
-    auto [descriptor, names] = descriptors[next];
+    auto [descriptor, manifest] = descriptors[next];
     for (const char* key : {"io.containerd.image.name", "org.opencontainers.image.ref.name"}) {
       if (auto name = field<std::string>(field(descriptor, "annotations"), key); !name.empty()) {
-        names.push_back(std::move(name));
+        manifest.names.push_back(std::move(name));
       }
     }
-    Manifest manifest{.names = names, .platform = platform_in(field(descriptor, "platform"))};
+    manifest.platform = platform_in(field(descriptor, "platform"));
+    manifest.digests.push_back(blob_of(descriptor).digest);
     // An archive may list other platforms and leave out their parts.
     if (manifest.platform == kOwnPlatform) {
       const Json document = Json::parse(read_checked_document(parts, blob_of(descriptor)));
       if (document.contains("manifests")) {
-        add_all(document, names);
+        add_all(document, manifest);
         continue;
       }
       manifest.config = blob_of(document.at("config"));
@@ -82,6 +83,20 @@ std::vector<Manifest> read_oci_index(const Parts& parts) {
     }
     manifests.push_back(std::move(manifest));
   }
+  return manifests;
+}
+
+// With containerd's store, Docker saves the registry's index too, but may leave out some of what that lists.
+std::vector<Manifest> with_digests(std::vector<Manifest> manifests, const Parts& parts) try {
+  for (const Manifest& listed : parts.has(kOciIndex) ? read_oci_index(parts) : std::vector<Manifest>{}) {
+    for (Manifest& manifest : manifests) {
+      if (manifest.config.part == listed.config.part) {
+        manifest.digests.insert(manifest.digests.end(), listed.digests.begin(), listed.digests.end());
+      }
+    }
+  }
+  return manifests;
+} catch (const InputError&) {
   return manifests;
 }
 
@@ -101,6 +116,8 @@ bool has_manifests(const Parts& parts) {
          (parts.has(kDockerList) && parts.document(kDockerList).find("\"Layers\"") != std::string::npos);
 }
 
+bool is_saved_by_docker(const Parts& parts) { return parts.has(kDockerList); }
+
 // Docker writes both, and its own list has only what it saved.
 std::vector<Manifest> read_manifests(const Parts& parts) {
   const char* list = parts.has(kDockerList) ? kDockerList : kOciIndex;
@@ -108,7 +125,7 @@ std::vector<Manifest> read_manifests(const Parts& parts) {
     throw InputError(fmt::format("its {} is missing", list));
   }
   try {
-    return parts.has(kDockerList) ? read_docker_list(parts) : read_oci_index(parts);
+    return parts.has(kDockerList) ? with_digests(read_docker_list(parts), parts) : read_oci_index(parts);
   } catch (const Json::exception& error) {
     throw InputError(fmt::format("its {} is damaged, or something that it names is: {}", list, error.what()));
   }
@@ -117,9 +134,10 @@ std::vector<Manifest> read_manifests(const Parts& parts) {
 Manifest choose_manifest(std::vector<Manifest> manifests, const std::string& name) {
   const std::string known = list_names(manifests);
   std::erase_if(manifests, [&](const Manifest& manifest) {
-    return !name.empty() && std::ranges::none_of(manifest.names, [&](const std::string& own) {
-      return usual_name(own) == usual_name(name) || own.ends_with(":" + name);
-    });
+    return !name.empty() && std::ranges::count(manifest.digests, name) == 0 &&
+           std::ranges::none_of(manifest.names, [&](const std::string& own) {
+             return usual_name(own) == usual_name(name) || own.ends_with(":" + name);
+           });
   });
   if (manifests.empty()) {
     throw InputError(name.empty() ? "it holds no image" : fmt::format("it holds no image '{}'; {}", name, known));

@@ -238,7 +238,7 @@ DocumentNode translate(const Field& root, const Project& project, const fs::path
   // After all that needs no image, since those take a while to make.
   Images images(overrides.images, project.name);
   for (Service& service : services) {
-    translate_supervision(service, images.translate(service), rules);
+    translate_supervision(service, images.translate(service, rules), rules);
   }
   translate_dependencies(services, root, rules);
 

@@ -11,7 +11,7 @@
 
 namespace simclock::scenario::compose {
 
-rootfs::Config::Health Images::translate(Service& service) {
+rootfs::Config::Health Images::translate(Service& service, KeyRules& rules) {
   const Field& field = service.field;
   if (const auto platform = field.find("platform");
       platform && !RE2::FullMatch(platform->text(), "|linux|(linux/)?(amd64|x86[_-]64)(/v\\d)?")) {
@@ -27,12 +27,17 @@ rootfs::Config::Health Images::translate(Service& service) {
   const Field source = given ? *given : field.require("build");
   const std::string name = given ? given->text() : boost::to_lower_copy(project_ + "-" + service.name());
   if (!found_.contains(name)) {
-    const auto origin = source.blame(
+    const auto found = source.blame(
         [&] { return folder_.empty() ? std::nullopt : rootfs::find_image(std::filesystem::absolute(folder_), name); });
-    if (!origin) {
+    if (!found) {
       fail_for_lack_of(name, field);
     }
-    found_.emplace(name, *origin);
+    if (found->lacks_digest) {
+      rules.warn(source, fmt::format("{} does not show this digest, so the name alone chose the image; `skopeo copy "
+                                     "--all --preserve-digests` saves one that does",
+                                     found->origin.path.filename().string()));
+    }
+    found_.emplace(name, found->origin);
   }
   const rootfs::Origin& origin = found_.at(name);
   service.add(

@@ -6,6 +6,7 @@
 
 #include "rootfs/import/config.h"
 #include "rootfs/import/origin.h"
+#include "scenario/compose/key_rules.h"
 #include "scenario/compose/service.h"
 
 namespace simclock::scenario::compose {
@@ -17,7 +18,7 @@ class Images {
       : folder_(std::move(folder)), project_(std::move(project)) {}
 
   // Gives it its `image`, and returns that image's own health check.
-  rootfs::Config::Health translate(Service& service);
+  rootfs::Config::Health translate(Service& service, KeyRules& rules);
 
  private:
   [[noreturn]] void fail_for_lack_of(const std::string& name, const Field& service) const;

@@ -6,13 +6,12 @@
 #include <algorithm>
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
-#include <map>
 
 #include "base/folders.h"
 #include "scenario/compose/native_nodes.h"
+#include "scenario/compose/sharing.h"
 #include "scenario/document/input_file.h"
 #include "scenario/document/input_log.h"
-#include "scenario/guest_paths.h"
 
 namespace simclock::scenario::compose {
 namespace {
@@ -23,95 +22,10 @@ std::string plain_target(const std::string& written) {
   return (fs::path(written) / "").lexically_normal().parent_path();
 }
 
-// Each guest has a disk of its own, so what one writes can reach no other.
-class Sharing {
- public:
-  struct Use {
-    const Service* service;
-    Field written;
-    bool writes;
-  };
-
-  void add_volume(const std::string& name, const Use& use) { add(volumes_[name], use); }
-  void add_folder(const fs::path& folder, const Use& use) { add(folders_[real_place_of(folder)], use); }
-  void add_file(const fs::path& file, const Use& use) { add(files_[real_place_of(file)], use); }
-
-  void check(KeyRules& rules) const {
-    for (const auto& [name, uses] : volumes_) {
-      refuse_if_shared(fmt::format("the volume '{}'", name), uses, uses);
-    }
-    for (auto outer = folders_.begin(); outer != folders_.end(); ++outer) {
-      for (auto inner = outer; inner != folders_.end() && is_within(inner->first, outer->first); ++inner) {
-        const std::string what = "the folder " + inner->first.string();
-        refuse_if_shared(what, outer->second, inner->second);
-        refuse_if_shared(what, inner->second, outer->second);
-      }
-    }
-    for (const auto& [file, uses] : files_) {
-      Uses all = uses;
-      for (const auto& [folder, through_folder] : folders_) {
-        if (is_within(file, folder)) {
-          all.insert(all.end(), through_folder.begin(), through_folder.end());
-        }
-      }
-      if (const auto [writer, other] = clash(all, uses); writer != nullptr) {
-        rules.warn(writer->written, fmt::format("{} each have their own copy of {}; if none writes to it, add :ro",
-                                                names_of(*writer, *other), file.filename().string()));
-      }
-    }
-  }
-
- private:
-  using Uses = std::vector<Use>;
-
-  // Links give one folder several names. What cannot be reached is refused where it is copied.
-  static fs::path real_place_of(const fs::path& path) {
-    std::error_code unreachable;
-    const fs::path real = fs::weakly_canonical(path, unreachable);
-    return unreachable ? path : real;
-  }
-
-  static void add(Uses& uses, const Use& use) {
-    if (use.service->count != 0) {
-      uses.push_back(use);
-    }
-  }
-
-  // A writer among the first, and a use by another guest among the second. Null if there are none.
-  static std::pair<const Use*, const Use*> clash(const Uses& writers, const Uses& others) {
-    for (const Use& writer : writers) {
-      for (size_t i = 0; writer.writes && i < others.size(); ++i) {
-        if (others[i].service != writer.service || writer.service->may_be_several()) {
-          return {&writer, &others[i]};
-        }
-      }
-    }
-    return {};
-  }
-
-  static std::string names_of(const Use& writer, const Use& other) {
-    return writer.service == other.service ? "the replicas of " + writer.service->name()
-                                           : fmt::format("{} and {}", writer.service->name(), other.service->name());
-  }
-
-  static void refuse_if_shared(const std::string& what, const Uses& writers, const Uses& others) {
-    if (const auto [writer, other] = clash(writers, others); writer != nullptr) {
-      writer->written.fail(fmt::format(
-          "{} share {}, but each is a machine with a disk of its own, and would never see what another writes there. "
-          "Make it read-only (:ro) everywhere, or give each its own",
-          names_of(*writer, *other), what));
-    }
-  }
-
-  std::map<std::string, Uses> volumes_;
-  std::map<fs::path, Uses> folders_;  // So each comes just before those inside it.
-  std::map<fs::path, Uses> files_;
-};
-
 class MountTranslator {
  public:
-  MountTranslator(const Field& root, const Project& project, const fs::path& file, KeyRules& rules)
-      : root_(root), project_(project), file_(file), rules_(rules) {}
+  MountTranslator(const Field& root, const Project& project, const fs::path& file, KeyRules& rules, Sharing& sharing)
+      : root_(root), project_(project), file_(file), rules_(rules), sharing_(sharing) {}
 
   void translate(Service& service) {
     const Field& field = service.field;
@@ -145,13 +59,15 @@ class MountTranslator {
     }
   }
 
-  void check_sharing() const { sharing_.check(rules_); }
-
  private:
   using Keys = std::vector<DocumentNode>;
 
   static DocumentNode size_node(const Field& source, const std::string& size) {
     return text_node(source, "size", std::to_string(source.blame([&] { return parse_size(size); })));
+  }
+
+  [[nodiscard]] Sharing::Use use_of(const Field& volume, bool writes) const {
+    return {service_, volume, plain_target(volume.require("target").text()), writes};
   }
 
   [[nodiscard]] bool is_replaced(const std::string& target) const {
@@ -258,7 +174,7 @@ class MountTranslator {
                               "what Docker keeps in this volume is unknown here; copy it into a folder, and "
                               "mount that, or leave this out to begin with an empty one"},
                              {"driver_opts", "a volume lies on its guest's own disk; use a bind mount or tmpfs"}}});
-    sharing_.add_volume(definition.find("name").value_or(*name).text(), {service_, volume, writes});
+    sharing_.add_volume(definition.find("name").value_or(*name).text(), use_of(volume, writes));
     keys.push_back(renamed(*name, "volume"));
     return keys;
   }
@@ -280,7 +196,7 @@ class MountTranslator {
     std::error_code unreachable;
     const bool exists = fs::exists(path, unreachable) || unreachable;
     if (exists && !fs::is_directory(path, unreachable)) {
-      sharing_.add_file(path, {service_, volume, writes});
+      sharing_.add_file(path, use_of(volume, writes));
       return {renamed(source, "from")};
     }
     Keys keys{exists ? renamed(source, "from") : text_node(source, "empty", "true")};
@@ -291,7 +207,7 @@ class MountTranslator {
       InputLog::note_absence(path);
       rules_.warn(volume, fmt::format("there is no {}, so the service gets an empty folder", written));
     }
-    sharing_.add_folder(path, {service_, volume, writes});
+    sharing_.add_folder(path, use_of(volume, writes));
     if (writes) {
       const std::string plain = plain_target(written);
       keys.push_back(volume_called_after(
@@ -338,9 +254,9 @@ class MountTranslator {
   const Project& project_;
   const fs::path& file_;
   KeyRules& rules_;
-  Sharing sharing_;
+  Sharing& sharing_;
   // Of the service that is being translated.
-  const Service* service_ = nullptr;
+  Service* service_ = nullptr;
   DocumentNode mounts_;
   std::set<std::string> volume_names_;
 };
@@ -349,11 +265,12 @@ class MountTranslator {
 
 void translate_mounts(std::span<Service> services, const Field& root, const Project& project, const fs::path& file,
                       KeyRules& rules) {
-  MountTranslator translator(root, project, file, rules);
+  Sharing sharing(services);
+  MountTranslator translator(root, project, file, rules, sharing);
   for (Service& service : services) {
     translator.translate(service);
   }
-  translator.check_sharing();
+  sharing.settle(rules);
 }
 
 }  // namespace simclock::scenario::compose

@@ -61,14 +61,19 @@ void CueReader::read_guest(const Field& field, Guest& guest, Programs& programs,
   }
   const auto after = field.find("after");
   const auto delay = field.find("delay");
-  if (!after) {
+  const std::vector<Copy> copies = read_copies(field, id);
+  if (!after && copies.empty()) {
     if (delay) {
       delay->fail("a 'delay' counts from the end of an 'after'; to begin late, give it a 'start'");
     }
     return;
   }
   Waiter waiter{id, {}, delay ? delay->as([&](std::string_view text) { return draw_duration(text, random); }) : 0ns};
-  for (const Field& need : after->is_map() ? after->entries() : after->items()) {
+  for (const Copy& copy : copies) {
+    waiter.needs.push_back({Kind::kCompleted, copy.giver, copy.written});
+    copies_.push_back(copy);
+  }
+  for (const Field& need : !after ? std::vector<Field>{} : after->is_map() ? after->entries() : after->items()) {
     need.blame([] { Budget::spend(3 * sizeof(Need)); });
     waiter.needs.push_back(after->is_map() ? Need{kind_named(need, need.text()), need.expanded_key(), need}
                                            : Need{Kind::kReady, need.text(), need});
@@ -157,8 +162,9 @@ CueId CueReader::cue_for(const std::vector<Need>& needs) {
       for (const GuestId guest : guests) {
         signs.push_back(sign_of(need.kind, guest));
       }
-      if (!guests.empty()) {
-        parts.push_back(describe(scenario_.signs[signs.back()].kind, need.name));
+      const std::string part = guests.empty() ? "" : describe(scenario_.signs[signs.back()].kind, need.name);
+      if (!part.empty() && std::ranges::count(parts, part) == 0) {
+        parts.push_back(part);
       }
     });
   }
@@ -167,6 +173,7 @@ CueId CueReader::cue_for(const std::vector<Need>& needs) {
 }
 
 void CueReader::order_guests() {
+  add_carriers(copies_, guest_list_, scenario_.guests);
   for (Waiter& waiter : waiters_) {
     waiter.cue = cue_for(waiter.needs);
     if (!scenario_.cues[waiter.cue].signs.empty() || waiter.delay > 0ns) {

@@ -7,6 +7,7 @@
 
 #include "base/random.h"
 #include "scenario/document/field.h"
+#include "scenario/guests/copies.h"
 #include "scenario/guests/guest_list.h"
 #include "scenario/guests/programs.h"
 
@@ -49,6 +50,7 @@ class CueReader {
   Scenario& scenario_;
   const GuestList& guest_list_;
   std::vector<Waiter> waiters_;
+  std::vector<Copy> copies_;
   std::map<GuestId, SignId> ready_signs_;
   std::map<Sign, SignId> signs_;
   std::map<std::pair<std::string, std::vector<GuestId>>, SignId> printed_signs_;

@@ -31,7 +31,24 @@ const std::string& Bundle::add(const std::string& written) {
   return names_[written] = name.string();
 }
 
-void Bundle::add_as(const fs::path& source, const fs::path& name) try {
+const std::string& Bundle::add_with_links(const std::string& written) {
+  std::string& name = names_with_links_[written];
+  std::error_code unreadable;  // Adding it says so.
+  for (auto entry = name.empty() && !written.empty() ? fs::recursive_directory_iterator(source_of(written), unreadable)
+                                                     : fs::recursive_directory_iterator();
+       name.empty() && entry != fs::end(entry); entry.increment(unreadable)) {
+    if (entry->is_symlink(unreadable)) {
+      // Under its usual name, others may want the same folder with its links followed.
+      name = name_for(fs::absolute(source_of(written)));
+      add_as(source_of(written), name, Links::kKeep);
+    } else if (InputLog::is_output(*entry)) {
+      entry.disable_recursion_pending();
+    }
+  }
+  return name.empty() ? name = add(written) : name;
+}
+
+void Bundle::add_as(const fs::path& source, const fs::path& name, Links links) try {
   fs::path folder;
   for (const fs::path& step : name.parent_path()) {
     // Any folder will do as the source of one that only leads somewhere.
@@ -39,7 +56,7 @@ void Bundle::add_as(const fs::path& source, const fs::path& name) try {
       add_entry(source_of("."), folder);
     }
   }
-  add_tree(source, name);
+  add_tree(source, name, links);
 } catch (const fs::filesystem_error& error) {
   throw InputError(fmt::format("cannot read {}: {}", error.path1().string(), error.code().message()));
 }
@@ -76,8 +93,13 @@ fs::path Bundle::name_for(const std::string& written) {
   return fs::path(kOutside) / std::to_string(outsiders_++) / (nameless ? "folder" : name.filename());
 }
 
-// Follows symbolic links, since what they point at may not exist on another host.
-void Bundle::add_tree(const fs::path& source, const fs::path& name) {
+void Bundle::add_link(const fs::path& source, const fs::path& name) {
+  InputLog::note_meaning(source.lexically_proximate(source_of(".")).string() + "\nlink", fs::read_symlink(source));
+  links_.insert(name);
+  add_entry(source, name);
+}
+
+void Bundle::add_tree(const fs::path& source, const fs::path& name, Links links) {
   if (access(source.c_str(), R_OK) != 0) {
     throw fs::filesystem_error("", without_dots(source), {errno, std::generic_category()});
   }
@@ -91,8 +113,10 @@ void Bundle::add_tree(const fs::path& source, const fs::path& name) {
   if (fs::is_directory(status)) {
     const std::set<fs::path> in_order(fs::directory_iterator(source), {});
     for (const fs::path& entry : in_order) {
-      if (!InputLog::is_output(entry)) {
-        add_tree(entry, name / entry.filename());
+      if (links == Links::kKeep && fs::is_symlink(entry)) {
+        add_link(entry, name / entry.filename());
+      } else if (!InputLog::is_output(entry)) {
+        add_tree(entry, name / entry.filename(), links);
       }
     }
   }
@@ -105,7 +129,8 @@ void Bundle::add_entry(const fs::path& source, const fs::path& name) {
   if (files_.size() >= kMaxBundledFiles) {
     throw InputError(fmt::format("this makes more files to send than the limit of {}", kMaxBundledFiles));
   }
-  files_.push_back({fs::canonical(source).string(), name.string()});
+  files_.push_back(
+      {is_link(name) ? fs::canonical(source.parent_path()) / source.filename() : fs::canonical(source), name.string()});
 }
 
 }  // namespace simclock::scenario

@@ -74,6 +74,16 @@ std::optional<fs::path> source_among(const Guest& guest, const fs::path& in_gues
              : std::nullopt;
 }
 
+// Another guest will fill its folder, or it lies behind a link in a mount.
+bool shows_only_in_the_run(const fs::path& path, const Guest& guest, const Bundle& bundle) {
+  for (fs::path name = bundled_at(guest, path).value_or(""); !name.empty(); name = name.parent_path()) {
+    if (bundle.is_link(name)) {
+      return true;
+    }
+  }
+  return is_copied(guest, path);
+}
+
 std::optional<Candidate> as_guest_sees(const fs::path& written, const Guest& guest, const Bundle& bundle) {
   const fs::path path = guest.working_folder / written;
   const rootfs::Image* image = bundle.image_of(guest);
@@ -136,7 +146,8 @@ void check_runnable(const Candidate& program, const Guest& guest, const Bundle& 
   const bool is_script = program.head.starts_with("#!");
   const auto needed = is_script ? interpreter_of_script(program) : loader_of(program);
   // A loader may be among the scenario's files, which are not all known yet.
-  if (!needed || (!is_script && guest.image.empty()) || is_within(*needed, kBundleMount)) {
+  if (!needed || (!is_script && guest.image.empty()) || is_within(*needed, kBundleMount) ||
+      shows_only_in_the_run(*needed, guest, bundle)) {
     return;
   }
   if (const auto found = as_guest_sees(*needed, guest, bundle); !found || !found->is_executable) {
@@ -159,6 +170,9 @@ std::string Programs::find(const std::string& word, const std::string& search_pa
   }
   const auto source = source_among(guest, in_guest, bundle_);
   const bool bare = word.find('/') == std::string::npos;
+  if (!bare && shows_only_in_the_run(in_guest, guest, bundle_)) {
+    return in_guest;
+  }
   const std::string question = fmt::format("{}\n{}\n{}", word, search_path, source ? in_guest.string() : "");
   if (source && !(bare && (find_on_path(word, search_path) || is_file(bundle_.source_of(word))))) {
     check_runnable(*on_this_machine(*source), guest, bundle_);
@@ -183,14 +197,25 @@ std::string Programs::find_with_image(const std::string& word, const std::string
     boost::split(folders, search_path, boost::is_any_of(":"));
   }
   folders.emplace_back();
+  std::optional<fs::path> unseen;
   for (const std::string& folder : folders) {
     const fs::path path = fs::path(guest.working_folder) / folder / word;
+    const fs::path plain = path.lexically_normal();
+    if (bundle_.is_link(bundled_at(guest, plain).value_or(""))) {
+      return plain;
+    }
+    if (!unseen && shows_only_in_the_run(plain, guest, bundle_)) {
+      unseen = plain;
+    }
     if (const auto found = as_guest_sees(path, guest, bundle_); found && (found->is_executable || folder.empty())) {
       check_runnable(*found, guest, bundle_);
-      return word.find("..") == std::string::npos ? path.lexically_normal() : path;
+      return word.find("..") == std::string::npos ? plain : path;
     }
   }
   const auto beside = word.starts_with('/') ? std::nullopt : on_this_machine(bundle_.source_of(word));
+  if (!beside && unseen) {
+    return *unseen;
+  }
   if (!beside) {
     throw InputError(fmt::format("unknown program '{}': it is not in the image{}{}", word,
                                  bare ? fmt::format(", on the PATH {}", search_path) : "",

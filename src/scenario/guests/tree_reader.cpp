@@ -108,9 +108,9 @@ using Kind = GuestMount::Kind;
 
 GuestMount read_settings_of_mount(const Field& entry, Bundle& bundle) {
   if (!entry.is_map()) {
-    return {.kind = Kind::kBundled, .source = entry.as(std::bind_front(&Bundle::add, &bundle))};
+    return {.kind = Kind::kBundled, .source = entry.as(std::bind_front(&Bundle::add_with_links, &bundle))};
   }
-  entry.allow_keys({"from", "text", "empty", "tmpfs", "volume", "read_only", "size", "mode"});
+  entry.allow_keys({"from", "text", "empty", "tmpfs", "copy", "volume", "read_only", "size", "mode"});
   GuestMount mount{.read_only = entry.boolean_or("read_only", false)};
   const auto is = [&](Kind kind, uint32_t permissions) {
     if (std::exchange(mount.kind, kind) != Kind::kWhatIsThere) {
@@ -120,7 +120,7 @@ GuestMount read_settings_of_mount(const Field& entry, Bundle& bundle) {
   };
   if (const auto from = entry.find("from")) {
     is(Kind::kBundled, 0);
-    mount.source = from->as(std::bind_front(&Bundle::add, &bundle));
+    mount.source = from->as(std::bind_front(&Bundle::add_with_links, &bundle));
   }
   if (const auto text = entry.find("text")) {
     is(Kind::kText, 0644);
@@ -140,6 +140,11 @@ GuestMount read_settings_of_mount(const Field& entry, Bundle& bundle) {
   allow_only_if(mount.in_memory(), "size", "this key is only for `tmpfs: true`");
   allow_only_if(mount.permissions != 0, "mode", "this key is only for `text`, `empty` or `tmpfs`");
   allow_only_if(!mount.in_memory(), "volume", "a volume is on the disk, so it cannot be a tmpfs");
+  allow_only_if(mount.kind == Kind::kWhatIsThere || mount.kind == Kind::kEmpty, "copy",
+                "this key does not go with `from`, `text` or `tmpfs`");
+  if (const auto copy = entry.find("copy")) {
+    mount.source = copy->text();
+  }
   entry.read("size", mount.size, parse_bytes);
   entry.read("mode", mount.permissions, parse_permissions);
   entry.read("volume", mount.volume, parse_volume_name);
@@ -152,9 +157,9 @@ GuestMount read_mount(const Field& entry, Bundle& bundle, const rootfs::Image* i
                                                       : mount.kind != Kind::kText;
   const std::string written = entry.expanded_key();
   mount.path = entry.blame([&] { return place_for(parse_guest_path(written), is_folder, image); });
-  const bool changes_contents = mount.kind != Kind::kWhatIsThere || !mount.volume.empty();
+  const bool changes_contents = mount.kind != Kind::kWhatIsThere || !mount.volume.empty() || mount.is_copy();
   if (!changes_contents && !mount.read_only) {
-    entry.fail("give a file or folder, or one of: from, text, empty, tmpfs, volume, read_only");
+    entry.fail("give a file or folder, or one of: from, text, empty, tmpfs, copy, volume, read_only");
   }
   if (changes_contents && mount.path == "/") {
     entry.fail("/ can only be made `read_only`; `image` gives a guest another root");

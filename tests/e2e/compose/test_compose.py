@@ -1,6 +1,7 @@
 """Compose files, run with images that are made from busybox."""
 
 import csv
+import json
 import signal
 
 import pytest
@@ -140,15 +141,33 @@ def test_an_old_archive_beside_a_new_one_is_refused_but_a_copy_is_not(simclock, 
     assert "copy.tar and " in said and "saved.tar hold different images called 'lab/shop:7'" in said
 
 
+def test_an_images_digest_chooses_it_and_another_image_of_its_name_is_refused(simclock, shop):
+    def project(image):
+        return {"services": {"s": {"image": image}}, "x-simclock": {"duration": "1s"}}
+
+    layout = simclock.folder / "images/db"
+    for tag in "12":
+        make_layout(simclock, busybox_layer(), tag=tag, into=layout, cmd=["echo", tag])
+    first, second = (each["digest"] for each in json.loads((layout / "index.json").read_text())["manifests"])
+    for image, said in {f"db@{second}": "2\n", f"db:2@{first}": "1\n"}.items():
+        run = simclock.run(project(image), images="images")
+        assert (run.stdout("s"), run.warnings) == (said, [])
+    unknown = "sha256:" + "0" * 64
+    refused = simclock("check", simclock.scenario_file(project(f"db:2@{unknown}")), images="images", status=2)
+    assert f"has the digest {second}, not {unknown}" in refused.stderr
+    doubted = simclock("check", simclock.scenario_file(project(f"lab/shop:7@{unknown}")), images="images")
+    assert "saved.tar does not show this digest" in doubted.stderr
+
+
 def test_sharing_is_seen_through_a_link_and_through_a_files_folder(simclock, shop):
     def check(mount, **expected):
-        writer = "services.setup.volumes=[./pages:/out]"
+        writer = "services.customer.volumes=[./pages:/out]"
         flags = ["--set", writer, "--set", f"services.web.volumes=['{mount}']"]
         return simclock("check", shop, "--images", simclock.folder / "images", *flags, **expected).stderr
 
     (simclock.folder / "current").symlink_to("pages")
-    assert "setup and web share the folder" in check("./current:/www:ro", status=2)
-    assert "setup and web each have their own copy of index.html" in check("./pages/index.html:/www/index.html:ro")
+    assert "customer and web share the folder" in check("./current:/www:ro", status=2)
+    assert "customer and web each have their own copy of index.html" in check("./pages/index.html:/www/index.html:ro")
 
 
 def test_a_failed_project_shrinks_to_a_scenario_of_its_own(simclock, shop):

@@ -4,6 +4,7 @@ import os
 import re
 import subprocess
 import textwrap
+from pathlib import Path
 
 import pytest
 
@@ -100,6 +101,33 @@ def test_an_entrypoint_drops_from_root_to_a_user(simclock, kind):
     assert lines_of(simclock, kind, image, script) == [
         *["70", "uid=70(app) gid=71(app)", "touch: /new: Permission denied", "new", "old"]
     ]
+
+
+def test_gosu_drops_to_a_user_as_official_images_entrypoints_do(simclock, kind):
+    entrypoint = '#!/bin/sh\n[ $(id -u) = 0 ] && chown app /data && exec gosu app "$0" "$@"\nexec "$@"\n'
+    members = [file("bin/gosu", Path("/usr/sbin/gosu"), 0o755), folder("data", 0o700), file("enter", entrypoint, 0o755)]
+    image = busybox_image(simclock, *members, entrypoint="/enter", cmd=["sh", "-c", "id; echo $HOME; touch /data/new"])
+    assert lines_of(simclock, kind, image) == ["uid=70(app) gid=71(app) groups=80(logs)", "/home/app"]
+
+
+@pytest.mark.parametrize("has_image", [True, False])
+def test_links_in_a_mounted_folder_stay_links(simclock, kind, has_image):
+    app = simclock.folder / "app"
+    (app / "v2").mkdir(parents=True)
+    (app / "v2/conf").write_text("old\n")
+    for name, target in {
+        "current": "v2",
+        "name": "/etc/hostname",
+        "none": "../x",
+        "loop": "loop",
+        "sh": "/bin/sh",
+    }.items():
+        (app / name).symlink_to(target)
+    script = "cd /app; echo new > current/conf; cat v2/conf name; readlink none; find . -type l | sort | xargs"
+    mounts = {"/app": {"from": "app", "volume": "app"}}
+    run = run_box(simclock, kind, has_image and busybox_image(simclock), run=["/app/sh", "-c", script], mounts=mounts)
+    assert run.stdout("box").splitlines() == ["new", "box", "../x", "./current ./loop ./name ./none ./sh"]
+    assert os.readlink(run.files("box") / "simclock-volume.app/current") == "v2"
 
 
 def test_a_set_user_id_program_runs_as_its_owner(simclock, kind):

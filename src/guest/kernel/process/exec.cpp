@@ -244,14 +244,14 @@ void finish_exec(Thread& thread) {
   thread.step = Step::kRun;
 }
 
-Result<int> spawn_process(Kernel& kernel, ExecRequest request) {
+Result<int> spawn_process(Kernel& kernel, ExecRequest request, const scenario::User& user) {
   Thread& thread = kernel.processes().add_process();
   Process& process = thread.process();
   // As though a shell with job control had started it.
   process.session = kInitPid;
   kernel.processes().set_parent(process, kInitPid);
   kernel.processes().set_group(process, process.pid);
-  const auto& [uid, gid, groups] = kernel.spec().user;
+  const auto& [uid, gid, groups] = user;
   process.credentials = {uid, uid, uid, gid, gid, gid, uid, gid, groups};
   process.limits = default_limits();
   kernel.files().set_up_process(process);

@@ -9,6 +9,10 @@
 #include "guest/kernel/core/thread.h"
 #include "guest/machine/loader.h"
 
+namespace simclock::scenario {
+struct User;
+}
+
 namespace simclock::kernel {
 
 struct ExecRequest {
@@ -20,7 +24,7 @@ struct ExecRequest {
 };
 
 // Makes a child of init that runs the program, as the guest's user. Returns its pid.
-Result<int> spawn_process(Kernel& kernel, ExecRequest request);
+Result<int> spawn_process(Kernel& kernel, ExecRequest request, const scenario::User& user);
 
 // On success the old program is gone, and the thread's next step is Step::kLoad.
 Status begin_exec(Thread& thread, ExecRequest request);

@@ -1,6 +1,8 @@
 // Starts and signals the scenario's processes as the worker orders, and tells it what becomes of them.
 #include <fcntl.h>
 #include <grp.h>
+#include <sched.h>
+#include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/timex.h>
@@ -44,6 +46,15 @@ Instant now() { return kStart + WallClock::now().time_since_epoch() - guest::kUp
   }
   notify({InitNotice::Kind::kCannotStart, index, static_cast<uint64_t>(errno)});
   _exit(1);
+}
+
+// For this process alone. If it fails, so will the first write.
+void lift_read_only(const scenario::Guest& guest) {
+  if (unshare(CLONE_NEWNS) == 0) {
+    for (const scenario::GuestMount& each : guest.mounts) {
+      mount(nullptr, each.path.c_str(), nullptr, MS_REMOUNT | MS_BIND, nullptr);
+    }
+  }
 }
 
 class Supervisor {
@@ -116,7 +127,11 @@ class Supervisor {
   void start(uint32_t process) {
     const pid_t pid = last_pids_[process] = check_call(fork(), "fork");
     if (pid == 0) {
-      become(guest_.processes[process], process, guest_.user);
+      const scenario::Process& wanted = guest_.processes[process];
+      if (wanted.role == scenario::Process::Role::kTake) {
+        lift_read_only(guest_);
+      }
+      become(wanted, process, wanted.is_carrier() ? scenario::User::root() : guest_.user);
     }
     running_[pid] = process;
     next_look_ = last_start_ = now();

@@ -195,7 +195,11 @@ std::string HostPath::read_listing() const {
       if (name == "." || name == ".." || (bundled() && path_.empty() && name == scenario::kBundledImages)) {
         continue;
       }
-      const uint32_t type = entry.d_type == DT_UNKNOWN ? (*this / name).look_up().mode & S_IFMT : DTTOIF(entry.d_type);
+      // The bundle's links lie on the host as plain files.
+      const bool is_link = bundled() && guest::sightings::recall(Sighting::Kind::kLink, (*this / name).on_this_host());
+      const uint32_t type = is_link                      ? S_IFLNK
+                            : entry.d_type == DT_UNKNOWN ? (*this / name).look_up().mode & S_IFMT
+                                                         : DTTOIF(entry.d_type);
       const auto is_hidden = [](const std::string& path) { return holds_agents_runs(path, mode_if_offered(path)); };
       if (shows(type) && (bundled() || !S_ISDIR(type) || !is_hidden((*this / name).path_))) {
         names.push_back({std::string(name), type});
