@@ -21,7 +21,7 @@ DROPS = dict(enumerate("queue_full loss link_down no_route partition guest_off g
 # A dropped packet has no arrival and no delivery, and any other has no drop. `ends` are its addresses and ports.
 Packet = namedtuple("Packet", "sent source destination protocol ends size arrival delivered drop")
 Directory = namedtuple("Directory", "guests window payloads sections")
-# `counts` are of packet runs, outputs and grants. Each block is its guest, what it adds to the digest of version 5,
+# `counts` are of packet runs, outputs and grants. Each block is its guest, what it adds to the digest from version 5,
 # and the delivery times that may lie past the end.
 Section = namedtuple("Section", "interval counts blocks kept")
 # What a paused guest's NIC keeps after an interval, less what it kept before; and how many a kill destroyed in it.
@@ -116,6 +116,7 @@ def read_blocks(cursor, hashes, interval, guests, version):
         step, stream = divmod(cursor.number(), 4)
         position += step
         count, block_hash, bytes_hash = cursor.number(), hashes.word(), hashes.word() if stream == 0 else 0
+        packet_sum = hashes.word() if stream == 0 and version >= 7 else None
         if stream == 0 and version >= 3:
             kept[guests[position]] = Kept(cursor.signed(), cursor.number())
         withheld, dues = cursor.number() if stream == 0 and version >= 5 else 0, []
@@ -124,7 +125,8 @@ def read_blocks(cursor, hashes, interval, guests, version):
             steps = [cursor.signed() for _ in range(cursor.number())]
             dues = [(interval + 1) * INTERVAL + later for later in accumulate(steps)]
         words = struct.pack("<5Q", interval, stream, count, block_hash, bytes_hash)
-        blocks.append((guests[position], (xxhash.xxh3_64_intdigest(words) if count else 0) + withheld, dues))
+        word = packet_sum if packet_sum is not None else xxhash.xxh3_64_intdigest(words) if count else 0
+        blocks.append((guests[position], word + withheld, dues))
     return blocks, kept
 
 

@@ -81,6 +81,36 @@ struct BlockDifference {
   int64_t interval = 0;
   GuestId guest = 0;
   Stream stream = Stream::kPackets;
+  int64_t since = interval;  // Packets may differ from here on.
+  bool is_sure = true;       // Otherwise one run may only have yet to record what the other has.
+};
+
+// One run may record a packet an interval or more before the other does. Once both have as many, they must be the same.
+class PacketBalances {
+ public:
+  // False if the guest's packets are sure to differ.
+  bool add(GuestId guest, int64_t interval, const Block& in_a, const Block& in_b) {
+    Balance& balance = open_.try_emplace(guest, Balance{interval}).first->second;
+    balance.count += in_a.count - in_b.count;
+    balance.sum += in_a.packet_sum - in_b.packet_sum;
+    return balance.count != 0 || (balance.sum == 0 && open_.erase(guest) > 0);
+  }
+
+  [[nodiscard]] std::optional<BlockDifference> oldest_doubt(int64_t interval) const {
+    const auto oldest = std::ranges::min_element(open_, {}, [](const auto& each) { return each.second.since; });
+    if (oldest == open_.end()) {
+      return std::nullopt;
+    }
+    return BlockDifference{interval, oldest->first, Stream::kPackets, oldest->second.since, false};
+  }
+
+ private:
+  struct Balance {
+    int64_t since = 0;
+    uint64_t count = 0;
+    uint64_t sum = 0;
+  };
+  std::map<GuestId, Balance> open_;
 };
 
 // Before version 5, a packet that a pause cost its guest was hashed as dropped if that was known when it came. So
@@ -112,7 +142,10 @@ std::optional<BlockDifference> first_different_block(const SavedRun& a, const Sa
   } pairs;
   const std::array decks = {a.open_tapes({}), b.open_tapes({})};
   const auto next = [&] { return std::min(next_interval(decks[0]), next_interval(decks[1])); };
-  for (int64_t interval = next(); interval < end; interval = next()) {
+  const bool have_sums = std::min(a.segment_version(), b.segment_version()) >= kVersionWithPacketSums;
+  PacketBalances balances;
+  int64_t last = 0;
+  for (int64_t interval = next(); interval < end; last = std::exchange(interval, next())) {
     for (pairs.side = 0; pairs.side < decks.size(); ++pairs.side) {
       for (TapeReader* tape : decks[pairs.side].tapes()) {
         tape->read(0, interval + 1, pairs);
@@ -126,14 +159,17 @@ std::optional<BlockDifference> first_different_block(const SavedRun& a, const Sa
     };
     for (const auto& [owner, blocks] : std::exchange(pairs.blocks, {})) {
       const auto& [in_a, in_b] = blocks;
-      const BlockDifference place{interval, owner.first, owner.second};
-      if (fingerprint(in_a) != fingerprint(in_b) &&
-          !(in_a && in_b && differ_only_in_foresight(a, b, place, *in_a, *in_b))) {
+      BlockDifference place{interval, owner.first, owner.second};
+      if (have_sums && place.stream == Stream::kPackets
+              ? !balances.add(place.guest, interval, in_a.value_or(Block{}), in_b.value_or(Block{}))
+              : fingerprint(in_a) != fingerprint(in_b) &&
+                    !(in_a && in_b && differ_only_in_foresight(a, b, place, *in_a, *in_b))) {
+        place.since = balances.oldest_doubt(interval).value_or(place).since;
         return place;
       }
     }
   }
-  return std::nullopt;
+  return balances.oldest_doubt(last);
 }
 
 // One run may have kept payloads and the other not.
@@ -292,15 +328,22 @@ std::optional<std::string> find_other_fate(const SavedRun& a, const SavedRun& b)
                 text(counts->first), text(counts->second));
 }
 
-std::string explain(const SavedRun& a, const SavedRun& b, const BlockDifference& block) {
-  const auto packet = first_different_packet(a, b, block.interval);
+// Nothing if the traces settle a doubt.
+std::optional<std::string> explain(const SavedRun& a, const SavedRun& b, const BlockDifference& block) {
+  std::optional<Difference> packet;
+  for (int64_t interval = block.since; interval <= block.interval && !packet; ++interval) {
+    packet = first_different_packet(a, b, interval);
+  }
   const auto line = first_different_line(a, b, block.interval);
   if (const auto& first = packet && (!line || packet->at <= line->at) ? packet : line) {
     return report(a, b, fmt::format("The runs part at {} s, {}:", seconds_text(first->at), first->heading), first->in_a,
                   first->in_b);
   }
+  if (!block.is_sure && are_traced(a, b) && a.manifest.end_interval() != b.manifest.end_interval()) {
+    return std::nullopt;
+  }
   const bool packets = block.stream == Stream::kPackets || block.stream == Stream::kSends;
-  return fmt::format("The runs part between {} and {} s, in the {} of {}. {}\n", seconds_text(start_of(block.interval)),
+  return fmt::format("The runs part between {} and {} s, in the {} of {}. {}\n", seconds_text(start_of(block.since)),
                      seconds_text(start_of(block.interval + 1)), name_of(block.stream), a.name_of(block.guest),
                      packets ? "With `trace: full`, diff can name the packet."
                              : "The lines are the same, but were written in other pieces.");
@@ -374,7 +417,9 @@ Comparison compare_runs(const SavedRun& a, const SavedRun& b) {
   }
   const int64_t end = std::min(a.manifest.end_interval(), b.manifest.end_interval());
   if (const auto block = first_different_block(a, b, end)) {
-    return {false, explain(a, b, *block)};
+    if (auto difference = explain(a, b, *block)) {
+      return {false, std::move(*difference)};
+    }
   }
   if (a.manifest.end_interval() == b.manifest.end_interval()) {
     if (auto difference = find_other_fate(a, b)) {

@@ -48,6 +48,7 @@ void write_section(const Section& section, ColumnWriter& out, ColumnWriter& hash
     hashes.fixed(block.hash);
     if (block.stream == Stream::kPackets) {
       hashes.fixed(block.bytes_hash);
+      hashes.fixed(block.packet_sum);
       out.signed_number(block.more_kept);
       out.number(block.kept_and_lost);
       out.number(block.withheld);
@@ -73,6 +74,7 @@ Section read_section(uint32_t version, size_t guests, ColumnReader& in, ColumnRe
                                                      .hash = hashes.fixed<uint64_t>()});
     if (block.stream == Stream::kPackets) {
       block.bytes_hash = hashes.fixed<uint64_t>();
+      block.packet_sum = version >= kVersionWithPacketSums ? hashes.fixed<uint64_t>() : 0;
       if (version >= kVersionWithTurns) {
         block.more_kept = in.signed_number();
         block.kept_and_lost = in.number();

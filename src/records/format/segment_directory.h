@@ -26,6 +26,9 @@ struct Block {
 
   // The rest is for kPackets alone.
   uint64_t bytes_hash = 0;
+  // For the digest. A packet is recorded as it joins its downlink, or only as it arrives if a cue or pick may decide
+  // its fate. So the two hashes above differ between runs that have the same packets, and this does not.
+  uint64_t packet_sum = 0;
   uint64_t dropped = 0;
   Duration least_lateness = kForever;
   Duration most_lateness = -kForever;
@@ -42,7 +45,7 @@ struct Block {
 
   [[nodiscard]] bool is_empty() const { return count == 0 && more_kept == 0 && kept_and_lost == 0 && withheld == 0; }
 
-  // Of its records. Tally says what else is in the digest.
+  // Of its records, in their order. Tally says what is in the digest.
   [[nodiscard]] uint64_t fingerprint(int64_t interval) const;
 };
 

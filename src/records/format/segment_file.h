@@ -22,7 +22,9 @@ inline constexpr uint32_t kVersionWithLossesInDigest = 4;
 // The digest covers which packets never reached their guest, however and whenever that came to be known.
 inline constexpr uint32_t kVersionWithFinalFates = 5;
 inline constexpr uint32_t kVersionWithUsage = 6;
-inline constexpr uint32_t kSegmentVersion = kVersionWithUsage;
+// The digest covers received packets in any order, and in whatever interval they were recorded.
+inline constexpr uint32_t kVersionWithPacketSums = 7;
+inline constexpr uint32_t kSegmentVersion = kVersionWithPacketSums;
 
 struct SegmentHeader {
   static constexpr std::array<char, 8> kMagic = {'S', 'I', 'M', 'C', 'L', 'O', 'C', 'K'};

@@ -12,12 +12,16 @@
 
 namespace simclock::records {
 
-inline void add_packet(Block& block, const PacketEvent& packet) {
+inline uint64_t chain(uint64_t hash, uint64_t next) { return mix64(hash + next); }
+
+inline void add_packet(Block& block, const PacketEvent& packet, uint64_t bytes_hash) {
   const std::array<int64_t, 4> words = {
       to_ns(packet.sent), packet.dropped() ? packet.dropped_at : to_ns(packet.arrival),
       packet.dropped() ? 0 : to_ns(packet.delivered),
       int64_t{packet.source} | int64_t{packet.size} << 32 | static_cast<int64_t>(packet.fate) << 48};
   block.hash = hash64(bytes_of(words), block.hash);
+  block.bytes_hash = chain(block.bytes_hash, bytes_hash);
+  block.packet_sum += hash64(bytes_of(words), bytes_hash);
   ++block.count;
   if (packet.dropped()) {
     ++block.dropped;
@@ -26,8 +30,6 @@ inline void add_packet(Block& block, const PacketEvent& packet) {
   block.least_lateness = std::min(block.least_lateness, packet.delivered - packet.arrival);
   block.most_lateness = std::max(block.most_lateness, packet.delivered - packet.arrival);
 }
-
-inline uint64_t chain(uint64_t hash, uint64_t next) { return mix64(hash + next); }
 
 // These are summed, so that the audit can rebuild a sender's hash from its receivers' records, in any order.
 inline uint64_t send_hash(Instant sent, GuestId destination) { return mix64(mix64(to_ns(sent)) + destination + 1); }

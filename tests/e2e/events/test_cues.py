@@ -6,7 +6,6 @@ from pytest import approx
 from checker.evidence import Evidence
 from checker.verdict import violations
 from support.eventful import KINDS, SECOND, happened, instants, printed_at, python, shell
-from support.open_bugs import on_the_way, open_bug
 
 NEWS = SECOND // 10
 # Each sends to the others all the time, and says what it hears. n1 and then n2 print the line.
@@ -41,11 +40,6 @@ FAULTS = [
 ]
 
 
-# A digest depends on whether a packet is recorded at its arrival, or ahead of it, among those that were lost. A `when`
-# brings the first about, as does this event, which never comes.
-LANDING = {"at": "1h", "guest": "n", "set": {"access": {"reorder": 0}}}
-
-
 def talkers(events, kind="process", **keys):
     guests = {"n": python(TALKER, kind, count=3, at=list("abc"), expect="running")}
     return {
@@ -67,11 +61,10 @@ def test_every_kind_of_event_falls_as_if_its_instant_had_been_written(simclock, 
     scenario = talkers(in_turn(lambda delay: {"when": PRINTED, "delay": f"{delay}ns"}), kind, window=window)
     run = simclock.run(scenario)
     cue = printed_at(run, "n1", "rebalancing")[0] + NEWS + (window != "0")
-    fixed = simclock.run(scenario | {"events": [*in_turn(lambda delay: {"at": f"{cue + delay}ns"}), LANDING]})
+    fixed = simclock.run(scenario | {"events": in_turn(lambda delay: {"at": f"{cue + delay}ns"})})
     assert run.summary["events"] == fixed.summary["events"] and len(run.summary["events"]) == 16
     assert run.digest == fixed.digest
-    plain = simclock.run(scenario | {"events": in_turn(lambda delay: {"at": f"{cue + delay}ns"})})
-    assert run.trace() == plain.trace() and all(run.stdout(f"n{n}") == plain.stdout(f"n{n}") for n in range(3))
+    assert run.trace() == fixed.trace() and all(run.stdout(f"n{n}") == fixed.stdout(f"n{n}") for n in range(3))
     assert {"guest_off", "partition", "loss", "link_down"} <= {row["fate"] for row in run.trace()}
     assert "visited n1\n" in run.stdout("n1") and not run.warnings
     run.verify()
@@ -83,7 +76,6 @@ def test_every_kind_of_event_falls_as_if_its_instant_had_been_written(simclock, 
     assert simclock.run(scenario, hosts=3, cores=1).digest == run.digest
 
 
-@open_bug("lost packets are recorded in another order among those on the wire")
 def test_the_written_instant_alone_gives_the_same_digest(simclock):
     slow = {"latency": "20ms", "bandwidth": "100kbps", "queue": "2KB"}
 
@@ -96,12 +88,14 @@ def test_the_written_instant_alone_gives_the_same_digest(simclock):
         events = [time | {"kill": "a", "for": "300ms"}]
         return simclock.run({"duration": "1s", "network": network, "guests": guests, "events": events})
 
-    with on_the_way():
-        cued = run_with({"when": {"printed": "up", "by": "a"}, "delay": "200ms"})
-        fixed = run_with({"at": f"{instants(cued, 'kill')[0]}ns"})
-        assert cued.trace() == fixed.trace()
+    cued = run_with({"when": {"printed": "up", "by": "a"}, "delay": "200ms"})
+    fixed = run_with({"at": f"{instants(cued, 'kill')[0]}ns"})
+    assert cued.trace() == fixed.trace()
     assert cued.digest == fixed.digest
     simclock("diff", cued.dir, fixed.dir)
+    later = run_with({"at": f"{instants(cued, 'kill')[0] + NEWS}ns"})
+    partings = {simclock("diff", run.dir, later.dir, status=1).stdout.split("\n")[0] for run in (cued, fixed)}
+    assert len(partings) == 1 and "in a packet" in partings.pop() and later.digest != cued.digest
 
 
 @pytest.mark.parametrize("kind, after", [("process", 0.4), ("process", 1.2), ("vm", 0.6)])

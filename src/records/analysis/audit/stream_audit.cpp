@@ -51,10 +51,7 @@ void StreamAudit::packets(GuestId destination, int64_t interval, std::span<const
     guests_[destination].quickest.prefetch(packet.flow);
   }
   for (const TracedPacket& packet : packets) {
-    add_packet(open, packet);
-    if (run_.scenario.trace == TraceLevel::kFull) {
-      open.bytes_hash = chain(open.bytes_hash, hash64(packet.bytes));
-    }
+    add_packet(open, packet, run_.scenario.trace == TraceLevel::kFull ? hash64(packet.bytes) : 0);
     if (packet.sent < run_.manifest.saved_until) {
       ++balances[packet.source].accounted_for;
       balances[packet.source].hash -= send_hash(packet.sent, destination);
@@ -137,9 +134,10 @@ bool StreamAudit::matches(const Block& stored, const Block& rebuilt) const {
     return std::tie(block.count, block.hash, block.dropped, block.least_lateness, block.most_lateness, block.overhang);
   };
   const TraceLevel level = run_.scenario.trace;
+  const bool has_same_bytes = stored.bytes_hash == rebuilt.bytes_hash &&
+                              (stored.version < kVersionWithPacketSums || stored.packet_sum == rebuilt.packet_sum);
   return stored.stream == Stream::kSends || (stored.stream == Stream::kPackets && level == TraceLevel::kOff) ||
-         (figures(stored) == figures(rebuilt) &&
-          (level != TraceLevel::kFull || stored.bytes_hash == rebuilt.bytes_hash));
+         (figures(stored) == figures(rebuilt) && (level != TraceLevel::kFull || has_same_bytes));
 }
 
 void StreamAudit::block(GuestId guest, int64_t interval, const Block& block) {
