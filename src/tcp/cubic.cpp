@@ -62,7 +62,7 @@ bool Cubic::ends_slow_start(const Feedback& feedback, uint32_t window) {
 
 uint32_t Cubic::cost_of_growth(const Feedback& feedback, uint32_t window) {
   reno_credit_ += feedback.delivered;
-  if (window == costed_window_ && feedback.now - costed_at_ <= 31ms) {
+  if (window == costed_window_ && to_timestamp_tick(feedback.now) - to_timestamp_tick(costed_at_) <= 31ms) {
     return cost_;
   }
   // Linux consults the curve once a tick. Where a tick holds many round trips, Reno's pace then outlasts a change of

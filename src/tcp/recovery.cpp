@@ -86,7 +86,8 @@ void LossRecovery::on_ack(Instant now, const AckReport& ack, uint32_t segment_si
   }
   if (is_reducing()) {
     const bool stands_for_delivery = !has_sack_ && ack.is_duplicate;
-    reduce_in_proportion(stands_for_delivery ? 1 : ack.delivered, ack.advanced && flight_.board.lost() <= lost_before);
+    const bool found_losses = lost_a_copy || flight_.board.lost() > lost_before;
+    reduce_in_proportion(stands_for_delivery ? 1 : ack.delivered, ack.advanced && !found_losses);
   }
 }
 
