@@ -42,7 +42,13 @@ so `expect: warn` was added.
 **Shared files.** That file also mounts one configuration into four services without `:ro`, as most files do. Refusing that would refuse nearly everything, so a shared file
 is a warning and only a shared folder or volume an error.
 
-**A volume that one service fills before another starts** could be carried from host to host, but that would be a new kind of state to save and move. It is refused like any other.
+**A volume that one service fills before another starts** was refused at first, and is now [handed on](handing-volumes-on.md).
+
+**An image's digest.** A mismatch proves the wrong image only if the archive has the registry's own manifests. `docker save` without containerd's store writes its own, so refusing
+there would refuse every pinned project that follows our first command. Those get a warning, and OCI archives an error.
+
+**Links in a bound folder** were followed on the coordinator's machine. A write through one then missed its target, a link to `/etc/hostname` brought the host's, and one that
+led nowhere was refused. They now stay links. Hosts unpack them as plain files, and workers are told what they are, so nothing on a host can be reached through one.
 
 ## The nine public files
 

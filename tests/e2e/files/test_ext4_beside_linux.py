@@ -7,6 +7,7 @@ import shutil
 import pytest
 
 from support.harness import PROGRAMS
+from support.open_bugs import beside_linux
 
 KINDS = ["vm", "process"]
 # For a longer hunt, set this to the number of power losses in each of four guests. From about 15 it meets a known
@@ -63,6 +64,21 @@ def test_a_file_that_is_replaced_with_no_sync_is_saved_by_the_next_commit(simclo
     guests = {"a": {"run": ["sh", "-c", script], "cpu": "free"}}
     run = simclock.run({"duration": "60s", "guests": guests, "events": [{"at": "50s", "kill": "a", "for": "1s"}]})
     assert run.stdout("a") == left
+
+
+@beside_linux("a kill is promised to take what was not synced")
+def test_a_commit_saves_a_page_that_was_zeroed_in_part(simclock, kind):
+    script = """
+        [ -e log ] && exec head -qc 3 cut grown gapped punched plain
+        for name in cut grown gapped punched plain; do echo older > $name; done; sync
+        for name in cut grown gapped punched plain; do printf new 1<> $name; done
+        truncate -s 4 cut; truncate -s 9000 grown; echo | dd of=gapped seek=20 conv=notrunc status=none
+        fallocate --punch-hole -o 4 -l 1 punched
+        echo entry > log; sync log; sleep 99
+    """
+    guests = {"a": {"kind": kind, "run": ["sh", "-c", script], "cpu": "free"}}
+    run = simclock.run({"duration": "9s", "guests": guests, "events": [{"at": "2s", "kill": "a", "for": "1s"}]})
+    assert run.stdout("a") == "new" * 4 + "old"
 
 
 SLOW = {"bandwidth": "10MBps", "latency": "2ms"}
