@@ -50,7 +50,7 @@ hop must agree. That found a link that was listed as changed by another link's e
 
 We took the digests to be equal by construction, and they were for process guests, by luck. For VMs the traces and the output
 agreed and the digests did not. A guest that a cue may hit gets its packets at their arrival, and any other as they join its
-downlink, so a lost packet may be recorded before or after one that is on the wire. The test now makes both runs land packets alike.
+downlink, so a lost packet may be recorded before or after one that is on the wire. [The digest no longer sees that](bug-when-and-at-gave-two-digests.md).
 
 ## Left to do
 Runs of a study share no warm-up if their cued events differ, since nobody knows ahead when they part. The first run could tell

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <linux/tcp.h>
 
+#include "tcp/cubic.h"
 #include "tcp/pair.h"
 
 namespace simclock::tcp {
@@ -84,6 +85,25 @@ TEST_F(Losses, ALostCopyNeedsNoTimeout) {
   });
   EXPECT_THAT(times_of_segment(1), ElementsAre(100, 110, 120));
   EXPECT_EQ(client.timeouts, 0);
+}
+
+TEST_F(Losses, AnAcknowledgementThatShowsALostCopyDoesNotWidenTheWindow) {
+  // The first copies of the fifth, sixth and eighth are lost too. The fifth's second shows the last of those losses.
+  transfer(12, lose_data({3, 4, 5, 6, 7, 8, 9, 10, 15, 16, 18}));
+  EXPECT_THAT(times_of_segment(6), ElementsAre(100, 130, 150));
+  EXPECT_THAT(times_of_segment(8), ElementsAre(100, 130, 160));
+}
+
+TEST(Cubic, HoldsItsPaceForWholeTicks) {
+  RoundTrip round_trip;
+  round_trip.add_to_minimum(100us);
+  Cubic cubic;
+  const auto cost_at = [&](Duration time) {
+    return cubic.cost_of_growth({kStart + time, {}, 2, false, {}, 1, round_trip}, 2);
+  };
+  const uint32_t first = cost_at(100us);
+  EXPECT_EQ(cost_at(31'900us), first);
+  EXPECT_LT(cost_at(32ms), first);
 }
 
 TEST_F(Losses, AHoleWithOneSegmentBehindItWaitsAQuarterOfARoundTrip) {
