@@ -7,11 +7,11 @@
 
 namespace simclock::engine {
 
-// A relay that waits for a worker gathers up to a lookahead's packets in one message, which may be longer than a link
-// takes. So a message goes in parts, of which only the last is not full.
+// A relay that waits for a worker gathers up to a lookahead's packets in one message. It goes in parts, of which only
+// the last is not full, so that a link's own buffers stay small and in the cache.
 class MessageParts {
  public:
-  static constexpr size_t kFullPart = 16 << 20;
+  static constexpr size_t kFullPart = 127 << 10;
 
   template <class OnPart>
   static void split(ByteView message, OnPart on_part) {
@@ -29,12 +29,14 @@ class MessageParts {
 
   // Takes a message back for its memory, since fresh pages would cost more than the copying does.
   void reuse(Bytes message) {
-    if (so_far_.empty() && so_far_.capacity() < message.capacity() && message.capacity() <= kFullPart / 4) {
+    if (so_far_.empty() && so_far_.capacity() < message.capacity() && message.capacity() <= kMostBytesReused) {
       (so_far_ = std::move(message)).clear();
     }
   }
 
  private:
+  static constexpr size_t kMostBytesReused = 4 << 20;
+
   Bytes so_far_;
 };
 
