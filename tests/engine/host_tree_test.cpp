@@ -73,7 +73,8 @@ class Relays : public ::testing::Test {
     start(lost, 0);
     for (auto& [host, other] : hosts_) {
       if (host != lost) {
-        hosts_.at(lost).relay.hear(host, other.relay.feed(lost, 0, sender(host)));
+        other.relay.feed(lost, 0, sender(host),
+                         [this, from = host](uint32_t to, ByteView message) { hear(from, to, message); });
         links_.erase({host, lost});
         links_.erase({lost, host});
       }
@@ -84,12 +85,14 @@ class Relays : public ::testing::Test {
       links_[{from, to}].emplace_back(message.begin(), message.end());
     };
   }
-  void send_packet_from_1_to_2() {
+  void send_packet_from_1_to_2(size_t times = 1) {
     const auto port_of = [&](WorkerId worker) -> network::PortId {
       return std::ranges::find(layout_.ports, worker, &PortPlace::worker) - layout_.ports.begin();
     };
     const network::Transit packet{.at = kStart + 1s, .port = port_of(2), .came_from = port_of(1)};
-    hosts_.at(1).exchange.send(0, 1, bytes_of(packet), [] {});
+    for (; times > 0; --times) {
+      hosts_.at(1).exchange.send(0, 1, bytes_of(packet), [] {});
+    }
   }
   void reach(uint32_t host, Instant clock) {
     hosts_.at(host).exchange.publish_clock(host, clock);
@@ -99,9 +102,19 @@ class Relays : public ::testing::Test {
     hosts_.at(host).exchange.raise_idle_until(until);
     hosts_.at(host).relay.tell_peers(sender(host));
   }
+  void hear(uint32_t from, uint32_t to, ByteView message) {
+    EXPECT_LT(message.size(), 2 * Relay::kBytesOfALoad);
+    hosts_.at(to).relay.hear(from, message);
+  }
+  void hold_back_at_1() { hosts_.at(1).relay.keep_silent(); }
+  size_t take_packets_at_2() {
+    size_t count = 0;
+    hosts_.at(2).exchange.receive(0, [&](ByteView) { ++count; });
+    return count;
+  }
   void deliver(uint32_t from, uint32_t to) {
     for (const Bytes& message : std::exchange(links_[{from, to}], {})) {
-      hosts_.at(to).relay.hear(from, message);
+      hear(from, to, message);
     }
     hosts_.at(to).relay.tell_peers(sender(to));
   }
@@ -140,6 +153,19 @@ TEST_F(Relays, TellAStandInThoseClocksThoughTheyBeganAfterIt) {
   EXPECT_EQ(clock_of_1_at_2(), kStart + 40ms);
 }
 
+constexpr size_t kPacketsInALoad = Relay::kBytesOfALoad / sizeof(network::Transit);
+
+TEST_F(Relays, SendABacklogAndAFeedInShortMessages) {
+  constexpr size_t kPackets = 5 * kPacketsInALoad + 7;
+  send_packet_from_1_to_2(kPackets);
+  hold_back_at_1();
+  reach(1, kStart + 3ms);
+  deliver(1, 2);
+  EXPECT_EQ(take_packets_at_2(), kPackets);
+  replace(2);
+  EXPECT_EQ(take_packets_at_2(), kPackets);
+}
+
 class Waybills : public Relays {
  protected:
   Waybills() : Relays(true) {}
@@ -154,6 +180,15 @@ TEST_F(Waybills, AreNotNeededWhereNoPacketGoes) {
 TEST_F(Waybills, KeepAClockBehindItsPackets) {
   send_packet_from_1_to_2();
   reach(1, kStart);
+  reach(1, kStart + 3ms);
+  deliver_through_the_root();
+  EXPECT_EQ(clock_of_1_at_2(), kNotStarted);
+  deliver(1, 2);
+  EXPECT_EQ(clock_of_1_at_2(), kStart + 3ms);
+}
+
+TEST_F(Waybills, CoverPacketsThatWentAhead) {
+  send_packet_from_1_to_2(kPacketsInALoad);
   reach(1, kStart + 3ms);
   deliver_through_the_root();
   EXPECT_EQ(clock_of_1_at_2(), kNotStarted);

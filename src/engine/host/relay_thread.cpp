@@ -126,9 +126,9 @@ void RelayThread::feed(uint32_t host, std::shared_ptr<PeerLink> line, network::C
     if (!relay_.kept().has_all_since(since)) {
       return line->send(bytes_of(Word::kWasNotKept));
     }
-    const Bytes message = relay_.feed(host, since, std::bind_front(&RelayThread::send, this));
+    relay_.feed(host, since, std::bind_front(&RelayThread::send, this),
+                [&](uint32_t, ByteView message) { line->send(message); });
     set_aside_.try_emplace(host, swap_link(host, {line}));
-    send_on_link(host, message);
     // It may have read ahead while it was being set up.
     serve(host, EPOLLIN);
   });
@@ -186,17 +186,13 @@ void RelayThread::run() {
 
 void RelayThread::send(uint32_t host, ByteView message) {
   if (const auto old = set_aside_.find(host); old != set_aside_.end() && !old->second.is_broken) {
-    MessageParts::split(message, [&](ByteView part) { old->second.line->send(part); });
+    old->second.line->send(message);
   }
-  send_on_link(host, message);
-}
-
-void RelayThread::send_on_link(uint32_t host, ByteView message) {
   Link& link = links_.at(host);
   if (link.is_broken) {
     return;
   }
-  MessageParts::split(message, [&](ByteView part) { link.line->send(part); });
+  link.line->send(message);
   messages_sent_ += message.empty() ? 0 : 1;
   if (link.line->flush()) {
     link.unflushed_bytes = 0;
@@ -221,14 +217,14 @@ void RelayThread::ask_peers_to_hold(bool hold) {
   }
 }
 
-void RelayThread::post(uint32_t host, Bytes message) {
+void RelayThread::post(uint32_t host, ByteView message) {
   Link& link = links_.at(host);
   if (message.empty()) {
     link.silent_beats = 0;
   } else if (message.size() > sizeof(Word)) {
     set_aside_.erase(host);
     inbox_bytes_ += message.size();
-    inbox_.push_back({host, std::move(message)});
+    inbox_.push_back({host, {message.begin(), message.end()}});
     // At once, since a link is read for as long as anything comes.
     ask_peers_to_hold(inbox_bytes_ > kFullInbox);
   } else if (Word{message.front()} == Word::kWasNotKept) {
@@ -268,11 +264,10 @@ bool RelayThread::serve_links(int timeout_ms) {
 
 void RelayThread::hear_inbox() {
   while (!inbox_.empty()) {
-    Letter letter = std::move(inbox_.front());
+    const Letter letter = std::move(inbox_.front());
     inbox_.pop_front();
     try {
       relay_.hear(letter.host, letter.message);
-      links_.at(letter.host).parts.reuse(std::move(letter.message));
     } catch (const std::exception& error) {
       give_up(letter.host, error);
       // Their clocks would vouch for packets that are lost.
@@ -309,11 +304,7 @@ void RelayThread::serve(uint32_t host, uint32_t events) {
     if (link.silent_beats && (events & EPOLLIN) != 0) {
       link.silent_beats = 0;
     }
-    link.line->receive([&](ByteView part) {
-      if (auto message = link.parts.add(part)) {
-        post(host, std::move(*message));
-      }
-    });
+    link.line->receive([&](ByteView message) { post(host, message); });
   } catch (const std::exception& error) {
     give_up(host, error);
   }

@@ -6,7 +6,6 @@
 #include <mutex>
 #include <thread>
 
-#include "engine/host/message_parts.h"
 #include "engine/host_engine.h"
 #include "engine/sync/relay.h"
 
@@ -42,7 +41,6 @@ class RelayThread {
 
   struct Link {
     std::shared_ptr<PeerLink> line;
-    MessageParts parts;
     std::optional<int> silent_beats;  // Once its relay is known to run. Another may be slow to start.
     size_t unflushed_bytes = 0;       // At most.
     bool asks_to_hold = false;
@@ -57,13 +55,12 @@ class RelayThread {
   Link swap_link(uint32_t host, Link link);
   void watch(int operation, uint32_t host, uint32_t events);
   void send(uint32_t host, ByteView message);
-  void send_on_link(uint32_t host, ByteView message);
   void beat_if_due();
   void give_up(uint32_t host, const std::exception& error);
   // These two only send what is left to send, and put what has come in the inbox.
   void serve(uint32_t host, uint32_t events);
   bool poll_links(int timeout_ms);
-  void post(uint32_t host, Bytes message);
+  void post(uint32_t host, ByteView message);
   void ask_peers_to_hold(bool hold);
   [[nodiscard]] bool may_tell_peers() const;
   void hear_inbox();

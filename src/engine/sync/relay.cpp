@@ -1,5 +1,5 @@
-// A message is a Header, a WorkerState for each of the sender's workers if it is a neighbour, packets, Waybills,
-// SightingItems and NewsItems. The first to a host that is replayed begins with a Receipt, after its length.
+// A message is a Header, a WorkerState for each of the sender's workers if it is a neighbour, packets, a Receipt if it
+// ends a feed, Waybills, SightingItems and NewsItems. Packets that would make it long go ahead, with only a Header.
 
 #include "engine/sync/relay.h"
 
@@ -14,10 +14,12 @@ namespace {
 
 struct Header {
   Instant idle_until;
-  uint64_t heeds_skips;
+  uint32_t heeds_skips;
+  uint32_t has_only_packets;
   WorkerState side;  // For a branch of the host tree.
   MessageSerial serial;
   uint64_t packet_bytes;
+  uint64_t receipt_bytes;
   uint64_t waybills;
   uint64_t sightings;
 };
@@ -34,7 +36,6 @@ struct NewsItem {
   News news;
 };
 
-constexpr size_t kMostBytesHeldBack = 128 << 10;
 // A message this often is a small load on a host, and whatever is held back is lookahead lost.
 constexpr Duration kStrideThatCostsLittle = 500us;
 
@@ -121,10 +122,10 @@ size_t Relay::preamble_size(const Peer& peer) const {
   return sizeof(Header) + (peer.workers.empty() ? 0 : local_.size() * sizeof(WorkerState));
 }
 
-Relay::Snapshot Relay::follow_workers() {
+Relay::Snapshot Relay::follow_workers(const Send& send) {
   // The clocks are read first, so that the packets that they vouch for go with them.
   const Snapshot now = take_snapshot();
-  collect_packets();
+  collect_packets(send);
   if (stand_in_) {
     follow_replay(*stand_in_, now.clock);
   }
@@ -132,7 +133,7 @@ Relay::Snapshot Relay::follow_workers() {
 }
 
 void Relay::tell_peers(const Send& send) {
-  const Snapshot now = follow_workers();
+  const Snapshot now = follow_workers(send);
   for (Peer& peer : peers_) {
     if (!is_behind_all_ && is_due(peer, now)) {
       tell_beyond(peer, now, send);
@@ -154,13 +155,39 @@ Relay::Snapshot Relay::take_snapshot() {
   return now;
 }
 
-void Relay::collect_packets() {
+void Relay::collect_packets(const Send& send) {
   exchange_.receive(exchange_.relay(), [&](ByteView packet) {
     kept_.note_sent(packet);
     if (!stand_in_ || !is_repeat(*stand_in_, packet)) {
-      append(peers_[peer_for(packet)].message, packet);
+      add_packet(peers_[peer_for(packet)], packet, send);
     }
   });
+}
+
+void Relay::add_packet(Peer& peer, ByteView packet, const Send& send) {
+  append(peer.message, packet);
+  if (send && !is_behind_all_) {
+    send_ahead_if_long(peer, send);
+  }
+}
+
+void Relay::send_ahead_if_long(Peer& peer, const Send& send) {
+  const MutableByteView all = peer.message;
+  const size_t first = preamble_size(peer);
+  if (all.size() - first < kBytesOfALoad) {
+    return;
+  }
+  for (size_t from = first, until = from; from < all.size(); from = until) {
+    while (until < std::min(all.size(), from + kBytesOfALoad)) {
+      until += network::first_transit_size(all.subspan(until));
+    }
+    // Its header takes the place of bytes that have been sent.
+    const Header header{.has_only_packets = 1};
+    std::memcpy(&all[from - sizeof header], &header, sizeof header);
+    send(peer.host, all.first(until).subspan(from - sizeof header));
+  }
+  peer.message.resize(first);
+  peer.is_owed_a_serial = true;
 }
 
 Instant Relay::promise_to(const Peer& peer, const Snapshot& now) const {
@@ -196,7 +223,7 @@ bool Relay::is_due(const Peer& peer, const Snapshot& now) const {
     return true;
   }
   // A checkpoint or a long skip waits to hear that every worker has reached the start of an interval.
-  if (interval_start(now.clock) > peer.interval || peer.message.size() > kMostBytesHeldBack) {
+  if (interval_start(now.clock) > peer.interval) {
     return true;
   }
   return now.looks_idle && is_news_for_skipping(peer.outlook, now.outlook, sent_until);
@@ -225,10 +252,13 @@ void Relay::tell_beyond(const Peer& branch, const Snapshot& now, const Send& sen
   }
 }
 
-void Relay::tell(Peer& peer, const Snapshot& now, const Send& send) {
+void Relay::tell(Peer& peer, const Snapshot& now, const Send& send, ByteView receipt) {
+  send_ahead_if_long(peer, send);
   Header header{.idle_until = now.idle_until,
                 .heeds_skips = stand_in_ ? 0U : 1U,
-                .packet_bytes = peer.message.size() - preamble_size(peer)};
+                .packet_bytes = peer.message.size() - preamble_size(peer),
+                .receipt_bytes = receipt.size()};
+  append(peer.message, receipt);
   if (host_tree_.is_branch(peer.host)) {
     header.side = host_tree_.state_for(peer.host, {now.clock, now.outlook});
     for (const Waybill& waybill : host_tree_.tell(peer.host, header.side)) {
@@ -262,10 +292,10 @@ void Relay::tell(Peer& peer, const Snapshot& now, const Send& send) {
   peer.is_owed_a_serial = stand_in_.has_value();
 }
 
-Bytes Relay::feed(uint32_t host, network::CheckpointNumber since, const Send& send) {
+void Relay::feed(uint32_t host, network::CheckpointNumber since, const Send& send, const Send& send_to_stand_in) {
   const size_t index = index_of(host);
   Peer& peer = peers_[index];
-  const Snapshot now = follow_workers();
+  const Snapshot now = follow_workers(send);
   tell_beyond(peer, now, send);
   tell(peer, now, send);
   Receipt receipt{.packets = kept_.received(index, since)};
@@ -275,7 +305,7 @@ Bytes Relay::feed(uint32_t host, network::CheckpointNumber since, const Send& se
   }
   kept_.for_each_sent(since, [&](ByteView packet) {
     if (peer_for(packet) == index) {
-      append(peer.message, packet);
+      add_packet(peer, packet, send_to_stand_in);
     }
   });
   std::ranges::fill(peer.news, News{});
@@ -285,27 +315,21 @@ Bytes Relay::feed(uint32_t host, network::CheckpointNumber since, const Send& se
     host_tree_.repeat_waybills(host);
   }
   peer.heeds_skips = false;
-  const std::string encoded = encode(receipt);
-  Bytes whole;
-  append(whole, bytes_of(encoded.size()));
-  append(whole, as_view(encoded));
-  tell(peer, now, [&](uint32_t, ByteView message) { append(whole, message); });
+  tell(peer, now, send_to_stand_in, as_view(encode(receipt)));
   peer.message.shrink_to_fit();
   peer.is_owed_a_serial = true;  // If the old host goes on, it gets the waybill of a message that it did not.
-  return whole;
 }
 
 void Relay::hear(uint32_t host, ByteView message) {
   const size_t index = index_of(host);
   Peer& peer = peers_[index];
-  std::optional<Receipt> receipt;
-  if (stand_in_ && stand_in_->awaits_feed_from(index)) {
-    const auto length = load<size_t>(take(message, sizeof(size_t)).data());
-    receipt = decode<Receipt>(std::string(as_text(take(message, length))));
-  }
   const auto header = load<Header>(take(message, sizeof(Header)).data());
+  if (header.has_only_packets != 0) {
+    return pass_on(index, message);
+  }
   ByteView states = take(message, peer.workers.size() * sizeof(WorkerState));
   pass_on(index, take(message, header.packet_bytes));
+  const ByteView encoded_receipt = take(message, header.receipt_bytes);
   peer.heard = std::max(peer.heard, header.serial);
   hear_waybills(take(message, header.waybills * sizeof(Waybill)));
   hear_news(message, header.sightings);
@@ -325,10 +349,11 @@ void Relay::hear(uint32_t host, ByteView message) {
   if (!stand_in_) {
     show(peer);
     exchange_.raise_idle_until(remote_idle_until_);
-  } else if (receipt) {
+  } else if (stand_in_->awaits_feed_from(index)) {
+    auto receipt = decode<Receipt>(std::string(as_text(encoded_receipt)));
     // A host that is no neighbour has heard only one clock for all.
-    receipt->clocks.resize(local_.size(), Instant(receipt->clocks.at(0)));
-    stand_in_->note_feed(index, std::move(*receipt), least_clock);
+    receipt.clocks.resize(local_.size(), Instant(receipt.clocks.at(0)));
+    stand_in_->note_feed(index, std::move(receipt), least_clock);
     std::ranges::for_each(peers_, std::bind_front(&Relay::show, this));
   } else {
     show(peer);
@@ -425,7 +450,7 @@ void Relay::pass_on(size_t peer, ByteView packets) {
     exchange_.send(exchange_.relay(), exchange_.local_index_of(worker), packet, [&] {
       while_stuck_();
       if (std::ranges::all_of(peers_, [](const Peer& each) { return each.message.size() < kLongestBacklog; })) {
-        collect_packets();
+        collect_packets({});
       }
     });
   }

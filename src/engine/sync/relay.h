@@ -20,6 +20,8 @@ class Relay {
 
   // The most bytes that should wait for one link.
   static constexpr size_t kLongestBacklog = 16 << 20;
+  // So many go at once, while they are in the cache. Their receiver then has them there too.
+  static constexpr size_t kBytesOfALoad = 110 << 10;
 
   // As in HostJob.
   struct Replays {
@@ -35,16 +37,15 @@ class Relay {
   // Sends whatever is due. Throws ReplayedDifferently.
   void tell_peers(const Send& send);
   // In its place, for a replay that may yet be called off.
-  void keep_silent() { follow_workers(); }
+  void keep_silent() { follow_workers({}); }
   // Throws if the message is malformed.
   void hear(uint32_t host, ByteView message);
   // After a batch of hear().
   void consider_skipping();
 
   KeptTraffic& kept() { return kept_; }
-  // Sends all that waits for the host, and returns the first message to one that stands in for it. Later messages suit
-  // both.
-  Bytes feed(uint32_t host, network::CheckpointNumber since, const Send& send);
+  // Sends all that waits for the host, and brings one that stands in for it up to date. Later messages suit both.
+  void feed(uint32_t host, network::CheckpointNumber since, const Send& send, const Send& send_to_stand_in);
   [[nodiscard]] bool has_replayed() const { return has_replayed_; }
 
  private:
@@ -90,8 +91,11 @@ class Relay {
   [[nodiscard]] size_t index_of(uint32_t host) const;
   [[nodiscard]] size_t peer_for(ByteView packet) const;
   Snapshot take_snapshot();
-  Snapshot follow_workers();
-  void collect_packets();
+  // With an empty `send`, these three hold all packets back.
+  Snapshot follow_workers(const Send& send);
+  void collect_packets(const Send& send);
+  void add_packet(Peer& peer, ByteView packet, const Send& send);
+  void send_ahead_if_long(Peer& peer, const Send& send);
   [[nodiscard]] Instant promise_to(const Peer& peer, const Snapshot& now) const;
   [[nodiscard]] bool has_freight(const Peer& peer) const;
   [[nodiscard]] bool is_due(const Peer& peer, const Snapshot& now) const;
@@ -99,7 +103,7 @@ class Relay {
   uint64_t add_sightings(Peer& peer);
   // What waits for the peers beyond a branch must leave before the branch hears the clock.
   void tell_beyond(const Peer& branch, const Snapshot& now, const Send& send);
-  void tell(Peer& peer, const Snapshot& now, const Send& send);
+  void tell(Peer& peer, const Snapshot& now, const Send& send, ByteView receipt = {});
   void hear_waybills(ByteView waybills);
   void hear_news(ByteView items, uint64_t sightings);
   // Lets this host's workers see the peer's.
