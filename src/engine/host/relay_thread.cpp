@@ -16,6 +16,9 @@ constexpr uint32_t kBell = ~uint32_t{0};
 // Being woken takes tens of microseconds, which matters only where hosts must talk about that often.
 constexpr Duration kLookaheadWorthSpinning = 200us;
 constexpr auto kSpinTime = 200us;
+// Nor does it where messages take as long to handle.
+constexpr double kMessageBytesWorthSpinning = 4096;
+constexpr double kWeightOfAMessage = 1.0 / 256;
 // A host that is silent to all is left out by the coordinator well before that.
 constexpr int kMostSilentBeats = 5;
 constexpr int kLooksPerBeat = 4;
@@ -172,7 +175,7 @@ void RelayThread::run() {
     tell_peers();
     const auto called = [&] { return desk.calls.load() != seen; };
     bool heard = false;
-    if (may_spin_) {
+    if (may_spin_ && usual_message_bytes_ < kMessageBytesWorthSpinning) {
       for (const auto until = WallClock::now() + kSpinTime; !heard && WallClock::now() < until;) {
         heard = serve_links(0) || called();
       }
@@ -184,6 +187,10 @@ void RelayThread::run() {
   }
 }
 
+void RelayThread::weigh(ByteView message) {
+  usual_message_bytes_ += (static_cast<double>(message.size()) - usual_message_bytes_) * kWeightOfAMessage;
+}
+
 void RelayThread::send(uint32_t host, ByteView message) {
   if (const auto old = set_aside_.find(host); old != set_aside_.end() && !old->second.is_broken) {
     old->second.line->send(message);
@@ -193,6 +200,7 @@ void RelayThread::send(uint32_t host, ByteView message) {
     return;
   }
   link.line->send(message);
+  weigh(message);
   messages_sent_ += message.empty() ? 0 : 1;
   if (link.line->flush()) {
     link.unflushed_bytes = 0;
@@ -223,6 +231,7 @@ void RelayThread::post(uint32_t host, ByteView message) {
     link.silent_beats = 0;
   } else if (message.size() > sizeof(Word)) {
     set_aside_.erase(host);
+    weigh(message);
     inbox_bytes_ += message.size();
     inbox_.push_back({host, {message.begin(), message.end()}});
     // At once, since a link is read for as long as anything comes.

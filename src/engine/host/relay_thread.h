@@ -54,6 +54,7 @@ class RelayThread {
   // Returns the link that the host had.
   Link swap_link(uint32_t host, Link link);
   void watch(int operation, uint32_t host, uint32_t events);
+  void weigh(ByteView message);
   void send(uint32_t host, ByteView message);
   void beat_if_due();
   void give_up(uint32_t host, const std::exception& error);
@@ -77,6 +78,7 @@ class RelayThread {
   Relay relay_;
   FileDescriptor epoll_;
   bool may_spin_;
+  double usual_message_bytes_ = 0;  // Of late, either way.
   Duration beat_;
   WallTime next_beat_;
   // A backlog waits in the guests that send it, where it counts against the host's memory and is held only once.
