@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/hash.h"
+#include "base/hash_avx2.h"
 
 namespace simclock {
 
@@ -9,7 +10,13 @@ class StreamHash {
  public:
   StreamHash() { XXH3_64bits_reset(&state_); }
 
-  void add(ByteView bytes) { XXH3_64bits_update(&state_, bytes.data(), bytes.size()); }
+  void add(ByteView bytes) {
+    if (__builtin_cpu_supports("avx2")) {
+      add_with_avx2(state_, bytes.data(), bytes.size());
+    } else {
+      XXH3_64bits_update(&state_, bytes.data(), bytes.size());
+    }
+  }
 
   [[nodiscard]] uint64_t length() const { return state_.totalLen; }
   [[nodiscard]] uint64_t value() const { return XXH3_64bits_digest(&state_); }

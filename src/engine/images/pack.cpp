@@ -48,36 +48,33 @@ PackWriter::PackWriter(const std::filesystem::path& file, Chunks chunks) : path_
 }
 
 void PackWriter::add(ByteView chunk) {
-  if (open_frame_.size() + chunk.size() > kFrameBytes) {
+  if (unwritten_.size() - open_from_ + chunk.size() > kFrameBytes) {
     end_frame();
   }
-  append(open_frame_, chunk);
+  append(unwritten_, chunk);
   table_.chunk_lengths.push_back(chunk.size());
 }
 
 void PackWriter::end_frame() {
-  const int plain = static_cast<int>(open_frame_.size());
-  unwritten_.resize(std::max(unwritten_.size(), waiting_ + plain));
-  uint8_t* const stored = unwritten_.data() + waiting_;
-  uint32_t size = chunks_ == Chunks::kAreThere || plain == 0
-                      ? 0
-                      : LZ4_compress_default(as_text(open_frame_).data(), reinterpret_cast<char*>(stored), plain,
-                                             plain - plain / kLeastGain - 1);
-  if (size == 0) {
-    size = copy_bytes(open_frame_, stored) - stored;
+  if (const std::string_view plain = as_text(unwritten_).substr(open_from_);
+      chunks_ == Chunks::kToWrite && !plain.empty()) {
+    std::array<char, kFrameBytes> shrunk;
+    const int length = static_cast<int>(plain.size());
+    if (const int size = LZ4_compress_default(plain.data(), shrunk.data(), length, length - length / kLeastGain - 1)) {
+      unwritten_.resize(open_from_);
+      append(unwritten_, bytes_of(shrunk).first(size));
+    }
   }
-  table_.frames.push_back({first_open_chunk_, stored_bytes_, size, checksum_of({stored, size})});
-  if (chunks_ == Chunks::kAreThere) {
-    flushed_.add({stored, size});
-  } else {
-    waiting_ += size;
-  }
-  stored_bytes_ += size;
+  const ByteView stored = ByteView(unwritten_).subspan(open_from_);
+  table_.frames.push_back(
+      {first_open_chunk_, stored_bytes_, static_cast<uint32_t>(stored.size()), checksum_of(stored)});
+  stored_bytes_ += stored.size();
   first_open_chunk_ = table_.chunk_lengths.size();
-  open_frame_.clear();
-  if (waiting_ >= kBytesInOneWrite) {
-    flush(ByteView(unwritten_).first(std::exchange(waiting_, 0)));
+  if (chunks_ == Chunks::kAreThere || unwritten_.size() >= kBytesInOneWrite) {
+    chunks_ == Chunks::kAreThere ? flushed_.add(stored) : flush(unwritten_);
+    unwritten_.clear();
   }
+  open_from_ = unwritten_.size();
 }
 
 void PackWriter::flush(ByteView bytes) {
@@ -92,7 +89,6 @@ WrittenPack PackWriter::finish() {
   end_frame();
   std::string table = compress(encode(table_));
   table += as_text(bytes_of(Trailer{table.size(), checksum_of(as_view(table))}));
-  unwritten_.resize(waiting_);
   append(unwritten_, as_view(table));
   flush(unwritten_);
   stored_bytes_ += table.size();

@@ -68,9 +68,8 @@ class PackWriter {
   Chunks chunks_;
   PackTable table_;
   uint32_t first_open_chunk_ = 0;
-  Bytes open_frame_;
   Bytes unwritten_;
-  size_t waiting_ = 0;  // How much of that is in use.
+  size_t open_from_ = 0;  // Where in that the frame begins that is still being filled.
   uint64_t stored_bytes_ = 0;
   StreamHash flushed_;
 };

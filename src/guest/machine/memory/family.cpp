@@ -6,6 +6,7 @@
 
 #include "base/doubt.h"
 #include "base/error.h"
+#include "base/hash_avx2.h"
 #include "guest/machine/address_space.h"
 
 namespace simclock::machine {
@@ -53,8 +54,10 @@ PageKind Family::classify(const AddressSpace& member, uint64_t page, bool is_unc
     if (is_unchanged) {
       append_page(heads_unchanged_, page);
     }
-    if (!is_unchanged || doubts_unchanged_pages() || has_stranger_) {
-      heads_pages_.push_back({page, XXH3_128bits(host_pointer(page), kPageSize)});
+    const auto shared_it = [&](const AddressSpace* other) { return has_page(other->kinship.inherited, page); };
+    if (has_stranger_ ||
+        ((!is_unchanged || doubts_unchanged_pages()) && std::any_of(members_.begin() + 1, members_.end(), shared_it))) {
+      heads_pages_.push_back({page, hash128_with_avx2(host_pointer(page), kPageSize)});
     }
     return kind;
   }
@@ -69,7 +72,7 @@ bool Family::is_like_heads(const AddressSpace& member, uint64_t page, bool is_un
   const auto has_heads_hash = [&] {
     const auto heads = std::ranges::lower_bound(heads_pages_, page, {}, &HashedPage::address);
     return heads != heads_pages_.end() && heads->address == page &&
-           XXH128_isEqual(heads->hash, XXH3_128bits(host_pointer(page), kPageSize)) != 0;
+           XXH128_isEqual(heads->hash, hash128_with_avx2(host_pointer(page), kPageSize)) != 0;
   };
   if (!is_unchanged || member.kinship.head != head().lineage().number) {
     return has_heads_hash();
