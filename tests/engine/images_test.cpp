@@ -58,6 +58,7 @@ class Images : public testing::Test {
       EXPECT_TRUE(pack.write(folder, SpoolSlots(spool)));
     }
     const uint64_t written = stored() - before;
+    peak_ = std::max(peak_, before + written);
     if (commits) {
       committed_at_ = now_;
       committed_ = std::move(images);
@@ -70,6 +71,18 @@ class Images : public testing::Test {
       }
     }
     return written;
+  }
+
+  // Of the first guest's pages, that share is drawn anew for each checkpoint.
+  void churn(double share, int checkpoints) {
+    for (; checkpoints > 0; --checkpoints) {
+      for (size_t page = 0; page < guests_[0].size() / kPage; ++page) {
+        if (random_.chance(share)) {
+          scramble(0, page);
+        }
+      }
+      checkpoint();
+    }
   }
 
   void save(const Bytes& state, ByteSink& sink) {
@@ -133,6 +146,7 @@ class Images : public testing::Test {
   bool is_unchanged_ = false;
   bool names_state_ = false;
   uint64_t reads_ = 0;
+  uint64_t peak_ = 0;
 };
 
 TEST_F(Images, TakeOnlyWhatHasChangedAlsoAfterARestore) {
@@ -216,6 +230,38 @@ TEST_F(Images, OfAHotTenthCostLittleMoreThanThat) {
   EXPECT_LT(written, 2 * 20 * kPages / 10 * kPage);
   EXPECT_LT(stored(), 1.15 * kPages * kPage);
   restore();
+}
+
+TEST_F(Images, PeakAtAQuarterMoreThanAStateThatChangesSlowly) {
+  add_guest(0, 25'000);
+  churn(0.01, 30);
+  EXPECT_LT(peak_, 1.25 * guests_[0].size());
+  restore();
+}
+
+TEST_F(Images, PeakAtLittleMoreThanTwiceAStateOfWhichMostChanges) {
+  add_guest(0, 25'000);
+  churn(0.8, 4);
+  EXPECT_LT(peak_, 2.25 * guests_[0].size());
+  restore();
+}
+
+TEST(LineHashes, TellEveryChangeOfOneOrTwoBits) {
+  for (const uint8_t fill : {0x00, 0xff}) {
+    Bytes page(kPage, fill);
+    const auto flip = [&](size_t bit) { page[bit / 8] ^= 1 << bit % 8; };
+    std::vector<uint64_t> hashes{hash_lines(page.data())[0]};
+    for (size_t one = 0; one < 8 * kLineBytes; flip(one++)) {
+      flip(one);
+      hashes.push_back(hash_lines(page.data())[0]);
+      for (size_t other = 0; other < one; flip(other++)) {
+        flip(other);
+        hashes.push_back(hash_lines(page.data())[0]);
+      }
+    }
+    std::ranges::sort(hashes);
+    EXPECT_EQ(std::ranges::adjacent_find(hashes), hashes.end());
+  }
 }
 
 TEST_F(Images, ThatANewPlanHasPartedFromTheirNeighboursAreMovedAFewAtATime) {

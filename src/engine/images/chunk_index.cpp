@@ -10,8 +10,16 @@ namespace {
 constexpr double kMostStoredForEachByteUsed = 1.12;
 constexpr double kShareMovedBeyondChanges = 0.05;
 // Each checkpoint adds a pack or two, and every pack is a file to check, copy and list.
-constexpr uint64_t kSmallPackBytes = 8 << 20;
 constexpr size_t kMostSmallPacks = 12;
+// A pack takes its room twice while it is emptied, so it should be a small part of the state. And a host that takes
+// over one guest must fetch every pack that has any of it.
+constexpr uint64_t kPacksForAState = 16;
+constexpr uint64_t kLeastFullPackBytes = 8 << 20;
+constexpr uint64_t kMostFullPackBytes = 32 << 20;
+// Churn stays high where more than one chunk in this many has changed.
+constexpr int kChurnOfAChange = 3;
+constexpr int kHighChurn = 16;
+constexpr int kMostChurn = 80;
 
 }  // namespace
 
@@ -57,7 +65,15 @@ void ChunkIndex::add_chunk(PackId pack, uint32_t number, const std::optional<Chu
   mark_used(holder, number);
 }
 
-void ChunkIndex::mark_used(Pack& pack, uint32_t number) const {
+// Amid many changes, the few chunks that have none would keep all the old packs for another checkpoint.
+bool ChunkIndex::is_leaving(const Pack& pack) const {
+  return pack.is_leaving || (churn_ > kHighChurn && pack.used_bytes == 0);
+}
+
+void ChunkIndex::note_change() { churn_ = std::min(churn_ + kChurnOfAChange, kMostChurn); }
+
+void ChunkIndex::mark_used(Pack& pack, uint32_t number) {
+  churn_ = std::max(churn_ - 1, 0);
   Chunk& chunk = pack.chunks[number];
   pack.used_bytes += std::exchange(chunk.used_in, checkpoint_) == checkpoint_ ? 0 : chunk.length;
 }
@@ -78,16 +94,17 @@ std::optional<ChunkIndex::Found> ChunkIndex::use(const ChunkHash& hash) {
     }
   }
   last_found_ = place;
-  if (!place.pack->is_leaving) {
+  const Found found{{place.pack->id, place.number, 1}, is_leaving(*place.pack)};
+  if (!found.is_leaving) {
     mark_used(*place.pack, place.number);
   }
-  return Found{{place.pack->id, place.number, 1}, place.pack->is_leaving};
+  return found;
 }
 
 bool ChunkIndex::use(std::span<const ChunkSpan> spans) {
   if (!std::ranges::all_of(spans, [this](const ChunkSpan& span) {
         const Pack* pack = find(span.pack);
-        return pack != nullptr && !pack->is_leaving;
+        return pack != nullptr && !is_leaving(*pack);
       })) {
     return false;
   }
@@ -99,6 +116,11 @@ bool ChunkIndex::use(std::span<const ChunkSpan> spans) {
     last_found_ = pack.holds_patches ? last_found_ : Place{&pack, span.first + span.count - 1};
   }
   return true;
+}
+
+bool ChunkIndex::use_as_base(const ChunkSpan& base) {
+  churn_ = 0;
+  return use({&base, 1});
 }
 
 void ChunkIndex::expect(std::span<const ChunkHash> hashes) const {
@@ -130,7 +152,10 @@ void ChunkIndex::forget_packs_if(Predicate predicate) {
 void ChunkIndex::begin_checkpoint(Instant committed) {
   forget_packs_if([&](const Pack& pack) { return pack.made_at > committed; });
   ++checkpoint_;
+  churn_ = 0;
+  old_bytes_ = 0;
   for (auto& [id, pack] : packs_) {
+    old_bytes_ += pack.stored_bytes;
     pack.used_bytes_before = std::exchange(pack.used_bytes, 0);
   }
 }
@@ -145,10 +170,15 @@ void ChunkIndex::end_checkpoint() {
   forget_packs_if([](const Pack& pack) { return pack.used_bytes == 0; });
   std::vector<Pack*> packs;
   for (auto& [id, pack] : packs_) {
+    pack.is_leaving = false;
     packs.push_back(&pack);
   }
-  empty_wasteful(packs, may_move);
   merge_small(packs);
+  empty_wasteful(packs, may_move);
+}
+
+uint64_t ChunkIndex::full_pack_bytes(uint64_t new_bytes) const {
+  return std::clamp((old_bytes_ + new_bytes) / kPacksForAState, kLeastFullPackBytes, kMostFullPackBytes);
 }
 
 int64_t ChunkIndex::room_for_patches() const {
@@ -164,28 +194,33 @@ void ChunkIndex::empty_wasteful(std::vector<Pack*> packs, double may_move) {
   const auto share_used = [](const Pack* pack) { return static_cast<double>(pack->used_bytes) / pack->plain_bytes; };
   std::ranges::sort(packs, {}, share_used);
   double excess = 0;
+  double moved = 0;
   for (const Pack* pack : packs) {
     excess += pack->excess();
+    moved += pack->is_leaving ? pack->used_bytes : 0;
   }
   for (Pack* pack : packs) {
-    pack->is_leaving = may_move > 0 && share_used(pack) < (excess > 0 ? 1 / kMostStoredForEachByteUsed : 0.5);
+    if (!pack->is_leaving && (moved == 0 || moved + 0.5 * pack->used_bytes < may_move) &&
+        share_used(pack) < (excess > 0 ? 1 / kMostStoredForEachByteUsed : 0.5)) {
+      pack->is_leaving = true;
+      moved += pack->used_bytes;
+    }
     excess -= pack->is_leaving ? pack->stored_bytes * (1 - share_used(pack)) : 0;
-    may_move -= pack->is_leaving ? pack->used_bytes : 0;
   }
 }
 
 // A pack joins the smaller ones only if they double it, so that no chunk is moved many times.
-void ChunkIndex::merge_small(std::vector<Pack*> packs) {
-  std::erase_if(packs, [](const Pack* pack) {
-    return pack->is_leaving || pack->stored_bytes >= kSmallPackBytes || pack->used_bytes >= 3 * kSmallPackBytes;
-  });
+void ChunkIndex::merge_small(std::vector<Pack*> packs) const {
+  const uint64_t full = full_pack_bytes(0);
+  std::erase_if(packs,
+                [&](const Pack* pack) { return pack->stored_bytes >= full / 4 || pack->used_bytes >= full / 4 * 3; });
   if (packs.size() <= kMostSmallPacks) {
     return;
   }
   std::ranges::sort(packs, {}, &Pack::used_bytes);
   size_t merged = 0;
   uint64_t smaller = 0;
-  for (size_t at = 0; at < packs.size(); smaller += packs[at++]->used_bytes) {
+  for (size_t at = 0; at < packs.size() && smaller < full; smaller += packs[at++]->used_bytes) {
     merged = packs[at]->used_bytes <= smaller ? at + 1 : merged;
   }
   for (Pack* pack : std::span(packs).first(merged)) {

@@ -42,6 +42,10 @@ class ChunkIndex {
   // Both count what they find as in use, unless it is leaving. The second returns whether all of it may stay.
   std::optional<Found> use(const ChunkHash& hash);
   bool use(std::span<const ChunkSpan> spans);
+  // The same for a patch's base, which is worth keeping whatever becomes of its neighbours.
+  bool use_as_base(const ChunkSpan& base);
+  // For each chunk that has just been stored because it is new.
+  void note_change();
   // Their places in the table are then fetched from memory together, which is far quicker than one by one.
   void expect(std::span<const ChunkHash> hashes) const;
 
@@ -52,6 +56,8 @@ class ChunkIndex {
   void end_checkpoint();
   // Patches take room beside their bases. This many bytes of them keep the last checkpoint's packs within bounds.
   [[nodiscard]] int64_t room_for_patches() const;
+  // The size at which a pack ends, once this checkpoint has stored so much.
+  [[nodiscard]] uint64_t full_pack_bytes(uint64_t new_bytes) const;
 
  private:
   struct Chunk {
@@ -79,9 +85,10 @@ class ChunkIndex {
   };
 
   Pack* find(PackId pack);
-  void mark_used(Pack& pack, uint32_t number) const;
+  [[nodiscard]] bool is_leaving(const Pack& pack) const;
+  void mark_used(Pack& pack, uint32_t number);
   static void empty_wasteful(std::vector<Pack*> packs, double may_move);
-  static void merge_small(std::vector<Pack*> packs);
+  void merge_small(std::vector<Pack*> packs) const;
   template <class Predicate>
   void forget_packs_if(Predicate predicate);
 
@@ -90,6 +97,8 @@ class ChunkIndex {
   Place last_found_;
   std::array<Pack*, 64> recent_packs_{};  // By the low bits of their ids.
   uint32_t checkpoint_ = 1;
+  uint64_t old_bytes_ = 0;  // Of the packs that it builds on.
+  int churn_ = 0;           // It rises with each chunk that has changed, and falls with each other.
 };
 
 }  // namespace simclock::engine

@@ -1,5 +1,7 @@
 #include "engine/images/new_packs.h"
 
+#include <emmintrin.h>
+
 #include <utility>
 
 #include "base/hash.h"
@@ -7,8 +9,17 @@
 namespace simclock::engine {
 namespace {
 
-// A host that takes over one guest must fetch every pack that has any of it.
-constexpr uint64_t kFullPackBytes = 32 << 20;
+// Past the processor's caches, since other cores have the slot's lines, and would each have to give them up first.
+void copy_to_slot(ByteView chunk, uint8_t* room) {
+  if (chunk.size() < kLongestChunk) {
+    copy_bytes(chunk, room);
+    return;
+  }
+  for (size_t at = 0; at < kLongestChunk; at += sizeof(__m128i)) {
+    _mm_stream_si128(reinterpret_cast<__m128i*>(room + at),
+                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(&chunk[at])));
+  }
+}
 
 }  // namespace
 
@@ -28,17 +39,24 @@ NewPacks::Pack& NewPacks::begin_pack(bool is_spooled) {
   return pack;
 }
 
-ChunkSpan NewPacks::enter(Pack& pack, const std::optional<ChunkHash>& hash, size_t length) {
-  pack.plain_bytes += length;
-  index_.add_chunk(pack.id, pack.chunks, hash, length);
-  return {pack.id, pack.chunks++, 1};
+ChunkSpan NewPacks::enter(Pack*& pack, Kind kind, const std::optional<ChunkHash>& hash, size_t length) {
+  const ChunkSpan place{pack->id, pack->chunks++, 1};
+  pack->plain_bytes += length;
+  index_.add_chunk(place.pack, place.first, hash, length);
+  if (kind == Kind::kChanged) {
+    index_.note_change();
+  }
+  if (pack->stored_bytes() >= index_.full_pack_bytes(closed_bytes_)) {
+    close(pack);
+  }
+  return place;
 }
 
 // Once the spool has been full, a few slots that have come free would only make a small pack.
 bool NewPacks::has_room_for_a_pack() const {
   std::optional<uint32_t> slot = 0;
-  for (size_t wanted = has_filled_spool_ ? kFullPackBytes / 2 / SpoolSlots::kBytesEach : 1; slot && wanted > 0;
-       --wanted) {
+  for (size_t wanted = has_filled_spool_ ? index_.full_pack_bytes(closed_bytes_) / 2 / SpoolSlots::kBytesEach : 1;
+       slot && wanted > 0; --wanted) {
     slot = help_.spool.next_free(*slot, spool_bytes());
   }
   return slot.has_value();
@@ -68,19 +86,15 @@ ChunkSpan NewPacks::add(Kind kind, const std::optional<ChunkHash>& hash, ByteVie
     close(pack);
     pack = &begin_pack(has_room_for_a_pack());
   }
-  const ChunkSpan place = enter(*pack, hash, chunk.size());
   if (pack->writer) {
     pack->writer->add(chunk);
     unspooled_bytes_ += chunk.size();
   } else if (pack->spooled) {
-    copy_bytes(chunk, pack->room.data());
-    pack->room = pack->room.subspan(chunk.size());
+    copy_to_slot(chunk, pack->room.data());
+    pack->room = pack->room.subspan(SpoolSlots::room_taken_by(chunk.size()));
     pack->spooled->lengths.push_back(chunk.size());
   }
-  if ((pack->writer ? pack->writer->stored_bytes() : pack->plain_bytes) >= kFullPackBytes) {
-    close(pack);
-  }
-  return place;
+  return enter(pack, kind, hash, chunk.size());
 }
 
 ChunkSpan NewPacks::borrow(Kind kind, const LentFile& file, uint64_t offset, uint64_t sum) {
@@ -92,18 +106,16 @@ ChunkSpan NewPacks::borrow(Kind kind, const LentFile& file, uint64_t offset, uin
   }
   borrowed.back().offsets.push_back(offset);
   borrowed.back().sums.push_back(sum);
-  const ChunkSpan place = enter(*pack, kUnhashed, kSummedBytes);
-  if (pack->plain_bytes >= kFullPackBytes) {
-    close(pack);
-  }
-  return place;
+  return enter(pack, kind, kUnhashed, kSummedBytes);
 }
 
 void NewPacks::close(Pack*& pack) {
+  closed_bytes_ += pack != nullptr ? pack->stored_bytes() : 0;
   if (pack != nullptr && pack->writer) {
     written_.push_back(pack->writer->finish());
     pack->writer.reset();
   } else if (pack != nullptr) {
+    _mm_sfence();
     help_.take(std::exchange(pack->spooled, std::nullopt).value());
   }
   pack = nullptr;

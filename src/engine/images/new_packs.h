@@ -52,11 +52,14 @@ class NewPacks {
     MutableByteView room;  // In its last slot.
     uint32_t chunks = 0;
     uint64_t plain_bytes = 0;
+
+    // As far as the worker knows.
+    [[nodiscard]] uint64_t stored_bytes() const { return writer ? writer->stored_bytes() : plain_bytes; }
   };
   using OpenPacks = std::array<Pack*, 3>;  // By kind.
 
   Pack& begin_pack(bool is_spooled);
-  ChunkSpan enter(Pack& pack, const std::optional<ChunkHash>& hash, size_t length);
+  ChunkSpan enter(Pack*& pack, Kind kind, const std::optional<ChunkHash>& hash, size_t length);
   [[nodiscard]] uint64_t spool_bytes() const { return written_.empty() ? help_.first_bytes : help_.most_bytes; }
   [[nodiscard]] bool has_room_for_a_pack() const;
   bool add_slot(Pack& pack);
@@ -70,6 +73,7 @@ class NewPacks {
   std::vector<WrittenPack> written_;
   uint32_t highest_slot_ = 0;
   uint64_t unspooled_bytes_ = 0;
+  uint64_t closed_bytes_ = 0;
   bool has_filled_spool_ = false;
   std::list<Pack> packs_;
   OpenPacks open_{};

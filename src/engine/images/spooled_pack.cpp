@@ -139,7 +139,7 @@ std::optional<WrittenPack> SpooledPack::write(const std::filesystem::path& folde
     }
     rest = rest.size() < length ? spool[*slot++] : rest;
     pack.add(rest.first(length));
-    rest = rest.subspan(length);
+    rest = rest.subspan(SpoolSlots::room_taken_by(length));
   }
   return pack.finish();
 }

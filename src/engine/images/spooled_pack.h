@@ -17,6 +17,9 @@ class SpoolSlots {
   // The first slot has a byte for each of the others, which says whether it is taken.
   static constexpr uint64_t kMostBytes = uint64_t{kBytesEach} * kBytesEach;
 
+  // Each chunk begins a line of the processor's cache.
+  static constexpr size_t room_taken_by(size_t chunk_bytes) { return (chunk_bytes + 63) / 64 * 64; }
+
   SpoolSlots() = default;
   explicit SpoolSlots(MutableByteView memory) : memory_(memory) {}
 
