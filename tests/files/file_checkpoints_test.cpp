@@ -132,7 +132,7 @@ class FileCheckpoints : public ::testing::Test {
 
   guest::World world_{{}, {.scratch = ::testing::TempDir() + "checkpoints" + std::to_string(getpid())}, {}};
   fs::path packs_ = world_.folders().scratch / "packs";
-  ScratchFolder folder_{0, kCacheBytes, {[] {}, [] { return 1; }}};
+  ScratchFolder folder_{0, kCacheBytes, {[](auto) {}, [] { return 1; }}};
   Random random_{1, "file checkpoints"};
   engine::ImageMemory memory_;
   std::vector<engine::SpooledPack> handed_over_;
@@ -167,6 +167,19 @@ TEST_F(FileCheckpoints, KeepAMappedFileThatOutgrowsItsCacheAndChangesWhileTheyAr
       committed_ = before;
     }
     ASSERT_TRUE(bytes_in(file) == expected) << round;
+  }
+}
+
+TEST_F(FileCheckpoints, CachesThatAreFullGiveUpALittleAtATime) {
+  std::array<ScratchFile, 2> files{ScratchFile(folder_), ScratchFile(folder_)};
+  for (ScratchFile& file : files) {
+    file.write(0, Bytes(kCacheBytes, 1));
+    file.add_mapping();
+  }
+  load(files[0], 0, kCacheBytes);
+  for (int step = 0; step < 10'000; ++step) {
+    ASSERT_EQ(load(files[step % 2], random_.below(kCacheBytes), 1), Bytes{1});
+    ASSERT_NEAR(memory_of(files[0]) + memory_of(files[1]), kCacheBytes, 0.1 * kCacheBytes);
   }
 }
 

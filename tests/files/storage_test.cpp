@@ -34,7 +34,7 @@ class Storage : public ::testing::Test {
   }
 
   guest::World world_{{}, {.scratch = ::testing::TempDir() + "storage" + std::to_string(getpid())}, {}};
-  ScratchFolder folder_{0, 0, {[] {}, [] { return 1; }}};
+  ScratchFolder folder_{0, 0, {[](auto) {}, [] { return 1; }}};
 };
 
 TEST_F(Storage, RollingBackGivesWhatWasLastSynced) {

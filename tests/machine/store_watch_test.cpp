@@ -132,15 +132,6 @@ TEST_F(StoreWatchTest, AStretchThatHasMovedIsAnnouncedInTheNextRound) {
   EXPECT_TRUE(announces(*space_, 0));
 }
 
-TEST_F(StoreWatchTest, AHoleThatIsRefusedLeavesNothingOpen) {
-  {
-    const Machine::Scope scope(*machine_);
-    std::ignore = space_->map({start_ + kPageSize, kPageSize, PROT_READ, MAP_PRIVATE | MAP_FIXED});
-    EXPECT_FALSE(space_->punch_hole({start_, start_ + 2 * kPageSize}));
-  }
-  EXPECT_TRUE(announces(*space_, 0));
-}
-
 TEST_F(StoreWatchTest, ARoundLooksOnlyAtWhatWasOpened) {
   watch_loads();
   const Machine::Scope scope(*machine_);

@@ -362,27 +362,6 @@ Status AddressSpace::discard(Range range) {
   return is_mapped(range) ? Status{} : Errno{ENOMEM};
 }
 
-Status AddressSpace::punch_hole(Range range) {
-  if (!owns(range.start, range.size()) || !is_mapped(range)) {
-    return Errno{ENOMEM};
-  }
-  for (const Region& region : regions_.overlapping(range)) {
-    if (!region.shared || !region.may_write) {
-      return Errno{region.file ? EACCES : EINVAL};
-    }
-  }
-  // Only the hole closes these again, so none may be opened for a call that fails.
-  for (const Region& region : regions_.overlapping(range)) {
-    region.file->on_writable();
-    store_watch_.open(region, region.range.within(range));
-    expect_stores(region, region.range.within(range));
-  }
-  if (madvise(range.data(), range.size(), MADV_REMOVE) != 0) {
-    fail_on_host("punch a hole in a guest's file");
-  }
-  return {};
-}
-
 Status AddressSpace::set_on_fork(Range range, OnFork behaviour, bool wanted) {
   if (!owns(range.start, range.size())) {
     return Errno{ENOMEM};

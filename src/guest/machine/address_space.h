@@ -106,9 +106,8 @@ class AddressSpace {
   Status protect(uint64_t address, uint64_t length, int protection);
   Result<uint64_t> remap(const RemapRequest& request);
   uint64_t set_break(uint64_t address);
-  // MADV_DONTNEED, and MADV_REMOVE.
+  // MADV_DONTNEED.
   Status discard(Range range);
-  Status punch_hole(Range range);
   Status set_on_fork(Range range, OnFork behaviour, bool wanted = true);
   // What a lock means is the kernel's business.
   Status set_lock(Range range, MemoryLock lock);

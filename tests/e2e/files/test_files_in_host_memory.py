@@ -43,6 +43,33 @@ def test_a_mapped_file_takes_half_the_guests_memory_and_its_damage_is_found(simc
     assert run.stdout("a") == "right\n" * 2
 
 
+@pytest.mark.parametrize("use", ["view.madvise(mmap.MADV_REMOVE)", "os.wait() if os.fork() else os.abort()"])
+def test_a_hole_or_a_core_dump_keeps_to_the_caches_limit(simclock, use):
+    code = f"""
+import mmap, resource
+resource.setrlimit(resource.RLIMIT_CORE, (-1, -1))
+fd = os.open("/tmp", os.O_RDWR | os.O_TMPFILE)
+for _ in range(48): os.write(fd, b"x" * (1 << 20))
+view = mmap.mmap(fd, 0)
+time.sleep(1.5)
+{use}
+print(view[-1], flush=True)
+time.sleep(3)
+"""
+    is_hole = "REMOVE" in use
+    with simclock.held_at(1) as gate:
+        guest = python(code, "process", cpu="free", memory="32MiB")
+        run = simclock.start({"duration": "9s", "guests": {"a": guest}}, cores=1, checkpoint_every="1h")
+        until(run, lambda line: line["virtual_ns"] == gate.nanoseconds)
+        if is_hole:  # To read in what it removes would now end the worker.
+            [file] = live_glob(run.dir, "agents/*/runs/*/scratch/*/work/guest*/*")
+            os.truncate(file, 0)
+        gate.move_to(3 * 10**9)
+        until(run, lambda line: line["virtual_ns"] == gate.nanoseconds)
+        assert bytes_in_memory(run) <= 17 * MIB
+    assert run.wait().stdout("a") == ("0\n" if is_hole else "120\n") and not run.summary["recoveries"]
+
+
 def test_a_cache_counts_in_its_hosts_peak_memory(simclock):
     code = """
 import mmap

@@ -7,8 +7,8 @@
 
 #include <cstring>
 
-#include "base/error.h"
 #include "guest/kernel/core/thread.h"
+#include "guest/kernel/files/tree/regular_file.h"
 #include "guest/machine/address_space.h"
 #include "guest/machine/memory/own_pages.h"
 #include "guest/machine/other_memory.h"
@@ -122,18 +122,20 @@ void copy_pages(Range range, uint64_t offset, Contents& file) {
 
 // Visits the parts of `kept` where the region's file has data. Reading a hole would make the host supply a page for it.
 void for_each_run_of_data(const Region& region, Range kept, const machine::OwnPages::Visit& visit) {
-  region.file->hold_whole(false);
-  const Result<int> descriptor = region.file->host_descriptor(false);
-  ensure(static_cast<bool>(descriptor), "a mapped file has no descriptor");
-  const auto next = [&](uint64_t address, int kind) {
-    const off_t found = lseek(*descriptor, static_cast<off_t>(region.offset + address - kept.start), kind);
-    ensure(found >= 0 || errno == ENXIO, "the host cannot find the data in a mapped file");
-    return found < 0 ? kept.end : std::min(kept.end, kept.start + found - region.offset);
+  const Contents& contents = RegularFile::behind(*region.file)->contents();
+  const Range offsets = region.offsets_of(kept);
+  const auto visit_page = [&](uint64_t at) { visit(region.addresses_of(offsets.within({at, at + kPageSize}))); };
+  const auto visit_chunk = [&](uint64_t at, ByteView bytes) {
+    for (uint64_t done = 0; done + kPageSize <= bytes.size(); done += kPageSize) {
+      if (!is_all_zeros(bytes.subspan(done, kPageSize))) {
+        visit_page(at + done);
+      }
+    }
   };
-  for (uint64_t start = next(kept.start, SEEK_DATA); start < kept.end;) {
-    const uint64_t end = machine::page_ceil(next(start, SEEK_HOLE));
-    visit({machine::page_floor(start), end});
-    start = next(end, SEEK_DATA);
+  contents.for_each_chunk(visit_chunk, offsets.start, offsets.end);
+  // A mapping may have stored past the file's end.
+  if (contents.size() % kPageSize != 0) {
+    visit_page(machine::page_floor(contents.size()));
   }
 }
 

@@ -228,11 +228,20 @@ Status require_protection(Thread& thread, Range range, int needed) {
 
 // The file hears of it as it would from fallocate, so that it gives the room back and its journal has the hole.
 Status punch_hole(Thread& thread, Range range) {
-  TRY(memory_of(thread).punch_hole(range));
+  TRY(require_mapped(thread, range));
   for (const machine::Region& region : memory_of(thread).regions().overlapping(range)) {
+    if (!region.shared || !region.may_write) {
+      return Errno{region.file ? EACCES : EINVAL};
+    }
+  }
+  for (const machine::Region& region : memory_of(thread).regions().overlapping(range)) {
+    region.file->on_writable();
     const Range part = region.offsets_of(region.range.within(range)).within({0, RegularFile::kLargestSize});
     if (RegularFile* file = RegularFile::behind(*region.file); file != nullptr && !part.empty()) {
       TRY(file->fill_with_zeros(part.start, part.size()));
+      if (part.contains(file->size())) {
+        file->contents().clear_tail();
+      }
     }
   }
   return {};

@@ -18,6 +18,7 @@ class CacheShare {
 
   // Changed bytes count twice against the guest's own limit, since a checkpoint copies them to its spool.
   [[nodiscard]] bool has_room_for(uint64_t more_bytes, uint64_t changed_bytes = 0) const;
+  [[nodiscard]] uint64_t bytes() const { return bytes_; }
   void change(uint64_t from_bytes, uint64_t to_bytes);
   void leave_worker() { change(bytes_, 0); }
   // What it has counted was another worker's.

@@ -101,11 +101,12 @@ void Contents::copy_from(const Contents& source, uint64_t source_offset, uint64_
                              [&](uint64_t at, ByteView bytes) { write(offset + (at - source_offset), bytes); });
 }
 
-void Contents::for_each_chunk(const ScratchFile::ChunkVisitor& visit) const {
+void Contents::for_each_chunk(const ScratchFile::ChunkVisitor& visit, uint64_t start, uint64_t end) const {
+  end = std::min(end, size());
   if (const auto* scratch = std::get_if<Scratch>(&held_)) {
-    (*scratch)->for_each_chunk(0, size(), visit);
-  } else {
-    read_in_chunks(*this, 0, size(), visit);
+    (*scratch)->for_each_chunk(start, end, visit);
+  } else if (start < end) {
+    read_in_chunks(*this, start, end - start, [&](uint64_t done, ByteView bytes) { visit(start + done, bytes); });
   }
 }
 

@@ -30,7 +30,7 @@ class Contents {
   void resize(uint64_t size);
   void copy_from(const Contents& source, uint64_t source_offset, uint64_t offset, uint64_t length);
   // May leave out stretches of zeros.
-  void for_each_chunk(const ScratchFile::ChunkVisitor& visit) const;
+  void for_each_chunk(const ScratchFile::ChunkVisitor& visit, uint64_t start = 0, uint64_t end = UINT64_MAX) const;
 
   // See ScratchFile::clear_tail.
   void clear_tail() const;

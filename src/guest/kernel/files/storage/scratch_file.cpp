@@ -19,7 +19,7 @@ namespace {
 constexpr size_t kMostGatheredBytes = 16 << 10;
 constexpr size_t kLargestGatheredWrite = 2 << 10;
 // To load the first takes about as long as the fault that asks for it. The second is for a sequence, or a small file.
-constexpr uint64_t kBlocksLoadedAtRandom = 4;
+constexpr uint64_t kBlocksLoadedAtRandom = 2;
 constexpr uint64_t kMostBlocksLoaded = 128;
 constexpr uint64_t kBlocksInAChunk = kChunkBytes / kSummedBytes;
 constexpr SummedBlock kZeros{};
@@ -304,9 +304,9 @@ void ScratchFile::before_load(Pages blocks) {
 
 void ScratchFile::before_store(Pages blocks) {
   before_load(blocks);
-  const uint64_t opened = cache_->open_to_stores.add(blocks);
-  folder_.bytes_opened_to_stores_ += cache_->must_stay() ? 0 : opened * kSummedBytes;
+  cache_->open_to_stores.add(blocks);
   cache_->unsummed.add(blocks);
+  recount_cache();
 }
 
 void ScratchFile::hold_whole(bool takes_stores) {
@@ -356,12 +356,20 @@ void ScratchFile::sum_cached(Pages blocks) {
   });
 }
 
+void ScratchFile::read_after_summing(uint64_t offset, MutableByteView blocks) const {
+  if ((mask_of(offset / kSummedBytes % Stretch::kBlocks, blocks.size() / kSummedBytes) & ~just_summed.blocks) == 0) {
+    std::copy_n(&just_summed.bytes[offset % Stretch::kBytes], blocks.size(), blocks.data());
+  } else {
+    read(offset, blocks);
+  }
+}
+
 // A chunk at a time, so that what has just been summed is still in the processor's cache.
 void ScratchFile::write_back(Pages blocks) {
   std::array<uint8_t, kChunkBytes> chunk;
   const auto write_run = [&](Pages run) {
     const auto bytes = std::span(chunk).first(run.count() * kSummedBytes);
-    read(run.first * kSummedBytes, bytes);
+    read_after_summing(run.first * kSummedBytes, bytes);
     is_all_zeros(bytes) ? disk_.clear(run) : disk_.write(run.first * kSummedBytes, bytes);
   };
   cache_->held.for_each_in(blocks.within(this->blocks()), [&](Pages run) {
@@ -369,7 +377,7 @@ void ScratchFile::write_back(Pages blocks) {
       const Pages unsummed = cache_->unsummed.first_in(run);
       const uint64_t data = unsummed.empty() ? size_ : next_data(unsummed.first * kSummedBytes);
       run.first = std::min(data < size_ ? data / kSummedBytes : run.end, cache_->unwritten.first_in(run).first);
-      const Pages part = run.within({run.first, run.first + kBlocksInAChunk});
+      const Pages part = run.within({run.first, (run.first / kBlocksInAChunk + 1) * kBlocksInAChunk});
       sum_cached(part);
       cache_->unwritten.for_each_in(part, write_run);
       run.first = part.end;
@@ -382,34 +390,57 @@ void ScratchFile::recount_cache() {
   const uint64_t held = std::min(cache_->held.count(), blocks().count());
   const uint64_t bytes = cache_->must_stay() || held == 0 ? 0 : (held - 1) * kSummedBytes;
   folder_.share_.change(std::exchange(cache_->counted_bytes, bytes), bytes);
+  const uint64_t open = std::min(bytes, cache_->open_to_stores.count() * kSummedBytes);
+  folder_.bytes_open_to_stores_ += open - std::exchange(cache_->counted_open_bytes, open);
 }
 
 void ScratchFile::note_closed() {
   if (cache_ && !cache_->takes_unseen_stores) {
     cache_->tracks_stores |= cache_->open_to_stores.count() > 0;
     cache_->open_to_stores = {};
+    recount_cache();
   }
 }
 
+// No file reaches further. If two ever have the same numbers, more is closed than need be.
+Pages ScratchFile::numbers_of_blocks() const {
+  const uint64_t first = uint64_t{1} << 63 | disk_.number() << 32;
+  return {first, first + (uint64_t{1} << 31)};
+}
+
+Pages ScratchFile::blocks_among(Pages numbered) const {
+  const Pages all = numbers_of_blocks();
+  const Pages own = all.within(numbered);
+  return own.empty() ? Pages{} : Pages{own.first - all.first, own.end - all.first};
+}
+
 // This comes at other times after a restore, so it must keep the tail, which the disk cannot hold.
-void ScratchFile::empty_cache() {
-  if (!cache_ || cache_->must_stay()) {
-    return;
+uint64_t ScratchFile::evict(uint64_t first, uint64_t count) {
+  const uint64_t whole_blocks = size_ / kSummedBytes;
+  Pages leaving{std::min(first, whole_blocks), std::min(first, whole_blocks)};
+  while (count > 0 && leaving.end < whole_blocks) {
+    const Pages run = cache_->held.first_in({leaving.end, whole_blocks});
+    const uint64_t taken = std::min(count, run.count());
+    leaving.end = std::min(run.first + taken, whole_blocks);
+    count -= taken;
   }
-  const Pages kept = block_with_tail();
-  const Pages leaving{0, size_ / kSummedBytes};
+  const bool is_last = leaving.end == whole_blocks;
+  const Pages numbers = numbers_of_blocks();
+  folder_.mappings_.close(Pages{numbers.first + leaving.first, is_last ? numbers.end : numbers.first + leaving.end});
   write_back(leaving);
-  folder_.memory_files_.clear(cache_->memory, 0, leaving.count() * kSummedBytes);
-  for (PageSet* set : {&cache_->held, &cache_->unsummed, &cache_->unwritten}) {
-    *set = {};
-    set->add(kept);
+  folder_.memory_files_.clear(cache_->memory, leaving.first * kSummedBytes, leaving.count() * kSummedBytes);
+  for (PageSet* set : {&cache_->held, &cache_->open_to_stores, &cache_->unsummed, &cache_->unwritten}) {
+    set->remove(leaving);
+    set->remove(is_last ? Pages{blocks().end, kAllBlocks.end} : Pages{});
   }
   recount_cache();
+  return is_last ? 0 : leaving.end;
 }
 
 void ScratchFile::remove_cache() {
   write_back(kAllBlocks);
-  folder_.share_.change(cache_->counted_bytes, 0);
+  cache_->held = {};
+  recount_cache();
   folder_.memory_files_.remove(std::exchange(cache_, nullptr)->memory);
 }
 
@@ -424,12 +455,7 @@ void ScratchFile::save(ByteSink& image) {
   const bool may_lend = size_ > kChunkBytes;
   const LentFile paths = may_lend ? disk_.paths_for_lending() : LentFile{};
   const std::function<void(uint64_t, MutableByteView)> reader = [this](uint64_t at, MutableByteView bytes) {
-    const BlockMask wanted = mask_of(at / kSummedBytes % Stretch::kBlocks, bytes.size() / kSummedBytes);
-    if ((wanted & ~just_summed.blocks) == 0) {
-      std::copy_n(&just_summed.bytes[at % Stretch::kBytes], bytes.size(), bytes.data());
-    } else {
-      read(at, bytes);
-    }
+    read_after_summing(at, bytes);
   };
   for (uint64_t at = original_ ? size_ : next_data(0); at < size_;) {
     Stretch stretch{.file = disk_.number(), .first_block = at / Stretch::kBytes * Stretch::kBlocks};
@@ -466,7 +492,7 @@ void ScratchFile::restore(ByteSource& image, MutableByteView room) {
   disk_.forget();
   if (cache_) {
     cache_->memory = folder_.memory_files_.create(size_);
-    cache_->counted_bytes = 0;
+    cache_->counted_bytes = cache_->counted_open_bytes = 0;
     cache_->held = cache_->open_to_stores = {};
     cache_->open_to_stores.add(cache_->takes_unseen_stores ? kAllBlocks : Pages{});
     cache_->unsummed = cache_->open_to_stores;

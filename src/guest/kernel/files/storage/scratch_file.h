@@ -51,6 +51,9 @@ class ScratchFile final
   [[nodiscard]] bool is_worth_loading(Pages blocks) const;
   void hold_whole(bool takes_stores);
   [[nodiscard]] bool tracks_stores() const { return cache_->tracks_stores; }
+  // The blocks of all a guest's files have one numbering, beyond that of its disk's pages. Gives this file's own
+  // numbers.
+  [[nodiscard]] Pages blocks_among(Pages numbered) const;
 
  private:
   friend class ScratchFolder;
@@ -63,6 +66,7 @@ class ScratchFile final
     PageSet unsummed;   // They may have changed since their sums were taken. It has all that are open.
     PageSet unwritten;  // The disk lacks the bytes that their sums are of.
     uint64_t counted_bytes = 0;
+    uint64_t counted_open_bytes = 0;
     // These last until the file has no mapping.
     bool is_memory = false;
     bool is_whole = false;
@@ -95,11 +99,15 @@ class ScratchFile final
 
   void load(Pages blocks);
   void sum_cached(Pages blocks);
+  // Within the one stretch that it was called for.
+  void read_after_summing(uint64_t offset, MutableByteView blocks) const;
   void write_back(Pages blocks);
   void recount_cache();
+  [[nodiscard]] Pages numbers_of_blocks() const;
+  // Takes up to so many blocks out of the cache. Returns where to go on, which is 0 if it has reached the end.
+  uint64_t evict(uint64_t first, uint64_t count);
   // These are for when no mapping has anything open.
   void note_closed();
-  void empty_cache();
   void remove_cache();
 
   // The bytes that a checkpoint reads for no other reason than that they are open.

@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMostLatelyMapped = 8;
 // To sum this much takes about as long as the faults by which a busy process opens its mappings again.
 constexpr uint64_t kBytesWorthClosingAProcess = 64 << 20;
+// Each time, every process must close a part of its mappings.
+constexpr uint64_t kEvictionsForAllOfACache = 16;
 
 }  // namespace
 
@@ -27,17 +29,21 @@ void ScratchFolder::note_unmapped(ScratchFile& file) {
   }
 }
 
-void ScratchFolder::close_mappings() {
-  mappings_.close_all();
-  bytes_opened_to_stores_ = bytes_summed_while_open_ = 0;
-  std::ranges::for_each(files_, &ScratchFile::note_closed);
-}
-
-// Which blocks are in use is not known. Those soon come back, at a small part of what it cost to fill the caches.
+// Which blocks are in use is not known, so each has its turn.
 void ScratchFolder::make_room_for(uint64_t bytes) {
-  if (!share_.has_room_for(bytes, bytes_opened_to_stores_)) {
-    close_mappings();
-    std::ranges::for_each(files_, &ScratchFile::empty_cache);
+  const uint64_t step = share_.bytes() / kEvictionsForAllOfACache;
+  for (uint64_t spare = 0; share_.bytes() > 0 && !share_.has_room_for(bytes + spare, bytes_open_to_stores_);
+       spare = step / 2) {
+    const auto file = std::ranges::find_if(files_, [this](const ScratchFile& each) {
+      return each.disk_.number() >= next_file_to_shrink_ && each.cache_ && each.cache_->counted_bytes > 0;
+    });
+    if (file == files_.end()) {
+      next_file_to_shrink_ = next_block_to_evict_ = 0;
+      continue;
+    }
+    const uint64_t first = file->disk_.number() == next_file_to_shrink_ ? next_block_to_evict_ : 0;
+    next_block_to_evict_ = file->evict(first, step / kSummedBytes + 1);
+    next_file_to_shrink_ = file->disk_.number() + (next_block_to_evict_ == 0 ? 1 : 0);
   }
 }
 
@@ -50,8 +56,10 @@ void ScratchFolder::save(ByteSink& image) {
   }
   if (bytes_summed_while_open_ >= kBytesWorthClosingAProcess &&
       bytes_summed_while_open_ >= kBytesWorthClosingAProcess * mappings_.count_processes()) {
-    close_mappings();
+    mappings_.close(std::nullopt);
+    bytes_summed_while_open_ = 0;
     for (ScratchFile& file : files_) {
+      file.note_closed();
       file.note_summed();
     }
   }
@@ -63,6 +71,7 @@ void ScratchFolder::restore(ByteSource& image) {
   gathered_.file = nullptr;
   memory_files_.forget_keepers();
   share_.forget();
+  bytes_open_to_stores_ = 0;
   static std::array<uint8_t, Stretch::kBytes> room;
   for (ScratchFile& file : files_) {
     file.restore(image, room);

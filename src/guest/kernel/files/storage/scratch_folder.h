@@ -11,8 +11,8 @@ namespace simclock::kernel {
 class ScratchFolder {
  public:
   struct Mappings {
-    // After it, each watched mapping asks before it uses any block.
-    std::function<void()> close_all;
+    // After it, each watched mapping asks before it uses these blocks, or else any. See ScratchFile::blocks_among.
+    std::function<void(std::optional<Pages>)> close;
     std::function<size_t()> count_processes;
   };
 
@@ -28,7 +28,6 @@ class ScratchFolder {
  private:
   friend class ScratchFile;
   void note_unmapped(ScratchFile& file);
-  void close_mappings();
   void make_room_for(uint64_t bytes);
 
   // Small writes that follow one another, as to a log, are gathered into one. A guest has one such run at a time.
@@ -43,9 +42,11 @@ class ScratchFolder {
   MemoryFiles memory_files_;
   CacheShare share_;
   Mappings mappings_;
-  // Both since the mappings were last closed. The first is of caches that can be emptied.
-  uint64_t bytes_opened_to_stores_ = 0;
-  uint64_t bytes_summed_while_open_ = 0;
+  uint64_t bytes_open_to_stores_ = 0;     // In caches that can be emptied.
+  uint64_t bytes_summed_while_open_ = 0;  // Since the mappings were last closed.
+  // Blocks leave the caches in turn, from here on.
+  uint64_t next_file_to_shrink_ = 0;
+  uint64_t next_block_to_evict_ = 0;
   uint64_t next_number_ = 0;
   boost::intrusive::list<ScratchFile, boost::intrusive::constant_time_size<false>> files_;
   std::vector<ScratchFile*> lately_mapped_;  // They keep their caches, in case they are mapped again. Oldest first.

@@ -173,6 +173,10 @@ class RegularFile::Mapping final : public machine::Mappable {
     return (!mapped_in || mapped_in->contains(pages)) && (!sees_holes || file_->pages_in_memory().contains(pages));
   }
   [[nodiscard]] machine::Range offsets_of_cached(machine::Range pages) const override {
+    if (const Pages evicted = scratch_ != nullptr ? scratch_->blocks_among({pages.start, pages.end}) : Pages{};
+        !evicted.empty()) {
+      return {evicted.first * Pages::kBytesEach, evicted.end * Pages::kBytesEach};
+    }
     const Pages own = reads ? file_->pages()->all().within({pages.start, pages.end}) : Pages{};
     return own.empty() ? machine::Range{}
                        : machine::Range{file_->pages()->offset_of(own.first), file_->pages()->offset_of(own.end)};

@@ -23,7 +23,11 @@ constexpr Duration kTick = 1ms;
 Volume::Volume(Kernel& kernel)
     : kernel_(kernel),
       scratch_(kernel.id(), kernel.spec().memory_bytes,
-               {.close_all = [&kernel] { kernel.machine().watch_loads_again(); },
+               {.close =
+                    [&kernel](std::optional<Pages> blocks) {
+                      kernel.machine().watch_loads_again(
+                          blocks ? std::optional(machine::Range{blocks->first, blocks->end}) : std::nullopt);
+                    },
                 .count_processes = [&kernel] { return kernel.machine().count_spaces(); }}),
       disk_(std::make_unique<Disk>(kernel)),
       write_back_(*this) {
