@@ -247,6 +247,23 @@ TEST(Planner, PredictsThatAWindowHelpsOnlyWhereCutsAreShort) {
   EXPECT_LT(gain(ring_of_metros(4)), 1.1);
 }
 
+TEST(Planner, GivesEachSpineAnotherHostHoweverBusyTheGuests) {
+  Sketch sketch{{.window = 2ms}};
+  const std::array spines{sketch.router(), sketch.router(), sketch.router()};
+  PlanRequest request = hosts(6, 4);
+  request.host_round_trip = 2ms;
+  for (int rack = 0; rack < 3; ++rack) {
+    const auto leaf = sketch.router();
+    std::ranges::for_each(spines, [&](auto spine) { sketch.link(leaf, spine); });
+    for (int guest = 0; guest < 2; ++guest) {
+      sketch.guest(leaf);
+      request.guest_load.push_back(1 + 2 * rack + guest);
+    }
+  }
+  const Plan plan = Planner(sketch.scenario).plan(request);
+  EXPECT_EQ(std::ranges::count_if(plan.workers, [](const WorkerSummary& worker) { return worker.guests.empty(); }), 3);
+}
+
 TEST(Planner, GivesASlowHostFewerGuests) {
   const Sketch sketch = metro(12, 1);
   PlanRequest request = hosts(2, 1);

@@ -140,7 +140,8 @@ class SharedPortPlacer {
     return near;
   }
 
-  // The heaviest group first, each to the idlest of the hosts near it.
+  // The heaviest group first, each to the near host that carries least so far. Its packets cost the host's relay far
+  // more than they cost a worker, so the load of the host's guests only breaks ties.
   std::vector<Region> share_among_hosts(Region all) {
     const auto& shares = guests_.shares;
     std::vector<Region> regions(shares.size());
@@ -163,9 +164,12 @@ class SharedPortPlacer {
     std::ranges::stable_sort(groups, std::greater{}, &PortGroup::load);
 
     std::vector<ShareId> share_by_port(ports_.size());
+    std::vector<double> carried(shares.size());
     for (size_t index = 0; const std::vector<ShareId>& near : hosts_near(groups, all.ties)) {
-      const ShareId idlest = std::ranges::min(near, {}, [&](ShareId share) { return loads[share] / capacity(share); });
-      loads[idlest] += groups[index].load;
+      const ShareId idlest = std::ranges::min(near, {}, [&](ShareId share) {
+        return std::pair((carried[share] + groups[index].load) / capacity(share), loads[share]);
+      });
+      carried[idlest] += groups[index].load;
       for (const PortId port : groups[index++].items) {
         share_by_port[port] = idlest;
         regions[idlest].ports.push_back(port);
