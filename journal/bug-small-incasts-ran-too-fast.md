@@ -29,3 +29,21 @@ twenty more. Their figure is the geometric mean of the rounds: a median jumped s
 counted only the rare timeouts. One seed of 400 rounds can still be 18% off by chance. We took one draw's +15% over 4 seeds for a real difference and traced it, and over 18 seeds it was +3%.
 
 **Cost.** Every run with a lost segment or a delayed acknowledgement has a new digest.
+
+## Two more causes
+
+One seed of that incast still gave 8.9 ms against a VM's 6.8, so we compared traces again, on six seeds.
+
+6. An acknowledgement that advances may add one segment to a recovery, unless it shows a new loss. A lost copy counts as one on Linux, and did not for us. This was the first difference on all six seeds, in the first round.
+7. CUBIC holds its pace for 31 ticks, and not for 31 ms.
+
+What is left on those seeds is the timer for merged acknowledgements, and choices that a microsecond decides.
+
+| | seeds | median of all rounds | geometric mean | seeds whose median is the quick one |
+| --- | --- | --- | --- | --- |
+| VMs | 54 | 9.00 ms | 8.70 ± 0.14 ms | 37% |
+| Before | 40 | 9.01 ms | 8.83 ± 0.15 ms | 28% |
+| After | 100 | 9.01 ms | 8.77 ± 0.12 ms | 38% |
+
+The gain is within chance. A single seed's median says nothing: it is about 6.3 or 9 ms in either kind, so two VM runs differ by over 20% about half of the time. The same seed
+now gives 6.1 ms against a VM's 9.0, although nothing in a VM's TCP has changed.
