@@ -75,11 +75,6 @@ bool Emitter::is_low(const GuestInstruction& instruction) const {
 
 // Only a fault shows that an address in a register can be low. But a fixed-address program names its arrays outright.
 bool Emitter::may_be_low(const GuestInstruction& instruction) const {
-  // The same table sends a store that would reach the worker's own memory to nowhere. Stacks are taken on trust.
-  if (instruction.operation.stores && !instruction.pointer.narrow && instruction.pointer.segment == 0 &&
-      instruction.pointer.base != x86::Gp::kIdSp && (instruction.registers >> x86::Gp::kIdSp & 1) == 0) {
-    return true;
-  }
   const Range program = kLowMemory.within({base_, kLowMemory.end});
   return module_->is_displaced && !instruction.pointer.narrow &&
          (Translations::low_sites().may_contain(module_->site(offset_of(instruction.address))) ||

@@ -37,7 +37,7 @@ class SpaceCode {
 
   // Tells translated code where the running space's low memory is.
   void show_displacement() const {
-    if (Translations::lookups().addends[0] != low_memory.displacement()) {
+    if (is_displaced_ && Translations::lookups().addends[0] != low_memory.displacement()) {
       Translations::writable_lookups().addends[0] = low_memory.displacement();
     }
   }

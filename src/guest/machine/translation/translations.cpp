@@ -76,9 +76,6 @@ uint8_t* Translations::prepare(bool fill_up_early) {
   instance_ = reinterpret_cast<Translations**>(heap.data());
   forms_ = static_cast<FormTable*>(host_memory::allocate(sizeof(FormTable), MAP_SHARED));
   low_sites_ = reinterpret_cast<LowSites*>(writable.data() + kLowSitesInFile);
-  for (uint64_t start = 4 * kGiB; start < kUserAddressLimit; start += kDisplaced.end) {
-    writable_lookups().addends[start / kDisplaced.end] = kGuestsHighAddresses.contains(start) ? 0 : uint64_t{1} << 63;
-  }
   return writable.data();
 }
 
