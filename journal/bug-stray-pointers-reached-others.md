@@ -44,3 +44,21 @@ The worker is now linked at 5.5 GiB, as position-independent code at a fixed add
 Against the build before, modelled Go, Python and Perl took 1.04, 0.88 and 1.00 times the CPU time, as medians of seven pairs on a busy machine, where single pairs ranged from 0.65 to 1.33.
 A recursion that does little but call took 1.03 times as long, over 25 pairs.
 `test_a_store_through_a_truncated_pointer_faults` tries every 32 KiB, and replaces the test of the worker's exact address, which a store can still reach.
+
+## A check before each store
+
+Once `cpu: free` ran from translations too, the check could be built: "Guard guests' stores against the worker's memory". Each store through a pointer went by the table that
+[displaces low memory](sharing-low-addresses.md), whose entries for the worker's own addresses led nowhere. That is three or four more instructions, and no branch.
+The store to the worker's data then faulted, and no digest changed. These are CPU seconds, in five alternating pairs on a busy machine:
+
+| | without | with | ratio of medians |
+| --- | --- | --- | --- |
+| Perl | 1.53, 0.73, 1.78, 1.87, 1.88 | 1.55, 1.78, 1.99, 2.04, 2.06 | 1.12 |
+| xz | 3.13, 2.98, 1.71, 3.35, 2.91 | 2.98, 3.48, 3.06, 3.46, 3.10 | 1.04 |
+| Python | 2.37, 1.60, 1.76, 1.49, 1.83 | 1.73, 1.71, 1.80, 2.46, 2.69 | 1.02 |
+| Redis | 2.87, 2.23, 2.04, 2.85, 2.68 | 2.88, 2.84, 3.32, 2.61, 2.83 | 1.06 |
+
+An earlier series gave 1.05 for Perl, 1.11 for xz and 1.12 for Redis. The noise is as large as the cost, so we know only that it is up to about an eighth.
+
+It was taken out again. Every run would pay that, and most of the target would remain: other guests' memory and all their kernels, stores by the stack pointer, and everything under `cpu: measured`.
+Closing the first two means changing the table at each switch of guest. Checking only under `isolate`, which hides other guests already, is left to try. It needs a second set of translations.
