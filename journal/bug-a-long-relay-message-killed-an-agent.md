@@ -7,9 +7,9 @@
 
 **Cause.** While a relay waits for a worker to take a packet, it gathers the other workers' packets, so that none of them waits for it in turn. They all go in the next message, and a channel takes at most 1 GiB.
 
-**Fix.** A message goes in parts of 16 MiB.
+**Fix.** A message went in parts of 16 MiB. Packets now [go ahead in short loads](relaying-bulk-traffic.md).
 
-**Test.** `MessageParts.CarryMessagesOfAnyLengthInTurn` covers the parts only. The scenario above takes half a minute and gigabytes of memory, so it is no test. Run by hand, it now completes.
+**Test.** `Relays.SendABacklogAndAFeedInShortMessages` covers the lengths only. The scenario above takes half a minute and gigabytes of memory, so it is no test. Run by hand, it now completes.
 
 **Wrong guess.** One sender was not enough, since its sends take virtual time.
 

@@ -38,5 +38,7 @@ The tests for the older bugs were written with them in mind. Unprompted, the sch
 
 **Why the model stays.** A real schedule takes about 0.1 s of CPU time, so a test runs 15 to 150 seeds where one of the model's runs 1,500. The model also loses,
 doubles and reorders single messages, which TCP never does but the protocol claims to bear, and its tests look inside the leader.
+By `gcov`, the real schedules later reached 2,167 of the protocol's 2,322 lines, and the model's 2,037. Only the model reached 64 of them. Those are mostly the rules for giving up: on workers that keep dying, hosts that
+never vote, lost pieces and two histories.
 
 **Not covered.** Real workers and the relay, TLS, local agents in shared memory, symbolic links, and a disk that is slow but shows Linux's signs of work.

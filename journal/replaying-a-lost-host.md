@@ -48,6 +48,7 @@ It ignores both until it has caught up, and goes by one made-up outlook for all.
 **Checkpoints have numbers.** A fault can leave one taken by some workers only, after which the one bit in each packet would have been wrong.
 
 **Rehearsals stay.** Without one, a replay would begin only after the 5 s timeout. They also still serve the runs that cannot be replayed.
+A later build lost 5.2 and 5.6 s in the first table's run, and 11.4 and 14.3 s with rehearsals taken out.
 
 ## What went wrong
 - The number of the committed checkpoint was never noted, so every peer refused to feed. All results were right, since the run fell back. Tests therefore bound `guests_repeated`.
@@ -64,3 +65,6 @@ offsets at the share's edge. Dealing its workers out to several hosts would spar
 ## A review's tries
 About twenty random scenarios on five to seven hosts mixed `when`, `last_printed`, link changes, background traffic, bulk and VMs. Each had four kills or pauses, the last
 within 200 ms of the end. Five more ran through the host tree, and six lost workers while checkpoints of files were being written. All kept their digests, events and traces.
+
+Once, in a flat network, clocks ran 1 s past a host that was cut only from its peers. A host with guests cannot be passed so, since no worker goes over 100 ms beyond any clock that it has heard. One without guests holds the clock
+only by its answers to the coordinator, which this one still reached. It is not silent, and is left out when a copy to or from it fails. Half of that run's hosts had no guests; whether this one had any was not noted.
