@@ -21,3 +21,7 @@ A window lets guests run ahead, but not ports, and a worker has one clock for bo
 | **A worker without guests for each host's shared ports** | Only the planner changes. On nine local hosts, 36 guests took 1.6 s for 3.3, and 15,000 messages for 43,000. |
 
 The third try asks the same question with that plan.
+
+It ran five times as fast, until the balancer's move put all four spines' ports on one host: beside busy guests, their load looked like nothing. We mended that, and began again.
+A run takes over half an hour, so the one with faults gets 40 more hosts at the same time, which costs the same core-hours. All 80 then answer one more question:
+**are ten cells slow because the slowest of 80 hosts is slow?** Ten separate cells at once, each on eight of the same hosts, would show it.
