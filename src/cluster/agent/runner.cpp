@@ -36,6 +36,16 @@ constexpr uint64_t kMostKeptRecords = 512 << 20;
 
 uint64_t memory_for_spools() { return measure_capacity({}).memory_bytes / kSpoolsInFreeMemory; }
 
+// A spool would double their memory, and spare their workers only a few hundredths of a second.
+bool are_guests_light(const engine::Plan& plan, Share share, uint64_t memory_bytes) {
+  constexpr uint64_t kBytesOfALightGuest = 512 << 10;
+  uint64_t guests = 0;
+  for (const engine::WorkerSummary& worker : plan.workers) {
+    guests += worker.host == share ? worker.guests.size() : 0;
+  }
+  return memory_bytes < guests * kBytesOfALightGuest;
+}
+
 Instant slowest_clock(const engine::HostProgress& progress) {
   Instant slowest = kNever;
   for (const engine::WorkerProgress& worker : progress.workers) {
@@ -482,7 +492,7 @@ void Runner::end_hold(EndHold order) {
     last_ordered_ = {checkpoint, order.number};
     answers_due_ += workers_;
     engine_->checkpoint(order.number, *order.at, store_.folder() / checkpoint.folder(), order.committed,
-                        memory_for_spools());
+                        are_guests_light(start_.plan, share_, memory_bytes_) ? 0 : memory_for_spools());
   });
 }
 
