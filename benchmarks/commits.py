@@ -17,6 +17,7 @@ import json
 import signal
 import statistics
 import time
+from collections import Counter
 from collections.abc import Iterator
 
 from experiment import ROOT, Figures, read_progress, setting
@@ -62,10 +63,15 @@ def observe(cluster: Cluster, seconds: float) -> Figures:
     instants = [first["virtual_ns"] + span * step / 1000 for step in range(1, 1000)]
     pairs = itertools.pairwise(lines)
     commits = [first, *(line for before, line in pairs if line["saved_until_ns"] > before["saved_until_ns"])]
+    causes: Counter[str] = Counter()
+    for told in map(json.loads, (cluster.results / "progress.jsonl").read_text().split("\n")[:-1]):
+        if told["wall_seconds"] > first["wall_seconds"] + 1 and "wall_time" in told:
+            causes.update(told["wall_time"]["by_cause"])
     return {
         "s until saved": statistics.median(when("saved_until_ns", at) - when("virtual_ns", at) for at in instants),
         "s between commits": (commits[-1]["wall_seconds"] - first["wall_seconds"]) / (len(commits) - 1),
         "slowdown": wall / span * 1e9,
+        "share spent waiting for the coordinator": causes["coordinator"] / causes.total(),
         "coordinator's cores": (cpu_after[0] - cpu_before[0]) / wall,
         "agents' cores": (cpu_after[1] - cpu_before[1]) / wall,
         **memory(cluster),
