@@ -16,15 +16,20 @@ class PermitForecast {
   explicit PermitForecast(Duration window) : lead_(records::kInterval - window) {}
 
   // `clock` is the slowest worker's, and `asked` the end of the last permit that was asked for.
-  std::optional<Instant> next(Instant clock, Instant asked, WallTime now) {
-    const Duration gained = clock - std::exchange(clock_, clock);
-    const Duration spent = now - std::exchange(looked_at_, now);
-    // At the end of an interval they may be held, or about to skip. Each permit costs every host without guests two
-    // messages, so there are at most two in an interval.
-    if (clock >= kNever || clock == records::start_of(records::interval_of(clock)) || asked > clock + lead_ / 2) {
+  std::optional<Instant> next(Instant clock, Instant asked, bool is_a_guest_running, WallTime now) {
+    // It moves a lookahead at a time, which may take many looks.
+    if (clock != clock_) {
+      gained_ = clock - std::exchange(clock_, clock);
+      spent_ = now - std::exchange(moved_at_, now);
+    }
+    const bool may_be_held_or_about_to_skip =
+        !is_a_guest_running && clock == records::start_of(records::interval_of(clock));
+    // Each permit costs every host without guests two messages, so there are at most two in an interval.
+    if (clock >= kNever || may_be_held_or_about_to_skip || asked > clock + lead_ / 2) {
       return std::nullopt;
     }
-    const bool runs_out_soon = in_seconds(asked - clock) * in_seconds(spent) < in_seconds(gained) * in_seconds(kNotice);
+    const bool runs_out_soon =
+        in_seconds(asked - clock) * in_seconds(spent_) < in_seconds(gained_) * in_seconds(now - moved_at_ + kNotice);
     return runs_out_soon ? std::optional(clock + lead_) : std::nullopt;
   }
 
@@ -34,7 +39,9 @@ class PermitForecast {
 
   Duration lead_;
   Instant clock_;
-  WallTime looked_at_;
+  WallTime moved_at_;
+  Duration gained_{};  // In its last move.
+  Duration spent_{};
 };
 
 }  // namespace simclock::cluster

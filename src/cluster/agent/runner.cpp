@@ -350,7 +350,10 @@ void Runner::report_until(const std::stop_token& stop) {
     }
     engine::HostProgress progress = engine_->progress();
     watch_.glance(progress, WallClock::now());
-    if (const auto until = forecast.next(slowest_clock(progress), permit_wanted_, WallClock::now())) {
+    const bool is_a_guest_running =
+        std::ranges::any_of(progress.workers, [](const auto& each) { return each.running.has_value(); });
+    if (const auto until =
+            forecast.next(slowest_clock(progress), permit_wanted_, is_a_guest_running, WallClock::now())) {
       on_event(engine::PermitWanted{*until});
     }
     cores_->glance(WallClock::now());
