@@ -52,9 +52,12 @@ Coordinator::Coordinator(const AddressBook& address_book, const SetupFile& setup
       leader_(policy_for(setup.setup, gatherer), *this, WallClock::now()) {}
 
 template <class Work>
-auto Coordinator::while_reporting(Work work) {
+auto Coordinator::while_reporting(Work work, Permits permits) {
   auto result = std::async(std::launch::async, work);
-  while (result.wait_for(kTickEvery) != std::future_status::ready) {
+  while (result.wait_for(permits == Permits::kGoOn ? 0s : kTickEvery) != std::future_status::ready) {
+    if (permits == Permits::kGoOn) {
+      mailbox_.run_next_urgent(1ms);
+    }
     reporter_.tick(leader_);
   }
   return result.get();
@@ -258,7 +261,8 @@ void Coordinator::watch_balance(WallTime now) {
   }
   const auto sketch = [&](const Measurements& measured) {
     return while_reporting(
-        [&] { return plan_source_.sketch(situation(driver->team().members, driver->proposal().manifest), measured); });
+        [&] { return plan_source_.sketch(situation(driver->team().members, driver->proposal().manifest), measured); },
+        Permits::kGoOn);
   };
   if (auto measured = balancer_.review(now, sketch)) {
     plan_source_.note_measurements(std::move(*measured));
@@ -277,9 +281,9 @@ void Coordinator::watch_disks() {
   }
   const CheckpointManifest& latest = driver->proposal().manifest;
   if (latest.id.epoch == driver->team().epoch && std::exchange(disks_seen_at_, latest.id) != latest.id &&
-      while_reporting([&] {
-        return plan_source_.is_filling_unevenly(situation(driver->team().members, latest), driver->plan());
-      })) {
+      while_reporting(
+          [&] { return plan_source_.is_filling_unevenly(situation(driver->team().members, latest), driver->plan()); },
+          Permits::kGoOn)) {
     reporter_.on_move("leaves the fullest disk more room");
     leader_.replan();
   }

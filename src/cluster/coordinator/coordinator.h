@@ -39,9 +39,12 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
     MailboxThread lane;
   };
 
+  // They can go on only if the leader is not in the midst of a call.
+  enum class Permits : uint8_t { kWait, kGoOn };
+
   // Does slow work on another thread, so that progress.jsonl has no gap.
   template <class Work>
-  auto while_reporting(Work work);
+  auto while_reporting(Work work, Permits permits = Permits::kWait);
   [[nodiscard]] Join join_of(HostId host, const Beginning& beginning) const;
   bool enlist_unless_interrupted(Beginning& beginning, const std::function<int()>& interrupts);
   void enlist_all(Beginning& beginning, const std::stop_token& stop);

@@ -1,5 +1,6 @@
 #include "cluster/coordinator/host_link.h"
 
+#include "cluster/protocol/roll_call.h"
 #include "cluster/transport/wire.h"
 
 namespace simclock::cluster {
@@ -37,12 +38,13 @@ void HostLink::take_up(Contact contact) {
   };
   connection_ = trunk_.add(
       std::move(contact.channel),
-      [=, this](const std::string& message) {
-        return while_current(
-            [this, notice = from_wire<Notice>(as_view(message))] { listener_.on_notice(host_, notice); });
+      [=, this](const std::string& message) -> Mailbox::Letter {
+        auto notice = from_wire<Notice>(as_view(message));
+        const bool is_urgent = is_for_roll_call(notice);
+        return {while_current([this, notice = std::move(notice)] { listener_.on_notice(host_, notice); }), is_urgent};
       },
-      [=, this](const std::string& cause) {
-        return while_current([this, cause] { listener_.on_broken(host_, cause); });
+      [=, this](const std::string& cause) -> Mailbox::Letter {
+        return {while_current([this, cause] { listener_.on_broken(host_, cause); })};
       });
   listener_.on_joined(host_, contact);
 }

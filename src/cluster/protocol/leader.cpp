@@ -168,7 +168,9 @@ void Leader::on_notice(HostId host, const Notice& notice) {
   } else if (notice.epoch == epoch_) {
     dispatch(host, notice);
   }
-  advance();
+  if (!is_for_roll_call(notice)) {
+    advance();
+  }
 }
 
 void Leader::dispatch(HostId host, const Notice& notice) {

@@ -8,6 +8,11 @@
 
 namespace simclock::cluster {
 
+// Such a notice changes nothing else, so the coordinator can take it while it is busy with a plan.
+inline bool is_for_roll_call(const Notice& notice) {
+  return std::holds_alternative<engine::PermitWanted>(notice.body) || std::holds_alternative<Present>(notice.body);
+}
+
 // Workers wait for a silent host by themselves only if it has guests. So they need a permit for each interval in which
 // they have work, and get it once every voter without guests has answered for that interval.
 class RollCall {

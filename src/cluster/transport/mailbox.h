@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -18,33 +17,29 @@ class Mailbox {
  public:
   using Task = std::function<void()>;
 
-  void post(Task task) { post_all({&task, 1}); }
-  // It moves from them.
-  void post_all(std::span<Task> tasks) {
-    if (!tasks.empty()) {
-      const std::scoped_lock lock(mutex_);
-      std::ranges::move(tasks, std::back_inserter(tasks_));
-      posted_.notify_one();
-    }
-  }
+  struct Letter {
+    Task task;
+    bool is_urgent = false;  // It overtakes all that are not.
+  };
 
-  // Waits up to `limit` for a task, and runs it. Returns whether there was one.
-  bool run_next(Duration limit, const std::stop_token& stop = {}) {
-    std::unique_lock lock(mutex_);
-    if (!posted_.wait_for(lock, stop, limit, [this] { return !tasks_.empty(); })) {
-      return false;
-    }
-    const Task task = std::move(tasks_.front());
-    tasks_.pop_front();
-    lock.unlock();
-    task();
-    return true;
+  void post(Task task) {
+    Letter letter{std::move(task)};
+    post_all({&letter, 1});
   }
+  // It moves from them.
+  void post_all(std::span<Letter> letters);
+
+  // Both wait up to `limit` for a task, and run it. They return whether there was one.
+  bool run_next(Duration limit, const std::stop_token& stop = {}) { return run_one(limit, stop, false); }
+  bool run_next_urgent(Duration limit) { return run_one(limit, {}, true); }
 
  private:
+  bool run_one(Duration limit, const std::stop_token& stop, bool must_be_urgent);
+
   std::mutex mutex_;
   std::condition_variable_any posted_;
-  std::deque<Task> tasks_;
+  std::deque<Task> urgent_;
+  std::deque<Task> others_;
 };
 
 // A mailbox with its own thread. Destroying it asks the running task to stop, and drops the rest.

@@ -31,19 +31,19 @@ void Trunk::serve(const std::stop_token& stop) {
 }
 
 void Trunk::hear(std::list<Line>& lines) {
-  std::vector<Mailbox::Task> tasks;
+  std::vector<Mailbox::Letter> letters;
   lines.remove_if([&](const Line& line) {
     try {
       if (line.is_ready) {
-        line.duplex->receive([&](std::string message) { tasks.push_back(line.of_message(std::move(message))); });
+        line.duplex->receive([&](std::string message) { letters.push_back(line.of_message(std::move(message))); });
       }
       return false;
     } catch (const NetworkError& error) {
-      tasks.push_back(line.of_break(error.what()));
+      letters.push_back(line.of_break(error.what()));
       return true;
     }
   });
-  mailbox_.post_all(tasks);
+  mailbox_.post_all(letters);
 }
 
 }  // namespace simclock::cluster

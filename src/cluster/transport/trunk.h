@@ -12,7 +12,7 @@ namespace simclock::cluster {
 class Trunk {
  public:
   // Is called on the trunk's thread, and gives what the mailbox is to do about it.
-  using Translator = std::function<Mailbox::Task(std::string)>;
+  using Translator = std::function<Mailbox::Letter(std::string)>;
 
   explicit Trunk(Mailbox& mailbox) : mailbox_(mailbox) {}
 
