@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -289,6 +289,18 @@ INSTANTIATE_TEST_SUITE_P(Ways, AReplayThatDiffers,
                                            std::tuple(kIsMute, kTalks, "sent a packet"),
                                            std::tuple(kIsMute, kIsMuteAndStays, "left out"),
                                            std::tuple(kIsMuteAndStays, kIsMute, "told of an exit")));
+
+TEST(AReplay, IsToldIfItsTrafficWasNotKept) {
+  const scenario::Scenario scenario = line_of(2, {.duration = 3s}, 2ms, 1ms).scenario;
+  TestCluster cluster(scenario, plan_for(scenario, 2, 1), {}, kStart + 100ms, kStart + 500ms);
+  const std::filesystem::path folder = ::testing::TempDir() + "simclock-not-kept-" + std::to_string(getpid());
+  const RestorePoint point = cluster.checkpoint(kStart + 100ms, folder).value();
+  cluster.host(0).give_up_spare_memory();
+  cluster.stand_in_for(1, point, 1);
+  EXPECT_THAT([&] { cluster.replace(1); },
+              ::testing::ThrowsMessage<std::runtime_error>(::testing::HasSubstr("lacked the memory")));
+  std::filesystem::remove_all(folder);
+}
 
 TEST(ManyHosts, NeedNoMoreLinksEachThanAFew) {
   const Sketch sketch = line_of(128, {.duration = 1s}, 5ms, 1ms);

@@ -12,6 +12,8 @@
 namespace simclock::engine {
 namespace {
 
+constexpr const char* kClosed = "closed";
+
 class SocketLink final : public PeerLink {
  public:
   SocketLink(int socket, LinkUse& use) : socket_(socket), use_(use) {}
@@ -22,6 +24,7 @@ class SocketLink final : public PeerLink {
     use_.beats_sent += message.empty() ? 1 : 0;
     append(unsent_, bytes_of(message.size()));
     append(unsent_, message);
+    flush();
   }
 
   bool flush() override {
@@ -34,7 +37,7 @@ class SocketLink final : public PeerLink {
     std::array<uint8_t, 65536> chunk;
     const ssize_t size = recv(socket_.get(), chunk.data(), chunk.size(), MSG_DONTWAIT);
     if (size == 0) {
-      throw std::runtime_error("closed");
+      throw std::runtime_error(kClosed);
     }
     use_.bytes_read += std::max<ssize_t>(size, 0);
     append(unread_, ByteView(chunk).first(std::max<ssize_t>(size, 0)));
@@ -122,7 +125,7 @@ void TestCluster::on_event(EngineEvent event) {
   if (const auto* recorded = std::get_if<Recorded>(&event)) {
     recorded_until_ = std::max(recorded_until_, recorded->segment.summary.until);
   } else if (const auto* broken = std::get_if<Broken>(&event);
-             broken == nullptr || broken->cause != Broken::Cause::kPeerLink || !replaces_hosts_) {
+             broken == nullptr || broken->reason != kClosed || !replaces_hosts_) {
     events_.push_back(std::move(event));
     changed_.notify_all();
   }
