@@ -7,6 +7,7 @@
 #include "base/disk_reserve.h"
 #include "base/on_exit.h"
 #include "base/parallel.h"
+#include "cluster/agent/machine.h"
 #include "cluster/agent/rereading.h"
 
 namespace simclock::cluster {
@@ -23,6 +24,15 @@ struct Unreachable : std::exception {
       : trouble(cannot_reach(host, fmt::format("{} for {}", host_name(host), file), error)) {}
   Trouble trouble;
 };
+
+size_t threads_worth_using(const Obtain& request) {
+  constexpr uint64_t kBytesWorthAConnection = 16 << 20;
+  uint64_t bytes = 0;
+  for (const Wanted& wanted : request.files) {
+    bytes += request.purpose == Obtain::Purpose::kNewCheckpoint ? wanted.file.length : 0;
+  }
+  return std::min(bytes / kBytesWorthAConnection, cores_for_copying());
+}
 
 }  // namespace
 
@@ -84,11 +94,12 @@ Obtained Copier::obtain_all(const Obtain& request, const std::stop_token& stop) 
   // Only a growing log is soon wanted from the same host again.
   const bool is_live = request.purpose == Obtain::Purpose::kLiveLog;
   std::vector<RemoteFiles> remotes;
-  while (!is_live && remotes.size() < threads_) {
+  const size_t threads = is_live ? 1 : std::max(threads_, threads_worth_using(request));
+  while (!is_live && remotes.size() < threads) {
     remotes.emplace_back(assignment_.session->address_book, 1);
   }
   try {
-    in_parallel(request.files.size(), is_live ? 1 : threads_, [&](size_t item, size_t thread) {
+    in_parallel(request.files.size(), threads, [&](size_t item, size_t thread) {
       obtain_one(request.files[item], request.purpose, is_live ? live_logs_ : remotes[thread], stop);
     });
   } catch (const Missing& missing) {

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "cluster/agent/file_answer.h"
+#include "cluster/agent/machine.h"
 #include "cluster/agent/stall_watch.h"
 #include "cluster/transport/reassurer.h"
 #include "cluster/transport/wire.h"
@@ -34,7 +35,7 @@ struct FileServer::Call {
   std::exception_ptr failure;
 };
 
-FileServer::FileServer() : readers_(kReadersForARun) {}
+FileServer::FileServer() : readers_(std::max(kReadersForARun, cores_for_copying())) {}
 
 FileServer::~FileServer() = default;
 

@@ -42,6 +42,11 @@ std::vector<int> allowed_cpus() {
   return cpus;
 }
 
+size_t cores_for_copying() {
+  constexpr size_t kMost = 16;  // Each takes two descriptors.
+  return std::min(allowed_cpus().size() / 2, kMost);
+}
+
 Capacity measure_capacity(const fs::path& data_folder) {
   // Machines that were cloned while running share a boot id.
   const std::string identity =

@@ -13,6 +13,9 @@ namespace simclock::cluster {
 
 // The cores that this process may run on.
 std::vector<int> allowed_cpus();
+// To send a checkpoint, and as many to receive one. While it takes any worker's core all wait, so it had better be
+// brief.
+size_t cores_for_copying();
 
 // Control groups' limits included.
 Capacity measure_capacity(const std::filesystem::path& data_folder);
