@@ -27,4 +27,15 @@ uint64_t bytes_taken_by(const fs::path& folder) {
   return bytes;
 }
 
+void CheckpointRoom::demand(const fs::path& place, uint64_t bytes) {
+  const DiskSpace space = disk_space(place);
+  // Guests may have very many files.
+  if (space.free_bytes < bytes + kept_from_checkpoints(space.size_bytes, DiskSpace::kNoLimit)) {
+    std::call_once(measured_, [this] { file_bytes_ = bytes_taken_by(guests_files_); });
+    if (space.free_bytes < bytes + kept_from_checkpoints(space.size_bytes, file_bytes_)) {
+      throw_no_room();
+    }
+  }
+}
+
 }  // namespace simclock

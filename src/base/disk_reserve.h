@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <limits>
+#include <mutex>
 #include <string_view>
 #include <system_error>
 
@@ -59,6 +60,21 @@ inline bool fits_beside_reserve(const std::filesystem::path& place, uint64_t byt
 }
 
 [[noreturn]] inline void throw_no_room() { throw std::system_error(ENOSPC, std::generic_category()); }
+
+// For every write of one new checkpoint, by any thread. Guests run on meanwhile, and one that finds too little room for
+// its files ends its worker.
+class CheckpointRoom {
+ public:
+  explicit CheckpointRoom(std::filesystem::path guests_files = {}) : guests_files_(std::move(guests_files)) {}
+
+  // Throws as for a full disk.
+  void demand(const std::filesystem::path& place, uint64_t bytes);
+
+ private:
+  std::filesystem::path guests_files_;
+  std::once_flag measured_;
+  uint64_t file_bytes_ = 0;
+};
 
 struct NoRoomForRecords : std::system_error {
   NoRoomForRecords() : std::system_error(ENOSPC, std::generic_category(), "the records would fill its disk") {}

@@ -7,6 +7,7 @@
 
 #include <thread>
 
+#include "base/disk_reserve.h"
 #include "cluster/agent/machine.h"
 #include "cluster/results/results_folder.h"
 #include "cluster/store/file_store.h"
@@ -118,7 +119,8 @@ TEST_F(StoreErrors, AnInventoryIsWholeWhileFoldersArePruned) {
 }
 
 TEST_F(StoreErrors, APackIsSummedAsItIsWritten) {
-  engine::PackWriter writer(folder.path / "pack");
+  CheckpointRoom room;
+  engine::PackWriter writer(folder.path / "pack", room);
   writer.add(as_view("a chunk"));
   const auto [name, length, checksum] = writer.finish();
   EXPECT_TRUE(FileStore(folder.path).holds({name, length, checksum}));

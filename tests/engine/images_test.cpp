@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/disk_reserve.h"
 #include "base/hash.h"
 #include "base/random.h"
 #include "engine/images/image_reader.h"
@@ -46,7 +47,7 @@ class Images : public testing::Test {
     Bytes spool(spool_bytes_);
     std::vector<SpooledPack> spooled;
     ImageWriter writer(
-        memory_, folder, 0, now_, committed_at_,
+        memory_, folder, room_, 0, now_, committed_at_,
         {SpoolSlots(spool), spool.size(), spool.size(), [&](SpooledPack pack) { spooled.push_back(std::move(pack)); }});
     std::map<GuestId, StoredImage> images;
     for (const auto& [guest, state] : guests_) {
@@ -55,7 +56,7 @@ class Images : public testing::Test {
     std::map<GuestId, Bytes> saved = guests_;
     writer.finish();
     for (const SpooledPack& pack : spooled) {
-      EXPECT_TRUE(pack.write(folder, SpoolSlots(spool)));
+      EXPECT_TRUE(pack.write(folder, room_, SpoolSlots(spool)));
     }
     const uint64_t written = stored() - before;
     peak_ = std::max(peak_, before + written);
@@ -135,6 +136,7 @@ class Images : public testing::Test {
 
   Random random_{1, "images"};
   ScratchFolder disk_;
+  CheckpointRoom room_;
   ImageMemory memory_;
   Instant now_;
   Instant committed_at_;

@@ -6,6 +6,7 @@
 
 #include <deque>
 
+#include "base/disk_reserve.h"
 #include "base/random.h"
 #include "engine/images/image_reader.h"
 #include "engine/images/image_writer.h"
@@ -49,7 +50,7 @@ class FileCheckpoints : public ::testing::Test {
     now_ += 1s;
     fs::create_directory(checkpoint());
     const uint64_t before = bytes_read_by_this_process();
-    engine::ImageWriter writer(memory_, checkpoint(), 0, now_, committed_,
+    engine::ImageWriter writer(memory_, checkpoint(), room_, 0, now_, committed_,
                                {.take = [this](engine::SpooledPack pack) { handed_over_.push_back(std::move(pack)); }});
     recipe_ = writer.add(0, [this](ByteSink& image) { folder_.save(image); }).recipe;
     writer.finish();
@@ -59,7 +60,7 @@ class FileCheckpoints : public ::testing::Test {
   // The agent's part. Returns the size of the new packs.
   uint64_t finish_checkpoint() {
     for (const engine::SpooledPack& pack : handed_over_) {
-      EXPECT_TRUE(pack.write(checkpoint(), {}));
+      EXPECT_TRUE(pack.write(checkpoint(), room_, {}));
     }
     for (const engine::SpooledPack& pack : std::exchange(handed_over_, {})) {
       std::ranges::for_each(pack.borrowed, [](const auto& blocks) { fs::remove(blocks.file.replaced); });
@@ -134,6 +135,7 @@ class FileCheckpoints : public ::testing::Test {
   fs::path packs_ = world_.folders().scratch / "packs";
   ScratchFolder folder_{0, kCacheBytes, {[](auto) {}, [] { return 1; }}};
   Random random_{1, "file checkpoints"};
+  CheckpointRoom room_;
   engine::ImageMemory memory_;
   std::vector<engine::SpooledPack> handed_over_;
   std::vector<engine::ChunkSpan> recipe_;

@@ -9,7 +9,6 @@
 #include "base/disk_wait.h"
 #include "base/error.h"
 #include "base/on_exit.h"
-#include "engine/worker/pieces.h"
 
 namespace simclock::engine {
 namespace {
@@ -54,7 +53,7 @@ void WritingCores::unlock() {
 // One checkpoint's packs, each on a thread of its own.
 class Spool::Writing {
  public:
-  explicit Writing(Spool& spool) : spool_(spool) {}
+  explicit Writing(Spool& spool) : spool_(spool), disk_(spool.scratch_) {}
   Writing(const Writing&) = delete;
   ~Writing() {
     running_.clear();
@@ -83,7 +82,7 @@ class Spool::Writing {
       std::optional<WrittenPack> written;
       unless_failed([&] {
         const DiskWait waiting(spool_.folder_);
-        written = pack.write(spool_.folder_, slots, stop);
+        written = pack.write(spool_.folder_, disk_, slots, stop);
       });
       return written;
     };
@@ -101,9 +100,6 @@ class Spool::Writing {
     }
     while (!running_.empty()) {
       await_oldest();
-    }
-    if (!names_.empty()) {
-      unless_failed([this] { demand_room_for_files(spool_.scratch_); });
     }
     report.fits = !has_failed_;
     if (report.fits) {
@@ -138,6 +134,7 @@ class Spool::Writing {
   }
 
   Spool& spool_;  // While it is lent, nothing changes its size or folder.
+  CheckpointRoom disk_;
   MutableByteView mapped_;
   std::atomic<bool> has_failed_ = false;
   std::optional<std::string> failure_;

@@ -23,8 +23,9 @@ void copy_to_slot(ByteView chunk, uint8_t* room) {
 
 }  // namespace
 
-NewPacks::NewPacks(ChunkIndex& index, AgentsHelp help, std::filesystem::path folder, uint32_t worker, Instant at)
-    : index_(index), help_(std::move(help)), folder_(std::move(folder)), worker_(worker), at_(at) {}
+NewPacks::NewPacks(ChunkIndex& index, AgentsHelp help, std::filesystem::path folder, CheckpointRoom& disk,
+                   uint32_t worker, Instant at)
+    : index_(index), help_(std::move(help)), folder_(std::move(folder)), disk_(disk), worker_(worker), at_(at) {}
 
 NewPacks::Pack& NewPacks::begin_pack(bool is_spooled) {
   // The folder's name has the epoch and the instant.
@@ -34,7 +35,7 @@ NewPacks::Pack& NewPacks::begin_pack(bool is_spooled) {
   if (is_spooled) {
     pack.spooled = SpooledPack{pack_name(id)};
   } else {
-    pack.writer.emplace(folder_ / pack_name(id));
+    pack.writer.emplace(folder_ / pack_name(id), disk_);
   }
   return pack;
 }

@@ -41,7 +41,8 @@ std::optional<PackId> pack_at(const std::filesystem::path& file) {
   return is_pack ? std::optional(pack) : std::nullopt;
 }
 
-PackWriter::PackWriter(const std::filesystem::path& file, Chunks chunks) : path_(file), chunks_(chunks) {
+PackWriter::PackWriter(const std::filesystem::path& file, CheckpointRoom& disk, Chunks chunks)
+    : path_(file), disk_(disk), chunks_(chunks) {
   if (chunks == Chunks::kToWrite) {
     FileDescriptor::open(file, O_WRONLY | O_CREAT | O_TRUNC);
   }
@@ -78,9 +79,7 @@ void PackWriter::end_frame() {
 }
 
 void PackWriter::flush(ByteView bytes) {
-  if (!fits_beside_reserve(path_, bytes.size())) {
-    throw_no_room();
-  }
+  disk_.demand(path_, bytes.size());
   FileDescriptor::open(path_, O_WRONLY | O_APPEND).write_all(bytes);
   flushed_.add(bytes);
 }

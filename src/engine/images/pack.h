@@ -15,6 +15,10 @@
 #include "base/stream_hash.h"
 #include "engine/images/chunk_hash.h"
 
+namespace simclock {
+class CheckpointRoom;
+}  // namespace simclock
+
 namespace simclock::engine {
 
 using PackId = uint64_t;
@@ -52,7 +56,7 @@ class PackWriter {
   // With the second, the file has all that will be added, end to end, and lacks only its table.
   enum class Chunks : uint8_t { kToWrite, kAreThere };
 
-  explicit PackWriter(const std::filesystem::path& file, Chunks chunks = Chunks::kToWrite);
+  PackWriter(const std::filesystem::path& file, CheckpointRoom& disk, Chunks chunks = Chunks::kToWrite);
 
   void add(ByteView chunk);
   // The file is then whole, but not synced.
@@ -65,6 +69,7 @@ class PackWriter {
   void flush(ByteView bytes);
 
   std::filesystem::path path_;
+  CheckpointRoom& disk_;
   Chunks chunks_;
   PackTable table_;
   uint32_t first_open_chunk_ = 0;

@@ -83,11 +83,11 @@ bool mend(MutableByteView block, const BorrowedBlocks& blocks, size_t index) {
   throw std::runtime_error(damage_to_live_file(blocks.file.live));
 }
 
-std::optional<WrittenPack> write_borrowed(const std::filesystem::path& path,
+std::optional<WrittenPack> write_borrowed(const std::filesystem::path& path, CheckpointRoom& disk,
                                           const std::vector<BorrowedBlocks>& borrowed, const std::stop_token& stop) {
   const auto file = FileDescriptor::open(path, O_RDWR | O_CREAT | O_TRUNC);
   const bool is_shared = share_blocks(borrowed, file);
-  PackWriter pack(path, is_shared ? PackWriter::Chunks::kAreThere : PackWriter::Chunks::kToWrite);
+  PackWriter pack(path, disk, is_shared ? PackWriter::Chunks::kAreThere : PackWriter::Chunks::kToWrite);
   Bytes room(kBlocksInOneRead * kSummedBytes);
   uint64_t reached = 0;
   for (const BorrowedBlocks& blocks : borrowed) {
@@ -98,9 +98,7 @@ std::optional<WrittenPack> write_borrowed(const std::filesystem::path& path,
       for (size_t index = 0; index < count; ++index, reached += kSummedBytes) {
         const MutableByteView block = bytes.subspan(index * kSummedBytes, kSummedBytes);
         if (mend(block, blocks, first + index) && is_shared) {
-          if (!fits_beside_reserve(path, block.size())) {
-            throw_no_room();
-          }
+          disk.demand(path, block.size());
           file.seek(reached);
           file.write_all(block);
         }
@@ -126,12 +124,12 @@ std::optional<uint32_t> SpoolSlots::next_free(uint32_t slot, uint64_t within) co
   return std::nullopt;
 }
 
-std::optional<WrittenPack> SpooledPack::write(const std::filesystem::path& folder, SpoolSlots spool,
-                                              const std::stop_token& stop) const {
+std::optional<WrittenPack> SpooledPack::write(const std::filesystem::path& folder, CheckpointRoom& disk,
+                                              SpoolSlots spool, const std::stop_token& stop) const {
   if (!borrowed.empty()) {
-    return write_borrowed(folder / name, borrowed, stop);
+    return write_borrowed(folder / name, disk, borrowed, stop);
   }
-  PackWriter pack(folder / name);
+  PackWriter pack(folder / name, disk);
   ByteView rest;
   for (auto slot = slots.begin(); const uint16_t length : lengths) {
     if (stop.stop_requested()) {

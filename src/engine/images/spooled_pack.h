@@ -52,8 +52,8 @@ struct SpooledPack {
 
   // Borrowed blocks take no room if the file system can share them. Nothing if it was stopped. Disk errors throw
   // std::system_error, and a live file that is damaged std::runtime_error.
-  [[nodiscard]] std::optional<WrittenPack> write(const std::filesystem::path& folder, SpoolSlots spool,
-                                                 const std::stop_token& stop = {}) const;
+  [[nodiscard]] std::optional<WrittenPack> write(const std::filesystem::path& folder, CheckpointRoom& disk,
+                                                 SpoolSlots spool, const std::stop_token& stop = {}) const;
 };
 
 }  // namespace simclock::engine

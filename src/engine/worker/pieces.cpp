@@ -13,9 +13,9 @@ namespace fs = std::filesystem;
 constexpr const char* kNetworkPiecePrefix = "network-";
 
 // It has the form of a pack, for the compression and the checksums.
-WrittenPack write_network_piece(const fs::path& path, const NetworkPiece& piece) {
+WrittenPack write_network_piece(const fs::path& path, CheckpointRoom& disk, const NetworkPiece& piece) {
   const std::string encoded = encode(piece);
-  PackWriter file(path);
+  PackWriter file(path, disk);
   for (size_t at = 0; at < encoded.size(); at += kLongestChunk) {
     file.add(as_view(std::string_view(encoded).substr(at, kLongestChunk)));
   }
@@ -44,15 +44,6 @@ PieceLabel label_of(const NetworkPiece& piece, GuestPool& guests) {
 
 }  // namespace
 
-// Otherwise the next write of a guest would end its worker.
-void demand_room_for_files(const fs::path& scratch) {
-  const DiskSpace space = disk_space(scratch);
-  if (space.free_bytes < kept_from_checkpoints(space.size_bytes, DiskSpace::kNoLimit) &&
-      space.free_bytes < kept_from_checkpoints(space.size_bytes, bytes_taken_by(scratch))) {
-    throw_no_room();
-  }
-}
-
 std::string network_piece_name(uint32_t worker) { return kNetworkPiecePrefix + std::to_string(worker); }
 
 CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forwarder& forwarder, GuestPool& guests,
@@ -60,7 +51,8 @@ CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forw
   const fs::path folder = order.folder;
   CheckpointWritten written{.worker = worker, .at = order.at, .began = coarse_wall_time()};
   const auto hand_over = [&](SpooledPack pack) { agent.report(CheckpointWritten{.spooled = std::move(pack)}); };
-  ImageWriter images(memory, folder, worker, order.at, order.committed,
+  CheckpointRoom disk(guest::world().folders().scratch);
+  ImageWriter images(memory, folder, disk, worker, order.at, order.committed,
                      {SpoolSlots(agent.spool()), order.first_spool_bytes, order.most_spool_bytes, hand_over});
   NetworkPiece piece{forwarder.save(order.at, network::mark_of(order.number)), guests.statuses()};
   written.label = label_of(piece, guests);
@@ -77,8 +69,7 @@ CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forw
     }
     written.pieces = images.finish();
     written.spool_wanted = images.new_packs().spool_wanted();
-    written.pieces.push_back(write_network_piece(folder / network_piece_name(worker), piece));
-    demand_room_for_files(guest::world().folders().scratch);
+    written.pieces.push_back(write_network_piece(folder / network_piece_name(worker), disk, piece));
   } catch (const std::system_error& error) {
     written.fits = is_lack_of_room(error) ? false : throw;
   }

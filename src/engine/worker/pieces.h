@@ -23,9 +23,6 @@ struct NetworkPiece {
 CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forwarder& forwarder, GuestPool& guests,
                                ImageMemory& memory, AgentLine& agent);
 
-// Throws as for a full disk, if a checkpoint has left guests too little room to write in that folder.
-void demand_room_for_files(const std::filesystem::path& scratch);
-
 NetworkPiece read_network_piece(const std::filesystem::path& path);
 
 }  // namespace simclock::engine

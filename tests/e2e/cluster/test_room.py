@@ -140,6 +140,20 @@ def test_a_checkpoint_gives_way_to_files(simclock, make_rig, hoarders):
     run.verify()
 
 
+def test_a_checkpoint_leaves_guests_their_room_even_while_it_is_written(simclock, make_rig, hoarders):
+    scenario = hoarders(1, files=250, disk={"latency": "1ns", "iops": 10**9, "bandwidth": "1000GBps"})
+    rig = make_rig(1)
+    writes = DiskFault(simclock).restart_agent(rig, 0).begin("write", "*/pack-*", times=0)
+    rig.resize_disk(0, "400m")
+    with simclock.held_at(0.1):
+        run = rig.start(scenario, checkpoint_every="300ms", host_timeout="60s")
+        until(run, lambda line: line["virtual_ns"] == 1e8)
+        wait_for(lambda: "did not fit" in str(run.warnings), "the warning")
+        # Each is of about a quarter of a MiB, and guests need an eighth of the disk to be free.
+        assert 0 < len(writes.calls) / 4 < 400 - 250 - 400 / 8
+    assert run.wait().summary["recoveries"] == []
+
+
 def test_a_checkpoint_gives_way_to_records(simclock, make_rig, hoarders):
     scenario = hoarders(1, memory=60)
     script = "sleep 6; for n in $(seq 50); do head -c 1M /dev/urandom; sleep 0.1; done"
