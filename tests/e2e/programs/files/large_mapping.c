@@ -1,5 +1,5 @@
-// Two processes take turns to change a mapped file of 160 MiB, by stores and by calls. Each second both check all of it,
-// through a shared mapping and a private one that has a page of its own.
+// Two processes take turns to change a mapped file of 160 MiB, by stores and by calls. Each second both check all of
+// it, through a shared mapping and a private one that has a page of its own.
 #include <fcntl.h>
 #include <stdint.h>
 #include <stdio.h>
