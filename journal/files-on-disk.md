@@ -93,4 +93,4 @@ A random program mixed about forty kinds of call on mapped files, memory files a
 It printed what it does on Linux, and had the digest of the code without a cache, through checkpoints, a host's crash, a dead worker and two resumes.
 LMDB, with and without `MDB_WRITEMAP`, and a mapped SQLite lost no commit in five torn power losses with 32 MiB of memory. Nothing needed mending.
 
-Two rare uses still fill a cache beyond its share: a core dump reads in the whole of each file that it takes any page of, and `MADV_REMOVE` reads in what it removes.
+[A later entry](limits-of-checkpoints.md) has holes in packs, and a cache that is no longer emptied whole.
