@@ -35,7 +35,14 @@ XXH3 has no vector path for 128 bytes, so lines now take the step that it has fo
 A worker also stalled after each copy to its spool, whose lines the agent's cores had last. Stores that pass the caches cut that from about 0.075 s a GB to 0.045.
 They gained nothing in a loop on one core, and nor did fetching further ahead or AVX-512.
 
-Shared memory did not gain. Half of its time is in `pread`, which waits for Linux's record of each page, and a tenth is in closing the mappings again.
+| seconds of standstill a GB, from `large_state.py` with 768 MiB | first checkpoint: 0.8.0 | now | all changed: 0.8.0 | now |
+| --- | --- | --- | --- | --- |
+| A heap | 0.34 | 0.35, 0.45 | 0.40 | 0.18, 0.31 |
+| With a live fork | 0.59 | 0.47, 0.41 | 0.62 | 0.56, 0.33 |
+| Shared memory | 0.59 | 0.65, 0.75 | 0.44 | 0.71, 0.53 |
+
+These were not alternated, and the machine's load differed, so we do not know whether shared memory has really become slower.
+Half of its time is in `pread`, which waits for Linux's record of each page, and a tenth is in closing the mappings again.
 A mapping that the worker keeps would spare the first, but a guest's other processes could not unmap it when they remove the file. We did not try it.
 
 ## Compressing
@@ -54,6 +61,9 @@ Copying costs about 2 ns for each stored byte, which takes back nearly all that 
 In a profile of corvid-wan on 32 cores, its two checkpoints stood still for 0.53 s of 11.8. Copying them lost another 0.35 s: four connections took 0.85 s, in which all
 workers waited for those that shared a core with one. Spread over all cores, that CPU time is 0.13 s. So a large checkpoint now gets a connection for every second core.
 That gain is by arithmetic, since on eight cores nothing changes.
+
+A quarter of corvid-wan on eight cores took 17.5 and 15.5 s, against 14.2 and 13.7 without checkpoints. That is 23% and 13%, far from the 7% that we want.
+Its two standstills explain only 0.73 and 0.55 s of it. About 0.2 s more comes after the summary is written, probably in removing the packs, and we have not traced the rest.
 
 ## A full cache of mapped files
 It was emptied whole. Now a hand goes round the guest's files, and takes a 16th of the cache at a time, closing only those parts of the mappings.
