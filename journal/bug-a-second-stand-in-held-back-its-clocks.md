@@ -9,7 +9,7 @@ A relay that had fed one knew this, and worked out for how long. If that relay's
 
 **Fix.** Each message says whether its sender heeds skips. A relay now counts only on what the peer itself has said.
 
-**Test.** `Relays.TellAStandInThoseClocksThoughTheyBeganAfterIt` has no threads. Seed 25 then passed 595 times of 595, and the two tests of replays passed over 950 times each on random seeds.
+**Test.** `Relays.TellAStandInThoseClocksThoughTheyBeganAfterIt` has no threads. Seed 25 then passed 595 times of 595, and the two tests of replays passed 1,700 times each on random seeds.
 
 **Not explained.** One of the 516 runs that first showed the hang failed instead, and its output was not kept. That has not come again, with the fix or without it. We guessed at a folder that a killed run had left, but a run with one passes.
 

@@ -29,4 +29,5 @@ On two hosts of four cores, the wall time was 3.0, 3.0 and 3.2 s with it, and 3.
 On a crowded machine, that run's relays then took 4.7, 2.6 and 2.9 s. They took 5.1, 6.3 and 2.7 s in 0.8.0, and 3.7, 3.5 and 2.4 s in 0.6.0.
 
 ## What is left
-Relays still take about a tenth longer than in 0.6.0. Encryption is nearly a quarter of their time, copying a sixth, and waking other threads an eighth. Left to try: sending straight from the kept blocks, and hearing a message in the link's own buffer.
+In a longer run of 2 GB, with a checkpoint every 500 ms to free their pages, relays took 6.3 and 6.2 s against 0.6.0's 6.8 and 6.6 s. Until the first checkpoint they still take about a tenth longer than in 0.6.0.
+Encryption is nearly a quarter of their time, copying a sixth, and waking other threads an eighth. Left to try: sending straight from the kept blocks, and hearing a message in the link's own buffer.
