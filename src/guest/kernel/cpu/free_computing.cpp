@@ -20,6 +20,8 @@ constexpr uint32_t kSlicesBetweenLooks = 64;
 // A look for a spin takes as long as some tens of thousands of instructions.
 constexpr machine::Work kWorkBeforeFirstLook = machine::kWorkOfAnInstruction << 20;
 constexpr int32_t kInstructionsBetweenLooks = 1 << 22;
+// These change no result. They show the translator which calls to inline.
+constexpr machine::Work kWorkBetweenStops = machine::kWorkOfAnInstruction << 18;
 // A process that makes this many calls without using up a slice is no longer sliced.
 constexpr uint32_t kCallsToEndSlicing = 100'000;
 
@@ -114,8 +116,15 @@ Stop FreeComputing::count(Thread& thread, int32_t instructions, uint32_t look_st
   if (const std::optional<Stop> stop = machine_.look_for_spin(memory, thread.context, look_steps)) {
     return *stop;
   }
-  machine::Work budget = instructions * machine::kWorkOfAnInstruction;
-  return machine_.run_metered(memory, thread.context, budget);
+  for (machine::Work budget = instructions * machine::kWorkOfAnInstruction;;) {
+    const machine::Work part = std::min(budget, kWorkBetweenStops);
+    machine::Work left = part;
+    const Stop stop = machine_.run_metered(memory, thread.context, left);
+    budget -= part - left;
+    if (stop.kind != Stop::Kind::kCounted || budget + stop.code <= 0) {
+      return stop;
+    }
+  }
 }
 
 void FreeComputing::sample_real_cpu() {

@@ -144,16 +144,19 @@ inline bool is_loop_quick() {
   return is_quick;
 }
 
-// Jumps unless rcx + r10 + addend is zero. `way` is an earlier jump to the target, and is replaced if it is too far.
-inline void jump_unless_sum_is_zero(CodeWriter& a, int32_t addend, CodeAddress target, CodeAddress& way) {
+// Jumps unless (rcx << shift) + r10 + addend is zero. `way` is an earlier jump to the target, and is replaced if it is
+// too far.
+inline void jump_unless_sum_is_zero(CodeWriter& a, int32_t addend, CodeAddress target, CodeAddress& way,
+                                    uint32_t shift = 0) {
   constexpr uint32_t kReach = 128 - 8 - kShortJumpBytes;
   if (is_loop_quick()) {
     way = a.here() - way <= kReach ? way : add_hidden_jump(a, target);
-    a.lea(rcx, x86::ptr(rcx, r10, 0, addend + 1));
+    a.lea(rcx, x86::ptr(r10, rcx, shift, addend + 1));
     a.loop(rcx, Imm(way));
   } else {
-    a.lea(rcx, x86::ptr(rcx, r10, 0, addend));
+    a.lea(rcx, x86::ptr(r10, rcx, shift, addend));
     a.jecxz(rcx, Imm(a.here() + kShortJumpBytes + kJumpBytes));
+    way = a.here();
     a.jump(target);
   }
 }

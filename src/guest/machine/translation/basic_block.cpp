@@ -58,7 +58,8 @@ bool BasicBlock::decode(const AddressSpace& space, uint64_t address, size_t most
   BlockPrice total;
   do {
     const ByteView code = code_at(address, limit);
-    GuestInstruction& next = instructions.emplace_back();
+    instructions.resize(instructions.size() + 1, boost::container::default_init);
+    GuestInstruction& next = instructions.back();
     if (!next.decode(code, address)) {
       if (instructions.size() > 1) {
         instructions.pop_back();

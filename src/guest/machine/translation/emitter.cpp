@@ -54,12 +54,14 @@ void Emitter::add_routines() {
 
   add_logging_routines();
 
-  routines.return_miss = a.here();
+  routines.look_up_or_stop = a.here();
+  add_stopping_lookup(Mode::kLinked);
+
+  Translations::writable_returns().landings.fill(a.here());
   a.mov(x86::ptr(rsp, -8), r10);
   routines.look_up = a.here();
   a.jmp(landing_for_r10(a, kByJump));
 
-  Translations::writable_returns().landings.fill(routines.return_miss);
   for (const Lookup lookup : {kByJump, kByCall}) {
     routines.miss[lookup] = a.here();
     add_miss_routine(lookup);
@@ -300,8 +302,8 @@ void Emitter::add_budget_check(const TranslatedBlock& block) {
   CodeWriter& a = assembler;
   const bool borrows = (given_ & kRcxSpilt) == 0, r10_is_free = (given_ & kR10Given) == 0;
   const auto restore = [&] { r10_is_free ? void(a.mov(rcx, r10)) : restore_rcx(a); };
-  CodeAddress stop =
-      code_of(make_departure({.target = block.offset, .pending = block.pending, .given = given_, .may_stop = true}));
+  CodeAddress stop = code_of(make_departure(
+      {.target = block.offset, .frame = block.frame, .pending = block.pending, .given = given_, .may_stop = true}));
   if (borrows) {
     r10_is_free ? void(a.mov(r10, rcx)) : spill_rcx(a);
     const Elsewhere cold(translations_.cold_end);
@@ -330,9 +332,15 @@ void Emitter::add_early_budget_check(const TranslatedBlock& block, const GuestIn
   const std::optional<uint8_t> gauge = register_of_gauge();
   gauge ? assembler.add(x86::gpq(*gauge), step_of(added_early_))
         : assembler.add(at(meter.gauge), step_of(added_early_));
-  add_conditional_departure(
-      static_cast<uint8_t>(x86::CondCode::kS),
-      {.target = block.offset, .pending = -price, .kind = Departure::Kind::kEdge, .to_rest = true});
+  add_way_to_rest(block, static_cast<uint8_t>(x86::CondCode::kS), price);
+}
+
+void Emitter::add_way_to_rest(const TranslatedBlock& block, uint8_t condition, int32_t price) {
+  add_conditional_departure(condition, {.target = block.offset,
+                                        .frame = block.frame,
+                                        .pending = -price,
+                                        .kind = Departure::Kind::kEdge,
+                                        .to_rest = true});
 }
 
 void Emitter::add_conditional_jump(uint8_t condition, const TranslatedBlock& to) {

@@ -15,8 +15,17 @@ struct Edge {
   int32_t pending = 0;
   bool may_stop = false;
   Given given = kNoneGiven;
+  Frame frame = kNoFrame;
   bool to_rest = false;
 };
+
+inline Departure departure_for(const Edge& edge, Mode mode = Mode::kLinked) {
+  return {.target = edge.target,
+          .frame = edge.frame,
+          .pending = edge.pending,
+          .kind = mode == Mode::kLinked ? Departure::Kind::kEdge : Departure::Kind::kArrival,
+          .may_stop = edge.may_stop};
+}
 
 struct Call {
   int32_t offset = 0;
@@ -69,6 +78,8 @@ class Emitter {
 
   // Adds the block's price and tests the budget, with the flags that the next instruction is about to replace.
   void add_early_budget_check(const TranslatedBlock& block, const GuestInstruction& next, int32_t price);
+  // After that, in a frame: tests the return address, which lies that far above the stack pointer.
+  void add_early_return_check(const TranslatedBlock& block, int32_t depth, int32_t price);
 
   // These end a block. `pending` includes its price.
   uint32_t add_departure(Departure departure);
@@ -77,14 +88,24 @@ class Emitter {
   void add_conditional_jump(uint8_t condition, const TranslatedBlock& to);
   void add_counter_jump(const GuestInstruction& jump, Departure taken, Departure onward);
   void add_return(const TranslatedBlock& block, const GuestInstruction& instruction, int32_t pending);
-  void add_indirect_jump(const TranslatedBlock& block, const GuestInstruction& jump, int32_t pending);
   // To another module, perhaps.
   void add_far_jump(const Edge& edge);
-  // The thread comes back to what follows these three, with nothing pending.
+  // The thread comes back to what follows these four, with nothing pending.
   void add_indirect_call(const TranslatedBlock& block, const GuestInstruction& call, int32_t pending);
   void add_far_call(const Call& call, Mode mode);
   // The entry is 0 if the callee has none yet.
   void add_call(const Call& call, CodeAddress entry);
+  void add_call_to_r10(const Call& call, Mode mode);
+  // Goes on at r10, unless the budget is used up.
+  void add_stopping_lookup(Mode mode);
+
+  // An edge to where the thread is expected must follow each of these.
+  void add_inlined_call(const Call& call);
+  void add_inlined_return(const TranslatedBlock& block, const GuestInstruction& instruction, int32_t pending);
+  void add_guess(uint16_t module, int64_t offset, Departure miss);
+  // Into r10, with the registers taken and rcx spilt.
+  void load_pointer(const TranslatedBlock& block, const GuestInstruction& branch);
+  void add_to_count(int32_t addend);
 
   // If the block has no code yet, that must follow, and this decides what is pending there.
   void add_edge(const Edge& edge, TranslatedBlock& to);
@@ -135,12 +156,9 @@ class Emitter {
   void add_effect(const TranslatedBlock& block, const GuestInstruction& instruction);
   void add_string(const TranslatedBlock& block, const GuestInstruction& instruction);
   void load_address(uint8_t number, int64_t offset);
-  void load_pointer(const TranslatedBlock& block, const GuestInstruction& branch);
-  void add_call_to_r10(const Call& call, Mode mode);
   void add_return_landing(int64_t offset, CodeAddress noted_at);
   void add_match(int64_t offset, CodeAddress miss, CodeAddress& way);
-  void add_stopping_lookup(Mode mode);
-  void add_to_count(int32_t addend);
+  void add_way_to_rest(const TranslatedBlock& block, uint8_t condition, int32_t price);
   void add_budget_check(const TranslatedBlock& block);
 
   // For low memory. The first is for a rip-relative operand.

@@ -96,6 +96,28 @@ GuestInstruction::Flags flags_before(const Decoded& decoded) {
   }
 }
 
+GuestInstruction::Stack use_of_stack(const Decoded& decoded) {
+  using enum GuestInstruction::Stack;
+  const ZydisDecodedOperand& first = decoded.operands[0];
+  const auto is_stack_pointer = [](const ZydisDecodedOperand& operand) {
+    return operand.type == ZYDIS_OPERAND_TYPE_REGISTER && bit_of(operand.reg.value) == bit_of(ZYDIS_REGISTER_RSP);
+  };
+  if (first.type == ZYDIS_OPERAND_TYPE_REGISTER && first.size == 64) {
+    if (decoded.instruction.mnemonic == ZYDIS_MNEMONIC_POP && !is_stack_pointer(first)) {
+      return kPopsRegister;
+    }
+    if (decoded.instruction.mnemonic == ZYDIS_MNEMONIC_ADD && is_stack_pointer(first) &&
+        decoded.operands[1].type == ZYDIS_OPERAND_TYPE_IMMEDIATE) {
+      return kRaisedByDistance;
+    }
+  }
+  const bool may_matter = std::ranges::any_of(decoded.operands, [&](const ZydisDecodedOperand& operand) {
+    return is_stack_pointer(operand) ||
+           (operand.type == ZYDIS_OPERAND_TYPE_MEMORY && operand.mem.type != ZYDIS_MEMOP_TYPE_AGEN);
+  });
+  return may_matter ? kUnknown : kKept;
+}
+
 void note_rip_relative(GuestInstruction& result, const Decoded& decoded) {
   const ZydisDecodedInstruction& instruction = decoded.instruction;
   const auto& raw = instruction.raw;
@@ -165,6 +187,7 @@ void describe(GuestInstruction& result, const Decoded& decoded) {
   result.is_free = telltale == Telltale::kRdtsc || telltale == Telltale::kRdtscp;
   result.x87_site = x87_site_after(instruction);
   result.flags = flags_before(decoded);
+  result.stack = use_of_stack(decoded);
   result.is_pause = instruction.mnemonic == ZYDIS_MNEMONIC_PAUSE;
   if (result.is_pause) {
     // It is paid for apart, or waiting for a lock would thin the correction of the work that is done under it.
@@ -216,6 +239,16 @@ std::optional<InstructionForm> form_of(ByteView bytes) {
   return form;
 }
 
+// Null if the bytes are no instruction. It lasts until the next is learnt.
+const InstructionForm* learn_form(ByteView bytes, FormTable* forms) {
+  thread_local std::optional<InstructionForm> latest;
+  latest = form_of(bytes);
+  if (latest && forms != nullptr) {
+    forms->add(*latest);
+  }
+  return latest ? &*latest : nullptr;
+}
+
 }  // namespace
 
 GuestInstruction::Pointer GuestInstruction::Pointer::of(const ZydisDecodedOperand& operand) {
@@ -232,17 +265,18 @@ GuestInstruction::Pointer GuestInstruction::Pointer::of(const ZydisDecodedOperan
   return pointer;
 }
 
+std::optional<int32_t> GuestInstruction::popped_bytes() const {
+  constexpr int32_t kLargestFrame = 1 << 20;
+  if (stack == Stack::kUnknown || (stack == Stack::kRaisedByDistance && (distance < 0 || distance > kLargestFrame))) {
+    return std::nullopt;
+  }
+  return stack == Stack::kKept ? 0 : stack == Stack::kPopsRegister ? 8 : distance;
+}
+
 bool GuestInstruction::decode(ByteView bytes, uint64_t at) {
   FormTable* const forms = Translations::forms();
   const InstructionForm* form = forms != nullptr ? forms->find(bytes) : nullptr;
-  std::optional<InstructionForm> new_form;
-  if (form == nullptr) [[unlikely]] {
-    new_form = form_of(bytes);
-    form = new_form ? &*new_form : nullptr;
-    if (form != nullptr && forms != nullptr) {
-      forms->add(*form);
-    }
-  }
+  form = form != nullptr ? form : learn_form(bytes, forms);
   if (form == nullptr || form->instruction.size > bytes.size()) {
     return false;
   }

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "base/bytes.h"
 #include "guest/machine/layout.h"
@@ -43,6 +44,9 @@ struct GuestInstruction {
     kReplacedUnlessItFaults,  // It only compares with memory, so it may be run twice.
   };
 
+  // What it does to the stack. One that is kKept touches no memory at all.
+  enum class Stack : uint8_t { kUnknown, kKept, kPopsRegister, kRaisedByDistance };
+
   // A long one is of three bytes or more: VEX, EVEX or XOP.
   enum class Prefix : uint8_t { kNone, kRex, kShortVex, kLong, kForbidden };
 
@@ -68,6 +72,8 @@ struct GuestInstruction {
   [[nodiscard]] bool is_rip_relative() const { return modrm_at != 0; }
   // Of a direct branch, or of a rip-relative operand.
   [[nodiscard]] uint64_t target() const { return end() + distance; }
+  // Nothing unless popping is all that it does to memory and the stack pointer.
+  [[nodiscard]] std::optional<int32_t> popped_bytes() const;
 
   uint64_t address = 0;
   std::array<uint8_t, kLongestInstruction> code{};
@@ -92,6 +98,7 @@ struct GuestInstruction {
   X87Site x87_site = X87Site::kKept;
   bool is_pause = false;
   Flags flags = Flags::kNeeded;
+  Stack stack = Stack::kUnknown;
   Operation operation;
 };
 

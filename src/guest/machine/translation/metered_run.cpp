@@ -21,6 +21,7 @@ namespace {
 using Kind = Departure::Kind;
 
 constexpr uint64_t kPiece = uint64_t{1} << Meter::kPieceBits;
+constexpr uint64_t kZeroFlag = 0x40;
 
 Translations* start_afresh() {
   const Renewal renewal =
@@ -95,9 +96,29 @@ MeteredRun::Next MeteredRun::start() {
   if (observer_ != nullptr || (registers_.rflags & HostCpu::kTrapFlag) != 0) [[unlikely]] {
     return arrive();
   }
+  const LastStop last = translations_->last_stop.address == registers_.rip ? translations_->last_stop : LastStop{};
+  if (last.frame != kNoFrame) [[unlikely]] {
+    return arrive(std::nullopt, false, last.frame);
+  }
   take_registers(kNoneGiven);
   registers_.r10 = registers_.rip;
-  return translations_->routines.look_up;
+  return last.may_have_returned
+             ? Translations::returns().landings[registers_.rsp % Lookups::kEntries] + Returns::kMendingBytes
+             : translations_->routines.look_up;
+}
+
+MeteredRun::Next MeteredRun::stop(const Departure& departure) {
+  if (const Module* module = translations_->running_code->file_module_at(registers_.rip)) {
+    translations_->renewal.note_stop();
+    Translations::stop_counts().add(module->site(module->offset_of(registers_.rip)));
+  }
+  LastStop& last = translations_->last_stop = {registers_.rip, departure.frame, departure.kind == Kind::kComputed};
+  // It may be of an earlier generation, or of a return that only went elsewhere.
+  if (const Frame left = std::exchange(meter.left_frame, kNoFrame); left < translations_->inlined_calls.size()) {
+    const InlinedCall& call = translations_->inlined_calls[left];
+    last = base_of(call.module) + call.return_offset == registers_.rip ? LastStop{registers_.rip, call.outer} : last;
+  }
+  return end(departure.kind == Kind::kComputedCall ? End::kOverdrawnAtCall : End::kBudgetUsed);
 }
 
 MeteredRun::Next MeteredRun::on_departure() {
@@ -135,6 +156,9 @@ MeteredRun::Next MeteredRun::on_departure() {
       }
       return arrive();
     }
+    case Kind::kUnguessedCall:
+    case Kind::kUnguessedJump:
+      return departure.may_stop && meter.is_used_up() ? stop(departure) : guess(departure, number, r10);
     case Kind::kCallee:
       *reinterpret_cast<uint64_t*>(registers_.rsp) = r10;
       [[fallthrough]];
@@ -151,7 +175,7 @@ MeteredRun::Next MeteredRun::on_arrival(const Departure& departure, uint32_t num
     return end_step();
   }
   if (departure.may_stop && meter.is_used_up(departure.kind == Kind::kComputedCall ? kGraceAtCalls : 0)) {
-    return end(departure.kind == Kind::kComputedCall ? End::kOverdrawnAtCall : End::kBudgetUsed);
+    return stop(departure);
   }
   // Translations can be dropped only between blocks.
   if ((departure.kind == Kind::kEdge || departure.kind == Kind::kCallee) && (departure.to_rest || !make_room())) {
@@ -167,6 +191,15 @@ MeteredRun::Next MeteredRun::on_arrival(const Departure& departure, uint32_t num
                                              : arrive();
 }
 
+MeteredRun::Next MeteredRun::guess(const Departure& departure, uint32_t number, uint64_t target) {
+  meter.add(-departure.pending);
+  take_registers(departure.given);
+  registers_.r10 = target;
+  return Translator(*translations_, *translations_->running_code, space_, *translations_->modules[departure.module],
+                    Lane::holding(departure.site))
+      .guess(number, target);
+}
+
 MeteredRun::Next MeteredRun::begin_piece() {
   served_ = decode_again(space_, registers_.rip);
   const uint64_t elements = registers_.rcx < 2 * kPiece ? registers_.rcx : kPiece;
@@ -176,7 +209,6 @@ MeteredRun::Next MeteredRun::begin_piece() {
 }
 
 MeteredRun::Next MeteredRun::end_piece() {
-  constexpr uint64_t kZeroFlag = 0x40;
   const ZydisDecodedInstruction& string = served_->instruction;
   const bool found_equal = (registers_.rflags & kZeroFlag) != 0;
   const bool seeks_equal = (string.attributes & ZYDIS_ATTRIB_HAS_REPNE) != 0;
@@ -208,7 +240,7 @@ Work MeteredRun::price_of_copying(const Piece& piece, uint64_t width) {
                                                       between(piece.destination, registers_.rdi)));
 }
 
-MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed, bool for_one_instruction) {
+MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed, bool for_one_instruction, Frame frame) {
   const bool has_dropped_all = make_room();
   registers_.rip = vsyscall_stand_in(space_.slot(), registers_.rip).value_or(registers_.rip);
   if (observer_ != nullptr && !observer_->wants_more()) {
@@ -227,7 +259,8 @@ MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed, bool for_one_i
                                                                : Mode::kObserved;
   Translator translator(*translations_, *translations_->running_code, space_, *module,
                         translations_->last_lane + (missed == kByCall ? 1 : 0));
-  const TranslatedBlock* block = missed ? translator.add_landing(*missed, offset) : translator.translate(offset, mode);
+  const TranslatedBlock* block =
+      missed ? translator.add_landing(*missed, offset) : translator.translate(offset, mode, frame);
   if (missed == kByCall && block != nullptr && !has_dropped_all) {
     Emitter(*translations_).note_callee(meter.missed_call, block->landings[kByCall]);
   }
@@ -362,6 +395,10 @@ MeteredRun::Next MeteredRun::on_signal() {
   CaughtSignal caught = HostCpu::caught();
   const auto code = static_cast<CodeAddress>(registers_.rip);
   const FaultOrigin& origin = translations_->origin_of(code);
+  if (origin.looks_ahead) {
+    registers_.rflags &= ~kZeroFlag;
+    return code + origin.offset;
+  }
   if (caught.trap == kPageTrap) {
     if (host_address(caught.address) != caught.address && space_.regions().find(caught.address) != nullptr) {
       return on_displaced_access(origin, code);
@@ -378,7 +415,7 @@ MeteredRun::Next MeteredRun::on_signal() {
   restore_borrowed_registers(origin);
   restore_registers(origin.given);
   meter.add(origin.pending);
-  if (origin.notes_return && meter.is_used_up(kGraceAtCalls)) {
+  if (origin.calls && meter.is_used_up(kGraceAtCalls)) {
     return make_overdue_call();
   }
   registers_.rsp -= origin.pops && code != origin.code ? sizeof registers_.rip : 0;

@@ -50,6 +50,8 @@ class MeteredRun {
   Next start();
   Next on_departure();
   Next on_arrival(const Departure& departure, uint32_t number);
+  Next stop(const Departure& departure);
+  Next guess(const Departure& departure, uint32_t number, uint64_t target);
   Next begin_piece();
   Next end_piece();
   Work price_of_copying(const Piece& piece, uint64_t width);
@@ -61,7 +63,7 @@ class MeteredRun {
   void note_x87_site();
   Next on_x87_environment();
   // For a thread that is between blocks.
-  Next arrive(std::optional<Lookup> missed = std::nullopt, bool for_one_instruction = false);
+  Next arrive(std::optional<Lookup> missed = std::nullopt, bool for_one_instruction = false, Frame frame = kNoFrame);
   // As for BlockLog::show.
   void read_log(uint64_t last);
   Next enter(const TranslatedBlock& block);

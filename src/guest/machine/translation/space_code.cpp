@@ -80,7 +80,8 @@ void SpaceCode::show(bool present) const {
 void SpaceCode::show(const Attachment& attachment, bool present) const {
   if (translations_.running_code == this) {
     const bool open = present && (!attachment.is_changeable || suspects_.empty());
-    Translations::tables().bases[attachment.module] = {attachment.base, open ? -attachment.base : Tables::kAbsent};
+    Translations::tables().bases[attachment.module] = {
+        attachment.base, open ? -(attachment.base + Tables::Base::kBias) : Tables::kAbsent};
     Translations::tables().seed = seed_;
   }
 }
@@ -141,21 +142,26 @@ size_t SpaceCode::host_mappings(const AddressSpace& space) {
   return code != nullptr ? 2 * code->protected_runs_ : 0;
 }
 
-Module* SpaceCode::module_at(uint64_t address) {
+Module* SpaceCode::file_module_at(uint64_t address) {
   for (const Attachment& attachment : attachments_) {
     if (!attachment.is_changeable && address - attachment.base < attachment.size) {
       return translations_.modules[attachment.module];
     }
   }
   const Region* region = space_.regions().find(address);
+  // An instruction that starts at the very end of a mapping may go on in the next.
+  return is_runnable(region) && holds_only_file(*region) && address + kLongestInstruction < region->range.end
+             ? attach_file(*region)
+             : nullptr;
+}
+
+Module* SpaceCode::module_at(uint64_t address) {
+  const Region* region = space_.regions().find(address);
   if (!is_runnable(region)) {
     return nullptr;
   }
-  // An instruction that starts at the very end of a mapping may go on in the next.
-  if (holds_only_file(*region) && address + kLongestInstruction < region->range.end) {
-    if (Module* module = attach_file(*region)) {
-      return module;
-    }
+  if (Module* module = holds_only_file(*region) ? file_module_at(address) : nullptr) {
+    return module;
   }
   settle_suspects();
   return &window_at(address);

@@ -43,6 +43,8 @@ class SpaceCode {
   }
   // Null if the address cannot be run.
   Module* module_at(uint64_t address);
+  // Null unless it lies in a module that cannot change.
+  Module* file_module_at(uint64_t address);
   // For a new block of a changeable module.
   void watch(TranslatedBlock& block, Range code);
   // For a store that changeable code itself is making, so that there will be no chance to compare.

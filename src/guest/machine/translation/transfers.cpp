@@ -19,14 +19,103 @@ CodeAddress note_return(CodeWriter& a) {
   return a.here();
 }
 
+// Unless r10 is this place of the module, in the space that is running; or if it `may_stop` and the budget is used up.
+void jump_unless_at(CodeWriter& a, uint16_t module, int64_t offset, bool may_stop, CodeAddress miss, CodeAddress& way) {
+  const x86::Mem negated = at(Translations::tables().bases[module].negated);
+  // Turned left by one bit, the gauge makes this shift, or one more once it is used up. The sum undoes only this.
+  constexpr uint32_t kShift = 2 * Gauge::kShift % 64;
+  if (may_stop) {
+    a.rorx(rcx, r11, 63);
+    a.shrx(rcx, negated, rcx);
+  } else {
+    a.mov(rcx, negated);
+  }
+  jump_unless_sum_is_zero(a, static_cast<int32_t>(Tables::Base::kBias - offset), miss, way, may_stop ? kShift : 0);
+}
+
 }  // namespace
 
-// Goes on if r10 is this place of the module, in the space that is running.
 void Emitter::add_match(int64_t offset, CodeAddress miss, CodeAddress& way) {
-  CodeWriter& a = assembler;
   begin(kRcxSpilt);
-  a.mov(rcx, at(Translations::tables().bases[module_->number].negated));
-  jump_unless_sum_is_zero(a, static_cast<int32_t>(-offset), miss, way);
+  jump_unless_at(assembler, module_->number, offset, false, miss, way);
+}
+
+void Emitter::add_guess(uint16_t module, int64_t offset, Departure miss) {
+  const uint32_t number = make_departure(miss);
+  CodeAddress way = 0;
+  jump_unless_at(assembler, module, offset, miss.may_stop, code_of(number), way);
+  translations_.departures[number].site = way + kJumpBytes;
+}
+
+void Emitter::add_inlined_call(const Call& call) {
+  CodeWriter& a = assembler;
+  take_registers();
+  note_origin({.offset = call.offset, .pending = call.pending + added_early_, .calls = true});
+  if (added_early_ == 0) {
+    constexpr int kScale = 2;
+    a.lea(r10, x86::ptr(r11, step_of(call.pending - kGraceAtCalls)));
+    a.shrx(r10, r10, r10);
+    a.mov(r10d, x86::ptr_abs(Returns::kUnreadable.start - (Gauge::kUsedUp >> Gauge::kShift << kScale), r10, kScale));
+    begin(given_);
+  }
+  if (module_->fixed_base && fits_32_bits(static_cast<int64_t>(base_) + call.return_offset)) {
+    a.push(base_ + call.return_offset);
+  } else {
+    load_address(kR10, call.return_offset);
+    a.push(r10);
+  }
+}
+
+void Emitter::add_early_return_check(const TranslatedBlock& block, int32_t depth, int32_t price) {
+  CodeWriter& a = assembler;
+  const InlinedCall& call = translations_.inlined_calls[block.frame];
+  const x86::Mem slot = x86::qword_ptr(rsp, depth);
+  const int64_t fixed = static_cast<int64_t>(base_) + call.return_offset;
+  const bool is_fixed = call.module == module_->number && module_->fixed_base && fits_32_bits(fixed);
+  const bool borrows = !is_fixed && (given_ & kR10Given) != 0;
+  if (borrows) {
+    a.mov(at(meter.r10), r10);
+  }
+  if (!is_fixed) {
+    a.mov(r10, at(Translations::tables().bases[call.module].negated));
+    begin(given_ & ~kR10Given);
+  }
+  const CodeAddress start = here();
+  note_origin({.looks_ahead = true});
+  if (is_fixed) {
+    a.cmp(slot, fixed);
+  } else {
+    a.add(r10, slot);
+    a.cmp(r10, call.return_offset - Tables::Base::kBias);
+  }
+  lane_->origins.back().offset = static_cast<int32_t>(here() - start);
+  add_way_to_rest(block, static_cast<uint8_t>(x86::CondCode::kNE), price);
+}
+
+void Emitter::add_inlined_return(const TranslatedBlock& block, const GuestInstruction& instruction, int32_t pending) {
+  CodeWriter& a = assembler;
+  const bool has_tested = added_early_ != 0;
+  take_registers();
+  if (!has_tested) {
+    take_rcx();
+    add_to_count(pending);
+  }
+  note_origin({.offset = static_cast<int32_t>(offset_of(instruction.address)),
+               .pending = block.pending - pending,
+               .pops = true});
+  a.pop(r10);
+  a.mov(x86::ptr(rsp, -8), r10);  // Any other return writes there, and that can fault or take a page.
+  begin(given_);
+  if (const InlinedCall& call = translations_.inlined_calls[block.frame]; !has_tested) {
+    const CodeAddress miss = translations_.cold_end;
+    {
+      const Elsewhere cold(translations_.cold_end);
+      a.mov(at(meter.left_frame), block.frame);
+      a.jump(translations_.routines.look_up_or_stop);
+    }
+    CodeAddress way = 0;
+    jump_unless_at(a, call.module, call.return_offset, true, miss, way);
+  }
 }
 
 CodeAddress Emitter::add_landing(Lookup lookup, const TranslatedBlock& block) {
@@ -47,8 +136,8 @@ CodeAddress Emitter::add_landing(Lookup lookup, const TranslatedBlock& block) {
 void Emitter::add_return_landing(int64_t offset, CodeAddress noted_at) {
   CodeWriter& a = assembler;
   a.patch(noted_at, here());
-  add_match(offset, translations_.routines.return_miss, lane_->way_to_return_miss);
   a.mov(x86::ptr(rsp, -8), r10);
+  add_match(offset, translations_.routines.look_up, lane_->way_to_look_up);
 }
 
 // The callee's entry puts r10 in the place of our return address.
@@ -57,7 +146,7 @@ void Emitter::add_call(const Call& call, CodeAddress entry) {
   take_registers();
   take_rcx();
   add_to_count(call.pending - kGraceAtCalls);
-  note_origin({.offset = call.offset, .pending = kGraceAtCalls, .notes_return = true});
+  note_origin({.offset = call.offset, .pending = kGraceAtCalls, .calls = true});
   const CodeAddress noted_at = note_return(a);
   load_address(kR10, call.return_offset);
   const Departure callee{.target = call.target,
@@ -74,7 +163,6 @@ void Emitter::add_call_entry() {
   assembler.mov(x86::ptr(rsp), r10);
 }
 
-// Into r10, with the registers taken and rcx spilt.
 void Emitter::load_pointer(const TranslatedBlock& block, const GuestInstruction& branch) {
   CodeWriter& a = assembler;
   const GuestInstruction::Pointer& pointer = branch.pointer;
@@ -113,7 +201,6 @@ void Emitter::load_pointer(const TranslatedBlock& block, const GuestInstruction&
   }
 }
 
-// Goes on at r10, unless the budget is used up.
 void Emitter::add_stopping_lookup(Mode mode) {
   CodeWriter& a = assembler;
   if (mode != Mode::kLinked) {
@@ -126,12 +213,6 @@ void Emitter::add_stopping_lookup(Mode mode) {
   const auto table = reinterpret_cast<uint64_t>(Translations::lookups().first[kByJump].data());
   a.put(kJumpByNarrowIndex);
   a.put(bytes_of(static_cast<uint32_t>(table - kIndexWithinBudget * sizeof(uint64_t))));
-}
-
-void Emitter::add_indirect_jump(const TranslatedBlock& block, const GuestInstruction& jump, int32_t pending) {
-  load_pointer(block, jump);
-  add_to_count(pending);
-  add_stopping_lookup(block.mode);
 }
 
 void Emitter::add_far_jump(const Edge& edge) {
@@ -161,7 +242,7 @@ void Emitter::add_call_to_r10(const Call& call, Mode mode) {
   CodeWriter& a = assembler;
   add_to_count(call.pending - kGraceAtCalls);
   load_address(kRcx, call.return_offset);
-  note_origin({.offset = call.offset, .pending = kGraceAtCalls, .notes_return = mode == Mode::kLinked});
+  note_origin({.offset = call.offset, .pending = kGraceAtCalls, .calls = mode == Mode::kLinked});
   if (mode != Mode::kLinked) {
     a.push(rcx);
     a.jump(mode == Mode::kLogged ? translations_.routines.log_call : translations_.routines.leave_called);

@@ -12,13 +12,18 @@
 namespace simclock::machine::translation {
 namespace {
 
+constexpr uint64_t huge_page_ceil(uint64_t address) {
+  return (address + kHugePageSize - 1) / kHugePageSize * kHugePageSize;
+}
+
 constexpr uint64_t kHeapBytes = 8 * kGiB;
-// The file holds the code, the lookups, the tables, the low sites and the heap.
+// The file holds the code, the lookups, the tables, the low sites, the forms and the heap.
 constexpr uint64_t kLookupsInFile = kTranslations.size();
 constexpr uint64_t kTablesInFile = kLookupsInFile + kLookups.size();
 constexpr uint64_t kStopsInFile = kTablesInFile + kTables.size();
 constexpr uint64_t kLowSitesInFile = kStopsInFile + kHugePageSize;
-constexpr uint64_t kFileBytes = kLowSitesInFile + kHugePageSize + kHeapBytes;
+constexpr uint64_t kFormsInFile = kLowSitesInFile + kHugePageSize;
+constexpr uint64_t kFileBytes = kFormsInFile + huge_page_ceil(sizeof(FormTable)) + kHeapBytes;
 // More than one visit to the translator can use.
 constexpr uint64_t kRoomForCode = kMiB;
 constexpr uint64_t kRoomInHeap = kGiB;
@@ -57,25 +62,29 @@ Range place_for_file() {
   return {start, start + kFileBytes};
 }
 
-uint64_t huge_page_ceil(uint64_t address) { return (address + kHugePageSize - 1) / kHugePageSize * kHugePageSize; }
-
 }  // namespace
+
+int64_t Module::offset_of(uint64_t address) const {
+  return static_cast<int64_t>(address - Translations::tables().bases[number].address);
+}
 
 uint8_t* Translations::prepare(bool fill_up_early) {
   short_generations = fill_up_early ? 8 : 0;
   static_assert(kTables.start + sizeof(Tables) <= Returns::kAddress && sizeof(Returns::stops) == kReturnStops.size() &&
                 sizeof(Lookups) <= kLookups.size());
-  static_assert(sizeof(LowSites) <= kHugePageSize);
+  static_assert(sizeof(LowSites) + sizeof(StopCounts) <= kHugePageSize);
   file = make_sparse_memory_file("simclock-translations", kFileBytes);
   map_shared(kTranslations, PROT_READ | PROT_EXEC, 0);
   map_shared(kLookups, PROT_READ, kLookupsInFile);
   map_shared(kTables, PROT_READ | PROT_WRITE, kTablesInFile);
   map_shared(kReturnStops, PROT_READ, kStopsInFile);
+  map_shared(Returns::kUnreadable, PROT_NONE, kStopsInFile);
   writable = map_shared(place_for_file(), PROT_READ | PROT_WRITE, 0);
   heap = {writable.end - kHeapBytes, writable.end};
   instance_ = reinterpret_cast<Translations**>(heap.data());
-  forms_ = static_cast<FormTable*>(host_memory::allocate(sizeof(FormTable), MAP_SHARED));
+  forms_ = reinterpret_cast<FormTable*>(writable.data() + kFormsInFile);
   low_sites_ = reinterpret_cast<LowSites*>(writable.data() + kLowSitesInFile);
+  stop_counts_ = reinterpret_cast<StopCounts*>(low_sites_ + 1);
   return writable.data();
 }
 
@@ -92,6 +101,7 @@ Translations& Translations::start_afresh() {
   if (generation > 0) {
     madvise(heap.data(), heap.size(), MADV_REMOVE);
     tables().logged.fill(0);
+    stop_counts().begin_generation(short_generations > 0);
   }
   uint8_t* place = heap.data() + kCacheLine;
   return *(*instance_ =
@@ -109,7 +119,10 @@ Translations::Translations(Range heap, uint32_t generation)
       logged(&heap_),
       logged_forms(&pool),
       modules(&pool),
-      file_modules(&pool) {
+      file_modules(&pool),
+      inlined_calls(1, &pool),
+      frames(&pool),
+      copies_left(&pool) {
   // Pages that are never touched cost nothing.
   departures.reserve(kMostDepartures);
   logged.reserve(kMostDepartures);
@@ -118,6 +131,7 @@ Translations::Translations(Range heap, uint32_t generation)
     lanes.push_back({start, 0, {}, std::pmr::vector<FaultOrigin>(&heap_)});
     lanes.back().origins.reserve(kHotCode.size() / Lane::kCount / 2);
   }
+  start_of_blocks_ = heap_.rest.start = huge_page_ceil(heap_.rest.start);
 }
 
 void* Translations::Heap::do_allocate(size_t size, size_t alignment) {
@@ -150,11 +164,30 @@ size_t Translations::block_count() const {
 }
 
 void Translations::prepare_pages() {
-  if (hot_end > on_huge_pages_up_to_ && departures.size() >= kDeparturesWorthHugePages) {
-    for (const Range range : {kLookups, kTables, Range{on_huge_pages_up_to_, hot_end}}) {
-      host_memory::use_huge_pages(range);
+  if (departures.size() < kDeparturesWorthHugePages) {
+    return;
+  }
+  const auto from = [](const void* start, size_t bytes) {
+    return Range{reinterpret_cast<uint64_t>(start), reinterpret_cast<uint64_t>(start) + bytes};
+  };
+  auto* done = on_huge_pages_up_to_.begin();
+  const auto cover = [&](Range used) {
+    if (used.end > *done) [[unlikely]] {
+      host_memory::use_huge_pages({std::max(used.start, *done), used.end});
+      *done = huge_page_ceil(used.end);
     }
-    on_huge_pages_up_to_ = huge_page_ceil(hot_end);
+    ++done;
+  };
+  cover(kLookups);
+  cover(kTables);
+  cover({kHotCode.start, hot_end});
+  // The guest empties the TLB between any two visits to the translator.
+  if (departures.size() >= 2 * kDeparturesWorthHugePages) {
+    cover(from(forms_, kHugePageSize));
+    cover(from(departures.data(), departures.size() * sizeof(Departure)));
+    cover({kDepartureCode.start, kDepartureCode.start + departures.size() * kDepartureBytes});
+    *heap_.rest.data() = 0;  // The host makes no huge page where there is nothing yet.
+    cover({start_of_blocks_, heap_.rest.start + 1});
   }
 }
 

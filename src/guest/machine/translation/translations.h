@@ -18,6 +18,7 @@
 #include "guest/machine/translation/low_sites.h"
 #include "guest/machine/translation/observer.h"
 #include "guest/machine/translation/renewal.h"
+#include "guest/machine/translation/stop_counts.h"
 
 namespace simclock::machine {
 class AddressSpace;
@@ -51,6 +52,18 @@ inline constexpr Given kNoneGiven = 0, kR10Given = 1, kR11Given = 2, kR14Given =
 // A block has only one translation for both states, to which each edge adapts.
 inline constexpr Given kRcxSpilt = 8;
 
+// A small function is translated again for each call that inlines it, and a *frame* names such a copy. It is only a
+// guess at where the function returns to, which is checked there. So any copy of a block will do for any thread.
+using Frame = uint16_t;
+inline constexpr Frame kNoFrame = 0;
+
+struct InlinedCall {
+  int32_t offset = 0;
+  int32_t return_offset = 0;
+  uint16_t module = 0;
+  Frame outer = kNoFrame;
+};
+
 enum class Mode : uint8_t {
   kLinked,
   kObserved,  // It leaves before each instruction, and at its end.
@@ -72,14 +85,17 @@ struct Departure {
     kSyscall,
     kVdsoCall,
     kVdsoClockRead,
+    kUnguessedCall,  // The one at `target` is next, and r10 holds its callee.
     // The rest have their target in r10.
     kComputed,
     kComputedCall,
     kJumpMiss,
     kCallMiss,
+    kUnguessedJump,
   };
 
-  int64_t target = 0;    // From its module's base.
+  int64_t target : 48 = 0;  // From its module's base.
+  Frame frame = kNoFrame;
   CodeAddress site = 0;  // The end of the branch that leads here.
   int32_t pending = 0;
   uint32_t sighting = 0;
@@ -88,6 +104,7 @@ struct Departure {
   Given given : 4 = kNoneGiven;
   bool may_stop : 1 = false;  // It stands for one of the guest's stopping points.
   bool to_rest : 1 = false;
+  uint8_t guesses : 2 = 0;  // Those that have failed on the way here.
 };
 
 // A way into a block of changeable code, which is shut when the block is retired.
@@ -105,6 +122,7 @@ struct TranslatedBlock {
   std::array<CodeAddress, 2> landings{};  // By Lookup.
   int32_t pending = 0;                    // At `code`.
   uint16_t module = 0;
+  Frame frame = kNoFrame;
   uint16_t size = 0;
   uint16_t code_size = 0;
   Mode mode = Mode::kLinked;
@@ -124,15 +142,18 @@ struct TranslatedBlock {
 // maps those bytes, at whatever address; or one space's changeable code in one window of addresses.
 struct Module {
   // Null if there is none.
-  [[nodiscard]] TranslatedBlock* find(int64_t offset, Mode mode, Given given, bool is_rest = false) const {
+  [[nodiscard]] TranslatedBlock* find(int64_t offset, Mode mode, Given given, Frame frame = kNoFrame,
+                                      bool is_rest = false) const {
     TranslatedBlock* block = blocks.near(offset);
-    while (block != nullptr && (block->offset != offset || block->mode != mode ||
+    while (block != nullptr && (block->offset != offset || block->mode != mode || block->frame != frame ||
                                 ((block->given ^ given) & kAllGiven) != 0 || block->is_rest != is_rest)) {
       block = block->next_near;
     }
     return block;
   }
 
+  // In the space that is running.
+  [[nodiscard]] int64_t offset_of(uint64_t address) const;
   // For LowSites.
   [[nodiscard]] uint64_t site(int64_t offset) const { return mix64(size + fixed_base.value_or(0)) + offset; }
 
@@ -153,11 +174,12 @@ struct FaultOrigin {
   uint16_t module = 0;
   uint8_t spare = 0xff;  // A register whose value is in Meter::spare.
   bool is_copy : 1 = false;
-  bool notes_return : 1 = false;  // It begins with the store that faults if the call is overdue.
-  bool pops : 1 = false;          // Past its first instruction, the return address has been popped.
+  bool calls : 1 = false;  // It begins with the access that faults if the call is overdue.
+  bool pops : 1 = false;   // Past its first instruction, the return address has been popped.
   Given given : 4 = kNoneGiven;
   bool is_redirected : 1 = false;       // It allows for displaced low memory, and can be begun again at `code`.
   bool has_moved_pointers : 1 = false;  // By Meter::added_to_pointers.
+  bool looks_ahead : 1 = false;  // It is a comparison of ours, `offset` bytes long, which a fault only makes fail.
 
   // Of the instruction that has faulted there.
   [[nodiscard]] int64_t offset_of(CodeAddress fault) const { return int64_t{offset} + (is_copy ? fault - code : 0); }
@@ -184,8 +206,11 @@ struct Tables {
 
   // Where a module lies in the space that is running.
   struct Base {
+    // So that no `negated` is zero, which a shift would leave as it is.
+    static constexpr int32_t kBias = 8;
+
     uint64_t address;
-    uint64_t negated;
+    uint64_t negated;  // With the bias added first.
   };
 
   alignas(64) uint32_t seed;
@@ -199,7 +224,11 @@ struct Returns {
   std::array<CodeAddress, Lookups::kEntries> landings;
   std::array<CodeAddress, Lookups::kEntries> stops;  // Where the Gauge sends a return, or a call's store, instead.
 
+  // Each landing starts by putting the guest's address back on the stack, in so many bytes.
+  static constexpr uint32_t kMendingBytes = 5;
   static constexpr uint64_t kAddress = kReturnStops.start - sizeof landings;
+  // Where it sends the load of an inlined call.
+  static constexpr Range kUnreadable{kReturnStops.end, kReturnStops.end + kReturnStops.size()};
 };
 
 // An InstructionForm, as a logged block needs it.
@@ -227,13 +256,20 @@ struct Routines {
   CodeAddress leave_computed = 0;
   CodeAddress leave_called = 0;
   CodeAddress look_up = 0;  // Goes on at r10. The guest's rcx is in the SwitchState.
-  CodeAddress return_miss = 0;
+  CodeAddress look_up_or_stop = 0;
   CodeAddress first_call = 0;  // Where an indirect call goes until it has a callee.
   std::array<CodeAddress, 2> miss{};
   CodeAddress log_on = 0;  // As `look_up`, for logged blocks.
   CodeAddress log_on_or_stop = 0;
   CodeAddress log_call = 0;
   CodeAddress leave_logged = 0;
+};
+
+// Where the last thread to use up its budget was. It is mostly the next to run, and should go on in the same frame.
+struct LastStop {
+  uint64_t address = 0;
+  Frame frame = kNoFrame;
+  bool may_have_returned = false;  // By the table of returns, whose landing is then in the right frame.
 };
 
 // The jumps with which the newest code ends. While they do, the one that is taken first can become a fall-through.
@@ -257,7 +293,7 @@ struct Lane {
   static bool has_room_at(CodeAddress code) { return code % kStretchBytes < kStretchBytes - kMargin; }
 
   CodeAddress end = 0;
-  CodeAddress way_to_return_miss = 0;  // The latest jump there, which a short branch may share.
+  CodeAddress way_to_look_up = 0;  // The latest jump there, which a short branch may share.
   OpenEnd open_end;
   std::pmr::vector<FaultOrigin> origins;
 };
@@ -286,18 +322,21 @@ class Translations {
   static Translations& start_afresh();
   static Tables& tables() { return *reinterpret_cast<Tables*>(kTables.start); }
   static const Lookups& lookups() { return *reinterpret_cast<const Lookups*>(kLookups.start); }
+  static const Returns& returns() { return *reinterpret_cast<const Returns*>(Returns::kAddress); }
   // In the second mapping.
   static Lookups& writable_lookups();
   static Returns& writable_returns();
   // Null in a process that translates nothing.
   static FormTable* forms() { return forms_; }
   static LowSites& low_sites() { return *low_sites_; }
+  static StopCounts& stop_counts() { return *stop_counts_; }
 
+  [[nodiscard]] bool is_renewed() const { return generation_ > 0; }
   [[nodiscard]] bool is_nearly_full() const;
   [[nodiscard]] size_t block_count() const;
-  // Puts the tables and the hot code on huge pages, once there is enough to be worth it.
+  // Puts what grows on huge pages, once there is enough to be worth it.
   void prepare_pages();
-  void forget_pages() { on_huge_pages_up_to_ = kHotCode.start; }
+  void forget_pages() { on_huge_pages_up_to_ = {}; }
 
   template <class T, class... Arguments>
   T* make(Arguments&&... arguments) {
@@ -327,15 +366,18 @@ class Translations {
   static inline Translations** instance_ = &none_;
   static inline FormTable* forms_ = nullptr;
   static inline LowSites* low_sites_ = nullptr;
+  static inline StopCounts* stop_counts_ = nullptr;
   Heap heap_;
   uint32_t generation_;
-  uint64_t on_huge_pages_up_to_ = kHotCode.start;
+  uint64_t start_of_blocks_ = 0;  // In the heap.
+  std::array<uint64_t, 7> on_huge_pages_up_to_{};
 
  public:
   std::pmr::unsynchronized_pool_resource pool;
   const AddressSpace* running_space = nullptr;
   SpaceCode* running_code = nullptr;
   Routines routines;
+  LastStop last_stop;
   bool has_wide_code = false;
   Work work_done = 0;  // A clock for heuristics.
   Renewal renewal;
@@ -352,6 +394,9 @@ class Translations {
   SharedMap<uint64_t, const LoggedForm*> logged_forms;
   std::pmr::vector<Module*> modules;
   SharedMap<uint64_t, Module*> file_modules;
+  std::pmr::vector<InlinedCall> inlined_calls;  // By Frame.
+  SharedMap<uint64_t, Frame> frames;
+  SharedMap<uint64_t, int> copies_left;  // By callee.
 };
 
 }  // namespace simclock::machine::translation
