@@ -35,6 +35,19 @@ TEST(Renewal, TheyComeEarlyAndThenTakeUnderAHundredthOfTheTime) {
   EXPECT_LT(std::ssize(instants) * 200ms, 10 * 1000s / 100);
 }
 
+TEST(Renewal, TheFirstComesSoonerOnlyOnceLittleIsBeingTranslated) {
+  const auto is_ever_due = [](size_t new_blocks_at_a_stop) {
+    Renewal renewal;
+    for (size_t stop = 0; stop < 100'000 && !renewal.is_due(); ++stop) {
+      renewal.note_stop();
+      renewal.judge(kBlocks + stop * new_blocks_at_a_stop);
+    }
+    return renewal.is_due();
+  };
+  EXPECT_TRUE(is_ever_due(0));
+  EXPECT_FALSE(is_ever_due(3));
+}
+
 TEST(Renewal, WorkersWithLikeLoadsRenewTogether) {
   const std::vector<Instant> one = renewals(100us, 20s), other = renewals(730us, 20s);
   ASSERT_EQ(one.size(), other.size());
