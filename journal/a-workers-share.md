@@ -36,6 +36,12 @@ For one light guest, from a worker's `smaps`:
 We had guessed that one large table would stand out in the kernel. None does. Less than 0.2 MB would take a smaller CPU model,
 which changes digests, or sharing relocated pages between guests that have the same slot in different workers.
 
+## Through checkpoints
+With spare cores, a worker copied its whole first checkpoint into its spool. Workers whose guests average under 512 KiB now write their own packs. With a checkpoint each second, 3,000 light guests took
+0.45 to 0.48 MB each in three runs, and take 0.28 to 0.34. Two alternate pairs took 16.6 and 5.1 s before, and 12.0 and 5.2 after. A thousand take 0.36 MB each, and 10,000 take 0.28.
+
+100,000 were interrupted at 1.3 s, resumed and run to their end, once, in 113 s. Looks at their memory, seconds apart, found at most 0.26 MB each. The folder took 3.5 GB with its checkpoint.
+
 ## Planning
 Loading, routes and a plan take 0.24, 0.51 and 2.2 CPU seconds for one, three and ten cells. Only 100,000 guests in one fat tree,
 placed on up to 100 hosts, stood out, at 5.9 s for the plan. Two thirds of that was packing the same groups again and again.

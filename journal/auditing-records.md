@@ -70,3 +70,9 @@ interval's capacity, so each sample looked like a burst. Small samples are now s
 The map groups routers until a few hundred dots are left: chains of pass-through routers become lines, then pods or fabrics
 become dots, and a graph with neither is cut into 80 regions. Distances on the page follow hops, not latency, since 1 µs
 links beside 5 ms ones would put a whole site on one pixel.
+
+## The report's traffic
+Nearly half of `report` went on copying each packet whole into its interval's batch, sorting by time, and missing the cache in a table of all pairs. Packets are now counted as they are decoded.
+Only 24 bytes of each are kept, sorted by pair without branches, and matched in a small table for each guest. The page is the same, byte for byte. With 6.5 million packets of corvid-wan it takes
+2.2 to 2.4 CPU seconds, where it took 3.2 to 3.3. One pass for both the audit and the traffic would save a second decoding, about a tenth, but the audit reads tape by tape and the traffic needs all in step.
+A whole cell's 23 million packets take 0.95 to 1.02 s on eight cores, against 1.20 to 1.37. Ten cells were not timed again.

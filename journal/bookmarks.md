@@ -34,4 +34,16 @@ the draft follows it.
 ## Memory
 Over the day the coordinator held between 28 and 62 MB, and the agent went from 12 to 29 MB. Much of the coordinator's is hashes of blocks since the last checkpoint, so it
 follows the run's speed. Both now call `malloc_trim` at each epoch. After 0, 30 and 100 recoveries on four hosts, the coordinator held 23, 38 and 54 MB, and an agent
-18, 25 and 27 MB. In 0.6.0 they went from 20 to 47 MB and from 12 to 28 MB in 30. We have not traced what the coordinator still gains with each recovery.
+18, 25 and 27 MB. In 0.6.0 they went from 20 to 47 MB and from 12 to 28 MB in 30.
+
+We then suspected the manifest, which lists every epoch's guests. But `mallinfo2` showed no leak: the coordinator had 29, 28, 19 and 28 MB in use after 0, 30, 60 and 100 recoveries, and an agent 3.1 MB after an hour
+and 3.3 after 23. The rest was free memory in the C library's heaps, of which each epoch's new threads got more. Agents and coordinators now keep to four.
+
+| MB after 0, 30 and 100 recoveries | coordinator | agent |
+| --- | --- | --- |
+| Any number of heaps | 38, 80, 64 | 17, 28, 32 |
+| Four, in two runs | 17, 24, 29; 26, 47, 55 | 10, 17, 17; 14, 16, 17 |
+| Two | 17, 22, 35 | 10, 14, 14 |
+
+With two, planning ten cells spent 1.3 s in Linux, against 0.75 with four and 0.4 with any number. Over a day an agent now holds 8 to 11 MB, and the coordinator 40 to 61 with no trend.
+The coordinator still doubles over the first recoveries, and so is not flat. Its hashes of blocks take a node of a map each, and a vector would halve them.

@@ -23,7 +23,7 @@ namespace fs = std::filesystem;
 // A local agent is sure to answer, however busy the machine.
 constexpr Duration kTimeToReachLocal = 60s;
 constexpr Duration kTimeToReachRemote = 5s;
-// For orders, for waking the thread that listens, and for reading files.
+// For orders and for reading files, and as many again while either is being replaced.
 constexpr uint64_t kDescriptorsPerHost = 4;
 
 // The number of each host: the one that it had in the run, else its position if that is free, else the first free one.
