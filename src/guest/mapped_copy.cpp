@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <cstdlib>
 
 #include "base/file_descriptor.h"
 
@@ -53,31 +54,43 @@ int open_shared(const FileDescriptor& note, const std::string& name) {
   return copy;
 }
 
+// Not a symbolic link, which would lead a tool that tidies the folder into another process's files.
+FileDescriptor open_note(const char* folder, const std::string& name) {
+  return FileDescriptor(
+      open(fmt::format("{}/{}", folder, name).c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+}
+
+int make_copy(const std::string& name, const std::function<bool(int descriptor)>& fill) {
+  const FileDescriptor made(create_runnable(name));
+  // Before Linux 6.7, a sealed file cannot be mapped shared through a descriptor that is open for writing.
+  return made && fill(made.get()) && fcntl(made.get(), F_ADD_SEALS, kSeals) == 0 ? open_for_reading(made) : -1;
+}
+
 }  // namespace
 
 int open_mapped_copy(const std::filesystem::path& scratch, uint64_t checksum, std::string (*path_for_others)(int),
                      const std::function<bool(int descriptor)>& fill) {
   const std::string name = fmt::format("mapped-{:016x}", checksum);
-  // Not a symbolic link, which would lead a tool that tidies the folder into another process's files.
-  const std::string note_path = scratch.native() + "/" + name;
   // Workers start together. If the note or its lock fails, that only costs another copy.
-  const FileDescriptor note(open(note_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  const FileDescriptor note = open_note(scratch.c_str(), name);
   while (note && flock(note.get(), LOCK_EX) != 0 && errno == EINTR) {
   }
   if (const int shared = open_shared(note, name); shared >= 0) {
     return shared;
   }
-  const FileDescriptor made(create_runnable(name));
-  if (!made || !fill(made.get()) || fcntl(made.get(), F_ADD_SEALS, kSeals) != 0) {
-    return -1;
-  }
-  // Before Linux 6.7, a sealed file cannot be mapped shared through a descriptor that is open for writing.
-  const int copy = open_for_reading(made);
+  // This one has no lock, so that no run waits for another.
+  const char* const common_folder = std::getenv(kCopiesOfOtherRuns);
+  const FileDescriptor common_note = common_folder != nullptr ? open_note(common_folder, name) : FileDescriptor();
+  const int inherited = open_shared(common_note, name);
+  const int copy = inherited >= 0 ? inherited : make_copy(name, fill);
   if (copy < 0) {
     return -1;
   }
+  // The newest run is likely to hold its descriptor longest.
   const std::string path = path_for_others(copy);
-  [[maybe_unused]] const ssize_t noted = pwrite(note.get(), path.c_str(), path.size() + 1, 0);
+  for (const int each : {note.get(), common_note.get()}) {
+    [[maybe_unused]] const ssize_t noted = pwrite(each, path.c_str(), path.size() + 1, 0);
+  }
   return copy;
 }
 

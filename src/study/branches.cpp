@@ -10,6 +10,7 @@
 #include "base/deferred_syncs.h"
 #include "base/file_descriptor.h"
 #include "cluster/store/disk.h"
+#include "guest/mapped_copy.h"
 #include "records/store/folder_tree.h"
 
 namespace simclock::study {
@@ -18,6 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kTranslations = ".translations";
+constexpr const char* kMappedCopies = ".mapped";
 constexpr const char* kListing = ".unsynced";
 // A longer run loses little by syncing, and much by a power loss.
 constexpr Duration kLongestDeferral = 30s;
@@ -38,10 +40,13 @@ void sync_runs(const fs::path& folder, const std::vector<std::string>& runs) {
 
 }  // namespace
 
-std::vector<std::string> environment_of_branch(const fs::path& folder, WallTime syncs_from) {
+std::vector<std::string> environment_of_branch(const fs::path& folder, bool is_warm_up, WallTime syncs_from) {
+  anchored::create_directories(folder / kMappedCopies);
   std::vector<std::string> environment{
-      fmt::format("{}={}", kSyncsDeferredUntil, syncs_from.time_since_epoch().count())};
-  if (!folder.empty()) {
+      fmt::format("{}={}", kSyncsDeferredUntil, syncs_from.time_since_epoch().count()),
+      fmt::format("{}={}", guest::kCopiesOfOtherRuns, fs::absolute(folder / kMappedCopies).string())};
+  // A warm-up's translations would lack the code that faults lead to.
+  if (!is_warm_up) {
     environment.push_back("SIMCLOCK_TRANSLATIONS=" + fs::absolute(folder / kTranslations).string());
   }
   for (char** entry = environ; *entry != nullptr; ++entry) {
@@ -50,7 +55,8 @@ std::vector<std::string> environment_of_branch(const fs::path& folder, WallTime 
   return environment;
 }
 
-void remove_translations(const fs::path& folder) {
+void remove_shared_code(const fs::path& folder) {
+  anchored::remove_all(folder / kMappedCopies);
   anchored::remove(folder / kTranslations);
   anchored::remove((folder / kTranslations) += ".partial");
 }

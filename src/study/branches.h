@@ -13,12 +13,12 @@
 
 namespace simclock::study {
 
-// For a run that shares translated code with others through that folder, unless it is empty, and syncs nothing until
-// then.
-std::vector<std::string> environment_of_branch(const std::filesystem::path& folder, WallTime syncs_from);
+// For a run that shares programs and their translations with others through that folder, and syncs nothing until then.
+std::vector<std::string> environment_of_branch(const std::filesystem::path& folder, bool is_warm_up,
+                                               WallTime syncs_from);
 
 // Before and after such runs, since that code is only for them.
-void remove_translations(const std::filesystem::path& folder);
+void remove_shared_code(const std::filesystem::path& folder);
 
 // Syncs the folders of a study's runs for them, many at a time. Until it has, a file lists them.
 class LateSyncs {

@@ -108,7 +108,7 @@ class StudyRunner {
     for (const Point& point : points) {
       waiting_.push_back(&point);
     }
-    remove_translations(folder_.path());
+    remove_shared_code(folder_.path());
     find_shared_pasts();
     late_syncs_.emplace(folder_.path(), short_branches());
   }
@@ -134,7 +134,7 @@ class StudyRunner {
       std::this_thread::sleep_for(2ms);
     }
     late_syncs_->finish();
-    remove_translations(folder_.path());
+    remove_shared_code(folder_.path());
     if (!is_stopping_) {
       give_up_warm_ups();
     }
@@ -308,8 +308,7 @@ class StudyRunner {
                      .descriptors = {STDIN_FILENO, log.get(), log.get(), folder_.descriptor()},
                      .cpus = lane->cpus,
                      .folder = working_folder(),
-                     // A warm-up's translations would lack the code that faults lead to.
-                     .environment = environment_of_branch(warms != nullptr ? "" : folder_.path(),
+                     .environment = environment_of_branch(folder_.path(), warms != nullptr,
                                                           late_syncs_->begin(results.filename()))});
     launches_.push_back({&point, std::move(lane), pid, warms, log_begins});
     return true;

@@ -42,5 +42,25 @@ TEST_F(ProgramCopierTest, OffersAProgramOnlyIfItHasTheRunsChecksum) {
   EXPECT_FALSE(find_copy(changed));
 }
 
+TEST_F(ProgramCopierTest, RunsThatOverlapHandOnOneCopy) {
+  size_t fills = 0;
+  const auto open_in_new_run = [&] {
+    const ScratchFolder scratch;
+    return FileDescriptor(guest::open_mapped_copy(
+        scratch.path, 7, [](int copy) { return fmt::format("/proc/self/fd/{}", copy); },
+        [&](int) { return ++fills > 0; }));
+  };
+  setenv(guest::kCopiesOfOtherRuns, folder_.path.c_str(), 1);
+  FileDescriptor held;
+  for (int run = 0; run < 5; ++run) {
+    held = open_in_new_run();
+  }
+  EXPECT_EQ(fills, 1);
+  held = {};
+  EXPECT_TRUE(open_in_new_run());
+  EXPECT_EQ(fills, 2);
+  unsetenv(guest::kCopiesOfOtherRuns);
+}
+
 }  // namespace
 }  // namespace simclock::engine
