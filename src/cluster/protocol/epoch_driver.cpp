@@ -229,8 +229,7 @@ void EpochDriver::start_when_restored(const History& history, WallTime now) {
   Start start = start_order(deployment_, history);
   start.permitted_until = roll_call_.permitted_until();
   team_.send(team_.runners, std::move(start));
-  next_checkpoint_ =
-      std::min(next_checkpoint_, now + pace_.first_interval(team_.epoch.number > 1 || history.manifest.id.at > kStart));
+  next_checkpoint_ = std::min(next_checkpoint_, now + pace_.first_interval(team_.epoch.number > policy_.first_epoch));
 }
 
 Fingerprints EpochDriver::files_read_since(const CheckpointManifest& manifest, Instant before) const {

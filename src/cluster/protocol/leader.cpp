@@ -61,6 +61,7 @@ void Leader::found(History seed) {
   is_new_run_ = seed.ledger.logs_by_epoch.empty();
   adopts_ = !is_new_run_;
   recoveries_.inherit(seed.ledger.recoveries);
+  policy_.first_epoch = seed.ledger.version.epoch.number + 1;
   latest_ = std::move(seed);
   call_election();
   advance();

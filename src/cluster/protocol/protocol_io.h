@@ -89,6 +89,7 @@ struct Policy {
   // The results folder knows records by their epoch's number, and may remember epochs that the hosts have forgotten.
   uint32_t epochs_used = 0;
   Duration checkpoint_every{};   // As for CheckpointPace.
+  uint32_t first_epoch = 1;      // A run that goes on from another's state counts on from its epochs.
   Instant no_checkpoint_before;  // Unless one is asked for.
   Duration host_timeout = 5s;
   uint32_t copies = 2;
