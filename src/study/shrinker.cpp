@@ -53,7 +53,7 @@ class Failure {
     const auto failed = std::ranges::find_if(summary.checks, [&](const auto& each) {
       return !each.second.passed && (check_.empty() || each.first == check_);
     });
-    if (!summary.ended) {
+    if (!summary.ended || cluster::has_pending_checks(summary)) {
       throw InputError("the run has not reached its end; `simclock resume` goes on with it");
     }
     if (failed == summary.checks.end() && !check_.empty()) {
@@ -65,7 +65,7 @@ class Failure {
     check_ = failed == summary.checks.end() ? "" : failed->first;
     signs_ = signs_in(summary);
     // One of the broken assertions is enough.
-    signs_.resize(std::min<size_t>(signs_.size(), 3));
+    signs_.resize(std::min<size_t>(signs_.size(), 2));
   }
 
   [[nodiscard]] std::string text() const {
@@ -83,12 +83,7 @@ class Failure {
     if (found == summary.checks.end() || found->second.passed) {
       return signs;
     }
-    signs.emplace_back(found->second.detail.ends_with(cluster::kLacksFigure) ? "could not be made" : "failed");
-    for (const auto& [message, assertion] : found->second.assertions.value_or(records::Assertions{})) {
-      if (!assertion.violation.empty()) {
-        signs.push_back("broken: " + message);
-      }
-    }
+    std::ranges::copy(cluster::ways_of_failing(found->second), std::back_inserter(signs));
     return signs;
   }
 

@@ -13,6 +13,9 @@ namespace {
 namespace fs = std::filesystem;
 using Kind = scenario::Check::Kind;
 
+constexpr const char* kBeforeBound = ", and must be at ";
+constexpr const char* kUnreadable = "the assertions are unknown: ";
+
 Summary::Check check_metric(const scenario::Check& check, const Summary& summary, const fs::path& results) {
   const auto found = summary.metrics.find(check.metric);
   if (found == summary.metrics.end() || std::isnan(found->second.value)) {
@@ -30,10 +33,10 @@ Summary::Check check_metric(const scenario::Check& check, const Summary& summary
   const std::string fact = figure.whole ? fmt::format("{} is {:.0f}", check.metric, value)
                                         : fmt::format("{} is {}", check.metric, figure.value);
   if (!check.at_least.empty() && value < bound(check.at_least)) {
-    return {false, fmt::format("{}, and must be at least {}", fact, check.at_least)};
+    return {false, fmt::format("{}{}least {}", fact, kBeforeBound, check.at_least)};
   }
   if (!check.at_most.empty() && value > bound(check.at_most)) {
-    return {false, fmt::format("{}, and must be at most {}", fact, check.at_most)};
+    return {false, fmt::format("{}{}most {}", fact, kBeforeBound, check.at_most)};
   }
   return {true, fact};
 }
@@ -49,7 +52,7 @@ Summary::Check check_assertions(const scenario::Check& check, bool is_of_study, 
 } catch (const std::system_error&) {
   throw;  // That is no fault of the experiment's.
 } catch (const std::runtime_error& error) {
-  return {false, error.what()};
+  return {false, fmt::format("{}{}", kUnreadable, error.what())};
 }
 
 }  // namespace
@@ -82,6 +85,24 @@ void describe_verdict(Summary& summary, const fs::path& results) {
   if (summary.ended && !summary.checks.empty() && !has_pending_checks(summary)) {
     records::keep_verdict(results, to_json_text(summary));
   }
+}
+
+std::vector<std::string> ways_of_failing(const Summary::Check& check) {
+  if (!check.assertions) {
+    // A command's own words come before the last line.
+    const std::string last_line = check.detail.substr(check.detail.rfind('\n') + 1);
+    const size_t bound = last_line.rfind(kBeforeBound);
+    return {last_line.starts_with(kUnreadable) ? kUnreadable
+                                               : last_line.substr(bound == std::string::npos ? 0 : bound)};
+  }
+  std::vector<std::string> ways;
+  for (const auto& [message, assertion] : *check.assertions) {
+    if (!assertion.violation.empty()) {
+      ways.push_back("broken: " + message);
+    }
+  }
+  std::ranges::copy(records::shortfalls(*check.assertions), std::back_inserter(ways));
+  return ways;
 }
 
 bool has_pending_checks(const Summary& summary) {

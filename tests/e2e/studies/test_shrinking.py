@@ -1,5 +1,6 @@
 """`events` and `shrink`."""
 
+import pytest
 import yaml
 
 from support.late_faults import EVENTS, LEADER, LEADING, scenario_with
@@ -79,6 +80,26 @@ def test_a_run_that_failed_of_itself_shrinks_too_and_finds_its_files_from_anywhe
     simclock("shrink", simclock.run(scenario, status=1).dir, out=smallest, cores=8)
     assert yaml.safe_load(smallest.read_text())["events"] == [{"at": "3s", "kill": "db1", "for": "1ms"}]
     assert "db1" in simclock.run(smallest, status=1).summary["reason"]
+
+
+@pytest.mark.parametrize(
+    "check",
+    [
+        {"metric": "starts", "at_least": 4, "at_most": 4},
+        {"command": ["sh", "-c", 'test $(cat "$0"/guests/*/stdout | wc -l) -gt 4 && exit 1; exit 2']},
+    ],
+)
+def test_a_check_must_go_on_failing_in_the_same_way(simclock, check):
+    scenario = {
+        "duration": "5s",
+        "guests": {"db": {"count": 3, "run": "sh -c 'echo up; sleep 99'", "expect": "running"}},
+        "events": [{"at": "1s", "kill": f"db{index}", "for": "1ms"} for index in range(3)],
+        "metrics": {"starts": {"match": "up", "reduce": "count"}},
+        "checks": {"few": check},
+    }
+    smallest = simclock.folder / "smallest.yaml"
+    simclock("shrink", simclock.run(scenario, status=1).dir, out=smallest, cores=8)
+    assert len(yaml.safe_load(smallest.read_text())["events"]) == 2
 
 
 def test_there_must_be_a_failure_and_a_sound_scenario(simclock):
