@@ -229,9 +229,7 @@ fs::path write_tables(const Study& study, const StudyTable& table, const fs::pat
     }
     write_file_durably(folder / "seeds.csv", as_view(seeds));
   }
-  if (table.has_checks) {
-    write_file_durably(folder / "junit.xml", as_view(Verdicts(study, in_order(study), folder).junit()));
-  }
+  write_file_durably(folder / "junit.xml", as_view(Verdicts(study, in_order(study), folder).junit()));
   return report::write_study_report(table, folder);
 }
 

@@ -58,6 +58,8 @@ Verdicts::Verdicts(const Study& study, const std::vector<Point>& points, const f
     if (summary.status == "completed" || status_of(results) == "failed") {
       add(completion_, summary.status == "completed",
           summary.reason.empty() ? "see " + log_of(study.name_of(point)).string() : summary.reason);
+    } else {
+      completion_.unjudged.push_back(study.describe(point));
     }
     for (const auto& [name, outcome] : summary.checks) {
       Check& check = checks_[name];
@@ -73,10 +75,13 @@ Verdicts::Verdicts(const Study& study, const std::vector<Point>& points, const f
       }
     }
   }
+  for (auto& [name, check] : checks_) {
+    check.unjudged = completion_.unjudged;
+  }
 }
 
 std::string Verdicts::Check::shortfall() const {
-  return assertions ? fmt::format("{}", fmt::join(records::shortfalls(*assertions), "\n")) : "";
+  return assertions && unjudged.empty() ? fmt::format("{}", fmt::join(records::shortfalls(*assertions), "\n")) : "";
 }
 
 std::vector<StudyFailure> Verdicts::failures() const {
@@ -84,7 +89,7 @@ std::vector<StudyFailure> Verdicts::failures() const {
   const auto share = [](const Check& check) {
     return fmt::format("{} of {} runs", check.failed.size(), check.failed.size() + check.passed.size());
   };
-  if (has_checks() && !completion_.failed.empty()) {
+  if (!completion_.failed.empty()) {
     failures.push_back({share(completion_) + " did not complete", "", completion_.failed});
   }
   for (const auto& [name, check] : checks_) {
@@ -103,8 +108,9 @@ std::string Verdicts::Check::as_suite(const std::string& name) const {
   if (std::string missing = shortfall(); !missing.empty()) {
     faults.push_back({.name = "the whole study", .detail = std::move(missing)});
   }
-  std::string text = fmt::format("  <testsuite name=\"{}\" tests=\"{}\" failures=\"{}\">\n", xml_text(name),
-                                 faults.size() + passed.size(), faults.size());
+  std::string text =
+      fmt::format("  <testsuite name=\"{}\" tests=\"{}\" failures=\"{}\" skipped=\"{}\">\n", xml_text(name),
+                  faults.size() + passed.size() + unjudged.size(), faults.size(), unjudged.size());
   const auto start_case = [&](const std::string& run) {
     return fmt::format(R"(    <testcase classname="{}" name="{}")", xml_text(name), xml_text(run));
   };
@@ -115,6 +121,9 @@ std::string Verdicts::Check::as_suite(const std::string& name) const {
   }
   for (const std::string& run : passed) {
     text += start_case(run) + "/>\n";
+  }
+  for (const std::string& run : unjudged) {
+    text += start_case(run) + "><skipped message=\"the study stopped before this run ended\"/></testcase>\n";
   }
   return text + "  </testsuite>\n";
 }

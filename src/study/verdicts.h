@@ -27,9 +27,10 @@ class Verdicts {
   struct Check {
     std::vector<std::string> passed;  // The runs' names.
     std::vector<report::StudyFailure::Run> failed;
+    std::vector<std::string> unjudged;  // Runs that have not begun, or not ended.
     std::optional<records::Assertions> assertions;
 
-    // What no run has supplied. Empty if nothing.
+    // What no run has supplied. Empty if nothing, or if a run that is yet to end may supply it.
     [[nodiscard]] std::string shortfall() const;
     [[nodiscard]] std::string as_suite(const std::string& name) const;
   };

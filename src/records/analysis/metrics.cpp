@@ -59,7 +59,7 @@ class Gauge {
         return;
       } else if (is_unfinished && may_go_on({group.end(), line.end()})) {
         cut_line_of_ = guest;
-      } else if (std::isnan(values_.emplace_back(number_in(group))) &&
+      } else if (std::isnan(take(lines.guest, number_in(group))) &&
                  (misread_.empty() || metric_->reduction == Metric::Reduction::kLast)) {
         misread_ = fmt::format("'{:.40}', which {} printed at {} s,", harmless({group.data(), group.size()}), guest,
                                seconds_text(lines.at));
@@ -107,7 +107,35 @@ class Gauge {
     return figure;
   }
 
+  // Whose figure, if anyone's, the metric may be taken to cover and does not.
+  [[nodiscard]] std::optional<std::string> blind_spot(const SavedRun& run, const std::set<GuestId>& finished) {
+    using enum Metric::Reduction;
+    const bool keeps_one = metric_->reduction == kFirst || metric_->reduction == kLast;
+    for (const auto& [guest, figure] : own_figures_) {
+      if (keeps_one && figure != reduce()) {
+        return fmt::format("it is only the {} number that any guest printed, and {} gave {}; set its `reduce`",
+                           metric_->reduction == kFirst ? "first" : "last", run.name_of(guest),
+                           static_cast<double>(figure));
+      }
+    }
+    // Servers never finish, and need not all have something to say.
+    const bool is_of_clients =
+        std::ranges::any_of(own_figures_, [&](const auto& own) { return finished.contains(own.first); });
+    for (const GuestId guest : metric_->from) {
+      if (is_of_clients && !own_figures_.contains(guest) && !finished.contains(guest)) {
+        return fmt::format("{} gave no number, and never finished", run.name_of(guest));
+      }
+    }
+    return std::nullopt;
+  }
+
  private:
+  long double take(GuestId guest, long double number) {
+    long double& own = own_figures_.try_emplace(guest, number).first->second;
+    own = metric_->reduction == Metric::Reduction::kFirst ? own : number;
+    return values_.emplace_back(number);
+  }
+
   // Given what follows a number until its line breaks off.
   static bool may_go_on(std::string_view rest) {
     return rest.find_first_not_of("0123456789.,eE+-") == std::string_view::npos;
@@ -159,6 +187,7 @@ class Gauge {
   std::unique_ptr<RE2> pattern_;
   std::vector<bool> reads_;  // By guest.
   std::vector<long double> values_;
+  std::map<GuestId, long double> own_figures_;  // Each guest's last, or its first if that is the reduction.
   std::string misread_;
   std::string cut_line_of_;
   std::string long_line_of_;
@@ -204,8 +233,11 @@ Measurements measure(const std::vector<Metric>& metrics, const std::filesystem::
   merger.longest_line = kLongestLine;
   merger.read_all();
   Measurements measurements;
-  for (Gauge& gauge : gauges) {
-    gauge.report(measurements);
+  for (size_t index = 0; index < gauges.size(); ++index) {
+    gauges[index].report(measurements);
+    if (const auto spot = gauges[index].blind_spot(run, finished)) {
+      measurements.blind_spots[metrics[index].name] = *spot;
+    }
   }
   return measurements;
 }

@@ -16,7 +16,8 @@ struct Measurements {
   std::map<std::string, double> figures;  // NaN for one that cannot be had.
   // Sums and means, whose last digits no guest printed, as they come out if the numbers are added as decimals.
   std::map<std::string, double> computed;
-  std::map<std::string, long double> wholes;  // Printed whole numbers of 54 to 64 bits, with all their digits.
+  std::map<std::string, long double> wholes;       // Printed whole numbers of 54 to 64 bits, with all their digits.
+  std::map<std::string, std::string> blind_spots;  // Why a metric says nothing of one of its guests.
   std::vector<std::string> warnings;
 };
 

@@ -100,11 +100,42 @@ def test_opening_results_never_runs_a_command(simclock):
         ({"metric": "lost", "at_least": 2, "at_most": 1}, "nothing could pass"),
         ({"metric": "lost", "command": "true"}, "cannot be combined"),
         ({"command": "true", "at_most": 0}, "at_most"),
+        ({"command": "true && false"}, "no shell reads"),
+        ({"command": "echo 'a' | false"}, "its '|'"),
+        ({"command": "true\nfalse\n"}, "line break"),
         ({"antithesis": "nobody"}, "nobody"),
     ],
 )
 def test_a_bad_check_is_refused(simclock, check, complaint):
     assert complaint in simclock.run(printing("", {"bad": check}), status=2).said
+
+
+def test_quoted_operators_are_a_commands_own(simclock):
+    checks = {"text": {"command": 'sh -c \'true && true\' "a|\\";" \\;\n'}, "list": {"command": ["true", "|"]}}
+    assert outcomes(simclock.run(printing("", checks))) == {"text": True, "list": True}
+
+
+@pytest.mark.parametrize(
+    "script, reduce, warning",
+    [
+        ("sleep {{index}}; echo lost=$((1 - {{index}}))", "last", "g0 gave 1"),
+        ("sleep {{index}}0; echo lost={{index}}", "sum", "g1 gave no number"),
+        ("echo lost=1; echo lost=0", "last", None),
+    ],
+)
+def test_a_check_that_overlooks_a_guest_says_so(simclock, script, reduce, warning):
+    scenario = printing("", {"safe": {"metric": "lost", "at_most": 0}}, **{"from": "g", "reduce": reduce})
+    scenario["guests"]["g"] = {"count": 2, "run": ["sh", "-c", script], "expect": "any"}
+    said = simclock.run(scenario).said
+    assert warning in said if warning else "does not judge" not in said
+
+
+def test_a_study_without_checks_reports_its_failed_and_unstarted_runs(simclock):
+    scenario = {"duration": "2s", "vars": {"n": 0}, "guests": {"g": {"run": "sh -c 'exit {{n}}'"}}}
+    study = simclock.run(scenario, vary="vars.n=0..3", cores=4096, stop_on_failure=True, status=1)
+    [suite] = ElementTree.parse(study.dir / "junit.xml").getroot()
+    assert [suite.get(count) for count in ("tests", "failures", "skipped")] == ["4", "1", "2"]
+    assert len(suite.findall("testcase/skipped")) == 2 and "--set=vars.n=1" in study.said
 
 
 def test_a_study_leads_with_its_failures(simclock):
