@@ -37,3 +37,18 @@ took 5.8, 5.2 and 6.5 CPU s without inherited translations, and 4.9, 5.1 and 5.6
 A branch of no length still costs 0.29 s, so a store whose whole run takes under about 7 s gains less than sevenfold. Making files and folders is a sixth of
 that, copying programs into memory an eighth, restoring guests' memory an eighth, and reading programs for their fingerprints a twentieth.
 An agent that served a whole study could keep the copies and the fingerprints.
+
+## On 32 quiet cores
+Of a study's CPU time, 32% was guests' translated code, 24% the worker's own, 15% the worker's system calls and page faults, and 26% the command and its agent.
+No single part of the last two was above 4%. Two parts were removed, and were timed only together.
+
+- Each run copied 41 MB of programs into memory, for about 3%. Now it takes them from a run that is still going, through notes in the study's folder.
+- A run from a state counted as recovering, so it took a checkpoint after one second. A third of the runs did, on a busy machine.
+
+| Seconds for | 0.6.0 | 0.8.0 | now, without link-time optimisation |
+| --- | --- | --- | --- |
+| Three sets of 100 Valkey schedules | 9.76, 9.64, 8.25 | 5.18, 4.97, 4.57 | 4.98, 4.78, 4.34 |
+| Their CPU time | 214, 240, 218 | 113, 109, 98 | 102, 99, 94 |
+
+That is 1.96, 2.02 and 1.90 times as many as 0.6.0's. A third of the cores are idle on average, during the warm-up and the last of four waves.
+A warm-up that handed on its translations would shorten the first wave. That was not built.
