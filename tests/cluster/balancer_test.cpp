@@ -243,11 +243,6 @@ TEST_F(WidthTest, GoesToOneCoreIfAllTogetherDoLessThanOneCould) {
 
 TEST_F(WidthTest, TakesBackAWideStartWithinASecondOrSo) { EXPECT_TRUE(run(1200ms, 2)); }
 
-TEST_F(WidthTest, KnowsThatCrumbsOfWorkCostLessOnOneCore) {
-  EXPECT_FALSE(run(10s, 5));
-  EXPECT_TRUE(run(3s, 5, Task::kKeepingStep).value_or(Measurements{}).wants_one_core);
-}
-
 TEST_F(WidthTest, DoesNotBlameTheWorkersForWaitingOnTheCoordinator) { EXPECT_FALSE(run(60s, 2, Task::kCoordinator)); }
 
 TEST_F(WidthTest, StaysWideIfBurstsWinBackWhatLullsLose) {

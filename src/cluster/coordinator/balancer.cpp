@@ -96,10 +96,6 @@ std::optional<Measurements> Balancer::weigh_fewer_cores(const LoadMeter::Reading
     return std::min<size_t>(workers.size(), workers.front().host_cores);
   };
   Measurements fewer = reading.measured;
-  // Where keeping step takes much of the time, the work comes in crumbs, which cost less on one warm core.
-  for (double& load : fewer.guest_load) {
-    load *= 1 - reading.keeping_step;
-  }
   const double slowdown = reading.slowdown * (1 - reading.outside_workers) * (1 - kDoubt);
   const double on_one_core = std::reduce(fewer.guest_load.begin(), fewer.guest_load.end());
   const bool is_crowded =

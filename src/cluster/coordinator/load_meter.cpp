@@ -118,7 +118,6 @@ void LoadMeter::read_hindrances(Reading& reading) const {
   for (const auto& [task, count] : hindrances_) {
     const double share = count / all_looks;
     reading.translating += task == Task::kTranslating ? share : 0;
-    reading.keeping_step += task == Task::kKeepingStep ? share : 0;
     reading.checkpointing += task == Task::kCheckpoints ? count / own_looks : 0;
     reading.outside_workers += task == Task::kCheckpoints || task > Task::kKeepingStep ? share : 0;
   }

@@ -27,7 +27,6 @@ class LoadMeter {
     // Shares of the time for which the run was held back by these.
     double outside_workers = 0;
     double translating = 0;
-    double keeping_step = 0;
     double checkpointing = 0;
   };
 
