@@ -27,6 +27,7 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [grapevine](grapevine.md): a tree in place of messages from every host to every other.
 - [long-grants](long-grants.md): chores that stop every worker, and the ways to keep cores busy that are still open.
 - [quiet-promises](quiet-promises.md): the limit of stores in a data centre, idle workers that promise to be quiet, and spinning.
+- [the-critical-path](the-critical-path.md): two chores taken off corvid-dc's critical path, and the designs that gained nothing.
 - [leaving-a-strangers-core](leaving-a-strangers-core.md): moving a worker whose core another program wants.
 - [starting-wide](starting-wide.md): what more workers are worth, and when to move to fewer.
 
@@ -36,6 +37,7 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [guest-sockets](guest-sockets.md): sockets that never wait.
 - [single-steps](single-steps.md): finding spin loops, and learning what to prefetch.
 - [counting-instructions](counting-instructions.md): stopping any loop at a place that repeats, with no hardware counter.
+- [inlining-calls](inlining-calls.md): what a call costs, and which ones to inline.
 - [unseen-programs](unseen-programs.md): what programs that no test ran turned out to need.
 - [ipv6-sockets](ipv6-sockets.md): `AF_INET6` on a stack that knows only IPv4.
 - [timing-free-work](timing-free-work.md): loops that time computing, which takes no time.
@@ -92,6 +94,8 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [standstills](standstills.md): checkpoints that skip cold pages and are written in the background, permits, and a run's start and end.
 - [files-on-disk](files-on-disk.md): mapped files as a cache, and checkpoints that borrow their blocks.
 - [replaying-a-lost-host](replaying-a-lost-host.md): repeating only what was lost, against frequent checkpoints.
+- [relaying-bulk-traffic](relaying-bulk-traffic.md): how much is kept for replays, and where a relay's time goes.
+- [limits-of-checkpoints](limits-of-checkpoints.md): the least disk for two copies, and why holes and a quicker encoder lose.
 - [local-pieces](local-pieces.md): restoring a worker from a few pieces.
 - [a-workers-share](a-workers-share.md): what a worker holds of a large scenario.
 - [clerks](clerks.md): commits that only seven hosts sync.
@@ -101,6 +105,8 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [detached-runs](detached-runs.md): a coordinator on the hosts, and its successor.
 - [real-code-in-schedules](real-code-in-schedules.md): the real agent and commands over a fake disk, clock and network.
 - [ten-times-on-real-hosts](ten-times-on-real-hosts.md): ten cells on 80 machines, and 600 OSDs on 40.
+- [ceph-on-real-hosts](ceph-on-real-hosts.md): 600 OSDs through faults, workers for shared ports, and plans that do not chase noise.
+- [a-thousand-voters](a-thousand-voters.md): the roll call's limit, and what was tried.
 
 ## 7. Computing and disks take time, counted from the guest's own execution
 
@@ -122,12 +128,14 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [picking-by-output](picking-by-output.md): killing whichever guest is the leader.
 - [waiting-for-cues](waiting-for-cues.md): starting guests and faults by what has happened.
 - [translating-compose](translating-compose.md): Compose files as scenarios, beside Docker Compose and nine public files.
+- [handing-volumes-on](handing-volumes-on.md): copying a volume from a finished service over the simulated network.
 - [sharing-a-cluster](sharing-a-cluster.md): bookings, spares, and a study's runs side by side.
 - [shared-warm-ups](shared-warm-ups.md): running the past that a study's runs have in common only once.
 - [winning-back-speed](winning-back-speed.md): what counting and checking cost against 0.2.0, and what was won back.
 - [one-name-each](one-name-each.md): the names that had two meanings.
 - [release-0.2.0-figures](release-0.2.0-figures.md): that release's speed and memory, beside its baselines.
 - [earlier-figures](earlier-figures.md): the figures of 0.3.0 and 0.7.0, on real hosts too.
+- [figures-of-parts](figures-of-parts.md): the speed and memory of single parts, up to 0.8.0.
 - [whole-program-optimisation](whole-program-optimisation.md): what optimising the worker at link time gains.
 - [where-the-wall-time-went](where-the-wall-time-went.md): sampling the hindmost worker, for `status`.
 - [profiling-by-replay](profiling-by-replay.md): usage and stacks that change no guest.
@@ -151,65 +159,59 @@ The design rests on seven decisions. The first entry under each explains it, and
 
 ## Left undone
 
-The manual's rewrite has not been begun. [Performance](../docs/performance.md) says which targets are missed.
+[Performance](../docs/performance.md) says which targets are missed.
 
 Of large state and faults:
 
-- **corvid-ceph on real hosts** has no undisturbed digest to compare with, and no power loss. On one machine it went through three faults at 16 OSDs, but not at 64.
-  The balancer plans by the moment's load, which starves some hosts and fills others. [The entry](ten-times-on-real-hosts.md) has what it needs.
-- **Checkpoints:** holes in packs would cut the peak disk. Shared memory and live forks stop the clock too long. A full cache of mapped files is emptied whole, and small LMDB
-  stores are about twice as slow as before. Core dumps and `MADV_REMOVE` may pass the cache's limit. Btrfs was not tried, and CI tries no shared blocks.
-- **Replay** does not spread a lost share over several hosts or cores, nor work with up to four local hosts, nor serve a drain. It fell back on a rollback in both of Ceph's faults.
-  A rehearsal for a late host, followed by another's fault, does so too. Relaying bulk traffic has become dearer.
-- **The code has not become smaller.** Room still has five rules, rehearsals stay, and so does the model in tests/cluster. `shed` and `World::forget_topology` are dead code.
-- **Mend this first: a replay can hang.** `AnyPlan.GivesTheSameResultIfHostsAreReplayed/25` stood still for nine minutes in one of four CI runs. The four workers that we looked at
-  waited for their horizons, and the relays were idle. It is not known whether the engine or the test's harness is at fault. The test is unchanged.
-- **One promise is still broken,** at a cost of time only: `hosts drain` of a detached run's coordinator returns before the hand-over (P115, seed 24564).
-- A rack with half of the hosts takes the majority with it. A study cannot be detached, and a takeover reads all the logs and has not been timed.
+- **corvid-ceph on real hosts** needed a `window`, guests pinned to hosts, and its OSDs' files left out of the results. The balancer's plans for it are still uneven.
+  [The entry](ceph-on-real-hosts.md) has what is left to try.
+- **Checkpoints:** shared memory, live forks, first checkpoints and hosts without spare cores stop the clock too long. Shared memory may have become slower. Peak disk passes 2.5 times
+  the state once about 2% of it changes. Random loads from a mapped file of twice its cache take twice 0.7.0's time. Btrfs was not tried, and CI tries no shared blocks.
+- **Replay** does not spread a lost share over several hosts or cores, nor work with up to four local hosts, nor serve a drain. Until the first checkpoint, relays take a tenth more CPU time than 0.6.0's.
+- **Two failures are unexplained,** and never came again after [the hang](bug-a-second-stand-in-held-back-its-clocks.md) was mended: one of a test of replays, whose output was lost, and one hung schedule.
+- **The code has not become smaller.** Room still has several thresholds. Rehearsals and the model in tests/cluster were measured, and earn their places.
+ of the hosts takes the majority with it. A study cannot be detached, and a takeover reads all the logs and has not been timed.
 
 Of scale:
 
 - **Ten cells** wait for whichever host is slowest at the moment. **Voters** must answer for each 100 ms of virtual time; a tree for the roll call is left to try.
 - Records still pass through the coordinator before a commit, every host still gets the whole scenario, and every pair of near hosts keeps a connection.
-- Memory is not flat: over 100 recoveries the coordinator grows from 23 to 54 MB, and over a day an agent from 12 to 29, untraced.
-- 100,000 guests have not been through a checkpoint, and their folders take 20 s.
-- **Four checks are weaker than they were.** `AgentCounts` measures a `resume`, since a live double fault gave 49 connections at 48 hosts, against its bound of 24. The backlog
-  test allows for the copy that a sender keeps. Checkpoints may take a sixteenth of the time, and not a twentieth. `profile`'s weights have more tolerance.
-- Once, in a flat network, clocks ran 1 s past a host that was cut only from its peers. It probably had no guests. One schedule hung on an interim build, unexplained.
+- The coordinator's memory doubles over 100 recoveries. A run beside 39 voters may have become slower.
+- **Three checks are weaker than in 0.7.0.** The backlog test allows for the copy that a sender keeps, checkpoints may take a sixteenth of the time and not a twentieth, and `profile`'s weights have more tolerance.
 
 Of answers:
 
-- Each branch still starts an agent, for 0.3 s. A local study of 24 seeds was 12 to 32% slower than before on a busy machine, untraced.
+- Each branch still starts an agent, for 0.3 s. One agent for a study is left to try.
 - The real Antithesis SDKs and Porcupine were tried by hand only, and the example has a checker of its own. `profile` of Rust was too.
 - `--from` starts at time 0 for a new `when`, `last_printed`, address or faster link. VMs cannot be saved or profiled, and report no assertions.
-- Nobody but their authors has tried to break verdicts, `shrink`, `profile` or `hosts add`. Many new tests were looped fewer than 20 times.
+- A check whose metric overlooks a client passes, with a warning. `profile` counts a function without loops as its caller, if it is called through a pointer.
 
 Of speed, these designs are left to try:
 
-- **corvid-dc:** running a woken guest past the horizon, chores and fresh pages in waiting time, fewer grants for each packet, and using all 32 cores.
-- **The plan:** splitting a hot site, moves that cost milliseconds, turns that keep caches warm, and a prediction for stores. Short idle runs are up to 1.6 times
+- **corvid-dc:** using all 32 cores, for 7% [by a replay](the-critical-path.md); earliest outputs and running past the horizon, for 2 to 3% each.
+- **The plan:** splitting a hot site, moves that cost milliseconds, turns that keep caches warm, and a prediction for stores. Short idle runs are up to 1.9 times
   slower than on one core. The mesh now gets 16 workers, and may be no faster than on 8. At a load average of 100, runs with microseconds of lookahead are 1.4 times slower than in 0.7.0, untraced.
-- **The mesh:** 1,000 nodes have not run to the end. In the simpler scenario at 250 nodes, the watcher had not ended by 180 s on seeds 951 and 953; on 951 the cluster was not whole by the fixed kill. Neither was run on 0.6.0.
+- **The mesh:** 1,000 nodes have not run to the end.
 - **Translations** are not shared among workers, a full store still drops them all, and writes to generated code are no cheaper. Passing the turn is a sixth of PostgreSQL.
-  `cpu: free` is still slower than in 0.6.0 for pure computing. The agent and coordinator still take 7% of a core.
+  `cpu: free` is still slower than in 0.6.0 for pure computing. The agent and coordinator still take 5% of a core.
 - **Bulk TCP** is still copied between workers, and for any guest that has had a host process.
 - **Checkpoints** without spare cores still stop the clock for 0.85 s a changed GB. Only one Linux version was tried.
-- **Accuracy** was checked against recorded native times, and the plots were not redrawn. awk, perl and g++ are 7 to 13% dearer than in 0.7.0, and further from Linux.
+- **Accuracy** was checked against recorded native times, and the plots were not redrawn. Its TCP figures predate two small changes to TCP. awk, perl and g++ are 7 to 13% dearer than in 0.7.0, and further from Linux.
 - **Measuring:** only one pair of whole runs was undisturbed on both sides, and 0.6.0 ran the three stores once. The last fix makes large programs observe up to 42% more, untimed.
-  corvid-dc's trace is 9% larger than in 0.6.0, untraced. The costs of a fork in docs/guest-machine.md are 0.7.0's.
+  corvid-dc's trace is 9% larger than in 0.6.0, untraced.
 
 Of 0.7.0's work:
 
-- **The README's known issues.** Short spells of misses, and locks whose waiters count, had attempts that failed. A wild store above 5.5 GiB and the digests of `when`
-  against `at` each have a design left to try. A slow, finite walk in a free VM is a regression.
+- **The README's known issues.** Short spells of misses, and locks whose waiters count, had attempts that failed. A check before each store stopped wild ones,
+  but cost up to an eighth and left other guests in reach. No attempt was made to find an encoded key. A slow, finite walk in a free VM is a regression.
 - **Parity stays,** so the cluster's code grew. A plain `resume` on rolled-back disks repeats, and does not refill. A `resume` with no majority leaves `copies` as it
   was. A `resume --as-new-run` that is killed leaves its folder on the hosts. From a host's fifth self-reported fault in a row, a run may need a `resume`.
   `seed_choice.cpp` has two checks that overlap.
-- **ext4** keeps the unsynced bytes of a page at which a file was truncated or extended, and a process guest does not: 5 of 60 drawn sequences, and no expected
-  failure holds it. Writes beside syncs take 0.3 to 1.7 times a VM's. `sync_file_range` reports no failed write.
-- **Images:** no real Alpine, distroless or gosu image was tried. There is no `/proc` in a `chroot`, and no file capabilities.
+- **ext4** keeps the unsynced bytes of a page at which a file was truncated or extended, and a process guest does not: following it broke the promise that
+  unsynced bytes are lost, and was taken out. Writes beside syncs take 0.3 to 1.7 times a VM's.
+- **Images:** no published Alpine or distroless image was tried, only ones made of Debian's musl, busybox and gosu. There is no `/proc` in a `chroot`, and no file capabilities.
   Studies with a rebuilt image, and moves with one, have had little testing.
-- **Compose:** a volume cannot pass from a finished service to a later one. Links in a bound folder become copies, and an image's digest is not checked. Neither
+- **Compose:** a service that fills a volume does not see files that only a later one's image has there. Neither
   the Ceph example nor Patroni's runs in CI, and their `make-image` scripts were not run as written.
 - **Not built:** a second NIC, a buffer that a rack's downlinks share, routers' ICMP errors, and the parts of `io_uring` that the manual lists.
 - **Tests:** about 50 templates and fragments of C are still strings in `tests/e2e`. Many new tests were looped fewer than 20 times, and only under load. NFS, cgroup v1
@@ -221,7 +223,9 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 [those that are open](../README.md#known-issues). All the finders were models. A bug whose entry names none was found in the survey of
 0.3.0, by [a check of the promises](promise-checks.md), or by whoever was mending or trying to break the code around it.
 
+- [A checkpoint that was still being written took the room that guests needed](bug-a-checkpoint-being-written-took-guests-room.md)
 - [A damaged last copy lost the run](bug-a-damaged-last-copy-lost-the-run.md)
+- [A drain of the coordinating host returned before the hand-over](bug-a-drain-returned-before-the-hand-over.md)
 - [While no checkpoint fitted, a host that kept failing kept the run at its start](bug-a-failing-host-kept-the-run-at-its-start.md)
 - [While checkpoints did not fit, a host that had restarted was never taken back](bug-a-host-was-not-taken-back-without-a-checkpoint.md)
 - [A hung mount under a large file held a run's ending for good](bug-a-hung-mount-held-the-ending.md)
@@ -236,6 +240,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A repair copied part of a growing log, and its keeper was left out](bug-a-repair-copied-a-growing-log.md)
 - [A repeat from time 0 removed the only way on](bug-a-repeat-removed-the-only-way-on.md)
 - [Disks that lost only their last commit took back what was saved](bug-a-rollback-of-one-commit-went-unseen.md)
+- [After two replays in a row, a run could stand still for ever](bug-a-second-stand-in-held-back-its-clocks.md)
 - [A Shadow host's processes with one `start_time` raced](bug-a-shadow-hosts-processes-raced.md)
 - [A study that was moved with its scenario was refused](bug-a-study-that-moved-with-its-scenario-was-refused.md)
 - [The host's timer cleared a guest's ID flag](bug-a-tick-cleared-the-id-flag.md)
@@ -310,6 +315,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [The example of a cut-off etcd leader, and its test, assumed one round of election](bug-etcd-test-assumes-one-round.md)
 - [An even split failed a run whose coordinator reached every host](bug-even-split-runs-out-of-cuts.md)
 - [A throttled link and a slowed CPU outlasted their events](bug-events-outlasted-their-ends.md)
+- [Every host called one survivor at once](bug-every-host-called-one-at-once.md)
 - [Every waiter paid for one wake-up](bug-every-waiter-pays-for-a-wake-up.md)
 - [A fork that failed for lack of memory panicked a VM](bug-failed-fork-panicked-a-vm.md)
 - [One failed read deleted a host's vote and ledger](bug-failed-read-deleted-votes.md)
@@ -526,6 +532,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A study's run committed another version of a host's file](bug-study-run-committed-another-version.md)
 - [A study's table took runs with other inputs, if those had new paths](bug-study-took-inputs-at-new-paths.md)
 - [A signal that was survived excused a later death](bug-survived-signal-excused-a-death.md)
+- [`sync_file_range` reported no failed write](bug-sync-file-range-hid-failures.md)
 - [A guest's sync saved changes that it never wrote](bug-sync-saved-what-it-never-wrote.md)
 - [A sync chased other threads' writes, and stores to a mapping took no time to sync](bug-sync-took-the-wrong-time.md)
 - [A study's table showed the noise of a mean](bug-table-showed-the-noise-of-a-mean.md)
@@ -543,6 +550,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [The summary claimed two copies too soon](bug-two-copies-were-claimed-too-soon.md)
 - [An uplink's figures counted drops that the trace gave to a partition](bug-uplink-counted-a-partitions-drops.md)
 - [A VM's urgent data was read in line, and three other options misled](bug-urgent-data-was-read-in-line.md)
+- [Verdicts that looked better than the run](bug-verdicts-looked-better-than-the-run.md)
 - [A `resume` that reached no host made `verify` fail](bug-verify-fails-after-a-resume-without-hosts.md)
 - [`verify` failed sound runs that had not ended](bug-verify-fails-unfinished-runs.md)
 - [Views of a run misled, though its records were right](bug-views-of-a-run-misled.md)
@@ -600,6 +608,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A shared warm-up could hold another run's link event](bug-warm-up-holds-another-runs-event.md)
 - [A warm-up kept the room that its runs' files needed](bug-warm-up-keeps-the-room-of-files.md)
 - [The way to the results was misread, and not all of it was synced](bug-way-to-the-results.md)
+- [An event with `when`, and the same with `at`, gave two digests](bug-when-and-at-gave-two-digests.md)
 - [A woken thread waited beside idle cores](bug-woken-thread-waits-beside-idle-cores.md)
 - [Faults on forked and shared pages were free](bug-work-on-many-pages-is-free.md)
 - [New workers raced the removal of the last ones' files](bug-workers-raced-the-removal-of-old-files.md)
