@@ -1,7 +1,9 @@
 #include "guest/machine/observers/working_set.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <span>
 #include <unordered_map>
 #include <vector>
 
@@ -11,8 +13,10 @@
 namespace simclock::machine::working_set {
 namespace {
 
-constexpr size_t kTracesInALesson = 8;
-constexpr int kTracesToKeepALine = 2;
+constexpr size_t kTracesInALesson = 16;
+constexpr int kTracesToKeepALine = 3;
+// These are not traced, while the last traces come to their ends.
+constexpr size_t kWakesAfterALesson = 8;
 constexpr size_t kMostStepsInATrace = 10'000;
 constexpr size_t kMostLines = 600;
 constexpr size_t kMostPrograms = 16;
@@ -48,20 +52,42 @@ std::vector<uint32_t> walks_first(std::vector<uint32_t> lines) {
   return lines;
 }
 
+// With so few instructions for each line, the core has many more of them on their way at once.
+void prefetch_each(uint64_t base, std::span<const uint32_t> lines) {
+#pragma GCC unroll 8
+  for (const uint32_t line : lines) {
+    prefetch_lines<1>(reinterpret_cast<const void*>(base + line * kCacheLine));
+  }
+}
+
+// Each trace is of a whole wake-up, which may take several grants. So those of different guests overlap.
 class Lesson {
  public:
-  [[nodiscard]] bool over() const { return trace_ == kTracesInALesson; }
-  void next_trace() {
-    ++trace_;
-    steps = 0;
+  struct Trace {
+    size_t number = 0;
+    size_t steps = 0;
+  };
+
+  [[nodiscard]] bool over() const { return wakes_ == kTracesInALesson + kWakesAfterALesson; }
+  void note_wake(Slot slot) {
+    if (wakes_ < kTracesInALesson) {
+      traces_by_slot_[slot.number()] = {.number = wakes_};
+    } else {
+      traces_by_slot_.erase(slot.number());
+    }
+    ++wakes_;
+  }
+  // Null if that guest is not being traced.
+  Trace* trace_of(Slot slot) {
+    const auto found = traces_by_slot_.find(slot.number());
+    return found != traces_by_slot_.end() && found->second.steps < kMostStepsInATrace ? &found->second : nullptr;
   }
 
-  void note(Slot slot, uint64_t address) {
+  void note(const Trace& trace, Slot slot, uint64_t address) {
     address += kLowMemory.contains(address) ? slot.whole().start + kLowOffsets.start : 0;
     if (slot.whole().contains(address)) {
-      const Machine::WorkerScope scope;
       const auto line = static_cast<uint32_t>((address - slot.whole().start) / kCacheLine);
-      uses_.try_emplace(line, Use{steps}).first->second.traces |= 1U << trace_;
+      uses_.try_emplace(line, Use{trace.steps}).first->second.traces |= 1U << trace.number;
     }
   }
 
@@ -80,15 +106,14 @@ class Lesson {
     return lines;
   }
 
-  size_t steps = 0;
-
  private:
   struct Use {
     size_t first_step = 0;
     uint32_t traces = 0;  // A bit for each.
   };
 
-  size_t trace_ = 0;
+  size_t wakes_ = 0;
+  std::unordered_map<uint32_t, Trace> traces_by_slot_;
   std::unordered_map<uint32_t, Use> uses_;
 };
 
@@ -97,15 +122,13 @@ struct Program {
   uint64_t wakes = 0;  // Since its last lesson.
   int64_t next_lesson_ns = 0;
   std::vector<uint32_t> lines;  // Counted from the start of the slot.
+  size_t low_lines = 0;         // They come first.
   std::unique_ptr<Lesson> lesson;
 
   void prefetch_in(Slot slot) const {
-    const uint64_t low_base = (low_memory.in_place ? 0 : slot.annex().start) - kLowOffsets.start;
-    for (const uint32_t line : lines) {
-      const uint64_t offset = line * kCacheLine;
-      prefetch(
-          reinterpret_cast<const uint8_t*>((kLowOffsets.contains(offset) ? low_base : slot.whole().start) + offset), 1);
-    }
+    prefetch_each((low_memory.in_place ? 0 : slot.annex().start) - kLowOffsets.start,
+                  std::span(lines).first(low_lines));
+    prefetch_each(slot.whole().start, std::span(lines).subspan(low_lines));
   }
 };
 
@@ -131,19 +154,30 @@ bool mostly_agree(std::vector<uint32_t> before, const std::vector<uint32_t>& aft
   return 3 * known >= 2 * after.size();
 }
 
-void advance_lessons(Program& program, int64_t virtual_ns) {
+void advance_lessons(Program& program, Slot slot, int64_t virtual_ns) {
   const Machine::WorkerScope scope;
   if (!program.lesson) {
     program.next_lesson_ns = next_lesson_after(virtual_ns);
     program.lesson = program.wakes >= kWakesToEarnALesson || forced_traces > 0 ? std::make_unique<Lesson>() : nullptr;
-  } else if (program.lesson->next_trace(); program.lesson->over()) {
+  } else if (program.lesson->over()) {
     const std::vector<uint32_t> before = std::exchange(program.lines, walks_first(program.lesson->recurring_lines()));
+    const auto is_low = [](uint32_t line) { return kLowOffsets.contains(line * kCacheLine); };
+    program.low_lines =
+        std::stable_partition(program.lines.begin(), program.lines.end(), is_low) - program.lines.begin();
     if (mostly_agree(before, program.lines)) {
       program.next_lesson_ns = next_lesson_after(virtual_ns + std::min<int64_t>(3 * virtual_ns, kLongestRest));
     }
     program.lesson.reset();
     program.wakes = 0;
   }
+  if (program.lesson) {
+    program.lesson->note_wake(slot);
+  }
+}
+
+Lesson::Trace* trace_of(const AddressSpace& space) {
+  Lesson* lesson = program_of(space).lesson.get();
+  return lesson != nullptr ? lesson->trace_of(space.slot()) : nullptr;
 }
 
 }  // namespace
@@ -158,30 +192,35 @@ void prefetch_known(uint64_t program_key, Slot slot) {
 
 bool on_wake(const AddressSpace& space, int64_t virtual_ns, bool cold) {
   if (!cold && forced_traces == 0) {
-    return false;
+    return trace_of(space) != nullptr;
   }
   Program& program = program_of(space);
   program.prefetch_in(space.slot());
   ++program.wakes;
   if (program.lesson || virtual_ns >= program.next_lesson_ns || forced_traces > 0) [[unlikely]] {
-    advance_lessons(program, virtual_ns);
+    advance_lessons(program, space.slot(), virtual_ns);
     forced_traces -= forced_traces > 0 ? 1 : 0;
   }
-  return program.lesson != nullptr;
+  return program.lesson && trace_of(space) != nullptr;
 }
 
 uint32_t Tracer::surely_wanted() const {
-  const Lesson* lesson = program_of(space_).lesson.get();
-  return lesson != nullptr && lesson->steps < kMostStepsInATrace ? kMostStepsInATrace - lesson->steps : 0;
+  const Lesson::Trace* trace = trace_of(space_);
+  return trace != nullptr ? kMostStepsInATrace - trace->steps : 0;
 }
 
 // The guest's own code is never fetched.
 void Tracer::see_steps(std::span<const Step> steps) {
+  Lesson::Trace* trace = trace_of(space_);
+  if (trace == nullptr) {
+    return;
+  }
+  const Machine::WorkerScope scope;
   Lesson& lesson = *program_of(space_).lesson;
   for (const Step& step : steps) {
-    ++lesson.steps;
+    ++trace->steps;
     for (const uint64_t address : std::span(step.accessed).first(step.sighting->accesses.size())) {
-      lesson.note(space_.slot(), address);
+      lesson.note(*trace, space_.slot(), address);
     }
   }
 }
