@@ -44,6 +44,10 @@ class Ring {
     }
     std::memcpy(&bytes_[tail % kCapacity], bytes.data(), bytes.size());
     at_.tail.store(end, std::memory_order_release);
+    // The reader has had these lines, and every later store of ours would wait while each was taken from it.
+    for (size_t ahead = 0; ahead < kWrittenAhead; ahead += kCacheLine) {
+      claim_line(bytes_[end % kCapacity + ahead]);
+    }
     return true;
   }
 
@@ -72,6 +76,9 @@ class Ring {
  private:
   static constexpr size_t kUsualLap = 16 << 10;
   static constexpr uint64_t kReadAhead = 4096;
+  static constexpr size_t kWrittenAhead = 4 * kCacheLine;
+
+  static void claim_line(const uint8_t& byte) { asm volatile("prefetchw %0" : : "m"(byte)); }
 
   // Whole cache lines, so that the writer never takes a line that the reader is using.
   static constexpr size_t footprint(size_t size) { return (size + kCacheLine - 1) / kCacheLine * kCacheLine; }
