@@ -77,11 +77,9 @@ struct Range {
 };
 
 inline constexpr Range kAllAddresses{0, kUserAddressLimit};
+inline constexpr uint64_t kProgramBytes = 52 * kGiB;
 inline constexpr Range kAllSlots{4096 * kGiB, 124 * (1024 * kGiB)};
-// All that a slot holds is moved up by less than this: see Slot::skew_of.
-inline constexpr uint64_t kRoomForSkew = 4 * kMiB;
-inline constexpr uint64_t kProgramBytes = 52 * kGiB - kRoomForSkew;
-inline constexpr uint64_t kArenaBytes = 8 * kGiB - kHugePageSize - kRoomForSkew;
+inline constexpr uint64_t kArenaBytes = 8 * kGiB - 2 * kMiB;
 // A guest's kernel starts in a small arena that lies next to other guests', so that a few huge pages hold a worker's
 // all. The odd size keeps their like objects out of the same sets of the cache.
 inline constexpr uint64_t kPackedArenaBytes = 644 * kKiB;
@@ -104,7 +102,7 @@ inline constexpr Range kReturnStops{kTables.end, kTables.end + 256 * kKiB};
 class Slot {
  public:
   explicit constexpr Slot(uint32_t number)
-      : base_(kFirstBase + number / kGroupSize * kGroupStride + number % kGroupSize * kStride + skew_of(number)),
+      : base_(kFirstBase + number / kGroupSize * kGroupStride + number % kGroupSize * kStride),
         arena_(base_ + kArenaOffsets[number % kGroupSize] + kHugePageSize) {}
   // The address is in a slot, or in a packed arena.
   static constexpr Slot holding(uint64_t address) {
@@ -139,18 +137,11 @@ class Slot {
  private:
   // A stray write is most often out by one bit, or by a round number. With these distances, no address in a slot is a
   // power of two from any other slot or from the worker's memory, and no two slots are a round distance apart.
+  // They are multiples of 4 GiB, so that copies of a program still share the CPU's predictors.
   static constexpr uint64_t kFirstBase = kAllSlots.start + 256 * kGiB;
   static constexpr uint32_t kGroupSize = 3;
   static constexpr uint64_t kStride = 324 * kGiB;
   static constexpr uint64_t kGroupStride = 1228 * kGiB;
-
-  // The TLB picks a set by the low bits of a page's number. Were those the same in all copies of a program, the copies
-  // would push each other out of a TLB that was mostly empty. The last 16 bits of an address must be the same, since the
-  // copies share the lookups of their translated code. The skew rises within a group, whose annexes lie end to end.
-  static constexpr uint64_t skew_of(uint32_t number) {
-    constexpr uint64_t kStep = 64 * kKiB;
-    return number % (kRoomForSkew / kStep / kGroupSize * kGroupSize) * kStep;
-  }
 
   static constexpr uint32_t number_at(uint64_t address) {
     return (address - kFirstBase) / kGroupStride * kGroupSize + (address - kFirstBase) % kGroupStride / kStride;
