@@ -1,7 +1,7 @@
 # Where corvid-wan spends 32 cores
 
 ## Problem
-We wanted a fifth off corvid-wan's loaded slowdown, and got about 3% of its CPU time. This is one profile of the whole machine during
+We wanted a fifth off corvid-wan's loaded slowdown, and got 2 to 3% of its CPU time. This is one profile of the whole machine during
 0.8.0's loaded phase, at a slowdown of 1.25.
 
 | part | share of 32 cores |
@@ -26,12 +26,12 @@ of the workers, and in the next run to the other half. Four full runs gave ±0.2
 | --- | --- |
 | A working set is fetched by an unrolled loop with no test in it | −0.8, −1.6, −1.9%* |
 | A ring's writer claims its next four lines after each packet | −0.8, −0.9, −1.0, −1.1% |
-| A trace covers a whole wake-up, and a lesson has 16 | 0* for the first half. It is meant for corvid-dc, where a request takes several grants, and is untimed there. |
 
 ## Gained too little
 | tried | CPU time |
 | --- | --- |
 | "Skew the slots, so that copies of a program use all of the TLB" | 0. A pointer chase over 16 copies had fallen from 24 ns to 7, so we expected much. |
+| "Learn a program's working set from whole wake-ups" | 0*. It may pay in corvid-dc, where a request takes several grants, and is untimed there. |
 | A working set for each guest | −1.4%*, but its lessons added over a second to start-up |
 | A working set with rarer lines too; with only the commonest | −0.3%; +0.9 to +2.4%* |
 | Chains of ports in a tight loop, with one division | −0.4% |

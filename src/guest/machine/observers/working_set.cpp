@@ -1,7 +1,6 @@
 #include "guest/machine/observers/working_set.h"
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <span>
 #include <unordered_map>
@@ -13,10 +12,8 @@
 namespace simclock::machine::working_set {
 namespace {
 
-constexpr size_t kTracesInALesson = 16;
-constexpr int kTracesToKeepALine = 3;
-// These are not traced, while the last traces come to their ends.
-constexpr size_t kWakesAfterALesson = 8;
+constexpr size_t kTracesInALesson = 8;
+constexpr int kTracesToKeepALine = 2;
 constexpr size_t kMostStepsInATrace = 10'000;
 constexpr size_t kMostLines = 600;
 constexpr size_t kMostPrograms = 16;
@@ -60,34 +57,20 @@ void prefetch_each(uint64_t base, std::span<const uint32_t> lines) {
   }
 }
 
-// Each trace is of a whole wake-up, which may take several grants. So those of different guests overlap.
 class Lesson {
  public:
-  struct Trace {
-    size_t number = 0;
-    size_t steps = 0;
-  };
-
-  [[nodiscard]] bool over() const { return wakes_ == kTracesInALesson + kWakesAfterALesson; }
-  void note_wake(Slot slot) {
-    if (wakes_ < kTracesInALesson) {
-      traces_by_slot_[slot.number()] = {.number = wakes_};
-    } else {
-      traces_by_slot_.erase(slot.number());
-    }
-    ++wakes_;
-  }
-  // Null if that guest is not being traced.
-  Trace* trace_of(Slot slot) {
-    const auto found = traces_by_slot_.find(slot.number());
-    return found != traces_by_slot_.end() && found->second.steps < kMostStepsInATrace ? &found->second : nullptr;
+  [[nodiscard]] bool over() const { return trace_ == kTracesInALesson; }
+  void next_trace() {
+    ++trace_;
+    steps = 0;
   }
 
-  void note(const Trace& trace, Slot slot, uint64_t address) {
+  void note(Slot slot, uint64_t address) {
     address += kLowMemory.contains(address) ? slot.whole().start + kLowOffsets.start : 0;
     if (slot.whole().contains(address)) {
+      const Machine::WorkerScope scope;
       const auto line = static_cast<uint32_t>((address - slot.whole().start) / kCacheLine);
-      uses_.try_emplace(line, Use{trace.steps}).first->second.traces |= 1U << trace.number;
+      uses_.try_emplace(line, Use{steps}).first->second.traces |= 1U << trace_;
     }
   }
 
@@ -106,14 +89,15 @@ class Lesson {
     return lines;
   }
 
+  size_t steps = 0;
+
  private:
   struct Use {
     size_t first_step = 0;
     uint32_t traces = 0;  // A bit for each.
   };
 
-  size_t wakes_ = 0;
-  std::unordered_map<uint32_t, Trace> traces_by_slot_;
+  size_t trace_ = 0;
   std::unordered_map<uint32_t, Use> uses_;
 };
 
@@ -154,12 +138,12 @@ bool mostly_agree(std::vector<uint32_t> before, const std::vector<uint32_t>& aft
   return 3 * known >= 2 * after.size();
 }
 
-void advance_lessons(Program& program, Slot slot, int64_t virtual_ns) {
+void advance_lessons(Program& program, int64_t virtual_ns) {
   const Machine::WorkerScope scope;
   if (!program.lesson) {
     program.next_lesson_ns = next_lesson_after(virtual_ns);
     program.lesson = program.wakes >= kWakesToEarnALesson || forced_traces > 0 ? std::make_unique<Lesson>() : nullptr;
-  } else if (program.lesson->over()) {
+  } else if (program.lesson->next_trace(); program.lesson->over()) {
     const std::vector<uint32_t> before = std::exchange(program.lines, walks_first(program.lesson->recurring_lines()));
     const auto is_low = [](uint32_t line) { return kLowOffsets.contains(line * kCacheLine); };
     program.low_lines =
@@ -170,14 +154,6 @@ void advance_lessons(Program& program, Slot slot, int64_t virtual_ns) {
     program.lesson.reset();
     program.wakes = 0;
   }
-  if (program.lesson) {
-    program.lesson->note_wake(slot);
-  }
-}
-
-Lesson::Trace* trace_of(const AddressSpace& space) {
-  Lesson* lesson = program_of(space).lesson.get();
-  return lesson != nullptr ? lesson->trace_of(space.slot()) : nullptr;
 }
 
 }  // namespace
@@ -192,35 +168,30 @@ void prefetch_known(uint64_t program_key, Slot slot) {
 
 bool on_wake(const AddressSpace& space, int64_t virtual_ns, bool cold) {
   if (!cold && forced_traces == 0) {
-    return trace_of(space) != nullptr;
+    return false;
   }
   Program& program = program_of(space);
   program.prefetch_in(space.slot());
   ++program.wakes;
   if (program.lesson || virtual_ns >= program.next_lesson_ns || forced_traces > 0) [[unlikely]] {
-    advance_lessons(program, space.slot(), virtual_ns);
+    advance_lessons(program, virtual_ns);
     forced_traces -= forced_traces > 0 ? 1 : 0;
   }
-  return program.lesson && trace_of(space) != nullptr;
+  return program.lesson != nullptr;
 }
 
 uint32_t Tracer::surely_wanted() const {
-  const Lesson::Trace* trace = trace_of(space_);
-  return trace != nullptr ? kMostStepsInATrace - trace->steps : 0;
+  const Lesson* lesson = program_of(space_).lesson.get();
+  return lesson != nullptr && lesson->steps < kMostStepsInATrace ? kMostStepsInATrace - lesson->steps : 0;
 }
 
 // The guest's own code is never fetched.
 void Tracer::see_steps(std::span<const Step> steps) {
-  Lesson::Trace* trace = trace_of(space_);
-  if (trace == nullptr) {
-    return;
-  }
-  const Machine::WorkerScope scope;
   Lesson& lesson = *program_of(space_).lesson;
   for (const Step& step : steps) {
-    ++trace->steps;
+    ++lesson.steps;
     for (const uint64_t address : std::span(step.accessed).first(step.sighting->accesses.size())) {
-      lesson.note(*trace, space_.slot(), address);
+      lesson.note(space_.slot(), address);
     }
   }
 }
