@@ -2,14 +2,18 @@
 // guests' ordinary state, which checkpoints and replays already hold. See journal/handing-volumes-on.md.
 //
 //   simclock-carrier give FOLDER...
-//   simclock-carrier take [ADDRESS FOLDER OWN_FOLDER]...
+//   simclock-carrier take [GUEST ADDRESS FOLDER OWN_FOLDER]...
 
 #include <arpa/inet.h>
 #include <netinet/tcp.h>
+#include <poll.h>
+#include <resolv.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
+#include <cstring>
 #include <thread>
 #include <vector>
 
@@ -63,9 +67,30 @@ void answer(const FileDescriptor& taker, const Words& folders) try {
   }
 }
 
-bool has_taken(const std::string& address, const std::string& from, const std::string& to) try {
+// An event may have given the guest another address. This asks the guest's own name server directly, since a static
+// program cannot follow an image's nsswitch.conf.
+in_addr present_address(const std::string& guest, in_addr known) {
+  constexpr int kPatienceInMs = 5000;
+  const FileDescriptor asker(check_call(socket(AF_INET, SOCK_DGRAM, 0), "make a socket"));
+  const sockaddr_in server{AF_INET, htons(NS_DEFAULTPORT), {inet_addr("127.0.0.53")}};
+  std::array<uint8_t, NS_PACKETSZ> message{};
+  const int asked =
+      res_mkquery(ns_o_query, guest.c_str(), ns_c_in, ns_t_a, nullptr, 0, nullptr, message.data(), message.size());
+  pollfd answer{asker.get(), POLLIN};
+  if (asked > 0 && connect(asker.get(), reinterpret_cast<const sockaddr*>(&server), sizeof server) == 0 &&
+      send(asker.get(), message.data(), asked, 0) > 0 && poll(&answer, 1, kPatienceInMs) > 0) {
+    // An answer repeats the question, and then ends with the address if there is one.
+    if (const ssize_t got = recv(asker.get(), message.data(), message.size(), 0); got > asked) {
+      std::memcpy(&known, &message.at(got - sizeof known), sizeof known);
+    }
+  }
+  return known;
+}
+
+bool has_taken(in_addr address, const std::string& from, const std::string& to) try {
   const FileDescriptor giver = new_socket();
-  const sockaddr_in place{AF_INET, htons(kPort), {inet_addr(address.c_str())}};
+  set_option(giver, IPPROTO_TCP, TCP_SYNCNT, 2);  // An old address is silent, so give up after 7 s.
+  const sockaddr_in place{AF_INET, htons(kPort), address};
   if (connect(giver.get(), reinterpret_cast<const sockaddr*>(&place), sizeof place) != 0) {
     return false;
   }
@@ -80,9 +105,11 @@ bool has_taken(const std::string& address, const std::string& from, const std::s
 }
 
 void take(const Words& words) {
-  for (size_t next = 0; next + 3 <= words.size(); next += 3) {
-    while (!has_taken(words[next], words[next + 1], words[next + 2])) {
+  for (size_t next = 0; next + 4 <= words.size(); next += 4) {
+    in_addr address{inet_addr(words[next + 1].c_str())};
+    while (!has_taken(address, words[next + 2], words[next + 3])) {
       std::this_thread::sleep_for(100ms);
+      address = present_address(words[next], address);
     }
   }
   // The guest's programs must find the copy again after a power loss.

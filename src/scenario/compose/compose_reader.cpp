@@ -15,6 +15,7 @@
 #include "scenario/compose/network_keys.h"
 #include "scenario/compose/process_keys.h"
 #include "scenario/compose/project.h"
+#include "scenario/compose/sharing.h"
 #include "scenario/compose/start_up_keys.h"
 #include "scenario/limits.h"
 
@@ -240,6 +241,7 @@ DocumentNode translate(const Field& root, const Project& project, const fs::path
   for (Service& service : services) {
     translate_supervision(service, images.translate(service, rules), rules);
   }
+  fill_volumes_only_once(services);
   translate_dependencies(services, root, rules);
 
   const auto own = root.find("x-simclock");

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
+#include "rootfs/import/image.h"
 #include "scenario/compose/native_nodes.h"
 #include "scenario/guest_paths.h"
 
@@ -29,23 +32,52 @@ std::string names_of(const Use& writer, const Use& other) {
                                          : fmt::format("{} and {}", writer.service->name(), other.service->name());
 }
 
-bool have_one_image(const Service& one, const Service& other) {
-  return one.field.find("image") && other.field.find("image") &&
-         one.field.require("image").text() == other.field.require("image").text();
+bool image_fills(const Service& service, const DocumentNode& mount) {
+  const DocumentNode* named = service.guest.find("image");
+  if (named == nullptr || mount.find("empty") != nullptr) {
+    return false;
+  }
+  const auto image = rootfs::open_image({named->find("from")->text, named->find("name")->text});
+  const rootfs::Entry* folder = image->resolve(mount.key).entry;
+  return folder != nullptr && folder->size > 0;
 }
 
 void copy(const Use& from, const Use& to) {
   DocumentNode& mount = *to.service->guest.find("mounts")->find(to.target);
-  // Docker fills a volume from any service's image before the first starts. So the copy goes over what the image has,
-  // unless the writer began with the same files, and may have removed some.
   const bool was_bound = std::erase_if(mount.children, [](const DocumentNode& key) { return key.key == "from"; }) > 0;
-  if ((was_bound || have_one_image(*from.service, *to.service)) && mount.find("empty") == nullptr) {
+  if (was_bound && mount.find("empty") == nullptr) {
     mount.children.push_back(text_node(to.written, "empty", "true"));
   }
   mount.children.push_back(text_node(to.written, "copy", from.service->name() + ":" + from.target));
 }
 
+// Whether the image of any service through which the volume has come has put files into it.
+bool was_filled_earlier(const DocumentNode* mount, std::span<const Service> services) {
+  // A cycle is refused later.
+  for (size_t step = 0; step < services.size() && mount->find("copy") != nullptr; ++step) {
+    const std::string& source = mount->find("copy")->text;
+    const size_t colon = source.find(":/");
+    const Service& giver = *std::ranges::find(services, source.substr(0, colon), &Service::name);
+    mount = giver.guest.find("mounts")->find(source.substr(colon + 1));
+    if (giver.field.blame([&] { return image_fills(giver, *mount); })) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
+
+void fill_volumes_only_once(std::span<Service> services) {
+  for (Service& service : services) {
+    DocumentNode* mounts = service.guest.find("mounts");
+    for (DocumentNode& mount : mounts != nullptr ? std::span(mounts->children) : std::span<DocumentNode>{}) {
+      if (mount.find("empty") == nullptr && was_filled_earlier(&mount, services)) {
+        mount.children.push_back(text_node(service.field, "empty", "true"));
+      }
+    }
+  }
+}
 
 Sharing::Sharing(std::span<const Service> services) {
   for (const Service& service : services) {

@@ -51,4 +51,8 @@ class Sharing {
   std::map<std::filesystem::path, Uses> files_;
 };
 
+// Docker fills a volume from the first image that has files there, so the copy hides those of later images. Call it
+// once the services have their mounts and images.
+void fill_volumes_only_once(std::span<Service> services);
+
 }  // namespace simclock::scenario::compose

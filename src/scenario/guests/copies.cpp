@@ -48,7 +48,7 @@ void add_carriers(const std::vector<Copy>& copies, const GuestList& guest_list, 
       offered.push_back(copy.from);
     }
     auto& wanted = arguments_of_carrier(guests[copy.taker], Process::Role::kTake);
-    wanted.insert(wanted.end(), {giver.address.text(), copy.from, copy.to});
+    wanted.insert(wanted.end(), {giver.name, giver.address.text(), copy.from, copy.to});
   }
 }
 

@@ -54,6 +54,17 @@ def test_a_volume_keeps_what_only_the_later_services_image_has(simclock, images)
     assert simclock.run(scenario, images=images).stdout("db") == "mine\ndefaults\n"
 
 
+def test_only_the_first_image_with_files_there_fills_a_volume(simclock, images):
+    own = [folder("data"), file("data/shipped", "newer\n"), file("data/extra", "newer\n")]
+    make_layout(simclock, busybox_layer(), own, into=simclock.folder / "images/newer")
+    scenario = project(
+        setup=service("mv /data/shipped /data/moved", "v:/data"),
+        tool=service("touch /out/made", "v:/out", image="tools", depends_on={"setup": COMPLETED}),
+        db=service("ls /data", "v:/data", image="newer", depends_on={"tool": COMPLETED}),
+    )
+    assert simclock.run(scenario, images=images).stdout("db").split() == ["made", "moved"]
+
+
 def test_a_bound_folder_passes_along_a_chain_but_not_the_mounts_inside_it(simclock, images):
     (simclock.folder / "work").mkdir()
     for name in "work/log", "work/stale", "conf":
@@ -80,6 +91,13 @@ def test_a_copy_that_a_fault_breaks_is_made_again_and_outlasts_a_power_loss(simc
     events = [{"at": "600ms", "for": "200ms", **fault}, {"at": "20s", "kill": "db", "for": "1s"}]
     run = simclock.run(slow_copy(*events), images=images)
     assert run.stdout("db").splitlines() == run.stdout("setup").splitlines()[:1] * 2
+
+
+@pytest.mark.parametrize("kind", ["process", "vm"])
+def test_a_copy_follows_its_source_to_a_new_address(simclock, images, kind):
+    scenario = slow_copy({"at": "600ms", "kill": "setup", "for": "200ms", "address": "new"})
+    run = simclock.run(scenario, images=images, set=f"guests.db.kind={kind}")
+    assert run.stdout("db").splitlines() == run.stdout("setup").splitlines()[:1]
 
 
 def test_a_hosts_crash_in_the_midst_of_a_copy_changes_nothing(simclock, images):
