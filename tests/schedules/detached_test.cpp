@@ -87,11 +87,14 @@ TEST(Detached, SurvivesAFaultDuringATakeover) {
 }
 
 TEST(Detached, AStoppedRunStaysSoWhoeverMissedIt) {
-  Tally stopped;
+  Tally stopped_on_the_way;
+  Tally stopped_at_a_gate;
   for_each_seed(60, [&](uint64_t seed) {
     Schedule schedule(3);
-    // Left to themselves, most runs end before they can be stopped.
-    schedule.guests.gate = seed < 40 ? kNever : records::start_of(15);
+    // At their usual speed, most runs end before they can be stopped.
+    schedule.guests.time_for_interval = 1s;
+    const bool is_gated = seed >= 40;
+    schedule.guests.gate = is_gated ? records::start_of(15) : kNever;
     detach(schedule);
     schedule.run_up_to(300ms);
     schedule.crash(schedule.any_host());
@@ -101,14 +104,15 @@ TEST(Detached, AStoppedRunStaysSoWhoeverMissedIt) {
     });
     EXPECT_EQ(schedule.finish(stop).status, "interrupted") << stop.summary.reason;
     const uint64_t elections = schedule.count<Prepare>();
-    stopped += schedule.ledger().outcome ? 0 : 1;
+    (is_gated ? stopped_at_a_gate : stopped_on_the_way) += schedule.ledger().outcome ? 0 : 1;
     schedule.guests.gate = kNever;
     schedule.heal();
     schedule.run_for(30s);
     EXPECT_EQ(schedule.count<Prepare>(), elections);
     schedule.expect_completed(schedule.resume());
   });
-  stopped.expect_at_least(20);
+  stopped_on_the_way.expect_at_least(10);
+  stopped_at_a_gate.expect_at_least(20);
 }
 
 }  // namespace
