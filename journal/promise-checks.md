@@ -403,6 +403,26 @@ which cost a takeover: one timeout, and a recovery in which every guest went bac
 
 Our own checker now takes away each rack or pair of hosts too, in `test_promises_of_larger_clusters.py`. Its four tests passed with 12 seeds.
 
+## The first check of 0.9.0
+The checker reads records only through `trace`, `logs` and `verify`, so segments of version 7 needed no change. No check was loosened. It gained two things:
+
+- A third of the trials from seed 25041 on have a `window` of 1 to 5 ms, on a leaf-spine network over five or more hosts. Of those 41, 30 were seen to have a worker without guests when a fault came.
+- One kind leaves a host 50 to 100 MiB of disk, and aims a second fault at the move. Guests moved for room in four trials.
+
+| commit | seeds | trials | faults | replays | breaches |
+| --- | --- | --- | --- | --- | --- |
+| 90479863 | 25001 to 25040 | 40 | 134 | 35 | 0 |
+| 1db5727b | 25041 to 25150 | 110 | 414 | 134 | 0 |
+| 1db5727b | Stops: 25041 to 25045 | 5 | 60 | 0 | 0 |
+
+Fifteen trials had VMs. Two runs with `cpu: measured` could not go on once several disks had been rolled back, which P22 allows.
+Seed 24564, which broke P115 in 0.8.0, was sound on 90479863, and so was a variant with only drains. Seven trials of the checker's own changes were sound too.
+Both commits come before [inlined calls](inlining-calls.md) and the last changes to studies.
+
+- All 26 planted violations were found in a leaf-spine record. In a record with VMs, 25 were: the unsynced write was planted in a VM, to which P51 does not apply.
+- **These trials did not test P128.** Their mapped file had 12 MiB, and the smallest cache had grown from 8 to 64 MiB. That was noticed too late. With 96 MiB, four trials were sound on 91733159, and so was seed 24564.
+- Of the 202 kept cases of old bugs, 201 were right on 1db5727b. [The small incast](bug-small-incasts-ran-too-fast.md) took 6,051 µs, against 9,008 µs in VMs.
+
 ## What was added to our own checker
 `tests/e2e/test_promises_under_strain.py` has kinds of fault that those trials lack. Each of its ten tests passed with 20 seeds.
 
