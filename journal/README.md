@@ -28,6 +28,7 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [long-grants](long-grants.md): chores that stop every worker, and the ways to keep cores busy that are still open.
 - [quiet-promises](quiet-promises.md): the limit of stores in a data centre, idle workers that promise to be quiet, and spinning.
 - [the-critical-path](the-critical-path.md): two chores taken off corvid-dc's critical path, and the designs that gained nothing.
+- [where-wan-spends-32-cores](where-wan-spends-32-cores.md): all the cores' time, and a dozen designs that gained little.
 - [leaving-a-strangers-core](leaving-a-strangers-core.md): moving a worker whose core another program wants.
 - [starting-wide](starting-wide.md): what more workers are worth, and when to move to fewer.
 
@@ -177,7 +178,8 @@ Of scale:
 - **Ten cells** wait for whichever host is slowest at the moment. **Voters** must answer for each 100 ms of virtual time; a tree for the roll call is left to try.
 - Records still pass through the coordinator before a commit, every host still gets the whole scenario, and every pair of near hosts keeps a connection.
 - The coordinator's memory doubles over 100 recoveries. A run beside 39 voters may have become slower.
-- **Three checks are weaker than in 0.7.0.** The backlog test allows for the copy that a sender keeps, checkpoints may take a sixteenth of the time and not a twentieth, and `profile`'s weights have more tolerance.
+- **Some checks are weaker than in 0.7.0.** Tests of the mapped files' cache follow its new floor of 64 MiB, and `AgentCounts` demands restores on only three quarters of the hosts.
+  The backlog test allows for the copy that a sender keeps, checkpoints may take a sixteenth of the time and not a twentieth, and `profile`'s weights have more tolerance.
 
 Of answers:
 
@@ -189,6 +191,7 @@ Of answers:
 Of speed, these designs are left to try:
 
 - **corvid-dc:** using all 32 cores, for 7% [by a replay](the-critical-path.md); earliest outputs and running past the horizon, for 2 to 3% each.
+- **corvid-wan:** workers for the ring's ports, handing cores to near workers, and payloads by reference. Most of [its failed designs](where-wan-spends-32-cores.md) have figures but no commit.
 - **The plan:** splitting a hot site, moves that cost milliseconds, turns that keep caches warm, and a prediction for stores. Short idle runs are up to 1.9 times
   slower than on one core. The mesh now gets 16 workers, and may be no faster than on 8. At a load average of 100, runs with microseconds of lookahead are 1.4 times slower than in 0.7.0, untraced.
 - **The mesh:** 1,000 nodes have not run to the end.

@@ -209,13 +209,13 @@ The code changed these:
 
 | promise | 0.8.0 | 0.9.0 |
 | --- | --- | --- |
-| P128 | A guest's cache of mapped files took at most half of its `memory` on the host. | Any guest may take 64 MiB. The manual gives only a worker's limit. |
+| P128 | A guest's cache of mapped files took at most half of its `memory` on the host. | Any guest may take 64 MiB. |
 | P112 | A host kept at most 2 GiB of traffic for replays. | It keeps a third as much as is still free, with no other bound. |
 | P18 | Commits were at most 400 ms apart. | Beside over 266 voters without guests, they are 1.5 ms apart for each. |
 | P90 | Finding a split took half a timeout. | Among over ten hosts it may take an eighth of one more. |
 | P107 | A link in a mounted folder was followed on the host. | It stays a link, as in Docker. |
 
-The rewritten manual no longer states the following. No change to the code is known to have withdrawn any, so the list keeps them.
+The rewritten manual at first left out the following. All but P46, P48, P60 and P103 are now under "Smaller promises" in promises.md, and the list keeps them all.
 
 | promise | no longer stated |
 | --- | --- |
