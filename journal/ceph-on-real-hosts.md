@@ -60,7 +60,7 @@ Two more changes were in these runs. Neither was timed by itself.
 ## Ten cells
 
 This build was 90479863. Ten cells had a loaded slowdown of 11.4 on the 80 hosts, with every reply right. Ten separate cells at once, on eight of those hosts each, had 3.40, 3.44, 3.49, 3.93, 4.04, 4.16, 4.64, 4.80 and 8.51.
-The tenth had not reported when we gave the hosts back, so it was slower still.
+The tenth had not ended when we last looked, after about 105 s, and we did not find out why.
 
 So ten cells were 2.8 times as slow as the middle cell, but at most 1.3 times as slow as the slowest. **The slowest hosts explain most of the loss,** and the balancer does not route round them.
 The earlier cluster gave 5.6; we did not run that build on these hosts, so a loss in our own code is not ruled out.

@@ -54,3 +54,8 @@ A worker that has translated enough takes up to 8 MB more.
 | A JVM's start | | Translated code is 55%, translating 13%, checkpoints 5%, and `mprotect` 3%. |
 | The agent and coordinator | 5%, and 0.12 s a run | Two fifths of the 5% is the runner's polling and its listing of `/proc`. The rest is mostly commits and progress, with no part over 0.2%. |
 | The switch | 2% of Corvid | `wrfsbase` is 0.8% and `xgetbv` 0.7%. Translating `fs` as `gs` would end the first. Not built. |
+
+## Against native execution
+
+One C++ program calls small hot functions amid forks, signals, `longjmp`, exceptions, coroutines, changed return addresses, `dlclose` and patched code. Its checksums equalled
+the native ones at `-O0` and `-O2`, position-independent or not. We did not count how many of its calls were inlined, and it is not among the tests.

@@ -450,3 +450,6 @@ Both causes of 0.7.0's first check were mended: see [refilling](refilling-hosts.
 from 21101, found one more breach, [in torn writes](disk-faults.md#a-second-tear-lost-what-the-first-had-kept), which is mended too.
 
 After the last fix of 0.8.0, on 8d3dd788 and beside a whole test run, seeds from 23301 and the probe that stops workers and hosts gave 104 trials, 515 faults and no breach.
+
+After the last fix of 0.9.0, on 5d06fb3e and beside a whole test run, seeds 27001 to 27083 and that probe gave 88 trials, 370 faults and no breach.
+Full-size corvid-wan, from the package, kept a clone's digest through a killed host and a resumed coordinator.
