@@ -137,6 +137,7 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [release-0.2.0-figures](release-0.2.0-figures.md): that release's speed and memory, beside its baselines.
 - [earlier-figures](earlier-figures.md): the figures of 0.3.0 and 0.7.0, on real hosts too.
 - [figures-of-parts](figures-of-parts.md): the speed and memory of single parts, up to 0.8.0.
+- [release-0.9.0-figures](release-0.9.0-figures.md): every run against 0.6.0.
 - [whole-program-optimisation](whole-program-optimisation.md): what optimising the worker at link time gains.
 - [where-the-wall-time-went](where-the-wall-time-went.md): sampling the hindmost worker, for `status`.
 - [profiling-by-replay](profiling-by-replay.md): usage and stacks that change no guest.
@@ -200,8 +201,7 @@ Of speed, these designs are left to try:
 - **Bulk TCP** is still copied between workers, and for any guest that has had a host process.
 - **Checkpoints** without spare cores still stop the clock for 0.85 s a changed GB. Only one Linux version was tried.
 - **Accuracy** was checked against recorded native times, and the plots were not redrawn. Its TCP figures predate two small changes to TCP. awk, perl and g++ are 7 to 13% dearer than in 0.7.0, and further from Linux.
-- **Measuring:** only one pair of whole runs was undisturbed on both sides, and 0.6.0 ran the three stores once. The last fix makes large programs observe up to 42% more, untimed.
-  corvid-dc's trace is 9% larger than in 0.6.0, untraced.
+- **Measuring:** many rows are still 0.8.0's, and 0.6.0 ran the three stores once. corvid-dc's ratio is 6% lower than 0.8.0's, and its trace 10% larger than 0.6.0's; neither is traced.
 
 Of 0.7.0's work:
 

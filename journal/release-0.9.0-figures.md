@@ -57,3 +57,7 @@ what they print natively; the Python program prints nothing.
 
 This release completed all of the first 200 Valkey schedules, and Valkey lost writes in 17 and 23 of them. 0.6.0 completed only 93, 96 and 95 of its
 hundreds, with losses in 13, 21 and 22. We did not look into why the rest failed.
+
+## Against 0.8.0
+corvid-dc was 2.43 in 0.8.0's one undisturbed run, on a machine where 0.6.0 was probably a seventh quicker. Its ratio fell from 1.9 to 1.75. The two releases were never
+alternated, so we do not know whether that is a loss.
