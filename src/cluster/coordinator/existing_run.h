@@ -13,6 +13,17 @@ Summary identify_run(ResultsFolder& folder, const Invocation& invocation, const 
 // The summary takes the flag's file only once its hosts have shown that they know the run, since no flag undoes that.
 std::string cluster_file_for(const Invocation& invocation, const Summary& summary);
 
+Site site_of(const ResultsFolder& folder, const Invocation& invocation, const Summary& summary);
+
+// A run that neither the hosts nor the folder know of is a mistake in the command.
+Setup fetch_known_setup(const ResultsFolder& folder, const Site& site, const std::vector<Contact>& contacts);
+
+// Before anything else is put in a new folder, or a command that is cut short would leave one that the next refuses.
+void name_run_in(const ResultsFolder& folder, const Summary& summary);
+
+// `profile` replays the run from it, even when the hosts have gone. No run fails for the lack of it.
+void keep_setup(const ResultsFolder& folder, const std::string& file);
+
 // As collect_run, in a folder that is locked.
 Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary summary);
 

@@ -1,0 +1,87 @@
+#include "cluster/coordinator/existing_run.h"
+
+#include <fmt/format.h>
+
+#include "base/error.h"
+#include "base/folders.h"
+#include "cluster/results/kept_setup.h"
+#include "records/analysis/shadow_layout.h"
+#include "scenario/limits.h"
+
+namespace simclock::cluster {
+
+namespace fs = std::filesystem;
+
+Summary identify_run(ResultsFolder& folder, const Invocation& invocation, const std::string& run) {
+  uint32_t local_hosts = 0;
+  for (HostId host = 0; invocation.cluster_file.empty() && !run.empty() && host < scenario::kMaxHosts; ++host) {
+    local_hosts = fs::exists(LocalAgents::data_folder(folder.path(), host)) ? host + 1 : local_hosts;
+  }
+  const bool named = !run.empty() && (!invocation.cluster_file.empty() || local_hosts > 0);
+  if (!named && !folder.summary()) {
+    throw InputError(fmt::format("{} holds no run: it has no summary.json. With --cluster and --run, none is needed",
+                                 invocation.results.string()));
+  }
+  folder.lock();
+  if (const auto name = folder.summary() ? std::nullopt : folder.occupied_name();
+      name && (*name != "agents" || local_hosts == 0)) {
+    throw InputError(fmt::format("{} has {} but no summary.json, so it may hold another run; name a new folder",
+                                 invocation.results.string(), *name));
+  }
+  Summary summary = folder.summary().value_or(Summary{.run = run, .hosts = local_hosts});
+  if (!run.empty() && summary.run != run) {
+    throw InputError(fmt::format("{} holds another run, {}", invocation.results.string(), summary.run));
+  }
+  // A coordinator that crashed may have announced more than its last summary says.
+  summary.saved_until_ns = std::max(summary.saved_until_ns, folder.last_progress().saved_until_ns);
+  return summary;
+}
+
+std::string cluster_file_for(const Invocation& invocation, const Summary& summary) {
+  if (!invocation.cluster_file.empty()) {
+    return fs::absolute(invocation.cluster_file);
+  }
+  // A study's run has a file of its own beside it, which moves with the study.
+  const fs::path beside = without_dots(fs::absolute(invocation.results)) += ".cluster.yaml";
+  std::error_code ignored;
+  const bool has_moved = fs::path(summary.cluster_file).filename() == beside.filename() &&
+                         !fs::exists(summary.cluster_file, ignored) && fs::exists(beside, ignored);
+  return has_moved ? beside.string() : summary.cluster_file;
+}
+
+Site site_of(const ResultsFolder& folder, const Invocation& invocation, const Summary& summary) {
+  return invocation.hosts ? Site(*invocation.hosts)
+                          : Site(cluster_file_for(invocation, summary), folder.path(), summary.hosts, summary.run);
+}
+
+Setup fetch_known_setup(const ResultsFolder& folder, const Site& site, const std::vector<Contact>& contacts) {
+  try {
+    Setup setup = site.fetch_setup(contacts);
+    if (!folder.summary()) {
+      records::require_room_for_shadow_layout(setup.scenario, folder.path());
+    }
+    return setup;
+  } catch (const RunNotFound& error) {
+    if (folder.summary()) {
+      throw;
+    }
+    throw InputError(error.what());
+  }
+}
+
+void name_run_in(const ResultsFolder& folder, const Summary& summary) {
+  if (!folder.summary()) {
+    folder.write(summary);
+  }
+}
+
+void keep_setup(const ResultsFolder& folder, const std::string& file) try {
+  const fs::path kept = records::records_folder(folder.path()) / kKeptSetupFile;
+  if (!fs::exists(kept) || !setup_checksum(read_file(kept))) {
+    replace_file(kept, as_view(file));
+  }
+} catch (const std::system_error&) {
+  return;
+}
+
+}  // namespace simclock::cluster
