@@ -174,19 +174,6 @@ bool simclock_emulate_instruction(struct uml_pt_regs* registers) {
   return true;
 }
 
-// The host marks registers that hold their first values as it likes, and adds its own mask, sizes and keys.
-void simclock_hide_host_in_vector_state(struct uml_pt_regs* registers) {
-  enum { X87_SSE_AND_AVX = 0x07, AVX_512 = 0xe0, MXCSR_MASK = 0xffff };
-  struct _xstate* state = (struct _xstate*)registers->fp;
-
-  state->fpstate.mxcsr_mask = MXCSR_MASK;
-  memset(state->fpstate.reserved3, 0, sizeof(state->fpstate.reserved3));
-  state->xstate_hdr.xfeatures = X87_SSE_AND_AVX | (state->xstate_hdr.xfeatures & AVX_512);
-  if (state->xstate_hdr.xfeatures == X87_SSE_AND_AVX) {
-    memset(state + 1, 0, sizeof(registers->fp) - sizeof(*state));
-  }
-}
-
 static bool is_at_x87_instruction(struct uml_pt_regs* registers) {
   enum { FWAIT = 0x9b, FIRST_ESCAPE = 0xd8, LAST_ESCAPE = 0xdf };
   u8 byte;
@@ -238,12 +225,6 @@ void simclock_raise_trap(struct uml_pt_regs* registers, int signal, int code) {
 
 // Programs inherit the traps. The kernel has them too, since a switch between unlike settings is slow on the host.
 static int __init trap_instructions(void) {
-  u32 leaf = 0xd, state_size, subleaf = 0;
-
-  asm("cpuid" : "+a"(leaf), "=b"(state_size), "+c"(subleaf) : : "edx");
-  if (state_size > FP_SIZE * sizeof(long)) {
-    simclock_host_failed("run VMs: its CPU has more register state than User-mode Linux can save", 0);
-  }
   if (syscall(__NR_prctl, PR_SET_TSC, PR_TSC_SIGSEGV, 0, 0, 0) != 0) {
     simclock_host_failed("trap rdtsc for a VM", 0);
   }
