@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "cluster/agent/agent.h"
 #include "cluster/detached/caretaker.h"
+#include "cluster/protocol/epoch_driver.h"
 
 namespace simclock::schedules {
 namespace {
@@ -41,6 +42,9 @@ Schedule::~Schedule() {
   // No ledger that was merely accepted may be taken for another history.
   for (const Command& command : commands) {
     EXPECT_TRUE(audit.may_fork || !command.has_said("the run has two histories"));
+    for (const auto& recovery : command.summary.recoveries) {
+      EXPECT_THAT(recovery.cause, testing::Not(testing::HasSubstr(kAboutToBeSaved)));
+    }
   }
   world.end();
 }

@@ -517,7 +517,8 @@ void Runner::on_event(engine::Holding event) {
     return;
   }
   holding_.push_back(event.at);
-  if (const auto round = rounds_.current(); round && holding_.size() == workers_) {
+  // Answers to a round that was called off may come first. A worker's later answer never names an earlier instant.
+  if (const auto round = rounds_.current(); round && answers_due_ == 0) {
     tell(Held{*round, std::ranges::max(holding_)});
   }
 }

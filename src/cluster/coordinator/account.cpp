@@ -123,8 +123,8 @@ void describe_shown(Summary& summary, const Shown& shown) {
 void describe_copies(Summary& summary, const Ledger& ledger, const std::optional<CopyCount>& count) {
   // Hosts that were rolled back, or that a new run has begun afresh on, lack some of what was saved.
   const bool lacks_some = to_ns(ledger.saved_until) < summary.saved_until_ns;
-  // Only a count shows that a copy is back.
-  const uint32_t counted = count ? count->hosts : summary.copies > 0 ? summary.copies : ledger.copies();
+  // Only a count shows that a copy is back, or that a witness has one.
+  const uint32_t counted = count ? count->hosts : summary.copies > 0 ? summary.copies : ledger.members().size();
   summary.copies = lacks_some ? 1 : std::clamp(counted, 1U, ledger.copies());
   const uint32_t machines = summary.cluster_file.empty() ? 1 : count ? count->machines : summary.machines_with_copies;
   summary.machines_with_copies = summary.copies == 1 ? 1 : std::min(machines, summary.copies);

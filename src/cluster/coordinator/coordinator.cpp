@@ -229,8 +229,8 @@ void Coordinator::interrupt() {
 void Coordinator::stop_if_there() {
   const EpochDriver* driver = leader_.driver();
   const Instant clock = reporter_.board().clock().value_or(kStart);
-  if (clock < kNever && clock >= setup_.setup.settings.stop_at && driver != nullptr && !driver->checkpointing() &&
-      !std::exchange(is_stopping_, true)) {
+  if (clock < kNever && clock >= setup_.setup.settings.stop_at && driver != nullptr && driver->can_checkpoint() &&
+      !driver->checkpointing() && !std::exchange(is_stopping_, true)) {
     leader_.interrupt();
   }
 }

@@ -31,6 +31,10 @@ HostLink::HostLink(const AddressBook& address_book, const SetupFile& setup, cons
 
 void HostLink::take_up(Contact contact) {
   redialling_ = {};
+  // It was drained while the call was under way.
+  if (address_book_.address_of(host_).host.empty()) {
+    return begin_redialling(kRedialEvery);
+  }
   // Heartbeats do not show that orders arrive: behind a wrong MTU, only the large ones are lost.
   break_when_undelivered(contact.channel->descriptor(), kTimeoutsToDeliver * join_.host_timeout);
   const auto while_current = [this, hang_ups = hang_ups_](auto task) -> Mailbox::Task {
@@ -91,7 +95,7 @@ void HostLink::redial(Duration rest, const std::stop_token& stop) {
   };
   for (; sleep_for(rest, stop); rest = kRedialEvery) {
     const auto contact = std::make_shared<Contact>(inquire(address_book_, host_, setup_.fingerprinted_files(), stop));
-    if (!contact->channel) {
+    if (!contact->channel || address_book_.address_of(host_).host.empty()) {
       continue;
     }
     if (const auto problem = numbers_.claim(host_, contact->facts)) {

@@ -434,7 +434,9 @@ Shown RecordGatherer::show(const Ledger& ledger) {
   }
   const std::scoped_lock lock(mutex_);
   std::erase_if(withheld_, [&](const Withheld& each) {
-    const bool is_final = each.tape.epoch == ledger.checkpoint.epoch.number && each.from < ledger.checkpoint.at;
+    // Not every ledger is published, so a later epoch may have gone on from a checkpoint that was never seen here.
+    const auto its = std::ranges::find(ledger.logs_by_epoch, each.tape.epoch, &EpochLogs::epoch);
+    const bool is_final = its != ledger.logs_by_epoch.end() && each.from < final_before(ledger, *its);
     if (is_final) {
       writer_.add(each.tape, each.segment);
     }
@@ -460,6 +462,11 @@ Shown RecordGatherer::show(const Ledger& ledger) {
     // Only an outcome shows the last part of an interval.
     const Instant until = records::start_of(records::interval_of(ledger.shown_until));
     shown_.until = writer_.publish(lacks_segments_ ? writer_.whole_until(until) : ledger.shown_until);
+    if (!lacks_segments_ && shown_.until < std::min(until, writer_.manifest().run_end)) {
+      throw std::runtime_error(
+          fmt::format("{} lacks records from {} on, which the hosts have saved; `simclock resume` reads them again",
+                      folder_.string(), scenario::format_duration(shown_.until.time_since_epoch())));
+    }
   } else if (!finished_) {
     writer_.finish(ledger.outcome->end, copy_sent_);
     finished_ = true;

@@ -47,7 +47,7 @@ void CheckpointRound::copy(HostId owner, Share& share) {
   Shipment shipment;
   for (const HostId partner : lacks_room_ ? Hosts{} : team_.partners_of(owner)) {
     for (const StoredFile& piece : share.pieces) {
-      shipment[partner].push_back({piece, {owner}});
+      shipment[partner].push_back(team_.want(piece, partner, {owner}));
     }
   }
   share.delivery = {};

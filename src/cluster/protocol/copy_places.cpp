@@ -28,15 +28,15 @@ std::optional<HostId> next_keeper(const Roster& roster, const CopyChoice& choice
   return others.empty() ? std::nullopt : std::optional(std::ranges::max(others, {}, merit));
 }
 
-bool would_spread_copies(const Roster& roster, const Hosts& members, HostId newcomer, size_t copies) {
-  const auto brings_another = [&](const auto& place_of) {
-    std::set<decltype(place_of(newcomer))> places;
-    std::ranges::transform(members, std::inserter(places, places.end()), place_of);
-    return places.size() < copies && !places.contains(place_of(newcomer));
-  };
-  return brings_another([&](HostId host) { return roster.machine_of(host); }) || members.size() < copies ||
-         brings_another(
-             [&](HostId host) { return std::pair(roster.of(host).rack, roster.of(host).rack.empty() ? host : 0); });
+Spread spread_of(const Roster& roster, const Hosts& hosts, size_t copies) {
+  std::set<std::pair<std::string_view, HostId>> racks;
+  std::set<uint32_t> machines;
+  for (const HostId host : hosts) {
+    const HostStanding& its = roster.of(host);
+    racks.emplace(its.rack, its.rack.empty() ? host : 0);
+    machines.insert(its.machine);
+  }
+  return {std::min(hosts.size(), copies), std::min(racks.size(), copies), std::min(machines.size(), copies)};
 }
 
 }  // namespace simclock::cluster

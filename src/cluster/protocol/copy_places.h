@@ -21,7 +21,16 @@ struct CopyChoice {
 // racks are not named: neighbours often share one, so no third of the list should hold every copy.
 std::optional<HostId> next_keeper(const Roster& roster, const CopyChoice& choice);
 
-// Whether one more member lets there be more copies, or lets them lie in more racks or on more machines.
-bool would_spread_copies(const Roster& roster, const Hosts& members, HostId newcomer, size_t copies);
+// How far apart copies are. A host whose rack is not named has one to itself.
+struct Spread {
+  size_t hosts = 0;
+  size_t racks = 0;
+  size_t machines = 0;
+
+  auto operator<=>(const Spread&) const = default;  // NOLINT(modernize-use-nullptr): clang 14 errs.
+};
+
+// The most that so many copies can have on these hosts.
+Spread spread_of(const Roster& roster, const Hosts& hosts, size_t copies);
 
 }  // namespace simclock::cluster

@@ -78,6 +78,7 @@ void EpochDriver::propose_members(History inherited, WallTime now) {
   ledger.witnesses = hosts_of(voters);
   std::erase_if(ledger.witnesses,
                 [this](HostId host) { return team_.members.contains(host) || team_.leaving.contains(host); });
+  team_.witnesses = ledger.witnesses;
   // The same disks under other numbers would break a tie differently.
   std::erase_if(ledger.electorates, [&](const Electorate& last) {
     return last.size() == voters.size() &&
@@ -119,6 +120,7 @@ void EpochDriver::announce_when_logged() {
   if (round_ && round_->written() && round_->id() == ledger.checkpoint) {
     end_round(round_->cost(committer_.proposed_at()), committer_.proposed_at());
   }
+  review_backlog();
 }
 
 void EpochDriver::end_round(const CheckpointPace::Cost& cost, WallTime ended) {
@@ -131,6 +133,7 @@ void EpochDriver::end_round(const CheckpointPace::Cost& cost, WallTime ended) {
 }
 
 std::optional<EpochDriver::Loss> EpochDriver::on_obtained(HostId host, const Obtained& answer) {
+  team_.receipts.on_obtained(host, answer);
   patrol_.on_obtained(host, answer);
   pruned_.take(host, answer);
   std::optional<HostId> owner = logs_.on_obtained(host, answer);
@@ -143,6 +146,11 @@ std::optional<EpochDriver::Loss> EpochDriver::on_obtained(HostId host, const Obt
     return Loss{*answer.missing, owner};
   }
   return std::nullopt;
+}
+
+void EpochDriver::on_logged(HostId host, const Logged& notice) {
+  team_.receipts.note(host, notice.log);
+  logs_.on_logged(host, notice.log);
 }
 
 void EpochDriver::on_workers_seen(HostId host, const WorkerUsage& usage) {
@@ -163,6 +171,7 @@ void EpochDriver::on_held(HostId host, const Held& answer) {
 }
 
 void EpochDriver::on_checkpointed(HostId host, const Checkpointed& answer) {
+  std::ranges::for_each(answer.pieces, [&](const StoredFile& piece) { team_.receipts.note(host, piece); });
   if (round_) {
     round_->on_checkpointed(host, answer);
   }
@@ -178,6 +187,7 @@ void EpochDriver::on_gathered(const Gathered& gathered) {
 void EpochDriver::advance(WallTime now, bool caught_up, const std::vector<Recovery>& recoveries) {
   knows_files_read_ |= caught_up;
   start_when_restored(proposal(), now);
+  age_backlog(now, caught_up);
   logs_.advance(caught_up);
   announce_when_logged();
   advance_room(now);
@@ -244,7 +254,7 @@ void EpochDriver::advance_checkpoint(WallTime now) {
   }
   if (const auto host = round_ ? round_->lacks_room() : std::nullopt; host && round_) {
     discarded_at_ = round_->id().at;
-    team_.send(team_.members, Discard{round_->id()});
+    team_.send(team_.keepers(), Discard{round_->id()});
     team_.io.warn(fmt::format("a checkpoint did not fit on {}'s disk, so a fault or `resume` goes back to an older one",
                               host_name(*host)));
     end_round(round_->cost(now), now);
@@ -340,6 +350,12 @@ void EpochDriver::commit_news(WallTime now, const std::vector<Recovery>& recover
   if (may_go_further) {
     next.shown_until = final_until(next, next_manifest);
     next.saved_until = team_.keeps_two_copies() ? next.shown_until : next.saved_until;
+  }
+  if (manifest || next.saved_until > last.saved_until) {
+    broken_rule_ = find_broken_rule(next, next_manifest);
+  }
+  if (broken_rule_) {
+    return;
   }
   // A commit with no news still shows whether every disk is there and answering.
   const bool overdue = !complete() && now >= committer_.proposed_at() + policy_.host_timeout;

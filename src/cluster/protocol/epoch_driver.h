@@ -16,6 +16,9 @@
 
 namespace simclock::cluster {
 
+// In the cause of a recovery that only a bug can lead to.
+inline constexpr const char* kAboutToBeSaved = "was about to be called saved";
+
 // The coordinator's work in one epoch, from the election on: restore, run, make copies, take checkpoints, commit.
 // It only goes forward. Hosts without guests may come and go. Any other fault ends it, and the leader starts another.
 class EpochDriver {
@@ -35,7 +38,7 @@ class EpochDriver {
 
   void on_accepted(HostId host, const Accepted& answer, WallTime now);
   std::optional<Loss> on_obtained(HostId host, const Obtained& answer);
-  void on_logged(HostId host, const Logged& notice) { logs_.on_logged(host, notice.log); }
+  void on_logged(HostId host, const Logged& notice);
   void on_listed(HostId host, const Listed& answer);
   void on_workers_seen(HostId host, const WorkerUsage& usage);
   void on_permit_wanted(Instant until) { roll_call_.on_wanted(until); }
@@ -94,6 +97,11 @@ class EpochDriver {
   [[nodiscard]] const std::optional<std::string>& short_of_copies() const {
     return unclaimed_ ? unclaimed_ : patrol_.short_of_copies();
   }
+  // Why a ledger was not proposed. This too must end the epoch, and so must a stall.
+  [[nodiscard]] const std::optional<std::string>& broken_rule() const { return broken_rule_; }
+  [[nodiscard]] bool has_saving_stalled(Duration patience) const;
+  // A checkpoint that is asked for now waits for no replay, first commit or repair.
+  [[nodiscard]] bool can_checkpoint() const { return started_ && !is_replaying_ && has_committed_ && repaired(); }
   [[nodiscard]] bool running() const { return started_; }
   // Some host's workers have come to the run's end.
   [[nodiscard]] bool finishing() const { return !outcomes_.empty(); }
@@ -112,6 +120,14 @@ class EpochDriver {
   [[nodiscard]] bool complete() const;
 
  private:
+  // What there was to save at some commit.
+  struct Backlog {
+    LiveLogs::Lengths logs;
+    uint64_t rounds = 0;  // Of checkpoints.
+    bool has_end = false;
+    Duration age{};
+  };
+
   void propose_members(History inherited, WallTime now);
   void start_when_restored(const History& history, WallTime now);
   [[nodiscard]] Fingerprints files_read_since(const CheckpointManifest& manifest, Instant before) const;
@@ -120,11 +136,13 @@ class EpochDriver {
   // Returns whether it has proposed a ledger.
   bool seat_members(WallTime now);
   void keep_back_leavers(const std::string& why);
+  void copy_new_files_again();
   void repair_again();
   // The proposal without the growing logs, which see to their own copies.
   [[nodiscard]] History settled_history() const;
   void begin_repair(const History& history);
   [[nodiscard]] bool counts_on_pruning(const History& history) const;
+  void warn_of_one_rack() const;
   void order_pruning();
   void advance_room(WallTime now);
   void advance_patrol(WallTime now);
@@ -134,10 +152,17 @@ class EpochDriver {
   void commit_news(WallTime now, const std::vector<Recovery>& recoveries);
   [[nodiscard]] std::optional<Outcome> joint_outcome() const;
   [[nodiscard]] Instant final_until(const Ledger& ledger, const CheckpointManifest& manifest) const;
+  [[nodiscard]] std::optional<std::string> find_broken_rule(const Ledger& ledger,
+                                                            const CheckpointManifest& manifest) const;
+  void review_backlog();
+  void age_backlog(WallTime now, bool caught_up);
 
   Team team_;
   Policy policy_;
   WallTime began_;
+  WallTime advanced_at_ = began_;
+  Backlog backlog_;
+  std::optional<std::string> broken_rule_;
   Deployment deployment_;
   engine::Plan plan_;  // As it is placed.
   Holdings holdings_;
@@ -149,6 +174,7 @@ class EpochDriver {
   Delivery restore_;
   Delivery repair_;
   std::map<std::string, Hosts> keepers_;   // Of each file that it is for.
+  std::map<std::string, size_t> crowded_;  // As in a Keeping.
   std::optional<CopyCount> found_copies_;  // As the epoch began.
   Shipment surplus_;                       // To be shed once the repair is done.
   bool awaits_pruning_ = false;

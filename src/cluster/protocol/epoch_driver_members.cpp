@@ -9,8 +9,8 @@
 namespace simclock::cluster {
 
 bool EpochDriver::is_settled() const {
-  return started_ && !is_replaying_ && has_committed_ && repaired() && !is_cramped_ && !finishing() &&
-         !proposal().ledger.outcome && team_.leaving.empty() && are_voters_committed_;
+  return can_checkpoint() && !is_cramped_ && !finishing() && !proposal().ledger.outcome && team_.leaving.empty() &&
+         are_voters_committed_;
 }
 
 bool EpochDriver::can_dismiss(HostId host) const {
@@ -29,24 +29,24 @@ bool EpochDriver::can_dismiss(HostId host) const {
 }
 
 void EpochDriver::dismiss(HostId host, WallTime now) {
-  const bool had_copies = team_.members.erase(host) > 0 || !repaired();
+  for (Hosts* hosts : {&team_.members, &team_.leaving, &team_.witnesses, &entering_}) {
+    hosts->erase(host);
+  }
   team_.voters.erase(host);
-  team_.leaving.erase(host);
-  entering_.erase(host);
+  team_.receipts.forget(host);
   dismissed_.insert(host);
-  if (team_.copies() < team_.wanted_copies) {
+  if (team_.members.size() < team_.wanted_copies) {
     keep_back_leavers(host_name(host) + " was lost meanwhile");
   }
   roll_call_.dismiss(host);
   propose_voters({}, {host}, now);
-  if (had_copies) {
-    repair_again();
-  }
+  repair_again();
 }
 
 void EpochDriver::admit(HostId host, uint64_t disk, Instant clock, WallTime now) {
-  const bool makes_safer = would_spread_copies(team_.roster, team_.members, host, team_.wanted_copies);
+  const Spread before = spread_of(team_.roster, team_.members, team_.wanted_copies);
   team_.members.insert(host);
+  team_.witnesses.erase(host);
   team_.voters[host] = disk;
   entering_.insert(host);
   dismissed_.erase(host);
@@ -56,7 +56,7 @@ void EpochDriver::admit(HostId host, uint64_t disk, Instant clock, WallTime now)
   if (std::exchange(policy_.no_checkpoint_before, kStart) > kStart) {
     checkpoint_soon();
   }
-  if (makes_safer) {
+  if (spread_of(team_.roster, team_.members, team_.wanted_copies) != before) {
     propose_voters({}, {}, now);
     repair_again();
   }
@@ -73,7 +73,7 @@ void EpochDriver::retire(HostId host, WallTime now) {
 void EpochDriver::keep_back_leavers(const std::string& why) {
   for (const HostId host : std::exchange(team_.leaving, {})) {
     kept_back_[host] = why;
-    if (!proposal().ledger.witnesses.contains(host)) {
+    if (!team_.witnesses.contains(host)) {
       team_.members.insert(host);
     }
   }
@@ -101,18 +101,26 @@ bool EpochDriver::seat_members(WallTime now) {
   if ((entering_.empty() && team_.leaving.empty()) || !has_all_copies() || proposal().ledger.electorates.size() > 1) {
     return false;
   }
-  std::ranges::for_each(team_.leaving, [this](HostId host) { roll_call_.dismiss(host); });
+  for (const HostId host : team_.leaving) {
+    roll_call_.dismiss(host);
+    team_.witnesses.erase(host);
+    team_.receipts.forget(host);
+  }
   pruned_to_.reset();  // A host that has been away has old checkpoints.
   propose_voters(std::exchange(entering_, {}), std::exchange(team_.leaving, {}), now);
-  logs_.review_partners({});
+  logs_.review_partners();
   return true;
 }
 
-void EpochDriver::repair_again() {
+void EpochDriver::copy_new_files_again() {
   if (round_ && round_->id() != proposal().ledger.checkpoint) {
     round_->copy_again();
   }
-  logs_.review_partners(entering_);
+  logs_.review_partners();
+}
+
+void EpochDriver::repair_again() {
+  copy_new_files_again();
   patrol_.start_over();
   repair_ = {};
   found_copies_.reset();

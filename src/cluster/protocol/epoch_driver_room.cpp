@@ -1,5 +1,7 @@
 // The EpochDriver's part that sees to where copies lie, and to disks that have too little room.
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "cluster/protocol/epoch_driver.h"
@@ -19,11 +21,11 @@ void EpochDriver::begin_repair(const History& history) {
   Keeping keeping = choose_keepers(team_, holdings_, history, plan_);
   if (!keeping.fits && !team_.leaving.empty()) {
     keep_back_leavers("the other disks have no room for its copies");
+    copy_new_files_again();
     keeping = choose_keepers(team_, holdings_, history, plan_);
   }
-  if (keeping.shares_a_rack) {
-    team_.io.warn("all copies of some files lay in one rack, since no disk in another had room for them");
-  }
+  crowded_ = std::move(keeping.crowded);
+  warn_of_one_rack();
   surplus_ = std::move(keeping.surplus);
   repair_.send(team_, Obtain::Purpose::kKeep, keeping.kept);
   keepers_.clear();
@@ -31,6 +33,22 @@ void EpochDriver::begin_repair(const History& history) {
     for (const Wanted& wanted : files) {
       keepers_[wanted.file.name].insert(host);
     }
+  }
+}
+
+void EpochDriver::warn_of_one_rack() const {
+  if (std::ranges::any_of(crowded_, [](const auto& file) { return file.second == 1; })) {
+    team_.io.warn("all copies of some files lay in one rack, since no disk in another had room for them");
+  }
+  if (team_.keeps_two_copies() && spread_of(team_.roster, team_.keepers(), team_.copies()).racks == 1) {
+    const std::string& rack = team_.roster.of(*team_.members.begin()).rack;
+    const auto is_elsewhere = [&](const HostStanding& its) { return its.is_listed && its.rack != rack; };
+    team_.io.warn(
+        team_.roster.where(is_elsewhere).empty()
+            ? describe_only_rack(rack)
+            : fmt::format(
+                  "only hosts of rack {} were left, so all copies may be lost together until one of another rack joins",
+                  rack));
   }
 }
 
@@ -76,11 +94,12 @@ void EpochDriver::order_pruning() {
     std::ranges::copy(holdings_.holders(piece), std::inserter(hosts, hosts.end()));
     std::ranges::for_each(hosts, [&](HostId host) { kept[host].push_back(piece); });
   }
-  for (const HostId member : team_.members) {
-    team_.send(member, Prune{manifest.id, std::move(kept[member])});
+  for (const HostId keeper : team_.keepers()) {
+    team_.send(keeper, Prune{manifest.id, std::move(kept[keeper])});
   }
   const Pruning pruning(manifest, team_.epoch);
   std::erase_if(team_.may_keep, [&](const auto& file) { return pruning.removes(file.first); });
+  team_.receipts.forget(pruning);
 }
 
 void EpochDriver::advance_room(WallTime now) {

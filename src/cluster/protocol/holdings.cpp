@@ -76,13 +76,7 @@ std::optional<CopyCount> Holdings::count_copies(const Ledger& ledger,
 }
 
 void Holdings::add_to(Shipment& shipment, const Team& team, HostId target, const StoredFile& file) const {
-  Wanted wanted{file};
-  for (const HostId holder : holders(file)) {
-    if (holder != target) {
-      (team.members.contains(holder) || team.leaving.contains(holder) ? wanted.sources : wanted.outsiders)
-          .push_back(holder);
-    }
-  }
+  Wanted wanted = team.want(file, target, holders(file));
   if (file.name.starts_with(kLogsFolder)) {
     wanted.outsiders.push_back(kResultsFolder);
   }

@@ -22,6 +22,10 @@ HostList in_local_racks(HostList list, uint32_t racks) {
   return list;
 }
 
+std::string describe_only_rack(const std::string& rack) {
+  return fmt::format("all hosts are in rack {}, so all copies may be lost together", rack);
+}
+
 std::vector<std::string> find_weak_spots(const HostList& list, uint32_t copies) {
   constexpr const char* kOutcome = "nothing saved would be lost, but the run would wait for them";
   const size_t hosts = list.hosts.size();
@@ -43,7 +47,7 @@ std::vector<std::string> find_weak_spots(const HostList& list, uint32_t copies) 
     Electorate others = all;
     std::ranges::for_each(its, [&](HostId host) { others.erase(host); });
     if (others.empty()) {
-      lines.push_back(fmt::format("all hosts are in rack {}, so all copies may be lost together", rack));
+      lines.push_back(describe_only_rack(rack));
     } else if (!has_quorum({all}, others)) {
       lines.push_back(fmt::format("there is no majority without the hosts of rack {}: {}", rack, kOutcome));
     }

@@ -52,6 +52,8 @@ struct HostAnswer {
 // Deals the hosts out among so many racks, in order. With none, it changes nothing.
 HostList in_local_racks(HostList list, uint32_t racks);
 
+std::string describe_only_rack(const std::string& rack);
+
 // A line for each loss that the racks or `copies` lead users to think that a run on these hosts would get through, and
 // that it would not. Throws InputError if there are too few hosts for the copies.
 std::vector<std::string> find_weak_spots(const HostList& list, uint32_t copies);

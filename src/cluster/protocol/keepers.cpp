@@ -1,8 +1,8 @@
 #include "cluster/protocol/keepers.h"
 
 #include <algorithm>
-
 #include <limits>
+
 #include "base/disk_reserve.h"
 
 namespace simclock::cluster {
@@ -14,7 +14,7 @@ constexpr int64_t kShareForSpareLogs = 16;
 class KeeperChoice {
  public:
   KeeperChoice(const Team& team, const Holdings& holdings, const History& history, const engine::Plan& plan)
-      : team_(team), holdings_(holdings), readers_(readers_of_packs(history.manifest, plan)) {
+      : team_(team), hosts_(team.keepers()), holdings_(holdings), readers_(readers_of_packs(history.manifest, plan)) {
     const StockBook& stocks = team.roster.stocks();
     std::map<HostId, uint64_t> files;
     for (const engine::WorkerSummary& worker : plan.workers) {
@@ -22,7 +22,7 @@ class KeeperChoice {
         files[worker.host] += stocks.sizes().contains(guest) ? stocks.sizes().at(guest).file_bytes : 0;
       }
     }
-    for (const HostId host : team.members) {
+    for (const HostId host : hosts_) {
       const Stock* stock = stocks.of(host);
       room_[host] = stock == nullptr ? DiskSpace::kNoLimit
                                      : stock->disk_free_bytes + stock->passing_bytes - files[host] -
@@ -37,7 +37,7 @@ class KeeperChoice {
 
   [[nodiscard]] Hosts members_with(const StoredFile& file) const {
     const std::vector<HostId> holders = holdings_.holders(file);
-    return only({holders.begin(), holders.end()}, [this](HostId host) { return team_.members.contains(host); });
+    return only({holders.begin(), holders.end()}, [this](HostId host) { return hosts_.contains(host); });
   }
 
   void place(const StoredFile& file, const Hosts& candidates) {
@@ -65,9 +65,9 @@ class KeeperChoice {
       keepers.insert(next_keeper(team_.roster, {keepers, fitting.empty() ? candidates : fitting, roomy, convenience})
                          .value_or(first));
     }
-    const auto is_beside_first = [&](HostId host) { return team_.roster.share_a_rack(first, host); };
-    keeping_.shares_a_rack |=
-        std::ranges::all_of(keepers, is_beside_first) && !std::ranges::all_of(candidates, is_beside_first);
+    if (const size_t racks = spread_of(team_.roster, keepers, team_.copies()).racks; racks < racks_) {
+      keeping_.crowded[file.name] = racks;
+    }
     for (const HostId keeper : keepers) {
       room_[keeper] -= holders.contains(keeper) ? 0 : unseen_bytes(keeper, file);
       holdings_.add_to(keeping_.kept, team_, keeper, file);
@@ -96,7 +96,7 @@ class KeeperChoice {
     std::ranges::transform(room_, std::back_inserter(rooms), [](const auto& each) { return each.second; });
     const auto typical = rooms.begin() + std::ssize(rooms) / 2;
     std::ranges::nth_element(rooms, typical);
-    return only(team_.members, [&](HostId host) { return room_.at(host) >= *typical / 2; });
+    return only(hosts_, [&](HostId host) { return room_.at(host) >= *typical / 2; });
   }
 
   // What the host did not have of the file when it took stock.
@@ -107,6 +107,8 @@ class KeeperChoice {
   }
 
   const Team& team_;
+  Hosts hosts_;
+  size_t racks_ = spread_of(team_.roster, hosts_, team_.copies()).racks;
   const Holdings& holdings_;
   std::map<engine::PackId, Hosts> readers_;
   std::map<HostId, int64_t> room_;
@@ -120,8 +122,8 @@ Keeping choose_keepers(const Team& team, const Holdings& holdings, const History
   KeeperChoice choice(team, holdings, history, plan);
   std::vector<StoredFile> files = history.files();
   std::ranges::stable_sort(files, std::greater{}, &StoredFile::length);
-  for (const StoredFile& file : files) {
-    choice.place(file, team.members);
+  for (const Hosts candidates = team.keepers(); const StoredFile& file : files) {
+    choice.place(file, candidates);
   }
   return choice.keeping();
 }

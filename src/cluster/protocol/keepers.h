@@ -6,10 +6,11 @@ namespace simclock::cluster {
 
 // Which members keep the copies of a history's files.
 struct Keeping {
-  Shipment kept;               // What each must check or fetch.
-  Shipment surplus;            // What each may remove once all have done so.
-  bool fits = true;            // By what is known of the disks.
-  bool shares_a_rack = false;  // All copies of some file do, since no member of another rack has room for it.
+  Shipment kept;     // What each must check or fetch.
+  Shipment surplus;  // What each may remove once all have done so.
+  bool fits = true;  // By what is known of the disks.
+  // The files that lie in fewer racks than they could, since the other racks have no room; and in how many.
+  std::map<std::string, size_t> crowded;
 };
 
 // Every file gets the team's number of keepers. The first has it already, and reads it under `plan` if any does.

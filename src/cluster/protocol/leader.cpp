@@ -394,8 +394,17 @@ void Leader::end(Verdict verdict) {
 
 // Writing one takes as long as the guests are large, which is worth waiting for.
 bool Leader::awaits_last_checkpoint(Duration waited) const {
-  return driver_ && driver_->running() && !(driver_->holding() && waited > kPatienceAfterInterrupt) &&
-         !(driver_->is_short_of_checkpoint(recoveries_.clock()) && waited > kTimeToReachLastCheckpoint);
+  if (!driver_ || !driver_->running()) {
+    return false;
+  }
+  if (driver_->rounds_over() != rounds_seen_ || driver_->proposal().ledger.outcome) {
+    return true;
+  }
+  if (!driver_->checkpointing() || driver_->holding()) {
+    return waited <= (driver_->finishing() ? kTimeToReachLastCheckpoint : kPatienceAfterInterrupt);
+  }
+  return waited <= kTimeToReachLastCheckpoint ||
+         (driver_->can_checkpoint() && !driver_->is_short_of_checkpoint(recoveries_.clock()));
 }
 
 void Leader::advance() {
@@ -544,8 +553,8 @@ void Leader::advance_driver(EpochDriver& driver) {
     recoveries_.resumed_from(ledger.outcome ? ledger.outcome->end : ledger.checkpoint.at, driver.guests_repeated());
   }
   driver.advance(now_, reading_ == Reading::kCaughtUp, recoveries_.entries());
-  if (const auto file = driver.short_of_copies()) {
-    act(recovery_.on_lack_of_copies(scene(), *file));
+  if (const Decision decision = recovery_.review_saving(scene()); !std::holds_alternative<GoOn>(decision)) {
+    act(decision);
   } else if (driver.complete() && reading_ == Reading::kCaughtUp) {
     end({Verdict::Kind::kEnded, ""});
   } else if (std::exchange(rounds_seen_, driver.rounds_over()) != driver.rounds_over() &&

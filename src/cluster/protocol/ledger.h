@@ -165,7 +165,7 @@ struct Ledger {
   std::vector<Recovery> recoveries;
   std::optional<Outcome> outcome;
   std::vector<Version> ancestors;  // The ledger that each epoch went on from, oldest first.
-  Hosts witnesses;                 // Voters that are cut off from a member, and so get no guests and no copies.
+  Hosts witnesses;                 // Voters that are cut off from a member, and so get no guests.
   // The newest ledger that was known to be committed when this one was proposed. Formats before the fourth lack it.
   std::optional<Version> last_commit;
   Standing committed;  // That ledger's.
@@ -182,7 +182,9 @@ struct Ledger {
   [[nodiscard]] Hosts members() const;
   // Of all that is shown. A host that has just returned to a lone one does not have it yet.
   [[nodiscard]] uint32_t copies() const {
-    return saved_until >= shown_until ? std::max<size_t>(std::min<size_t>(members().size(), wanted_copies), 1) : 1;
+    return saved_until >= shown_until && members().size() > 1
+               ? std::min<size_t>(electorates.back().size(), wanted_copies)
+               : 1;
   }
   [[nodiscard]] Standing standing() const { return {shown_until, saved_until, checkpoint}; }
   // Whether any one copy of it shows that its standing was committed.

@@ -74,24 +74,30 @@ void LiveLogs::copy(HostId owner, Log& log) {
     }
     Shipment shipment;
     for (const HostId partner : log.partners) {
-      shipment[partner] = {{log.copying, {owner}}};
+      shipment[partner] = {team_.want(log.copying, partner, {owner})};
     }
     log.delivery.send(team_, Obtain::Purpose::kLiveLog, shipment);
     owner_by_delivery_[log.delivery.id()] = owner;
   }
 }
 
-void LiveLogs::review_partners(const Hosts& newcomers) {
-  const auto is_member = [&](HostId host) { return team_.members.contains(host); };
-  const auto is_new = [&](HostId host) { return newcomers.contains(host); };
+void LiveLogs::review_partners() {
+  const Hosts keepers = team_.keepers();
   for (auto& [owner, log] : logs_) {
+    const auto spread_with = [&, owner = owner](Hosts partners) {
+      std::erase_if(partners, [&](HostId host) { return !keepers.contains(host); });
+      partners.insert(owner);
+      return spread_of(team_.roster, partners, team_.copies());
+    };
     // One that still votes must go on copying, or it would take its shorter copy for a damaged one.
     const bool has_lost_some =
-        std::erase_if(log.partners, [&](HostId host) { return !is_member(host) && !team_.leaving.contains(host); }) > 0;
-    const bool needs_more = std::ranges::count_if(log.partners, is_member) + size_t{1} < team_.copies() ||
-                            (!newcomers.empty() && std::ranges::any_of(team_.partners_of(owner), is_new));
+        std::erase_if(log.partners, [&](HostId host) {
+          return !keepers.contains(host) && !team_.leaving.contains(host) && !team_.witnesses.contains(host);
+        }) > 0;
+    Hosts best = team_.partners_of(owner);
+    const bool needs_more = spread_with(log.partners) < spread_with(best);
     if (needs_more) {
-      log.partners.merge(team_.partners_of(owner));
+      log.partners.merge(best);
     }
     if (has_lost_some || needs_more) {
       log.once_asked = log.copying.length;
@@ -108,6 +114,19 @@ void LiveLogs::review_partners(const Hosts& newcomers) {
 bool LiveLogs::have_notes_gathered() const {
   return std::ranges::all_of(logs_,
                              [](const auto& log) { return log.second.gathered.length >= log.second.noted_until; });
+}
+
+LiveLogs::Lengths LiveLogs::written() const {
+  Lengths lengths;
+  for (const auto& [owner, log] : logs_) {
+    lengths[owner] = log.written.length;
+  }
+  return lengths;
+}
+
+bool LiveLogs::have_secured(const Lengths& lengths) const {
+  return std::ranges::all_of(lengths,
+                             [this](const auto& each) { return logs_.at(each.first).gathered.length >= each.second; });
 }
 
 Hosts LiveLogs::keepers_of(HostId owner) const {

@@ -12,6 +12,8 @@ namespace simclock::cluster {
 // What is called for each message looks only at the logs that have news, since there may be a thousand.
 class LiveLogs {
  public:
+  using Lengths = std::map<HostId, uint64_t>;  // By owner.
+
   explicit LiveLogs(Team& team) : team_(team) {}
 
   void on_logged(HostId owner, const StoredFile& log);
@@ -24,15 +26,16 @@ class LiveLogs {
   // Asks for whatever step is due. Reading must wait until what came before this epoch has been read.
   void advance(bool may_gather);
 
-  // After the members have changed. A log that has too few partners among them gets more, and so does one for
-  // which one of the `newcomers` is better.
-  void review_partners(const Hosts& newcomers);
+  // After the members have changed. A log gets more partners if its copies would then lie further apart.
+  void review_partners();
   // Whether all that was ever copied has all its copies on members.
   [[nodiscard]] bool recopied() const { return recopying_.empty(); }
 
   [[nodiscard]] bool have_notes_copied() const { return with_uncopied_notes_.empty(); }
   [[nodiscard]] bool have_notes_gathered() const;
 
+  [[nodiscard]] Lengths written() const;
+  [[nodiscard]] bool have_secured(const Lengths& lengths) const;
   [[nodiscard]] std::vector<StoredFile> secured() const;
   [[nodiscard]] std::map<HostId, std::vector<StoredFile>> secured_by_keeper() const;
   // Of each log.

@@ -70,11 +70,11 @@ class LogPatrol {
     // A host on its own claims no copies.
     if (team_.keeps_two_copies()) {
       readers_[kScenarioFiles];
-      std::ranges::for_each(team_.members, [&](HostId member) { shipment[member]; });
+      std::ranges::for_each(team_.keepers(), [&](HostId keeper) { shipment[keeper]; });
       for (const StoredFile& file : files) {
         readers_[file.name];
         for (const HostId keeper : team_.may_keep[file.name]) {
-          if (team_.members.contains(keeper)) {
+          if (shipment.contains(keeper)) {
             shipment[keeper].push_back({file});
           }
         }

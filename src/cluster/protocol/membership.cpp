@@ -52,6 +52,7 @@ void Membership::on_probed(HostId host, const Probed& answer, WallTime now) {
   }
   if (!answer.unreached.empty()) {
     roster_.of(host).welcome_from = now + kRestAfterFailedProbe;
+    roster_.of(host).apart_from = *answer.unreached.begin();
     return;
   }
   roster_.of(host).apart_from.reset();

@@ -17,6 +17,8 @@ constexpr int kTimeoutsToBelieveCut = 12;
 constexpr int kTimeoutsToSync = 24;
 // For any vote at all, from a host that reports no stall.
 constexpr int kTimeoutsToVote = 4 * kTimeoutsToSync;
+// For saving as a whole. By then any host that is to blame has been found.
+constexpr int kTimeoutsToSave = kTimeoutsToVote + kTimeoutsToSync;
 
 }  // namespace
 
@@ -128,13 +130,24 @@ Decision RecoveryPolicy::on_lost_file(const Scene& scene, const EpochDriver::Los
   return Verdict{Verdict::Kind::kFailed, describe_lost_file(loss.file)};
 }
 
-Decision RecoveryPolicy::on_lack_of_copies(const Scene& scene, const std::string& file) {
-  const std::string cause = fmt::format("fewer than {} hosts have read a sound copy of {}",
-                                        scene.driver->team().copies() > 2 ? "three" : "two", file);
-  if (retries_.allows(Fault::kLoss, scene.standing())) {
-    return Restart{"", cause};
+Decision RecoveryPolicy::review_saving(const Scene& scene) {
+  const EpochDriver& driver = *scene.driver;
+  const auto try_again = [&](Fault fault, const std::string& cause) {
+    return retries_.allows(fault, scene.standing()) ? Decision(Restart{"", cause})
+                                                    : Verdict{Verdict::Kind::kFailed, cause};
+  };
+  if (const auto& file = driver.short_of_copies()) {
+    return try_again(Fault::kLoss, fmt::format("fewer than {} hosts have read a sound copy of {}",
+                                               driver.team().copies() > 2 ? "three" : "two", *file));
   }
-  return Verdict{Verdict::Kind::kFailed, cause};
+  if (const auto& rule = driver.broken_rule()) {
+    return try_again(Fault::kStallInSaving, *rule);
+  }
+  if (driver.has_saving_stalled((int64_t{kTimeoutsToSave} << stalls_in_saving_) * policy_.host_timeout)) {
+    ++stalls_in_saving_;
+    return try_again(Fault::kStallInSaving, "saving has stalled, though every host answers");
+  }
+  return GoOn{};
 }
 
 std::optional<Verdict> RecoveryPolicy::on_lost_host(const Scene& scene, HostId host, const std::string& cause) {

@@ -30,7 +30,8 @@ class RecoveryPolicy {
   Decision on_trouble(const Scene& scene, HostId host, const Trouble& trouble);
   Decision on_stall(const Scene& scene, HostId host, const Stall& stall);
   Decision on_lost_file(const Scene& scene, const EpochDriver::Loss& loss);
-  Decision on_lack_of_copies(const Scene& scene, const std::string& file);
+  // Whether the epoch can still save, with all the copies that it should.
+  Decision review_saving(const Scene& scene);
   // `is_last`: all the others have voted.
   [[nodiscard]] Decision on_late_vote(const Scene& scene, HostId host, Duration waited, bool is_last) const;
   // Counts a loss that ends the epoch. The run ends if too many have been lost since it last got anywhere.
@@ -61,6 +62,7 @@ class RecoveryPolicy {
   RetryPolicy retries_;
   CheckpointFallback fallback_;
   RoomPolicy room_;
+  int stalls_in_saving_ = 0;          // Each doubles the patience, in case the hosts are merely slow.
   std::optional<HostId> restarting_;  // Its worker stalled, and may be past killing.
 };
 

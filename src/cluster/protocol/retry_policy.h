@@ -12,7 +12,7 @@ namespace simclock::cluster {
 // How often a run is tried again while it gets no further, and how long a lost host is left alone.
 class RetryPolicy {
  public:
-  enum class Fault : uint8_t { kWorkerDeath, kCut, kLoss };
+  enum class Fault : uint8_t { kWorkerDeath, kCut, kLoss, kStallInSaving };
 
   // A host that is needed must be called as soon as it may be back, however often it has gone.
   static constexpr Duration kRestAfterLoss = 250ms;
@@ -59,9 +59,7 @@ class RetryPolicy {
     }
   }
 
-  static constexpr uint32_t limit_of(Fault fault) {
-    return fault == Fault::kWorkerDeath ? 4 : fault == Fault::kCut ? 16 : 64;
-  }
+  static constexpr uint32_t limit_of(Fault fault) { return fault == Fault::kLoss ? 64 : fault == Fault::kCut ? 16 : 4; }
 
   Instant shown_until_;
   Instant checkpoint_at_;

@@ -4,6 +4,7 @@
 
 #include "cluster/protocol/copy_places.h"
 #include "cluster/protocol/protocol_io.h"
+#include "cluster/protocol/receipts.h"
 #include "cluster/protocol/roster.h"
 
 namespace simclock::cluster {
@@ -19,7 +20,8 @@ struct Team {
   Hosts members;
   Hosts runners;  // The members that have guests.
   uint32_t wanted_copies = 2;
-  Hosts leaving;  // They get nothing more, but vote and keep what they have until the members have it too.
+  Hosts leaving;    // They get nothing more, but vote and keep what they have until the members have it too.
+  Hosts witnesses;  // Voters that are cut off from a member. One may leave only if the members are enough.
 
   void send(HostId host, decltype(Order::body) body) const { io.send(host, {epoch, std::move(body)}); }
 
@@ -31,7 +33,7 @@ struct Team {
     const auto is_idle = [this](HostId host) {
       return members.size() >= wanted_copies * runners.size() && !runners.contains(host);
     };
-    CopyChoice choice{{owner}, members, roster.stocks().roomy_among(members), is_idle};
+    CopyChoice choice{{owner}, keepers(), roster.stocks().roomy_among(members), is_idle};
     for (size_t copy = 1; copy < copies(); ++copy) {
       choice.keepers.insert(next_keeper(roster, choice).value_or(owner));
     }
@@ -39,19 +41,41 @@ struct Team {
     return choice.keepers;
   }
   [[nodiscard]] bool keeps_two_copies() const { return members.size() > 1; }
-  [[nodiscard]] size_t copies() const { return std::min<size_t>(members.size(), wanted_copies); }
+  [[nodiscard]] size_t copies() const { return std::min<size_t>(members.size() + witnesses.size(), wanted_copies); }
+  // Those who get copies. A witness gets all its bytes by way of the coordinator, so it serves only if it must.
+  [[nodiscard]] Hosts keepers() const {
+    Hosts all = members;
+    for (auto witness = witnesses.begin(); all.size() < copies(); ++witness) {
+      all.insert(*witness);
+    }
+    return all;
+  }
+  // For `target` to fetch from `holders`, in that order.
+  [[nodiscard]] Wanted want(const StoredFile& file, HostId target, const std::vector<HostId>& holders) const {
+    Wanted wanted{file};
+    for (const HostId holder : holders) {
+      const bool is_reached = !witnesses.contains(target) && !witnesses.contains(holder) &&
+                              (members.contains(holder) || leaving.contains(holder));
+      if (holder != target) {
+        (is_reached ? wanted.sources : wanted.outsiders).push_back(holder);
+      }
+    }
+    return wanted;
+  }
 
   // Returns the id that the hosts will answer with.
   uint64_t ship(Obtain::Purpose purpose, const Shipment& shipment, bool is_at_end = false) {
     ++last_shipment;
     for (const auto& [host, files] : shipment) {
-      send(host, Obtain{last_shipment, purpose, files, is_at_end});
+      Obtain order{last_shipment, purpose, files, is_at_end};
       if (purpose < Obtain::Purpose::kRestore) {
+        receipts.on_ordered(host, order);
         for (const Wanted& wanted : files) {
           may_keep[wanted.file.name].insert(host);
           may_keep[wanted.file.name].insert(wanted.sources.begin(), wanted.sources.end());
         }
       }
+      send(host, std::move(order));
     }
     return last_shipment;
   }
@@ -60,6 +84,7 @@ struct Team {
   network::CheckpointNumber checkpoints_ordered = 0;
   // Of each file that was shipped to be kept: its targets and sources. No other host counts as a copy of it.
   std::map<std::string, Hosts> may_keep;
+  Receipts receipts;
 };
 
 // Files that hosts have been told to obtain, and who has yet to answer.

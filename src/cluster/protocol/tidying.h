@@ -4,10 +4,10 @@
 
 namespace simclock::cluster {
 
-// Every member is asked, since its answer also shows that it has finished pruning.
+// Every keeper is asked, since its answer also shows that it has finished pruning.
 inline void shed(Team& team, Shipment surplus, Delivery& delivery) {
-  for (const HostId member : team.members) {
-    surplus.try_emplace(member);
+  for (const HostId keeper : team.keepers()) {
+    surplus.try_emplace(keeper);
   }
   delivery.send(team, Obtain::Purpose::kShed, surplus);
 }
@@ -16,8 +16,8 @@ inline void shed(Team& team, Shipment surplus, Delivery& delivery) {
 // Start it only once a ledger of the epoch is committed, and no fetch is under way.
 class Tidying {
  public:
-  Tidying(Team& team, History history) : team_(team), history_(std::move(history)), unlisted_(team.members) {
-    team_.send(team_.members, List{});
+  Tidying(Team& team, History history) : team_(team), history_(std::move(history)), unlisted_(team.keepers()) {
+    team_.send(unlisted_, List{});
   }
 
   void on_listed(HostId host, const Listed& answer) {

@@ -1,0 +1,245 @@
+// Where copies lie as the members change, and faults that once stopped all saving.
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "cluster/coordinator/host_change.h"
+#include "schedules/schedule.h"
+
+namespace simclock::schedules {
+namespace {
+
+using enum HostRequest::Kind;
+
+void name_racks(Schedule& schedule, std::string_view racks) {
+  std::string& file = schedule.cluster_file;
+  for (HostId host = 0; host < racks.size(); ++host) {
+    const std::string address = fmt::format("host{}:7400", host);
+    file.replace(file.find(address), address.size(), fmt::format("{{address: '{}', rack: {}}}", address, racks[host]));
+  }
+}
+
+// It lasts for minutes.
+Command& run_one_guest(Schedule& schedule) {
+  schedule.guests.count = 1;
+  schedule.guests.intervals = 1000;
+  schedule.guests.time_for_interval = 1s;
+  schedule.settings.checkpoint_every = 2s;
+  Command& run = schedule.run();
+  schedule.run_until([&] { return run.summary.saved_until_ns > 0; });
+  return run;
+}
+
+// Of what has not been recorded yet.
+bool saves_more(Schedule& schedule, Command& run, size_t members, Duration patience = 30s) {
+  const WallTime limit = schedule.world.scheduler.now + patience;
+  std::optional<Instant> goal;
+  const auto is_done = [&] {
+    if (!goal && schedule.ledger().members().size() == members) {
+      goal = schedule.ledger().shown_until + 1s;
+    }
+    return goal && at_ns(run.summary.saved_until_ns) > *goal;
+  };
+  schedule.run_until([&] { return is_done() || !run.is_alive() || schedule.world.scheduler.now > limit; });
+  return is_done();
+}
+
+Command& change(Schedule& schedule, HostRequest::Kind kind, HostId host) {
+  return schedule.start_command(nullptr, [=](const Invocation& invocation) {
+    std::this_thread::sleep_for(200ms);  // A new agent is yet to listen.
+    change_hosts(invocation.results, invocation.cluster_file, kRun, {kind, fmt::format("host{}:7400", host)});
+    return Summary{.status = "done"};
+  });
+}
+
+HostId runner(const Schedule& schedule) {
+  HostId host = 0;
+  while (!schedule.has_workers(host)) {
+    ++host;
+  }
+  return host;
+}
+
+// Of the growing log.
+Hosts partners(const Schedule& schedule) {
+  Hosts hosts = schedule.audit.holders_of(schedule.ledger().logs().back());
+  hosts.erase(runner(schedule));
+  return hosts;
+}
+
+TEST(Saving, AStopgapCopyInTheOwnersRackDoesNotStandInForOneInAnother) {
+  for_each_seed(6, [](uint64_t) {
+    Schedule schedule(7, 7);
+    const std::string_view racks = "aaaabbb";
+    name_racks(schedule, racks);
+    for (HostId host = 0; host < racks.size(); ++host) {
+      schedule.hosts[host]->cores = racks[host] == 'a' ? 3 : 1;
+    }
+    Command& run = run_one_guest(schedule);
+    ASSERT_EQ(racks[runner(schedule)], 'a');
+    std::ranges::for_each(Hosts{4, 5, 6}, [&](HostId host) { schedule.kill_agent(host); });
+    ASSERT_TRUE(saves_more(schedule, run, 4));
+    EXPECT_TRUE(run.has_said("only hosts of rack a were left"));
+    std::ranges::for_each(Hosts{4, 5, 6}, [&](HostId host) { schedule.start_agent(host); });
+    ASSERT_TRUE(saves_more(schedule, run, 7));
+    for (const size_t members : {6, 5}) {
+      schedule.kill_agent(*partners(schedule).rbegin());
+      ASSERT_TRUE(saves_more(schedule, run, members));
+      ASSERT_EQ(racks[*partners(schedule).rbegin()], 'b');
+    }
+  });
+}
+
+TEST(Saving, ADrainThatLeavesOneRackIsWarnedOf) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(4, 4);
+    name_racks(schedule, "bcaa");
+    Command& run = run_one_guest(schedule);
+    for (const HostId host : {1, 0}) {
+      EXPECT_FALSE(run.has_said("rack"));
+      EXPECT_EQ(schedule.finish(change(schedule, kDrain, host)).status, "done");
+    }
+    EXPECT_TRUE(run.has_said("only hosts of rack a were left"));
+  });
+}
+
+TEST(Saving, AWitnessKeepsTheThirdCopy) {
+  Tally witnesses;
+  for_each_seed(20, [&](uint64_t seed) {
+    Schedule schedule(3, 3 + seed % 2);
+    schedule.settings.copies = 3;
+    schedule.guests.time_for_interval = 600ms;
+    Command& run = schedule.run();
+    schedule.run_up_to(1s);
+    schedule.cut(*schedule.hosts[1], *schedule.hosts[2]);
+    if (schedule.hosts.size() > 3) {
+      schedule.after(schedule.up_to(5s), [&] { schedule.kill_agent(3); });
+    }
+    Instant saved = schedule.ledger().saved_until;
+    schedule.on_order = [&](const Order&) {
+      const Ledger& ledger = schedule.ledger();
+      if (ledger.saved_until > std::exchange(saved, ledger.saved_until)) {
+        witnesses += ledger.members().size() < 3 ? 1 : 0;
+        for (const StoredFile& file : schedule.audit.proposal().files()) {
+          EXPECT_GE(schedule.audit.holders_of(file).size(), 3U) << file.name;
+        }
+      }
+    };
+    schedule.expect_saved_to_the_end(run);
+    EXPECT_EQ(run.summary.copies, 3U);
+  });
+  witnesses.expect_at_least(20);
+}
+
+TEST(Saving, AHostThatIsDrainedWhileItIsCalledStaysOut) {
+  for_each_seed(6, [](uint64_t) {
+    Schedule schedule(4, 4);
+    schedule.settings.host_timeout = 5s;
+    Command& run = run_one_guest(schedule);
+    const HostId hung = *partners(schedule).begin();
+    // It is given up after one timeout, and wakes in the midst of the call that follows.
+    schedule.pause(*schedule.agents[hung], 9s);
+    schedule.run_for(5500ms);
+    EXPECT_EQ(schedule.finish(change(schedule, kDrain, hung)).status, "done");
+    schedule.run_for(10s);
+    EXPECT_FALSE(schedule.ledger().electorates.back().contains(hung));
+    EXPECT_TRUE(saves_more(schedule, run, 3));
+    EXPECT_EQ(schedule.finish(change(schedule, kAdd, hung)).status, "done");
+    EXPECT_TRUE(saves_more(schedule, run, 4));
+  });
+}
+
+TEST(Saving, GoesOnIfAHostFallsSilentInItsDrain) {
+  for_each_seed(10, [](uint64_t) {
+    Schedule schedule(3, 4);
+    schedule.settings.host_timeout = 5s;
+    Command& run = run_one_guest(schedule);
+    const HostId leaver = *partners(schedule).begin();
+    // By then it has listed its files, and the repair can be done without it.
+    bool is_repairing = false;
+    schedule.on_order = [&](const Order& order) {
+      const auto* request = std::get_if<Obtain>(&order.body);
+      is_repairing |= request != nullptr && request->purpose == Obtain::Purpose::kKeep;
+    };
+    change(schedule, kDrain, leaver);
+    schedule.run_until([&] { return is_repairing; });
+    // The repair ends in the midst of a commit, which then waits for the leaver.
+    for (HostId host = 0; host < schedule.hosts.size(); ++host) {
+      schedule.hosts[host]->disk.added_sync_time = host == leaver ? 1min : 200ms;
+    }
+    schedule.run_for(4s);
+    std::ranges::for_each(schedule.hosts, [](Machine* host) { host->disk.added_sync_time = 0s; });
+    schedule.crash(leaver);
+    EXPECT_TRUE(saves_more(schedule, run, schedule.hosts.size() - 1));
+  });
+}
+
+TEST(Saving, AStallThatNoHostOwnsUpToIsRecoveredFrom) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    Command& run = run_one_guest(schedule);
+    schedule.delay_of = [&, is_first = true](const Notice& notice) mutable {
+      const auto* answer = std::get_if<Obtained>(&notice.body);
+      return answer != nullptr && answer->read.empty() && std::exchange(is_first, false) ? 130s : 0s;
+    };
+    schedule.run_for(126s);
+    EXPECT_TRUE(saves_more(schedule, run, 3));
+    ASSERT_FALSE(run.summary.recoveries.empty());
+    EXPECT_THAT(run.summary.recoveries[0].cause, testing::HasSubstr("saving has stalled"));
+  });
+}
+
+TEST(Saving, ASlowResultsDiskLosesNothingOfARunThatDoesNotRepeat) {
+  for_each_seed(10, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.repeat = false;
+    schedule.guests.intervals = 60;
+    schedule.guests.time_for_interval = 300ms;
+    Command& run = schedule.run();
+    schedule.run_until([&] { return run.summary.saved_until_ns > 0; });
+    run.machine.disk.added_sync_time = 5s;
+    schedule.run_for(1s);
+    // The epoch ends between the proposal of a checkpoint and its announcement.
+    schedule.run_until([&, last = schedule.ledger().checkpoint] { return schedule.ledger().checkpoint != last; });
+    schedule.kill_agent(runner(schedule));
+    run.machine.disk.added_sync_time = 0s;
+    schedule.expect_saved_to_the_end(run);
+  });
+}
+
+TEST(Requests, AHostThatReachesNoOtherIsRefused) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(3, 3);
+    Command& run = run_one_guest(schedule);
+    const HostId added = schedule.add_host();
+    for (HostId host = 0; host < added; ++host) {
+      schedule.cut(*schedule.hosts[host], *schedule.hosts[added], 20s);
+    }
+    EXPECT_THAT(schedule.finish(change(schedule, kAdd, added)).reason, testing::HasSubstr("does not reach"));
+    EXPECT_TRUE(saves_more(schedule, run, 4, 1min));
+  });
+}
+
+TEST(Requests, AnInterruptDoesNotWaitForAReplay) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(5, 5);
+    schedule.guests.repeat = true;
+    schedule.guests.chance_that_traffic_was_not_kept = schedule.guests.chance_that_a_replay_differs = 0;
+    schedule.guests.intervals = 1000;
+    schedule.guests.time_for_interval = 1s;
+    schedule.settings.checkpoint_every = 1h;
+    Command& run = schedule.run();
+    schedule.run_for(70s);
+    schedule.kill_agent(runner(schedule));
+    schedule.run_until_next<Start>();
+    schedule.run_for(1s);
+    ++run.interrupts;
+    schedule.run_for(20s);
+    EXPECT_FALSE(run.is_alive());
+    EXPECT_EQ(run.summary.status, "interrupted");
+  });
+}
+
+}  // namespace
+}  // namespace simclock::schedules
