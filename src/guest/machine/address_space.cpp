@@ -141,6 +141,30 @@ void AddressSpace::map_again(uint64_t inode_number) {
   }
 }
 
+void AddressSpace::drop_copies_from(uint64_t inode_number, uint64_t offset) {
+  struct Task {
+    AddressSpace& space;
+    std::vector<Range> parts;
+  };
+  const auto task = std::make_unique<Task>(Task{*this, {}});
+  for (const Region& region : regions_.all()) {
+    if (region.may_have_own_pages() && region.file && region.file->inode_number() == inode_number) {
+      if (const Range part = region.addresses_of({offset, UINT64_MAX}); !part.empty()) {
+        task->parts.push_back(part);
+      }
+    }
+  }
+  const auto work = [](void* context) {
+    const Task& drop = *static_cast<Task*>(context);
+    for (const Range part : drop.parts) {
+      std::ignore = drop.space.discard(part);
+    }
+  };
+  if (!task->parts.empty()) {
+    HostProcesses::visit(*this, work, task.get());
+  }
+}
+
 void AddressSpace::guard(const Region& region) const {
   store_watch_.on_mapped(region);
   probes.guard(region, region.range);
@@ -424,8 +448,7 @@ Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
       watches_child ? Kinship{lineage_.number, {kAllAddresses}, true, true} : Kinship{.is_from_fork = true};
   touched.share_with(child->touched);
   probe_private_pages();
-  child->probes = probes;
-  child->probes.faults = 0;
+  child->probes.inherit(probes);
   for (const Region& region : regions_.all()) {
     expect_stores(region, region.range);
     if (region.omitted_on_fork || region.wiped_on_fork) {

@@ -146,8 +146,8 @@ class AddressSpace {
 
   ProgramLayout layout;
   TouchedPages touched;
-  std::vector<Loan> borrowed;  // By the call that is being served. See `borrow`.
-  FaultProbes probes;          // Only under Execution::kPriced.
+  std::vector<Loan> borrowed;        // By the call that is being served. See `borrow`.
+  FaultProbes probes{store_watch_};  // Only under Execution::kPriced.
   mutable Kinship kinship;
   MemoryLock lock_of_new_mappings = MemoryLock::kNone;
   uint64_t largest_commitment = kGuestRamBytes;  // The most that one request may ask for.
@@ -172,6 +172,8 @@ class AddressSpace {
   [[nodiscard]] std::vector<AddressSpace*> spaces_of_guest() const { return hosts_.spaces(); }
   // See Machine::map_again. From any host process.
   void map_again(uint64_t inode_number);
+  // See Machine::drop_copies_from. From any host process.
+  void drop_copies_from(uint64_t inode_number, uint64_t offset);
   // Maps a region with no check of whose addresses they are.
   Status install(Region region);
   // Visits runs that hold every written page that `touched` lacks. They may hold some that it has, too.

@@ -202,6 +202,12 @@ class Machine {
       space->map_again(inode_number);
     }
   }
+  // Before a file is cut to that size. The host would drop private mappings' own pages past it, and tell nobody.
+  void drop_copies_from(uint64_t inode_number, uint64_t size) {
+    for (AddressSpace* space : hosts_.spaces()) {
+      space->drop_copies_from(inode_number, page_ceil(size));
+    }
+  }
   void forget_changed_code(uint64_t inode_number, Range part) { hosts_.forget_changed_code(inode_number, part); }
   [[nodiscard]] bool displaces() const { return hosts_.displaces(); }
   void put_low_memory_in_place() { hosts_.put_low_memory_in_place(); }

@@ -1,11 +1,8 @@
 #include "guest/machine/memory/fault_probes.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
 
 #include "base/hash.h"
-#include "guest/machine/memory/host_memory.h"
 
 namespace simclock::machine {
 namespace {
@@ -15,6 +12,12 @@ constexpr uint64_t kMostProbes = 1024;
 constexpr uint64_t kShortestStretch = 16;
 
 }  // namespace
+
+void FaultProbes::inherit(const FaultProbes& parent) {
+  pages_ = parent.pages_;
+  draws_ = parent.draws_;
+  most_for_a_store_ = parent.most_for_a_store_;
+}
 
 void FaultProbes::add(std::span<const Range> runs) {
   uint64_t pages = 0;
@@ -40,11 +43,8 @@ void FaultProbes::add(std::span<const Range> runs) {
 }
 
 void FaultProbes::guard(const Region& region, Range part) const {
-  if ((region.protection & PROT_WRITE) == 0) {
-    return;
-  }
   for (auto probe = pages_.lower_bound(part.start); probe != pages_.end() && probe->first < part.end; ++probe) {
-    host_memory::protect({probe->first, probe->first + kPageSize}, (region.protection & ~PROT_WRITE) | PROT_READ);
+    watch_.set_stores(region, probe->first, false);
   }
 }
 
@@ -61,7 +61,7 @@ bool FaultProbes::on_store(const Region& region, uint64_t address) {
 
 void FaultProbes::remove(const Region& region, Range part) {
   for (auto probe = pages_.lower_bound(part.start); probe != pages_.end() && probe->first < part.end;) {
-    host_memory::protect({probe->first, probe->first + kPageSize}, region.protection);
+    watch_.set_stores(region, probe->first, true);
     probe = pages_.erase(probe);
   }
 }

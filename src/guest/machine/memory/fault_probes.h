@@ -5,7 +5,7 @@
 #include <map>
 #include <span>
 
-#include "guest/machine/memory/region_table.h"
+#include "guest/machine/memory/store_watch.h"
 
 namespace simclock::machine {
 
@@ -14,6 +14,11 @@ namespace simclock::machine {
 // for a fault on every page of the stretch.
 class FaultProbes {
  public:
+  // Only the watch knows which pages may be open, so it makes all the changes.
+  explicit FaultProbes(const StoreWatch& watch) : watch_(watch) {}
+  // For a fork.
+  void inherit(const FaultProbes& parent);
+
   // Spreads probes over the runs, which are in order and have none yet. `guard` puts them in force.
   void add(std::span<const Range> runs);
   // Has the host withhold stores from the probes in this part of the region.
@@ -30,6 +35,7 @@ class FaultProbes {
   uint64_t faults = 0;
 
  private:
+  const StoreWatch& watch_;
   std::map<uint64_t, uint64_t> pages_;  // With how many each stands for.
   uint64_t draws_ = 0;
   // One store to a vast, sparse mapping must not look like a stall. But each that this holds back makes it likelier

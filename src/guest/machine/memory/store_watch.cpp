@@ -162,6 +162,13 @@ void StoreWatch::let_through(const Region& region, Range part, PageAccess access
   openings().for_this_round.subtract({part.start, part.end});
 }
 
+void StoreWatch::set_stores(const Region& region, uint64_t page, bool are_let_through) const {
+  const bool is_closed = watches_loads(region) && !(openings_ && boost::icl::contains(openings_->all, page));
+  if ((region.protection & PROT_WRITE) != 0 && !is_closed) {
+    host_memory::protect({page, page + kPageSize}, are_let_through ? region.protection : without_stores(region));
+  }
+}
+
 void StoreWatch::open(const Region& region, Range part) {
   region.file->before_store(region.over(part).offset, part.size());
   host_memory::protect(part, region.protection);

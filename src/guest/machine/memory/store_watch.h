@@ -45,6 +45,9 @@ class StoreWatch {
   Range on_fault(const RegionTable& regions, const Region& region, uint64_t address, PageAccess access);
   // Lets the access through in that part, whether or not it is ready, until `on_mapped` closes it.
   void let_through(const Region& region, Range part, PageAccess access);
+  // For a page of a private region that something else watches. One that is closed to loads stays so, since the file's
+  // cache may lack it.
+  void set_stores(const Region& region, uint64_t page, bool are_let_through) const;
   // Announces stores to this part of a shared region, and lets them through.
   void open(const Region& region, Range part);
   // If `round` is new, what was opened to stores must fault again, and so must loads of what has been lost.

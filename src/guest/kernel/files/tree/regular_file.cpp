@@ -320,6 +320,9 @@ Status RegularFile::resize(uint64_t size) {
     }
     before_change(std::min(size, old_size), std::max(size, old_size));
     if (size < old_size) {
+      if (mappings_ > 0) {
+        volume().kernel().machine().drop_copies_from(inode(), size);
+      }
       discard(size, kLargestSize - size);
       ages_.forget(Pages::covered_by(size, kLargestSize - size));
     }
