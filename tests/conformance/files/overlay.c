@@ -20,7 +20,9 @@ static int lists(const char* path, const char* name) {
   int found = 0;
   readdir(folder), readdir(folder);
   for (struct dirent* entry = NULL; (entry = readdir(folder)) != NULL;) {
-    CHECK(strcmp(last, entry->d_name) < 0);
+    // The host's names are in order, and the guest's own comes after them.
+    CHECK(strcmp(last, "moved.h") != 0);
+    CHECK(strcmp(last, entry->d_name) < 0 || strcmp(entry->d_name, "moved.h") == 0);
     found += strcmp(entry->d_name, name) == 0;
     snprintf(last, sizeof last, "%s", entry->d_name);
   }

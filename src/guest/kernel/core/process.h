@@ -109,6 +109,7 @@ class Process {
   int signalled_tid = 0;                 // The thread that took the signal that it dies of.
   int exit_signal = SIGCHLD;
   int parent_death_signal = 0;
+  const Thread* parent_thread = nullptr;  // Whose end sends that. Null for a child of init.
   bool subreaper = false;
   bool has_execed = false;
   bool holds_parent = false;  // From vfork until exec or exit.

@@ -38,6 +38,40 @@ Thread::Aside::~Aside() {
   thread_.kernel_.machine().serves_call = served_call_;
 }
 
+Result<File*> Thread::file(int descriptor) { return TRY(share_file(descriptor)).get(); }
+
+Result<std::shared_ptr<File>> Thread::share_file(int descriptor) {
+  std::shared_ptr<File> file = call.submitted_file ? call.submitted_file : TRY(share_any_file(descriptor));
+  if (file->path_only()) [[unlikely]] {
+    return Errno{EBADF};
+  }
+  return file;
+}
+
+Result<std::shared_ptr<File>> Thread::share_any_file(int descriptor) {
+  for (const auto& [number, file] : call.held_files) {
+    if (number == descriptor) {
+      return file;
+    }
+  }
+  return call.held_files.emplace_back(descriptor, TRY(descriptors().share_any(descriptor))).second;
+}
+
+Status Thread::check_room_for_file() {
+  if (call.opened_file == nullptr) {
+    TRY(descriptors().next_free(process_));
+  }
+  return {};
+}
+
+Result<int> Thread::add_file(std::shared_ptr<File> file, bool close_on_exec) {
+  if (call.opened_file == nullptr) {
+    return descriptors().add(process_, std::move(file), close_on_exec);
+  }
+  *call.opened_file = std::move(file);
+  return 0;
+}
+
 void Thread::wait_on(WaitQueue& queue, Events events) {
   events |= EPOLLERR | EPOLLHUP | kFileGone;
   if (wait_taker_ != nullptr) [[unlikely]] {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/time.h"
 #include "guest/kernel/core/futex_table.h"
@@ -28,6 +29,7 @@ class CallFilter;
 class DescriptorTable;
 class File;
 struct GuestDiskWait;
+struct Handover;
 struct WriteTurn;
 
 // What a signal with a handler does to a blocked call.
@@ -57,7 +59,7 @@ struct CallState {
   TimeBase deadline_base{};
   int64_t progress = 0;                      // If a signal ends the call and this is positive, it is the result.
   uint32_t stage = 0;                        // The handler's own.
-  std::shared_ptr<File> file;                // Holds the file open while the call waits, as Linux does.
+  std::shared_ptr<File> file;                // The one that it waits on.
   std::shared_ptr<GuestDiskWait> disk_wait;  // See files/calls/disk_wait.h.
   Instant held_until = Instant::min();       // It has had its effect, and returns no sooner.
   // See files/calls/source_wait.h.
@@ -65,6 +67,11 @@ struct CallState {
   size_t readable_source = 0;
   std::optional<uint8_t> unreadable_strings;  // A bit for each argument, once they have been asked for.
   std::shared_ptr<WriteTurn> write_turn;
+  std::shared_ptr<Handover> handover;
+  std::vector<std::pair<int, std::shared_ptr<File>>> held_files;  // See Thread::file.
+  // For a ring's request, whose files may have no descriptors: the one that it uses, and a place for one that it opens.
+  std::shared_ptr<File> submitted_file;
+  std::shared_ptr<File>* opened_file = nullptr;
   std::optional<SignalSet> saved_mask;  // See use_signal_mask_for_call.
 
   // For the next attempt that time alone makes due.
@@ -113,6 +120,15 @@ class Thread {
   [[nodiscard]] const Process& process() const { return process_; }
   DescriptorTable& descriptors() { return *process_.descriptors; }
   [[nodiscard]] int tid() const { return tid_; }
+
+  // What the descriptor named when the call first asked. As on Linux, the call holds that file open until it ends,
+  // whatever becomes of the number. Only the last takes one that was opened with O_PATH.
+  Result<File*> file(int descriptor);
+  Result<std::shared_ptr<File>> share_file(int descriptor);
+  Result<std::shared_ptr<File>> share_any_file(int descriptor);
+  // A call that opens a file asks the first before it changes anything. The second gives the call's result.
+  Status check_room_for_file();
+  Result<int> add_file(std::shared_ptr<File> file, bool close_on_exec);
 
   // While one of these lives, the thread makes an attempt at another call, and its own stays as it was.
   class Aside {

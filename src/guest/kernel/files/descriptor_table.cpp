@@ -6,8 +6,8 @@
 
 namespace simclock::kernel {
 
-Result<std::shared_ptr<File>> DescriptorTable::share(int descriptor) const {
-  TRY(get(descriptor));
+Result<std::shared_ptr<File>> DescriptorTable::share_current(int descriptor) const {
+  TRY(current(descriptor));
   return files_[descriptor];
 }
 

@@ -16,15 +16,16 @@ class Process;
 // A copy of one is a forked child's table.
 class DescriptorTable {
  public:
+  // For what must follow the number, as `poll` does, or holds the file itself. Other calls use Thread::file.
   // EBADF, also for a descriptor opened with O_PATH.
-  [[nodiscard]] Result<File*> get(int descriptor) const {
+  [[nodiscard]] Result<File*> current(int descriptor) const {
     File* file = find(descriptor);
     if (file == nullptr || file->path_only()) [[unlikely]] {
       return Errno{EBADF};
     }
     return file;
   }
-  [[nodiscard]] Result<std::shared_ptr<File>> share(int descriptor) const;
+  [[nodiscard]] Result<std::shared_ptr<File>> share_current(int descriptor) const;
 
   // These take O_PATH descriptors too. `find` gives null for a number that is not open.
   [[nodiscard]] File* find(int descriptor) const {

@@ -46,7 +46,7 @@ SyscallResult sys_eventfd2(Thread& thread, uint32_t count, int flags) {
     return Errno{EINVAL};
   }
   auto file = std::make_shared<EventFd>(count, (flags & EFD_SEMAPHORE) != 0, flags & EFD_NONBLOCK);
-  return thread.descriptors().add(thread.process(), std::move(file), (flags & EFD_CLOEXEC) != 0);
+  return thread.add_file(std::move(file), (flags & EFD_CLOEXEC) != 0);
 }
 
 SyscallResult sys_eventfd(Thread& thread, uint32_t count) { return sys_eventfd2(thread, count, 0); }
@@ -57,11 +57,11 @@ SyscallResult sys_timerfd_create(Thread& thread, int clock, int flags) {
     return Errno{EINVAL};
   }
   auto file = std::make_shared<TimerFd>(thread.kernel(), clock, flags & TFD_NONBLOCK);
-  return thread.descriptors().add(thread.process(), std::move(file), (flags & TFD_CLOEXEC) != 0);
+  return thread.add_file(std::move(file), (flags & TFD_CLOEXEC) != 0);
 }
 
 Result<TimerFd*> find_timer(Thread& thread, int fd) {
-  auto* timer = dynamic_cast<TimerFd*>(TRY(thread.descriptors().get(fd)));
+  auto* timer = dynamic_cast<TimerFd*>(TRY(thread.file(fd)));
   return timer != nullptr ? Result<TimerFd*>(timer) : Errno{EINVAL};
 }
 

@@ -270,7 +270,7 @@ SyscallResult open_fifo(Thread& thread, const std::shared_ptr<Fifo>& node, int f
     return thread.block();
   }
   end.backing_node()->announce_use(IN_OPEN);
-  return thread.descriptors().add(thread.process(), thread.call.file, (flags & O_CLOEXEC) != 0);
+  return thread.add_file(thread.call.file, (flags & O_CLOEXEC) != 0);
 }
 
 }  // namespace simclock::kernel

@@ -22,7 +22,7 @@ struct Side {
   UserPtr<int64_t> offset;
 
   static Result<Side> find(Thread& thread, int fd, Events direction, UserPtr<int64_t> offset = {}) {
-    File* file = TRY(thread.descriptors().get(fd));
+    File* file = TRY(thread.file(fd));
     const auto* end = dynamic_cast<PipeEnd*>(file);
     if (end != nullptr && offset) {
       return Errno{ESPIPE};
@@ -144,7 +144,7 @@ SyscallResult sys_tee(Thread& thread, int in_fd, int out_fd, size_t size, uint32
 
 SyscallResult sys_vmsplice(Thread& thread, int fd, UserPtr<iovec> parts, size_t count, uint32_t flags) {
   TRY(check_flags(flags, kSpliceFlags));
-  const bool writes = TRY(thread.descriptors().get(fd))->open_for_writing();
+  const bool writes = TRY(thread.file(fd))->open_for_writing();
   const Side side = TRY(Side::find(thread, fd, writes ? EPOLLOUT : EPOLLIN));
   if (side.pipe == nullptr) {
     return Errno{EBADF};

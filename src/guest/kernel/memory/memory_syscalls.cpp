@@ -52,12 +52,12 @@ Status require_mapped(Thread& thread, Range range) {
 Status choose_backing(Thread& thread, int descriptor, machine::MapRequest& request) {
   const bool shared = (request.flags & MAP_TYPE) != MAP_PRIVATE;
   if ((request.flags & MAP_ANONYMOUS) == 0) {
-    File* file = TRY(thread.descriptors().get(descriptor));
+    File* file = TRY(thread.file(descriptor));
     request.offset = TRY(file->offset_to_map(request.offset));
     request.file = TRY(file->mappable(request.protection, shared));
     auto* regular = dynamic_cast<RegularFile*>(file->node());
     if (regular != nullptr && request.file) {
-      RegularFile::keep_open(*request.file, TRY(thread.descriptors().share(descriptor)));
+      RegularFile::keep_open(*request.file, TRY(thread.share_file(descriptor)));
     }
     if (regular != nullptr && !regular->is_installed() && (request.flags & MAP_DENYWRITE) == 0) {
       regular->read_on_demand(*request.file);

@@ -90,7 +90,7 @@ NewSocket make_socket(Kernel& kernel, int family, int type_and_flags, int protoc
 Result<int> install(Thread& thread, std::shared_ptr<Socket> socket, int flags) {
   socket->status_flags |= flags & SOCK_NONBLOCK;
   socket->set_creator(thread.process().credentials);
-  return thread.descriptors().add(thread.process(), std::move(socket), (flags & SOCK_CLOEXEC) != 0);
+  return thread.add_file(std::move(socket), (flags & SOCK_CLOEXEC) != 0);
 }
 
 SyscallResult sys_socket(Thread& thread, int family, int type, int protocol) {
@@ -138,7 +138,7 @@ SyscallResult sys_accept4(Thread& thread, int fd, UserBytes address, UserPtr<int
     return Errno{EINVAL};
   }
   // With no descriptor to give, the connection stays in the queue.
-  TRY(thread.descriptors().next_free(thread.process()));
+  TRY(thread.check_room_for_file());
   SocketAddress peer;
   NewSocket accepted = listener.accept(peer);
   if (!accepted) {

@@ -25,7 +25,7 @@ SyscallResult sys_epoll_create1(Thread& thread, int flags) {
   if ((flags & ~EPOLL_CLOEXEC) != 0) {
     return Errno{EINVAL};
   }
-  return thread.descriptors().add(thread.process(), std::make_shared<Epoll>(), flags != 0);
+  return thread.add_file(std::make_shared<Epoll>(), flags != 0);
 }
 
 SyscallResult sys_epoll_create(Thread& thread, int size) {
@@ -34,8 +34,8 @@ SyscallResult sys_epoll_create(Thread& thread, int size) {
 
 SyscallResult sys_epoll_ctl(Thread& thread, int set_fd, int operation, int fd, UserPtr<epoll_event> event) {
   const epoll_event interest = operation == EPOLL_CTL_DEL ? epoll_event{} : TRY(event.read());
-  File* set_file = TRY(thread.descriptors().get(set_fd));
-  File* file = TRY(thread.descriptors().get(fd));
+  File* set_file = TRY(thread.file(set_fd));
+  File* file = TRY(thread.file(fd));
   if (!file->pollable()) {
     return Errno{EPERM};
   }
@@ -71,7 +71,7 @@ SyscallResult wait_for_events(Thread& thread, int fd, UserPtr<epoll_event> event
   if (thread.call.was_stopped && thread.call.saved_mask) [[unlikely]] {
     return thread.block(OnSignal::kInterrupt);
   }
-  Epoll* set = TRY(as_epoll(TRY(file_of_call(thread, fd))));
+  Epoll* set = TRY(as_epoll(TRY(thread.file(fd))));
   const int count = TRY(set->collect(thread.descriptors(), events, limit));
   thread.kernel().charge(&scenario::Profile::polled_file, count);
   if (count > 0 || timeout == 0ns || thread.deadline_passed()) {
@@ -79,7 +79,7 @@ SyscallResult wait_for_events(Thread& thread, int fd, UserPtr<epoll_event> event
   }
   if (!thread.call.retried) {
     start_timeout(thread, timeout);
-    hold_file(thread, fd);
+    thread.call.file = *thread.share_file(fd);
   }
   set->add_sleeper(thread);
   thread.call.on_stop = OnStop::kInterrupt;

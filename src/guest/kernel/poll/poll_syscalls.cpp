@@ -27,7 +27,7 @@ void look_at(Thread& thread, Watches& watches) {
   for (pollfd& watch : watches) {
     watch.revents = 0;
     if (watch.fd >= 0) {
-      const Result<File*> file = thread.descriptors().get(watch.fd);
+      const Result<File*> file = thread.descriptors().current(watch.fd);
       watch.revents = file ? (*file)->poll() & (watch.events | kAlwaysPolled) : POLLNVAL;
     }
   }
@@ -40,7 +40,7 @@ bool should_wait(Thread& thread, int ready) {
 
 Blocked wait_for_any(Thread& thread, const Watches& watches) {
   for (const pollfd& watch : watches) {
-    if (const Result<File*> file = thread.descriptors().get(watch.fd)) {
+    if (const Result<File*> file = thread.descriptors().current(watch.fd)) {
       thread.wait_on((*file)->waiters, static_cast<uint16_t>(watch.events) | kAlwaysPolled);
     }
   }
@@ -124,7 +124,7 @@ Status read_watches(Thread& thread, DescriptorSets& sets, int limit, Watches& wa
     }
     if (watch.events != 0) {
       if (!thread.call.retried) {
-        TRY(thread.descriptors().get(fd));
+        TRY(thread.descriptors().current(fd));
       }
       watches.push_back(watch);
     }

@@ -101,6 +101,7 @@ Result<Thread*> fork_process(Thread& caller, const CloneRequest& request) {
   child.memory = std::move(memory);
   child.name = caller.name;
   caller.kernel().processes().set_parent(child, request.has(CLONE_PARENT) ? parent.parent_pid : parent.pid);
+  child.parent_thread = request.has(CLONE_PARENT) ? parent.parent_thread : &caller;
   child.exit_signal = request.has(CLONE_PARENT) ? parent.exit_signal : request.exit_signal;
   child.holds_parent = request.has(CLONE_VFORK);
   inherit_identity(parent, child);

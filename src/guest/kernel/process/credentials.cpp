@@ -62,8 +62,30 @@ SyscallResult sys_get_three(Thread& thread, UserPtr<uint32_t> real, UserPtr<uint
   return saved.write(ids.saved);
 }
 
+// Linux forgets PR_SET_PDEATHSIG if the ids that a process acts by change while one of these lives.
+class IdChange {
+ public:
+  explicit IdChange(Thread& thread) : process_(thread.process()), before_(acting_ids()) {}
+  IdChange(const IdChange&) = delete;
+  ~IdChange() {
+    if (acting_ids() != before_) {
+      process_.parent_death_signal = 0;
+    }
+  }
+
+ private:
+  [[nodiscard]] std::array<uint32_t, 4> acting_ids() const {
+    const Credentials& own = process_.credentials;
+    return {own.effective_uid, own.effective_gid, own.file_uid, own.file_gid};
+  }
+
+  Process& process_;
+  std::array<uint32_t, 4> before_;
+};
+
 template <auto IdsOf>
 SyscallResult sys_set_one(Thread& thread, uint32_t id) {
+  const IdChange change(thread);
   const Ids ids = IdsOf(thread.credentials_to_change());
   if (id == kUnchanged) {
     return Errno{EINVAL};
@@ -73,6 +95,7 @@ SyscallResult sys_set_one(Thread& thread, uint32_t id) {
 
 template <auto IdsOf>
 SyscallResult sys_set_two(Thread& thread, uint32_t real, uint32_t effective) {
+  const IdChange change(thread);
   const Ids ids = IdsOf(thread.credentials_to_change());
   const bool saves = real != kUnchanged || (effective != kUnchanged && effective != ids.real);
   const uint32_t new_effective = effective != kUnchanged ? effective : ids.effective;
@@ -81,12 +104,14 @@ SyscallResult sys_set_two(Thread& thread, uint32_t real, uint32_t effective) {
 
 template <auto IdsOf>
 SyscallResult sys_set_three(Thread& thread, uint32_t real, uint32_t effective, uint32_t saved) {
+  const IdChange change(thread);
   return IdsOf(thread.credentials_to_change()).set(real, effective, saved);
 }
 
 // It has no way to fail.
 template <auto IdsOf>
 SyscallResult sys_set_for_files(Thread& thread, uint32_t id) {
+  const IdChange change(thread);
   const Ids ids = IdsOf(thread.credentials_to_change());
   return id != kUnchanged && ids.allows(id) ? std::exchange(ids.for_files, id) : ids.for_files;
 }

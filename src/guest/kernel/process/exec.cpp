@@ -149,6 +149,9 @@ void take_identity(Thread& thread, const Image& image) {
   process.executable = image.file;
   process.credentials.effective_uid = image.program.effective_uid;
   process.credentials.effective_gid = image.program.effective_gid;
+  if (image.program.effective_uid != image.program.uid || image.program.effective_gid != image.program.gid) {
+    process.parent_death_signal = 0;
+  }
   process.credentials.saved_uid = process.credentials.file_uid = process.credentials.effective_uid;
   process.credentials.saved_gid = process.credentials.file_gid = process.credentials.effective_gid;
   process.credentials.keeps_permitted = process.credentials.raised_to_set_ids = false;

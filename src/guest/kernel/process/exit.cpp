@@ -67,12 +67,32 @@ int find_reaper(Process& dying) {
   return ancestor != nullptr ? ancestor->pid : kInitPid;
 }
 
-// POSIX: stopped jobs that nobody could continue any more are hung up.
-void hang_up_if_orphaned(ProcessTable& processes, int group) {
-  if (std::ranges::any_of(processes.members_of_group(group), &Process::stopped) &&
+// POSIX: stopped jobs that nobody could continue any more are hung up. One of these two has ended, and they may have
+// been the last tie between the child's group and its session.
+void hang_up_if_orphaned(ProcessTable& processes, const Process& child, const Process& parent) {
+  const int group = child.group;
+  if (group != parent.group && child.session == parent.session &&
+      std::ranges::any_of(processes.members_of_group(group), &Process::stopped) &&
       is_orphaned_group(processes, group)) {
     processes.send_signal(-group, SIGHUP);
     processes.send_signal(-group, SIGCONT);
+  }
+}
+
+void note_death_of_parent(Process& child, const Process& parent, const Thread* heir) {
+  child.parent_thread = heir;
+  if (child.parent_death_signal != 0 && !child.zombie()) {
+    send_signal(child, make_signal_info(child.parent_death_signal, SI_USER, parent));
+  }
+}
+
+// On Linux a child's parent is a thread.
+void leave_children_to(const Thread& heir, Thread& dying) {
+  Process& process = dying.process();
+  for (Process* child : boost::copy_range<std::vector<Process*>>(dying.kernel().processes().children_of(process.pid))) {
+    if (child->parent_thread == &dying) {
+      note_death_of_parent(*child, process, &heir);
+    }
   }
 }
 
@@ -85,12 +105,9 @@ void give_up_children(Process& dying) {
       tell_parent(*child);
       continue;
     }
-    if (child->parent_death_signal != 0) {
-      send_signal(*child, make_signal_info(child->parent_death_signal, SI_USER, dying));
-    }
-    if (child->group != dying.group && child->session == dying.session) {
-      hang_up_if_orphaned(processes, child->group);
-    }
+    const Process* reaper = processes.find(child->parent_pid);
+    note_death_of_parent(*child, dying, reaper != nullptr ? reaper->threads().front() : nullptr);
+    hang_up_if_orphaned(processes, *child, dying);
   }
 }
 
@@ -105,6 +122,9 @@ void become_zombie(Process& process, int status) {
   release_resources(process);
   release_parent(process);
   give_up_children(process);
+  if (const Process* parent = kernel.processes().find(process.parent_pid)) {
+    hang_up_if_orphaned(kernel.processes(), process, *parent);
+  }
   process.exit_waiters.notify(EPOLLIN);
   tell_parent(process);
 }
@@ -127,6 +147,10 @@ SyscallResult sys_exit_group(Thread& thread, int code) {
 
 void exit_thread(Thread& thread, int status) {
   Process& process = thread.process();
+  const auto heir = std::ranges::find_if(process.threads(), [&](const Thread* other) { return other != &thread; });
+  if (heir != process.threads().end()) {
+    leave_children_to(**heir, thread);
+  }
   remove_thread(thread);
   if (process.zombie()) {
     become_zombie(process, status);
@@ -144,6 +168,7 @@ void exit_process(Process& process, int status) {
 void exit_other_threads(Thread& survivor) {
   for (Thread* thread : std::list(survivor.process().threads())) {
     if (thread != &survivor) {
+      leave_children_to(survivor, *thread);
       remove_thread(*thread);
     }
   }

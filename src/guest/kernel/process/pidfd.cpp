@@ -45,7 +45,7 @@ SyscallResult sys_pidfd_send_signal(Thread& thread, int fd, int signal, UserPtr<
     return Errno{EINVAL};
   }
   // An open /proc/PID will do as well.
-  const int folders_pid = pid_of_proc_folder(TRY(thread.descriptors().get(fd))->node());
+  const int folders_pid = pid_of_proc_folder(TRY(thread.file(fd))->node());
   const int pid = folders_pid != 0 ? folders_pid : TRY(pid_of_pidfd(thread, fd));
   return send_signal_as_user(thread.process(), *TRY(find_process(thread, pid)), signal, details);
 }
@@ -62,17 +62,17 @@ SyscallResult sys_pidfd_getfd(Thread& thread, int fd, int wanted, int flags) {
   if (target.zombie()) {
     return Errno{ESRCH};
   }
-  return thread.descriptors().add(thread.process(), TRY(target.descriptors->share_any(wanted)), true);
+  return thread.add_file(TRY(target.descriptors->share_any(wanted)), true);
 }
 
 }  // namespace
 
 Result<int> open_pidfd(Thread& caller, Process& target, int flags) {
-  return caller.descriptors().add(caller.process(), std::make_shared<PidFile>(target, flags), true);
+  return caller.add_file(std::make_shared<PidFile>(target, flags), true);
 }
 
 Result<int> pid_of_pidfd(Thread& caller, int fd) {
-  const auto* file = dynamic_cast<PidFile*>(TRY(caller.descriptors().get(fd)));
+  const auto* file = dynamic_cast<PidFile*>(TRY(caller.file(fd)));
   return file != nullptr ? Result<int>{file->pid()} : Errno{EBADF};
 }
 

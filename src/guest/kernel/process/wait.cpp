@@ -129,7 +129,7 @@ SyscallResult sys_waitid(Thread& thread, int kind, int id, UserPtr<siginfo_t> re
   const WaitRequest request = TRY(to_request(thread, kind, id, options));
   const ChildChange change = TRY(collect_change(thread.process(), request));
   if (change.info.si_pid == 0 && !request.has(WNOHANG)) {
-    const bool nonblocking = kind == P_PIDFD && thread.descriptors().find(id)->nonblocking();
+    const bool nonblocking = kind == P_PIDFD && TRY(thread.file(id))->nonblocking();
     return nonblocking ? SyscallResult{Errno{EAGAIN}} : await_change(thread);
   }
   TRY(usage.write_if_set(usage_of(change.cpu_time, change.pages, change.switches, change.io)));

@@ -4,6 +4,7 @@
 
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/futex/futex.h"
+#include "guest/kernel/ipc/handover.h"
 #include "guest/kernel/signals/signals.h"
 #include "guest/kernel/sysv/system_v.h"
 
@@ -29,6 +30,9 @@ void report_change(Process& process, int status) {
 void leave_waits(Thread& thread) {
   thread.drop_waits();
   leave_futex_queue(thread);
+  if (finished_handover(thread) == nullptr) {
+    thread.call.handover.reset();
+  }
   thread.kernel().system_v().remove_sleeper(thread);
 }
 

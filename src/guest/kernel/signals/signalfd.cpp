@@ -86,9 +86,9 @@ SyscallResult sys_signalfd4(Thread& thread, int fd, UserPtr<SignalSet> set, size
   }
   if (fd == -1) {
     auto file = std::make_shared<SignalFile>(thread.kernel(), O_RDWR | (flags & SFD_NONBLOCK), wanted);
-    return thread.descriptors().add(thread.process(), std::move(file), (flags & SFD_CLOEXEC) != 0);
+    return thread.add_file(std::move(file), (flags & SFD_CLOEXEC) != 0);
   }
-  auto* file = dynamic_cast<SignalFile*>(TRY(thread.descriptors().get(fd)));
+  auto* file = dynamic_cast<SignalFile*>(TRY(thread.file(fd)));
   if (file == nullptr) {
     return Errno{EINVAL};
   }

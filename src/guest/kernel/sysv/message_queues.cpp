@@ -38,32 +38,51 @@ SyscallResult sys_msgget(Thread& thread, key_t key, int flags) {
   return queues_of(thread).get(thread, key, flags, [&] { return create_queue(thread, key, flags); });
 }
 
-// Whether a waiting call still cannot go on. It reads the call's arguments from the thread's registers.
-using IsHeldUp = bool (*)(MessageQueue& queue, const machine::Registers& arguments);
-
-template <IsHeldUp is_held_up, int kAccess>
-bool wait_again(Thread& thread) {
-  const machine::Registers& arguments = thread.context.registers;
-  const Result<MessageQueue*> queue = find_queue(thread, static_cast<int>(arguments.rdi), kAccess);
-  const bool must_wait = queue && is_held_up(**queue, arguments);
-  if (must_wait) {
-    thread.wait_on((*queue)->changes);
-  }
-  return must_wait;
-}
-
-template <IsHeldUp is_held_up, int kAccess>
-SyscallResult wait_for_change(Thread& thread, MessageQueue& queue) {
-  thread.wait_on(queue.changes);
-  return thread.block(OnSignal::kInterrupt, wait_again<is_held_up, kAccess>);
-}
-
 bool lacks_room(const msqid_ds& status, size_t size) {
   return status.msg_cbytes + size > status.msg_qbytes || status.msg_qnum >= status.msg_qbytes;
 }
 
-bool holds_up_sender(MessageQueue& queue, const machine::Registers& arguments) {
-  return lacks_room(queue.status, arguments.rdx);
+bool wait_again_to_send(Thread& thread) {
+  const machine::Registers& arguments = thread.context.registers;
+  const Result<MessageQueue*> queue = find_queue(thread, static_cast<int>(arguments.rdi), kIpcWrite);
+  const bool must_wait = queue && lacks_room((*queue)->status, arguments.rdx);
+  if (must_wait) {
+    thread.wait_on((*queue)->senders);
+  }
+  return must_wait;
+}
+
+// Type 0 asks for any, and a negative one for those up to its magnitude.
+bool suits(int64_t type, int64_t wanted, int flags) {
+  return wanted <= 0 ? wanted == 0 || -type >= wanted : (type == wanted) != ((flags & MSG_EXCEPT) != 0);
+}
+
+Status check_fits(const Bytes& text, int64_t room, int flags) {
+  return std::ssize(text) <= room || (flags & MSG_NOERROR) != 0 ? Status{} : Errno{E2BIG};
+}
+
+void note_receipt(MessageQueue& queue, Thread& receiver) {
+  queue.status.msg_lrpid = receiver.process().pid;
+  queue.status.msg_rtime = seconds_now(receiver.kernel());
+}
+
+bool hand_to_receiver(MessageQueue& queue, const Message& message) {
+  return queue.receivers.serve([&](Handover& receiver) {
+    const machine::Registers& arguments = receiver.thread.context.registers;
+    const auto flags = static_cast<int>(arguments.r8);
+    if (!suits(message.type, static_cast<int64_t>(arguments.r10), flags)) {
+      return false;
+    }
+    const Status fits = check_fits(message.text, static_cast<int64_t>(arguments.rdx), flags);
+    receiver.finish(fits);
+    if (!fits) {
+      return false;
+    }
+    receiver.label = message.type;
+    receiver.text = message.text;
+    note_receipt(queue, receiver.thread);
+    return true;
+  });
 }
 
 // A message is its type, and then its text.
@@ -75,32 +94,38 @@ SyscallResult sys_msgsnd(Thread& thread, int id, UserPtr<int64_t> buffer, size_t
   MessageQueue& queue = *TRY(find_queue(thread, id, kIpcWrite));
   msqid_ds& status = queue.status;
   if (lacks_room(status, size)) {
-    return (flags & IPC_NOWAIT) != 0 ? Errno{EAGAIN} : wait_for_change<holds_up_sender, kIpcWrite>(thread, queue);
+    if ((flags & IPC_NOWAIT) != 0) {
+      return Errno{EAGAIN};
+    }
+    thread.wait_on(queue.senders);
+    return thread.block(OnSignal::kInterrupt, wait_again_to_send);
   }
-  Bytes text(size);
-  TRY(machine::copy_from_user(text, (buffer + 1).address));
-  queue.messages.push_back({type, std::move(text)});
-  status.msg_cbytes += size;
-  ++status.msg_qnum;
+  Message message{type, Bytes(size)};
+  TRY(machine::copy_from_user(message.text, (buffer + 1).address));
   status.msg_lspid = thread.process().pid;
   status.msg_stime = seconds_now(thread.kernel());
-  queue.changes.notify();
+  if (!hand_to_receiver(queue, message)) {
+    queue.messages.push_back(std::move(message));
+    status.msg_cbytes += size;
+    ++status.msg_qnum;
+  }
   return 0;
 }
 
-// Type 0 asks for the first, and a negative one for the lowest up to its magnitude.
-std::deque<Message>::iterator choose_message(std::deque<Message>& messages, int64_t type, bool except) {
+// The first that suits, and for a negative type the lowest.
+std::deque<Message>::iterator choose_message(std::deque<Message>& messages, int64_t type, int flags) {
   if (type < 0) {
     const auto lowest = std::ranges::min_element(messages, {}, &Message::type);
-    return lowest != messages.end() && -lowest->type >= type ? lowest : messages.end();
+    return lowest != messages.end() && suits(lowest->type, type, flags) ? lowest : messages.end();
   }
-  return std::ranges::find_if(messages,
-                              [&](const Message& held) { return type == 0 || (held.type == type) != except; });
+  return std::ranges::find_if(messages, [&](const Message& held) { return suits(held.type, type, flags); });
 }
 
-bool holds_up_receiver(MessageQueue& queue, const machine::Registers& arguments) {
-  const auto type = static_cast<int64_t>(arguments.r10);
-  return choose_message(queue.messages, type, (arguments.r8 & MSG_EXCEPT) != 0) == queue.messages.end();
+Result<int64_t> deliver(int64_t type, ByteView text, UserPtr<int64_t> buffer, int64_t room) {
+  const int64_t size = std::min<int64_t>(room, std::ssize(text));
+  TRY(buffer.write(type));
+  TRY(machine::copy_to_user((buffer + 1).address, text.first(size)));
+  return size;
 }
 
 SyscallResult sys_msgrcv(Thread& thread, int id, UserPtr<int64_t> buffer, int64_t room, int64_t type, int flags) {
@@ -109,34 +134,41 @@ SyscallResult sys_msgrcv(Thread& thread, int id, UserPtr<int64_t> buffer, int64_
   if (room < 0 || (copies && (flags & (MSG_EXCEPT | IPC_NOWAIT)) != IPC_NOWAIT)) {
     return Errno{EINVAL};
   }
+  if (const Handover* given = finished_handover(thread)) {
+    TRY(*given->outcome);
+    return deliver(given->label, given->text, buffer, room);
+  }
   MessageQueue& queue = *TRY(find_queue(thread, id, kIpcRead));
   const auto chosen =
       copies ? queue.messages.begin() + static_cast<int64_t>(std::min<uint64_t>(type, queue.messages.size()))
-             : choose_message(queue.messages, type, (flags & MSG_EXCEPT) != 0);
+             : choose_message(queue.messages, type, flags);
   if (chosen == queue.messages.end()) {
-    return (flags & IPC_NOWAIT) != 0 ? Errno{ENOMSG} : wait_for_change<holds_up_receiver, kIpcRead>(thread, queue);
+    if ((flags & IPC_NOWAIT) != 0) {
+      return Errno{ENOMSG};
+    }
+    queue.receivers.join(thread);
+    return thread.block(OnSignal::kInterrupt);
   }
-  if (std::ssize(chosen->text) > room && (flags & MSG_NOERROR) == 0) {
-    return Errno{E2BIG};
-  }
-  const int64_t size = std::min<int64_t>(room, std::ssize(chosen->text));
-  TRY(buffer.write(chosen->type));
-  TRY(machine::copy_to_user((buffer + 1).address, ByteView(chosen->text).first(size)));
+  TRY(check_fits(chosen->text, room, flags));
+  const int64_t size = TRY(deliver(chosen->type, chosen->text, buffer, room));
   if (copies) {
     return size;
   }
   queue.status.msg_cbytes -= chosen->text.size();
   --queue.status.msg_qnum;
-  queue.status.msg_lrpid = thread.process().pid;
-  queue.status.msg_rtime = seconds_now(thread.kernel());
+  note_receipt(queue, thread);
   queue.messages.erase(chosen);
-  queue.changes.notify();
+  queue.senders.notify();
   return size;
 }
 
 Status change_queue(Thread& thread, int id, int command, UserPtr<msqid_ds> status) {
   MessageQueue& queue = *TRY(queues_of(thread).find_owned(thread, id));
-  queue.changes.notify();
+  queue.senders.notify();
+  queue.receivers.serve([](Handover& receiver) {
+    receiver.thread.wake();
+    return false;
+  });
   if (command == IPC_RMID) {
     queues_of(thread).by_id.erase(id);
     return {};

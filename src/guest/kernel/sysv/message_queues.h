@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "guest/kernel/core/syscall.h"
 #include "guest/kernel/core/wait_queue.h"
+#include "guest/kernel/ipc/handover.h"
 
 namespace simclock::kernel {
 
@@ -21,7 +22,8 @@ struct MessageQueue {
 
   msqid_ds status{};
   std::deque<Message> messages;
-  WaitQueue changes;
+  WaitQueue senders;
+  HandoverLine receivers;
 };
 
 void add_message_queue_syscalls(SyscallTable& table);

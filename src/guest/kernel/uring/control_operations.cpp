@@ -132,7 +132,7 @@ SyscallResult cancel(Thread& thread, RingRequest& request) {
   std::shared_ptr<File> file;
   if (has(IORING_ASYNC_CANCEL_FD)) {
     const bool is_fixed = has(IORING_ASYNC_CANCEL_FD_FIXED) || request.has_flag(IOSQE_FIXED_FILE);
-    file = TRY(is_fixed ? ring.files.share(entry.fd) : thread.descriptors().share(entry.fd));
+    file = TRY(is_fixed ? ring.files.share(entry.fd) : thread.descriptors().share_current(entry.fd));
   }
   std::vector<uint64_t> ids = file || has(IORING_ASYNC_CANCEL_ANY)
                                   ? ring.find([&](const RingRequest& other) { return !file || other.file == file; })

@@ -47,7 +47,7 @@ SyscallResult call(Thread& thread, RingRequest& request) {
 
 template <int kCall, SyscallArguments (*kArguments)(Entry)>
 SyscallResult open(Thread& thread, RingRequest& request) {
-  return place_new_file(thread, request, call<kCall, kArguments>(thread, request));
+  return place_new_file(request, call<kCall, kArguments>(thread, request));
 }
 
 SyscallArguments to_open(Entry entry) { return {fd_of(entry), entry.addr, entry.open_flags, entry.len}; }
@@ -86,9 +86,9 @@ SyscallResult close(Thread& thread, RingRequest& request) {
 
 void add_file_operations(Operations& table) {
   constexpr uint8_t kNeedsFile = Operation::kNeedsFile;
-  table[IORING_OP_OPENAT] = {open<SYS_openat, to_open>, keep_one_path};
-  table[IORING_OP_OPENAT2] = {open<SYS_openat2, to_open_how>, keep_path_and_how};
-  table[IORING_OP_SOCKET] = {open<SYS_socket, to_make_socket>};
+  table[IORING_OP_OPENAT] = {open<SYS_openat, to_open>, keep_one_path, Operation::kOpensFile};
+  table[IORING_OP_OPENAT2] = {open<SYS_openat2, to_open_how>, keep_path_and_how, Operation::kOpensFile};
+  table[IORING_OP_SOCKET] = {open<SYS_socket, to_make_socket>, nullptr, Operation::kOpensFile};
   table[IORING_OP_CLOSE] = {close};
   table[IORING_OP_SHUTDOWN] = {call<SYS_shutdown, to_shut_down>, nullptr, kNeedsFile};
   table[IORING_OP_FSYNC] = {sync, nullptr, kNeedsFile};

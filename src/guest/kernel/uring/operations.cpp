@@ -1,7 +1,6 @@
 #include "guest/kernel/uring/operations.h"
 
 #include "guest/kernel/core/call_prices.h"
-#include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/uring/ring.h"
 
 namespace simclock::kernel {
@@ -32,14 +31,9 @@ SyscallResult make_call(Thread& thread, int number, const SyscallArguments& argu
   return syscalls->find(number)(thread, arguments);
 }
 
-SyscallResult place_new_file(Thread& thread, const RingRequest& request, SyscallResult descriptor) {
-  if (descriptor.blocked() || descriptor.value() < 0 || request.entry.file_index == 0) {
-    return descriptor;
-  }
-  const int number = static_cast<int>(descriptor.value());
-  std::shared_ptr<File> file = TRY(thread.descriptors().share_any(number));
-  TRY(thread.descriptors().close(thread.process(), number));
-  return request.ring.files.install(request.entry.file_index, std::move(file));
+SyscallResult place_new_file(RingRequest& request, SyscallResult result) {
+  return request.opened_file ? request.ring.files.install(request.entry.file_index, std::move(request.opened_file))
+                             : result;
 }
 
 }  // namespace simclock::kernel

@@ -9,7 +9,7 @@
 namespace simclock::kernel {
 
 struct Operation {
-  enum Trait : uint8_t { kNeedsFile = 1, kSelectsBuffers = 2, kReadsPriority = 4 };
+  enum Trait : uint8_t { kNeedsFile = 1, kSelectsBuffers = 2, kReadsPriority = 4, kOpensFile = 8 };
 
   // Like a system call's handler, it may block, and is then called again.
   SyscallResult (*attempt)(Thread&, RingRequest&) = nullptr;
@@ -31,7 +31,7 @@ void add_transfer_operations(Operations& table);
 void add_control_operations(Operations& table);
 
 SyscallResult make_call(Thread& thread, int number, const SyscallArguments& arguments);
-// For a call that has given a new descriptor: moves it to the registered files, if the request asks for that.
-SyscallResult place_new_file(Thread& thread, const RingRequest& request, SyscallResult descriptor);
+// For a call that has opened a file: puts it among the registered files, if the request asks for that.
+SyscallResult place_new_file(RingRequest& request, SyscallResult result);
 
 }  // namespace simclock::kernel

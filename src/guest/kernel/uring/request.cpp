@@ -64,8 +64,11 @@ SyscallResult RingRequest::attempt(Thread& thread) {
 // The file is looked up only now, since an earlier request of its chain may have opened it.
 SyscallResult RingRequest::call_operation(Thread& thread) {
   if (operation->has(Operation::kNeedsFile) && !file) {
-    file = TRY(has_flag(IOSQE_FIXED_FILE) ? ring.files.share(entry.fd) : thread.descriptors().share(entry.fd));
-    thread.call.file = file;
+    file = TRY(has_flag(IOSQE_FIXED_FILE) ? ring.files.share(entry.fd) : thread.descriptors().share_current(entry.fd));
+    thread.call.file = thread.call.submitted_file = file;
+  }
+  if (operation->has(Operation::kOpensFile) && entry.file_index != 0) {
+    thread.call.opened_file = &opened_file;
   }
   if (!kept_.empty()) {
     TRY(machine::copy_to_user(TRY(work.stage()), kept_));

@@ -40,6 +40,7 @@ class RingRequest final : private Timer, private WaitTaker {
   const Operation* operation = nullptr;
   Errno refusal{0};  // Why its submission was wrong.
   std::shared_ptr<File> file;
+  std::shared_ptr<File> opened_file;  // On its way to the registered files.
 
   uint64_t wanted_bytes = 0;  // To move fewer breaks its chain.
   uint32_t completion_flags = 0;

@@ -39,7 +39,7 @@ Status RegisteredFiles::put(Thread& thread, uint32_t slot, UserPtr<int> descript
   if (number == IORING_REGISTER_FILES_SKIP) {
     return {};
   }
-  std::shared_ptr<File> file = number == -1 ? nullptr : TRY(thread.descriptors().share(number));
+  std::shared_ptr<File> file = number == -1 ? nullptr : TRY(thread.descriptors().share_current(number));
   // A ring that held a ring might never be closed.
   if (dynamic_cast<Ring*>(file.get()) != nullptr) {
     return Errno{EBADF};

@@ -50,13 +50,12 @@ SyscallResult sys_io_uring_setup(Thread& thread, uint32_t entries, UserPtr<io_ur
   ring->queues.describe(parameters);
   parameters.features = kFeatures;
   TRY(place.write(parameters));
-  return thread.descriptors().add(thread.process(), std::move(ring), true);
+  return thread.add_file(std::move(ring), true);
 }
 
 // The call holds it, since a request may close its descriptor.
 Result<Ring*> hold_ring(Thread& thread, int fd) {
-  auto* ring = dynamic_cast<Ring*>(TRY(file_of_call(thread, fd)));
-  hold_file(thread, fd);
+  auto* ring = dynamic_cast<Ring*>(TRY(thread.file(fd)));
   return ring != nullptr ? Result<Ring*>(ring) : Errno{EOPNOTSUPP};
 }
 
@@ -128,7 +127,7 @@ Status add_doorbell(Thread& thread, Ring& ring, UserPtr<int> descriptor) {
   if (ring.doorbell) {
     return Errno{EBUSY};
   }
-  ring.doorbell = std::dynamic_pointer_cast<EventFd>(TRY(thread.descriptors().share(TRY(descriptor.read()))));
+  ring.doorbell = std::dynamic_pointer_cast<EventFd>(TRY(thread.share_file(TRY(descriptor.read()))));
   return ring.doorbell ? Status{} : Errno{EINVAL};
 }
 

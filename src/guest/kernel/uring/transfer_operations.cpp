@@ -196,9 +196,9 @@ Status check_accept(Thread&, RingRequest& request) {
 SyscallResult accept(Thread& thread, RingRequest& request) {
   const io_uring_sqe& entry = request.entry;
   while (true) {
-    const SyscallResult result = place_new_file(thread, request,
-                                                call_when_ready(thread, *request.file, EPOLLIN, true, SYS_accept4,
-                                                                {0, entry.addr, entry.addr2, entry.accept_flags}));
+    const SyscallResult result =
+        place_new_file(request, call_when_ready(thread, *request.file, EPOLLIN, true, SYS_accept4,
+                                                {0, entry.addr, entry.addr2, entry.accept_flags}));
     if (result.blocked() || result.value() < 0 || entry.ioprio == 0 || !request.ring.queues.has_room_to_post()) {
       return result;
     }
@@ -231,7 +231,7 @@ void add_transfer_operations(Operations& table) {
   table[IORING_OP_SENDMSG] = {send, keep_message, kNeedsFile};
   table[IORING_OP_RECV] = {into_buffer<receive>, keep_plain_message, kFills};
   table[IORING_OP_RECVMSG] = {into_buffer<receive>, keep_message, kFills};
-  table[IORING_OP_ACCEPT] = {accept, check_accept, kNeedsFile};
+  table[IORING_OP_ACCEPT] = {accept, check_accept, Operation::kOpensFile | kNeedsFile};
   table[IORING_OP_CONNECT] = {connect, keep_address, Operation::kNeedsFile};
 }
 

@@ -103,11 +103,11 @@ Status submit(Thread& thread, AsyncIoContext& context, UserPtr<UserPtr<iocb>> en
   if (context.full()) {
     return Errno{EAGAIN};
   }
-  const std::shared_ptr<File> file = TRY(thread.descriptors().share(static_cast<int>(block.aio_fildes)));
+  const std::shared_ptr<File> file = TRY(thread.descriptors().share_current(static_cast<int>(block.aio_fildes)));
   Request request{.event = {.data = block.aio_data, .obj = pointer.address}};
   if ((block.aio_flags & IOCB_FLAG_RESFD) != 0) {
     request.doorbell =
-        std::dynamic_pointer_cast<EventFd>(TRY(thread.descriptors().share(static_cast<int>(block.aio_resfd))));
+        std::dynamic_pointer_cast<EventFd>(TRY(thread.descriptors().share_current(static_cast<int>(block.aio_resfd))));
     if (!request.doorbell) {
       return Errno{EINVAL};
     }

@@ -53,18 +53,7 @@ inline Result<std::shared_ptr<Node>> find_node(Thread& thread, int folder, UserS
 
 // For the calls that refuse an O_PATH descriptor.
 inline Result<std::shared_ptr<Node>> node_of_open_file(Thread& thread, int fd) {
-  return node_of(thread.kernel().files().volume(), TRY(thread.descriptors().share(fd)));
-}
-
-// The file that a waiting call holds, even if another thread has closed the descriptor; otherwise the descriptor's.
-inline Result<File*> file_of_call(Thread& thread, int fd) {
-  return thread.call.file ? thread.call.file.get() : thread.descriptors().get(fd);
-}
-
-inline void hold_file(Thread& thread, int fd) {
-  if (!thread.call.file) {
-    thread.call.file = *thread.descriptors().share(fd);
-  }
+  return node_of(thread.kernel().files().volume(), TRY(thread.share_file(fd)));
 }
 
 // For the calls that take an O_PATH descriptor too.

@@ -95,8 +95,8 @@ SyscallResult sys_sendfile(Thread& thread, int out_fd, int in_fd, UserPtr<int64_
   if (still_waits_for_disk(thread)) {
     return block_or_fail(thread);
   }
-  File& source = *TRY(thread.descriptors().get(in_fd));
-  File& target = *TRY(file_of_call(thread, out_fd));
+  File& source = *TRY(thread.file(in_fd));
+  File& target = *TRY(thread.file(out_fd));
   if (!source.open_for_reading() || !target.open_for_writing()) {
     return Errno{EBADF};
   }
@@ -131,8 +131,8 @@ SyscallResult sys_copy_file_range(Thread& thread, int in_fd, UserPtr<int64_t> in
   if (still_waits_for_disk(thread)) {
     return block_or_fail(thread);
   }
-  File& source = *TRY(thread.descriptors().get(in_fd));
-  File& target = *TRY(thread.descriptors().get(out_fd));
+  File& source = *TRY(thread.file(in_fd));
+  File& target = *TRY(thread.file(out_fd));
   TRY(check_flags(flags, 0));
   const RegularFile& from = *TRY(regular_file_of(source));
   const RegularFile& to = *TRY(regular_file_of(target));

@@ -116,7 +116,7 @@ Status set_signal_target(Thread& thread, File& file, int target) {
 }
 
 SyscallResult control_open_file(Thread& thread, int fd, int command, uint64_t argument) {
-  File& file = *TRY(thread.descriptors().get(fd));
+  File& file = *TRY(thread.file(fd));
   const auto number = static_cast<int>(argument);
   switch (command) {
     case F_SETFL:
@@ -193,7 +193,7 @@ SyscallResult sys_fcntl(Thread& thread, int fd, int command, uint64_t argument) 
 }
 
 SyscallResult sys_ioctl(Thread& thread, int fd, uint32_t request, uint64_t argument) {
-  File& file = *TRY(thread.descriptors().get(fd));
+  File& file = *TRY(thread.file(fd));
   const UserPtr<int> number{argument};
   switch (request) {
     case FIOCLEX:

@@ -140,7 +140,7 @@ bool waits_to_map(Thread& thread, int fd, uint64_t offset, uint64_t length) {
   if (thread.call.retried) {
     return still_waits_for_disk(thread) && !thread.deadline_passed();  // It never fails for the disk's sake.
   }
-  const Result<File*> file = thread.descriptors().get(fd);
+  const Result<File*> file = thread.file(fd);
   OpenRegularFile* open = file && (*file)->open_for_reading() ? on_disk(**file) : nullptr;
   // Programs touch only a small part of their libraries.
   if (open == nullptr || open->file().is_installed()) {

@@ -36,7 +36,7 @@ SyscallResult sys_name_to_handle_at(Thread& thread, int folder, UserString path,
 
 SyscallResult sys_open_by_handle_at(Thread& thread, int mount, UserPtr<Handle> pointer, int flags) {
   if (mount != AT_FDCWD) {
-    TRY(thread.descriptors().get(mount));
+    TRY(thread.file(mount));
   }
   if (!thread.process().credentials.privileged()) {
     return Errno{EPERM};

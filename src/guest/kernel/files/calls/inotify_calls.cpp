@@ -8,14 +8,13 @@ namespace simclock::kernel {
 namespace {
 
 Result<Inotify*> find_inotify(Thread& thread, int fd) {
-  auto* inotify = dynamic_cast<Inotify*>(TRY(thread.descriptors().get(fd)));
+  auto* inotify = dynamic_cast<Inotify*>(TRY(thread.file(fd)));
   return inotify != nullptr ? Result<Inotify*>(inotify) : Errno{EINVAL};
 }
 
 SyscallResult sys_inotify_init1(Thread& thread, int flags) {
   TRY(check_flags(flags, IN_CLOEXEC | IN_NONBLOCK));
-  return thread.descriptors().add(thread.process(), std::make_shared<Inotify>(flags & IN_NONBLOCK),
-                                  (flags & IN_CLOEXEC) != 0);
+  return thread.add_file(std::make_shared<Inotify>(flags & IN_NONBLOCK), (flags & IN_CLOEXEC) != 0);
 }
 
 SyscallResult sys_inotify_init(Thread& thread) { return sys_inotify_init1(thread, 0); }

@@ -115,7 +115,7 @@ SyscallResult sys_flock(Thread& thread, int fd, int operation) {
   if (kind != LOCK_SH && kind != LOCK_EX && kind != LOCK_UN) {
     return Errno{EINVAL};
   }
-  std::shared_ptr<File> file = TRY(thread.descriptors().share(fd));
+  std::shared_ptr<File> file = TRY(thread.share_file(fd));
   LockSet& locks = TRY(node_of_open_file(thread, fd))->extras().whole_file_locks;
   const Lock lock{{.file = file.get()}, kind == LOCK_SH ? F_RDLCK : kind == LOCK_EX ? F_WRLCK : F_UNLCK};
   if (locks.conflict(lock) == nullptr) {
@@ -136,7 +136,7 @@ SyscallResult control_record_lock(Thread& thread, int fd, int command, UserPtr<s
   if (thread.call.file) {
     return wait_for_lock(thread, fd);
   }
-  std::shared_ptr<File> file = TRY(thread.descriptors().share(fd));
+  std::shared_ptr<File> file = TRY(thread.share_file(fd));
   struct flock asked = TRY(argument.read());
   const bool owned_by_file = command == F_OFD_GETLK || command == F_OFD_SETLK || command == F_OFD_SETLKW;
   const LockOwner owner = owned_by_file ? LockOwner{.file = file.get()} : LockOwner{.pid = thread.process().pid};

@@ -8,6 +8,7 @@
 #include "guest/kernel/files/calls/waiting.h"
 #include "guest/kernel/files/tree/names.h"
 #include "guest/kernel/files/tree/volume.h"
+#include "guest/kernel/ipc/handover.h"
 #include "guest/kernel/poll/events.h"
 
 namespace simclock::kernel {
@@ -28,6 +29,7 @@ class Queue final : public Node {
   mq_attr size = kUsualSize;
   std::multimap<uint32_t, Bytes, std::greater<>> messages;  // By priority, and then in order of sending.
   WaitQueue changes;
+  HandoverLine senders, receivers;
 };
 
 class OpenQueue final : public NodeFile {
@@ -72,6 +74,7 @@ Result<std::shared_ptr<Node>> create_queue(Process& process, const Place& place,
 
 SyscallResult sys_mq_open(Thread& thread, UserString name, int flags, uint32_t mode, UserPtr<mq_attr> size) {
   Process& process = thread.process();
+  TRY(thread.check_room_for_file());
   const Place place = TRY(locate_queue(thread, name));
   std::shared_ptr<Node> node = place.node;
   if ((flags & O_CREAT) != 0 && (!node || (flags & O_EXCL) != 0)) {
@@ -82,7 +85,7 @@ SyscallResult sys_mq_open(Thread& thread, UserString name, int flags, uint32_t m
     const int access = flags & O_ACCMODE;
     TRY(node->check_access(process.credentials, (access != O_WRONLY ? R_OK : 0) | (access != O_RDONLY ? W_OK : 0)));
   }
-  return thread.descriptors().add(process, TRY(node->open(process, flags & (O_ACCMODE | O_NONBLOCK))), true);
+  return thread.add_file(TRY(node->open(process, flags & (O_ACCMODE | O_NONBLOCK))), true);
 }
 
 SyscallResult sys_mq_unlink(Thread& thread, UserString name) {
@@ -90,13 +93,12 @@ SyscallResult sys_mq_unlink(Thread& thread, UserString name) {
 }
 
 Result<OpenQueue*> find_open_queue(Thread& thread, int fd) {
-  auto* file = dynamic_cast<OpenQueue*>(TRY(file_of_call(thread, fd)));
+  auto* file = dynamic_cast<OpenQueue*>(TRY(thread.file(fd)));
   return file != nullptr ? Result<OpenQueue*>(file) : Errno{EBADF};
 }
 
-template <Events kDirection>
-SyscallResult wait_for_change(Thread& thread, int fd, OpenQueue& file, UserPtr<timespec> deadline) {
-  if (file.nonblocking()) {
+Status check_may_wait(Thread& thread, OpenQueue& file, UserPtr<timespec> deadline) {
+  if (file.nonblocking() && !thread.call.handover) {
     return Errno{EAGAIN};
   }
   if (deadline && !thread.call.retried) {
@@ -106,9 +108,7 @@ SyscallResult wait_for_change(Thread& thread, int fd, OpenQueue& file, UserPtr<t
   if (thread.deadline_passed()) {
     return Errno{ETIMEDOUT};
   }
-  hold_file(thread, fd);
-  thread.wait_on(file.waiters, kDirection);
-  return thread.block(OnSignal::kRestart, wait_again_until<kDirection>);
+  return {};
 }
 
 SyscallResult sys_mq_timedsend(Thread& thread, int fd, UserBytes text, size_t size, uint32_t priority,
@@ -121,13 +121,29 @@ SyscallResult sys_mq_timedsend(Thread& thread, int fd, UserBytes text, size_t si
   if (size > static_cast<size_t>(queue.size.mq_msgsize)) {
     return Errno{EMSGSIZE};
   }
-  if (queue.full()) {
-    return wait_for_change<EPOLLOUT>(thread, fd, file, deadline);
+  if (finished_handover(thread) != nullptr) {
+    return 0;
   }
   Bytes message(size);
   TRY(machine::copy_from_user(message, text.address));
-  queue.messages.emplace(priority, std::move(message));
-  queue.changes.notify(kReadable);
+  const auto put_into = [&](Handover& handover) {
+    handover.label = priority;
+    handover.text = message;
+  };
+  if (queue.full()) {
+    TRY(check_may_wait(thread, file, deadline));
+    put_into(queue.senders.join(thread));
+    return thread.block();
+  }
+  const bool is_taken = queue.receivers.serve([&](Handover& receiver) {
+    put_into(receiver);
+    receiver.finish();
+    return true;
+  });
+  if (!is_taken) {
+    queue.messages.emplace(priority, std::move(message));
+    queue.changes.notify(kReadable);
+  }
   return 0;
 }
 
@@ -138,14 +154,29 @@ SyscallResult sys_mq_timedreceive(Thread& thread, int fd, UserBytes text, size_t
   if (!file.open_for_reading() || room < static_cast<size_t>(queue.size.mq_msgsize)) {
     return Errno{file.open_for_reading() ? EMSGSIZE : EBADF};
   }
+  const auto deliver = [&](uint32_t its_priority, const Bytes& message) -> SyscallResult {
+    TRY(priority.write_if_set(its_priority));
+    TRY(machine::copy_to_user(text.address, message));
+    return std::ssize(message);
+  };
+  if (const Handover* given = finished_handover(thread)) {
+    return deliver(given->label, given->text);
+  }
   if (queue.messages.empty()) {
-    return wait_for_change<EPOLLIN>(thread, fd, file, deadline);
+    TRY(check_may_wait(thread, file, deadline));
+    queue.receivers.join(thread);
+    return thread.block();
   }
   const auto message = queue.messages.extract(queue.messages.begin());
-  queue.changes.notify(kWritable);
-  TRY(priority.write_if_set(message.key()));
-  TRY(machine::copy_to_user(text.address, message.mapped()));
-  return std::ssize(message.mapped());
+  const bool is_refilled = queue.senders.serve([&](Handover& sender) {
+    queue.messages.emplace(sender.label, std::move(sender.text));
+    sender.finish();
+    return true;
+  });
+  if (!is_refilled) {
+    queue.changes.notify(kWritable);
+  }
+  return deliver(message.key(), message.mapped());
 }
 
 SyscallResult sys_mq_getsetattr(Thread& thread, int fd, UserPtr<mq_attr> wanted, UserPtr<mq_attr> old) {

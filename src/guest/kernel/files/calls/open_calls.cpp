@@ -90,7 +90,7 @@ SyscallResult sys_openat(Thread& thread, int folder, UserString path, int flags,
   }
   Process& process = thread.process();
   flags = heeded(flags);
-  TRY(thread.descriptors().next_free(process));
+  TRY(thread.check_room_for_file());
   const auto [node, is_new] = TRY(find_or_create(process, folder, TRY(read_path(path)), flags, mode & ALLPERMS));
   return open_node(thread, node, flags, is_new);
 }
@@ -129,7 +129,7 @@ SyscallResult sys_memfd_create(Thread& thread, UserString name_pointer, uint32_t
   }
   // As on Linux, this descriptor has no claim, so the file can be run through it.
   auto file = std::make_shared<OpenRegularFile>(node, O_RDWR | kLargeFile);
-  return thread.descriptors().add(process, std::move(file), (flags & MFD_CLOEXEC) != 0);
+  return thread.add_file(std::move(file), (flags & MFD_CLOEXEC) != 0);
 }
 
 Result<std::shared_ptr<Directory>> enter(Thread& thread, const std::shared_ptr<Node>& node) {
@@ -190,7 +190,7 @@ SyscallResult open_node(Thread& thread, const std::shared_ptr<Node>& node, int f
   }
   const bool close_on_exec = (flags & O_CLOEXEC) != 0;
   if ((flags & O_PATH) != 0) {
-    return thread.descriptors().add(process, std::make_shared<NodeFile>(node, flags & ~O_CLOEXEC), close_on_exec);
+    return thread.add_file(std::make_shared<NodeFile>(node, flags & ~O_CLOEXEC), close_on_exec);
   }
   if (auto fifo = std::dynamic_pointer_cast<Fifo>(node)) {
     thread.call.on_stop = OnStop::kRestart;
@@ -207,7 +207,7 @@ SyscallResult open_node(Thread& thread, const std::shared_ptr<Node>& node, int f
   if (truncates) {
     TRY(regular->resize(0));
   }
-  return thread.descriptors().add(process, std::move(file), close_on_exec);
+  return thread.add_file(std::move(file), close_on_exec);
 }
 
 void add_open_calls(SyscallTable& table) {

@@ -113,7 +113,7 @@ SyscallResult sys_readlink(Thread& thread, UserString path, UserBytes buffer, in
 
 template <OpenDirectory::Layout kLayout>
 SyscallResult sys_getdents(Thread& thread, int fd, UserBytes bytes, uint32_t size) {
-  auto* folder = dynamic_cast<OpenDirectory*>(TRY(thread.descriptors().get(fd)));
+  auto* folder = dynamic_cast<OpenDirectory*>(TRY(thread.file(fd)));
   if (folder == nullptr) {
     return Errno{ENOTDIR};
   }

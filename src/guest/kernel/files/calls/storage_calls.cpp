@@ -33,7 +33,7 @@ SyscallResult sys_truncate(Thread& thread, UserString path, int64_t size) {
 }
 
 SyscallResult sys_ftruncate(Thread& thread, int fd, int64_t size) {
-  File* file = TRY(thread.descriptors().get(fd));
+  File* file = TRY(thread.file(fd));
   // Older SDKs empty their output first, and write nothing if they cannot.
   if (dynamic_cast<AssertionOutput*>(file) != nullptr) {
     return 0;
@@ -43,7 +43,7 @@ SyscallResult sys_ftruncate(Thread& thread, int fd, int64_t size) {
 }
 
 SyscallResult sys_fallocate(Thread& thread, int fd, int mode, int64_t offset, int64_t length) {
-  File& any = *TRY(file_of_call(thread, fd));
+  File& any = *TRY(thread.file(fd));
   if (offset < 0 || length <= 0) {
     return Errno{EINVAL};
   }
@@ -63,14 +63,26 @@ SyscallResult sys_fallocate(Thread& thread, int fd, int mode, int64_t offset, in
     return Errno{EFBIG};
   }
   const bool reserves = (mode & FALLOC_FL_PUNCH_HOLE) == 0;
+  // Whatever can refuse it comes before any change. In memory, Linux also counts room past the end as growth.
+  const bool is_in_memory = file->mount() != Mount::kDisk;
+  if (is_in_memory && action == FALLOC_FL_ZERO_RANGE) {
+    return Errno{EOPNOTSUPP};
+  }
+  const bool grows = (mode & FALLOC_FL_KEEP_SIZE) == 0 && end > file->size();
+  if (grows || (is_in_memory && reserves && end > file->size())) {
+    TRY(check_size_limit(thread, end));
+    if ((file->seals & F_SEAL_GROW) != 0) {
+      return Errno{EPERM};
+    }
+  }
   if (reserves && file->room_for(offset, length) < static_cast<uint64_t>(length)) {
     return Errno{ENOSPC};
   }
   if (action != 0) {
     TRY(file->fill_with_zeros(offset, length));
   }
-  if ((mode & FALLOC_FL_KEEP_SIZE) == 0 && end > file->size()) {
-    TRY(resize(thread, *file, static_cast<int64_t>(end)));
+  if (grows) {
+    TRY(file->resize(end));
   }
   if (reserves) {
     file->reserve(offset, length);
@@ -85,12 +97,11 @@ SyscallResult sys_fsync(Thread& thread, int fd) {
   if (thread.call.retried) {
     return zero_unless(still_waits_for_disk(thread), thread);
   }
-  File* file = TRY(file_of_call(thread, fd));
+  File* file = TRY(thread.file(fd));
   Node* node = node_to_sync(*file);
   if (node == nullptr) {
     return Errno{EINVAL};
   }
-  hold_file(thread, fd);
   return zero_unless(waits_for_disk(thread, GuestDiskWait::for_sync(*node, file, kWhat), kStored), thread);
 }
 
@@ -128,7 +139,7 @@ SyscallResult sys_sync_file_range(Thread& thread, int fd, int64_t offset, int64_
   if (still_waits_for_disk(thread)) {
     return block_or_fail(thread);
   }
-  File& file = *TRY(file_of_call(thread, fd));
+  File& file = *TRY(thread.file(fd));
   TRY(check_flags(flags, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER));
   if (offset < 0 || length < 0 || file.node() == nullptr) {
     return Errno{file.node() == nullptr ? ESPIPE : EINVAL};
@@ -136,9 +147,6 @@ SyscallResult sys_sync_file_range(Thread& thread, int fd, int64_t offset, int64_
   OpenRegularFile* open = on_disk(file);
   if (open == nullptr) {
     return 0;
-  }
-  if (!thread.call.retried) {
-    hold_file(thread, fd);
   }
   Disk& disk = open->file().pages()->disk();
   const Pages pages = open->file().pages()->touched_by(offset, length_or_rest(length));
@@ -181,7 +189,7 @@ void follow_advice(OpenRegularFile& open, uint64_t offset, uint64_t length, int 
 }
 
 SyscallResult sys_fadvise64(Thread& thread, int fd, int64_t offset, int64_t length, int advice) {
-  File& file = *TRY(file_of_call(thread, fd));
+  File& file = *TRY(thread.file(fd));
   if (is_fifo(file)) {
     return Errno{ESPIPE};
   }
@@ -195,7 +203,7 @@ SyscallResult sys_fadvise64(Thread& thread, int fd, int64_t offset, int64_t leng
 }
 
 SyscallResult sys_readahead(Thread& thread, int fd, int64_t offset, int64_t length) {
-  File& file = *TRY(file_of_call(thread, fd));
+  File& file = *TRY(thread.file(fd));
   if (!file.open_for_reading()) {
     return Errno{EBADF};
   }

@@ -27,7 +27,6 @@ std::optional<SyscallResult> wait_before_read(Thread& thread, const Transfer& tr
   if (!waits_for_disk(thread, {work}, kFetched)) {
     return std::nullopt;
   }
-  hold_file(thread, transfer.fd);
   return block_or_fail(thread);
 }
 
@@ -41,11 +40,6 @@ Status check_ranges(const Transfer& transfer, const UserBuffer& buffer) {
 OpenRegularFile* as_regular(File& file) {
   const Node* node = file.node();
   return node != nullptr && node->type() == S_IFREG ? dynamic_cast<OpenRegularFile*>(&file) : nullptr;
-}
-
-SyscallResult block_for_buffer(Thread& thread, const Transfer& transfer) {
-  hold_file(thread, transfer.fd);
-  return thread.block(OnSignal::kIgnore);
 }
 
 // A write that has begun to wait for its source is past this, even if a stop has since cost it its turn.
@@ -68,7 +62,7 @@ SyscallResult read_into(Thread& thread, const Transfer& transfer, UserBuffer& bu
   if (thread.call.stage == kFetched && still_waits_for_disk(thread)) [[unlikely]] {
     return block_or_fail(thread);
   }
-  File& file = *TRY(file_of_call(thread, transfer.fd));
+  File& file = *TRY(thread.file(transfer.fd));
   if (!file.open_for_reading()) [[unlikely]] {
     return Errno{EBADF};
   }
@@ -77,7 +71,7 @@ SyscallResult read_into(Thread& thread, const Transfer& transfer, UserBuffer& bu
   if (OpenRegularFile* open = as_regular(file);
       open != nullptr &&
       waits_for_buffer(thread, buffer, open->span_of_read(transfer.offset, buffer.remaining()).second)) [[unlikely]] {
-    return block_for_buffer(thread, transfer);
+    return thread.block(OnSignal::kIgnore);
   }
   if (OpenRegularFile* open = on_disk(file); open != nullptr && thread.call.stage != kFetched) {
     if (const auto ended = wait_before_read(thread, transfer, *open, buffer.remaining())) {
@@ -100,7 +94,7 @@ SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& b
   if (call.stage == kStored) [[unlikely]] {
     return still_waits_for_disk(thread) ? block_or_fail(thread) : SyscallResult(call.progress);
   }
-  File& file = *TRY(file_of_call(thread, transfer.fd));
+  File& file = *TRY(thread.file(transfer.fd));
   if (!file.open_for_writing()) [[unlikely]] {
     return Errno{EBADF};
   }
@@ -108,11 +102,11 @@ SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& b
   count_io(thread, kWriteCalls, call.retried ? 0 : 1);
   OpenRegularFile* const open = as_regular(file);
   if (open != nullptr && waits_for_turn(thread, open->file())) [[unlikely]] {
-    return block_for_buffer(thread, transfer);
+    return thread.block(OnSignal::kIgnore);
   }
   if (open != nullptr && waits_for_buffer(thread, buffer, buffer.remaining())) [[unlikely]] {
     keep_turn(thread, open->file());
-    return block_for_buffer(thread, transfer);
+    return thread.block(OnSignal::kIgnore);
   }
   if (call.progress > 0) {
     buffer.skip(call.progress);
@@ -139,7 +133,6 @@ SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& b
     return wait_until_ready(thread, transfer.fd, file, EPOLLOUT, (transfer.flags & RWF_NOWAIT) == 0);
   }
   if (waits_after_write(thread, file, transfer.flags)) {
-    hold_file(thread, transfer.fd);
     return block_or_fail(thread);
   }
   return call.progress;
@@ -158,7 +151,7 @@ SyscallResult sys_at_offset(Thread& thread, int fd, UserBytes bytes, size_t size
   if (offset < 0) {
     return Errno{EINVAL};
   }
-  if (!TRY(file_of_call(thread, fd))->has_offsets()) {
+  if (!TRY(thread.file(fd))->has_offsets()) {
     return Errno{ESPIPE};
   }
   UserBuffer buffer(bytes, size);
@@ -171,13 +164,13 @@ SyscallResult sys_vector_with_flags(Thread& thread, int fd, UserPtr<iovec> parts
   if (offset < kAtPosition) {
     return Errno{EINVAL};
   }
-  if (offset != kAtPosition && !TRY(file_of_call(thread, fd))->has_offsets()) {
+  if (offset != kAtPosition && !TRY(thread.file(fd))->has_offsets()) {
     return Errno{ESPIPE};
   }
   TRY(check_transfer_flags(flags));
   UserBuffer buffer = TRY(UserBuffer::from_iovec(parts, count));
   if (buffer.remaining() == 0) {
-    const File& file = *TRY(file_of_call(thread, fd));
+    const File& file = *TRY(thread.file(fd));
     return (kMove == read_into ? file.open_for_reading() : file.open_for_writing()) ? Status{} : Errno{EBADF};
   }
   return kMove(thread, {fd, offset, flags}, buffer);
@@ -194,7 +187,7 @@ SyscallResult sys_vector_at_offset(Thread& thread, int fd, UserPtr<iovec> parts,
 }
 
 SyscallResult sys_lseek(Thread& thread, int fd, int64_t offset, int whence) {
-  File& file = *TRY(thread.descriptors().get(fd));
+  File& file = *TRY(thread.file(fd));
   return whence < SEEK_SET || whence > SEEK_HOLE ? Errno{EINVAL} : file.seek(offset, whence);
 }
 

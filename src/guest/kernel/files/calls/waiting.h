@@ -24,7 +24,7 @@ bool wait_again_until(Thread& thread) {
 
 inline void begin_waiting(Thread& thread, int fd, File& file, Events direction) {
   if (!thread.call.file) {
-    hold_file(thread, fd);
+    thread.call.file = *thread.share_file(fd);
     if (const Duration timeout = file.timeout(direction); timeout != kForever) {
       thread.call.deadline = thread.kernel().after(timeout);
       thread.call.on_stop = file.as_socket() != nullptr ? OnStop::kInterrupt : OnStop::kWaitOn;

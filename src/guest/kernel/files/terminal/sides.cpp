@@ -197,8 +197,7 @@ class Master final : public TerminalFile {
         (request == TIOCPKT ? packet_mode_ : terminal_->locked) = TRY(number.read()) != 0;
         return 0;
       case TIOCGPTPEER:
-        return thread.descriptors().add(thread.process(), TRY(slave_->open(thread.process(), flags & ~O_CLOEXEC)),
-                                        (flags & O_CLOEXEC) != 0);
+        return thread.add_file(TRY(slave_->open(thread.process(), flags & ~O_CLOEXEC)), (flags & O_CLOEXEC) != 0);
       case TIOCSIG:
         if (flags != SIGINT && flags != SIGQUIT && flags != SIGTSTP) {
           return Errno{EINVAL};

@@ -2,6 +2,8 @@
 
 #include <dirent.h>
 
+#include <algorithm>
+#include <charconv>
 #include <cstddef>
 
 #include "base/hash.h"
@@ -11,13 +13,13 @@ namespace simclock::kernel {
 namespace {
 
 // Fills `record` and gives its length.
-size_t encode(const DirectoryEntry& entry, uint64_t next_position, OpenDirectory::Layout layout, dirent64& record) {
+size_t encode(const DirectoryEntry& entry, OpenDirectory::Layout layout, dirent64& record) {
   constexpr size_t kHeaderBytes = offsetof(dirent64, d_name);
   const size_t length = (kHeaderBytes + entry.name.size() + 1 + 7) & ~size_t{7};
   const MutableByteView bytes = mutable_bytes_of(record).first(length);
   std::ranges::fill(bytes, 0);
   record.d_ino = entry.inode;
-  record.d_off = static_cast<off64_t>(next_position);
+  record.d_off = static_cast<off64_t>(entry.position + 1);
   record.d_reclen = length;
   const bool type_first = layout == OpenDirectory::Layout::kTypeFirst;
   bytes[type_first ? kHeaderBytes - 1 : length - 1] = IFTODT(entry.type);
@@ -51,7 +53,7 @@ NodeInfo Directory::info_for(std::string_view name, uint32_t mode) const {
 
 Result<int64_t> OpenDirectory::seek(int64_t offset, int whence) {
   const int64_t position = TRY(SeekableFile::seek(offset, whence));
-  if (position == 0) {
+  if (offset != 0 || whence != SEEK_CUR) {
     listing_.clear();
   }
   return position;
@@ -63,8 +65,18 @@ Status OpenDirectory::take_listing(const Process& asker) {
     return Errno{ENOENT};
   }
   listing_ = TRY(folder.list(asker));
+  uint64_t next_fixed = DirectoryEntry::kFirstPosition;
+  for (DirectoryEntry& entry : listing_) {
+    if (entry.position == 0) {
+      uint32_t number = 0;
+      const char* end = entry.name.data() + entry.name.size();
+      const bool is_number = std::from_chars(entry.name.data(), end, number) == std::from_chars_result{end, {}};
+      entry.position = is_number ? DirectoryEntry::kPastFixedNames + number : next_fixed++;
+    }
+  }
+  std::ranges::sort(listing_, {}, &DirectoryEntry::position);
   const uint64_t above = folder.parent() ? folder.parent()->inode() : folder.inode();
-  listing_.insert(listing_.begin(), {{".", S_IFDIR, folder.inode()}, {"..", S_IFDIR, above}});
+  listing_.insert(listing_.begin(), {{".", S_IFDIR, folder.inode(), 0}, {"..", S_IFDIR, above, 1}});
   return {};
 }
 
@@ -74,8 +86,10 @@ Result<size_t> OpenDirectory::read_entries(const Process& asker, UserBuffer& buf
   }
   node()->announce_use(IN_ACCESS);
   size_t written = 0;
-  for (dirent64 record; position_ < listing_.size(); ++position_) {
-    const size_t length = encode(listing_[position_], position_ + 1, layout, record);
+  dirent64 record;
+  for (auto entry = std::ranges::lower_bound(listing_, position_, {}, &DirectoryEntry::position);
+       entry != listing_.end(); ++entry) {
+    const size_t length = encode(*entry, layout, record);
     if (length > buffer.remaining()) {
       return written > 0 ? Result<size_t>(written) : Errno{EINVAL};
     }
@@ -83,6 +97,7 @@ Result<size_t> OpenDirectory::read_entries(const Process& asker, UserBuffer& buf
       return written > 0 ? Result<size_t>(written) : Errno{EFAULT};
     }
     written += length;
+    position_ = record.d_off;
   }
   return written;
 }

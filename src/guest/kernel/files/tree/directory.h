@@ -11,9 +11,15 @@
 namespace simclock::kernel {
 
 struct DirectoryEntry {
+  static constexpr uint64_t kFirstPosition = 2;  // After "." and "..".
+  static constexpr uint64_t kPastFixedNames = uint64_t{1} << 30;
+
   std::string name;
   uint32_t type = 0;
   uint64_t inode = 0;
+  // Its place in a listing, which programs keep and come back to. So it may not depend on names that come and go.
+  // In /proc and /sys it is left at 0, and follows from a name's number.
+  uint64_t position = 0;
 };
 
 class Directory : public Node {
@@ -47,7 +53,7 @@ class OpenDirectory final : public SeekableFile {
  private:
   Status take_listing(const Process& asker);
 
-  std::vector<DirectoryEntry> listing_;  // As at the first read, so that deleting what was read skips nothing.
+  std::vector<DirectoryEntry> listing_;  // By position, as at the first read since the last seek.
 };
 
 }  // namespace simclock::kernel

@@ -35,10 +35,11 @@ Status OpenRegularFile::check_alignment(const UserBuffer& buffer, uint64_t offse
 }
 
 Result<size_t> OpenRegularFile::write(Thread& thread, UserBuffer& buffer) {
-  if ((status_flags & O_APPEND) != 0 && buffer.remaining() > 0) {
+  const size_t written = TRY(SeekableFile::write(thread, buffer));
+  if ((status_flags & O_APPEND) != 0 && written > 0) {
     position_ = file().size();
   }
-  return SeekableFile::write(thread, buffer);
+  return written;
 }
 
 Result<size_t> OpenRegularFile::read_at(Thread& /*thread*/, UserBuffer& buffer, uint64_t offset) {

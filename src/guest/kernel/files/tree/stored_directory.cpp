@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/hash.h"
 #include "guest/kernel/files/standard_files.h"
 #include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/files/tree/special_nodes.h"
@@ -63,16 +64,24 @@ Result<std::shared_ptr<Node>> StoredDirectory::entry(std::string_view name) {
 
 Result<std::vector<DirectoryEntry>> StoredDirectory::entries() {
   std::vector<DirectoryEntry> listing;
-  for (NameAndType& lower : TRY(lower_names())) {
-    if (!entries_.contains(lower.name)) {
-      const uint64_t inode = lower.inode != 0 ? lower.inode : inode_for(lower.name);
-      listing.push_back({std::move(lower.name), lower.type, inode});
-    }
-  }
+  // The lower layer never changes, so its names can be counted. Others go by a hash, as on ext4.
   for (const auto& [name, node] : entries_) {
     if (node) {
-      listing.push_back({name, node->type(), node->inode()});
+      listing.push_back(
+          {name, node->type(), node->inode(), DirectoryEntry::kPastFixedNames + (hash64(as_view(name)) >> 2)});
     }
+  }
+  const size_t loaded = listing.size();
+  uint64_t position = DirectoryEntry::kFirstPosition;
+  for (NameAndType& lower : TRY(lower_names())) {
+    if (const auto found = entries_.find(lower.name); found == entries_.end()) {
+      const uint64_t inode = lower.inode != 0 ? lower.inode : inode_for(lower.name);
+      listing.push_back({std::move(lower.name), lower.type, inode, position});
+    } else if (found->second) {
+      std::ranges::lower_bound(std::span(listing).first(loaded), lower.name, {}, &DirectoryEntry::name)->position =
+          position;
+    }
+    ++position;
   }
   std::ranges::sort(listing, {}, &DirectoryEntry::name);
   return listing;

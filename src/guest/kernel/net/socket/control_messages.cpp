@@ -27,7 +27,7 @@ Status take_files(Thread& thread, ByteView data, FileList& files) {
     return Errno{EINVAL};
   }
   for (; data.size() >= sizeof(int); data = data.subspan(sizeof(int))) {
-    files.push_back(TRY(thread.descriptors().share_any(load<int>(data.data()))));
+    files.push_back(TRY(thread.share_any_file(load<int>(data.data()))));
   }
   return {};
 }

@@ -8,7 +8,7 @@
 namespace simclock::kernel {
 
 inline Result<Socket*> find_socket(Thread& thread, int fd) {
-  Socket* socket = TRY(file_of_call(thread, fd))->as_socket();
+  Socket* socket = TRY(thread.file(fd))->as_socket();
   return socket != nullptr ? Result<Socket*>(socket) : Errno{ENOTSOCK};
 }
 
