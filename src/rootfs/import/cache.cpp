@@ -3,15 +3,15 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <set>
 
 #include "base/cache_folder.h"
 #include "base/error.h"
 #include "base/folders.h"
+#include "base/hash.h"
 #include "base/on_exit.h"
-#include "base/stream_hash.h"
-#include "rootfs/import/folder_walk.h"
 #include "rootfs/import/packer.h"
 
 namespace simclock::rootfs {
@@ -20,33 +20,16 @@ namespace {
 namespace fs = std::filesystem;
 
 // Raise it whenever an image would be packed differently.
-constexpr uint64_t kFormat = 1;
+constexpr uint64_t kFormat = 2;
 // A run that has been loaded may be yet to send it.
 constexpr Duration kKeptAtLeast = 1h;
 constexpr Duration kKeptUnused = 30 * 24h;
 
 // A note's file is this and then the origin's path. Its own time is that of the last use.
 struct Note {
-  uint64_t origin_stamp = 0;
+  uint64_t origin_sum = 0;
   ContentId id;
 };
-
-uint64_t stamp_of(const fs::path& origin) {
-  StreamHash stamp;
-  const auto add = [&](const std::string& name, const struct stat& status) {
-    stamp.add(as_view(name));
-    stamp.add(bytes_of(std::array<uint64_t, 2>{status.st_ino, static_cast<uint64_t>(status.st_size)}));
-    stamp.add(bytes_of(std::array{status.st_mtim, status.st_ctim}));
-  };
-  const struct stat top = status_of(origin);
-  add("", top);
-  if (S_ISDIR(top.st_mode)) {
-    walk_folder(origin, add);
-  } else if (!S_ISREG(top.st_mode)) {
-    throw InputError("it is neither a file nor a folder");
-  }
-  return stamp.value();
-}
 
 // Any later write moves it, so damage is found without reading gigabytes.
 const fs::file_time_type kPackedTime = std::chrono::file_clock::from_sys(std::chrono::sys_seconds(946'684'800s));
@@ -61,16 +44,20 @@ class Cache {
   }
 
   Packed find_or_pack(const Origin& origin) const {
-    const uint64_t stamp = stamp_of(origin.path);
+    // Inodes, sizes and times would be cheaper, but reproducible builds repeat them all.
+    const uint64_t sum = sum_of_contents(origin);
     const std::string path = fs::canonical(origin.path);
     const fs::path note_file = notes_ / fmt::format("{:016x}", hash64(as_view(path + '\0' + origin.name), kFormat));
     // The runs of a study start together, and one packs while the others wait.
     const auto turn = FileDescriptor::open(note_file, O_RDWR | O_CREAT);
     check_call(flock(turn.get(), LOCK_EX), "cannot lock " + note_file.string());
     Note note;
-    if (turn.read_fully(mutable_bytes_of(note)) != sizeof note || note.origin_stamp != stamp || !holds(note.id)) {
+    if (turn.read_fully(mutable_bytes_of(note)) != sizeof note || note.origin_sum != sum || !holds(note.id)) {
       drop_unused();
-      note = {stamp, pack(origin, note_file)};
+      note = {sum, pack(origin, note_file)};
+      if (sum_of_contents(origin) != sum) {
+        throw InputError("it changed while it was being read; run again once it is built");
+      }
     }
     turn.seek(0);
     turn.write_all(as_view(std::string(as_text(bytes_of(note))) + path));

@@ -2,11 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 #include <set>
 
 #include "base/error.h"
-#include "rootfs/import/manifest.h"
+#include "rootfs/import/manifest_choice.h"
 
 namespace simclock::rootfs {
 namespace {
@@ -22,27 +23,35 @@ std::string stem_of(const fs::path& path) {
   return name;
 }
 
+bool is_only_a_tag(const std::string& name) { return name.find_first_of(":/") == std::string::npos; }
+
 struct Candidate {
+  std::string name;
   Origin origin;
   std::string identity;              // The same for copies of one image. Empty if guests cannot run it.
   std::vector<std::string> digests;  // Empty unless it would have a registry's.
+  int level = 1;
 };
 
-using Candidates = std::map<std::string, std::vector<Candidate>>;
+std::vector<Candidate> called(std::string_view name, std::vector<Candidate> candidates) {
+  std::erase_if(candidates, [&](const Candidate& each) { return !is_name_for(name, each.name); });
+  return candidates;
+}
 
 // An old archive often lies beside a new one, and either choice could test the wrong build.
 const Candidate& only_one_of(const std::vector<Candidate>& candidates, const std::string& name) {
-  const Candidate* chosen = &candidates.front();
+  const auto rank = [](const Candidate& each) { return std::pair(each.identity.empty(), each.level); };
+  const Candidate& chosen = *std::ranges::min_element(candidates, {}, rank);
   for (const Candidate& other : candidates) {
-    if (chosen->identity.empty()) {
-      chosen = &other;
-    } else if (!other.identity.empty() && other.identity != chosen->identity &&
-               other.origin.path != chosen->origin.path) {
+    const auto is_copy = [&](const Candidate& each) {
+      return each.origin == other.origin && each.identity == chosen.identity;
+    };
+    if (!other.identity.empty() && std::ranges::none_of(candidates, is_copy)) {
       throw InputError(fmt::format("{} and {} hold different images called '{}'; remove the one that is out of date",
-                                   chosen->origin.path.string(), other.origin.path.string(), name));
+                                   chosen.origin.path.string(), other.origin.path.string(), name));
     }
   }
-  return *chosen;
+  return chosen;
 }
 
 struct Catalog {
@@ -69,73 +78,89 @@ struct Catalog {
     const Parts parts(path);
     if (!has_manifests(parts)) {
       if (fs::is_directory(path)) {
-        by_file[usual_name(stem_of(path))].push_back({{path}, fs::canonical(path)});
+        by_file.push_back({stem_of(path), {path}, fs::canonical(path)});
       }
       return;
     }
-    for (const Manifest& manifest : read_manifests(parts)) {
-      // Every kind of archive names a configuration by its digest, which covers the layers too.
-      const std::string identity = manifest.platform == kOwnPlatform ? fs::path(manifest.config.part).stem() : "";
+    const std::vector<Manifest> manifests = read_manifests(parts);
+    const bool has_names = std::ranges::any_of(
+        manifests, [](const Manifest& each) { return !each.names.empty() && each.why_unfit.empty(); });
+    for (const Manifest& manifest : manifests) {
+      const std::string identity = manifest.why_unfit.empty() ? manifest.identity : "";
       // Without containerd's store, `docker save` writes manifests of its own making.
       const auto digests = is_saved_by_docker(parts) ? std::vector<std::string>{} : manifest.digests;
       for (const std::string& digest : manifest.digests) {
         by_digest.try_emplace(digest, Origin{path, digest});
       }
-      if (manifest.names.empty()) {
-        by_file[usual_name(stem_of(path))].push_back({{path}, identity, digests});
+      if (!has_names && manifest.names.empty()) {
+        by_file.push_back({stem_of(path), {path}, identity, digests, manifest.level});
       }
       for (const std::string& name : manifest.names) {
-        const bool may_be_tag = name.find_first_of(":/") == std::string::npos;
-        (may_be_tag ? by_file : named)[usual_name(may_be_tag ? stem_of(path) + ":" + name : name)].push_back(
-            {{path, name}, identity, digests});
-        if (may_be_tag) {
-          untagged[usual_name(name)].push_back({{path, name}, identity, digests});
+        if (!is_only_a_tag(name)) {
+          named.push_back({name, {path, name}, identity, digests, manifest.level});
+        } else if (std::ranges::all_of(manifest.names, is_only_a_tag)) {
+          by_file.push_back({stem_of(path) + ":" + name, {path, name}, identity, digests, manifest.level});
+          if (stem_of(path) == name) {  // As in oci-archive:redis.tar:redis.
+            by_file.push_back({name, {path, name}, identity, digests, manifest.level});
+          }
         }
       }
     }
   }
 
   std::map<std::string, Origin> by_digest;
-  Candidates named;
-  Candidates by_file;   // A file's name has no slash, so it stands for the last part of a name.
-  Candidates untagged;  // What looked like a tag may be a name.
+  std::vector<Candidate> named;
+  std::vector<Candidate> by_file;  // A file's name has no slash, so it stands for the last part of a name.
   std::vector<std::string> unreadable;
 };
 
-}  // namespace
-
-std::optional<FoundImage> find_image(const fs::path& folder, std::string_view name) {
-  const Catalog catalog(folder);
+std::optional<FoundImage> find_in(const Catalog& catalog, std::string_view name) {
   const std::string digest(name.find('@') == std::string_view::npos ? "" : name.substr(name.find('@') + 1));
   if (const auto found = catalog.by_digest.find(digest); found != catalog.by_digest.end()) {
     return FoundImage{found->second};
   }
-  const std::string whole = usual_name(name.substr(0, name.find('@')));
-  for (const auto& [origins, key] : {std::pair{&catalog.named, whole},
-                                     {&catalog.by_file, whole.substr(whole.rfind('/') + 1)},
-                                     {&catalog.untagged, whole}}) {
-    if (const auto found = origins->find(key); found != origins->end()) {
-      const Candidate& image = only_one_of(found->second, whole);
-      if (!digest.empty() && !image.digests.empty()) {
-        throw InputError(fmt::format(
-            "'{}' in {} has the digest {}, not {}. Save the right one with `skopeo copy --all --preserve-digests`, or "
-            "leave the digest out to run this one",
-            whole, image.origin.path.string(), image.digests.front(), digest));
-      }
-      return FoundImage{image.origin, !digest.empty()};
+  name = name.substr(0, name.find('@'));
+  std::vector<Candidate> candidates = called(name, catalog.named);
+  const bool goes_by_file = candidates.empty();
+  if (goes_by_file) {
+    candidates = called(name.substr(name.rfind('/') + 1), catalog.by_file);
+  }
+  if (candidates.empty()) {
+    return std::nullopt;
+  }
+  const Candidate& image = only_one_of(candidates, usual_name(name));
+  if (!digest.empty() && !image.digests.empty()) {
+    throw InputError(fmt::format(
+        "'{}' in {} has the digest {}, not {}. Save the right one with `skopeo copy --all --preserve-digests`, or "
+        "leave the digest out to run this one",
+        usual_name(name), image.origin.path.string(), image.digests.front(), digest));
+  }
+  return FoundImage{image.origin, !digest.empty(), goes_by_file ? usual_name(name) : ""};
+}
+
+}  // namespace
+
+std::optional<FoundImage> find_image(const fs::path& folder, std::string_view name, int level) {
+  std::optional<FoundImage> found = find_in(Catalog(folder), name);
+  if (found && level > 1) {
+    Origin& origin = found->origin;
+    if (const Parts parts(origin.path); has_manifests(parts)) {
+      const std::string digest = choose_manifest(read_manifests(parts), origin.name, level).config.digest;
+      origin.name = digest.empty() ? origin.name : digest;
     }
   }
-  return std::nullopt;
+  return found;
 }
 
 std::vector<std::string> names_in(const fs::path& folder) {
-  Catalog catalog(folder);
-  catalog.named.merge(catalog.by_file);
-  std::vector<std::string> names;
-  names.reserve(catalog.named.size() + catalog.unreadable.size());
-  for (const auto& [name, candidates] : catalog.named) {
-    names.push_back(name);
+  const Catalog catalog(folder);
+  std::set<std::string> known;
+  for (const auto* candidates : {&catalog.named, &catalog.by_file}) {
+    for (const Candidate& candidate : *candidates) {
+      known.insert(usual_name(candidate.name));
+    }
   }
+  std::vector<std::string> names(known.begin(), known.end());
   names.insert(names.end(), catalog.unreadable.begin(), catalog.unreadable.end());
   return names;
 }

@@ -15,12 +15,14 @@ namespace simclock::rootfs {
 struct FoundImage {
   Origin origin;
   bool lacks_digest = false;  // One was asked for, and its kind of archive need not keep it.
+  std::string assumed_name;   // What it was taken for, if it has no name of its own.
 };
 
 // `name` is NAME:TAG, with Docker's defaults. An image that has no name, or only a tag, is called as its file or
 // folder is, without .tar and the like. A name that two files give to different images is refused.
 // An @DIGEST after it chooses whatever the name, and an image of that name that has other digests is refused.
-std::optional<FoundImage> find_image(const std::filesystem::path& folder, std::string_view name);
+// `level` is that of x86-64, as in linux/amd64/v3.
+std::optional<FoundImage> find_image(const std::filesystem::path& folder, std::string_view name, int level);
 
 // For a message. It also says which archives could not be read, and why.
 std::vector<std::string> names_in(const std::filesystem::path& folder);

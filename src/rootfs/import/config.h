@@ -19,7 +19,6 @@ struct Config {
     int64_t retries = 0;
   };
 
-  std::string platform;                    // Such as linux/amd64.
   std::vector<std::string> layer_digests;  // Of the layers without their compression.
   std::vector<std::string> entrypoint;
   std::vector<std::string> command;
@@ -27,6 +26,7 @@ struct Config {
   std::string user;
   std::string working_folder;
   std::string stop_signal;
+  std::vector<std::string> volumes;
   Health health;
 };
 

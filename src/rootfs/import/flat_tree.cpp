@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <unordered_map>
+#include <utility>
 
 #include "base/error.h"
 
@@ -36,105 +37,136 @@ fs::path inside_image(const std::string& written) {
   return path;
 }
 
+bool is_kept(const Entry& file) {
+  return S_ISREG(file.mode) || S_ISDIR(file.mode) || S_ISLNK(file.mode) || S_ISFIFO(file.mode);
+}
+
+void refuse_if_too_many(size_t files) {
+  if (files > kMostFiles) {
+    throw InputError(fmt::format("this makes more files than an image's limit of {}", kMostFiles));
+  }
+}
+
 }  // namespace
+
+void blame_member(const std::string& path, const std::function<void()>& work) try {
+  work();
+} catch (const InputError& error) {
+  throw InputError(fmt::format("{}: {}", path.substr(0, NAME_MAX), error.what()));
+}
 
 FlatTree::FlatTree() : files_{{kPlainFolder}} {}
 
-FlatTree::File& FlatTree::folder_of(const fs::path& path, Missing missing) {
-  if (files_.size() > kMostFiles) {
-    throw InputError(fmt::format("this makes more files than an image's limit of {}", kMostFiles));
-  }
+FlatTree::File* FlatTree::folder_of(const fs::path& path, Missing missing) {
+  refuse_if_too_many(files_.size());
   std::vector<File*> folders{&files_.front()};
   int links_left = kMostLinks;
-  enter(folders, path.parent_path(), missing, links_left);
-  return *folders.back();
+  return enter(folders, path.parent_path(), missing, links_left) ? folders.back() : nullptr;
 }
 
-void FlatTree::enter(std::vector<File*>& folders, const fs::path& steps, Missing missing, int& links_left) {
+bool FlatTree::enter(std::vector<File*>& folders, const fs::path& steps, Missing missing, int& links_left) {
   folders.resize(steps.is_absolute() ? 1 : folders.size());
   for (const fs::path& step : steps.relative_path()) {
     if (step.empty() || step == "." || (step == ".." && folders.size() > 1)) {
       folders.resize(folders.size() - (step == ".." ? 1 : 0));
       continue;
     }
-    std::map<std::string, Name>& names = folders.back()->names;
-    if (step == ".." || (missing == Missing::kRefuse && !names.contains(step))) {
+    if (step == "..") {
       throw InputError(fmt::format("it escapes from the image, which has no folder {}", steps.string()));
     }
-    Name& name = names[step];
-    name.file = name.file != nullptr ? name.file : &files_.emplace_back(File{kPlainFolder});
-    if (S_ISLNK(name.file->facts.mode) && --links_left >= 0) {
-      enter(folders, name.file->link_target, Missing::kRefuse, links_left);
-    } else if (S_ISDIR(name.file->facts.mode) && folders.size() < kMostLevels) {
-      name.layer = missing == Missing::kMake ? layer_ : name.layer;
-      folders.push_back(name.file);
+    if (missing == Missing::kGiveUp && !folders.back()->names.contains(step)) {
+      return false;
+    }
+    File*& file = folders.back()->names[step];
+    file = file != nullptr ? file : &files_.emplace_back(File{kPlainFolder});
+    if (S_ISLNK(file->facts.mode) && --links_left >= 0) {
+      if (!enter(folders, file->link_target, missing, links_left)) {
+        return false;
+      }
+    } else if (S_ISDIR(file->facts.mode) && folders.size() < kMostLevels) {
+      folders.push_back(file);
+    } else if (missing == Missing::kGiveUp) {
+      return false;
     } else {
       throw InputError(fmt::format("its way leads through {}, which is no folder that can be entered", step.string()));
     }
   }
-}
-
-void FlatTree::add(const std::string& path, const Entry& facts, std::string link_target) {
-  const fs::path place = inside_image(path);
-  if (link_target.size() >= PATH_MAX) {
-    throw InputError("its target is longer than Linux allows");
-  }
-  // As in a container, the root is open to all, whatever folder the image was made from.
-  if (place.empty()) {
-    return;
-  }
-  Name& name = folder_of(place, Missing::kMake).names[place.filename()];
-  name.layer = layer_;
-  if (name.file != nullptr && S_ISDIR(name.file->facts.mode) && S_ISDIR(facts.mode)) {
-    name.file->facts = facts;
-  } else {
-    name.file = &files_.emplace_back(File{facts, std::move(link_target)});
-  }
-}
-
-void FlatTree::add_hard_link(const std::string& path, const std::string& existing) {
-  const fs::path place = inside_image(path);
-  const fs::path other = inside_image(existing);
-  const auto& names = folder_of(other, Missing::kRefuse).names;
-  const auto found = names.find(other.filename());
-  if (place.empty() || found == names.end() || S_ISDIR(found->second.file->facts.mode)) {
-    throw InputError(fmt::format("it is a hard link to {}, which is no file in the image", existing));
-  }
-  const Name link{found->second.file, layer_};
-  folder_of(place, Missing::kMake).names[place.filename()] = link;
-}
-
-bool FlatTree::apply_if_whiteout(const std::string& path) {
-  const fs::path place = inside_image(path);
-  const std::string mark = place.filename();
-  if (!mark.starts_with(kWhiteout)) {
-    return false;
-  }
-  const std::string hidden = mark.substr(kWhiteout.size());
-  if (hidden.empty() || hidden == "." || hidden == "..") {
-    throw InputError("the whiteout escapes from its folder");
-  }
-  File& folder = folder_of(place, Missing::kMake);
-  if (mark == kOpaque) {
-    hide_lower_layers_in(folder);
-  } else if (const auto found = folder.names.find(hidden); found != folder.names.end() && !stays(found->second)) {
-    folder.names.erase(found);
-  }
   return true;
 }
 
-// A whiteout may come after what its own layer puts in the same place, and leaves that.
-bool FlatTree::stays(Name& name) {
-  if (name.layer == layer_) {
-    hide_lower_layers_in(*name.file);
-  }
-  return name.layer == layer_;
+FlatTree::File* FlatTree::find(const fs::path& path) {
+  const File* folder = folder_of(path, Missing::kGiveUp);
+  return folder != nullptr && folder->names.contains(path.filename()) ? folder->names.at(path.filename()) : nullptr;
 }
 
-void FlatTree::hide_lower_layers_in(File& folder) {
-  for (auto name = folder.names.begin(); name != folder.names.end();) {
-    name = stays(name->second) ? std::next(name) : folder.names.erase(name);
+void FlatTree::add(Member member) {
+  refuse_if_too_many(members_.size() + whiteouts_.size());
+  const fs::path place = inside_image(member.path);
+  if (member.target.size() >= PATH_MAX) {
+    throw InputError("its target is longer than Linux allows");
   }
+  if (const std::string name = place.filename(); name.starts_with(kWhiteout)) {
+    if (const std::string hidden = name.substr(kWhiteout.size()); hidden.empty() || hidden == "." || hidden == "..") {
+      throw InputError("the whiteout escapes from its folder");
+    }
+    whiteouts_.emplace(place.parent_path(), name);
+  } else if (!place.empty()) {  // As in a container, the root is open to all, whatever folder the image was made from.
+    member.path = place;
+    members_.push_back(std::move(member));
+  }
+}
+
+void FlatTree::end_layer() {
+  std::set<std::string> paths;
+  for (const Member& member : members_) {
+    paths.insert(member.path);
+  }
+  for (const auto& [folder, name] : std::exchange(whiteouts_, {})) {
+    const fs::path mark = folder / name;
+    blame_member(mark, [&] { apply_whiteout(mark, paths); });
+  }
+  for (const Member& member : std::exchange(members_, {})) {
+    blame_member(member.path, [&] { put(member); });
+  }
+  // AUFS kept the files behind hard links in such a folder.
+  std::erase_if(files_.front().names, [](const auto& name) { return name.first.starts_with(".wh..wh."); });
+}
+
+void FlatTree::apply_whiteout(const fs::path& mark, const std::set<std::string>& paths_of_layer) {
+  // It does not reach through a link that its own layer replaces.
+  for (fs::path above = mark.parent_path(); !above.empty(); above = above.parent_path()) {
+    if (const File* old = paths_of_layer.contains(above) ? find(above) : nullptr;
+        old != nullptr && !S_ISDIR(old->facts.mode)) {
+      return;
+    }
+  }
+  if (File* folder = folder_of(mark, Missing::kGiveUp); folder != nullptr && mark.filename() == kOpaque) {
+    folder->names.clear();
+  } else if (folder != nullptr) {
+    folder->names.erase(mark.filename().string().substr(kWhiteout.size()));
+  }
+}
+
+void FlatTree::put(const Member& member) {
+  File* linked = member.is_hard_link ? find(inside_image(member.target)) : nullptr;
+  if (member.is_hard_link && (linked == nullptr || S_ISDIR(linked->facts.mode))) {
+    throw InputError(fmt::format("it is a hard link to {}, which is no file in the image", member.target));
+  }
+  const fs::path place = member.path;
+  File*& file = folder_of(place, Missing::kMake)->names[place.filename()];
+  if (linked != nullptr) {
+    // As in Docker, the last header for a file gives its mode, owner and time.
+    file = linked;
+    file->facts.mode = (file->facts.mode & S_IFMT) | (member.facts.mode & ALLPERMS);
+    file->facts.uid = member.facts.uid;
+    file->facts.gid = member.facts.gid;
+    file->facts.modified = member.facts.modified;
+  } else if (file != nullptr && S_ISDIR(file->facts.mode) && S_ISDIR(member.facts.mode)) {
+    file->facts = member.facts;
+  } else {
+    file = &files_.emplace_back(File{member.facts, member.target});
+  }
+  file->facts.mode |= S_ISLNK(file->facts.mode) ? ACCESSPERMS : 0;
 }
 
 Bytes FlatTree::index() const {
@@ -154,11 +186,14 @@ Bytes FlatTree::index() const {
       text += file.link_target;
     } else if (S_ISDIR(entry.mode)) {
       entry.at = entries.size();
-      entry.size = file.names.size();
+      entry.size = std::ranges::count_if(file.names, [](const auto& name) { return is_kept(name.second->facts); });
     }
     for (const auto& [name, held] : file.names) {
-      order.push_back(held.file);
-      entries.push_back(held.file->facts);
+      if (!is_kept(held->facts)) {
+        continue;
+      }
+      order.push_back(held);
+      entries.push_back(held->facts);
       entries.back().name_at = text.size();
       entries.back().name_size = name.size();
       text += name;

@@ -13,11 +13,4 @@ T field(const Json& object, const char* key) {
   return object.is_null() || object.value(key, Json()).is_null() ? T{} : object.at(key).get<T>();
 }
 
-// From a configuration or a descriptor's `platform`.
-inline std::string platform_in(const Json& object) {
-  const auto system = field<std::string>(object, "os");
-  const auto architecture = field<std::string>(object, "architecture");
-  return (system.empty() ? "linux" : system) + "/" + (architecture.empty() ? "amd64" : architecture);
-}
-
 }  // namespace simclock::rootfs

@@ -1,12 +1,13 @@
 #include "rootfs/import/manifest.h"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
+#include <re2/re2.h>
 
 #include <algorithm>
-#include <set>
 
 #include "base/error.h"
+#include "base/hash.h"
+#include "rootfs/import/config.h"
 #include "rootfs/import/json_fields.h"
 
 namespace simclock::rootfs {
@@ -33,18 +34,102 @@ Blob config_named(const std::string& part) {
   return {part, is_digest ? "sha256:" + stem : ""};
 }
 
+// Each media type has a name of OCI's and one of Docker's. Layouts that scripts write may leave it out.
+bool is_manifest_or_index(const std::string& type) {
+  static const RE2 kTypes(
+      R"(|application/vnd\.(oci\.image\.(manifest|index)\.v1|docker\.distribution\.manifest(\.list)?\.v2)\+json)");
+  return RE2::FullMatch(type, kTypes);
+}
+
+bool is_configuration(const std::string& type) {
+  static const RE2 kTypes(R"(|application/vnd\.(oci\.image\.config|docker\.container\.image)\.v1\+json)");
+  return RE2::FullMatch(type, kTypes);
+}
+
+bool is_layer(const std::string& type) {
+  static const RE2 kTypes(R"(|application/vnd\.(oci\.image\.layer|docker\.image\.rootfs)\..*)");
+  return RE2::FullMatch(type, kTypes) && !type.ends_with("+encrypted");
+}
+
+std::string no_image_but(const std::string& type) { return fmt::format("it is no image, but has the type {}", type); }
+
+// From a configuration or a descriptor's `platform`.
+void note_platform(const Json& platform, Manifest& manifest) {
+  static const RE2 kOwn("linux/(amd64|x86[_-]64)");
+  static const RE2 kLevel(R"(v(\d))");
+  const auto system = field<std::string>(platform, "os");
+  const auto architecture = field<std::string>(platform, "architecture");
+  const std::string both = (system.empty() ? "linux" : system) + "/" + (architecture.empty() ? "amd64" : architecture);
+  if (!RE2::FullMatch(both, kOwn)) {
+    manifest.why_unfit = fmt::format("it is for {}, and guests need the architecture linux/amd64", both);
+  }
+  RE2::FullMatch(field<std::string>(platform, "variant"), kLevel, &manifest.level);
+}
+
+// Call it once the manifest has its layers. Returns how many the configuration lists.
+size_t note_configuration(const Parts& parts, Manifest& manifest) {
+  const std::string text = read_checked_document(parts, manifest.config);
+  note_platform(Json::parse(text), manifest);
+  const size_t listed = parse_config(text).layer_digests.size();
+  manifest.identity = std::to_string(hash64(as_view(text)));
+  for (const Blob& layer : listed == 0 ? manifest.layers : std::vector<Blob>{}) {
+    manifest.identity += layer.digest.empty() ? (parts.path() / layer.part).string() : layer.digest;
+  }
+  return listed;
+}
+
 std::vector<Manifest> read_docker_list(const Parts& parts) {
   std::vector<Manifest> manifests;
   for (const Json& image : Json::parse(parts.document(kDockerList)).get<std::vector<Json>>()) {
     Manifest manifest{.names = field<std::vector<std::string>>(image, "RepoTags"),
                       .config = config_named(image.at("Config").get<std::string>())};
-    manifest.platform = platform_in(Json::parse(read_checked_document(parts, manifest.config)));
     for (const std::string& layer : field<std::vector<std::string>>(image, "Layers")) {
       manifest.layers.push_back({layer});
     }
+    note_configuration(parts, manifest);
     manifests.push_back(std::move(manifest));
   }
   return manifests;
+}
+
+void note_descriptor(const Json& descriptor, Manifest& manifest) {
+  for (const char* key : {"io.containerd.image.name", "org.opencontainers.image.ref.name"}) {
+    if (auto name = field<std::string>(field(descriptor, "annotations"), key); !name.empty()) {
+      manifest.names.push_back(std::move(name));
+    }
+  }
+  manifest.digests.push_back(blob_of(descriptor).digest);
+  manifest.identity = manifest.digests.back();
+  note_platform(field(descriptor, "platform"), manifest);
+  if (const auto type = field<std::string>(descriptor, "mediaType"); !is_manifest_or_index(type)) {
+    manifest.why_unfit = no_image_but(type);
+  } else if (const auto artifact = field<std::string>(descriptor, "artifactType"); !is_configuration(artifact)) {
+    manifest.why_unfit = no_image_but(artifact);
+  }
+}
+
+void note_parts(const Parts& parts, const Json& document, Manifest& manifest) {
+  for (const std::string& type :
+       {field<std::string>(document, "artifactType"), field<std::string>(document.at("config"), "mediaType")}) {
+    if (!is_configuration(type)) {
+      manifest.why_unfit = no_image_but(type);
+      return;
+    }
+  }
+  manifest.config = blob_of(document.at("config"));
+  std::string other_type;
+  for (const Json& layer : field<std::vector<Json>>(document, "layers")) {
+    if (const auto type = field<std::string>(layer, "mediaType"); is_layer(type)) {
+      manifest.layers.push_back(blob_of(layer));
+    } else {
+      other_type = type;
+    }
+  }
+  // A signature has an image's configuration. As in containerd, what that does not count as a layer is passed over.
+  if (const size_t listed = note_configuration(parts, manifest);
+      !other_type.empty() && (listed == 0 || listed != manifest.layers.size())) {
+    manifest.why_unfit = fmt::format("it has a layer of the type {}, which cannot be unpacked", other_type);
+  }
 }
 
 std::vector<Manifest> read_oci_index(const Parts& parts) {
@@ -62,50 +147,44 @@ std::vector<Manifest> read_oci_index(const Parts& parts) {
   std::vector<Manifest> manifests;
   for (size_t next = 0; next < descriptors.size(); ++next) {  // NOLINT(modernize-loop-convert): it grows.
     auto [descriptor, manifest] = descriptors[next];
-    for (const char* key : {"io.containerd.image.name", "org.opencontainers.image.ref.name"}) {
-      if (auto name = field<std::string>(field(descriptor, "annotations"), key); !name.empty()) {
-        manifest.names.push_back(std::move(name));
+    note_descriptor(descriptor, manifest);
+    Json document;
+    try {
+      if (manifest.why_unfit.empty()) {
+        document = Json::parse(read_checked_document(parts, blob_of(descriptor)));
+        if (!document.contains("manifests")) {
+          note_parts(parts, document, manifest);
+        }
       }
+    } catch (const InputError& error) {
+      manifest.damage = error.what();
     }
-    manifest.platform = platform_in(field(descriptor, "platform"));
-    manifest.digests.push_back(blob_of(descriptor).digest);
-    // An archive may list other platforms and leave out their parts.
-    if (manifest.platform == kOwnPlatform) {
-      const Json document = Json::parse(read_checked_document(parts, blob_of(descriptor)));
-      if (document.contains("manifests")) {
-        add_all(document, manifest);
-        continue;
-      }
-      manifest.config = blob_of(document.at("config"));
-      manifest.platform = platform_in(Json::parse(read_checked_document(parts, manifest.config)));
-      std::ranges::transform(field<std::vector<Json>>(document, "layers"), std::back_inserter(manifest.layers),
-                             blob_of);
+    if (document.contains("manifests")) {
+      add_all(document, manifest);
+    } else {
+      manifests.push_back(std::move(manifest));
     }
-    manifests.push_back(std::move(manifest));
   }
   return manifests;
 }
 
-// With containerd's store, Docker saves the registry's index too, but may leave out some of what that lists.
-std::vector<Manifest> with_digests(std::vector<Manifest> manifests, const Parts& parts) try {
+// Docker saves an index too, which has the digests. Other tools add their images to that alone.
+std::vector<Manifest> with_index(std::vector<Manifest> manifests, const Parts& parts) {
+  const size_t of_docker = manifests.size();
   for (const Manifest& listed : parts.has(kOciIndex) ? read_oci_index(parts) : std::vector<Manifest>{}) {
-    for (Manifest& manifest : manifests) {
+    bool is_new = listed.why_unfit.empty() && listed.damage.empty();
+    for (Manifest& manifest : std::span(manifests).first(of_docker)) {
       if (manifest.config.part == listed.config.part) {
         manifest.digests.insert(manifest.digests.end(), listed.digests.begin(), listed.digests.end());
+        manifest.level = listed.level;
+        is_new = false;
       }
+    }
+    if (is_new) {
+      manifests.push_back(listed);
     }
   }
   return manifests;
-} catch (const InputError&) {
-  return manifests;
-}
-
-std::string list_names(const std::vector<Manifest>& manifests) {
-  std::set<std::string> names;
-  for (const Manifest& manifest : manifests) {
-    names.insert(manifest.names.begin(), manifest.names.end());
-  }
-  return names.empty() ? "none has a name" : fmt::format("it has {}", fmt::join(names, ", "));
 }
 
 }  // namespace
@@ -118,41 +197,16 @@ bool has_manifests(const Parts& parts) {
 
 bool is_saved_by_docker(const Parts& parts) { return parts.has(kDockerList); }
 
-// Docker writes both, and its own list has only what it saved.
 std::vector<Manifest> read_manifests(const Parts& parts) {
   const char* list = parts.has(kDockerList) ? kDockerList : kOciIndex;
   if (!parts.has(list)) {
     throw InputError(fmt::format("its {} is missing", list));
   }
   try {
-    return parts.has(kDockerList) ? with_digests(read_docker_list(parts), parts) : read_oci_index(parts);
+    return parts.has(kDockerList) ? with_index(read_docker_list(parts), parts) : read_oci_index(parts);
   } catch (const Json::exception& error) {
     throw InputError(fmt::format("its {} is damaged, or something that it names is: {}", list, error.what()));
   }
-}
-
-Manifest choose_manifest(std::vector<Manifest> manifests, const std::string& name) {
-  const std::string known = list_names(manifests);
-  std::erase_if(manifests, [&](const Manifest& manifest) {
-    return !name.empty() && std::ranges::count(manifest.digests, name) == 0 &&
-           std::ranges::none_of(manifest.names, [&](const std::string& own) {
-             return usual_name(own) == usual_name(name) || own.ends_with(":" + name);
-           });
-  });
-  if (manifests.empty()) {
-    throw InputError(name.empty() ? "it holds no image" : fmt::format("it holds no image '{}'; {}", name, known));
-  }
-  const std::string other_platform = manifests.front().platform;
-  std::erase_if(manifests, [](const Manifest& manifest) { return manifest.platform != kOwnPlatform; });
-  if (manifests.empty()) {
-    throw InputError(fmt::format("it is for {}, and guests need the architecture {}", other_platform, kOwnPlatform));
-  }
-  const auto is_first = [&](const Manifest& manifest) { return manifest.config.part == manifests.front().config.part; };
-  if (!std::ranges::all_of(manifests, is_first)) {
-    throw InputError(
-        fmt::format("it holds several images, so write PATH:NAME to choose one; {}", list_names(manifests)));
-  }
-  return manifests.front();
 }
 
 std::string read_checked_document(const Parts& parts, const Blob& blob) try {
@@ -161,14 +215,6 @@ std::string read_checked_document(const Parts& parts, const Blob& blob) try {
   return text;
 } catch (const InputError& error) {
   throw InputError(fmt::format("{}: {}", blob.part, error.what()));
-}
-
-std::string usual_name(std::string_view name) {
-  for (const std::string_view prefix : {"index.docker.io/", "docker.io/", "localhost/", "library/"}) {
-    name.remove_prefix(name.starts_with(prefix) ? prefix.size() : 0);
-  }
-  const bool has_tag = name.substr(name.rfind('/') + 1).find(':') != std::string_view::npos;
-  return std::string(name) + (has_tag ? "" : ":latest");
 }
 
 }  // namespace simclock::rootfs

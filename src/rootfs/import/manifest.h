@@ -16,23 +16,19 @@ struct Blob {
 
 struct Manifest {
   std::vector<std::string> names;    // Each is NAME:TAG, or in a layout often just a tag.
-  std::vector<std::string> digests;  // Its own, and those of the indexes that list it, if the archive has them.
-  std::string platform;
+  std::vector<std::string> digests;  // Those of the indexes that list it, and then its own, if the archive has them.
+  int level = 1;                     // Of x86-64: 3 for linux/amd64/v3.
+  std::string why_unfit;             // If it is for another platform, or is no image at all.
+  std::string damage;                // If it cannot be read. An archive may list what it leaves out.
+  std::string identity;              // The same for copies of one image.
   Blob config;
   std::vector<Blob> layers;  // The lowest first.
 };
-
-inline constexpr std::string_view kOwnPlatform = "linux/amd64";
 
 // Whether they are an image's, rather than any other folder's or archive's.
 bool has_manifests(const Parts& parts);
 bool is_saved_by_docker(const Parts& parts);
 std::vector<Manifest> read_manifests(const Parts& parts);
-// The only one for our platform, among those that have this name or digest unless it is empty.
-Manifest choose_manifest(std::vector<Manifest> manifests, const std::string& name);
 std::string read_checked_document(const Parts& parts, const Blob& blob);
-
-// With Docker's defaults: redis and docker.io/library/redis:latest both give redis:latest.
-std::string usual_name(std::string_view name);
 
 }  // namespace simclock::rootfs

@@ -3,10 +3,11 @@
 #include <fmt/format.h>
 
 #include "base/error.h"
+#include "base/stream_hash.h"
 #include "rootfs/import/config.h"
 #include "rootfs/import/flat_tree.h"
 #include "rootfs/import/folder_walk.h"
-#include "rootfs/import/manifest.h"
+#include "rootfs/import/manifest_choice.h"
 #include "rootfs/import/pack_writer.h"
 
 namespace simclock::rootfs {
@@ -23,6 +24,36 @@ uint32_t checked_id(int64_t id) {
   return id;
 }
 
+// With an ACL, Linux shows its mask as the group's bits. libarchive puts the owning group's entry there.
+uint32_t mode_of(archive_entry* header) {
+  constexpr int kGroupShift = 3;
+  const uint32_t mode = archive_entry_mode(header);
+  archive_entry_acl_reset(header, ARCHIVE_ENTRY_ACL_TYPE_ACCESS);
+  int type = 0;
+  int bits = 0;
+  int tag = 0;
+  int id = 0;
+  const char* name = nullptr;
+  while (archive_entry_acl_next(header, ARCHIVE_ENTRY_ACL_TYPE_ACCESS, &type, &bits, &tag, &id, &name) == ARCHIVE_OK) {
+    if (tag == ARCHIVE_ENTRY_ACL_MASK) {
+      return (mode & ~S_IRWXG) | (bits << kGroupShift);
+    }
+  }
+  return mode;
+}
+
+FlatTree::Member member_of(archive_entry* header, const std::string& name) {
+  const char* linked = archive_entry_hardlink(header);
+  return {name,
+          {.mode = mode_of(header),
+           .uid = checked_id(archive_entry_uid(header)),
+           .gid = checked_id(archive_entry_gid(header)),
+           .size = static_cast<uint64_t>(archive_entry_size(header)),
+           .modified = archive_entry_mtime(header)},
+          text_or_empty(linked != nullptr ? linked : archive_entry_symlink(header)),
+          linked != nullptr};
+}
+
 // `umoci insert` ends a layer with the last byte of its last file, and Docker takes that. Only a digest can then tell
 // whether the layer was cut short.
 Stream padded_to_a_record(Stream input) {
@@ -35,11 +66,35 @@ Stream padded_to_a_record(Stream input) {
   };
 }
 
-template <class Work>
-void blame(const std::string& name, Work work) try {
-  work();
-} catch (const InputError& error) {
-  throw InputError(fmt::format("{}: {}", name.substr(0, NAME_MAX), error.what()));
+// Without root, one can unpack a tree only as one's own. So what the folder's owner has counts as root's.
+void for_each_member(const fs::path& folder, const std::function<void(FlatTree::Member)>& visit) {
+  const struct stat top = status_of(folder);
+  std::map<std::pair<dev_t, ino_t>, std::string> linked;
+  walk_folder(folder, [&](const std::string& name, const struct stat& status) {
+    FlatTree::Member member{name,
+                            {.mode = status.st_mode,
+                             .uid = status.st_uid == top.st_uid ? 0 : status.st_uid,
+                             .gid = status.st_gid == top.st_gid ? 0 : status.st_gid,
+                             .size = static_cast<uint64_t>(status.st_size),
+                             .modified = status.st_mtime},
+                            S_ISLNK(status.st_mode) ? fs::read_symlink(folder / name) : ""};
+    if (!S_ISDIR(status.st_mode) && status.st_nlink > 1) {
+      if (const auto [first, is_first] = linked.try_emplace({status.st_dev, status.st_ino}, name); !is_first) {
+        member.target = first->second;
+        member.is_hard_link = true;
+      }
+    }
+    blame_member(name, [&] { visit(std::move(member)); });
+  });
+}
+
+bool has_contents(const FlatTree::Member& member) { return S_ISREG(member.facts.mode) && !member.is_hard_link; }
+
+void for_each_layer(const Manifest& manifest, const std::function<void(size_t)>& visit) {
+  for (size_t index = 0; index < manifest.layers.size(); ++index) {
+    blame_member(fmt::format("layer {} of {} ({})", index + 1, manifest.layers.size(), manifest.layers[index].part),
+                 [&] { visit(index); });
+  }
 }
 
 class Packer {
@@ -53,39 +108,19 @@ class Packer {
       throw InputError(fmt::format("it is damaged: it has {} layers, and its configuration lists {}",
                                    manifest.layers.size(), digests.size()));
     }
-    for (size_t index = 0; index < manifest.layers.size(); ++index) {
+    for_each_layer(manifest, [&](size_t index) {
       const Blob& layer = manifest.layers[index];
-      try {
-        add_layer(parts.open(layer.part), layer.digest, digests.empty() ? "" : digests[index]);
-      } catch (const InputError& error) {
-        throw InputError(
-            fmt::format("layer {} of {} ({}): {}", index + 1, manifest.layers.size(), layer.part, error.what()));
-      }
-    }
+      add_layer(parts.open(layer.part), layer.digest, digests.empty() ? "" : digests[index]);
+    });
     return writer_.finish(tree_.index(), config);
   }
 
-  // Without root, one can unpack a tree only as one's own. So what the folder's owner has counts as root's.
   ContentId pack_folder(const fs::path& folder) {
-    const struct stat top = status_of(folder);
-    std::map<std::pair<dev_t, ino_t>, std::string> linked;
-    walk_folder(folder, [&](const std::string& name, const struct stat& status) {
-      blame(name, [&] {
-        if (!S_ISDIR(status.st_mode) && status.st_nlink > 1) {
-          if (const auto [first, is_first] = linked.try_emplace({status.st_dev, status.st_ino}, name); !is_first) {
-            return tree_.add_hard_link(name, first->second);
-          }
-        }
-        add(name,
-            {.mode = status.st_mode,
-             .uid = status.st_uid == top.st_uid ? 0 : status.st_uid,
-             .gid = status.st_gid == top.st_gid ? 0 : status.st_gid,
-             .size = static_cast<uint64_t>(status.st_size),
-             .modified = status.st_mtime},
-            S_ISREG(status.st_mode) ? stream_of(folder / name) : Stream{},
-            S_ISLNK(status.st_mode) ? fs::read_symlink(folder / name) : "");
-      });
+    for_each_member(folder, [&](FlatTree::Member member) {
+      const Stream contents = has_contents(member) ? stream_of(folder / member.path) : Stream{};
+      add(std::move(member), contents);
     });
+    tree_.end_layer();
     return writer_.finish(tree_.index(), "{}");
   }
 
@@ -96,44 +131,22 @@ class Packer {
     DigestCheck plain(plain_digest == stored_digest ? "" : plain_digest, unpacker->contents());
     const bool has_digest = !stored_digest.empty() || !plain_digest.empty();
     const auto tar = Unpacker::of_tar(has_digest ? padded_to_a_record(plain.stream()) : plain.stream());
-    tree_.begin_layer();
-    while (archive_entry* member = tar->next()) {
-      add_member(member, tar->contents());
+    while (archive_entry* header = tar->next()) {
+      const std::string name = text_or_empty(archive_entry_pathname(header));
+      blame_member(name, [&] { add(member_of(header, name), tar->contents()); });
     }
     plain.finish();
     as_stored.finish();
+    tree_.end_layer();
   }
 
-  void add_member(archive_entry* member, const Stream& contents) {
-    const std::string name = text_or_empty(archive_entry_pathname(member));
-    blame(name, [&] {
-      if (tree_.apply_if_whiteout(name)) {
-        return;
-      }
-      if (const char* existing = archive_entry_hardlink(member)) {
-        return tree_.add_hard_link(name, existing);
-      }
-      add(name,
-          {.mode = archive_entry_mode(member),
-           .uid = checked_id(archive_entry_uid(member)),
-           .gid = checked_id(archive_entry_gid(member)),
-           .size = static_cast<uint64_t>(archive_entry_size(member)),
-           .modified = archive_entry_mtime(member)},
-          contents, text_or_empty(archive_entry_symlink(member)));
-    });
-  }
-
-  void add(const std::string& name, Entry facts, const Stream& contents, std::string link_target) {
-    // These would be the host's devices, or sockets on which nothing listens.
-    if (!S_ISREG(facts.mode) && !S_ISDIR(facts.mode) && !S_ISLNK(facts.mode) && !S_ISFIFO(facts.mode)) {
-      return;
+  void add(FlatTree::Member member, const Stream& contents) {
+    if (has_contents(member)) {
+      writer_.add_contents(contents, member.facts);
+    } else {
+      member.facts.size = 0;
     }
-    facts.mode |= S_ISLNK(facts.mode) ? ACCESSPERMS : 0;
-    facts.size = S_ISREG(facts.mode) ? facts.size : 0;
-    if (S_ISREG(facts.mode)) {
-      writer_.add_contents(contents, facts);
-    }
-    tree_.add(name, facts, std::move(link_target));
+    tree_.add(std::move(member));
   }
 
   PackWriter writer_;
@@ -141,6 +154,39 @@ class Packer {
 };
 
 }  // namespace
+
+uint64_t sum_of_contents(const Origin& origin) {
+  StreamHash sum;
+  const auto add_text = [&](const std::string& text) { sum.add(bytes_of(hash64(as_view(text)))); };
+  const auto add_file = [&](const fs::path& file) {
+    sum.add(bytes_of(content_id_of(open_to_read(file), status_of(file).st_size)));
+  };
+  if (const mode_t mode = status_of(origin.path).st_mode; S_ISREG(mode)) {
+    add_file(origin.path);
+  } else if (!S_ISDIR(mode)) {
+    throw InputError("it is neither a file nor a folder");
+  } else if (const Parts parts(origin.path); has_manifests(parts)) {
+    const Manifest manifest = choose_manifest(read_manifests(parts), origin.name);
+    add_text(read_checked_document(parts, manifest.config));
+    for_each_layer(manifest, [&](size_t index) {
+      const Stream layer = parts.open(manifest.layers[index].part);
+      for (ByteView piece; !(piece = layer()).empty();) {
+        sum.add(piece);
+      }
+      add_text(manifest.layers[index].digest);
+    });
+  } else {
+    for_each_member(origin.path, [&](const FlatTree::Member& member) {
+      add_text(member.path);
+      add_text((member.is_hard_link ? "=" : ">") + member.target);
+      sum.add(bytes_of(member.facts));
+      if (has_contents(member)) {
+        add_file(origin.path / member.path);
+      }
+    });
+  }
+  return sum.value();
+}
 
 ContentId pack_image(const Origin& origin, const fs::path& file, const fs::path& scratch) {
   Parts parts(origin.path);

@@ -7,6 +7,9 @@
 
 namespace simclock::rootfs {
 
+// Of all that `pack_image` would read. Throws InputError.
+uint64_t sum_of_contents(const Origin& origin);
+
 // Flattens an image into `file`. It may also write `scratch`, which the caller removes.
 // Throws InputError if the image is at fault, and std::system_error if the disk is.
 ContentId pack_image(const Origin& origin, const std::filesystem::path& file, const std::filesystem::path& scratch);

@@ -46,9 +46,9 @@ Parts::Parts(fs::path archive_or_folder) : path_(std::move(archive_or_folder)), 
 void Parts::survey_archive() {
   const auto tar = Unpacker::of_tar(path_);
   size_t kept = 0;
-  while (archive_entry* entry = tar->next()) {
+  for (size_t number = 0; archive_entry* entry = tar->next(); ++number) {
     const std::string name = name_of(entry);
-    Member& member = members_[name] = {};
+    Member& member = members_[name] = {number};
     // `docker save` links to a layer that it has written already.
     if (const char* target = archive_entry_symlink(entry)) {
       member.link = tidy(fs::path(name).parent_path() / target);
@@ -85,10 +85,10 @@ Stream Parts::open(const std::string& name) const {
     return stream_of(path_ / tidy(name));
   }
   if (has(name)) {
-    const std::string& wanted = find_member(name)->first;
+    const size_t wanted = find_member(name)->second.number;
     const std::shared_ptr<Unpacker> tar = Unpacker::of_tar(path_);
-    while (archive_entry* entry = tar->next()) {
-      if (name_of(entry) == wanted) {
+    for (size_t number = 0; tar->next() != nullptr; ++number) {
+      if (number == wanted) {
         return [tar, contents = tar->contents()] { return contents(); };
       }
     }

@@ -13,6 +13,7 @@ class Parts {
  public:
   explicit Parts(std::filesystem::path archive_or_folder);
 
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] bool has(const std::string& name) const;
   // For a small part that holds JSON.
   [[nodiscard]] std::string document(const std::string& name) const;
@@ -23,7 +24,8 @@ class Parts {
 
  private:
   struct Member {
-    std::string link;  // The member that it stands for, if any.
+    size_t number = 0;  // Of several with one name, the last counts.
+    std::string link;   // The member that it stands for, if any.
     std::string document;
   };
   void survey_archive();

@@ -3,11 +3,11 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <zstd.h>
 
 #include <array>
 
 #include "base/error.h"
-#include "base/file_descriptor.h"
 
 namespace simclock::rootfs {
 namespace {
@@ -16,7 +16,61 @@ constexpr size_t kPieceBytes = 256 << 10;
 // Small, since a search through an archive reads one after each header.
 constexpr size_t kTarReadBytes = 64 << 10;
 
+bool is_zstd(ByteView start) {
+  const uint32_t magic = start.size() < sizeof magic ? 0 : load<uint32_t>(start.data());
+  return magic == ZSTD_MAGICNUMBER || (magic & ZSTD_MAGIC_SKIPPABLE_MASK) == ZSTD_MAGIC_SKIPPABLE_START;
+}
+
+// libarchive cannot be told to take the windows of `zstd --long=28` and above, which Docker does.
+class ZstdReader {
+ public:
+  explicit ZstdReader(Stream input) : input_(std::move(input)) {
+    ZSTD_DCtx_setParameter(state_.get(), ZSTD_d_windowLogMax, ZSTD_dParam_getBounds(ZSTD_d_windowLogMax).upperBound);
+  }
+
+  ByteView operator()() {
+    ZSTD_outBuffer out{piece_.data(), piece_.size(), 0};
+    while (out.pos == 0) {
+      rest_ = rest_.empty() ? input_() : rest_;
+      if (rest_.empty() && !is_within_frame_) {
+        break;
+      }
+      ZSTD_inBuffer in{rest_.data(), rest_.size(), 0};
+      const size_t status = ZSTD_decompressStream(state_.get(), &out, &in);
+      if (ZSTD_isError(status) != 0 || (rest_.empty() && out.pos == 0)) {
+        throw InputError(fmt::format("it is damaged ({})", rest_.empty() ? "cut short" : ZSTD_getErrorName(status)));
+      }
+      is_within_frame_ = status != 0;
+      rest_ = rest_.subspan(in.pos);
+    }
+    return ByteView(piece_).first(out.pos);
+  }
+
+ private:
+  Stream input_;
+  std::shared_ptr<ZSTD_DCtx> state_{ZSTD_createDCtx(), ZSTD_freeDCtx};
+  Bytes piece_ = Bytes(kPieceBytes);
+  ByteView rest_;
+  bool is_within_frame_ = false;
+};
+
+Stream without_zstd(Stream input) {
+  const ByteView first = input();
+  Stream whole = [input = std::move(input), start = first]() mutable {
+    return start.empty() ? input() : std::exchange(start, {});
+  };
+  return is_zstd(first) ? Stream(ZstdReader(std::move(whole))) : whole;
+}
+
 }  // namespace
+
+FileDescriptor open_to_read(const std::filesystem::path& file) {
+  FileDescriptor input(open(file.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  if (!input) {
+    throw InputError(fmt::format("cannot read {}: {}", file.string(), std::generic_category().message(errno)));
+  }
+  return input;
+}
 
 Stream stream_of(const std::filesystem::path& file) {
   struct State {
@@ -24,10 +78,7 @@ Stream stream_of(const std::filesystem::path& file) {
     std::array<uint8_t, kPieceBytes> piece;
   };
   const std::shared_ptr<State> state = std::make_shared_for_overwrite<State>();
-  state->input = FileDescriptor(open(file.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  if (!state->input) {
-    throw InputError(fmt::format("cannot read {}: {}", file.string(), std::generic_category().message(errno)));
-  }
+  state->input = open_to_read(file);
   return [state] { return ByteView(state->piece).first(state->input.read_fully(state->piece)); };
 }
 
@@ -41,10 +92,16 @@ Unpacker::Unpacker() : archive_(archive_read_new(), archive_read_free), piece_(k
 }
 
 std::unique_ptr<Unpacker> Unpacker::of_tar(const std::filesystem::path& file) {
+  if (is_zstd(stream_of(file)())) {
+    auto unpacker = of_tar(without_zstd(stream_of(file)));
+    unpacker->is_compressed_ = true;
+    return unpacker;
+  }
   std::unique_ptr<Unpacker> unpacker(new Unpacker);
   unpacker->allow_compression();
   archive_read_support_format_tar(unpacker->archive_.get());
   unpacker->check(archive_read_open_filename(unpacker->archive_.get(), file.c_str(), kTarReadBytes));
+  unpacker->is_compressed_ = archive_filter_code(unpacker->archive_.get(), 0) != ARCHIVE_FILTER_NONE;
   return unpacker;
 }
 
@@ -59,15 +116,14 @@ std::unique_ptr<Unpacker> Unpacker::of_compressed(Stream input) {
   std::unique_ptr<Unpacker> unpacker(new Unpacker);
   unpacker->allow_compression();
   archive_read_support_format_raw(unpacker->archive_.get());
-  unpacker->open(std::move(input));
+  unpacker->open(without_zstd(std::move(input)));
   unpacker->next();
   return unpacker;
 }
 
-// Those that `docker load` takes.
+// With zstd, those that `docker load` takes.
 void Unpacker::allow_compression() {
   archive_read_support_filter_gzip(archive_.get());
-  archive_read_support_filter_zstd(archive_.get());
   archive_read_support_filter_xz(archive_.get());
   archive_read_support_filter_bzip2(archive_.get());
 }
@@ -104,18 +160,24 @@ archive_entry* Unpacker::next() {
   // It warns of a name that is not in this locale's characters, and gives its bytes, which is what Linux wants.
   check(status == ARCHIVE_WARN ? ARCHIVE_OK : status);
   has_ended_ = status == ARCHIVE_EOF;
+  unread_ = has_ended_ ? 0 : archive_entry_size(entry);
   return has_ended_ ? nullptr : entry;
 }
 
 Stream Unpacker::contents() {
-  return [this] {
-    const la_ssize_t size = has_ended_ ? 0 : archive_read_data(archive_.get(), piece_.data(), piece_.size());
+  return [this, has_data = !has_ended_]() mutable {
+    la_ssize_t size = has_data ? archive_read_data(archive_.get(), piece_.data(), piece_.size()) : 0;
     check(size);
+    has_data = size > 0;
+    // The library may leave out the hole that ends a sparse file. It reports a member that is cut short.
+    if (!has_data && unread_ > 0) {
+      size = std::min<int64_t>(unread_, std::ssize(piece_));
+      std::fill_n(piece_.begin(), size, 0);
+    }
+    unread_ -= size;
     return ByteView(piece_).first(size);
   };
 }
-
-bool Unpacker::is_compressed() const { return archive_filter_code(archive_.get(), 0) != ARCHIVE_FILTER_NONE; }
 
 DigestCheck::DigestCheck(std::string digest, Stream input)
     : digest_(std::move(digest)), input_(std::move(input)), state_(EVP_MD_CTX_new(), EVP_MD_CTX_free) {

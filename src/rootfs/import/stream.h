@@ -13,12 +13,14 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "base/file_descriptor.h"
 
 namespace simclock::rootfs {
 
 // Gives the next piece, which lasts until the next call. It is empty at the end.
 using Stream = std::function<ByteView()>;
 
+FileDescriptor open_to_read(const std::filesystem::path& file);
 Stream stream_of(const std::filesystem::path& file);
 void drain(const Stream& stream);
 
@@ -35,7 +37,7 @@ class Unpacker {
   archive_entry* next();
   // Of the last that `next` gave.
   Stream contents();
-  [[nodiscard]] bool is_compressed() const;
+  [[nodiscard]] bool is_compressed() const { return is_compressed_; }
 
  private:
   Unpacker();
@@ -47,7 +49,9 @@ class Unpacker {
   Stream input_;
   std::exception_ptr failure_of_input_;  // It cannot be thrown through the library.
   Bytes piece_;
+  int64_t unread_ = 0;  // Of the size that the member has, if it has one.
   bool has_ended_ = false;
+  bool is_compressed_ = false;
 };
 
 // Checks that what passes through has a digest such as sha256:1f2e….

@@ -239,7 +239,8 @@ DocumentNode translate(const Field& root, const Project& project, const fs::path
   // After all that needs no image, since those take a while to make.
   Images images(overrides.images, project.name);
   for (Service& service : services) {
-    translate_supervision(service, images.translate(service, rules), rules);
+    images.translate(service, rules);
+    translate_supervision(service, rules);
   }
   fill_volumes_only_once(services);
   translate_dependencies(services, root, rules);

@@ -5,44 +5,60 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 
-#include "rootfs/import/catalog.h"
-#include "rootfs/import/image.h"
 #include "scenario/compose/native_nodes.h"
 
 namespace simclock::scenario::compose {
 
-rootfs::Config::Health Images::translate(Service& service, KeyRules& rules) {
+void Images::translate(Service& service, KeyRules& rules) {
   const Field& field = service.field;
+  std::string level;
   if (const auto platform = field.find("platform");
-      platform && !RE2::FullMatch(platform->text(), "|linux|(linux/)?(amd64|x86[_-]64)(/v\\d)?")) {
+      platform && !RE2::FullMatch(platform->text(), "|linux|(?:linux/)?(?:amd64|x86[_-]64)(?:/v(\\d))?", &level)) {
     platform->fail("only images for linux/amd64 can run");
   }
   if (own_key(field, "image")) {
-    return {};
+    return;
   }
   const auto given = field.find("image");
   if (!given && !field.find("build")) {
     field.fail("a service needs an `image` or a `build`");
   }
   const Field source = given ? *given : field.require("build");
-  const std::string name = given ? given->text() : boost::to_lower_copy(project_ + "-" + service.name());
-  if (!found_.contains(name)) {
-    const auto found = source.blame(
-        [&] { return folder_.empty() ? std::nullopt : rootfs::find_image(std::filesystem::absolute(folder_), name); });
-    if (!found) {
-      fail_for_lack_of(name, field);
-    }
-    if (found->lacks_digest) {
-      rules.warn(source, fmt::format("{} does not show this digest, so the name alone chose the image; `skopeo copy "
-                                     "--all --preserve-digests` saves one that does",
-                                     found->origin.path.filename().string()));
-    }
-    found_.emplace(name, found->origin);
+  const Wish wish{given ? given->text() : boost::to_lower_copy(project_ + "-" + service.name()),
+                  level.empty() ? 1 : std::stoi(level)};
+  if (!found_.contains(wish)) {
+    found_.emplace(wish, find(wish, field, source, rules));
   }
-  const rootfs::Origin& origin = found_.at(name);
-  service.add(
-      map_node(source, "image", {text_node(source, "from", origin.path), text_node(source, "name", origin.name)}));
-  return source.blame([&] { return rootfs::open_image(origin)->config().health; });
+  const auto& [found, image] = found_.at(wish);
+  service.image = image;
+  service.add(map_node(source, "image",
+                       {text_node(source, "from", found.origin.path), text_node(source, "name", found.origin.name)}));
+}
+
+Images::Opened Images::find(const Wish& wish, const Field& service, const Field& source, KeyRules& rules) const {
+  const auto found = source.blame([&] {
+    return folder_.empty() ? std::nullopt
+                           : rootfs::find_image(std::filesystem::absolute(folder_), wish.first, wish.second);
+  });
+  if (!found) {
+    fail_for_lack_of(wish.first, service);
+  }
+  const std::string file = found->origin.path.filename();
+  if (found->lacks_digest) {
+    rules.warn(source, fmt::format("{} does not show this digest, so the name alone chose the image; `skopeo copy "
+                                   "--all --preserve-digests` saves one that does",
+                                   file));
+  }
+  for (const auto& [other_wish, other] : found_) {
+    const std::string& name = other.first.assumed_name;
+    if (other.first.origin == found->origin && !name.empty() && name != found->assumed_name) {
+      source.fail(
+          fmt::format("{} has no name inside it, and would stand for both '{}' and '{}'; save each image with "
+                      "its name, as `docker save` does",
+                      file, name, found->assumed_name));
+    }
+  }
+  return {*found, source.blame([&] { return rootfs::open_image(found->origin); })};
 }
 
 void Images::fail_for_lack_of(const std::string& name, const Field& service) const {

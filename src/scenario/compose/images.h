@@ -4,8 +4,7 @@
 #include <map>
 #include <string>
 
-#include "rootfs/import/config.h"
-#include "rootfs/import/origin.h"
+#include "rootfs/import/catalog.h"
 #include "scenario/compose/key_rules.h"
 #include "scenario/compose/service.h"
 
@@ -17,15 +16,19 @@ class Images {
   Images(std::filesystem::path folder, std::string project)
       : folder_(std::move(folder)), project_(std::move(project)) {}
 
-  // Gives it its `image`, and returns that image's own health check.
-  rootfs::Config::Health translate(Service& service, KeyRules& rules);
+  // Gives it its image.
+  void translate(Service& service, KeyRules& rules);
 
  private:
+  using Wish = std::pair<std::string, int>;  // A name, and a level of x86-64.
+  using Opened = std::pair<rootfs::FoundImage, std::shared_ptr<const rootfs::Image>>;
+
+  [[nodiscard]] Opened find(const Wish& wish, const Field& service, const Field& source, KeyRules& rules) const;
   [[noreturn]] void fail_for_lack_of(const std::string& name, const Field& service) const;
 
   std::filesystem::path folder_;
   std::string project_;
-  std::map<std::string, rootfs::Origin> found_;  // By name.
+  std::map<Wish, Opened> found_;
 };
 
 }  // namespace simclock::scenario::compose

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "rootfs/import/image.h"
 #include "scenario/document/field.h"
 
 namespace simclock::scenario::compose {
@@ -12,8 +13,9 @@ namespace simclock::scenario::compose {
 struct Service {
   Field field;
   DocumentNode guest;
-  std::optional<Field> replicas;  // If it has any, its guests are numbered.
-  std::optional<int64_t> count;   // Unknown if a template decides it.
+  std::optional<Field> replicas;               // If it has any, its guests are numbered.
+  std::optional<int64_t> count;                // Unknown if a template decides it.
+  std::shared_ptr<const rootfs::Image> image;  // Null until it is found, or if x-simclock gives it.
 
   [[nodiscard]] const std::string& name() const { return field.key(); }
   [[nodiscard]] bool may_be_several() const { return count.value_or(2) > 1; }

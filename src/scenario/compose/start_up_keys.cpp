@@ -150,8 +150,8 @@ class Dependencies {
 
 }  // namespace
 
-void translate_supervision(Service& service, const rootfs::Config::Health& of_image, KeyRules& rules) {
-  translate_health(service, of_image, rules);
+void translate_supervision(Service& service, KeyRules& rules) {
+  translate_health(service, service.image ? service.image->config().health : rootfs::Config::Health{}, rules);
   translate_restart(service, rules);
   service.add(text_node(service.field, "expect", "warn"));
 }

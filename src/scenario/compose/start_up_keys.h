@@ -2,14 +2,13 @@
 
 #include <span>
 
-#include "rootfs/import/config.h"
 #include "scenario/compose/key_rules.h"
 #include "scenario/compose/service.h"
 
 namespace simclock::scenario::compose {
 
 // Its health check, which is laid over its image's, and when it is started again.
-void translate_supervision(Service& service, const rootfs::Config::Health& of_image, KeyRules& rules);
+void translate_supervision(Service& service, KeyRules& rules);
 
 // Once all have their health checks. `project` has the services that are in no active profile too.
 void translate_dependencies(std::span<Service> services, const Field& project, KeyRules& rules);

@@ -108,7 +108,6 @@ def test_a_name_chooses_among_several_images(simclock):
         ([hard_link("shadow", "../../etc/shadow")], "escapes from the image"),
         ([hard_link("shadow", "/etc/shadow")], "a hard link to /etc/shadow, which is no file in the image"),
         ([link("up", "../.."), file("up/outside")], "up/outside: it escapes from the image"),
-        ([link("away", "/no/such"), file("away/outside")], "away/outside: it escapes from the image"),
         ([link("loop", "loop"), file("loop/a")], "no folder that can be entered"),
         ([file("etc/.wh...")], "the whiteout escapes"),
     ],

@@ -56,6 +56,14 @@ def programs_layer(*programs):
     return [file(path, Path(path), 0o755) for path in sorted(paths)]
 
 
+def tar_of(members):
+    packed = io.BytesIO()
+    with tarfile.open(fileobj=packed, mode="w") as archive:
+        for info, contents in members:
+            archive.addfile(info, io.BytesIO(contents))
+    return packed.getvalue()
+
+
 def make_layout(simclock, *layers, tag="latest", into=None, **config):
     """An OCI layout. `config` has umoci's options, such as entrypoint=["sh", "-c"] or architecture="arm64"."""
     layout = into or simclock.fresh_path("layout")
@@ -65,9 +73,7 @@ def make_layout(simclock, *layers, tag="latest", into=None, **config):
     subprocess.run(["umoci", "new", *image], check=True)
     for members in layers:
         layer = simclock.fresh_path("layer")
-        with tarfile.open(layer, "w") as archive:
-            for info, contents in members:
-                archive.addfile(info, io.BytesIO(contents))
+        layer.write_bytes(tar_of(members))
         subprocess.run(["umoci", "raw", "add-layer", *image, layer], check=True)
     options = [
         f"--{'' if key in ('architecture', 'os') else 'config.'}{key}={value}"
@@ -90,7 +96,9 @@ def convert(simclock, layout, transport, *options, name="app:latest"):
 def unpack(simclock, layout):
     """The root file system as umoci makes it. All of it is the caller's."""
     root = simclock.fresh_path("root")
-    subprocess.run(["umoci", "raw", "unpack", "--rootless", "--image", f"{layout}:latest", root], check=True)
+    subprocess.run(
+        ["umoci", "raw", "unpack", "--rootless", "--image", f"{layout}:latest", root], check=True, umask=0o22
+    )
     return root
 
 
