@@ -13,6 +13,11 @@
 namespace simclock::scenario::compose {
 namespace {
 
+// In UTF-8: what Compose passes over within a line, and all of Unicode's white space. Pasted text often has some.
+const std::string kBlank = R"((?:[ \t\v\f\r]|\xc2[\x85\xa0]))";
+const std::string kSpace =
+    "(?:" + kBlank + R"(|\n|\xe1\x9a\x80|\xe2\x80[\x80-\x8a\xa8\xa9\xaf]|\xe2\x81\x9f|\xe3\x80\x80))";
+
 class EnvReader {
  public:
   EnvReader(std::string_view text, const Variables& variables, Values& values)
@@ -20,13 +25,14 @@ class EnvReader {
 
   // Passes over empty lines and comments. Null at the end.
   const char* next_statement() {
-    static const RE2 kNothing(R"((?:\s|#[^\n]*)*)", RE2::Latin1);
+    static const RE2 kNothing("(?:" + kSpace + R"(|#[^\n]*)*)", RE2::Latin1);
     RE2::Consume(&rest_, kNothing);
     return rest_.empty() ? nullptr : rest_.data();
   }
 
   void read_statement() {
-    static const RE2 kStart(R"((?:export[ \t]+)?([\w.\[\]\x80-\xff-]+)[ \t\r]*([=:]|\n|$)[ \t]*)", RE2::Latin1);
+    static const RE2 kStart(fmt::format(R"((?:export[ \t]{0}*)?([\w.\[\]\x80-\xff-]+?){0}*([=:]|\n|$){0}*)", kBlank),
+                            RE2::Latin1);
     std::string name;
     std::string sign;
     if (!RE2::Consume(&rest_, kStart, &name, &sign) || name.find("\u00a0") != std::string::npos) {
@@ -66,8 +72,10 @@ class EnvReader {
   std::string read_value() {
     const char quote = rest_.empty() ? '\0' : rest_[0];
     if (quote != '"' && quote != '\'') {
-      const std::string line = take_line();
-      return variables_.interpolate(boost::trim_right_copy(line.substr(0, line.find(" #"))), values_);
+      static const RE2 kEnd(kSpace + "*( #.*)?$", RE2::Latin1);
+      std::string line = take_line();
+      RE2::Replace(&line, kEnd, "");
+      return variables_.interpolate(line, values_);
     }
     std::string value;
     for (size_t at = 1; at < rest_.size(); ++at) {

@@ -175,7 +175,8 @@ void name_the_value(DocumentNode& item, const char* key) {
 void spell_out_files(DocumentNode& service, const fs::path& folder) {
   for (DocumentNode& file : make_list(service, "env_file")) {
     name_the_value(file, "path");
-    rebase(file.find("path"), folder);
+    // To Compose, ./a.env does not name a.env again.
+    rebase(folder.empty() ? nullptr : file.find("path"), folder);
   }
   for (DocumentNode& volume : make_list(service, "volumes")) {
     if (volume.kind == Kind::kScalar) {

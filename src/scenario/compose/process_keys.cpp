@@ -37,8 +37,18 @@ void translate_command(Service& service, KeyRules& rules) {
 
 Values read_env_files(const Field& service, const fs::path& file, const Variables& variables, KeyRules& rules) {
   Values values;
+  // As in Compose, a file that is named again keeps its first place and takes its last settings.
+  std::vector<Field> entries;
   for (const Field& entry : service.items_of("env_file")) {
     rules.sort(entry, {.read = {"path", "required", "format"}});
+    const auto path_of = [](const Field& each) { return each.require("path").text(); };
+    if (const auto same = std::ranges::find(entries, path_of(entry), path_of); same != entries.end()) {
+      *same = entry;
+    } else {
+      entries.push_back(entry);
+    }
+  }
+  for (const Field& entry : entries) {
     const fs::path path = path_beside(file, entry.require("path").text());
     if (std::error_code unreachable; !entry.boolean_or("required", true) && !fs::exists(path, unreachable)) {
       InputLog::note_absence(path);

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
 #include <span>
 
 #include "base/folders.h"
@@ -57,6 +59,29 @@ class Loader {
     }
     Values values;
     read_env_file(file, variables, values);
+    variables.add(values);
+  }
+
+  // Those that COMPOSE_ENV_FILES names are relative to the current folder, as for `docker compose --env-file`.
+  void add_env_files_of_project(Variables& variables) const {
+    std::vector<std::string> named;
+    boost::split(named, variables.find("COMPOSE_ENV_FILES").value_or(""), boost::is_any_of(","));
+    std::erase(named, "");
+    const std::string disabled = variables.find("COMPOSE_DISABLE_ENV_FILE").value_or("0");
+    if (named.empty() && RE2::FullMatch(disabled, "(?i)0|f|false")) {
+      return add_env_file_in("", variables);
+    }
+    if (named.empty() && !RE2::FullMatch(disabled, "(?i)1|t|true")) {
+      throw InputError(fmt::format("COMPOSE_DISABLE_ENV_FILE is '{}', which is neither true nor false", disabled));
+    }
+    Values values;
+    for (const std::string& file : named) {
+      try {
+        read_env_file(fs::absolute(file), variables, values);
+      } catch (const InputError& error) {
+        throw InputError(fmt::format("COMPOSE_ENV_FILES: {}", error.what()));
+      }
+    }
     variables.add(values);
   }
 
@@ -210,7 +235,7 @@ Project load_project(const std::string& text, const fs::path& file, const std::v
   Project project{.root = parse_with(of_anchors, text, {std::make_shared<std::string>(file), 1}, Tags::kOfCompose),
                   .variables = std::move(variables)};
   Loader loader(file);
-  loader.add_env_file_in("", project.variables);
+  loader.add_env_files_of_project(project.variables);
   name_project(project, file);
   project.root = loader.load(std::move(project.root), "", project.variables);
   drop_resets(project.root);
