@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/error.h"
@@ -16,7 +17,8 @@ bool escapes(char quote, char next) { return quote == 0 || (quote == '"' && is_o
 
 }  // namespace
 
-std::vector<std::string> split_words(std::string_view command) {
+std::vector<std::string> split_words(std::string_view command, Dialect dialect) {
+  const bool is_glibs = dialect == Dialect::kOfGlib;
   std::vector<std::string> words;
   bool in_word = false;
   const auto word = [&]() -> std::string& {
@@ -26,13 +28,15 @@ std::vector<std::string> split_words(std::string_view command) {
   for (size_t i = 0; i < command.size(); ++i) {
     const char character = command[i];
     if (character == '\\' && i + 1 < command.size() && escapes(quote, command[i + 1])) {
-      if (command[++i] != '\n') {
+      if (command[++i] != '\n' || (is_glibs && quote != 0)) {
         word() += command[i];
       }
     } else if (quote == 0 ? is_one_of(character, "'\"") : character == quote) {
       quote = quote == 0 ? character : '\0';
       word();
-    } else if (quote == 0 && is_one_of(character, " \t\r\n")) {
+    } else if (is_glibs && quote == 0 && character == '#' && (i == 0 || is_one_of(command[i - 1], " \n"))) {
+      i = std::min(command.find('\n', i), command.size());
+    } else if (quote == 0 && is_one_of(character, is_glibs ? " \t\n" : " \t\r\n")) {
       in_word = false;
     } else {
       word() += character;

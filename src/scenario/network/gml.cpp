@@ -237,7 +237,6 @@ class GmlReader {
     if (id && !rows_.emplace(graph_.node_ids.back(), row).second) {
       fail(id->text, fmt::format("two nodes have the id {:.40}", graph_.node_ids.back()));
     }
-    graph_.node_attributes.offer(row, "id", graph_.node_ids.back());
     keep(pairs, row, graph_.node_attributes);
   }
 

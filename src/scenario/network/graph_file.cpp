@@ -41,11 +41,6 @@ Graph parse_graph(std::string_view text) {
   if (graph.node_ids.empty()) {
     throw InputError("the graph has no nodes");
   }
-  for (size_t node = 0; node < graph.node_ids.size(); ++node) {
-    if (const std::string_view id = graph.node_attributes.get(node, {"id"}); !id.empty()) {
-      graph.node_ids[node] = id;
-    }
-  }
   return graph;
 }
 

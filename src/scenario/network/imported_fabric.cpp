@@ -192,6 +192,11 @@ std::vector<size_t> link_edges(const Graph& graph, const ImportSettings& setting
                     "({} pairs) the first one is used",
                     unequal));
   }
+  if (!awaiting_reverse.empty()) {
+    warnings.push_back(fmt::format(
+        "a graph's links carry packets in both directions, even where a directed edge has no reverse ({} edges)",
+        awaiting_reverse.size()));
+  }
   return kept;
 }
 

@@ -8,6 +8,7 @@
 
 #include "scenario/limits.h"
 #include "scenario/network/imported_fabric.h"
+#include "scenario/shadow/directed_paths.h"
 
 namespace simclock::scenario {
 namespace {
@@ -83,6 +84,16 @@ class GraphModel {
   }
 
   void build(std::vector<std::string>& warnings) {
+    DirectedPaths paths(nodes_.size());
+    for (size_t edge = 0; edge < graph_.edges.size(); ++edge) {
+      if (const Graph::Edge& ends = graph_.edges[edge]; ends.directed) {
+        const LinkSpec link = link_of(edge);
+        paths.add_edge(ends.source, ends.target, {link.latency, link.loss});
+      }
+    }
+    if (!paths.is_symmetric()) {
+      return join_each_pair(paths);
+    }
     std::vector<size_t> edges = link_edges(graph_, settings_, warnings);
     std::erase_if(edges, [&](size_t edge) {
       return direct_ && (nodes_[graph_.edges[edge].source].hosts == 0 || nodes_[graph_.edges[edge].target].hosts == 0);
@@ -134,29 +145,73 @@ class GraphModel {
     }
     // The loop costs routes nothing, so that it beats every way out along an edge and back, even a shorter one.
     half.route_penalty = -half.latency;
-    join(node, middle, half);
+    join(node, middle, half, half);
   }
 
-  void add_edge(size_t edge) {
-    const Node& source = nodes_[graph_.edges[edge].source];
-    const Node& target = nodes_[graph_.edges[edge].target];
-    LinkSpec whole = link_of(edge);
-    whole.route_penalty = direct_ ? kMaxLatency : ranking_.penalty(whole);
-    if (source.routers.size() == 1 || target.routers.size() == 1) {
-      const bool source_is_single = source.routers.size() == 1;
-      join(source_is_single ? target : source, (source_is_single ? source : target).routers.front(), whole);
-    } else {
-      const RouterId middle = topology_.add_router(fmt::format("edge{}", edge));
-      // Lookahead goes by the least latency of any way, so the middle keeps as far as it can from a long loop.
-      const Duration near =
-          std::clamp(whole.latency / 2 + (source.half_loop() - target.half_loop()) / 2, Duration{}, whole.latency);
-      join(source, middle, part_of(whole, near));
-      join(target, middle, part_of(whole, whole.latency - near));
+  // A link's route cost is the same both ways. So the paths are found here, and each becomes one direction of a link
+  // whose cost rules out any detour.
+  void join_each_pair(const DirectedPaths& paths) {
+    std::vector<size_t> used;
+    for (size_t node = 0; node < nodes_.size(); ++node) {
+      if (nodes_[node].hosts > 0) {
+        used.push_back(node);
+      }
+    }
+    topology_.expect_growth(0, std::ssize(used) * (std::ssize(used) - 1) / 2);
+    std::vector<std::vector<Passage>> between(used.size());
+    for (size_t from = 0; from < used.size(); ++from) {
+      add_node(used[from], used.size() == 1);
+      const std::vector<std::optional<Passage>> best = paths.from(used[from], direct_);
+      for (const size_t to : used) {
+        if (!best[to] || best[to]->latency > kMaxLatency) {
+          throw InputError(
+              fmt::format("nodes {} and {} have hosts, and the directed graph has no {} from the first to the second",
+                          graph_.node_ids[used[from]], graph_.node_ids[to],
+                          direct_    ? "edge"
+                          : best[to] ? "path of under an hour"
+                                     : "path"));
+        }
+        between[from].push_back(*best[to]);
+      }
+    }
+    const auto link = [&](size_t from, size_t to) {
+      LinkSpec spec = unlimited_link({.latency = between[from][to].latency, .loss = between[from][to].loss});
+      spec.route_penalty = kMaxLatency;
+      return spec;
+    };
+    for (size_t from = 0, pair = 0; from < used.size(); ++from) {
+      for (size_t to = from + 1; to < used.size(); ++to) {
+        join_nodes(nodes_[used[from]], nodes_[used[to]], link(from, to), link(to, from), pair++);
+      }
     }
   }
 
-  void join(const Node& node, RouterId other, const LinkSpec& link) {
-    const uint32_t spec = topology_.add_spec(link);
+  void add_edge(size_t edge) {
+    LinkSpec whole = link_of(edge);
+    whole.route_penalty = direct_ ? kMaxLatency : ranking_.penalty(whole);
+    join_nodes(nodes_[graph_.edges[edge].source], nodes_[graph_.edges[edge].target], whole, whole, edge);
+  }
+
+  void join_nodes(const Node& source, const Node& target, const LinkSpec& there, const LinkSpec& again, size_t number) {
+    if (source.routers.size() == 1) {
+      join(target, source.routers.front(), again, there);
+    } else if (target.routers.size() == 1) {
+      join(source, target.routers.front(), there, again);
+    } else {
+      const RouterId middle = topology_.add_router(fmt::format("edge{}", number));
+      // Lookahead goes by the least latency of any way, so the middle keeps as far as it can from a long loop.
+      const auto near = [&](const LinkSpec& whole) {
+        return part_of(whole, std::clamp(whole.latency / 2 + (source.half_loop() - target.half_loop()) / 2, Duration{},
+                                         whole.latency));
+      };
+      const auto far = [&](const LinkSpec& whole) { return part_of(whole, whole.latency - near(whole).latency); };
+      join(source, middle, near(there), near(again));
+      join(target, middle, far(again), far(there));
+    }
+  }
+
+  void join(const Node& node, RouterId other, const LinkSpec& outward, const LinkSpec& inward) {
+    const uint32_t spec = topology_.add_spec(outward, inward);
     for (const RouterId router : node.routers) {
       topology_.add_link(router, other, spec);
     }

@@ -8,6 +8,7 @@
 
 #include "scenario/document/budget.h"
 #include "scenario/guests/process_reader.h"
+#include "scenario/guests/words.h"
 #include "scenario/shadow/output_names.h"
 #include "scenario/shadow/quantities.h"
 
@@ -91,7 +92,8 @@ Process HostPrograms::read_process(const Field& field, const Guest& guest) {
   const Field path = field.require("path");
   process.arguments = {path.text()};
   if (const auto args = field.find("args")) {
-    for (const std::string& word : read_words(*args)) {
+    const auto split = [](std::string_view text) { return split_words(text, Dialect::kOfGlib); };
+    for (const std::string& word : args->is_list() ? read_words(*args) : args->as(split)) {
       args->blame([&] { surroundings_.add_named_in_word(word); });
       process.arguments.push_back(word);
     }

@@ -5,18 +5,7 @@ import random
 
 import pytest
 
-NODES = range(4)
-DATAGRAMS = 8  # Each has its own port, and so its own choice among equal routes.
-SLACK_NS = 20_000  # For the time on the hosts' own links.
-
-
-def gml(latencies_ns, losses):
-    nodes = [f'node [ id {node} host_bandwidth_up "1 Gbit" host_bandwidth_down "1 Gbit" ]' for node in NODES]
-    edges = [
-        f'edge [ source {a} target {b} latency "{latency} ns" packet_loss {losses.get((a, b), 0.0)} ]'
-        for (a, b), latency in latencies_ns.items()
-    ]
-    return f"graph [ directed 0 {' '.join(nodes + edges)} ]"
+from support.shadow_graphs import DATAGRAMS, NODES, SLACK_NS, all_to_all, gml
 
 
 def between_nodes(latencies_ns, shortest):
@@ -24,18 +13,6 @@ def between_nodes(latencies_ns, shortest):
     for via, a, b in itertools.permutations(NODES, 3) if shortest else ():
         delays[a, b] = min(delays[a, b], delays[a, via] + delays[via, b])
     return delays
-
-
-def all_to_all(simclock, graph, node_of, shortest=True):
-    script = f"for to in {' '.join([*node_of] * DATAGRAMS)}; do echo >/dev/udp/$to/9; sleep 0.001; done"
-    process = {"path": "bash", "args": ["-c", script]}
-    return simclock.run(
-        {
-            "general": {"stop_time": 2},
-            "network": {"use_shortest_path": shortest, "graph": {"type": "gml", "inline": graph}},
-            "hosts": {name: {"network_node_id": node, "processes": [process]} for name, node in node_of.items()},
-        }
-    )
 
 
 @pytest.mark.parametrize("shortest", [True, False], ids=["shortest paths", "own edges"])
