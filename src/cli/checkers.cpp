@@ -13,8 +13,11 @@
 
 #include "base/child_process.h"
 #include "base/utf8.h"
+#include "cli/completed_runs.h"
+#include "cli/run_display.h"
 #include "cluster/coordinator/checks.h"
 #include "cluster/results/results_folder.h"
+#include "records/analysis/kept_verdict.h"
 #include "scenario/units.h"
 
 namespace simclock::cli {
@@ -94,19 +97,39 @@ void run_pending_checks(Summary& summary, const std::filesystem::path& results,
   if (!cluster::has_pending_checks(summary)) {
     return;
   }
+  // The verdict that is written below would vouch for the summary's other checks.
+  if (const auto difference = records::find_other_verdict(results)) {
+    throw std::runtime_error(
+        fmt::format("{}: {}; {} takes it again", results.string(), *difference, resume_command(results, "collect")));
+  }
+  // A command's word counts only if the folder was whole both before and after it.
+  std::optional<std::string> damage = find_damage(results);
   for (auto& [name, check] : summary.checks) {
-    if (check.pending && interrupts() == 0) {
-      check = run_checker(*check.pending, results, interrupts).value_or(check);
+    if (!check.pending || interrupts() > 0) {
+      continue;
+    }
+    const auto made = damage ? std::nullopt : run_checker(*check.pending, results, interrupts);
+    damage = made ? find_damage(results) : damage;
+    if (damage) {
+      check.detail = fmt::format(
+          "{}: {}\n`simclock collect` mends them, and `simclock resume` then runs the command",
+          made ? "the results changed while its command ran" : "its command needs the whole results", *damage);
+    } else if (made) {
+      check = {.passed = made->passed, .detail = made->detail, .made_by = check.pending};
     }
   }
   // `collect` may have written the summary meanwhile.
   cluster::ResultsFolder folder(results);
   folder.lock();
   std::optional<Summary> latest = folder.summary();
-  if (!latest || latest->run != summary.run) {
+  if (!latest || latest->run != summary.run || latest->digest != summary.digest) {
     throw std::runtime_error(fmt::format("{} no longer holds the run that was checked", results.string()));
   }
-  latest->checks = std::move(summary.checks);
+  for (auto& [name, check] : latest->checks) {
+    if (check.pending && summary.checks.contains(name)) {
+      check = summary.checks.at(name);
+    }
+  }
   cluster::describe_verdict(summary = std::move(*latest), folder.path());
   folder.write(summary);
 }

@@ -33,4 +33,17 @@ void require_results_of_completed_run(const std::filesystem::path& results) {
   }
 }
 
+std::optional<std::string> find_damage(const std::filesystem::path& results) try {
+  records::SavedRun run(results);
+  const records::Audit audit = records::audit(run);
+  for (const records::Check check : {records::Check::kWhole, records::Check::kGuestFolders}) {
+    if (audit[check].problems > 0) {
+      return *audit[check].examples.begin();
+    }
+  }
+  return run.manifest.complete ? std::nullopt : std::optional("the records stop before the end");
+} catch (const std::runtime_error& error) {
+  return error.what();
+}
+
 }  // namespace simclock::cli

@@ -88,7 +88,7 @@ void follow(const fs::path& results, const fs::path& cluster_file, bool detaches
   }
   run_pending_checks(summary, results, invocation.interrupts);
   print_summary(summary, results);
-  if ((summary.status != "completed" && !summary.holds_state) || summary.verdict == "failed") {
+  if (!cluster::has_passed(summary) && !summary.holds_state) {
     throw CommandFailed{};
   }
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/utf8.h"
+#include "events/process_notes.h"
 
 namespace simclock::events {
 namespace {
@@ -49,7 +50,8 @@ OutputWatcher::OutputWatcher(const scenario::Scenario& scenario, const Decisions
 OutputWatcher::~OutputWatcher() = default;
 
 void OutputWatcher::read(GuestId guest, Instant at, bool is_error_stream, ByteView text, WatchedOutput& so_far) const {
-  std::string& line = so_far.open_lines[is_error_stream ? 1 : 0];
+  const size_t stream = is_error_stream ? 1 : 0;
+  std::string& line = so_far.open_lines[stream][so_far.strands[stream]];
   if (text.empty()) {
     line.clear();
   }
@@ -57,11 +59,14 @@ void OutputWatcher::read(GuestId guest, Instant at, bool is_error_stream, ByteVi
     const size_t end = rest.find('\n');
     line += rest.substr(0, std::min(end, kLongestLine - line.size()));
     if (end == std::string_view::npos) {
-      return;
+      break;
     }
     rest.remove_prefix(end + 1);
     read_line(guest, at, line, so_far);
     line.clear();
+  }
+  if (line.empty()) {
+    so_far.open_lines[stream].erase(so_far.strands[stream]);
   }
 }
 
@@ -89,7 +94,9 @@ std::optional<Topic> OutputWatcher::topic_of(const Watch& watch, Instant at, con
 }
 
 void OutputWatcher::read_note(GuestId guest, Instant at, std::string_view note, WatchedOutput& so_far) const {
-  if (const auto sign = signs_by_note_.find({guest, note}); sign != signs_by_note_.end()) {
+  if (const auto writer = WriterNote::parse(note)) {
+    so_far.strands[writer->is_error_stream ? 1 : 0] = writer->strand;
+  } else if (const auto sign = signs_by_note_.find({guest, note}); sign != signs_by_note_.end()) {
     post(sign->second, Sighting::for_sign(at), so_far);
   }
 }

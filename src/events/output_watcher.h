@@ -19,9 +19,10 @@ namespace simclock::events {
 
 // What the watches have made of one guest's output so far.
 struct WatchedOutput {
-  std::array<std::string, 2> open_lines;  // Of standard output and error.
+  std::array<uint64_t, 2> strands{};                          // The present ones of standard output and error.
+  std::array<std::map<uint64_t, std::string>, 2> open_lines;  // By strand.
   std::map<Topic, Sighting> news;
-  SIMCLOCK_FIELDS(open_lines, news)
+  SIMCLOCK_FIELDS(strands, open_lines, news)
 };
 
 // Turns what guests print, and what their inits note, into news. A line counts from the write that ends it.

@@ -1,54 +1,65 @@
 #pragma once
 
 #include <array>
-#include <optional>
+#include <functional>
+#include <vector>
 
+#include "events/process_notes.h"
 #include "guest/guest.h"
 
 namespace simclock::guest {
 
-// Knows which process left the last line of standard output, and of standard error, without a newline. If that one dies
-// of a signal, or the guest is killed, the line is broken off, so that nobody reads later output as the rest of it.
-// `break_off` takes the stream.
+// All of a guest's processes share its standard output and error. This passes their writes on, and notes which of them
+// belong together, so that nobody reads one writer's bytes as the rest of another's line. See
+// journal/lines-by-writer.md.
 class OpenLines {
  public:
-  static constexpr int kNobody = -1;
+  // As Sink has them.
+  class Outlet {
+   public:
+    virtual void write_output(OutputStream stream, ByteView text) = 0;
+    virtual void write_note(std::string_view text) = 0;
 
-  void note_write(OutputStream stream, ByteView text, int pid = kNobody) {
-    const bool is_open = !text.empty() && !as_text(text).ends_with('\n');
-    writers_.at(static_cast<size_t>(stream)) = is_open ? std::optional(pid) : std::nullopt;
-  }
+   protected:
+    ~Outlet() = default;
+  };
 
-  [[nodiscard]] int writer_of(OutputStream stream) const {
-    return writers_.at(static_cast<size_t>(stream)).value_or(kNobody);
-  }
+  struct Writer {
+    int pid = 0;
+    uint32_t process = events::kUnknownProcess;  // The scenario's, from which it descends.
+    Instant started;
+    std::function<bool(int pid)> descends_from;
+  };
 
-  void note_end(int pid, bool is_by_signal, auto break_off) {
-    for (size_t stream = 0; stream < writers_.size(); ++stream) {
-      if (writers_[stream] == pid) {
-        writers_[stream] = kNobody;
-        if (is_by_signal) {
-          close(stream, break_off);
-        }
-      }
-    }
-  }
-
-  void note_kill(auto break_off) {
-    for (size_t stream = 0; stream < writers_.size(); ++stream) {
-      if (writers_[stream]) {
-        close(stream, break_off);
-      }
-    }
-  }
+  void write(Outlet& outlet, Instant now, OutputStream stream, ByteView text, const Writer& writer);
+  // Of the processes that have left a line without its newline.
+  [[nodiscard]] std::vector<int> pids() const;
+  // A line is broken off if its writer dies of a signal, or the guest is killed.
+  void note_end(Outlet& outlet, int pid, bool is_by_signal);
+  void note_kill(Outlet& outlet);
+  // One of the scenario's processes does not go on with a line from before it was started again.
+  void note_start(uint32_t process);
 
  private:
-  void close(size_t stream, auto break_off) {
-    writers_[stream].reset();
-    break_off(static_cast<OutputStream>(stream));
-  }
+  static constexpr int kNobody = -1;
 
-  std::array<std::optional<int>, 2> writers_;  // Nothing unless the line is open.
+  struct Line {
+    events::WriterNote note;
+    int pid = kNobody;  // Until it exits.
+    Instant written_at;
+    bool is_lead_in = false;  // It was left open by a short write, and not by a full buffer.
+  };
+  struct Stream {
+    events::WriterNote note;
+    bool is_open = false;
+  };
+
+  std::vector<Line>::iterator find_line_for(const Writer& writer, bool is_error_stream);
+  void pass_on(Outlet& outlet, const events::WriterNote& note, ByteView text);
+
+  std::vector<Line> lines_;
+  std::array<Stream, 2> streams_{{{{.is_error_stream = false}}, {{.is_error_stream = true}}}};
+  uint64_t last_strand_ = 0;
 };
 
 }  // namespace simclock::guest

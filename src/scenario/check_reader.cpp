@@ -64,11 +64,13 @@ void read_command(const Field& entry, const std::filesystem::path& file, Check& 
   if (check.command.empty() || check.command.front().empty()) {
     command.fail("the command is empty");
   }
-  // A study's runs are all judged by the same checker.
+  // A study takes no other checker, which may follow its interpreter. A later word may name a file that it writes.
   for (const std::string& word : check.command) {
     if (std::error_code absent; std::filesystem::is_regular_file(path_beside(file, word), absent)) {
       InputLog::note(path_beside(file, word));
-      break;
+      if (word != check.command.front() || !word.starts_with('/')) {
+        break;
+      }
     }
   }
   if (std::string& program = check.command.front(); program.find('/') != std::string::npos) {

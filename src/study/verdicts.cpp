@@ -64,14 +64,11 @@ Verdicts::Verdicts(const Study& study, const std::vector<Point>& points, const f
     for (const auto& [name, outcome] : summary.checks) {
       Check& check = checks_[name];
       // A run that has broken off is listed for that, and not again for each figure that it lacks.
-      if (summary.status == "completed" || (summary.ended && !outcome.detail.ends_with(cluster::kLacksFigure))) {
+      if (summary.status == "completed" || (summary.ended && !cluster::lacks_evidence(outcome))) {
         add(check, outcome.passed, outcome.detail);
       }
       if (outcome.assertions) {
-        records::Assertions& all = check.assertions ? *check.assertions : check.assertions.emplace();
-        for (const auto& [message, assertion] : *outcome.assertions) {
-          all[message].add(assertion);
-        }
+        records::add(check.assertions ? *check.assertions : check.assertions.emplace(), *outcome.assertions);
       }
     }
   }

@@ -199,12 +199,6 @@ void describe_metrics(Summary& summary, const scenario::Scenario& scenario, cons
   for (const std::string& warning : measurements.warnings) {
     add_warning(summary, warning);
   }
-  for (const scenario::Check& check : scenario.checks) {
-    if (const auto spot = measurements.blind_spots.find(check.metric); spot != measurements.blind_spots.end()) {
-      add_warning(summary, fmt::format("the check {} does not judge every guest of the metric {}: {}", check.name,
-                                       check.metric, spot->second));
-    }
-  }
 }
 
 void describe_events(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results) {

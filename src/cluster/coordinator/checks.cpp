@@ -6,6 +6,7 @@
 
 #include "records/analysis/kept_verdict.h"
 #include "records/analysis/summary.h"
+#include "records/store/guest_output.h"
 
 namespace simclock::cluster {
 namespace {
@@ -13,76 +14,141 @@ namespace {
 namespace fs = std::filesystem;
 using Kind = scenario::Check::Kind;
 
+constexpr const char* kUnfinished = "the run did not reach its end";
 constexpr const char* kBeforeBound = ", and must be at ";
 constexpr const char* kUnreadable = "the assertions are unknown: ";
+constexpr const char* kLacksFigure = " has no figure";
+constexpr const char* kNeverFinished = ", and never finished";
 
-Summary::Check check_metric(const scenario::Check& check, const Summary& summary, const fs::path& results) {
-  const auto found = summary.metrics.find(check.metric);
-  if (found == summary.metrics.end() || std::isnan(found->second.value)) {
-    return {false, "the metric " + check.metric + kLacksFigure};
-  }
-  Summary::Figure figure = found->second;
-  // As decimals, 0.1 and 0.2 are at most 0.3.
-  if (const auto computed = records::computed_metrics(results); computed.contains(check.metric)) {
-    figure.value = computed.at(check.metric).as_decimals;
-  }
-  const long double value = figure.whole.value_or(figure.value);
-  const auto bound = [&](const std::string& text) -> long double {
-    return figure.whole ? std::strtold(text.c_str(), nullptr) : std::strtod(text.c_str(), nullptr);
-  };
-  const std::string fact = figure.whole ? fmt::format("{} is {:.0f}", check.metric, value)
-                                        : fmt::format("{} is {}", check.metric, figure.value);
-  if (!check.at_least.empty() && value < bound(check.at_least)) {
-    return {false, fmt::format("{}{}least {}", fact, kBeforeBound, check.at_least)};
-  }
-  if (!check.at_most.empty() && value > bound(check.at_most)) {
-    return {false, fmt::format("{}{}most {}", fact, kBeforeBound, check.at_most)};
-  }
-  return {true, fact};
-}
+// Makes the checks that the records decide. A check passes only if it has heard everybody, and understood everything.
+class Judge {
+ public:
+  Judge(const Summary& summary, const scenario::Scenario& scenario, const fs::path& results)
+      : summary_(summary), scenario_(scenario), run_(results), witnesses_(run_, scenario) {}
 
-Summary::Check check_assertions(const scenario::Check& check, bool is_of_study, const fs::path& results) try {
-  records::Assertions assertions = records::read_assertions(records::SavedRun(results), check.guests);
-  std::vector<std::string> faults = records::violations(assertions);
-  if (!is_of_study) {
-    std::ranges::copy(records::shortfalls(assertions), std::back_inserter(faults));
+  Summary::Check make(const scenario::Check& check) {
+    switch (check.kind) {
+      case Kind::kMetric:
+        return check_metric(check);
+      case Kind::kAssertions:
+        return check_assertions(check);
+      case Kind::kCommand:
+        break;
+    }
+    if (const auto missing = witnesses_.find_missing({}, all_that_left_anything())) {
+      return {false, *missing + " left no output or file" + kNeverFinished};
+    }
+    return pending_check({check.command, check.folder, check.timeout.count()});
   }
-  return {faults.empty(), faults.empty() ? "no assertion was broken" : fmt::format("{}", fmt::join(faults, "\n")),
-          std::move(assertions)};
-} catch (const std::system_error&) {
-  throw;  // That is no fault of the experiment's.
-} catch (const std::runtime_error& error) {
-  return {false, fmt::format("{}{}", kUnreadable, error.what())};
-}
+
+ private:
+  static Summary::Check hold_to_bounds(const scenario::Check& check, const std::string& subject, long double value) {
+    if (std::isnan(value)) {
+      return {false, "the metric " + subject + kLacksFigure};
+    }
+    const bool is_large = std::abs(value) >= 0x1p53L && std::abs(value) < 0x1p64L;
+    const auto bound = [&](const std::string& text) -> long double {
+      return is_large ? std::strtold(text.c_str(), nullptr) : std::strtod(text.c_str(), nullptr);
+    };
+    const std::string fact = is_large ? fmt::format("{} is {:.0f}", subject, value)
+                                      : fmt::format("{} is {}", subject, static_cast<double>(value));
+    if (!check.at_least.empty() && value < bound(check.at_least)) {
+      return {false, fmt::format("{}{}least {}", fact, kBeforeBound, check.at_least)};
+    }
+    if (!check.at_most.empty() && value > bound(check.at_most)) {
+      return {false, fmt::format("{}{}most {}", fact, kBeforeBound, check.at_most)};
+    }
+    return {true, fact};
+  }
+
+  Summary::Check check_metric(const scenario::Check& check) {
+    if (measured_.figures.empty()) {
+      measured_ =
+          records::measure(scenario_.metrics, run_.folder, summary_.finished_guests.value_or(std::set<GuestId>{}));
+    }
+    const std::string& name = check.metric;
+    // As decimals, 0.1 and 0.2 are at most 0.3.
+    const double figure = (measured_.computed.contains(name) ? measured_.computed : measured_.figures).at(name);
+    Summary::Check outcome =
+        hold_to_bounds(check, name, measured_.wholes.contains(name) ? measured_.wholes.at(name) : figure);
+    if (!outcome.passed) {
+      return outcome;
+    }
+    const records::Basis& basis = measured_.bases.at(name);
+    for (const auto& [guest, own] : basis.own_figures) {
+      if (auto hidden = hold_to_bounds(check, name + " of " + run_.name_of(guest), own); !hidden.passed) {
+        return hidden;
+      }
+    }
+    const auto metric = std::ranges::find(scenario_.metrics, name, &scenario::Metric::name);
+    if (const auto missing = witnesses_.find_missing(metric->from, basis.heard)) {
+      return {false, *missing + " gave no number" + kNeverFinished};
+    }
+    return basis.omission.empty() ? outcome : Summary::Check{false, basis.omission};
+  }
+
+  [[nodiscard]] Summary::Check check_assertions(const scenario::Check& check) const try {
+    auto [assertions, heard] = records::read_assertions(run_, check.guests);
+    std::vector<std::string> faults = records::violations(assertions);
+    if (const auto missing = faults.empty() ? witnesses_.find_missing(check.guests, heard) : std::nullopt) {
+      faults.push_back(*missing + " reached no assertion" + kNeverFinished);
+    } else if (!scenario_.is_of_study) {
+      std::ranges::copy(records::shortfalls(assertions), std::back_inserter(faults));
+    }
+    return {faults.empty(), faults.empty() ? "no assertion was broken" : fmt::format("{}", fmt::join(faults, "\n")),
+            std::move(assertions)};
+  } catch (const std::system_error&) {
+    throw;  // That is no fault of the experiment's.
+  } catch (const std::runtime_error& error) {
+    return {false, fmt::format("{}{}", kUnreadable, error.what())};
+  }
+
+  [[nodiscard]] records::Heard all_that_left_anything() const {
+    records::Heard heard = witnesses_.all_that_printed();
+    for (GuestId guest = 0; guest < run_.guest_count(); ++guest) {
+      const fs::path files = records::guest_folder(run_.folder, run_.name_of(guest)) / "files";
+      if (std::error_code absent; !fs::is_empty(files, absent) && !absent) {
+        heard[guest].insert(events::kUnknownProcess);
+      }
+    }
+    return heard;
+  }
+
+  const Summary& summary_;
+  const scenario::Scenario& scenario_;
+  records::SavedRun run_;
+  records::Witnesses witnesses_;
+  records::Measurements measured_;
+};
 
 }  // namespace
 
+Summary::Check pending_check(Summary::Pending command) {
+  return {.detail = "its command has not been run; `simclock resume` runs it", .pending = std::move(command)};
+}
+
 void describe_checks(Summary& summary, const scenario::Scenario& scenario, const fs::path& results) {
-  auto earlier = std::exchange(summary.checks, {});
-  constexpr const char* kUnfinished = "the run did not reach its end";
-  for (const scenario::Check& check : scenario.checks) {
-    if (!summary.ended) {
-      if (summary.status == "failed") {
-        summary.checks[check.name] = {false, kUnfinished};
-      }
-    } else if (check.kind == Kind::kMetric) {
-      summary.checks[check.name] = check_metric(check, summary, results);
-    } else if (check.kind == Kind::kAssertions) {
-      summary.checks[check.name] = check_assertions(check, scenario.is_of_study, results);
-    } else if (auto made = earlier.extract(check.name); made && made.mapped().detail != kUnfinished) {
-      summary.checks.insert(std::move(made));
-    } else {
-      summary.checks[check.name] = {.detail = "its command has not been run; `simclock resume` runs it",
-                                    .pending = {{check.command, check.folder, check.timeout.count()}}};
+  std::map<std::string, Summary::Check> checks;
+  if (summary.ended && !scenario.checks.empty()) {
+    Judge judge(summary, scenario, results);
+    for (const scenario::Check& check : scenario.checks) {
+      const auto earlier = summary.checks.find(check.name);
+      const bool is_made =
+          check.kind == Kind::kCommand && earlier != summary.checks.end() && earlier->second.detail != kUnfinished;
+      checks[check.name] = is_made ? earlier->second : judge.make(check);
+    }
+  } else if (summary.status == "failed") {
+    for (const scenario::Check& check : scenario.checks) {
+      checks[check.name] = {false, kUnfinished};
     }
   }
+  summary.checks = std::move(checks);
   describe_verdict(summary, results);
 }
 
 void describe_verdict(Summary& summary, const fs::path& results) {
-  const bool all_passed = std::ranges::all_of(summary.checks, [](const auto& check) { return check.second.passed; });
-  summary.verdict = summary.checks.empty() ? "" : all_passed && summary.status == "completed" ? "passed" : "failed";
-  if (summary.ended && !summary.checks.empty() && !has_pending_checks(summary)) {
+  summary.verdict = verdict_of(summary);
+  if (summary.ended && !summary.checks.empty()) {
     records::keep_verdict(results, to_json_text(summary));
   }
 }
@@ -101,8 +167,15 @@ std::vector<std::string> ways_of_failing(const Summary::Check& check) {
       ways.push_back("broken: " + message);
     }
   }
+  if (check.assertions->empty() || lacks_evidence(check)) {
+    return {check.detail};
+  }
   std::ranges::copy(records::shortfalls(*check.assertions), std::back_inserter(ways));
   return ways;
+}
+
+bool lacks_evidence(const Summary::Check& check) {
+  return !check.passed && (check.detail.ends_with(kLacksFigure) || check.detail.ends_with(kNeverFinished));
 }
 
 bool has_pending_checks(const Summary& summary) {

@@ -7,7 +7,7 @@
 #define SIMCLOCK_JSON_KEYS NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT
 
 namespace simclock::records {
-SIMCLOCK_JSON_KEYS(Assertion, kind, place, reached, held, violation)
+SIMCLOCK_JSON_KEYS(Assertion, kind, place, reached, held, violation, message, id)
 }
 
 namespace simclock::cluster {
@@ -22,6 +22,9 @@ void to_json(nlohmann::json& json, const Summary::Check& check) {
   if (check.pending) {
     json["pending"] = *check.pending;
   }
+  if (check.made_by) {
+    json["made_by"] = *check.made_by;
+  }
 }
 void from_json(const nlohmann::json& json, Summary::Check& check) {
   check = {json.value("passed", false), json.value("detail", "")};
@@ -31,6 +34,19 @@ void from_json(const nlohmann::json& json, Summary::Check& check) {
   if (json.contains("pending")) {
     from_json(json["pending"], check.pending.emplace(Summary::Pending{}));
   }
+  if (json.contains("made_by")) {
+    from_json(json["made_by"], check.made_by.emplace(Summary::Pending{}));
+  }
+}
+
+bool has_passed(const Summary& summary) {
+  return summary.status == "completed" && std::ranges::all_of(summary.checks, [](const auto& check) {
+           return check.second.passed && !check.second.pending;
+         });
+}
+
+std::string verdict_of(const Summary& summary) {
+  return summary.checks.empty() ? "" : has_passed(summary) ? "passed" : "failed";
 }
 
 void to_json(nlohmann::json& json, const Summary::Figure& figure) {
@@ -91,6 +107,7 @@ std::string to_json_text(const Document& document, int indent) {
     if (!document.holds_state) {
       json.erase("holds_state");
     }
+    json["verdict"] = verdict_of(document);
     if (document.checks.empty()) {
       json.erase("verdict");
       json.erase("checks");

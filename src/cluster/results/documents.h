@@ -60,6 +60,7 @@ struct Summary {
     std::string detail;
     std::optional<records::Assertions> assertions;
     std::optional<Pending> pending;
+    std::optional<Pending> made_by;  // The same, once it has run.
   };
   struct Recovery {
     std::string lost;
@@ -112,6 +113,10 @@ struct Summary {
   std::optional<std::set<GuestId>> finished_guests;  // Once the outcome is known.
   std::vector<std::string> missing_files;
 };
+
+// The one test of success: the run has completed, and each of its checks has been made and has passed.
+bool has_passed(const Summary& summary);
+std::string verdict_of(const Summary& summary);
 
 // An entry of hosts.json.
 struct HostEntry {

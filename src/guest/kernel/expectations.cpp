@@ -41,7 +41,7 @@ bool meets_expectation(const scenario::Process& spec, int status, bool told_to_s
     case Expected::kSignal:
       return signal == spec.expect.value;
     case Expected::kRunning:
-      return told_to_stop && spec.expect.excused_by_stop;
+      return told_to_stop && spec.expect.excused_by_stop && (status == 0 || fatal_signal(status) == spec.stop_signal);
     case Expected::kNoFailure:
       return status == 0;
     case Expected::kAny:
@@ -49,11 +49,6 @@ bool meets_expectation(const scenario::Process& spec, int status, bool told_to_s
       break;
   }
   return true;
-}
-
-std::string name_of(const scenario::Process& spec) {
-  const std::string& program = spec.wrapped_program.empty() ? spec.program : spec.wrapped_program;
-  return program.substr(program.rfind('/') + 1);
 }
 
 std::string describe_unmet(const scenario::Process& spec, const std::string& what) {

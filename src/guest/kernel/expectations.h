@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "events/process_notes.h"
 #include "scenario/scenario.h"
 
 namespace simclock::kernel {
@@ -14,7 +15,7 @@ int fatal_signal(int status);
 bool has_succeeded(const scenario::Process& spec, int status, bool told_to_stop);
 bool meets_expectation(const scenario::Process& spec, int status, bool told_to_stop);
 
-std::string name_of(const scenario::Process& spec);
+using events::name_of;
 // Its name, `what` became of it, and what the scenario expects instead.
 std::string describe_unmet(const scenario::Process& spec, const std::string& what);
 

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <utility>
 
+#include "guest/caught_signals.h"
 #include "guest/kernel/expectations.h"
 #include "guest/kernel/signals/signals.h"
 #include "guest/world.h"
@@ -16,11 +17,10 @@ namespace {
 using EventKind = scenario::GuestEvent::Kind;
 using Role = scenario::Process::Role;
 using Sign = scenario::Sign::Kind;
+using Way = events::EndNote::Way;
 
 // Guests that start together must not read the same clock: Raft members seed their timers from it.
 constexpr Duration kStartJitter = 100us;
-// A handler may report a signal, or tidy up, and then die of it. A process that lives longer has survived it.
-constexpr Duration kTimeToDieOfASignal = 500ms;
 // These ask a process to leave, which may take it any time.
 constexpr std::array kRequestsToLeave{SIGTERM, SIGINT, SIGQUIT};
 
@@ -75,7 +75,11 @@ void Services::schedule(size_t process, Instant earliest) {
 
 void Services::power_off() {
   set_paused(false);
-  for (Service& service : services_) {
+  for (size_t process = 0; process < services_.size(); ++process) {
+    Service& service = services_[process];
+    if (is_run(process) || service.runs || service.start != kNever) {
+      note_end(process, Way::kCut);
+    }
     const Restarts before = service.restarts;
     service = {};
     service.restarts.own_failures = before.own_failures;
@@ -134,8 +138,13 @@ void Services::signal_all(int signal) {
 void Services::on_signal_caught(size_t process, int signal) {
   const auto sent = services_[process].signals_sent.find(signal);
   if (sent != services_[process].signals_sent.end() && std::ranges::count(kRequestsToLeave, signal) == 0) {
-    sent->second = time_awake() + kTimeToDieOfASignal;
+    sent->second = time_awake() + guest::kTimeToDieOfASignal;
   }
+}
+
+void Services::on_signal_survived(size_t process, int signal) {
+  std::erase_if(services_[process].signals_sent,
+                [&](const auto& sent) { return sent.first == signal && sent.second != kNever; });
 }
 
 void Services::crash(bool keeps_down) {
@@ -146,6 +155,9 @@ void Services::crash(bool keeps_down) {
       service.is_crashed = true;
       service.is_kept_down |= keeps_down;
       service.is_recalled = false;
+    }
+    if (is_run(process) && !service.runs && keeps_down) {
+      note_end(process, Way::kCut);
     }
     if (is_due && keeps_down) {
       service.start = kNever;
@@ -236,7 +248,7 @@ void Services::sweep(size_t process) {
     return init_.kill_group(process);
   }
   for (Service& service : services_) {
-    service.is_crashed |= service.runs;
+    service.is_swept |= service.runs;
   }
   init_.kill_all();
 }
@@ -257,6 +269,22 @@ bool Services::is_excused(const Service& service, int status) const {
          (status == 0 ? std::ranges::any_of(kRequestsToLeave, was_sent) : was_sent(fatal_signal(status)));
 }
 
+void Services::note_end(size_t process, Way way) {
+  init_.note(events::EndNote{static_cast<uint32_t>(process), way}.text());
+}
+
+void Services::note_exit(size_t process, int status, bool is_own_doing) {
+  const scenario::Process& spec = spec_of(process);
+  const bool is_as_expected = spec.expect.awaited() ? meets_expectation(spec, status, false) : status == 0;
+  if (is_as_expected && (is_own_doing || status != 0)) {
+    note_end(process, Way::kFinished);
+  } else if (!is_own_doing) {
+    note_end(process, Way::kCut);
+  } else if (services_[process].told_to_stop && fatal_signal(status) == spec.stop_signal) {
+    note_end(process, Way::kStopped);
+  }
+}
+
 void Services::on_exit(size_t process, int status) {
   Service& service = services_[process];
   service.runs = false;
@@ -270,6 +298,7 @@ void Services::on_exit(size_t process, int status) {
   }
   has_one_died_ |= fatal_signal(status) != 0;
   const bool is_own_doing = !is_excused(service, status);
+  note_exit(process, status, is_own_doing);
   if (service.is_recalled) {
     schedule(process, init_.now() + kLeastReaction);
   } else if (!restart_by_policy(process, status, is_own_doing)) {
@@ -278,7 +307,9 @@ void Services::on_exit(size_t process, int status) {
       service.failure_to_tell = status;
     }
     if (is_own_doing && !meets_expectation(spec, status, service.told_to_stop)) {
-      init_.fail(describe_unmet(spec, describe_exit(status)));
+      const bool was_swept = service.is_swept && fatal_signal(status) == SIGKILL;
+      init_.fail(describe_unmet(
+          spec, was_swept ? "was killed by the `restart` of its guest's process" : describe_exit(status)));
     }
     if (all_that_run([](const Service& each) { return each.has_succeeded; })) {
       give(Sign::kCompleted);
@@ -294,7 +325,7 @@ void Services::on_carrier_end(size_t process, int status) {
   if (status == 0) {
     taker_.reset();
     release(init_.now() + kLeastReaction);
-  } else if (services_[process].is_crashed) {
+  } else if (services_[process].is_crashed || services_[process].is_swept) {
     schedule(process, init_.now() + kLeastReaction);
   } else {
     init_.fail(fmt::format("a folder could not be copied {} another guest: {} {}", process == giver_ ? "to" : "from",

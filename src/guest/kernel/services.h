@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "events/process_notes.h"
 #include "events/timeline.h"
 #include "guest/guest.h"
 #include "guest/kernel/restarts.h"
@@ -65,6 +66,8 @@ class Services {
   void on_cannot_start(size_t process, int error);
   // A signal that it was sent does not kill it outright.
   void on_signal_caught(size_t process, int signal);
+  // And it has gone back to sleep since.
+  void on_signal_survived(size_t process, int signal);
   void on_exit(size_t process, int status);
   // On an address that other guests can reach.
   void on_listening(uint16_t port);
@@ -86,6 +89,7 @@ class Services {
     bool told_to_stop = false;
     bool has_succeeded = false;
     bool is_crashed = false;              // A crash has killed it, or is about to.
+    bool is_swept = false;                // So has the restart of another process.
     bool is_kept_down = false;            // Until the end of a crash.
     bool is_recalled = false;             // The crash has ended before it had died.
     std::map<int, Instant> signals_sent;  // By events, with until when each may be the cause of its end.
@@ -110,6 +114,8 @@ class Services {
   void stop(size_t process);
   void sweep(size_t process);
   [[nodiscard]] bool is_excused(const Service& service, int status) const;
+  void note_end(size_t process, events::EndNote::Way way);
+  void note_exit(size_t process, int status, bool is_own_doing);
   bool restart_by_policy(size_t process, int status, bool is_own_doing);
   void schedule_check();
   void on_check_end(int status);

@@ -10,6 +10,7 @@
 #include "guest/kernel/cpu/cpu.h"
 #include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/file_system.h"
+#include "guest/kernel/files/output_file.h"
 #include "guest/kernel/files/tree/volume.h"
 #include "guest/kernel/net/inet/udp.h"
 #include "guest/kernel/net/ip/ip_layer.h"
@@ -60,6 +61,7 @@ void Supervisor::act() {
     kernel_.network().set_paused(paused_);
   }
   services_.act();
+  look_for_survivors();
   resuming_ = (was_paused || resuming_) && !paused_;
   plan();
 }
@@ -117,7 +119,8 @@ void Supervisor::power_off() {
   kernel_.network().set_powered(false);
   set_paused(false);
   destroy_all_processes(kernel_);
-  kernel_.open_lines().note_kill([this](guest::OutputStream stream) { kernel_.write_output(stream, {}); });
+  break_off_all_lines(kernel_);
+  caught_ = {};
   kernel_.files().lose_power();
   std::ignore = kernel_.take_charges();  // No kernel has done this work, so it must not hold up the next start.
   running_.clear();
@@ -167,6 +170,8 @@ void Supervisor::start(size_t process) {
     return services_.on_exit(process, W_EXITCODE(1, 0));
   }
   running_[*pid] = process;
+  kernel_.processes().find(*pid)->origin = process;
+  kernel_.open_lines().note_start(process);
   if (wanted.role == Role::kCheck) {
     kernel_.files().discard_output(*kernel_.processes().find(*pid));
   }
@@ -176,9 +181,27 @@ void Supervisor::signal(size_t process, int signal) {
   if (const Process* target = kernel_.processes().find(last_pids_[process])) {
     if (disposition_of(*target, signal) != Disposition::kTerminate) {
       services_.on_signal_caught(process, signal);
+      caught_.add(process, signal, now());
     }
     kernel_.processes().send_signal(target->pid, signal);
   }
+}
+
+void Supervisor::look_for_survivors() {
+  caught_.look(now(), [this](uint32_t process, int signal) {
+    const Process* target = kernel_.processes().find(last_pids_[process]);
+    if (target == nullptr || target->exit_status) {
+      return true;
+    }
+    // A handler blocks its signal.
+    const bool has_survived =
+        (target->threads().front()->signals.blocked & signal_bit(signal)) == 0 && !target->stopped &&
+        std::ranges::all_of(target->threads(), [](const Thread* thread) { return thread->state_letter() == 'S'; });
+    if (has_survived) {
+      services_.on_signal_survived(process, signal);
+    }
+    return has_survived;
+  });
 }
 
 void Supervisor::kill_group(size_t process) {
@@ -214,6 +237,8 @@ void Supervisor::foresee() {
   plan();
 }
 
-void Supervisor::plan() { next_action_ = std::min(timeline_.next_at(spec()), services_.next_action()); }
+void Supervisor::plan() {
+  next_action_ = std::min({timeline_.next_at(spec()), services_.next_action(), paused_ ? kNever : caught_.next_look()});
+}
 
 }  // namespace simclock::kernel

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "events/timeline.h"
+#include "guest/caught_signals.h"
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/core/mailbox.h"
 #include "guest/kernel/core/process_table.h"
@@ -59,6 +60,7 @@ class Supervisor final : private InitProcess, private Services::Init {
   void fail(std::string_view reason) override { kernel_.outbox().add_failure(now(), reason); }
 
   void plan();
+  void look_for_survivors();
   void apply(const scenario::GuestEvent& event);
   void follow_settings();
   NameServer::State& names();
@@ -78,6 +80,7 @@ class Supervisor final : private InitProcess, private Services::Init {
   std::map<int, size_t> running_;  // The scenario's processes, by pid.
   std::vector<int> last_pids_;
   Instant last_started_;
+  guest::CaughtSignals caught_;
 };
 
 }  // namespace simclock::kernel

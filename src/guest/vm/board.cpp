@@ -168,6 +168,12 @@ void Board::serve() {
       case SIMCLOCK_REMAPPING:
         listener_.on_remapping();
         break;
+      case SIMCLOCK_WRITER:
+        listener_.on_writer(now(), load<simclock_writer>(payload.data()));
+        break;
+      case SIMCLOCK_WRITER_ENDED:
+        listener_.on_writer_ended(now(), static_cast<int>(request.time), payload.front() != 0);
+        break;
       case SIMCLOCK_CONTROL:
         if (payload.size() >= sizeof(InitNotice)) {
           listener_.on_notice(now(), load<InitNotice>(payload.data()), payload.subspan(sizeof(InitNotice)));

@@ -12,11 +12,11 @@
 #include "guest/guest.h"
 #include "guest/kernel/cpu/hidden_load.h"
 #include "guest/kernel/services.h"
-#include "guest/open_lines.h"
 #include "guest/vm/board.h"
 #include "guest/vm/file_intake.h"
 #include "guest/vm/input_log.h"
 #include "guest/vm/vm_folder.h"
+#include "guest/vm/vm_output.h"
 #include "guest/world.h"
 
 namespace simclock::vm {
@@ -255,7 +255,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
         services_.power_on();
         return boot();
       case EventKind::kKill:
-        open_lines_.note_kill([this](OutputStream stream) { on_output(now_, stream, {}); });
+        output_.on_kill(*sink_, now_);
         end_usage(now_);
         tear_writes();
         power_off();
@@ -437,8 +437,15 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
       return;
     }
     progress_.digest = hash64(text, progress_.digest + to_ns(at));
-    open_lines_.note_write(stream, text);
-    sink_->output(std::max(at, now_), stream, text);
+    output_.on_text(*sink_, std::max(at, now_), stream, text);
+  }
+
+  void on_writer(Instant at, const simclock_writer& writer) override { output_.on_writer(at, writer); }
+
+  void on_writer_ended(Instant at, int pid, bool is_by_signal) override {
+    if (!board_ || !board_->is_unseen()) {
+      output_.on_writer_ended(*sink_, std::max(at, now_), pid, is_by_signal);
+    }
   }
 
   // The host's limit on mappings can make a second's computing last for minutes, and that is no fault of the program.
@@ -474,6 +481,10 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
         return board_->hold_programs(false);
       case InitNotice::Kind::kCatches:
         return services_.on_signal_caught(process_of(notice), notice.value);
+      case InitNotice::Kind::kSurvived:
+        return services_.on_signal_survived(process_of(notice), notice.value);
+      case InitNotice::Kind::kStarted:
+        return output_.on_start(process_of(notice), notice.value);
       case InitNotice::Kind::kListening:
         return services_.on_listening(notice.value);
       case InitNotice::Kind::kExited:
@@ -508,7 +519,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   guest::Report report_;  // Of earlier boots.
   guest::Usage::Figures usage_of_earlier_boots_{};
   std::optional<guest::Usage::Figures> usage_at_boot_;  // Which takes none of the run's time. Nothing unless it is up.
-  guest::OpenLines open_lines_;
+  VmOutput output_;
   NoSink no_sink_;
   guest::Sink* sink_ = &no_sink_;
   std::optional<FileIntake> intake_;

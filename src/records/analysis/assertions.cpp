@@ -4,8 +4,8 @@
 
 #include <nlohmann/json.hpp>
 #include <set>
+#include <sstream>
 
-#include "events/assertion_note.h"
 #include "records/analysis/saved_run.h"
 #include "records/analysis/text.h"
 
@@ -17,24 +17,52 @@ using Json = nlohmann::json;
 struct Line {
   Instant at;
   GuestId guest = 0;
+  uint32_t process = 0;
   std::string text;
 };
 
+// Joins each writer's pieces.
 class LineCollector final : public RecordVisitor {
  public:
   explicit LineCollector(const std::vector<GuestId>& guests) : guests_(guests.begin(), guests.end()) {}
 
-  std::vector<Line> lines;
+  // In order of time, and with those that have no newline.
+  std::vector<Line> lines() && {
+    for (auto& [writer, line] : open_) {
+      lines_.push_back(std::move(line));
+    }
+    std::ranges::stable_sort(lines_, {}, [](const Line& line) { return std::pair(line.at, line.guest); });
+    return std::move(lines_);
+  }
 
  private:
   void note(GuestId guest, Instant at, std::string_view text) override {
-    if (text.starts_with(events::kAssertionNote) && text != events::kAssertionNote && guests_.contains(guest)) {
-      lines.push_back({at, guest, valid_utf8(text.substr(events::kAssertionNote.size()))});
+    if (const auto piece = guests_.contains(guest) ? events::AssertionNote::parse(text) : std::nullopt) {
+      Line& line = open_[{guest, piece->pid}];
+      line = {at, guest, piece->process, std::move(line.text.append(piece->bytes))};
+      if (line.text.ends_with('\n') || piece->process == events::kUnknownProcess) {
+        lines_.push_back(std::move(line));
+        open_.erase({guest, piece->pid});
+      }
     }
   }
 
   std::set<GuestId> guests_;
+  std::map<std::pair<GuestId, uint32_t>, Line> open_;
+  std::vector<Line> lines_;
 };
+
+// Some SDKs put nothing between their reports.
+std::vector<Json> reports_in(const std::string& text) {
+  std::vector<Json> reports;
+  for (std::istringstream stream(valid_utf8(text)); !(stream >> std::ws).eof();) {
+    stream >> reports.emplace_back();
+    if (!reports.back().is_object()) {
+      throw std::invalid_argument("it is not a JSON object");
+    }
+  }
+  return reports;
+}
 
 std::string kind_of(const Json& record) {
   const std::string type = record.at("assert_type");
@@ -53,7 +81,10 @@ std::string kind_of(const Json& record) {
 
 Assertion assertion_in(const Json& record, const std::string& occasion) {
   constexpr size_t kMostDetail = 300;
-  Assertion assertion{.kind = kind_of(record), .reached = record.at("hit")};
+  Assertion assertion{.kind = kind_of(record), .reached = record.at("hit"), .message = record.at("message")};
+  if (const Json id = record.value("id", Json()); id.is_string() && id != assertion.message) {
+    assertion.id = id;
+  }
   assertion.held = assertion.reached && record.at("condition");
   if (const Json place = record.value("location", Json()); place.contains("file") && place["file"].is_string()) {
     assertion.place = fmt::format("{}:{}", place["file"].get<std::string>(), place.value("begin_line", Json(0)).dump());
@@ -66,70 +97,80 @@ Assertion assertion_in(const Json& record, const std::string& occasion) {
   return assertion;
 }
 
-std::string describe(const std::string& message, const Assertion& assertion, const std::string& what) {
-  return fmt::format("{} '{}'{} was {}", assertion.kind, message,
+std::string describe(const Assertion& assertion, const std::string& what) {
+  return fmt::format("{} '{}'{} was {}", assertion.kind, assertion.message,
                      assertion.place.empty() ? "" : " (" + assertion.place + ")", what);
+}
+
+void add(Assertions& all, const Assertion& one) {
+  Assertion* known = &all.try_emplace(one.message, one).first->second;
+  for (int number = 2; std::tie(known->message, known->kind, known->id) != std::tie(one.message, one.kind, one.id);
+       ++number) {
+    known = &all.try_emplace(fmt::format("{} ({})", one.message, number), one).first->second;
+  }
+  if (known->violation.empty() && !one.violation.empty()) {
+    known->place = one.place;
+    known->violation = one.violation;
+  }
+  known->reached |= one.reached;
+  known->held |= one.held;
 }
 
 }  // namespace
 
-void Assertion::add(const Assertion& other) {
-  if (kind.empty() || (violation.empty() && !other.violation.empty())) {
-    kind = other.kind;
-    place = other.place;
-    violation = other.violation;
+void add(Assertions& all, const Assertions& more) {
+  for (auto [key, one] : more) {
+    one.message = one.message.empty() ? key : one.message;  // Releases up to 0.9.0 wrote only the key.
+    add(all, one);
   }
-  reached |= other.reached;
-  held |= other.held;
 }
 
 std::vector<std::string> violations(const Assertions& assertions) {
+  if (assertions.empty()) {
+    return {"no program reported any assertion"};
+  }
   std::vector<std::string> found;
-  for (const auto& [message, each] : assertions) {
+  for (const auto& [key, each] : assertions) {
     if (!each.violation.empty()) {
-      found.push_back(describe(message, each, (each.kind == "Unreachable" ? "reached " : "false ") + each.violation));
+      found.push_back(describe(each, (each.kind == "Unreachable" ? "reached " : "false ") + each.violation));
     }
   }
   return found;
 }
 
 std::vector<std::string> shortfalls(const Assertions& assertions) {
-  if (assertions.empty()) {
-    return {"no program reported any assertion"};
-  }
   std::vector<std::string> found;
-  for (const auto& [message, each] : assertions) {
+  for (const auto& [key, each] : assertions) {
     if (!each.reached && !each.kind.ends_with("Unreachable")) {
-      found.push_back(describe(message, each, "never reached"));
+      found.push_back(describe(each, "never reached"));
     } else if (each.kind == "Sometimes" && !each.held) {
-      found.push_back(describe(message, each, "never true"));
+      found.push_back(describe(each, "never true"));
     }
   }
   return found;
 }
 
-Assertions read_assertions(const SavedRun& run, const std::vector<GuestId>& guests) {
+Reports read_assertions(const SavedRun& run, const std::vector<GuestId>& guests) {
   LineCollector collector(guests);
-  TapeDeck deck = run.open_tapes({.outputs = true});
-  for (int64_t interval = next_interval(deck); interval < run.manifest.end_interval(); interval = next_interval(deck)) {
-    for (TapeReader* tape : deck.tapes()) {
-      tape->read(0, interval + 1, collector);
-    }
-  }
-  std::ranges::stable_sort(collector.lines, {}, [](const Line& line) { return std::pair(line.at, line.guest); });
-  Assertions assertions;
-  for (const auto& [at, guest, text] : collector.lines) {
+  read_outputs(run, collector);
+  Reports reports;
+  for (const auto& [at, guest, process, text] : std::move(collector).lines()) {
     const std::string occasion = fmt::format("on {} at {} s", run.name_of(guest), seconds_text(at));
     try {
-      if (const Json line = Json::parse(text); line.contains("antithesis_assert")) {
-        const Json& record = line["antithesis_assert"];
-        assertions[record.at("message")].add(assertion_in(record, occasion));
+      for (const Json& report : reports_in(text)) {
+        if (report.contains("antithesis_assert")) {
+          const Assertion assertion = assertion_in(report["antithesis_assert"], occasion);
+          add(reports.assertions, assertion);
+          if (assertion.reached) {
+            reports.heard[guest].insert(process);
+          }
+        }
       }
     } catch (const std::exception& error) {
       throw std::runtime_error(fmt::format("what the SDK wrote {} cannot be read: {:.200}", occasion, error.what()));
     }
   }
-  return assertions;
+  return reports;
 }
 
 }  // namespace simclock::records

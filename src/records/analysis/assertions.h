@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "base/packet.h"
+#include "records/analysis/witnesses.h"
 
 namespace simclock::records {
 
@@ -21,19 +21,26 @@ struct Assertion {
   bool reached = false;
   bool held = false;      // At least once.
   std::string violation;  // For people: the first, if there was any.
-
-  void add(const Assertion& other);
+  std::string message;
+  std::string id;  // The SDK's, unless that is the message.
 };
 
-// By their messages.
+// By their messages. A namesake of another kind or id has a number after that.
 using Assertions = std::map<std::string, Assertion>;
 
-// For people: those that one outcome has broken, whatever else happens.
+void add(Assertions& all, const Assertions& more);
+
+// For people: those that one outcome has broken, whatever else happens; or that there are none at all.
 std::vector<std::string> violations(const Assertions& assertions);
 // And those that still lack an outcome, which another run could supply.
 std::vector<std::string> shortfalls(const Assertions& assertions);
 
-// Throws std::runtime_error for a line that cannot be read, since it might have told of a violation.
-Assertions read_assertions(const SavedRun& run, const std::vector<GuestId>& guests);
+struct Reports {
+  Assertions assertions;
+  Heard heard;  // Those that have reached one.
+};
+
+// Throws std::runtime_error for a byte that cannot be read, since it might have told of a violation.
+Reports read_assertions(const SavedRun& run, const std::vector<GuestId>& guests);
 
 }  // namespace simclock::records

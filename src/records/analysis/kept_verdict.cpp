@@ -9,16 +9,14 @@ std::filesystem::path path_in(const std::filesystem::path& results) { return rec
 
 Json member_of(const Json& object, const char* key) { return object.contains(key) ? object[key] : Json(); }
 
-// Null while a command has yet to run.
+// A check is null while its command has yet to run.
 Json verdict_in(const std::string& summary_text) {
   const Json summary = Json::parse(summary_text, nullptr, false);
   const Json checks = member_of(summary, "checks");
   Json passed;
   for (const auto& [name, check] : checks.items()) {
-    if (check.contains("pending")) {
-      return {};
-    }
-    passed[name] = member_of(check, "passed");
+    const bool is_pending = check.contains("pending") && member_of(check, "passed") == false;
+    passed[name] = is_pending ? Json() : Json(member_of(check, "passed") == true);
   }
   return {{"verdict", member_of(summary, "verdict")}, {"passed", passed}, {"format", kFormatVersion}};
 }
@@ -31,10 +29,20 @@ void keep_verdict(const std::filesystem::path& results, const std::string& summa
 
 std::optional<std::string> find_other_verdict(const std::filesystem::path& results) {
   const Json claimed = verdict_in(read_file(results / "summary.json"));
-  if (claimed.is_null() || (claimed["verdict"].is_null() && !std::filesystem::exists(path_in(results)))) {
+  const bool is_pending =
+      std::any_of(claimed["passed"].begin(), claimed["passed"].end(), [](const Json& each) { return each.is_null(); });
+  // Releases up to 0.9.0 kept none while a command had yet to run.
+  if (claimed["verdict"] == (is_pending ? Json("failed") : Json()) && !std::filesystem::exists(path_in(results))) {
     return std::nullopt;
   }
-  const Json kept = read_json_file(path_in(results), std::nullopt, [](const Json& json) { return json; });
+  Json kept = read_json_file(path_in(results), std::nullopt, [](const Json& json) { return json; });
+  // A crash may come between the two files, and the summary then asks for a command to be run again.
+  for (const auto& [name, passed] : claimed["passed"].items()) {
+    if (passed.is_null() && member_of(kept, "passed").contains(name)) {
+      kept["passed"][name] = nullptr;
+      kept["verdict"] = "failed";
+    }
+  }
   if (kept == claimed) {
     return std::nullopt;
   }

@@ -23,18 +23,32 @@ constexpr size_t kLeastBuffer = 512;
 
 using Ending = LogLines::Ending;
 
-size_t index_of(GuestId guest, const Output& output) { return guest * kStreams + static_cast<size_t>(output.stream); }
-
 std::filesystem::path file_of(const SavedRun& run, GuestId guest, guest::OutputStream stream) {
   return guest_folder(run.folder, run.name_of(guest)) / name_of(stream);
 }
 
 }  // namespace
 
+void LogMerger::Writers::note(GuestId guest, std::string_view text) {
+  if (const auto writer = merger_.keeps_writers_apart ? events::WriterNote::parse(text) : std::nullopt) {
+    notes_[{guest, writer->is_error_stream ? guest::OutputStream::kStderr : guest::OutputStream::kStdout}] = *writer;
+  }
+}
+
+events::WriterNote LogMerger::Writers::of(GuestId guest, const Output& output) const {
+  const auto found = notes_.find({guest, output.stream});
+  return found == notes_.end() ? events::WriterNote{} : found->second;
+}
+
+size_t LogMerger::Writers::index_of(GuestId guest, const Output& output) const {
+  return (of(guest, output).strand * merger_.run_.guest_count() + guest) * kStreams +
+         static_cast<size_t>(output.stream);
+}
+
 // Finds the places where a guest's output breaks off: before each kill, where its writer died, and at its end.
 class LogMerger::BreakFinder final : public RecordVisitor {
  public:
-  explicit BreakFinder(LogMerger& merger) : merger_(merger) {
+  explicit BreakFinder(LogMerger& merger) : merger_(merger), writers_(merger) {
     const SavedRun& run = merger.run_;
     const events::Decisions decisions = decisions_of(run);
     for (GuestId guest = 0; guest < run.guest_count(); ++guest) {
@@ -53,9 +67,9 @@ class LogMerger::BreakFinder final : public RecordVisitor {
     if (!merger_.wants(guest, output)) {
       return;
     }
-    Stream& stream = streams_[index_of(guest, output)];
-    auto& breaks = merger_.open_[index_of(guest, output)].breaks;
-    undecided_.erase(index_of(guest, output));
+    Stream& stream = streams_[writers_.index_of(guest, output)];
+    auto& breaks = merger_.open_[writers_.index_of(guest, output)].breaks;
+    undecided_.erase(writers_.index_of(guest, output));
     if (output.text.empty()) {
       breaks[stream.bytes] = Ending::kCut;
       stream.next_kill = output.at;
@@ -70,10 +84,12 @@ class LogMerger::BreakFinder final : public RecordVisitor {
       const bool is_cut = stream.next_kill != kNever || output.text.size() % kLeastBuffer == 0;
       breaks[stream.bytes] = is_cut ? Ending::kCut : Ending::kEndOfOutput;
       if (output.at < merger_.filter_.until) {
-        undecided_.insert(index_of(guest, output));
+        undecided_.insert(writers_.index_of(guest, output));
       }
     }
   }
+
+  void note(GuestId guest, Instant /*at*/, std::string_view text) override { writers_.note(guest, text); }
 
   // Whether a line that the filter may show could still go on.
   [[nodiscard]] bool needs_more() const { return !undecided_.empty(); }
@@ -83,7 +99,8 @@ class LogMerger::BreakFinder final : public RecordVisitor {
   void leave_lines_open(Instant damage) {
     for (const size_t index : undecided_) {
       const Stream* stream = &streams_[index];
-      const auto file = file_of(merger_.run_, index / kStreams, static_cast<guest::OutputStream>(index % kStreams));
+      const auto file = file_of(merger_.run_, index / kStreams % merger_.run_.guest_count(),
+                                static_cast<guest::OutputStream>(index % kStreams));
       if (std::error_code gone;
           stream->next_kill >= damage && std::filesystem::file_size(file, gone) != stream->bytes) {
         merger_.open_[index].breaks.erase(stream->bytes);
@@ -98,6 +115,7 @@ class LogMerger::BreakFinder final : public RecordVisitor {
   };
 
   LogMerger& merger_;
+  Writers writers_;
   std::unordered_map<size_t, Stream> streams_;
   std::set<size_t> undecided_;
   std::unordered_map<GuestId, std::set<Instant>> kills_;
@@ -164,7 +182,7 @@ void LogMerger::output(GuestId guest, int64_t /*interval*/, const Output& output
   if (!wants(guest, output) || output.at >= filter_.until) {
     return;
   }
-  OpenLine& line = open_[index_of(guest, output)];
+  OpenLine& line = open_[writers_.index_of(guest, output)];
   if (output.text.empty()) {
     if (!line.text.empty()) {
       hold(line, "", Ending::kCut);
@@ -172,6 +190,9 @@ void LogMerger::output(GuestId guest, int64_t /*interval*/, const Output& output
     return;
   }
   line.place = {output.at, guest, output.stream, std::max<uint64_t>(line.place.first_number, 1)};
+  const events::WriterNote writer = writers_.of(guest, output);
+  line.place.process = writer.process;
+  line.place.strand = writer.strand;
   std::string_view text = as_text(output.text);
   if (const size_t last = text.rfind('\n'); last != std::string_view::npos) {
     hold(line, text.substr(0, last), Ending::kNewline);

@@ -10,6 +10,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "events/process_notes.h"
 #include "records/analysis/saved_run.h"
 
 namespace simclock::records {
@@ -28,6 +29,9 @@ struct LogLines {
     kCut,          // A kill, its writer's death or a program's full buffer.
     kLength        // The next lines of its stream begin with more of it.
   } ending = Ending::kNewline;
+
+  uint32_t process = 0;  // These two are as in events::WriterNote, if the lines are kept apart by their writers.
+  uint64_t strand = 0;
 
   // Calls visit(number, line).
   template <class Visit>
@@ -51,6 +55,9 @@ class LogMerger : private RecordVisitor {
   // Output with no newline in it must not fill our memory, so a longer line is handed over in parts.
   size_t longest_line = 1 << 20;
 
+  // Or else they are as in the guest's files, where one process's bytes may lie within another's line.
+  bool keeps_writers_apart = false;
+
   // Hands over all lines. One that no newline ends comes at the time of its last write. If a tape is damaged, hands
   // over the whole lines before that and throws DamagedRecords.
   void read_all();
@@ -68,8 +75,21 @@ class LogMerger : private RecordVisitor {
     std::map<uint64_t, LogLines::Ending> breaks;  // By the number of bytes before them.
   };
   class BreakFinder;
+  // Who is writing each guest's streams.
+  class Writers {
+   public:
+    explicit Writers(const LogMerger& merger) : merger_(merger) {}
+    void note(GuestId guest, std::string_view text);
+    [[nodiscard]] events::WriterNote of(GuestId guest, const Output& output) const;
+    [[nodiscard]] size_t index_of(GuestId guest, const Output& output) const;
+
+   private:
+    const LogMerger& merger_;
+    std::map<std::pair<GuestId, guest::OutputStream>, events::WriterNote> notes_;
+  };
 
   void output(GuestId guest, int64_t interval, const Output& output) override;
+  void note(GuestId guest, Instant /*at*/, std::string_view text) override { writers_.note(guest, text); }
   void hold(OpenLine& line, std::string_view rest, LogLines::Ending ending);
   [[nodiscard]] bool wants(GuestId guest, const Output& output) const;
   void release();
@@ -80,7 +100,8 @@ class LogMerger : private RecordVisitor {
   bool with_strace_;
   Take take_;
   int64_t first_unread_ = 0;
-  std::unordered_map<size_t, OpenLine> open_;  // By guest and stream.
+  std::unordered_map<size_t, OpenLine> open_;  // By strand, guest and stream.
+  Writers writers_{*this};
   std::vector<LogLines> finished_;
   std::pmr::monotonic_buffer_resource finished_text_;
 };

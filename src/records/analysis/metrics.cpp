@@ -53,11 +53,14 @@ class Gauge {
     LogLines{.text = text}.for_each([&](uint64_t, std::string_view whole) {
       const re2::StringPiece line(whole.data(), whole.size());
       re2::StringPiece group;
-      if (metric_->reduction == Metric::Reduction::kCount) {
-        values_.resize(values_.size() + (RE2::PartialMatch(line, *pattern_) ? 1 : 0));
-      } else if (!RE2::PartialMatch(line, *pattern_, &group) || group.empty()) {
+      const bool counts = metric_->reduction == Metric::Reduction::kCount;
+      if (!(counts ? RE2::PartialMatch(line, *pattern_) : RE2::PartialMatch(line, *pattern_, &group))) {
         return;
-      } else if (is_unfinished && may_go_on({group.end(), line.end()})) {
+      }
+      basis_.heard[lines.guest].insert(lines.process);
+      if (counts) {
+        values_.emplace_back();
+      } else if (is_unfinished && (group.empty() || may_go_on({group.end(), line.end()}))) {
         cut_line_of_ = guest;
       } else if (std::isnan(take(lines.guest, number_in(group))) &&
                  (misread_.empty() || metric_->reduction == Metric::Reduction::kLast)) {
@@ -72,25 +75,30 @@ class Gauge {
   void report(Measurements& measurements) {
     const long double exact = reduce();
     const double figure = measurements.figures[metric_->name] = static_cast<double>(exact);
-    if (metric_->reduction == Metric::Reduction::kSum || metric_->reduction == Metric::Reduction::kMean) {
-      const size_t divisor = metric_->reduction == Metric::Reduction::kMean ? values_.size() : 1;
-      measurements.computed[metric_->name] =
-          std::isfinite(figure)
-              ? decimal_sum(std::vector<double>(values_.begin(), values_.end())) / static_cast<double>(divisor)
-              : figure;
-    } else if (is_large_whole(exact)) {
+    const bool is_mean = metric_->reduction == Metric::Reduction::kMean;
+    const bool is_computed = is_mean || metric_->reduction == Metric::Reduction::kSum;
+    if (is_large_whole(exact) && (!is_computed || whole_sum())) {
       measurements.wholes[metric_->name] = exact;
+    } else if (is_computed) {
+      measurements.computed[metric_->name] = std::isfinite(figure) && !whole_sum()
+                                                 ? decimal_sum(std::vector<double>(values_.begin(), values_.end())) /
+                                                       static_cast<double>(is_mean ? values_.size() : 1)
+                                                 : figure;
+      if (std::abs(figure) >= 0x1p53) {
+        measurements.warnings.push_back(fmt::format("the metric {} is so large that it is rounded", metric_->name));
+      }
     }
     if (!cut_line_of_.empty()) {
-      measurements.warnings.push_back(
+      basis_.omission = measurements.warnings.emplace_back(
           fmt::format("the metric {} leaves out a line that {} never finished, whose number may be cut short",
                       metric_->name, cut_line_of_));
     }
     if (!long_line_of_.empty()) {
-      measurements.warnings.push_back(
+      basis_.omission = measurements.warnings.emplace_back(
           fmt::format("the metric {} leaves out what follows the first {} MiB of a line of {}", metric_->name,
                       kLongestLine >> 20, long_line_of_));
     }
+    measurements.bases[metric_->name] = basis_;
     if (std::isnan(figure)) {
       measurements.warnings.push_back(
           misread_.empty()
@@ -107,33 +115,26 @@ class Gauge {
     return figure;
   }
 
-  // Whose figure, if anyone's, the metric may be taken to cover and does not.
-  [[nodiscard]] std::optional<std::string> blind_spot(const SavedRun& run, const std::set<GuestId>& finished) {
-    using enum Metric::Reduction;
-    const bool keeps_one = metric_->reduction == kFirst || metric_->reduction == kLast;
-    for (const auto& [guest, figure] : own_figures_) {
-      if (keeps_one && figure != reduce()) {
-        return fmt::format("it is only the {} number that any guest printed, and {} gave {}; set its `reduce`",
-                           metric_->reduction == kFirst ? "first" : "last", run.name_of(guest),
-                           static_cast<double>(figure));
-      }
-    }
-    // Servers never finish, and need not all have something to say.
-    const bool is_of_clients =
-        std::ranges::any_of(own_figures_, [&](const auto& own) { return finished.contains(own.first); });
-    for (const GuestId guest : metric_->from) {
-      if (is_of_clients && !own_figures_.contains(guest) && !finished.contains(guest)) {
-        return fmt::format("{} gave no number, and never finished", run.name_of(guest));
-      }
-    }
-    return std::nullopt;
-  }
-
  private:
   long double take(GuestId guest, long double number) {
-    long double& own = own_figures_.try_emplace(guest, number).first->second;
-    own = metric_->reduction == Metric::Reduction::kFirst ? own : number;
+    if (metric_->reduction == Metric::Reduction::kFirst) {
+      basis_.own_figures.try_emplace(guest, number);
+    } else if (metric_->reduction == Metric::Reduction::kLast) {
+      basis_.own_figures[guest] = number;
+    }
     return values_.emplace_back(number);
+  }
+
+  // If all are whole numbers of up to 64 bits.
+  [[nodiscard]] std::optional<long double> whole_sum() const {
+    __int128_t sum = 0;
+    for (const long double value : values_) {
+      if (value != std::trunc(value) || std::abs(value) >= 0x1p64L) {
+        return std::nullopt;
+      }
+      sum += static_cast<__int128_t>(value);
+    }
+    return static_cast<long double>(sum);
   }
 
   // Given what follows a number until its line breaks off.
@@ -161,9 +162,9 @@ class Gauge {
       case kMax:
         return percentile(100);
       case kSum:
-        return sum;
+        return whole_sum().value_or(sum);
       case kMean:
-        return sum / count;
+        return whole_sum().value_or(sum) == sum ? sum / count : whole_sum().value_or(sum) / count;
       case kMedian:
         return percentile(50);
       case kP90:
@@ -187,7 +188,7 @@ class Gauge {
   std::unique_ptr<RE2> pattern_;
   std::vector<bool> reads_;  // By guest.
   std::vector<long double> values_;
-  std::map<GuestId, long double> own_figures_;  // Each guest's last, or its first if that is the reduction.
+  Basis basis_;
   std::string misread_;
   std::string cut_line_of_;
   std::string long_line_of_;
@@ -207,12 +208,12 @@ Measurements measure(const std::vector<Metric>& metrics, const std::filesystem::
   for (const Metric& metric : metrics) {
     gauges.emplace_back(metric, run.guest_count());
   }
-  std::set<std::pair<GuestId, guest::OutputStream>> in_long_line;
+  std::set<std::tuple<GuestId, guest::OutputStream, uint64_t>> in_long_line;
   LogMerger merger(run, {}, false, [&](LogLines lines) {
-    const bool began_earlier = in_long_line.erase({lines.guest, lines.stream}) > 0;
+    const bool began_earlier = in_long_line.erase({lines.guest, lines.stream, lines.strand}) > 0;
     const bool goes_on = lines.ending == LogLines::Ending::kLength;
     if (goes_on) {
-      in_long_line.emplace(lines.guest, lines.stream);
+      in_long_line.emplace(lines.guest, lines.stream, lines.strand);
     }
     if (began_earlier) {
       for (Gauge& gauge : gauges) {
@@ -231,13 +232,11 @@ Measurements measure(const std::vector<Metric>& metrics, const std::filesystem::
     }
   });
   merger.longest_line = kLongestLine;
+  merger.keeps_writers_apart = true;
   merger.read_all();
   Measurements measurements;
-  for (size_t index = 0; index < gauges.size(); ++index) {
-    gauges[index].report(measurements);
-    if (const auto spot = gauges[index].blind_spot(run, finished)) {
-      measurements.blind_spots[metrics[index].name] = *spot;
-    }
+  for (Gauge& gauge : gauges) {
+    gauge.report(measurements);
   }
   return measurements;
 }
@@ -269,6 +268,7 @@ std::map<std::string, std::map<int64_t, double>> measure_over_time(const SavedRu
       gauge.read(lines, is_unfinished, run.name_of(lines.guest));
     }
   });
+  merger.keeps_writers_apart = true;
   if (!gauges.empty()) {
     merger.read_all();
   }

@@ -6,18 +6,26 @@
 #include <string>
 #include <vector>
 
+#include "records/analysis/witnesses.h"
 #include "scenario/scenario.h"
 
 namespace simclock::records {
 
 struct SavedRun;
 
+// What a metric's figure does not show, and a check must know.
+struct Basis {
+  Heard heard;
+  std::map<GuestId, long double> own_figures;  // If the figure is the first or last of several guests'.
+  std::string omission;                        // For people: output that had to be left out, if any.
+};
+
 struct Measurements {
   std::map<std::string, double> figures;  // NaN for one that cannot be had.
   // Sums and means, whose last digits no guest printed, as they come out if the numbers are added as decimals.
   std::map<std::string, double> computed;
-  std::map<std::string, long double> wholes;       // Printed whole numbers of 54 to 64 bits, with all their digits.
-  std::map<std::string, std::string> blind_spots;  // Why a metric says nothing of one of its guests.
+  std::map<std::string, long double> wholes;  // Whole numbers of 54 to 64 bits, with all their digits.
+  std::map<std::string, Basis> bases;
   std::vector<std::string> warnings;
 };
 

@@ -102,6 +102,15 @@ TapeDeck SavedRun::open_tapes(ToDecode wanted, Instant from, std::vector<bool> g
   return deck;
 }
 
+void read_outputs(const SavedRun& run, RecordVisitor& visitor) {
+  const TapeDeck deck = run.open_tapes({.outputs = true});
+  for (int64_t interval = next_interval(deck); interval < run.manifest.end_interval(); interval = next_interval(deck)) {
+    for (TapeReader* tape : deck.tapes()) {
+      tape->read(0, interval + 1, visitor);
+    }
+  }
+}
+
 int64_t next_interval(const TapeDeck& deck) {
   int64_t earliest = kNoInterval;
   for (TapeReader* tape : deck.tapes()) {

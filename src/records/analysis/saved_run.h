@@ -55,6 +55,9 @@ struct SavedRun {
   scenario::Scenario scenario;  // Only what records/ keeps of it.
 };
 
+// Shows it all output and notes, interval by interval.
+void read_outputs(const SavedRun& run, RecordVisitor& visitor);
+
 // The earliest interval that any tape has yet to read; kNoInterval if there is none.
 int64_t next_interval(const TapeDeck& deck);
 

@@ -89,7 +89,8 @@ class Process {
   int parent_pid = 0;  // Only the ProcessTable sets these two.
   int group = 0;
   int session = 0;
-  std::string name;  // As in /proc/self/comm.
+  uint32_t origin = 0;  // Which of the scenario's processes it is, or descends from.
+  std::string name;     // As in /proc/self/comm.
   Credentials credentials;
   ProcessSettings settings;
   std::array<rlimit, RLIM_NLIMITS> limits{};

@@ -10,15 +10,51 @@
 namespace simclock::kernel {
 namespace {
 
-// Whoever has sent the signal may write before its victim gets the core to die on.
-void break_off_line_of_the_doomed(Kernel& kernel, guest::OutputStream stream) {
-  const Process* writer = kernel.processes().find(kernel.open_lines().writer_of(stream));
-  if (writer != nullptr && writer->exit_status && WIFSIGNALED(*writer->exit_status)) {
-    kernel.write_output(stream, {});
+class KernelOutlet final : public guest::OpenLines::Outlet {
+ public:
+  explicit KernelOutlet(Kernel& kernel) : kernel_(kernel) {}
+
+ private:
+  void write_output(guest::OutputStream stream, ByteView text) override { kernel_.write_output(stream, text); }
+  void write_note(std::string_view text) override { kernel_.outbox().add_note(kernel_.now(), text); }
+
+  Kernel& kernel_;
+};
+
+bool descends_from(const Process& process, int ancestor) {
+  const Process* next = &process;
+  while (next != nullptr && next->pid != ancestor) {
+    next = process.kernel().processes().find(next->parent_pid);
   }
+  return next != nullptr;
+}
+
+void write_as(const Process& process, guest::OutputStream stream, ByteView text) {
+  Kernel& kernel = process.kernel();
+  // Whoever has sent a signal may write before its victim gets the core to die on.
+  for (const int pid : kernel.open_lines().pids()) {
+    const Process* other = kernel.processes().find(pid);
+    if (other != nullptr && other->exit_status) {
+      end_lines_of(*other, WIFSIGNALED(*other->exit_status));
+    }
+  }
+  KernelOutlet outlet(kernel);
+  kernel.open_lines().write(
+      outlet, kernel.now(), stream, text,
+      {process.pid, process.origin, process.started, [&](int pid) { return descends_from(process, pid); }});
 }
 
 }  // namespace
+
+void end_lines_of(const Process& process, bool is_by_signal) {
+  KernelOutlet outlet(process.kernel());
+  process.kernel().open_lines().note_end(outlet, process.pid, is_by_signal);
+}
+
+void break_off_all_lines(Kernel& kernel) {
+  KernelOutlet outlet(kernel);
+  kernel.open_lines().note_kill(outlet);
+}
 
 Result<size_t> OutputFile::write(Thread& thread, UserBuffer& buffer) {
   std::array<uint8_t, kChunkBytes> chunk;
@@ -38,9 +74,7 @@ Result<size_t> OutputFile::write(Thread& thread, UserBuffer& buffer) {
     if (!buffer.copy_in(bytes)) {
       return done > 0 ? Result<size_t>(done) : Errno{EFAULT};
     }
-    break_off_line_of_the_doomed(kernel, stream_);
-    kernel.write_output(stream_, bytes);
-    kernel.open_lines().note_write(stream_, bytes, thread.process().pid);
+    write_as(thread.process(), stream_, bytes);
     done += bytes.size();
     bytes_at_that_instant_ += bytes.size();
   }

@@ -6,6 +6,9 @@
 
 namespace simclock::kernel {
 
+class Kernel;
+class Process;
+
 // Standard output or error. To the guest it is a pipe whose reader always keeps up.
 class OutputFile final : public File {
  public:
@@ -39,5 +42,9 @@ class OutputFile final : public File {
   uint32_t owner_;
   guest::OutputStream stream_;
 };
+
+// As guest::OpenLines has them.
+void end_lines_of(const Process& process, bool is_by_signal);
+void break_off_all_lines(Kernel& kernel);
 
 }  // namespace simclock::kernel

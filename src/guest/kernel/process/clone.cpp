@@ -68,6 +68,7 @@ Status check(Thread& parent, const CloneRequest& request) {
 void inherit_identity(const Process& parent, Process& child) {
   child.kernel().processes().set_group(child, parent.group);
   child.session = parent.session;
+  child.origin = parent.origin;
   child.terminal = parent.terminal;
   child.executable = parent.executable;
   child.credentials = parent.credentials;

@@ -7,6 +7,7 @@
 #include "guest/kernel/crash/core_dumps.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/file_system.h"
+#include "guest/kernel/files/output_file.h"
 #include "guest/kernel/files/terminal/terminal.h"
 #include "guest/kernel/futex/futex.h"
 #include "guest/kernel/memory/page_charges.h"
@@ -114,8 +115,7 @@ void give_up_children(Process& dying) {
 void become_zombie(Process& process, int status) {
   Kernel& kernel = process.kernel();
   kernel.charge(&scenario::Profile::exit);
-  kernel.open_lines().note_end(process.pid, WIFSIGNALED(status),
-                               [&](guest::OutputStream stream) { kernel.write_output(stream, {}); });
+  end_lines_of(process, WIFSIGNALED(status));
   process.exit_status = status;
   process.unreported_change.reset();
   note_leaving(process);

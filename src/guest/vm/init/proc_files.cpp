@@ -4,6 +4,8 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include <algorithm>
+#include <filesystem>
 #include <fstream>
 #include <sstream>
 #include <string>
@@ -16,17 +18,38 @@ bool is_loopback(std::string_view address) {
   return address.ends_with("7F") || address == "00000000000000000000000001000000";
 }
 
-}  // namespace
+std::string field_of(const std::string& folder, std::string_view name) {
+  std::ifstream status(folder + "/status");
+  std::string word;
+  while (status >> word && word != name) {
+  }
+  return status >> word ? word : "0";
+}
 
-bool catches(pid_t pid, int signal) {
+bool is_in_sets(pid_t pid, int signal, std::initializer_list<std::string_view> sets) {
   std::ifstream status(fmt::format("/proc/{}/status", pid));
-  uint64_t caught = 0;
+  uint64_t all = 0;
   for (std::string word; status >> word;) {
-    if (uint64_t signals = 0; (word == "SigIgn:" || word == "SigCgt:") && status >> std::hex >> signals) {
-      caught |= signals;
+    if (uint64_t signals = 0; std::ranges::count(sets, word) > 0 && status >> std::hex >> signals) {
+      all |= signals;
     }
   }
-  return (caught >> (signal - 1) & 1) != 0;
+  return (all >> (signal - 1) & 1) != 0;
+}
+
+}  // namespace
+
+bool catches(pid_t pid, int signal) { return is_in_sets(pid, signal, {"SigIgn:", "SigCgt:"}); }
+
+bool sleeps_after(pid_t pid, int signal) {
+  std::error_code gone;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), gone), end; thread != end;
+       thread.increment(gone)) {
+    if (field_of(thread->path(), "State:") != "S") {
+      return false;
+    }
+  }
+  return !gone && !is_in_sets(pid, signal, {"SigBlk:"});
 }
 
 bool is_listening(uint16_t port) {

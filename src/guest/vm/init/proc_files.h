@@ -11,6 +11,9 @@ namespace simclock::vm {
 // Whether the process has a handler for the signal, or ignores it.
 bool catches(pid_t pid, int signal);
 
+// Whether all its threads sleep, and the first does not block the signal, as it would in a handler.
+bool sleeps_after(pid_t pid, int signal);
+
 // Whether some TCP socket listens on the port, at an address that other guests can reach.
 bool is_listening(uint16_t port);
 

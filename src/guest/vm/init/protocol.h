@@ -69,6 +69,8 @@ struct InitNotice {
     kReady,         // Programs can start.
     kCannotStart,   // `index` is the process, and `value` the errno.
     kCatches,       // The same, with a signal that it is sent.
+    kSurvived,      // The same, once it has gone back to sleep.
+    kStarted,       // The same, with its pid, which is its session's too.
     kExited,        // The same, with its status.
     kListening,     // `value` is the port.
     kObeyed,        // One order.

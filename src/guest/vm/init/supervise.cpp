@@ -15,6 +15,7 @@
 #include <utility>
 
 #include "base/child_process.h"
+#include "guest/caught_signals.h"
 #include "guest/guest.h"
 #include "guest/vm/init/init.h"
 #include "guest/vm/init/name_service.h"
@@ -33,7 +34,7 @@ Instant now() { return kStart + WallClock::now().time_since_epoch() - guest::kUp
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
-  setsid();
+  notify({InitNotice::Kind::kStarted, index, static_cast<uint64_t>(setsid())});
   if (process.role == scenario::Process::Role::kCheck) {
     const int null = open("/dev/null", O_WRONLY | O_CLOEXEC);
     dup2(null, STDOUT_FILENO);
@@ -66,7 +67,23 @@ class Supervisor {
         names_(plan.names) {}
 
   // Returns when there is next something to do.
-  Instant act() { return std::min(look_for_listener(), names_ ? names_->serve(now()) : kNever); }
+  Instant act() {
+    return std::min({look_for_listener(), look_for_survivors(), names_ ? names_->serve(now()) : kNever});
+  }
+
+  Instant look_for_survivors() {
+    if (caught_.next_look() != kNever) {
+      caught_.look(now(), [this](uint32_t process, int signal) {
+        const pid_t pid = last_pids_[process];
+        const bool has_survived = running_.contains(pid) && sleeps_after(pid, signal);
+        if (has_survived) {
+          notify({InitNotice::Kind::kSurvived, process, static_cast<uint64_t>(signal)});
+        }
+        return has_survived || !running_.contains(pid);
+      });
+    }
+    return caught_.next_look();
+  }
 
   // Linux tells nobody of a listen(), so init looks: often at first, and then less, so that a guest that never gets
   // ready can still be idle. Returns when to look again.
@@ -141,6 +158,7 @@ class Supervisor {
     if (const pid_t pid = last_pids_[process]; running_.contains(pid)) {
       if (catches(pid, signal)) {
         notify({InitNotice::Kind::kCatches, process, static_cast<uint64_t>(signal)});
+        caught_.add(process, signal, now());
       }
       kill(pid, signal);
     }
@@ -151,6 +169,7 @@ class Supervisor {
   std::map<pid_t, uint32_t> running_;
   uint16_t awaited_port_;
   std::optional<NameService> names_;
+  guest::CaughtSignals caught_;
   Instant last_start_;
   Instant next_look_ = kNever;
 };

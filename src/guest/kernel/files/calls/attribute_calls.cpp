@@ -7,6 +7,7 @@
 #include <array>
 
 #include "guest/kernel/files/calls/calls.h"
+#include "guest/kernel/files/system/devices.h"
 
 namespace simclock::kernel {
 namespace {
@@ -18,6 +19,10 @@ using Times = std::array<timespec, 2>;
 constexpr Times kBothNow{{{0, UTIME_NOW}, {0, UTIME_NOW}}};
 
 Status change_mode(const Credentials& who, Node& node, uint32_t mode) {
+  // The C++ SDK reports nothing unless this succeeds, and its mode would lock the guest's other users out.
+  if (auto* device = dynamic_cast<Device*>(&node); device != nullptr && device->takes_assertions()) {
+    return {};
+  }
   TRY(node.check_mount_is_writable());
   if (!node.owned_by(who)) {
     return Errno{EPERM};

@@ -1,29 +1,38 @@
 #include "guest/kernel/files/system/assertion_output.h"
 
-#include <utility>
+#include <sys/ioctl.h>
 
-#include "events/assertion_note.h"
+#include "events/process_notes.h"
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/core/mailbox.h"
 #include "guest/kernel/core/thread.h"
+#include "guest/kernel/files/terminal/terminal_file.h"
 
 namespace simclock::kernel {
 
 Result<size_t> AssertionOutput::write(Thread& thread, UserBuffer& buffer) {
-  // A longer line is cut, and its check then fails, since it cannot be read.
-  constexpr size_t kLongestLine = 1 << 20;
-  const size_t count = std::min(buffer.remaining(), kLongestLine);
-  Bytes bytes(count);
-  TRY(buffer.copy_in(bytes));
-  for (const char letter : as_text(bytes)) {
-    if (letter == '\n') {
-      Kernel& kernel = thread.kernel();
-      kernel.outbox().add_note(kernel.now(), std::string(events::kAssertionNote) + std::exchange(open_line_, {}));
-    } else if (open_line_.size() < kLongestLine) {
-      open_line_ += letter;
-    }
+  constexpr size_t kLongestNote = 1 << 20;
+  const Process& process = thread.process();
+  const size_t count = buffer.remaining();
+  while (buffer.remaining() > 0) {
+    Bytes bytes(std::min(buffer.remaining(), kLongestNote));
+    TRY(buffer.copy_in(bytes));
+    const events::AssertionNote note{process.origin, static_cast<uint32_t>(process.pid), as_text(bytes)};
+    thread.kernel().outbox().add_note(thread.kernel().now(), note.text());
   }
   return count;
+}
+
+// Some SDKs never flush their output. The C library does that after each line if it takes the file for a terminal.
+SyscallResult AssertionOutput::ioctl(Thread& /*thread*/, uint32_t request, uint64_t argument) {
+  switch (request) {
+    case TCGETS:  // As glibc asks.
+      return UserPtr<TerminalModes>{argument}.write({});
+    case TIOCGWINSZ:  // As musl does.
+      return UserPtr<winsize>{argument}.write({});
+    default:
+      return Errno{ENOTTY};
+  }
 }
 
 }  // namespace simclock::kernel

@@ -1,12 +1,10 @@
 #pragma once
 
-#include <string>
-
 #include "guest/kernel/files/tree/node_file.h"
 
 namespace simclock::kernel {
 
-// An open scenario::kAssertionDevice. Each line goes straight to the records, where no power loss or restart can take
+// An open scenario::kAssertionDevice. Each write goes straight to the records, where no power loss or restart can take
 // it back, as one could from a file.
 class AssertionOutput final : public NodeFile {
  public:
@@ -14,10 +12,9 @@ class AssertionOutput final : public NodeFile {
 
   Result<size_t> read(Thread&, UserBuffer&) override { return 0; }
   Result<size_t> write(Thread& thread, UserBuffer& buffer) override;
+  Result<size_t> write_at(Thread& thread, UserBuffer& buffer, uint64_t) override { return write(thread, buffer); }
   Result<int64_t> seek(int64_t, int) override { return 0; }
-
- private:
-  std::string open_line_;
+  SyscallResult ioctl(Thread& thread, uint32_t request, uint64_t argument) override;
 };
 
 }  // namespace simclock::kernel

@@ -91,8 +91,12 @@ void Device::describe(struct stat& status) const {
   status.st_rdev = number_;
 }
 
+bool Device::takes_assertions() {
+  return type() == S_IFCHR && major(number_) == kAssertionMajor && volume().kernel().spec().reports_assertions;
+}
+
 Result<std::shared_ptr<File>> Device::open(Process& process, int flags) {
-  if (type() == S_IFCHR && major(number_) == kAssertionMajor && volume().kernel().spec().reports_assertions) {
+  if (takes_assertions()) {
     return std::make_shared<AssertionOutput>(shared_from_this(), flags);
   }
   const auto is_this = [&](const DeviceEntry& entry) {

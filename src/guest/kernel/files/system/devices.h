@@ -13,6 +13,7 @@ class Device final : public Node {
 
   void describe(struct stat& status) const override;
   Result<std::shared_ptr<File>> open(Process& process, int flags) override;
+  [[nodiscard]] bool takes_assertions();
 
  private:
   dev_t number_;

@@ -13,8 +13,14 @@
 struct stream {
   struct miscdevice device;
   enum simclock_request_kind kind;
-  struct task_struct* line_writer;  // Who left the last line without a newline.
 };
+
+// The live processes that have ever left a line without its newline.
+struct line_writer {
+  struct list_head link;
+  struct task_struct* task;
+};
+static LIST_HEAD(line_writers);
 
 // Most fatal signals end a process as they are sent. One that dumps core waits until a thread has run.
 static bool has_core_signal_waiting(struct task_struct* thread) {
@@ -45,29 +51,69 @@ static bool is_doomed_by_signal(struct signal_struct* process) {
   return false;
 }
 
-// A message with no text keeps another process's output from being read as the rest of a dead one's line.
-static void break_off_line(struct stream* stream) {
-  if (stream->line_writer && is_doomed_by_signal(stream->line_writer->signal)) {
-    simclock_tell(stream->kind, time_travel_now(), "", 0);
-    put_task_struct(stream->line_writer);
-    stream->line_writer = NULL;
+static void tell_of_ended_writers(void) {
+  struct line_writer *writer, *next;
+
+  list_for_each_entry_safe(writer, next, &line_writers, link) {
+    struct signal_struct* process = writer->task->signal;
+    const u8 is_by_signal = is_doomed_by_signal(process);
+
+    if (is_by_signal || process->flags & SIGNAL_GROUP_EXIT) {
+      simclock_tell(SIMCLOCK_WRITER_ENDED, writer->task->tgid, &is_by_signal, 1);
+      put_task_struct(writer->task);
+      list_del(&writer->link);
+      kfree(writer);
+    }
   }
 }
 
+static void tell_of_writer(void) {
+  static pid_t last_pid;
+  static u64 last_start;
+  struct task_struct* task = current->group_leader;
+  struct simclock_writer writer = {};
+
+  if (task->tgid == last_pid && task->start_time == last_start) {
+    return;
+  }
+  last_pid = task->tgid;
+  last_start = task->start_time;
+  writer.age_ns = ktime_get_ns() - task->start_time;
+  guard(rcu)();
+  for (size_t depth = 0; task->tgid > 1; ++depth, task = rcu_dereference(task->real_parent)) {
+    writer.session = task_session_nr_ns(task, &init_pid_ns);
+    if (depth < ARRAY_SIZE(writer.lineage)) {
+      writer.lineage[depth] = task->tgid;
+    }
+  }
+  simclock_tell(SIMCLOCK_WRITER, time_travel_now(), &writer, sizeof(writer));
+}
+
+static void add_line_writer(void) {
+  struct line_writer* writer;
+
+  list_for_each_entry(writer, &line_writers, link) {
+    if (same_thread_group(writer->task, current)) {
+      return;
+    }
+  }
+  writer = kmalloc(sizeof(*writer), GFP_KERNEL | __GFP_NOFAIL);
+  writer->task = get_task_struct(current);
+  list_add_tail(&writer->link, &line_writers);
+}
+
 static void write_text(struct stream* stream, const char* text, size_t size) {
-  if (stream->line_writer && !same_thread_group(stream->line_writer, current)) {
-    break_off_line(stream);
+  if (text[size - 1] != '\n') {
+    add_line_writer();
   }
-  if (stream->line_writer) {
-    put_task_struct(stream->line_writer);
-  }
-  stream->line_writer = text[size - 1] == '\n' ? NULL : get_task_struct(current);
+  tell_of_ended_writers();
+  tell_of_writer();
   simclock_tell(stream->kind, time_travel_now(), text, size);
 }
 
 // A process that dies closes its files, and nobody may write after it.
 static int close_stream(struct file* file, fl_owner_t owner) {
-  break_off_line(container_of(file->private_data, struct stream, device));
+  tell_of_ended_writers();
   return 0;
 }
 

@@ -18,9 +18,11 @@ enum simclock_request_kind {
   SIMCLOCK_ADVANCE,  // May the clock move to `time`? The reply is GO, PACKET, ORDER or FINISH.
   SIMCLOCK_SEND,     // The payload leaves at `time`. The reply's `time` is when the NIC has room for another.
   SIMCLOCK_CPUID,    // The payload is eax, ebx, ecx and edx, and so is the reply's.
-  SIMCLOCK_STDOUT,   // These three get no reply.
+  SIMCLOCK_STDOUT,   // These five get no reply.
   SIMCLOCK_STDERR,
-  SIMCLOCK_CONTROL,  // From init.
+  SIMCLOCK_WRITER,        // The payload is the simclock_writer of the output that follows.
+  SIMCLOCK_WRITER_ENDED,  // `time` is its pid. The payload is one byte, which is 1 if a signal has ended it.
+  SIMCLOCK_CONTROL,       // From init.
   // A program is held up by pages that the host had dropped. It depends on real time, and gets no reply.
   SIMCLOCK_REMAPPING,
 
@@ -58,6 +60,12 @@ enum simclock_request_kind {
   // The kernel's last words. If it ends without any, the host has ended it.
   SIMCLOCK_STOPPED,      // By the guest's own doing, which the payload describes.
   SIMCLOCK_HOST_FAILED,  // The payload says how, and `time` is the host's errno or 0.
+};
+
+struct simclock_writer {
+  __u64 age_ns;
+  __s32 session;      // That of its first ancestor below init.
+  __s32 lineage[15];  // Its own pid, its parent's, and so on.
 };
 
 struct simclock_sectors {

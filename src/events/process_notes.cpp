@@ -1,0 +1,75 @@
+#include "events/process_notes.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <charconv>
+
+#include "scenario/scenario.h"
+
+namespace simclock::events {
+namespace {
+
+constexpr std::array<std::string_view, 3> kEnds{"finished:", "stopped:", "cut:"};
+constexpr std::array<std::string_view, 2> kStreams{"stdout:", "stderr:"};
+constexpr std::string_view kSdk = "sdk:";
+// Releases up to 0.9.0 noted each whole line after this.
+constexpr std::string_view kSdkLine = "assertion: ";
+
+// Takes the word from the note's front, and then the numbers, each after a space.
+bool take(std::string_view& note, std::string_view word, auto&... numbers) {
+  const auto take_number = [&](auto& number) {
+    if (!note.starts_with(' ')) {
+      return false;
+    }
+    const auto [end, error] = std::from_chars(note.begin() + 1, note.end(), number);
+    note = {end, note.end()};
+    return error == std::errc{};
+  };
+  if (!note.starts_with(word)) {
+    return false;
+  }
+  note.remove_prefix(word.size());
+  return (take_number(numbers) && ...);
+}
+
+}  // namespace
+
+std::string name_of(const scenario::Process& spec) {
+  const std::string& program = spec.wrapped_program.empty() ? spec.program : spec.wrapped_program;
+  return program.substr(program.rfind('/') + 1);
+}
+
+std::string EndNote::text() const { return fmt::format("{} {}", kEnds[static_cast<size_t>(way)], process); }
+
+std::optional<EndNote> EndNote::parse(std::string_view note) {
+  for (size_t way = 0; way < kEnds.size(); ++way) {
+    if (EndNote end{.way = static_cast<Way>(way)}; take(note, kEnds[way], end.process)) {
+      return end;
+    }
+  }
+  return std::nullopt;
+}
+
+std::string WriterNote::text() const {
+  return fmt::format("{} {} {}", kStreams[is_error_stream ? 1 : 0], process, strand);
+}
+
+std::optional<WriterNote> WriterNote::parse(std::string_view note) {
+  WriterNote writer{note.starts_with(kStreams[1])};
+  const bool is_one = take(note, kStreams[writer.is_error_stream ? 1 : 0], writer.process, writer.strand);
+  return is_one ? std::optional(writer) : std::nullopt;
+}
+
+std::string AssertionNote::text() const { return fmt::format("{} {} {} {}", kSdk, process, pid, bytes); }
+
+std::optional<AssertionNote> AssertionNote::parse(std::string_view note) {
+  if (AssertionNote write; take(note, kSdk, write.process, write.pid) && note.starts_with(' ')) {
+    write.bytes = note.substr(1);
+    return write;
+  }
+  return note.starts_with(kSdkLine) ? std::optional(AssertionNote{.bytes = note.substr(kSdkLine.size())})
+                                    : std::nullopt;
+}
+
+}  // namespace simclock::events

@@ -1,0 +1,57 @@
+#pragma once
+
+// What a guest notes of the scenario's processes, which go by their places in scenario::Guest::processes. A check rests
+// on these.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace simclock::scenario {
+struct Process;
+}
+
+namespace simclock::events {
+
+// For people.
+std::string name_of(const scenario::Process& spec);
+
+inline constexpr uint32_t kUnknownProcess = UINT32_MAX;
+
+// How one has ended.
+struct EndNote {
+  enum class Way : uint8_t {
+    kFinished,  // As its `expect` says, or with 0 if that allows anything.
+    kStopped,   // It died of its `stop`.
+    kCut,       // An event has ended it, or keeps it from starting.
+  };
+  uint32_t process = 0;
+  Way way = Way::kFinished;
+
+  [[nodiscard]] std::string text() const;
+  static std::optional<EndNote> parse(std::string_view note);
+};
+
+// Whose the output that follows on a stream is. At first it is that of process 0, in strand 0.
+struct WriterNote {
+  bool is_error_stream = false;
+  uint32_t process = 0;
+  uint64_t strand = 0;  // Only output of one strand joins into a line.
+
+  bool operator==(const WriterNote&) const = default;
+  [[nodiscard]] std::string text() const;
+  static std::optional<WriterNote> parse(std::string_view note);
+};
+
+// One write by the Antithesis SDK.
+struct AssertionNote {
+  uint32_t process = kUnknownProcess;
+  uint32_t pid = 0;
+  std::string_view bytes;
+
+  [[nodiscard]] std::string text() const;
+  static std::optional<AssertionNote> parse(std::string_view note);
+};
+
+}  // namespace simclock::events

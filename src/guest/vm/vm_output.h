@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+
+#include "guest/open_lines.h"
+#include "guest/vm/linux/board/wire.h"
+
+namespace simclock::vm {
+
+// A VM's standard output and error, from what its kernel and its init tell of who writes them.
+class VmOutput final : guest::OpenLines::Outlet {
+ public:
+  void on_start(uint32_t process, int session);
+  void on_writer(Instant at, const simclock_writer& writer);
+  void on_text(guest::Sink& sink, Instant at, guest::OutputStream stream, ByteView text);
+  void on_writer_ended(guest::Sink& sink, Instant at, int pid, bool is_by_signal);
+  void on_kill(guest::Sink& sink, Instant at);
+
+ private:
+  Outlet& outlet(guest::Sink& sink, Instant at);
+  void write_output(guest::OutputStream stream, ByteView text) override { sink_->output(at_, stream, text); }
+  void write_note(std::string_view text) override { sink_->note(at_, text); }
+
+  guest::OpenLines lines_;
+  std::map<int, uint32_t> process_by_session_;
+  simclock_writer writer_{};
+  Instant writer_started_;
+  guest::Sink* sink_ = nullptr;
+  Instant at_;
+};
+
+}  // namespace simclock::vm
