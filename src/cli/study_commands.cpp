@@ -10,10 +10,12 @@
 #include "base/error.h"
 #include "base/folders.h"
 #include "base/on_exit.h"
+#include "base/serialize.h"
 #include "cli/commands.h"
 #include "cli/completed_runs.h"
 #include "cli/results_links.h"
 #include "cli/run_display.h"
+#include "cli/study_checkers.h"
 #include "cluster/agent/machine.h"
 #include "cluster/coordinator/commands.h"
 #include "cluster/coordinator/host_files.h"
@@ -52,6 +54,8 @@ void note_scenario(Study& study, const scenario::Scenario& scenario) {
   study.guests = std::max<uint64_t>(study.guests, scenario.guests.size());
   study.needs_whole_cluster |=
       std::ranges::any_of(scenario.guests, [](const auto& guest) { return guest.host.has_value(); });
+  study.has_commands |=
+      std::ranges::count(scenario.checks, scenario::Check::Kind::kCommand, &scenario::Check::kind) > 0;
   for (const scenario::Metric& metric : scenario.metrics) {
     if (std::ranges::count(study.metrics, metric.name) == 0) {
       study.metrics.push_back(metric.name);
@@ -62,6 +66,33 @@ void note_scenario(Study& study, const scenario::Scenario& scenario) {
 bool has_events(const scenario::Scenario& scenario) {
   return !scenario.network.changes.empty() || !scenario.network.partitions.empty() ||
          std::ranges::any_of(scenario.guests, [](const auto& guest) { return !guest.events.empty(); });
+}
+
+// Its values may matter only beside some of the other keys' values, so those are tried at both ends.
+void refuse_idle_axis(const Axis& axis, const std::vector<Axis>& axes, const ScenarioOptions& options,
+                      const ClusterOptions& hosts) {
+  const auto experiment_with = [&](const std::string& value, bool are_others_last) {
+    ScenarioOptions at_point = options;
+    for (const Axis& each : axes) {
+      at_point = with_value(std::move(at_point), each,
+                            &each == &axis    ? value
+                            : are_others_last ? each.values.back()
+                                              : each.values.front());
+    }
+    scenario::Scenario loaded = at_point.load(hosts);
+    loaded.as_drawn = {};
+    loaded.warnings.clear();
+    return encode(loaded);
+  };
+  for (const bool are_others_last : {false, true}) {
+    const std::string first = experiment_with(axis.values.front(), are_others_last);
+    if (std::any_of(axis.values.rbegin(), axis.values.rend() - 1,
+                    [&](const std::string& value) { return experiment_with(value, are_others_last) != first; })) {
+      return;
+    }
+  }
+  throw InputError(
+      fmt::format("--vary {}: each value gives the same experiment, so the flag would change nothing", axis.key));
 }
 
 void note_arguments(Study& study, const CLI::App& command) {
@@ -145,6 +176,7 @@ void take_back(const Study& study, const std::vector<Point>& asked, const Earlie
   // In this order, no crash leaves a study with runs whose inputs it does not know.
   if (earlier.study) {
     earlier.study->write(folder);
+    study::write_tables(*earlier.study, study::tabulate(*earlier.study, folder), folder);
   }
   if (earlier.inputs.empty()) {
     anchored::remove(folder / study::kInputsFile);
@@ -179,9 +211,19 @@ void print_failures(const report::StudyTable& table, const fs::path& folder) {
 }
 
 void run_and_tabulate(const Study& study, const std::vector<Point>& points, const fs::path& folder,
-                      const std::function<int()>& interrupts) {
+                      const fs::path& old_scenario_file, const std::function<int()>& interrupts) {
   const HeldFolder held(folder);
+  const bool has_earlier_runs = study.has_begun_in(folder);
+  const StudyCheckers checkers(study, folder, old_scenario_file, interrupts);
+  // If this command is killed, the tables must not say that all runs have passed.
+  if (fs::exists(folder / "junit.xml")) {
+    study::write_tables(study, study::tabulate(study, folder), held.path());
+  }
+  checkers.judge_again();
   study::run_points(study, points, folder, interrupts);
+  if (checkers.may_have_changed()) {
+    checkers.judge_again();
+  }
   const report::StudyTable table = study::tabulate(study, folder);
   const fs::path page = study::write_tables(study, table, held.path());
   print_failures(table, folder);
@@ -195,13 +237,23 @@ void run_and_tabulate(const Study& study, const std::vector<Point>& points, cons
   if (!table.failures.empty()) {
     fmt::print("Verdict: failed. The failures are listed above the table.\n");
   }
-  if (interrupts() > 0) {
+  if (interrupts() > 0 || (table.failures.empty() && table.unjudged > 0)) {
     fmt::print("{} goes on with the study.\n", resume_command(folder));
   }
-  if (!table.failures.empty() || !std::ranges::all_of(points, [&](const Point& point) {
+  if (!table.open_shortfall.empty()) {
+    fmt::print("No verdict yet, since not all runs have ended. So far:\n  {}\n",
+               records::indented(table.open_shortfall, "  "));
+  }
+  if (!table.failures.empty() || !table.open_shortfall.empty() || !std::ranges::all_of(points, [&](const Point& point) {
         return study::status_of(folder / study.name_of(point)) == "completed";
       })) {
     throw CommandFailed{};
+  }
+  // A new run notices only a change to what it reads itself.
+  if (const auto changed = has_earlier_runs ? study::InputBook(folder, study.scenario_file).find_changed_on_hosts(study)
+                                            : std::nullopt) {
+    throw std::runtime_error(
+        fmt::format("{} has changed since the study began, so its verdicts no longer hold", changed->string()));
   }
 }
 
@@ -272,6 +324,7 @@ PlannedStudy plan_study(const CLI::App& run_command, const ScenarioOptions& opti
   const ScenarioOptions first = at_first_point(options, axes);
   const scenario::Scenario first_scenario = first.load(hosts);
   note_scenario(study, first_scenario);
+  study.epoch_seconds = first_scenario.epoch_seconds;
   for (const Axis& axis : axes) {
     study.keys.push_back(axis.key);
     if (axis.key == study::kSeedKey && options.overrides.seed) {
@@ -281,6 +334,11 @@ PlannedStudy plan_study(const CLI::App& run_command, const ScenarioOptions& opti
       if (index < kMostValuesChecked || index + 1 == axis.values.size()) {
         note_scenario(study, with_value(first, axis, axis.values[index]).load(hosts));
       }
+    }
+  }
+  for (const Axis& axis : axes) {
+    if (axis.values.size() > 1 && axis.key != study::kSeedKey) {
+      refuse_idle_axis(axis, axes, options, hosts);
     }
   }
   if (!study.goes_on_from_a_state() && !study.varies_only_the_seed() && has_events(first_scenario)) {
@@ -342,7 +400,8 @@ void start_study(PlannedStudy planned, const fs::path& folder, const std::functi
   }
   study.write(folder);
   try {
-    run_and_tabulate(study, points, folder, interrupts);
+    run_and_tabulate(study, points, folder, earlier.study ? earlier.study->scenario_file : study.scenario_file,
+                     interrupts);
   } catch (const InputError&) {
     take_back(study, points, earlier, held.path());
     throw;
@@ -358,6 +417,7 @@ void resume_study(const fs::path& folder, const std::function<int()>& interrupts
   if (!found) {
     throw InputError(fmt::format("{} no longer holds a study", folder.string()));
   }
+  const fs::path old_scenario_file = found->scenario_file;
   found->follow_move(folder);
   const Study& study = *found;
   if (study.build != this_build()) {
@@ -371,7 +431,7 @@ void resume_study(const fs::path& folder, const std::function<int()>& interrupts
   study::LateSyncs::recover(study, folder);
   std::vector<Point> points = study.points;
   std::erase_if(points, [&](const Point& point) { return study::is_done(folder / study.name_of(point)); });
-  run_and_tabulate(study, points, folder, interrupts);
+  run_and_tabulate(study, points, folder, old_scenario_file, interrupts);
   for (const Point& point : study.points) {
     if (std::ranges::count(points, point) == 0) {
       require_results_of_completed_run(folder / study.name_of(point));

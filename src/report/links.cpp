@@ -11,6 +11,7 @@
 #include "network/access_link.h"
 #include "network/cued_links.h"
 #include "network/port_id.h"
+#include "records/analysis/journeys.h"
 #include "records/analysis/past_events.h"
 #include "records/analysis/port_samples.h"
 #include "records/analysis/text.h"
@@ -170,7 +171,18 @@ std::vector<PortId> top_ports(const std::vector<PortTotals>& ports, Worth worth)
   return top;
 }
 
-Json to_json(const SavedRun& run, PortId port, const PortTotals& totals) {
+// A queue's size does not tell them, since a link's bandwidth may change, and background traffic takes a part of it.
+std::vector<Duration> peak_waits(const SavedRun& run) {
+  std::vector<Duration> waits(PortNumbering(run.scenario).count());
+  records::for_each_journey(run, {}, [&](const records::Journey& journey) {
+    for (const records::Journey::Hop& hop : journey.hops) {
+      waits[hop.port] = std::max(waits[hop.port], hop.queued);
+    }
+  });
+  return waits;
+}
+
+Json to_json(const SavedRun& run, PortId port, const PortTotals& totals, Duration peak_wait) {
   const PortNumbering numbering(run.scenario);
   return {{"port", port},
           {"from", numbering.far_name(port ^ 1)},
@@ -180,6 +192,7 @@ Json to_json(const SavedRun& run, PortId port, const PortTotals& totals) {
           {"bytes", totals.bytes},
           {"drops", totals.drops},
           {"peak_queue", totals.peak_queue_bytes},
+          {"peak_wait", in_seconds(peak_wait)},
           {"peak_use", totals.peak_use}};
 }
 
@@ -218,13 +231,14 @@ Json link_figures(const SavedRun& run, const std::vector<PortTotals>& ports) {
   Json json{{"bin", in_seconds(axis.width())},
             {"series", Json::object()},
             {"has_background", !run.scenario.network.background.empty()}};
+  const std::vector<Duration> waits = peak_waits(run);
   std::map<PortId, std::vector<PortTotals>> series;
   for (const auto& [name, top] : {std::pair{"busiest", top_ports(ports, &PortTotals::peak_use)},
                                   {"deepest", top_ports(ports, &PortTotals::peak_queue_bytes)},
                                   {"lossiest", top_ports(ports, &PortTotals::drops)}}) {
     json[name] = Json::array();
     for (const PortId port : top) {
-      json[name].push_back(to_json(run, port, ports[port]));
+      json[name].push_back(to_json(run, port, ports[port], waits[port]));
       if (json[name].size() <= kPortsInChart) {
         series.try_emplace(port, axis.size());
       }

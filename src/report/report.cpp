@@ -116,7 +116,11 @@ std::filesystem::path write_report(const std::filesystem::path& results) {
   // It quotes guests' output, so it is for those who may read the records.
   const auto of_records =
       static_cast<unsigned>(std::filesystem::status(records::records_folder(results)).permissions());
-  return write_page(kPage, results, data, 0600 | (of_records & 0044));
+  std::filesystem::path page = write_page(kPage, results, data, 0600 | (of_records & 0044));
+  if (const records::Finding& whole = audit[records::Check::kWhole]; whole.problems > 0) {
+    throw records::DamagedRecords(*whole.examples.begin() + "\nSo " + page.string() + " has the audit, but no figures");
+  }
+  return page;
 }
 
 }  // namespace simclock::report

@@ -16,6 +16,7 @@ std::filesystem::path write_study_report(const StudyTable& table, const std::fil
                      {"heading", table.heading},
                      {"keys", table.keys},
                      {"metrics", table.metrics},
+                     {"unjudged", table.unjudged},
                      {"has_checks", table.has_checks},
                      {"failures", table.failures},
                      {"rows", table.rows}});

@@ -29,6 +29,8 @@ struct StudyTable {
   size_t keys = 0;
   size_t metrics = 0;
   std::vector<Row> rows;
+  size_t unjudged = 0;         // Runs that have not begun, or not ended.
+  std::string open_shortfall;  // What assertions lack, and only those runs could supply.
   bool has_checks = false;
   std::vector<StudyFailure> failures;  // Only if it has checks.
 

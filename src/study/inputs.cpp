@@ -15,8 +15,11 @@
 #include "base/hash.h"
 #include "base/on_exit.h"
 #include "cluster/agent/traits.h"
+#include "cluster/coordinator/changed_files.h"
+#include "cluster/coordinator/commands.h"
 #include "cluster/coordinator/library_names.h"
 #include "cluster/coordinator/sighting_comparison.h"
+#include "cluster/coordinator/site.h"
 #include "cluster/store/disk.h"
 #include "study/study.h"
 
@@ -196,6 +199,21 @@ std::optional<fs::path> InputBook::find_other_version(const Inputs::Hashes& sigh
 
 std::optional<fs::path> InputBook::find_other_library() const {
   return find_other_version(cluster::library_names_in(cluster::read_loader_cache()));
+}
+
+std::optional<fs::path> InputBook::find_changed_on_hosts(const Study& study) const try {
+  const Inputs::Hashes sightings = read().sightings;
+  std::optional<cluster::ChangedFile> changed;
+  if (study.cluster_file.empty()) {
+    changed = cluster::find_changed_file(sightings, study.epoch_seconds);
+  } else if (std::error_code gone; !sightings.empty() && fs::exists(study.cluster_file, gone)) {
+    cluster::Site site(study.cluster_file, folder_, 0, cluster::new_run_id());
+    changed = cluster::find_changed_file(sightings, study.epoch_seconds, site.address_book(),
+                                         site.address_book().addresses.size());
+  }
+  return changed && changed->is_everywhere ? std::optional(changed->path) : std::nullopt;
+} catch (const cluster::NetworkError&) {
+  return std::nullopt;  // Nor can any run be added.
 }
 
 std::optional<fs::path> InputBook::find_changed(bool is_host) const {

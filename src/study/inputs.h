@@ -17,6 +17,8 @@ inline constexpr const char* kInputsFile = "inputs.json";
 // Follows a file's name, in the reason of a run that has failed over it.
 inline constexpr const char* kOtherVersion = "is not as the study's other runs found it";
 
+struct Study;
+
 struct Inputs {
   using Hashes = std::map<std::string, uint64_t>;
 
@@ -52,6 +54,9 @@ class InputBook {
 
   // One that is no longer as it was entered. Hosts' files are looked at if this machine is the host.
   [[nodiscard]] std::optional<std::filesystem::path> find_changed(bool is_host) const;
+
+  // A file, link or folder that guests have met, and that no host has as it was.
+  [[nodiscard]] std::optional<std::filesystem::path> find_changed_on_hosts(const Study& study) const;
 
  private:
   // A library that guests have looked up, and that this machine's loader would now find elsewhere.

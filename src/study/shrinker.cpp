@@ -41,6 +41,19 @@ DocumentNode read_drawn(const fs::path& results) {
   return root;
 }
 
+// Trials have one host, and where a guest runs changes no result.
+DocumentNode without_pins(DocumentNode root) {
+  const auto unpin = [](DocumentNode& guest) {
+    std::erase_if(guest.children, [](const DocumentNode& entry) { return entry.key == "host"; });
+  };
+  const auto entries_of = [](DocumentNode* map) { return map == nullptr ? std::span<DocumentNode>() : map->children; };
+  for (DocumentNode& group : entries_of(root.find("guests"))) {
+    unpin(group);
+    std::ranges::for_each(entries_of(group.find("members")), unpin);
+  }
+  return root;
+}
+
 bool has_setting_for_crashes(const DocumentNode& node) {
   return (node.key == "disk" && node.find("crash") != nullptr) ||
          std::ranges::any_of(node.children, has_setting_for_crashes);
@@ -95,7 +108,7 @@ class Shrinker {
  public:
   explicit Shrinker(const Shrinking& shrinking)
       : shrinking_(shrinking),
-        root_(read_drawn(shrinking.results)),
+        root_(without_pins(read_drawn(shrinking.results))),
         summary_(cluster::ResultsFolder(shrinking.results).summary().value_or(Summary{})),
         failure_(summary_, shrinking.check),
         schedule_(std::exchange(root_.find("events")->children, {})),

@@ -71,6 +71,8 @@ struct Study {
   std::vector<std::string> metrics;
   std::vector<Point> points;
   std::vector<WarmUp> warm_ups;
+  int64_t epoch_seconds = 0;     // Of its first run, for what guests see of hosts' files.
+  bool has_commands = false;     // As checks.
   bool names_may_clash = false;  // It is from a release up to 0.3.0.
   // It gains the time of the runs after the first failure. It is off because how often a check fails is a result too.
   // Turn it on to hunt for one. `resume` does not keep it. See journal/verdicts.md.

@@ -11,6 +11,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/folder_lock.h"
+#include "records/analysis/kept_verdict.h"
 #include "records/analysis/text.h"
 #include "study/old_sums.h"
 #include "study/verdicts.h"
@@ -56,6 +57,12 @@ std::string rounded_cell_for(double figure) {
   return cell_for(Json::parse(rounded));
 }
 
+std::optional<std::string> doubt_about_verdict(const fs::path& results) try {
+  return records::find_other_verdict(results);
+} catch (const std::runtime_error& error) {
+  return error.what();
+}
+
 Json summary_in(const fs::path& results) {
   Json summary = Json::parse(std::ifstream(results / "summary.json"), nullptr, false);
   if (!summary.is_object()) {
@@ -63,6 +70,9 @@ Json summary_in(const fs::path& results) {
   }
   if (summary["status"] == "running" && records::is_abandoned(results)) {
     summary["status"] = "failed";
+  }
+  if (const auto doubt = summary["status"] == "completed" ? doubt_about_verdict(results) : std::nullopt) {
+    summary.update({{"status", "failed"}, {"verdict", "failed"}, {"reason", *doubt}});
   }
   return summary;
 }
@@ -157,6 +167,8 @@ StudyTable tabulate(const Study& study, const fs::path& folder) {
   const Verdicts verdicts(study, points, folder);
   const size_t verdict_column = table.keys + 1;
   table.failures = verdicts.failures();
+  table.unjudged = verdicts.unjudged();
+  table.open_shortfall = verdicts.open_shortfall();
   table.has_checks = verdicts.has_checks();
   if (table.has_checks) {
     table.heading.insert(table.heading.begin() + verdict_column, {"verdict", "failed_checks"});
@@ -189,11 +201,10 @@ StudyTable tabulate(const Study& study, const fs::path& folder) {
     row.push_back(count_missed_events(summary));
     row.push_back(study.name_of(point));
   }
-  if (table.has_checks) {
-    std::ranges::stable_sort(table.rows, {}, [&](const StudyTable::Row& row) {
-      return std::pair(row[verdict_column] != "failed", std::string_view(row[verdict_column + 1]));
-    });
-  }
+  std::ranges::stable_sort(table.rows, {}, [&](const StudyTable::Row& row) {
+    const bool has_failed = row[table.keys] == "failed" || (table.has_checks && row[verdict_column] == "failed");
+    return std::pair(!has_failed, table.has_checks ? std::string_view(row[verdict_column + 1]) : "");
+  });
   return table;
 }
 

@@ -21,7 +21,7 @@ std::string verdict_of(const std::filesystem::path& results);
 // Whether it has completed, and all its checks have been made.
 bool is_done(const std::filesystem::path& results);
 
-// A row for each run that has begun, from its summary.json, in order of the varied keys. Failed verdicts come first.
+// A row for each run that has begun, from its summary.json, in order of the varied keys. Failures come first.
 report::StudyTable tabulate(const Study& study, const std::filesystem::path& folder);
 
 // For a terminal.

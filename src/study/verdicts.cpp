@@ -15,18 +15,42 @@ namespace {
 namespace fs = std::filesystem;
 using report::StudyFailure;
 
+// So that it means the same from any folder.
+std::string with_whole_path(const Study& study, const std::string& flag) {
+  const size_t value = flag.find('=') + 1;
+  return flag.starts_with("--images=") || flag.starts_with("--template-directory=")
+             ? flag.substr(0, value) + (fs::path(study.working_folder) / flag.substr(value)).string()
+             : flag;
+}
+
 std::string command_for(const Study& study, const Point& point) {
   std::vector<std::string> words{"simclock", "run", without_dots(study.scenario_file)};
-  std::ranges::copy(study.scenario_arguments, std::back_inserter(words));
+  std::ranges::transform(study.scenario_arguments, std::back_inserter(words),
+                         std::bind_front(with_whole_path, std::cref(study)));
   std::ranges::copy(study.flags_for(point), std::back_inserter(words));
+  const auto add_flags_of = [&](const auto& batch) {
+    if (batch.needs_whole_cluster && !batch.cluster_file.empty()) {
+      words.push_back("--cluster=" + batch.cluster_file);
+    } else if (batch.needs_whole_cluster && batch.local_hosts > 1) {
+      words.push_back(fmt::format("--hosts={}", batch.local_hosts));
+    }
+    std::ranges::copy_if(batch.host_arguments, std::back_inserter(words),
+                         [](const std::string& flag) { return flag.starts_with("--stuck-timeout="); });
+  };
+  const auto batch = std::ranges::find_if(
+      study.earlier_batches, [&](const Batch& each) { return std::ranges::count(each.points, point) > 0; });
+  batch == study.earlier_batches.end() ? add_flags_of(study) : add_flags_of(*batch);
   std::ranges::transform(words, words.begin(), records::shell_word);
   return fmt::format("{}", fmt::join(words, " "));
 }
 
 cluster::Summary summary_in(const fs::path& results) try {
-  return cluster::ResultsFolder(results).summary().value_or(cluster::Summary{});
+  cluster::Summary summary = cluster::ResultsFolder(results).summary().value_or(cluster::Summary{});
+  summary.status = status_of(results);
+  summary.reason = reason_of(results);
+  return summary;
 } catch (const std::runtime_error& error) {
-  return {.reason = error.what()};
+  return {.status = "failed", .reason = error.what()};
 }
 
 std::string xml_text(const std::string& text) {
@@ -55,7 +79,7 @@ Verdicts::Verdicts(const Study& study, const std::vector<Point>& points, const f
         check.failed.push_back({study.describe(point), study.name_of(point), detail, command_for(study, point)});
       }
     };
-    if (summary.status == "completed" || status_of(results) == "failed") {
+    if (summary.status == "completed" || summary.status == "failed") {
       add(completion_, summary.status == "completed",
           summary.reason.empty() ? "see " + log_of(study.name_of(point)).string() : summary.reason);
     } else {
@@ -65,7 +89,7 @@ Verdicts::Verdicts(const Study& study, const std::vector<Point>& points, const f
       Check& check = checks_[name];
       // A run that has broken off is listed for that, and not again for each figure that it lacks.
       if (summary.status == "completed" || (summary.ended && !cluster::lacks_evidence(outcome))) {
-        add(check, outcome.passed, outcome.detail);
+        add(check, outcome.passed && !outcome.pending, outcome.detail);
       }
       if (outcome.assertions) {
         records::add(check.assertions ? *check.assertions : check.assertions.emplace(), *outcome.assertions);
@@ -79,6 +103,16 @@ Verdicts::Verdicts(const Study& study, const std::vector<Point>& points, const f
 
 std::string Verdicts::Check::shortfall() const {
   return assertions && unjudged.empty() ? fmt::format("{}", fmt::join(records::shortfalls(*assertions), "\n")) : "";
+}
+
+std::string Verdicts::open_shortfall() const {
+  std::vector<std::string> lacking;
+  for (const auto& [name, check] : checks_) {
+    if (check.assertions && !check.unjudged.empty()) {
+      std::ranges::copy(records::shortfalls(*check.assertions), std::back_inserter(lacking));
+    }
+  }
+  return fmt::format("{}", fmt::join(lacking, "\n"));
 }
 
 std::vector<StudyFailure> Verdicts::failures() const {

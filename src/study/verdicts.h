@@ -18,6 +18,8 @@ class Verdicts {
   Verdicts(const Study& study, const std::vector<Point>& points, const std::filesystem::path& folder);
 
   [[nodiscard]] bool has_checks() const { return !checks_.empty(); }
+  [[nodiscard]] size_t unjudged() const { return completion_.unjudged.size(); }
+  [[nodiscard]] std::string open_shortfall() const;
   // By check, after the runs that failed of themselves.
   [[nodiscard]] std::vector<report::StudyFailure> failures() const;
   // A test suite for each check, with a case for each run.

@@ -21,6 +21,7 @@
 #include "cluster/agent/traits.h"
 #include "cluster/store/host_list_file.h"
 #include "cluster/transport/reassurer.h"
+#include "guest/host_view.h"
 
 namespace simclock::cluster {
 namespace {
@@ -238,6 +239,10 @@ Facts Agent::gather_facts(HostedRun& run, const fs::path& folder, const Inquiry&
   });
   for (size_t index = 0; index < fingerprints.size(); ++index) {
     facts.fingerprints[inquiry.files[index]] = fingerprints[index];
+  }
+  for (const std::string& question : inquiry.questions) {
+    const DiskWait waiting(folder);
+    facts.fingerprints[question] = guest::hash_of_answer(question, inquiry.epoch_seconds);
   }
   facts.traits = measure_traits();
   facts.round_trip = inquiry.neighbour ? time_round_trip(*inquiry.neighbour) : std::nullopt;

@@ -45,6 +45,14 @@ uint64_t hash_spec(const scenario::Network& network, uint32_t spec) {
   return hash_of(network.specs[spec], network.spec_towards(spec, 0), network.spec_towards(spec, 1));
 }
 
+// A check sets this variable, so it belongs to the envelope.
+scenario::Process without_sdk_output(scenario::Process process) {
+  std::erase_if(process.environment, [](const std::string& each) {
+    return each == std::string("ANTITHESIS_SDK_LOCAL_OUTPUT=").append(scenario::kAssertionDevice);
+  });
+  return process;
+}
+
 // By leaving out, so that a new field counts unless it is named here.
 uint64_t hash_setting(Scenario rest) {
   for (scenario::Guest& guest : rest.guests) {
@@ -52,7 +60,8 @@ uint64_t hash_setting(Scenario rest) {
     std::erase_if(guest.processes, [](const auto& process) { return process.role == scenario::Process::Role::kExec; });
     guest.fastest_access.reset();
     guest.later_addresses.clear();
-    guest.gives_signs = guest.is_drawn_from = false;
+    std::ranges::transform(guest.processes, guest.processes.begin(), without_sdk_output);
+    guest.gives_signs = guest.is_drawn_from = guest.reports_assertions = false;
   }
   scenario::Network& network = rest.network;
   std::map<uint32_t, uint64_t> hashes;
@@ -135,7 +144,7 @@ class Outliner {
       case Kind::kCorrupt:
         return hash_of(scenario_.corruptions[event.value]);
       case Kind::kExec:
-        return hash_of(guest.processes[event.value]);
+        return hash_of(without_sdk_output(guest.processes[event.value]));
       case Kind::kSignal:
       case Kind::kMove:
         return event.value;
@@ -157,8 +166,8 @@ class Outliner {
         add_to_envelope(meaning, event, &guest.events.back() - &event);
       }
     }
-    add_to_envelope(events::must_land_on_time(scenario_, guest), guest.gives_signs, guest.later_addresses,
-                    guest.fastest_access.value_or(guest.access).latency);
+    add_to_envelope(events::must_land_on_time(scenario_, guest), guest.gives_signs, guest.reports_assertions,
+                    guest.later_addresses, guest.fastest_access.value_or(guest.access).latency);
   }
 
   // Lines that match are kept under the number of their watch's next pick.

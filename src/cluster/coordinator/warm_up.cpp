@@ -6,13 +6,16 @@
 
 #include "base/anchored.h"
 #include "base/error.h"
+#include "base/hash.h"
 #include "base/serialize.h"
 #include "cluster/agent/agent.h"
 #include "cluster/agent/loans.h"
+#include "cluster/coordinator/changed_files.h"
 #include "cluster/coordinator/outline.h"
 #include "cluster/coordinator/record_gatherer.h"
 #include "cluster/coordinator/site.h"
 #include "cluster/store/file_store.h"
+#include "cluster/store/log_format.h"
 #include "cluster/store/parity.h"
 #include "cluster/store/vote_file.h"
 #include "events/timeline.h"
@@ -96,6 +99,9 @@ void require_fit(const Setup& saved, const CheckpointManifest& manifest, const S
       fmt::format("this scenario differs from its own in more than the duration, metrics, checks and events from {} on",
                   when));
   compare_files(saved, run);
+  expect(std::ranges::equal(saved.scenario.guests, run.scenario.guests, {}, &scenario::Guest::reports_assertions,
+                            &scenario::Guest::reports_assertions),
+         "an `antithesis` check changes its guests' environment, and the state was not saved with the same");
   expect(saved.traits == run.traits, "it was saved on hosts of another kind");
   expect(saved.settings.traced_guests == run.settings.traced_guests, "it was saved with another --strace");
   Instant foreseen_until = at;
@@ -144,6 +150,7 @@ class SavedState {
     require_fit(*setup_, history_.manifest, setup);
     expect(hosts.is_local || (site_ && std::ranges::equal(site_->address_book().key.bytes(), hosts.key.bytes())),
            "it was not saved on this cluster");
+    require_same_files_on(hosts, setup);
     WarmStart start{history_,
                     site_ ? loans_for(hosts, setup.hosts - setup.settings.spares.size()) : std::map<HostId, Loan>{}};
     if (hosts.is_local) {
@@ -156,6 +163,51 @@ class SavedState {
 
  private:
   [[nodiscard]] fs::path folder_of(HostId host) const { return host_folder(folder_, host, summary_.run); }
+
+  // From the first copy that is whole.
+  Fingerprints answers_in(const StoredFile& log) {
+    for (HostId host = 0; host < (site_ ? contacts_.size() : summary_.hosts); ++host) {
+      Fingerprints answers;
+      LogParser parser(log.name, FrameAge::kAny);
+      const auto on_frame = [&](const LogFrame& frame, ByteView contents) {
+        if (frame.has_sightings()) {
+          const auto logged = decode_sightings(frame.worker, contents);
+          for (const auto& [kind, path, answer] : logged.sightings) {
+            answers[guest::question_about(kind, path)] = hash64(as_view(answer));
+          }
+        }
+      };
+      const auto feed = [&](ByteView chunk) { parser.feed(chunk, on_frame); };
+      try {
+        if (!site_) {
+          read_range(folder_of(host) / log.name, 0, log.length, feed);
+        } else if (contacts_[host].facts.inventory.contains(log.name)) {
+          RemoteFiles(site_->address_book()).read(host, {log.name, 0, log.length, log.checksum}, feed, {});
+        }
+      } catch (const std::runtime_error&) {
+        continue;
+      }
+      if (parser.rewind() == log.length) {
+        return answers;
+      }
+    }
+    throw std::runtime_error(site_ ? "the hosts that answer do not have all of it" : "it is damaged");
+  }
+
+  // What guests have read is part of the state, even if they never look again.
+  void require_same_files_on(const AddressBook& hosts, const Setup& setup) {
+    Fingerprints answers;
+    for (const EpochLogs& epoch : history_.ledger.logs_by_epoch) {
+      for (const StoredFile& log : epoch.logs) {
+        answers.merge(answers_in(log));
+      }
+    }
+    if (const auto changed = find_changed_file(answers, setup.scenario.epoch_seconds, hosts,
+                                               setup.hosts - setup.settings.spares.size())) {
+      insist(!changed->is_everywhere, changed->path + " has changed since it was saved");
+      throw std::runtime_error(changed->path + " is not on every host as its guests found it");
+    }
+  }
 
   // Two of the new run's hosts have each file before it begins, so it can lose one at any time.
   std::map<HostId, Loan> loans_for(const AddressBook& hosts, size_t runners) {

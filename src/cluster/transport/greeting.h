@@ -18,7 +18,7 @@
 namespace simclock::cluster {
 
 // Comes first in a greeting, and changes whenever any message does.
-inline constexpr uint32_t kWireVersion = 9;
+inline constexpr uint32_t kWireVersion = 10;
 
 // Answered with Facts. The caller may then hang up, or send Join.
 struct Inquiry {
@@ -27,7 +27,10 @@ struct Inquiry {
   bool time_cores = false;
   bool run_has_ended = false;     // Its end is saved on two hosts, so no checkpoint is needed.
   bool run_is_abandoned = false;  // No ledger of it was ever proposed, so its folder may go.
-  SIMCLOCK_FIELDS(files, neighbour, time_cores, run_has_ended, run_is_abandoned)
+  // For guest::hash_of_answer. The answers come among the fingerprints.
+  std::vector<std::string> questions;
+  int64_t epoch_seconds = 0;
+  SIMCLOCK_FIELDS(files, neighbour, time_cores, run_has_ended, run_is_abandoned, questions, epoch_seconds)
 };
 
 // The connection is then one of the epoch's links between hosts.

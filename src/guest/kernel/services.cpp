@@ -269,8 +269,11 @@ bool Services::is_excused(const Service& service, int status) const {
          (status == 0 ? std::ranges::any_of(kRequestsToLeave, was_sent) : was_sent(fatal_signal(status)));
 }
 
+// A run that goes on from this one's state may add checks.
 void Services::note_end(size_t process, Way way) {
-  init_.note(events::EndNote{static_cast<uint32_t>(process), way}.text());
+  if (const scenario::Scenario& scenario = guest::world().scenario(); !scenario.checks.empty() || scenario.may_branch) {
+    init_.note(events::EndNote{static_cast<uint32_t>(process), way}.text());
+  }
 }
 
 void Services::note_exit(size_t process, int status, bool is_own_doing) {

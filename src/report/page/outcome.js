@@ -6,9 +6,10 @@ const checks = Object.entries(data.summary.checks ?? {}).sort(([, a], [, b]) => 
 function checksBanner() {
   const mostShown = 6;
   const failed = checks.filter(([, { passed }]) => !passed).length;
-  return element("div", { class: `verdict ${failed ? "bad" : "good"}`, id: "checks" },
+  return element("div", { class: `verdict ${data.summary.verdict === "passed" ? "good" : "bad"}`, id: "checks" },
     element("strong", {}, failed ? `The experiment failed ${failed} of ${counted(checks.length, "check")}`
-      : `The experiment passed ${counted(checks.length, "check")}`),
+      : data.summary.verdict !== "passed" ? "The experiment failed, since its run did not complete"
+        : `The experiment passed ${counted(checks.length, "check")}`),
     checks.slice(0, Math.max(mostShown, failed)).map(([name, { passed, detail }]) =>
       element("p", { class: "check" }, badge(passed ? "good" : "bad", passed ? "passed" : "failed"), ` ${name}`, detail && `: ${detail}`)));
 }

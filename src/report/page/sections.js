@@ -32,11 +32,11 @@ function linksSection({ bin, series, busiest, deepest, lossiest, has_background 
     .map((port) => ({ label: name(port), named: true, points: overBins(bin, series[port.port][key]) }));
   const columns = {
     port: ["link", name],
-    bandwidth: ["#bandwidth", (port) => asBitRate(port.bandwidth)],
+    bandwidth: ["#first bandwidth", (port) => asBitRate(port.bandwidth)],
     use: ["#peak use", (port) => asPercent(port.peak_use)],
     bytes: ["#carried", (port) => asBytes(port.bytes)],
     queue: ["#peak queue", (port) => asBytes(port.peak_queue)],
-    wait: ["#peak wait", (port) => asDuration((port.peak_queue * 8) / port.bandwidth)],
+    wait: ["#peak wait", (port) => asDuration(port.peak_wait)],
     drops: ["#drops", (port) => asCount(port.drops)],
   };
   const portCard = (title, ports, keys, wide) => card({ title, wide },

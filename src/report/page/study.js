@@ -138,8 +138,8 @@ function verdictCards() {
     detail && element("pre", {}, detail),
     runs.length > mostRows && note(`runs.csv and junit.xml have those past the first ${mostRows}.`),
     runs.length > 0 && table(columns, runs.slice(0, mostRows))));
-  const title = `${counted(completed.length, "run")} passed every check`;
-  return cards.length > 0 ? cards : [card({ title, wide: true, tools: [completed.length > 0 && badge("good", "passed")] })];
+  const title = `${counted(completed.length, "run")} passed every check${data.unjudged > 0 ? `, with ${data.unjudged} yet to end` : ""}`;
+  return cards.length > 0 ? cards : [card({ title, wide: true, tools: [data.unjudged === 0 && badge("good", "passed")] })];
 }
 
-drawPage(`simclock study: ${data.name}`, [["Verdict", data.has_checks && verdictCards()], ["Figures", plotCards()], ["Runs", [runsCard()]]]);
+drawPage(`simclock study: ${data.name}`, [["Verdict", (data.has_checks || data.failures.length > 0) && verdictCards()], ["Figures", plotCards()], ["Runs", [runsCard()]]]);

@@ -59,6 +59,23 @@ void mark_overridden(const DocumentNode& base, const std::vector<const DocumentN
   }
 }
 
+// A guest's `env`, `start` and the like are only the defaults of its processes.
+void mark_unused_defaults(const DocumentNode& settings, const DocumentNode* run) {
+  const auto is_null = [](const DocumentNode& entry) { return entry.kind == DocumentNode::Kind::kNull; };
+  if (run == nullptr || run->children.empty()) {
+    return;
+  }
+  std::vector<const DocumentNode*> processes;
+  for (const DocumentNode& process :
+       run->kind == DocumentNode::Kind::kMap ? std::span(run, 1) : std::span(run->children)) {
+    if (std::ranges::any_of(process.children, is_null)) {
+      return;
+    }
+    processes.push_back(&process);
+  }
+  mark_overridden(settings, processes);
+}
+
 // A study may vary the number of guests, and a key that serves nobody in its smallest run is no slip.
 bool has_fixed_count(const Field& group) {
   const auto count = group.find("count");
@@ -104,6 +121,10 @@ Members::Members(const Field& group, int64_t count) : group_(group) {
     merged_[index->second] = merged(group.node(), member.node());
     member.blame([&] { Budget::spend(bytes_in(merged_[index->second])); });
     own_settings.push_back(&member.node());
+    mark_unused_defaults(member.node(), merged_[index->second].find("run"));
+  }
+  if (std::ranges::none_of(own_settings, [](const DocumentNode* own) { return own->find("run") != nullptr; })) {
+    mark_unused_defaults(group.node(), group.node().find("run"));
   }
   if (count > 0 && std::ssize(merged_) == count && has_fixed_count(group)) {
     mark_overridden(group.node(), own_settings);

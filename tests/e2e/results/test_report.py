@@ -25,8 +25,9 @@ class Browser:
         options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
         self.driver = webdriver.Chrome(service=Service("chromedriver"), options=options)
 
-    def open_report(self, run):
-        assert self.simclock("report", run.dir).stdout.strip() == str(run.dir / "report.html")
+    def open_report(self, run, status=0):
+        done, page = self.simclock("report", run.dir, status=status), str(run.dir / "report.html")
+        assert page in done.stderr if status else done.stdout.strip() == page
         self.driver.get((run.dir / "report.html").as_uri())
         # A script's error is logged, and so is any attempt to fetch something.
         assert self.driver.get_log("browser") == []
@@ -132,7 +133,7 @@ def test_failed_untraced_and_damaged_runs_say_so(simclock, browser):
 
     run = simclock.run(MIXED)
     next((run.dir / "records").glob("*.tape")).write_bytes(b"")
-    browser.open_report(run)
+    browser.open_report(run, status=1)
     assert "Do not trust these results" in browser.text("#verdict.bad")
     assert [heading.text for heading in browser.all("h2")] == ["Outcome", "Trust", "Speed"]
 

@@ -30,8 +30,8 @@ def test_a_study_has_a_row_for_each_seed_with_the_digest_of_a_single_run(simcloc
 
 def test_a_study_goes_on_past_a_failed_seed(simclock):
     study = simclock.run("{duration: 1s, guests: {g: {run: 'test {{seed}} != 2'}}}", seeds="1..3", status=1)
-    statuses = [row["status"] for row in csv.DictReader((study.dir / "seeds.csv").open())]
-    assert statuses == ["completed", "failed", "completed"]
+    statuses = [(row["seed"], row["status"]) for row in csv.DictReader((study.dir / "seeds.csv").open())]
+    assert statuses == [("2", "failed"), ("1", "completed"), ("3", "completed")]
 
 
 def test_ctrl_c_interrupts_a_studys_runs_and_starts_no_more(simclock):

@@ -105,7 +105,7 @@ def test_no_run_completes_on_another_version_of_a_hosts_file(simclock, shared, e
     assert f"since {shared}" in more.said and "not as the study's other runs found it" in more.said
     simclock("resume", study.dir / "seed-2", status=1)
     simclock("resume", study.dir, status=1)
-    assert [row["status"] for row in rows_of(study)] == ["completed", "failed"]
+    assert [(row["seed"], row["status"]) for row in rows_of(study)] == [("2", "failed"), ("1", "completed")]
     subprocess.run(undo, shell=True, cwd=shared, check=True)
     simclock("resume", study.dir)
     assert len({(study.dir / f"seed-{seed}/guests/g/stdout").read_text() for seed in (1, 2, 3)}) == 1
@@ -176,7 +176,8 @@ def test_a_combination_that_is_no_scenario_stops_no_other(simclock):
     """
     study = simclock.run(scenario, vary=["vars.size=3,2,4", "vars.victim=0,2"], cores=4096, status=1)
     assert "vars.size=2 vars.victim=2 was refused" in study.said
-    assert [row["status"] for row in rows_of(study)] == ["completed", "failed", *["completed"] * 4]
+    assert [row["status"] for row in rows_of(study)] == ["failed", *["completed"] * 5]
+    assert (rows_of(study)[0]["vars.size"], rows_of(study)[0]["vars.victim"]) == ("2", "2")
 
 
 def test_a_study_tells_of_runs_whose_event_did_not_happen(simclock):

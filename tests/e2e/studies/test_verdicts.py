@@ -118,16 +118,16 @@ def test_quoted_operators_are_a_commands_own(simclock):
 @pytest.mark.parametrize(
     "script, reduce, warning",
     [
-        ("sleep {{index}}; echo lost=$((1 - {{index}}))", "last", "g0 gave 1"),
+        ("sleep {{index}}; echo lost=$((1 - {{index}}))", "last", "lost of g0 is 1"),
         ("sleep {{index}}0; echo lost={{index}}", "sum", "g1 gave no number"),
         ("echo lost=1; echo lost=0", "last", None),
     ],
 )
-def test_a_check_that_overlooks_a_guest_says_so(simclock, script, reduce, warning):
+def test_a_check_that_overlooks_a_guest_fails(simclock, script, reduce, warning):
     scenario = printing("", {"safe": {"metric": "lost", "at_most": 0}}, **{"from": "g", "reduce": reduce})
     scenario["guests"]["g"] = {"count": 2, "run": ["sh", "-c", script], "expect": "any"}
-    said = simclock.run(scenario).said
-    assert warning in said if warning else "does not judge" not in said
+    said = simclock.run(scenario, status=1 if warning else 0).said
+    assert (warning or "Verdict: passed") in said
 
 
 def test_a_study_without_checks_reports_its_failed_and_unstarted_runs(simclock):

@@ -9,6 +9,7 @@
 
 #include "base/hash.h"
 #include "base/secrets.h"
+#include "guest/host_view.h"
 #include "guest/kernel/files/storage/descriptor_cache.h"
 #include "guest/kernel/files/storage/host_io.h"
 #include "guest/mapped_copy.h"
@@ -24,18 +25,9 @@ using guest::Sighting;
 constexpr uint64_t kHostOwner = ~uint64_t{0};
 constexpr uint64_t kCopyOwner = kHostOwner - 1;
 
-// The start of a .pyc file (PEP 552). With no flags, it is valid while its source has this modification time.
-struct BytecodeHeader {
-  uint32_t magic;
-  uint32_t flags;
-  uint32_t source_time;
-};
-
 }  // namespace
 
-Duration host_file_time() {
-  return std::max<Duration>(std::chrono::seconds(guest::world().scenario().epoch_seconds) - 24h, 0s);
-}
+Duration host_file_time() { return guest::host_file_time(guest::world().scenario().epoch_seconds); }
 
 Result<HostFile> HostFile::open(std::string path, bool bundled, const std::function<Result<uint64_t>()>& told_size) {
   HostFile file(std::move(path));
@@ -101,7 +93,7 @@ std::string HostFile::survey(uint64_t size, bool bundled) {
   if (descriptor < 0 || fstat(descriptor, &before) != 0) {
     host_failed("open", path_);
   }
-  summary_ = {.size = size, .is_restamped = !bundled && is_current_bytecode()};
+  summary_ = {.size = size, .is_restamped = !bundled && guest::is_current_bytecode(path_, descriptor)};
   std::string answer(sizeof(Summary), '\0');
   XXH3_state_t whole;
   XXH3_64bits_reset(&whole);
@@ -138,22 +130,6 @@ void HostFile::note_contents(std::string_view answer, bool bundled) const {
   guest::sightings::remember(Sighting::Kind::kContents, path_, answer, !bundled);
 }
 
-// Python's compiled files hold their source's modification time, and guests see another. Where the two agree on the
-// host, they are made to agree in the guest, or Python would compile its whole library again in every guest.
-bool HostFile::is_current_bytecode() const {
-  constexpr std::string_view kCacheFolder = "/__pycache__/";
-  const size_t folder = path_.rfind(kCacheFolder);
-  BytecodeHeader header{};
-  if (folder == std::string::npos || !path_.ends_with(".pyc") ||
-      !read_exactly(try_to_open(), 0, mutable_bytes_of(header)) || header.flags != 0) {
-    return false;
-  }
-  const size_t name = folder + kCacheFolder.size();
-  const std::string source = path_.substr(0, folder + 1) + path_.substr(name, path_.find('.', name) - name) + ".py";
-  struct stat status {};
-  return stat(source.c_str(), &status) == 0 && static_cast<uint32_t>(status.st_mtime) == header.source_time;
-}
-
 uint64_t HostFile::sum_of(uint64_t block) const { return load<uint64_t>(sums_.data() + block * sizeof(uint64_t)); }
 
 // Always of whole blocks.
@@ -165,8 +141,7 @@ void HostFile::read_unchecked(uint64_t offset, MutableByteView bytes) const {
   }
   std::ranges::fill(bytes.subspan(length), 0);
   if (offset == 0 && summary_.is_restamped) {
-    const uint32_t source_time = host_file_time() / 1s;
-    copy_bytes(bytes_of(source_time), bytes.data() + offsetof(BytecodeHeader, source_time));
+    guest::restamp_bytecode(bytes, host_file_time());
   }
 }
 

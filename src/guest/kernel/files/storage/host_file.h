@@ -57,7 +57,6 @@ class HostFile final : private SummedFile {
   void read_unchecked(uint64_t offset, MutableByteView bytes) const override;
 
   [[nodiscard]] int try_to_open() const;
-  [[nodiscard]] bool is_current_bytecode() const;
   // Returns the kBlockSums answer, and notes the kContents one.
   std::string survey(uint64_t size, bool bundled);
   [[nodiscard]] std::string read_sent_sums(const ContentId& id) const;

@@ -10,8 +10,8 @@
 #include <climits>
 
 #include "base/file_descriptor.h"
-#include "base/secrets.h"
 #include "guest/bundle_time.h"
+#include "guest/host_view.h"
 #include "guest/kernel/files/storage/host_io.h"
 #include "guest/kernel/files/storage/packed_image.h"
 #include "guest/world.h"
@@ -20,22 +20,6 @@ namespace simclock::kernel {
 namespace {
 
 using guest::Sighting;
-
-// 0 if this user cannot look at it, as at another's mount.
-uint32_t mode_if_offered(const std::string& path) {
-  struct stat status {};
-  if (lstat(path.c_str(), &status) != 0 && errno != ENOENT && errno != ENOTDIR && errno != EACCES && errno != EPERM &&
-      errno != ENAMETOOLONG && errno != ENOTCONN && errno != ESTALE) {
-    host_failed("look at", path);
-  }
-  return status.st_mode;
-}
-
-bool holds_agents_runs(const std::string& path, uint32_t mode) {
-  const size_t name = path.rfind('/') + 1;
-  return (mode & ALLPERMS) == kRunsFolderMode || (std::string_view(path).substr(name) == kRunsFolder &&
-                                                  mode_if_offered(path.substr(0, name).append(kRunsFolderMark)) != 0);
-}
 
 uint64_t inode_of(const rootfs::Entry& entry) {
   // Between the numbers that a guest counts out and those that follow from names.
@@ -105,10 +89,11 @@ Errno HostPath::refusal(std::string_view doing) const {
   return Errno{code};
 }
 
-// The host's logs differ on every host, and servers want to append to them, so guests get only their folders.
-bool HostPath::shows(uint32_t mode) const {
-  const bool among_logs = on_host() && (path_ == "/var/log" || path_.starts_with("/var/log/"));
-  return S_ISDIR(mode) || S_ISLNK(mode) || (S_ISREG(mode) && !among_logs);
+bool HostPath::shows(uint32_t mode) const try {
+  return on_host() ? guest::is_shown(on_this_host(), mode) : S_ISDIR(mode) || S_ISLNK(mode) || S_ISREG(mode);
+} catch (const std::system_error& error) {
+  errno = error.code().value();
+  host_failed("look at", on_this_host());
 }
 
 template <class Look>
@@ -130,7 +115,7 @@ guest::HostFileStatus HostPath::look_up() const {
     return {.error = errno == EACCES && on_host() ? ENOENT : refusal("look at").code};
   }
   check_as_unpacked();
-  if (!shows(status.st_mode) || (on_host() && S_ISDIR(status.st_mode) && holds_agents_runs(path_, status.st_mode))) {
+  if (!shows(status.st_mode)) {
     return {.error = ENOENT};
   }
   return guest::HostFileStatus::of(status);
@@ -200,8 +185,7 @@ std::string HostPath::read_listing() const {
       const uint32_t type = is_link                      ? S_IFLNK
                             : entry.d_type == DT_UNKNOWN ? (*this / name).look_up().mode & S_IFMT
                                                          : DTTOIF(entry.d_type);
-      const auto is_hidden = [](const std::string& path) { return holds_agents_runs(path, mode_if_offered(path)); };
-      if (shows(type) && (bundled() || !S_ISDIR(type) || !is_hidden((*this / name).path_))) {
+      if ((*this / name).shows(type)) {
         names.push_back({std::string(name), type});
       }
     }

@@ -1,0 +1,123 @@
+#include "cli/study_checkers.h"
+
+#include <fmt/format.h>
+
+#include <deque>
+
+#include "base/folders.h"
+#include "base/parallel.h"
+#include "cli/checkers.h"
+#include "cli/completed_runs.h"
+#include "cli/run_display.h"
+#include "cluster/coordinator/checks.h"
+#include "cluster/results/results_folder.h"
+#include "study/table.h"
+
+namespace simclock::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using cluster::Summary;
+
+// The nearest first, since a scenario may lie in a home folder.
+std::vector<fs::path> files_near(const fs::path& home) {
+  constexpr size_t kMostEntries = 20'000;
+  std::vector<fs::path> files;
+  std::error_code closed;
+  std::deque folders{home};
+  for (size_t entries = 0; !folders.empty() && entries < kMostEntries; folders.pop_front()) {
+    for (fs::directory_iterator entry(folders.front(), closed), end; entry != end; entry.increment(closed), ++entries) {
+      const fs::path& path = entry->path();
+      if (entry->is_regular_file(closed)) {
+        if (!fs::equivalent(path, "/dev/stdout", closed) && !fs::equivalent(path, "/dev/stderr", closed)) {
+          files.push_back(path);
+        }
+      } else if (entry->is_directory(closed) && !path.filename().native().starts_with('.') &&
+                 !fs::exists(path / "summary.json", closed) && !fs::exists(path / study::kStudyFile, closed)) {
+        folders.push_back(path);
+      }
+    }
+  }
+  return files;
+}
+
+// Of one that is damaged, the table says so.
+bool has_verdict_of_a_command(const fs::path& results) try {
+  const Summary summary = cluster::ResultsFolder(results).summary().value_or(Summary{});
+  return std::ranges::any_of(summary.checks,
+                             [](const auto& check) { return check.second.made_by || check.second.pending; });
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+}  // namespace
+
+StudyCheckers::StudyCheckers(const study::Study& study, fs::path folder, const fs::path& old_scenario_file,
+                             std::function<int()> interrupts)
+    : study_(study),
+      folder_(std::move(folder)),
+      old_home_(without_dots(old_scenario_file.parent_path())),
+      home_(without_dots(fs::path(study.scenario_file).parent_path())),
+      interrupts_(std::move(interrupts)) {
+  std::error_code gone;
+  for (const fs::path& file : study.has_commands ? files_near(home_) : std::vector<fs::path>{}) {
+    written_at_[file] = fs::last_write_time(file, gone);
+  }
+}
+
+bool StudyCheckers::may_have_changed() const {
+  std::error_code gone;
+  return std::ranges::any_of(written_at_,
+                             [&](const auto& file) { return fs::last_write_time(file.first, gone) != file.second; });
+}
+
+void StudyCheckers::take_verdicts_back(const fs::path& results) const {
+  cluster::ResultsFolder folder(results);
+  folder.lock();
+  Summary summary = folder.summary().value();
+  for (auto& [name, check] : summary.checks) {
+    if (std::optional<Summary::Pending> command = check.pending ? check.pending : check.made_by) {
+      if (std::error_code gone; command->folder == old_home_ || !fs::exists(command->folder, gone)) {
+        if (std::string& program = command->command.at(0); program.starts_with(command->folder + '/')) {
+          program.replace(0, command->folder.size(), home_);
+        }
+        command->folder = home_;
+      }
+      check = cluster::pending_check(std::move(*command));
+    }
+  }
+  folder.write(summary);
+}
+
+void StudyCheckers::judge_again() const {
+  std::vector<fs::path> runs;
+  for (const study::Point& point : study_.points) {
+    if (const fs::path results = folder_ / study_.name_of(point); has_verdict_of_a_command(results)) {
+      runs.push_back(results);
+    }
+  }
+  if (runs.empty()) {
+    return;
+  }
+  fmt::print(stderr, "Running the checks' commands again for {}\n", counted(runs.size(), "run"));
+  const size_t at_once = std::max<size_t>(core_count() / std::max(study_.cores, 1U), 1);
+  const auto for_each_run = [&](const std::function<void(const fs::path&)>& work) {
+    in_parallel(runs.size(), at_once, [&](size_t run, size_t) { work(runs[run]); });
+  };
+  for_each_run([](const fs::path& results) {
+    if (const auto damage = find_damage(results)) {
+      throw std::runtime_error(fmt::format("{} cannot be judged again: {}\n{} gathers it again from its hosts",
+                                           results.string(), *damage, resume_command(results, "collect")));
+    }
+  });
+  // All go first, so that a crash leaves no old verdict beside a new one.
+  for_each_run([this](const fs::path& results) { take_verdicts_back(results); });
+  study::write_tables(study_, study::tabulate(study_, folder_), folder_);
+  for_each_run([this](const fs::path& results) {
+    if (Summary summary = cluster::ResultsFolder(results).summary().value(); interrupts_() == 0) {
+      run_pending_checks(summary, results, interrupts_);
+    }
+  });
+}
+
+}  // namespace simclock::cli

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "study/study.h"
+
+namespace simclock::cli {
+
+// Sees to it that the same commands have judged all of a study's runs. Nothing tells what a command reads, so no
+// verdict of an earlier command's is kept. See journal/verdicts-and-their-inputs.md.
+class StudyCheckers {
+ public:
+  // `old_scenario_file` is where the study's earlier runs had it.
+  StudyCheckers(const study::Study& study, std::filesystem::path folder, const std::filesystem::path& old_scenario_file,
+                std::function<int()> interrupts);
+
+  // Runs the commands of all runs that have ended. Throws, and changes nothing, if one's folder is no longer whole.
+  void judge_again() const;
+  // Whether a file beside the scenario, and so perhaps a part of a checker, has changed since this was made.
+  [[nodiscard]] bool may_have_changed() const;
+
+ private:
+  void take_verdicts_back(const std::filesystem::path& results) const;
+
+  const study::Study& study_;
+  std::filesystem::path folder_;
+  std::filesystem::path old_home_;
+  std::filesystem::path home_;
+  std::function<int()> interrupts_;
+  std::map<std::filesystem::path, std::filesystem::file_time_type> written_at_;
+};
+
+}  // namespace simclock::cli

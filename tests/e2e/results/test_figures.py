@@ -1,0 +1,93 @@
+"""Figures are those that were printed, and those that the trace gives."""
+
+import json
+import re
+
+import pytest
+
+from support.printing import measured, shell
+from support.small_programs import compile_c
+
+KINDS = pytest.mark.parametrize("kind", ["process", "vm"])
+LOAD = r"""
+#include <stdio.h>
+#include <unistd.h>
+int main(int count, char** words) {
+  if (count > 1) fork();
+  for (int i = 0; i < 1000; ++i) { printf("request %d took=%d\n", i, 1000 + i % 100); usleep(100); }
+  sleep(1);
+}
+"""
+
+
+@KINDS
+@pytest.mark.parametrize("way", ["listed", "shell", "forked"])
+def test_lines_are_kept_apart_by_their_writers(simclock, vm_kernel, kind, way):
+    load = compile_c(simclock, LOAD)
+    run = {
+        "listed": [{"command": load}] * 2,
+        "shell": ["sh", "-c", f"{load} & {load}; wait"],
+        "forked": ["sh", "-c", f"{load} fork; sleep 1"],
+    }
+    true = {"min": 1000, "max": 1099, "count": 2000, "sum": 20 * sum(range(1000, 1100))}
+    metrics = {name: {"match": "took=([0-9]+)", "reduce": name} for name in true}
+    guests = {"g": {"run": run[way], "kind": kind, "files": [load]}}
+    assert simclock.run({"duration": "9s", "guests": guests, "metrics": metrics}).summary["metrics"] == true
+
+
+@KINDS
+@pytest.mark.parametrize(
+    "script",
+    ["printf v=; /bin/echo 12", "/bin/printf v=1; echo 2", "printf v=; (/bin/printf 1; /bin/printf 2); /bin/echo"],
+)
+def test_a_scripts_commands_write_one_line_between_them(simclock, vm_kernel, kind, script):
+    assert measured(simclock, shell(script, kind=kind)) == (12, "")
+
+
+def test_a_process_that_starts_again_begins_a_new_line(simclock):
+    guest = shell("test -e ran && exec echo 5; touch ran; printf v=1; false", restart="on-failure")
+    assert measured(simclock, guest)[0] == 1
+
+
+@KINDS
+def test_a_when_sees_no_line_that_nobody_printed(simclock, vm_kernel, kind):
+    scripts = "printf 'leader '; sleep 2; echo lost; sleep 1", "sleep 1; echo elected"
+    guests = {"g": {"run": [["sh", "-c", script] for script in scripts], "kind": kind}, "h": shell("sleep 4")}
+    events = [
+        {"when": {"printed": f"leader {word}", "by": "g"}, "exec": "h", "command": f"echo {word}"}
+        for word in ("lost", "elected")
+    ]
+    assert simclock.run({"duration": "5s", "guests": guests, "events": events}).stdout("h") == "lost\n"
+
+
+@pytest.mark.parametrize("numbers", [[2**53, 1], [2**62 + 1, 2**62 + 2], [2**60 + 1, -(2**60)]])
+def test_a_sum_of_whole_numbers_is_exact(simclock, numbers):
+    guest = shell("; ".join(f"echo v={number}" for number in numbers))
+    assert measured(simclock, guest, "v=(.*)", "sum") == (sum(numbers), "")
+
+
+def test_a_sum_that_must_be_rounded_says_so(simclock):
+    assert "rounded" in measured(simclock, shell(f"echo v={2**64 - 1}; echo v=2"), "v=(.*)", "sum")[1]
+
+
+def test_the_reports_peak_wait_is_the_traces(simclock):
+    pinging = {"at": "west", "user": "root", "start": "2s", "run": "ping -q -c 20 -l 20 -s 1400 b"}
+    scenario = {
+        "duration": "9s",
+        "network": {"routers": ["west", "east"], "links": [{"between": ["west", "east"], "latency": "1ms"}]},
+        "guests": {"a": pinging, "b": {"at": "east", "run": "sleep 99", "expect": "running"}},
+        "events": [{"at": "1s", "link": ["west", "east"], "set": {"bandwidth": "1Mbps"}}],
+    }
+    run = simclock.run(scenario)
+    simclock("report", run.dir)
+    ports = map(json.loads, re.findall(r'\{"bandwidth":[^{}]*\}', (run.dir / "report.html").read_text()))
+    shown = next(port for port in ports if (port["from"], port["to"]) == ("west", "east"))
+    waits = [hop["queued_ns"] for hop in run.trace(format="hops") if (hop["from"], hop["to"]) == ("west", "east")]
+    assert shown.get("peak_wait") == pytest.approx(max(waits) / 1e9) and max(waits) > 2e8
+
+
+def test_a_report_of_damaged_records_fails(simclock):
+    run = simclock.run({"duration": "1s", "guests": {"g": shell("date")}})
+    tape = next(run.dir.glob("records/*.tape"))
+    tape.write_bytes(tape.read_bytes()[:180] + b"damaged!" + tape.read_bytes()[188:])
+    assert "no figures" in simclock("report", run.dir, status=1).stderr and (run.dir / "report.html").exists()
