@@ -51,11 +51,14 @@ void export_node(const Node& node, const std::string& path, guest::FileSink& sin
   in_worker([&] { sink.end(size); });
 }
 
-// Whether all that it holds of the image now lies somewhere else.
-bool was_moved(const StoredDirectory& folder) {
-  const auto* lower = dynamic_cast<const HostDirectory*>(&folder);
-  return lower != nullptr && lower->parent() && lower->lower_layer().in_image() &&
-         lower->attributes().changed != host_file_time() && lower->lower_layer().text() != lower->path();
+// Then all that it was given lies somewhere else now.
+bool lies_in_moved_folder(const Node& node) {
+  for (const Node* above = &node; above != nullptr; above = above->parent().get()) {
+    if (static_cast<const StoredDirectory*>(above)->was_moved()) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // What the guest has made or changed below `top`, and the folders that lead there. All of that is loaded.
@@ -83,7 +86,7 @@ class TreeExport {
       volumes_.insert(folder);
     }
     changes_ = only_changes ? find_changes(top_) : std::set<const Node*>{};
-    export_below(top_, "", !only_changes);
+    export_below(top_, "", !only_changes || lies_in_moved_folder(top_));
     for (; !later_.empty(); later_.pop_front()) {
       const auto& [name, folder, is_whole] = later_.front();
       export_node(*folder, name, sink_);
@@ -101,7 +104,7 @@ class TreeExport {
   };
 
   Level level_of(StoredDirectory& folder, size_t prefix_size, bool is_whole) const {
-    if (!is_whole && !was_moved(folder)) {
+    if (!is_whole && !folder.was_moved()) {
       Level level{&folder, prefix_size, {}, false};
       for (const auto& [name, node] : folder.loaded_entries()) {
         if (changes_.contains(node.get())) {

@@ -22,7 +22,7 @@ FileSystem::FileSystem(Kernel& kernel)
 FileSystem::~FileSystem() = default;
 
 void FileSystem::set_up_process(Process& process) {
-  process.paths = std::make_shared<PathContext>(PathContext{volume_->root(), layout_->working_folder()});
+  process.paths = std::make_shared<PathContext>(PathContext{volume_->root(), layout_->folder_to_start_in()});
   process.descriptors = std::make_shared<DescriptorTable>();
   DescriptorTable& table = *process.descriptors;
   table.replace(process, STDIN_FILENO, layout_->open_null_device(process, O_RDONLY), false);
@@ -107,7 +107,7 @@ void FileSystem::lose_power() {
 void FileSystem::corrupt(const scenario::Corruption& corruption) {
   Kernel& kernel = volume_->kernel();
   guest::CorruptionNotes notes([&](std::string_view text) { kernel.outbox().add_note(kernel.now(), text); });
-  FilesToCorrupt({volume_->root(), layout_->working_folder()}, notes).corrupt(corruption, kernel.spec().name);
+  FilesToCorrupt({volume_->root(), layout_->find_working_folder()}, notes).corrupt(corruption, kernel.spec().name);
   notes.on_end(corruption);
 }
 
@@ -123,7 +123,7 @@ void FileSystem::export_files(guest::FileSink& sink) {
       volumes[mounts[index].volume] = static_cast<StoredDirectory*>(layout_->mounted()[index].get());
     }
   }
-  export_folders(*layout_->working_folder(), volume_->has_image(), volumes, sink);
+  export_folders(*layout_->find_working_folder(), volume_->has_image(), volumes, sink);
   core_dumps_->export_to(sink);
 }
 

@@ -83,12 +83,13 @@ Novelty FilePages::novelty_of(uint64_t offset, uint64_t length) const {
   return novelty(!disk_.with_data.contains(pages), !filled_.contains(pages));
 }
 
-Novelty FilePages::note_data(Pages pages) {
+void FilePages::note_data(Pages pages) {
   disk_.allocated.add(pages);
-  return novelty(disk_.with_data.add(pages) > 0, filled_.add(pages) > 0);
+  disk_.with_data.add(pages);
+  filled_.add(pages);
 }
 
-Novelty FilePages::note_write(uint64_t offset, uint64_t length, DiskWork& work) {
+void FilePages::note_write(uint64_t offset, uint64_t length, DiskWork& work) {
   // A page that is written in part has to be read first.
   for (const uint64_t edge : {offset, offset + length}) {
     if (edge % kPage != 0) {
@@ -96,16 +97,14 @@ Novelty FilePages::note_write(uint64_t offset, uint64_t length, DiskWork& work) 
       work.answered = std::max(work.answered, disk_.advance(fetch));
     }
   }
-  const Novelty added = note_data(touched_by(offset, length));
+  note_data(touched_by(offset, length));
   work.backlog_pages += disk_.add_dirty(touched_by(offset, length));
-  return added;
 }
 
-Novelty FilePages::note_direct_write(uint64_t offset, uint64_t length, DiskWork& work) {
+void FilePages::note_direct_write(uint64_t offset, uint64_t length, DiskWork& work) {
   disk_.cache.drop(touched_by(offset, length));
   work.direct_bytes += length;
-  // Its pages get their places at once.
-  return std::min(note_data(touched_by(offset, length)), Novelty::kData);
+  note_data(touched_by(offset, length));
 }
 
 DiskWork FilePages::direct_read(uint64_t offset, uint64_t length) const {

@@ -46,12 +46,12 @@ class FilePages {
   [[nodiscard]] uint64_t room_for(uint64_t offset, uint64_t length) const;
   void allocate(uint64_t offset, uint64_t length);
   // They hold data from now on, and take room.
-  Novelty note_data(Pages pages);
+  void note_data(Pages pages);
   // Makes a hole of them.
   void discard(Pages pages);
   // Each adds to `work` what the writer must wait for.
-  Novelty note_write(uint64_t offset, uint64_t length, DiskWork& work);
-  Novelty note_direct_write(uint64_t offset, uint64_t length, DiskWork& work);
+  void note_write(uint64_t offset, uint64_t length, DiskWork& work);
+  void note_direct_write(uint64_t offset, uint64_t length, DiskWork& work);
   [[nodiscard]] Novelty novelty_of(uint64_t offset, uint64_t length) const;
   // Gives the instant until which their writer is held back.
   Instant note_stores(uint64_t offset, uint64_t length);

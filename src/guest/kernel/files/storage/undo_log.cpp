@@ -80,11 +80,17 @@ void UndoLog::apply(const Step& step, Layer& layer) {
 }
 
 void UndoLog::finish(Mark mark, const FileRanges& failed) {
+  finish_part(mark, FileRange(0, UINT64_MAX), failed, true);
+  abandon(mark);
+}
+
+void UndoLog::finish_part(Mark mark, FileRange part, const FileRanges& failed, bool saves_size) {
   const auto found = pending_.find(mark);
   if (found == pending_.end()) {
     return;
   }
-  const auto& [step, size, before] = found->second;
+  const auto& [whole, size, before] = found->second;
+  const Step step{whole.kind, std::max(whole.start, part.lower()), std::min(whole.end, part.upper())};
   for (auto& [earlier, pending] : boost::make_iterator_range(pending_.begin(), std::next(found))) {
     if (failed.empty()) {
       apply(step, pending.before);
@@ -97,10 +103,9 @@ void UndoLog::finish(Mark mark, const FileRanges& failed) {
   if (step.kind == Kind::kResize) {
     synced_size_ = size;
     last_finished_resize_ = mark;
-  } else if (step.kind == Kind::kSync && mark > last_finished_resize_ && step.start < size) {
+  } else if (step.kind == Kind::kSync && saves_size && mark > last_finished_resize_ && step.start < size) {
     synced_size_ = std::max(synced_size_, std::min(size, step.end));
   }
-  abandon(mark);
 }
 
 // Its layer joins the next, and where both have a byte the older one counts.

@@ -37,8 +37,10 @@ class UndoLog {
   void preserve_room(uint64_t start, uint64_t end, uint8_t room);
 
   Mark begin(Step step, const Contents& file);
-  // These two do nothing if it has been rolled back since. A sync does not save the bytes that have `failed`.
+  // These do nothing if it has been rolled back since. A sync does not save the bytes that have `failed`.
   void finish(Mark mark, const FileRanges& failed = {});
+  // For whole pages of a sync, which goes on.
+  void finish_part(Mark mark, FileRange part, const FileRanges& failed, bool saves_size);
   void abandon(Mark mark);
 
   void roll_back(Contents& file, const RoomVisitor& restore_room);

@@ -1,5 +1,7 @@
 #include "guest/kernel/files/system/tree_layout.h"
 
+#include <filesystem>
+
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/files/standard_files.h"
 #include "guest/kernel/files/storage/host_io.h"
@@ -7,6 +9,7 @@
 #include "guest/kernel/files/system/etc.h"
 #include "guest/kernel/files/system/proc.h"
 #include "guest/kernel/files/system/tables.h"
+#include "guest/kernel/files/tree/path_walk.h"
 #include "guest/kernel/files/tree/volume.h"
 
 namespace simclock::kernel {
@@ -92,6 +95,30 @@ std::shared_ptr<StoredDirectory> folder_at(Volume& volume, std::string_view path
   return make_way(parent, path, spec);
 }
 
+// For a guest that has run, and may have changed any part of the path. It follows links and makes what is missing, but
+// replaces nothing: it gives null if something else is in the way.
+std::shared_ptr<StoredDirectory> reach_folder(Volume& volume, const std::filesystem::path& path, bool is_users) {
+  std::shared_ptr<StoredDirectory> folder = volume.root();
+  std::filesystem::path reached = "/";
+  for (const std::filesystem::path& name : path.relative_path()) {
+    reached /= name;
+    std::shared_ptr<Node> node = find_stored_node({volume.root(), folder}, name.native());
+    if (!node && folder->entry(name.native()).is(ENOENT)) {
+      NodeInfo info =
+          folder_info(*folder, name.native(), {.mount = folder->mount(), .is_users = is_users && reached == path});
+      info.inode = volume.next_inode_number();  // The one that had this name may still be somewhere.
+      node = std::make_shared<StoredDirectory>(info);
+      folder->set_entry(name.native(), node);
+    }
+    folder = std::dynamic_pointer_cast<StoredDirectory>(node);
+    if (!folder) {
+      volume.kernel().warn("the guest has put something that is not a folder at " + reached.native());
+      break;
+    }
+  }
+  return folder;
+}
+
 // The copy is made only if the guest changes the file.
 std::shared_ptr<Node> load_bundled(const Directory& folder, std::string_view name, const std::string& bundled) {
   const auto node = load_host_node(folder, name, HostPath::bundle() / bundled);
@@ -159,10 +186,11 @@ TreeLayout::TreeLayout(Volume& volume) : volume_(volume) {
 
 void TreeLayout::renew_memory_mounts() {
   // They are taken out first, since one on the disk may lie in one that is cleared.
-  for (const std::shared_ptr<Node>& node : mounted_) {
+  for (size_t index = mounted_.size(); index-- > 0;) {
+    const std::shared_ptr<Node>& node = mounted_[index];
     if (auto* parent = static_cast<StoredDirectory*>(node->parent().get()); parent != nullptr && !node->deleted()) {
       const std::string path = node->path();
-      parent->set_entry(path.substr(path.rfind('/') + 1), nullptr);
+      parent->set_entry(path.substr(path.rfind('/') + 1), std::exchange(covered_[index], nullptr));
     }
   }
   for (const auto& folder : std::exchange(memory_mounts_, {})) {
@@ -179,23 +207,41 @@ void TreeLayout::renew_memory_mounts() {
     memory_mounts_.push_back(put_folder_at<RunDirectory>(volume_, "/run", {Mount::kRun}));
   }
   put_mounts();
-  if (!working_folder_ || working_folder_->mount() != Mount::kDisk) {
+  if (!are_files_on_disk_) {
     put_working_folder();
   }
+}
+
+std::shared_ptr<StoredDirectory> TreeLayout::find_working_folder() const {
+  const auto folder = std::dynamic_pointer_cast<StoredDirectory>(
+      find_stored_node({volume_.root(), volume_.root()}, volume_.kernel().spec().working_folder));
+  return folder ? folder : std::make_shared<StoredDirectory>(folder_info(*volume_.root(), "", {}));
+}
+
+std::shared_ptr<StoredDirectory> TreeLayout::folder_to_start_in() {
+  const auto folder = reach_folder(volume_, volume_.kernel().spec().working_folder, true);
+  return folder ? folder : volume_.root();
 }
 
 void TreeLayout::put_mounts() {
   const std::vector<scenario::GuestMount>& mounts = volume_.kernel().spec().mounts;
   mounted_.resize(mounts.size());
+  covered_.resize(mounts.size());
   for (size_t index = 0; index < mounts.size(); ++index) {
     std::shared_ptr<Node>& node = mounted_[index];
-    if (!node || mounts[index].in_memory()) {
+    const bool is_first_boot = !node;
+    if (is_first_boot || mounts[index].in_memory()) {
       node = node_to_mount(volume_, index);
       node->make_mount_point(mounts[index].read_only);
     }
     if (std::string_view name = mounts[index].path; name != "/") {
-      const auto parent = make_way(volume_.root(), name);
-      parent->set_entry(name, node);
+      const std::filesystem::path path = name;
+      if (const auto parent =
+              is_first_boot ? make_way(volume_.root(), name) : reach_folder(volume_, path.parent_path(), false)) {
+        const auto there = is_first_boot ? Errno{ENOENT} : parent->entry(path.filename().native());
+        covered_[index] = there ? *there : nullptr;
+        parent->set_entry(path.filename().native(), node);
+      }
     }
     if (mounts[index].in_memory()) {
       memory_mounts_.push_back(node->shared_as<StoredDirectory>());
@@ -204,9 +250,10 @@ void TreeLayout::put_mounts() {
 }
 
 void TreeLayout::put_working_folder() {
-  working_folder_ = folder_at(volume_, volume_.kernel().spec().working_folder, {.is_users = true});
+  const auto folder = folder_at(volume_, volume_.kernel().spec().working_folder, {.is_users = true});
+  are_files_on_disk_ = folder->mount() == Mount::kDisk;
   for (const scenario::GuestFile& file : volume_.kernel().spec().files) {
-    put_bundled_file(working_folder_, file);
+    put_bundled_file(folder, file);
   }
 }
 

@@ -13,7 +13,10 @@ class TreeLayout {
  public:
   explicit TreeLayout(Volume& volume);
 
-  [[nodiscard]] const std::shared_ptr<StoredDirectory>& working_folder() const { return working_folder_; }
+  // Both go by the working folder's path, since the guest may replace it. If it has gone, the first gives an empty
+  // folder with no name, and the second makes it again.
+  [[nodiscard]] std::shared_ptr<StoredDirectory> find_working_folder() const;
+  std::shared_ptr<StoredDirectory> folder_to_start_in();
   std::shared_ptr<File> open_null_device(Process& process, int flags) { return *null_device_->open(process, flags); }
   // For each of the guest's `mounts`.
   [[nodiscard]] const std::vector<std::shared_ptr<Node>>& mounted() const { return mounted_; }
@@ -25,10 +28,11 @@ class TreeLayout {
   void put_working_folder();
 
   Volume& volume_;
-  std::shared_ptr<StoredDirectory> working_folder_;
+  bool are_files_on_disk_ = false;  // The scenario's. In memory, each boot needs them again.
   std::shared_ptr<Node> null_device_;
   std::vector<std::shared_ptr<StoredDirectory>> memory_mounts_;
   std::vector<std::shared_ptr<Node>> mounted_;
+  std::vector<std::shared_ptr<Node>> covered_;  // What the guest has moved to where each of those goes.
 };
 
 }  // namespace simclock::kernel

@@ -34,15 +34,14 @@ ChangeAges::Mark ChangeAges::begin_sync() {
   return next_mark_++;
 }
 
-void ChangeAges::finish_sync(Mark mark, Pages pages) {
+void ChangeAges::note_saved(Mark mark, Pages pages) {
   for (auto& [earlier, layer] : boost::make_iterator_range(layers_.begin(), layers_.upper_bound(mark))) {
     layer.erase(range_of(pages));
   }
-  abandon_sync(mark);
 }
 
 // Its layer joins the next, and where both have a page the older one counts.
-void ChangeAges::abandon_sync(Mark mark) {
+void ChangeAges::end_sync(Mark mark) {
   auto own = layers_.extract(mark);
   if (!own || own.mapped().empty()) {
     return;

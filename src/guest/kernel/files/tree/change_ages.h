@@ -24,8 +24,8 @@ class ChangeAges {
   void forget_all();
 
   Mark begin_sync();
-  void finish_sync(Mark mark, Pages pages);
-  void abandon_sync(Mark mark);
+  void note_saved(Mark mark, Pages pages);
+  void end_sync(Mark mark);
 
   [[nodiscard]] std::optional<Duration> oldest() const;
   // Those of all its pages.

@@ -7,6 +7,11 @@
 
 namespace simclock::kernel {
 
+inline FileRange bytes_of_pages(Pages pages) {
+  return pages.empty() ? FileRange() : FileRange(pages.first * Pages::kBytesEach, pages.end * Pages::kBytesEach);
+}
+inline Pages pages_of(FileRange bytes) { return Pages::touched_by(bytes.lower(), bytes.upper() - bytes.lower()); }
+
 // One file's part in a sync that is under way.
 struct FileSync {
   UndoLog::Mark step = 0;

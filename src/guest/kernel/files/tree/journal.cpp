@@ -7,6 +7,12 @@
 #include "guest/kernel/files/tree/stored_directory.h"
 
 namespace simclock::kernel {
+namespace {
+
+// ext4 commits a transaction of this age unasked. Here that is left to the next sync.
+constexpr Duration kCommitAge = 5s;
+
+}  // namespace
 
 std::optional<Duration> Journal::oldest_change() const {
   return first_changes_.empty() ? std::nullopt : std::optional(first_changes_.begin()->second);
@@ -25,15 +31,15 @@ bool Journal::is_spent(const EntryChange& change) {
 }
 
 void Journal::sweep_if_long() {
-  if (first_ + changes_.size() - running_from_ < sweep_after_) {
+  if (first_ + changes_.size() - ended_.changes < sweep_after_) {
     return;
   }
-  const auto running = changes_.begin() + static_cast<ptrdiff_t>(running_from_ - first_);
+  const auto running = changes_.begin() + static_cast<ptrdiff_t>(ended_.changes - first_);
   const auto spent = [&](const Change& change) {
     return std::visit([&](const auto& kind) { return is_spent(kind); }, change);
   };
   changes_.erase(std::remove_if(running, changes_.end(), spent), changes_.end());
-  sweep_after_ = kLeastBetweenSweeps + 2 * (first_ + changes_.size() - running_from_);
+  sweep_after_ = kLeastBetweenSweeps + 2 * (first_ + changes_.size() - ended_.changes);
 }
 
 void Journal::note_attributes(Node& node) {
@@ -55,11 +61,21 @@ void Journal::note_step(RegularFile& file, UndoLog::Mark step) {
   changes_.emplace_back(FileStep{file.shared_as<RegularFile>(), step});
 }
 
-Journal::Position Journal::mark() {
+void Journal::end_transaction() {
   entries_since_mark_.clear();
-  running_from_ = first_ + changes_.size();
   sweep_after_ = kLeastBetweenSweeps;
-  return {running_from_, running_++};
+  ended_ = {first_ + changes_.size(), running_++};
+}
+
+void Journal::end_transaction_if_old(Duration now) {
+  if (const auto began = first_changes_.find(running_);
+      began != first_changes_.end() && began->second + kCommitAge <= now) {
+    end_transaction();
+  }
+}
+
+bool Journal::is_overdue(Duration now) const {
+  return !first_changes_.empty() && first_changes_.begin()->second + kCommitAge <= now;
 }
 
 void Journal::commit(Position until) {
@@ -91,9 +107,9 @@ void Journal::undo(const ExtendedAttributeChange& change) {
 }
 
 void Journal::roll_back() {
-  const Position end = mark();
-  first_ = end.changes;
-  committed_ = end.transaction;
+  end_transaction();
+  first_ = ended_.changes;
+  committed_ = ended_.transaction;
   first_changes_.clear();
   for (; !changes_.empty(); changes_.pop_back()) {
     std::visit([](const auto& change) { undo(change); }, changes_.back());

@@ -20,7 +20,7 @@ class RegularFile;
 class StoredDirectory;
 
 // The changes to names, attributes, sizes and room that a power loss would undo. As on ext4 they reach the disk in
-// order, in transactions: syncing any file commits all that were made before it began.
+// order, in transactions: a sync that needs one of them committed takes along all that were made before it.
 class Journal {
  public:
   struct Position {
@@ -41,8 +41,13 @@ class Journal {
   // The commit finishes that step of the file's undo log.
   void note_step(RegularFile& file, UndoLog::Mark step);
 
-  // Ends the running transaction, and gives where a sync that begins now may commit to.
-  Position mark();
+  // Ends the running transaction. A commit may go as far as the last one that has ended.
+  void end_transaction();
+  [[nodiscard]] Position ended() const { return ended_; }
+  // As ext4 does unasked, once the transaction is old. It must come before any other use at that instant.
+  void end_transaction_if_old(Duration now);
+  // Whether ext4 would have committed something by now that is still waiting.
+  [[nodiscard]] bool is_overdue(Duration now) const;
   void commit(Position until);
   void roll_back();
 
@@ -84,7 +89,7 @@ class Journal {
 
   std::deque<Change> changes_;
   uint64_t first_ = 0;
-  uint64_t running_from_ = 0;
+  Position ended_;
   size_t sweep_after_ = kLeastBetweenSweeps;
   Transaction running_ = 1;
   Transaction committed_ = 0;

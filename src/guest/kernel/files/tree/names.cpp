@@ -38,6 +38,12 @@ Status check_empty(const Process& process, Node& folder) {
   return {};
 }
 
+// Each of the guest's `mounts` counts as one of its own, as a bind mount does. A new node is in none yet.
+bool are_in_one_mount(const Node& node, const Node& folder) {
+  const bool is_new = !node.parent() && node.deleted();
+  return node.mount() == folder.mount() && (is_new || node.mount_point() == folder.mount_point());
+}
+
 bool lies_within(const Node& node, const Node& folder) {
   const Node* above = &node;
   while (above != nullptr && above != &folder) {
@@ -87,7 +93,7 @@ void remove_name(const Place& place) {
 
 Status check_places_for_move(const Place& from, const Place& to, uint32_t flags) {
   const bool exchange = (flags & RENAME_EXCHANGE) != 0;
-  if (from.folder->mount() != to.folder->mount()) {
+  if (!are_in_one_mount(*from.folder, *to.folder)) {
     return Errno{EXDEV};
   }
   if (!from.is_entry() || !to.is_entry()) {
@@ -140,7 +146,7 @@ Status add_name(const Process& process, const Place& place, const std::shared_pt
   if (place.ends_in_slash && !node->is_folder()) {
     return Errno{ENOENT};
   }
-  if (node->mount() != place.folder->mount()) {
+  if (!are_in_one_mount(*node, *place.folder)) {
     return Errno{EXDEV};
   }
   TRY(check_can_change(process, place));

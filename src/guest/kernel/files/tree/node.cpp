@@ -125,18 +125,24 @@ bool Node::owned_by(const Credentials& who) const {
 void Node::make_mount_point(bool read_only) {
   is_mount_point_ = true;
   is_read_only_mount_ = read_only;
+  volume_.has_mount_points = true;
   volume_.has_read_only_mount |= read_only;
   keep_loaded();
 }
 
-Status Node::check_mount_is_writable() const {
-  for (const Node* node = this; volume_.has_read_only_mount && node != nullptr && node->mount_ == mount_;
+const Node* Node::mount_point() const {
+  for (const Node* node = this; volume_.has_mount_points && node != nullptr && node->mount_ == mount_;
        node = node->parent().get()) {
     if (node->is_mount_point_) {
-      return node->is_read_only_mount_ ? Errno{EROFS} : Status{};
+      return node;
     }
   }
-  return {};
+  return nullptr;
+}
+
+Status Node::check_mount_is_writable() const {
+  const Node* top = volume_.has_read_only_mount ? mount_point() : nullptr;
+  return top != nullptr && top->is_read_only_mount_ ? Errno{EROFS} : Status{};
 }
 
 void Node::set_attributes(const Attributes& attributes, uint32_t event) {

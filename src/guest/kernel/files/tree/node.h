@@ -74,6 +74,7 @@ class Node : public std::enable_shared_from_this<Node> {
 
   // Where it was last seen, by a look-up or through an open file.
   [[nodiscard]] const std::shared_ptr<Directory>& parent() const { return name_.parent; }
+  [[nodiscard]] const std::string& name() const { return name_.text; }
   [[nodiscard]] std::string path() const { return path_by(name_); }
   // With " (deleted)" after it where that is so, as /proc shows paths.
   [[nodiscard]] std::string shown_path() const { return shown_path_by(name_); }
@@ -98,6 +99,8 @@ class Node : public std::enable_shared_from_this<Node> {
   // For the top of one of the guest's `mounts`.
   void make_mount_point(bool read_only);
   [[nodiscard]] bool is_mount_point() const { return is_mount_point_; }
+  // The top of the one that it lies in, if any.
+  [[nodiscard]] const Node* mount_point() const;
   // EROFS if it lies in a mount that is read-only.
   [[nodiscard]] Status check_mount_is_writable() const;
 

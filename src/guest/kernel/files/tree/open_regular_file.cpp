@@ -64,6 +64,9 @@ Result<size_t> OpenRegularFile::write_at(Thread& thread, UserBuffer& buffer, uin
     return Errno{ENOSPC};
   }
   const uint64_t old_end = machine::page_ceil(std::max(file().size(), machine::page_floor(offset)));
+  if (!is_direct()) {
+    file().before_cached_change(offset, buffer.remaining());
+  }
   const size_t written = TRY(file().write(offset, buffer));
   const uint64_t added = machine::page_ceil(file().size()) - old_end;
   thread.kernel().charge(&scenario::Profile::file_page, added / machine::kPageSize);
@@ -75,12 +78,13 @@ Result<size_t> OpenRegularFile::write_at(Thread& thread, UserBuffer& buffer, uin
 
 void OpenRegularFile::note_write(FilePages& pages, uint64_t offset, size_t count) {
   OrderedData& data = *file().ordered_data();
+  data.before_data(offset, count, is_direct());
   if (is_direct()) {
-    data.note_new_pages(Pages::touched_by(offset, count), pages.note_direct_write(offset, count, work_of_writes_));
+    pages.note_direct_write(offset, count, work_of_writes_);
     data.note_direct_write(offset, count);
     count_io(file().volume().kernel(), kBytesToDisk, count);
   } else {
-    data.note_new_pages(Pages::touched_by(offset, count), pages.note_write(offset, count, work_of_writes_));
+    pages.note_write(offset, count, work_of_writes_);
   }
   const Pages written = pages.touched_by(offset, count);
   Pages& all = work_of_writes_.to_write;

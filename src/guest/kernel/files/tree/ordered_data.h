@@ -2,7 +2,8 @@
 
 #include <boost/intrusive/list.hpp>
 #include <cstdint>
-#include <list>
+#include <map>
+#include <vector>
 
 #include "guest/kernel/files/disk/file_pages.h"
 #include "guest/kernel/files/storage/ranges.h"
@@ -15,26 +16,36 @@ class RegularFile;
 
 // ext4's rules for how one file's bytes depend on the journal, and the journal's commits on them. ext4 gives a new page
 // its place only as it writes it, and that, with the size that covers it, is a change for the journal. So a sync of new
-// pages must write the journal, and any commit saves the pages that a program has had written early.
+// pages must write the journal, and any commit saves the pages that a program has had written early. Those that had
+// their places already need only a flush, and so any sync.
+//
+// A sync may fail, or end after a later one. So nothing counts as saved until `save` or `note_saved` says so.
 //
 // What Linux would write by itself, for its age or for lack of memory, does not count: see journal/power-loss.md.
-// It is on its volume's list while a commit may have something of it to save.
+// It is on its volume's list while a sync may have something of it to save.
 class OrderedData
     : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
   OrderedData(RegularFile& file, Transaction made_in);
 
-  void note_layout_change();
+  [[nodiscard]] RegularFile& file() const { return file_; }
+
+  // What is written to those pages from now on is safe only with the running transaction.
+  void note_layout_change(Pages pages);
   // `old_size` is the file's before the write. Gives whether the write changes more in the journal than times.
   bool note_write(uint64_t offset, uint64_t length, uint64_t old_size);
-  void note_new_pages(Pages pages, Novelty novelty);
+  // Before the disk learns that those pages hold data.
+  void before_data(uint64_t offset, uint64_t length, bool is_direct = false);
   void note_direct_write(uint64_t offset, uint64_t length);
+  // For any change but a direct write.
+  void before_cached_change(uint64_t offset, uint64_t length);
   // After a truncation, even to the same size.
   void note_size();
-  void note_sync(uint64_t offset, uint64_t length);
+  void note_sync(ChangeAges::Mark mark, uint64_t offset, uint64_t length);
+  void note_saved(ChangeAges::Mark mark, FileRange bytes);
   [[nodiscard]] Transaction layout_changed_in() const { return layout_changed_in_; }
 
-  // As sync_file_range does. A commit saves the pages if they have been written by then.
+  // As sync_file_range does. A sync saves those of the pages that have been written by then.
   void write_early(uint64_t offset, uint64_t length) { write_early(offset, length, false); }
   // ext4's auto_da_alloc, for a file that takes another's name, or is closed after it was cut to nothing. Many programs
   // replace a file so, with no sync. A commit waits for these pages.
@@ -42,35 +53,53 @@ class OrderedData
   void note_close();
   void note_gone();
 
-  // The first comes just before the running transaction ends.
-  void begin_commit(DiskWork& work);
-  void finish_commit(Transaction transaction);
+  // For any file's sync, in this order. The second is given the transaction that it commits, or 0.
+  using Parts = std::vector<std::pair<ChangeAges::Mark, FileRanges>>;
+  void gather_direct_writes();
+  Parts parts_saved_by(Transaction commit, DiskWork& work);
+  void save(const Parts& parts);
   void lose_power();
 
  private:
   struct EarlyWrite {
     FileSync sync;
     Transaction transaction = 0;
+    uint64_t size = 0;  // The file's.
+    FileRanges unsaved;
     bool is_awaited = false;
+    bool is_in_a_sync = false;
   };
 
   [[nodiscard]] Transaction running() const;
   void write_early(uint64_t offset, uint64_t length, bool is_awaited);
+  ChangeAges::Mark add_early_write(FileRange bytes, bool is_awaited);
+  // Leaves those of the bytes whose writes have been started, and that the disk has yet to take.
+  void keep_unwritten(FileRanges& bytes) const;
+  void note_what_is_written();
+  void drop_writes_repeated_by(ChangeAges::Mark mark);
+  // What of it has its place on the disk, once that transaction is committed.
+  [[nodiscard]] FileRanges savable(const EarlyWrite& write, Transaction commit) const;
+  void place(FileRange bytes);
   template <class Predicate>
   void abandon_if(Predicate is_useless);
   // Where its last page ends, unless that is a hole.
   [[nodiscard]] uint64_t end_of_last_page() const;
-  void join_next_commit();
+  void join_next_sync();
 
+  // All ranges are of whole pages.
   RegularFile& file_;
   Transaction layout_changed_in_;
-  Pages new_pages_;  // Counted from the file's start. They include all that have had data for the first time.
-  bool has_unplaced_pages_ = false;
+  std::map<Transaction, FileRanges> placed_in_;
+  FileRanges new_;  // They have data for the first time, and no write of it has begun.
+  // Those that had no room either, until they are saved, with the first sync that can do so.
+  FileRangeMap<ChangeAges::Mark> never_saved_;
+  ChangeAges::Mark next_sync_ = 0;
   bool is_being_rewritten_ = false;
   // Up to here an append needs no new place, so it changes the journal at once.
   uint64_t placed_end_ = 0;
   FileRanges written_directly_;
-  std::list<EarlyWrite> early_writes_;
+  std::map<ChangeAges::Mark, EarlyWrite> early_writes_;
+  std::map<ChangeAges::Mark, FileRanges> unwritten_;  // Of those.
 };
 
 }  // namespace simclock::kernel

@@ -16,10 +16,19 @@ void PendingSync::cover(RegularFile& file, uint64_t offset, uint64_t length) {
   }
 }
 
-void PendingSync::cover_journal(DiskWork& work) { position_ = volume_.begin_commit(work); }
+void PendingSync::cover_journal() { position_ = volume_.journal().ended(); }
+
+void PendingSync::cover_early_writes(OrderedData& data, DiskWork& work) {
+  early_writes_.emplace_back(data.file().shared_as<RegularFile>(), data.parts_saved_by(position_.transaction, work));
+}
 
 void PendingSync::finish() {
-  volume_.finish_commit(position_);
+  volume_.journal().commit(position_);
+  for (const auto& [file, parts] : std::exchange(early_writes_, {})) {
+    if (const std::shared_ptr<RegularFile> living = file.lock()) {
+      living->ordered_data()->save(parts);
+    }
+  }
   for (const auto& [file, sync] : std::exchange(files_, {})) {
     file->finish_sync(sync);
   }

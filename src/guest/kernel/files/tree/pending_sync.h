@@ -18,14 +18,17 @@ class PendingSync {
   ~PendingSync();
 
   void cover(RegularFile& file, uint64_t offset = 0, uint64_t length = RegularFile::kLargestSize);
-  // Call it last. The commit takes along what has been written early, and `work` gains what it waits for.
-  void cover_journal(DiskWork& work);
+  // As far as its transactions have ended.
+  void cover_journal();
+  // Call it last. `work` gains what the commit waits for.
+  void cover_early_writes(OrderedData& data, DiskWork& work);
   void finish();
 
  private:
   Volume& volume_;
   Journal::Position position_;
   std::vector<std::pair<std::shared_ptr<RegularFile>, FileSync>> files_;
+  std::vector<std::pair<std::weak_ptr<RegularFile>, OrderedData::Parts>> early_writes_;
 };
 
 }  // namespace simclock::kernel

@@ -318,6 +318,7 @@ Status RegularFile::resize(uint64_t size) {
     if ((seals & (size > this->size() ? F_SEAL_GROW : F_SEAL_SHRINK)) != 0) {
       return Errno{EPERM};
     }
+    before_cached_change(std::min(size, old_size), kLargestSize);
     before_change(std::min(size, old_size), std::max(size, old_size));
     if (size < old_size) {
       if (mappings_ > 0) {
@@ -344,6 +345,7 @@ Status RegularFile::fill_with_zeros(uint64_t offset, uint64_t length) {
   }
   const uint64_t start = std::min(offset, size());
   const uint64_t end = std::min(offset + length, size());
+  before_cached_change(offset, length);
   before_change(start, end);
   discard(offset, length);
   // The last page keeps its age, since it may have made the file longer, which the journal does not save.
@@ -429,6 +431,12 @@ void RegularFile::before_change(uint64_t start, uint64_t end) {
   }
 }
 
+void RegularFile::before_cached_change(uint64_t offset, uint64_t length) {
+  if (ordered_data_) {
+    ordered_data_->before_cached_change(offset, length);
+  }
+}
+
 void RegularFile::note_age(uint64_t offset, uint64_t length) {
   if (mount() == Mount::kDisk) {
     ages_.note_change(Pages::touched_by(offset, length), volume().kernel().monotonic());
@@ -510,9 +518,10 @@ uint64_t RegularFile::take_room(uint64_t offset, uint64_t length) {
   } else if (pages() == nullptr) {
     filled_.add(Pages::touched_by(offset, taken));
   } else {
+    before_cached_change(offset, taken);
     before_change(offset, offset + taken);
     note_age(offset, taken);
-    ordered_data_->note_new_pages(Pages::touched_by(offset, taken), pages()->novelty_of(offset, taken));
+    ordered_data_->before_data(offset, taken);
     pages()->allocate(offset, taken);
   }
   mark_modified(Change::kOnlyTimes);
@@ -548,7 +557,9 @@ void RegularFile::drop_clean_pages(uint64_t offset, uint64_t length) {
 
 void RegularFile::note_step(UndoLog::Step step) {
   if (ordered_data_) {
-    ordered_data_->note_layout_change();
+    // Room that is reserved takes the place of no bytes.
+    ordered_data_->note_layout_change(
+        step.kind == UndoLog::Kind::kReservation ? Pages{} : Pages::touched_by(step.start, step.end - step.start));
   }
   if (undo_) {
     volume().journal().note_step(*this, undo_->begin(step, contents_));
@@ -579,8 +590,8 @@ void RegularFile::drop_bytes_if_gone() {
   }
 }
 
-bool RegularFile::needs_commit_for_data() const {
-  return !volume().journal().has_committed(ordered_data_ ? ordered_data_->layout_changed_in() : made_in_);
+Transaction RegularFile::layout_changed_in() const {
+  return ordered_data_ ? ordered_data_->layout_changed_in() : made_in_;
 }
 
 bool RegularFile::takes_room_in_memory() const { return takes_room && facts_of(mount()).magic == TMPFS_MAGIC; }
@@ -712,7 +723,8 @@ bool RegularFile::is_installed() const {
 }
 
 FileSync RegularFile::begin_sync(uint64_t offset, uint64_t length) {
-  ordered_data_->note_sync(offset, length);
+  const ChangeAges::Mark mark = ages_.begin_sync();
+  ordered_data_->note_sync(mark, offset, length);
   // The sync does not cover the next store, so that must be seen.
   volume().disk().open_to_stores.remove(pages()->touched_by(offset, length));
   watch_stores_again();
@@ -722,25 +734,29 @@ FileSync RegularFile::begin_sync(uint64_t offset, uint64_t length) {
   }
   return {.step = undo_ ? undo_->begin({UndoLog::Kind::kSync, offset, offset + length}, contents_) : 0,
           .changes = changes_,
-          .ages = ages_.begin_sync(),
+          .ages = mark,
           .pages = Pages::touched_by(offset, length),
           .is_whole = offset == 0 && length >= kLargestSize};
 }
 
-void RegularFile::finish_sync(const FileSync& sync) {
-  const FileRanges failed = pages()->failed_bytes();
+void RegularFile::finish_part(const FileSync& sync, FileRange part, bool saves_size) {
   if (undo_) {
-    undo_->finish(sync.step, failed);
+    undo_->finish_part(sync.step, part, pages()->failed_bytes(), saves_size);
   }
-  ages_.finish_sync(sync.ages, sync.pages);
-  if (sync.is_whole && sync.changes == changes_ && !is_mapped_for_writing() && failed.empty()) {
+  ages_.note_saved(sync.ages, pages_of(part));
+  ordered_data_->note_saved(sync.ages, part);
+}
+
+void RegularFile::finish_sync(const FileSync& sync) {
+  finish_part(sync, bytes_of_pages(sync.pages), true);
+  if (sync.is_whole && sync.changes == changes_ && !is_mapped_for_writing() && pages()->failed_bytes().empty()) {
     unlink();
   }
-  drop_bytes_if_gone();
+  abandon_sync(sync);
 }
 
 void RegularFile::abandon_sync(const FileSync& sync) {
-  ages_.abandon_sync(sync.ages);
+  ages_.end_sync(sync.ages);
   if (undo_) {
     undo_->abandon(sync.step);
   }

@@ -47,6 +47,8 @@ class RegularFile final
 
   Result<size_t> read(uint64_t offset, UserBuffer& buffer) const;
   Result<size_t> write(uint64_t offset, UserBuffer& buffer);
+  // Comes before a write that is not direct.
+  void before_cached_change(uint64_t offset, uint64_t length);
   Status resize(uint64_t size);
   Status fill_with_zeros(uint64_t offset, uint64_t length);
   // How many of these bytes its mount has room for.
@@ -99,10 +101,12 @@ class RegularFile final
   [[nodiscard]] std::optional<Duration> unsynced_since() const { return ages_.oldest(); }
   // Null until it has been changed, and unless it is on the disk.
   [[nodiscard]] OrderedData* ordered_data() const { return ordered_data_.get(); }
-  // Whether Linux would have to write the journal for an fdatasync that has begun.
-  [[nodiscard]] bool needs_commit_for_data() const;
+  // What Linux would have to commit for an fdatasync that has begun.
+  [[nodiscard]] Transaction layout_changed_in() const;
   FileSync begin_sync(uint64_t offset, uint64_t length);
   void finish_sync(const FileSync& sync);
+  // For some of its pages. It goes on.
+  void finish_part(const FileSync& sync, FileRange part, bool saves_size);
   void abandon_sync(const FileSync& sync);
   void finish_step(UndoLog::Mark step);
   // With a tear, some of their sectors stay.

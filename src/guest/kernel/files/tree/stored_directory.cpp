@@ -105,7 +105,12 @@ void StoredDirectory::attach(std::string_view name, Node& node) {
   node.place(shared_as<Directory>(), name);
   node.count_link(1);
   subfolders_ += node.is_folder() ? 1 : 0;
+  if (auto* folder = dynamic_cast<StoredDirectory*>(&node); folder != nullptr && folder->first_place_ == 0) {
+    folder->first_place_ = inode_for(name);
+  }
 }
+
+bool StoredDirectory::was_moved() const { return parent() && parent()->inode_for(name()) != first_place_; }
 
 void StoredDirectory::detach(Node& node) {
   node.count_link(-1);

@@ -34,6 +34,8 @@ class StoredDirectory : public Directory {
   std::shared_ptr<Node> set_entry(std::string_view name, const std::shared_ptr<Node>& node);
   // Removes everything below, leaving the lower layer bare. Children hold their parents, so a tree needs this to go.
   void clear();
+  // Whether it has another name or parent than it began with.
+  [[nodiscard]] bool was_moved() const;
   // Drops whatever is unused and can be loaded again. Gives the number of entries that stay.
   size_t drop_unused();
 
@@ -48,6 +50,7 @@ class StoredDirectory : public Directory {
 
   Entries entries_;  // Null hides a name of the lower layer.
   uint32_t subfolders_ = 0;
+  uint64_t first_place_ = 0;  // As `inode_for` numbers it.
 };
 
 // A folder whose lower layer is one of the host's, the scenario's or the image's.

@@ -13,8 +13,6 @@
 namespace simclock::kernel {
 namespace {
 
-// ext4 commits this often unasked. Here that is left to the next sync.
-constexpr Duration kCommitAge = 5s;
 // Linux takes a file's times from a clock that moves this seldom, and journals them only if they differ.
 constexpr Duration kTick = 1ms;
 
@@ -92,8 +90,13 @@ uint64_t Volume::pages_in_memory_rooms() const {
   return pages;
 }
 
+Journal& Volume::journal() {
+  journal_.end_transaction_if_old(kernel_.monotonic());
+  return journal_;
+}
+
 void Volume::note_change(Node& node, Node::Change change) {
-  journal_.note_attributes(node);
+  journal().note_attributes(node);
   journal_.note_change(kernel_.monotonic());
   write_back_.note_change();
   const Instant now = kernel_.now();
@@ -123,11 +126,10 @@ std::unique_ptr<PendingSync> Volume::begin_sync(Node& node, bool only_data, uint
     sync->cover(*file, offset, length);
     work.to_write = file->pages()->touched_by(offset, length);
   }
-  // Every sync saves the journal, but only those that Linux would write it for take that time.
-  work.commits = file == nullptr || file->needs_commit_for_data() ||
-                 (!only_data && !journal_.has_committed(node.changed_in)) ||
-                 (journal_.oldest_change() && disk_->journal_writes().last_began() + kCommitAge <= kernel_.now());
-  sync->cover_journal(work);
+  // As on ext4, a folder's sync always commits, and a file's only for changes of its own.
+  const Transaction needed =
+      file == nullptr ? journal().running() : std::max(file->layout_changed_in(), only_data ? 0 : node.changed_in);
+  cover_the_rest(*sync, needed, work);
   return sync;
 }
 
@@ -136,22 +138,24 @@ std::unique_ptr<PendingSync> Volume::begin_sync_of_all(DiskWork& work) {
   for (RegularFile& file : unsynced_) {
     sync->cover(file);
   }
-  sync->cover_journal(work);
+  cover_the_rest(*sync, journal().running(), work);
   work = Disk::sync_of_all();
   return sync;
 }
 
-Journal::Position Volume::begin_commit(DiskWork& work) {
+void Volume::cover_the_rest(PendingSync& sync, Transaction needed, DiskWork& work) {
   for (OrderedData& data : ordered_) {
-    data.begin_commit(work);
+    data.gather_direct_writes();
   }
-  return latest_commit_ = journal_.mark();
-}
-
-void Volume::finish_commit(Journal::Position until) {
-  journal_.commit(until);
-  for (auto next = ordered_.begin(); next != ordered_.end();) {
-    (next++)->finish_commit(until.transaction);
+  if (needed == journal().running()) {
+    journal_.end_transaction();
+  }
+  work.commits = !journal_.has_committed(needed) || journal_.is_overdue(kernel_.monotonic());
+  if (work.commits) {
+    sync.cover_journal();
+  }
+  for (OrderedData& data : ordered_) {
+    sync.cover_early_writes(data, work);
   }
 }
 
@@ -188,8 +192,14 @@ void Volume::lose_unsynced_changes() {
     tear.emplace(guest::world().scenario().fault_seed, kernel_.spec().name, kernel_.now());
   }
   // A commit that is under way is kept or lost whole, as if it were one sector.
-  if (tear && tear->keeps(0)) {
-    journal_.commit(latest_commit_);
+  if (tear && tear->keeps(0) && !journal_.has_committed(journal().ended().transaction)) {
+    PendingSync commit(*this);
+    DiskWork unused;
+    commit.cover_journal();
+    for (OrderedData& data : ordered_) {
+      commit.cover_early_writes(data, unused);
+    }
+    commit.finish();
   }
   journal_.roll_back();
   while (!unsynced_.empty()) {

@@ -31,7 +31,7 @@ class Volume final {
   [[nodiscard]] const std::shared_ptr<StoredDirectory>& root() const { return root_; }
   ScratchFolder& scratch() { return scratch_; }
   Disk& disk() { return *disk_; }
-  Journal& journal() { return journal_; }
+  Journal& journal();
   WriteBack& write_back() { return write_back_; }
   // For a mount that is held in memory.
   MemoryRoom& memory_room(Mount mount);
@@ -43,6 +43,7 @@ class Volume final {
   [[nodiscard]] bool has_image() const;
   // The one node for all the names of a file of the image. Null until it is set.
   std::shared_ptr<Node>& node_with_links(uint64_t inode) { return nodes_with_links_[inode]; }
+  bool has_mount_points = false;
   bool has_read_only_mount = false;
 
   uint64_t next_inode_number() { return next_inode_++; }
@@ -60,10 +61,8 @@ class Volume final {
   // Each fills in `work`. A node's sync is as fdatasync's if `only_data`, and of some whole pages.
   std::unique_ptr<PendingSync> begin_sync(Node& node, bool only_data, uint64_t offset, uint64_t length, DiskWork& work);
   std::unique_ptr<PendingSync> begin_sync_of_all(DiskWork& work);
-  // For PendingSync and OrderedData.
-  Journal::Position begin_commit(DiskWork& work);
-  void finish_commit(Journal::Position until);
-  void add_to_commits(OrderedData& data) { ordered_.push_back(data); }
+  // From now on any sync may have something of it to save.
+  void add_to_syncs(OrderedData& data) { ordered_.push_back(data); }
   // By CLOCK_MONOTONIC.
   [[nodiscard]] std::optional<Duration> oldest_unsynced_bytes() const;
 
@@ -80,6 +79,9 @@ class Volume final {
   using FileList = boost::intrusive::list<RegularFile, boost::intrusive::constant_time_size<false>>;
   static constexpr size_t kLoadsBetweenDrops = 256;
 
+  // For a sync that covers its own files already.
+  void cover_the_rest(PendingSync& sync, Transaction needed, DiskWork& work);
+
   Kernel& kernel_;
   ScratchFolder scratch_;
   std::unique_ptr<Disk> disk_;
@@ -92,7 +94,6 @@ class Volume final {
   FileList unsynced_;
   boost::intrusive::list<OrderedData, boost::intrusive::constant_time_size<false>> ordered_;
   Journal journal_;
-  Journal::Position latest_commit_;  // That has begun.
   FileHandles handles_;
   std::shared_ptr<StoredDirectory> root_;
   std::map<uint64_t, std::shared_ptr<Node>> nodes_with_links_;
