@@ -40,6 +40,9 @@ def what_is_saved(log):
     saved = {name: list(pages) for name, pages in present.items()}
     label = saved_label = overlapped = 0
     sizes, open_syncs = [], set()
+    # As on ext4, only a sync of new pages or of a file with a new size commits the journal.
+    new_pages, changed, uncommitted = set(), set(), set()
+    ended_label = ended_sizes = 0
 
     def resize(pages, size):
         pages[:] = (pages + [0] * size)[:size]
@@ -49,20 +52,36 @@ def what_is_saved(log):
         if kind == "write":
             name, page = rest
             resize(present[name], max(len(present[name]), page + 1))
+            if present[name][page] == 0:
+                new_pages.add((name, page))
             present[name][page] = version
         elif kind == "truncate" and rest[1] != len(present["written"]):
             resize(present["written"], rest[1])
             sizes.append(rest[1])
+            changed.add("written")
+            new_pages -= {("written", page) for page in range(rest[1], 24)}
         elif kind == "label":
             label = version
         elif kind == "synced":
             open_syncs.remove(version)
-        elif kind == "sync" and version in confirmed:
-            open_syncs.add(version)
-            saved_label = label
-            while sizes:
-                resize(saved["written"], sizes.pop(0))
+        elif kind == "sync":
             names, first, end = rest
+            placed = new_pages & {(name, page) for name in names for page in range(first, end)}
+            new_pages -= placed
+            changed |= {name for name, _ in placed}
+            if len(names) > 1 or names[0] in changed:
+                ended_label, ended_sizes = label, len(sizes)
+                uncommitted |= changed
+                changed.clear()
+            if version not in confirmed:
+                continue
+            open_syncs.add(version)
+            if len(names) > 1 or names[0] in uncommitted:
+                saved_label = ended_label
+                for _ in range(ended_sizes):
+                    resize(saved["written"], sizes.pop(0))
+                ended_sizes = 0
+                uncommitted.clear()
             for name in names:
                 last = min(end, len(present[name]))
                 resize(saved[name], max(len(saved[name]), last))
@@ -277,10 +296,10 @@ def test_writeback_counts_from_the_oldest_change_that_is_still_unsynced(simclock
             [{"at": "400ms", "guest": "a", "set": {"disk": {"fsync": "2s"}}, "for": "2s"}],
         ),
         (
-            "view = mmap.mmap(fd, 0); view[:1] = b'o'; view.flush(); time.sleep(2); view[:3] = b'new'",
+            "view = mmap.mmap(fd, 0); view[:1] = b'o'; view.flush(); synced('other'); time.sleep(2); view[:3] = b'new'",
             [],
         ),
-        ("os.pwrite(fd, b'o', 0); view = mmap.mmap(fd, 0); view.flush(); time.sleep(2); change()", []),
+        ("os.pwrite(fd, b'o', 0); view = mmap.mmap(fd, 0); view.flush(); synced('other'); time.sleep(2); change()", []),
         ("view = mmap.mmap(os.open('given', os.O_RDWR), 0); time.sleep(2); change()", []),
         (
             "time.sleep(0.5); threading.Timer(1.5, lambda: (os.mkdir('folder'), change())).start(); synced('other')",
@@ -331,22 +350,31 @@ def what_writeback_leaves(log, delay, until):
     changes, unsynced, syncs, writebacks = [], set(), {}, 0
     saved = {"written": [0] * 3, "mapped": [0] * 3}
 
-    def save(count, names=saved, first=0, end=3):
+    # Of these syncs only fsync commits the journal, as far as the transaction with its file's last change.
+    changed_until, ended, committed = {}, 0, 0
+
+    def save(count, commit, names=saved, first=0, end=3):
+        nonlocal committed
+        committed = max(committed, commit)
         for index, (_, version, name, page) in enumerate(changes[:count]):
-            if name is None or (name in names and first <= page < end):
+            if (name is None and index < commit) or (name in names and first <= page < end):
                 unsynced.discard(index)
                 if name is not None:
                     saved[name][page] = max(saved[name][page], version)
 
     for now, kind, *words in [*log, [until, "end"]]:
         if unsynced and changes[min(unsynced)][0] + delay < min(now, until):
-            save(len(changes))
+            save(len(changes), ended := len(changes))
             writebacks += 1
         if kind == "change":
             unsynced |= {len(changes), len(changes) + 1}
             changes += [(now, *words), (now, words[0], None, None)]  # The second is of the file's times.
+            changed_until[words[1]] = len(changes)
         elif kind == "sync":
-            syncs[words[0]] = (len(changes), *words[1:])
+            version, [name], first, end = words
+            needed = changed_until.get(name, 0) if end - first == 3 else 0
+            ended = len(changes) if needed > ended else ended
+            syncs[version] = (len(changes), ended if needed > committed else 0, [name], first, end)
         elif kind == "synced":
             save(*syncs[words[0]])
     return saved, writebacks

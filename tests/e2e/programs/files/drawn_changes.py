@@ -34,7 +34,7 @@ def write_directly(fd, byte):
 
 
 def sync(fd):
-    """In a process guest every sync commits the journal. On Linux that takes a file with a change in it."""
+    """It commits the journal, which takes a file with a change in it."""
     os.fchmod(fd, 0o644)
     os.fsync(fd)
 

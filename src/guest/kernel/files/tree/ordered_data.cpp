@@ -46,7 +46,7 @@ void OrderedData::before_data(uint64_t offset, uint64_t length, bool is_direct) 
   const Novelty novelty = pages.novelty_of(offset, length);
   for (Pages rest = novelty != Novelty::kNone ? pages.touched_by(offset, length) : Pages{}; !rest.empty();) {
     const Pages old = pages.disk().with_data.first_in(rest);
-    new_ += FileRange(pages.offset_of(rest.first), pages.offset_of(old.first));
+    new_ += FileRange(pages.offset_of(rest.first), pages.offset_of(std::min(old.first, rest.end)));
     rest.first = old.end;
   }
   // A direct write's pages get their places at once.
