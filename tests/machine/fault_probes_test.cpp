@@ -15,7 +15,8 @@ Region vast_region(uint64_t bytes) {
 TEST(FaultProbes, WritingAllOfAVastMappingIsChargedForAllItsPages) {
   for (const uint64_t mebibytes : {64, 2048, 8192, 65536}) {
     const Region region = vast_region(mebibytes * kMiB);
-    FaultProbes probes;
+    const StoreWatch watch;
+    FaultProbes probes(watch);
     probes.add({&region.range, 1});
     for (uint64_t address = region.range.start; address < region.range.end; address += kPageSize) {
       probes.on_store(region, address);
@@ -27,7 +28,8 @@ TEST(FaultProbes, WritingAllOfAVastMappingIsChargedForAllItsPages) {
 
 TEST(FaultProbes, OneStoreToAVastMappingIsNoStall) {
   const Region region = vast_region(65536 * kMiB);
-  FaultProbes probes;
+  const StoreWatch watch;
+  FaultProbes probes(watch);
   probes.add({&region.range, 1});
   for (uint64_t address = region.range.start; !probes.on_store(region, address);) {
     address += kPageSize;
