@@ -40,7 +40,7 @@ void define_variables(const Field& root, Scope& scope) {
       variable.fail("this name already has a meaning in {{...}}");
     }
     if (!(variable.is_map() || variable.is_list()) || !variable.is_anchored()) {
-      scope.define(variable.key(), variable.text());
+      scope.define(variable.key(), variable.is_spelt_null() ? "" : variable.text());
     }
   }
 }

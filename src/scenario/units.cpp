@@ -14,6 +14,7 @@
 #include <optional>
 #include <set>
 #include <span>
+#include <utility>
 
 #include "base/error.h"
 #include "scenario/limits.h"
@@ -105,9 +106,12 @@ void apply_prefix(Quantity& quantity) {
   quantity.unit.remove_prefix(prefix.name.size());
 }
 
-// Sums parts such as 1h30m.
+// Sums parts such as 1h30m, whose units must fall. A space may follow only minutes or more, since `1ms 100us` is how
+// netem gives a delay and its jitter.
 std::optional<Number> sum_nanoseconds(std::string_view text) {
+  constexpr Number kMinute = 60e9;
   Number total = 0;
+  Number last_scale = std::numeric_limits<Number>::max();
   do {
     const auto part = split_quantity(text);
     if (!part || part->number < 0) {
@@ -115,10 +119,14 @@ std::optional<Number> sum_nanoseconds(std::string_view text) {
     }
     const size_t unit_end = std::min(part->unit.find_first_of("0123456789 "), part->unit.size());
     const auto scale = time_scale(part->unit.substr(0, unit_end));
-    if (!scale && !(part->number == 0 && part->unit.empty())) {
+    if (!scale) {
+      return total == 0 && part->number == 0 && part->unit.empty() ? std::optional(total) : std::nullopt;
+    }
+    if (*scale >= std::exchange(last_scale, *scale) ||
+        (*scale < kMinute && part->unit.substr(unit_end).starts_with(' '))) {
       return std::nullopt;
     }
-    total += part->number * scale.value_or(0);
+    total += part->number * *scale;
     text = boost::trim_copy(part->unit.substr(unit_end));
   } while (!text.empty());
   return total;
@@ -163,10 +171,30 @@ Picoseconds parse_picoseconds(std::string_view text) {
   return Picoseconds{std::llround(parse_nanoseconds(text, 24h) * Picoseconds{1ns}.count())};
 }
 
-Duration draw_duration(std::string_view text, Random& random) {
+std::pair<std::string, std::string> split_range(std::string_view text) {
   const size_t dots = text.find("..");
-  const Duration least = parse_duration(text.substr(0, dots));
-  const Duration most = dots == std::string_view::npos ? least : parse_duration(text.substr(dots + 2));
+  if (dots == std::string_view::npos) {
+    return {std::string(text), std::string(text)};
+  }
+  if (text.rfind("..") != dots) {
+    reject(text, "a range", "write just two dots between its ends");
+  }
+  const std::string least = tidy(text.substr(0, dots));
+  const std::string most = tidy(text.substr(dots + 2));
+  const auto lacks_the_unit_of = [](std::string_view end, std::string_view other) {
+    const Quantity quantity = split_quantity(end).value_or(Quantity{});
+    return quantity.number != 0 && quantity.unit.empty() && !split_quantity(other).value_or(Quantity{}).unit.empty();
+  };
+  if (lacks_the_unit_of(least, most) || lacks_the_unit_of(most, least)) {
+    reject(text, "a range", "write a unit at both of its ends");
+  }
+  return {least, most};
+}
+
+Duration draw_duration(std::string_view text, Random& random) {
+  const auto ends = split_range(text);
+  const Duration least = parse_duration(ends.first);
+  const Duration most = parse_duration(ends.second);
   if (most < least) {
     throw InputError(fmt::format("the range {} ends before it starts", text));
   }
@@ -275,9 +303,9 @@ std::vector<uint64_t> parse_seeds(std::string_view text) {
     if (part.find('-', 1) != std::string::npos) {
       throw InputError(fmt::format("'{}' is not a seed or a range; write a range as 1..20", part));
     }
-    const size_t dots = part.find("..");
-    const uint64_t first = parse_seed(part.substr(0, dots));
-    const uint64_t last = dots == std::string::npos ? first : parse_seed(part.substr(dots + 2));
+    const auto ends = split_range(part);
+    const uint64_t first = parse_seed(ends.first);
+    const uint64_t last = parse_seed(ends.second);
     if (last < first || last - first >= kMaxRunsInAStudy - seeds.size()) {
       throw InputError(fmt::format("'{}' must go upwards, and make at most {} seeds in all", part, kMaxRunsInAStudy));
     }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/bandwidth.h"
@@ -14,6 +15,9 @@
 #include "scenario/scenario.h"
 
 namespace simclock::scenario {
+
+// The ends of a range such as 1%..5%. A single value is both.
+std::pair<std::string, std::string> split_range(std::string_view text);
 
 // 5ms, 1.5 s, 100µs, 2min, 1h30m, 0.
 Duration parse_duration(std::string_view text);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
+#include <cctype>
 #include <set>
 
 #include "base/error.h"
@@ -19,23 +20,50 @@ using scenario::kMaxRunsInAStudy;
 
 constexpr size_t kLongestFolderName = 100;
 
-std::vector<std::string> split_values(std::string_view list) {
-  std::vector<std::string> values(1);
-  int depth = 0;
-  char quote = 0;
-  for (const char each : list) {
-    if (quote != 0) {
-      quote = each == quote ? '\0' : quote;
-    } else if (each == ',' && depth == 0) {
-      values.emplace_back();
-      continue;
-    } else {
-      quote = each == '"' || each == '\'' ? each : '\0';
-      depth += int{each == '[' || each == '{'} - int{each == ']' || each == '}'};
-    }
-    values.back() += each;
+// The place of the quote that closes the one at `open`. The apostrophes of o'neil,d'arcy are their own ends.
+size_t end_of_quoted(std::string_view list, size_t open) {
+  const auto is_in_a_word = [&](size_t at) {
+    return at < list.size() && (std::isalnum(static_cast<uint8_t>(list[at])) != 0 || isascii(list[at]) == 0);
+  };
+  size_t close = open + 1;
+  while (close < list.size() && list[close] != list[open]) {
+    close += list[open] == '"' && list[close] == '\\' ? 2 : 1;
   }
+  const bool is_closed = close < list.size();
+  if (open > 0 && is_in_a_word(open - 1) && (!is_closed || is_in_a_word(close + 1))) {
+    return open;
+  }
+  if (!is_closed) {
+    throw InputError(fmt::format("{} has a {} that is not closed", list, list[open]));
+  }
+  return close;
+}
+
+std::vector<std::string> split_values(std::string_view list) {
+  std::vector<std::string> values;
+  size_t begin = 0;
+  int depth = 0;
+  for (size_t at = 0; at < list.size(); ++at) {
+    const char each = list[at];
+    if (each == '"' || each == '\'') {
+      at = end_of_quoted(list, at);
+    } else if (each == ',' && depth == 0) {
+      values.emplace_back(list.substr(begin, at - begin));
+      begin = at + 1;
+    }
+    depth = std::max(0, depth + int{each == '[' || each == '{'} - int{each == ']' || each == '}'});
+  }
+  if (depth > 0) {
+    throw InputError(fmt::format("{} has a bracket that is not closed; put quotes around such a value", list));
+  }
+  values.emplace_back(list.substr(begin));
   return values;
+}
+
+// As in a shell's {08..10}, a leading zero at either end pads all the numbers.
+size_t width_of_range(const std::string& range) {
+  const auto [first, last] = scenario::split_range(range);
+  return RE2::PartialMatch(range, R"(\b0\d)") ? std::max(first.size(), last.size()) : 1;
 }
 
 // Only whole numbers make a range, so `0s..100ms` stays one value, for a key that takes such a range itself.
@@ -45,6 +73,9 @@ void add_value_or_range(Axis& axis, const std::string& written) {
   if (written.empty()) {
     throw InputError(fmt::format("{} has an empty value", axis.key));
   }
+  if (RE2::FullMatch(written, R"(-?\d+\.{3,}-?\d+)")) {
+    throw InputError(fmt::format("'{}' is not a range: write just two dots between its ends", written));
+  }
   if (!RE2::FullMatch(written, R"((-?\d+)\.\.(-?\d+))", &first, &last)) {
     axis.values.push_back(written);
     return;
@@ -53,8 +84,9 @@ void add_value_or_range(Axis& axis, const std::string& written) {
   if (last < first || steps >= kMaxRunsInAStudy) {
     throw InputError(fmt::format("'{}' must go upwards, and make at most {} values", written, kMaxRunsInAStudy));
   }
+  const size_t width = width_of_range(written);
   for (uint64_t step = 0; step <= steps; ++step) {
-    axis.values.push_back(std::to_string(first + static_cast<int64_t>(step)));
+    axis.values.push_back(fmt::format("{:0{}}", first + static_cast<int64_t>(step), width));
   }
 }
 

@@ -105,6 +105,12 @@ std::vector<Field> Field::entries_of(std::string_view key) const {
   return found ? found->entries() : std::vector<Field>{};
 }
 
+std::vector<Field> Field::given_entries_of(std::string_view key) const {
+  std::vector<Field> given = entries_of(key);
+  std::erase_if(given, [](const Field& entry) { return entry.is_spelt_null(); });
+  return given;
+}
+
 std::vector<Field> Field::items() const { return is_list() ? children() : std::vector{*this}; }
 
 std::vector<Field> Field::items_of(std::string_view key) const {

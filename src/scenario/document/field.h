@@ -29,6 +29,8 @@ class Field {
 
   [[nodiscard]] bool is_map() const { return node_->kind == DocumentNode::Kind::kMap; }
   [[nodiscard]] bool is_list() const { return node_->kind == DocumentNode::Kind::kList; }
+  // As `null` or `~`. A value that is left blank may stand for empty text.
+  [[nodiscard]] bool is_spelt_null() const { return node_->kind == DocumentNode::Kind::kNull && !node_->text.empty(); }
   [[nodiscard]] bool is_anchored() const { return node_->anchored; }
   [[nodiscard]] bool is_from_flag() const { return node_->origin.line == 0; }
   // Written out in the file, and so the same in all runs of a study.
@@ -58,6 +60,8 @@ class Field {
   [[nodiscard]] Field require_one_of(std::initializer_list<std::string_view> keys) const;
   [[nodiscard]] std::vector<Field> entries() const;
   [[nodiscard]] std::vector<Field> entries_of(std::string_view key) const;
+  // Without those that are spelt null.
+  [[nodiscard]] std::vector<Field> given_entries_of(std::string_view key) const;
 
   // Lists. Anything else counts as a list of one.
   [[nodiscard]] std::vector<Field> items() const;

@@ -2,6 +2,7 @@
 
 #include <yaml.h>
 
+#include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/replace.hpp>
 #include <new>
@@ -12,6 +13,11 @@ namespace simclock::scenario {
 namespace {
 
 using Kind = DocumentNode::Kind;
+
+// Within brackets or braces, libyaml can write a blank only as empty text.
+bool holds_a_blank(const DocumentNode& node) {
+  return (node.kind == Kind::kNull && node.text.empty()) || std::ranges::any_of(node.children, holds_a_blank);
+}
 
 class YamlWriter {
  public:
@@ -59,10 +65,11 @@ class YamlWriter {
   }
 
   void write_value(const DocumentNode& node, int depth) {
-    const bool is_block = depth < block_depth_;
+    const bool is_block = depth < block_depth_ || holds_a_blank(node);
     switch (node.kind) {
       case Kind::kNull:
-        return write_scalar("null", YAML_PLAIN_SCALAR_STYLE);
+        // Its spelling counts where text is wanted, as in [ls, ~].
+        return write_scalar(node.text, YAML_PLAIN_SCALAR_STYLE);
       case Kind::kScalar:
         return write_text(node.text, node.is_literal);
       case Kind::kList:

@@ -73,9 +73,9 @@ void find_ranges(const Field& map, DocumentNode& copy, Random& random, std::vect
     if (value && value->is_map()) {
       find_ranges(*value, child, random, ranges);
     } else if (value && !value->is_list() && kAmountsByKey.contains(child.key)) {
-      const std::string text = value->text();
-      if (const size_t dots = text.find(".."); dots != std::string::npos) {
-        Range range{&child, text.substr(0, dots), text.substr(dots + 2)};
+      if (value->text().find("..") != std::string::npos) {
+        const auto ends = value->as(split_range);
+        Range range{&child, ends.first, ends.second};
         range.drawn = value->blame([&] { return draw(child.key, range.least, range.most, random); });
         ranges.push_back(std::move(range));
       }

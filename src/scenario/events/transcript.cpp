@@ -41,12 +41,14 @@ DocumentNode Transcript::node_for(const std::string& key, const Targets& targets
 }
 
 DocumentNode Transcript::copy_of(const Field& field) {
-  if (field.node().kind == DocumentNode::Kind::kScalar) {
+  if (!field.is_map() && !field.is_list()) {
     return literal_node(field.key(), field.text());
   }
   DocumentNode copy{.kind = field.node().kind, .key = field.key()};
   for (const DocumentNode& child : field.node().children) {
-    copy.children.push_back(copy_of({child, field.scope()}));
+    if (field.is_list() || child.kind != DocumentNode::Kind::kNull) {
+      copy.children.push_back(copy_of({child, field.scope()}));
+    }
   }
   return copy;
 }

@@ -171,7 +171,7 @@ void read_vm_settings(const Field& field, int64_t epoch_seconds, Guest& guest) {
   if (guest.disk.writeback < kWritebackOfVm) {
     field.require("disk").require("writeback").fail(kWritebackOfVmIsFixed);
   }
-  for (const Field& setting : field.entries_of("sysctl")) {
+  for (const Field& setting : field.given_entries_of("sysctl")) {
     if (setting.key().find('/') != std::string::npos || setting.key().find("..") != std::string::npos) {
       setting.fail("write a setting's name with single dots, such as net.ipv4.tcp_sack");
     }

@@ -91,7 +91,7 @@ void read_names(const Field& field, Guest& guest) {
     add_alias(*hostname);
   }
   std::ranges::for_each(field.items_of("aliases"), add_alias);
-  for (const Field& entry : field.entries_of("names")) {
+  for (const Field& entry : field.given_entries_of("names")) {
     read_own_names(entry, guest);
   }
   if (const auto dns = field.find("dns")) {

@@ -1,6 +1,7 @@
 #include "scenario/guests/process_reader.h"
 
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
@@ -45,7 +46,7 @@ struct Settings {
       const bool never_ends = process.restart.policy == Restart::Policy::kAlways;
       process.expect.kind = never_ends ? Expectation::Kind::kRunning : Expectation::Kind::kExitStatus;
     }
-    read_environment(field.entries_of("env"), environment);
+    read_environment(field.given_entries_of("env"), environment);
   }
 };
 
@@ -71,11 +72,11 @@ Environment environment_of(const rootfs::Image& image, const Guest& guest) {
 std::vector<std::string> command_of(const rootfs::Config& config, const Field& field) {
   const auto entrypoint = field.find("entrypoint");
   const auto given = field.find("args");
-  std::vector<std::string> words = entrypoint ? read_words(*entrypoint) : config.entrypoint;
+  std::vector<std::string> words = entrypoint ? read_command(*entrypoint) : config.entrypoint;
   if (words == std::vector<std::string>{""}) {
     words.clear();
   }
-  std::ranges::copy(given        ? read_words(*given)
+  std::ranges::copy(given        ? read_command(*given)
                     : entrypoint ? std::vector<std::string>{}
                                  : config.command,
                     std::back_inserter(words));
@@ -134,6 +135,22 @@ std::vector<std::string> read_words(const Field& command) {
   return words;
 }
 
+std::vector<std::string> read_command(const Field& command) {
+  static const RE2 kQuoted(R"((?s)\\.|'[^']*'|"(\\.|[^"\\])*"|^\s+|\s+$)", RE2::Latin1);
+  // No command begins with an option, or in a URL's query.
+  static const RE2 kGoesOn(R"(\s+-|://[^\s|&;<>?]*\?[^\s|&;<>]*(&[\w.-]+=[^\s|&;<>]*)*)", RE2::Latin1);
+  std::vector<std::string> words = read_words(command);
+  std::string bare = command.is_list() ? "" : command.text();
+  RE2::GlobalReplace(&bare, kQuoted, "_");
+  RE2::GlobalReplace(&bare, kGoesOn, "_");
+  if (const size_t at = bare.find_first_of("|&;<>\n"); at != std::string::npos) {
+    command.fail(fmt::format(
+        "no shell reads this command, so {} would have no effect; use sh -c, put it in a script, or quote it",
+        bare[at] == '\n' ? "its line break" : fmt::format("its '{}'", bare[at])));
+  }
+  return words;
+}
+
 void read_environment(const std::vector<Field>& entries, Environment& environment) {
   for (const Field& entry : entries) {
     const std::string name = entry.expanded_key();
@@ -189,7 +206,7 @@ void add_further_process(const Field& command, Process::Role role, Expectation e
     const size_t equals = entry.find('=');
     environment[entry.substr(0, equals)] = entry.substr(equals + 1);
   }
-  Process process{.arguments = read_words(command), .expect = expect, .role = role};
+  Process process{.arguments = read_command(command), .expect = expect, .role = role};
   complete_process(process, std::move(environment), command, guest, programs);
   guest.processes.push_back(std::move(process));
 }
@@ -224,7 +241,7 @@ std::vector<Process> read_processes(const Field& field, const Guest& guest, Prog
       settings.read(item, random);
     }
     const Field command = item.is_map() ? item.require("command") : item;
-    settings.process.arguments = read_words(command);
+    settings.process.arguments = read_command(command);
     complete_process(settings.process, std::move(settings.environment), command, guest, programs);
     processes.push_back(std::move(settings.process));
   }

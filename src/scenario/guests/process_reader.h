@@ -30,6 +30,9 @@ void complete_process(Process& process, Environment given, const Field& command,
 
 // A string to split, or a list of words.
 std::vector<std::string> read_words(const Field& command);
+// The same, but it refuses a shell's operators. As arguments, they would let `./gather && ./judge` pass without
+// judging.
+std::vector<std::string> read_command(const Field& command);
 
 // An `expect`. Throws InputError.
 Expectation parse_expectation(std::string_view text);
