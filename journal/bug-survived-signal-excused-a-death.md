@@ -11,4 +11,12 @@ each signal that an event had ever sent, and excused any death by one of them.
 - **Excuse a caught signal for a short time.** This is what we do: 500 ms, not counting pauses. `SIGTERM`, `SIGINT` and `SIGQUIT` ask
   a process to leave, which may take it minutes, so they have no limit. Nor has a signal that is not caught, since it may be blocked.
 
-A process that survives a signal and then dies of the same one within 500 ms is still excused.
+## Within the 500 ms
+That still excused a process that survived a signal, went back to its work, and aborted 5 ms later. A tester of the known issues listed it (model-run).
+
+Init now looks at the process each millisecond. Once all its threads sleep, and the first does not block the signal as a handler would, it has survived.
+Both kinds of guest can see that, where a VM's init cannot see a handler's return. The test is `test_a_process_that_has_slept_since_its_handler_has_survived_the_signal`.
+The cost is that a program which sleeps between its handler and its death, as a shell does whose trap waits for a command, now fails the run.
+
+A process that only computes until it dies is still excused. It makes the same calls as Python does when it runs a handler late, so no rule can tell the two apart.
+`test_a_process_that_has_computed_since_its_handler_has_survived_the_signal` is expected to fail.

@@ -19,6 +19,7 @@
 #include "cluster/results/results_folder.h"
 #include "records/analysis/kept_verdict.h"
 #include "scenario/units.h"
+#include "study/study.h"
 
 namespace simclock::cli {
 namespace {
@@ -54,14 +55,18 @@ class Tail {
 // Nothing if it was interrupted.
 std::optional<Summary::Check> run_checker(const Summary::Pending& checker, const std::filesystem::path& results,
                                           const std::function<int()>& interrupts) try {
-  std::vector<std::string> words{"/bin/sh", "-c", R"(exec "$@")", "simclock"};
+  // If simclock is killed, the lifeline closes, and an orphan in the command's process group ends all of that.
+  const HostPipe lifeline;
+  std::vector<std::string> words{"/bin/sh", "-c", R"(( (read -r _ <&3; kill -KILL 0) >&- 2>&- & ); exec "$@" 3<&-)",
+                                 "simclock"};
   words.insert(words.end(), checker.command.begin(), checker.command.end());
   words.push_back(without_dots(results));
   HostPipe output;
   const auto nothing = FileDescriptor::open("/dev/null", O_RDONLY);
-  const pid_t pid = start_child({.arguments = words,
-                                 .descriptors = {nothing.get(), output.writer.get(), output.writer.get()},
-                                 .folder = checker.folder});
+  const pid_t pid =
+      start_child({.arguments = words,
+                   .descriptors = {nothing.get(), output.writer.get(), output.writer.get(), lifeline.reader.get()},
+                   .folder = checker.folder});
   output.writer = {};
   Tail tail(output.reader);
   const WallTime began = WallClock::now();
@@ -74,7 +79,8 @@ std::optional<Summary::Check> run_checker(const Summary::Pending& checker, const
   kill(-pid, SIGKILL);
   waitpid(pid, nullptr, 0);
   tail.read_more(0);
-  if (end.si_pid == 0 && interrupts() > 0) {
+  // The signal may have reached the command too, and cut its work short.
+  if (interrupts() > 0) {
     return std::nullopt;
   }
   const bool has_exited = end.si_pid != 0 && end.si_code == CLD_EXITED;
@@ -90,7 +96,24 @@ std::optional<Summary::Check> run_checker(const Summary::Pending& checker, const
                         fmt::format("its command could not be run in {}: {}", checker.folder, error.code().message())};
 }
 
+// A study may have been moved with its scenario.
+void follow_study(Summary::Pending& checker, const std::filesystem::path& results) {
+  std::error_code gone;
+  const std::filesystem::path folder = without_dots(results).parent_path();
+  if (auto study = std::filesystem::exists(checker.folder, gone) ? std::nullopt : study::Study::read(folder)) {
+    study->follow_move(folder);
+    move_checker(checker, without_dots(study->scenario_file).parent_path());
+  }
+}
+
 }  // namespace
+
+void move_checker(Summary::Pending& checker, const std::filesystem::path& folder) {
+  if (std::string& program = checker.command.at(0); program.starts_with(checker.folder + '/')) {
+    program.replace(0, checker.folder.size(), folder);
+  }
+  checker.folder = folder;
+}
 
 void run_pending_checks(Summary& summary, const std::filesystem::path& results,
                         const std::function<int()>& interrupts) {
@@ -106,6 +129,11 @@ void run_pending_checks(Summary& summary, const std::filesystem::path& results,
   std::optional<std::string> damage = find_damage(results);
   for (auto& [name, check] : summary.checks) {
     if (!check.pending || interrupts() > 0) {
+      continue;
+    }
+    follow_study(*check.pending, results);
+    if (std::error_code gone; !std::filesystem::exists(check.pending->folder, gone)) {
+      check.detail = fmt::format("its command runs in {}, which is gone", check.pending->folder);
       continue;
     }
     const auto made = damage ? std::nullopt : run_checker(*check.pending, results, interrupts);

@@ -12,4 +12,7 @@ namespace simclock::cli {
 void run_pending_checks(cluster::Summary& summary, const std::filesystem::path& results,
                         const std::function<int()>& interrupts);
 
+// For one whose scenario now lies in that folder.
+void move_checker(cluster::Summary::Pending& checker, const std::filesystem::path& folder);
+
 }  // namespace simclock::cli

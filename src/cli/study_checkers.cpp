@@ -77,11 +77,8 @@ void StudyCheckers::take_verdicts_back(const fs::path& results) const {
   Summary summary = folder.summary().value();
   for (auto& [name, check] : summary.checks) {
     if (std::optional<Summary::Pending> command = check.pending ? check.pending : check.made_by) {
-      if (std::error_code gone; command->folder == old_home_ || !fs::exists(command->folder, gone)) {
-        if (std::string& program = command->command.at(0); program.starts_with(command->folder + '/')) {
-          program.replace(0, command->folder.size(), home_);
-        }
-        command->folder = home_;
+      if (command->folder == old_home_) {
+        move_checker(*command, home_);
       }
       check = cluster::pending_check(std::move(*command));
     }

@@ -202,7 +202,7 @@ void print_failures(const report::StudyTable& table, const fs::path& folder) {
     if (failure.runs.size() > kMostRunsShown) {
       fmt::print("  and {} more\n", failure.runs.size() - kMostRunsShown);
     }
-    if (!failure.runs.empty()) {
+    if (!failure.runs.empty() && fs::exists(folder / failure.runs.front().folder / "records/scenario.yaml")) {
       fmt::print("  `simclock shrink {} --out smallest.yaml` finds the faults that matter.\n",
                  records::shell_word(folder / failure.runs.front().folder));
     }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/utf8.h"
+#include "events/line_ends.h"
 #include "events/process_notes.h"
 
 namespace simclock::events {
@@ -77,7 +78,7 @@ void OutputWatcher::read_line(GuestId guest, Instant at, const std::string& line
       if (!text) {
         text = valid_utf8(line);
       }
-      if (RE2::PartialMatch(*text, *watch->pattern)) {
+      if (RE2::PartialMatch(as_matched(*text, *watch->pattern), *watch->pattern)) {
         post(*topic, watch->sign ? Sighting::for_sign(at) : Sighting::for_pick(guest, at), so_far);
       }
     }

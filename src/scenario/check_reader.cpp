@@ -74,7 +74,7 @@ void read_command(const Field& entry, const std::filesystem::path& file, Check& 
     }
   }
   if (std::string& program = check.command.front(); program.find('/') != std::string::npos) {
-    program = path_beside(file, program);
+    program = path_beside(std::filesystem::path(check.folder) / file.filename(), program);
     if (access(program.c_str(), X_OK) != 0) {
       warnings.push_back(command.located(fmt::format("{} cannot be run, so the check will fail", program)));
     }

@@ -81,6 +81,9 @@ class Judge {
       }
     }
     const auto metric = std::ranges::find(scenario_.metrics, name, &scenario::Metric::name);
+    if (!metric->from_all && metric->from.empty()) {
+      return {false, "the metric " + name + " has no guest to read"};
+    }
     if (const auto missing = witnesses_.find_missing(metric->from, basis.heard)) {
       return {false, *missing + " gave no number" + kNeverFinished};
     }
@@ -133,8 +136,11 @@ void describe_checks(Summary& summary, const scenario::Scenario& scenario, const
     Judge judge(summary, scenario, results);
     for (const scenario::Check& check : scenario.checks) {
       const auto earlier = summary.checks.find(check.name);
-      const bool is_made =
-          check.kind == Kind::kCommand && earlier != summary.checks.end() && earlier->second.detail != kUnfinished;
+      // Without the hosts' outcome, nothing says whose last line is whole.
+      const bool is_made = (check.kind == Kind::kCommand || !summary.finished_guests) &&
+                           earlier != summary.checks.end() &&
+                           (earlier->second.passed ? records::is_kept_as_passed(results, check.name)
+                                                   : earlier->second.detail != kUnfinished);
       checks[check.name] = is_made ? earlier->second : judge.make(check);
     }
   } else if (summary.status == "failed") {

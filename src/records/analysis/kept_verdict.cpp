@@ -27,6 +27,13 @@ void keep_verdict(const std::filesystem::path& results, const std::string& summa
   write_json_file(path_in(results), verdict_in(summary_text), write_file_durably);
 }
 
+bool is_kept_as_passed(const std::filesystem::path& results, const std::string& check) try {
+  return read_json_file(path_in(results), std::nullopt,
+                        [&](const Json& json) { return member_of(member_of(json, "passed"), check.c_str()) == true; });
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 std::optional<std::string> find_other_verdict(const std::filesystem::path& results) {
   const Json claimed = verdict_in(read_file(results / "summary.json"));
   const bool is_pending =

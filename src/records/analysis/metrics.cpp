@@ -7,6 +7,7 @@
 #include <limits>
 #include <numeric>
 
+#include "events/line_ends.h"
 #include "records/analysis/decimal_sum.h"
 #include "records/analysis/log_lines.h"
 #include "records/analysis/text.h"
@@ -51,7 +52,7 @@ class Gauge {
     }
     const std::string text = valid_utf8(lines.text);
     LogLines{.text = text}.for_each([&](uint64_t, std::string_view whole) {
-      const re2::StringPiece line(whole.data(), whole.size());
+      const re2::StringPiece line = events::as_matched(whole, *pattern_);
       re2::StringPiece group;
       const bool counts = metric_->reduction == Metric::Reduction::kCount;
       if (!(counts ? RE2::PartialMatch(line, *pattern_) : RE2::PartialMatch(line, *pattern_, &group))) {

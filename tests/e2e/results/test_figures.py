@@ -1,5 +1,7 @@
 """Figures are those that were printed, and those that the trace gives."""
 
+import collections
+import csv
 import json
 import re
 
@@ -70,20 +72,59 @@ def test_a_sum_that_must_be_rounded_says_so(simclock):
     assert "rounded" in measured(simclock, shell(f"echo v={2**64 - 1}; echo v=2"), "v=(.*)", "sum")[1]
 
 
-def test_the_reports_peak_wait_is_the_traces(simclock):
-    pinging = {"at": "west", "user": "root", "start": "2s", "run": "ping -q -c 20 -l 20 -s 1400 b"}
+def test_the_reports_figures_are_the_traces_under_events(simclock):
+    pinging = {"at": "west", "user": "root", "expect": "any", "count": 2, "run": "ping -q -i 0.01 -l 20 -s 1400 b"}
+    events = [
+        {"at": "1s", "link": ["west", "east"], "set": {"bandwidth": "1Mbps"}, "for": "1s"},
+        {"at": "2500ms", "link": ["west", "east"], "set": {"loss": "20%"}, "for": "300ms"},
+        {"at": "3s", "partition": ["a0", "b"], "for": "300ms"},
+        {"at": "3500ms", "pause": "b", "for": "300ms"},
+        {"at": "4s", "kill": "b", "for": "300ms"},
+        {"at": "4500ms", "guest": "b", "set": {"access": {"bandwidth": "500kbps", "queue": "9 packets"}}},
+    ]
     scenario = {
-        "duration": "9s",
+        "duration": "6s",
+        "end_early": False,
         "network": {"routers": ["west", "east"], "links": [{"between": ["west", "east"], "latency": "1ms"}]},
         "guests": {"a": pinging, "b": {"at": "east", "run": "sleep 99", "expect": "running"}},
-        "events": [{"at": "1s", "link": ["west", "east"], "set": {"bandwidth": "1Mbps"}}],
+        "events": events,
     }
     run = simclock.run(scenario)
     simclock("report", run.dir)
-    ports = map(json.loads, re.findall(r'\{"bandwidth":[^{}]*\}', (run.dir / "report.html").read_text()))
-    shown = next(port for port in ports if (port["from"], port["to"]) == ("west", "east"))
-    waits = [hop["queued_ns"] for hop in run.trace(format="hops") if (hop["from"], hop["to"]) == ("west", "east")]
-    assert shown.get("peak_wait") == pytest.approx(max(waits) / 1e9) and max(waits) > 2e8
+    data = json.loads(re.search(r'id="data">(.*?)</script>', (run.dir / "report.html").read_text())[1])
+    packets, traffic = run.trace(), data["traffic"]
+    fates = collections.Counter(packet["fate"] for packet in packets)
+    delivered = [packet for packet in packets if packet["fate"] == "delivered"]
+    lost = [packet for packet in packets if packet["fate"] not in ("delivered", "in_flight")]
+    assert [data["run"][key] for key in ("sent", "delivered", "dropped")] == [len(packets), len(delivered), len(lost)]
+    assert {fate: sum(counts) for fate, counts in traffic["drops"].items()} == {
+        p["fate"]: fates[p["fate"]] for p in lost
+    }
+    bins = collections.Counter(packet["delivered_ns"] // round(traffic["bin"] * 1e9) for packet in delivered)
+    assert traffic["packets"] == [bins[number] for number in range(len(traffic["packets"]))] and len(fates) >= 5
+    for (name, _), figures in zip(data["run"]["guests"], traffic["guests"]):
+        out, got = [p["bytes"] for p in packets if p["src"] == name], [
+            p["bytes"] for p in delivered if p["dst"] == name
+        ]
+        assert figures == [len(out), sum(out), len(got), sum(got), sum(p["src"] == name for p in lost)]
+    hops = collections.defaultdict(list)
+    for hop in run.trace(format="hops"):
+        hops[hop["from"], hop["to"]].append(hop)
+    for row in csv.DictReader((run.dir / "links.csv").open()):
+        on_link = [p for p in lost if p["dropped_on"] == f"{row['from']}>{row['to']}"]
+        assert int(row["drops"]) == sum(p["fate"] in ("loss", "queue_full") for p in on_link), row
+    for port in data["links"]["deepest"]:
+        longest = max(hop["queued_ns"] for hop in hops[port["from"], port["to"]])
+        assert port.get("peak_wait") == pytest.approx(longest / 1e9)
+    assert max(port["peak_wait"] for port in data["links"]["deepest"]) > 0.1
+
+
+def test_a_profile_has_the_time_that_threads_wait_for_an_idle_core_to_wake(simclock):
+    guest = shell("for i in $(seq 50); do sleep 0.01; done", cpu={"cores": 4})
+    run = simclock.run({"duration": "2s", "guests": {"g": guest}})
+    stacks = simclock("profile", run.dir, "g", off_cpu=True, cores=1).stdout.splitlines()
+    profiled = sum(int(stack.split()[-1]) for stack in stacks if "run queue" in stack)
+    assert profiled == pytest.approx(sum(row["run_queue_ns"] for row in run.trace(format="usage")), rel=0.1)
 
 
 def test_a_report_of_damaged_records_fails(simclock):

@@ -193,3 +193,24 @@ def test_a_verdict_cannot_be_edited_while_a_command_is_pending(simclock, edited)
     (simclock.folder / "go").touch()
     assert "the verdict is" in simclock("verify", run.dir, status=1).stdout
     assert "the verdict is" in simclock("resume", run.dir, status=1).stderr
+
+
+@pytest.mark.parametrize("match", ["lost=([0-9]+)$", "lost=([0-9]+)\\r"])
+def test_a_line_may_end_in_crlf(simclock, match):
+    scenario = counting({"c": shell("printf 'lost=0\\nlost=7\\r\\n'; sleep 1")}, match=match)
+    scenario["events"] = [{"when": {"printed": "^lost=7$", "by": "c"}, "exec": "c", "command": "printf 'lost=1\\r\\n'"}]
+    assert "lost is 8" in why_it_fails(simclock, scenario)
+
+
+def test_a_check_of_no_guests_fails(simclock):
+    scenario = counting({"db": shell("true"), "c": shell("true", count=0)}, reduce="count", **{"from": "c"})
+    assert "no guest" in why_it_fails(simclock, scenario)
+
+
+def test_collect_takes_no_pass_from_the_summary_alone(simclock):
+    run = simclock.run(counting({"c": shell("true")}) | {"checks": {"safe": {"command": "false"}}}, status=1)
+    summary = run.summary
+    summary["checks"]["safe"]["passed"] = True
+    (run.dir / "summary.json").write_text(json.dumps(summary))
+    simclock("collect", run.dir)
+    simclock("resume", run.dir, status=1)

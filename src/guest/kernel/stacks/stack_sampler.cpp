@@ -46,6 +46,17 @@ uint64_t function_just_left(const machine::Registers& registers) {
   return peek<uint16_t>(first) == kJumpThroughTable ? peek<uint64_t>(operand_before(first + 6)) : callee;
 }
 
+// A thread that has been given a core still waits, from the end of its waker's call until that has woken, or has done
+// its earlier work.
+Instant next_edge_of_a_wait(Scheduler& scheduler, Instant after, Instant latest) {
+  for (const Core& core : scheduler.cores()) {
+    for (const Instant edge : {core.current != nullptr ? core.current->waits_since : kStart, core.slice_began}) {
+      latest = edge > after ? std::min(latest, edge) : latest;
+    }
+  }
+  return latest;
+}
+
 }  // namespace
 
 StackSampler::StackSampler(Kernel& kernel, const RestingThreads& resting, const scenario::Sampling& span)
@@ -57,7 +68,10 @@ void StackSampler::pass_until(Instant instant, bool is_paused) {
   }
   const Instant from = std::max(std::exchange(seen_until_, instant), span_.from);
   if (const Instant until = std::min(instant, span_.until); span_.off_cpu) {
-    watch_waits(until, is_paused);
+    for (Instant reached = from; reached < until;) {
+      reached = next_edge_of_a_wait(kernel_.scheduler(), reached, until);
+      watch_waits(reached, is_paused);
+    }
   } else if (from < until && !is_paused) {
     for (size_t core = 0; core < cores_.size(); ++core) {
       watch_core(core, from, until);
@@ -156,7 +170,9 @@ void StackSampler::watch_waits(Instant until, bool is_paused) {
   for (const Process* process : kernel_.processes().all()) {
     for (Thread* thread : process->threads()) {
       ++effort_;
-      const RunQueueEntry* running = kernel_.scheduler().cores()[thread->core()].current;
+      const Core& core = kernel_.scheduler().cores()[thread->core()];
+      const bool is_waking = core.current != nullptr && core.current->waits_since < until && until <= core.slice_began;
+      const RunQueueEntry* running = is_waking ? nullptr : core.current;
       if (is_paused) {
         note_wait(*thread, "paused", weight);
       } else if ((running == nullptr || &running->thread != thread) && !thread->spin.is_linked()) {
