@@ -10,7 +10,7 @@
 #include "cli/commands.h"
 #include "cluster/agent/agent.h"
 #include "cluster/agent/traits.h"
-#include "cluster/detached/caretaker.h"
+#include "cluster/detached/departure.h"
 
 namespace simclock::cli {
 namespace {
@@ -52,11 +52,7 @@ void drain_on_sigterm(cluster::Agent& agent, cluster::Caretakers& caretakers) {
   std::thread([&] {
     while (sem_wait(&asked) != 0) {
     }
-    agent.drain();
-    while (caretakers.are_handing_over()) {
-      std::this_thread::sleep_for(20ms);
-    }
-    std::_Exit(0);
+    std::_Exit(cluster::depart(agent, caretakers) ? EXIT_SUCCESS : EXIT_FAILURE);
   }).detach();
 }
 

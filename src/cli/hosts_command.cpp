@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
-#include "cluster/coordinator/host_change.h"
+#include "cluster/detached/host_change.h"
 
 namespace simclock::cli {
 

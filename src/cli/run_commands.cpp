@@ -243,10 +243,10 @@ struct ExistingRun {
   }
 };
 
-void take_back(const fs::path& cluster_file, const std::string& run) try {
-  cluster::stop_run(cluster_file, run);
+bool stop_old_run(const fs::path& cluster_file, const std::string& run, const fs::path& results) try {
+  return cluster::stop_run(cluster_file, run, results);
 } catch (const cluster::NoQuorum&) {
-  return;  // `resume` will say so itself, unless it can do without one.
+  return false;  // A new run can do without one.
 }
 
 void add_resume(CLI::App& app) {
@@ -280,8 +280,14 @@ void add_resume(CLI::App& app) {
     const cluster::Resumption resumption{
         .run = options->existing.run,
         .as_new_run = options->as_new_run,
-        .adjust = [&](cluster::RunSettings& settings) { options->timings.apply(settings); },
-        .take_back = take_back};
+        .adjust =
+            [&](cluster::RunSettings& settings) {
+              options->timings.apply(settings);
+              if (options->detaches && settings.stop_at != kNever) {
+                throw InputError("--detach is not for a run that saves a state, since the state is its results folder");
+              }
+            },
+        .stop_old_run = stop_old_run};
     follow(options->existing.results, options->existing.cluster_file, options->detaches,
            [&](cluster::Invocation invocation) {
              invocation.other_runs = other_runs_of(invocation.results, false);
@@ -317,8 +323,9 @@ void add_stop(CLI::App& app) {
     if (named.run.empty() || (named.cluster_file.empty() && named.hosts == 0)) {
       throw InputError("name the run by a folder that has its summary.json, or by --cluster and --run");
     }
-    fmt::print("Run {} {}. `simclock attach` gathers its results, and `simclock resume` goes on with it.\n", named.run,
-               cluster::stop_run(named.cluster_file, named.run) ? "is interrupted" : "was not running");
+    fmt::print(
+        "Run {} {}. `simclock attach` gathers its results, and `simclock resume` goes on with it.\n", named.run,
+        cluster::stop_run(named.cluster_file, named.run, options->results) ? "is interrupted" : "was not running");
   });
 }
 

@@ -2,61 +2,101 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/detached/custody_change.h"
+
 namespace simclock::cluster {
 namespace {
 
+using Answers = std::map<size_t, CaretakerNews>;
+
 // Of five voters, each of whose disks has its number plus one as its id.
-Canvass answered_by(const Hosts& hosts) {
-  Canvass canvass;
-  for (const HostId host : hosts) {
-    canvass.answers[host] = {.seat = {{host, host + 1}},
-                             .version = {{1, 1}, 1},
-                             .electorates = {{{0, 1}, {1, 2}, {2, 3}, {3, 4}, {4, 5}}},
-                             .final_until = kStart + 1s};
+Answers answered_by(const Hosts& hosts) {
+  Ledger ledger{.version = {{1, 1}, 1},
+                .electorates = {{{0, 1}, {1, 2}, {2, 3}, {3, 4}, {4, 5}}},
+                .shown_until = kStart + 1s,
+                .custody = {.holder = Custody::Holder::kHosts, .term = 1, .since = 1}};
+  for (const auto& [host, disk] : ledger.electorates.back()) {
+    ledger.charter.hosts.push_back({.disk = disk});
   }
-  return canvass;
+  Answers answers;
+  for (const HostId host : hosts) {
+    answers[host] = {.seat = {host, {.disk = host + 1, .accepted = History{ledger}}}, .can_stand = true};
+  }
+  return answers;
 }
 
+Ledger& ledger_of(CaretakerNews& news) { return news.seat.vote.accepted.value().ledger; }
+
 TEST(Canvass, ChoosesTheLastHostOfAQuorumThatCanStand) {
-  EXPECT_EQ(answered_by({3, 4}).successor(), std::nullopt);
-  Canvass canvass = answered_by({0, 1, 3});
-  EXPECT_EQ(canvass.successor(), 3);
-  canvass.answers[3].can_stand = false;
-  EXPECT_EQ(canvass.successor(), 1);
+  EXPECT_EQ(Canvass(answered_by({3, 4})).successor(), std::nullopt);
+  Answers answers = answered_by({0, 1, 3});
+  EXPECT_EQ(Canvass(answers).successor(), 3);
+  answers[3].can_stand = false;
+  EXPECT_EQ(Canvass(answers).successor(), 1);
 }
 
 TEST(Canvass, DoesNotCountAHostThatHasLostItsDisk) {
-  Canvass canvass = answered_by({0, 1, 3});
-  canvass.answers[1].seat = {{1, 99}};
-  EXPECT_EQ(canvass.successor(), std::nullopt);
+  Answers answers = answered_by({0, 1, 3});
+  answers[1].seat.vote.disk = 99;
+  EXPECT_EQ(Canvass(answers).successor(), std::nullopt);
+}
+
+TEST(Canvass, NeedsAMajorityOfTheUndrainedHostsThoughTheVotersHaveDwindled) {
+  Answers answers = answered_by({0});
+  Ledger& ledger = ledger_of(answers[0]);
+  ledger.electorates = {{{0, 1}, {1, 2}}};
+  for (const HostId host : {2, 3, 4}) {
+    EXPECT_EQ(Canvass(answers).successor(), std::nullopt);
+    ledger.charter.hosts[host].is_drained = true;
+  }
+  EXPECT_EQ(Canvass(answers).successor(), 0);
 }
 
 TEST(Canvass, LeavesACoordinatorAloneThatAnotherHostStillHears) {
-  Canvass canvass = answered_by({0, 1, 3});
-  canvass.answers[0].hears_coordinator = true;
-  EXPECT_EQ(canvass.successor(), std::nullopt);
+  Answers answers = answered_by({0, 1, 3});
+  answers[0].hears_coordinator = true;
+  EXPECT_EQ(Canvass(answers).successor(), std::nullopt);
 }
 
 TEST(Canvass, PassesOverHostsThatHaveFailedAndGivesUpUnlessTheRunGetsFurther) {
-  Canvass canvass = answered_by({0, 1, 2});
+  Answers answers = answered_by({0, 1, 2});
   for (const size_t next : {2, 1, 0, 2}) {
-    EXPECT_EQ(canvass.lasting_failure(), std::nullopt);
-    EXPECT_EQ(canvass.successor(), next);
-    CaretakerNews& news = canvass.answers[next];
-    ++news.failed_tries;
-    news.failed_at = news.final_until;
-    news.failure = "both copies";
+    EXPECT_EQ(Canvass(answers).lasting_failure(), std::nullopt);
+    EXPECT_EQ(Canvass(answers).successor(), next);
+    Setbacks& setbacks = answers[next].setbacks;
+    ++setbacks.failures;
+    setbacks.final_until = kStart + 1s;
+    setbacks.reason = "both copies";
   }
-  EXPECT_EQ(canvass.lasting_failure(), "both copies");
-  ++canvass.answers[0].version.sequence;
-  canvass.answers[0].final_until += 1s;
-  EXPECT_EQ(canvass.lasting_failure(), std::nullopt);
+  EXPECT_EQ(Canvass(answers).lasting_failure(), "both copies");
+  ++ledger_of(answers[0]).version.sequence;
+  ledger_of(answers[0]).shown_until += 1s;
+  EXPECT_EQ(Canvass(answers).lasting_failure(), std::nullopt);
 }
 
-TEST(Charter, AStopOutweighsEveryRevisionOfItsTermButNotTheNextTerm) {
-  const Charter stop{.term = 1, .is_over = true};
-  EXPECT_TRUE(stop.is_newer_than({.term = 1, .revision = 9}));
-  EXPECT_TRUE((Charter{.term = 2}).is_newer_than(stop));
+TEST(Canvass, NeverGivesUpForWaiting) {
+  Answers answers = answered_by({0, 1, 2});
+  answers[2].setbacks = {.waits = 100, .final_until = kStart + 1s};
+  EXPECT_EQ(Canvass(answers).lasting_failure(), std::nullopt);
+  EXPECT_EQ(Canvass(answers).successor(), 1);
+}
+
+TEST(Canvass, CallsAStopSettledOnlyOnceAQuorumHasIt) {
+  Answers answers = answered_by({0, 1, 2, 3, 4});
+  for (const HostId host : {4, 3, 2}) {
+    Ledger& ledger = ledger_of(answers[host]);
+    ledger.version.epoch.number = 2;
+    ledger.custody = {.holder = Custody::Holder::kNobody, .term = 1, .since = 2};
+    EXPECT_EQ(Canvass(answers).is_custody_settled(), host == 2);
+  }
+}
+
+TEST(Custody, AStopEndsEveryLedgerOfItsTermButNotTheNextTerm) {
+  const CustodyChange stop = end_of_term(1, {});
+  Ledger ledger{.version = {{9, 9}, 9}, .custody = {.holder = Custody::Holder::kHosts, .term = 1}};
+  EXPECT_EQ(stop.decide(ledger).value_or(Custody{}).holder, Custody::Holder::kNobody);
+  ++ledger.custody.term;
+  EXPECT_FALSE(stop.decide(ledger));
 }
 
 }  // namespace

@@ -97,6 +97,10 @@ class Coordinator final : private ProtocolIo {
   void catch_up(const Ledger& ledger) override;
   [[nodiscard]] Fingerprints files_read(Instant /*before*/) const override { return {}; }
   [[nodiscard]] Fingerprints answers_given() const override { return {}; }
+  [[nodiscard]] const Charter& charter() const override {
+    static const Charter kNone;
+    return kNone;
+  }
   void publish(const Ledger& ledger) override { audit_.on_published(ledger); }
   void warn(const std::string& warning) override { warnings.insert(warning); }
 

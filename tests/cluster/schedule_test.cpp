@@ -2,6 +2,8 @@
 
 #include "cluster/schedule.h"
 
+#include "cluster/protocol/lineage.h"
+
 namespace simclock::cluster::model {
 namespace {
 
@@ -367,6 +369,11 @@ TEST(Schedules, AHostThatKnowsBetterExposesRolledBackDisks) {
       return hosts[host].disk.vote.accepted.value_or(History{}).ledger.version.sequence;
     };
     schedule.run_until([&] { return commits(schedule.hosts.all, witness) >= commits(backup, witness) + 3; });
+    const auto has_saved = [&](HostId host) {
+      return proven_part_of(schedule.hosts.all[host].disk.vote.ledger()).saved_until > kStart;
+    };
+    const bool both_save = seed % 4 >= 2;
+    schedule.run_until([&] { return !both_save || has_saved(witness); });
     schedule.heal();
     for (HostId host = 0; host < witness; ++host) {
       schedule.hosts.all[host].disk = backup[host].disk;
@@ -375,16 +382,22 @@ TEST(Schedules, AHostThatKnowsBetterExposesRolledBackDisks) {
     second.unreachable.insert(witness);
     schedule.run_until(
         [&] { return !second.alive() || (second.leader.driver() && second.leader.driver()->has_committed()); });
+    schedule.run_until([&] { return !both_save || has_saved(0); });
     second.unreachable.clear();
     // It returns to the running coordinator, or is there when the next one starts.
     if (seed % 2 == 0) {
       second.kill();
     }
+    const bool witness_has_saved = has_saved(witness);
+    const bool must_fail = !schedule.repeatable() && witness_has_saved && (seed % 2 == 1 || has_saved(0));
     Coordinator& informed = seed % 2 == 0 ? schedule.add_coordinator() : second;
     const Verdict verdict = schedule.finish(informed);
     EXPECT_TRUE(Schedule::reports_two_histories(informed)) << verdict.reason;
-    EXPECT_EQ(verdict.kind, schedule.repeatable() ? Verdict::Kind::kEnded : Verdict::Kind::kFailed) << verdict.reason;
-    forks += schedule.repeatable() ? 0 : 1;
+    // If only the witness has saved anything, its history prevails, but the other disks have forgotten its files.
+    const bool lacks_files = !schedule.repeatable() && witness_has_saved && verdict.reason.starts_with("both copies");
+    EXPECT_EQ(verdict.kind, must_fail || lacks_files ? Verdict::Kind::kFailed : Verdict::Kind::kEnded)
+        << verdict.reason;
+    forks += must_fail ? 1 : 0;
   });
   EXPECT_GT(forks, 0U);
 }

@@ -1,29 +1,11 @@
 // Runs that are left to their hosts.
 
-#include "cluster/coordinator/host_change.h"
 #include "cluster/detached/detaching.h"
-#include "schedules/schedule.h"
+#include "cluster/detached/host_change.h"
+#include "schedules/operating.h"
 
 namespace simclock::schedules {
 namespace {
-
-// The machine that began it is lost.
-void detach(Schedule& schedule) {
-  Command& run = schedule.start_command(nullptr, [&](const Invocation& invocation) {
-    return detach_run(invocation, [&](const Invocation& first) {
-      return start_run(first, kRun, schedule.guests.scenario(), schedule.settings, 0);
-    });
-  });
-  EXPECT_TRUE(schedule.finish(run).detached || run.summary.ended) << run.summary.reason;
-}
-
-Command& attach(Schedule& schedule) {
-  return schedule.start_command(nullptr, [](const Invocation& invocation) { return attach_run(invocation, kRun); });
-}
-
-void expect_an_end_with_nobody_there(Schedule& schedule) {
-  EXPECT_TRUE(schedule.run_until([&] { return schedule.ledger().outcome.has_value(); }));
-}
 
 TEST(Detached, AHandoverIsNoRecovery) {
   for_each_seed(20, [](uint64_t) {

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "cluster/coordinator/host_change.h"
+#include "cluster/detached/host_change.h"
 #include "schedules/schedule.h"
 
 namespace simclock::schedules {

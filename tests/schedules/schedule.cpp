@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 #include "cluster/agent/agent.h"
-#include "cluster/detached/caretaker.h"
+#include "cluster/detached/departure.h"
 #include "cluster/protocol/epoch_driver.h"
 
 namespace simclock::schedules {
@@ -67,13 +67,30 @@ void Schedule::start_agent(HostId host) {
   agents[host] = &world.start(*hosts[host], [this, host] {
     try {
       Agent agent(kDataFolder, Key(""), [](const std::string& line) { narrate([&] { return line; }); });
-      const FileDescriptor listener = listen_on({host_name(host), kPort});
+      const FileDescriptor listener = listen_on({hosts[host]->name, kPort});
       Caretakers caretakers(agent);
+      departures_[agents[host]] = [&] { return depart(agent, caretakers); };
       agent.serve(listener);
     } catch (const InputError& error) {
       narrate([&] { return error.what(); });
       after(1s, [this, host] { start_agent(host); });
     }
+  });
+}
+
+void Schedule::terminate(HostId host) {
+  narrate([&] { return host_name(host) + " gets SIGTERM"; });
+  Process& agent = *agents[host];
+  const auto departure = departures_.extract(&agent);
+  if (!departure || !agent.is_alive) {
+    return kill_agent(host);
+  }
+  world.scheduler.start(agent, [this, &agent, depart = departure.mapped()] {
+    const bool has_departed = depart();
+    narrate([&] { return has_departed ? "exits with 0" : "exits with 1"; });
+    is_drained[&agent] = has_departed;
+    world.scheduler.wake(this);
+    world.scheduler.at_once([&] { world.kill(agent); });
   });
 }
 

@@ -104,6 +104,8 @@ class Schedule final : private Wiretap {
   void cut_all_power();
   void kill_agent(HostId host) { world.kill(*agents[host]); }
   void start_agent(HostId host);
+  // As SIGTERM does. If the agent then exits by itself, `is_drained` says whether with 0.
+  void terminate(HostId host);
   void pause(Process& process, Duration span);
   // Both ways, unless `may_be_one_way`.
   void cut(Machine& one, Machine& other, Duration span = 1h, bool may_be_one_way = false);
@@ -137,6 +139,7 @@ class Schedule final : private Wiretap {
   std::string cluster_file;  // Its text, for the next command. Host N listens at hostN:7400.
   std::vector<Machine*> hosts;
   std::vector<Process*> agents;  // The latest of each host.
+  std::map<const Process*, bool> is_drained;
   std::list<Command> commands;
   Audit audit{hosts};
   // Both are called as the message is sent, on its sender's thread, and must let no time pass.
@@ -153,6 +156,7 @@ class Schedule final : private Wiretap {
   std::vector<std::string> excuse(HostId host, const std::string& prefix, double chance = 1);
 
   std::map<std::type_index, uint64_t> counts_;
+  std::map<const Process*, std::function<bool()>> departures_;
   uint64_t healings_ = 0;
   bool is_a_trial_ = false;
 };

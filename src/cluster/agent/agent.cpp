@@ -19,7 +19,6 @@
 #include "cluster/agent/stall_watch.h"
 #include "cluster/agent/timing.h"
 #include "cluster/agent/traits.h"
-#include "cluster/store/host_list_file.h"
 #include "cluster/transport/reassurer.h"
 #include "guest/host_view.h"
 
@@ -79,8 +78,15 @@ Probed probe(AddressBook address_book, const Hosts& hosts, const std::stop_token
   return answer;
 }
 
+// A ledger is sent whole, and so with its custody, whenever its hosts have changed.
+bool concerns_steward(const Order& order) {
+  const auto* commit = std::get_if<Commit>(&order.body);
+  return commit != nullptr ? commit->ledger.custody.term > 0 : std::holds_alternative<Release>(order.body);
+}
+
 // Returns why the connection ended.
-std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined, Switchboard& switchboard) {
+std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined, Switchboard& switchboard,
+                          const std::function<void()>& tell_steward) {
   std::stop_source hanging_up;
   joined.hung_up = hanging_up.get_token();
   const auto session = std::make_shared<const Session>(std::move(joined));
@@ -118,14 +124,20 @@ std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined
         return switchboard.on_answer(std::move(*answer));
       }
       if (const auto* list = std::get_if<HostList>(&order.body)) {
-        session->address_book.update(list->addresses());
-      } else if (const auto* wanted = std::get_if<Probe>(&order.body)) {
+        return session->address_book.update(list->addresses());
+      }
+      if (const auto* wanted = std::get_if<Probe>(&order.body)) {
         probing = std::jthread([&, epoch = order.epoch, hosts = wanted->hosts](const std::stop_token& stop) {
           session->tell(epoch, probe(session->address_book, hosts, stop));
         });
         return;
       }
-      orders.post([&, order = std::move(order)](const auto&) { run.handle(session, order); });
+      orders.post([&, order = std::move(order)](const auto&) {
+        run.handle(session, order);
+        if (concerns_steward(order)) {
+          tell_steward();
+        }
+      });
     });
   } catch (const std::exception& error) {
     cause = error.what();
@@ -199,10 +211,16 @@ void Agent::serve_connection(std::unique_ptr<Channel> channel, const Greeting& g
       find_run(greeting.run)->add_peer(*call, std::move(channel));
     } else if (std::holds_alternative<BookingCall>(greeting.purpose)) {
       bookings_.serve(*channel, greeting.run);
-    } else if (const auto* about = std::get_if<CaretakerCall>(&greeting.purpose)) {
-      const auto answer = [&](Reassurer&) { return caretaker_desk_(greeting.run, *about); };
+    } else if (const auto* about = std::get_if<CaretakerCall>(&greeting.purpose);
+               about != nullptr && steward_ != nullptr) {
+      const auto answer = [&](Reassurer&) { return steward_->answer(greeting.run, *about); };
       say(*channel, while_reassuring(*channel, greeting.patience, run_folder(data_folder_, greeting.run), answer),
           {kTimeToJoin});
+    } else if (const auto* ballot = std::get_if<Ballot>(&greeting.purpose)) {
+      const auto cast = [&](Reassurer&) { return find_run(greeting.run)->cast(*ballot); };
+      const Vote vote = while_reassuring(*channel, greeting.patience, run_folder(data_folder_, greeting.run), cast);
+      tell_steward(greeting.run);
+      say(*channel, vote, {kTimeToJoin});
     } else if (const auto* request = std::get_if<HostRequest>(&greeting.purpose)) {
       say(*channel, switchboard_.ask(greeting.run, *request), {kTimeToJoin});
     } else if (const auto* check = std::get_if<CopyCheck>(&greeting.purpose)) {
@@ -213,11 +231,15 @@ void Agent::serve_connection(std::unique_ptr<Channel> channel, const Greeting& g
   }
 }
 
-void Agent::drain() {
+void Agent::begin_draining() {
   is_draining_ = true;
   log_("draining; a second SIGTERM ends the agent at once");
-  switchboard_.drain(
-      [this](const std::string& run, const std::string& why) { log_(fmt::format("staying in run {}: {}", run, why)); });
+}
+
+void Agent::tell_steward(const std::string& run) {
+  if (steward_ != nullptr) {
+    steward_->on_new_seat(run);
+  }
 }
 
 Facts Agent::gather_facts(HostedRun& run, const fs::path& folder, const Inquiry& inquiry) const {
@@ -227,11 +249,16 @@ Facts Agent::gather_facts(HostedRun& run, const fs::path& folder, const Inquiry&
   } catch (const std::system_error&) {
     // What it has can still be read, and a join is refused.
   }
+  // Only a coordinator can release it.
+  const auto is_counted_on = [&] {
+    const Seat seat = run.seat();
+    return seat.vote.accepted && !seat.is_released;
+  };
   Facts facts{.build = build_id(),
               .instance = instance_,
               .data_folder = data_folder_,
               .capacity = measure_capacity(data_folder_),
-              .defect = is_draining_ ? "its agent is being drained" : find_defect()};
+              .defect = is_draining_ && !is_counted_on() ? "its agent is being drained" : find_defect()};
   std::vector<uint64_t> fingerprints(inquiry.files.size());
   compute_in_parallel(fingerprints.size(), kFingerprintsAtOnce, [&](size_t index) {
     const DiskWait waiting(folder);
@@ -254,7 +281,6 @@ Facts Agent::gather_facts(HostedRun& run, const fs::path& folder, const Inquiry&
     run.remove_unless_voted();
   }
   run.describe(facts);
-  facts.host_list = stored_host_list(folder).value_or(HostList{}).version;
   if (!facts.vote.accepted) {
     const VoteFile on_disk(folder);
     facts.has_lost_vote = on_disk.has_lost_one();
@@ -288,8 +314,12 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
                   .address_book = {key_, id, join.addresses, std::clamp<Duration>(join.host_timeout, 20ms, 24h)}};
   session.address_book.asks_who = true;
   const OnExit give_back([this, number = own_numbers_.add(id, join.host)] { own_numbers_.remove(number); });
-  session.caller = run->pick_up();
-  const OnExit hang_up([&, caller = session.caller] { run->hang_up(caller); });
+  const std::optional<uint64_t> caller = run->pick_up(join.is_by_deputy, session.address_book.host_timeout);
+  if (!caller) {
+    return say(*channel, Joined{.refusal = "a command is taking the run over"}, {kTimeToJoin});
+  }
+  session.caller = *caller;
+  const OnExit hang_up([&, number = *caller] { run->hang_up(number); });
   Joined joined{.ballast = join.ballast};
   try {
     joined.vote = while_reassuring(*channel, patience, folder, [&](Reassurer&) {
@@ -309,14 +339,21 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
   break_when_cut_off(channel->descriptor(), kTimeoutsToKeepWorking * session.address_book.host_timeout);
   session.link = std::make_shared<Duplex>(std::move(channel));
   log_(fmt::format("joined run {} as {}", id, host_name(join.host)));
-  const std::string cause = follow_orders(*run, folder, std::move(session), switchboard_);
+  const std::string cause = follow_orders(*run, folder, std::move(session), switchboard_, [&] { tell_steward(id); });
   log_(fmt::format("left run {}: {}", id, cause));
 }
 
-std::pair<std::optional<HostId>, Vote> Agent::vote_in(const std::string& run) {
-  const std::shared_ptr<HostedRun> hosted = find_run(run);
-  return {hosted->number(), hosted->vote()};
+std::vector<std::string> Agent::stored_runs() const {
+  std::vector<std::string> runs;
+  for (const fs::path& folder : list_folder(data_folder_ / kRunsFolder)) {
+    if (!stamp_of(folder)) {
+      runs.push_back(folder.filename());
+    }
+  }
+  return runs;
 }
+
+Seat Agent::seat_in(const std::string& run) { return find_run(run)->seat(); }
 
 std::shared_ptr<HostedRun> Agent::find_run(const std::string& id) {
   const std::scoped_lock lock(mutex_);

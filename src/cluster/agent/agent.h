@@ -34,19 +34,31 @@ class Agent {
       const std::filesystem::path& data_folder, const Key& key, Log log = [](const std::string&) {},
       FolderUse use = FolderUse::kOwn);
 
-  using CaretakerDesk = std::function<CaretakerNews(const std::string& run, const CaretakerCall&)>;
+  // Looks after the runs that are left to this host. Any thread may call it.
+  class Steward {
+   public:
+    virtual ~Steward() = default;
+    virtual CaretakerNews answer(const std::string& run, const CaretakerCall& call) = 0;
+    // The run's hosts or custody may have changed, or this host been released.
+    virtual void on_new_seat(const std::string& run) = 0;
+  };
   // Call it before serving. Without one, this host coordinates no run.
-  void pass_caretaker_calls_to(CaretakerDesk desk) { caretaker_desk_ = std::move(desk); }
+  void appoint(Steward& steward) { steward_ = &steward; }
 
   [[noreturn]] void serve(const FileDescriptor& listener);
-  // Joins no more runs, and returns once those that it is in have let it go.
-  void drain();
+  // From now on it joins only runs that count on it.
+  void begin_draining();
+  [[nodiscard]] bool is_draining() const { return is_draining_; }
+  bool has_coordinator(const std::string& run) { return switchboard_.has_session(run); }
+  HostAnswer ask_coordinator(const std::string& run, const HostRequest& request) {
+    return switchboard_.ask(run, request);
+  }
 
   [[nodiscard]] const std::filesystem::path& data_folder() const { return data_folder_; }
   [[nodiscard]] const Key& key() const { return key_; }
   void log(const std::string& line) const { log_(line); }
-  // And this host's number there.
-  std::pair<std::optional<HostId>, Vote> vote_in(const std::string& run);
+  [[nodiscard]] std::vector<std::string> stored_runs() const;
+  Seat seat_in(const std::string& run);
 
  private:
   void hand_over(std::unique_ptr<Channel> channel, Greeting greeting);
@@ -54,13 +66,14 @@ class Agent {
   void serve_coordinator(std::unique_ptr<Channel> channel, const std::string& id, const Inquiry& inquiry,
                          Duration patience);
   Facts gather_facts(HostedRun& run, const std::filesystem::path& folder, const Inquiry& inquiry) const;
+  void tell_steward(const std::string& run);
   std::shared_ptr<HostedRun> find_run(const std::string& id);
 
   std::filesystem::path data_folder_;
   FolderUse use_;
   Key key_;
   Log log_;
-  CaretakerDesk caretaker_desk_;
+  Steward* steward_ = nullptr;
   uint64_t instance_ = random_id();
   FolderLock folder_lock_;
   FileServer file_server_;

@@ -9,7 +9,7 @@
 #include "base/overloaded.h"
 #include "base/secrets.h"
 #include "cluster/agent/machine.h"
-#include "cluster/store/host_list_file.h"
+#include "cluster/protocol/leader.h"
 #include "cluster/store/logged_ledger.h"
 #include "cluster/store/parity.h"
 
@@ -25,6 +25,28 @@ void store_setup(const fs::path& folder, const std::string& file) {
   ParityWriter parity(folder, parity_name(kSetupFile));
   parity.add(as_view(file));
   parity.flush();
+}
+
+// Every host of a run may ask every other for this.
+Vote outline_of(const Vote& vote) {
+  Vote outline{vote.disk, vote.promised, std::nullopt, vote.confirmed, vote.confirmed_until};
+  if (vote.accepted) {
+    Ledger& ledger = outline.accepted.emplace(History{vote.ledger()}).ledger;
+    ledger.recoveries.clear();
+    std::ranges::for_each(ledger.logs_by_epoch, [](EpochLogs& each) { each.logs.clear(); });
+    if (ledger.outcome) {
+      ledger.outcome = Outcome{ledger.outcome->end};
+    }
+  }
+  return outline;
+}
+
+// A host that joins gets orders before it gets a ledger, and its own may have more of a log, from another history.
+void spare_longer_logs(std::vector<Wanted>& to_shed, const Ledger& own) {
+  for (const StoredFile& log : own.logs()) {
+    std::erase_if(to_shed,
+                  [&](const Wanted& each) { return each.file.name == log.name && each.file.length < log.length; });
+  }
 }
 
 }  // namespace
@@ -92,6 +114,38 @@ Vote HostedRun::vote() {
   return vote_file_.vote();
 }
 
+Seat HostedRun::seat() {
+  std::unique_lock lock(mutex_);
+  if (!work_) {
+    vote_file_.void_if_tampered();
+  }
+  Seat seat{vote_file_.host(), outline_of(vote_file_.vote()), vote_file_.is_released(), work_ != nullptr};
+  lock = std::unique_lock(callers_mutex_);
+  seat.serves_command = serves_command();
+  return seat;
+}
+
+Vote HostedRun::cast(const Ballot& ballot) {
+  const std::scoped_lock lock(mutex_);
+  vote_file_.void_if_tampered();
+  Vote vote = vote_file_.vote();
+  const std::optional<HostId> host = vote_file_.host();
+  if (!host || !vote.promise(ballot.epoch) ||
+      (ballot.history && !vote.accept(ballot.history->ledger, ballot.history->manifest))) {
+    return vote_file_.vote();
+  }
+  if (work_) {
+    work_->assignment.session->tell(ballot.epoch, Outbid{});
+    stop_work();
+  }
+  const DiskWait waiting(store_.folder());
+  vote_file_.save(*host, vote);
+  // They have been outbid, and their machines may be gone without a word.
+  const std::scoped_lock callers_lock(callers_mutex_);
+  commands_.clear();
+  return vote;
+}
+
 std::shared_ptr<const Setup> HostedRun::join(const Join& join, const std::string& setup_file) {
   const fs::path& folder = store_.folder();
   const std::scoped_lock lock(mutex_);
@@ -125,14 +179,29 @@ std::shared_ptr<const Setup> HostedRun::join(const Join& join, const std::string
   return std::make_shared<const Setup>(std::move(*setup));
 }
 
-uint64_t HostedRun::pick_up() {
+bool HostedRun::serves_command() const {
+  return std::ranges::any_of(commands_, [](const auto& each) { return WallClock::now() < each.second; });
+}
+
+std::optional<uint64_t> HostedRun::pick_up(bool is_deputy, Duration host_timeout) {
   const std::scoped_lock lock(callers_mutex_);
-  return callers_.join();
+  if (is_deputy) {
+    return serves_command() ? std::nullopt : std::optional(callers_.join());
+  }
+  return commands_.emplace(callers_.join(), WallClock::now() + kTimeoutsOfSilence * host_timeout).first->first;
+}
+
+void HostedRun::note_heard(const Session& session) {
+  const std::scoped_lock lock(callers_mutex_);
+  if (const auto command = commands_.find(session.caller); command != commands_.end()) {
+    command->second = WallClock::now() + kTimeoutsOfSilence * session.address_book.host_timeout;
+  }
 }
 
 void HostedRun::hang_up(uint64_t caller) {
   const std::scoped_lock lock(callers_mutex_);
   callers_.leave(caller);
+  commands_.erase(caller);
 }
 
 bool HostedRun::take_turn(const Session& session) {
@@ -141,6 +210,7 @@ bool HostedRun::take_turn(const Session& session) {
 }
 
 void HostedRun::handle(const std::shared_ptr<const Session>& session, Order order) {
+  note_heard(*session);
   const std::scoped_lock lock(mutex_);
   const Assignment assignment{session, order.epoch};
   try {
@@ -148,9 +218,10 @@ void HostedRun::handle(const std::shared_ptr<const Session>& session, Order orde
       session->tell(vote_file_.vote().promised, Outbid{});
     } else if (const auto* request = std::get_if<Prepare>(&order.body)) {
       take_turn(*session) ? prepare(assignment, *request) : session->link->close();
-    } else if (const auto* list = std::get_if<HostList>(&order.body)) {
+    } else if (std::holds_alternative<Release>(order.body)) {
       const DiskWait waiting(store_.folder());
-      store_host_list(store_.folder(), *list);
+      vote_file_.release();
+      session->link->close();
     } else if (!work_ || work_->assignment.session != session) {
       return;
     } else if (work_->assignment.epoch == order.epoch) {
@@ -226,7 +297,7 @@ void HostedRun::confirm(Work& work, const Confirm& order) {
   const Ledger own_part{.logs_by_epoch = {{.logs = order.logs}}};
   store_.look_over_logs(own_part);
   if (order.committed) {
-    vote_file_.confirm(*order.committed);
+    vote_file_.confirm(*order.committed, order.saved_until);
   }
   if (work.foreman) {
     work.foreman->acknowledge(own_part);
@@ -256,46 +327,50 @@ void HostedRun::carry_out(Work& work, Order& order) {
       act(*runner);
     }
   };
-  std::visit(Overloaded{[](const Prepare&) {}, [&](const Commit& proposal) { commit(work, proposal); },
-                        [&](const Confirm& request) { confirm(work, request); },
-                        [&](Obtain& request) {
-                          if (&work == rehearsal_.get()) {
-                            std::ranges::copy_if(request.files, std::back_inserter(work.fetched),
-                                                 [this](const Wanted& wanted) {
-                                                   return !stamp_of(path_inside(store_.folder(), wanted.file.name));
-                                                 });
-                          }
-                          if (request.purpose == Obtain::Purpose::kReread && storing_setup_.valid()) {
-                            storing_setup_.get();
-                          }
-                          Copier& copier = work.copier_for(request.purpose);
-                          copier.obtain(std::move(request));
-                        },
-                        [&](Start& start) {
-                          Foreman& foreman = work.foreman
-                                                 ? *work.foreman
-                                                 : work.foreman.emplace(work.assignment, store_, work.bulk_copier,
-                                                                        work.stocktaker, work.peers, start);
-                          if (!start.hold_at) {
-                            foreman.go_on(start, std::exchange(survivors_, {}));
-                          }
-                        },
-                        [](const CallRoll&) {}, [](const Probe&) {}, [](const HostList&) {}, [](const HostAnswer&) {},
-                        [&](const Permit& permit) {
-                          with_runner([&](Runner& runner) { runner.permit(permit.until, permit.replaces); });
-                        },
-                        [&](const ExpectBeats&) { with_runner([](Runner& runner) { runner.expect_beats(); }); },
-                        [&](FilePart& part) { work.detour.on_answer(std::move(part)); },
-                        [&](const Hold& hold) { with_runner([&](Runner& runner) { runner.hold(hold); }); },
-                        [&](const EndHold& end) { with_runner([&](Runner& runner) { runner.end_hold(end); }); },
-                        [&](const Prune& request) { prune(order.epoch, request); },
-                        [&](const Rehearse& request) { rehearse(work, request); },
-                        [&](const List&) {
-                          work.stocktaker.tell();
-                          work.assignment.tell(Listed{store_.inventory()});
-                        },
-                        [&](const Discard& request) { discard(request.checkpoint.folder()); }},
-             order.body);
+  std::visit(
+      Overloaded{[](const Prepare&) {}, [&](const Commit& proposal) { commit(work, proposal); },
+                 [&](const Confirm& request) { confirm(work, request); },
+                 [&](Obtain& request) {
+                   if (&work == rehearsal_.get()) {
+                     std::ranges::copy_if(request.files, std::back_inserter(work.fetched),
+                                          [this](const Wanted& wanted) {
+                                            return !stamp_of(path_inside(store_.folder(), wanted.file.name));
+                                          });
+                   }
+                   if (request.purpose == Obtain::Purpose::kReread && storing_setup_.valid()) {
+                     storing_setup_.get();
+                   }
+                   if (request.purpose == Obtain::Purpose::kShed && vote_file_.vote().version().epoch != order.epoch) {
+                     spare_longer_logs(request.files, vote_file_.vote().ledger());
+                   }
+                   Copier& copier = work.copier_for(request.purpose);
+                   copier.obtain(std::move(request));
+                 },
+                 [&](Start& start) {
+                   Foreman& foreman = work.foreman ? *work.foreman
+                                                   : work.foreman.emplace(work.assignment, store_, work.bulk_copier,
+                                                                          work.stocktaker, work.peers, start);
+                   if (!start.hold_at) {
+                     foreman.go_on(start, std::exchange(survivors_, {}));
+                   }
+                 },
+                 [](const CallRoll&) {}, [](const Probe&) {}, [](const HostList&) {}, [](const HostAnswer&) {},
+                 [](const Release&) {},
+                 [&](const Permit& permit) {
+                   with_runner([&](Runner& runner) { runner.permit(permit.until, permit.replaces); });
+                 },
+                 [&](const ExpectBeats&) { with_runner([](Runner& runner) { runner.expect_beats(); }); },
+                 [&](FilePart& part) { work.detour.on_answer(std::move(part)); },
+                 [&](const Hold& hold) { with_runner([&](Runner& runner) { runner.hold(hold); }); },
+                 [&](const EndHold& end) { with_runner([&](Runner& runner) { runner.end_hold(end); }); },
+                 [&](const Prune& request) { prune(order.epoch, request); },
+                 [&](const Rehearse& request) { rehearse(work, request); },
+                 [&](const List&) {
+                   work.stocktaker.tell();
+                   work.assignment.tell(Listed{store_.inventory()});
+                 },
+                 [&](const Discard& request) { discard(request.checkpoint.folder()); }},
+      order.body);
 }
 
 void HostedRun::discard(const std::string& checkpoint_folder) {

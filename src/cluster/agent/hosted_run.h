@@ -22,17 +22,16 @@ class HostedRun {
   // Stores `setup_file`, unless it is empty because the host has it. Throws if the host cannot take part.
   std::shared_ptr<const Setup> join(const Join& join, const std::string& setup_file);
   [[nodiscard]] Vote vote();
-  [[nodiscard]] std::optional<HostId> number() {
-    const std::scoped_lock lock(mutex_);
-    return vote_file_.host();
-  }
+  [[nodiscard]] Seat seat();
+  // Does nothing on a host that has never voted.
+  Vote cast(const Ballot& ballot);
   // Of a run that ended while this host was left out. The manifest stays, as part of the vote.
   void remove_checkpoints();
   // All of the run, unless this host has ever accepted a ledger of it.
   void remove_unless_voted();
 
-  // Numbers a connection that is about to join. Call hang_up when it has ended.
-  uint64_t pick_up();
+  // Numbers a connection that is about to join. Call hang_up when it has ended. Nothing if it must give way.
+  std::optional<uint64_t> pick_up(bool is_deputy, Duration host_timeout);
   void hang_up(uint64_t caller);
 
   void handle(const std::shared_ptr<const Session>& session, Order order);
@@ -76,9 +75,13 @@ class HostedRun {
   void stop_work(std::optional<Epoch> rehearsed = {}, bool keeps_workers = false);
 
   bool take_turn(const Session& session);
+  void note_heard(const Session& session);
+  // callers_mutex_ must be held.
+  [[nodiscard]] bool serves_command() const;
 
   std::mutex callers_mutex_;  // Unlike the other, it is never held while waiting for the disk.
   Callers callers_;
+  std::map<uint64_t, WallTime> commands_;  // The callers that are no deputies, and until when each counts as alive.
   std::mutex mutex_;
   FileStore store_;
   VoteFile vote_file_;

@@ -7,7 +7,8 @@ namespace {
 
 // A coordinator that is planning may take longer, and is then asked again.
 constexpr Duration kTimeToAnswer = 1s;
-constexpr Duration kAskEvery = 500ms;
+
+const std::string& run_of(const Session* session) { return session->address_book.run; }
 
 }  // namespace
 
@@ -32,31 +33,21 @@ void Switchboard::on_answer(HostAnswer answer) {
 
 HostAnswer Switchboard::ask(const std::string& run, HostRequest request) {
   std::unique_lock lock(mutex_);
-  const auto session = std::ranges::find(sessions_, run, [](const Session* each) { return each->address_book.run; });
+  const auto session = std::ranges::find(sessions_, run, run_of);
   if (session == sessions_.end() || (*session)->hung_up.stop_requested()) {
     return {HostAnswer::Kind::kNoCoordinator};
   }
   const uint64_t id = request.id = ++last_request_;
   (*session)->tell({}, std::move(request));
-  changed_.wait_for(lock, kTimeToAnswer, [&] { return answers_[id].has_value(); });
+  changed_.wait_for(lock, kTimeToAnswer, [&, asked = *session] {
+    return answers_[id].has_value() || std::ranges::count(sessions_, asked) == 0;
+  });
   return answers_.extract(id).mapped().value_or(HostAnswer{});
 }
 
-void Switchboard::drain(const std::function<void(const std::string&, const std::string&)>& on_refusal) {
-  std::map<std::string, std::string> refusals;  // By run.
-  std::unique_lock lock(mutex_);
-  while (!sessions_.empty()) {
-    std::ranges::for_each(sessions_, [&](const Session* session) { refusals[session->address_book.run]; });
-    lock.unlock();
-    for (auto& [run, refusal] : refusals) {
-      if (const HostAnswer answer = ask(run, {HostRequest::Kind::kLeave});
-          answer.kind == HostAnswer::Kind::kRefused && std::exchange(refusal, answer.text) != answer.text) {
-        on_refusal(run, refusal);
-      }
-    }
-    lock.lock();
-    changed_.wait_for(lock, kAskEvery, [this] { return sessions_.empty(); });
-  }
+bool Switchboard::has_session(const std::string& run) {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::count(sessions_, run, run_of) > 0;
 }
 
 }  // namespace simclock::cluster

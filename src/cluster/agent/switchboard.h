@@ -19,8 +19,7 @@ class Switchboard {
   void on_answer(HostAnswer answer);
 
   HostAnswer ask(const std::string& run, HostRequest request);
-  // Asks each run to let this host go, and returns once all have. `on_refusal` gets each new reason, with its run.
-  void drain(const std::function<void(const std::string&, const std::string&)>& on_refusal);
+  bool has_session(const std::string& run);
 
  private:
   std::mutex mutex_;

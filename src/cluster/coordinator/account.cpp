@@ -88,9 +88,11 @@ void note_events_after_end(Summary& summary, const std::vector<records::PastEven
 }  // namespace
 
 Verdict failure_by(const std::exception& error) {
-  return {Verdict::Kind::kFailed, error.what(),
-          dynamic_cast<const std::system_error*>(&error) != nullptr ||
-              dynamic_cast<const LogUnavailable*>(&error) != nullptr};
+  const bool lacks_log = dynamic_cast<const LogUnavailable*>(&error) != nullptr;
+  const bool is_of_own_machine = lacks_log || dynamic_cast<const std::system_error*>(&error) != nullptr ||
+                                 dynamic_cast<const records::DamagedRecords*>(&error) != nullptr;
+  return {Verdict::Kind::kFailed, error.what(), is_of_own_machine ? Remedy::kOtherCoordinator : Remedy::kNone,
+          lacks_log};
 }
 
 bool add_warning(Summary& summary, const std::string& warning) {

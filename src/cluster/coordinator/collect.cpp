@@ -211,8 +211,8 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
     add_warning(summary, *failure);
   }
   if (const auto other = find_other_history(ledger, votes, is_repeatable(setup.scenario))) {
-    add_warning(summary, *other);
-    failure = failure || is_repeatable(setup.scenario) ? failure : other;
+    add_warning(summary, other->text);
+    failure = failure || !other->is_fatal ? failure : other->text;
   }
   complete_usage(folder, ledger, setup.scenario, summary.hosts);
   folder.mend_progress();

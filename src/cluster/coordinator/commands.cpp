@@ -46,10 +46,13 @@ Summary coordinate(const Invocation& invocation, ResultsFolder& folder, Site& si
     plan_source.share_hosts(site.address_book());
   }
   summary.build = build_text(setup.setup.build);
-  summary.host_timeout = setup.setup.settings.host_timeout;
   summary.detached = false;
   summary.coordinator.clear();
   beginning.hosts = site.host_list(setup.setup.settings);
+  // A run that goes on from another has only the hosts that join it.
+  for (ListedHost& host : beginning.hosts.hosts) {
+    host.disk = beginning.adopts.empty() || host.is_drained ? host.disk : std::nullopt;
+  }
   if (summary.virtual_seconds == 0) {
     summary.copies = std::min<size_t>(beginning.hosts.hosts.size(), setup.setup.settings.copies);
   }
@@ -57,7 +60,7 @@ Summary coordinate(const Invocation& invocation, ResultsFolder& folder, Site& si
                     invocation.observer, invocation.began);
   gatherer.take_sent_files_from(std::bind_front(&SentSources::copy, &setup.sent));
   keep_setup(folder, setup.bytes);
-  Coordinator coordinator(site.address_book(), setup, plan_source, gatherer, reporter);
+  Coordinator coordinator(site.address_book(), setup, plan_source, gatherer, reporter, beginning);
   Summary last = coordinator.run(std::move(beginning), [&] {
     site.reap();
     return invocation.interrupts();
@@ -119,23 +122,27 @@ bool is_false_start(const ResultsFolder& folder, const fs::path& cluster_file) t
 // Leaves in `summary` what it has learnt, if it throws.
 Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Resumption& resumption, Summary& summary) {
   Site site = site_of(folder, invocation, summary);
-  std::vector<Contact> surveyed = site.survey_run();
-  const auto has_charter = [](const Contact& contact) { return contact.facts.inventory.contains(kCharterFile); };
-  if (resumption.take_back && std::ranges::any_of(surveyed, has_charter)) {
-    resumption.take_back(cluster_file_for(invocation, summary), summary.run);
-    surveyed = site.survey_run();
-  }
+  std::vector<Contact> surveyed =
+      site.survey_to_resume(resumption.is_by_deputy           ? Site::Lineup::kOfLedger
+                            : invocation.cluster_file.empty() ? Site::Lineup::kOfRememberedFile
+                                                              : Site::Lineup::kOfNamedFile);
   Setup stored = fetch_known_setup(folder, site, surveyed);
   summary.cluster_file = cluster_file_for(invocation, summary);
   if (stored.build != build_id()) {
     throw InputError("this is a different build of simclock from the one that began the run, and could not repeat it");
   }
+  const Ledger& newest = site.ledger();
+  if (!newest.charter.hosts.empty()) {
+    stored.settings.change_to(newest.charter.settings);
+  }
   stored.settings.copies = site.copies().value_or(stored.settings.copies);
   resumption.adjust(stored.settings);
   const SetupFile setup(std::move(stored), site.address_book());
   const AddressBook as_found = site.address_book();
-  Coordinator::Beginning beginning{.is_handed_over = resumption.is_handed_over,
-                                   .disputed_steps = site.fetch_disputed_steps(surveyed)};
+  Coordinator::Beginning beginning{.is_by_deputy = resumption.is_by_deputy,
+                                   .is_handed_over = resumption.is_handed_over,
+                                   .disputed_steps = site.fetch_disputed_steps(surveyed),
+                                   .surveyed = std::pair(newest.version, newest.charter)};
   if (resumption.as_new_run) {
     // The folder keeps the old id until the new run has shown that it can go on.
     beginning.adopts = std::exchange(site.address_book().run, new_run_id());
@@ -160,7 +167,26 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
     describe_shown(summary, gatherer.shown());
     throw;
   }
+  if (resumption.as_new_run && resumption.stop_old_run && newest.custody.is_with_hosts() &&
+      resumption.stop_old_run(summary.cluster_file, summary.run, folder.path())) {
+    throw OutdatedSurvey("the run keeps being left to its hosts");
+  }
   return coordinate(invocation, folder, site, setup, plan_source, gatherer, summary, std::move(beginning));
+}
+
+// The last coordinator may add or drain a host until this one is elected.
+Summary resume_on_present_hosts(ResultsFolder& folder, const Invocation& invocation, const Resumption& resumption,
+                                Summary& summary) {
+  constexpr int kMostSurveys = 5;
+  for (int surveys = 1;; ++surveys) {
+    try {
+      return resume_in(folder, invocation, resumption, summary);
+    } catch (const OutdatedSurvey& error) {
+      if (surveys == kMostSurveys) {
+        throw CannotResume(error.what(), Remedy::kSuccessor);
+      }
+    }
+  }
 }
 
 // A summary lags behind the records if its coordinator died.
@@ -216,12 +242,13 @@ Summary resume_run(const Invocation& invocation, const Resumption& resumption) {
     return summary;
   }
   try {
-    summary = resume_in(folder, invocation, resumption, summary);
+    summary = resume_on_present_hosts(folder, invocation, resumption, summary);
   } catch (const CannotResume& error) {
     describe_folder(summary, folder.path());
     summary.status = "failed";
     summary.reason = error.what();
-    summary.another_may_succeed = true;
+    summary.detached = false;
+    summary.remedy = error.remedy;
     if (dynamic_cast<const RunNotFound*>(&error) != nullptr && is_false_start(folder, summary.cluster_file)) {
       summary.reason += "\nNothing of it is saved in this folder, so `simclock run` may use that again";
     }

@@ -46,9 +46,10 @@ struct Resumption {
   // journal/two-histories.md.
   bool as_new_run = false;
   std::function<void(RunSettings&)> adjust = [](RunSettings&) {};
+  bool is_by_deputy = false;
   bool is_handed_over = false;  // By `--detach`, so that it counts as no recovery.
-  // Called first, with the cluster file and the id, if the run has ever been left to its hosts.
-  std::function<void(const std::filesystem::path&, const std::string&)> take_back;
+  // For a new run in place of one that is left to its hosts. It is called as stop_run is.
+  std::function<bool(const std::filesystem::path&, const std::string&, const std::filesystem::path&)> stop_old_run;
 };
 
 Summary resume_run(const Invocation& invocation, const Resumption& resumption);

@@ -31,25 +31,27 @@ Duration longest_sleep(Duration age, Duration host_timeout) {
   return std::max(kTickEvery, std::min(age / kTicksInTheAge, host_timeout / kTicksInATimeout));
 }
 
-Policy policy_for(const Setup& setup, const RecordGatherer& gatherer) {
+Policy policy_for(const Setup& setup, const RecordGatherer& gatherer, const Coordinator::Beginning& beginning) {
   return {.coordinator = static_cast<uint32_t>(random_id()),
           .repeatable = is_repeatable(setup.scenario),
           .epochs_used = gatherer.last_epoch(),
           .checkpoint_every = setup.settings.checkpoint_every,
           .host_timeout = setup.settings.host_timeout,
-          .copies = setup.settings.copies};
+          .copies = setup.settings.copies,
+          .is_deputy = beginning.is_by_deputy,
+          .surveyed = beginning.surveyed};
 }
 
 }  // namespace
 
 Coordinator::Coordinator(const AddressBook& address_book, const SetupFile& setup, PlanSource& plan_source,
-                         RecordGatherer& gatherer, Reporter& reporter)
+                         RecordGatherer& gatherer, Reporter& reporter, const Beginning& beginning)
     : address_book_(address_book),
       setup_(setup),
       plan_source_(plan_source),
       gatherer_(gatherer),
       reporter_(reporter),
-      leader_(policy_for(setup.setup, gatherer), *this, WallClock::now()) {}
+      leader_(policy_for(setup.setup, gatherer, beginning), *this, WallClock::now()) {}
 
 template <class Work>
 auto Coordinator::while_reporting(Work work, Permits permits) {
@@ -89,6 +91,9 @@ Summary Coordinator::run(Beginning beginning, const std::function<int()>& interr
   if (verdict.kind == Verdict::Kind::kUnfit) {
     throw InputError(verdict.reason);
   }
+  if (verdict.kind == Verdict::Kind::kOutdated) {
+    throw OutdatedSurvey(verdict.reason);
+  }
   // Each step is taken even if one before it, or the progress file, has met a full disk.
   const auto attempt = [&](const auto& step) {
     try {
@@ -118,8 +123,12 @@ void Coordinator::remove_failed_try() {
 }
 
 Join Coordinator::join_of(HostId host, const Beginning& beginning) const {
-  return {host,  address_book_.addresses, address_book_.host_timeout, 0, beginning.adopts,
-          false, beginning.disputed_steps};
+  return {.host = host,
+          .addresses = address_book_.addresses,
+          .host_timeout = address_book_.host_timeout,
+          .adopts = beginning.adopts,
+          .disputed_steps = beginning.disputed_steps,
+          .is_by_deputy = beginning.is_by_deputy};
 }
 
 // Large files or a slow disk can take minutes. A first interrupt leaves the hosts time to store the setup, which
@@ -148,7 +157,7 @@ void Coordinator::enlist_all(Beginning& beginning, const std::stop_token& stop) 
     }
   }
   std::mutex mutex;
-  Election joined;
+  Election joined(Candidate::kNewcomer);
   const auto gives_up = [&](Duration stall) {
     const std::scoped_lock lock(mutex);
     const std::optional<History> history = newest_history(joined.votes(), beginning.seed);
@@ -177,7 +186,8 @@ void Coordinator::connect(Beginning& beginning) {
   leader_.tick(WallClock::now());
   for (HostId host = 0; host < contacts.size(); ++host) {
     if (!contacts[host].channel) {
-      on_rejected(host, contacts[host].problem);
+      // One that has left is not awaited.
+      on_rejected(host, beginning.hosts.hosts[host].has_left ? "" : contacts[host].problem);
     }
   }
   desk_.open(beginning.hosts, join_of(0, beginning), std::move(contacts));
@@ -428,6 +438,7 @@ void Coordinator::publish(const Ledger& ledger) {
   *is_outdated_ = committed_ && committed_->version.epoch == ledger.version.epoch;
   is_outdated_ = std::make_shared<std::atomic<bool>>();
   committed_ = ledger;
+  desk_.on_committed(ledger.charter);
   if (!caught_up_) {
     return;
   }
@@ -444,7 +455,7 @@ void Coordinator::publish(const Ledger& ledger) {
 
 void Coordinator::on_joined(HostId host, const Contact& contact) {
   asked_to_join_.insert(host);
-  desk_.on_joined(host);
+  desk_.on_joined(host, contact.joined.vote.disk);
   plan_source_.note_host(host, contact.facts);
   reporter_.on_joined(host, contact.facts);
   const auto difference = compare_traits(contact.facts.traits, setup_.setup.traits);
@@ -457,7 +468,12 @@ void Coordinator::on_joined(HostId host, const Contact& contact) {
 
 void Coordinator::on_rejected(HostId host, const std::string& problem) {
   reporter_.on_rejected(host, problem);
-  leader_.on_refused(host, problem);
+  leader_.on_refused(host, desk_.has_released(host) ? "" : problem);
+}
+
+void Coordinator::on_broken(HostId host, const std::string& cause) {
+  desk_.on_broken(host);
+  leader_.lose(host, cause);
 }
 
 void Coordinator::on_notice(HostId host, const Notice& notice) {

@@ -9,6 +9,12 @@
 
 namespace simclock::cluster {
 
+// The run's hosts or settings have changed since they were looked up. Nothing was proposed.
+class OutdatedSurvey : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 // Gives the protocol its sockets, disk and clock. All decisions are made on the thread that calls run.
 class Coordinator final : private ProtocolIo, private HostLink::Listener {
  public:
@@ -17,18 +23,20 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
     std::optional<History> seed;    // As for Leader::found. Without one, the run is resumed.
     std::string adopts;             // The run that the seed is from, if any.
     bool is_new_run = false;
+    bool is_by_deputy = false;
     bool is_handed_over = false;           // As for a Resumption.
     std::set<std::string> disputed_steps;  // As for Join.
     HostList hosts;
     std::map<HostId, Loan> loans;
-    std::optional<History> recalled;  // As for Leader::resume.
+    std::optional<History> recalled;                      // As for Leader::resume.
+    std::optional<std::pair<Version, Charter>> surveyed;  // As for a Policy.
   };
 
   Coordinator(const AddressBook& address_book, const SetupFile& setup, PlanSource& plan_source,
-              RecordGatherer& gatherer, Reporter& reporter);
+              RecordGatherer& gatherer, Reporter& reporter, const Beginning& beginning);
 
   // `interrupts` counts the times that the user has asked to stop, and is called often.
-  // Throws InputError if nothing could be started.
+  // Throws InputError if nothing could be started, or OutdatedSurvey.
   Summary run(Beginning beginning, const std::function<int()>& interrupts);
 
  private:
@@ -82,13 +90,14 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   void catch_up(const Ledger& ledger) override;
   [[nodiscard]] Fingerprints files_read(Instant before) const override { return gatherer_.files_read(before); }
   [[nodiscard]] Fingerprints answers_given() const override { return gatherer_.answers_given(); }
+  [[nodiscard]] const Charter& charter() const override { return desk_.charter(); }
   void publish(const Ledger& ledger) override;
   void warn(const std::string& warning) override { reporter_.warn_at_once(warning); }
 
   void on_joined(HostId host, const Contact& contact) override;
   void on_rejected(HostId host, const std::string& problem) override;
   void on_notice(HostId host, const Notice& notice) override;
-  void on_broken(HostId host, const std::string& cause) override { leader_.lose(host, cause); }
+  void on_broken(HostId host, const std::string& cause) override;
 
   const AddressBook& address_book_;
   const SetupFile& setup_;

@@ -34,6 +34,7 @@ Summary identify_run(ResultsFolder& folder, const Invocation& invocation, const 
   }
   // A coordinator that crashed may have announced more than its last summary says.
   summary.saved_until_ns = std::max(summary.saved_until_ns, folder.last_progress().saved_until_ns);
+  summary.detached &= !summary.ended;
   return summary;
 }
 

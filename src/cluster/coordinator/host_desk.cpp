@@ -17,7 +17,7 @@ constexpr size_t kHostsInATrunk = 32;
 using enum HostAnswer::Kind;
 
 void HostDesk::open(HostList list, Join join, std::vector<Contact> contacts) {
-  list_ = std::move(list);
+  charter_ = {std::move(list.hosts), setup_.setup.settings.changeable(), 1};
   join_ = std::move(join);
   for (Contact& contact : contacts) {
     add_link(std::move(contact));
@@ -39,21 +39,50 @@ void HostDesk::send(HostId host, ByteView order) {
   trunks_.size() > 1 ? links_[host].leave_to_trunk(order) : links_[host].send(order);
 }
 
-void HostDesk::inform_hosts() {
-  // Local hosts are known without it, until one has been drained.
-  if (address_book_.is_local && std::ranges::none_of(list_.hosts, &ListedHost::is_drained)) {
-    uninformed_.clear();
+void HostDesk::on_joined(HostId host, uint64_t disk) {
+  uninformed_.insert(host);
+  releasing_.erase(host);
+  if (ListedHost& its = charter_.hosts[host]; its.disk != disk || its.has_left) {
+    its.disk = disk;
+    its.has_left = false;
+    ++charter_.revision;
+    // One that answers late, at a new address, has another number than it had.
+    for (ListedHost& other : charter_.hosts) {
+      other.disk = &other != &its && other.disk == disk && other.address.host.empty() ? std::nullopt : other.disk;
+    }
   }
-  list_.version.epoch = leader_.epoch();
-  const std::string order = to_wire(Order{leader_.epoch(), list_});
+}
+
+void HostDesk::on_broken(HostId host) { hang_up_on_released(host); }
+
+void HostDesk::hang_up_on_released(HostId host) {
+  if (releasing_.erase(host) > 0) {
+    links_[host].drop(RetryPolicy::kRestAfterLoss);
+  }
+}
+
+void HostDesk::release_drained() {
+  for (const auto& [host, told_at] : decltype(releasing_)(releasing_)) {
+    if (!told_at && is_committed()) {
+      send(host, as_view(to_wire(Order{leader_.epoch(), Release{}})));
+      releasing_[host] = WallClock::now();
+      reporter_.on_drained(host, charter_.hosts[host].is_drained);
+    } else if (told_at && WallClock::now() > *told_at + address_book_.host_timeout) {
+      hang_up_on_released(host);
+    }
+  }
+}
+
+void HostDesk::inform_hosts() {
+  const std::string order = to_wire(Order{leader_.epoch(), HostList{charter_.hosts}});
   for (const HostId host : std::exchange(uninformed_, {})) {
     send(host, as_view(order));
   }
 }
 
 void HostDesk::publish_list() {
-  ++list_.version.sequence;
-  address_book_.update(list_.addresses());
+  ++charter_.revision;
+  address_book_.update(HostList{charter_.hosts}.addresses());
   uninformed_ = leader_.roster().connected();
   inform_hosts();
 }
@@ -67,6 +96,7 @@ void HostDesk::tick() {
       drain(host, for_good);
     }
   }
+  release_drained();
 }
 
 void HostDesk::on_request(HostId sender, const HostRequest& request) {
@@ -85,18 +115,44 @@ void HostDesk::on_request(HostId sender, const HostRequest& request) {
 }
 
 HostAnswer HostDesk::drain(const std::string& name) {
-  for (HostId host = 0; host < list_.hosts.size(); ++host) {
-    if (const ListedHost& its = list_.hosts[host]; name == host_name(host) || name == its.address.text()) {
-      const HostAnswer answer = its.is_drained ? HostAnswer{kDone, host_name(host)} : drain(host, true);
+  for (HostId host = 0; host < charter_.hosts.size(); ++host) {
+    if (const ListedHost& its = charter_.hosts[host]; name == host_name(host) || name == its.address.text()) {
+      const HostAnswer answer = drain(host, true);
       // The run needs this coordinator's own host until another has taken over, which will then answer.
-      return answer.kind == kDone && its.address == address_book_.coordinator ? HostAnswer{} : answer;
+      return answer.kind == kDone && its.disk && its.disk == address_book_.coordinators_disk ? HostAnswer{} : answer;
     }
   }
   throw InputError(fmt::format("the run has no host named '{}'; `simclock status` lists its hosts", name));
 }
 
+// This coordinator could go on without the host, but no other could take over.
+std::optional<std::string> HostDesk::why_needed_for_majority(HostId host) const {
+  const Roster& roster = leader_.roster();
+  Electorate all = undrained_hosts(charter_);
+  std::erase_if(all, [&](const auto& each) { return each.first == host || draining_.contains(each.first); });
+  Electorate present = all;
+  Hosts lost;
+  for (const HostId other : hosts_of(all)) {
+    if (!roster.is_connected(other)) {
+      present.erase(other);
+      lost.insert(other);
+    }
+  }
+  if (!roster.is_connected(host) || present.size() < charter_.settings.copies || has_quorum({all}, present)) {
+    return std::nullopt;
+  }
+  return fmt::format("the others would be no majority, unless {} came back or were drained first", host_names(lost));
+}
+
 HostAnswer HostDesk::drain(HostId host, bool for_good) {
-  HostAnswer answer = leader_.drain(host);
+  ListedHost& its = charter_.hosts[host];
+  if (for_good ? its.is_drained : its.is_released()) {
+    release_drained();
+    return {is_committed() ? kDone : kUnderWay, host_name(host)};
+  }
+  const std::optional<std::string> why =
+      leader_.roster().of(host).is_leaving ? std::nullopt : why_needed_for_majority(host);
+  HostAnswer answer = why ? HostAnswer{kRefused, *why} : leader_.drain(host);
   for_good = draining_[host] |= for_good;
   if (answer.kind == kUnderWay) {
     return answer;
@@ -109,13 +165,10 @@ HostAnswer HostDesk::drain(HostId host, bool for_good) {
     }
     return answer;
   }
-  reporter_.on_drained(host, for_good);
-  if (for_good) {
-    list_.hosts[host].is_drained = true;
-    publish_list();
-  }
-  links_[host].drop(RetryPolicy::kRestAfterLoss);
-  return {kDone, host_name(host)};
+  (for_good ? its.is_drained : its.has_left) = true;
+  releasing_[host].reset();
+  publish_list();
+  return {};
 }
 
 Contact HostDesk::check(const HostAddress& address) const {
@@ -130,14 +183,14 @@ Contact HostDesk::check(const HostAddress& address) const {
 // A host is checked before it is listed, so that a mistake leaves nothing behind.
 HostAnswer HostDesk::add(const HostRequest& request) {
   const HostAddress address = scenario::parse_host_address(request.host);
-  const HostId host = std::ranges::find(list_.hosts, address, &ListedHost::address) - list_.hosts.begin();
+  const HostId host = std::ranges::find(charter_.hosts, address, &ListedHost::address) - charter_.hosts.begin();
   const auto refuse = [&](const std::string& why) {
     return HostAnswer{kRefused, fmt::format("{} cannot be added: {}", address.text(), why)};
   };
-  if (host < list_.hosts.size() && !request.rack.empty() && request.rack != rack_of(host)) {
+  if (host < charter_.hosts.size() && !request.rack.empty() && request.rack != rack_of(host)) {
     return refuse(fmt::format("it is listed as {} already, and not in that rack", host_name(host)));
   }
-  if (host == list_.hosts.size() && (address_book_.is_local || host == scenario::kMaxHosts)) {
+  if (host == charter_.hosts.size() && (address_book_.is_local || host == scenario::kMaxHosts)) {
     return refuse(address_book_.is_local ? "only a run on a --cluster takes new hosts"
                                          : "the run has all the hosts that it may");
   }
@@ -145,7 +198,8 @@ HostAnswer HostDesk::add(const HostRequest& request) {
     if (!driver.team().members.contains(host) && leader_.roster().of(host).apart_from) {
       return refuse("it does not reach the other hosts; it is listed, and will join once it does");
     }
-    return {driver.is_settled() && driver.team().members.contains(host) ? kDone : kUnderWay, host_name(host)};
+    return {is_committed() && driver.is_settled() && driver.team().members.contains(host) ? kDone : kUnderWay,
+            host_name(host)};
   }
   std::future<Contact>& checking = checks_[address.text()];
   if (!checking.valid()) {
@@ -158,7 +212,7 @@ HostAnswer HostDesk::add(const HostRequest& request) {
   if (const auto why = contact.channel ? numbers_.claim(host, contact.facts) : contact.problem) {
     return refuse(*why);
   }
-  if (host == list_.hosts.size() || list_.hosts[host].is_drained) {
+  if (host == charter_.hosts.size() || charter_.hosts[host].is_drained) {
     enter(host, address, request.rack);
   }
   const std::string refusal = leader_.expect(host);
@@ -166,12 +220,15 @@ HostAnswer HostDesk::add(const HostRequest& request) {
 }
 
 void HostDesk::enter(HostId host, const HostAddress& address, const std::string& rack) {
-  if (host == list_.hosts.size()) {
-    list_.hosts.push_back({.address = address, .rack = rack, .was_added = true});
+  if (host == charter_.hosts.size()) {
+    charter_.hosts.push_back({.address = address, .rack = rack, .was_added = true});
     add_link({});
   }
-  list_.hosts[host].is_drained = false;
-  reporter_.on_added(host, list_.hosts[host]);
+  // It counts again once it has joined.
+  charter_.hosts[host].disk.reset();
+  charter_.hosts[host].is_drained = charter_.hosts[host].has_left = false;
+  hang_up_on_released(host);
+  reporter_.on_added(host, charter_.hosts[host]);
   publish_list();
 }
 

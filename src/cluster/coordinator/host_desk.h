@@ -8,8 +8,8 @@
 
 namespace simclock::cluster {
 
-// Keeps the run's list of hosts and the links to them, and answers those who would add or drain one. They ask until it
-// is done, so a coordinator that takes over need not know what the last was asked.
+// Keeps the run's charter and the links to its hosts, and answers those who would add or drain one. They ask until a
+// committed ledger has the change, so a coordinator that takes over need not know what the last was asked.
 class HostDesk {
  public:
   HostDesk(const AddressBook& address_book, const SetupFile& setup, Leader& leader, Reporter& reporter,
@@ -27,9 +27,15 @@ class HostDesk {
   void close();
   void send(HostId host, ByteView order);
   void drop(HostId host, Duration rest) { links_[host].drop(rest); }
-  [[nodiscard]] const std::string& rack_of(HostId host) const { return list_.hosts[host].rack; }
+  [[nodiscard]] const Charter& charter() const { return charter_; }
+  [[nodiscard]] const std::string& rack_of(HostId host) const { return charter_.hosts[host].rack; }
+  [[nodiscard]] bool has_released(HostId host) const {
+    return host < charter_.hosts.size() && charter_.hosts[host].is_released();
+  }
 
-  void on_joined(HostId host) { uninformed_.insert(host); }
+  void on_joined(HostId host, uint64_t disk);
+  void on_broken(HostId host);
+  void on_committed(const Charter& charter) { committed_revision_ = charter.revision; }
   // Sends the list to those who lack it. Call it only once an election is won.
   void inform_hosts();
   void on_request(HostId sender, const HostRequest& request);
@@ -43,6 +49,10 @@ class HostDesk {
   [[nodiscard]] Contact check(const HostAddress& address) const;
   void enter(HostId host, const HostAddress& address, const std::string& rack);
   void publish_list();
+  [[nodiscard]] bool is_committed() const { return committed_revision_ == charter_.revision; }
+  [[nodiscard]] std::optional<std::string> why_needed_for_majority(HostId host) const;
+  void release_drained();
+  void hang_up_on_released(HostId host);
 
   const AddressBook& address_book_;
   const SetupFile& setup_;
@@ -50,11 +60,14 @@ class HostDesk {
   Reporter& reporter_;
   Mailbox& mailbox_;
   HostLink::Listener& listener_;
-  HostList list_;
+  Charter charter_;
+  uint64_t committed_revision_ = 0;
   Join join_;
   Hosts uninformed_;
   std::map<HostId, bool> draining_;                     // And whether for good.
   std::map<std::string, std::future<Contact>> checks_;  // Of the hosts to add, by address.
+  // Those that are drained, but keep their links until they have been told. Each with when it was, if it has been.
+  std::map<HostId, std::optional<WallTime>> releasing_;
   HostNumbers numbers_;
   std::deque<Trunk> trunks_;
   std::deque<HostLink> links_;

@@ -343,9 +343,7 @@ Summary Reporter::conclude(const Leader& leader, Verdict verdict, const Shown& s
   if (!summary_.ended) {
     summary_.status = verdict.kind == Verdict::Kind::kInterrupted ? "interrupted" : "failed";
     summary_.reason = verdict.reason;
-    summary_.was_superseded = verdict.kind == Verdict::Kind::kSuperseded;
-    summary_.another_may_succeed = verdict.kind == Verdict::Kind::kFailed &&
-                                   (verdict.is_of_own_machine || !leader.has_led() || !leader.awaiting().empty());
+    summary_.remedy = verdict.remedy;
     describe_checks(summary_, scenario_, folder_.path());
     try {
       describe_events(summary_, scenario_, folder_.path());
@@ -354,7 +352,8 @@ Summary Reporter::conclude(const Leader& leader, Verdict verdict, const Shown& s
     }
   }
   refresh_summary(leader);
-  if (tells_of_lost_log(verdict.reason)) {
+  summary_.coordinator_id = leader.id();
+  if (verdict.lacks_log) {
     describe_lack_of_copies(summary_);
   } else if (summary_.hosts > 1 && shown_ledger_ && shown_ledger_->copies() < 2) {
     add_warning(summary_, "only one host was left, so results past saved_until_ns have a single copy");

@@ -10,9 +10,10 @@
 #include "base/parallel.h"
 #include "cluster/agent/machine.h"
 #include "cluster/agent/program_ways.h"
+#include "cluster/coordinator/copy_survey.h"
 #include "cluster/coordinator/host_files.h"
+#include "cluster/protocol/lineage.h"
 #include "cluster/results/results_folder.h"
-#include "cluster/store/host_list_file.h"
 #include "scenario/limits.h"
 
 namespace simclock::cluster {
@@ -26,35 +27,51 @@ constexpr Duration kTimeToReachRemote = 5s;
 // For orders and for reading files, and as many again while either is being replaced.
 constexpr uint64_t kDescriptorsPerHost = 4;
 
-// The number of each host: the one that it had in the run, else its position if that is free, else the first free one.
-std::vector<HostId> assign_numbers(const std::vector<Contact>& contacts) {
-  constexpr HostId kNone = -1;
-  std::vector<HostId> numbers(contacts.size(), kNone);
+// A host that was replaced has the same number as its successor, and a backup the same disk as its original.
+std::vector<size_t> newest_first(const std::vector<Contact>& contacts) {
+  std::vector<size_t> positions(contacts.size());
+  std::iota(positions.begin(), positions.end(), 0);
+  std::ranges::stable_sort(positions, std::greater{},
+                           [&](size_t position) { return contacts[position].facts.vote.version(); });
+  return positions;
+}
+
+// Gives each position at most one number, and each number to at most one.
+struct Numbering {
+  std::vector<std::optional<HostId>> numbers;
   Hosts taken;
-  const auto offer = [&](size_t position, HostId number) {
-    if (numbers[position] == kNone && number < scenario::kMaxHosts && taken.insert(number).second) {
+
+  void offer(size_t position, std::optional<HostId> number) {
+    if (!numbers[position] && number && *number < scenario::kMaxHosts && taken.insert(*number).second) {
       numbers[position] = number;
     }
+  }
+};
+
+// Which of the charter's hosts is at each address. Only one that shows no disk of the run is known by its address.
+std::vector<std::optional<HostId>> recognise(const std::vector<Contact>& contacts,
+                                             const std::vector<HostAddress>& addresses, const Charter& charter) {
+  const std::vector<ListedHost>& hosts = charter.hosts;
+  Numbering known{std::vector<std::optional<HostId>>(contacts.size())};
+  const auto offer = [&](size_t position, const auto& is_it) {
+    const HostId own = contacts[position].facts.host.value_or(hosts.size());
+    const HostId number =
+        own < hosts.size() && is_it(hosts[own]) ? own : std::ranges::find_if(hosts, is_it) - hosts.begin();
+    known.offer(position, number < hosts.size() ? std::optional(number) : std::nullopt);
   };
-  // A host that was replaced has the same number as its successor, and an older ledger.
-  std::vector<size_t> newest_first(contacts.size());
-  std::iota(newest_first.begin(), newest_first.end(), 0);
-  std::ranges::stable_sort(newest_first, std::greater{}, [&](size_t position) {
-    const auto& accepted = contacts[position].facts.vote.accepted;
-    return accepted ? accepted->ledger.version : Version{};
-  });
-  for (const size_t position : newest_first) {
-    offer(position, contacts[position].facts.host.value_or(kNone));
-  }
-  for (size_t position = 0; position < contacts.size(); ++position) {
-    offer(position, position);
-  }
-  for (size_t position = 0; position < contacts.size(); ++position) {
-    for (HostId number = 0; numbers[position] == kNone; ++number) {
-      offer(position, number);
+  for (const size_t position : newest_first(contacts)) {
+    if (const Contact& contact = contacts[position]; contact.channel) {
+      offer(position, [&](const ListedHost& host) { return host.disk == contact.facts.vote.disk; });
     }
   }
-  return numbers;
+  for (size_t position = 0; position < contacts.size(); ++position) {
+    if (const Facts& facts = contacts[position].facts; !facts.vote.accepted || facts.host < hosts.size()) {
+      offer(position, [&](const ListedHost& host) {
+        return host.address == addresses[position] && (!facts.vote.accepted || &host == &hosts[facts.host.value_or(0)]);
+      });
+    }
+  }
+  return std::move(known.numbers);
 }
 
 }  // namespace
@@ -78,14 +95,11 @@ Site::Site(const fs::path& cluster_file, const fs::path& results, uint32_t local
     list_.hosts.push_back(
         local_ ? ListedHost{address}
                : ListedHost{address, listed_.racks[position], position >= listed_.hosts.size() - listed_.spares});
+    list_.hosts.back().disk = kAnyDisk;
   }
 }
 
-Site::Site(AddressBook hosts) : address_book_(std::move(hosts)) {
-  for (const HostAddress& address : address_book_.addresses) {
-    list_.hosts.push_back({address});
-  }
-}
+Site::Site(AddressBook hosts) : address_book_(std::move(hosts)) {}
 
 HostList Site::host_list(const RunSettings& settings) const {
   return in_local_racks(list_, local_ ? settings.local_racks : 0);
@@ -93,12 +107,12 @@ HostList Site::host_list(const RunSettings& settings) const {
 
 std::vector<HostEntry> Site::host_entries(const HostList& list) const {
   std::vector<HostEntry> entries;
-  for (HostId host = 0; host < address_book_.addresses.size(); ++host) {
+  for (HostId host = 0; host < list.hosts.size(); ++host) {
     const ListedHost& its = list.hosts[host];
     entries.push_back({.name = host_name(host),
                        .address = its.address.host.empty() ? "" : its.address.text(),
                        .data_dir = local_ ? LocalAgents::data_folder(results_, host).string() : "",
-                       .state = its.is_drained ? "drained" : "lost",
+                       .state = its.is_released() ? "drained" : "lost",
                        .pid = local_ ? local_->pid(host) : 0,
                        .rack = its.rack,
                        .added = its.was_added});
@@ -137,75 +151,140 @@ std::pair<Setup, std::vector<Contact>> Site::survey_for_new_run(const scenario::
   return result;
 }
 
-bool Site::list_added(const HostAddress& address) {
-  if (local_ || std::ranges::count(list_.hosts, address, &ListedHost::address) > 0) {
-    return false;
-  }
-  list_.hosts.push_back({.address = address, .was_added = true});
-  address_book_.addresses.push_back(address);
-  return true;
-}
-
-std::vector<Contact> Site::survey_with_changes() {
+void Site::search(Reach reach, const std::function<std::map<HostId, Vote>(const AddressBook&)>& ask) {
+  std::vector<HostAddress> more;
   try {
     // Every host of the cluster file may have gone since.
-    for (const HostEntry& entry : results_.empty() ? std::vector<HostEntry>{} : ResultsFolder(results_).hosts()) {
-      if (entry.added && entry.state != "drained") {
-        list_added(scenario::parse_host_address(entry.address));
+    const bool is_first = !results_.empty() && !local_ && ledger_.electorates.empty();
+    for (const HostEntry& entry : is_first ? ResultsFolder(results_).hosts() : std::vector<HostEntry>{}) {
+      if ((entry.added || reach == Reach::kAllHosts) && entry.state != "drained" && !entry.address.empty()) {
+        more.push_back(scenario::parse_host_address(entry.address));
       }
     }
   } catch (const std::runtime_error&) {
     // A damaged hosts.json is written anew.
   }
-  std::vector<Contact> contacts;
-  HostList stored;
-  for (bool has_grown = true; std::exchange(has_grown, false);) {
-    contacts = survey(address_book_, {});
-    for (HostId host = 0; host < contacts.size(); ++host) {
-      if (const Facts& facts = contacts[host].facts; facts.host_list > stored.version) {
-        stored = decode_host_list(fetch_file(host, facts, kHostListFile)).value_or(stored);
+  add_addresses(address_book_.addresses, more);
+  do {
+    const std::map<HostId, Vote> votes = ask(address_book_);
+    ledger_ = newest_history(votes).value_or(History{}).ledger;
+    more.clear();
+    for (const ListedHost& host : ledger_.charter.hosts) {
+      const bool is_found = std::ranges::any_of(votes, [&](const auto& each) { return each.second.disk == host.disk; });
+      if (!local_ && !is_found && !host.is_drained && (host.was_added || reach == Reach::kAllHosts)) {
+        more.push_back(host.address);
       }
     }
-    for (const ListedHost& host : stored.hosts) {
-      has_grown |= host.was_added && !host.is_drained && list_added(host.address);
-    }
-  }
-  list_.version = stored.version;
-  for (size_t position = 0; position < contacts.size(); ++position) {
-    ListedHost& host = list_.hosts[position];
-    const HostId number =
-        local_ ? position : std::ranges::find(stored.hosts, host.address, &ListedHost::address) - stored.hosts.begin();
-    if (number >= stored.hosts.size()) {
-      continue;
-    }
-    const ListedHost& known = stored.hosts[number];
-    const ListedHost& roles = position < listed_.hosts.size() ? host : known;
-    host = {host.address, roles.rack, roles.is_spare, known.was_added, known.is_drained};
-    if (known.is_drained) {
-      contacts[position] = {};
-    }
-    if (std::optional<HostId>& its = contacts[position].facts.host; known.is_drained || known.was_added) {
-      its = its.value_or(number);
-    }
-  }
+  } while (add_addresses(address_book_.addresses, more));
+}
+
+std::vector<Contact> Site::survey_all(Reach reach) {
+  std::vector<Contact> contacts;
+  search(reach, [&](const AddressBook& hosts) {
+    contacts = survey(hosts, {});
+    return testimonies_of(contacts);
+  });
   return contacts;
 }
 
+// A host that the ledger does not know gets the number that it once had, else its position, else the first free one.
+std::vector<Contact> Site::arrange(std::vector<Contact> contacts, const std::vector<std::optional<HostId>>& known,
+                                   const std::function<bool(size_t position)>& keeps) {
+  std::vector<size_t> kept = newest_first(contacts);
+  std::erase_if(kept, std::not_fn(keeps));
+  Numbering numbering{std::vector<std::optional<HostId>>(contacts.size())};
+  std::ranges::for_each(kept, [&](size_t position) { numbering.offer(position, known[position]); });
+  std::ranges::for_each(kept, [&](size_t position) { numbering.offer(position, contacts[position].facts.host); });
+  std::ranges::sort(kept);
+  std::ranges::for_each(kept, [&](size_t position) { numbering.offer(position, position); });
+  std::vector<Contact> by_number;
+  const std::vector<ListedHost> in_file = std::exchange(list_.hosts, {});
+  for (const size_t position : kept) {
+    for (HostId number = 0; !numbering.numbers[position] && number < scenario::kMaxHosts; ++number) {
+      numbering.offer(position, number);
+    }
+    const HostId number = numbering.numbers[position].value();
+    by_number.resize(std::max<size_t>(by_number.size(), number + 1));
+    list_.hosts.resize(by_number.size());
+    ListedHost& host = list_.hosts[number];
+    host = known[position] ? ledger_.charter.hosts[number] : ListedHost{};
+    host.address = address_book_.addresses[position];
+    if (position < in_file.size()) {
+      host.rack = in_file[position].rack;
+      host.is_spare = in_file[position].is_spare;
+    }
+    by_number[number] = std::move(contacts[position]);
+  }
+  address_book_.addresses.clear();
+  std::ranges::transform(list_.hosts, std::back_inserter(address_book_.addresses), &ListedHost::address);
+  return by_number;
+}
+
 std::vector<Contact> Site::survey_run() {
-  std::vector<Contact> contacts = survey_with_changes();
+  const size_t given = address_book_.addresses.size();
+  std::vector<Contact> contacts = survey_all(Reach::kAddedHosts);
   if (local_) {
-    address_book_.addresses = list_.addresses();
     return contacts;
   }
-  const std::vector<HostId> numbers = assign_numbers(contacts);
-  std::vector<Contact> by_number(std::ranges::max(numbers) + 1);
-  const std::vector<ListedHost> by_position = std::exchange(list_.hosts, std::vector<ListedHost>(by_number.size()));
-  for (size_t position = 0; position < contacts.size(); ++position) {
-    by_number[numbers[position]] = std::move(contacts[position]);
-    list_.hosts[numbers[position]] = by_position[position];
+  const auto known = recognise(contacts, address_book_.addresses, ledger_.charter);
+  const Hosts answering = answering_hosts(contacts);
+  return arrange(std::move(contacts), known, [&](size_t position) {
+    const std::optional<HostId> number = known[position];
+    return answering.contains(position) || (number ? !ledger_.charter.hosts[*number].is_released() : position < given);
+  });
+}
+
+bool Site::lists_the_ledgers_first_hosts() const {
+  std::vector<HostAddress> first;
+  for (const ListedHost& host : ledger_.charter.hosts) {
+    if (!host.was_added && !host.address.host.empty()) {
+      first.push_back(host.address);
+    }
+  }
+  return std::ranges::is_permutation(first, listed_.hosts);
+}
+
+std::vector<Contact> Site::survey_to_resume(Lineup lineup) {
+  std::vector<Contact> contacts = survey_all(lineup == Lineup::kOfLedger ? Reach::kAllHosts : Reach::kAddedHosts);
+  const std::vector<ListedHost>& chartered = ledger_.charter.hosts;
+  if (local_) {
+    for (HostId host = 0; host < std::min(chartered.size(), contacts.size()); ++host) {
+      list_.hosts[host] = chartered[host];
+      list_.hosts[host].address = address_book_.addresses[host];
+    }
+  } else {
+    const auto known = recognise(contacts, address_book_.addresses, ledger_.charter);
+    const Hosts answering = answering_hosts(contacts);
+    const bool leaves_out_added = lineup == Lineup::kOfNamedFile && !lists_the_ledgers_first_hosts();
+    contacts = arrange(std::move(contacts), known, [&](size_t position) {
+      const std::optional<HostId> number = known[position];
+      if (position < listed_.hosts.size() || !number) {
+        return position < listed_.hosts.size();
+      }
+      return lineup == Lineup::kOfLedger || (chartered[*number].was_added && !leaves_out_added &&
+                                             (lineup == Lineup::kOfRememberedFile || answering.contains(position)));
+    });
+    // A drained disk is remembered, so that it stays out wherever it turns up. Only a user leaves any other host out.
+    for (HostId number = 0; number < chartered.size(); ++number) {
+      const bool is_free = number >= contacts.size() || list_.hosts[number].address.host.empty();
+      if (ListedHost host = chartered[number]; is_free && (host.is_drained || lineup == Lineup::kOfLedger)) {
+        if (std::ranges::count(list_.hosts, host.address, &ListedHost::address) > 0 ||
+            (lineup != Lineup::kOfLedger && !host.was_added)) {
+          host.address = {};
+        }
+        contacts.resize(std::max<size_t>(contacts.size(), number + 1));
+        list_.hosts.resize(contacts.size());
+        list_.hosts[number] = std::move(host);
+      }
+    }
+  }
+  for (HostId host = 0; host < contacts.size(); ++host) {
+    if (list_.hosts[host].is_drained) {
+      contacts[host] = {};
+    }
   }
   address_book_.addresses = list_.addresses();
-  return by_number;
+  return contacts;
 }
 
 Roles Site::roles_in(const Setup& setup) const {
@@ -213,7 +292,7 @@ Roles Site::roles_in(const Setup& setup) const {
   for (HostId host = 0; host < list_.hosts.size(); ++host) {
     if (list_.hosts[host].is_spare) {
       roles.spares.insert(host);
-    } else if (!listed_.hosts.empty() && !list_.hosts[host].address.host.empty()) {
+    } else if (!local_ && !list_.hosts[host].address.host.empty()) {
       roles.spares.erase(host);
     }
   }

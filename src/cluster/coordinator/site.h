@@ -18,25 +18,38 @@ namespace simclock::cluster {
 // Found out before any host is disturbed.
 class CannotResume : public std::runtime_error {
  public:
-  using std::runtime_error::runtime_error;
+  explicit CannotResume(const std::string& reason, Remedy remedy = Remedy::kOtherCoordinator)
+      : std::runtime_error(reason), remedy(remedy) {}
+
+  Remedy remedy;
 };
 
 class RunNotFound : public CannotResume {
  public:
-  using CannotResume::CannotResume;
+  explicit RunNotFound(const std::string& reason) : CannotResume(reason, Remedy::kMoreHosts) {}
 };
 
 // The agents that a command works with: those of a cluster file, or local ones that live as long as this object.
 class Site {
  public:
+  // Which of the hosts that the ledger names are called, beside those that the site began with.
+  enum class Reach : uint8_t { kAddedHosts, kAllHosts };
+  // Who a coordinator's hosts are.
+  enum class Lineup : uint8_t {
+    kOfLedger,
+    kOfRememberedFile,  // And those that were added in mid-run.
+    kOfNamedFile,       // And those of the added ones that answer, if the file lists just the hosts that the run's did.
+  };
+
   // With an empty `cluster_file`, starts `local_hosts` agents whose data folders are in `results`.
   Site(const std::filesystem::path& cluster_file, const std::filesystem::path& results, uint32_t local_hosts,
        std::string run);
 
-  // They keep the roles that they had.
+  // Where to look for the hosts of a run that exists.
   explicit Site(AddressBook hosts);
 
   AddressBook& address_book() { return address_book_; }
+  [[nodiscard]] const AddressBook& address_book() const { return address_book_; }
   [[nodiscard]] HostList host_list(const RunSettings& settings) const;
   [[nodiscard]] std::vector<HostEntry> host_entries(const HostList& list) const;
   // If the cluster file says.
@@ -48,10 +61,16 @@ class Site {
   [[nodiscard]] std::pair<Setup, std::vector<Contact>> survey_for_new_run(
       const scenario::Scenario& scenario, const RunSettings& settings,
       const std::vector<BundleEntry>* bundle = nullptr) const;
-  // For a run that exists. Hosts keep their numbers whatever their order in the cluster file now, so this may reorder
-  // the directory, and leave gaps in it. Those that were added in mid-run count too, and those that were drained do
-  // not.
+  // How every command finds a run that exists. `ask` gets the votes of the hosts that answer, by any numbers. It is
+  // called again, with more addresses, for as long as the ledger that prevails names hosts that have not been found.
+  void search(Reach reach, const std::function<std::map<HostId, Vote>(const AddressBook&)>& ask);
+  // That ledger. It is empty if there is none.
+  [[nodiscard]] const Ledger& ledger() const { return ledger_; }
+  // Both search. Hosts keep their numbers whatever their addresses and their order in the cluster file now, so these
+  // may reorder the address book, and leave gaps in it. The first is for reading, and has all that answer, even drained
+  // ones.
   std::vector<Contact> survey_run();
+  std::vector<Contact> survey_to_resume(Lineup lineup);
   // As the surveyed cluster file gives them. A host that it leaves out keeps the one that it began with.
   [[nodiscard]] Roles roles_in(const Setup& setup) const;
   // From any host that has a sound copy. Throws RunNotFound if none has.
@@ -60,10 +79,13 @@ class Site {
   [[nodiscard]] std::set<std::string> fetch_disputed_steps(const std::vector<Contact>& contacts) const;
 
  private:
-  // Returns whether it is new.
-  bool list_added(const HostAddress& address);
-  // By position in the list, which it brings up to date.
-  std::vector<Contact> survey_with_changes();
+  // By position in the address book.
+  std::vector<Contact> survey_all(Reach reach);
+  // Orders the list and the address book by number, with only those positions. `known` is each one's number in the
+  // ledger.
+  std::vector<Contact> arrange(std::vector<Contact> contacts, const std::vector<std::optional<HostId>>& known,
+                               const std::function<bool(size_t position)>& keeps);
+  [[nodiscard]] bool lists_the_ledgers_first_hosts() const;
   // A small file of the run's folder there. Empty if the host does not give it.
   [[nodiscard]] std::string fetch_file(HostId host, const Facts& facts, const std::string& name) const;
 
@@ -72,6 +94,7 @@ class Site {
   std::optional<LocalAgents> local_;
   AddressBook address_book_;
   HostList list_;
+  Ledger ledger_;
 };
 
 std::map<HostId, Vote> votes_of(const std::vector<Contact>& contacts);

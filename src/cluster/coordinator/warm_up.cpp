@@ -14,6 +14,7 @@
 #include "cluster/coordinator/outline.h"
 #include "cluster/coordinator/record_gatherer.h"
 #include "cluster/coordinator/site.h"
+#include "cluster/protocol/lineage.h"
 #include "cluster/store/file_store.h"
 #include "cluster/store/log_format.h"
 #include "cluster/store/parity.h"

@@ -3,51 +3,59 @@
 #include <mutex>
 
 #include "base/parallel.h"
+#include "cluster/protocol/lineage.h"
 #include "cluster/transport/wire.h"
+#include "scenario/limits.h"
 
 namespace simclock::cluster {
-namespace {
 
-// Each silent host holds a thread for the whole patience.
-constexpr size_t kCallsAtOnce = 64;
-
-// There must be an answer.
-const CaretakerNews& with_newest_ledger(const Canvass& canvass) {
-  return std::ranges::max_element(canvass.answers, {}, [](const auto& each) { return each.second.version; })->second;
-}
-
-uint32_t tries_in_vain(const CaretakerNews& news, Instant final_until) {
-  return news.failed_at >= final_until ? news.failed_tries : 0;
-}
-
-}  // namespace
-
-Charter Canvass::newest_charter() const {
-  Charter newest;
-  for (const auto& [position, news] : answers) {
-    if (news.charter.is_newer_than(newest)) {
-      newest = news.charter;
+Canvass::Canvass(std::map<size_t, CaretakerNews> answers) : answers_(std::move(answers)) {
+  std::multimap<Version, size_t, std::greater<>> newest_first;
+  for (const auto& [position, news] : answers_) {
+    newest_first.emplace(news.seat.vote.version(), position);
+  }
+  for (const auto& [version, position] : newest_first) {
+    if (const Seat& seat = answers_.at(position).seat; seat.host) {
+      const HostId number = votes_.contains(*seat.host) ? scenario::kMaxHosts + position : *seat.host;
+      votes_[number] = seat.vote;
+      positions_[number] = position;
     }
   }
-  return newest;
+  ledger_ = newest_history(votes_).value_or(History{}).ledger;
 }
 
-bool Canvass::has_quorum() const {
+std::optional<size_t> Canvass::position_of_disk(uint64_t disk) const {
+  const auto found = std::ranges::find(answers_, disk, [](const auto& each) { return each.second.seat.vote.disk; });
+  return found == answers_.end() ? std::nullopt : std::optional(found->first);
+}
+
+bool Canvass::has_quorum(Candidate candidate) const {
+  return !ledger_.electorates.empty() && !lacking_quorum(ledger_, votes_, candidate);
+}
+
+bool Canvass::has_quorum_where(const std::function<bool(const Ledger&)>& holds) const {
   Electorate voters;
-  for (const auto& [position, news] : answers) {
-    voters.insert(news.seat.begin(), news.seat.end());
+  for (const auto& [host, vote] : votes_) {
+    if (vote.accepted && vote.version().epoch == ledger_.version.epoch && holds(vote.accepted->ledger)) {
+      voters[host] = vote.disk;
+    }
   }
-  return !answers.empty() && !with_newest_ledger(*this).electorates.empty() &&
-         cluster::has_quorum(with_newest_ledger(*this).electorates, voters);
+  return !ledger_.electorates.empty() && cluster::has_quorum(ledger_.electorates, voters);
 }
 
-Instant Canvass::final_until() const { return answers.empty() ? kStart : with_newest_ledger(*this).final_until; }
+bool Canvass::is_custody_settled() const {
+  return last_proven_commit(ledger_).value_or(Version{}).epoch.number >= ledger_.custody.since ||
+         has_quorum_where([](const Ledger&) { return true; });
+}
 
-uint32_t Canvass::epoch() const { return answers.empty() ? 0 : with_newest_ledger(*this).version.epoch.number; }
+bool Canvass::has_released(uint64_t disk) const {
+  return ledger_.releases(disk) && has_quorum() &&
+         has_quorum_where([&](const Ledger& each) { return each.releases(disk); });
+}
 
 std::optional<size_t> Canvass::coordinator() const {
   std::optional<size_t> found;
-  for (const auto& [position, news] : answers) {
+  for (const auto& [position, news] : answers_) {
     if (news.coordinates && (!found || news.can_stand)) {
       found = position;
     }
@@ -55,55 +63,83 @@ std::optional<size_t> Canvass::coordinator() const {
   return found;
 }
 
+bool Canvass::is_at_work() const {
+  return std::ranges::any_of(answers_, [](const auto& each) { return each.second.seat.is_at_work; });
+}
+
+bool Canvass::is_with_command() const {
+  return std::ranges::any_of(answers_, [](const auto& each) { return each.second.seat.serves_command; });
+}
+
+Setbacks Canvass::setbacks_of(const CaretakerNews& news) const {
+  return news.setbacks.final_until >= ledger_.final_until() ? news.setbacks : Setbacks{};
+}
+
 // Among equals it is the last, since guests go to the first hosts.
 std::optional<size_t> Canvass::successor() const {
   const auto is_led = [](const auto& each) { return each.second.coordinates || each.second.hears_coordinator; };
-  if (!has_quorum() || std::ranges::any_of(answers, is_led)) {
+  if (!has_quorum() || is_with_command() || std::ranges::any_of(answers_, is_led)) {
     return std::nullopt;
   }
-  const Instant final_until = this->final_until();
+  const auto demerit = [this](size_t position) {
+    const CaretakerNews& news = answers_.at(position);
+    const Setbacks setbacks = setbacks_of(news);
+    return std::pair(setbacks.failures + setbacks.waits, news.is_draining);
+  };
   std::optional<size_t> best;
-  for (const auto& [position, news] : answers) {
-    // One that has no vote may have been drained.
-    const bool has_vote = !seat_voters(with_newest_ledger(*this).electorates.back(), news.seat).empty();
-    if (news.can_stand && has_vote &&
-        (!best || tries_in_vain(news, final_until) <= tries_in_vain(answers.at(*best), final_until))) {
+  for (const auto& [seat, voter] : seat_voters(ledger_.electorates.back(), voters_of(votes_))) {
+    if (const size_t position = positions_.at(voter);
+        answers_.at(position).can_stand && (!best || demerit(position) <= demerit(*best))) {
       best = position;
     }
   }
   return best;
 }
 
-std::optional<std::string> Canvass::lasting_failure() const {
-  const Instant final_until = this->final_until();
-  uint32_t tries = 0;
-  for (const auto& [position, news] : answers) {
-    tries += tries_in_vain(news, final_until);
-    if (tries >= kMostFailedTries) {
-      return news.failure;
+std::optional<std::string> Canvass::hindrance() const {
+  for (const auto& [position, news] : answers_) {
+    if (!news.setbacks.reason.empty() && news.setbacks.version == ledger_.version) {
+      return news.setbacks.reason;
     }
   }
   return std::nullopt;
 }
 
-std::optional<CaretakerNews> call_caretaker(const AddressBook& hosts, size_t position, CaretakerCall call,
+std::optional<std::string> Canvass::lasting_failure() const {
+  uint32_t tries = 0;
+  for (const auto& [position, news] : answers_) {
+    tries += setbacks_of(news).failures;
+    if (tries >= kMostFailedTries) {
+      return news.setbacks.reason;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<CaretakerNews> call_caretaker(const AddressBook& hosts, size_t position, const CaretakerCall& call,
                                             const std::stop_token& stop) try {
-  call.called = hosts.addresses[position];
-  return hear<CaretakerNews>(*hosts.call(position, std::move(call), stop), {hosts.host_timeout, stop});
+  return hear<CaretakerNews>(*hosts.call(position, call, stop), {hosts.host_timeout, stop});
 } catch (const NetworkError&) {
   return std::nullopt;
 }
 
-Canvass canvass(const AddressBook& hosts, const CaretakerCall& call, const std::stop_token& stop) {
-  Canvass result;
+Canvass canvass_run(Site& site, const CaretakerCall& call, const std::stop_token& stop) {
+  std::map<size_t, CaretakerNews> answers;
   std::mutex mutex;
-  in_parallel(hosts.addresses.size(), kCallsAtOnce, [&](size_t position, size_t) {
-    if (auto news = call_caretaker(hosts, position, call, stop)) {
-      const std::scoped_lock lock(mutex);
-      result.answers[position] = std::move(*news);
-    }
+  size_t asked = 0;
+  Canvass found;
+  site.search(Site::Reach::kAllHosts, [&](const AddressBook& hosts) {
+    const size_t first = std::exchange(asked, hosts.addresses.size());
+    in_parallel(asked - first, kCallsAtOnce, [&](size_t item, size_t) {
+      if (auto news = call_caretaker(hosts, first + item, call, stop)) {
+        const std::scoped_lock lock(mutex);
+        answers[first + item] = std::move(*news);
+      }
+    });
+    found = Canvass(answers);
+    return found.votes();
   });
-  return result;
+  return found;
 }
 
 }  // namespace simclock::cluster

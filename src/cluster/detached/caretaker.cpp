@@ -3,182 +3,213 @@
 #include <fmt/format.h>
 
 #include "base/on_exit.h"
-#include "base/secrets.h"
-#include "base/serialize.h"
-#include "cluster/store/disk.h"
-#include "cluster/store/sealed.h"
-#include "cluster/store/setup.h"
+#include "cluster/protocol/lineage.h"
 #include "cluster/transport/mailbox.h"
 #include "records/store/folder_tree.h"
 
 namespace simclock::cluster {
 namespace {
 
-namespace fs = std::filesystem;
-
-constexpr std::string_view kCharterKind = "SCCHART\n";
 constexpr const char* kDeputysFolder = "coordinator";
 constexpr int kLooksInATimeout = 10;
 constexpr Duration kLongestRest = 500ms;
 constexpr Duration kOverseeEvery = 20ms;
-// Between calls to all hosts, by which new ones and those that have lost their disks get the charter.
-constexpr int kTimeoutsBetweenTellings = 2;
-// Reaching the hosts takes a coordinator a few timeouts, in which it gives no sign.
-constexpr int kTimeoutsOfSilence = 6;
+constexpr Duration kRestAfterWaiting = 2s;
+// Between a coordinator's calls to all hosts, by which it learns whether it has been cut off or drained.
+constexpr int kTimeoutsBetweenCalls = 2;
 
 // The hosts that are next in line look most often, so that a thousand put little more load on the coordinator than ten.
-Duration rest_between_looks(const Charter& charter, const HostAddress& own) {
-  const auto ahead = std::find(charter.addresses.rbegin(), charter.addresses.rend(), own) - charter.addresses.rbegin();
-  return std::min(charter.host_timeout / kLooksInATimeout, kLongestRest) * (1 + ahead / 4);
+Duration rest_between_looks(const Seat& seat) {
+  const Charter& charter = seat.vote.ledger().charter;
+  const Electorate hosts = undrained_hosts(charter);
+  const auto ahead = std::distance(hosts.upper_bound(seat.host.value_or(0)), hosts.end());
+  return std::clamp(charter.settings.host_timeout / kLooksInATimeout, kOverseeEvery, kLongestRest) * (1 + ahead / 4);
+}
+
+// What a coordinator says of the run counts only while no other has proposed anything.
+CustodyChange unless_deposed(uint32_t coordinator, std::function<Custody(const Custody&)> change) {
+  return {coordinator, [coordinator, change = std::move(change)](const Ledger& ledger) {
+            return ledger.version.epoch.coordinator == coordinator ? std::optional(change(ledger.custody))
+                                                                   : std::nullopt;
+          }};
 }
 
 }  // namespace
 
 Caretaker::Caretaker(Agent& agent, std::string run)
-    : agent_(agent), run_(std::move(run)), folder_(run_folder(agent.data_folder(), run_)) {
-  // A damaged one is replaced at the next call.
-  const std::string file = read_if_there(folder_ / kCharterFile);
-  if (const auto unsealed = unseal(kCharterKind, file)) {
-    stored_ = decode_stored<Stored>(std::string(unsealed->payload), unsealed->format);
-  }
-  if (stored_.charter.is_in_force()) {
-    is_watching_ = true;
-    thread_ = std::jthread(std::bind_front(&Caretaker::watch, this));
-  }
+    : agent_(agent),
+      run_(std::move(run)),
+      deputys_folder_(run_folder(agent.data_folder(), run_) / kDeputysFolder),
+      hosts_{agent.key(), run_} {}
+
+Seat Caretaker::seat() const {
+  const std::scoped_lock lock(mutex_);
+  return seat_;
 }
 
-Caretaker::Stored Caretaker::stored() const {
-  const std::scoped_lock lock(mutex_);
-  return stored_;
+bool Caretaker::is_on_duty() const {
+  return seat_.vote.ledger().custody.is_with_hosts() && !seat_.is_released && seat_.vote.version() != rests_at_;
 }
 
-void Caretaker::keep_if_newer(const Charter& charter, const HostAddress& own) {
-  const std::scoped_lock storing(storing_);
-  if (!charter.is_newer_than(stored().charter)) {
-    return;
-  }
-  const Stored next{charter, own};
-  write_file_durably(folder_ / kCharterFile, as_view(seal(kCharterKind, encode(next))));
+void Caretaker::note(const Seat& seat) {
   const std::scoped_lock lock(mutex_);
-  if (charter.term > std::exchange(stored_, next).charter.term) {
-    standing_ = {};
+  // Callers may overtake each other.
+  if (seat.vote.disk != seat_.vote.disk || seat.vote.version() >= seat_.vote.version()) {
+    seat_ = seat;
   }
-  if (charter.is_in_force() && !std::exchange(is_watching_, true)) {
+  if (is_on_duty() && !std::exchange(is_watching_, true)) {
     thread_ = std::jthread(std::bind_front(&Caretaker::watch, this));
   }
 }
 
 CaretakerNews Caretaker::answer(const CaretakerCall& call) {
-  keep_if_newer(call.charter, call.called);
-  const auto [host, vote] = agent_.vote_in(run_);
   const std::scoped_lock lock(mutex_);
-  const Duration timeout = stored_.charter.host_timeout;
-  if (call.coordinator && call.coordinator != stored_.own) {
+  const Duration timeout = seat_.vote.ledger().charter.settings.host_timeout;
+  add_addresses(hints_, call.hints);
+  if (call.coordinator && !deputy_) {
     coordinator_ = call.coordinator;
     heard_at_ = WallClock::now();
   }
-  CaretakerNews news = standing_;
-  news.charter = stored_.charter;
-  news.hears_coordinator = coordinator_ && WallClock::now() < heard_at_ + timeout / 2;
-  if (deputy_ && deputy_->silence() < kTimeoutsOfSilence * timeout) {
+  is_stopping_ |= deputy_ && call.stops_term == deputys_term_;
+  CaretakerNews news{.hears_coordinator = coordinator_ && WallClock::now() < heard_at_ + timeout / 2,
+                     .can_stand = has_quorum_ && (deputy_ || (is_on_duty() && WallClock::now() >= stands_from_)),
+                     .is_draining = agent_.is_draining(),
+                     .setbacks = setbacks_};
+  if (deputy_ && !deputy_->hangs()) {
     news.coordinates = true;
     news.bulletin = deputy_->bulletin();
   } else if (deputy_) {
     news.can_stand = false;
   }
-  if (host) {
-    news.seat[*host] = vote.disk;
-  }
-  if (vote.accepted) {
-    news.version = vote.accepted->ledger.version;
-    news.electorates = vote.accepted->ledger.electorates;
-    news.final_until = vote.accepted->ledger.final_until();
-  }
   return news;
 }
 
 // A silent host is thus given up after one timeout: half in the look at it, and half in the canvass that follows.
-AddressBook Caretaker::address_book(const Charter& charter) const {
-  return {agent_.key(), run_, charter.addresses, charter.host_timeout / 2};
+AddressBook Caretaker::address_book() const {
+  const std::scoped_lock lock(mutex_);
+  // Its disk may be wiped under a deputy.
+  if (!seat_.vote.accepted) {
+    return hosts_;
+  }
+  const Charter& charter = seat_.vote.ledger().charter;
+  AddressBook hosts{agent_.key(), run_, {}, charter.settings.host_timeout / 2};
+  add_addresses(hosts.addresses, HostList{charter.hosts}.addresses());
+  add_addresses(hosts.addresses, hints_);
+  return hosts;
 }
 
 bool Caretaker::has_work() {
-  const std::scoped_lock lock(mutex_);
-  return is_watching_ = deputy_ || stored_.charter.is_in_force();
+  std::unique_lock lock(mutex_);
+  if (!deputy_ && !is_on_duty()) {
+    lock.unlock();
+    try {
+      records::remove_tree(deputys_folder_);
+    } catch (const std::runtime_error&) {
+      // It only takes room.
+    }
+    lock.lock();
+    setbacks_ = {};
+    coordinator_.reset();
+  }
+  return is_watching_ = deputy_ || is_on_duty();
 }
 
 void Caretaker::watch(const std::stop_token& stop) {
   do {
-    const Stored before = stored();
-    sleep_for(deputy_ ? kOverseeEvery : rest_between_looks(before.charter, before.own), stop);
+    sleep_for(deputy_ ? kOverseeEvery : rest_between_looks(seat()), stop);
     try {
-      if (const Stored known = stored(); deputy_) {
-        oversee(known, stop);
-      } else if (known.charter.is_in_force()) {
-        look_for_coordinator(known, stop);
-      }
-      if (!deputy_ && !stored().charter.is_in_force()) {
-        records::remove_tree(folder_ / kDeputysFolder);
-      }
+      deputy_ ? oversee(stop) : look_for_coordinator(stop);
     } catch (const std::exception& error) {
       agent_.log(fmt::format("cannot look after run {}: {}", run_, error.what()));
     }
   } while (!stop.stop_requested() && has_work());
 }
 
-Canvass Caretaker::tell_all(const Charter& charter, const std::stop_token& stop) {
-  const HostAddress own = stored().own;
-  Canvass result = canvass(address_book(charter),
-                           {.charter = charter, .coordinator = deputy_ ? std::optional(own) : std::nullopt}, stop);
-  told_at_ = WallClock::now();
-  keep_if_newer(result.newest_charter(), own);
+Canvass Caretaker::ask_all(const std::stop_token& stop) {
+  Site site(address_book());
+  Canvass found = canvass_run(site, {.coordinator = deputy_ ? own_address_ : std::nullopt}, stop);
+  hosts_ = site.address_book();
+  asked_at_ = WallClock::now();
   const std::scoped_lock lock(mutex_);
-  standing_.can_stand = result.has_quorum();
-  return result;
+  if (const auto own = found.position_of_disk(seat_.vote.disk)) {
+    own_address_ = hosts_.addresses[*own];
+  }
+  has_quorum_ = found.has_quorum(deputy_ ? Candidate::kIncumbent : Candidate::kNewcomer);
+  const Ledger& newest = found.ledger();
+  const bool is_over = newest.custody.term > 0 && !newest.custody.is_with_hosts() && found.is_custody_settled();
+  if (prevails(newest, seat_.vote.ledger()) && (is_over || found.has_released(seat_.vote.disk))) {
+    rests_at_ = seat_.vote.version();
+  }
+  return found;
 }
 
-void Caretaker::look_for_coordinator(const Stored& known, const std::stop_token& stop) {
-  const std::vector<HostAddress>& addresses = known.charter.addresses;
+bool Caretaker::hears_last_coordinator(const std::stop_token& stop) {
+  AddressBook last_known = address_book();
   std::unique_lock lock(mutex_);
-  const size_t last_known = std::ranges::find(addresses, coordinator_.value_or(HostAddress{})) - addresses.begin();
-  lock.unlock();
-  if (last_known < addresses.size()) {
-    if (const auto news = call_caretaker(address_book(known.charter), last_known, {known.charter}, stop);
-        news && news->coordinates) {
-      keep_if_newer(news->charter, known.own);
-      lock.lock();
-      heard_at_ = WallClock::now();
-      return;
-    }
+  if (!coordinator_) {
+    return false;
   }
-  lock.lock();
-  coordinator_.reset();
+  last_known.addresses = {*coordinator_};
   lock.unlock();
-  const Canvass found = tell_all(known.charter, stop);
-  const std::optional<size_t> successor = found.successor();
-  const bool is_next = successor && addresses[*successor] == known.own && stored().charter.is_in_force();
-  if (const auto failure = is_next ? found.lasting_failure() : std::nullopt) {
-    return end_charter({.summary = to_json_text(Summary{.status = "failed", .reason = *failure})}, stop);
-  }
+  const auto news = call_caretaker(last_known, 0, {}, stop);
   lock.lock();
-  if (const auto coordinator = found.coordinator()) {
-    coordinator_ = addresses[*coordinator];
+  if (news && news->coordinates) {
     heard_at_ = WallClock::now();
+    return true;
   }
-  if (is_next) {
-    AddressBook hosts = address_book(known.charter);
-    hosts.coordinator = known.own;
-    deputy_ = std::make_unique<Deputy>(folder_ / kDeputysFolder, std::move(hosts), known.charter.began,
-                                       found.epoch() <= known.charter.epoch);
-    deputys_term_ = known.charter.term;
-    told_at_ = {};
-    lock.unlock();
-    agent_.log("coordinating run " + run_);
+  coordinator_.reset();
+  return false;
+}
+
+void Caretaker::look_for_coordinator(const std::stop_token& stop) {
+  if (hears_last_coordinator(stop)) {
+    return;
+  }
+  const Canvass found = ask_all(stop);
+  const Custody& custody = found.ledger().custody;
+  const std::optional<size_t> successor = found.successor();
+  if (verdict_) {
+    commit_verdict(found, stop);
+  } else if (const auto coordinator = found.coordinator()) {
+    const std::scoped_lock lock(mutex_);
+    coordinator_ = hosts_.addresses[*coordinator];
+    heard_at_ = WallClock::now();
+  } else if (!successor || successor != found.position_of_disk(seat().vote.disk)) {
+    return;
+  } else if (!custody.is_with_hosts()) {
+    // Whoever ended the hosts' custody was cut short.
+    const auto as_it_is = [&](const Ledger& ledger) {
+      return ledger.version == found.ledger().version ? std::optional(ledger.custody) : std::nullopt;
+    };
+    if (!found.is_custody_settled()) {
+      CustodyChange{static_cast<uint32_t>(random_id()), as_it_is}.commit(hosts_, found, stop);
+    }
+  } else if (const auto failure = found.lasting_failure()) {
+    end_of_term(custody.term, {.summary = to_json_text(Summary{.status = "failed", .reason = *failure})})
+        .commit(hosts_, found, stop);
+  } else {
+    take_over(found);
   }
 }
 
-void Caretaker::oversee(const Stored& known, const std::stop_token& stop) {
-  const bool is_of_this_term = known.charter.term == deputys_term_;
+void Caretaker::take_over(const Canvass& found) {
+  const Vote own = seat().vote;
+  if (is_of_other_history(own, found.ledger())) {
+    records::remove_tree(deputys_folder_);
+  }
+  // It has an address book of its own, since it keeps that by the hosts' numbers.
+  AddressBook hosts{hosts_.key, run_, hosts_.addresses, hosts_.host_timeout};
+  hosts.coordinators_disk = own.disk;
+  std::unique_lock lock(mutex_);
+  deputy_ = std::make_unique<Deputy>(deputys_folder_, std::move(hosts), found.ledger());
+  deputys_term_ = found.ledger().custody.term;
+  is_stopping_ = false;
+  asked_at_ = {};
+  lock.unlock();
+  agent_.log("coordinating run " + run_);
+}
+
+void Caretaker::oversee(const std::stop_token& stop) {
   if (const std::optional<Summary> summary = deputy_->result()) {
     const OnExit dismiss([this] {
       const std::scoped_lock lock(mutex_);
@@ -186,76 +217,108 @@ void Caretaker::oversee(const Stored& known, const std::stop_token& stop) {
     });
     agent_.log(fmt::format("no longer coordinating run {}: {}", run_,
                            summary->reason.empty() ? summary->status : summary->reason));
-    if (summary->another_may_succeed) {
-      note_failure(summary->reason, tell_all(known.charter, stop).final_until());
-    } else if (summary->status == "interrupted" && is_of_this_term && known.charter.is_in_force()) {
-      // This host was drained. The next goes on as if the run had just been left to it.
-      Charter charter = known.charter;
-      charter.epoch = summary->epoch;
-      ++charter.revision;
-      tell_all(charter, stop);
-    } else if (is_of_this_term && !summary->was_superseded) {
-      end_charter(deputy_->bulletin(), stop);
-    }
-    return;
+    return conclude(*summary, stop);
   }
-  if (!is_of_this_term || !known.charter.is_in_force() || deputy_->has_drained(known.own)) {
+  std::unique_lock lock(mutex_);
+  if (is_stopping_ || seat_.is_released || seat_.vote.version() == rests_at_) {
     return deputy_->interrupt();
   }
-  Charter charter = known.charter;
-  if (auto addresses = deputy_->addresses(); !addresses.empty() && addresses != charter.addresses) {
-    charter.addresses = std::move(addresses);
-    ++charter.revision;
-    keep_if_newer(charter, known.own);
-    told_at_ = {};
-  }
-  if (WallClock::now() > told_at_ + kTimeoutsBetweenTellings * charter.host_timeout) {
-    tell_all(charter, stop);
+  lock.unlock();
+  if (asked_at_ == WallTime{} || WallClock::now() > asked_at_ + kTimeoutsBetweenCalls * deputy_->host_timeout()) {
+    ask_all(stop);
   }
 }
 
-void Caretaker::note_failure(const std::string& reason, Instant final_until) {
-  const std::scoped_lock lock(mutex_);
-  standing_.failed_tries = 1 + (final_until > standing_.failed_at ? 0 : standing_.failed_tries);
-  standing_.failed_at = std::max(standing_.failed_at, final_until);
-  standing_.failure = reason;
+void Caretaker::conclude(const Summary& summary, const std::stop_token& stop) {
+  const Canvass found = ask_all(stop);
+  std::unique_lock lock(mutex_);
+  const bool is_stopping = is_stopping_;
+  lock.unlock();
+  if (summary.remedy != Remedy::kNone) {
+    note_setback(summary, found.ledger());
+  } else if (summary.status != "interrupted") {
+    verdict_ = unless_deposed(summary.coordinator_id, [word = deputy_->bulletin()](const Custody& custody) {
+      return custody.ended_with(word);
+    });
+    commit_verdict(found, stop);
+    // One that has proposed nothing cannot end the run, but its successors must not try for ever.
+    if (found.ledger().version.epoch.coordinator != summary.coordinator_id) {
+      note_setback(summary, found.ledger());
+    }
+  } else if (found.is_with_command()) {
+    return;
+  } else if (is_stopping) {
+    end_of_term(deputys_term_, deputy_->bulletin(), summary.coordinator_id).commit(hosts_, found, stop);
+  } else {
+    // This host was drained. The next goes on as if the run had just been left to it.
+    unless_deposed(summary.coordinator_id, std::identity{}).commit(hosts_, found, stop);
+  }
 }
 
-void Caretaker::end_charter(Bulletin last_word, const std::stop_token& stop) {
-  auto [charter, own] = stored();
-  charter.is_over = true;
-  ++charter.revision;
-  charter.last_word = std::move(last_word);
-  tell_all(charter, stop);
-  keep_if_newer(charter, own);
+void Caretaker::note_setback(const Summary& summary, const Ledger& newest) {
+  if (summary.remedy == Remedy::kSuccessor) {
+    return;
+  }
+  std::unique_lock lock(mutex_);
+  if (newest.final_until() > setbacks_.final_until) {
+    setbacks_ = {.final_until = newest.final_until()};
+  }
+  setbacks_.version = newest.version;
+  setbacks_.reason = summary.reason;
+  if (summary.remedy == Remedy::kMoreHosts) {
+    ++setbacks_.waits;
+    stands_from_ = WallClock::now() + kRestAfterWaiting;
+    return;
+  }
+  ++setbacks_.failures;
+  lock.unlock();
+  // The folder may be to blame.
+  records::remove_tree(deputys_folder_);
+}
+
+void Caretaker::commit_verdict(const Canvass& found, const std::stop_token& stop) {
+  if (verdict_ && !found.is_with_command() &&
+      verdict_->commit(hosts_, found, stop) != CustodyChange::Result::kNoQuorum) {
+    verdict_.reset();
+  }
 }
 
 Caretakers::Caretakers(Agent& agent) : agent_(agent) {
-  agent.pass_caretaker_calls_to(std::bind_front(&Caretakers::answer, this));
-  for (const fs::path& folder : list_folder(agent.data_folder() / kRunsFolder)) {
-    try {
-      if (stamp_of(folder / kCharterFile)) {
-        by_run_.try_emplace(folder.filename(), agent, folder.filename());
-      }
-    } catch (const std::exception& error) {
-      agent.log(fmt::format("cannot look after run {}: {}", folder.filename().string(), error.what()));
-    }
+  agent.appoint(*this);
+  for (const std::string& run : agent.stored_runs()) {
+    on_new_seat(run);
   }
 }
 
-bool Caretakers::are_handing_over() {
+bool Caretakers::coordinates(const std::string& run) {
   const std::scoped_lock lock(mutex_);
-  return std::ranges::any_of(by_run_, [](const auto& each) { return each.second.coordinates(); });
+  const auto found = by_run_.find(run);
+  return found != by_run_.end() && found->second.coordinates();
+}
+
+Caretaker* Caretakers::inform(const std::string& run, const Seat& seat) {
+  std::unique_lock lock(mutex_);
+  if (!seat.vote.ledger().custody.is_with_hosts() && !by_run_.contains(run)) {
+    return nullptr;
+  }
+  Caretaker& caretaker = by_run_.try_emplace(run, agent_, run).first->second;
+  lock.unlock();
+  caretaker.note(seat);
+  return &caretaker;
+}
+
+void Caretakers::on_new_seat(const std::string& run) try {
+  inform(run, agent_.seat_in(run));
+} catch (const std::exception& error) {
+  agent_.log(fmt::format("cannot look after run {}: {}", run, error.what()));
 }
 
 CaretakerNews Caretakers::answer(const std::string& run, const CaretakerCall& call) {
-  if (!stamp_of(run_folder(agent_.data_folder(), run) / kSetupFile)) {
-    return {.can_stand = false};
-  }
-  std::unique_lock lock(mutex_);
-  Caretaker& caretaker = by_run_.try_emplace(run, agent_, run).first->second;
-  lock.unlock();
-  return caretaker.answer(call);
+  Seat seat = agent_.seat_in(run);
+  Caretaker* caretaker = inform(run, seat);
+  CaretakerNews news = caretaker != nullptr ? caretaker->answer(call) : CaretakerNews{};
+  news.seat = std::move(seat);
+  return news;
 }
 
 }  // namespace simclock::cluster

@@ -6,18 +6,19 @@
 #include <thread>
 
 #include "cluster/agent/agent.h"
-#include "cluster/detached/canvass.h"
+#include "cluster/detached/custody_change.h"
 #include "cluster/detached/deputy.h"
 
 namespace simclock::cluster {
 
-// One host's watch over a run that has been left to its hosts: it sees to it that one of them coordinates.
+// One host's watch over a run that has been left to its hosts: it sees to it that one of them coordinates. It keeps
+// nothing on disk, and goes by the ledgers alone.
 class Caretaker {
  public:
-  // Takes up the charter that the host has stored, if any.
   Caretaker(Agent& agent, std::string run);
 
-  // From any thread. Throws if the host's disk fails.
+  // Any thread may call these three. The first begins the watch, if the host's ledger calls for one.
+  void note(const Seat& seat);
   CaretakerNews answer(const CaretakerCall& call);
   [[nodiscard]] bool coordinates() const {
     const std::scoped_lock lock(mutex_);
@@ -25,51 +26,59 @@ class Caretaker {
   }
 
  private:
-  struct Stored {
-    Charter charter;
-    HostAddress own;
-    SIMCLOCK_FIELDS(charter, own)
-  };
-
-  [[nodiscard]] Stored stored() const;
-  void keep_if_newer(const Charter& charter, const HostAddress& own);
+  [[nodiscard]] Seat seat() const;
+  // The mutex must be held.
+  [[nodiscard]] bool is_on_duty() const;
+  [[nodiscard]] AddressBook address_book() const;
   void watch(const std::stop_token& stop);
   bool has_work();
-  void oversee(const Stored& known, const std::stop_token& stop);
-  void note_failure(const std::string& reason, Instant final_until);
-  void end_charter(Bulletin last_word, const std::stop_token& stop);
-  void look_for_coordinator(const Stored& known, const std::stop_token& stop);
-  // Tells all hosts the charter, and takes a newer one from them.
-  Canvass tell_all(const Charter& charter, const std::stop_token& stop);
-  [[nodiscard]] AddressBook address_book(const Charter& charter) const;
+  // Of hosts_, which it brings up to date.
+  Canvass ask_all(const std::stop_token& stop);
+  bool hears_last_coordinator(const std::stop_token& stop);
+  void look_for_coordinator(const std::stop_token& stop);
+  void take_over(const Canvass& found);
+  void oversee(const std::stop_token& stop);
+  void conclude(const Summary& summary, const std::stop_token& stop);
+  void note_setback(const Summary& summary, const Ledger& newest);
+  void commit_verdict(const Canvass& found, const std::stop_token& stop);
 
   Agent& agent_;
   std::string run_;
-  std::filesystem::path folder_;
-  std::mutex storing_;
+  std::filesystem::path deputys_folder_;
   mutable std::mutex mutex_;  // Never held while waiting for a disk or a host.
-  Stored stored_;
-  CaretakerNews standing_;  // What only this host knows of itself.
+  Seat seat_;
+  std::optional<Version> rests_at_;  // This host's ledger, when others showed that there is nothing for it to do.
+  std::vector<HostAddress> hints_;
+  bool has_quorum_ = true;
+  Setbacks setbacks_;
+  WallTime stands_from_;
   std::optional<HostAddress> coordinator_;
   WallTime heard_at_;
-  WallTime told_at_;
   std::unique_ptr<Deputy> deputy_;  // Only the thread changes it.
   uint64_t deputys_term_ = 0;
+  bool is_stopping_ = false;
   bool is_watching_ = false;
+  // These are the thread's own.
+  AddressBook hosts_;
+  std::optional<HostAddress> own_address_;
+  WallTime asked_at_;
+  std::optional<CustodyChange> verdict_;  // Of its last deputy, until a quorum has it or has gone on without it.
   std::jthread thread_;
 };
 
 // Those of all an agent's runs.
-class Caretakers {
+class Caretakers final : private Agent::Steward {
  public:
   // Takes the agent's calls about them, and goes on with the runs that were left to this host before the agent started.
   explicit Caretakers(Agent& agent);
 
-  // Once the agent is drained: whether it still coordinates a run.
-  bool are_handing_over();
+  bool coordinates(const std::string& run);
 
  private:
-  CaretakerNews answer(const std::string& run, const CaretakerCall& call);
+  CaretakerNews answer(const std::string& run, const CaretakerCall& call) override;
+  void on_new_seat(const std::string& run) override;
+  // Null if the run has never been this host's to look after.
+  Caretaker* inform(const std::string& run, const Seat& seat);
 
   Agent& agent_;
   std::mutex mutex_;

@@ -1,26 +1,17 @@
 #include "cluster/detached/deputy.h"
 
 #include "cluster/coordinator/commands.h"
-#include "records/store/folder_tree.h"
 
 namespace simclock::cluster {
 
 Duration calendar_time() { return std::chrono::system_clock::now().time_since_epoch(); }
 
-std::vector<HostAddress> addresses_of(const std::vector<HostEntry>& hosts) {
-  std::vector<HostAddress> addresses;
-  for (const HostEntry& host : hosts) {
-    if (!host.address.empty()) {
-      addresses.push_back(scenario::parse_host_address(host.address));
-    }
-  }
-  return addresses;
-}
-
-Deputy::Deputy(std::filesystem::path folder, AddressBook hosts, Duration began, bool is_handed_over)
+Deputy::Deputy(std::filesystem::path folder, AddressBook hosts, const Ledger& newest)
     : folder_(std::move(folder)),
-      began_(began),
-      result_(std::async(std::launch::async, &Deputy::coordinate, this, std::move(hosts), is_handed_over)) {}
+      began_(newest.custody.began),
+      host_timeout_(newest.charter.settings.host_timeout),
+      result_(std::async(std::launch::async, &Deputy::coordinate, this, std::move(hosts),
+                         newest.version.epoch.number == newest.custody.since)) {}
 
 Summary Deputy::coordinate(const AddressBook& hosts, bool is_handed_over) try {
   const Invocation invocation{.results = folder_,
@@ -33,13 +24,7 @@ Summary Deputy::coordinate(const AddressBook& hosts, bool is_handed_over) try {
                                   },
                               .began = WallClock::now(),
                               .hosts = hosts};
-  Summary summary = resume_run(invocation, {.run = hosts.run, .is_handed_over = is_handed_over});
-  // However its own folder was spoilt, the error names the file. That is no fault of the run.
-  if (!summary.ended && summary.reason.find(folder_.native()) != std::string::npos) {
-    summary.another_may_succeed = true;
-    records::remove_tree(folder_);
-    return summary;
-  }
+  Summary summary = resume_run(invocation, {.run = hosts.run, .is_by_deputy = true, .is_handed_over = is_handed_over});
   const ResultsFolder folder(folder_);
   note(folder.last_progress(), summary);
   Usage usage = folder.usage();
@@ -48,7 +33,7 @@ Summary Deputy::coordinate(const AddressBook& hosts, bool is_handed_over) try {
   bulletin_.usage = to_json_text(usage, -1);
   return summary;
 } catch (const std::exception& error) {
-  return {.status = "failed", .reason = error.what(), .another_may_succeed = true};
+  return {.status = "failed", .reason = error.what(), .remedy = Remedy::kOtherCoordinator};
 }
 
 void Deputy::note(ProgressLine line, Summary summary) {
@@ -57,11 +42,10 @@ void Deputy::note(ProgressLine line, Summary summary) {
   describe_wall_time(summary, line.wall_seconds);
   summary.events.clear();
   summary.corrupted.clear();
-  std::vector<HostEntry> hosts = ResultsFolder(folder_).hosts();
+  const std::vector<HostEntry> hosts = ResultsFolder(folder_).hosts();
   Bulletin bulletin{to_json_text(summary, -1), to_json_text(hosts, -1), to_json_text(line, -1)};
   const std::scoped_lock lock(mutex_);
   bulletin_ = std::move(bulletin);
-  hosts_ = std::move(hosts);
 }
 
 Bulletin Deputy::bulletin() const {
@@ -69,16 +53,7 @@ Bulletin Deputy::bulletin() const {
   return bulletin_;
 }
 
-std::vector<HostAddress> Deputy::addresses() const {
-  const std::scoped_lock lock(mutex_);
-  return addresses_of(hosts_);
-}
-
-bool Deputy::has_drained(const HostAddress& host) const {
-  const std::scoped_lock lock(mutex_);
-  const auto entry = std::ranges::find(hosts_, host.text(), &HostEntry::address);
-  return entry != hosts_.end() && entry->state == "drained";
-}
+bool Deputy::hangs() const { return WallClock::now() > stirred_at_.load() + kTimeoutsOfSilence * host_timeout_; }
 
 std::optional<Summary> Deputy::result() const {
   return result_.wait_for(0s) == std::future_status::ready ? std::optional(result_.get()) : std::nullopt;

@@ -18,13 +18,16 @@ constexpr int kRestPerGathering = 4;
 constexpr Duration kLeastRest = 500ms;
 
 // What only a coordinator knows. All else in the summary describes the folder.
-void take_over_account(Summary& summary, const std::string& json) {
+void take_over_account(Summary& summary, const std::string& json, bool is_last_word) {
   if (json.empty()) {
     return;
   }
   const auto told = from_json_text<Summary>(json, "the coordinator's summary");
-  summary.status = told.ended ? "running" : told.status;
-  summary.reason = told.ended ? "" : told.reason;
+  // One coordinator's end is not the run's, until a ledger says so.
+  if (is_last_word && !told.ended) {
+    summary.status = told.status;
+    summary.reason = told.reason;
+  }
   for (const std::string& warning : told.warnings) {
     add_warning(summary, warning);
   }
@@ -53,7 +56,7 @@ class Mirror {
   }
 
   void show(const Bulletin& bulletin, const std::string& coordinator) {
-    take_over_account(summary_, bulletin.summary);
+    take_over_account(summary_, bulletin.summary, coordinator.empty());
     if (std::exchange(summary_.coordinator, coordinator) != coordinator && !coordinator.empty()) {
       invocation_.observer.on_news(coordinator + " coordinates the run");
       folder_.write(summary_);
@@ -119,6 +122,34 @@ class Mirror {
   std::future<std::optional<Shown>> gathering_;
 };
 
+// `summary` is the last of this command's coordinator. Throws unless a quorum has the ledger that says so.
+void leave_to_hosts(const ResultsFolder& folder, const Summary& summary) {
+  Onlooker onlooker(summary.cluster_file, folder.path(), summary.run);
+  Custody next{.holder = summary.ended ? Custody::Holder::kNobody : Custody::Holder::kHosts,
+               .began = calendar_time() - std::chrono::duration_cast<Duration>(summary.wall_seconds * 1s)};
+  const CustodyChange change{summary.coordinator_id, [&](const Ledger& ledger) -> std::optional<Custody> {
+                               if (ledger.version.epoch.coordinator != summary.coordinator_id) {
+                                 return std::nullopt;
+                               }
+                               next.term = next.term > 0 ? next.term : ledger.custody.term + 1;
+                               return next;
+                             }};
+  for (; !onlooker.has_given_up(); std::this_thread::sleep_for(kLookEvery), onlooker.look_at_all()) {
+    // The hosts may have acted on an earlier try whose answers were lost.
+    if (next.term > 0 && onlooker.custody().began == next.began && onlooker.found().is_custody_settled()) {
+      return;
+    }
+    const CustodyChange::Result result = onlooker.commit(change);
+    if (result == CustodyChange::Result::kCommitted) {
+      return;
+    }
+    if (result == CustodyChange::Result::kDeclined && onlooker.custody().began != next.began) {
+      throw std::runtime_error("another coordinator has taken over the run");
+    }
+  }
+  throw NoQuorum(onlooker.describe_standstill());
+}
+
 }  // namespace
 
 Summary detach_run(Invocation invocation, const std::function<Summary(const Invocation&)>& coordinate) {
@@ -127,19 +158,13 @@ Summary detach_run(Invocation invocation, const std::function<Summary(const Invo
   invocation.observer.on_commit = [&] { has_committed = true; };
   invocation.interrupts = [&] { return has_committed && by_user() == 0 ? kInterruptsToEndAtOnce : by_user(); };
   Summary summary = coordinate(invocation);
-  // One that has ended by now gets a charter too, so that `attach` finds it from anywhere.
-  if (!summary.ended && (summary.status != "interrupted" || by_user() > 0)) {
+  // One that has ended by now counts as detached too, so that `attach` finds it from anywhere.
+  if (!has_committed || (!summary.ended && (summary.status != "interrupted" || by_user() > 0))) {
     return summary;
   }
   ResultsFolder folder(invocation.results);
   folder.lock();
-  Onlooker onlooker(summary.cluster_file, summary.run);
-  onlooker.proclaim({.term = onlooker.charter().term + 1,
-                     .is_over = summary.ended,
-                     .addresses = addresses_of(folder.hosts()),
-                     .host_timeout = summary.host_timeout,
-                     .began = calendar_time() - std::chrono::duration_cast<Duration>(summary.wall_seconds * 1s),
-                     .epoch = summary.epoch});
+  leave_to_hosts(folder, summary);
   if (!summary.ended) {
     summary.status = "running";
     summary.reason.clear();
@@ -156,8 +181,8 @@ Summary attach_run(const Invocation& invocation, const std::string& run) {
     return summary;
   }
   summary.cluster_file = cluster_file_for(invocation, summary);
-  Onlooker onlooker(summary.cluster_file, summary.run);
-  onlooker.require_charter();
+  Onlooker onlooker(summary.cluster_file, folder.path(), summary.run);
+  onlooker.require_detached();
   Mirror mirror(folder, summary, invocation);
   while (!onlooker.is_over() && !onlooker.has_given_up() && invocation.interrupts() == 0) {
     mirror.show(onlooker.bulletin(), onlooker.coordinator());
@@ -168,11 +193,12 @@ Summary attach_run(const Invocation& invocation, const std::string& run) {
   if (!onlooker.is_over()) {
     folder.write(summary = mirror.finish());
     if (onlooker.has_given_up()) {
-      throw std::runtime_error(onlooker.describe_lack_of_quorum() + ". The run goes on by itself once they are back");
+      throw std::runtime_error(onlooker.describe_standstill() +
+                               ". The run is still left to its hosts, and goes on by itself once it can");
     }
     return summary;
   }
-  mirror.show(onlooker.charter().last_word, "");
+  mirror.show(onlooker.custody().last_word, "");
   summary = mirror.finish();
   summary.detached = false;
   Invocation collecting = invocation;
@@ -180,17 +206,38 @@ Summary attach_run(const Invocation& invocation, const std::string& run) {
   return collect_in(folder, collecting, summary);
 }
 
-bool stop_run(const std::filesystem::path& cluster_file, const std::string& run) {
-  Onlooker onlooker(cluster_file, run);
-  onlooker.require_charter();
-  Charter charter = onlooker.charter();
-  const bool was_in_force = !std::exchange(charter.is_over, true);
-  onlooker.proclaim(charter);
-  while (!onlooker.is_over()) {
-    std::this_thread::sleep_for(kLookEvery);
-    onlooker.look();
+bool stop_run(const std::filesystem::path& cluster_file, const std::string& run, const std::filesystem::path& results) {
+  Onlooker onlooker(cluster_file, results, run);
+  onlooker.require_detached();
+  const Canvass& found = onlooker.found();
+  if (!onlooker.has_quorum() && !(onlooker.is_over() && found.ledger().outcome)) {
+    throw NoQuorum(onlooker.describe_standstill());
   }
-  return was_in_force;
+  if (onlooker.custody().holder == Custody::Holder::kCommand && !found.ledger().outcome && found.is_at_work()) {
+    throw InputError(fmt::format("run {} is no longer detached; interrupt the `resume` that has taken it back", run));
+  }
+  const uint64_t term = onlooker.custody().term;
+  const bool was_running = onlooker.custody().is_with_hosts();
+  const CustodyChange without_coordinator =
+      end_of_term(term, {.summary = to_json_text(Summary{.status = "interrupted", .reason = "interrupted"})});
+  while (onlooker.custody().term < term || onlooker.custody().is_with_hosts() ||
+         !(found.is_custody_settled() || found.ledger().outcome)) {
+    if (onlooker.has_given_up()) {
+      throw NoQuorum(onlooker.describe_standstill() + ". The run may not have stopped");
+    }
+    if (onlooker.has_quorum() && !found.is_with_command() && !onlooker.ask_to_stop(term) &&
+        onlooker.commit(without_coordinator) == CustodyChange::Result::kCommitted) {
+      break;
+    }
+    std::this_thread::sleep_for(kLookEvery);
+    onlooker.look_at_all();
+    const bool is_taken_back =
+        onlooker.custody().term == term && onlooker.custody().holder == Custody::Holder::kCommand;
+    if (onlooker.custody().term > term || (was_running && is_taken_back)) {
+      throw std::runtime_error(fmt::format("another command has resumed run {} meanwhile", run));
+    }
+  }
+  return was_running && !found.ledger().outcome;
 }
 
 }  // namespace simclock::cluster

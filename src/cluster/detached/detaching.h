@@ -14,7 +14,9 @@ Summary detach_run(Invocation invocation, const std::function<Summary(const Invo
 // summary's status is "running".
 Summary attach_run(const Invocation& invocation, const std::string& run);
 
-// Returns once it has taken a last checkpoint. False if it was over already. Throws NoQuorum.
-bool stop_run(const std::filesystem::path& cluster_file, const std::string& run);
+// Returns once a committed ledger says that it is stopped, after a last checkpoint if a host coordinates it. False if
+// it was over already. `results` may be empty. Throws NoQuorum.
+bool stop_run(const std::filesystem::path& cluster_file, const std::string& run,
+              const std::filesystem::path& results = {});
 
 }  // namespace simclock::cluster

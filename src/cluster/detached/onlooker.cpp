@@ -3,100 +3,121 @@
 #include <fmt/format.h>
 
 #include "base/error.h"
-#include "cluster/coordinator/site.h"
 #include "cluster/protocol/leader.h"
 
 namespace simclock::cluster {
 namespace {
 
-AddressBook hosts_in(const std::filesystem::path& cluster_file, const std::string& run) {
+Site site_in(const std::filesystem::path& cluster_file, const std::filesystem::path& results, const std::string& run) {
   if (cluster_file.empty()) {
     throw InputError(fmt::format("run {} is on local agents, which end with its command, so it is not detached", run));
   }
-  return Site(cluster_file, {}, 0, run).address_book();
+  return {cluster_file, results, 0, run};
+}
+
+// Of the hosts that answer elsewhere than the ledger says, and so may be unable to find each other.
+std::vector<HostAddress> new_addresses(const Canvass& found, const AddressBook& hosts) {
+  std::vector<HostAddress> addresses;
+  for (const ListedHost& host : found.ledger().charter.hosts) {
+    const auto position = host.disk && !host.is_drained ? found.position_of_disk(*host.disk) : std::nullopt;
+    if (position && hosts.addresses[*position] != host.address) {
+      addresses.push_back(hosts.addresses[*position]);
+    }
+  }
+  return addresses;
 }
 
 }  // namespace
 
-Onlooker::Onlooker(const std::filesystem::path& cluster_file, const std::string& run)
-    : hosts_(hosts_in(cluster_file, run)) {
-  ask_all();
+Onlooker::Onlooker(const std::filesystem::path& cluster_file, const std::filesystem::path& results,
+                   const std::string& run)
+    : site_(site_in(cluster_file, results, run)) {
+  look_at_all();
 }
 
-void Onlooker::ask_all() {
-  size_t asked = 0;
-  while (std::exchange(asked, hosts_.addresses.size()) < hosts_.addresses.size()) {
-    canvass_ = canvass(hosts_, {charter_});
-    if (Charter newest = canvass_.newest_charter(); newest.is_newer_than(charter_)) {
-      charter_ = std::move(newest);
-    }
-    for (const HostAddress& address : charter_.addresses) {
-      if (std::ranges::count(hosts_.addresses, address) == 0) {
-        hosts_.addresses.push_back(address);
-      }
-    }
+void Onlooker::look_at_all() {
+  found_ = canvass_run(site_, {.hints = new_addresses(found_, hosts())});
+  if (const Duration timeout = found_.ledger().charter.settings.host_timeout; timeout > 0s) {
+    host_timeout_ = timeout;
   }
-  if (canvass_.has_quorum() || canvass_.coordinator()) {
-    hopeful_at_ = WallClock::now();
+  if (found_.coordinator() && !found_.hindrance()) {
+    stands_still_since_.reset();
+  } else if (!stands_still_since_) {
+    stands_still_since_ = WallClock::now();
   }
 }
 
 // A coordinator that has been cut off from the other hosts goes on answering until it has given them up.
 void Onlooker::look() {
-  const std::optional<size_t> coordinator = canvass_.coordinator();
-  auto news = coordinator ? call_caretaker(hosts_, *coordinator, {charter_}) : std::nullopt;
-  if (!news || !news->coordinates || !news->can_stand) {
-    return ask_all();
+  const std::optional<size_t> coordinator = stands_still_since_ ? std::nullopt : found_.coordinator();
+  auto news = coordinator ? call_caretaker(hosts(), *coordinator, {}) : std::nullopt;
+  const auto names_other_hosts = [&known = found_.ledger()](const Ledger& ledger) {
+    return ledger.version > known.version && !ledger.charter.says_the_same_as(known.charter);
+  };
+  if (!coordinator || !news || !news->coordinates || !news->can_stand || names_other_hosts(news->seat.vote.ledger())) {
+    return look_at_all();
   }
-  canvass_.answers[*coordinator] = std::move(*news);
-  hopeful_at_ = WallClock::now();
+  found_.note_bulletin(*coordinator, std::move(news->bulletin));
 }
 
-void Onlooker::proclaim(const Charter& charter) {
-  charter_ = charter;
-  ask_all();
-  if (!canvass_.has_quorum()) {
-    throw NoQuorum(describe_lack_of_quorum() + ". Those that were reached will tell the others");
-  }
-}
-
-void Onlooker::require_charter() const {
-  if (charter_.term > 0) {
+void Onlooker::require_detached() const {
+  if (custody().term > 0) {
     return;
   }
-  const auto knows_run = [](const auto& answer) { return !answer.second.seat.empty(); };
+  if (found_.votes().empty() && !found_.answers().empty()) {
+    throw InputError("no host that answers has the data of run " + hosts().run);
+  }
   throw InputError(
-      canvass_.answers.empty() ? describe_lack_of_quorum()
-      : std::ranges::any_of(canvass_.answers, knows_run)
+      has_quorum() || found_.ledger().outcome
           ? fmt::format(
                 "run {} was not started with --detach; `collect` gathers its results, and `resume` takes it over",
-                hosts_.run)
-          : "no host that answers has the data of run " + hosts_.run);
+                hosts().run)
+          : describe_standstill());
+}
+
+bool Onlooker::ask_to_stop(uint64_t term) {
+  const std::optional<size_t> coordinator = found_.coordinator();
+  const auto news = coordinator ? call_caretaker(hosts(), *coordinator, {.stops_term = term}) : std::nullopt;
+  return news && news->coordinates && news->can_stand;
 }
 
 Bulletin Onlooker::bulletin() const {
-  const std::optional<size_t> coordinator = canvass_.coordinator();
-  return coordinator ? canvass_.answers.at(*coordinator).bulletin : Bulletin{};
+  const std::optional<size_t> coordinator = found_.coordinator();
+  return coordinator ? found_.answers().at(*coordinator).bulletin : Bulletin{};
 }
 
 std::string Onlooker::coordinator() const {
-  const std::optional<size_t> position = canvass_.coordinator();
-  return position ? hosts_.addresses[*position].text() : "";
+  const std::optional<size_t> position = found_.coordinator();
+  return position ? hosts().addresses[*position].text() : "";
+}
+
+bool Onlooker::has_quorum() const {
+  return found_.has_quorum(found_.coordinator() ? Candidate::kIncumbent : Candidate::kNewcomer);
+}
+
+bool Onlooker::is_over() const {
+  return custody().term > 0 && !custody().is_with_hosts() &&
+         (found_.is_custody_settled() || found_.ledger().outcome || has_given_up());
 }
 
 bool Onlooker::has_given_up() const {
-  return WallClock::now() > hopeful_at_ + kTimeoutsToAwaitSilent * charter_.host_timeout;
+  const Duration patience = time_to_await_coordinator(host_timeout_);
+  return stands_still_since_ && WallClock::now() > *stands_still_since_ + patience;
 }
 
-std::string Onlooker::describe_lack_of_quorum() const {
+std::string Onlooker::describe_standstill() const {
+  if (has_quorum()) {
+    return found_.hindrance().value_or(
+        fmt::format("the hosts of run {} answer, but none takes over; they may not reach each other", hosts().run));
+  }
   std::vector<std::string> silent;
-  for (size_t position = 0; position < hosts_.addresses.size(); ++position) {
-    if (const auto found = canvass_.answers.find(position);
-        found == canvass_.answers.end() || found->second.seat.empty()) {
-      silent.push_back(hosts_.addresses[position].text());
+  for (size_t position = 0; position < hosts().addresses.size(); ++position) {
+    if (const auto answer = found_.answers().find(position);
+        answer == found_.answers().end() || !answer->second.seat.vote.accepted) {
+      silent.push_back(hosts().addresses[position].text());
     }
   }
-  return fmt::format("no majority: these hosts do not answer with the data of run {}: {}", hosts_.run,
+  return fmt::format("no majority: these hosts do not answer with the data of run {}: {}", hosts().run,
                      fmt::join(silent, ", "));
 }
 

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "cluster/detached/canvass.h"
+#include "cluster/detached/custody_change.h"
 
 namespace simclock::cluster {
 
@@ -14,33 +14,38 @@ class NoQuorum : public std::runtime_error {
 // A command's view of a run that may have been left to its hosts.
 class Onlooker {
  public:
-  // Takes a first look. Throws InputError if there is no such cluster file.
-  Onlooker(const std::filesystem::path& cluster_file, const std::string& run);
+  // Takes a first look. `results` may be empty. Throws InputError if there is no such cluster file.
+  Onlooker(const std::filesystem::path& cluster_file, const std::filesystem::path& results, const std::string& run);
 
+  // The first asks only the coordinator, while that is well.
   void look();
-  // Throws NoQuorum unless a quorum has it afterwards, or a newer one.
-  void proclaim(const Charter& charter);
-  // Throws InputError, with the cause, if no host that answers has one.
-  void require_charter() const;
+  void look_at_all();
+  // Throws InputError, with the cause, if no host that answers knows it as a run that has been left to its hosts.
+  void require_detached() const;
+  CustodyChange::Result commit(const CustodyChange& change) { return change.commit(hosts(), found_); }
+  // Returns whether a coordinator has taken the request.
+  bool ask_to_stop(uint64_t term);
 
-  [[nodiscard]] const Charter& charter() const { return charter_; }
+  [[nodiscard]] const Canvass& found() const { return found_; }
+  [[nodiscard]] const Custody& custody() const { return found_.ledger().custody; }
   // With those that have been added to the run.
-  [[nodiscard]] const AddressBook& hosts() const { return hosts_; }
+  [[nodiscard]] const AddressBook& hosts() const { return site_.address_book(); }
   // Both are empty while nobody coordinates.
   [[nodiscard]] std::string coordinator() const;
   [[nodiscard]] Bulletin bulletin() const;
-  [[nodiscard]] bool is_over() const { return charter_.is_over && !canvass_.coordinator(); }
-  // It has waited as long for a quorum as a coordinator would.
+  // Enough for a takeover, or for the coordinator that is there.
+  [[nodiscard]] bool has_quorum() const;
+  // The hosts no longer keep it going, as far as those that answer can tell.
+  [[nodiscard]] bool is_over() const;
+  // It has waited as long for a coordinator that can go on as one would wait for hosts.
   [[nodiscard]] bool has_given_up() const;
-  [[nodiscard]] std::string describe_lack_of_quorum() const;
+  [[nodiscard]] std::string describe_standstill() const;
 
  private:
-  void ask_all();
-
-  AddressBook hosts_;
-  Charter charter_;
-  Canvass canvass_;
-  WallTime hopeful_at_ = WallClock::now();
+  Site site_;
+  Canvass found_;
+  Duration host_timeout_{};  // As the last ledger had it.
+  std::optional<WallTime> stands_still_since_;
 };
 
 }  // namespace simclock::cluster

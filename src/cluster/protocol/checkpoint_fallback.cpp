@@ -28,8 +28,8 @@ bool CheckpointFallback::is_lost(const Election& election, const History& histor
           (election.votes().size() >= must_ask && !election.holdings().unclaimed(history.manifest.pieces).empty()));
 }
 
-std::optional<std::string> CheckpointFallback::obstacle_to(const Election& election, const History& history,
-                                                           size_t must_ask) const {
+std::optional<Obstacle> CheckpointFallback::obstacle_to(const Election& election, const History& history,
+                                                        size_t must_ask) const {
   const auto folder_holds = std::bind_front(&ProtocolIo::folder_holds, &io_);
   if (is_lost(election, history, must_ask)) {
     return election.obstacle({history.ledger}, folder_holds);
@@ -37,7 +37,7 @@ std::optional<std::string> CheckpointFallback::obstacle_to(const Election& elect
   const auto obstacle = election.obstacle(history, folder_holds);
   const bool has_nobody_to_ask =
       damaged_ && damaged_->checkpoint == history.manifest.id && election.votes().size() <= damaged_->voters;
-  return !obstacle && has_nobody_to_ask ? describe_lost_file(damaged_->name) : obstacle;
+  return !obstacle && has_nobody_to_ask ? Obstacle::of_lost_file(damaged_->name) : obstacle;
 }
 
 bool CheckpointFallback::apply(const Election& election, History& history, Epoch epoch, size_t must_ask) {

@@ -15,8 +15,8 @@ class CheckpointFallback {
 
   // Why the run cannot go on with those who have promised, even from its start. A checkpoint counts as lost only once
   // `must_ask` hosts have been asked for it.
-  [[nodiscard]] std::optional<std::string> obstacle_to(const Election& election, const History& history,
-                                                       size_t must_ask) const;
+  [[nodiscard]] std::optional<Obstacle> obstacle_to(const Election& election, const History& history,
+                                                    size_t must_ask) const;
   // Takes the checkpoint out of `history`, if it must go. Returns whether that was for room.
   bool apply(const Election& election, History& history, Epoch epoch, size_t must_ask);
   void begin_epoch() { damaged_.reset(); }

@@ -35,6 +35,9 @@ void Committer::begin_round(Ledger ledger, Round round, WallTime now) {
   if (ledger.electorates.back().size() == 1) {
     ledger.announceable_until = ledger.saved_until;
   }
+  if (sequence_ == 0 || (round != Round::kProof && ledger.charter.revision != team_.io.charter().revision)) {
+    ledger.charter = team_.io.charter();
+  }
   ledger.version = {team_.epoch, ++sequence_};
   proposal_.ledger = std::move(ledger);
   proposed_at_ = now;
@@ -62,8 +65,9 @@ void Committer::begin_round(Ledger ledger, Round round, WallTime now) {
     auto kept = logs_.secured_by_keeper();
     for (const HostId host : awaited_) {
       if (!syncing.contains(host)) {
-        team_.send(host, Confirm{sequence_, std::move(kept[host]),
-                                 is_last_proof ? proposal_.ledger.last_commit : std::nullopt});
+        team_.send(
+            host, Confirm{sequence_, std::move(kept[host]), is_last_proof ? proposal_.ledger.last_commit : std::nullopt,
+                          proposal_.ledger.committed.saved_until});
       }
     }
   }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "cluster/protocol/lineage.h"
+
 namespace simclock::cluster {
 namespace {
 
@@ -10,6 +12,10 @@ constexpr const char* kBeforeSpoiltCopy = "its copy of ";
 constexpr const char* kAfterLostFile = " are gone or damaged";
 
 }  // namespace
+
+Obstacle Obstacle::of_lost_file(const std::string& name) {
+  return {name.starts_with(kLogsFolder) ? Kind::kLostLog : Kind::kLostPiece, describe_lost_file(name)};
+}
 
 void Election::on_promised(HostId host, const Promised& promise) {
   votes_[host] = promise.vote;
@@ -21,28 +27,33 @@ void Election::forget(HostId host) {
   holdings_.forget(host);
 }
 
-std::optional<std::string> Election::obstacle(const History& history,
-                                              const std::function<bool(const StoredFile&)>& folder_holds) const {
-  if (auto reason = lacking_quorum(history.ledger, votes_)) {
-    return reason;
+std::optional<Obstacle> Election::obstacle(const History& history,
+                                           const std::function<bool(const StoredFile&)>& folder_holds) const {
+  if (auto reason = lacking_quorum(history.ledger, votes_, candidate_)) {
+    return Obstacle{Obstacle::Kind::kNoMajority, std::move(*reason)};
   }
   if (is_behind(history.ledger, votes_)) {
-    return describe_lost_file(kLastLedger);
+    return Obstacle{Obstacle::Kind::kLostLedger, describe_lost_file(kLastLedger)};
   }
   for (const StoredFile& file : holdings_.unclaimed(history.files())) {
     if (!file.name.starts_with(kLogsFolder) || !folder_holds(file)) {
-      return describe_lost_file(file.name);
+      return Obstacle::of_lost_file(file.name);
     }
   }
   return std::nullopt;
 }
 
-std::optional<std::string> lacking_quorum(const Ledger& ledger, const std::map<HostId, Vote>& votes) {
+std::optional<std::string> lacking_quorum(const Ledger& ledger, const std::map<HostId, Vote>& votes,
+                                          Candidate candidate) {
   if (votes.empty()) {
     return "no majority: no host is left";
   }
   const Electorate voters = voters_of(votes);
-  for (const Electorate& electorate : ledger.electorates) {
+  std::vector<Electorate> electorates = ledger.electorates;
+  if (Electorate all = undrained_hosts(ledger.charter); candidate == Candidate::kNewcomer && !all.empty()) {
+    electorates.push_back(std::move(all));
+  }
+  for (const Electorate& electorate : electorates) {
     if (has_quorum({electorate}, voters)) {
       continue;
     }
@@ -50,10 +61,9 @@ std::optional<std::string> lacking_quorum(const Ledger& ledger, const std::map<H
     std::vector<std::string> absent;
     for (const HostId host : hosts_of(electorate)) {
       if (!seated.contains(host)) {
-        const bool is_unknown =
-            voters.contains(host) && std::ranges::all_of(ledger.electorates, [&](const Electorate& each) {
-              return seat_voters(each, {*voters.find(host)}).empty();
-            });
+        const bool is_unknown = voters.contains(host) && std::ranges::all_of(electorates, [&](const Electorate& each) {
+                                  return seat_voters(each, {*voters.find(host)}).empty();
+                                });
         absent.push_back(host_name(host) + (is_unknown ? " (which lost its data)" : ""));
       }
     }
@@ -71,9 +81,5 @@ bool tells_of_spoilt_log(const std::string& cause) {
 }
 
 std::string describe_lost_file(const std::string& name) { return kBeforeLostFile + name + kAfterLostFile; }
-
-bool tells_of_lost_log(const std::string& reason) {
-  return reason.starts_with(std::string(kBeforeLostFile) + kLogsFolder);
-}
 
 }  // namespace simclock::cluster

@@ -8,9 +8,23 @@
 
 namespace simclock::cluster {
 
+// Why some hosts cannot go on with a run.
+struct Obstacle {
+  enum class Kind : uint8_t { kNoMajority, kLostLedger, kLostLog, kLostPiece, kNoRunner };
+  Kind kind = Kind::kNoMajority;
+  std::string reason;
+
+  static Obstacle of_lost_file(const std::string& name);
+};
+
+// A coordinator that has led the run knows that its ledger is the last. Any other may be looking at an old disk.
+enum class Candidate : uint8_t { kIncumbent, kNewcomer };
+
 // The promises given for one new epoch, and what they allow.
 class Election {
  public:
+  explicit Election(Candidate candidate) : candidate_(candidate) {}
+
   void on_promised(HostId host, const Promised& promise);
   void forget(HostId host);
 
@@ -18,23 +32,24 @@ class Election {
   [[nodiscard]] const Holdings& holdings() const { return holdings_; }
 
   // Why the run cannot go on from `history` with those who have promised, if it cannot.
-  [[nodiscard]] std::optional<std::string> obstacle(const History& history,
-                                                    const std::function<bool(const StoredFile&)>& folder_holds) const;
+  [[nodiscard]] std::optional<Obstacle> obstacle(const History& history,
+                                                 const std::function<bool(const StoredFile&)>& folder_holds) const;
 
  private:
+  Candidate candidate_;
   std::map<HostId, Vote> votes_;
   Holdings holdings_;
 };
 
-// Why `votes` may not decide anything after `ledger`, if they may not.
-std::optional<std::string> lacking_quorum(const Ledger& ledger, const std::map<HostId, Vote>& votes);
+// Why `votes` may not decide anything after `ledger`, if they may not. They must be a quorum of its voters, and for a
+// newcomer also of all the undrained hosts, since one old disk can be a quorum of voters who had dwindled.
+std::optional<std::string> lacking_quorum(const Ledger& ledger, const std::map<HostId, Vote>& votes,
+                                          Candidate candidate = Candidate::kNewcomer);
 
 inline constexpr const char* kLastLedger = "the last ledger that was committed";
 
 std::string describe_spoilt_copy(const std::string& name);
 bool tells_of_spoilt_log(const std::string& cause);
 std::string describe_lost_file(const std::string& name);
-// Whether a run's reason begins with that description of a log.
-bool tells_of_lost_log(const std::string& reason);
 
 }  // namespace simclock::cluster

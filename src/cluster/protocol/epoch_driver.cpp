@@ -330,7 +330,7 @@ void EpochDriver::commit_news(WallTime now, const std::vector<Recovery>& recover
       checkpoint_number_ = team_.checkpoints_ordered;
     }
   }
-  const bool urgent = last.electorates.size() > 1 || manifest;
+  const bool urgent = last.electorates.size() > 1 || manifest || last.charter.revision != team_.io.charter().revision;
   // In a slow run, most commits only lengthen the logs. Those must not put off one that shows more.
   const bool shows_more = repaired() && final_until(last, proposal().manifest) > last.shown_until;
   if (!urgent && now < (shows_more ? committer_.moved_at() : committer_.proposed_at()) +

@@ -15,6 +15,16 @@ std::vector<scenario::HostAddress> HostList::addresses() const {
   return all;
 }
 
+bool add_addresses(std::vector<scenario::HostAddress>& all, const std::vector<scenario::HostAddress>& more) {
+  const size_t before = all.size();
+  for (const scenario::HostAddress& address : more) {
+    if (!address.host.empty() && std::ranges::find(all, address) == all.end()) {
+      all.push_back(address);
+    }
+  }
+  return all.size() > before;
+}
+
 HostList in_local_racks(HostList list, uint32_t racks) {
   for (size_t host = 0; racks > 0 && host < list.hosts.size(); ++host) {
     list.hosts[host].rack = std::to_string(host * racks / list.hosts.size());

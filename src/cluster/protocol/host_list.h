@@ -8,23 +8,13 @@
 
 namespace simclock::cluster {
 
-struct ListedHost {
-  scenario::HostAddress address;  // Empty for a number that no host has now.
-  std::string rack;               // A host without one shares it with no other.
-  bool is_spare = false;
-  bool was_added = false;   // In mid-run, so the cluster file may not list it.
-  bool is_drained = false;  // It is not called, though the cluster file may list it.
-  SIMCLOCK_FIELDS(address, rack, is_spare, was_added, is_drained)
-};
-
-// The hosts that a run may call, by number. Only the ledger says which of them count, so a stale list costs no promise.
+// The hosts that a coordinator calls, by number. As an order, it tells an agent where to call them.
 struct HostList {
-  Version version;
   std::vector<ListedHost> hosts;
 
   // Empty for those that are not to be called.
   [[nodiscard]] std::vector<scenario::HostAddress> addresses() const;
-  SIMCLOCK_FIELDS(version, hosts)
+  SIMCLOCK_FIELDS(hosts)
 };
 
 // Any agent passes it on to its coordinator. It is repeated for as long as the answer is kUnderWay.
@@ -46,8 +36,14 @@ struct HostAnswer {
   Kind kind = Kind::kUnderWay;
   std::string text;  // The host's name, or why it is refused.
   uint64_t id = 0;
+
+  // Any other is the agent's own. It may be cut off from the coordinator.
+  [[nodiscard]] bool is_from_coordinator() const { return id != 0; }
   SIMCLOCK_FIELDS(kind, text, id)
 };
+
+// Those that it lacks, unless they are empty. Returns whether there were any.
+bool add_addresses(std::vector<scenario::HostAddress>& all, const std::vector<scenario::HostAddress>& more);
 
 // Deals the hosts out among so many racks, in order. With none, it changes nothing.
 HostList in_local_racks(HostList list, uint32_t racks);

@@ -12,7 +12,8 @@
 namespace simclock::cluster {
 namespace {
 
-const Verdict kSuperseded{Verdict::Kind::kSuperseded, "another coordinator has taken over the run"};
+const Verdict kSuperseded{Verdict::Kind::kSuperseded, "another coordinator has taken over the run", Remedy::kSuccessor};
+constexpr Duration kRestWhileAhead = 2s;
 
 }  // namespace
 
@@ -21,16 +22,11 @@ void Leader::on_connected(HostId host, uint32_t machine, const Vote& vote) {
   // A rehearsal's epoch that a host would refuse must not be put to the vote.
   const bool outbids_rehearsal = rehearsal_ && vote.promised > rehearsal_->team().epoch;
   highest_epoch_ = std::max(highest_epoch_, vote.promised.number + (outbids_rehearsal ? 1 : 0));
-  if (latest_) {
-    compare_histories((driver_ ? driver_->proposal() : *latest_).ledger, {{host, vote}});
-  }
-  if (verdict_) {
+  if (const History* own = scene().history; verdict_ || (own != nullptr && !meet(host, vote, own->ledger))) {
     return;
   }
   if (!election_ && !driver_) {
     votes_at_start_[host] = vote;
-  } else if (belongs_to_rival(vote)) {
-    end(kSuperseded);
   } else if (election_ && vote.promised > epoch_) {
     call_election(true);
   } else if (election_) {
@@ -38,18 +34,46 @@ void Leader::on_connected(HostId host, uint32_t machine, const Vote& vote) {
   }
 }
 
-// A mere promise to a rival proves nothing: it may have found no quorum.
-bool Leader::belongs_to_rival(const Vote& vote) const {
-  return latest_ && vote.accepted &&
-         vote.accepted->ledger.version > (driver_ ? driver_->proposal() : *latest_).ledger.version &&
-         latest_->ledger.version.epoch.coordinator == policy_.coordinator;
+// A coordinator keeps to the history that it began with. A mere promise to a rival proves nothing: that one may have
+// found no quorum.
+bool Leader::meet(HostId host, const Vote& vote, const Ledger& own) {
+  compare_histories(own, {{host, vote}});
+  const std::optional<Instant> saved_apart = saved_apart_from(own, vote);
+  const bool is_outdone =
+      vote.accepted && own.version.epoch.coordinator == policy_.coordinator && prevails(vote.accepted->ledger, own);
+  const bool is_ahead = saved_apart && *saved_apart > proven_part_of(own).shown_until;
+  // A deputy leaves the other history to its successor. A command's folder has this one, so it records the rest again.
+  if (policy_.is_deputy ? is_outdone || is_ahead : is_outdone && !is_of_other_history(vote, own)) {
+    end(kSuperseded);
+  } else if (is_ahead && !verdict_) {
+    roster_.of(host).refusal = "it has saved more of another history, and stays out until the run has come as far";
+    roster_.disconnect(host, true, now_);
+    if (election_) {
+      election_->forget(host);
+    } else if (membership_) {
+      membership_->forget(host);
+    }
+    io_.drop(host, roster_.of(host).refusal, kRestWhileAhead);
+  }
+  return !verdict_ && !is_ahead;
 }
 
-// If the run goes on, the other history's hosts become members, and drop what they have of it.
+// If the run goes on, the other history's hosts set it aside, and become members.
 void Leader::compare_histories(const Ledger& ledger, const std::map<HostId, Vote>& votes) {
-  if (const auto finding = find_other_history(ledger, votes, policy_.repeatable)) {
-    policy_.repeatable ? io_.warn(*finding) : end({Verdict::Kind::kFailed, *finding});
+  if (const auto other = find_other_history(ledger, votes, policy_.repeatable)) {
+    other->is_fatal ? end({Verdict::Kind::kFailed, other->text}) : io_.warn(other->text);
   }
+}
+
+std::optional<Verdict> Leader::objection_to(const Ledger& ledger) const {
+  if (policy_.is_deputy && !ledger.custody.is_with_hosts()) {
+    return Verdict{Verdict::Kind::kSuperseded, "the run is no longer left to its hosts", Remedy::kSuccessor};
+  }
+  if (const auto& surveyed = policy_.surveyed;
+      surveyed && ledger.version > surveyed->first && !ledger.charter.says_the_same_as(surveyed->second)) {
+    return Verdict{Verdict::Kind::kOutdated, "another coordinator keeps changing the run's hosts", Remedy::kSuccessor};
+  }
+  return std::nullopt;
 }
 
 Scene Leader::scene() const {
@@ -62,6 +86,7 @@ void Leader::found(History seed) {
   adopts_ = !is_new_run_;
   recoveries_.inherit(seed.ledger.recoveries);
   policy_.first_epoch = seed.ledger.version.epoch.number + 1;
+  seed.ledger.custody = {};
   latest_ = std::move(seed);
   call_election();
   advance();
@@ -71,9 +96,8 @@ void Leader::resume(std::optional<Instant> reached, std::optional<History> recal
   recalled_ = std::move(recalled);
   const auto newest = newest_history(votes_at_start_);
   if (!newest) {
-    return end({Verdict::Kind::kFailed, "no majority: no host that could join has this run's data" +
-                                            roster_.explain_absences(last_cause_) +
-                                            ". If it was stopped as it began, `resume --as-new-run` starts it again"});
+    return fail_for({Obstacle::Kind::kNoMajority, "no majority: no host that could join has this run's data"},
+                    ". If it was stopped as it began, `resume --as-new-run` starts it again");
   }
   compare_histories(newest->ledger, votes_at_start_);
   if (verdict_) {
@@ -81,7 +105,10 @@ void Leader::resume(std::optional<Instant> reached, std::optional<History> recal
   }
   // Asking for promises would stop a coordinator that is doing well on the other side of a partition.
   if (const auto reason = lacking_quorum(newest->ledger, votes_at_start_)) {
-    return end({Verdict::Kind::kFailed, *reason + roster_.explain_absences(last_cause_)});
+    return fail_for({Obstacle::Kind::kNoMajority, *reason}, "");
+  }
+  if (const auto objection = objection_to(newest->ledger)) {
+    return end(*objection);
   }
   if (reached && !newest->ledger.outcome) {
     recoveries_.reached(std::max(*reached, newest->ledger.shown_until), now_);
@@ -115,7 +142,7 @@ void Leader::call_election(bool keeps_workers) {
   }
   epoch_ = rehearsal_ ? rehearsal_->team().epoch : Epoch{++highest_epoch_, policy_.coordinator};
   epoch_began_ = now_;
-  election_.emplace();
+  election_.emplace(latest_ ? Candidate::kIncumbent : Candidate::kNewcomer);
   for (const HostId host : roster_.connected()) {
     ask_for_promise(host);
   }
@@ -182,7 +209,12 @@ void Leader::dispatch(HostId host, const Notice& notice) {
     }
     return act(recovery_.on_trouble(scene(), host, *trouble));
   }
-  if (const auto* promise = std::get_if<Promised>(&notice.body); promise != nullptr && election_) {
+  const auto* promise = std::get_if<Promised>(&notice.body);
+  if (const History* own = scene().history;
+      promise != nullptr && own != nullptr && !meet(host, promise->vote, own->ledger)) {
+    return;
+  }
+  if (promise != nullptr && election_) {
     if (survivors_) {
       survivors_->on_promised(host, *promise);
     }
@@ -203,7 +235,7 @@ void Leader::dispatch(HostId host, const Notice& notice) {
                           }
                         },
                         [&](const Probed& answer) { membership.on_probed(host, answer, now_); },
-                        [&](const Promised& promise) { membership.on_promised(host, promise); },
+                        [&](const Promised& answer) { membership.on_promised(host, answer); },
                         [&](const Logged& logged) { driver.on_logged(host, logged); },
                         [&](const Listed& answer) { driver.on_listed(host, answer); },
                         [&](const engine::PermitWanted& wanted) { driver.on_permit_wanted(wanted.until); },
@@ -427,18 +459,22 @@ void Leader::advance_election(const Election& election) {
     cut_search_->conclude();
     cut_search_.reset();
   }
-  std::optional<History> history = newest_history(election.votes(), latest_ ? latest_ : recalled_);
+  const bool has_proposed = latest_ && latest_->ledger.version.epoch.coordinator == policy_.coordinator;
+  std::optional<History> history =
+      has_proposed ? latest_ : newest_history(election.votes(), latest_ ? latest_ : recalled_);
   compare_histories(history ? history->ledger : Ledger{}, election.votes());
   if (const auto count = history ? election.holdings().count_copies(history->ledger, std::identity{}) : std::nullopt;
       count && count->hosts < policy_.copies) {
     note_copies_left(count->hosts);
   }
-  if (verdict_ ||
-      std::ranges::any_of(election.votes(), [this](const auto& each) { return belongs_to_rival(each.second); })) {
-    return end(kSuperseded);
+  if (const auto objection = history && !latest_ ? objection_to(history->ledger) : std::nullopt) {
+    end(*objection);
+  }
+  if (verdict_) {
+    return;
   }
   const auto obstacle = history ? recovery_.fallback().obstacle_to(election, *history, hosts_to_search())
-                                : "no majority: no host has this run's data";
+                                : Obstacle{Obstacle::Kind::kNoMajority, "no majority: no host has this run's data"};
   if (history && history->ledger.version.epoch.number >= epoch_.number) {
     // Records are known by their epoch's number alone.
     highest_epoch_ = history->ledger.version.epoch.number;
@@ -456,12 +492,22 @@ size_t Leader::hosts_to_search() const {
   return adopts_ && reading_ == Reading::kNotAsked ? 0 : roster_.where(&HostStanding::is_listed).size();
 }
 
-void Leader::await_missing_hosts(const std::string& obstacle) {
-  awaiting_ = obstacle;
-  const int timeouts = roster_.where(&HostStanding::went_silent).empty() ? 1 : kTimeoutsToAwaitSilent;
+void Leader::await_missing_hosts(const Obstacle& obstacle) {
+  awaiting_ = obstacle.reason;
+  // It may be the deputy that is cut off, and no other host takes over while one still hears it.
+  const bool makes_way = policy_.is_deputy && obstacle.kind == Obstacle::Kind::kNoMajority && latest_ &&
+                         has_quorum({undrained_hosts(latest_->ledger.charter)}, latest_->ledger.electorates.back());
+  const int timeouts = makes_way || roster_.where(&HostStanding::went_silent).empty() ? 1 : kTimeoutsToAwaitSilent;
   if (now_ >= std::max({epoch_began_, back_at_, rested_at_}) + timeouts * policy_.host_timeout) {
-    end({Verdict::Kind::kFailed, obstacle + roster_.explain_absences(last_cause_) + kResumeAdvice});
+    fail_for(obstacle, kResumeAdvice);
   }
+}
+
+void Leader::fail_for(const Obstacle& obstacle, const std::string& advice) {
+  const bool some_are_away = roster_.connected().size() < roster_.where(&HostStanding::is_listed).size();
+  end({Verdict::Kind::kFailed, obstacle.reason + roster_.explain_absences(last_cause_) + advice,
+       some_are_away || obstacle.kind == Obstacle::Kind::kNoMajority ? Remedy::kMoreHosts : Remedy::kNone,
+       obstacle.kind == Obstacle::Kind::kLostLog});
 }
 
 void Leader::start_driver(const Election& election, History history) {
@@ -471,7 +517,7 @@ void Leader::start_driver(const Election& election, History history) {
   if (const auto why = history.ledger.outcome
                            ? std::nullopt
                            : roster_.find_lack_of_runners(team.members, history.ledger.shown_until)) {
-    return await_missing_hosts("no host can run the guests: " + *why);
+    return await_missing_hosts({Obstacle::Kind::kNoRunner, "no host can run the guests: " + *why});
   }
   roster_.stocks().recall(history.manifest);
   if (recovery_.fallback().apply(election, history, epoch_, hosts_to_search())) {
@@ -509,6 +555,9 @@ void Leader::start_driver(const Election& election, History history) {
   recovery_.begin_epoch(deployment.placed());
   recoveries_.note_members(history.ledger.members(), team.members);
   history.ledger.recoveries = recoveries_.entries();
+  if (Custody& custody = history.ledger.custody; !policy_.is_deputy && custody.holder != Custody::Holder::kCommand) {
+    custody = {.term = custody.term, .since = epoch_.number};
+  }
   if (!team.keeps_two_copies()) {
     std::map<HostId, Vote> others = election.votes();
     others.erase(*team.members.begin());

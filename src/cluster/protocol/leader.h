@@ -19,6 +19,14 @@ inline constexpr Duration kTimeToReachLastCheckpoint = 15s;
 // A partition or a reboot often ends within this many host timeouts.
 inline constexpr int kTimeoutsToAwaitSilent = 12;
 
+// Reaching the hosts takes a coordinator a few timeouts, in which it gives no sign.
+inline constexpr int kTimeoutsOfSilence = 6;
+
+// For one that is starting, or taking over from one that was lost.
+inline Duration time_to_await_coordinator(Duration host_timeout) {
+  return std::max<Duration>(kTimeoutsToAwaitSilent * host_timeout, 15s);
+}
+
 // A coordinator's side of the protocol, without I/O: it holds the elections that begin epochs, and carries out what
 // the RecoveryPolicy makes of each fault. After any call, look at verdict().
 class Leader {
@@ -75,6 +83,7 @@ class Leader {
   [[nodiscard]] const StockBook& stocks() const { return roster_.stocks(); }
   [[nodiscard]] bool is_interrupted() const { return interrupted_at_.has_value(); }
   [[nodiscard]] Epoch epoch() const { return epoch_; }
+  [[nodiscard]] uint32_t id() const { return policy_.coordinator; }
   // Whether it has ever won an election, and so knows the run's history.
   [[nodiscard]] bool has_led() const { return latest_.has_value(); }
   // Of the connected hosts, and for how long.
@@ -99,6 +108,8 @@ class Leader {
   // And for how long they have been.
   [[nodiscard]] std::pair<Hosts, Duration> awaited_voters() const;
   [[nodiscard]] size_t hosts_to_search() const;
+  // Returns whether the host may stay.
+  bool meet(HostId host, const Vote& vote, const Ledger& own);
   void compare_histories(const Ledger& ledger, const std::map<HostId, Vote>& votes);
   [[nodiscard]] Duration time_to_suspect() const;
   void consider_rehearsing(const EpochDriver& driver);
@@ -110,12 +121,14 @@ class Leader {
   void ask_for_promise(HostId host);
   void advance();
   void advance_election(const Election& election);
-  void await_missing_hosts(const std::string& obstacle);
+  void await_missing_hosts(const Obstacle& obstacle);
+  void fail_for(const Obstacle& obstacle, const std::string& advice);
+  // Why this coordinator must not go on from another's ledger, if so.
+  [[nodiscard]] std::optional<Verdict> objection_to(const Ledger& ledger) const;
   void start_driver(const Election& election, History history);
   void advance_driver(EpochDriver& driver);
   void keep_back_leavers(const std::string& why);
   void after_checkpoint(EpochDriver& driver);
-  [[nodiscard]] bool belongs_to_rival(const Vote& vote) const;
 
   Policy policy_;
   ProtocolIo& io_;

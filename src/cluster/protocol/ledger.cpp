@@ -24,6 +24,16 @@ Hosts hosts_of(const Electorate& electorate) {
   return hosts;
 }
 
+Electorate undrained_hosts(const Charter& charter) {
+  Electorate undrained;
+  for (HostId host = 0; host < charter.hosts.size(); ++host) {
+    if (const ListedHost& its = charter.hosts[host]; its.disk && !its.is_released()) {
+      undrained.emplace(host, *its.disk);
+    }
+  }
+  return undrained;
+}
+
 std::string Epoch::name() const { return fmt::format("{:06}-{:08x}", number, coordinator); }
 
 std::string CheckpointId::folder() const {
@@ -46,6 +56,13 @@ Hosts Ledger::members() const {
   Hosts hosts = electorates.empty() ? Hosts{} : hosts_of(electorates.back());
   std::erase_if(hosts, [this](HostId host) { return witnesses.contains(host); });
   return hosts;
+}
+
+bool Ledger::releases(uint64_t disk) const {
+  const auto lacks_it = [&](const Electorate& electorate) {
+    return std::ranges::count(electorate, disk, &Electorate::value_type::second) == 0;
+  };
+  return std::ranges::all_of(electorates, lacks_it) && lacks_it(undrained_hosts(charter));
 }
 
 bool Ledger::proves_its_standing() const {

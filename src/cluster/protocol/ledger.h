@@ -13,6 +13,7 @@
 #include "base/fields.h"
 #include "base/packet.h"
 #include "base/time.h"
+#include "cluster/protocol/charter.h"
 #include "engine/piece_label.h"
 #include "engine/planner.h"
 #include "guest/guest.h"
@@ -55,6 +56,8 @@ using Electorate = std::map<HostId, uint64_t>;
 inline constexpr uint64_t kAnyDisk = 0;
 
 Hosts hosts_of(const Electorate& electorate);
+// Whether they vote just now or are lost.
+Electorate undrained_hosts(const Charter& charter);
 
 // The first `length` bytes of a file in a host's folder for the run.
 struct StoredFile {
@@ -173,6 +176,8 @@ struct Ledger {
   Instant announceable_until;
   uint64_t seal = 0;  // Unless it is whole: the hash of its past, which it then lacks. See sealed_past.h.
   uint32_t wanted_copies = 2;
+  Charter charter;
+  Custody custody;
 
   [[nodiscard]] std::vector<StoredFile> logs() const;
   // Of its own epoch, in a run that goes on.
@@ -180,6 +185,8 @@ struct Ledger {
     return !outcome && !logs_by_epoch.empty() && logs_by_epoch.back().logs.empty();
   }
   [[nodiscard]] Hosts members() const;
+  // Whether that disk is no voter, and is not one of the undrained hosts either.
+  [[nodiscard]] bool releases(uint64_t disk) const;
   // Of all that is shown. A host that has just returned to a lone one does not have it yet.
   [[nodiscard]] uint32_t copies() const {
     return saved_until >= shown_until && members().size() > 1
@@ -191,10 +198,17 @@ struct Ledger {
   [[nodiscard]] bool proves_its_standing() const;
   // Something that is shown, or the checkpoint, rests on all that was recorded before this.
   [[nodiscard]] Instant final_until() const { return std::max(shown_until, checkpoint.at); }
-  SIMCLOCK_FIELDS(version, electorates, shown_until, saved_until, checkpoint, logs_by_epoch, recoveries, outcome,
-                  SinceFormat(3, ancestors), SinceFormat(4, witnesses), SinceFormat(4, announceable_until),
-                  SinceFormat(4, last_commit), SinceFormat(4, committed), SinceFormat(6, seal),
-                  SinceFormat(6, wanted_copies))
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(version, electorates, shown_until, saved_until, checkpoint, logs_by_epoch, recoveries, outcome,
+            SinceFormat(3, ancestors), SinceFormat(4, witnesses), SinceFormat(4, announceable_until),
+            SinceFormat(4, last_commit), SinceFormat(4, committed), SinceFormat(6, seal),
+            SinceFormat(6, wanted_copies));
+    if (seal == 0) {
+      archive(SinceFormat(7, charter), SinceFormat(7, custody));
+    }
+  }
 };
 
 struct History {

@@ -19,6 +19,22 @@ bool descends_from(const Ledger& ledger, const Version& commit) {
   });
 }
 
+// What both histories have recorded before this is the same, in the same logs.
+Instant parting_instant(const Ledger& one, const Ledger& other) {
+  Instant parting = kNever;
+  for (const auto& [own, others] : {std::tie(one, other), std::tie(other, one)}) {
+    const std::vector<Version> lineage = lineage_of(own);
+    const std::vector<Version> foreign = lineage_of(others);
+    const auto first_own = std::ranges::mismatch(lineage, foreign, {}, &Version::epoch, &Version::epoch).in1;
+    if (first_own == lineage.end()) {
+      continue;
+    }
+    const auto logs = std::ranges::lower_bound(own.logs_by_epoch, first_own->epoch.number, {}, &EpochLogs::epoch);
+    parting = std::min(parting, logs == own.logs_by_epoch.end() ? own.final_until() : logs->takes_over_at);
+  }
+  return parting;
+}
+
 }  // namespace
 
 std::optional<Version> last_proven_commit(const Ledger& ledger) {
@@ -59,9 +75,11 @@ Ledger saved_part_of(const Ledger& newest, const std::map<HostId, Vote>& votes) 
   }
   std::ranges::sort(held, std::greater{}, &Ledger::version);
   // A voter that is more than a step behind has been rolled back, and shows nothing.
-  const bool is_second_sound = held.size() > 1 && !held[1].electorates.empty() &&
-                               held[1].version >= last_proven_commit(newest).value_or(Version{});
-  return proven_part_of(is_second_sound ? held[1] : newest);
+  std::erase_if(held, [proven = last_proven_commit(newest).value_or(Version{})](const Ledger& each) {
+    return each.electorates.empty() || each.version < proven;
+  });
+  const size_t copies = std::min<size_t>(held.size(), newest.wanted_copies);
+  return proven_part_of(copies > 1 ? held[copies - 1] : newest);
 }
 
 Instant saved_beside_lone_host(const Ledger& ledger, const std::map<HostId, Vote>& others,
@@ -89,24 +107,81 @@ bool have_parted(const Ledger& one, const Ledger& other) {
   return commit && !newer.ancestors.empty() && !descends_from(newer, *commit);
 }
 
-std::optional<std::string> find_other_history(const Ledger& ledger, const std::map<HostId, Vote>& votes,
-                                              bool repeatable) {
-  std::vector<std::string> names;
+bool prevails(const Ledger& one, const Ledger& other) {
+  const auto merit = [](const Ledger& ledger) {
+    const Ledger proven = proven_part_of(ledger);
+    const bool has_saved_end = proven.outcome && proven.saved_until >= proven.outcome->end;
+    return std::tuple(proven.saved_until, has_saved_end, ledger.members().size() > 1, ledger.version);
+  };
+  return have_parted(one, other) ? merit(one) > merit(other) : one.version > other.version;
+}
+
+std::optional<History> newest_history(const std::map<HostId, Vote>& votes, const std::optional<History>& known) {
+  std::vector<const History*> histories(known ? 1 : 0, known ? &*known : nullptr);
   for (const auto& [host, vote] : votes) {
-    const bool has_confirmed_another =
-        Version{} < vote.confirmed && vote.confirmed < ledger.version && !descends_from(ledger, vote.confirmed);
-    if (has_confirmed_another || (vote.accepted && have_parted(ledger, vote.accepted->ledger))) {
-      names.push_back(host_name(host));
+    if (vote.accepted) {
+      histories.push_back(&*vote.accepted);
     }
   }
-  if (names.empty()) {
+  // So each history is first met at its newest ledger, and no older one of the same can displace that.
+  std::ranges::stable_sort(histories, std::greater{}, [](const History* each) { return each->ledger.version; });
+  const History* best = nullptr;
+  for (const History* each : histories) {
+    best = best == nullptr || prevails(each->ledger, best->ledger) ? each : best;
+  }
+  return best == nullptr ? std::nullopt : std::optional(*best);
+}
+
+bool is_behind(const Ledger& ledger, const std::map<HostId, Vote>& votes) {
+  return std::ranges::any_of(votes, [&](const auto& each) {
+    const Vote& vote = each.second;
+    return is_of_other_history(vote, ledger) ? vote.confirmed_until > ledger.shown_until
+                                             : vote.confirmed > ledger.version;
+  });
+}
+
+bool is_of_other_history(const Vote& vote, const Ledger& ledger) {
+  const bool has_confirmed_another =
+      Version{} < vote.confirmed && vote.confirmed < ledger.version && !descends_from(ledger, vote.confirmed);
+  return has_confirmed_another || (vote.accepted && have_parted(ledger, vote.accepted->ledger));
+}
+
+std::optional<Instant> saved_apart_from(const Ledger& ledger, const Vote& vote) {
+  if (!is_of_other_history(vote, ledger)) {
     return std::nullopt;
   }
-  return fmt::format(
-      "the run has two histories, since disks were rolled back: what {} saved is not what the others went on from. {}",
-      fmt::join(names, ", "),
-      repeatable ? "The run repeats exactly, so this changes no result"
-                 : "With `cpu: measured` they differ; `simclock resume --as-new-run` goes on from one of them");
+  if (!vote.accepted) {
+    return vote.confirmed_until;
+  }
+  const Ledger& other = vote.accepted->ledger;
+  const Instant saved = std::max(vote.confirmed_until, proven_part_of(other).saved_until);
+  // Formats before the fourth do not say where an epoch took over.
+  const Instant parting = parting_instant(ledger, other);
+  return saved > parting || parting == kNever ? std::optional(saved) : std::nullopt;
+}
+
+std::optional<OtherHistory> find_other_history(const Ledger& ledger, const std::map<HostId, Vote>& votes,
+                                               bool repeatable) {
+  Hosts hosts;
+  bool has_saved = false;
+  for (const auto& [host, vote] : votes) {
+    if (is_of_other_history(vote, ledger)) {
+      hosts.insert(host);
+      has_saved |= saved_apart_from(ledger, vote).has_value();
+    }
+  }
+  if (hosts.empty()) {
+    return std::nullopt;
+  }
+  const char* upshot = repeatable ? "The run repeats exactly, so this changes no result"
+                       : has_saved
+                           ? "With `cpu: measured` they differ; `simclock resume --as-new-run` goes on from one of them"
+                           : "None of that was saved, so this changes no result";
+  return OtherHistory{
+      fmt::format(
+          "the run has two histories, since disks were rolled back: what {} {} is not what the others went on from. {}",
+          host_names(hosts), has_saved ? "saved" : "recorded", upshot),
+      has_saved && !repeatable};
 }
 
 }  // namespace simclock::cluster

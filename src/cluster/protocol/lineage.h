@@ -18,7 +18,7 @@ std::optional<Version> last_proven_commit(const Ledger& ledger);
 Ledger proven_part_of(Ledger ledger);
 
 // What a command that commits nothing may call saved, if `newest` is the newest of `votes`. It is no less than a
-// coordinator has announced, if any voter of that time answers. If all answer, any one of them may then be lost.
+// coordinator has announced, if any voter of that time answers. If all answer, as many can prove it as keep a copy.
 Ledger saved_part_of(const Ledger& newest, const std::map<HostId, Vote>& votes);
 
 // What stays saved when one host goes on alone from `ledger`, which the others may lack. What only the lone host can
@@ -32,8 +32,29 @@ History founding_history(uint32_t hosts);
 // Whether the newer of the two lacks a commit that the older one proves.
 bool have_parted(const Ledger& one, const Ledger& other);
 
+// Whether `one` is to be gone on from rather than `other`. In one history that is the newer. Of two histories it is the
+// one that was saved further, whatever its epoch.
+bool prevails(const Ledger& one, const Ledger& other);
+
+// The one that prevails among what `votes` have accepted and `known`.
+std::optional<History> newest_history(const std::map<HostId, Vote>& votes, const std::optional<History>& known = {});
+
+// Whether some of `votes` know of a newer commit in the ledger's history. Only clerks, or the results folder, have
+// that.
+bool is_behind(const Ledger& ledger, const std::map<HostId, Vote>& votes);
+
+bool is_of_other_history(const Vote& vote, const Ledger& ledger);
+
+// How far the vote shows another history than the ledger's to be saved, if that is beyond where the two parted.
+std::optional<Instant> saved_apart_from(const Ledger& ledger, const Vote& vote);
+
+struct OtherHistory {
+  std::string text;
+  bool is_fatal = false;  // It has saved records that the run would not give again.
+};
+
 // Says which of `votes` hold another history than `ledger`, if any do.
-std::optional<std::string> find_other_history(const Ledger& ledger, const std::map<HostId, Vote>& votes,
-                                              bool repeatable);
+std::optional<OtherHistory> find_other_history(const Ledger& ledger, const std::map<HostId, Vote>& votes,
+                                               bool repeatable);
 
 }  // namespace simclock::cluster

@@ -32,7 +32,8 @@ struct Confirm {
   uint64_t sequence = 0;
   std::vector<StoredFile> logs;      // The growing ones that the host keeps, as that ledger has them.
   std::optional<Version> committed;  // A commit that has taken the run further, to be synced as Vote::confirmed.
-  SIMCLOCK_FIELDS(sequence, logs, committed)
+  Instant saved_until;               // By that commit.
+  SIMCLOCK_FIELDS(sequence, logs, committed, saved_until)
 };
 
 struct Wanted {
@@ -143,10 +144,15 @@ struct Probe {
   SIMCLOCK_FIELDS(hosts)
 };
 
+// A committed ledger says that the host is drained. It notes that on its disk, and hangs up.
+struct Release {
+  SIMCLOCK_NO_FIELDS
+};
+
 struct Order {
   Epoch epoch;
   std::variant<Prepare, Commit, Confirm, Obtain, Start, Hold, EndHold, Prune, Discard, Rehearse, List, CallRoll, Permit,
-               FilePart, ExpectBeats, Probe, HostList, HostAnswer>
+               FilePart, ExpectBeats, Probe, HostList, HostAnswer, Release>
       body;
   SIMCLOCK_FIELDS(epoch, body)
 };

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cluster/protocol/messages.h"
+#include "cluster/protocol/remedy.h"
 
 namespace simclock::cluster {
 
@@ -34,10 +35,12 @@ struct Verdict {
     kFailed,
     kUnfit,       // A host cannot run it, and nothing was started.
     kSuperseded,  // Another coordinator has the run now.
+    kOutdated,    // The run's hosts or settings have changed since they were looked up, and nothing was proposed.
   };
   Kind kind = Kind::kFailed;
   std::string reason;
-  bool is_of_own_machine = false;  // The coordinator's disk or network failed, and not the run.
+  Remedy remedy = Remedy::kNone;
+  bool lacks_log = false;  // No host that answers has a sound copy of one.
 };
 
 // All that the protocol does to the outside. No call may call back into it.
@@ -77,6 +80,8 @@ class ProtocolIo {
   [[nodiscard]] virtual Fingerprints files_read(Instant before) const = 0;
   // Hashes of what else they have been told about those, each by its guest::question_about.
   [[nodiscard]] virtual Fingerprints answers_given() const = 0;
+  // For the next ledger.
+  [[nodiscard]] virtual const Charter& charter() const = 0;
   // The ledger is committed, so users may see it.
   virtual void publish(const Ledger& ledger) = 0;
   // For the user, and the summary. The same warning may come again.
@@ -94,7 +99,10 @@ struct Policy {
   Duration host_timeout = 5s;
   uint32_t copies = 2;
   Duration commit_gap = 100ms;
-  size_t clerks = 7;  // As for Committer.
+  size_t clerks = 7;       // As for Committer.
+  bool is_deputy = false;  // It coordinates for the hosts, and so only while the run is left to them.
+  // Of the ledger from which it has its hosts and settings.
+  std::optional<std::pair<Version, Charter>> surveyed;
 };
 
 }  // namespace simclock::cluster

@@ -127,7 +127,7 @@ Decision RecoveryPolicy::on_lost_file(const Scene& scene, const EpochDriver::Los
   if (fallback_.can_do_without(loss.file, *scene.history, scene.driver->team().voters.size())) {
     return Restart{"", describe_lost_file(loss.file)};
   }
-  return Verdict{Verdict::Kind::kFailed, describe_lost_file(loss.file)};
+  return Verdict{.reason = describe_lost_file(loss.file), .lacks_log = loss.file.starts_with(kLogsFolder)};
 }
 
 Decision RecoveryPolicy::review_saving(const Scene& scene) {

@@ -29,11 +29,22 @@ struct Past {
   std::vector<Version> ancestors;
   std::vector<EpochLogs> logs_by_epoch;
   std::vector<Recovery> recoveries;
-  SIMCLOCK_FIELDS(electorates, ancestors, logs_by_epoch, recoveries)
+  Charter charter;
+  Custody custody;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(electorates, ancestors, logs_by_epoch, recoveries);
+    // The logs of the sixth format have seals that were made without these.
+    if (!charter.hosts.empty()) {
+      archive(charter, custody);
+    }
+  }
 
   static Past take_from(Ledger& ledger) {
-    return {std::exchange(ledger.electorates, {}), std::exchange(ledger.ancestors, {}),
-            take_all_but_last(ledger.logs_by_epoch), take_all_but_last(ledger.recoveries)};
+    return {std::exchange(ledger.electorates, {}),   std::exchange(ledger.ancestors, {}),
+            take_all_but_last(ledger.logs_by_epoch), take_all_but_last(ledger.recoveries),
+            std::exchange(ledger.charter, {}),       std::exchange(ledger.custody, {})};
   }
 
   void put_into(Ledger& ledger) && {
@@ -41,6 +52,8 @@ struct Past {
     ledger.ancestors = std::move(ancestors);
     put_first(logs_by_epoch, ledger.logs_by_epoch);
     put_first(recoveries, ledger.recoveries);
+    ledger.charter = std::move(charter);
+    ledger.custody = std::move(custody);
     ledger.seal = 0;
   }
 

@@ -5,6 +5,13 @@
 #include "cluster/protocol/sealed_past.h"
 
 namespace simclock::cluster {
+namespace {
+
+const Ledger kNoLedger;
+
+}  // namespace
+
+const Ledger& Vote::ledger() const { return accepted ? accepted->ledger : kNoLedger; }
 
 bool Vote::promise(Epoch epoch) {
   promised = std::max(promised, epoch);
@@ -55,19 +62,6 @@ bool has_quorum(const std::vector<Electorate>& electorates, const Electorate& vo
     return 2 * count > electorate.size() ||
            (count > 0 && 2 * count == electorate.size() && seated.contains(electorate.begin()->first));
   });
-}
-
-std::optional<History> newest_history(const std::map<HostId, Vote>& votes, std::optional<History> known) {
-  for (const auto& [host, vote] : votes) {
-    if (vote.accepted && (!known || vote.accepted->ledger.version > known->ledger.version)) {
-      known = vote.accepted;
-    }
-  }
-  return known;
-}
-
-bool is_behind(const Ledger& ledger, const std::map<HostId, Vote>& votes) {
-  return std::ranges::any_of(votes, [&](const auto& each) { return each.second.confirmed > ledger.version; });
 }
 
 Electorate voters_of(const std::map<HostId, Vote>& votes) {

@@ -12,14 +12,19 @@ struct Vote {
   uint64_t disk = 0;  // Drawn afresh whenever the agent finds no sound vote on its disk.
   Epoch promised;
   std::optional<History> accepted;
-  Version confirmed;  // The last commit of the clerks that this host has been told of.
+  Version confirmed;        // The last commit of the clerks that this host has been told of.
+  Instant confirmed_until;  // What that one called saved.
+
+  // Both are empty if it has accepted none.
+  [[nodiscard]] const Ledger& ledger() const;
+  [[nodiscard]] Version version() const { return ledger().version; }
 
   // Both return whether the agent agrees.
   bool promise(Epoch epoch);
   // `manifest` may be left out if the ledger's checkpoint is that of the last one accepted, and likewise its past.
   bool accept(const Ledger& ledger, const std::optional<CheckpointManifest>& manifest);
 
-  SIMCLOCK_FIELDS(disk, promised, accepted, confirmed)
+  SIMCLOCK_FIELDS(disk, promised, accepted, confirmed, confirmed_until)
 };
 
 // Under the seat's own number.
@@ -31,13 +36,6 @@ std::map<HostId, HostId> seat_voters(const Electorate& electorate, const Elector
 
 // Whether, in each electorate, `voters` are a majority, or exactly half with its lowest-numbered host.
 bool has_quorum(const std::vector<Electorate>& electorates, const Electorate& voters);
-
-// The newest of what `votes` have accepted and `known`.
-std::optional<History> newest_history(const std::map<HostId, Vote>& votes, std::optional<History> known = {});
-
-// Whether some of `votes` know of a commit that is newer than the ledger. Only clerks, or the results folder, have
-// that.
-bool is_behind(const Ledger& ledger, const std::map<HostId, Vote>& votes);
 
 Electorate voters_of(const std::map<HostId, Vote>& votes);
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/packet.h"
+#include "cluster/protocol/remedy.h"
 #include "cluster/results/wall_time.h"
 #include "records/analysis/assertions.h"
 
@@ -107,9 +108,8 @@ struct Summary {
   std::string coordinator;   // The address of the host that then coordinates it, if known.
 
   // These are not written.
-  Duration host_timeout{};
-  bool was_superseded = false;
-  bool another_may_succeed = false;  // It failed for a lack of hosts, or for its coordinator's own disk.
+  uint32_t coordinator_id = 0;  // As in its epochs.
+  Remedy remedy = Remedy::kNone;
   std::optional<std::set<GuestId>> finished_guests;  // Once the outcome is known.
   std::vector<std::string> missing_files;
 };

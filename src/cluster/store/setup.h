@@ -13,7 +13,6 @@
 namespace simclock::cluster {
 
 inline constexpr const char* kSetupFile = "setup";
-inline constexpr const char* kCharterFile = "charter";  // Only a run that has been left to its hosts has it.
 
 // The flags of `run` that a resumed run keeps.
 struct RunSettings {
@@ -33,6 +32,17 @@ struct RunSettings {
   Instant stop_at = kNever;  // A study's warm-up takes a checkpoint there, and never goes further.
   uint32_t copies = 2;
   uint32_t local_racks = 0;  // Local hosts are dealt out among so many, in order.
+
+  // The ledger has the last word on these.
+  [[nodiscard]] ChangeableSettings changeable() const {
+    return {checkpoint_every, host_timeout, stuck_timeout, copies};
+  }
+  void change_to(const ChangeableSettings& other) {
+    checkpoint_every = other.checkpoint_every;
+    host_timeout = other.host_timeout;
+    stuck_timeout = other.stuck_timeout;
+    copies = other.copies;
+  }
   SIMCLOCK_FIELDS(placement, core_limit, checkpoint_every, host_timeout, stuck_timeout, traced_guests,
                   SinceFormat(3, spares), SinceFormat(3, stop_at), SinceFormat(6, copies), SinceFormat(6, local_racks))
 };

@@ -7,9 +7,12 @@
 #include "base/file_descriptor.h"
 #include "base/serialize.h"
 #include "cluster/protocol/inherited_versions.h"
+#include "cluster/protocol/lineage.h"
 #include "cluster/store/disk.h"
+#include "cluster/store/earlier_charter.h"
 #include "cluster/store/logged_ledger.h"
 #include "cluster/store/sealed.h"
+#include "cluster/store/setup.h"
 #include "cluster/transport/key.h"
 
 namespace simclock::cluster {
@@ -21,6 +24,8 @@ constexpr const char* kVoteFile = "vote";
 constexpr const char* kSpareFile = "ledger";
 constexpr const char* kConfirmedFile = "confirmed";
 constexpr const char* kFounderFile = "founder";
+constexpr const char* kReleasedFile = "released";
+constexpr const char* kSetAsideFolder = "set-aside";
 constexpr const char* kSetAsidePrefix = "vote-set-aside-";
 constexpr std::string_view kVoteKind = "SCVOTE\n\n";
 constexpr std::string_view kConfirmedKind = "SCCONFM\n";
@@ -33,6 +38,12 @@ struct StoredVote {
   Epoch promised;
   std::optional<Ledger> ledger;
   SIMCLOCK_FIELDS(host, disk, promised, ledger)
+};
+
+struct Confirmed {
+  Version commit;
+  Instant saved_until;
+  SIMCLOCK_FIELDS(commit, SinceFormat(7, saved_until))
 };
 
 std::optional<StoredVote> decode_vote(const std::string& file) {
@@ -68,7 +79,9 @@ VoteFile::VoteFile(fs::path folder)
     : folder_(std::move(folder)), vote_{.disk = random_id()}, on_disk_(read_if_there(folder_ / kVoteFile)) {
   const std::string confirmed = read_if_there(folder_ / kConfirmedFile);
   if (const auto opened = unseal(kConfirmedKind, confirmed)) {
-    vote_.confirmed = decode_stored<Version>(std::string(opened->payload), opened->format);
+    const auto last = decode_stored<Confirmed>(std::string(opened->payload), opened->format);
+    vote_.confirmed = last.commit;
+    vote_.confirmed_until = last.saved_until;
   }
   const auto stored = decode_vote(on_disk_);
   if (!stored) {
@@ -83,6 +96,7 @@ VoteFile::VoteFile(fs::path folder)
     vote_.disk = stored->disk;
     vote_.accepted = History{*stored->ledger, *manifest};
     manifest_stamp_ = stamp_of(manifest_path(folder_, manifest->id));
+    add_earlier_charter(vote_.accepted->ledger, folder_);
   } else {
     is_suspect_ = true;
   }
@@ -113,6 +127,9 @@ std::optional<Ledger> VoteFile::lost_ledger() const {
       newest = std::move(stored->ledger);
     }
   }
+  if (newest) {
+    add_earlier_charter(*newest, folder_);
+  }
   return newest;
 }
 
@@ -125,7 +142,47 @@ void VoteFile::set_aside() {
   is_suspect_ = false;
 }
 
+// The folder is laid out as a run's is, so that `collect` can read it.
+void VoteFile::set_history_aside(const Ledger& next) const {
+  const DiskWait waiting(folder_);
+  const fs::path aside = fs::path(kSetAsideFolder) / std::max(vote_.version(), vote_.confirmed).epoch.name();
+  std::vector<fs::path> names{kSetupFile, kVoteFile};
+  for (const fs::path& log : list_folder(folder_ / kLogsFolder)) {
+    if (log.extension() == ".log" && !log.filename().string().starts_with(next.version.epoch.name())) {
+      names.push_back(kLogsFolder / log.filename());
+    }
+  }
+  make_folders_for(folder_, aside / log_name({}, 0));
+  for (const fs::path& name : names) {
+    if (const fs::path kept = folder_ / aside / name; stamp_of(folder_ / name)) {
+      // A try that was cut short may have left part of a copy.
+      fs::remove(kept);
+      share_file(folder_ / name, kept);
+      sync_or_forget(kept);
+    }
+  }
+  for (fs::path folder = aside / kLogsFolder; !folder.empty(); folder = folder.parent_path()) {
+    sync_path(folder_ / folder);
+  }
+  sync_path(folder_);
+  fs::remove(folder_ / kConfirmedFile);
+  sync_path(folder_);
+}
+
+void VoteFile::release() const { write_file_durably(folder_ / kReleasedFile, {}); }
+
+bool VoteFile::is_released() const { return stamp_of(folder_ / kReleasedFile).has_value(); }
+
 void VoteFile::save(HostId host, Vote vote) {
+  if (vote.version().epoch != vote_.version().epoch && is_of_other_history(vote_, vote.ledger())) {
+    set_history_aside(vote.ledger());
+    vote.confirmed = {};
+    vote.confirmed_until = kStart;
+  }
+  if (const DiskWait waiting(folder_); is_released()) {
+    fs::remove(folder_ / kReleasedFile);
+    sync_path(folder_);
+  }
   StoredVote stored{host, vote.disk, vote.promised};
   std::optional<FileStamp> manifest_stamp;
   if (vote.accepted) {
@@ -162,12 +219,12 @@ void VoteFile::save(HostId host, Vote vote) {
   }
 }
 
-void VoteFile::confirm(Version commit) {
+void VoteFile::confirm(Version commit, Instant saved_until) {
   if (commit <= vote_.confirmed) {
     return;
   }
   const fs::path path = folder_ / kConfirmedFile;
-  const std::string contents = seal(kConfirmedKind, encode(commit));
+  const std::string contents = seal(kConfirmedKind, encode(Confirmed{commit, saved_until}));
   const DiskWait waiting(path);
   if (const auto stamp = stamp_of(path); stamp && stamp->names == 1 && stamp->size == contents.size()) {
     FileDescriptor::open(path, O_WRONLY).write_all(as_view(contents));
@@ -176,6 +233,7 @@ void VoteFile::confirm(Version commit) {
     write_file_durably(path, as_view(contents));
   }
   vote_.confirmed = commit;
+  vote_.confirmed_until = saved_until;
 }
 
 bool VoteFile::void_if_tampered(std::optional<uint64_t> folder_inode) {
@@ -192,7 +250,8 @@ bool VoteFile::void_if_tampered(std::optional<uint64_t> folder_inode) {
     return false;
   }
   set_aside();
-  vote_ = {.disk = random_id(), .promised = vote_.promised, .confirmed = vote_.confirmed};
+  vote_.disk = random_id();
+  vote_.accepted.reset();
   return true;
 }
 

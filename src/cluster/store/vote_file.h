@@ -29,10 +29,14 @@ class VoteFile {
   // but still tells what was saved.
   [[nodiscard]] std::optional<Ledger> lost_ledger() const;
 
-  // Returns once the vote is on disk.
+  // Returns once the vote is on disk. A host cuts and removes logs only as its vote's ledger says. So if the new one is
+  // of another history, the old vote and its logs first get second names in set-aside/, which nothing cuts or removes.
   void save(HostId host, Vote vote);
   // The same for Vote::confirmed alone, which takes one sync of a few bytes.
-  void confirm(Version commit);
+  void confirm(Version commit, Instant saved_until);
+  // The run needs nothing of this host, until it next promises anything. Returns once that is on disk.
+  void release() const;
+  [[nodiscard]] bool is_released() const;
 
   // If the file is not as this object left it, the folder was removed or rolled back: gives up the vote for good, and
   // returns true. But if the folder no longer has that inode, another has taken its path, and that one's vote is left
@@ -42,6 +46,7 @@ class VoteFile {
  private:
   [[nodiscard]] std::vector<std::filesystem::path> lost_votes() const;
   void set_aside();
+  void set_history_aside(const Ledger& next) const;
 
   std::filesystem::path folder_;
   Vote vote_;

@@ -37,7 +37,7 @@ struct AddressBook {
   bool is_local = false;  // The command started the agents itself.
   // An agent's. It has the addresses from the coordinator, to which one such as `localhost` may mean another host.
   bool asks_who = false;
-  std::optional<HostAddress> coordinator;  // If a host coordinates the run.
+  std::optional<uint64_t> coordinators_disk;  // If a host coordinates the run.
   std::shared_ptr<LatestAddresses> latest = std::make_shared<LatestAddresses>();
 
   void update(std::vector<HostAddress> all) const;

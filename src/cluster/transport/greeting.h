@@ -12,7 +12,7 @@
 #include "base/content_id.h"
 #include "cluster/protocol/host_list.h"
 #include "cluster/protocol/vote.h"
-#include "cluster/transport/charter.h"
+#include "cluster/transport/caretaker_call.h"
 #include "cluster/transport/socket.h"
 
 namespace simclock::cluster {
@@ -80,7 +80,7 @@ struct BookedByOthers {
 struct Greeting {
   uint32_t wire_version = kWireVersion;
   std::string run;
-  std::variant<Inquiry, PeerCall, FileCall, BookingCall, CopyCheck, CaretakerCall, HostRequest> purpose;
+  std::variant<Inquiry, PeerCall, FileCall, BookingCall, CopyCheck, CaretakerCall, HostRequest, Ballot> purpose;
   Duration patience = 5s;  // The caller gives up on an agent that sends nothing for this long.
   bool asks_who = false;   // The first answer is then JoinedAs.
   SIMCLOCK_FIELDS(wire_version, run, purpose, patience, asks_who)
@@ -121,14 +121,12 @@ struct Facts {
   Vote vote;
   Inventory inventory;
   uint64_t setup_checksum = 0;  // 0 if it has no sound setup.
-  Version host_list;
   // Only if its vote has no ledger: see VoteFile.
   bool has_lost_vote = false;
   std::optional<Ledger> lost_ledger;
   std::optional<std::string> failure;  // Why it could not find out. Nothing else is then told.
   SIMCLOCK_FIELDS(wire_version, build, instance, data_folder, capacity, defect, fingerprints, traits, round_trip,
-                  core_time, host, founded_as, vote, inventory, setup_checksum, host_list, has_lost_vote, lost_ledger,
-                  failure)
+                  core_time, host, founded_as, vote, inventory, setup_checksum, has_lost_vote, lost_ledger, failure)
 };
 
 // More than a jumbo frame. It goes each way at a join, so that a host that exchanges only small packets stays out.
@@ -159,8 +157,10 @@ struct Join {
   std::set<std::string> disputed_steps;  // Of the hosts' ways to the programs.
   std::string ballast;
   Loan loan;
+  bool is_by_deputy = false;  // Who then gives way to a user's command.
 
-  SIMCLOCK_FIELDS(host, addresses, host_timeout, setup_bytes, adopts, founds, disputed_steps, ballast, loan)
+  SIMCLOCK_FIELDS(host, addresses, host_timeout, setup_bytes, adopts, founds, disputed_steps, ballast, loan,
+                  is_by_deputy)
 };
 
 struct Joined {

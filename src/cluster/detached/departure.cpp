@@ -1,0 +1,138 @@
+#include "cluster/detached/departure.h"
+
+#include <fmt/format.h>
+
+#include "base/parallel.h"
+#include "cluster/protocol/leader.h"
+#include "cluster/protocol/lineage.h"
+#include "cluster/store/disk.h"
+
+namespace simclock::cluster {
+namespace {
+
+constexpr Duration kAskEvery = 100ms;
+constexpr Duration kTimeToAnswer = 2s;
+// A coordinator that is there calls a lost host several times in this.
+constexpr Duration kTimeToBeCalled = 3s;
+
+// Its end is saved on as many hosts as it will ever be.
+bool is_finished(const Ledger& ledger) {
+  return ledger.outcome && ledger.electorates.size() == 1 && (!ledger.last_commit || ledger.proves_its_standing());
+}
+
+// This host's leaving of one run.
+class Departure {
+ public:
+  enum class State : uint8_t { kBound, kFree, kStranded };
+
+  Departure(Agent& agent, Caretakers& caretakers, std::string run)
+      : agent_(agent), caretakers_(caretakers), run_(std::move(run)) {}
+
+  [[nodiscard]] State state() const { return state_; }
+  [[nodiscard]] const std::string& problem() const { return problem_; }
+
+  void advance() try {
+    const Seat seat = agent_.seat_in(run_);
+    if (!seat.is_at_work && is_free_by_own_disk(seat)) {
+      return set_free();
+    }
+    const HostAnswer answer = agent_.ask_coordinator(run_, {HostRequest::Kind::kLeave});
+    if (answer.is_from_coordinator()) {
+      heard_at_ = WallClock::now();
+    } else if (seat.vote.accepted ? is_free_by_others(seat) : answer.kind == HostAnswer::Kind::kNoCoordinator) {
+      return set_free();
+    }
+    if (answer.kind == HostAnswer::Kind::kRefused && std::exchange(refusal_, answer.text) != answer.text) {
+      agent_.log(fmt::format("staying in run {}: {}", run_, refusal_));
+    }
+    const bool expects_one = is_looked_after_ || answer.kind != HostAnswer::Kind::kNoCoordinator;
+    const Duration timeout = seat.vote.ledger().charter.settings.host_timeout;
+    wait_or_give_up(expects_one ? time_to_await_coordinator(timeout) : kTimeToBeCalled,
+                    "no coordinator has released this host");
+  } catch (const std::exception& error) {
+    wait_or_give_up(kTimeToBeCalled, error.what());
+  }
+
+ private:
+  // A host that coordinates has yet to hand over.
+  void set_free() { state_ = caretakers_.coordinates(run_) ? State::kBound : State::kFree; }
+
+  void wait_or_give_up(Duration patience, const std::string& problem) {
+    state_ = WallClock::now() > heard_at_ + patience ? State::kStranded : State::kBound;
+    problem_ = problem;
+  }
+
+  [[nodiscard]] bool is_free_by_own_disk(const Seat& seat) {
+    const Ledger& ledger = seat.vote.ledger();
+    if (seat.is_released || is_finished(ledger)) {
+      return true;
+    }
+    if (seat.vote.accepted && !stop_at_) {
+      const auto setup = decode_setup(read_if_there(run_folder(agent_.data_folder(), run_) / kSetupFile));
+      stop_at_ = setup ? setup->settings.stop_at : kNever;
+    }
+    // A saved state goes no further either.
+    return ledger.checkpoint.at == stop_at_ && !ledger.outcome;
+  }
+
+  // This host may have been away when the run ended or released it.
+  bool is_free_by_others(const Seat& seat) {
+    const Ledger& own = seat.vote.ledger();
+    Site site({agent_.key(), run_, HostList{own.charter.hosts}.addresses(), kTimeToAnswer});
+    const Canvass found = canvass_run(site, {});
+    const bool is_news = prevails(found.ledger(), own);
+    const Ledger& newest = is_news ? found.ledger() : own;
+    is_looked_after_ = newest.custody.is_with_hosts() || found.is_with_command();
+    return is_news && (is_finished(newest) || found.has_released(seat.vote.disk));
+  }
+
+  Agent& agent_;
+  Caretakers& caretakers_;
+  std::string run_;
+  State state_ = State::kBound;
+  WallTime heard_at_ = WallClock::now();
+  bool is_looked_after_ = false;
+  std::optional<Instant> stop_at_;
+  std::string refusal_;
+  std::string problem_;
+};
+
+}  // namespace
+
+bool depart(Agent& agent, Caretakers& caretakers) try {
+  using enum Departure::State;
+  agent.begin_draining();
+  std::map<std::string, Departure> departures;
+  const auto count = [&](Departure::State state) {
+    return std::ranges::count(departures, state, [](const auto& each) { return each.second.state(); });
+  };
+  while (true) {
+    std::vector<Departure*> open;
+    for (const std::string& run : agent.stored_runs()) {
+      departures.try_emplace(run, agent, caretakers, run);
+    }
+    for (auto& [run, departure] : departures) {
+      // A coordinator may take a host back that it had called just before the signal.
+      if (departure.state() != kFree || agent.has_coordinator(run)) {
+        open.push_back(&departure);
+      }
+    }
+    in_parallel(open.size(), kCallsAtOnce, [&](size_t item, size_t) { open[item]->advance(); });
+    if (count(kBound) == 0) {
+      break;
+    }
+    std::this_thread::sleep_for(kAskEvery);
+  }
+  for (const auto& [run, departure] : departures) {
+    if (departure.state() == kStranded) {
+      agent.log(fmt::format("not drained from run {}: {}. The run is unfinished, and may need what is in {}", run,
+                            departure.problem(), run_folder(agent.data_folder(), run).string()));
+    }
+  }
+  return count(kStranded) == 0;
+} catch (const std::exception& error) {
+  agent.log(fmt::format("not drained: {}", error.what()));
+  return false;
+}
+
+}  // namespace simclock::cluster

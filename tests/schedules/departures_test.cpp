@@ -1,0 +1,185 @@
+// Agents that get SIGTERM, and hosts that are replaced or change their addresses.
+
+#include "schedules/operating.h"
+
+namespace simclock::schedules {
+namespace {
+
+using testing::HasSubstr;
+
+void make_long(Schedule& schedule) {
+  schedule.guests.intervals = 60;
+  schedule.guests.time_for_interval = 600ms;
+}
+
+void destroy(Schedule& schedule, HostId host) {
+  schedule.crash(host);
+  schedule.wipe(host);
+}
+
+TEST(Departures, HostsMayBeRetiredInTurnAndDestroyedAsSoonAsTheyExit) {
+  for_each_seed(15, [](uint64_t) {
+    Schedule schedule(5, 5);
+    make_long(schedule);
+    detach(schedule);
+    await_saving(schedule, 5);
+    const HostId second = schedule.random.below(4);
+    for (const HostId host : {HostId{4}, second, static_cast<HostId>((second + 1 + schedule.random.below(3)) % 4)}) {
+      ASSERT_TRUE(retire(schedule, host));
+      destroy(schedule, host);
+    }
+    Command& attached = attach(schedule);
+    schedule.expect_saved_to_the_end(attached);
+    EXPECT_TRUE(attached.summary.recoveries.empty()) << attached.summary.recoveries[0].cause;
+  });
+}
+
+TEST(Departures, EveryAgentMayBeRestartedInTurnAgainAndAgain) {
+  for_each_seed(6, [](uint64_t) {
+    Schedule schedule(3, 3);
+    make_long(schedule);
+    std::ranges::for_each(schedule.hosts, [](Machine* host) { host->disk.sync_time = 30ms; });
+    detach(schedule);
+    for (const HostId host : {2, 1, 2, 0}) {
+      await_saving(schedule, 3);
+      ASSERT_TRUE(retire(schedule, host));
+      schedule.start_agent(host);
+    }
+    schedule.expect_saved_to_the_end(attach(schedule));
+  });
+}
+
+TEST(Departures, NeedNoLeaveFromACoordinatorThatHangsEvenInTheTakeover) {
+  for_each_seed(15, [](uint64_t seed) {
+    Schedule schedule(5, 5);
+    make_long(schedule);
+    detach(schedule);
+    await_saving(schedule, 5);
+    schedule.agents[4]->paused_until = schedule.world.scheduler.now + 1h;
+    schedule.run_up_to(4s);
+    EXPECT_TRUE(retire(schedule, 2 + seed % 2));
+    EXPECT_FALSE(schedule.ledger().outcome);
+    destroy(schedule, 2 + seed % 2);
+    schedule.expect_saved_to_the_end(attach(schedule));
+  });
+}
+
+TEST(Departures, FromARunWithoutACoordinatorOnlyThoseSucceedThatItHasReleased) {
+  for_each_seed(6, [](uint64_t seed) {
+    Schedule schedule(4, 4);
+    make_long(schedule);
+    Command& run = seed % 2 == 0 ? detach(schedule) : schedule.run();
+    ASSERT_EQ(schedule.finish(drain(schedule, 1)).status, "done");
+    seed % 2 == 0 ? void(schedule.finish(stop(schedule))) : schedule.crash(run);
+    for (const HostId host : {1, 0, 2, 3}) {
+      EXPECT_EQ(retire(schedule, host), host == 1) << host_name(host);
+    }
+    schedule.heal();
+    schedule.kill_agent(2);
+    schedule.expect_saved_to_the_end(schedule.resume());
+    schedule.heal();
+    for (const HostId host : {2, 0, 3, 1}) {
+      EXPECT_TRUE(retire(schedule, host)) << host_name(host);
+    }
+  });
+}
+
+TEST(Departures, NoneLeavesTooFewForATakeover) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(5, 5);
+    make_long(schedule);
+    detach(schedule);
+    for (const HostId host : {0, 1}) {
+      await_saving(schedule, 5 - host);
+      schedule.crash(host);
+    }
+    await_saving(schedule, 3);
+    schedule.guests.gate = records::start_of(55);
+    EXPECT_THAT(schedule.finish(drain(schedule, 4)).reason, HasSubstr("no majority, unless host0, host1"));
+    EXPECT_EQ(schedule.finish(drain(schedule, 0)).status, "done");
+    EXPECT_EQ(schedule.finish(drain(schedule, 4)).status, "done");
+    destroy(schedule, 4);
+    schedule.guests.gate = kNever;
+    schedule.expect_saved_to_the_end(attach(schedule));
+  });
+}
+
+TEST(ChangedHosts, EveryCommandFindsARunWhoseFirstHostsAreAllGone) {
+  for_each_seed(6, [](uint64_t) {
+    Schedule schedule(2, 2);
+    make_long(schedule);
+    Machine* desk = &detach(schedule).machine;
+    for (const HostId old : {0, 1}) {
+      const HostId added = schedule.add_host();
+      schedule.run_for(500ms);
+      ASSERT_EQ(schedule.finish(add(schedule, added, desk)).reason, "");
+      ASSERT_EQ(schedule.finish(drain(schedule, old, desk)).reason, "");
+      schedule.wipe(old);
+    }
+    EXPECT_EQ(schedule.finish(stop(schedule, desk)).reason, "");
+    EXPECT_EQ(schedule.finish(attach(schedule, desk)).status, "interrupted");
+    schedule.expect_saved_to_the_end(schedule.resume(desk));
+  });
+}
+
+TEST(ChangedHosts, AMemberIsKnownByItsDiskAtADrainedHostsAddress) {
+  for_each_seed(6, [](uint64_t) {
+    Schedule schedule(4, 4);
+    make_long(schedule);
+    Command& run = schedule.run();
+    ASSERT_EQ(schedule.finish(drain(schedule, 0)).reason, "");
+    await_saving(schedule, 3);
+    schedule.cut_all_power();
+    std::swap(schedule.hosts[0]->name, schedule.hosts[1]->name);
+    schedule.heal();
+    schedule.kill_agent(2 + schedule.random.below(2));
+    EXPECT_GE(schedule.finish(schedule.collect()).saved_until_ns, run.summary.saved_until_ns);
+    schedule.expect_saved_to_the_end(schedule.resume());
+    EXPECT_EQ(schedule.ledger().members().size(), 2U);
+  });
+}
+
+TEST(ChangedHosts, AttachTellsThemEachOthersNewAddresses) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(3, 3);
+    make_long(schedule);
+    detach(schedule);
+    await_saving(schedule, 3);
+    schedule.cut_all_power();
+    for (HostId host = 0; host < 3; ++host) {
+      schedule.hosts[host]->name = host_name(host + 10);
+    }
+    schedule.heal();
+    schedule.cluster_file = cluster_file_of({10, 11, 12});
+    schedule.expect_saved_to_the_end(attach(schedule));
+    EXPECT_EQ(schedule.ledger().members().size(), 3U);
+  });
+}
+
+TEST(ChangedHosts, AnAddedOneThatTheClusterFileLeavesOutIsNeitherAwaitedNorUsed) {
+  for_each_seed(6, [](uint64_t seed) {
+    const bool is_dead = seed % 2 == 0;
+    Schedule schedule(4, 4);
+    make_long(schedule);
+    schedule.guests.repeat = true;
+    Command& run = schedule.run();
+    const HostId added = schedule.add_host();
+    schedule.run_until([&] { return run.summary.checkpoint_ns > 0; });
+    ASSERT_EQ(schedule.finish(add(schedule, added)).reason, "");
+    schedule.heal();
+    if (is_dead) {
+      schedule.kill_agent(added);
+      for (HostId host = 0; host < added; ++host) {
+        schedule.remove(host, schedule.audit.proposal().manifest.pieces.front().name);
+      }
+    } else {
+      schedule.cluster_file = cluster_file_of({0, 1, 2, 3, schedule.add_host()});
+      schedule.run_for(1s);
+    }
+    schedule.expect_saved_to_the_end(schedule.resume(&run.machine));
+    EXPECT_FALSE(Audit::vote_of(*schedule.hosts[added]).ledger().outcome);
+  });
+}
+
+}  // namespace
+}  // namespace simclock::schedules

@@ -1,0 +1,145 @@
+// Disks that are restored from snapshots, and the second histories that they can begin.
+
+#include "schedules/operating.h"
+
+namespace simclock::schedules {
+namespace {
+
+using testing::HasSubstr;
+
+void make_long(Schedule& schedule) {
+  schedule.guests.intervals = 120;
+  schedule.guests.time_for_interval = 400ms;
+}
+
+void expect_collected(Schedule& schedule, Instant saved) {
+  const Summary& collected = schedule.finish(schedule.collect());
+  EXPECT_GE(collected.saved_until_ns, to_ns(saved)) << collected.reason;
+}
+
+bool has_set_a_history_aside(Schedule& schedule, HostId host) {
+  return schedule.hosts[host]->disk.find(Audit::run_folder() + "/set-aside") != nullptr;
+}
+
+// The snapshot is of host0, from when it was one of two voters and broke their tie. Returns what is saved.
+Instant restore_host0_behind_a_cut(Schedule& schedule, bool was_drained, bool has_ended) {
+  make_long(schedule);
+  detach(schedule);
+  await_saving(schedule, 3);
+  was_drained ? void(retire(schedule, 1)) : schedule.crash(1);
+  await_saving(schedule, 2);
+  const Disk::File snapshot = schedule.hosts[0]->disk.back_up();
+  schedule.start_agent(1);
+  await_saving(schedule, 3);
+  has_ended ? schedule.expect_completed(attach(schedule)) : schedule.run_for(8s);
+  const Instant saved = schedule.ledger().announceable_until;
+  for (const HostId other : {1, 2}) {
+    schedule.cut(*schedule.hosts[0], *schedule.hosts[other], 6s);
+  }
+  schedule.roll_back(0, snapshot);
+  schedule.start_agent(0);
+  schedule.run_for(6s);
+  return saved;
+}
+
+TEST(OldDisks, OneDoesNotElectItselfBecauseAnotherHostWasDownAtTheSnapshot) {
+  for_each_seed(8, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    const Instant saved = restore_host0_behind_a_cut(schedule, false, seed % 2 == 0);
+    schedule.run_up_to(3s);
+    expect_collected(schedule, saved);
+    schedule.expect_saved_to_the_end(attach(schedule));
+    EXPECT_FALSE(has_set_a_history_aside(schedule, 0));
+  });
+}
+
+TEST(OldDisks, OneThatDoesElectItselfGivesWayToWhatWasSavedFurther) {
+  Tally set_aside;
+  for_each_seed(12, [&](uint64_t seed) {
+    Schedule schedule(3, 3);
+    schedule.audit.may_fork = true;
+    const Instant saved = restore_host0_behind_a_cut(schedule, true, seed % 3 == 0);
+    schedule.run_up_to(3s);
+    expect_collected(schedule, saved);
+    schedule.expect_saved_to_the_end(attach(schedule));
+    schedule.run_for(20s);
+    expect_collected(schedule, schedule.guests.end());
+    set_aside += has_set_a_history_aside(schedule, 0) ? 1 : 0;
+  });
+  set_aside.expect_at_least(5);
+}
+
+// host0 and host1 go on without host2. Then host1 is rolled back, and goes on with host2 while host0 is down.
+std::pair<Instant, Command*> begin_second_history(Schedule& schedule) {
+  make_long(schedule);
+  schedule.audit.may_fork = true;
+  Command& first = schedule.run();
+  await_saving(schedule, 3);
+  schedule.kill_agent(2);
+  const Disk::File snapshot = schedule.hosts[1]->disk.back_up();
+  schedule.run_until([&] { return at_ns(first.summary.saved_until_ns) > records::start_of(80); });
+  schedule.crash(first);
+  schedule.kill_agent(0);
+  schedule.roll_back(1, snapshot);
+  schedule.start_agent(1);
+  schedule.start_agent(2);
+  schedule.run_for(1s);
+  Command& second = schedule.resume();
+  schedule.run_until([&] { return second.summary.saved_until_ns > 0; });
+  await_saving(schedule, 2);
+  await_saving(schedule, 2);
+  return {at_ns(first.summary.saved_until_ns), &second};
+}
+
+TEST(OldDisks, AHostThatSavedMoreKeepsItUntilANewerHistoryHasCaughtUp) {
+  for_each_seed(8, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.repeat = true;
+    const auto [saved, second] = begin_second_history(schedule);
+    schedule.start_agent(0);
+    while (second->is_alive() && !testing::Test::HasFailure()) {
+      schedule.run_for(1s + schedule.up_to(10s));
+      expect_collected(schedule, saved);
+    }
+    schedule.expect_saved_to_the_end(*second);
+    EXPECT_TRUE(second->has_said("two histories"));
+    EXPECT_EQ(schedule.ledger().members().size(), 3U);
+    EXPECT_TRUE(has_set_a_history_aside(schedule, 0));
+  });
+}
+
+TEST(OldDisks, ResumeGoesOnFromTheHistoryThatWasSavedFurthest) {
+  for_each_seed(8, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    schedule.guests.repeat = true;
+    const auto [saved, second] = begin_second_history(schedule);
+    schedule.heal();
+    const bool is_in_losers_folder = seed % 2 == 1;
+    Command& third = schedule.resume(is_in_losers_folder ? &second->machine : nullptr);
+    if (!schedule.run_until_next<Prune>() && is_in_losers_folder) {
+      EXPECT_THAT(third.summary.reason, HasSubstr("name a new folder"));
+      return;
+    }
+    EXPECT_GE(schedule.ledger().saved_until, saved);
+    expect_collected(schedule, saved);
+    schedule.expect_saved_to_the_end(third);
+  });
+}
+
+TEST(OldDisks, TwoMeasuredHistoriesThatHaveBothSavedAreBothKept) {
+  for_each_seed(6, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.repeat = false;
+    const auto [saved, second] = begin_second_history(schedule);
+    schedule.start_agent(0);
+    EXPECT_THAT(schedule.finish(*second).reason, HasSubstr("two histories"));
+    EXPECT_THAT(schedule.finish(schedule.resume()).reason, HasSubstr("two histories"));
+    schedule.cluster_file = cluster_file_of({0});
+    expect_collected(schedule, saved);
+    schedule.cluster_file = cluster_file_of({1, 2});
+    expect_collected(schedule, at_ns(second->summary.saved_until_ns));
+  });
+}
+
+}  // namespace
+}  // namespace simclock::schedules

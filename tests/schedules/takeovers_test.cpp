@@ -1,0 +1,163 @@
+// What a takeover must remember, and what commands and deposed coordinators must not do to a detached run.
+
+#include "base/error.h"
+#include "schedules/operating.h"
+
+namespace simclock::schedules {
+namespace {
+
+using testing::HasSubstr;
+
+void detach_and_save(Schedule& schedule) {
+  schedule.guests.intervals = 40;
+  schedule.guests.time_for_interval = 600ms;
+  detach(schedule);
+  await_saving(schedule, schedule.hosts.size());
+}
+
+TEST(Takeovers, KeepTheSettingsThatAHostHasMissed) {
+  for_each_seed(6, [](uint64_t) {
+    Schedule schedule(5, 5);
+    detach_and_save(schedule);
+    schedule.finish(stop(schedule));
+    schedule.kill_agent(0);
+    schedule.cluster_file += "copies: 3\n";
+    const auto adjust = [](RunSettings& settings) { settings.stuck_timeout = 7min; };
+    ASSERT_TRUE(schedule.finish(resume_detached(schedule, {.run = kRun, .adjust = adjust})).detached);
+    schedule.run_up_to(2s);
+    schedule.cut_all_power();
+    schedule.heal();
+    Command& attached = attach(schedule);
+    schedule.expect_saved_to_the_end(attached);
+    EXPECT_EQ(attached.summary.copies, 3U);
+    EXPECT_EQ(schedule.ledger().charter.settings.stuck_timeout, 7min);
+  });
+}
+
+TEST(Takeovers, WaitAsLongAsItTakesForTheHostsThatHaveAFile) {
+  for_each_seed(5, [](uint64_t seed) {
+    Schedule schedule(5, 5);
+    detach_and_save(schedule);
+    schedule.cut_all_power();
+    const Hosts late = schedule.audit.holders_of(schedule.ledger().logs().back());
+    for (HostId host = 0; host < 5; ++host) {
+      late.contains(host) ? void() : schedule.start_agent(host);
+    }
+    schedule.run_for(20s);
+    EXPECT_THAT(schedule.finish(attach(schedule)).reason, HasSubstr("goes on by itself"));
+    const bool is_stopped = seed % 2 == 1;
+    if (is_stopped) {
+      EXPECT_EQ(schedule.finish(stop(schedule)).reason, "");
+    }
+    schedule.heal();
+    EXPECT_EQ(schedule.finish(attach(schedule)).status, is_stopped ? "interrupted" : "completed");
+  });
+}
+
+TEST(Takeovers, AreNotUndoneByTheVerdictOfTheCoordinatorThatWasDeposed) {
+  for_each_seed(6, [](uint64_t) {
+    Schedule schedule(3, 3);
+    detach_and_save(schedule);
+    // It hears of a stop, and is cut off before it can act on that.
+    Command& stopping = stop(schedule);
+    schedule.run_until([&] {
+      const Disk::File progress = schedule.hosts[2]->disk.find(Audit::run_folder() + "/coordinator/progress.jsonl");
+      return !stopping.is_alive() || progress->bytes.find("interrupted") != std::string::npos;
+    });
+    schedule.crash(stopping);
+    for (const HostId other : {0, 1}) {
+      schedule.cut(*schedule.hosts[2], *schedule.hosts[other], 10s);
+    }
+    schedule.run_for(1s);
+    if (Audit::vote_of(*schedule.hosts[2]).ledger().custody.is_with_hosts()) {
+      schedule.expect_saved_to_the_end(attach(schedule));
+    }
+  });
+}
+
+TEST(Commands, ThatAreRefusedOrFindNoMajorityLeaveADetachedRunAlone) {
+  for_each_seed(9, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    schedule.guests.gate = records::start_of(35);
+    detach_and_save(schedule);
+    const auto refuse = [](RunSettings&) { throw InputError("a bad flag"); };
+    Command& command = seed % 3 == 0   ? resume_detached(schedule, {.run = kRun, .adjust = refuse})
+                       : seed % 3 == 1 ? schedule.resume()
+                                       : stop(schedule);
+    for (HostId host = 0, reached = seed / 3 % 3; seed % 3 > 0 && host < 3; ++host) {
+      host == reached ? void() : schedule.cut(command.machine, *schedule.hosts[host]);
+    }
+    EXPECT_THAT(schedule.finish(command).reason, HasSubstr(seed % 3 == 0 ? "a bad flag" : "no majority"));
+    EXPECT_FALSE(command.summary.detached);
+    schedule.guests.gate = kNever;
+    Command& attached = attach(schedule);
+    schedule.expect_saved_to_the_end(attached);
+    EXPECT_TRUE(attached.summary.recoveries.empty()) << attached.summary.recoveries[0].cause;
+  });
+}
+
+TEST(Commands, ResumeTakesARunBackAtAnyInstantAndStopThenRefuses) {
+  for_each_seed(20, [](uint64_t) {
+    Schedule schedule(3);
+    schedule.guests.gate = records::start_of(15);
+    detach(schedule);
+    schedule.run_up_to(600ms);
+    Command& resumed = schedule.resume();
+    schedule.run_until([&] { return !resumed.is_alive() || resumed.summary.saved_until_ns > 0; });
+    EXPECT_THAT(schedule.finish(stop(schedule)).reason, HasSubstr("no longer detached"));
+    schedule.guests.gate = kNever;
+    schedule.expect_saved_to_the_end(resumed);
+  });
+}
+
+TEST(Commands, AStopThatIsSuspendedNeitherAwaitsNorEndsTheNextTerm) {
+  for_each_seed(6, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.gate = records::start_of(35);
+    detach_and_save(schedule);
+    Command& stopping = stop(schedule);
+    schedule.run_for(80ms);
+    stopping.process->paused_until = schedule.world.scheduler.now + 30s;
+    schedule.run_for(10s);
+    ASSERT_TRUE(schedule.finish(resume_detached(schedule)).detached);
+    const bool has_stopped_it = schedule.finish(stopping).status == "done";
+    schedule.guests.gate = kNever;
+    EXPECT_EQ(schedule.finish(attach(schedule)).status, has_stopped_it ? "interrupted" : "completed");
+  });
+}
+
+TEST(Commands, AnyMixWithFaultsEndsAndLosesNothing) {
+  for_each_seed(40, [](uint64_t) {
+    Schedule schedule(3, 5);
+    schedule.guests.intervals = 30;
+    schedule.guests.time_for_interval = 400ms;
+    detach(schedule);
+    const std::vector<std::function<void()>> deeds{
+        [&] { schedule.inflict(schedule.any_fault_before(kFirstLossOfData), schedule.any_host()); },
+        [&] { schedule.terminate(schedule.any_host()); },
+        [&] { schedule.start_agent(schedule.any_host()); },
+        [&] { drain(schedule, schedule.any_host()); },
+        [&] { add(schedule, schedule.any_host()); },
+        [&] { stop(schedule); },
+        [&] { attach(schedule); },
+        [&] { schedule.resume(); },
+        [&] { resume_detached(schedule); },
+        [&] { schedule.crash(schedule.commands.back()); }};
+    for (uint64_t left = 3 + schedule.random.below(10); left > 0; --left) {
+      schedule.run_up_to(schedule.random.chance(0.5) ? 100ms : 2s);
+      deeds[schedule.random.below(deeds.size())]();
+    }
+    schedule.world.heal();
+    std::ranges::for_each(schedule.commands, [&](Command& command) { schedule.finish(command); });
+    schedule.cut_all_power();
+    schedule.heal();
+    const Instant saved = schedule.audit.saved_until();
+    const Summary& attached = schedule.finish(attach(schedule));
+    EXPECT_GE(attached.saved_until_ns, to_ns(saved)) << attached.reason;
+    EXPECT_THAT(attached.status, testing::AnyOf("completed", "interrupted")) << attached.reason;
+    schedule.expect_saved_to_the_end(schedule.resume());
+  });
+}
+
+}  // namespace
+}  // namespace simclock::schedules
