@@ -81,6 +81,15 @@ void Pipe::discard(size_t count) {
   signal(POLL_OUT);
 }
 
+void Pipe::put_back(ByteView bytes) {
+  for (const auto rest = pages_.begin(); !bytes.empty();) {
+    const ByteView page = bytes.first(std::min(bytes.size(), kPageBytes));
+    pages_.insert(rest, {.bytes = {*memory_, Bytes(page.begin(), page.end()), kPageBytes}});
+    bytes = bytes.subspan(page.size());
+  }
+  notify(kReadable);
+}
+
 Result<size_t> Pipe::write(UserBuffer& from, bool as_packets) {
   if (from.remaining() == 0) {
     return size_t{0};

@@ -27,12 +27,14 @@ class Pipe {
   Result<size_t> write(UserBuffer& from, bool as_packets);
   [[nodiscard]] Bytes peek(size_t limit) const;
   void discard(size_t count);
+  // Undoes that, even if the pipe has filled up since.
+  void put_back(ByteView bytes);
 
   [[nodiscard]] bool empty() const { return pages_.empty(); }
   [[nodiscard]] bool full() const { return pages_.size() >= page_limit_; }
   [[nodiscard]] size_t unread_bytes() const;
   // What one write is sure to be able to add.
-  [[nodiscard]] size_t room() const { return (page_limit_ - pages_.size()) * kPageBytes; }
+  [[nodiscard]] size_t room() const { return full() ? 0 : (page_limit_ - pages_.size()) * kPageBytes; }
   [[nodiscard]] bool has_readers() const { return readers_ > 0; }
   [[nodiscard]] bool has_writers() const { return writers_ > 0; }
 

@@ -80,7 +80,15 @@ SyscallResult from_pipe(Thread& thread, const Side& in, const Side& out, size_t 
   if (consume) {
     in.pipe->discard(*written);
   }
-  if (waits_after_write(thread, *out.file)) {
+  bytes.resize(*written);
+  auto take_back = [in, out, bytes = std::move(bytes)](CallState& failed) {
+    failed.progress = 0;
+    in.pipe->put_back(bytes);
+    if (const Result<int64_t> at = out.offset ? out.offset.read() : Errno{EFAULT}) {
+      std::ignore = out.offset.write(*at - std::ssize(bytes));
+    }
+  };
+  if (waits_after_write(thread, *out.file, 0, std::move(take_back))) {
     thread.call.progress = static_cast<int64_t>(*written);
     return block_or_fail(thread);
   }

@@ -29,6 +29,7 @@ class Cursor {
     TRY(file_.seek(offset, SEEK_SET));
     return {};
   }
+  Status move_by(int64_t distance) const { return set(TRY(get()) + distance); }
 
  private:
   File& file_;
@@ -63,8 +64,8 @@ Status pump(Thread& thread, File& source, int64_t offset, size_t count, int64_t&
 // Goes on until the call's progress is `count`, the source ends or `write` fails. Gives true if it must wait for the
 // disk.
 template <class Write>
-Result<bool> copy_in_pieces(Thread& thread, File& source, const Cursor& cursor, File& target, size_t count,
-                            Write write) {
+Result<bool> copy_in_pieces(Thread& thread, File& source, const Cursor& cursor, File& target,
+                            const std::optional<Cursor>& target_cursor, size_t count, Write write) {
   constexpr size_t kPieceBytes = 256 << 10;
   count = UserBuffer({}, count).remaining();
   if (!thread.call.retried) {
@@ -81,7 +82,14 @@ Result<bool> copy_in_pieces(Thread& thread, File& source, const Cursor& cursor, 
     const Status ended = pump(thread, source, offset, piece, copied, write);
     TRY(cursor.set(offset + copied));
     thread.call.progress += copied;
-    if (waits_after_write(thread, target)) {
+    const auto take_back = [cursor, target_cursor, copied](CallState& failed) {
+      failed.progress -= copied;
+      std::ignore = cursor.move_by(-copied);
+      if (target_cursor) {
+        std::ignore = target_cursor->move_by(-copied);
+      }
+    };
+    if (waits_after_write(thread, target, 0, take_back)) {
       return true;
     }
     TRY(ended);
@@ -107,8 +115,8 @@ SyscallResult sys_sendfile(Thread& thread, int out_fd, int in_fd, UserPtr<int64_
       (target.status_flags & O_APPEND) != 0) {
     return Errno{EINVAL};
   }
-  const Result<bool> waits = copy_in_pieces(thread, source, Cursor(source, offset_variable), target, count,
-                                            [&](UserBuffer& bytes) { return target.write(thread, bytes); });
+  const Result<bool> waits = copy_in_pieces(thread, source, Cursor(source, offset_variable), target, std::nullopt,
+                                            count, [&](UserBuffer& bytes) { return target.write(thread, bytes); });
   if (waits.is(EAGAIN)) {
     // Into a pipe, Linux moves only what fits.
     return wait_until_ready(thread, out_fd, target, EPOLLOUT, thread.call.progress == 0 || !is_fifo(target));
@@ -150,7 +158,7 @@ SyscallResult sys_copy_file_range(Thread& thread, int in_fd, UserPtr<int64_t> in
   }
   int64_t at = out_offset;
   const Result<bool> waits =
-      copy_in_pieces(thread, source, in_cursor, target, count, [&](UserBuffer& bytes) -> Result<size_t> {
+      copy_in_pieces(thread, source, in_cursor, target, out_cursor, count, [&](UserBuffer& bytes) -> Result<size_t> {
         const size_t written = TRY(target.write_at(thread, bytes, at));
         at += static_cast<int64_t>(written);
         return written;

@@ -105,7 +105,11 @@ SyscallResult block_or_fail(Thread& thread) {
   if (!thread.deadline_passed()) {
     return thread.block(OnSignal::kIgnore);
   }
-  return call.stage == kFetched && call.progress > 0 ? SyscallResult(call.progress) : Errno{EIO};
+  const bool is_of_writes = call.disk_wait && call.disk_wait->on_failure;
+  if (is_of_writes) {
+    call.disk_wait->on_failure(thread.call);
+  }
+  return (call.stage == kFetched || is_of_writes) && call.progress > 0 ? SyscallResult(call.progress) : Errno{EIO};
 }
 
 bool waits_to_fetch(Thread& thread, File& file, int64_t offset, size_t count) {

@@ -3,6 +3,7 @@
 // How a call waits for the disk. It starts each attempt with still_waits_for_disk, and whenever one of these functions
 // returns true it returns block_or_fail. Its `stage` then tells it what it has waited for.
 
+#include <functional>
 #include <memory>
 
 #include "guest/kernel/core/thread.h"
@@ -17,6 +18,7 @@ struct GuestDiskWait {
   DiskWork work;
   std::shared_ptr<PendingSync> sync;  // Nothing of it is safe until the work is done.
   Instant call_deadline = kNever;     // In the guest's own time, whose drift may change meanwhile.
+  std::function<void(CallState&)> on_failure;
 
   // The work of fsync or fdatasync, or of a sync of some whole pages. `through` is the open file that asks, if any.
   enum class Synced : uint8_t { kAll, kData };
@@ -45,9 +47,23 @@ SyscallResult block_or_fail(Thread& thread);
 // For sendfile and its like, which go through the cache. Once the wait is over it does not look again, so the call
 // makes progress even if the pages have gone already.
 bool waits_to_fetch(Thread& thread, File& file, int64_t offset, size_t count);
-inline bool waits_after_write(Thread& thread, File& file, int flags = 0) {
+// If the disk fails them, the file's position goes back. So must the call's progress, and whatever else the writes have
+// moved: `take_back` does that.
+template <class TakeBack>
+bool waits_after_write(Thread& thread, File& file, int flags, TakeBack take_back) {
   OpenRegularFile* open = on_disk(file);
-  return open != nullptr && waits_for_disk(thread, GuestDiskWait::after_write(*open, flags), kStored);
+  if (open == nullptr) {
+    return false;
+  }
+  const OpenRegularFile::Move move = open->take_move();
+  if (!waits_for_disk(thread, GuestDiskWait::after_write(*open, flags), kStored)) {
+    return false;
+  }
+  thread.call.disk_wait->on_failure = [open, move, take_back = std::move(take_back)](CallState& call) {
+    open->go_back(move);
+    take_back(call);
+  };
+  return true;
 }
 // A copy would submit the reads of all its mapped pages at once, and one to or from a file may be of any length. So
 // they are read in turns beforehand. The call blocks while this is true, and a failure is left for the copy to meet.

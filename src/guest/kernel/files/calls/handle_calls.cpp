@@ -45,6 +45,7 @@ SyscallResult sys_open_by_handle_at(Thread& thread, int mount, UserPtr<Handle> p
   if (handle.size != Handle{}.size || handle.type != Handle{}.type) {
     return Errno{ESTALE};
   }
+  TRY(thread.check_room_for_file());
   return open_node(thread, TRY(thread.kernel().files().volume().handles().find(handle.inode)), flags);
 }
 

@@ -206,6 +206,7 @@ SyscallResult open_node(Thread& thread, const std::shared_ptr<Node>& node, int f
   node->announce_use(IN_OPEN);
   if (truncates) {
     TRY(regular->resize(0));
+    regular->drop_set_id_bits(process.credentials);
   }
   return thread.add_file(std::move(file), close_on_exec);
 }

@@ -18,7 +18,9 @@ Status resize(Thread& thread, RegularFile& file, int64_t size) {
   if (static_cast<uint64_t>(size) > file.size()) {
     TRY(check_size_limit(thread, size));
   }
-  return file.resize(size);
+  TRY(file.resize(size));
+  file.drop_set_id_bits(thread.process().credentials);
+  return {};
 }
 
 SyscallResult sys_truncate(Thread& thread, UserString path, int64_t size) {
@@ -87,6 +89,7 @@ SyscallResult sys_fallocate(Thread& thread, int fd, int mode, int64_t offset, in
   if (reserves) {
     file->reserve(offset, length);
   }
+  file->drop_set_id_bits(thread.process().credentials);
   return 0;
 }
 
@@ -113,7 +116,11 @@ SyscallResult sync_all(Thread& thread, File* through) {
                      thread);
 }
 
-SyscallResult sys_sync(Thread& thread) { return sync_all(thread, nullptr); }
+// It has no way to tell of a failure.
+SyscallResult sys_sync(Thread& thread) {
+  const SyscallResult result = sync_all(thread, nullptr);
+  return result.blocked() ? result : 0;
+}
 
 SyscallResult sys_syncfs(Thread& thread, int fd) {
   if (!thread.call.retried && TRY(node_of_open_file(thread, fd))->mount() != Mount::kDisk) {

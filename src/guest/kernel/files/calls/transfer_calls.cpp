@@ -132,7 +132,7 @@ SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& b
   if (!count || awaits_source(thread) || (*count < wanted && (file.poll() & EPOLLOUT) == 0)) {
     return wait_until_ready(thread, transfer.fd, file, EPOLLOUT, (transfer.flags & RWF_NOWAIT) == 0);
   }
-  if (waits_after_write(thread, file, transfer.flags)) {
+  if (waits_after_write(thread, file, transfer.flags, [](CallState& failed) { failed.progress = 0; })) {
     return block_or_fail(thread);
   }
   return call.progress;

@@ -113,6 +113,9 @@ Instant Disk::advance(DiskWork& work) {
     }
     submit_one(work);
   }
+  if (work.is_doomed) {
+    fail(work);
+  }
   if (work.flush && work.commits && work.is_behind_others && work.answered > kernel_.now()) {
     return work.answered;
   }
@@ -155,7 +158,9 @@ void Disk::submit_one(DiskWork& work) {
   } else if (work.direct_bytes > 0) {
     const uint64_t bytes = std::min(work.direct_bytes, Pages::kPerGroup * Pages::kBytesEach);
     work.direct_bytes -= bytes;
-    if (!transfer(work, work.direct_bytes_are_read ? DiskStatistics::kRead : DiskStatistics::kWrite, bytes)) {
+    if (!work.direct_bytes_are_read) {
+      spend_time(work, DiskStatistics::kWrite, bytes);
+    } else if (!transfer(work, DiskStatistics::kRead, bytes)) {
       fail(work);
     }
   } else {
@@ -163,10 +168,23 @@ void Disk::submit_one(DiskWork& work) {
   }
 }
 
-std::optional<Instant> Disk::transfer(DiskWork& work, DiskStatistics::Kind kind, uint64_t bytes) {
+bool Disk::will_fail_direct_write(uint64_t bytes) {
+  bool fails = false;
+  for (uint64_t done = 0; done < bytes && !fails; done += Pages::kPerGroup * Pages::kBytesEach) {
+    fails = queue_.fails();
+  }
+  return fails;
+}
+
+Instant Disk::spend_time(DiskWork& work, DiskStatistics::Kind kind, uint64_t bytes) {
   const Instant answered = queue_.transfer(kernel_.now(), bytes);
   statistics.add(kind, kernel_.now(), answered, bytes);
   work.answered = std::max(work.answered, answered);
+  return answered;
+}
+
+std::optional<Instant> Disk::transfer(DiskWork& work, DiskStatistics::Kind kind, uint64_t bytes) {
+  const Instant answered = spend_time(work, kind, bytes);
   return queue_.fails() ? std::nullopt : std::optional(answered);
 }
 

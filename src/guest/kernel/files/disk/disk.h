@@ -34,6 +34,8 @@ class Disk final : private Timer {
 
   // In the background. Pages stay dirty until the disk is nearly ready for them, so that their writer can be held back.
   void start_writing(Pages pages);
+  // Bytes move at once, so the fate of all of a direct write's requests is drawn before they do.
+  bool will_fail_direct_write(uint64_t bytes);
   void start_reading(Pages pages);
   // Whether a mapping may show them with no wait. It stays false for pages that were read until `read_now` has seen
   // them arrive, so it does not depend on the time.
@@ -94,6 +96,7 @@ class Disk final : private Timer {
   void start_background();
   void submit_one(DiskWork& work);
   // Gives the instant of the answer, unless the request fails.
+  Instant spend_time(DiskWork& work, DiskStatistics::Kind kind, uint64_t bytes);
   std::optional<Instant> transfer(DiskWork& work, DiskStatistics::Kind kind, uint64_t bytes);
   // False if the work must stop, since the request has failed.
   bool write(DiskWork& work, Pages run);

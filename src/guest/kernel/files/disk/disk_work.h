@@ -17,6 +17,7 @@ struct DiskWork {
   bool awaits_room = false;          // Until the disk's queue would hold all the writes that have been started.
   uint64_t direct_bytes = 0;
   bool direct_bytes_are_read = false;
+  bool is_doomed = false;              // A write has had no effect, since the disk is going to fail it.
   Pages to_read;                       // Those of them that hold data and are not cached.
   uint64_t first_used = ~uint64_t{0};  // From this page on, a program reads them, and so the cache favours them.
   int reader = 0;                      // The thread that began it.

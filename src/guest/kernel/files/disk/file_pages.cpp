@@ -89,14 +89,30 @@ void FilePages::note_data(Pages pages) {
   filled_.add(pages);
 }
 
-void FilePages::note_write(uint64_t offset, uint64_t length, DiskWork& work) {
-  // A page that is written in part has to be read first.
+uint64_t FilePages::fetch_edges(uint64_t offset, uint64_t length, DiskWork& work) const {
   for (const uint64_t edge : {offset, offset + length}) {
     if (edge % kPage != 0) {
       DiskWork fetch{.to_read = touched_by(edge, 1)};
       work.answered = std::max(work.answered, disk_.advance(fetch));
+      if (fetch.failed) {
+        return std::max(edge / kPage * kPage, offset) - offset;
+      }
     }
   }
+  return length;
+}
+
+void FilePages::drop_failed(uint64_t offset, uint64_t length) const {
+  for (Pages rest = touched_by(offset, length); !rest.empty();) {
+    const Pages run = disk_.failed.first_in(rest);
+    rest.first = run.end;
+    if (!run.empty()) {
+      disk_.cache.drop(run);
+    }
+  }
+}
+
+void FilePages::note_write(uint64_t offset, uint64_t length, DiskWork& work) {
   note_data(touched_by(offset, length));
   work.backlog_pages += disk_.add_dirty(touched_by(offset, length));
 }

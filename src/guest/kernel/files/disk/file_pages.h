@@ -49,7 +49,11 @@ class FilePages {
   void note_data(Pages pages);
   // Makes a hole of them.
   void discard(Pages pages);
-  // Each adds to `work` what the writer must wait for.
+  // For a direct transfer, which must meet what the disk has, and not pages that it never took.
+  void drop_failed(uint64_t offset, uint64_t length) const;
+  // Each adds to `work` what the writer must wait for. The first reads the pages that a write covers only in part, and
+  // gives how many of its bytes come before one that the disk fails to read.
+  uint64_t fetch_edges(uint64_t offset, uint64_t length, DiskWork& work) const;
   void note_write(uint64_t offset, uint64_t length, DiskWork& work);
   void note_direct_write(uint64_t offset, uint64_t length, DiskWork& work);
   [[nodiscard]] Novelty novelty_of(uint64_t offset, uint64_t length) const;

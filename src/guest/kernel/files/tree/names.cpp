@@ -195,6 +195,12 @@ Status move_name(const Process& process, const Place& from, const Place& to, uin
   TRY(check_can_change(process, from));
   TRY(check_can_change(process, to));
   const bool exchange = (flags & RENAME_EXCHANGE) != 0;
+  // A folder's ".." changes with its parent.
+  for (const Node* moved : {from.node.get(), exchange ? to.node.get() : nullptr}) {
+    if (moved != nullptr && moved->is_folder() && from.folder != to.folder) {
+      TRY(moved->check_access(process.credentials, W_OK));
+    }
+  }
   if (to.node && !exchange) {
     TRY(check_can_replace(process, *to.node, *from.node));
   }

@@ -152,6 +152,18 @@ void Node::set_attributes(const Attributes& attributes, uint32_t event) {
   announce(event);
 }
 
+void Node::drop_set_id_bits(const Credentials& who) {
+  if ((attributes_.mode & (S_ISUID | S_ISGID)) == 0 || who.file_uid == 0) [[likely]] {
+    return;
+  }
+  Attributes attributes = attributes_;
+  const bool keeps_group = (attributes.mode & S_IXGRP) == 0 && is_in_group(who, attributes.gid);
+  attributes.mode &= ~(S_ISUID | (keeps_group ? 0 : S_ISGID));
+  if (attributes.mode != attributes_.mode) {
+    set_attributes(attributes);
+  }
+}
+
 void Node::mark_modified(Change change) {
   mark_changed(change);
   attributes_.modified = attributes_.changed;

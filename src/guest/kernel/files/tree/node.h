@@ -107,6 +107,8 @@ class Node : public std::enable_shared_from_this<Node> {
   // A power loss undoes this unless something is synced first.
   // inotify's watchers are told of `event`, unless it is 0.
   void set_attributes(const Attributes& attributes, uint32_t event = IN_ATTRIB);
+  // For one who has changed its contents.
+  void drop_set_id_bits(const Credentials& who);
   void restore_attributes(const Attributes& attributes) { attributes_ = attributes; }
   // A change of nothing but times waits for the journal only once in a tick of Linux's clock.
   enum class Change : uint8_t { kAny, kOnlyTimes };

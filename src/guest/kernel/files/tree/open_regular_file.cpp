@@ -35,16 +35,21 @@ Status OpenRegularFile::check_alignment(const UserBuffer& buffer, uint64_t offse
 }
 
 Result<size_t> OpenRegularFile::write(Thread& thread, UserBuffer& buffer) {
+  const uint64_t before = position_;
   const size_t written = TRY(SeekableFile::write(thread, buffer));
   if ((status_flags & O_APPEND) != 0 && written > 0) {
     position_ = file().size();
   }
+  moved_by_writes_ += position_ - before;
   return written;
 }
 
 Result<size_t> OpenRegularFile::read_at(Thread& /*thread*/, UserBuffer& buffer, uint64_t offset) {
   if (offset < file().size()) {
     TRY(check_alignment(buffer, offset));
+  }
+  if (is_direct() && file().pages() != nullptr) {
+    file().pages()->drop_failed(offset, buffer.remaining());
   }
   return file().read(offset, buffer);
 }
@@ -63,6 +68,13 @@ Result<size_t> OpenRegularFile::write_at(Thread& thread, UserBuffer& buffer, uin
   if (buffer.remaining() == 0) {
     return Errno{ENOSPC};
   }
+  file().drop_set_id_bits(thread.process().credentials);
+  if (file().pages() != nullptr && !ask_disk(*file().pages(), buffer, offset)) {
+    // The call fails once it has waited for the disk's answer.
+    const size_t count = buffer.remaining();
+    buffer.skip(count);
+    return count;
+  }
   const uint64_t old_end = machine::page_ceil(std::max(file().size(), machine::page_floor(offset)));
   if (!is_direct()) {
     file().before_cached_change(offset, buffer.remaining());
@@ -74,6 +86,22 @@ Result<size_t> OpenRegularFile::write_at(Thread& thread, UserBuffer& buffer, uin
     note_write(*pages, offset, written);
   }
   return written;
+}
+
+bool OpenRegularFile::ask_disk(const FilePages& pages, UserBuffer& buffer, uint64_t offset) {
+  bool& is_doomed = work_of_writes_.is_doomed;
+  if (is_doomed) {
+    return false;
+  }
+  if (is_direct()) {
+    pages.drop_failed(offset, buffer.remaining());
+    is_doomed = pages.disk().will_fail_direct_write(buffer.remaining());
+  } else if (const uint64_t writable = pages.fetch_edges(offset, buffer.remaining(), work_of_writes_); writable > 0) {
+    buffer.limit(writable);
+  } else {
+    is_doomed = true;
+  }
+  return !is_doomed;
 }
 
 void OpenRegularFile::note_write(FilePages& pages, uint64_t offset, size_t count) {

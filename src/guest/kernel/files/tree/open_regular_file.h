@@ -32,6 +32,12 @@ class OpenRegularFile final : public SeekableFile {
   DiskWork begin_read(int64_t offset, size_t count);
   // What to wait for after the writes since it was last asked.
   DiskWork take_work_of_writes(bool syncs);
+  // What those writes did to the position. If they fail it goes back, unless another thread has gone on from there.
+  struct Move {
+    uint64_t from, to;
+  };
+  Move take_move() { return {position_ - std::exchange(moved_by_writes_, 0), position_}; }
+  void go_back(Move move) { position_ = position_ == move.to ? move.from : position_; }
 
   ReadAhead read_ahead;
   // Gives the offset and the length, within the file.
@@ -39,10 +45,13 @@ class OpenRegularFile final : public SeekableFile {
 
  private:
   [[nodiscard]] bool is_direct() const { return (status_flags & O_DIRECT) != 0; }
+  // Cuts the buffer to what the disk will let the write have. Gives false if that is nothing.
+  bool ask_disk(const FilePages& pages, UserBuffer& buffer, uint64_t offset);
   void note_write(FilePages& pages, uint64_t offset, size_t count);
   Status check_alignment(const UserBuffer& buffer, uint64_t offset);
 
   FileClaims::Claim claim_;
+  uint64_t moved_by_writes_ = 0;
   DiskWork work_of_writes_;
   uint64_t end_of_last_read_ = 0;
 };

@@ -293,6 +293,7 @@ Result<size_t> RegularFile::write(uint64_t offset, UserBuffer& buffer) {
       break;
     }
     // Growing brings the rest of the last page into the file.
+    clear_tail_for(offset + done);
     before_change(std::min(offset + done, size()), offset + done + bytes.size());
     note_age(offset + done, bytes.size());
     contents_.write(offset + done, bytes);
@@ -327,6 +328,7 @@ Status RegularFile::resize(uint64_t size) {
       discard(size, kLargestSize - size);
       ages_.forget(Pages::covered_by(size, kLargestSize - size));
     }
+    clear_tail_for(size);
     contents_.resize(size);
     // Growing leaves what is reserved past the new end.
     note_step({UndoLog::Kind::kResize, size, size < old_size ? kLargestSize : size});
@@ -428,6 +430,12 @@ void RegularFile::before_change(uint64_t start, uint64_t end) {
   if (undo_) {
     undo_->preserve(contents_, start, end);
     preserve_room(start, end - start);
+  }
+}
+
+void RegularFile::clear_tail_for(uint64_t new_size) {
+  if (new_size > size() && mount() == Mount::kDisk) {
+    contents_.clear_tail();
   }
 }
 

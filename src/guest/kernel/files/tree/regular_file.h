@@ -137,6 +137,8 @@ class RegularFile final
   void before_change(uint64_t start, uint64_t end);
   // Unlike that, it must come at instants that repeat.
   void note_age(uint64_t offset, uint64_t length);
+  // Before a file grows, ext4 wipes what a mapping has stored past its end.
+  void clear_tail_for(uint64_t new_size);
   OrderedData& changing_data();
   void note_unsynced();
   void add_writable_mapping();
