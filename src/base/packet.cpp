@@ -13,9 +13,9 @@ std::string Ipv4Address::text() const {
 }
 
 std::string_view name_of(Fate fate) {
-  static constexpr std::array<std::string_view, 10> kNames = {"delivered",    "in_flight",  "queue_full", "loss",
-                                                              "link_down",    "no_route",   "partition",  "guest_off",
-                                                              "guest_paused", "ttl_expired"};
+  static constexpr std::array<std::string_view, 11> kNames = {"delivered",    "in_flight",   "queue_full", "loss",
+                                                              "link_down",    "no_route",    "partition",  "guest_off",
+                                                              "guest_paused", "ttl_expired", "sender_off"};
   return kNames.at(static_cast<size_t>(fate));
 }
 

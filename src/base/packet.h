@@ -44,9 +44,10 @@ enum class Fate : uint8_t {
   kPartition,
   kGuestOff,
   kGuestPaused,
-  kTtlExpired
+  kTtlExpired,
+  kSenderOff
 };
-inline constexpr Fate kLastFate = Fate::kTtlExpired;
+inline constexpr Fate kLastFate = Fate::kSenderOff;
 std::string_view name_of(Fate fate);
 
 }  // namespace simclock

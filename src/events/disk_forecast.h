@@ -4,8 +4,8 @@
 
 namespace simclock::events {
 
-// The speed that a guest's disk will have when it gets to a request that queues now. As for a BandwidthForecast, an
-// event whose pick or cue is still open cannot be foreseen.
+// The speed that a guest's disk will have when it gets to a request that queues now. An event whose pick or cue is
+// still open cannot be foreseen.
 class DiskForecast {
  public:
   static bool is_changed_by(const scenario::SettingsChange& change) {

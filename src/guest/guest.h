@@ -38,7 +38,8 @@ class Sink {
  public:
   virtual ~Sink() = default;
 
-  // An IPv4 packet for another guest joined the uplink's queue at `sent`; its last bit leaves at `departed`.
+  // An IPv4 packet for another guest joined the uplink's queue at `sent`. If no event comes, its last bit leaves at
+  // `departed`.
   virtual void transmit(Instant sent, Instant departed, ByteView packet) = 0;
   // The same for a TCP segment whose payload is still in its send buffer, and not yet in its checksum. The sink
   // releases it.

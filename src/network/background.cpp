@@ -1,6 +1,7 @@
 #include "network/background.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "base/exponential.h"
@@ -8,60 +9,144 @@
 namespace simclock::network {
 namespace {
 
+// The rates are of what gets through the link before, so its queue must not lose packets a second time.
+constexpr double kLeastQueueBefore = 100;
+
+double length_of(const scenario::QueueSize& queue, size_t mtu) {
+  return static_cast<double>(queue.in_packets ? queue.amount : queue.amount / mtu);
+}
+
 // After how many packets' times a queue is the same, however full it began. It fills or drains in its length over the
 // distance from full load, and settles in one over that distance squared. Near full load it wanders from end to end in
-// its length squared. One more length is added, since a change of the link acts on packets that long before it comes.
+// its length squared. One more length is added to be safe.
 double packets_remembered(double load, const scenario::QueueSize& queue, size_t mtu) {
-  const double length = static_cast<double>(queue.in_packets ? queue.amount : queue.amount / mtu) + 2;
+  const double length = length_of(queue, mtu) + 2;
   const double distance = std::max(std::abs(1 - load), 1e-9);
   return std::min(2 * length / distance + 40 / (distance * distance), 2 * length * length + 1000) + length;
 }
 
 }  // namespace
 
-void Background::begin_whole_stretch(Instant latest) {
-  const auto later = rates_.upper_bound(drawn_until);
-  stretch_end_ = later == rates_.end() ? latest : std::min(latest, later->first);
-  rate_ = later == rates_.begin() ? 0 : std::prev(later)->second;
+Background::Background(const BackgroundInflows& inflows, size_t mtu, const Random& random, const LinkHistory& history,
+                       const events::Decisions& decisions)
+    : mtu_(mtu), random_(random) {
+  for (const auto& [came_from, rates] : inflows) {
+    Inflow& inflow = inflows_.emplace_back();
+    inflow.came_from = came_from;
+    inflow.rates = &rates;
+    if (came_from != scenario::BackgroundLoad::kStartsHere) {
+      inflow.link = history.first_spec(came_from);
+      inflow.events = history.events(came_from, decisions);
+    }
+  }
 }
 
-void Background::begin_stretch(Instant emptied, Instant latest, const scenario::LinkSpec& link, Random& random) {
-  begin_whole_stretch(latest);
-  const double load = static_cast<double>(rate_) / static_cast<double>(link.bandwidth.bits_per_second);
+void Background::begin_stretch(Instant latest, const std::optional<Newcomer>& newcomer) {
+  stretch_end_ = latest;
+  for (Inflow& inflow : inflows_) {
+    const auto later = inflow.rates->upper_bound(drawn_until_);
+    stretch_end_ = std::min(stretch_end_, later == inflow.rates->end() ? kNever : later->first);
+    inflow.rate = later == inflow.rates->begin() ? 0 : std::prev(later)->second;
+    inflow.is_drawn_out = false;
+    if (!inflow.link || inflow.rate == 0) {
+      continue;
+    }
+    if (inflow.events) {
+      inflow.events->hear(latest);
+      inflow.events->pass(drawn_until_, *inflow.link);
+      stretch_end_ = std::min(stretch_end_, inflow.events->next_at());
+    }
+    inflow.spacing = link_time(inflow.link->bandwidth, mtu_);
+    inflow.free_at = std::min(inflow.free_at, drawn_until_ + inflow.spacing);  // The link may have become faster.
+    inflow.longest_wait = std::chrono::ceil<Duration>(std::min<std::chrono::duration<double, std::nano>>(
+        inflow.spacing * std::max(length_of(inflow.link->queue, mtu_), kLeastQueueBefore), kForever));
+    inflow.taken_from = newcomer && newcomer->came_from == inflow.came_from
+                            ? latest - link_time(inflow.link->bandwidth, newcomer->size)
+                            : kNever;
+  }
+}
+
+void Background::skip_the_forgotten(Instant emptied, const scenario::LinkSpec& link) {
+  int64_t rate = 0;
+  std::ranges::for_each(inflows_, [&](const Inflow& inflow) { rate += inflow.rate; });
+  const double load = static_cast<double>(rate) / static_cast<double>(link.bandwidth.bits_per_second);
   const Duration packet_time = link_time(link.bandwidth, mtu_);
   const double memory = packets_remembered(load, link.queue, mtu_) * static_cast<double>(packet_time.count());
-  if (rate_ > 0 && static_cast<double>((stretch_end_ - emptied - packet_time).count()) > memory) {
+  if (rate > 0 && static_cast<double>((stretch_end_ - emptied - packet_time).count()) > memory) {
     // A link that is never idle keeps the beat of its first packet, which must not be tied to the guest's.
-    drawn_until = stretch_end_ - Duration{static_cast<int64_t>(memory)} - Duration{random.below(packet_time.count())};
+    skip_to(stretch_end_ - Duration{static_cast<int64_t>(memory)} - Duration{random_.below(packet_time.count())});
   }
 }
 
-// It gives wrong queues, and must stay as it is: the records of those releases can be replayed in no other way.
-void Background::skip_by_peak_rate(Instant now, const scenario::LinkSpec& link) {
-  if (!peak_rate_) {
-    peak_rate_ = std::ranges::max_element(rates_, {}, &BackgroundRates::value_type::second)->second;
+void Background::skip_to(Instant instant) {
+  for (Inflow& inflow : inflows_) {
+    inflow.offered_at += instant - drawn_until_;
+    inflow.free_at += instant - drawn_until_;
   }
-  const auto length = static_cast<double>(link.queue.in_packets ? link.queue.amount : link.queue.amount / mtu_);
-  const double distance = std::max(
-      std::abs(1 - static_cast<double>(*peak_rate_) / static_cast<double>(link.bandwidth.bits_per_second)), 1e-6);
-  const double packets = std::min(2 * length / distance + 40 / (distance * distance), 40 * length + 1000);
-  const double memory = packets * static_cast<double>(link_time(link.bandwidth, mtu_).count());
-  if (static_cast<double>((now - drawn_until).count()) > memory) {
-    drawn_until = now - Duration{static_cast<int64_t>(memory)};
-  }
+  drawn_until_ = instant;
 }
 
 // The wait for the next has no memory, so a draw that goes past the end of a stretch is thrown away.
-std::optional<Instant> Background::draw(Random& random) {
-  if (rate_ > 0) {
+Instant Background::next_of(Inflow& inflow) {
+  if (inflow.rate == 0) {
+    static_cast<Progress&>(inflow) = {.offered_at = stretch_end_};
+  } else if (!inflow.is_on_its_way && !inflow.is_drawn_out) {
     const auto bit_nanoseconds = static_cast<double>(link_time({1}, mtu_).count());
-    const double gap = draw_exponential(random) * bit_nanoseconds / static_cast<double>(rate_);
-    if (gap < static_cast<double>((stretch_end_ - drawn_until).count())) {
-      return drawn_until += Duration{std::llround(gap)};
+    const double gap = draw_exponential(random_) * bit_nanoseconds / static_cast<double>(inflow.rate);
+    inflow.is_on_its_way = gap < static_cast<double>((stretch_end_ - inflow.offered_at).count());
+    inflow.is_drawn_out = !inflow.is_on_its_way;
+    inflow.offered_at = inflow.is_on_its_way ? inflow.offered_at + Duration{std::llround(gap)} : stretch_end_;
+  }
+  Instant comes = std::max({inflow.offered_at, inflow.free_at, drawn_until_});
+  // The newcomer found this one being sent as often as it comes this close behind it, and then had to wait for it.
+  if (comes <= inflow.taken_from && comes + inflow.spacing > inflow.taken_from) {
+    comes = inflow.taken_from;
+  }
+  return inflow.is_on_its_way && comes <= std::min(stretch_end_, inflow.taken_from) ? comes : kNever;
+}
+
+std::optional<Instant> Background::draw() {
+  Inflow* first = nullptr;
+  Instant comes = kNever;
+  for (Inflow& inflow : inflows_) {
+    if (const Instant next = next_of(inflow); next < comes) {
+      comes = next;
+      first = &inflow;
     }
   }
-  drawn_until = stretch_end_;
-  return std::nullopt;
+  if (first == nullptr) {
+    drawn_until_ = stretch_end_;
+    return std::nullopt;
+  }
+  static_cast<Progress&>(*first) = {std::max(first->offered_at, comes - first->longest_wait), comes + first->spacing};
+  return drawn_until_ = comes;
+}
+
+void Background::make_way(Instant now, const Newcomer& newcomer) {
+  for (Inflow& inflow : inflows_) {
+    if (inflow.came_from == newcomer.came_from && inflow.link) {
+      if (inflow.events) {
+        inflow.events->pass(now, *inflow.link);
+      }
+      inflow.free_at = now + link_time(inflow.link->bandwidth, mtu_);
+    }
+  }
+}
+
+Background::State Background::save() const {
+  State state{drawn_until_, std::bit_cast<decltype(State::random)>(random_)};
+  for (const Inflow& inflow : inflows_) {
+    state.inflows[inflow.came_from] = static_cast<const Progress&>(inflow);
+  }
+  return state;
+}
+
+void Background::restore(const State& state) {
+  drawn_until_ = state.drawn_until;
+  random_ = std::bit_cast<Random>(state.random);
+  for (Inflow& inflow : inflows_) {
+    static_cast<Progress&>(inflow) = state.inflows.at(inflow.came_from);
+  }
 }
 
 }  // namespace simclock::network

@@ -1,40 +1,100 @@
 #pragma once
 
+#include <array>
 #include <map>
+#include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/random.h"
-#include "scenario/scenario.h"
+#include "network/link_history.h"
 
 namespace simclock::network {
 
-// Bits a second of link time, from each instant on.
-using BackgroundRates = std::map<Instant, int64_t>;
-
-// The background packets at one port: full-sized, at random instants. They are drawn only when a guest's packet comes,
-// and only as far back as the queue could remember.
+// The background packets at one port, which are full-sized. They are drawn only when a guest's packet comes or the link
+// changes, and only as far back as the queue could remember.
+//
+// Those that start at the port's router come at random instants. Those that come by a link have been through its queue:
+// they come no faster than it sends, and not while it carries a guest's packet to this port.
 class Background {
  public:
-  Background(const BackgroundRates& rates, size_t mtu) : rates_(rates), mtu_(mtu) {}
+  // How far the packets that come by one link have been drawn.
+  struct Progress {
+    Instant offered_at;  // When the last was offered to that link.
+    Instant free_at;     // The link brings no other before this.
+    bool is_on_its_way = false;
+    SIMCLOCK_FIELDS(offered_at, free_at, is_on_its_way)
+  };
+  struct State {
+    Instant drawn_until;
+    std::array<uint8_t, sizeof(Random)> random{};
+    std::map<PortId, Progress> inflows;
+    SIMCLOCK_FIELDS(drawn_until, random, inflows)
+  };
+  // A guest's packet.
+  struct Newcomer {
+    PortId came_from;
+    size_t size;
+  };
 
-  // The stretch begins at `drawn_until`, and lasts until `latest` or the next change of rate. The link stays as it is
-  // that long, and has sent all that it holds now by `emptied`. Skips what the queue will have forgotten by the end.
-  void begin_stretch(Instant emptied, Instant latest, const scenario::LinkSpec& link, Random& random);
-  // The same, with nothing skipped.
-  void begin_whole_stretch(Instant latest);
-  // Skips what 0.3.0 and earlier releases did before they drew up to `now`.
-  void skip_by_peak_rate(Instant now, const scenario::LinkSpec& link);
+  Background(const BackgroundInflows& inflows, size_t mtu, const Random& random, const LinkHistory& history,
+             const events::Decisions& decisions);
+
+  // Calls join(instant) for each packet up to `until`, at which the newcomer arrives. The port's own link stays as it
+  // is that long, and `busy_until` is the port's, which `join` moves on.
+  template <class Join>
+  void draw_until(Instant until, const std::optional<Newcomer>& newcomer, const Instant& busy_until,
+                  const scenario::LinkSpec& link, Join join) {
+    while (drawn_until_ < until) {
+      begin_stretch(until, newcomer);
+      skip_the_forgotten(std::max(drawn_until_, busy_until), link);
+      while (const std::optional<Instant> comes = draw()) {
+        join(*comes);
+      }
+    }
+    if (newcomer) {
+      make_way(until, *newcomer);
+    }
+  }
+
+  // The steps of that. A stretch lasts until `latest`, or until a rate or a link that brings packets changes.
+  void begin_stretch(Instant latest, const std::optional<Newcomer>& newcomer = {});
+  // The link has sent all that it holds now by `emptied`.
+  void skip_the_forgotten(Instant emptied, const scenario::LinkSpec& link);
+  void skip_to(Instant instant);
   // When the next comes, unless the stretch is over.
-  std::optional<Instant> draw(Random& random);
+  std::optional<Instant> draw();
 
-  Instant drawn_until = kStart;
+  [[nodiscard]] Instant drawn_until() const { return drawn_until_; }
+  [[nodiscard]] size_t packet_size() const { return mtu_; }
+  Random& random() { return random_; }
+
+  [[nodiscard]] State save() const;
+  void restore(const State& state);
 
  private:
-  const BackgroundRates& rates_;
+  struct Inflow : Progress {
+    PortId came_from = 0;
+    const BackgroundRates* rates = nullptr;
+    std::optional<scenario::LinkSpec> link;  // None for packets that start here.
+    std::unique_ptr<LinkEvents> events;      // Of that link.
+    // In this stretch.
+    int64_t rate = 0;
+    Duration spacing{};
+    Duration longest_wait{};
+    Instant taken_from = kNever;  // The link carries the newcomer from then on.
+    bool is_drawn_out = false;
+  };
+
+  // kNever if there is none in this stretch.
+  Instant next_of(Inflow& inflow);
+  void make_way(Instant now, const Newcomer& newcomer);
+
   size_t mtu_;
+  Random random_;
+  std::vector<Inflow> inflows_;
+  Instant drawn_until_ = kStart;
   Instant stretch_end_;
-  int64_t rate_ = 0;
-  std::optional<int64_t> peak_rate_;
 };
 
 }  // namespace simclock::network

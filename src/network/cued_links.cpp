@@ -60,27 +60,26 @@ std::vector<LinkChange> link_changes(const scenario::Network& network, const eve
   return changes;
 }
 
-uint32_t CuedLinkStates::routed_at(Instant sent) {
+uint32_t CuedLinkStates::at(Instant instant) {
   if (version_ != decisions_.version()) {
     version_ = decisions_.version();
     states_ = walk(network_.cued_links, decisions_, kNever);
   }
-  const auto later = std::ranges::upper_bound(states_, sent - network_.reconverge, {}, &States::value_type::first);
+  const auto later = std::ranges::upper_bound(states_, instant, {}, &States::value_type::first);
   return later == states_.begin() ? 0 : std::prev(later)->second;
 }
 
-bool CuedLink::hear(Instant sent) {
-  heard_until_ = std::max(heard_until_, sent);
-  const CuedLinks& links = network_.cued_links;
-  const std::ptrdiff_t begun = std::ranges::count_if(
-      links.tracks, [&](const CuedLinks::Track& track) { return beginning_of(track, decisions_) <= heard_until_; });
-  if (std::exchange(tracks_begun_, begun) == begun) {
-    return false;
-  }
-  changes_.clear();
-  add_changes(links, walk(links, decisions_, heard_until_),
-              std::ranges::lower_bound(links.links, link_) - links.links.begin(), changes_);
-  return true;
+bool is_cued(const scenario::Network& network, scenario::LinkId link) {
+  return std::ranges::binary_search(network.cued_links.links, link);
+}
+
+std::vector<LinkChange> changes_of_cued_link(const scenario::Network& network, const events::Decisions& decisions,
+                                             scenario::LinkId link, Instant known_until) {
+  const CuedLinks& links = network.cued_links;
+  std::vector<LinkChange> changes;
+  add_changes(links, walk(links, decisions, known_until),
+              std::ranges::lower_bound(links.links, link) - links.links.begin(), changes);
+  return changes;
 }
 
 }  // namespace simclock::network

@@ -54,7 +54,8 @@ class StateNumberer {
 
 }  // namespace
 
-LinkStates::LinkStates(const scenario::Scenario& scenario) {
+LinkStates::LinkStates(const scenario::Scenario& scenario)
+    : lag_(scenario.network.routing_lag()), last_instant_(kStart + std::max(scenario.duration - 1ns, 0ns)) {
   list_states(scenario.network);
   if (count() > 1) {
     find_islands(scenario);
@@ -101,7 +102,7 @@ void LinkStates::list_states(const scenario::Network& network) {
     for (; next < network.changes.size() && network.changes[next].at == at; ++next) {
       links.set(network.changes[next].link, network.changes[next].spec);
     }
-    in_force_from_[at + network.reconverge] = number();
+    in_force_from_[at + lag_] = number();
   }
 }
 
@@ -121,26 +122,21 @@ void LinkStates::find_islands(const scenario::Scenario& scenario) {
     }
   }
   std::map<size_t, uint32_t> parts;
-  const auto part_at = [&](scenario::RouterId router) {
-    return parts.try_emplace(steady.find_set(router), parts.size()).first->second;
-  };
-  for (const auto& guest : scenario.guests) {
-    part_of_.push_back(part_at(guest.router));
+  for (scenario::RouterId router = 0; router < scenario.network.routers.size(); ++router) {
+    part_of_.push_back(parts.try_emplace(steady.find_set(router), parts.size()).first->second);
   }
-  const size_t parts_with_guests = parts.size();
   for (const auto& state : changes_) {
     for (const Change& change : state) {
       is_up[change.link] = change.latency != kForever;
     }
-    boost::disjoint_sets_with_storage<> joined(parts_with_guests + 2 * is_up.size());
+    boost::disjoint_sets_with_storage<> joined(parts.size());
     for (const auto& [link, up] : is_up) {
       if (up) {
-        const uint32_t a = part_at(links[link].a);
-        joined.union_set(a, part_at(links[link].b));
+        joined.union_set(part_of_[links[link].a], part_of_[links[link].b]);
       }
     }
     auto& islands = islands_.emplace_back();
-    for (uint32_t part = 0; part < parts_with_guests; ++part) {
+    for (uint32_t part = 0; part < parts.size(); ++part) {
       islands.push_back(joined.find_set(part));
     }
   }

@@ -4,7 +4,7 @@
 
 namespace simclock::network {
 
-PartitionSides::PartitionSides(const scenario::Scenario& scenario) {
+PartitionSides::PartitionSides(const scenario::Scenario& scenario) : end(kStart + scenario.duration) {
   if (!scenario.network.partitions.empty()) {
     by_guest.resize(scenario.guests.size());
   }
@@ -20,6 +20,22 @@ PartitionSides::PartitionSides(const scenario::Scenario& scenario) {
       }
     }
   }
+}
+
+std::vector<bool> guests_of_open_partitions(const scenario::Scenario& scenario) {
+  std::vector<bool> guests(scenario.guests.size());
+  const auto add = [&](const std::vector<GuestId>& more) {
+    std::ranges::for_each(more, [&](GuestId guest) { guests[guest] = true; });
+  };
+  for (const scenario::Partition& partition : scenario.network.partitions) {
+    if (partition.cued || !partition.picked.empty()) {
+      std::ranges::for_each(partition.sides, add);
+    }
+    for (const auto& [pick, side] : partition.picked) {
+      add(scenario.watches[scenario.picks[pick].watch].among);
+    }
+  }
+  return guests;
 }
 
 std::pair<Instant, Instant> Partitions::span_of(const scenario::Partition& partition) const {
@@ -39,13 +55,16 @@ std::optional<uint32_t> Partitions::side_of(GuestId guest, const scenario::Parti
   return std::nullopt;
 }
 
-bool Partitions::separate(GuestId source, GuestId destination, Instant sent) const {
-  if (by_guest_.empty()) {
+bool Partitions::separate(GuestId source, GuestId destination, Instant at) const {
+  if (by_guest_.empty() || at >= end_) {
     return false;
   }
   return std::ranges::any_of(by_guest_[source], [&](const Membership& membership) {
     const scenario::Partition& partition = *membership.partition;
-    if (const auto [from, until] = span_of(partition); sent < from || sent >= until) {
+    // A pick may not be asked about early, and the asker has waited only for the partitions that both may be in.
+    if (const auto [from, until] = span_of(partition);
+        at < from || at >= until ||
+        std::ranges::count(by_guest_[destination], &partition, &Membership::partition) == 0) {
       return false;
     }
     const auto from = side_of(source, partition);

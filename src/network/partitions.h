@@ -20,15 +20,20 @@ struct PartitionSides {
   explicit PartitionSides(const scenario::Scenario& scenario);
 
   std::vector<std::vector<Membership>> by_guest;  // Of one partition, those by a pick come first.
+  Instant end;                                    // Of the scenario's `duration`.
 };
+
+// By guest: whether it may be in a partition that a cue or a pick decides.
+std::vector<bool> guests_of_open_partitions(const scenario::Scenario& scenario);
 
 // The scenario's partitions between guests.
 class Partitions {
  public:
   Partitions(const PartitionSides& sides, const events::Decisions& decisions)
-      : decisions_(decisions), by_guest_(sides.by_guest) {}
+      : decisions_(decisions), by_guest_(sides.by_guest), end_(sides.end) {}
 
-  [[nodiscard]] bool separate(GuestId source, GuestId destination, Instant sent) const;
+  // If both guests may be in an open partition, the asker must have reached `at`.
+  [[nodiscard]] bool separate(GuestId source, GuestId destination, Instant at) const;
   // When it begins and ends, as far as is known.
   [[nodiscard]] std::pair<Instant, Instant> span_of(const scenario::Partition& partition) const;
   // Empty if it is on no side. The partition must have begun.
@@ -39,6 +44,7 @@ class Partitions {
 
   const events::Decisions& decisions_;
   std::span<const std::vector<Membership>> by_guest_;
+  Instant end_;
 };
 
 }  // namespace simclock::network

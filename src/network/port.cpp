@@ -3,6 +3,7 @@
 #include <bit>
 #include <utility>
 
+#include "base/error.h"
 #include "network/header_changes.h"
 
 namespace simclock::network {
@@ -20,54 +21,44 @@ bool is_simple(const scenario::LinkSpec& spec) {
 
 Port::Port(const scenario::Scenario& scenario, const LinkHistory& history, const events::Decisions& decisions,
            PortId id) {
-  const PortNumbering numbering(scenario);
-  const auto changes = history.changes(id);
   const scenario::LinkSpec& spec = history.first_spec(id);
-  std::unique_ptr<AccessLink> access = history.changing_access(id, decisions);
-  const BackgroundRates* background = history.background(id);
-  if (changes.empty() && !access && background == nullptr && is_simple(spec)) {
+  const BackgroundInflows* background = history.background(id);
+  if (!history.has_events(id) && background == nullptr && is_simple(spec)) {
     kilobits_a_second_ = spec.bandwidth.bits_per_second / 1000;
     latency_ns_ = spec.latency.count();
-  } else {
-    // Parallel links share their names, so those between routers add their number.
-    const std::string name = numbering.far_name(id ^ 1) + ">" + numbering.far_name(id) +
-                             (numbering.is_access(id) ? "" : "#" + std::to_string(id / 2));
-    extras(history, id).random = Random(scenario.seed, name);
-    extras_->changes = changes;
-    extras_->access = std::move(access);
-    extras_->network = &scenario.network;
-    extras_->id = id;
-    if (std::ranges::binary_search(scenario.network.cued_links.links, id / 2)) {
-      extras_->cued = std::make_unique<CuedLink>(scenario.network, decisions, id / 2);
-    }
-    if (background != nullptr) {
-      extras_->background.emplace(*background, scenario.network.mtu);
-    }
+    return;
   }
-}
-
-void Port::Extras::hear_cues(Instant sent) {
-  if (cued && cued->hear(sent)) [[unlikely]] {
-    changes = cued->changes();
-    spec = &network->spec_towards(network->links[id / 2].spec, id);
+  const std::string name = history.numbering().unique_name(id);
+  Extras& queue = extras(history, id);
+  queue.random = Random(scenario.seed, name);
+  if (history.has_events(id)) {
+    queue.holding = std::make_unique<Holding>();
+    queue.holding->events = history.events(id, decisions);
+    queue.holding->spec = spec;
+    queue.holding->holds_all_that_wait = queue.is_uplink && history.has_open_partition(id);
+    queue.spec = &queue.holding->spec;
+  }
+  // Its own chance, so that it is the same whether or not packets are held.
+  if (background != nullptr) {
+    queue.background = std::make_unique<Background>(*background, scenario.network.mtu,
+                                                    Random(scenario.seed, name + " background"), history, decisions);
   }
 }
 
 [[gnu::always_inline]] inline Fate Port::join(Instant now, size_t size, uint64_t& backlog) {
   Extras& queue = *extras_;
   const Instant start = std::max(now, busy_until_);
-  if (!is_plain()) {
-    follow_changes(now, start);
-  }
-  if (spec().down) {
-    return Fate::kLinkDown;
-  }
-  queue.waiting.forget_started(now);
   const bool waits = start > now;
-  if (waits && backlog_in(spec().queue) + (spec().queue.in_packets ? 1 : size) > spec().queue.amount) {
-    return Fate::kQueueFull;
+  queue.waiting.forget_started(now);
+  if (!queue.is_uplink) {
+    if (spec().down) {
+      return Fate::kLinkDown;
+    }
+    if (waits && backlog_in(spec().queue) + (spec().queue.in_packets ? 1 : size) > spec().queue.amount) {
+      return Fate::kQueueFull;
+    }
+    backlog = spec().ecn ? backlog_in(*spec().ecn) : 0;
   }
-  backlog = spec().ecn ? backlog_in(*spec().ecn) : 0;
   if (waits) {
     queue.waiting.add(start, size);
   }
@@ -75,100 +66,133 @@ void Port::Extras::hear_cues(Instant sent) {
   return Fate::kDelivered;
 }
 
-// A stretch at a time, in each of which the rate and the link stay the same.
-void Port::draw_background(Instant now, Extras& queue) {
-  Background& background = *queue.background;
-  while (background.drawn_until < now) {
-    const Instant emptied = std::max(background.drawn_until, busy_until_);
-    follow_changes(background.drawn_until, emptied);
-    background.begin_stretch(emptied, queue.changes.empty() ? now : std::min(now, queue.changes.front().at), spec(),
-                             queue.random);
-    draw_stretch(queue);
-  }
-}
-
-void Port::draw_background_by_peak_rate(Instant now) {
-  if (!extras_ || !extras_->background) {
-    return;
-  }
+void Port::draw_background(Instant until, const std::optional<Background::Newcomer>& newcomer) {
   Background& background = *extras_->background;
-  background.skip_by_peak_rate(now, spec());
-  while (background.drawn_until < now) {
-    background.begin_whole_stretch(now);
-    draw_stretch(*extras_);
-  }
-}
-
-void Port::draw_stretch(Extras& queue) {
-  while (const auto comes = queue.background->draw(queue.random)) {
+  background.draw_until(until, newcomer, busy_until_, spec(), [&](Instant comes) {
     uint64_t backlog = 0;
-    join(*comes, queue.network->mtu, backlog);
-  }
+    join(comes, background.packet_size(), backlog);
+  });
 }
 
-Port::Outcome Port::send_slowly(Instant now, Instant sent, MutableByteView packet, Extras& queue) {
-  if (!is_plain()) {
-    queue.hear_cues(sent);
-    if (queue.background) {
-      draw_background(now, queue);
-    }
+bool Port::must_hold_last(bool waits) const {
+  const Holding& holding = *extras_->holding;
+  return !holding.packets.empty() || (waits && holding.holds_all_that_wait) || holding.events->is_open() ||
+         holding.events->next_at() < busy_until_;
+}
+
+Port::Outcome Port::send_slowly(Instant now, MutableByteView packet, PortId came_from, Extras& queue) {
+  if (!is_plain() && queue.background) {
+    draw_background(now, Background::Newcomer{came_from, packet.size()});
   }
+  const Instant starts = std::max(now, busy_until_);
   uint64_t backlog = 0;
   if (const Fate fate = join(now, packet.size(), backlog); fate != Fate::kDelivered) {
-    return {.fate = fate, .queued_bytes = fate == Fate::kQueueFull ? static_cast<uint32_t>(queue.waiting.bytes()) : 0};
+    return {.fate = fate,
+            .queued_bytes = fate == Fate::kQueueFull ? static_cast<uint32_t>(queue.waiting.bytes()) : 0,
+            .left = now};
   }
-  if (spec().ecn && backlog >= spec().ecn->amount) {
+  if (spec().ecn && backlog >= spec().ecn->amount && !queue.is_uplink) {
     mark_congestion(packet);
   }
-  Outcome outcome = propagate(busy_until_);
-  outcome.queued_bytes = static_cast<uint32_t>(queue.waiting.bytes());
-  if (spec().reorder > 0 && queue.random.chance(spec().reorder)) {
-    outcome.arrival += Duration{queue.random.below(spec().reorder_delay.count() + 1)};
+  Outcome outcome{.fate = Fate::kInFlight};
+  if (queue.holding && must_hold_last(starts > now)) {
+    queue.holding->packets.push_back({starts, busy_until_, static_cast<uint32_t>(packet.size())});
+  } else {
+    outcome = propagate(spec(), starts, busy_until_, packet.size());
   }
-  outcome.arrives_twice = spec().duplicate > 0 && queue.random.chance(spec().duplicate);
-  return outcome;
-}
-
-Port::Outcome Port::carry_slowly(Instant sent, Instant departed, size_t size, Extras& queue) {
-  if (!is_plain()) {
-    follow_changes(sent, departed);
-  }
-  queue.waiting.forget_started(sent);
-  if (busy_until_ > sent) {
-    queue.waiting.add(busy_until_, size);
-  }
-  busy_until_ = departed;
-  Outcome outcome = spec().down ? Outcome{.fate = Fate::kLinkDown} : propagate(departed);
   outcome.queued_bytes = static_cast<uint32_t>(queue.waiting.bytes());
   return outcome;
 }
 
-Port::Outcome Port::propagate(Instant departed) {
+Port::Outcome Port::propagate(const scenario::LinkSpec& link, Instant started, Instant departed, size_t size) {
   if (is_plain()) {
-    return {departed + plain_latency()};
+    return {.arrival = departed + plain_latency(), .left = started};
   }
-  Instant arrival = departed + spec().latency;
-  if (spec().loss > 0 && extras_->random.chance(spec().loss)) {
-    return {.fate = Fate::kLoss};
+  Random& random = extras_->random;
+  if (link.down) {
+    return {.fate = Fate::kLinkDown, .left = started};
   }
-  if (spec().jitter > 0ns) {
-    arrival += Duration{extras_->random.below(spec().jitter.count() + 1)};
+  if (link.loss > 0 && random.chance(link.loss)) {
+    return {.fate = Fate::kLoss, .left = started};
+  }
+  Instant arrival = departed + link.latency;
+  if (link.jitter > 0ns) {
+    // Jitter brings packets no closer than the link can send them.
+    const Duration behind_the_last = extras_->last_arrival + link_time(link.bandwidth, size) - arrival;
+    arrival += std::clamp(behind_the_last, Duration{random.below(link.jitter.count() + 1)}, link.jitter);
   }
   // A link never reorders, whatever its jitter or a drop in its latency.
-  extras_->last_arrival = std::max(arrival, extras_->last_arrival + 1ns);
-  return {extras_->last_arrival};
+  arrival = extras_->last_arrival = std::max(arrival, extras_->last_arrival + 1ns);
+  if (!extras_->is_uplink && link.reorder > 0 && random.chance(link.reorder)) {
+    arrival += Duration{random.below(link.reorder_delay.count() + 1)};
+  }
+  return {.arrival = arrival,
+          .arrives_twice = !extras_->is_uplink && link.duplicate > 0 && random.chance(link.duplicate),
+          .left = started};
 }
 
-void Port::follow_changes(Instant joined, Instant starts) {
-  // Whom a later event will pick may not be known yet, so an access link goes by when the packet joined its queue.
-  // Only its bandwidth is foreseen, or a queue that filled at a low one would keep the link slow for long.
-  if (extras_->access) {
-    extras_->spec = &extras_->access->at(joined, starts);
+Instant Port::next_release() const {
+  if (!extras_ || !extras_->holding || extras_->holding->packets.empty()) {
+    return kNever;
   }
-  auto& changes = extras_->changes;
-  for (; !changes.empty() && changes.front().at <= starts; changes = changes.subspan(1)) {
-    extras_->spec = &extras_->network->spec_towards(changes.front().spec, extras_->id);
+  const Holding& holding = *extras_->holding;
+  const Instant leaves = holding.packets.front().departs - 1ns;
+  return std::min({leaves, holding.events->next_at(), holding.events->next_cue()});
+}
+
+std::optional<Port::Outcome> Port::release_slowly(Instant now, Holding& holding) {
+  holding.reached = now;
+  holding.events->hear(now);
+  for (;;) {
+    const Instant next_change = holding.events->next_at();
+    if (!holding.packets.empty() && holding.packets.front().departs <= std::min(now + 1ns, next_change)) {
+      const HeldPacket first = holding.packets.front();
+      holding.packets.pop_front();
+      const std::optional<scenario::LinkSpec> begun_under = std::exchange(holding.begun_under, {});
+      return first.fate == Fate::kDelivered
+                 ? propagate(begun_under ? *begun_under : spec(), first.starts, first.departs, first.size)
+                 : Outcome{.fate = first.fate, .left = first.starts};
+    }
+    if (next_change > now) {
+      return std::nullopt;
+    }
+    change(next_change, holding);
   }
+}
+
+// It comes before any packet that would join or start at that instant.
+void Port::change(Instant at, Holding& holding) {
+  if (extras_->background) {
+    draw_background(at, std::nullopt);
+  }
+  if (!holding.packets.empty() && holding.packets.front().starts < at && !holding.begun_under) {
+    holding.begun_under = spec();
+  }
+  const Bandwidth before = spec().bandwidth;
+  const LinkEvents::Change change = holding.events->take(spec());
+  holding.spec = change.spec;
+
+  Backlog& waiting = extras_->waiting;
+  waiting.forget_started(at - 1ns);
+  if (change.loses_power || (spec().down && !extras_->is_uplink)) {
+    busy_until_ = std::min(busy_until_, change.loses_power ? at : waiting.next_start());
+    waiting.clear();
+    for (HeldPacket& packet : holding.packets) {
+      if (packet.fate == Fate::kDelivered && packet.departs > busy_until_) {
+        packet = {std::min(packet.starts, at), at, packet.size,
+                  change.loses_power ? Fate::kSenderOff : Fate::kLinkDown};
+      }
+    }
+  }
+  auto next = holding.packets.begin();
+  waiting.retime(at, busy_until_, before, spec().bandwidth,
+                 [&](Instant was_to_depart, Instant starts, Instant departs) {
+                   next = std::ranges::find(next, holding.packets.end(), Fate::kDelivered, &HeldPacket::fate);
+                   if (next != holding.packets.end() && next->departs == was_to_depart) {
+                     next->starts = next->starts < at ? next->starts : starts;
+                     (next++)->departs = departs;
+                   }
+                 });
 }
 
 uint64_t Port::backlog_in(const scenario::QueueSize& unit) const {
@@ -179,40 +203,53 @@ Port::Extras& Port::extras(const LinkHistory& history, PortId id) {
   if (!extras_) {
     extras_ = std::make_unique<Extras>();
     extras_->spec = &history.first_spec(id);
+    extras_->is_uplink = history.numbering().is_uplink(id);
   }
   return *extras_;
 }
 
 PortState Port::save(PortId id) const {
   PortState state{.id = id, .busy_until = busy_until_};
-  if (extras_) {
-    state.background_until = extras_->background ? extras_->background->drawn_until : kStart;
-    state.heard_until = extras_->cued ? extras_->cued->heard_until() : kStart;
-    state.last_arrival = extras_->last_arrival;
-    extras_->waiting.visit([&](Instant starts, uint32_t size) {
-      state.waiting.emplace_back(starts, size);
-      return true;
-    });
-    state.random = is_plain() ? state.random : std::bit_cast<decltype(state.random)>(extras_->random);
+  if (!extras_) {
+    return state;
+  }
+  state.last_arrival = extras_->last_arrival;
+  extras_->waiting.visit([&](Instant starts, uint32_t size) {
+    state.waiting.emplace_back(starts, size);
+    return true;
+  });
+  state.random = is_plain() ? state.random : std::bit_cast<decltype(state.random)>(extras_->random);
+  if (extras_->background) {
+    state.background = extras_->background->save();
+  }
+  if (const Holding* holding = extras_->holding.get()) {
+    state.reached = holding->reached;
+    state.held.assign(holding->packets.begin(), holding->packets.end());
+    state.begun_under = holding->begun_under;
   }
   return state;
 }
 
+// It may have been saved under other events to come, and so have been plain only then, or be plain only now.
 void Port::restore(const PortState& state, const LinkHistory& history) {
   busy_until_ = state.busy_until;
-  extras(history, state.id).last_arrival = state.last_arrival;
-  if (extras_->background) {
-    extras_->background->drawn_until = state.background_until;
-  }
-  if (extras_->cued) {
-    extras_->cued->restore(state.heard_until);
-  }
-  // It may have been plain under the events to come that it was saved with.
+  Extras& queue = extras(history, state.id);
+  queue.last_arrival = state.last_arrival;
   if (state.random != PortState{}.random) {
-    extras_->random = std::bit_cast<Random>(state.random);
+    queue.random = std::bit_cast<Random>(state.random);
   }
   for (const auto& [starts, size] : state.waiting) {
-    extras_->waiting.add(starts, size);
+    queue.waiting.add(starts, size);
+  }
+  if (queue.background && state.background) {
+    queue.background->restore(*state.background);
+  }
+  ensure(queue.holding || state.held.empty(), "a port holds packets for an event that it does not have");
+  if (Holding* holding = queue.holding.get()) {
+    holding->reached = state.reached;
+    holding->packets.assign(state.held.begin(), state.held.end());
+    holding->begun_under = state.begun_under;
+    holding->events->pass(state.reached, holding->spec);
   }
 }
 

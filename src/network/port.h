@@ -1,15 +1,24 @@
 #pragma once
 
+#include <deque>
 #include <memory>
-#include <span>
 #include <vector>
 
 #include "base/backlog.h"
 #include "base/random.h"
-#include "network/cued_links.h"
+#include "network/background.h"
 #include "network/link_history.h"
 
 namespace simclock::network {
+
+// A packet that an event may still reach before it has left its port.
+struct HeldPacket {
+  Instant starts;  // These two hold if no event comes.
+  Instant departs;
+  uint32_t size = 0;
+  Fate fate = Fate::kDelivered;  // Otherwise it has died, and only waits for those before it.
+  SIMCLOCK_FIELDS(starts, departs, size, fate)
+};
 
 // What a checkpoint keeps of a port.
 struct PortState {
@@ -18,31 +27,47 @@ struct PortState {
   Instant last_arrival;
   std::vector<std::pair<Instant, uint32_t>> waiting;
   std::array<uint8_t, sizeof(Random)> random{};
-  Instant background_until;
-  Instant heard_until;
-  SIMCLOCK_FIELDS(id, busy_until, last_arrival, waiting, random, background_until, heard_until)
+  std::optional<Background::State> background;
+  Instant reached = Instant::min();
+  std::vector<HeldPacket> held;
+  std::optional<scenario::LinkSpec> begun_under;
+  SIMCLOCK_FIELDS(id, busy_until, last_arrival, waiting, random, background, reached, held, begun_under)
 };
 
-// One direction of a link: a drop-tail queue, a transmitter and the wire. The queue is first in, first out, so a
-// packet's departure is known as it joins, and a hop is one event.
+// One direction of a link: a drop-tail queue, a transmitter and the wire. docs/packets.md has the rules.
+//
+// The queue is first in, first out, so a packet's outcome is usually known as it joins, and a hop is one event. But if
+// an event may come before the packet has left, the port *holds* it, and gives its outcome only when that is certain.
 class Port {
  public:
   struct Outcome {
     Instant arrival;  // At the far end, if it gets there.
     Fate fate = Fate::kDelivered;
     bool arrives_twice = false;
-    uint32_t queued_bytes = 0;  // Waiting once it had joined, itself included.
+    uint32_t queued_bytes = 0;  // Waiting once it had joined, itself included. Only send() gives it.
+    Instant left;               // When it left the queue, to be sent or dropped.
+
+    [[nodiscard]] bool is_held() const { return fate == Fate::kInFlight; }
   };
 
   Port(const scenario::Scenario& scenario, const LinkHistory& history, const events::Decisions& decisions, PortId id);
 
-  // `now` never decreases. Marks the packet if the queue is past its ECN threshold. The port has no room to remember
-  // `history` and `id`, which are those that it was made with. The packet left its guest's kernel at `sent`.
-  Outcome send(Instant now, const Instant& sent, MutableByteView packet, const LinkHistory& history, PortId id) {
+  // Follows the events up to `now`, but stops to give the outcome of each held packet, in the order in which they came.
+  // `now` never decreases.
+  std::optional<Outcome> release(Instant now) {
+    return extras_ && extras_->holding ? release_slowly(now, *extras_->holding) : std::nullopt;
+  }
+  // When that may next give one. It is before the packet's last bit leaves, and news of a cue can bring it forward.
+  [[nodiscard]] Instant next_release() const;
+
+  // Call it only once release(now) has nothing to give. Marks the packet if the queue is past its ECN threshold. The
+  // port has no room to remember `history` and `id`, which are those that it was made with.
+  // A guest limits and marks its own queue, and does not know if its link is down, so an uplink takes every packet.
+  Outcome send(Instant now, MutableByteView packet, PortId came_from, const LinkHistory& history, PortId id) {
     if (is_clear_at(now)) [[likely]] {
-      return {send_at_once(now, packet.size())};
+      return {.arrival = send_at_once(now, packet.size()), .left = now};
     }
-    return send_slowly(now, sent, packet, extras(history, id));
+    return send_slowly(now, packet, came_from, extras(history, id));
   }
   // The usual case of that, in which nothing can befall the packet. Gives its arrival.
   [[nodiscard]] bool is_clear_at(Instant now) const { return now >= busy_until_ && is_plain(); }
@@ -51,12 +76,9 @@ class Port {
     return busy_until_ + plain_latency();
   }
 
-  // Only to replay a run of 0.3.0 or earlier: called before each send, it draws the background traffic as they did.
-  void draw_background_by_peak_rate(Instant now);
-
-  // When the last bit of the last packet leaves.
+  // When the last bit of the last packet leaves, if no event comes.
   [[nodiscard]] Instant busy_until() const { return busy_until_; }
-  // As of the last packet since the port was made or restored.
+  // As of the last call of release().
   [[nodiscard]] const scenario::LinkSpec& present_spec(const LinkHistory& history, PortId id) const {
     return extras_ ? spec() : history.first_spec(id);
   }
@@ -64,50 +86,48 @@ class Port {
   // 0 unless the port is plain.
   [[nodiscard]] Duration plain_latency() const { return Duration{latency_ns_}; }
 
-  // The wire alone, for a guest's uplink, whose queue and transmitter are the guest's. That queue is only measured.
-  Outcome carry(Instant sent, Instant departed, size_t size, const LinkHistory& history, PortId id) {
-    if (sent >= busy_until_ && is_plain()) [[likely]] {
-      busy_until_ = departed;
-      return {departed + plain_latency()};
-    }
-    return carry_slowly(sent, departed, size, extras(history, id));
-  }
-
   // Whether it differs from a new port for packets that come at `earliest` or later.
   [[nodiscard]] bool worth_saving(Instant earliest) const { return !is_plain() || busy_until_ > earliest; }
   [[nodiscard]] PortState save(PortId id) const;
+  // The cues that had fallen by then must be known.
   void restore(const PortState& state, const LinkHistory& history);
 
  private:
+  // Of a port that events can reach.
+  struct Holding {
+    std::unique_ptr<LinkEvents> events;
+    scenario::LinkSpec spec;
+    Instant reached = Instant::min();
+    bool holds_all_that_wait = false;
+    std::deque<HeldPacket> packets;
+    std::optional<scenario::LinkSpec> begun_under;  // If the settings have changed since the first of them started.
+  };
+
   // Most ports never need any of this.
   struct Extras {
     const scenario::LinkSpec* spec = nullptr;
+    bool is_uplink = false;
+    std::unique_ptr<Holding> holding;
     Backlog waiting;
     // A plain port reads none of the rest.
     Instant last_arrival;
     Random random;
-    std::span<const scenario::LinkChange> changes;  // Still to come.
-    const scenario::Network* network = nullptr;
-    PortId id = 0;
-    std::optional<Background> background;
-    std::unique_ptr<AccessLink> access;
-    std::unique_ptr<CuedLink> cued;
-
-    void hear_cues(Instant sent);
+    std::unique_ptr<Background> background;
   };
 
   // Always up and the same, with no loss, no jitter and no marking of an empty queue; and its figures fit here, so that
   // a packet which need not queue reads nothing else.
   [[nodiscard]] bool is_plain() const { return kilobits_a_second_ != 0; }
   [[nodiscard]] const scenario::LinkSpec& spec() const { return *extras_->spec; }
-  Outcome send_slowly(Instant now, Instant sent, MutableByteView packet, Extras& queue);
+  Outcome send_slowly(Instant now, MutableByteView packet, PortId came_from, Extras& queue);
   // Takes the packet in, unless it gives a fate. `backlog` is then what the ECN threshold counts of those ahead.
   Fate join(Instant now, size_t size, uint64_t& backlog);
-  Outcome carry_slowly(Instant sent, Instant departed, size_t size, Extras& queue);
-  void draw_background(Instant now, Extras& queue);
-  void draw_stretch(Extras& queue);
-  Outcome propagate(Instant departed);
-  void follow_changes(Instant joined, Instant starts);
+  [[nodiscard]] bool must_hold_last(bool waits) const;
+  void draw_background(Instant until, const std::optional<Background::Newcomer>& newcomer);
+  // For a packet that started under `link`.
+  Outcome propagate(const scenario::LinkSpec& link, Instant started, Instant departed, size_t size);
+  std::optional<Outcome> release_slowly(Instant now, Holding& holding);
+  void change(Instant at, Holding& holding);
   [[nodiscard]] uint64_t backlog_in(const scenario::QueueSize& unit) const;
   Extras& extras(const LinkHistory& history, PortId id);
 

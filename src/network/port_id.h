@@ -46,6 +46,10 @@ class PortNumbering {
   [[nodiscard]] const std::string& far_name(PortId port) const {
     return is_downlink(port) ? scenario_.guests[guest_of(port)].name : scenario_.network.routers[far_router(port)];
   }
+  // Parallel links share their ends' names, so those between routers add their number.
+  [[nodiscard]] std::string unique_name(PortId port) const {
+    return far_name(port ^ 1) + ">" + far_name(port) + (is_access(port) ? "" : "#" + std::to_string(port / 2));
+  }
 
  private:
   const scenario::Scenario& scenario_;

@@ -13,7 +13,7 @@ namespace simclock::network {
 
 // Least-latency routes for every state of the links. A router has a version for each state in which its own choices
 // change. A version has an entry for each stretch of destinations that it treats alike, and choices only for those
-// that some guest's packets cross it to reach.
+// that some guest's packets may cross it to reach, however the states change while they are under way.
 class RouteTable {
  public:
   // Holds from `first` up to the next entry's. A version's first entry is for rank 0, and its last only ends the one

@@ -22,8 +22,8 @@ constexpr uint8_t mark_of(CheckpointNumber checkpoint) { return 1 + checkpoint %
 struct Transit {
   Instant at;  // When it reaches `port`.
   Instant sent;
-  Instant departed;   // From its guest, which sends one packet at a time: with `source`, this names it.
-  uint32_t turn = 0;  // Among those that its guest sent at that instant. For the trace alone.
+  Duration waited{};  // In all queues so far.
+  uint32_t turn = 0;  // Among those that its guest sent at that instant. With `source` and `sent`, this names it.
   uint16_t ttl = 0;   // It is put in the bytes only on arrival, since a hop does not fetch them.
   uint8_t may_expire = 0;
   uint8_t held_from = 0;  // If not 0, HeldBytes stand there for the rest of its bytes.
@@ -32,7 +32,7 @@ struct Transit {
   GuestId source = 0;
   Rank destination = 0;
   uint32_t flow = 0;
-  StateId link_state = kAllLinksUp;  // Whose routes it follows.
+  StateId link_state = kAllLinksUp;  // Whose routes the last router went by.
   PortId dropped_at = 0;
   uint16_t size : 15 = 0;
   uint16_t arrives_twice : 1 = 0;
@@ -42,7 +42,7 @@ struct Transit {
   uint8_t checkpoint_mark = 0;
 
   [[nodiscard]] bool dropped() const { return fate != Fate::kDelivered; }
-  // It has crossed its last port, and waits for the instant of its arrival.
+  // It has crossed its port, and waits until the cues that bear on its arrival at the far end are known.
   [[nodiscard]] bool is_landing() const { return came_from == port; }
   // Of these two, only the headers may be used unless it is whole.
   MutableByteView bytes() { return {reinterpret_cast<uint8_t*>(this + 1), size}; }
@@ -56,7 +56,7 @@ struct Transit {
   void prefetch_bytes() const;
 
   // Orders packets that reach a port together: by input link. Only dropped packets can share that too.
-  [[nodiscard]] auto tie_order() const { return std::tie(came_from, source, departed); }
+  [[nodiscard]] auto tie_order() const { return std::tie(came_from, source, sent, turn); }
 };
 static_assert(std::has_unique_object_representations_v<Transit>);
 

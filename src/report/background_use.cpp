@@ -21,8 +21,8 @@ BackgroundUse::BackgroundUse(const scenario::Scenario& scenario, const events::D
   }
   const network::LinkHistory history(scenario);
   for (const scenario::BackgroundLoad& load : scenario.network.background) {
-    const network::BackgroundRates* rates = history.background(load.port);
-    if (rates == nullptr || ports_.contains(load.port)) {
+    const network::BackgroundInflows* inflows = history.background(load.port);
+    if (inflows == nullptr || ports_.contains(load.port)) {
       continue;
     }
     std::map<Instant, const scenario::LinkSpec*> specs{{kStart, &history.first_spec(load.port)}};
@@ -32,13 +32,18 @@ BackgroundUse::BackgroundUse(const scenario::Scenario& scenario, const events::D
     const auto note = [&](const auto& steps) {
       for (const auto& [at, step] : steps) {
         const scenario::LinkSpec& spec = *value_at(specs, at);
+        int64_t rate = 0;
+        for (const auto& [came_from, rates] : *inflows) {
+          rate += value_at(rates, at);
+        }
         ports_[load.port][at] =
-            spec.down ? 0
-                      : static_cast<double>(value_at(*rates, at)) / static_cast<double>(spec.bandwidth.bits_per_second);
+            spec.down ? 0 : static_cast<double>(rate) / static_cast<double>(spec.bandwidth.bits_per_second);
       }
     };
     note(specs);
-    note(*rates);
+    for (const auto& [came_from, rates] : *inflows) {
+      note(rates);
+    }
   }
 }
 

@@ -8,8 +8,8 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
-#include "network/access_link.h"
 #include "network/cued_links.h"
+#include "network/link_events.h"
 #include "network/port_id.h"
 #include "records/analysis/journeys.h"
 #include "records/analysis/past_events.h"
@@ -83,11 +83,12 @@ class Samples {
 
   void follow_access_link(const SavedRun& run, const events::Decisions& decisions, GuestId guest) {
     for (const PortId port : {ports_.uplink(guest), ports_.downlink(guest)}) {
-      network::AccessLink link(run.scenario, decisions, guest, port == ports_.uplink(guest));
-      for (const scenario::GuestEvent& event : events::events_that_happen(run.scenario, guest, decisions, kNever)) {
-        if (event.at < run.manifest.limit()) {
-          bandwidths_[{port, event.at}] = link.at(event.at, event.at).bandwidth;
-        }
+      const auto changes = network::events_of_access_link(run.scenario, decisions, port);
+      changes->hear(run.manifest.limit());
+      for (scenario::LinkSpec spec = ports_.spec(port); changes->next_at() < run.manifest.limit();) {
+        const Instant at = changes->next_at();
+        changes->pass(at, spec);
+        bandwidths_[{port, at}] = spec.bandwidth;
       }
     }
   }

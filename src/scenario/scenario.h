@@ -86,7 +86,7 @@ struct LinkChange {
   SIMCLOCK_FIELDS(at, link, spec)
 };
 
-// Packets sent in [from, until) between guests on different sides are dropped.
+// Drops the packets between guests on different sides that leave in [from, until): see docs/packets.md.
 struct Partition {
   Instant from;
   Instant until = kNever;
@@ -104,11 +104,14 @@ struct Partition {
 
 // Traffic with no guests at one port. Link n has ports 2n, from a to b, and 2n + 1.
 struct BackgroundLoad {
+  static constexpr uint32_t kStartsHere = ~uint32_t{0};
+
   uint32_t port = 0;
   Instant from;
   Instant until = kNever;
   Bandwidth rate;
-  SIMCLOCK_FIELDS(port, from, until, rate)
+  uint32_t came_from = kStartsHere;  // The port before.
+  SIMCLOCK_FIELDS(port, from, until, rate, SinceFormat(7, came_from))
 };
 
 struct Network {
@@ -129,6 +132,8 @@ struct Network {
   // that a packet causes leaves sooner. See journal/bug-answers-left-before-their-work.md.
   Duration receive_delay = 1800ns;
 
+  // Not even with a `reconverge` of 0 does a router know of a change in the same nanosecond.
+  [[nodiscard]] Duration routing_lag() const { return std::max<Duration>(reconverge, 1ns); }
   [[nodiscard]] const LinkSpec& spec_towards(uint32_t spec, uint32_t port) const {
     const auto found = directions.find(spec);
     return specs[found == directions.end() ? spec : port % 2 == 0 ? found->second.first : found->second.second];

@@ -16,7 +16,8 @@ COLUMNS = """directory hashes runs flow_low flow_high new_flows outcomes sizes g
 slots new_skeletons surprises ids sequences acks windows clocks echoes checksums tails
 outputs output_text grants port_numbers port_packets port_bytes port_queues port_drops files""".split()
 USAGE_COLUMNS = 14
-DROPS = dict(enumerate("queue_full loss link_down no_route partition guest_off guest_paused ttl_expired".split(), 2))
+FATES = "queue_full loss link_down no_route partition guest_off guest_paused ttl_expired sender_off"
+DROPS = dict(enumerate(FATES.split(), 2))
 
 # A dropped packet has no arrival and no delivery, and any other has no drop. `ends` are its addresses and ports.
 Packet = namedtuple("Packet", "sent source destination protocol ends size arrival delivered drop")

@@ -88,6 +88,19 @@ class Backlogs : public ::testing::Test {
     return foreseen;
   }
 
+  // A real guest waits for room in its queue, but these never do.
+  static Instant uplinks_busy_until(const scenario::Scenario& scenario, const RestorePoint& point) {
+    Instant busy_until;
+    for (const auto& [piece, label] : point.labels) {
+      for (const network::PortState& port :
+           read_network_piece(std::filesystem::path(point.folder) / network_piece_name(piece)).forwarder.ports) {
+        busy_until =
+            network::PortNumbering(scenario).is_uplink(port.id) ? std::max(busy_until, port.busy_until) : busy_until;
+      }
+    }
+    return busy_until;
+  }
+
   static Outcome run(const scenario::Scenario& scenario, uint32_t hosts, const std::optional<RestorePoint>& from = {}) {
     return TestCluster(scenario, plan_for(scenario, hosts, 1), from).finish();
   }
@@ -129,8 +142,8 @@ TEST_P(BackloggedSites, GoOnFromAnotherRunsWarmUpAsTheyWouldHave) {
   for (const Instant at : {planned, kStart + 1300ms}) {
     const RestorePoint point = checkpoint(first.scenario, plan_for(first.scenario, 2, 1), at);
     const bool serves = outline.agrees_until(other, foreseen_in(point));
-    EXPECT_TRUE(serves || at > planned);
-    EXPECT_TRUE(!serves || run(second.scenario, 2, point) == alone) << "from " << to_ns(at);
+    EXPECT_TRUE(at > planned || serves == outline.agrees_until(other, uplinks_busy_until(first.scenario, point)));
+    EXPECT_TRUE((at > planned && !serves) || run(second.scenario, 2, point) == alone) << "from " << to_ns(at);
   }
 }
 
@@ -146,20 +159,27 @@ TEST_F(Backlogs, OfSmallPacketsEndAWarmUpInTime) {
     sketch.scenario.guests[0].processes[0].arguments.emplace_back("small");
     chatter(sketch.guest(1), 1s, 4s);
     spec.loss = loss;
-    sketch.change(kStart + 3500ms, 0, spec);
+    if (loss > 0) {
+      sketch.change(kStart + 3500ms, 0, spec);
+    }
     return sketch.scenario;
   };
   const scenario::Scenario lossy = losing(0.5);
   const scenario::Scenario sound = losing(0);
-  const cluster::ScenarioOutline outline(lossy);
-  const cluster::ScenarioOutline other(sound);
-  const Outcome alone = run(sound, 1);
-  const RestorePoint planned = checkpoint(lossy, plan_for(lossy, 1, 1), outline.common_until(other));
+  const cluster::ScenarioOutline outline(sound);
+  const cluster::ScenarioOutline other(lossy);
+  const Outcome alone = run(lossy, 1);
+  const RestorePoint planned = checkpoint(sound, plan_for(sound, 1, 1), outline.common_until(other));
   EXPECT_TRUE(outline.agrees_until(other, foreseen_in(planned)));
-  EXPECT_EQ(run(sound, 1, planned), alone);
-  const RestorePoint too_late = checkpoint(lossy, plan_for(lossy, 1, 1), kStart + 2500ms);
+  EXPECT_EQ(run(lossy, 1, planned), alone);
+  const RestorePoint too_late = checkpoint(sound, plan_for(sound, 1, 1), kStart + 2500ms);
   EXPECT_FALSE(outline.agrees_until(other, foreseen_in(too_late)));
-  EXPECT_NE(run(sound, 1, too_late), alone);
+  EXPECT_NE(run(lossy, 1, too_late), alone);
+  // The other way round, the port holds packets for the event.
+  const RestorePoint early = checkpoint(lossy, plan_for(lossy, 1, 1), other.common_until(outline));
+  EXPECT_TRUE(other.agrees_until(outline, foreseen_in(early)));
+  EXPECT_EQ(run(sound, 1, early), run(sound, 1));
+  EXPECT_FALSE(other.agrees_until(outline, foreseen_in(checkpoint(lossy, plan_for(lossy, 1, 1), kStart + 2500ms))));
 }
 
 TEST_F(Backlogs, OfHoursAreSkippedAcrossHosts) {

@@ -26,7 +26,7 @@ TEST(EventQueue, GivesEventsInOrderHoweverManyWait) {
     for (int step = 0; step < 4000; ++step) {
       if (random.chance(share_of_pushes)) {
         const auto link = static_cast<network::PortId>(random.below(3));
-        packets.push_back({.departed = kStart + Duration{packets.size()}, .came_from = link});
+        packets.push_back({.sent = kStart + Duration{packets.size()}, .came_from = link});
         const PortEvent event{.due = now + Duration{random.below(span)}, .packet = &packets.back(), .came_from = link};
         queue.push(event);
         expected.insert(rank_of(event));
@@ -52,8 +52,7 @@ TEST(StageQueue, DrawingAheadChangesNoOrder) {
     if (random.chance(0.2)) {
       drawn += queue.draw(now + Duration{random.below(40)}).size();
     } else if (expected.empty() || random.chance(expected.size() < 30 ? 0.6 : 0.4)) {
-      packets.push_back(
-          {.departed = kStart + Duration{packets.size()}, .source = static_cast<GuestId>(random.below(3))});
+      packets.push_back({.sent = kStart + Duration{packets.size()}, .source = static_cast<GuestId>(random.below(3))});
       const PortEvent event{.due = now + Duration{random.below(40)}, .packet = &packets.back()};
       queue.push(event);
       expected.insert(rank_of(event));
@@ -76,7 +75,7 @@ TEST(EventQueue, TakesEventsThatAreEarlierThanOneAlreadyGiven) {
   EventQueue queue;
   for (int step = 0; step < 50'000; ++step) {
     if (expected.size() < 2 * EventQueue::kCrowd || random.chance(0.5)) {
-      packets.push_back({.departed = kStart + Duration{packets.size()}});
+      packets.push_back({.sent = kStart + Duration{packets.size()}});
       const PortEvent event{.due = kStart - 1ms + Duration{40 * step + random.below(50'000)},
                             .packet = &packets.back()};
       queue.push(event);

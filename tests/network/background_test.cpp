@@ -32,7 +32,8 @@ class BusyLink {
       history_.emplace(sketch.scenario);
       port_.emplace(sketch.scenario, *history_, decisions_, 0);
     }
-    const Port::Outcome outcome = port_->send(at, at, packet_, *history_, 0);
+    EXPECT_FALSE(port_->release(at));
+    const Port::Outcome outcome = port_->send(at, packet_, 1, *history_, 0);
     return outcome.fate == Fate::kDelivered ? std::optional(in_seconds(outcome.arrival - at) * 1000 - 1) : std::nullopt;
   }
 

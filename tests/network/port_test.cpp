@@ -33,7 +33,8 @@ class PortTest : public ::testing::Test {
     packet_[0] = 0x45;
     packet_[1] = tos;
     Port& sender = port();
-    return sender.send(at_ns(at), at_ns(at), packet_, *history_, 0);
+    EXPECT_FALSE(sender.release(at_ns(at)));
+    return sender.send(at_ns(at), packet_, 1, *history_, 0);
   }
 
   testing::Sketch sketch_;

@@ -143,24 +143,16 @@ class PlainSearch {
     }
   }
 
-  [[nodiscard]] bool reaches(GuestId from) const { return distances_[scenario_.guests[from].router] != kForever; }
+  [[nodiscard]] bool reaches(RouterId from) const { return distances_[from] != kForever; }
 
-  // The choices of each router that a guest's packets can come to.
-  [[nodiscard]] std::map<RouterId, std::vector<PortId>> routes() const {
-    std::map<RouterId, std::vector<PortId>> found = {{scenario_.guests[to_].router, {numbering_.downlink(to_)}}};
-    std::vector<RouterId> waiting;
-    for (GuestId from = 0; from < scenario_.guests.size(); ++from) {
-      if (reaches(from)) {
-        waiting.push_back(scenario_.guests[from].router);
-      }
+  [[nodiscard]] std::vector<PortId> choices(RouterId router) const {
+    if (router == scenario_.guests[to_].router) {
+      return {numbering_.downlink(to_)};
     }
-    for (size_t next = 0; next < waiting.size(); ++next) {
-      const auto [router, is_new] = found.try_emplace(waiting[next]);
-      for (PortId port = 0; is_new && port < 2 * specs_.size(); ++port) {
-        if (numbering_.far_router(port ^ 1) == router->first && through(port) == distances_[router->first]) {
-          router->second.push_back(port);
-          waiting.push_back(numbering_.far_router(port));
-        }
+    std::vector<PortId> found;
+    for (PortId port = 0; port < 2 * specs_.size(); ++port) {
+      if (numbering_.far_router(port ^ 1) == router && through(port) == distances_[router]) {
+        found.push_back(port);
       }
     }
     return found;
@@ -179,18 +171,32 @@ class PlainSearch {
   std::vector<Duration> distances_;
 };
 
+// Those that a guest's packet can come to, if the state may change at every hop.
+std::set<RouterId> routers_on_any_way(const Routed& routed, GuestId to) {
+  const PortNumbering numbering(routed.scenario);
+  std::set<RouterId> found;
+  std::vector<RouterId> waiting;
+  std::ranges::transform(routed.scenario.guests, std::back_inserter(waiting), &scenario::Guest::router);
+  for (size_t next = 0; next < waiting.size(); ++next) {
+    const bool is_new = found.insert(waiting[next]).second;
+    for (StateId state = 0; is_new && state < routed.states.count(); ++state) {
+      for (const PortId port : routed.choices(state, waiting[next], to)) {
+        waiting.push_back(numbering.far_router(port));
+      }
+    }
+  }
+  return found;
+}
+
 void expect_as_plain_search(const Routed& routed, Instant at, GuestId to) {
   const PlainSearch plain(routed.scenario, at, to);
   const StateId state = routed.states.at(at + routed.scenario.network.reconverge);
-  bool all_reach = true;
-  for (GuestId from = 0; from < routed.scenario.guests.size(); ++from) {
-    ASSERT_EQ(routed.states.connects(state, from, to), plain.reaches(from));
-    all_reach &= plain.reaches(from);
-  }
-  auto expected = plain.routes();
+  const std::set<RouterId> used = routers_on_any_way(routed, to);
   for (RouterId router = 0; router < routed.scenario.network.routers.size(); ++router) {
-    if (all_reach || expected.contains(router)) {
-      ASSERT_EQ(routed.choices(state, router, to), expected[router]) << "router " << router;
+    ASSERT_EQ(routed.states.connects(state, router, routed.scenario.guests[to].router), plain.reaches(router));
+    ASSERT_EQ(routed.choices(state, router, to).empty(), !used.contains(router)) << "router " << router;
+    if (used.contains(router) && plain.reaches(router)) {
+      ASSERT_EQ(routed.choices(state, router, to), plain.choices(router)) << "router " << router;
     }
   }
 }

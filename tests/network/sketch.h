@@ -8,7 +8,7 @@ namespace simclock::testing {
 
 // Builds a scenario by hand.
 struct Sketch {
-  scenario::Scenario scenario{.duration = 1s};
+  scenario::Scenario scenario{.duration = 1h};
 
   scenario::RouterId router() {
     scenario.network.routers.push_back("r" + std::to_string(scenario.network.routers.size()));

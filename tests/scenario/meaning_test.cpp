@@ -236,6 +236,21 @@ TEST(BackgroundTraffic, PassesALinkNoFasterThanItLetsAllOfItThrough) {
               ElementsAre(Pair(0s, 800), Pair(1s, 100), Pair(2s, 800), Pair(3s, 400), Pair(4s, 0)));
 }
 
+TEST(BackgroundTraffic, IsDividedEvenlyAmongTheShortestPaths) {
+  const Scenario scenario = Folder().load(kHeader + R"(
+guests: {g: {run: sleep 1, at: a}}
+network:
+  routers: [a, narrow, wide, b]
+  links: [{between: [a, narrow]}, {between: [narrow, b]}, {between: [a, wide]}, {between: [wide, b], paths: 3}]
+  background: [{between: [a, b], rate: 400Mbps, one_way: true}]
+)");
+  std::vector<uint64_t> megabits;
+  for (const BackgroundLoad& load : scenario.network.background) {
+    megabits.push_back(load.rate.bits_per_second / 1'000'000);
+  }
+  EXPECT_THAT(megabits, ElementsAre(100, 100, 300, 100, 100, 100));
+}
+
 TEST(Queues, ThatCouldOutlastTheClockAreRefused) {
   const std::string slowed = "events: [{at: 1s, guest: g, set: {access: {upload: 1bps}}}]";
   EXPECT_EQ(Folder().error(kHeader + kOneGuest + slowed), "");

@@ -11,6 +11,7 @@
 #include "events/disk_forecast.h"
 #include "events/timeline.h"
 #include "network/link_history.h"
+#include "network/partitions.h"
 #include "records/format/interval.h"
 #include "scenario/longest_journey.h"
 
@@ -83,7 +84,8 @@ uint64_t hash_setting(Scenario rest) {
 
 class Outliner {
  public:
-  explicit Outliner(const Scenario& scenario) : scenario_(scenario) {
+  explicit Outliner(const Scenario& scenario)
+      : scenario_(scenario), has_open_partition_(network::guests_of_open_partitions(scenario)) {
     for (GuestId guest = 0; guest < scenario_.guests.size(); ++guest) {
       add_guest(guest);
     }
@@ -166,8 +168,9 @@ class Outliner {
         add_to_envelope(meaning, event, &guest.events.back() - &event);
       }
     }
-    add_to_envelope(events::must_land_on_time(scenario_, guest), guest.gives_signs, guest.reports_assertions,
-                    guest.later_addresses, guest.fastest_access.value_or(guest.access).latency);
+    add_to_envelope(events::must_land_on_time(scenario_, guest) || has_open_partition_[id], guest.gives_signs,
+                    guest.reports_assertions, guest.later_addresses,
+                    guest.fastest_access.value_or(guest.access).latency);
   }
 
   // Lines that match are kept under the number of their watch's next pick.
@@ -239,6 +242,7 @@ class Outliner {
   }
 
   const Scenario& scenario_;
+  std::vector<bool> has_open_partition_;
   uint64_t envelope_ = 0;
   std::vector<Happening> happenings_;
 };

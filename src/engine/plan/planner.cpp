@@ -90,7 +90,7 @@ struct Planner::State {
         order(std::move(order)),
         link_states(std::move(link_states)),
         routes(all_routes),
-        turns(scenario, this->order, all_routes),
+        turns(scenario, this->order, this->link_states, all_routes),
         traffic(scenario, this->order, all_routes, turns) {}
 
   const scenario::Scenario& scenario;

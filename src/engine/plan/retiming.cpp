@@ -1,4 +1,4 @@
-// A port's offset lies between from_guests, where none of a path's latency has been spent on cuts yet, and -to_guests,
+// A port's offset lies between longest_lead, where none of a path's latency has been spent on cuts yet, and -to_guests,
 // where all of it has. Both distances obey the triangle inequality, and so do their mean, and the larger or the smaller
 // of any two offsets that obey it. So no hop has negative slack, as long as what is spent never falls along a route.
 // Hops within one class of ports have next to none, and a hop to the next class gains the difference.
@@ -53,7 +53,7 @@ std::vector<PortPlace> classify_ports(const PlanBasis& basis, Duration first_cut
   for (const PortId port : turns.used_ports()) {
     const WorkerRange from = senders[port];
     const WorkerRange to = receivers[port];
-    const Duration unspent = turns.from_guests(port);
+    const Duration unspent = turns.longest_lead(port);
     const Duration spent = -turns.to_guests(port);
     const Duration halfway = spent + (unspent - spent) / 2;
     if (to.first == to.last && !numbering.is_uplink(port)) {

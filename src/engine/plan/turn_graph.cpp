@@ -1,29 +1,23 @@
 #include "engine/plan/turn_graph.h"
 
 #include <map>
-#include <tuple>
 #include <utility>
 
 #include "base/parallel.h"
-#include "network/link_history.h"
 
 namespace simclock::engine {
 namespace {
 
 using network::Rank;
 using network::RouteTable;
-using network::StateId;
 
-constexpr StateId kAfterAllStates = ~StateId{0};
 constexpr size_t kPortsWorthAThread = 10'000;
 constexpr size_t kGroupsAThread = 4;
 
-// The destinations that a port carries in a run of states.
+// The destinations that a port carries in some state.
 struct Carried {
   Rank first;
   Rank end;
-  StateId first_state;
-  StateId end_state;
 };
 
 // Lists the turns after some of the ports.
@@ -41,12 +35,10 @@ class TurnFinder {
       carried[numbering_.downlink(guest)];
     }
     const auto versions = routes_.versions(router);
-    for (size_t at = 0; at < versions.size(); ++at) {
-      const StateId end = at + 1 < versions.size() ? versions[at + 1].first : kAfterAllStates;
-      const auto& entries = versions[at].entries;
+    for (const auto& [state, entries] : versions) {
       for (size_t entry = 0; entry + 1 < entries.size(); ++entry) {
         for (const PortId port : routes_.ports(entries[entry])) {
-          carried[port].push_back({entries[entry].first, entries[entry + 1].first, versions[at].first, end});
+          carried[port].push_back({entries[entry].first, entries[entry + 1].first});
         }
       }
     }
@@ -73,12 +65,11 @@ class TurnFinder {
 
   // A version mostly repeats the one before.
   static std::vector<Carried> joined_over_states(std::vector<Carried> all) {
-    std::ranges::stable_sort(all, {}, [](const Carried& one) { return std::pair{one.first, one.end}; });
+    std::ranges::sort(all, {}, &Carried::first);
     std::vector<Carried> joined;
     for (const Carried& one : all) {
-      if (!joined.empty() && std::tie(joined.back().first, joined.back().end, joined.back().end_state) ==
-                                 std::tie(one.first, one.end, one.first_state)) {
-        joined.back().end_state = one.end_state;
+      if (!joined.empty() && joined.back().end >= one.first) {
+        joined.back().end = std::max(joined.back().end, one.end);
       } else {
         joined.push_back(one);
       }
@@ -102,14 +93,12 @@ class TurnFinder {
     }
   }
 
+  // The state may change while a packet crosses the port, so any of the far router's versions may send it on.
   void add_port(PortId port, const std::vector<Carried>& all) {
     const size_t first = turns_.size();
     const auto versions = routes_.versions(numbering_.far_router(port));
     for (const Carried& carried : all) {
-      for (const auto& version : network::holding_from(versions, carried.first_state)) {
-        if (version.first >= carried.end_state || carried.first == carried.end) {
-          break;
-        }
+      for (const auto& version : carried.first < carried.end ? versions : versions.first(0)) {
         const auto entries = network::holding_from(std::span(version.entries), carried.first);
         for (auto entry = entries.begin(); entry->first < carried.end; ++entry) {
           add_turns(port, *entry);
@@ -143,11 +132,13 @@ bool lower(Duration& value, Duration offer) { return offer < value && (value = o
 }  // namespace
 
 TurnGraph::TurnGraph(const scenario::Scenario& scenario, const network::GuestOrder& order,
-                     const network::RouteTable& routes)
+                     const network::LinkStates& states, const network::RouteTable& routes)
     : slack_free_delay_(network::PortNumbering(scenario).count()) {
   find_turns(scenario, order, routes);
   sort_used_ports(scenario);
-  measure_distances(scenario);
+  const network::LinkHistory history(scenario);
+  measure_distances(history);
+  limit_leads(history, states.has_cues() ? scenario.network.routing_lag() : kForever);
 }
 
 void TurnGraph::find_turns(const scenario::Scenario& scenario, const network::GuestOrder& order,
@@ -200,13 +191,12 @@ void TurnGraph::sort_used_ports(const scenario::Scenario& scenario) {
   std::ranges::reverse(used_);
 }
 
-void TurnGraph::measure_distances(const scenario::Scenario& scenario) {
-  const network::PortNumbering numbering(scenario);
-  const network::LinkHistory history(scenario);
+void TurnGraph::measure_distances(const network::LinkHistory& history) {
+  const network::PortNumbering& numbering = history.numbering();
   from_guests_.assign(port_count(), kForever);
   to_guests_.assign(port_count(), kForever);
   for (const PortId port : used_) {
-    slack_free_delay_[port] = history.least_delay(port) - 1ns;
+    slack_free_delay_[port] = history.least_notice(port) - 1ns;
     if (numbering.is_uplink(port)) {
       from_guests_[port] = 0ns;
     } else if (numbering.is_downlink(port)) {
@@ -218,6 +208,22 @@ void TurnGraph::measure_distances(const scenario::Scenario& scenario) {
   });
   flow_upstream(
       [&](PortId port, PortId next) { return lower(to_guests_[port], slack_free_delay_[port] + to_guests_[next]); });
+}
+
+// A worker knows the cues up to its own clock. A port needs those up to its instant if they change it, and those up to
+// `routing_lag` before a packet's arrival to find its way on.
+void TurnGraph::limit_leads(const network::LinkHistory& history, Duration routing_lag) {
+  longest_lead_ = from_guests_;
+  bool is_limited = false;
+  for (const PortId port : used_) {
+    is_limited |= history.hears_cues(port) && lower(longest_lead_[port], 0ns);
+    is_limited |= lower(longest_lead_[port], routing_lag - least_delay(port));
+  }
+  if (is_limited) {
+    flow_downstream([&](PortId port, PortId next) {
+      return lower(longest_lead_[next], longest_lead_[port] + slack_free_delay_[port]);
+    });
+  }
 }
 
 }  // namespace simclock::engine

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "network/link_history.h"
 #include "network/route_table.h"
 
 namespace simclock::engine {
@@ -12,7 +13,8 @@ using network::PortId;
 // Which port can follow which, over every route that the run will ever use. A guest stands at its uplink.
 class TurnGraph {
  public:
-  TurnGraph(const scenario::Scenario& scenario, const network::GuestOrder& order, const network::RouteTable& routes);
+  TurnGraph(const scenario::Scenario& scenario, const network::GuestOrder& order, const network::LinkStates& states,
+            const network::RouteTable& routes);
   TurnGraph(const TurnGraph&) = delete;
   TurnGraph& operator=(const TurnGraph&) = delete;
 
@@ -26,6 +28,9 @@ class TurnGraph {
   // offsets made from these leave every hop taking some time.
   [[nodiscard]] Duration from_guests(PortId port) const { return from_guests_[port]; }
   [[nodiscard]] Duration to_guests(PortId port) const { return to_guests_[port]; }
+  // How far the port may run ahead of the guests: from_guests(), or less for the sake of cues, but never less than
+  // -to_guests().
+  [[nodiscard]] Duration longest_lead(PortId port) const { return longest_lead_[port]; }
 
   // Calls `relax(port, next)` for every turn, downstream or upstream, until a whole sweep returns false.
   template <class Relax>
@@ -54,7 +59,8 @@ class TurnGraph {
   void find_turns(const scenario::Scenario& scenario, const network::GuestOrder& order,
                   const network::RouteTable& routes);
   void sort_used_ports(const scenario::Scenario& scenario);
-  void measure_distances(const scenario::Scenario& scenario);
+  void measure_distances(const network::LinkHistory& history);
+  void limit_leads(const network::LinkHistory& history, Duration routing_lag);
 
   std::vector<std::vector<PortId>> turns_;  // Of each group of routers.
   std::vector<std::span<const PortId>> after_;
@@ -63,6 +69,7 @@ class TurnGraph {
   std::vector<Duration> slack_free_delay_;
   std::vector<Duration> from_guests_;
   std::vector<Duration> to_guests_;
+  std::vector<Duration> longest_lead_;
 };
 
 }  // namespace simclock::engine

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "events/timeline.h"
 #include "network/header_changes.h"
 
 namespace simclock::engine {
@@ -41,7 +42,8 @@ Forwarder::Forwarder(const scenario::Scenario& scenario, const HostLayout& layou
       partitions_(layout.partition_sides, decisions),
       cued_links_(scenario.network, decisions),
       forwarding_table_(scenario, layout, worker),
-      is_own_guest_(scenario.guests.size()) {
+      is_own_guest_(scenario.guests.size()),
+      routes_change_(layout.link_states.count() > 1) {
   const auto entries = forwarding_table_.take_ports();
   ports_.reserve(entries.size());
   for (const auto& [id, table_entry] : entries) {
@@ -49,7 +51,8 @@ Forwarder::Forwarder(const scenario::Scenario& scenario, const HostLayout& layou
     ++port_counts_[static_cast<size_t>(table_entry.stage)];
     if (table_entry.is_downlink) {
       is_own_guest_[numbering_.guest_of(id)] = true;
-      if (events::must_land_on_time(scenario, scenario.guests[numbering_.guest_of(id)])) {
+      if (events::must_land_on_time(scenario, scenario.guests[numbering_.guest_of(id)]) ||
+          history_.has_open_partition(id)) {
         ports_.back().lands_on_time = 1;
         ports_.back().table_entry.has_one_feeder = false;
       }
@@ -65,13 +68,12 @@ Forwarder::~Forwarder() {
   }
 }
 
-void Forwarder::launch(GuestId source, GuestId destination, Instant sent, Instant departed, uint32_t turn,
-                       ByteView bytes, const HeldBytes* rest) {
+void Forwarder::launch(GuestId source, GuestId destination, Instant sent, uint32_t turn, ByteView bytes,
+                       const HeldBytes* rest) {
   const network::PortId uplink = numbering_.uplink(source);
   const uint32_t local = forwarding_table_.index_of(uplink);
   const Transit header{.at = sent,
                        .sent = sent,
-                       .departed = departed,
                        .turn = turn,
                        .ttl = network::ttl_of(bytes),
                        .may_expire = network::ttl_of(bytes) < network::kLeastLastingTtl,
@@ -81,11 +83,6 @@ void Forwarder::launch(GuestId source, GuestId destination, Instant sent, Instan
                        .flow = network::flow_hash(bytes, scenario_.seed)};
   OwnedTransit packet =
       rest != nullptr ? network::make_transit(header, bytes, *rest) : network::make_transit(header, bytes);
-  choose_routes(*packet, destination);
-  // A guest whose link changes has looked ahead for its bandwidth.
-  if (ports_[local].port.plain_latency() == 0ns && scenario_.guests[source].fastest_access) {
-    foreseen_until_ = std::max(foreseen_until_, departed);
-  }
   launched_.push_back({sent, packet.release(), local});
   is_outbound_urgent_ = is_outbound_urgent_ || is_own_guest_[destination] || launched_.size() >= 2 * kBatch;
   // The rest of a busy step would push them out of the cache.
@@ -94,16 +91,18 @@ void Forwarder::launch(GuestId source, GuestId destination, Instant sent, Instan
   }
 }
 
-void Forwarder::choose_routes(Transit& packet, GuestId destination) {
-  const network::StateId state = layout_.link_states.at(packet.sent, cued_links_);
-  if (!layout_.link_states.connects(state, packet.source, destination)) {
+void Forwarder::choose_routes(scenario::RouterId router, Transit& packet) {
+  if (!packet.dropped()) {
+    packet.link_state = layout_.link_states.at(packet.at, cued_links_);
+    const GuestId destination = layout_.order.guests[packet.destination];
+    if (packet.link_state == network::kAllLinksUp ||
+        layout_.link_states.connects(packet.link_state, router, scenario_.guests[destination].router)) {
+      return;
+    }
     packet.fate = Fate::kNoRoute;
-    return;
+    foreseen_until_ = std::max(foreseen_until_, packet.at);
   }
-  packet.link_state = state;
-  if (partitions_.separate(packet.source, destination, packet.sent)) {
-    packet.fate = Fate::kPartition;
-  }
+  packet.link_state = network::kAllLinksUp;
 }
 
 [[gnu::always_inline]] inline void Forwarder::note_joining(uint32_t local, Instant at) {
@@ -123,20 +122,102 @@ void Forwarder::set_off() {
     }
     OwnedTransit packet(launched_[next].packet);
     const uint32_t uplink = launched_[next].local;
+    // The guests have run ahead of this stage.
+    while (held_in(Stage::kOutbound).next_due() != kNever && ports_[uplink].port.next_release() <= packet->sent) {
+      wake(uplink);
+    }
     note_joining(uplink, packet->sent);
-    apply(ports_[uplink].port.carry(packet->sent, packet->departed, packet->size, history_, ports_[uplink].id), uplink,
-          *packet);
-    if (const auto local = turn(uplink, *packet)) {
-      wait_at(*local, std::move(packet));
+    if (network::Port& port = ports_[uplink].port; port.is_clear_at(packet->sent)) [[likely]] {
+      const network::Port::Outcome outcome{.arrival = port.send_at_once(packet->sent, packet->size),
+                                           .left = packet->sent};
+      foreseen_until_ = std::max(foreseen_until_, port.busy_until());
+      leave_guest(uplink, std::move(packet), outcome);
+    } else if (const network::Port::Outcome outcome = send_slowly(uplink, packet); !outcome.is_held()) {
+      leave_guest(uplink, std::move(packet), outcome);
     }
   }
   launched_.clear();
 }
 
+[[gnu::always_inline]] inline void Forwarder::leave_guest(uint32_t uplink, OwnedTransit packet,
+                                                          const network::Port::Outcome& outcome) {
+  if (!scenario_.network.partitions.empty() && outcome.fate != Fate::kSenderOff &&
+      partitions_.separate(packet->source, layout_.order.guests[packet->destination], outcome.left)) {
+    packet->fate = Fate::kPartition;
+  }
+  const Instant now = packet->at;
+  apply(outcome, uplink, *packet);
+  if (const auto local = pass_on(uplink, now, packet)) {
+    wait_at(*local, std::move(packet));
+  }
+}
+
+network::Port::Outcome Forwarder::send_slowly(uint32_t local, OwnedTransit& packet) {
+  network::Port& port = ports_[local].port;
+  ensure(!port.release(packet->at), "a port held a packet for too long");
+  const network::Port::Outcome outcome =
+      port.send(packet->at, packet->bytes(), packet->came_from, history_, ports_[local].id);
+  foreseen_until_ = std::max(foreseen_until_, packet->at);
+  if (outcome.is_held()) [[unlikely]] {
+    touch(ports_[local]);
+    troubles_[local].peak_queue_bytes = std::max(troubles_[local].peak_queue_bytes, outcome.queued_bytes);
+    held_in(ports_[local].table_entry.stage).add(local, std::move(packet));
+    set_alarm(local);
+  } else if (outcome.fate != Fate::kQueueFull) {
+    foreseen_until_ = std::max(foreseen_until_, port.busy_until());
+    packet->waited += outcome.left - packet->at;
+  }
+  return outcome;
+}
+
+void Forwarder::set_alarm(uint32_t local) {
+  const Instant at = ports_[local].port.next_release();
+  held_in(ports_[local].table_entry.stage).set_due(local, at == kNever ? kNever : at - ports_[local].offset);
+}
+
+void Forwarder::hear_cues() {
+  for (const HeldPackets& held : held_) {
+    for (const auto& [local, at_port] : held.by_port()) {
+      set_alarm(local);
+    }
+  }
+}
+
+// In the port's figures, a held packet counts when it is let go.
+void Forwarder::wake(uint32_t local) {
+  LocalPort& port = ports_[local];
+  const Instant now = port.port.next_release();
+  note_joining(local, now);
+  touch(port);
+  foreseen_until_ = std::max(foreseen_until_, now);
+  while (const auto outcome = port.port.release(now)) {
+    OwnedTransit packet = held_in(port.table_entry.stage).take_first(local);
+    packet->waited += outcome->left - packet->at;
+    packet->at = now;
+    if (numbering_.is_uplink(port.id)) {
+      leave_guest(local, std::move(packet), *outcome);
+      continue;
+    }
+    apply(*outcome, local, *packet);
+    if (const auto next = pass_on(local, now, packet)) {
+      wait_at(*next, std::move(packet));
+    }
+  }
+  set_alarm(local);
+}
+
+Instant Forwarder::turn_of(const Transit& packet) const {
+  if (!packet.is_landing()) [[likely]] {
+    return packet.at;
+  }
+  return numbering_.is_downlink(packet.port) ? packet.at + layout_.ports[packet.port].offset
+                                             : packet.at - history_.least_notice(packet.port);
+}
+
 // It may wait long enough to leave the cache, and is often copied out again after its first hop.
 Instant Forwarder::enqueue(OwnedTransit packet) {
   const PortPlace& place = layout_.ports[packet->port];
-  const Event event{.due = due_of(*packet),
+  const Event event{.due = turn_of(*packet) - place.offset,
                     .packet = packet.get(),
                     .local = place.index,
                     .came_from = packet->came_from,
@@ -151,15 +232,20 @@ void Forwarder::wait_at(uint32_t local, OwnedTransit packet) {
   queue_of(ports_[local].table_entry.stage).push({due, packet.release(), local, came_from, kHeadBytes});
 }
 
-void Forwarder::land(uint32_t downlink, OwnedTransit packet) {
+void Forwarder::land(uint32_t local, OwnedTransit packet) {
   packet->came_from = packet->port;
-  const Instant due = packet->at;
-  queue_of(Stage::kInbound).push({due, packet.release(), downlink, ports_[downlink].id, sizeof(Transit)});
+  const Instant due = turn_of(*packet) - ports_[local].offset;
+  queue_of(ports_[local].table_entry.stage).push({due, packet.release(), local, ports_[local].id, sizeof(Transit)});
 }
 
 void Forwarder::hand_over(OwnedTransit packet) {
   if (!packet->dropped()) {
     foreseen_until_ = std::max(foreseen_until_, packet->at);
+    // Only the guests' own ports wait for the news of partitions, so all the waits on the way are judged here.
+    if (packet->waited > 0ns && partitions_.separate(packet->source, layout_.order.guests[packet->destination],
+                                                     packet->sent + packet->waited)) {
+      packet->fate = Fate::kPartition;
+    }
   }
   network::set_ttl(packet->bytes(), packet->ttl);
   exits_.to_guest(std::move(packet));
@@ -177,17 +263,22 @@ void Forwarder::run_outbound(Instant until) {
 
 void Forwarder::run_due(Stage stage, Instant until, Instant draw_until) {
   StageQueue& queue = queue_of(stage);
+  const HeldPackets& held = held_in(stage);
   const size_t lead = stage == Stage::kInbound ? kInboundLead : 0;
   for (;;) {
     // A crowd keeps its ports warm, unless it is all the packets in a mesh.
     if (queue.drawn() <= lead && (!queue.is_dense() || (stage == Stage::kShared && has_cold_ports(stage)))) {
       draw(stage, draw_until);
     }
+    if (held.next_due() < until && held.next_due() <= queue.next_due()) [[unlikely]] {
+      wake(held.next_port());
+      continue;
+    }
     if (queue.next_due() >= until) {
       return;
     }
     const Event event = queue.pop();
-    travel(event, std::min(until, queue.next_due()));
+    travel(event, std::min({until, queue.next_due(), held.next_due()}));
   }
 }
 
@@ -261,19 +352,20 @@ void Forwarder::fetch_ways(Stage stage, std::span<const Event> events) const {
 void Forwarder::travel(const Event& event, Instant until) {
   OwnedTransit packet(event.packet);
   if (packet->is_landing()) [[unlikely]] {
-    return hand_over(std::move(packet));
+    if (ports_[event.local].table_entry.is_downlink) {
+      hand_over(std::move(packet));
+    } else if (const auto next = turn(event.local, *packet)) {
+      wait_at(*next, std::move(packet));
+    }
+    return;
   }
   const Stage stage = ports_[event.local].table_entry.stage;
   const auto must_wait = [&](const LocalPort& port) {
     return port.table_entry.stage != stage || (!port.table_entry.has_one_feeder && packet->at - port.offset >= until);
   };
   for (std::optional<uint32_t> local = event.local; local;) {
-    cross(*local, *packet);
-    if (ports_[*local].table_entry.is_downlink) {
-      return ports_[*local].lands_on_time && !packet->dropped() ? land(*local, std::move(packet))
-                                                                : hand_over(std::move(packet));
-    }
-    local = turn(*local, *packet);
+    const Instant now = packet->at;
+    local = cross(*local, packet) ? pass_on(*local, now, packet) : std::nullopt;
     if (local && must_wait(ports_[*local])) {
       wait_at(*local, std::move(packet));
       return;
@@ -281,7 +373,26 @@ void Forwarder::travel(const Event& event, Instant until) {
   }
 }
 
+[[gnu::always_inline]] inline std::optional<uint32_t> Forwarder::pass_on(uint32_t local, Instant now,
+                                                                         OwnedTransit& packet) {
+  const LocalPort& port = ports_[local];
+  if (port.table_entry.is_downlink) {
+    port.lands_on_time && !packet->dropped() ? land(local, std::move(packet)) : hand_over(std::move(packet));
+    return std::nullopt;
+  }
+  // An uplink takes its packets at the guests' time, whatever its offset.
+  if (routes_change_ && layout_.link_states.has_cues() && !packet->dropped() &&
+      packet->at - scenario_.network.routing_lag() > now - std::max(port.offset, 0ns)) [[unlikely]] {
+    land(local, std::move(packet));
+    return std::nullopt;
+  }
+  return turn(local, *packet);
+}
+
 [[gnu::always_inline]] inline std::optional<uint32_t> Forwarder::turn(uint32_t local, Transit& packet) {
+  if (routes_change_) [[unlikely]] {
+    choose_routes(ports_[local].table_entry.router, packet);
+  }
   const ForwardingTable::Hop hop = forwarding_table_.next(ports_[local].table_entry, packet);
   packet.came_from = packet.port;
   if (hop.is_exit) {
@@ -294,25 +405,29 @@ void Forwarder::travel(const Event& event, Instant until) {
   return uint32_t{hop.index};
 }
 
-[[gnu::always_inline]] inline void Forwarder::cross(uint32_t local, Transit& packet) {
+[[gnu::always_inline]] inline bool Forwarder::cross(uint32_t local, OwnedTransit& owned) {
+  Transit& packet = *owned;
   if (!packet.dropped()) [[likely]] {
+    foreseen_until_ = std::max(foreseen_until_, packet.at);
     lower_ttl(packet);
   }
   if (packet.dropped()) [[unlikely]] {
     packet.at += history_.least_delay(packet.port);
-  } else {
-    ensure(last_joined_[local] <= packet.at, "time went back at a port");
-    note_joining(local, packet.at);
-    network::Port& port = ports_[local].port;
-    const Instant joined = packet.at;
-    // Apart, or the compiler builds each outcome in memory, and stalls on reading it back.
-    if (port.is_clear_at(joined)) [[likely]] {
-      apply({port.send_at_once(joined, packet.size)}, local, packet);
-    } else {
-      apply(port.send(joined, packet.sent, packet.bytes(), history_, ports_[local].id), local, packet);
-    }
-    foreseen_until_ = std::max({foreseen_until_, joined, port.busy_until()});
+    return true;
   }
+  ensure(last_joined_[local] <= packet.at, "time went back at a port");
+  note_joining(local, packet.at);
+  // Apart, or the compiler builds each outcome in memory, and stalls on reading it back.
+  if (network::Port& port = ports_[local].port; port.is_clear_at(packet.at)) [[likely]] {
+    apply({port.send_at_once(packet.at, packet.size)}, local, packet);
+    foreseen_until_ = std::max(foreseen_until_, port.busy_until());
+    return true;
+  }
+  const network::Port::Outcome outcome = send_slowly(local, owned);
+  if (!outcome.is_held()) {
+    apply(outcome, local, packet);
+  }
+  return !outcome.is_held();
 }
 
 [[gnu::always_inline]] inline void Forwarder::apply(const network::Port::Outcome& outcome, uint32_t local,

@@ -6,6 +6,7 @@
 
 #include "base/prefetch.h"
 #include "engine/worker/forwarding_table.h"
+#include "engine/worker/held_packets.h"
 #include "engine/worker/stage_queue.h"
 #include "network/partitions.h"
 #include "network/port.h"
@@ -19,8 +20,10 @@ struct ForwarderState {
   std::vector<network::PortState> ports;
   std::vector<std::array<uint8_t, sizeof(records::PortSample)>> unsampled;
   std::string packets;
-  Instant foreseen_until;  // No event of the scenario that comes later has been applied to a packet.
-  SIMCLOCK_FIELDS(ports, unsampled, packets, foreseen_until)
+  std::string held_packets;       // Each port's in order.
+  Instant first_packet = kNever;  // In true time, when a port must next deal with one.
+  Instant foreseen_until;         // No event of the scenario that comes later has been applied to a packet.
+  SIMCLOCK_FIELDS(ports, unsampled, packets, held_packets, first_packet, foreseen_until)
 };
 
 // One worker's part of the network: its ports, and the packets that are due at them, in shifted time.
@@ -46,15 +49,19 @@ class Forwarder {
   ~Forwarder();
 
   // A packet leaves one of this worker's guests. It sets off with others, by the next call of run_outbound().
-  void launch(GuestId source, GuestId destination, Instant sent, Instant departed, uint32_t turn, ByteView bytes,
+  void launch(GuestId source, GuestId destination, Instant sent, uint32_t turn, ByteView bytes,
               const HeldBytes* rest = nullptr);
   // Queues a packet for its next port, which is this worker's. Returns when it is due there.
   Instant enqueue(network::OwnedTransit packet);
+  // The instant of a cue has become known, or earlier.
+  void hear_cues();
 
   [[nodiscard]] Instant next_event() const {
     return std::min({next_in(Stage::kInbound), next_in(Stage::kOutbound), next_in(Stage::kShared)});
   }
-  [[nodiscard]] Instant next_in(Stage stage) const { return queues_[static_cast<size_t>(stage)].next_due(); }
+  [[nodiscard]] Instant next_in(Stage stage) const {
+    return std::min(queues_[static_cast<size_t>(stage)].next_due(), held_[static_cast<size_t>(stage)].next_due());
+  }
 
   // Other workers will send nothing more that is due before `known_until`.
   void run_inbound(Instant until, Instant known_until) { run_due(Stage::kInbound, until, known_until); }
@@ -99,29 +106,40 @@ class Forwarder {
   using Event = PortEvent;
 
   StageQueue& queue_of(Stage stage) { return queues_[static_cast<size_t>(stage)]; }
+  HeldPackets& held_in(Stage stage) { return held_[static_cast<size_t>(stage)]; }
 
-  [[nodiscard]] Instant due_of(const network::Transit& packet) const {
-    return packet.is_landing() ? packet.at : packet.at - layout_.ports[packet.port].offset;
-  }
-  void land(uint32_t downlink, network::OwnedTransit packet);
+  // In true time: when its port must next deal with it.
+  [[nodiscard]] Instant turn_of(const network::Transit& packet) const;
+  void land(uint32_t local, network::OwnedTransit packet);
   void hand_over(network::OwnedTransit packet);
   [[nodiscard]] bool has_cold_ports(Stage stage) const;
-  void choose_routes(network::Transit& packet, GuestId destination);
   void set_off();
+  void leave_guest(uint32_t uplink, network::OwnedTransit packet, const network::Port::Outcome& outcome);
   void run_due(Stage stage, Instant until, Instant draw_until);
   void draw(Stage stage, Instant until);
   void fetch_ways(Stage stage, std::span<const Event> events) const;
   void travel(const Event& event, Instant until);
-  // Moves a packet on from the port that it has crossed. Returns the next, unless that is another worker's.
+  // Passes on a packet whose outcome the port gave at `now`. If it is for another of this worker's ports, that is
+  // returned, and the packet is still the caller's.
+  std::optional<uint32_t> pass_on(uint32_t local, Instant now, network::OwnedTransit& packet);
+  // The part of that which a router does.
   std::optional<uint32_t> turn(uint32_t local, network::Transit& packet);
+  void choose_routes(scenario::RouterId router, network::Transit& packet);
   void wait_at(uint32_t local, network::OwnedTransit packet);
-  void cross(uint32_t local, network::Transit& packet);
+  // Returns false if the port holds the packet.
+  bool cross(uint32_t local, network::OwnedTransit& packet);
+  // Takes the packet, if the outcome is that it is held.
+  network::Port::Outcome send_slowly(uint32_t local, network::OwnedTransit& packet);
+  // Brings the port up to its next release, and passes on the packets that it need hold no longer.
+  void wake(uint32_t local);
+  void set_alarm(uint32_t local);
   void apply(const network::Port::Outcome& outcome, uint32_t local, network::Transit& packet);
   void note_trouble(network::Port::Outcome outcome, uint32_t local, network::Transit& packet);
   void touch(LocalPort& port);
   void note_joining(uint32_t local, Instant at);
   void leave_interval(uint32_t local);
   [[nodiscard]] bool has_carried_enough(uint32_t local) const;
+  [[nodiscard]] bool has_figures(uint32_t local) const;
   void sample_if_busy(uint32_t local);
   void take_sample(uint32_t local);
   // Its shift counts from interval 0.
@@ -143,8 +161,10 @@ class Forwarder {
   std::vector<records::PortSample> samples_;  // Taken, and not yet recorded.
   std::vector<Event> launched_;               // At their uplinks.
   std::array<StageQueue, 3> queues_;          // By stage.
+  std::array<HeldPackets, 3> held_;           // Likewise.
   std::array<size_t, 3> port_counts_{};
   bool is_outbound_urgent_ = false;
+  bool routes_change_;
   Instant foreseen_until_;
 };
 

@@ -15,7 +15,7 @@ ForwarderState Forwarder::save(Instant at, uint8_t mark) {
       state.ports.push_back(ports_[local].port.save(ports_[local].id));
     }
     if (const records::PortSample sample = sample_of(local);
-        sample.packets > 0 ||
+        has_figures(local) ||
         (troubles_[local].is_sampled && records::start_of(sample.shift + 1) > at + ports_[local].offset)) {
       state.unsampled.push_back(std::bit_cast<decltype(state.unsampled)::value_type>(sample));
     }
@@ -24,8 +24,24 @@ ForwarderState Forwarder::save(Instant at, uint8_t mark) {
     queue.for_each([&](const Event& event) {
       if (std::exchange(event.packet->checkpoint_mark, 0) != mark) {
         state.packets += as_text(network::made_whole(*event.packet).with_bytes());
+        state.first_packet = std::min(state.first_packet, turn_of(*event.packet));
+        // A router has chosen its port by the routes of the instant at which it gets there.
+        if (!event.packet->dropped() && !event.packet->is_landing() && !numbering_.is_downlink(event.packet->port)) {
+          state.foreseen_until = std::max(state.foreseen_until, event.packet->at - scenario_.network.routing_lag());
+        }
       }
     });
+  }
+  for (const HeldPackets& held : held_) {
+    for (const auto& [local, at_port] : held.by_port()) {
+      state.first_packet = std::min(state.first_packet, ports_[local].port.next_release());
+      for (const network::OwnedTransit& packet : at_port.packets) {
+        // The plan of a run without that event would not allow for the port's holding it.
+        state.foreseen_until = std::max(state.foreseen_until, history_.first_event(packet->port));
+        packet->checkpoint_mark = 0;
+        state.held_packets += as_text(network::made_whole(*packet).with_bytes());
+      }
+    }
   }
   return state;
 }
@@ -42,7 +58,7 @@ void Forwarder::restore(const ForwarderState& state) {
       ports_[local].packets = sample.packets;
       ports_[local].bytes = sample.bytes;
       // A port that has a sample in its present interval has nothing left over.
-      troubles_[local] = {sample.drops, sample.peak_queue_bytes, sample.packets == 0};
+      troubles_[local] = {sample.drops, sample.peak_queue_bytes, sample.packets == 0 && sample.peak_queue_bytes == 0};
       last_joined_[local] = records::start_of(sample.shift);
     }
   }
@@ -51,6 +67,14 @@ void Forwarder::restore(const ForwarderState& state) {
     if (const uint32_t local = forwarding_table_.index_of(header.port); local != ForwardingTable::kElsewhere) {
       ports_[local].table_entry.has_one_feeder = false;  // The checkpoint is a second.
       enqueue(network::copy_first_transit(rest));
+    }
+  }
+  for (ByteView rest = as_view(state.held_packets); !rest.empty();
+       rest = rest.subspan(network::first_transit_size(rest))) {
+    const network::PortId port = load<network::Transit>(rest.data()).port;
+    if (const uint32_t local = forwarding_table_.index_of(port); local != ForwardingTable::kElsewhere) {
+      held_in(ports_[local].table_entry.stage).add(local, network::copy_first_transit(rest));
+      set_alarm(local);
     }
   }
   // Any of them may be for one of this worker's own guests.

@@ -38,13 +38,17 @@ bool Forwarder::has_carried_enough(uint32_t local) const {
                            (1s / records::kInterval) / kShareOfAnIntervalWorthASample;
 }
 
+// A packet that is held shows in the queue before it is counted.
+bool Forwarder::has_figures(uint32_t local) const {
+  return ports_[local].packets > 0 || troubles_[local].peak_queue_bytes > 0;
+}
+
 // A port's clock is shifted, so its interval can lie across two of the worker's. If one part has a sample, so has the
 // rest: then the sums for an interval are the same under any plan.
 void Forwarder::sample_if_busy(uint32_t local) {
-  const LocalPort& port = ports_[local];
   const Trouble& trouble = troubles_[local];
-  if (trouble.drops > 0 || (port.packets > 0 && (trouble.is_sampled || has_carried_enough(local) ||
-                                                 trouble.peak_queue_bytes >= kQueueWorthASample))) {
+  if (trouble.drops > 0 || (has_figures(local) && (trouble.is_sampled || has_carried_enough(local) ||
+                                                   trouble.peak_queue_bytes >= kQueueWorthASample))) {
     take_sample(local);
   }
 }
@@ -58,7 +62,7 @@ void Forwarder::leave_interval(uint32_t local) {
 
 void Forwarder::sample_all_ports(Instant end) {
   for (uint32_t local = 0; local < ports_.size(); ++local) {
-    if (ports_[local].packets > 0) {
+    if (has_figures(local)) {
       last_joined_[local] = std::max(last_joined_[local], end);
       take_sample(local);
     }

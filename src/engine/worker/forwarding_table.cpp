@@ -39,14 +39,21 @@ class Rows {
   std::unordered_map<std::string, uint32_t> starts_;
 };
 
-// By router: whether one of these ports leads to it.
-std::vector<bool> routers_after(const scenario::Scenario& scenario, std::span<const PortId> ports) {
+// By router: whether one of these ports leads to it or from it.
+std::vector<bool> routers_beside(const scenario::Scenario& scenario, std::span<const PortId> ports) {
   const network::PortNumbering numbering(scenario);
   std::vector<bool> routers(scenario.network.routers.size());
   for (const PortId id : ports) {
-    if (!numbering.is_downlink(id)) {
-      routers[numbering.far_router(id)] = true;
-    }
+    routers[numbering.far_router(id)] = routers[numbering.far_router(id ^ 1)] = true;
+  }
+  return routers;
+}
+
+// By router: whether one of its links to others may hold packets, or keep them until the routes are known.
+std::vector<bool> routers_that_wait(const scenario::Network& network, const network::LinkStates& states) {
+  std::vector<bool> routers(network.routers.size(), states.has_cues());
+  for (const scenario::LinkChange& change : network.changes) {
+    routers[network.links[change.link].a] = routers[network.links[change.link].b] = true;
   }
   return routers;
 }
@@ -59,7 +66,8 @@ class ForwardingTable::Compiler {
       : numbering_(scenario),
         layout_(layout),
         ids_(layout.ports_of[out.worker_]),
-        routes_(layout.routes.unpack(routers_after(scenario, ids_))),
+        routes_(layout.routes.unpack(routers_beside(scenario, ids_))),
+        waits_(routers_that_wait(scenario.network, layout.link_states)),
         out_(out),
         versions_(out.versions_),
         rules_(out.rules_),
@@ -75,9 +83,7 @@ class ForwardingTable::Compiler {
         table_entry = is_new ? found->second = compile_router(found->first) : found->second;
       }
       table_entry.stage = layout_.ports[id].stage;
-      // No route goes back over the link that it came by.
-      table_entry.has_one_feeder =
-          !numbering_.is_access(id) && layout_.inputs[numbering_.far_router(id ^ 1)] - (is_used(id ^ 1) ? 1 : 0) == 1;
+      table_entry.has_one_feeder = has_one_feeder(id);
       if (const std::optional<uint32_t> next = only_way_after(id)) {
         table_entry.has_one_way = true;
         table_entry.first_port = *next;
@@ -89,15 +95,25 @@ class ForwardingTable::Compiler {
  private:
   [[nodiscard]] bool is_used(PortId port) const { return layout_.ports[port].worker != kNoWorker; }
 
+  // A packet goes back over the link that it came by only if the routes have changed meanwhile.
+  [[nodiscard]] bool may_turn_back(RouterId router) const { return routes_.versions(router).size() > 1; }
+
+  [[nodiscard]] bool has_one_feeder(PortId port) const {
+    const RouterId router = numbering_.far_router(port ^ 1);
+    return !numbering_.is_access(port) && !waits_[router] &&
+           layout_.inputs[router] - (is_used(port ^ 1) && !may_turn_back(router) ? 1 : 0) == 1;
+  }
+
   [[nodiscard]] std::optional<uint32_t> only_way_after(PortId port) const {
     if (numbering_.is_downlink(port)) {
       return std::nullopt;
     }
+    const bool turns_back = may_turn_back(numbering_.far_router(port));
     std::optional<PortId> way;
     for (const RouteTable::Version& version : routes_.versions(numbering_.far_router(port))) {
       for (const RouteTable::Entry& entry : version.entries) {
         for (const PortId next : routes_.ports(entry)) {
-          if (next != (port ^ 1) && std::exchange(way, next).value_or(next) != next) {
+          if ((turns_back || next != (port ^ 1)) && std::exchange(way, next).value_or(next) != next) {
             return std::nullopt;
           }
         }
@@ -182,6 +198,7 @@ class ForwardingTable::Compiler {
   const HostLayout& layout_;
   std::span<const PortId> ids_;
   RouteTable routes_;
+  std::vector<bool> waits_;
   ForwardingTable& out_;
   Rows<Version> versions_;
   Rows<Rule> rules_;

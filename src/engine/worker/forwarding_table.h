@@ -36,7 +36,7 @@ class ForwardingTable {
     uint32_t first_version : 27 = 0;
     Stage stage : 2 = Stage::kShared;  // The port's own.
     bool is_downlink : 1 = false;      // If so, there is no router.
-    bool has_one_feeder : 1 = false;   // All of its own packets come over one link. Never said of a downlink.
+    bool has_one_feeder : 1 = false;   // All its packets come over one link, unhindered. Never said of a downlink.
     bool has_one_way : 1 = false;      // All of them go on to one of the worker's ports, which is then `first_port`.
   };
 

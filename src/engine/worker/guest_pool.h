@@ -119,14 +119,15 @@ class GuestPool final : private guest::Sink {
   void tell_pick(scenario::PickId pick);
   void deliver_and_grant(Instant horizon);
   void deliver(uint32_t local, network::Transit& packet);
-  void launch(Instant sent, Instant departed, ByteView packet, const HeldBytes* rest);
+  void launch(Instant sent, ByteView packet, const HeldBytes* rest);
   void grant(uint32_t local, Instant horizon);
   void follow_kept_packets(uint32_t local, Instant horizon);
   void count_recorded(size_t bytes);
 
-  void transmit(Instant sent, Instant departed, ByteView packet) override { launch(sent, departed, packet, nullptr); }
-  void transmit_held(Instant sent, Instant departed, ByteView headers, const HeldBytes& payload) override {
-    launch(sent, departed, headers, &payload);
+  // An event may yet change its departure, so the uplink's port works that out.
+  void transmit(Instant sent, Instant /*departed*/, ByteView packet) override { launch(sent, packet, nullptr); }
+  void transmit_held(Instant sent, Instant /*departed*/, ByteView headers, const HeldBytes& payload) override {
+    launch(sent, headers, &payload);
   }
   void output(Instant at, guest::OutputStream stream, ByteView text) override;
   void note(Instant at, std::string_view text) override;

@@ -24,15 +24,14 @@ WrittenPack write_network_piece(const fs::path& path, CheckpointRoom& disk, cons
 
 PieceLabel label_of(const NetworkPiece& piece, GuestPool& guests) {
   const News news = news_from(piece.statuses);
-  PieceLabel label{.settled = news.settled, .failed = news.failed, .foreseen_until = piece.forwarder.foreseen_until};
+  PieceLabel label{.first_packet = piece.forwarder.first_packet,
+                   .settled = news.settled,
+                   .failed = news.failed,
+                   .foreseen_until = piece.forwarder.foreseen_until};
   for (uint32_t local = 0; local < guests.size(); ++local) {
     const guest::Prospect prospect = guests.guest(local).prospect();
     label.foreseen_until = std::max(label.foreseen_until, prospect.foreseen_until);
     label.is_at_rest &= prospect.is_at_rest;
-  }
-  for (ByteView rest = as_view(piece.forwarder.packets); !rest.empty();
-       rest = rest.subspan(network::first_transit_size(rest))) {
-    label.first_packet = std::min(label.first_packet, load<network::Transit>(rest.data()).at);
   }
   for (const GuestStatus& status : piece.statuses) {
     for (const auto& [topic, sighting] : status.watched.news) {

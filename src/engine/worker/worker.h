@@ -51,6 +51,7 @@ class Worker final : private Forwarder::Exits {
   void look_around();
   void receive_packets();
   void read_news();
+  void hear_cues(const std::vector<scenario::CueId>& cues);
   void post_news(events::Topic topic, events::Sighting sighting);
   void obey_orders();
   void take_checkpoint(const WorkerCommand& order);

@@ -40,7 +40,6 @@ bool is_busy(const Thread* thread) {
 Supervisor::Supervisor(Kernel& kernel, Cpu& cpu)
     : kernel_(kernel), cpu_(cpu), services_(*this, kernel.spec()), last_pids_(kernel.spec().processes.size()) {
   kernel.processes().init = this;
-  kernel.network().ip().follow(timeline_);
   power_on();
 }
 
@@ -100,7 +99,7 @@ void Supervisor::follow_settings() {
   kernel_.set_clock_error(settings.clock);
   kernel_.files().volume().disk().follow(settings.disk, {guest::world().scenario(), kernel_.id(), timeline_});
   kernel_.files().volume().write_back().schedule();
-  kernel_.network().ip().follow(timeline_);
+  kernel_.network().ip().change_uplink(settings.uplink);
   cpu_.follow(settings.speed_thousandths);
   names().settings = settings.dns;
 }

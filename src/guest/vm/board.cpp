@@ -220,7 +220,7 @@ void Board::send(ByteView packet) {
     }
     listener_.on_packet(now(), uplink_.add(now(), packet.size()), packet);
   }
-  kernel_->reply({.time = to_uptime(uplink_.room_at(now(), guest::world().scenario().network.mtu)), .price = price});
+  kernel_->reply({.time = to_uptime(listener_.room_at(now())), .price = price});
 }
 
 void Board::answer_cpuid(ByteView registers) {

@@ -22,6 +22,8 @@ class Board {
   class Listener {
    public:
     virtual void on_packet(Instant sent, Instant departed, ByteView packet) = 0;
+    // When the kernel may next send a packet.
+    virtual Instant room_at(Instant now) = 0;
     virtual void on_output(Instant at, guest::OutputStream stream, ByteView text) = 0;
     virtual void on_writer(Instant at, const simclock_writer& writer) = 0;
     virtual void on_writer_ended(Instant at, int pid, bool is_by_signal) = 0;

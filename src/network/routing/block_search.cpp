@@ -14,7 +14,7 @@ using scenario::RouterId;
 constexpr Choices kNone = ChoiceSets::kNone;
 
 // A link that is down counts as longer than any path of links that are up. Distances then always exist, and a route
-// that takes such a link is never used, since LinkStates tells the sender that there is none.
+// that takes such a link is never used, since LinkStates tells the router that there is none.
 Duration latency_when_down(const NetworkBlock& block) {
   std::vector<Duration> longest = block.latencies;
   for (const auto& step : block.steps) {
@@ -25,7 +25,8 @@ Duration latency_when_down(const NetworkBlock& block) {
   return std::accumulate(longest.begin(), longest.end(), Duration{longest.size() + 1});
 }
 
-// Keeps the choices of just those routers that some gate's packets cross, and notes each change as a patch.
+// Keeps the choices of just those routers that some gate's packets may cross, and notes each change as a patch. A
+// packet can be at a router when any state begins, so a router that one state uses has choices in all.
 class BlockSearch {
  public:
   explicit BlockSearch(const NetworkBlock& block)
@@ -45,19 +46,22 @@ class BlockSearch {
     } else {
       distances_.aim_at(stretch.gate);
     }
-    follow([&](RouterId id) { end_first_patch(id, stretch.first); });
-    for (const auto& step : block_.steps) {
-      for (const auto& [link, latency] : step.changes) {
-        distances_.set_latency(link, latency == kForever ? down_ : latency);
+    // New choices are taken up before old ones are let go, so that a router which stays on a route is left alone.
+    choose([](RouterId) {});
+    let_go_of_abandoned();
+    do {
+      has_grown_ = false;
+      later_patches_.clear();
+      go_through_states(stretch.first, end);
+    } while (has_grown_);
+    for (const RouterId id : std::exchange(changed_, {})) {
+      if (routers_[id].now != routers_[id].first) {
+        end_first_patch(id, stretch.first);
       }
-      follow([&](RouterId id) { routes_.patches[id].push_back({step.state, stretch.first, end, routers_[id].now}); });
     }
-    for (const auto& step : block_.steps) {
-      for (const auto& change : step.changes) {
-        distances_.set_latency(change.link, block_.latencies[change.link]);
-      }
+    for (const auto& [id, patch] : later_patches_) {
+      routes_.patches[id].push_back(patch);
     }
-    follow([](RouterId) {});
   }
 
   BlockRoutes finish(Rank end) && {
@@ -69,48 +73,57 @@ class BlockSearch {
 
  private:
   struct Router {
-    uint32_t users = 0;  // The choices of other routers that lead here, and one if it is a gate.
+    uint32_t users = 0;  // The choices that lead here, abandoned ones too, and one if it is a gate.
     Choices now = kNone;
-    Choices before = kNone;  // As follow() last left it.
-    Rank since = 0;          // Where its patch for the first state began.
+    Choices first = kNone;  // In its patch for the first state,
+    Rank since = 0;         // which began here.
   };
 
   void end_first_patch(RouterId id, Rank rank) {
     Router& router = routers_[id];
-    if (router.before != kNone) {
-      routes_.patches[id].push_back({kAllLinksUp, router.since, rank, router.before});
+    if (router.first != kNone) {
+      routes_.patches[id].push_back({kAllLinksUp, router.since, rank, router.first});
     }
+    router.first = router.now;
     router.since = rank;
+  }
+
+  // From the first state, and back to it.
+  void go_through_states(Rank first, Rank end) {
+    for (const auto& step : block_.steps) {
+      for (const auto& [link, latency] : step.changes) {
+        distances_.set_latency(link, latency == kForever ? down_ : latency);
+      }
+      choose([&](RouterId id) { later_patches_.emplace_back(id, Patch{step.state, first, end, routers_[id].now}); });
+    }
+    for (const auto& step : block_.steps) {
+      for (const auto& change : step.changes) {
+        distances_.set_latency(change.link, block_.latencies[change.link]);
+      }
+    }
+    choose([](RouterId) {});
   }
 
   // Brings the choices up to date with the distances, and reports each router whose choices are not what they were.
   template <class Report>
-  void follow(Report report) {
+  void choose(Report report) {
     distances_.take_disturbed([&](RouterId id) {
       if (routers_[id].users > 0) {
-        touched_.push_back(id);
+        to_choose_.push_back(id);
       }
     });
-    // New choices are taken up before old ones are let go, so that a router which stays on a route is left alone.
     // NOLINTNEXTLINE(modernize-loop-convert): the list grows meanwhile.
-    for (size_t next = 0; next < touched_.size(); ++next) {
-      choose_again(touched_[next]);
-    }
-    while (!abandoned_.empty()) {
-      const Choices choices = abandoned_.back();
-      abandoned_.pop_back();
-      let_go(choices);
-    }
-    for (const RouterId id : touched_) {
-      if (Router& router = routers_[id]; router.now != router.before) {
+    for (size_t next = 0; next < to_choose_.size(); ++next) {
+      if (const RouterId id = to_choose_[next]; choose_again(id)) {
+        changed_.push_back(id);
         report(id);
-        router.before = router.now;
       }
     }
-    touched_.clear();
+    to_choose_.clear();
   }
 
-  void choose_again(RouterId id) {
+  // Returns whether its choices have changed.
+  bool choose_again(RouterId id) {
     ports_.clear();
     for (const auto& edge : distances_.graph().edges(id)) {
       if (distances_.leads_on(id, edge)) {
@@ -119,21 +132,27 @@ class BlockSearch {
     }
     Choices& now = routers_[id].now;
     if (std::ranges::equal(ports_, routes_.sets.ports(now))) {
-      return;
+      return false;
     }
     abandoned_.push_back(std::exchange(now, routes_.sets.name(ports_)));
     for (const PortId port : ports_) {
       if (const RouterId next = far_router(port); routers_[next].users++ == 0) {
-        touched_.push_back(next);
+        to_choose_.push_back(next);
+        has_grown_ = true;
       }
     }
+    return true;
   }
 
-  void let_go(Choices choices) {
-    for (const PortId port : routes_.sets.ports(choices)) {
-      if (const RouterId next = far_router(port); --routers_[next].users == 0) {
-        touched_.push_back(next);
-        abandoned_.push_back(std::exchange(routers_[next].now, kNone));
+  void let_go_of_abandoned() {
+    while (!abandoned_.empty()) {
+      const Choices choices = abandoned_.back();
+      abandoned_.pop_back();
+      for (const PortId port : routes_.sets.ports(choices)) {
+        if (const RouterId next = far_router(port); --routers_[next].users == 0) {
+          changed_.push_back(next);
+          abandoned_.push_back(std::exchange(routers_[next].now, kNone));
+        }
       }
     }
   }
@@ -147,7 +166,10 @@ class BlockSearch {
   Distances distances_;
   std::vector<Router> routers_;
   BlockRoutes routes_;
-  std::vector<RouterId> touched_;
+  std::vector<RouterId> to_choose_;
+  std::vector<RouterId> changed_;  // In this stretch, like the next.
+  std::vector<std::pair<RouterId, Patch>> later_patches_;
+  bool has_grown_ = false;  // Another router has come into use.
   std::vector<Choices> abandoned_;
   std::vector<PortId> ports_;
 };

@@ -77,7 +77,7 @@ std::vector<std::string> guest_fields(const SavedRun& run) {
 
 bool was_dropped_by_a_link(const ShownPacket& packet) {
   return packet.fate == Fate::kQueueFull || packet.fate == Fate::kLoss || packet.fate == Fate::kLinkDown ||
-         packet.fate == Fate::kTtlExpired;
+         packet.fate == Fate::kTtlExpired || packet.fate == Fate::kSenderOff;
 }
 
 std::string name_of_port(const scenario::Scenario& scenario, network::PortId port) {

@@ -4,12 +4,14 @@
 
 #include <deque>
 #include <queue>
+#include <set>
 
 #include "network/flow_hash.h"
 #include "network/partitions.h"
 #include "network/port.h"
 #include "network/route_table.h"
 #include "records/analysis/doubts.h"
+#include "records/analysis/earlier/port.h"
 #include "records/analysis/past_events.h"
 #include "records/store/tape_file.h"
 
@@ -39,18 +41,20 @@ bool ids_tell_order(const std::vector<const ShownPacket*>& burst) {
   return std::ranges::none_of(burst, is_tcp) || std::ranges::all_of(burst, is_of_first_flow);
 }
 
-// Whether 0.3.0 or an earlier release made the run. Only its segments tell, since `collect` writes all else anew.
-bool is_of_earlier_engine(const SavedRun& run) {
+// Only its segments tell which release made a run, since `collect` writes all else anew.
+uint32_t engine_version(const SavedRun& run) {
   const auto tape = std::ranges::find_if(run.manifest.tapes, [](const auto& each) { return each.second.bytes > 0; });
-  return tape != run.manifest.tapes.end() &&
-         TapeFile(records_folder(run.folder) / tape->first.file_name()).header_at(0).version < kVersionWithTurns;
+  return tape == run.manifest.tapes.end()
+             ? kSegmentVersion
+             : TapeFile(records_folder(run.folder) / tape->first.file_name()).header_at(0).version;
 }
 
 class Replay {
  public:
-  Replay(const SavedRun& run, bool is_of_earlier_engine, const Filter& filter, std::function<void(const Journey&)> take)
+  Replay(const SavedRun& run, uint32_t version, const Filter& filter, std::function<void(const Journey&)> take)
       : scenario_(run.scenario),
-        is_of_earlier_engine_(is_of_earlier_engine),
+        lacks_turns_(version < kVersionWithTurns),
+        settles_at_once_(version < kVersionWithHeldPackets),
         filter_(filter),
         take_(std::move(take)),
         decisions_(decisions_of(run)),
@@ -63,7 +67,7 @@ class Replay {
         cued_links_(scenario_.network, decisions_),
         routes_(scenario_, order_, states_),
         ports_(numbering_.count()),
-        uplinks_(scenario_.guests.size()) {}
+        earlier_ports_(settles_at_once_ ? numbering_.count() : 0) {}
 
   void send(std::span<const ShownPacket> packets) {
     std::vector<const ShownPacket*> burst;
@@ -77,7 +81,7 @@ class Replay {
       }
       put_in_sending_order(burst);
       run_until(first.sent);
-      const bool is_guessed = is_of_earlier_engine_ && !ids_tell_order(burst);
+      const bool is_guessed = lacks_turns_ && !ids_tell_order(burst);
       for (const ShownPacket* packet : burst) {
         launch(*packet, is_guessed);
       }
@@ -85,10 +89,18 @@ class Replay {
   }
 
   void run_until(Instant until) {
-    while (!moving_.empty() && moving_.top().at <= until) {
-      const Moving packet = moving_.top();
-      moving_.pop();
-      cross(packet);
+    for (;;) {
+      const Instant next_move = moving_.empty() ? Instant::max() : moving_.top().at;
+      if (!alarms_.empty() && alarms_.begin()->first <= std::min(until, next_move)) {
+        const auto [at, id] = alarms_.extract(alarms_.begin()).value();
+        release(id, at);
+      } else if (next_move <= until) {
+        const Moving packet = moving_.top();
+        moving_.pop();
+        cross(packet);
+      } else {
+        break;
+      }
     }
     for (; !followed_.empty() && followed_.front().has_ended; followed_.pop_front()) {
       take_(followed_.front().journey);
@@ -105,10 +117,10 @@ class Replay {
     PortId came_from;
     GuestId source;
     Instant sent;
-    Instant departed;
+    uint64_t number;  // In the order of sending.
+    Duration waited;
     GuestId destination;
     uint32_t flow;
-    network::StateId state;
     uint16_t size;
     Followed* followed;
     std::optional<PortId> expires_at;
@@ -116,13 +128,8 @@ class Replay {
 
     // As network::Transit::tie_order.
     bool operator>(const Moving& other) const {
-      return std::tie(at, came_from, source, departed) >
-             std::tie(other.at, other.came_from, other.source, other.departed);
+      return std::tie(at, came_from, source, number) > std::tie(other.at, other.came_from, other.source, other.number);
     }
-  };
-  struct Uplink {
-    Instant idle_at;
-    std::unique_ptr<network::AccessLink> changing;
   };
 
   network::Port& port(PortId id) {
@@ -134,26 +141,11 @@ class Replay {
 
   void launch(const ShownPacket& sent, bool turn_is_guessed) {
     const PortId id = numbering_.uplink(sent.source);
-    Uplink& uplink = uplinks_[sent.source];
-    if (!uplink.changing) {
-      uplink.changing = history_.changing_access(id, decisions_);
-    }
-    const Instant starts = std::max(sent.sent, uplink.idle_at);
-    uplink.idle_at =
-        starts + link_time((uplink.changing ? uplink.changing->at(sent.sent, starts) : numbering_.spec(id)).bandwidth,
-                           sent.size);
-    Moving packet{sent.sent,
-                  id,
-                  sent.source,
-                  sent.sent,
-                  uplink.idle_at,
-                  sent.destination,
-                  network::flow_hash(sent.bytes, scenario_.seed),
-                  states_.at(sent.sent, cued_links_),
-                  sent.size,
-                  nullptr};
+    Moving packet{sent.sent,   id,     sent.source,      sent.sent,
+                  launched_++, 0ns,    sent.destination, network::flow_hash(sent.bytes, scenario_.seed),
+                  sent.size,   nullptr};
     // Before version 5, a packet that had a route was recorded as having none if its TTL ran out.
-    if (sent.fate == Fate::kTtlExpired || (sent.fate == Fate::kNoRoute && !is_of_earlier_engine_)) {
+    if (sent.fate == Fate::kTtlExpired || (sent.fate == Fate::kNoRoute && settles_at_once_ && !lacks_turns_)) {
       packet.expires_at = sent.dropped_at;
       packet.expires_as = sent.fate;
     }
@@ -161,43 +153,91 @@ class Replay {
       packet.followed = &followed_.emplace_back(Followed{{.packet = sent, .turn_is_guessed = turn_is_guessed}});
       packet.followed->journey.packet.bytes = {};
     }
-    network::Port::Outcome outcome = port(id).carry(sent.sent, uplink.idle_at, sent.size, history_, id);
-    if (!states_.connects(packet.state, sent.source, sent.destination)) {
-      outcome.fate = Fate::kNoRoute;
-    } else if (partitions_.separate(sent.source, sent.destination, sent.sent)) {
-      outcome.fate = Fate::kPartition;
-    }
-    go_on(packet, id, starts, outcome);
+    join(packet, id);
+  }
+
+  [[nodiscard]] network::StateId routes_for(const Moving& packet) {
+    const scenario::Network& network = scenario_.network;
+    return states_.at(settles_at_once_ ? packet.sent + network.routing_lag() - network.reconverge : packet.at,
+                      cued_links_);
+  }
+
+  [[nodiscard]] bool has_route(const Moving& packet) {
+    return states_.connects(routes_for(packet), numbering_.far_router(packet.came_from),
+                            scenario_.guests[packet.destination].router);
   }
 
   void cross(const Moving& packet) {
+    if (!has_route(packet)) {
+      return end(packet, {.fate = Fate::kNoRoute});
+    }
     const scenario::RouterId router = numbering_.far_router(packet.came_from);
-    const auto choices = routes_.choices(router, packet.state, order_.ranks[packet.destination]);
+    const auto choices = routes_.choices(router, routes_for(packet), order_.ranks[packet.destination]);
     const PortId id = choices[network::choose_port(router, packet.flow, choices.size())];
-    if (id == packet.expires_at) {
-      return go_on(packet, id, packet.at, {.fate = packet.expires_as});
-    }
-    network::Port& next = port(id);
-    if (is_of_earlier_engine_) {
-      next.draw_background_by_peak_rate(packet.at);
-    }
-    const network::Port::Outcome outcome =
-        next.send(packet.at, packet.sent, std::span(blank_).first(packet.size), history_, id);
-    const bool was_sent = outcome.fate == Fate::kDelivered || outcome.fate == Fate::kLoss;
-    const scenario::LinkSpec& spec = next.present_spec(history_, id);
-    go_on(packet, id, was_sent ? next.busy_until() - link_time(spec.bandwidth, packet.size) : packet.at, outcome);
+    id == packet.expires_at ? go_on(packet, id, {.fate = packet.expires_as, .left = packet.at}) : join(packet, id);
   }
 
-  void go_on(Moving packet, PortId id, Instant started, const network::Port::Outcome& outcome) {
+  void join(const Moving& packet, PortId id) {
+    if (settles_at_once_) {
+      if (!earlier_ports_[id]) {
+        earlier_ports_[id] = std::make_unique<earlier::Port>(scenario_, history_, decisions_, id, lacks_turns_);
+      }
+      return go_on(packet, id, earlier_ports_[id]->send(packet.at, packet.sent, packet.size));
+    }
+    release(id, packet.at);
+    const network::Port::Outcome outcome =
+        port(id).send(packet.at, std::span(blank_).first(packet.size), packet.came_from, history_, id);
+    if (outcome.is_held()) {
+      held_[id].push_back(packet);
+      alarms_.emplace(port(id).next_release(), id);
+    } else {
+      go_on(packet, id, outcome);
+    }
+  }
+
+  void release(PortId id, Instant now) {
+    while (const auto outcome = port(id).release(now)) {
+      go_on(held_[id].front(), id, *outcome);
+      held_[id].pop_front();
+    }
+    if (const Instant next = port(id).next_release(); next != kNever) {
+      alarms_.emplace(next, id);
+    }
+  }
+
+  // With what befalls it at its guests' ports, besides what the port itself does.
+  Fate fate_at(PortId id, const Moving& packet, Fate fate) {
+    const bool is_first = numbering_.is_uplink(id) && fate != Fate::kSenderOff;
+    const bool is_last = numbering_.is_downlink(id) && fate == Fate::kDelivered;
+    if (is_first && settles_at_once_ && !has_route(packet)) {
+      return Fate::kNoRoute;
+    }
+    const Instant judged_at = settles_at_once_ ? packet.sent : packet.sent + packet.waited;
+    return (is_first || is_last) && partitions_.separate(packet.source, packet.destination, judged_at)
+               ? Fate::kPartition
+               : fate;
+  }
+
+  void go_on(Moving packet, PortId id, network::Port::Outcome outcome) {
+    packet.waited += outcome.left - packet.at;
+    outcome.fate = fate_at(id, packet, outcome.fate);
     const bool arrived = outcome.fate == Fate::kDelivered;
     if (packet.followed != nullptr) {
-      packet.followed->journey.hops.push_back({id, packet.at, started - packet.at, arrived ? outcome.arrival : kNever});
+      packet.followed->journey.hops.push_back(
+          {id, packet.at, outcome.left - packet.at, arrived ? outcome.arrival : kNever});
     }
     if (arrived && !numbering_.is_downlink(id)) {
       packet.at = outcome.arrival;
       packet.came_from = id;
       moving_.push(packet);
-    } else if (packet.followed != nullptr) {
+    } else {
+      end(packet, outcome);
+    }
+  }
+
+  static void end(const Moving& packet, const network::Port::Outcome& outcome) {
+    const bool arrived = outcome.fate == Fate::kDelivered;
+    if (packet.followed != nullptr) {
       const ShownPacket& traced = packet.followed->journey.packet;
       const bool end_is_untold = traced.fate == Fate::kInFlight ||
                                  (arrived && (traced.fate == Fate::kGuestOff || traced.fate == Fate::kGuestPaused));
@@ -208,7 +248,8 @@ class Replay {
   }
 
   const scenario::Scenario& scenario_;
-  bool is_of_earlier_engine_;
+  bool lacks_turns_;      // 0.3.0 or an earlier release made the run.
+  bool settles_at_once_;  // 0.9.0 or an earlier one did, which fixed a packet's routes and partitions as it was sent.
   const Filter& filter_;
   std::function<void(const Journey&)> take_;
   events::Decisions decisions_;
@@ -221,7 +262,10 @@ class Replay {
   network::CuedLinkStates cued_links_;
   network::RouteTable routes_;
   std::vector<std::optional<network::Port>> ports_;
-  std::vector<Uplink> uplinks_;
+  std::vector<std::unique_ptr<earlier::Port>> earlier_ports_;
+  std::map<PortId, std::deque<Moving>> held_;
+  std::set<std::pair<Instant, PortId>> alarms_;
+  uint64_t launched_ = 0;
   std::priority_queue<Moving, std::vector<Moving>, std::greater<>> moving_;
   std::deque<Followed> followed_;
   std::array<uint8_t, kLargestMtu> blank_{};
@@ -230,14 +274,15 @@ class Replay {
 }  // namespace
 
 void for_each_journey(const SavedRun& run, const Filter& filter, const std::function<void(const Journey&)>& take) {
-  const bool is_earlier = is_of_earlier_engine(run);
+  const uint32_t version = engine_version(run);
+  const bool is_earlier = version < kVersionWithTurns;
   Doubts doubts(network::PortNumbering(run.scenario), [&](const Journey& journey) {
     if (chooses(filter, journey.packet)) {
       take(journey);
     }
   });
   const Filter all;
-  Replay replay(run, is_earlier, is_earlier ? all : filter,
+  Replay replay(run, version, is_earlier ? all : filter,
                 is_earlier ? [&](const Journey& journey) { doubts.add(journey); } : take);
   // What is sent later can still get ahead of a chosen packet, for as long as any packet travels.
   const Instant until = std::min(start_of(filter.end_interval() + run.manifest.lag + 1), kNever);

@@ -24,7 +24,9 @@ inline constexpr uint32_t kVersionWithFinalFates = 5;
 inline constexpr uint32_t kVersionWithUsage = 6;
 // The digest covers received packets in any order, and in whatever interval they were recorded.
 inline constexpr uint32_t kVersionWithPacketSums = 7;
-inline constexpr uint32_t kSegmentVersion = kVersionWithPacketSums;
+// The layout is the same, but events reach packets that are under way, and there is the fate `sender_off`.
+inline constexpr uint32_t kVersionWithHeldPackets = 8;
+inline constexpr uint32_t kSegmentVersion = kVersionWithHeldPackets;
 
 struct SegmentHeader {
   static constexpr std::array<char, 8> kMagic = {'S', 'I', 'M', 'C', 'L', 'O', 'C', 'K'};

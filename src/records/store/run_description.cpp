@@ -262,6 +262,9 @@ Json network_json(const Network& network) {
                                   {"from_ns", to_ns(load.from)},
                                   {"until_ns", to_ns(load.until)},
                                   {"bits_per_second", load.rate.bits_per_second}});
+    if (load.came_from != scenario::BackgroundLoad::kStartsHere) {
+      json["background"].back()["came_from"] = load.came_from;
+    }
   }
   return json;
 }
@@ -285,6 +288,9 @@ Network network_from(const Json& json, const Scenario& run) {
                                   instant_from(load.at("from_ns")),
                                   instant_from(load.at("until_ns")),
                                   {load.at("bits_per_second")}});
+    if (load.contains("came_from")) {
+      network.background.back().came_from = index_from(load.at("came_from"), json.at("links").size() / 3 * 2);
+    }
   }
   const Json& links = json.at("links");
   for (size_t at = 0; at < links.size(); at += 3) {

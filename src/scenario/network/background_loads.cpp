@@ -5,6 +5,7 @@
 #include <cmath>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "base/error.h"
 #include "scenario/limits.h"
@@ -16,6 +17,9 @@ using Step = BackgroundFlow::Step;
 
 // Bits a second, or shares of them, by port.
 using ByPort = std::map<uint32_t, double>;
+// A port, and the one before it.
+using Turn = std::pair<uint32_t, uint32_t>;
+using ByTurn = std::map<Turn, int64_t>;
 
 class Spreader {
  public:
@@ -51,11 +55,10 @@ class Spreader {
 
   // For a flow that nothing holds back.
   void add_whole(const BackgroundFlow& flow) {
-    ByPort offered;
-    offer(flow, {}, offered);
-    for (const auto& [port, rate] : offered) {
-      add({port, flow.from, flow.until, rounded(rate)});
-    }
+    ByTurn rates;
+    trace(flow, {}, rates);
+    change(flow.from, rates, 1);
+    change(flow.until, rates, -1);
   }
 
   // For flows that share narrow ports: anew whenever one begins or ends, or such a port changes.
@@ -72,13 +75,31 @@ class Spreader {
     }
     moments.erase(kNever);
     std::vector<const BackgroundFlow*> flowing;
+    ByTurn rates;
     for (const auto& [now, moment] : moments) {
       std::erase_if(flowing, [until = now](const BackgroundFlow* flow) { return flow->until <= until; });
       flowing.insert(flowing.end(), moment.beginning.begin(), moment.beginning.end());
       for (const LinkChange* change : moment.changes) {
         changed_specs_[change->link] = change->spec;
       }
-      set_loads(now, settle(flowing));
+      change(now, std::exchange(rates, {}), -1);
+      const ByPort through = settle(flowing);
+      for (const BackgroundFlow* flow : flowing) {
+        trace(*flow, through, rates);
+      }
+      change(now, rates, 1);
+    }
+  }
+
+  // The loads up to an instant come out the same whatever events follow it, as runs from a saved state need.
+  void finish() {
+    for (const auto& [turn, changes] : changes_) {
+      int64_t rate = 0;
+      for (auto each = changes.begin(); each != changes.end(); ++each) {
+        rate += each->second;
+        const Instant until = std::next(each) == changes.end() ? kNever : std::next(each)->first;
+        network_.background.push_back({turn.first, each->first, until, {static_cast<uint64_t>(rate)}, turn.second});
+      }
     }
   }
 
@@ -88,31 +109,52 @@ class Spreader {
     std::vector<const LinkChange*> changes;
   };
 
-  static Bandwidth rounded(double rate) { return {static_cast<uint64_t>(std::llround(rate))}; }
-
   static double share_through(const LinkSpec& link, double offered) {
     const auto bandwidth = static_cast<double>(link.bandwidth.bits_per_second);
     return link.down ? 0 : (1 - link.loss) * bandwidth / std::max(bandwidth, offered);
   }
 
-  // `through` is the share of what each port is offered that it passes on; all of it, for a port that is left out.
-  void offer(const BackgroundFlow& flow, const ByPort& through, ByPort& offered) {
-    constexpr int64_t kMostSteps = 300'000'000;
-    if ((steps_ += std::ssize(flow.steps)) > kMostSteps) {
+  void count_steps(size_t steps) {
+    constexpr size_t kMostSteps = 300'000'000;
+    if ((steps_ += steps) > kMostSteps) {
       throw InputError("too many entries overlap at a bottleneck; join some into one with the sum of their rates");
     }
+  }
+
+  static double share_in(const ByPort& through, uint32_t port) {
+    const auto share = through.find(port);
+    return share == through.end() ? 1 : share->second;
+  }
+
+  // `through` is the share of what each port is offered that it passes on; all of it, for a port that is left out.
+  void offer(const BackgroundFlow& flow, const ByPort& through, ByPort& offered) {
+    count_steps(flow.steps.size());
     for (const Step& step : flow.steps) {
       at_router_[step.to] = 0;
     }
     at_router_[flow.steps.front().from] = static_cast<double>(flow.rate.bits_per_second);
     for (const Step& step : flow.steps) {
-      const double rate = at_router_[step.from] / step.ways;
-      const auto share = through.find(step.port);
+      const double rate = at_router_[step.from] * step.share;
       offered[step.port] += rate;
-      at_router_[step.to] += share == through.end() ? rate : rate * share->second;
+      at_router_[step.to] += rate * share_in(through, step.port);
     }
   }
 
+  // The same in whole bits, and by the link that brings them.
+  void trace(const BackgroundFlow& flow, const ByPort& through, ByTurn& rates) {
+    std::map<RouterId, ByPort> brought;
+    brought[flow.steps.front().from][BackgroundLoad::kStartsHere] = static_cast<double>(flow.rate.bits_per_second);
+    for (const Step& step : flow.steps) {
+      count_steps(brought[step.from].size());
+      for (const auto& [came_from, rate] : brought[step.from]) {
+        rates[{step.port, came_from}] += std::llround(rate * step.share);
+        brought[step.to][step.port] += rate * step.share * share_in(through, step.port);
+      }
+      check_background_size(std::ssize(rates));
+    }
+  }
+
+  // Gives the shares that get through.
   // Each round gets one more bottleneck in a row right. Flows in a ring hold each other back without end, so later
   // rounds go only half way, lest they swing.
   ByPort settle(const std::vector<const BackgroundFlow*>& flows) {
@@ -135,35 +177,28 @@ class Spreader {
         share = round < kWholeRounds ? due : (share + due) / 2;
       }
       if (moved < kSettled || round == kMostRounds) {
-        return offered;
+        return through;
       }
     }
   }
 
-  void set_loads(Instant now, const ByPort& offered) {
-    for (auto open = open_loads_.begin(); open != open_loads_.end();) {
-      BackgroundLoad& load = network_.background[open->second];
-      const bool goes_on = offered.contains(load.port) && rounded(offered.at(load.port)) == load.rate;
-      load.until = goes_on ? kNever : now;
-      open = goes_on ? std::next(open) : open_loads_.erase(open);
-    }
-    for (const auto& [port, rate] : offered) {
-      if (open_loads_.try_emplace(port, network_.background.size()).second) {
-        add({port, now, kNever, rounded(rate)});
+  void change(Instant at, const ByTurn& rates, int sign) {
+    for (const auto& [turn, rate] : at == kNever ? ByTurn{} : rates) {
+      std::map<Instant, int64_t>& changes = changes_[turn];
+      loads_ -= std::ssize(changes);
+      if ((changes[at] += sign * rate) == 0) {
+        changes.erase(at);
       }
+      check_background_size(loads_ += std::ssize(changes));
     }
-  }
-
-  void add(const BackgroundLoad& load) {
-    network_.background.push_back(load);
-    check_background_size(std::ssize(network_.background));
   }
 
   Network& network_;
   std::vector<double> at_router_;  // Of one flow.
   std::map<LinkId, uint32_t> changed_specs_;
-  std::map<uint32_t, size_t> open_loads_;  // By port, the place in Network::background.
-  int64_t steps_ = 0;
+  std::map<Turn, std::map<Instant, int64_t>> changes_;  // Of the rate.
+  int64_t loads_ = 0;
+  size_t steps_ = 0;
 };
 
 }  // namespace
@@ -188,6 +223,7 @@ void add_background_loads(std::span<const BackgroundFlow> flows, Network& networ
     }
   }
   spreader.add_together(held_back, narrow);
+  spreader.finish();
 }
 
 void check_background_size(int64_t loads) {

@@ -5,6 +5,7 @@
 #include <boost/graph/compressed_sparse_row_graph.hpp>
 #include <boost/graph/dijkstra_shortest_paths_no_color_map.hpp>
 #include <boost/range/iterator_range.hpp>
+#include <cmath>
 #include <set>
 #include <span>
 
@@ -41,7 +42,21 @@ Graph graph_of(const Network& network) {
           static_cast<uint32_t>(network.routers.size())};
 }
 
-// Each router divides what it gets among its equal ports.
+// So that every path gets as much as any other.
+void divide_among_paths(std::vector<BackgroundFlow::Step>& steps, size_t routers) {
+  std::vector<long double> paths_from(routers);
+  paths_from[steps.back().to] = 1;
+  for (auto step = steps.rbegin(); step != steps.rend(); ++step) {
+    paths_from[step->from] += paths_from[step->to];
+  }
+  if (std::isinf(paths_from[steps.front().from])) {
+    throw InputError("there are too many shortest paths to count; give each part of the way an entry of its own");
+  }
+  for (BackgroundFlow::Step& step : steps) {
+    step.share = static_cast<double>(paths_from[step.to] / paths_from[step.from]);
+  }
+}
+
 std::vector<BackgroundFlow::Step> route(const Graph& graph, RouterId from, RouterId to, const Network& network) {
   std::vector<int64_t> distances(num_vertices(graph));
   boost::dijkstra_shortest_paths_no_color_map(graph, to,
@@ -53,17 +68,14 @@ std::vector<BackgroundFlow::Step> route(const Graph& graph, RouterId from, Route
   std::vector<BackgroundFlow::Step> steps;
   for (std::set<std::pair<int64_t, RouterId>> reached{{distances[from], from}}; !reached.empty();) {
     const auto [distance, router] = reached.extract(std::prev(reached.end())).value();
-    const size_t first = steps.size();
     for (const auto edge : boost::make_iterator_range(out_edges(router, graph))) {
       if (const RouterId next = target(edge, graph); distances[next] + graph[edge].cost == distance) {
         steps.push_back({graph[edge].port, router, next});
         reached.emplace(distances[next], next);
       }
     }
-    for (BackgroundFlow::Step& step : std::span(steps).subspan(first)) {
-      step.ways = steps.size() - first;
-    }
   }
+  divide_among_paths(steps, distances.size());
   return steps;
 }
 

@@ -56,13 +56,13 @@ def test_a_new_bandwidth_holds_for_what_is_queued(simclock, kind):
     assert 1 <= last_arrival_in(simclock.run(flood_of(kind, 0.2, [event], bandwidth="100kbps"))) < 1.11
 
 
-def test_an_open_pick_is_not_foreseen_under_any_placement(simclock):
+def test_a_pick_reaches_what_is_queued_under_any_placement(simclock):
     picked = {"last_printed": "ready", "among": "a"}
     scenario = flood_of("process", 0.2, [throttle("a", "3s"), throttle(picked, "5s")], bandwidth="90kbps")
     plain = simclock.start(scenario)
     simclock.check_crash_changes_nothing(scenario, plain, after=2)
-    # Ten packets leave in the first event, and the other 70 at 90 kbit/s.
-    assert last_arrival_in(plain) == pytest.approx(0.2 + 1 + 70 / 9, abs=0.01)
+    # Ten packets leave in each event, and the other 60 at 90 kbit/s.
+    assert last_arrival_in(plain) == pytest.approx(0.2 + 2 + 60 / 9, abs=0.01)
 
 
 @pytest.mark.parametrize("kind", ["vm", "process"])

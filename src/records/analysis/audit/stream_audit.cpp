@@ -13,6 +13,17 @@ namespace simclock::records {
 using guest::OutputStream;
 using scenario::TraceLevel;
 
+namespace {
+
+// An event with a cue is at kNever.
+bool may_be_killed_from(Instant from, const scenario::Guest& guest) {
+  return std::ranges::any_of(guest.events, [&](const scenario::GuestEvent& event) {
+    return event.kind == scenario::GuestEvent::Kind::kKill && event.at >= from;
+  });
+}
+
+}  // namespace
+
 void OutputDigest::add(ByteView text) {
   if (!state_) {
     state_ = std::make_unique<XXH3_state_t>();
@@ -60,6 +71,9 @@ void StreamAudit::packets(GuestId destination, int64_t interval, std::span<const
       fail(Check::kOrder, destination, packet, "is recorded at " + seconds_text(start_of(interval)) + " s");
     }
     check_reception(destination, packet);
+    if (packet.fate == Fate::kSenderOff && !may_be_killed_from(packet.sent, run_.scenario.guests[packet.source])) {
+      fail(Check::kFates, destination, packet, "is called sender_off, but no event explains that");
+    }
     if (!packet.dropped()) {
       check_delivery(destination, packet);
       if (packet.delivered >= latest) {

@@ -8,7 +8,7 @@
 
 namespace simclock::kernel {
 
-size_t DatagramSocket::unsent_cost() const { return unsent_.cost_at(kernel_.now()); }
+size_t DatagramSocket::unsent_cost() const { return unsent_.cost_at(kernel_.now(), ip().uplink()); }
 
 bool DatagramSocket::enqueue(std::list<Received>& queue, Received received) {
   const size_t cost = buffer_cost(received.payload.size());
@@ -272,7 +272,7 @@ Status DatagramSocket::transmit(Draft draft) {
     draft.header.device = draft.device;
     ip().send(draft.header, draft.bytes, draft.apart);
     if (!ip().is_local(draft.header.destination)) {
-      unsent_.add(kernel_.now(), ip().uplink().idle_at(), kIpHeaderBytes + draft.bytes.size());
+      unsent_.add(kernel_.now(), kIpHeaderBytes + draft.bytes.size(), ip().uplink());
     }
   }
   return {};

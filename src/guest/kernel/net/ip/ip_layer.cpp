@@ -67,7 +67,22 @@ void IpLayer::serve_line() {
     first.on_events(EPOLLOUT);
   }
   serving_line_ = false;
-  room_alarm_.set(line_.empty() ? kNever : uplink_.room_at(kernel_.now(), mtu_));
+  set_room_alarm();
+}
+
+void IpLayer::set_room_alarm() { room_alarm_.set(line_.empty() ? kNever : uplink_.room_at(kernel_.now(), mtu_)); }
+
+void IpLayer::change_uplink(const scenario::LinkSpec& link) {
+  uplink_.change(kernel_.now(), link);
+  set_room_alarm();
+}
+
+void IpLayer::set_powered(bool powered) {
+  powered_ = powered;
+  if (!powered) {
+    uplink_.lose_power(kernel_.now());
+    set_room_alarm();
+  }
 }
 
 void IpLayer::send(IpHeader header, ByteView payload, bool apart) {

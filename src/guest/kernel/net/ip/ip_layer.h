@@ -82,8 +82,8 @@ class IpLayer {
   }
   // The waiter is taken out of the line and told, once.
   void wait_for_room(Waiter& waiter);
-  [[nodiscard]] const Uplink& uplink() const { return uplink_; }
-  void follow(const events::Timeline& timeline) { uplink_.follow(kernel_.id(), timeline); }
+  Uplink& uplink() { return uplink_; }
+  void change_uplink(const scenario::LinkSpec& link);
 
   // Makes one packet, within the MTU, and gives its payload to be filled before the next call.
   // One for another guest may end in `held` bytes, which count in its size but are left out of what is to be filled.
@@ -98,7 +98,7 @@ class IpLayer {
   [[nodiscard]] Duration arrival_time() const { return kernel_.realtime() - time_in_work; }
 
   [[nodiscard]] bool powered() const { return powered_; }
-  void set_powered(bool powered) { powered_ = powered; }
+  void set_powered(bool powered);
 
   Duration time_in_work{};  // Zero, unless the protocols have a packet from the link.
   InterfaceTraffic looped;
@@ -124,6 +124,7 @@ class IpLayer {
   void charge(scenario::Price price, uint8_t protocol, size_t size);
   MutableByteView loop_back(size_t size, uint8_t device);
   void serve_line();
+  void set_room_alarm();
   void deliver_looped();
 
   Kernel& kernel_;

@@ -2,17 +2,24 @@
 
 #include <algorithm>
 
-#include "guest/world.h"
-
 namespace simclock::kernel {
 
-void Uplink::follow(GuestId guest, const events::Timeline& timeline) {
-  const scenario::Scenario& scenario = guest::world().scenario();
-  const scenario::LinkSpec link = timeline.settings(scenario, guest).uplink;
+void Uplink::change(Instant now, const scenario::LinkSpec& link) {
+  waiting_.forget_started(now - 1ns);
+  waiting_.retime(now, idle_at_, bandwidth_, link.bandwidth, [](Instant, Instant, Instant) {});
   bandwidth_ = link.bandwidth;
   limit_ = link.queue;
   ecn_ = link.ecn;
-  forecast_ = std::make_unique<events::BandwidthForecast>(scenario, guest, /*is_uplink=*/true, timeline);
+}
+
+void Uplink::lose_power(Instant now) {
+  waiting_.clear();
+  idle_at_ = std::min(idle_at_, now);
+}
+
+uint64_t Uplink::gone(Instant now) {
+  waiting_.forget_started(now);
+  return added_ - waiting_.all_packets() - (idle_at_ > now ? 1 : 0);
 }
 
 bool Uplink::has_room(Instant now, size_t size) {
@@ -48,12 +55,11 @@ bool Uplink::is_congested(Instant now) {
 
 Instant Uplink::add(Instant now, size_t size, bool apart) {
   waiting_.forget_started(now);
-  if (idle_at_ > now && !apart) {
-    waiting_.add(idle_at_, size);
+  if (idle_at_ > now) {
+    waiting_.add(idle_at_, size, apart);
   }
-  const Bandwidth bandwidth =
-      idle_at_ > now && forecast_ ? forecast_->at(guest::world().scenario(), idle_at_) : bandwidth_;
-  idle_at_ = std::max(idle_at_, now) + link_time(bandwidth, size);
+  ++added_;
+  idle_at_ = std::max(idle_at_, now) + link_time(bandwidth_, size);
   return idle_at_;
 }
 
