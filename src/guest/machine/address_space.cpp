@@ -485,8 +485,10 @@ std::vector<MappingInfo> AddressSpace::mappings() const {
   std::vector<MappingInfo> list;
   const Region* last = nullptr;
   for (const Region& region : regions_.all()) {
-    // The table keeps a file's part that has been code apart from the rest, which Linux does not.
-    if (last != nullptr && region.file && last->file == region.file && last->leads_into(region)) {
+    // The table keeps a file's part that has been code, or that another call mapped, apart from the rest, which Linux
+    // does not.
+    if (last != nullptr && region.file && last->file && last->file->open_file() == region.file->open_file() &&
+        last->leads_into(region)) {
       list.back().end = region.range.end;
     } else {
       list.push_back({region.range.start, region.range.end, region.protection, region.shared, region.offset,

@@ -29,6 +29,8 @@ class Mappable {
   // What /proc/self/maps shows. The inode number also tells futexes in shared mappings apart.
   [[nodiscard]] virtual std::string guest_path() const = 0;
   [[nodiscard]] virtual uint64_t inode_number() const = 0;
+  // Linux joins neighbouring mappings that have the same.
+  [[nodiscard]] virtual const void* open_file() const { return this; }
 
   // Only for a host file that can never change.
   [[nodiscard]] virtual std::optional<uint64_t> checksum() const { return std::nullopt; }

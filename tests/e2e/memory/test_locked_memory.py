@@ -131,7 +131,7 @@ def test_a_users_locked_segments_count_together_until_they_are_unlocked_or_gone(
 def test_files_can_be_used_beside_locks_that_fill_the_cache_and_a_restore_keeps_them(simclock):
     script = """
 file, other = os.open("locked", os.O_RDWR | os.O_CREAT), uncached_file(2048)
-for _ in range(72):
+for _ in range(57):  # The cache has 56 MiB.
     os.write(file, b"y" * MB)
 os.fsync(file)
 view = mmap.mmap(file, 0)

@@ -3,7 +3,7 @@
 
 import pytest
 
-from support.open_bugs import beside_linux, on_the_way, open_bug, output_of
+from support.open_bugs import beside_linux, output_of
 from support.python_guests import BOTH_KINDS, answer_to, python
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
@@ -32,7 +32,7 @@ print(open("/proc/self/maps").read().count("/data\\n"))
     assert output_of(simclock, {"kind": kind, "run": python(script)}) == "1"
 
 
-@beside_linux("each call has its own region")
+@BOTH_KINDS
 def test_adjacent_parts_of_a_file_that_two_calls_mapped_are_one_line_of_maps(simclock, kind):
     script = """
 MAP_FIXED = 0x10
@@ -56,7 +56,6 @@ print(libc.shmctl(libc.shmget(0, 1 << 20, 0o600), SHM_LOCK, None))
     assert answer_to(simclock, kind, script) == "-1"
 
 
-@open_bug("the cache spares locked pages however many they are")
 def test_a_guest_cannot_lock_more_of_a_file_than_its_memory(simclock):
     script = """
 file = os.open("data", os.O_RDWR | os.O_CREAT)
@@ -67,6 +66,4 @@ print("locking", flush=True)
 print(libc.mlock(ctypes.byref(ctypes.c_char.from_buffer(view)), len(view)))
 """
     said = output_of(simclock, {"cpu": "free", "memory": "64MiB", "expect": "any", "run": python(script)}).split()
-    with on_the_way():
-        assert said[0] == "locking"
-    assert said[1:] != ["0"]
+    assert said == ["locking"]

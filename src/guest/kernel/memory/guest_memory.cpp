@@ -36,6 +36,29 @@ std::vector<Process*> holders_of_memory(Kernel& kernel) {
 
 uint64_t bytes_of(const Process* process) { return process->memory->touched.bytes(); }
 
+// The cache cannot give these up. A private mapping that can be written to has copies instead.
+uint64_t file_bytes_locked_by(const std::vector<Process*>& holders) {
+  PageSet locked;
+  for (const Process* process : holders) {
+    for (const machine::Region& region : process->memory->regions().all()) {
+      const bool locks_file = region.lock == machine::MemoryLock::kWhole && region.file &&
+                              region.protection != PROT_NONE && !region.may_have_own_pages();
+      if (const MappedReads* reads = locks_file ? RegularFile::reads_of(*region.file) : nullptr) {
+        const uint64_t length = RegularFile::behind(*region.file)->bytes_within(region.offset, region.range.size());
+        locked.add(reads->pages().touched_by(region.offset, length));
+      }
+    }
+  }
+  return locked.count() * Pages::kBytesEach;
+}
+
+uint64_t locked_file_bytes(Kernel& kernel) {
+  bool& may_have_any = kernel.files().volume().disk().may_have_locked_pages;
+  const uint64_t bytes = may_have_any ? file_bytes_locked_by(holders_of_memory(kernel)) : 0;
+  may_have_any = bytes > 0;
+  return bytes;
+}
+
 uint64_t bytes_held_by(const std::vector<Process*>& holders) {
   if (holders.size() == 1) {
     return bytes_of(holders.front());
@@ -54,9 +77,10 @@ uint64_t bytes_held_by(const std::vector<Process*>& holders) {
   return bytes;
 }
 
-// It looks at no process, since it is asked at every count of pages.
+// It seldom looks at a process, since it is asked at every count of pages.
 bool may_exceed_limit(Kernel& kernel) {
-  return has_memory_limit(kernel) && kernel.machine().touched_bytes() + kernel.buffers().bytes() > limit_of(kernel);
+  return has_memory_limit(kernel) &&
+         kernel.machine().touched_bytes() + kernel.buffers().bytes() + locked_file_bytes(kernel) > limit_of(kernel);
 }
 
 // Any of them may be about to go with a process that is bound to exit.
@@ -73,7 +97,8 @@ bool has_too_many_buffers(Kernel& kernel) {
 // Empty if there is none.
 std::string describe_shortage(Kernel& kernel, const std::vector<Process*>& holders) {
   const uint64_t buffers = lasting_buffer_bytes(kernel);
-  if (may_exceed_limit(kernel) && bytes_held_by(holders) > limit_of(kernel) - std::min(buffers, limit_of(kernel))) {
+  if (may_exceed_limit(kernel) &&
+      bytes_held_by(holders) + locked_file_bytes(kernel) > limit_of(kernel) - std::min(buffers, limit_of(kernel))) {
     return "it ran out of memory (`memory` is " + std::to_string(limit_of(kernel) / machine::kMiB) + " MiB)";
   }
   if (buffers > 0 && has_too_many_buffers(kernel)) {
@@ -117,7 +142,8 @@ void enforce_memory_limit(Kernel& kernel) {
     if (shortage.empty() || holders.empty()) {
       return;
     }
-    const Process& victim = **std::ranges::max_element(holders, {}, bytes_of);
+    const Process& victim = **std::ranges::max_element(
+        holders, {}, [](Process* process) { return bytes_of(process) + file_bytes_locked_by({process}); });
     kernel.warn(shortage + ", and its OOM killer killed " + victim.name);
     for (Process* process : holders) {
       if (process->memory == victim.memory) {

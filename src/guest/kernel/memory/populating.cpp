@@ -5,7 +5,10 @@
 #include <algorithm>
 
 #include "guest/kernel/files/calls/disk_wait.h"
+#include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/tree/regular_file.h"
+#include "guest/kernel/files/tree/volume.h"
+#include "guest/kernel/memory/guest_memory.h"
 #include "guest/kernel/memory/page_ins.h"
 #include "guest/machine/address_space.h"
 
@@ -52,6 +55,9 @@ uint64_t populate_part(Thread& thread, const Region& region, Range part, Populat
   if (stores && !part.empty()) {
     memory.populate(part);
   }
+  if (region.file && region.lock == machine::MemoryLock::kWhole) {
+    RegularFile::behind(*region.file)->volume().disk().may_have_locked_pages = true;
+  }
   return part.end;
 }
 
@@ -81,10 +87,13 @@ bool waits_to_populate(Thread& thread, Range range) {
 }
 
 bool populate(Thread& thread, Range range, Populating how) {
-  return std::ranges::all_of(thread.process().memory->regions().overlapping(range), [&](const Region& region) {
-    const Range part = region.range.within(range);
-    return region.protection != PROT_NONE && populate_part(thread, region, part, how) == part.end;
-  });
+  const bool is_whole =
+      std::ranges::all_of(thread.process().memory->regions().overlapping(range), [&](const Region& region) {
+        const Range part = region.range.within(range);
+        return region.protection != PROT_NONE && populate_part(thread, region, part, how) == part.end;
+      });
+  enforce_memory_limit(thread.kernel());
+  return is_whole;
 }
 
 }  // namespace simclock::kernel

@@ -68,6 +68,7 @@ class Disk final : private Timer {
 
   PageCache cache;
   DiskStatistics statistics;  // Since the last boot.
+  bool may_have_locked_pages = false;
   uint64_t major_faults = 0;
   PageSet with_data;  // The rest of a file is holes, which take no time to read.
   PageSet allocated;

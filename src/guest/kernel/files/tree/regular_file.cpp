@@ -102,6 +102,7 @@ class RegularFile::Mapping final : public machine::Mappable {
   }
   [[nodiscard]] std::string guest_path() const override { return opened ? opened->link_text() : file_->shown_path(); }
   [[nodiscard]] uint64_t inode_number() const override { return file_->inode(); }
+  [[nodiscard]] const void* open_file() const override { return opened ? opened.get() : Mappable::open_file(); }
 
   [[nodiscard]] RegularFile& file() const { return *file_; }
 
