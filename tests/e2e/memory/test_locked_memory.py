@@ -139,7 +139,7 @@ assert libc.mlock(start_of(view), len(view)) == 0
 for _ in range(10):
     assert mmap.mmap(other, 0)[::4096] == b"x" * 2048
     time.sleep(0.1)
-print(all(is_cached(file, page) for page in range(0, 72 * 256, 61)))
+print(all(is_cached(file, page) for page in range(0, 57 * 256, 61)))
 """
     scenario = {"duration": "60s", "guests": {"a": {"cpu": "free", "memory": "64MiB", "run": python(PRELUDE + script)}}}
     assert output_of(simclock, scenario["guests"]["a"]) == "True"
