@@ -95,6 +95,7 @@ void require_fit(const Setup& saved, const CheckpointManifest& manifest, const S
   const std::vector<Instant> cues = earliest_cues(saved.scenario, manifest);
   insist(saved.build == run.build, "another build of simclock saved it");
   insist(kStart + run.scenario.duration > at, "it is of " + when + ", when this run is over");
+  insist(run.settings.stop_at > at, "it is of " + when + ", so --until must be later than that");
   insist(
       its.has_past_of(own, at, cues),
       fmt::format("this scenario differs from its own in more than the duration, metrics, checks and events from {} on",

@@ -133,3 +133,8 @@ def test_a_failure_with_pinned_guests_is_repeated_and_shrunk(simclock):
     assert rows_of(study)[0]["digest"] in simclock(*shlex.split(command)[1:], status=1).stdout
     assert "pause" not in simclock("shrink", study.dir / "seed-1", out="smallest.yaml", cores=8).stdout
     assert "ping exited" in simclock("run", "smallest.yaml", status=1).stderr
+
+
+def test_a_state_cannot_be_saved_before_the_one_that_it_comes_from(simclock):
+    simclock.run(looking("true"), until="1s", save="state")
+    assert "must be later" in simclock.run(looking("true"), until="1s", save="next", status=2, **{"from": "state"}).said
