@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "cli/options.h"
 #include "cluster/transport/channel.h"
 #include "records/analysis/text.h"
 #include "scenario/document/spelling.h"
@@ -84,6 +85,7 @@ int run_command(int argc, char** argv) {
   add_calibrate_command(app);
   add_vm_kernel_command(app);
   add_completion_command(app);
+  spell_run_ids_one_way(app);
   // Set last, or every command would inherit it.
   app.footer(kFooter);
   if (argc < 2) {

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "cli/vm_kernel.h"
+#include "cluster/transport/run_id.h"
 #include "scenario/cluster_file.h"
 #include "scenario/document/input_log.h"
 #include "scenario/limits.h"
@@ -59,6 +60,21 @@ void add_period_option(CLI::App& command, const std::string& name, Duration& val
   CLI::Option* option = add_time_option(command, name, value, parse_period, help);
   if (value > 0s) {
     option->default_str(scenario::format_duration(value));
+  }
+}
+
+void spell_run_ids_one_way(CLI::App& app) {
+  const auto spell = [](const std::string& given) {
+    std::string id = cluster::run_id_in(given);
+    if (id.empty() && !given.empty()) {
+      throw InputError(fmt::format("--run {} names no run; an id is the name of a folder in a host's runs/", given));
+    }
+    return id;
+  };
+  for (CLI::App* command : app.get_subcommands([](CLI::App*) { return true; })) {
+    if (CLI::Option* option = command->get_option_no_throw("--run")) {
+      option->transform(spell);
+    }
   }
 }
 

@@ -32,6 +32,9 @@ struct ScenarioOptions {
 // SCENARIO, --seed, --duration, --window, --set, --template-directory and --images.
 void add_scenario_options(CLI::App& command, ScenarioOptions& options);
 
+// For the --run of every command.
+void spell_run_ids_one_way(CLI::App& app);
+
 struct ClusterOptions {
   uint32_t hosts = 1;
   uint32_t racks = 0;

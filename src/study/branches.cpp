@@ -25,8 +25,6 @@ constexpr const char* kListing = ".unsynced";
 constexpr Duration kLongestDeferral = 30s;
 constexpr Duration kTimeBetweenRounds = 1s;
 
-std::string this_boot() { return read_file("/proc/sys/kernel/random/boot_id"); }
-
 void sync_runs(const fs::path& folder, const std::vector<std::string>& runs) {
   std::vector<fs::path> begun;
   for (const std::string& run : runs) {
@@ -71,7 +69,7 @@ LateSyncs::LateSyncs(fs::path folder, const std::vector<std::string>& runs) : fo
 }
 
 std::string LateSyncs::listing() const {
-  std::string text = this_boot();
+  std::string text = "# These runs are not on disk yet.\n";
   for (const auto& [run, until] : unsynced_) {
     text += run + '\n';
   }
@@ -88,16 +86,12 @@ void LateSyncs::recover(const Study& study, const fs::path& folder) {
   for (std::string line; std::getline(lines, line);) {
     listed.insert(line);
   }
-  std::vector<std::string> runs;
   for (const Point& point : study.points) {
     if (listed.contains(study.name_of(point))) {
-      runs.push_back(study.name_of(point));
+      records::remove_tree(folder / study.name_of(point));
     }
   }
-  if (!listing.starts_with(this_boot())) {
-    std::ranges::for_each(runs, [&](const std::string& run) { records::remove_tree(folder / run); });
-  }
-  sync_runs(folder, runs);
+  sync_path(folder);
   anchored::remove(folder / kListing);
   sync_path(folder);
 }
@@ -142,7 +136,7 @@ void LateSyncs::tick() {
       return due;
     } catch (const std::system_error& error) {
       // A run that goes on may remove a file meanwhile. After a failed sync, another could succeed and save nothing.
-      return error.code() == std::errc::io_error ? throw : std::vector<std::string>{};
+      return error.code() == std::errc::no_such_file_or_directory ? std::vector<std::string>{} : throw;
     }
   });
 }

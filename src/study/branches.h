@@ -20,13 +20,14 @@ std::vector<std::string> environment_of_branch(const std::filesystem::path& fold
 // Before and after such runs, since that code is only for them.
 void remove_shared_code(const std::filesystem::path& folder);
 
-// Syncs the folders of a study's runs for them, many at a time. Until it has, a file lists them.
+// Syncs the folders of a study's runs for them, many at a time. A run counts only once its first sync has succeeded.
+// Until then a file lists it.
 class LateSyncs {
  public:
   LateSyncs(std::filesystem::path folder, const std::vector<std::string>& runs);
 
-  // Call it first, with the study locked. It syncs the runs that an earlier command has left listed, or removes them if
-  // the machine has been down since.
+  // Call it first, with the study locked. It removes the runs that an earlier command has left listed, since nothing
+  // shows whether a sync of theirs has failed.
   static void recover(const Study& study, const std::filesystem::path& folder);
 
   // Gives the time from which the run must sync for itself.

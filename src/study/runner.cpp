@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -301,7 +302,11 @@ class StudyRunner {
     }
     const fs::path log_path = warms != nullptr ? fs::path("/dev/null") : log_of(results);
     detach_from_hard_links(log_path);
-    const auto log = FileDescriptor::open(log_path, O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW);
+    // It gets the last lines of a guest that fails.
+    const auto log = FileDescriptor::open(log_path, O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW, S_IRUSR | S_IWUSR);
+    if (warms == nullptr) {
+      fchmod(log.get(), S_IRUSR | S_IWUSR);  // It may be from an earlier release, or on a file system without modes.
+    }
     const uint64_t log_begins = lseek(log.get(), 0, SEEK_END);
     const pid_t pid =
         start_child({.arguments = command_for(warms != nullptr ? warms->plan->points.front() : point, results, *lane),

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -65,7 +66,7 @@ void Trials::start(size_t number, const std::string& scenario, std::optional<Ins
     command.push_back("--warm-up=" + warm_state_.string());
   }
   const auto nothing = FileDescriptor::open("/dev/null", O_RDONLY);
-  const auto log = FileDescriptor::open(trial.folder / "log", O_WRONLY | O_CREAT | O_APPEND);
+  const auto log = FileDescriptor::open(trial.folder / "log", O_WRONLY | O_CREAT | O_APPEND, S_IRUSR | S_IWUSR);
   trial.pid = start_child({.arguments = command,
                            .descriptors = {nothing.get(), log.get(), log.get()},
                            .cpus = until ? std::nullopt : trial.lane->cpus,

@@ -8,6 +8,7 @@
 #include <list>
 #include <thread>
 
+#include "cluster/transport/run_id.h"
 #include "cluster/transport/wire.h"
 
 namespace simclock::cluster {
@@ -63,7 +64,12 @@ std::optional<Greeting> greeting_of(Visitor& visitor) {
   if (bytes && bytes->size() >= sizeof kWireVersion && load<uint32_t>(bytes->data()) != kWireVersion) {
     visitor.channel->send(as_view(to_wire(Facts{})));
   }
-  return bytes ? std::optional(from_wire<Greeting>(*bytes)) : std::nullopt;
+  std::optional<Greeting> greeting = bytes ? std::optional(from_wire<Greeting>(*bytes)) : std::nullopt;
+  // Under a second name, the agent would look after one folder twice.
+  if (greeting && greeting->run != run_id_in(greeting->run)) {
+    throw NetworkError("that is no run's id");
+  }
+  return greeting;
 }
 
 }  // namespace

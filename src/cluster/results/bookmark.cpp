@@ -124,9 +124,10 @@ void Bookmarker::store(const Bookmark& bookmark) {
       grown.push_back(results_.path() / name);
     }
   }
+  // A failure here is told only once, and the files are results.
+  records::sync_all(grown);
+  synced_ = std::move(files);
   try {
-    records::sync_all(grown);
-    synced_ = std::move(files);
     write_file_durably(path(), as_view(seal(kKind, encode(bookmark))));
   } catch (const std::system_error&) {
     // The last one stands. Whatever is needed of a failing disk reports it.

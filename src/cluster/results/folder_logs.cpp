@@ -55,8 +55,8 @@ void FolderLogs::go_on_from(Mark mark) {
 void FolderLogs::write(const std::string& name, records::FileStart& written, const LogFrame& frame, ByteView contents,
                        bool may_replace) {
   const fs::path path = path_of(name);
-  if (detached_.insert(name).second) {
-    detach_from_hard_links(path);
+  detach_from_hard_links(path);
+  if (begun_.insert(name).second) {
     unsynced_.insert(path.parent_path());
   }
   if (may_replace || written.length >= stamp_of(path).value_or(FileStamp{}).size) {

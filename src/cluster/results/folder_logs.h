@@ -75,7 +75,7 @@ class FolderLogs {
   bool tapes_have_all_;
   std::mutex mutex_;
   Mark added_;
-  std::set<std::string> detached_;  // From their hard links.
+  std::set<std::string> begun_;
   std::set<std::filesystem::path> unsynced_;
   std::string ledgers_;
   records::FileStart ledgers_written_;

@@ -19,6 +19,7 @@
 #include "cluster/store/parity.h"
 #include "cluster/store/setup.h"
 #include "cluster/store/vote_file.h"
+#include "records/store/folder_tree.h"
 #include "records/store/manifest.h"
 
 namespace simclock::cluster {
@@ -118,6 +119,16 @@ bool has_only_unfounded(const fs::path& agents, const std::string& run) {
   return true;
 }
 
+// For a file that no host has.
+void sync_or_write_again(const fs::path& file) {
+  const std::string contents = read_file(file);
+  try {
+    sync_or_forget(file);
+  } catch (const std::system_error&) {
+    write_file_durably(file, as_view(contents));
+  }
+}
+
 }  // namespace
 
 void require_room_below(const fs::path& results) {
@@ -147,6 +158,10 @@ void ResultsFolder::lock() try {
   }
   held_.emplace(path_, locked_.emplace(std::move(*locked)).lock.folder());
   check_call(access(path_.c_str(), W_OK), "cannot write");
+  // What is found to be right is not written again, so it must be the disk that has it.
+  for (const char* name : kNamesOfRun) {
+    records::forget_unwritten(path_ / name);
+  }
 } catch (const std::system_error& error) {
   throw InputError(fmt::format("cannot write results to {}: {}", path_.string(), error.code().message()));
 }
@@ -253,7 +268,7 @@ void ResultsFolder::write(Summary summary) const {
   try {
     for (const char* name : {kHosts, kProgress, kUsage}) {
       if (summary.status != "running" && stamp_of(path() / name)) {
-        sync_or_forget(path() / name);
+        sync_or_write_again(path() / name);
       }
     }
   } catch (const std::system_error& error) {

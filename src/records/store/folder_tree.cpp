@@ -171,7 +171,9 @@ void for_each_of_many(size_t count, const std::function<void(size_t item)>& work
   compute_in_parallel(count, std::clamp<size_t>(count / kItemsWorthAThread, 1, kMostThreads), work);
 }
 
-void sync_all(const std::vector<fs::path>& paths) {
+namespace {
+
+void sync_each(const std::vector<fs::path>& paths, bool may_have_gone) {
   // Syncs that wait together share one flush of the disk.
   constexpr size_t kSyncsAtOnce = 32;
   if (are_syncs_deferred()) {
@@ -180,11 +182,24 @@ void sync_all(const std::vector<fs::path>& paths) {
   if (paths.size() > kSyncsAtOnce) {
     // Then one commit of the file system's journal serves them all.
     for_each_of_many(paths.size(), [&](size_t item) {
-      sync_file_range(FileDescriptor::open(paths[item], O_RDONLY).get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+      const FileDescriptor file(open(anchored::Path(paths[item]).c_str(), O_RDONLY | O_CLOEXEC));
+      sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
     });
   }
-  in_parallel(paths.size(), kSyncsAtOnce, [&](size_t item, size_t) { sync_path(paths[item]); });
+  in_parallel(paths.size(), kSyncsAtOnce, [&](size_t item, size_t) {
+    try {
+      sync_path(paths[item]);
+    } catch (const std::system_error& error) {
+      if (!may_have_gone || error.code() != std::errc::no_such_file_or_directory) {
+        throw;
+      }
+    }
+  });
 }
+
+}  // namespace
+
+void sync_all(const std::vector<fs::path>& paths) { sync_each(paths, false); }
 
 void sync_trees(const std::vector<fs::path>& roots) {
   std::vector<fs::path> paths = roots;
@@ -198,11 +213,26 @@ void sync_trees(const std::vector<fs::path>& roots) {
       if (has_contents && root.native().size() + 1 + path.size() < PATH_MAX) {
         paths.push_back(root / path);
       } else if (has_contents) {
-        check_call(fsync(entry.open(O_RDONLY).get()), "cannot sync " + entry.name);
+        entry.open(O_RDONLY).sync(entry.name);
       }
     });
   }
-  sync_all(paths);
+  sync_each(paths, true);
+}
+
+void forget_unwritten(const fs::path& root) try {
+  const fs::file_status kind = fs::status(anchored::Path(root).get());
+  if (fs::is_regular_file(kind)) {
+    FileDescriptor::open(root, O_RDONLY).forget_unwritten();
+  } else if (fs::is_directory(kind)) {
+    walk_tree(root, [](const std::string&, const EntryAt& entry, const struct stat& status) {
+      if (S_ISREG(status.st_mode) && status.st_size > 0) {
+        entry.open(O_RDONLY).forget_unwritten();
+      }
+    });
+  }
+} catch (const std::system_error&) {
+  // Whoever needs what is out of reach meets the same.
 }
 
 }  // namespace simclock::records
