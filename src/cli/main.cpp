@@ -7,6 +7,7 @@
 #include <span>
 
 #include "base/error.h"
+#include "base/secrets.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cluster/transport/channel.h"
@@ -98,6 +99,10 @@ int run_command(int argc, char** argv) {
     return 0;
   }
   check_command_name(app, argv[1]);
+  // A study keeps its flags, also those for runs that it has yet to check.
+  if (std::any_of(argv, argv + argc, holds_key)) {
+    throw InputError("an argument holds the cluster's key, which would reach the guests and the results");
+  }
   limit_heaps_for(argv[1]);
   try {
     app.parse(argc, argv);

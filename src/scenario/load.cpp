@@ -1,5 +1,9 @@
 #include "scenario/load.h"
 
+#include <fmt/format.h>
+
+#include "base/secrets.h"
+#include "base/serialize.h"
 #include "scenario/compose/compose_reader.h"
 #include "scenario/document/budget.h"
 #include "scenario/document/input_file.h"
@@ -22,6 +26,17 @@ void refuse_overridden_assignments(const Field& root, const Overrides& overrides
   refuse(overrides.window.has_value(), root.find("window"), "--window");
 }
 
+// All of a scenario goes to the hosts and into the results, whichever file, flag or variable it came from.
+void refuse_keys(const Scenario& scenario, const std::filesystem::path& file) {
+  if (!holds_key(encode(scenario))) {
+    return;
+  }
+  const auto guest = std::ranges::find_if(scenario.guests, [](const Guest& each) { return holds_key(encode(each)); });
+  throw InputError(fmt::format(
+      "{}: {} holds the cluster's key, which would reach the guests and the results; take it out of every variable, argument and text",
+      file.string(), guest == scenario.guests.end() ? "the scenario" : "guest " + guest->name));
+}
+
 Scenario read_document(const Document& document, const std::filesystem::path& file, const Overrides& overrides) {
   Scenario scenario =
       is_shadow_config(document) ? read_shadow_config(document, file) : read_native_scenario(document, file, overrides);
@@ -31,6 +46,7 @@ Scenario read_document(const Document& document, const std::filesystem::path& fi
   scenario.duration = overrides.duration.value_or(scenario.duration);
   scenario.window = overrides.window.value_or(scenario.window);
   document.root().blame([&] { check_longest_journey(scenario); });
+  refuse_keys(scenario, file);
   return scenario;
 }
 

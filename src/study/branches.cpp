@@ -9,7 +9,15 @@
 #include "base/anchored.h"
 #include "base/deferred_syncs.h"
 #include "base/file_descriptor.h"
+#include "cluster/agent/agent.h"
+#include "cluster/coordinator/local_agents.h"
+#include "cluster/results/kept_setup.h"
+#include "cluster/results/results_folder.h"
 #include "cluster/store/disk.h"
+#include "cluster/store/file_store.h"
+#include "cluster/store/setup.h"
+#include "cluster/store/vote_file.h"
+#include "records/analysis/audit/audit.h"
 #include "guest/mapped_copy.h"
 #include "records/store/folder_tree.h"
 
@@ -34,6 +42,37 @@ void sync_runs(const fs::path& folder, const std::vector<std::string>& runs) {
   }
   records::sync_trees(begun);
   sync_path(folder);
+}
+
+bool is_whole(const cluster::ResultsFolder& results) try {
+  const std::optional<cluster::Summary> summary = results.summary();
+  if (!summary || !summary->ended || results.hosts().empty() || results.usage().hosts.empty() ||
+      !cluster::setup_checksum(read_file(records::records_folder(results.path()) / cluster::kKeptSetupFile))) {
+    return false;
+  }
+  cluster::FileStore host(cluster::run_folder(cluster::LocalAgents::data_folder(results.path(), 0), summary->run));
+  const auto history = cluster::VoteFile(host.folder()).vote().accepted;
+  records::SavedRun run(results.path());
+  return history && history->ledger.outcome && cluster::stored_setup_checksum(host.folder()) &&
+         std::ranges::all_of(history->ledger.logs(), [&](const auto& log) { return host.holds(log); }) &&
+         records::audit(run).passed();
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+void keep_only_if_whole(const fs::path& run) {
+  if (!fs::is_directory(fs::symlink_status(run))) {
+    return;
+  }
+  cluster::ResultsFolder results(run);
+  results.lock();
+  if (is_whole(results)) {
+    return results.mend_progress();
+  }
+  results.remove_run();
+  if (holds_nothing(run)) {
+    records::remove_tree(run);
+  }
 }
 
 }  // namespace
@@ -86,12 +125,13 @@ void LateSyncs::recover(const Study& study, const fs::path& folder) {
   for (std::string line; std::getline(lines, line);) {
     listed.insert(line);
   }
+  std::vector<std::string> runs;
   for (const Point& point : study.points) {
     if (listed.contains(study.name_of(point))) {
-      records::remove_tree(folder / study.name_of(point));
+      keep_only_if_whole(folder / runs.emplace_back(study.name_of(point)));
     }
   }
-  sync_path(folder);
+  sync_runs(folder, runs);
   anchored::remove(folder / kListing);
   sync_path(folder);
 }

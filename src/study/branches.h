@@ -26,8 +26,8 @@ class LateSyncs {
  public:
   LateSyncs(std::filesystem::path folder, const std::vector<std::string>& runs);
 
-  // Call it first, with the study locked. It removes the runs that an earlier command has left listed, since nothing
-  // shows whether a sync of theirs has failed.
+  // Call it first, with the study locked. Nothing shows whether a sync has failed for a run that an earlier
+  // command has left listed. So it is read back from the disk, and is to be made again unless it is whole.
   static void recover(const Study& study, const std::filesystem::path& folder);
 
   // Gives the time from which the run must sync for itself.

@@ -155,6 +155,7 @@ TEST(Saving, GoesOnIfAHostFallsSilentInItsDrain) {
     Schedule schedule(3, 4);
     schedule.settings.host_timeout = 5s;
     Command& run = run_one_guest(schedule);
+    schedule.run_until([&] { return run.summary.checkpoint_ns > 0; });
     const HostId leaver = *partners(schedule).begin();
     // By then it has listed its files, and the repair can be done without it.
     bool is_repairing = false;
@@ -163,7 +164,7 @@ TEST(Saving, GoesOnIfAHostFallsSilentInItsDrain) {
       is_repairing |= request != nullptr && request->purpose == Obtain::Purpose::kKeep;
     };
     change(schedule, kDrain, leaver);
-    schedule.run_until([&] { return is_repairing; });
+    ASSERT_TRUE(schedule.run_until([&] { return is_repairing; }));
     // The repair ends in the midst of a commit, which then waits for the leaver.
     for (HostId host = 0; host < schedule.hosts.size(); ++host) {
       schedule.hosts[host]->disk.added_sync_time = host == leaver ? 1min : 200ms;

@@ -20,6 +20,45 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// How each of this command's own findings begins. They hold only until the next `collect` has looked again.
+constexpr std::string_view kMoreWasSaved = "more was saved than this, but ";
+constexpr std::string_view kNoEventsOrMetrics = "the events and metrics could not be taken: ";
+
+void take_back_findings(Summary& summary) {
+  if (!summary.ended && summary.reason.starts_with(kRecordsWereSavedUntil)) {
+    summary.status = "running";
+  }
+  std::erase_if(summary.warnings, [](const std::string& warning) {
+    return warning.starts_with(kRecordsWereSavedUntil) || warning.starts_with(kMoreWasSaved) ||
+           warning.starts_with(kNoEventsOrMetrics);
+  });
+}
+
+// What seems lost may be sound on a host that could not be asked.
+std::string with_absent_hosts(const std::string& loss, const AddressBook& hosts, const std::vector<Contact>& contacts) {
+  std::string absent;
+  for (HostId host = 0; host < contacts.size(); ++host) {
+    if (const HostAddress address = hosts.address_of(host); !contacts[host].channel && !address.host.empty()) {
+      absent += fmt::format("\n{} ({}): {}", host_name(host), address.text(), contacts[host].problem);
+    }
+  }
+  return absent.empty() ? loss : loss + ", unless they are on a host that could not be used:" + absent;
+}
+
+// Hosts answer at different moments, so in a run that goes on one may know of a commit that the others had not had.
+// Returns whether none has that commit even when asked again.
+bool lack_last_ledger(const AddressBook& hosts, std::vector<Contact>& contacts) {
+  const std::map<HostId, Vote> first = testimonies_of(contacts);
+  const auto lack_it = [&] {
+    const std::optional<History> newest = newest_history(testimonies_of(contacts));
+    return newest && is_behind(newest->ledger, first);
+  };
+  if (lack_it()) {
+    contacts = survey(hosts, {});
+  }
+  return lack_it();
+}
+
 void describe_collected(Summary& summary, const Ledger& ledger, const scenario::Scenario& scenario, bool whole) {
   describe_scenario(summary, scenario);
   if (summary.recoveries.empty()) {
@@ -27,6 +66,8 @@ void describe_collected(Summary& summary, const Ledger& ledger, const scenario::
   }
   if (ledger.outcome && whole) {
     describe_outcome(summary, *ledger.outcome, scenario);
+    summary.detached = false;
+    summary.coordinator.clear();
   } else if (summary.status == "running") {
     summary.status = "interrupted";
     summary.reason = "the run had not ended when its records were collected";
@@ -46,7 +87,7 @@ std::optional<std::string> gather_saved(RecordGatherer& gatherer, Ledger ledger,
     }
     gatherer.catch_up(ledger, site.address_book(), log_sources, {});
   } catch (const LogUnavailable& error) {
-    loss = fmt::format(": {}", error.what());
+    loss = ": " + with_absent_hosts(error.what(), site.address_book(), contacts);
     ledger.outcome.reset();
     summary.copies = 1;
   }
@@ -67,7 +108,7 @@ std::optional<std::string> gather_saved(RecordGatherer& gatherer, Ledger ledger,
     return loss.empty() ? std::nullopt : std::optional("the hosts have lost saved records" + loss);
   }
   summary.status = "failed";
-  summary.reason = fmt::format("records were saved until {}, but reach only {} now{}",
+  summary.reason = fmt::format("{}{}, but reach only {} now{}", kRecordsWereSavedUntil,
                                scenario::format_duration(promised.time_since_epoch()),
                                scenario::format_duration(shown.until.time_since_epoch()), loss);
   return summary.reason;
@@ -139,7 +180,8 @@ std::optional<Shown> gather_so_far(const fs::path& results, const AddressBook& h
 
 Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary summary) {
   Site site = site_of(folder, invocation, summary);
-  const std::vector<Contact> contacts = site.survey_run();
+  std::vector<Contact> contacts = site.survey_run();
+  const bool is_last_ledger_lost = lack_last_ledger(site.address_book(), contacts);
   const Setup setup = fetch_known_setup(folder, site, contacts);
   summary.cluster_file = cluster_file_for(invocation, summary);
   const std::map<HostId, Vote> votes = testimonies_of(contacts);
@@ -169,8 +211,10 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
   gatherer.take_sent_files_from(std::bind_front(&SentSources::copy, SentSources(setup, site.address_book())));
   Ledger ledger = guessed ? *guessed : choose_saved_ledger(votes, gatherer, summary);
   const auto conflict = gatherer.conflict_with(ledger);
-  // The folder then has all that these hosts do, and more.
-  if (const auto forgotten = find_forgotten_records(ledger, summary); conflict || forgotten) {
+  if (const auto forgotten = find_forgotten_records(ledger, summary); !conflict && !forgotten) {
+    take_back_findings(summary);
+  } else {
+    // The folder has all that these hosts do, and more.
     add_warning(summary, conflict.value_or(forgotten.value_or("")));
     // Two hosts that were not asked may have it all.
     if (answering_hosts(contacts).size() + 2 > summary.hosts) {
@@ -199,15 +243,15 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
     if (!failure) {
       throw;
     }
-    add_warning(summary, fmt::format("the events and metrics could not be taken: {}", error.what()));
+    add_warning(summary, fmt::format("{}{}", kNoEventsOrMetrics, error.what()));
   }
   const auto survey = survey_copies(ledger, setup, site.address_book(), contacts);
   describe_copies(summary, ledger, survey ? std::optional(survey->count) : std::nullopt);
   if (survey && survey->shortage) {
     add_warning(summary, *survey->shortage);
   }
-  if (!guessed && !failure && is_behind(newest_history(votes).value_or(History{}).ledger, votes)) {
-    failure = "more was saved than this, but " + describe_lost_file(kLastLedger);
+  if (!failure && is_last_ledger_lost) {
+    failure = std::string(kMoreWasSaved) + with_absent_hosts(describe_lost_file(kLastLedger), site.address_book(), contacts);
     add_warning(summary, *failure);
   }
   if (const auto other = find_other_history(ledger, votes, is_repeatable(setup.scenario))) {

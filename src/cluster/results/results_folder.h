@@ -20,7 +20,8 @@ class ResultsFolder {
   // Removes the folders that lock() made, if nothing has been put in them.
   ~ResultsFolder();
 
-  // Makes the folder if need be, and keeps other commands from writing to it while this object lives.
+  // Makes the folder if need be, and keeps other commands from writing to it while this object lives. From then on its
+  // files read as they are on disk.
   // Throws InputError if that cannot be done.
   void lock();
 

@@ -38,18 +38,18 @@ BundleEntry pack(const scenario::BundledFile& file, bool in_setup) {
   if (fs::is_directory(status)) {
     return {.name = file.name, .kind = BundleEntry::Kind::kFolder, .mode = mode};
   }
-  if (fs::is_symlink(status)) {
-    return {
-        .name = file.name, .kind = BundleEntry::Kind::kLink, .contents = fs::read_symlink(file.source), .mode = mode};
-  }
-  if (scenario::is_bundled_image(file.name)) {
+  if (!fs::is_symlink(status) && scenario::is_bundled_image(file.name)) {
     return {.name = file.name, .sent_as = rootfs::id_of_packed(file.source)};
   }
   KeyFinder finder;
   const bool runnable = (status.permissions() & fs::perms::owner_exec) != fs::perms::none;
   BundleEntry entry{
       .name = file.name, .kind = runnable ? BundleEntry::Kind::kProgram : BundleEntry::Kind::kFile, .mode = mode};
-  if (in_setup) {
+  if (fs::is_symlink(status)) {
+    entry.kind = BundleEntry::Kind::kLink;
+    entry.contents = fs::read_symlink(file.source);
+    finder.add(entry.contents);
+  } else if (in_setup) {
     entry.contents = read_file(file.source);
     finder.add(entry.contents);
   } else {

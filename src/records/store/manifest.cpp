@@ -1,7 +1,10 @@
 #include "records/store/manifest.h"
 
+#include <sys/stat.h>
+
 #include <regex>
 
+#include "base/anchored.h"
 #include "base/error.h"
 #include "records/store/json_file.h"
 #include "records/store/unsummed_manifest.h"
@@ -31,6 +34,9 @@ RecordsManifest interpret(const Json& json) {
                            .run_checksum = from_hex(json.at("run_checksum")),
                            .network_checksum = from_hex(json.at("network_checksum")),
                            .had_checksum = has_checksum};
+  if (json.contains("written_in")) {
+    manifest.written_in = from_hex(json.at("written_in"));
+  }
   require(manifest.lag >= 0 && manifest.lag < kNoInterval, "its lag is out of range");
   for (const Json& tape : json.at("tapes")) {
     const TapeId id{tape.at("epoch"), tape.at("shard")};
@@ -79,6 +85,12 @@ std::optional<TapeId> TapeId::from_file_name(const std::string& name) {
   return TapeId{std::stoull(parts[1]), static_cast<uint32_t>(std::stoul(parts[2]))};
 }
 
+uint64_t inode_of_records(const std::filesystem::path& results) {
+  struct stat status {};
+  check_call(stat(anchored::Path(records_folder(results)).c_str(), &status), "cannot look at " + records_folder(results).string());
+  return status.st_ino;
+}
+
 void write_manifest(const std::filesystem::path& results, const RecordsManifest& manifest, const FileWriter& write) {
   Json tapes = Json::array();
   for (const auto& [id, tape] : manifest.tapes) {
@@ -105,6 +117,9 @@ void write_manifest(const std::filesystem::path& results, const RecordsManifest&
             {"network_checksum", hex(manifest.network_checksum)},
             {"tapes", std::move(tapes)},
             {"takeovers", std::move(takeovers)}};
+  if (!manifest.complete) {
+    json["written_in"] = hex(inode_of_records(results));
+  }
   json["checksum"] = checksum_of(json);
   write_json_file(manifest_path(results), std::move(json), write);
 }

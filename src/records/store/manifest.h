@@ -58,6 +58,8 @@ struct RecordsManifest {
   // a history that was abandoned.
   std::map<uint64_t, Instant> takeovers;
   bool had_checksum = true;  // Not if a release up to 0.3.0 wrote it.
+  // Until the run has ended: the inode of the records/ that it was written in. Any other folder is a copy.
+  std::optional<uint64_t> written_in;
 
   // Where the first later epoch takes over from this one, or kNever.
   [[nodiscard]] Instant abandoned_from(uint64_t epoch) const;
@@ -74,6 +76,8 @@ inline std::filesystem::path records_folder(const std::filesystem::path& results
 inline std::filesystem::path manifest_path(const std::filesystem::path& results) {
   return records_folder(results) / "manifest.json";
 }
+
+uint64_t inode_of_records(const std::filesystem::path& results);
 
 using FileWriter = std::function<void(const std::filesystem::path&, ByteView contents)>;
 

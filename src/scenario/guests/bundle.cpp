@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/folders.h"
+#include "base/secrets.h"
 #include "scenario/document/input_file.h"
 #include "scenario/document/input_log.h"
 #include "scenario/limits.h"
@@ -15,7 +16,25 @@ namespace simclock::scenario {
 
 namespace fs = std::filesystem;
 
+namespace {
+
 constexpr std::string_view kOutside = ".outside";
+
+bool is_agents_runs(const fs::path& path) {
+  std::error_code unreadable;  // Adding it says so.
+  const fs::file_status status = fs::status(path, unreadable);
+  return fs::is_directory(status) && holds_agents_runs(path, static_cast<unsigned>(status.permissions()),
+                                                       [&](const std::string& mark) { return fs::exists(mark, unreadable); });
+}
+
+bool lies_in_agents_runs(const fs::path& path) {
+  std::error_code unreadable;
+  fs::path reached;
+  return std::ranges::any_of(fs::canonical(path, unreadable),
+                             [&](const fs::path& step) { return is_agents_runs(reached /= step); });
+}
+
+}  // namespace
 
 fs::path Bundle::source_of(const std::string& written) const { return path_beside(scenario_file_, written); }
 
@@ -49,6 +68,9 @@ const std::string& Bundle::add_with_links(const std::string& written) {
 }
 
 void Bundle::add_as(const fs::path& source, const fs::path& name, Links links) try {
+  if (lies_in_agents_runs(source)) {
+    throw InputError(source.string() + " is part of an agent's runs, which are kept from guests");
+  }
   fs::path folder;
   for (const fs::path& step : name.parent_path()) {
     // Any folder will do as the source of one that only leads somewhere.
@@ -115,7 +137,8 @@ void Bundle::add_tree(const fs::path& source, const fs::path& name, Links links)
     for (const fs::path& entry : in_order) {
       if (links == Links::kKeep && fs::is_symlink(entry)) {
         add_link(entry, name / entry.filename());
-      } else if (!InputLog::is_output(entry)) {
+      } else if (!InputLog::is_output(entry) &&
+                 !(fs::is_symlink(entry) ? lies_in_agents_runs(entry) : is_agents_runs(entry))) {
         add_tree(entry, name / entry.filename(), links);
       }
     }

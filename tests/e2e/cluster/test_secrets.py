@@ -87,7 +87,6 @@ def is_read_by_a_guest(simclock, project, contents):
     return "Permission denied" not in simclock.run(scenario, cluster=start_cluster(simclock, project)).stderr("a")
 
 
-@pytest.mark.xfail(strict=True, reason="no search finds a key in every form that a guest could turn back")
 @pytest.mark.parametrize("encode", [gzip.compress, base64.b64encode], ids=["gzip", "base64"])
 def test_a_key_is_known_once_it_is_encoded(simclock, project, encode):
     simclock("keygen", project / "key")

@@ -1,0 +1,51 @@
+// A results folder whose disk fails a sync, and `collect` beside a run that goes on.
+
+#include "schedules/schedule.h"
+
+namespace simclock::schedules {
+namespace {
+
+TEST(ResultsDisk, WhatAFailedSyncLeftIsWrittenAgain) {
+  Tally failures;
+  for_each_seed(40, [&](uint64_t) {
+    Schedule schedule(2);
+    schedule.guests.intervals = 40;
+    Command& run = schedule.run();
+    schedule.run_up_to(1500ms);
+    run.machine.disk.syncs_to_fail = 1 + schedule.random.below(12);
+    const Command* last = &run;
+    const bool has_failed = schedule.finish(run).status != "completed";
+    run.machine.disk.syncs_to_fail = 0;
+    if (has_failed) {
+      failures += 1;
+      schedule.expect_completed(schedule.resume(&run.machine));
+      last = &schedule.commands.back();
+    }
+    run.machine.disk.shows_only_synced = true;
+    Audit::check_results(run.machine, last->summary);
+    run.machine.disk.shows_only_synced = false;
+  });
+  failures.expect_at_least(20);
+}
+
+TEST(Collect, ALateAnswerInARunThatGoesOnIsNoLoss) {
+  for_each_seed(3, [](uint64_t) {
+    Schedule schedule(9, 9);
+    schedule.guests.repeat = true;
+    schedule.guests.intervals = 400;
+    schedule.guests.time_for_interval = 300ms;
+    schedule.settings.host_timeout = 10s;
+    schedule.run();
+    schedule.run_for(3s);
+    const auto late =
+        std::ranges::find_if(schedule.hosts, [](Machine* host) { return Audit::vote_of(*host).confirmed > Version{}; });
+    ASSERT_NE(late, schedule.hosts.end());
+    Machine& desk = schedule.world.add_machine("far");
+    schedule.cut(desk, **late, 2s);
+    const Summary& collected = schedule.finish(schedule.collect(&desk));
+    EXPECT_EQ(collected.status, "interrupted") << collected.reason;
+  });
+}
+
+}  // namespace
+}  // namespace simclock::schedules
