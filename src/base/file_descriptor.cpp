@@ -23,8 +23,8 @@ void write_then_rename(const std::filesystem::path& path, ByteView contents, boo
   unlink(anchored::Path(partial).c_str());
   const auto file = FileDescriptor::open(partial, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW, mode);
   file.write_all(contents);
-  if (sync) {
-    file.sync(path);
+  if (sync && !are_syncs_deferred() && fsync(file.get()) != 0) {
+    throw_errno("cannot sync " + path.string());
   }
   anchored::rename(partial, path);
 }
@@ -75,20 +75,6 @@ size_t FileDescriptor::read_fully(MutableByteView bytes) const {
     done += got;
   }
   return done;
-}
-
-void FileDescriptor::sync(const std::string& name, Synced what) const {
-  if (!are_syncs_deferred() && (what == Synced::kAll ? fsync(number_) : fdatasync(number_)) != 0) {
-    const int error = errno;
-    forget_unwritten();
-    throw std::system_error(error, std::generic_category(), "cannot sync " + name);
-  }
-}
-
-void FileDescriptor::forget_unwritten() const {
-  // Only clean pages are dropped. This also takes an old error, which would else fail the sync of what is written anew.
-  sync_file_range(number_, 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
-  posix_fadvise(number_, 0, 0, POSIX_FADV_DONTNEED);
 }
 
 HostPipe::HostPipe() {
@@ -142,9 +128,11 @@ void detach_from_hard_links(const std::filesystem::path& path) {
   sync_path(std::filesystem::absolute(path).parent_path());
 }
 
-void sync_path(const std::filesystem::path& path, Synced what) {
+void sync_path(const std::filesystem::path& path) {
   const DiskWait waiting(path);
-  FileDescriptor::open(path, O_RDONLY).sync(path, what);
+  if (const auto file = FileDescriptor::open(path, O_RDONLY); !are_syncs_deferred() && fsync(file.get()) != 0) {
+    throw_errno("cannot sync " + path.string());
+  }
 }
 
 void raise_descriptor_limit() {

@@ -9,8 +9,6 @@
 
 namespace simclock {
 
-enum class Synced : uint8_t { kAll, kAllButTimes };
-
 // Owns one of the host's descriptors. Failures throw std::system_error.
 class FileDescriptor {
  public:
@@ -33,11 +31,6 @@ class FileDescriptor {
   void write_all(ByteView bytes) const;
   // Fills `bytes`, stopping short only at the end of the input.
   [[nodiscard]] size_t read_fully(MutableByteView bytes) const;
-  // Flushes a file's contents, or a folder's entries, to disk. After a failure Linux goes on showing what it could not
-  // write, and the next sync succeeds. So this drops the file from memory before it throws.
-  void sync(const std::string& name, Synced what = Synced::kAll) const;
-  // From now on it reads as it is on disk, even if some other process has met a failure to write it.
-  void forget_unwritten() const;
 
  private:
   int number_ = -1;
@@ -72,8 +65,8 @@ void write_file_durably_with_mode(const std::filesystem::path& path, ByteView co
 // what they have. A file that is missing stays so.
 void detach_from_hard_links(const std::filesystem::path& path);
 
-// As FileDescriptor::sync.
-void sync_path(const std::filesystem::path& path, Synced what = Synced::kAll);
+// Flushes a file's contents, or a folder's entries, to disk.
+void sync_path(const std::filesystem::path& path);
 
 // Lets this process open as many as it may.
 void raise_descriptor_limit();

@@ -93,7 +93,8 @@ using Unpacker = Unpacked (*)(std::string_view, std::span<char>);
 
 // Null unless a stream begins here.
 Unpacker unpacker_of(std::string_view bytes) {
-  const bool is_zlib = bytes.size() > 1 && bytes[0] == 'x' && "\x01\x5e\x9c\xda"sv.find(bytes[1]) != std::string_view::npos;
+  const bool is_zlib =
+      bytes.size() > 1 && bytes[0] == 'x' && "\x01\x5e\x9c\xda"sv.find(bytes[1]) != std::string_view::npos;
   return is_zlib || bytes.starts_with("\x1f\x8b\x08") ? unpack_gzip_or_zlib
          : bytes.starts_with(kZipEntry)               ? unpack_zip_entry
          : bytes.starts_with("\x28\xb5\x2f\xfd")      ? unpack_zstd
@@ -104,7 +105,8 @@ Unpacker unpacker_of(std::string_view bytes) {
 
 // Streams are known by their first bytes, so an archive's own structure need not be read. Each takes its bytes from
 // `room` for good, which bounds the work.
-bool search(std::string_view file, std::span<char>& room, int depth, const std::function<bool(std::string_view)>& test) {
+bool search(std::string_view file, std::span<char>& room, int depth,
+            const std::function<bool(std::string_view)>& test) {
   constexpr int kMostDepth = 3;
   constexpr size_t kCostOfATry = 256;
   while (!file.empty() && !room.empty()) {

@@ -1,6 +1,7 @@
 #pragma once
 
-// Looks into what gzip, zlib, zstd, xz or bzip2 has packed: on its own, or in a tar file, a zip file or a pack of git's.
+// Looks into what gzip, zlib, zstd, xz or bzip2 has packed: on its own, or in a tar file, a zip file or a pack of
+// git's.
 
 #include <functional>
 #include <string_view>

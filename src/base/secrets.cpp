@@ -148,7 +148,8 @@ void KeyFinder::add(std::string_view bytes) {
     const std::span room = packed_ ? packed_->span().subspan(packed_bytes_) : std::span<char>();
     packed_bytes_ += more.copy(room.data(), room.size());
   };
-  if (const size_t before = start_.size(); !packed_ && is_packed(start_ += bytes.substr(0, kBytesThatShowPacking - before))) {
+  if (const size_t before = start_.size();
+      !packed_ && is_packed(start_ += bytes.substr(0, kBytesThatShowPacking - before))) {
     packed_.emplace(kMostPackedBytes);
     keep(start_.substr(0, before));
   }
@@ -156,7 +157,8 @@ void KeyFinder::add(std::string_view bytes) {
 }
 
 bool KeyFinder::has_found() const {
-  return has_found_ || (packed_ && is_in_packed_stream({packed_->span().data(), packed_bytes_}, kMostUnpackedBytes, has_key));
+  return has_found_ ||
+         (packed_ && is_in_packed_stream({packed_->span().data(), packed_bytes_}, kMostUnpackedBytes, has_key));
 }
 
 bool holds_key(std::string_view bytes) {
@@ -168,8 +170,8 @@ bool holds_key(std::string_view bytes) {
 bool holds_agents_runs(const std::string& folder, unsigned mode,
                        const std::function<bool(const std::string&)>& is_there) {
   const size_t name = folder.rfind('/') + 1;
-  return (mode & ALLPERMS) == kRunsFolderMode ||
-         (std::string_view(folder).substr(name) == kRunsFolder && is_there(folder.substr(0, name).append(kRunsFolderMark)));
+  return (mode & ALLPERMS) == kRunsFolderMode || (std::string_view(folder).substr(name) == kRunsFolder &&
+                                                  is_there(folder.substr(0, name).append(kRunsFolderMark)));
 }
 
 }  // namespace simclock

@@ -32,9 +32,10 @@ void refuse_keys(const Scenario& scenario, const std::filesystem::path& file) {
     return;
   }
   const auto guest = std::ranges::find_if(scenario.guests, [](const Guest& each) { return holds_key(encode(each)); });
-  throw InputError(fmt::format(
-      "{}: {} holds the cluster's key, which would reach the guests and the results; take it out of every variable, argument and text",
-      file.string(), guest == scenario.guests.end() ? "the scenario" : "guest " + guest->name));
+  throw InputError(
+      fmt::format("{}: {} holds the cluster's key, which would reach the guests and the results; take it out of every "
+                  "variable, argument and text",
+                  file.string(), guest == scenario.guests.end() ? "the scenario" : "guest " + guest->name));
 }
 
 Scenario read_document(const Document& document, const std::filesystem::path& file, const Overrides& overrides) {

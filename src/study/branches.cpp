@@ -17,9 +17,10 @@
 #include "cluster/store/file_store.h"
 #include "cluster/store/setup.h"
 #include "cluster/store/vote_file.h"
-#include "records/analysis/audit/audit.h"
 #include "guest/mapped_copy.h"
+#include "records/analysis/audit/audit.h"
 #include "records/store/folder_tree.h"
+#include "records/store/unwritten.h"
 
 namespace simclock::study {
 namespace {
@@ -66,6 +67,7 @@ void keep_only_if_whole(const fs::path& run) {
   }
   cluster::ResultsFolder results(run);
   results.lock();
+  records::write_again_what_is_unwritten(run, {"agents", "hosts"});
   if (is_whole(results)) {
     return results.mend_progress();
   }

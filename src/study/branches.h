@@ -27,7 +27,7 @@ class LateSyncs {
   LateSyncs(std::filesystem::path folder, const std::vector<std::string>& runs);
 
   // Call it first, with the study locked. Nothing shows whether a sync has failed for a run that an earlier
-  // command has left listed. So it is read back from the disk, and is to be made again unless it is whole.
+  // command has left listed. So what the disk lacks of it is written again, and it is removed unless it is then whole.
   static void recover(const Study& study, const std::filesystem::path& folder);
 
   // Gives the time from which the run must sync for itself.

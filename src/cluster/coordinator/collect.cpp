@@ -251,7 +251,8 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
     add_warning(summary, *survey->shortage);
   }
   if (!failure && is_last_ledger_lost) {
-    failure = std::string(kMoreWasSaved) + with_absent_hosts(describe_lost_file(kLastLedger), site.address_book(), contacts);
+    failure =
+        std::string(kMoreWasSaved) + with_absent_hosts(describe_lost_file(kLastLedger), site.address_book(), contacts);
     add_warning(summary, *failure);
   }
   if (const auto other = find_other_history(ledger, votes, is_repeatable(setup.scenario))) {

@@ -19,8 +19,8 @@
 #include "cluster/store/parity.h"
 #include "cluster/store/setup.h"
 #include "cluster/store/vote_file.h"
-#include "records/store/folder_tree.h"
 #include "records/store/manifest.h"
+#include "records/store/unwritten.h"
 
 namespace simclock::cluster {
 namespace {
@@ -123,7 +123,7 @@ bool has_only_unfounded(const fs::path& agents, const std::string& run) {
 void sync_or_write_again(const fs::path& file) {
   const std::string contents = read_file(file);
   try {
-    sync_or_forget(file);
+    sync_path(file);
   } catch (const std::system_error&) {
     write_file_durably(file, as_view(contents));
   }
@@ -158,10 +158,8 @@ void ResultsFolder::lock() try {
   }
   held_.emplace(path_, locked_.emplace(std::move(*locked)).lock.folder());
   check_call(access(path_.c_str(), W_OK), "cannot write");
-  // What is found to be right is not written again, so it must be the disk that has it.
-  for (const char* name : kNamesOfRun) {
-    records::forget_unwritten(path_ / name);
-  }
+  // What is found to be right is not written again, so the disk must have it. Agents see to their own.
+  records::write_again_what_is_unwritten(path_, {kNamesOfRun.begin(), kNamesOfRun.end() - 1});
 } catch (const std::system_error& error) {
   throw InputError(fmt::format("cannot write results to {}: {}", path_.string(), error.code().message()));
 }

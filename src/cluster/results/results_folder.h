@@ -20,8 +20,8 @@ class ResultsFolder {
   // Removes the folders that lock() made, if nothing has been put in them.
   ~ResultsFolder();
 
-  // Makes the folder if need be, and keeps other commands from writing to it while this object lives. From then on its
-  // files read as they are on disk.
+  // Makes the folder if need be, and keeps other commands from writing to it while this object lives. It writes again
+  // what an earlier command's failed sync has left only in memory.
   // Throws InputError if that cannot be done.
   void lock();
 

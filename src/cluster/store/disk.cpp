@@ -11,6 +11,7 @@
 
 #include <sstream>
 
+#include "base/deferred_syncs.h"
 #include "base/disk_reserve.h"
 #include "base/disk_wait.h"
 #include "base/error.h"
@@ -205,7 +206,15 @@ bool share_file(const fs::path& file, const fs::path& as) {
 
 void drop_from_cache(const fs::path& file) { posix_fadvise(open_if_there(file).get(), 0, 0, POSIX_FADV_DONTNEED); }
 
-void sync_or_forget(const fs::path& path) { sync_path(path, Synced::kAllButTimes); }
+void sync_or_forget(const fs::path& path) {
+  const DiskWait waiting(path);
+  const auto file = FileDescriptor::open(path, O_RDONLY);
+  if (!are_syncs_deferred() && fdatasync(file.get()) != 0) {
+    const int error = errno;
+    posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+    throw std::system_error(error, std::generic_category(), "cannot sync " + path.string());
+  }
+}
 
 void make_folders_for(fs::path folder, const fs::path& name) {
   for (const fs::path& part : name.parent_path()) {

@@ -78,7 +78,8 @@ bool share_file(const std::filesystem::path& file, const std::filesystem::path& 
 // So that the next reading is of the disk, and not of what Linux remembers.
 void drop_from_cache(const std::filesystem::path& file);
 
-// As sync_path, for a file whose times do not matter.
+// Like sync_path. After a failure Linux keeps showing what it could not write, and the next sync succeeds, so this
+// drops the file from memory before it throws.
 void sync_or_forget(const std::filesystem::path& path);
 
 // Those that lead from `folder` to `name`. A run's own folder is never made again: if it has gone, that must be

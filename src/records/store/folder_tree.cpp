@@ -213,26 +213,11 @@ void sync_trees(const std::vector<fs::path>& roots) {
       if (has_contents && root.native().size() + 1 + path.size() < PATH_MAX) {
         paths.push_back(root / path);
       } else if (has_contents) {
-        entry.open(O_RDONLY).sync(entry.name);
+        check_call(fsync(entry.open(O_RDONLY).get()), "cannot sync " + entry.name);
       }
     });
   }
   sync_each(paths, true);
-}
-
-void forget_unwritten(const fs::path& root) try {
-  const fs::file_status kind = fs::status(anchored::Path(root).get());
-  if (fs::is_regular_file(kind)) {
-    FileDescriptor::open(root, O_RDONLY).forget_unwritten();
-  } else if (fs::is_directory(kind)) {
-    walk_tree(root, [](const std::string&, const EntryAt& entry, const struct stat& status) {
-      if (S_ISREG(status.st_mode) && status.st_size > 0) {
-        entry.open(O_RDONLY).forget_unwritten();
-      }
-    });
-  }
-} catch (const std::system_error&) {
-  // Whoever needs what is out of reach meets the same.
 }
 
 }  // namespace simclock::records

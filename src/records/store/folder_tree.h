@@ -66,8 +66,6 @@ void sync_all(const std::vector<std::filesystem::path>& paths);
 // The same for these folders with all that is in them. A file that goes meanwhile is passed over, unless it goes while
 // they are listed, which is before any is synced.
 void sync_trees(const std::vector<std::filesystem::path>& roots);
-// As FileDescriptor::forget_unwritten, for a file or all in a folder, as far as they can be opened.
-void forget_unwritten(const std::filesystem::path& root);
 
 // For work on many files, each of which takes a few system calls. It uses some threads if there are enough.
 void for_each_of_many(size_t count, const std::function<void(size_t item)>& work);

@@ -25,7 +25,8 @@ void cut_to_whole_segments(TapeInfo& info, const fs::path& file) try {
 RecordsManifest fit_to_tapes(const fs::path& results, RecordsManifest manifest, size_t guests, bool is_traced) {
   bool is_cut = false;
   for (auto& [id, info] : manifest.tapes) {
-    if (const fs::path file = records_folder(results) / id.file_name(); !fs::exists(file) || fs::file_size(file) < info.bytes) {
+    if (const fs::path file = records_folder(results) / id.file_name();
+        !fs::exists(file) || fs::file_size(file) < info.bytes) {
       cut_to_whole_segments(info, file);
       is_cut = true;
     }

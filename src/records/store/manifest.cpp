@@ -87,7 +87,8 @@ std::optional<TapeId> TapeId::from_file_name(const std::string& name) {
 
 uint64_t inode_of_records(const std::filesystem::path& results) {
   struct stat status {};
-  check_call(stat(anchored::Path(records_folder(results)).c_str(), &status), "cannot look at " + records_folder(results).string());
+  check_call(stat(anchored::Path(records_folder(results)).c_str(), &status),
+             "cannot look at " + records_folder(results).string());
   return status.st_ino;
 }
 

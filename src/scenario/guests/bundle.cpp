@@ -23,8 +23,9 @@ constexpr std::string_view kOutside = ".outside";
 bool is_agents_runs(const fs::path& path) {
   std::error_code unreadable;  // Adding it says so.
   const fs::file_status status = fs::status(path, unreadable);
-  return fs::is_directory(status) && holds_agents_runs(path, static_cast<unsigned>(status.permissions()),
-                                                       [&](const std::string& mark) { return fs::exists(mark, unreadable); });
+  return fs::is_directory(status) &&
+         holds_agents_runs(path, static_cast<unsigned>(status.permissions()),
+                           [&](const std::string& mark) { return fs::exists(mark, unreadable); });
 }
 
 bool lies_in_agents_runs(const fs::path& path) {

@@ -64,7 +64,10 @@ FORMS = {
     "zstd": lambda contents: subprocess.check_output(["zstd"], input=contents),
     "zip": zipped,
     "nested": lambda contents: lzma.compress(tarred(gzip.compress(contents))),
-    "git": lambda contents: b"PACK\0\0\0\2\0\0\0\2\x35" + zlib.compress(b"first") + b"\xb0\x40" + zlib.compress(contents),
+    "git": lambda contents: b"PACK\0\0\0\2\0\0\0\2\x35"
+    + zlib.compress(b"first")
+    + b"\xb0\x40"
+    + zlib.compress(contents),
     "hex": lambda contents: contents.hex("\n", 30).upper().encode(),
     "utf-16": lambda contents: contents.decode().encode("utf-16"),
     **{f"base64+{skip}": lambda contents, skip=skip: base64.encodebytes(contents[skip:]) for skip in (10, 11, 12, 20)},

@@ -5,6 +5,7 @@ import signal
 import subprocess
 
 import pytest
+import yaml
 
 from support.harness import wait_for
 from support.local_cluster import start_cluster
@@ -55,8 +56,8 @@ def test_collect_names_the_hosts_that_it_lacks_and_takes_back_its_finding(simclo
         run.process.send_signal(signal.SIGINT)
         name = run.wait(1).summary["run"]
     (other := simclock.folder / "other").mkdir()
-    strangers = json.loads(start_cluster(simclock, other, 2).read_text())["hosts"]
-    mixed = json.loads(cluster.read_text())
+    strangers = yaml.safe_load(start_cluster(simclock, other, 2).read_text())["hosts"]
+    mixed = yaml.safe_load(cluster.read_text())
     for host in range(3):
         if any(simclock.folder.glob(f"data{host}/runs/*/records/*-host0.log")):
             mixed["hosts"][host] = strangers.pop()

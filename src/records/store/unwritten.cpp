@@ -1,0 +1,88 @@
+#include "records/store/unwritten.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <utility>
+
+#include "base/error.h"
+#include "records/store/folder_tree.h"
+#include "records/store/manifest.h"
+
+namespace simclock::records {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Linux drops only whole folios, which may be huge pages.
+constexpr uint64_t kBytesAtOnce = 8 << 20;
+
+void write_again(const EntryAt& entry, uint64_t from, uint64_t size) {
+  const auto open = [&](int flags) {
+    return FileDescriptor(openat(entry.folder, entry.name.c_str(), flags | O_NOFOLLOW | O_CLOEXEC));
+  };
+  const FileDescriptor input = open(O_RDONLY);
+  FileDescriptor output;
+  // Only clean pages are dropped. This also takes an old error, which would else fail the next sync.
+  sync_file_range(input.get(), 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
+  for (uint64_t at = from - from % kBytesAtOnce; input && at < size; at += kBytesAtOnce) {
+    const auto read = [&] {
+      Bytes bytes(std::min(kBytesAtOnce, size - at));
+      bytes.resize(std::max<ssize_t>(pread(input.get(), bytes.data(), bytes.size(), static_cast<off_t>(at)), 0));
+      return bytes;
+    };
+    const Bytes shown = read();
+    posix_fadvise(input.get(), static_cast<off_t>(at), kBytesAtOnce, POSIX_FADV_DONTNEED);
+    const ByteView lacking(std::ranges::mismatch(shown, read()).in1, shown.end());
+    if (!lacking.empty() && (output || (output = open(O_WRONLY)))) {
+      output.seek(at + shown.size() - lacking.size());
+      output.write_all(lacking);
+    }
+  }
+  if (output) {
+    check_call(fsync(output.get()), "cannot sync " + entry.name);
+  }
+}
+
+// A manifest is put in place only once the sync of its tapes has succeeded. But a run on one host may put its syncs off.
+std::map<std::string, uint64_t> synced_lengths(const fs::path& results) try {
+  std::map<std::string, uint64_t> lengths;
+  for (const RecordsManifest manifest = read_manifest(results); const auto& [id, tape] : manifest.tapes) {
+    lengths[records_folder({}) / id.file_name()] = manifest.on_two_hosts_until > kStart ? tape.bytes : 0;
+  }
+  return lengths;
+} catch (const std::runtime_error&) {
+  return {};
+}
+
+}  // namespace
+
+void write_again_what_is_unwritten(const fs::path& results, const std::vector<std::string>& names) {
+  const std::map<std::string, uint64_t> synced = synced_lengths(results);
+  for (const fs::path name : names) {
+    bool is_writing = false;
+    const auto visit = [&](const std::string& path, const EntryAt& entry, const struct stat& status) {
+      const auto known = synced.find(name / path);
+      if (const uint64_t from = known == synced.end() ? 0 : known->second;
+          S_ISREG(status.st_mode) && std::cmp_less(from, status.st_size)) {
+        is_writing = true;
+        write_again(entry, from, status.st_size);
+        is_writing = false;
+      }
+    };
+    try {
+      FolderCursor cursor(results);
+      if (const auto status = cursor.locate(name.native()).status(); status && S_ISREG(status->st_mode)) {
+        visit("", cursor.locate(name.native()), *status);
+      } else if (status) {
+        walk_tree(results / name, visit);
+      }
+    } catch (const std::system_error&) {
+      if (is_writing) {
+        throw;
+      }
+    }
+  }
+}
+
+}  // namespace simclock::records
