@@ -25,7 +25,10 @@ void write_again(const EntryAt& entry, uint64_t from, uint64_t size) {
   FileDescriptor output;
   // Only clean pages are dropped. This also takes an old error, which would else fail the next sync.
   sync_file_range(input.get(), 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
-  for (uint64_t at = from - from % kBytesAtOnce; input && at < size; at += kBytesAtOnce) {
+  for (off_t data = 0;
+       (data = lseek(input.get(), static_cast<off_t>(from), SEEK_DATA)) >= 0 && std::cmp_less(data, size);) {
+    const uint64_t at = data - data % kBytesAtOnce;
+    from = at + kBytesAtOnce;
     const auto read = [&] {
       Bytes bytes(std::min(kBytesAtOnce, size - at));
       bytes.resize(std::max<ssize_t>(pread(input.get(), bytes.data(), bytes.size(), static_cast<off_t>(at)), 0));
@@ -44,7 +47,8 @@ void write_again(const EntryAt& entry, uint64_t from, uint64_t size) {
   }
 }
 
-// A manifest is put in place only once the sync of its tapes has succeeded. But a run on one host may put its syncs off.
+// A manifest is put in place only once the sync of its tapes has succeeded. But a run on one host may put its syncs
+// off.
 std::map<std::string, uint64_t> synced_lengths(const fs::path& results) try {
   std::map<std::string, uint64_t> lengths;
   for (const RecordsManifest manifest = read_manifest(results); const auto& [id, tape] : manifest.tapes) {
