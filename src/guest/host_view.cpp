@@ -37,11 +37,9 @@ struct stat status_if_offered(const std::string& path) {
   return status;
 }
 
-bool holds_agents_runs(const std::string& path) {
-  const size_t name = path.rfind('/') + 1;
-  return (status_if_offered(path).st_mode & ALLPERMS) == kRunsFolderMode ||
-         (std::string_view(path).substr(name) == kRunsFolder &&
-          status_if_offered(path.substr(0, name).append(kRunsFolderMark)).st_mode != 0);
+bool is_agents_runs(const std::string& path) {
+  return holds_agents_runs(path, status_if_offered(path).st_mode,
+                           [](const std::string& mark) { return status_if_offered(mark).st_mode != 0; });
 }
 
 std::string listing_of(const std::string& folder) {
@@ -89,7 +87,7 @@ std::string checksum_of(const std::string& path, Duration file_time) {
 // The host's logs differ on every host, and servers want to append to them, so guests get only their folders.
 bool is_shown(const std::string& path, uint32_t mode) {
   const bool among_logs = path == "/var/log" || path.starts_with("/var/log/");
-  return S_ISDIR(mode) ? !holds_agents_runs(path) : S_ISLNK(mode) || (S_ISREG(mode) && !among_logs);
+  return S_ISDIR(mode) ? !is_agents_runs(path) : S_ISLNK(mode) || (S_ISREG(mode) && !among_logs);
 }
 
 Duration host_file_time(int64_t epoch_seconds) {

@@ -65,13 +65,15 @@ void keep_only_if_whole(const fs::path& run) {
   if (!fs::is_directory(fs::symlink_status(run))) {
     return;
   }
-  cluster::ResultsFolder results(run);
-  results.lock();
-  records::write_again_what_is_unwritten(run, {"agents", "hosts"});
-  if (is_whole(results)) {
-    return results.mend_progress();
+  {
+    cluster::ResultsFolder results(run);
+    results.lock();
+    records::write_again_what_is_unwritten(run, {"agents", "hosts"});
+    if (is_whole(results)) {
+      return results.mend_progress();
+    }
+    results.remove_run();
   }
-  results.remove_run();
   if (holds_nothing(run)) {
     records::remove_tree(run);
   }

@@ -462,7 +462,7 @@ Shown RecordGatherer::show(const Ledger& ledger) {
     // Only an outcome shows the last part of an interval.
     const Instant until = records::start_of(records::interval_of(ledger.shown_until));
     shown_.until = writer_.publish(lacks_segments_ ? writer_.whole_until(until) : ledger.shown_until);
-    if (!lacks_segments_ && shown_.until < std::min(until, writer_.manifest().run_end)) {
+    if (ledger.last_commit && !lacks_segments_ && shown_.until < std::min(until, writer_.manifest().run_end)) {
       throw std::runtime_error(
           fmt::format("{} lacks records from {} on, which the hosts have saved; `simclock resume` reads them again",
                       folder_.string(), scenario::format_duration(shown_.until.time_since_epoch())));

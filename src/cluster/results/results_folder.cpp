@@ -146,7 +146,13 @@ ResultsFolder::~ResultsFolder() {
   }
 }
 
-void ResultsFolder::lock() try {
+void ResultsFolder::lock() {
+  take_lock();
+  // What is found to be right is not written again, so the disk must have it. Agents see to their own.
+  records::write_again_what_is_unwritten(path_, {kNamesOfRun.begin(), kNamesOfRun.end() - 1});
+}
+
+void ResultsFolder::take_lock() try {
   if (std::error_code closed; !fs::exists(path_ / kSummary, closed)) {
     require_room_below(path_);
   }
@@ -158,8 +164,6 @@ void ResultsFolder::lock() try {
   }
   held_.emplace(path_, locked_.emplace(std::move(*locked)).lock.folder());
   check_call(access(path_.c_str(), W_OK), "cannot write");
-  // What is found to be right is not written again, so the disk must have it. Agents see to their own.
-  records::write_again_what_is_unwritten(path_, {kNamesOfRun.begin(), kNamesOfRun.end() - 1});
 } catch (const std::system_error& error) {
   throw InputError(fmt::format("cannot write results to {}: {}", path_.string(), error.code().message()));
 }

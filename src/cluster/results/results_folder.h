@@ -60,6 +60,8 @@ class ResultsFolder {
   void append(const ProgressLine& line);
 
  private:
+  void take_lock();
+
   std::filesystem::path as_given_;
   std::filesystem::path path_;
   std::optional<LockedFolder> locked_;

@@ -279,7 +279,7 @@ void write_logs(const SavedRun& run, const Filter& filter, bool with_strace, boo
   for (bool more = true; more;) {
     // The status is read first: once it is final, so is the manifest.
     more = is_running(run.folder) && !is_abandoned(run.folder);
-    const RecordsManifest manifest = read_manifest(run.folder);
+    const RecordsManifest manifest = run.latest_manifest();
     merger.advance(manifest);
     shown_until = manifest.limit();
     more = more && !manifest.complete && manifest.saved_until < filter.until;

@@ -5,9 +5,12 @@
 #include <tbb/parallel_for_each.h>
 
 #include "base/error.h"
+#include "records/analysis/summary.h"
+#include "records/store/live_copy.h"
 #include "records/store/run_description.h"
 #include "records/store/tape_file.h"
 #include "scenario/document/spelling.h"
+#include "scenario/units.h"
 
 namespace simclock::records {
 namespace {
@@ -65,7 +68,24 @@ SavedRun::SavedRun(std::filesystem::path results, const std::vector<std::string>
     : folder(std::move(results)),
       manifest(read_manifest(folder)),
       scenario(
-          read_run(folder, manifest, patterns.empty() ? ChooseGuests() : std::bind_front(select, folder, patterns))) {}
+          read_run(folder, manifest, patterns.empty() ? ChooseGuests() : std::bind_front(select, folder, patterns))),
+      is_live_copy(manifest.written_in && manifest.written_in != inode_of_records(folder) && is_running(folder)) {
+  if (!is_live_copy) {
+    return;
+  }
+  const Instant named_until = std::exchange(manifest, latest_manifest()).limit();
+  if (manifest.limit() < named_until) {
+    fmt::print(stderr, "simclock: warning: {} was copied while its run went on, and has its records only until {}\n",
+               folder.string(), scenario::format_duration(manifest.limit() - kStart));
+  }
+}
+
+RecordsManifest SavedRun::latest_manifest() const {
+  RecordsManifest latest = read_manifest(folder);
+  return is_live_copy
+             ? fit_to_tapes(folder, std::move(latest), guest_count(), scenario.trace != scenario::TraceLevel::kOff)
+             : latest;
+}
 
 void SavedRun::load_network() { read_network(folder, manifest, scenario); }
 

@@ -30,6 +30,9 @@ struct SavedRun {
   // With patterns as for select_guests, it may know only the names and groups of the other guests.
   explicit SavedRun(std::filesystem::path results, const std::vector<std::string>& patterns = {});
 
+  // As it is now. That of a live copy shows only what the copy has.
+  [[nodiscard]] RecordsManifest latest_manifest() const;
+
   // Fills in scenario.network.
   void load_network();
 
@@ -53,6 +56,7 @@ struct SavedRun {
   std::filesystem::path folder;
   RecordsManifest manifest;
   scenario::Scenario scenario;  // Only what records/ keeps of it.
+  bool is_live_copy = false;    // See live_copy.h.
 };
 
 // Shows it all output and notes, interval by interval.

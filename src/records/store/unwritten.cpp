@@ -29,14 +29,18 @@ void write_again(const EntryAt& entry, uint64_t from, uint64_t size) {
        (data = lseek(input.get(), static_cast<off_t>(from), SEEK_DATA)) >= 0 && std::cmp_less(data, size);) {
     const uint64_t at = data - data % kBytesAtOnce;
     from = at + kBytesAtOnce;
-    const auto read = [&] {
-      Bytes bytes(std::min(kBytesAtOnce, size - at));
-      bytes.resize(std::max<ssize_t>(pread(input.get(), bytes.data(), bytes.size(), static_cast<off_t>(at)), 0));
-      return bytes;
+    const auto read = [&](Bytes& bytes) {
+      bytes.resize(std::min(kBytesAtOnce, size - at));
+      const ssize_t got = pread(input.get(), bytes.data(), bytes.size(), static_cast<off_t>(at));
+      bytes.resize(std::max<ssize_t>(got, 0));
+      return got;
     };
-    const Bytes shown = read();
+    Bytes shown;
+    Bytes on_disk;
+    check_call(read(shown), "cannot read " + entry.name);
     posix_fadvise(input.get(), static_cast<off_t>(at), kBytesAtOnce, POSIX_FADV_DONTNEED);
-    const ByteView lacking(std::ranges::mismatch(shown, read()).in1, shown.end());
+    read(on_disk);  // What was never written gives zeros on XFS, and an error on ext4.
+    const ByteView lacking(std::ranges::mismatch(shown, on_disk).in1, shown.end());
     if (!lacking.empty() && (output || (output = open(O_WRONLY)))) {
       output.seek(at + shown.size() - lacking.size());
       output.write_all(lacking);
@@ -55,6 +59,8 @@ std::map<std::string, uint64_t> synced_lengths(const fs::path& results) try {
     lengths[records_folder({}) / id.file_name()] = manifest.on_two_hosts_until > kStart ? tape.bytes : 0;
   }
   return lengths;
+} catch (const std::system_error& error) {
+  return error.code() == std::errc::io_error ? throw : std::map<std::string, uint64_t>{};
 } catch (const std::runtime_error&) {
   return {};
 }
@@ -66,9 +72,10 @@ void write_again_what_is_unwritten(const fs::path& results, const std::vector<st
   for (const fs::path name : names) {
     bool is_writing = false;
     const auto visit = [&](const std::string& path, const EntryAt& entry, const struct stat& status) {
+      const bool is_draft = name == records_folder({}) && (path.ends_with(".partial") || path.ends_with(".next"));
       const auto known = synced.find(name / path);
       if (const uint64_t from = known == synced.end() ? 0 : known->second;
-          S_ISREG(status.st_mode) && std::cmp_less(from, status.st_size)) {
+          S_ISREG(status.st_mode) && !is_draft && std::cmp_less(from, status.st_size)) {
         is_writing = true;
         write_again(entry, from, status.st_size);
         is_writing = false;

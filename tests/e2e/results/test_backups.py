@@ -1,6 +1,7 @@
 """Copies of a results folder that are made while its run goes on, and a second look at a run."""
 
 import json
+import shutil
 import signal
 import subprocess
 
@@ -33,6 +34,35 @@ def test_a_backup_of_hard_links_stays_as_it_was(simclock):
     run.wait()
     assert any(file.suffix == ".outline" for file in before)
     assert [file.name for file, text in contents().items() if text != before[file]] == []
+
+
+def test_a_copy_whose_tapes_are_older_than_its_manifest_reads_as_far_as_they_go(simclock):
+    guests = {"count": 2, "host": "{{index}}", "expect": "running", "run": "ping -n -i 0.03 g{{1 - index}}"}
+    scenario = {"duration": "4s", "guests": {"g": {**guests, "access": {"latency": "60ms"}}}}
+    copy = simclock.folder / "copy"
+    with simclock.held_at(1.5) as gate:
+        run = simclock.start(scenario, hosts=2, checkpoint_every="1h")
+        await_saved_until(run, 1)
+        subprocess.run(["cp", "-a", run.dir, copy], capture_output=True)
+        gate.move_to(3 * 10**9)
+        await_saved_until(run, 2.5)
+        run.process.kill()
+        run.wait(None)
+    for name in "records/manifest.json", "summary.json":
+        shutil.copy(run.dir / name, copy / name)
+    tape = min(copy.glob("records/*.tape"))
+    original = run.dir / "records" / tape.name
+    tape.write_bytes(original.read_bytes()[: tape.stat().st_size + 20])
+    (copy / "guests/g0/stdout").write_text(run.stdout("g0")[:100])
+    for verb in "logs", "trace":
+        part = simclock(verb, copy)
+        assert "copied while its run went on" in part.stderr
+        settled = [line for line in part.stdout.splitlines() if "in_flight" not in line]
+        assert len(settled) > 40 and simclock(verb, run.dir).stdout.splitlines()[: len(settled)] == settled
+    simclock("verify", copy)
+    # In the folder that the run itself wrote, the same is damage.
+    shutil.copy(tape, original)
+    assert "cut short" in simclock("trace", run.dir, status=1).stderr
 
 
 @pytest.mark.parametrize("spelling", ["{}/", "./{}", "data0/runs/{}/."])

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <climits>
 #include <map>
 #include <optional>
@@ -164,15 +165,21 @@ void check_summary(const SavedRun& run, const Totals& recorded, Findings& findin
 
 void check_guest_folders(const SavedRun& run, const std::vector<GuestAudit>& guests, Findings& findings) {
   const bool may_be_longer = !run.manifest.complete;
+  std::atomic<size_t> earlier_files = 0;
   tbb::parallel_for(size_t{0}, guests.size(), [&](GuestId guest) {
     for (const OutputStream stream : {OutputStream::kStdout, OutputStream::kStderr, OutputStream::kStrace}) {
       const OutputDigest& recorded = guests[guest].outputs[static_cast<size_t>(stream)];
       const fs::path path = guest_folder(run.folder, run.name_of(guest)) / name_of(stream);
-      if ((stream != OutputStream::kStrace || recorded.size() > 0) && !holds(path, recorded, may_be_longer)) {
+      if (run.is_live_copy && (!fs::exists(path) || fs::file_size(path) < recorded.size())) {
+        earlier_files += recorded.size() > 0 ? 1 : 0;
+      } else if ((stream != OutputStream::kStrace || recorded.size() > 0) && !holds(path, recorded, may_be_longer)) {
         findings.fail(Check::kGuestFolders, path.string() + " is missing or changed");
       }
     }
   });
+  if (earlier_files > 0) {
+    findings.skip(Check::kGuestFolders, "some were copied before the records, while the run went on");
+  }
   if (run.manifest.complete) {
     FileChecker checker(findings);
     replay_files(run.folder, run.manifest, guests.size(), [&](GuestId guest) -> guest::FileSink& {
