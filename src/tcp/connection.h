@@ -75,6 +75,7 @@ class Connection {
   uint8_t take_events() { return std::exchange(events_, 0); }
   // SO_ERROR: the pending errno or 0, which it clears.
   int take_error();
+  void keep_error(int code) { error_ = code; }
 
   [[nodiscard]] const Options& options() const { return options_; }
   void set_options(Instant now, const Options& options);

@@ -1,7 +1,5 @@
 #include "guest/kernel/core/process.h"
 
-#include <algorithm>
-
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/time/process_timers.h"
 
@@ -18,7 +16,7 @@ char Process::state_letter() const {
   if (stopped) {
     return 'T';
   }
-  return std::ranges::any_of(threads_, &Thread::runnable) ? 'R' : threads_.front()->state_letter();
+  return threads_.front()->tid() == pid ? threads_.front()->state_letter() : 'Z';
 }
 
 Switches Process::switches() const {

@@ -30,6 +30,7 @@ class Kernel;
 class ProcessTimers;
 class Terminal;
 class Thread;
+class PinnedPages;
 class RingWork;
 class Timer;
 struct AsyncIoContexts;
@@ -84,6 +85,7 @@ class Process {
   std::shared_ptr<Terminal> terminal;         // See controlling_terminal.
   std::shared_ptr<AsyncIoContexts> async_io;  // Null until io_setup.
   std::shared_ptr<RingWork> ring_work;        // Null until it uses an io_uring.
+  std::shared_ptr<PinnedPages> pinned_pages;  // Null until it pins some.
 
   int pid = 0;
   int parent_pid = 0;  // Only the ProcessTable sets these two.
@@ -121,7 +123,7 @@ class Process {
   // In order of creation.
   [[nodiscard]] const std::list<Thread*>& threads() const { return threads_; }
   [[nodiscard]] bool zombie() const { return threads_.empty(); }
-  // The state's letter in /proc: R, D, S, T or Z.
+  // Its main thread's letter in /proc: R, D, S, T or Z.
   [[nodiscard]] char state_letter() const;
   [[nodiscard]] Switches switches() const;
 

@@ -46,6 +46,7 @@ enum class OnStop : uint8_t {
   kInterrupt,  // EINTR.
   kSucceed,    // It gives 0.
   kRestart,    // It gives up what it holds, and begins again when the process goes on.
+  kWindUp,     // It holds more than its progress says, and has one more attempt in which to hand that over.
 };
 
 // What a call keeps between attempts. It starts cleared.
@@ -158,7 +159,8 @@ class Thread {
     return {};
   }
   [[nodiscard]] bool deadline_passed() const { return call.deadline <= kernel_.now(); }
-  [[nodiscard]] bool signal_pending() const { return signal_pending_; }
+  // No signal ends a call that the thread attempts aside.
+  [[nodiscard]] bool signal_pending() const { return signal_pending_ && wait_taker_ == nullptr; }
 
   // For ppoll and its like: blocks these signals instead until the call, and any handler that it lets in, is over.
   void use_signal_mask_for_call(uint64_t mask);

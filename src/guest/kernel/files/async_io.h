@@ -28,6 +28,7 @@ class AsyncIoContext {
   ~AsyncIoContext() { waiters.notify(); }
 
   [[nodiscard]] bool full() const { return in_flight_.size() + completed.size() >= capacity_; }
+  [[nodiscard]] bool is_at_disk() const { return !in_flight_.empty(); }
   void start(Request request);
 
   std::deque<io_event> completed;

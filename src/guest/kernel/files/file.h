@@ -47,6 +47,10 @@ class File {
   // and goes on as Linux would, so a blocking write ends only when all is written. EPIPE also raises SIGPIPE.
   virtual Result<size_t> read(Thread&, UserBuffer&) { return Errno{EINVAL}; }
   virtual Result<size_t> write(Thread&, UserBuffer&) { return Errno{EINVAL}; }
+  // As `write`, for splice and its like. `more` is SPLICE_F_MORE.
+  virtual Result<size_t> take_spliced(Thread& thread, UserBuffer& buffer, bool /*more*/) {
+    return write(thread, buffer);
+  }
   // SO_RCVTIMEO and SO_SNDTIMEO; `direction` is EPOLLIN or EPOLLOUT.
   [[nodiscard]] virtual Duration timeout(Events /*direction*/) const { return kForever; }
 
@@ -91,6 +95,8 @@ class File {
   // One of the process's descriptors for it is being closed.
   void on_close(const Process& process);
 
+  // By SCM_RIGHTS.
+  [[nodiscard]] virtual bool can_be_passed() const { return true; }
   // Whether it takes O_ASYNC.
   [[nodiscard]] virtual bool can_signal() const { return false; }
   // What its owner is told when its waiters hear of these events: POLL_IN or the like, or 0 for nothing.

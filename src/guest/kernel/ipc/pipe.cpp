@@ -37,14 +37,14 @@ void Pipe::close() {
 
 void Pipe::set_page_limit(size_t pages) { memory_->pipe_pages_of(user_) += pages - std::exchange(page_limit_, pages); }
 
-Result<size_t> Pipe::read(UserBuffer& to) {
+Result<size_t> Pipe::read(UserBuffer& to, Packets packets) {
   if (empty() && has_writers() && to.remaining() > 0) {
     return Errno{EAGAIN};
   }
   size_t total = 0;
   while (!empty() && to.remaining() > 0) {
     const ByteView unread = pages_.front().unread();
-    const bool is_packet = pages_.front().is_packet;
+    const bool is_packet = pages_.front().kind == PageKind::kPacket && packets == Packets::kHeeded;
     const size_t count = std::min(unread.size(), to.remaining());
     if (const Status copied = to.copy_out(unread.first(count)); !copied) {
       return total > 0 ? Result<size_t>(total) : copied.error();
@@ -90,14 +90,14 @@ void Pipe::put_back(ByteView bytes) {
   notify(kReadable);
 }
 
-Result<size_t> Pipe::write(UserBuffer& from, bool as_packets) {
+Result<size_t> Pipe::write(UserBuffer& from, PageKind kind) {
   if (from.remaining() == 0) {
     return size_t{0};
   }
   if (!has_readers()) {
     return Errno{EPIPE};
   }
-  size_t total = TRY(top_up_last_page(from));
+  size_t total = kind == PageKind::kSpliced ? 0 : TRY(top_up_last_page(from));
   Errno failure{EAGAIN};
   while (from.remaining() > 0 && !full()) {
     Bytes bytes(std::min(from.remaining(), kPageBytes));
@@ -106,7 +106,7 @@ Result<size_t> Pipe::write(UserBuffer& from, bool as_packets) {
       break;
     }
     total += bytes.size();
-    pages_.push_back({.bytes = {*memory_, std::move(bytes), kPageBytes}, .is_packet = as_packets});
+    pages_.push_back({.bytes = {*memory_, std::move(bytes), kPageBytes}, .kind = kind});
   }
   if (total == 0) {
     return failure;
@@ -116,10 +116,27 @@ Result<size_t> Pipe::write(UserBuffer& from, bool as_packets) {
   return total;
 }
 
+Result<size_t> Pipe::copy_from(const Pipe& source, size_t limit) {
+  if (!has_readers() || full()) {
+    return Errno{has_readers() ? EAGAIN : EPIPE};
+  }
+  size_t total = 0;
+  for (auto page = source.pages_.begin(); page != source.pages_.end() && total < limit && !full(); ++page) {
+    const ByteView part = page->unread().first(std::min(page->unread_size(), limit - total));
+    total += part.size();
+    pages_.push_back({.bytes = {*memory_, Bytes(part.begin(), part.end()), kPageBytes},
+                      .kind = page->kind == PageKind::kPacket ? PageKind::kPacket : PageKind::kSpliced});
+  }
+  notify(kReadable);
+  signal(POLL_IN);
+  return total;
+}
+
 // The part of a write beyond whole pages joins the last page if all of it fits, so small writes stay atomic.
 Result<size_t> Pipe::top_up_last_page(UserBuffer& from) {
   const size_t count = from.remaining() % kPageBytes;
-  if (count == 0 || empty() || pages_.back().is_packet || pages_.back().bytes.size() + count > kPageBytes) {
+  if (count == 0 || empty() || pages_.back().kind != PageKind::kWritten ||
+      pages_.back().bytes.size() + count > kPageBytes) {
     return size_t{0};
   }
   Bytes bytes = pages_.back().bytes.take();
@@ -210,8 +227,10 @@ bool PipeEnd::has_met_partner() const {
   return (open_for_reading() ? pipe_->writer_opens_ : pipe_->reader_opens_) != partner_opens_before_;
 }
 
-Result<size_t> PipeEnd::read(Thread&, UserBuffer& buffer) {
-  const size_t count = TRY(pipe_->read(buffer));
+Result<size_t> PipeEnd::read(Thread&, UserBuffer& buffer) { return read(buffer, Pipe::Packets::kHeeded); }
+
+Result<size_t> PipeEnd::read(UserBuffer& buffer, Pipe::Packets packets) {
+  const size_t count = TRY(pipe_->read(buffer, packets));
   if (count > 0) {
     backing_node()->tell_watchers(IN_ACCESS);
   }
@@ -219,7 +238,19 @@ Result<size_t> PipeEnd::read(Thread&, UserBuffer& buffer) {
 }
 
 Result<size_t> PipeEnd::write(Thread&, UserBuffer& buffer) {
-  const size_t count = TRY(pipe_->write(buffer, (status_flags & O_DIRECT) != 0));
+  const bool as_packets = (status_flags & O_DIRECT) != 0;
+  return note_added(TRY(pipe_->write(buffer, as_packets ? Pipe::PageKind::kPacket : Pipe::PageKind::kWritten)));
+}
+
+Result<size_t> PipeEnd::take_spliced(Thread&, UserBuffer& buffer, bool /*more*/) {
+  return note_added(TRY(pipe_->write(buffer, Pipe::PageKind::kSpliced)));
+}
+
+Result<size_t> PipeEnd::copy_from(const Pipe& source, size_t limit) {
+  return note_added(TRY(pipe_->copy_from(source, limit)));
+}
+
+size_t PipeEnd::note_added(size_t count) {
   if (count > 0) {
     backing_node()->mark_modified();
     backing_node()->tell_watchers(IN_MODIFY);

@@ -23,8 +23,17 @@ class Pipe {
  public:
   static constexpr size_t kPageBytes = 4096;
 
-  Result<size_t> read(UserBuffer& to);
-  Result<size_t> write(UserBuffer& from, bool as_packets);
+  enum class PageKind : uint8_t {
+    kWritten,  // A later write may fill it up.
+    kPacket,   // Written under O_DIRECT: one read takes it, and no more.
+    kSpliced,
+  };
+  enum class Packets : uint8_t { kHeeded, kIgnored };
+
+  Result<size_t> read(UserBuffer& to, Packets packets);
+  Result<size_t> write(UserBuffer& from, PageKind kind);
+  // Page for page, so that packets stay packets.
+  Result<size_t> copy_from(const Pipe& source, size_t limit);
   [[nodiscard]] Bytes peek(size_t limit) const;
   void discard(size_t count);
   // Undoes that, even if the pipe has filled up since.
@@ -48,7 +57,7 @@ class Pipe {
   struct Page {
     HeldBytes bytes;
     size_t consumed = 0;
-    bool is_packet = false;  // Written under O_DIRECT: one read takes it, and no more.
+    PageKind kind = PageKind::kWritten;
 
     [[nodiscard]] ByteView unread() const { return bytes.view().subspan(consumed); }
     [[nodiscard]] size_t unread_size() const { return bytes.size() - consumed; }
@@ -84,6 +93,10 @@ class PipeEnd final : public File {
 
   Result<size_t> read(Thread& thread, UserBuffer& buffer) override;
   Result<size_t> write(Thread& thread, UserBuffer& buffer) override;
+  Result<size_t> take_spliced(Thread& thread, UserBuffer& buffer, bool more) override;
+  // As the pipe's own, but they tell those who watch its node.
+  Result<size_t> read(UserBuffer& buffer, Pipe::Packets packets);
+  Result<size_t> copy_from(const Pipe& source, size_t limit);
   Events poll() override;
   SyscallResult ioctl(Thread& thread, uint32_t request, uint64_t argument) override;
   SyscallResult fcntl(Thread& thread, int command, uint64_t argument) override;
@@ -96,6 +109,8 @@ class PipeEnd final : public File {
   [[nodiscard]] bool has_met_partner() const;
 
  private:
+  size_t note_added(size_t count);
+
   std::shared_ptr<Pipe> pipe_;
   uint32_t partner_opens_before_ = 0;  // Zero if a partner was there at the start.
 };

@@ -36,14 +36,14 @@ struct Side {
     return Side{fd, file, end != nullptr ? end->pipe().get() : nullptr, direction, offset};
   }
 
-  Result<size_t> transfer(Thread& thread, MutableByteView bytes) const {
+  Result<size_t> transfer(Thread& thread, MutableByteView bytes, bool more = false) const {
     UserBuffer buffer = UserBuffer::from_kernel(bytes);
     if (Socket* socket = file->as_socket(); socket != nullptr && direction == EPOLLIN) {
       Incoming message{.can_wait = socket->can_wait(thread, 0)};
       return socket->receive(buffer, message);  // A read might keep bytes in this buffer while it waits for more.
     }
     if (!offset) {
-      return direction == EPOLLIN ? file->read(thread, buffer) : file->write(thread, buffer);
+      return direction == EPOLLIN ? file->read(thread, buffer) : file->take_spliced(thread, buffer, more);
     }
     const int64_t at = TRY(offset.read());
     if (at < 0) {
@@ -64,22 +64,39 @@ struct Side {
   }
 };
 
+SyscallResult between_pipes(Thread& thread, const Side& in, const Side& out, size_t size, uint32_t flags,
+                            bool consume) {
+  if (in.pipe == out.pipe) {
+    return Errno{EINVAL};
+  }
+  flags |= in.file->nonblocking() || out.file->nonblocking() ? SPLICE_F_NONBLOCK : 0;
+  if (in.pipe->empty()) {
+    return in.pipe->has_writers() ? in.fail(thread, {EAGAIN}, flags) : 0;
+  }
+  const Result<size_t> copied = static_cast<PipeEnd*>(out.file)->copy_from(*in.pipe, size);
+  if (!copied) {
+    return out.fail(thread, copied.error(), flags);
+  }
+  if (consume) {
+    in.pipe->discard(*copied);
+  }
+  return copied;
+}
+
 // Only what the other side takes leaves the pipe.
-SyscallResult from_pipe(Thread& thread, const Side& in, const Side& out, size_t size, uint32_t flags, bool consume) {
-  if (in.pipe == out.pipe || (out.file->status_flags & O_APPEND) != 0) {
+SyscallResult from_pipe(Thread& thread, const Side& in, const Side& out, size_t size, uint32_t flags) {
+  if ((out.file->status_flags & O_APPEND) != 0) {
     return Errno{EINVAL};
   }
   if (in.pipe->empty()) {
     return in.pipe->has_writers() ? in.fail(thread, {EAGAIN}, flags) : 0;
   }
   Bytes bytes = in.pipe->peek(size);
-  const Result<size_t> written = out.transfer(thread, bytes);
+  const Result<size_t> written = out.transfer(thread, bytes, (flags & SPLICE_F_MORE) != 0);
   if (!written) {
     return out.fail(thread, written.error(), flags);
   }
-  if (consume) {
-    in.pipe->discard(*written);
-  }
+  in.pipe->discard(*written);
   bytes.resize(*written);
   auto take_back = [in, out, bytes = std::move(bytes)](CallState& failed) {
     failed.progress = 0;
@@ -135,7 +152,8 @@ SyscallResult sys_splice(Thread& thread, int in_fd, UserPtr<int64_t> in_offset, 
     return Errno{EINVAL};
   }
   if (in.pipe != nullptr) {
-    return from_pipe(thread, in, out, size, flags, /*consume=*/true);
+    return out.pipe != nullptr ? between_pipes(thread, in, out, size, flags, /*consume=*/true)
+                               : from_pipe(thread, in, out, size, flags);
   }
   return out.pipe != nullptr ? into_pipe(thread, in, out, size, flags) : Errno{EINVAL};
 }
@@ -147,7 +165,7 @@ SyscallResult sys_tee(Thread& thread, int in_fd, int out_fd, size_t size, uint32
   if (in.pipe == nullptr || out.pipe == nullptr) {
     return Errno{EINVAL};
   }
-  return size == 0 ? 0 : from_pipe(thread, in, out, size, flags, /*consume=*/false);
+  return size == 0 ? 0 : between_pipes(thread, in, out, size, flags, /*consume=*/false);
 }
 
 SyscallResult sys_vmsplice(Thread& thread, int fd, UserPtr<iovec> parts, size_t count, uint32_t flags) {
@@ -158,9 +176,9 @@ SyscallResult sys_vmsplice(Thread& thread, int fd, UserPtr<iovec> parts, size_t 
     return Errno{EBADF};
   }
   UserBuffer buffer = TRY(UserBuffer::from_iovec(parts, count));
-  const auto write = [&](UserBuffer& source) { return side.file->write(thread, source); };
-  const Result<size_t> moved =
-      writes ? take_source(thread, *side.file, buffer, write) : side.file->read(thread, buffer);
+  const auto write = [&](UserBuffer& source) { return side.file->take_spliced(thread, source, /*more=*/false); };
+  const Result<size_t> moved = writes ? take_source(thread, *side.file, buffer, write)
+                                      : static_cast<PipeEnd*>(side.file)->read(buffer, Pipe::Packets::kIgnored);
   return moved ? SyscallResult(moved) : side.fail(thread, moved.error(), flags);
 }
 

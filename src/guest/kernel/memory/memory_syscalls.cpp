@@ -13,6 +13,7 @@
 #include "guest/kernel/memory/locking.h"
 #include "guest/kernel/memory/page_charges.h"
 #include "guest/kernel/memory/page_ins.h"
+#include "guest/kernel/memory/pinned_pages.h"
 #include "guest/kernel/memory/populating.h"
 #include "guest/kernel/memory/residency.h"
 #include "guest/kernel/syscall_groups.h"
@@ -127,7 +128,12 @@ SyscallResult sys_mmap(Thread& thread, uint64_t address, uint64_t length, int pr
     return thread.block(OnSignal::kIgnore);
   }
   TRY(choose_backing(thread, descriptor, request));
-  const uint64_t start = TRY(memory_of(thread).map(request));
+  const bool replaces = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == MAP_FIXED;
+  uint64_t start = 0;
+  TRY(sparing_pinned_pages(thread.process(), {replaces ? Range{address, address + length} : Range{}}, [&]() -> Status {
+    start = TRY(memory_of(thread).map(request));
+    return {};
+  }));
   const Range writable = writable_pages(start, length, protection);
   if (populates(flags)) {
     populate(thread, {start, machine::page_ceil(start + length)}, Populating::kToKeep);
@@ -136,7 +142,8 @@ SyscallResult sys_mmap(Thread& thread, uint64_t address, uint64_t length, int pr
 }
 
 SyscallResult sys_munmap(Thread& thread, uint64_t address, uint64_t length) {
-  return after_growth(thread, memory_of(thread).unmap(address, length));
+  const auto unmap = [&] { return memory_of(thread).unmap(address, length); };
+  return after_growth(thread, sparing_pinned_pages(thread.process(), {Range{address, address + length}}, unmap));
 }
 
 SyscallResult sys_mprotect(Thread& thread, uint64_t address, uint64_t length, int protection) {
@@ -160,7 +167,14 @@ SyscallResult sys_mremap(Thread& thread, uint64_t address, uint64_t old_length, 
   if (locks_more && !may_lock_more(thread.process(), new_length - machine::page_ceil(old_length))) {
     return Errno{EAGAIN};
   }
-  const uint64_t start = TRY(memory_of(thread).remap({address, old_length, new_length, flags, new_address}));
+  const Range kept{address, address + machine::page_ceil(std::min(old_length, new_length))};
+  const Range replaced = (flags & MREMAP_FIXED) != 0 ? Range{new_address, new_address + new_length} : Range{};
+  uint64_t start = 0;
+  TRY(sparing_pinned_pages(thread.process(), {Range{kept.end, address + old_length}, replaced}, [&]() -> Status {
+    start = TRY(memory_of(thread).remap({address, old_length, new_length, flags, new_address}));
+    return {};
+  }));
+  note_moved_pages(thread.process(), kept, start);
   if (locks_more) {
     const Range added{start + machine::page_ceil(old_length), start + machine::page_ceil(new_length)};
     fetch_mapped_pages(thread, added);
@@ -171,10 +185,15 @@ SyscallResult sys_mremap(Thread& thread, uint64_t address, uint64_t old_length, 
 
 SyscallResult sys_brk(Thread& thread, uint64_t address) {
   const uint64_t old_end = memory_of(thread).layout.heap.end;
-  if (address > machine::page_ceil(old_end) && !may_map_more(thread.process(), address - machine::page_ceil(old_end))) {
+  if (address < memory_of(thread).layout.heap.start || address > machine::kUserAddressLimit ||
+      (address > machine::page_ceil(old_end) &&
+       !may_map_more(thread.process(), address - machine::page_ceil(old_end)))) {
     return static_cast<int64_t>(old_end);
   }
-  const uint64_t end = memory_of(thread).set_break(address);
+  const Status moved = sparing_pinned_pages(thread.process(), {Range{machine::page_ceil(address), old_end}}, [&] {
+    return memory_of(thread).set_break(address) == address ? Status{} : Errno{ENOMEM};
+  });
+  const uint64_t end = moved ? address : old_end;
   const Range added{machine::page_ceil(old_end), machine::page_ceil(end)};
   populate_locked(thread, added);
   note_mapping_call(thread.process(), added);
@@ -205,7 +224,11 @@ Status up_to_a_lock(Thread& thread, Range range, Status (*follow)(Thread&, Range
 }
 
 Status discard(Thread& thread, Range range) {
-  const Status discarded = memory_of(thread).discard(range);
+  Status discarded;  // It fails for a hole, but only once it has dropped the pages around that.
+  TRY(sparing_pinned_pages(thread.process(), {range}, [&] {
+    discarded = memory_of(thread).discard(range);
+    return Status{};
+  }));
   note_mapping_call(thread.process());
   return discarded;
 }

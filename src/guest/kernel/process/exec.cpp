@@ -216,6 +216,7 @@ Status begin_exec(Thread& thread, ExecRequest request) {
   take_identity(thread, image);
   process.async_io.reset();
   process.ring_work.reset();
+  process.pinned_pages.reset();
   note_leaving(process);
   process.memory.reset();
   Result<std::shared_ptr<machine::AddressSpace>> memory = thread.kernel().machine().new_address_space(image.elf);

@@ -24,6 +24,7 @@ void release_resources(Process& process) {
   process.timers.reset();
   process.async_io.reset();
   process.ring_work.reset();
+  process.pinned_pages.reset();
   if (process.terminal) {
     process.terminal->release(process);
   }

@@ -41,8 +41,9 @@ void stop_call(Thread& thread) {
   if (thread.step != Step::kCall || !thread.call.retried || thread.on_signal() == OnSignal::kIgnore) {
     return;
   }
-  if (thread.runnable()) {
+  if (thread.runnable() || thread.call.on_stop == OnStop::kWindUp) {
     thread.call.was_stopped = true;
+    thread.wake();
   } else {
     disturb_call(thread);
   }

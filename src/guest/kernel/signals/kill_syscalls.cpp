@@ -51,6 +51,12 @@ Status signal_thread(Thread& caller, int pid, int tid, int signal, UserPtr<sigin
     return Errno{EINVAL};
   }
   Thread* target = caller.kernel().processes().find_thread(tid);
+  // A main thread that has ended keeps its id until its process is reaped, and takes no signal.
+  if (const Process* left =
+          target == nullptr && (pid == 0 || pid == tid) ? caller.kernel().processes().find(tid) : nullptr) {
+    return check_sending(caller.process(), *left, {},
+                         TRY(info_to_send(caller.process(), *left, signal, SI_TKILL, details)));
+  }
   if (target == nullptr || (pid != 0 && target->process().pid != pid)) {
     return Errno{ESRCH};
   }

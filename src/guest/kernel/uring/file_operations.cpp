@@ -28,7 +28,15 @@ Status keep_two_paths(Thread& thread, RingRequest& request) {
   return keep_path(request, request.entry.addr2);
 }
 
+Status keep_path_to_open(Thread& thread, RingRequest& request) {
+  TRY(check_flags_of_new_file(request, request.entry.open_flags));
+  return keep_one_path(thread, request);
+}
+
+Status check_socket(Thread&, RingRequest& request) { return check_flags_of_new_file(request, request.entry.off); }
+
 Status keep_path_and_how(Thread& thread, RingRequest& request) {
+  TRY(check_flags_of_new_file(request, TRY(UserPtr<uint64_t>{request.entry.addr2}.read())));
   request.entry.addr2 = TRY(request.keep(request.entry.addr2, request.entry.len));
   return keep_one_path(thread, request);
 }
@@ -86,9 +94,9 @@ SyscallResult close(Thread& thread, RingRequest& request) {
 
 void add_file_operations(Operations& table) {
   constexpr uint8_t kNeedsFile = Operation::kNeedsFile;
-  table[IORING_OP_OPENAT] = {open<SYS_openat, to_open>, keep_one_path, Operation::kOpensFile};
+  table[IORING_OP_OPENAT] = {open<SYS_openat, to_open>, keep_path_to_open, Operation::kOpensFile};
   table[IORING_OP_OPENAT2] = {open<SYS_openat2, to_open_how>, keep_path_and_how, Operation::kOpensFile};
-  table[IORING_OP_SOCKET] = {open<SYS_socket, to_make_socket>, nullptr, Operation::kOpensFile};
+  table[IORING_OP_SOCKET] = {open<SYS_socket, to_make_socket>, check_socket, Operation::kOpensFile};
   table[IORING_OP_CLOSE] = {close};
   table[IORING_OP_SHUTDOWN] = {call<SYS_shutdown, to_shut_down>, nullptr, kNeedsFile};
   table[IORING_OP_FSYNC] = {sync, nullptr, kNeedsFile};

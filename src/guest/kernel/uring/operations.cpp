@@ -31,6 +31,10 @@ SyscallResult make_call(Thread& thread, int number, const SyscallArguments& argu
   return syscalls->find(number)(thread, arguments);
 }
 
+Status check_flags_of_new_file(const RingRequest& request, uint64_t flags) {
+  return request.entry.file_index != 0 && (flags & O_CLOEXEC) != 0 ? Errno{EINVAL} : Status{};
+}
+
 SyscallResult place_new_file(RingRequest& request, SyscallResult result) {
   return request.opened_file ? request.ring.files.install(request.entry.file_index, std::move(request.opened_file))
                              : result;

@@ -33,5 +33,7 @@ void add_control_operations(Operations& table);
 SyscallResult make_call(Thread& thread, int number, const SyscallArguments& arguments);
 // For a call that has opened a file: puts it among the registered files, if the request asks for that.
 SyscallResult place_new_file(RingRequest& request, SyscallResult result);
+// No exec closes a registered file, so a request may not ask for that.
+Status check_flags_of_new_file(const RingRequest& request, uint64_t flags);
 
 }  // namespace simclock::kernel

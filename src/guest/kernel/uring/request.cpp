@@ -1,5 +1,6 @@
 #include "guest/kernel/uring/request.h"
 
+#include "guest/kernel/files/calls/disk_wait.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/uring/operations.h"
 #include "guest/kernel/uring/ring.h"
@@ -10,9 +11,10 @@ namespace simclock::kernel {
 RingRequest::RingRequest(Ring& its_ring, Thread& submitter, uint64_t its_id, const io_uring_sqe& its_entry)
     : Timer(submitter.kernel().timers()),
       ring(its_ring),
-      work(RingWork::of(submitter.process())),
+      work(&RingWork::of(submitter.process())),
       id(its_id),
       entry(its_entry),
+      kernel_(submitter.kernel()),
       submitter_tid_(submitter.tid()) {}
 
 Result<uint64_t> RingRequest::keep(ByteView bytes) {
@@ -22,7 +24,7 @@ Result<uint64_t> RingRequest::keep(ByteView bytes) {
   }
   append(kept_, bytes);
   kept_.resize((kept_.size() + 7) / 8 * 8);
-  return TRY(work.stage()) + start;
+  return TRY(work->stage()) + start;
 }
 
 Result<uint64_t> RingRequest::keep(uint64_t address, size_t size) {
@@ -44,8 +46,36 @@ void RingRequest::take_wait(WaitQueue& queue, Events events) { queue.add(waits_.
 
 void RingRequest::make_ready() {
   if (!std::exchange(is_ready_, true)) {
-    work.add(ring, id, submitter_tid_);
+    work->add(ring, id, submitter_tid_);
   }
+}
+
+int64_t RingRequest::result_if_cancelled() const {
+  return call_.progress > 0 && call_.stage != kAtBuffer ? call_.progress : -ECANCELED;
+}
+
+bool RingRequest::outlives_process() {
+  if (!call_.disk_wait || call_.stage != kStored) {
+    return false;
+  }
+  work = nullptr;
+  waits_.clear();
+  set(std::max(call_.deadline, kernel_.now()));
+  return true;
+}
+
+void RingRequest::on_expiry() {
+  if (work != nullptr) {
+    return make_ready();
+  }
+  GuestDiskWait& wait = *call_.disk_wait;
+  if (const Instant due = wait.advance(kernel_); due > kernel_.now()) {
+    return set(due);
+  }
+  if (wait.work.failed && wait.on_failure) {
+    wait.on_failure(call_);
+  }
+  ring.finish_alone(id, wait.work.failed ? -EIO : call_.progress);
 }
 
 SyscallResult RingRequest::attempt(Thread& thread) {
@@ -71,7 +101,7 @@ SyscallResult RingRequest::call_operation(Thread& thread) {
     thread.call.opened_file = &opened_file;
   }
   if (!kept_.empty()) {
-    TRY(machine::copy_to_user(TRY(work.stage()), kept_));
+    TRY(machine::copy_to_user(TRY(work->stage()), kept_));
   }
   return operation->attempt(thread, *this);
 }

@@ -10,6 +10,7 @@
 
 namespace simclock::kernel {
 
+class Pin;
 class Ring;
 class RingWork;
 struct Operation;
@@ -30,11 +31,14 @@ class RingRequest final : private Timer, private WaitTaker {
   void make_ready();
   // The disk has it.
   [[nodiscard]] bool is_past_cancelling() const { return is_uninterruptible_; }
-  [[nodiscard]] int64_t progress() const { return call_.progress; }
+  // The bytes that it has moved, if there are any.
+  [[nodiscard]] int64_t result_if_cancelled() const;
+  // If it has had its effect and only waits for the disk's answer, it goes on with no process, and gives true.
+  bool outlives_process();
   [[nodiscard]] bool has_flag(uint8_t flag) const { return (entry.flags & flag) != 0; }
 
   Ring& ring;
-  RingWork& work;
+  RingWork* work;     // Null once its process has gone.
   const uint64_t id;  // In order of submission.
   io_uring_sqe entry;
   const Operation* operation = nullptr;
@@ -47,6 +51,7 @@ class RingRequest final : private Timer, private WaitTaker {
   uint64_t header_address = 0;  // The program's own msghdr.
   // The provided buffer that it has begun to fill.
   std::optional<io_uring_buf> own_buffer;
+  std::shared_ptr<const Pin> registered_buffer;
   // Of a timeout.
   Duration span{};  // Once it has begun, the reading of its clock.
   uint64_t completions_awaited = 0;
@@ -64,9 +69,10 @@ class RingRequest final : private Timer, private WaitTaker {
   };
 
   void take_wait(WaitQueue& queue, Events events) override;
-  void on_expiry() override { make_ready(); }
+  void on_expiry() override;
   SyscallResult call_operation(Thread& thread);
 
+  Kernel& kernel_;
   int submitter_tid_;
   bool is_ready_ = false;
   bool is_uninterruptible_ = false;

@@ -85,26 +85,25 @@ Status RegisteredBuffers::set_up(Thread& thread, UserPtr<iovec> buffers, uint32_
   if (!empty() || count == 0 || count > kMostRegisteredBuffers) {
     return Errno{empty() ? EINVAL : EBUSY};
   }
-  std::vector<machine::Range> ranges;
+  std::vector<std::shared_ptr<const Pin>> pins(count);
   for (uint32_t index = 0; index < count; ++index) {
     const iovec buffer = TRY((buffers + index).read());
-    const auto start = reinterpret_cast<uint64_t>(buffer.iov_base);
-    const machine::Range range = ranges.emplace_back(machine::Range{start, start + buffer.iov_len});
-    const bool is_sound =
-        buffer.iov_len > 0 && buffer.iov_len <= kLargestRegisteredBuffer && range.end > start &&
-        thread.process().memory->is_mapped({machine::page_floor(start), machine::page_ceil(range.end)});
-    if (!is_sound && range.end != 0) {
+    if (buffer.iov_len > kLargestRegisteredBuffer) {
       return Errno{EFAULT};
     }
+    if (const auto start = reinterpret_cast<uint64_t>(buffer.iov_base); start != 0 || buffer.iov_len != 0) {
+      pins[index] = TRY(pin_pages(thread.process(), {start, start + buffer.iov_len}));
+    }
   }
-  buffers_ = std::move(ranges);
+  buffers_ = std::move(pins);
   return {};
 }
 
-Status RegisteredBuffers::check(uint16_t index, uint64_t address, uint64_t length) const {
-  const bool fits = index < buffers_.size() && address >= buffers_[index].start && address <= buffers_[index].end &&
-                    length <= buffers_[index].end - address;
-  return fits ? Status{} : Errno{EFAULT};
+Result<std::shared_ptr<const Pin>> RegisteredBuffers::find(uint16_t index, uint64_t address, uint64_t length) const {
+  if (index >= buffers_.size() || !buffers_[index] || !buffers_[index]->range().contains(address, length)) {
+    return Errno{EFAULT};
+  }
+  return buffers_[index];
 }
 
 Status ProvidedBuffers::provide(uint16_t group, io_uring_buf first, uint32_t count) {
@@ -132,18 +131,19 @@ Result<uint32_t> ProvidedBuffers::remove(uint16_t group, uint32_t most) {
   return count;
 }
 
-Status ProvidedBuffers::add_ring(const io_uring_buf_reg& ring) {
+Status ProvidedBuffers::add_ring(Thread& thread, const io_uring_buf_reg& ring) {
   // Later kernels have flags in the padding.
   if (ring.pad != 0 || ring.ring_addr % machine::kPageSize != 0 || !std::has_single_bit(ring.ring_entries) ||
       ring.ring_entries >= kBufferIds) {
     return Errno{EINVAL};
   }
-  TRY(UserPtr<io_uring_buf>{ring.ring_addr}.read());
+  auto pin =
+      TRY(pin_pages(thread.process(), {ring.ring_addr, ring.ring_addr + ring.ring_entries * sizeof(io_uring_buf)}));
   Group& group = groups_[ring.bgid];
   if (group.ring || !group.listed.empty()) {
     return Errno{EEXIST};
   }
-  group = {.ring = {ring.ring_addr}, .ring_entries = ring.ring_entries};
+  group = {.ring = std::move(pin), .ring_entries = ring.ring_entries};
   return {};
 }
 
@@ -165,11 +165,15 @@ Result<io_uring_buf> ProvidedBuffers::next(uint16_t group) const {
   if (!buffers.ring) {
     return buffers.listed.empty() ? Errno{ENOBUFS} : Result<io_uring_buf>(buffers.listed.front());
   }
+  const auto entry = [&ring = *buffers.ring](size_t index) {
+    const uint64_t address = ring.range().start + index * sizeof(io_uring_buf);
+    return UserPtr<io_uring_buf>{ring.places_of({address, address + 1}).front().start}.read();
+  };
   // A ring's tail lies in the spare field of its first entry.
-  if (TRY(buffers.ring.read()).resv == buffers.ring_head) {
+  if (TRY(entry(0)).resv == buffers.ring_head) {
     return Errno{ENOBUFS};
   }
-  return (buffers.ring + buffers.ring_head % buffers.ring_entries).read();
+  return entry(buffers.ring_head % buffers.ring_entries);
 }
 
 void ProvidedBuffers::take_next(uint16_t group) {

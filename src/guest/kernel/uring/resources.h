@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "guest/kernel/files/file.h"
+#include "guest/kernel/memory/pinned_pages.h"
 
 namespace simclock::kernel {
 
@@ -35,16 +36,16 @@ class RegisteredFiles {
   std::vector<std::shared_ptr<File>> slots_;
 };
 
-// Stretches of memory for IORING_OP_READ_FIXED and WRITE_FIXED. They are kept by address, where Linux pins their pages.
+// Stretches of memory for IORING_OP_READ_FIXED and WRITE_FIXED.
 class RegisteredBuffers {
  public:
   [[nodiscard]] bool empty() const { return buffers_.empty(); }
   Status set_up(Thread& thread, UserPtr<iovec> buffers, uint32_t count);
   void clear() { buffers_.clear(); }
-  [[nodiscard]] Status check(uint16_t index, uint64_t address, uint64_t length) const;
+  [[nodiscard]] Result<std::shared_ptr<const Pin>> find(uint16_t index, uint64_t address, uint64_t length) const;
 
  private:
-  std::vector<machine::Range> buffers_;
+  std::vector<std::shared_ptr<const Pin>> buffers_;
 };
 
 // Groups of buffers, from which a read takes one only once it has something to put there.
@@ -54,7 +55,7 @@ class ProvidedBuffers {
   // Gives how many there were to remove.
   Result<uint32_t> remove(uint16_t group, uint32_t most);
   // A group that the program fills through its own memory.
-  Status add_ring(const io_uring_buf_reg& ring);
+  Status add_ring(Thread& thread, const io_uring_buf_reg& ring);
   Status remove_ring(uint16_t group);
 
   [[nodiscard]] Result<io_uring_buf> next(uint16_t group) const;
@@ -63,7 +64,7 @@ class ProvidedBuffers {
  private:
   struct Group {
     std::deque<io_uring_buf> listed;
-    UserPtr<io_uring_buf> ring;
+    std::shared_ptr<const Pin> ring;
     uint32_t ring_entries = 0;
     uint16_t ring_head = 0;
   };

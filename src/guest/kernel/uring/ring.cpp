@@ -244,18 +244,27 @@ Status Ring::cancel(uint64_t id) {
   if (request == nullptr || request->is_past_cancelling()) {
     return Errno{request == nullptr ? ENOENT : EALREADY};
   }
-  finish(id, request->progress() > 0 ? request->progress() : -ECANCELED);
+  finish(id, request->result_if_cancelled());
   return {};
 }
 
 void Ring::drop_requests_of(const RingWork& work) {
-  for (const uint64_t id : find([&](const RingRequest& request) { return &request.work == &work; })) {
-    fail(take_out(id));
-  }
   for (Chain& chain : deferred_) {
-    fail(&chain->work == &work ? std::move(chain) : nullptr);
+    fail(chain->work == &work ? std::move(chain) : nullptr);
   }
   std::erase(deferred_, nullptr);
+  for (const uint64_t id : find([&](const RingRequest& request) { return request.work == &work; })) {
+    if (RingRequest& request = *find(id); !request.outlives_process()) {
+      finish_alone(id, request.result_if_cancelled());
+    }
+  }
+  begin_deferred();
+}
+
+void Ring::finish_alone(uint64_t id, int64_t result) {
+  const Chain request = take_out(id);
+  complete(*request, result, !has_failed(*request, result));
+  fail(std::move(request->next));
   begin_deferred();
 }
 

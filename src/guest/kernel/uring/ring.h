@@ -22,6 +22,8 @@ class Ring final : public File, public std::enable_shared_from_this<Ring> {
   Result<std::shared_ptr<machine::Mappable>> mappable(int protection, bool shared) override;
   [[nodiscard]] Result<uint64_t> offset_to_map(uint64_t offset) const override { return queues.place_of(offset); }
   [[nodiscard]] std::string link_text() const override { return "anon_inode:[io_uring]"; }
+  // It may hold the socket that would hold it, and neither would ever close.
+  [[nodiscard]] bool can_be_passed() const override { return false; }
 
   // Gives how many it took. Those that can complete at once do.
   uint32_t submit(Thread& thread, uint32_t most);
@@ -35,7 +37,9 @@ class Ring final : public File, public std::enable_shared_from_this<Ring> {
   [[nodiscard]] RingRequest* find(uint64_t id) const;
   void change_user_data(RingRequest& request, uint64_t user_data);
   Status cancel(uint64_t id);
-  void drop_requests_of(const RingWork& work);  // Another process may be there to see them cancelled.
+  void drop_requests_of(const RingWork& work);  // Another process may be there to see them end.
+  // For a request whose process has gone. The rest of its chain is cancelled.
+  void finish_alone(uint64_t id, int64_t result);
 
   RingQueues queues;
   uint32_t flags;  // IORING_SETUP_*.

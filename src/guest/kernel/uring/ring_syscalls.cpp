@@ -172,10 +172,13 @@ SyscallResult sys_io_uring_register(Thread& thread, int fd, uint32_t opcode, Use
       return before != ring.flags ? Status{} : Errno{EBADFD};
     }
     case IORING_REGISTER_PBUF_RING:
-      return ring.provided.add_ring(TRY(UserPtr<io_uring_buf_reg>{address}.read()));
+      return ring.provided.add_ring(thread, TRY(UserPtr<io_uring_buf_reg>{address}.read()));
     case IORING_UNREGISTER_PBUF_RING:
       return ring.provided.remove_ring(TRY(UserPtr<io_uring_buf_reg>{address}.read()).bgid);
     default:
+      if (opcode <= IORING_REGISTER_FILE_ALLOC_RANGE) {
+        thread.kernel().warn("io_uring: registration " + std::to_string(opcode) + " is not supported");
+      }
       return Errno{EINVAL};  // As from an older Linux.
   }
 }

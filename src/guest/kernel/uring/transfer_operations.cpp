@@ -51,11 +51,22 @@ Status check_priority(const io_uring_sqe& entry) {
 Status keep_one_part(Thread&, RingRequest& request) {
   io_uring_sqe& entry = request.entry;
   TRY(check_priority(entry));
-  if (entry.opcode == IORING_OP_READ_FIXED || entry.opcode == IORING_OP_WRITE_FIXED) {
-    TRY(request.ring.buffers.check(entry.buf_index, entry.addr, entry.len));
-  }
   request.wanted_bytes = std::exchange(entry.len, 1);
   entry.addr = TRY(request.keep(bytes_of(iovec{reinterpret_cast<void*>(entry.addr), request.wanted_bytes})));
+  return {};
+}
+
+Status hold_registered_buffer(Thread& thread, RingRequest& request) {
+  const io_uring_sqe& entry = request.entry;
+  TRY(check_priority(entry));
+  request.registered_buffer = TRY(request.ring.buffers.find(entry.buf_index, entry.addr, entry.len));
+  request.wanted_bytes = entry.len;
+  if (!request.registered_buffer->is_in_reach_of(*thread.process().memory)) {
+    thread.kernel().warn(
+        "io_uring: a request for a buffer that another process registered failed, where Linux's would not; if it "
+        "matters, use kind: vm");
+    return Errno{EFAULT};
+  }
   return {};
 }
 
@@ -125,7 +136,7 @@ SyscallResult into_buffer(Thread& thread, RingRequest& request) {
     return kFill(thread, request);
   }
   ProvidedBuffers& provided = request.ring.provided;
-  const UserPtr<iovec> part{TRY(request.work.stage())};
+  const UserPtr<iovec> part{TRY(request.work->stage())};
   const size_t asked = TRY(part.read()).iov_len;
   const bool repeats = request.entry.opcode == IORING_OP_RECV && (request.entry.ioprio & IORING_RECV_MULTISHOT) != 0;
   while (true) {
@@ -150,14 +161,32 @@ SyscallResult into_buffer(Thread& thread, RingRequest& request) {
 }
 
 template <int kCall, Events kDirection>
-SyscallResult move_bytes(Thread& thread, RingRequest& request) {
+SyscallResult move_parts(Thread& thread, RingRequest& request, uint64_t parts, size_t count) {
   const io_uring_sqe& entry = request.entry;
   if ((request.ring.flags & IORING_SETUP_IOPOLL) != 0 && (request.file->status_flags & O_DIRECT) == 0) {
     return Errno{EOPNOTSUPP};
   }
   const uint64_t offset = request.file->has_offsets() ? entry.off : ~uint64_t{0};
   return call_when_ready(thread, *request.file, kDirection, (entry.rw_flags & RWF_NOWAIT) == 0, kCall,
-                         {0, entry.addr, entry.len, offset, 0, static_cast<uint32_t>(entry.rw_flags)});
+                         {0, parts, count, offset, 0, static_cast<uint32_t>(entry.rw_flags)});
+}
+
+template <int kCall, Events kDirection>
+SyscallResult move_bytes(Thread& thread, RingRequest& request) {
+  return move_parts<kCall, kDirection>(thread, request, request.entry.addr, request.entry.len);
+}
+
+template <int kCall, Events kDirection>
+SyscallResult move_registered_bytes(Thread& thread, RingRequest& request) {
+  const io_uring_sqe& entry = request.entry;
+  std::vector<machine::Range> places = request.registered_buffer->places_of({entry.addr, entry.addr + entry.len});
+  places.resize(std::min(places.size(), kMostParts));
+  const UserPtr<iovec> parts{TRY(request.work->stage())};
+  for (size_t index = 0; index < places.size(); ++index) {
+    TRY((parts + index).write({places[index].data(), places[index].size()}));
+  }
+  const Unprotected opened(*thread.process().memory, places);
+  return move_parts<kCall, kDirection>(thread, request, parts.address, places.size());
 }
 
 SyscallResult move_message(Thread& thread, RingRequest& request, int number, Events direction, uint32_t flags) {
@@ -173,8 +202,14 @@ SyscallResult send(Thread& thread, RingRequest& request) {
 
 SyscallResult receive(Thread& thread, RingRequest& request) {
   const SyscallResult result = move_message(thread, request, SYS_recvmsg, EPOLLIN, request.entry.msg_flags);
-  if (!result.blocked() && result.value() >= 0 && request.header_address != 0) {
-    const msghdr filled = TRY(UserPtr<msghdr>{request.entry.addr}.read());
+  if (result.blocked() || result.value() < 0) {
+    return result;
+  }
+  const msghdr filled = TRY(UserPtr<msghdr>{request.entry.addr}.read());
+  if ((request.entry.msg_flags & MSG_WAITALL) != 0 && (filled.msg_flags & (MSG_TRUNC | MSG_CTRUNC)) != 0) {
+    request.wanted_bytes = result.value() + 1;  // It wanted the whole message.
+  }
+  if (request.header_address != 0) {
     const UserPtr<msghdr> place{request.header_address};
     msghdr header = TRY(place.read());
     header.msg_namelen = filled.msg_namelen;
@@ -189,6 +224,7 @@ SyscallResult receive(Thread& thread, RingRequest& request) {
 }
 
 Status check_accept(Thread&, RingRequest& request) {
+  TRY(check_flags_of_new_file(request, request.entry.accept_flags));
   const bool names_a_place = request.entry.file_index != 0 && request.entry.file_index != IORING_FILE_INDEX_ALLOC;
   return check_flags(request.entry.ioprio, names_a_place ? 0 : IORING_ACCEPT_MULTISHOT);
 }
@@ -223,9 +259,10 @@ void add_transfer_operations(Operations& table) {
   constexpr Attempt kRead = into_buffer<move_bytes<SYS_preadv2, EPOLLIN>>;
   constexpr Attempt kWrite = move_bytes<SYS_pwritev2, EPOLLOUT>;
   table[IORING_OP_READ] = {kRead, keep_one_part, kFills};
-  table[IORING_OP_READ_FIXED] = {kRead, keep_one_part, kNeedsFile};
+  table[IORING_OP_READ_FIXED] = {move_registered_bytes<SYS_preadv2, EPOLLIN>, hold_registered_buffer, kNeedsFile};
   table[IORING_OP_READV] = {kRead, keep_vector, kFills};
-  table[IORING_OP_WRITE] = table[IORING_OP_WRITE_FIXED] = {kWrite, keep_one_part, kNeedsFile};
+  table[IORING_OP_WRITE] = {kWrite, keep_one_part, kNeedsFile};
+  table[IORING_OP_WRITE_FIXED] = {move_registered_bytes<SYS_pwritev2, EPOLLOUT>, hold_registered_buffer, kNeedsFile};
   table[IORING_OP_WRITEV] = {kWrite, keep_vector, kNeedsFile};
   table[IORING_OP_SEND] = {send, keep_plain_message, kNeedsFile};
   table[IORING_OP_SENDMSG] = {send, keep_message, kNeedsFile};

@@ -44,7 +44,10 @@ SyscallResult sys_io_setup(Thread& thread, uint32_t events, UserPtr<aio_context_
 }
 
 SyscallResult sys_io_destroy(Thread& thread, aio_context_t id) {
-  TRY(find_context(thread, id));
+  if (AsyncIoContext& context = *TRY(find_context(thread, id)); context.is_at_disk()) {
+    thread.wait_on(context.waiters);
+    return thread.block(OnSignal::kIgnore);
+  }
   thread.process().async_io->by_id.erase(id);
   return thread.process().memory->unmap(id, machine::kPageSize);
 }

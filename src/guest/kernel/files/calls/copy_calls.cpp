@@ -115,8 +115,9 @@ SyscallResult sys_sendfile(Thread& thread, int out_fd, int in_fd, UserPtr<int64_
       (target.status_flags & O_APPEND) != 0) {
     return Errno{EINVAL};
   }
-  const Result<bool> waits = copy_in_pieces(thread, source, Cursor(source, offset_variable), target, std::nullopt,
-                                            count, [&](UserBuffer& bytes) { return target.write(thread, bytes); });
+  const Result<bool> waits =
+      copy_in_pieces(thread, source, Cursor(source, offset_variable), target, std::nullopt, count,
+                     [&](UserBuffer& bytes) { return target.take_spliced(thread, bytes, /*more=*/false); });
   if (waits.is(EAGAIN)) {
     // Into a pipe, Linux moves only what fits.
     return wait_until_ready(thread, out_fd, target, EPOLLOUT, thread.call.progress == 0 || !is_fifo(target));

@@ -62,6 +62,7 @@ class DatagramSocket : public InetSocket {
 
   [[nodiscard]] Result<size_t> unread_bytes() const override;
   int take_error() override { return std::exchange(error_, 0); }
+  void keep_error(int code) override { error_ = code; }
   [[nodiscard]] bool has_option_level(int level) const override;
 
   bool enqueue(std::list<Received>& queue, Received received);

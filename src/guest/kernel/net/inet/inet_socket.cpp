@@ -74,8 +74,8 @@ void InetSocket::dissolve() {
   }
 }
 
-void InetSocket::inherit_from(const InetSocket& listener) {
-  options_ = listener.options_;
+void InetSocket::inherit_from(const InetSocket& listener, OptionStore options) {
+  options_ = std::move(options);
   options_.put(option::kDeferAccept, 0);
   versions_ = listener.versions_;
 }

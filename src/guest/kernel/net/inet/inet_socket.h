@@ -56,7 +56,7 @@ class InetSocket : public Socket {
   // A NIC with a queue for each core spreads flows over them.
   [[nodiscard]] int incoming_cpu(const Flow& flow) const;
   // For a socket that a listener has accepted.
-  void inherit_from(const InetSocket& listener);
+  void inherit_from(const InetSocket& listener, OptionStore options);
 
   Flow flow_;
   PortTable& ports_;

@@ -28,6 +28,9 @@ Status take_files(Thread& thread, ByteView data, FileList& files) {
   }
   for (; data.size() >= sizeof(int); data = data.subspan(sizeof(int))) {
     files.push_back(TRY(thread.share_any_file(load<int>(data.data()))));
+    if (!files.back()->can_be_passed()) {
+      return Errno{EINVAL};
+    }
   }
   return {};
 }

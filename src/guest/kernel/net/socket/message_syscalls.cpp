@@ -79,7 +79,7 @@ Result<size_t> try_send(Thread& thread, Socket& socket, UserBuffer& buffer, Outg
 
 Result<size_t> receive_enough(Socket& socket, UserBuffer& buffer, Incoming& message, int64_t& done) {
   const size_t least = message.has(MSG_WAITALL) && socket.is_stream() ? SIZE_MAX : socket.least_to_read();
-  if ((least == 1 && done == 0) || !may_wait(socket, message.flags) || message.has(MSG_OOB)) {
+  if (done == 0 && (least == 1 || !may_wait(socket, message.flags) || message.has(MSG_OOB))) {
     return socket.receive(buffer, message);
   }
   if (!message.has(MSG_PEEK)) {
@@ -88,7 +88,8 @@ Result<size_t> receive_enough(Socket& socket, UserBuffer& buffer, Incoming& mess
   // A peek at a Unix socket never waits for more.
   const size_t seen = TRY(socket.receive(buffer, message));
   const bool more_may_come = socket.kind().family != AF_UNIX && (socket.poll() & (EPOLLRDHUP | kAlwaysPolled)) == 0;
-  return buffer.remaining() > 0 && more_may_come && !message.meets_urgent_mark ? Errno{EAGAIN} : Result<size_t>(seen);
+  const bool waits = buffer.remaining() > 0 && more_may_come && message.can_wait && !message.meets_urgent_mark;
+  return waits ? Errno{EAGAIN} : Result<size_t>(seen);
 }
 
 Result<size_t> try_receive(Thread& thread, Socket& socket, UserBuffer& buffer, Incoming& message, int64_t& done) {
@@ -146,7 +147,7 @@ Result<Moved> try_receive_message(Thread& thread, Socket& socket, UserPtr<Messag
   TRY(UserPtr<size_t>{field(offsetof(MessageHeader, controls_size))}.write(controls.bytes().size()));
   const int result_flags = message.result_flags | (controls.truncated() ? MSG_CTRUNC : 0) | (flags & MSG_CMSG_CLOEXEC);
   TRY(UserPtr<int>{field(offsetof(MessageHeader, flags))}.write(result_flags));
-  return Moved{size};
+  return Moved{size, (result_flags & MSG_OOB) != 0};
 }
 
 // The error queue and a stream's urgent data are never waited for.
@@ -193,16 +194,16 @@ SyscallResult sys_recvmsg(Thread& thread, int fd, UserPtr<MessageHeader> header,
   return finish(thread, fd, socket, EPOLLIN, flags, received);
 }
 
-// In a batch, the call's progress counts whole messages, and its stage holds `done`.
+// In a batch, the call's progress counts whole messages, and its stage holds `done`. Gives what ended it early.
 template <class Attempt>
-Result<size_t> try_batch(CallState& call, UserPtr<BatchEntry> entries, uint32_t count, Attempt attempt) {
+Status try_batch(CallState& call, UserPtr<BatchEntry> entries, uint32_t count, Attempt attempt) {
   while (call.progress < std::min(count, kMaxBatch)) {
     const UserPtr<BatchEntry> entry = entries + call.progress;
     int64_t done = call.stage;
     const Result<Moved> moved = attempt(entry.as<MessageHeader>(), done);
     call.stage = moved ? 0 : done;
     if (!moved) {
-      return call.progress == 0 || moved.is(EAGAIN) ? moved.error() : Result<size_t>(call.progress);
+      return moved.error();
     }
     TRY(UserPtr<uint32_t>{entry.address + offsetof(BatchEntry, size)}.write(moved->bytes));
     ++call.progress;
@@ -210,15 +211,28 @@ Result<size_t> try_batch(CallState& call, UserPtr<BatchEntry> entries, uint32_t 
       break;
     }
   }
-  return call.progress;
+  return {};
+}
+
+// An error is the result only if no message has come before it.
+SyscallResult finish_batch(Thread& thread, int fd, Socket& socket, Events direction, int flags, Status ended) {
+  const int64_t messages = thread.call.progress;
+  if (ended || (messages > 0 && !ended.is(EAGAIN))) {
+    return messages;
+  }
+  const SyscallResult result = finish(thread, fd, socket, direction, flags, ended.error());
+  if (thread.call.stage > 0) {
+    thread.call.on_stop = OnStop::kWindUp;
+  }
+  return result;
 }
 
 SyscallResult sys_sendmmsg(Thread& thread, int fd, UserPtr<BatchEntry> entries, uint32_t count, int flags) {
   Socket& socket = *TRY(find_socket(thread, fd));
-  const Result<size_t> sent = try_batch(thread.call, entries, count, [&](UserPtr<MessageHeader> header, int64_t& done) {
+  const Status ended = try_batch(thread.call, entries, count, [&](UserPtr<MessageHeader> header, int64_t& done) {
     return try_send_message(thread, socket, header, flags, done);
   });
-  return finish(thread, fd, socket, EPOLLOUT, flags, sent);
+  return finish_batch(thread, fd, socket, EPOLLOUT, flags, ended);
 }
 
 // Linux looks at the timeout only between messages. A zero one is honoured so here; a longer one also ends the wait.
@@ -226,14 +240,23 @@ SyscallResult sys_recvmmsg(Thread& thread, int fd, UserPtr<BatchEntry> entries, 
                            UserPtr<timespec> timeout) {
   Socket& socket = *TRY(find_socket(thread, fd));
   const Duration span = timeout ? TRY(read_duration(timeout)) : kForever;
-  const Result<size_t> received = try_batch(thread.call, entries, span == 0ns ? std::min(count, 1U) : count,
-                                            [&](UserPtr<MessageHeader> header, int64_t& done) {
-                                              return try_receive_message(thread, socket, header, flags, done);
-                                            });
-  if (thread.call.progress > 0 && (flags & (MSG_WAITFORONE | MSG_ERRQUEUE)) != 0) {
-    return thread.call.progress;
+  // Unlike other receives, it gives a pending error ahead of a stream's bytes.
+  if (!thread.call.retried && (flags & MSG_ERRQUEUE) == 0 && (socket.poll() & EPOLLERR) != 0) {
+    if (const int error = socket.take_error(); error != 0) {
+      return Errno{error};
+    }
   }
-  const SyscallResult result = finish(thread, fd, socket, EPOLLIN, flags, received);
+  const auto flags_now = [&] {
+    return thread.call.progress > 0 && (flags & MSG_WAITFORONE) != 0 ? flags | MSG_DONTWAIT : flags;
+  };
+  const Status ended = try_batch(thread.call, entries, span == 0ns ? std::min(count, 1U) : count,
+                                 [&](UserPtr<MessageHeader> header, int64_t& done) {
+                                   return try_receive_message(thread, socket, header, flags_now(), done);
+                                 });
+  if (!ended && !ended.is(EAGAIN) && thread.call.progress > 0) {
+    socket.keep_error(ended.error().code);
+  }
+  const SyscallResult result = finish_batch(thread, fd, socket, EPOLLIN, flags_now(), ended);
   if (!thread.call.retried && span > 0ns && span < kForever) {
     thread.call.deadline = std::min(thread.call.deadline, thread.kernel().after(span));
   }

@@ -20,7 +20,8 @@ Socket::Socket(Kernel& kernel, SocketKind kind)
     : File(O_RDWR), kernel_(kernel), inode_(kernel.files().next_inode_number()), kind_(kind) {}
 
 bool Socket::can_wait(const Thread& thread, int flags) const {
-  return (flags & MSG_DONTWAIT) == 0 && !nonblocking() && !thread.deadline_passed() && !thread.signal_pending();
+  return (flags & MSG_DONTWAIT) == 0 && !nonblocking() && !thread.deadline_passed() && !thread.signal_pending() &&
+         !thread.call.was_stopped;
 }
 
 Result<size_t> Socket::read(Thread& thread, UserBuffer& buffer) {
@@ -37,7 +38,11 @@ Result<size_t> Socket::read(Thread& thread, UserBuffer& buffer) {
 Result<size_t> Socket::receive_at_least(size_t least, UserBuffer& buffer, Incoming& message, int64_t& done) {
   buffer.skip(done);
   // Bytes that came before an error are returned first, and the error is kept for the next call.
-  while (done == 0 || ((poll() & EPOLLERR) == 0 && !is_at_urgent_mark())) {
+  const auto error_is_next = [this] {
+    const Result<size_t> unread = unread_bytes();
+    return (poll() & EPOLLERR) != 0 && (!unread || *unread == 0);
+  };
+  while (done == 0 || (!error_is_next() && !is_at_urgent_mark())) {
     const Result<size_t> received = receive(buffer, message);
     if (!received) {
       return done == 0 || (received.is(EAGAIN) && message.can_wait) ? received : Result<size_t>(done);
@@ -52,6 +57,10 @@ Result<size_t> Socket::receive_at_least(size_t least, UserBuffer& buffer, Incomi
 
 Result<size_t> Socket::write(Thread& thread, UserBuffer& buffer) {
   return send(thread, buffer, {.has_begun = thread.call.progress > 0});
+}
+
+Result<size_t> Socket::take_spliced(Thread& thread, UserBuffer& buffer, bool more) {
+  return send(thread, buffer, {.flags = more ? MSG_MORE : 0, .has_begun = thread.call.progress > 0});
 }
 
 Duration Socket::timeout(Events direction) const {

@@ -29,7 +29,7 @@ struct Incoming {
   int flags = 0;
   SocketAddress* source = nullptr;
   ControlWriter* controls = nullptr;
-  bool can_wait = false;  // The call would block on EAGAIN, and neither its time nor a signal has come.
+  bool can_wait = false;  // The call would block on EAGAIN, and its time, a signal or a stop has not come.
   int result_flags = 0;
   bool carried_files = false;      // That ends even a MSG_WAITALL receive.
   bool meets_urgent_mark = false;  // So does that.
@@ -71,12 +71,18 @@ class Socket : public File {
   virtual Result<size_t> send(Thread& thread, UserBuffer& buffer, const Outgoing& message) = 0;
   virtual Result<size_t> receive(UserBuffer& buffer, Incoming& message) = 0;
 
+  // The pending errno or 0, which it clears.
+  virtual int take_error() { return 0; }
+  // Leaves one for the next call.
+  virtual void keep_error(int /*code*/) {}
+
   // An override takes its own options and hands the rest on to these.
   virtual Status set_option(int level, int name, ByteView value);
   virtual Result<Bytes> get_option(int level, int name);
 
   Result<size_t> read(Thread& thread, UserBuffer& buffer) override;
   Result<size_t> write(Thread& thread, UserBuffer& buffer) override;
+  Result<size_t> take_spliced(Thread& thread, UserBuffer& buffer, bool more) final;
   [[nodiscard]] Duration timeout(Events direction) const final;
   SyscallResult ioctl(Thread& thread, uint32_t request, uint64_t argument) override;
   Socket* as_socket() final { return this; }
@@ -111,8 +117,6 @@ class Socket : public File {
   [[nodiscard]] virtual size_t unsent_bytes() const { return 0; }
   // SIOCATMARK. A read that has bytes already goes no further.
   [[nodiscard]] virtual bool is_at_urgent_mark() const { return false; }
-  // The pending errno or 0, which it clears.
-  virtual int take_error() { return 0; }
   // `which` is option::kSendBuffer or option::kReceiveBuffer.
   [[nodiscard]] virtual uint32_t buffer_size(const Option& which) const;
   [[nodiscard]] virtual bool has_option_level(int level) const = 0;

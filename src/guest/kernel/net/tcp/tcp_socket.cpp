@@ -58,9 +58,17 @@ void TcpSocket::detach(bool reset) {
   }
 }
 
+void TcpSocket::keep_error(int code) {
+  if (endpoint_) {
+    connection().keep_error(code);
+  } else {
+    error_ = code;
+  }
+}
+
 void TcpSocket::stop_listening() {
   if (const std::unique_ptr<Listener> listener = std::move(listener_)) {
-    for (const EndpointPtr& endpoint : listener->queue) {
+    for (const auto& [endpoint, options] : listener->queue) {
       endpoint->connection().abort(protocol().now());
       endpoint->settle();
     }
@@ -156,7 +164,7 @@ Status TcpSocket::listen(Thread&, uint32_t backlog) {
 }
 
 void TcpSocket::queue(EndpointPtr endpoint) {
-  listener_->queue.push_back(std::move(endpoint));
+  listener_->queue.push_back({std::move(endpoint), options_});
   waiters.notify(kReadable);
 }
 
@@ -168,8 +176,8 @@ Result<std::shared_ptr<Socket>> TcpSocket::accept(SocketAddress& peer) {
     return Errno{EAGAIN};
   }
   auto accepted = std::make_shared<TcpSocket>(kernel_, kind().family);
-  accepted->inherit_from(*this);
-  accepted->attach(std::move(listener_->queue.front()));
+  accepted->inherit_from(*this, std::move(listener_->queue.front().options));
+  accepted->attach(std::move(listener_->queue.front().endpoint));
   listener_->queue.pop_front();
   peer = name(accepted->flow_.remote);
   return accepted;

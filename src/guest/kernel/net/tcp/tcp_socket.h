@@ -40,15 +40,20 @@ class TcpSocket final : public InetSocket {
   void queue(EndpointPtr endpoint);
 
  private:
+  struct Unaccepted {
+    EndpointPtr endpoint;
+    OptionStore options;  // The listener's, when the connection was made.
+  };
   struct Listener {
     uint32_t backlog = 0;
-    std::deque<EndpointPtr> queue;
+    std::deque<Unaccepted> queue;
   };
 
   [[nodiscard]] Result<size_t> unread_bytes() const override;
   [[nodiscard]] size_t unsent_bytes() const override;
   [[nodiscard]] bool is_at_urgent_mark() const override { return endpoint_ && endpoint_->urgent.is_next(connection()); }
   int take_error() override { return endpoint_ ? connection().take_error() : std::exchange(error_, 0); }
+  void keep_error(int code) override;
   [[nodiscard]] uint32_t buffer_size(const Option& which) const override;
   [[nodiscard]] bool has_option_level(int level) const override {
     return level == SOL_TCP || InetSocket::has_option_level(level);

@@ -73,6 +73,7 @@ class UnixSocket : public Socket,
 
   [[nodiscard]] Result<size_t> unread_bytes() const override;
   int take_error() final { return std::exchange(error_, 0); }
+  void keep_error(int code) final { error_ = code; }
   [[nodiscard]] bool has_option_level(int) const final { return false; }
   [[nodiscard]] Events common_events() const;
   [[nodiscard]] size_t largest_record() const { return buffer_size(option::kSendBuffer) - 32; }
