@@ -16,6 +16,8 @@
 #include "base/file_descriptor.h"
 #include "base/hash.h"
 #include "cluster/agent/machine.h"
+#include "cpu/features.h"
+#include "cpu/xsave_area.h"
 
 namespace simclock::cluster {
 namespace {
@@ -90,6 +92,10 @@ uint64_t mxcsr_mask() {
   return load<uint32_t>(&image[kMaskAt]);
 }
 
+uint64_t sum_of_features() {
+  return hash64(as_view(fmt::format("{}", fmt::join(cpu::further_features(cpu::host_cpuid), " "))));
+}
+
 // Of the file, which is what the next worker will load.
 uint64_t sum_of_decoder() {
   Dl_info library{};
@@ -102,7 +108,8 @@ Traits measure_here() {
           {"its CPU's x87 functions", sum_over_samples(transcend)},
           {"its CPU's undefined flags", sum_over_samples(leave_flags_undefined)},
           {"its CPU's MXCSR mask", mxcsr_mask()},
-          {"whether its CPU has AVX-512", __builtin_cpu_supports("avx512f") != 0},
+          {"whether its CPU has AVX-512", cpu::wide_place_on_host().has_value()},
+          {"its CPU's instruction sets", sum_of_features()},
           {"its libm's results", sum_over_samples(use_libm)}};
 }
 

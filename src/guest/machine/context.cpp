@@ -11,7 +11,6 @@ namespace simclock::machine {
 namespace {
 
 constexpr VectorState kInitial{};
-constexpr uint64_t kAllComponents = VectorState::kX87 | VectorState::kSse | VectorState::kAvx;
 
 // How Linux marks a signal frame's xsave area: `struct _fpx_sw_bytes` at the end of `reserved`, and a last word.
 constexpr uint32_t kFrameMagic = 0x46505853;
@@ -41,16 +40,16 @@ void keep_components(VectorState& state, uint64_t keep) {
 }  // namespace
 
 Context::Context() {
-  static_assert(offsetof(VectorState, xmm) == 160 && offsetof(VectorState, ymm_high) == 576);
+  static_assert(offsetof(VectorState, xmm) == 160 && offsetof(VectorState, ymm_high) == cpu::kAvxAt);
   registers.rflags = 0x202;
 }
 
-size_t Context::frame_state_size() const { return kNarrowFrameBytes + (has_wide_state_ ? kWideStateBytes : 0); }
+size_t Context::frame_state_size() const { return kNarrowFrameBytes + (has_wide_state_ ? cpu::kWideBytes : 0); }
 
 void Context::write_frame_state(MutableByteView to) const {
   VectorState state = portable_vector_state();
-  const std::array<uint32_t, 5> marks{kFrameMagic, static_cast<uint32_t>(frame_state_size()), kAllComponents, 0,
-                                      sizeof(VectorState)};
+  const std::array<uint32_t, 5> marks{kFrameMagic, static_cast<uint32_t>(frame_state_size()), cpu::kAnnouncedComponents,
+                                      0, sizeof(VectorState)};
   std::ranges::copy(marks, &state.reserved[kFrameMagicIndex]);
   std::memcpy(to.data(), &state, sizeof state);
   std::memcpy(to.data() + sizeof state, &kFrameEndMagic, sizeof kFrameEndMagic);
@@ -60,23 +59,31 @@ void Context::write_frame_state(MutableByteView to) const {
 }
 
 Status Context::read_frame_state(uint64_t address) {
-  const VectorState state = TRY(UserPtr<VectorState>{address}.read());
+  VectorState state = TRY(UserPtr<VectorState>{address}.read());
+  const bool is_xsave_area = state.reserved[kFrameMagicIndex] == kFrameMagic;
+  state.components = is_xsave_area ? state.components : VectorState::kX87 | VectorState::kSse;
   reset_vector_state();
-  vector_ = state;
-  if (vector_.reserved[kFrameMagicIndex] != kFrameMagic) {
-    vector_.components = VectorState::kX87 | VectorState::kSse;
+  set_vector_state(state);
+  if (is_xsave_area && state.reserved[kFrameSizeIndex] == kNarrowFrameBytes + cpu::kWideBytes) {
+    set_wide_state(TRY(UserPtr<WideState>{address + kNarrowFrameBytes}.read()));
   }
+  return {};
+}
+
+void Context::set_vector_state(const VectorState& state) {
+  vector_ = state;
   // The guest may have written anything, and reserved bits would fault in our code.
   vector_.mxcsr &= kInitial.mxcsr_mask;
   vector_.header = {};
   settle_vector_state();
-  if (state.reserved[kFrameMagicIndex] == kFrameMagic &&
-      state.reserved[kFrameSizeIndex] == kNarrowFrameBytes + kWideStateBytes) {
-    wide_state_.resize(kWideStateBytes);
-    TRY(copy_from_user(wide_state_, address + kNarrowFrameBytes));
-    has_wide_state_ = true;
+}
+
+void Context::set_wide_state(const WideState& state) {
+  static constexpr WideState kZeros{};
+  has_wide_state_ = state != kZeros;
+  if (has_wide_state_) {
+    wide_state_.assign(state.begin(), state.end());
   }
-  return {};
 }
 
 void Context::reset_vector_state() {
@@ -99,14 +106,14 @@ void Context::settle_vector_state() {
 
 VectorState Context::portable_vector_state() const {
   VectorState state = vector_;
-  keep_components(state, extended_ ? kAllComponents : VectorState::kSse);
+  keep_components(state, extended_ ? cpu::kAnnouncedComponents : VectorState::kSse);
   // CPUs differ in when they record these.
   state.x87_opcode = 0;
   state.x87_instruction = 0;
   state.x87_operand = 0;
   state.mxcsr_mask = kInitial.mxcsr_mask;
   state.reserved = {};
-  state.components = kAllComponents;
+  state.components = cpu::kAnnouncedComponents;
   return state;
 }
 

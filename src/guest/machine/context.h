@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/footprint.h"
 #include "base/result.h"
+#include "cpu/xsave_area.h"
 
 namespace simclock::machine {
 
@@ -39,7 +40,7 @@ struct alignas(64) VectorState {
 // After a system call `rip` is just past the `syscall` instruction.
 class Context {
  public:
-  static constexpr size_t kWideStateBytes = 1600;
+  using WideState = std::array<uint8_t, cpu::kWideBytes>;
 
   Context();
 
@@ -57,6 +58,10 @@ class Context {
   // Of all the vector and x87 registers.
   [[nodiscard]] uint64_t hash_vector_state(uint64_t seed = 0) const;
   [[nodiscard]] VectorState portable_vector_state() const;
+  void set_vector_state(const VectorState& state);
+  // AVX-512's registers. Empty if they hold only zeros.
+  [[nodiscard]] ByteView wide_state() const { return has_wide_state_ ? ByteView(wide_state_) : ByteView(); }
+  void set_wide_state(const WideState& state);
 
   // Adds what an ordinary switch touches.
   void trace_footprint(Footprint& footprint) const {

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "base/hash.h"
-#include "guest/machine/cpu_model.h"
+#include "cpu/model.h"
 #include "guest/machine/memory/elf_file.h"
 #include "guest/machine/user_memory.h"
 
@@ -63,7 +63,7 @@ Status map_stack(AddressSpace& space, uint64_t bytes, bool executable) {
 std::vector<uint64_t> describe_world(const AddressSpace& space, const Program& program) {
   return {AT_SYSINFO_EHDR, space.slot().vdso().start,
           AT_MINSIGSTKSZ,  kSmallestSignalStack,
-          AT_HWCAP,        model_cpuid(1, 0, false).edx,
+          AT_HWCAP,        cpu::model_cpuid(1, 0).edx,
           AT_HWCAP2,       0,
           AT_PAGESZ,       kPageSize,
           AT_CLKTCK,       kClockTicksPerSecond,

@@ -73,7 +73,7 @@ struct Stop {
   [[nodiscard]] bool is_store() const { return (error & 0x02) != 0; }
 };
 
-inline constexpr uint64_t kProtectionTrap = 13;
+inline constexpr uint64_t kProtectionTrap = 13, kPageTrap = 14;
 inline constexpr Stop kProtectionFault{Stop::Kind::kFault, SIGSEGV, SI_KERNEL, 0, 0, kProtectionTrap};
 
 // Call it first in main. If address randomisation, the legacy layout or a huge stack limit could put the worker's own

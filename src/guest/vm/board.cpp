@@ -1,10 +1,10 @@
 #include "guest/vm/board.h"
 
 #include "base/serialize.h"
+#include "cpu/model.h"
 #include "guest/guest.h"
 #include "guest/kernel/net/ip/ip_header.h"
 #include "guest/kernel/services.h"
-#include "guest/machine/cpu_model.h"
 #include "guest/world.h"
 
 namespace simclock::vm {
@@ -224,8 +224,8 @@ void Board::send(ByteView packet) {
 }
 
 void Board::answer_cpuid(ByteView registers) {
-  const auto question = load<machine::CpuidAnswer>(registers.data());
-  kernel_->reply({}, bytes_of(machine::model_cpuid(question.eax, question.ecx, false)));
+  const auto question = load<cpu::CpuidAnswer>(registers.data());
+  kernel_->reply({}, bytes_of(cpu::model_cpuid(question.eax, question.ecx)));
 }
 
 }  // namespace simclock::vm

@@ -1,7 +1,6 @@
 """Instructions with which a VM's program could read its host."""
 
 import subprocess
-from pathlib import Path
 
 import pytest
 
@@ -71,14 +70,3 @@ def test_a_signals_frame_tells_nothing_of_the_host(simclock, cpu):
     guest = {"kind": "vm", "cpu": cpu, "run": f"{compile_c(simclock, SAVES)} frame"}
     frame = simclock.run({"duration": "1s", "guests": {"box": guest}}).stdout("box")
     assert frame.split() == ["ffff0000", "00" * 48 + "07" + "00" * 7]
-
-
-@pytest.mark.skipif("avx512f" not in Path("/proc/cpuinfo").read_text().split(), reason="needs AVX-512")
-@pytest.mark.parametrize("kind", ["process", "vm"])
-def test_lazy_binding_keeps_an_argument_in_an_avx_512_register(simclock, tmp_path, kind):
-    """In a VM the binding goes through `xsave` and `xrstor`."""
-    source = c_source("vms/lazy_binding_keeps_argument_avx.c")
-    library = compile_c(simclock, source, "-mavx512f", "-DLIBRARY", "-shared", "-fPIC", "-Wl,-soname,libsum.so")
-    program = compile_c(simclock, source, "-mavx512f", "-Wl,-z,lazy,--no-as-needed", tmp_path / library)
-    guest = {"kind": kind, "run": program, "files": {"libsum.so": library}, "env": {"LD_LIBRARY_PATH": "."}}
-    assert simclock.run({"duration": "1s", "guests": {"box": guest}}).stdout("box") == "8"

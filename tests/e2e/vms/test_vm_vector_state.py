@@ -1,11 +1,11 @@
 """A VM's vector registers have one size and layout, whatever the host's CPU keeps."""
 
 import re
-from pathlib import Path
 
 import pytest
 
 from support.harness import Run
+from support.host_cpu import HAS_AVX_512
 from support.small_programs import c_source, compile_c
 from support.vm_harness import one_vm
 
@@ -28,5 +28,4 @@ def test_a_signal_frame_has_avx_512_where_intel_documents_it(simclock):
     run = simclock.run(one_vm(f"{program}; echo status $?", files=[program]))
     # The last word of k1, of zmm2's upper half and of zmm17.
     expected = ["components 0xe7", f"{1088 + 8} kept", f"{1152 + 3 * 32 - 8} kept", f"{1664 + 2 * 64 - 8} kept"]
-    has_avx_512 = "avx512f" in Path("/proc/cpuinfo").read_text().split()
-    assert run.stdout("box").splitlines() == ([*expected, "status 0"] if has_avx_512 else ["status 132"])
+    assert run.stdout("box").splitlines() == ([*expected, "status 0"] if HAS_AVX_512 else ["status 132"])

@@ -1,9 +1,5 @@
 #include "guest/machine/cpu/host_cpu.h"
 
-#include <asm/hwcap2.h>
-
-#include <sys/auxv.h>
-
 #include <algorithm>
 #include <array>
 #include <cstddef>
@@ -11,7 +7,7 @@
 #include <utility>
 
 #include "base/error.h"
-#include "guest/machine/cpu_model.h"
+#include "cpu/features.h"
 #include "guest/machine/layout.h"
 
 simclock::machine::SwitchState simclock_switch;
@@ -19,41 +15,19 @@ simclock::machine::SwitchState simclock_switch;
 namespace simclock::machine {
 namespace {
 
-constexpr uint32_t kModelComponents = 0x07;
-constexpr uint32_t kWideComponents = 0xe0;
+using cpu::kAnnouncedComponents;
+using cpu::kWideComponents;
+
 constexpr uint64_t kGuestFlags = 0x244dd5;
 constexpr uint64_t kConstantFlags = 0x202;
 
-// Where this host's xsave puts the three AVX-512 components. All empty if it has none.
-std::array<Range, 3> wide_parts;
-using WideState = std::array<uint8_t, Context::kWideStateBytes>;
-
-constexpr WideState kInitialWideState{};
+size_t wide_place = 0;  // In this host's xsave area.
 
 CaughtSignal caught_signal;
-WideState caught_wide_state;
-bool caught_has_wide_state = false;
+std::optional<Context::WideState> caught_wide_state;
 
-void find_wide_parts() {
-  uint32_t enabled = 0;
-  asm("xgetbv" : "=a"(enabled) : "c"(0) : "rdx");
-  if ((enabled & kWideComponents) != kWideComponents) {
-    return;
-  }
-  simclock_switch.has_avx512 = true;
-  for (uint32_t part = 0; part < wide_parts.size(); ++part) {
-    const CpuidAnswer answer = host_cpuid(0xd, 5 + part);
-    wide_parts[part] = {answer.ebx, answer.ebx + answer.eax};
-  }
-}
-
-// Returns whether it holds anything.
-bool catch_wide_state(const uint8_t* image) {
-  uint8_t* to = caught_wide_state.data();
-  for (const Range part : wide_parts) {
-    to = std::copy_n(image + part.start, part.size(), to);
-  }
-  return caught_wide_state != kInitialWideState;
+const Context::WideState& wide_state_in(const uint8_t* image) {
+  return *reinterpret_cast<const Context::WideState*>(image + wide_place);
 }
 
 }  // namespace
@@ -64,15 +38,13 @@ void HostCpu::prepare() {
   static_assert(offsetof(Context, extended_) == 164 && offsetof(Context, vector_) == 192 &&
                 offsetof(SwitchState, in_guest) == 48 && offsetof(SwitchState, wide_image) == 56);
 #pragma GCC diagnostic pop
-  if (!host_covers_cpu_model()) {
-    throw InputError("this host's CPU is too old: guests need x86-64-v3 (AVX2, BMI2, FMA) with AES and PCLMULQDQ");
-  }
-  if ((getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0) {
-    throw InputError("this host does not allow the FSGSBASE instructions, which need Linux 5.9 or later");
+  if (const auto defect = cpu::find_defect()) {
+    throw InputError("this host cannot run guests: " + *defect);
   }
   asm("rdfsbase %0" : "=r"(simclock_switch.worker_fs_base));
-  simclock_switch.can_ask_state_in_use = (host_cpuid(0xd, 1).eax & 4) != 0;
-  find_wide_parts();
+  simclock_switch.can_ask_state_in_use = (cpu::host_cpuid(cpu::kXsaveLeaf, 1).eax & 4) != 0;
+  simclock_switch.has_avx512 = cpu::wide_place_on_host().has_value();
+  wide_place = cpu::wide_place_on_host().value_or(0);
 }
 
 const CaughtSignal& HostCpu::caught() { return caught_signal; }
@@ -87,7 +59,10 @@ void HostCpu::leave_by_signal(const siginfo_t& info, const ucontext_t& frame) {
 
   const auto* image = reinterpret_cast<const uint8_t*>(frame.uc_mcontext.fpregs);
   std::memcpy(static_cast<void*>(&context.vector_), image, sizeof context.vector_);
-  caught_has_wide_state = (context.vector_.components & kWideComponents) != 0 && catch_wide_state(image);
+  caught_wide_state.reset();
+  if ((context.vector_.components & kWideComponents) != 0) {
+    caught_wide_state = wide_state_in(image);
+  }
   caught_signal = {info.si_signo, info.si_code, reinterpret_cast<uint64_t>(info.si_addr),
                    static_cast<uint64_t>(saved[REG_ERR]), static_cast<uint64_t>(saved[REG_TRAPNO])};
   simclock_leave(Exit::kSignal);
@@ -98,9 +73,8 @@ Exit HostCpu::resume(Context& context) {
   simclock_switch.wide_image = simclock_switch.has_avx512 ? image.data() : nullptr;
   const Exit exit = enter(context);
   simclock_switch.wide_image = nullptr;
-  if (exit != Exit::kSignal && exit != Exit::kUnresumable && catch_wide_state(image.data())) {
-    context.wide_state_.assign(caught_wide_state.begin(), caught_wide_state.end());
-    context.has_wide_state_ = true;
+  if (exit != Exit::kSignal && exit != Exit::kUnresumable) {
+    context.set_wide_state(wide_state_in(image.data()));
   }
   return exit;
 }
@@ -114,17 +88,13 @@ Exit HostCpu::resume_unusual(Context& context) {
     context.vector_.components = VectorState::kSse;
   }
   if (!std::exchange(context.has_wide_state_, false) || !simclock_switch.has_avx512) {
-    return enter_guest(&context, context.registers.rip, &context.vector_, kModelComponents);
+    return enter_guest(&context, context.registers.rip, &context.vector_, kAnnouncedComponents);
   }
   alignas(64) std::array<uint8_t, kPageSize> image;
   std::memcpy(image.data(), &context.vector_, sizeof context.vector_);
   image[offsetof(VectorState, components)] |= kWideComponents;
-  const uint8_t* from = context.wide_state_.data();
-  for (const Range part : wide_parts) {
-    std::memcpy(&image[part.start], from, part.size());
-    from += part.size();
-  }
-  return enter_guest(&context, context.registers.rip, image.data(), kModelComponents | kWideComponents);
+  std::ranges::copy(context.wide_state_, &image[wide_place]);
+  return enter_guest(&context, context.registers.rip, image.data(), kAnnouncedComponents | kWideComponents);
 }
 
 void HostCpu::finish_unusual(Context& context, Exit exit) {
@@ -132,9 +102,8 @@ void HostCpu::finish_unusual(Context& context, Exit exit) {
     return;
   }
   context.settle_vector_state();
-  if (exit == Exit::kSignal && caught_has_wide_state) {
-    context.wide_state_.assign(caught_wide_state.begin(), caught_wide_state.end());
-    context.has_wide_state_ = true;
+  if (exit == Exit::kSignal && caught_wide_state) {
+    context.set_wide_state(*caught_wide_state);
   }
 }
 

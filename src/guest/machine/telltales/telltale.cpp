@@ -16,9 +16,13 @@ Telltale telltale_of(const ZydisDecodedInstruction& instruction) {
     case ZYDIS_MNEMONIC_XSAVE64:
     case ZYDIS_MNEMONIC_XSAVEOPT:
     case ZYDIS_MNEMONIC_XSAVEOPT64:
+      return Telltale::kXsave;
     case ZYDIS_MNEMONIC_XSAVEC:
     case ZYDIS_MNEMONIC_XSAVEC64:
-      return Telltale::kXsave;
+      return Telltale::kCompactXsave;
+    case ZYDIS_MNEMONIC_XRSTOR:
+    case ZYDIS_MNEMONIC_XRSTOR64:
+      return Telltale::kXrstor;
     case ZYDIS_MNEMONIC_FXSAVE:
     case ZYDIS_MNEMONIC_FXSAVE64:
       return Telltale::kFxsave;

@@ -14,7 +14,9 @@ enum class Telltale : uint8_t {
   kRdtsc,
   kRdtscp,
   kXgetbv,
-  kXsave,         // It would store every register that the host has.
+  kXsave,  // It would store every register that the host has.
+  kCompactXsave,
+  kXrstor,        // It would expect the host's layout.
   kFxsave,        // It would store the host's mask for MXCSR.
   kRandom,        // `rdrand` and `rdseed`.
   kCoreNumber,    // `rdpid`.

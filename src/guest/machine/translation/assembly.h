@@ -10,8 +10,8 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "cpu/model.h"
 #include "guest/machine/cpu/switch.h"
-#include "guest/machine/cpu_model.h"
 #include "guest/machine/translation/emitter.h"
 
 namespace simclock::machine::translation {
@@ -140,7 +140,7 @@ inline void jump_if_used_up(CodeWriter& a, const x86::Gp& gauge, CodeAddress tar
 
 // `loop` tests rcx without a taken branch, but is quick only on AMD's CPUs.
 inline bool is_loop_quick() {
-  static const bool is_quick = host_cpuid(0, 0).ebx == signature_AMD_ebx;
+  static const bool is_quick = cpu::host_cpuid(0, 0).ebx == signature_AMD_ebx;
   return is_quick;
 }
 

@@ -390,7 +390,6 @@ MeteredRun::Next MeteredRun::on_x87_environment() {
 }
 
 MeteredRun::Next MeteredRun::on_signal() {
-  constexpr uint64_t kPageTrap = 14;
   ++Machine::current().signals;
   CaughtSignal caught = HostCpu::caught();
   const auto code = static_cast<CodeAddress>(registers_.rip);

@@ -171,7 +171,7 @@ Range x87_site_in(const ZydisDecodedInstruction& instruction) {
 }
 
 CaughtSignal page_fault(uint64_t address, PageAccess access) {
-  constexpr uint64_t kPageTrap = 14, kByStore = 0x02, kByUser = 0x04, kByFetch = 0x10;
+  constexpr uint64_t kByStore = 0x02, kByUser = 0x04, kByFetch = 0x10;
   if (static_cast<int64_t>(address << 16) >> 16 != static_cast<int64_t>(address)) {
     return protection_fault();
   }

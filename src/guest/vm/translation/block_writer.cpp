@@ -7,11 +7,13 @@
 #include <optional>
 
 #include "base/error.h"
+#include "cpu/xsave_area.h"
 #include "guest/machine/pricing/block_price.h"
 #include "guest/machine/telltales/telltale.h"
 #include "guest/machine/translation/meter.h"
 #include "guest/machine/translation/operands.h"
 #include "guest/machine/translation/served.h"
+#include "guest/vm/translation/vector_areas.h"
 
 namespace simclock::vm {
 namespace {
@@ -60,18 +62,6 @@ x86::Mem kept(uint8_t number) { return variable(offsetof(simclock_variables, kep
 x86::Gp register_of(const ZydisDecodedOperand& operand) {
   const x86::Gp whole = x86::gpq(ZydisRegisterGetId(operand.reg.value));
   return operand.size == 64 ? whole : operand.size == 32 ? whole.r32().as<x86::Gp>() : whole.r16();
-}
-
-bool is_xrstor(ZydisMnemonic mnemonic) {
-  return mnemonic == ZYDIS_MNEMONIC_XRSTOR || mnemonic == ZYDIS_MNEMONIC_XRSTOR64;
-}
-
-bool is_xrstor(const GuestInstruction& instruction) {
-  constexpr std::string_view kOpcode = "\x0f\xae";
-  if (as_text(instruction.bytes()).find(kOpcode) == std::string_view::npos) {
-    return false;  // Decoding every instruction would be slow.
-  }
-  return is_xrstor(machine::Decoded::from(instruction.bytes()).value().instruction.mnemonic);
 }
 
 // Writes straight into the translations, from one place on. Unless it says so, nothing that it adds changes a flag.
@@ -386,7 +376,7 @@ class Batch {
       case Kind::kIdle:
         return;
       case Kind::kPlain:
-        is_xrstor(instruction) ? add_restoring(instruction, unearned) : add_copy(instruction, unearned);
+        add_copy(instruction, unearned);
         return note_x87_site(instruction);
       case Kind::kString:
         return instruction.copied_bytes != 0 ? add_copied_string(instruction, unearned)
@@ -417,7 +407,7 @@ class Batch {
 
   // Nothing may tell of the host's CPU. `hlt` is a protection fault, at which the kernel looks at the real instruction.
   void add_served(const GuestInstruction& instruction, Work unearned) {
-    constexpr int kX87SseAndAvx = 7, kLeavesOnlyTheCarry = -16;
+    constexpr int kLeavesOnlyTheCarry = -16;
     const machine::Decoded decoded = machine::Decoded::from(instruction.bytes()).value();
     const auto result = [&] { return register_of(decoded.operands[0]); };
     const auto zero = [](uint32_t size) { return variable(offsetof(simclock_variables, zero), size); };
@@ -439,12 +429,14 @@ class Batch {
         a.short_().jecxz(ecx, valid);
         a.hlt();
         a.bind(valid);
-        a.mov(eax, kX87SseAndAvx);
+        a.mov(eax, cpu::kAnnouncedComponents);
         a.mov(x86::edx, 0);
         return;
       case kXsave:
+      case kCompactXsave:
+      case kXrstor:
       case kFxsave:
-        return add_saving(instruction, decoded, unearned);
+        return add_vector_move(instruction, decoded, unearned);
       case kCpuid:
       case kForbidden:
         a.hlt();
@@ -531,62 +523,11 @@ class Batch {
     a.restore(kRsi);
   }
 
-  // Leaves in edx:eax only what the guest's CPU has, and changes ecx.
-  void keep_to_own_components() {
-    using State = machine::VectorState;
-    a.mov(ecx, State::kX87 | State::kSse | State::kAvx);
-    a.pext(eax, eax, ecx);
-    a.mov(x86::edx, 0);
-  }
-
-  // The host would clear the registers that it is asked for and that `xsave` left out, such as AVX-512's.
-  void add_restoring(const GuestInstruction& instruction, Work unearned) {
-    const machine::Decoded decoded = machine::Decoded::from(instruction.bytes()).value();
+  void add_vector_move(const GuestInstruction& instruction, const machine::Decoded& decoded, Work unearned) {
     std::ranges::for_each(kBorrowedForAnArea, [&](uint8_t number) { a.keep(number); });
     const x86::Mem area = load_area(instruction, decoded);
     a.note(instruction.address, unearned, kKeptForAnArea);
-    keep_to_own_components();
-    a.emit(decoded.instruction.mnemonic == ZYDIS_MNEMONIC_XRSTOR ? x86::Inst::kIdXrstor : x86::Inst::kIdXrstor64, area,
-           x86::edx, eax);
-    std::ranges::for_each(kBorrowedForAnArea, [&](uint8_t number) { a.restore(number); });
-  }
-
-  // The plain form stores all that it is asked for, on any CPU. What CPUs fill in as they like is then written over.
-  void add_saving(const GuestInstruction& instruction, const machine::Decoded& decoded, Work unearned) {
-    using State = machine::VectorState;
-    const ZydisMnemonic mnemonic = decoded.instruction.mnemonic;
-    std::ranges::for_each(kBorrowedForAnArea, [&](uint8_t number) { a.keep(number); });
-    const x86::Mem area = load_area(instruction, decoded);
-    const auto field = [&](size_t offset, uint32_t size) {
-      return area.cloneAdjusted(static_cast<int64_t>(offset)).cloneResized(size);
-    };
-    const auto if_saved = [&](uint64_t components, const auto& add_stores) {
-      const Label done = a.newLabel();
-      a.mov(ecx, components);
-      a.pext(ecx, eax, ecx);
-      a.short_().jecxz(ecx, done);
-      add_stores();
-      a.bind(done);
-    };
-    a.note(instruction.address, unearned, kKeptForAnArea);
-    keep_to_own_components();
-    if (machine::telltale_of(decoded.instruction) == machine::Telltale::kFxsave) {
-      a.fxsave64(area);
-      a.mov(eax, ecx);
-    } else {
-      a.xsave64(area, x86::edx, eax);
-      a.mov(field(offsetof(State, components), 8), rax);
-    }
-    if (mnemonic == ZYDIS_MNEMONIC_XSAVEC || mnemonic == ZYDIS_MNEMONIC_XSAVEC64) {
-      a.mov(field(offsetof(State, header), 4), eax);
-      a.mov(field(offsetof(State, header) + 4, 4), INT32_MIN);
-    }
-    if_saved(State::kX87, [&] {
-      a.mov(field(offsetof(State, x87_opcode), 2), 0);
-      a.mov(field(offsetof(State, x87_instruction), 8), 0);
-      a.mov(field(offsetof(State, x87_operand), 8), 0);
-    });
-    if_saved(State::kSse | State::kAvx, [&] { a.mov(field(offsetof(State, mxcsr_mask), 4), State{}.mxcsr_mask); });
+    write_vector_move(a, machine::telltale_of(decoded.instruction), area, kept(kRax));
     std::ranges::for_each(kBorrowedForAnArea, [&](uint8_t number) { a.restore(number); });
   }
 
@@ -834,7 +775,7 @@ class Batch {
 bool tells_of_host(ByteView code) {
   const auto decoded = machine::Decoded::from(code);
   return decoded && (machine::telltale_of(decoded->instruction) != machine::Telltale::kNone ||
-                     machine::translation::is_absent(decoded->instruction) || is_xrstor(decoded->instruction.mnemonic));
+                     machine::translation::is_absent(decoded->instruction));
 }
 
 void BlockWriter::start_afresh() {

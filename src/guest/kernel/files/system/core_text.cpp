@@ -1,11 +1,14 @@
 #include "guest/kernel/files/system/core_text.h"
 
+#include <fmt/format.h>
+
 #include <bit>
 
+#include "cpu/features.h"
+#include "cpu/model.h"
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/files/system/text.h"
-#include "guest/machine/cpu_model.h"
 
 namespace simclock::kernel {
 namespace {
@@ -47,6 +50,7 @@ std::string hundredths(Duration span) { return format("%ld.%02ld", span / 1s, sp
 
 std::string proc_cpuinfo(const Subject& about) {
   const size_t cores = about.kernel.scheduler().cores().size();
+  const std::string flags = fmt::format("{}", fmt::join(cpu::announced_features(), " "));
   std::string text;
   for (size_t core = 0; core < cores; ++core) {
     text += format(
@@ -54,8 +58,7 @@ std::string proc_cpuinfo(const Subject& about) {
         "cpu MHz\t\t: 1000.000\ncache size\t: 512 KB\nphysical id\t: 0\nsiblings\t: %zu\ncore id\t\t: %zu\n"
         "cpu cores\t: %zu\napicid\t\t: %zu\nfpu\t\t: yes\ncpuid level\t: 13\nflags\t\t: %s\nbogomips\t: 2000.00\n"
         "clflush size\t: 64\ncache_alignment\t: 64\naddress sizes\t: 48 bits physical, 48 bits virtual\n\n",
-        core, machine::kCpuVendor, machine::kCpuFamily, machine::kCpuModel, machine::kCpuName, cores, core, cores, core,
-        machine::kCpuFlags);
+        core, cpu::kVendor, cpu::kFamily, cpu::kModel, cpu::kName, cores, core, cores, core, flags.c_str());
   }
   return text;
 }

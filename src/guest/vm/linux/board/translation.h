@@ -18,7 +18,7 @@ enum {
   SIMCLOCK_MAX_SIGHTINGS = 512,  // A thread stops at the first block after so many.
   SIMCLOCK_LONGEST_BLOCK = 64,
   SIMCLOCK_DEBUG_ADDRESSES = 4,
-  SIMCLOCK_WRITABLE_BYTES = 21 * SIMCLOCK_PAGE_BYTES,
+  SIMCLOCK_WRITABLE_BYTES = 22 * SIMCLOCK_PAGE_BYTES,
   SIMCLOCK_WORK_PER_CYCLE = 8,
   SIMCLOCK_WORK_PER_COMPARISON = 16,  // In a `rep` string.
   SIMCLOCK_NO_CORRECTION = 1024,      // As a factor.
@@ -96,6 +96,8 @@ struct simclock_translations {
     struct {
       struct simclock_variables variables;
       struct simclock_sighting sightings[SIMCLOCK_MAX_SIGHTINGS + SIMCLOCK_LONGEST_BLOCK];
+      // AVX-512's registers pass through this, between the host's layout and a program's area.
+      __u8 host_area[SIMCLOCK_PAGE_BYTES] __attribute__((aligned(64)));
     };
     __u8 writable[SIMCLOCK_WRITABLE_BYTES];  // All that programs can write to.
   };

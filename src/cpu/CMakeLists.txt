@@ -1,0 +1,1 @@
+simclock_library(cpu LINKS simclock_base)
