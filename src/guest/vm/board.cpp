@@ -3,6 +3,7 @@
 #include "base/serialize.h"
 #include "cpu/model.h"
 #include "guest/guest.h"
+#include "guest/kernel/net/ip/interfaces.h"
 #include "guest/kernel/net/ip/ip_header.h"
 #include "guest/kernel/services.h"
 #include "guest/world.h"
@@ -35,6 +36,9 @@ void Board::add_counts_to(guest::Report& report) const {
   report.real_cpu += kernel_->cpu_time();
   report.tcp_retransmits += latest_.tcp_retransmits;
   report.tcp_timeouts += latest_.tcp_timeouts;
+  if (has_sent_to_a_group_ && std::ranges::count(report.warnings, kernel::kWarningOfGroups) == 0) {
+    report.warnings.emplace_back(kernel::kWarningOfGroups);
+  }
   if (prices_) {
     prices_->chores().add_to(report.chores);
   }
@@ -70,8 +74,14 @@ void Board::boot_until(Instant instant) {
   }
 }
 
+std::string Board::tear_writes(Instant at, const guest::Tear& tear) {
+  torn_files_.emplace(disk_, tear, disk_faults_.tear(tear, at));
+  kernel_->reply({.kind = SIMCLOCK_POWER_LOST});
+  serve();
+  return torn_files_->take_kept_sectors();
+}
+
 void Board::order_unseen(Instant at, int64_t order, const std::function<bool()>& is_done) {
-  // It may have to wait for a request that a slow disk has in hand.
   constexpr Duration kPatience = 3h;
   is_unseen_ = holds_programs_ = true;
   change_disk({});
@@ -165,6 +175,11 @@ void Board::serve() {
       case SIMCLOCK_DISK_FAILED:
         disk_.on_report(request, payload);
         break;
+      case SIMCLOCK_LAST_FILE:
+      case SIMCLOCK_LAST_EXTENT:
+      case SIMCLOCK_LAST_PAGE:
+        torn_files_.value().on_report(request, payload);
+        break;
       case SIMCLOCK_REMAPPING:
         listener_.on_remapping();
         break;
@@ -220,7 +235,18 @@ void Board::send(ByteView packet) {
     }
     listener_.on_packet(now(), uplink_.add(now(), packet.size()), packet);
   }
-  kernel_->reply({.time = to_uptime(listener_.room_at(now())), .price = price});
+  kernel_->reply({.kind = parsed && !destination ? outcome_for_nobody(parsed->header.source, parsed->header.destination)
+                                                 : SIMCLOCK_GO,
+                  .time = to_uptime(listener_.room_at(now())),
+                  .price = price});
+}
+
+simclock_reply_kind Board::outcome_for_nobody(Ipv4Address source, Ipv4Address destination) {
+  if (kernel::is_multicast(destination) || kernel::is_broadcast_for(source, destination)) {
+    has_sent_to_a_group_ = true;
+    return SIMCLOCK_GO;
+  }
+  return kernel::network_of(destination) == kernel::network_of(source) ? SIMCLOCK_NO_HOST : SIMCLOCK_NO_NETWORK;
 }
 
 void Board::answer_cpuid(ByteView registers) {

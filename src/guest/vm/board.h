@@ -12,6 +12,7 @@
 #include "guest/vm/init/protocol.h"
 #include "guest/vm/kernel_prices.h"
 #include "guest/vm/thread_prices.h"
+#include "guest/vm/torn_files.h"
 #include "guest/vm/vm_folder.h"
 
 namespace simclock::vm {
@@ -73,7 +74,10 @@ class Board {
     resume(SIMCLOCK_FINISH, at, kNever);
   }
 
-  // For a kernel whose power is gone, or that was booted only for this: gives init an order, and runs on until
+  // Cuts the power, and tears what was not synced. Returns the sectors that are yet to be put into their files.
+  std::string tear_writes(Instant at, const guest::Tear& tear);
+
+  // For a kernel that was booted only for this: gives init an order, and runs on until
   // `is_done`, or hours have passed. From now on its programs are held, its disk is sound and quick, and it sends
   // nothing.
   void order_unseen(Instant at, int64_t order, const std::function<bool()>& is_done);
@@ -99,6 +103,7 @@ class Board {
   void transfer(uint64_t bytes, ByteView written);
   void flush();
   void send(ByteView packet);
+  simclock_reply_kind outcome_for_nobody(Ipv4Address source, Ipv4Address destination);
   uint64_t price_of(scenario::Price price, ByteView packet) {
     return kernel_prices_ ? kernel_prices_->of_packet(price, packet) : 0;
   }
@@ -122,6 +127,8 @@ class Board {
   Duration told_writeback_ = kForever;
   bool holds_programs_ = false;
   bool is_unseen_ = false;
+  bool has_sent_to_a_group_ = false;
+  std::optional<TornFiles> torn_files_;
 };
 
 }  // namespace simclock::vm

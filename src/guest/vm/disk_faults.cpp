@@ -3,6 +3,7 @@
 #include <boost/range/adaptor/reversed.hpp>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 namespace simclock::vm {
@@ -34,7 +35,7 @@ void DiskFaults::note_allocation(const simclock_sectors& sectors) {
 }
 
 void DiskFaults::note_write(const simclock_sectors& sectors, Instant now, Instant answered) {
-  while (!writes_.empty() && writes_.front().saved_at < std::min(now, power_lost_at_)) {
+  while (!writes_.empty() && writes_.front().saved_at < now) {
     writes_.pop_front();
   }
   for (const FileRange& part : kernel::parts_in(of_files_, range_of(sectors))) {
@@ -50,31 +51,32 @@ void DiskFaults::note_flush(Instant now, Instant answered) {
   }
 }
 
-void DiskFaults::tear(const guest::Tear& tear) {
-  kernel::FileRanges saved;
+kernel::FileRanges DiskFaults::tear(const guest::Tear& tear, Instant at) {
+  static constexpr std::array<uint8_t, kSector> kBlank{};
+  kernel::FileRanges saved, kept;
   for (const Write& write : boost::adaptors::reverse(writes_)) {
-    if (write.saved_at < power_lost_at_) {
+    if (write.saved_at < at) {
       saved += write.sectors;
       continue;
     }
     for (const FileRange& part : kernel::gaps_in(saved, write.sectors)) {
       Bytes bytes = disk_.read(part.lower(), part.upper());
       for (uint64_t sector = part.lower(); sector < part.upper(); ++sector) {
-        uint8_t* const place = bytes.data() + (sector - part.lower()) * kSector;
-        if (tear.keeps(sector)) {
-          continue;
-        }
-        if (write.before.empty()) {
-          std::fill_n(place, kSector, 0);
-        } else {
-          std::copy_n(write.before.data() + (sector - write.sectors.lower()) * kSector, kSector, place);
+        const auto now = MutableByteView(bytes).subspan((sector - part.lower()) * kSector, kSector);
+        const ByteView before =
+            write.before.empty() ? ByteView(kBlank)
+                                 : ByteView(write.before).subspan((sector - write.sectors.lower()) * kSector, kSector);
+        if (!tear.keeps(sector)) {
+          std::ranges::copy(before, now.begin());
+        } else if (!std::ranges::equal(before, now)) {  // A request that is still queued has changed nothing yet.
+          kept += FileRange(sector, sector + 1);
         }
       }
       disk_.write(part.lower(), bytes);
     }
   }
   writes_.clear();
-  power_lost_at_ = kNever;
+  return kept;
 }
 
 void DiskFaults::flip(uint64_t bit) {

@@ -21,10 +21,8 @@ class DiskFaults {
   void note_write(const simclock_sectors& sectors, Instant now, Instant answered);
   void note_flush(Instant now, Instant answered);
 
-  // The kernel may go on after this to write out its cache, but nothing more is saved.
-  void lose_power(Instant at) { power_lost_at_ = at; }
-  // Once it has stopped.
-  void tear(const guest::Tear& tear);
+  // Undoes the unsaved sectors that a power loss does not keep, and returns those that it does.
+  kernel::FileRanges tear(const guest::Tear& tear, Instant at);
 
   // `bit` is counted from the start of the disk.
   void flip(uint64_t bit);
@@ -41,7 +39,6 @@ class DiskFaults {
   bool tears_;
   kernel::FileRanges of_files_;
   std::deque<Write> writes_;  // From the oldest that may not have been saved.
-  Instant power_lost_at_ = kNever;
 };
 
 }  // namespace simclock::vm

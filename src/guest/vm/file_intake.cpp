@@ -50,15 +50,15 @@ void FileIntake::on_failure(std::string_view reason) {
   is_attempt_over_ = true;
 }
 
-std::vector<std::string> FileIntake::warnings() const {
-  std::vector<std::string> warnings;
+std::vector<std::string> FileIntake::losses() const {
+  std::vector<std::string> losses;
   for (const std::string& path : cut_files_) {
-    warnings.push_back("only the start of its file " + path + " could be read back");
+    losses.push_back("only the start of its file " + path + " could be read back");
   }
   if (loss_) {
-    warnings.push_back("not all of its files could be read back from its disk: " + *loss_);
+    losses.push_back("not all of its files could be read back from its disk: " + *loss_);
   }
-  return warnings;
+  return losses;
 }
 
 void FileIntake::go_to(uint32_t depth, std::string_view name) {

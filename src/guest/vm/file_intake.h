@@ -23,7 +23,7 @@ class FileIntake {
   [[nodiscard]] bool is_attempt_over() const { return is_attempt_over_; }
   [[nodiscard]] bool has_all() const { return is_attempt_over_ && !loss_; }
   [[nodiscard]] uint64_t notices() const { return notices_; }
-  [[nodiscard]] std::vector<std::string> warnings() const;
+  [[nodiscard]] std::vector<std::string> losses() const;
 
  private:
   void go_to(uint32_t depth, std::string_view name);

@@ -48,8 +48,8 @@ Bytes entries_from(uint64_t first, std::vector<kernel::NameAndType> names) {
 
 }  // namespace
 
-FileServer::FileServer(const BootPlan& plan, LowerTree tree)
-    : plan_(encode(plan)), user_(plan.guest.user), tree_(std::move(tree)) {}
+FileServer::FileServer(const BootPlan& plan, LowerTree tree, std::string kept_sectors)
+    : plan_(encode(plan)), kept_sectors_(std::move(kept_sectors)), user_(plan.guest.user), tree_(std::move(tree)) {}
 
 Result<Place> FileServer::find(std::string_view mount, const std::string& path) const {
   if (mount == kLowerTree) {
@@ -66,6 +66,9 @@ Result<Place> FileServer::find_in_boot_folder(std::string_view name) const {
     return Place::holding(
         name == kPlanFile ? std::string_view(plan_) : as_text(ByteView(simclock_vm_init, simclock_vm_init_end)),
         S_IFREG | 0755);
+  }
+  if (name == kKeptSectorsFile) {
+    return Place::holding(kept_sectors_, S_IFREG | 0400);
   }
   if (name.empty() || name == "dev" || name == kStagingFolder) {
     return Place::folder();

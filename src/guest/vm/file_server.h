@@ -20,7 +20,7 @@ class FileServer {
     Bytes payload;
   };
 
-  FileServer(const BootPlan& plan, LowerTree tree);
+  FileServer(const BootPlan& plan, LowerTree tree, std::string kept_sectors);
 
   // For the SIMCLOCK_FILE_ requests.
   Answer answer(const simclock_request& request, ByteView payload);
@@ -33,6 +33,7 @@ class FileServer {
   [[nodiscard]] Answer read(uint32_t handle, uint64_t offset) const;
 
   std::string plan_;
+  std::string kept_sectors_;
   scenario::User user_;
   LowerTree tree_;
   std::vector<Place> opened_;

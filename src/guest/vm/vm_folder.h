@@ -29,8 +29,6 @@ class VmFolder {
     kernel::DiskQueue disk_queue;
   };
 
-  enum class Purpose : uint8_t { kRun, kExport };
-
   explicit VmFolder(GuestId id);
   VmFolder(const VmFolder&) = delete;
   VmFolder& operator=(const VmFolder&) = delete;
@@ -39,7 +37,8 @@ class VmFolder {
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   DiskFaults& disk_faults() { return disk_faults_; }
   // `guest` holds the processes' times for this boot. The disk is a sound and quick one until it is changed.
-  Boot boot(const scenario::Guest& guest, const kernel::NameServer::State& names, uint64_t seed, Purpose purpose);
+  Boot boot(const scenario::Guest& guest, const kernel::NameServer::State& names, uint64_t seed, BootPurpose purpose,
+            std::string kept_sectors);
 
  private:
   GuestId id_;

@@ -146,11 +146,11 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     }
     if (!intake.has_all()) {
       attempt_export(intake, [&] {
-        power_on(spec_, VmFolder::Purpose::kExport);
+        power_on(spec_, BootPurpose::kExport);
         board_->boot_until(kStart - guest::kUptimeAtStart);
       });
     }
-    std::ranges::move(intake.warnings(), std::back_inserter(report_.warnings));
+    std::ranges::move(intake.losses(), std::back_inserter(report_.unmet_expectations));
   }
 
   guest::Report report() override {
@@ -278,17 +278,26 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     }
   }
 
-  // Linux's cache is written out too, so that any unsynced sector may be kept.
+  // The kernel gets no further. Only ext4 can give blocks to the sectors that are kept, so another is booted for that.
   void tear_writes() {
     if (!board_ || spec_.disk.crash != scenario::Disk::Crash::kTorn) {
       return;
     }
     board_->add_counts_to(report_);
-    folder_.disk_faults().lose_power(now_);
-    is_synced_ = false;
-    board_->order_unseen(now_, Order{.kind = Order::Kind::kSync}.encoded(), [this] { return is_synced_; });
+    std::string kept_sectors = board_->tear_writes(now_, {guest::world().scenario().fault_seed, spec_.name, now_});
     board_.reset();
-    folder_.disk_faults().tear({guest::world().scenario().fault_seed, spec_.name, now_});
+    if (kept_sectors.empty()) {
+      return;
+    }
+    scenario::Guest timed = spec_;
+    timed.clock.offset = settings_.clock.offset + guest::kUptimeAtStart + (now_ - kStart);
+    is_synced_ = false;
+    power_on(timed, BootPurpose::kWriteKeptSectors, std::move(kept_sectors));
+    board_->boot_until(kStart);
+    board_.reset();
+    if (!is_synced_) {
+      throw VmFailure("its kernel hangs");
+    }
   }
 
   // Only its own kernel can find its files, so that is booted for the purpose. These include any that a kill has
@@ -363,7 +372,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     timed.clock = settings_.clock;
     timed.address = names_.address_of(guest::world().names(), id_);
     is_ready_ = false;
-    power_on(timed, VmFolder::Purpose::kRun);
+    power_on(timed, BootPurpose::kRun);
     board_->boot_until(now_);
     if (!is_ready_) {
       throw VmFailure("it could not boot and copy its `files` in the time that it has before the run");
@@ -381,9 +390,9 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     usage_at_boot_.reset();
   }
 
-  void power_on(const scenario::Guest& guest, VmFolder::Purpose purpose) {
-    board_ = std::make_unique<Board>(folder_.boot(guest, names_, random_.next(), purpose), id_, uplink_,
-                                     static_cast<Listener&>(*this));
+  void power_on(const scenario::Guest& guest, BootPurpose purpose, std::string kept_sectors = {}) {
+    board_ = std::make_unique<Board>(folder_.boot(guest, names_, random_.next(), purpose, std::move(kept_sectors)), id_,
+                                     uplink_, static_cast<Listener&>(*this));
   }
 
   void attempt_export(FileIntake& intake, const std::function<void()>& start) {

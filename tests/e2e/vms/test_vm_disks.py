@@ -57,12 +57,10 @@ def test_a_vm_whose_program_cannot_start_leaves_even_unsynced_files(simclock, tm
     assert (run.files("box") / "result").read_text() == "42\n"
 
 
-def test_files_that_cannot_be_read_back_are_reported_and_cost_no_other_guest_its_own(simclock):
+def test_files_that_cannot_be_read_back_fail_the_run_and_cost_no_other_guest_its_own(simclock):
     script = SAVE + "mount /dev/sda /mnt; mv /mnt/own /mnt/elsewhere; sync; sleep 99"
-    run = simclock.run(with_bystander(one_vm(script, [{"at": "1s", "kill": "box"}], user="root")), cores=1)
-    assert [warning.partition(" from")[0] for warning in run.warnings] == [
-        "box: not all of its files could be read back"
-    ]
+    run = simclock.run(with_bystander(one_vm(script, [{"at": "1s", "kill": "box"}], user="root")), cores=1, status=1)
+    assert "box: not all of its files could be read back" in run.summary["reason"]
     assert (run.files("bystander") / "result").read_text() == "7\n"
 
 

@@ -13,6 +13,7 @@
 #include "base/file_descriptor.h"
 #include "guest/kernel/files/standard_files.h"
 #include "guest/vm/init/init.h"
+#include "scenario/guest_paths.h"
 
 namespace simclock::vm {
 namespace {
@@ -69,9 +70,10 @@ void mount_overlay(unsigned long flags) {
 // A folder that starts empty, whatever the host has there.
 void mount_own(const std::string& path, mode_t mode, const scenario::User& owner) {
   const fs::path on_disk = kOwnFolders + path;
-  fs::create_directories(on_disk);
-  check_call(chmod(on_disk.c_str(), mode), "chmod " + path);
-  check_call(chown(on_disk.c_str(), owner.uid, owner.gid), "chown " + path);
+  if (fs::create_directories(on_disk)) {
+    check_call(chmod(on_disk.c_str(), mode), "chmod " + path);
+    check_call(chown(on_disk.c_str(), owner.uid, owner.gid), "chown " + path);
+  }
   mount_on("root" + path, nullptr, on_disk.c_str(), "", MS_BIND);
 }
 
@@ -95,26 +97,24 @@ void mount_kernel_folders() {
   fs::create_symlink("fd/2", "root/dev/stderr");
 }
 
-// The overlay has them all already. Each is mounted again so that it shows through whatever init has put on top, can
-// be read-only, and cannot be removed.
-void mount_those_of_scenario(const scenario::Guest& guest) {
-  for (const scenario::GuestMount& each : guest.mounts) {
-    const fs::path source = "tree" + each.path;
-    const fs::path target = "root" + each.path;
-    if (each.in_memory()) {
-      mount_on(target, "tmpfs", "tmpfs",
-               fmt::format("mode={:o},uid={},gid={}{}", each.permissions, guest.user.uid, guest.user.gid,
-                           each.size > 0 ? fmt::format(",size={}", each.size) : ""));
-    } else if (each.path != "/") {
-      // The guest may have renamed a folder above it before this boot.
-      const bool is_file = fs::is_regular_file(source);
-      fs::create_directories(is_file ? source.parent_path() : source);
-      fs::create_directories(is_file ? target.parent_path() : target);
-      if (!fs::exists(target)) {
-        check_call(mknod(target.c_str(), S_IFREG, 0), "make " + each.path);
-      }
-      check_call(mount(source.c_str(), target.c_str(), nullptr, MS_BIND, nullptr), "mount " + each.path);
+// The overlay has it already. It is mounted again so that it shows through whatever init has put on top, can be
+// read-only, and cannot be removed.
+void mount_one_of_scenario(const scenario::GuestMount& which, const scenario::User& user, const std::string& root) {
+  const fs::path source = "tree" + which.path;
+  const fs::path target = root + which.path;
+  if (which.in_memory()) {
+    mount_on(target, "tmpfs", "tmpfs",
+             fmt::format("mode={:o},uid={},gid={}{}", which.permissions, user.uid, user.gid,
+                         which.size > 0 ? fmt::format(",size={}", which.size) : ""));
+  } else if (which.path != "/") {
+    // The guest may have renamed a folder above it before this boot.
+    const bool is_file = fs::is_regular_file(source);
+    fs::create_directories(is_file ? source.parent_path() : source);
+    fs::create_directories(is_file ? target.parent_path() : target);
+    if (!fs::exists(target)) {
+      check_call(mknod(target.c_str(), S_IFREG, 0), "make " + which.path);
     }
+    check_call(mount(source.c_str(), target.c_str(), nullptr, MS_BIND, nullptr), "mount " + which.path);
   }
 }
 
@@ -155,6 +155,12 @@ bool works_in_memory(const scenario::Guest& guest) {
 
 }  // namespace
 
+FileDescriptor mount_bare_disk() {
+  enter_staging_folder();
+  mount_disk();
+  return FileDescriptor::open("disk", O_RDONLY);
+}
+
 Leavings mount_only_the_disk(const scenario::Guest& guest) {
   Leavings leavings{enter_staging_folder(), guest.image.empty() ? kOwnFolders : kChanges, "tree"};
   mount_disk();
@@ -162,6 +168,11 @@ Leavings mount_only_the_disk(const scenario::Guest& guest) {
   if (!guest.mounts.empty()) {
     mount_host("host", kLowerTree);
     mount_on("tree", "overlay", "root", fmt::format("lowerdir={}:host", kChanges), MS_RDONLY);
+  }
+  for (const scenario::GuestMount& each : guest.mounts) {
+    if (guest.image.empty() && scenario::is_within(each.path, guest.working_folder)) {
+      mount_one_of_scenario(each, guest.user, kOwnFolders);
+    }
   }
   return leavings;
 }
@@ -186,7 +197,9 @@ Leavings set_up_files(const BootPlan& plan) {
   }
   mount_host(std::string("root") + scenario::kBundleMount, kHostBundleFolder);
   mount_kernel_folders();
-  mount_those_of_scenario(guest);
+  for (const scenario::GuestMount& each : guest.mounts) {
+    mount_one_of_scenario(each, guest.user, "root");
+  }
   check_call(chroot("root"), "chroot");
   if (fs::create_directories(guest.working_folder)) {
     check_call(chown(guest.working_folder.c_str(), guest.user.uid, guest.user.gid), "chown the working folder");

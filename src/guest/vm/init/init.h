@@ -24,7 +24,9 @@ void set_up_network(const scenario::Guest& guest);
 void corrupt_files(const std::string& guest);
 // Returns when the run is over, with every program gone.
 void supervise(const BootPlan& plan);
-// For a boot that runs no program.
+// These are for a boot that runs no program.
+FileDescriptor mount_bare_disk();
+void write_kept_sectors();
 Leavings mount_only_the_disk(const scenario::Guest& guest);
 void export_files(const Leavings& leavings, const scenario::Guest& guest);
 

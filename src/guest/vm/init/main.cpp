@@ -23,7 +23,10 @@ void open_streams() {
 
 void run() {
   const auto plan = decode<BootPlan>(read_file(kPlanFile));
-  if (plan.only_exports) {
+  if (plan.purpose == BootPurpose::kWriteKeptSectors) {
+    return write_kept_sectors();
+  }
+  if (plan.purpose == BootPurpose::kExport) {
     return export_files(mount_only_the_disk(plan.guest), plan.guest);
   }
   const Leavings leavings = set_up_files(plan);

@@ -11,6 +11,7 @@
 #include <array>
 
 #include "base/file_descriptor.h"
+#include "guest/kernel/net/ip/interfaces.h"
 #include "guest/vm/init/init.h"
 
 namespace simclock::vm {
@@ -47,10 +48,11 @@ void bring_up(std::string_view name, Ipv4Address address) {
   const FileDescriptor socket(check_call(::socket(AF_INET, SOCK_DGRAM, 0), "open a socket"));
   ifreq request{};
   name.copy(request.ifr_name, IFNAMSIZ - 1);
-  // The mask follows from the address's class: /8, which holds every guest.
-  const sockaddr_in own{.sin_family = AF_INET, .sin_addr = {htonl(address.value)}};
-  std::memcpy(&request.ifr_addr, &own, sizeof own);
-  check_call(ioctl(socket.get(), SIOCSIFADDR, &request), "set an address");
+  for (const auto& [setting, value] : {std::pair{SIOCSIFADDR, address.value}, {SIOCSIFNETMASK, kernel::kNetmask}}) {
+    const sockaddr_in given{.sin_family = AF_INET, .sin_addr = {htonl(value)}};
+    std::memcpy(&request.ifr_addr, &given, sizeof given);
+    check_call(ioctl(socket.get(), setting, &request), "set an address");
+  }
   check_call(ioctl(socket.get(), SIOCGIFFLAGS, &request), "read an interface's flags");
   request.ifr_flags |= IFF_UP;
   check_call(ioctl(socket.get(), SIOCSIFFLAGS, &request), "bring an interface up");

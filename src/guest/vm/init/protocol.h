@@ -15,6 +15,7 @@ namespace simclock::vm {
 // The kernel's first root is a folder with these in it.
 inline constexpr const char* kInitFile = "init";
 inline constexpr const char* kPlanFile = "plan";
+inline constexpr const char* kKeptSectorsFile = "kept";  // Any number of KeptSectors, each with its bytes behind it.
 inline constexpr const char* kStagingFolder = "mnt";
 // The names by which that folder, the scenario's files and the tree under the VM's writes are mounted.
 inline constexpr const char* kHostBootFolder = "boot";
@@ -28,12 +29,19 @@ struct ServedNames {
   SIMCLOCK_FIELDS(guests, state, seed)
 };
 
+struct KeptSectors {
+  uint32_t inode = 0, generation = 0;
+  uint64_t offset = 0, size = 0;
+};
+
+enum class BootPurpose : uint8_t { kRun, kExport, kWriteKeptSectors };
+
 struct BootPlan {
   scenario::Guest guest;
   bool is_disk_blank = false;
-  bool only_exports = false;         // It hands back the files on the disk at once.
+  BootPurpose purpose = BootPurpose::kRun;
   std::optional<ServedNames> names;  // If init is to serve them.
-  SIMCLOCK_FIELDS(guest, is_disk_blank, only_exports, names)
+  SIMCLOCK_FIELDS(guest, is_disk_blank, purpose, names)
 };
 
 // The value of SIMCLOCK_ORDER_SIGNAL is one of these, negated, or else a step of CLOCK_REALTIME.
@@ -45,7 +53,6 @@ struct Order {
     kKillGroup,
     kKillAll,
     kCorrupt,
-    kSync,
     kNamesLatency,
     kNamesErrors,
     kNamesLoss,
@@ -76,7 +83,7 @@ struct InitNotice {
     kObeyed,        // One order.
     kFlipped,       // `value` is the bit's number, and the bytes are its file's path.
     kCorrupted,     // One `corrupt` event is over.
-    kSynced,        //
+    kSynced,        // The kept sectors are.
     kAllKilled,     // At the end of the run.
     kTrouble,       // The bytes say why init cannot go on.
     kFileBegin,     // `index` is the depth, `value` the mode, and the bytes are its name in its folder.

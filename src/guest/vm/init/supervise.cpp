@@ -130,9 +130,6 @@ class Supervisor {
         return signal(order.subject, SIGKILL);
       case Order::Kind::kCorrupt:
         return corrupt_files(guest_.name);
-      case Order::Kind::kSync:
-        sync();
-        return notify({InitNotice::Kind::kSynced});
       case Order::Kind::kKillAll:
         kill(-1, SIGKILL);
         return;

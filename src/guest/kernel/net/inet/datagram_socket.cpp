@@ -286,7 +286,7 @@ void DatagramSocket::send_to_group(const Draft& draft) {
   const bool by_loopback = chosen != 0 ? chosen == kLoopbackIndex
                                        : is_loopback(draft.header.source) || is_loopback(draft.header.destination);
   if (!by_loopback) {
-    kernel_.warn("multicast and broadcast packets reach no other guest");
+    kernel_.warn(kWarningOfGroups);
   }
   const bool comes_back =
       by_loopback || !is_multicast(draft.header.destination) || options_.has(option::kMulticastLoop);

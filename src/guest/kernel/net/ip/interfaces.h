@@ -22,6 +22,10 @@ constexpr Ipv4Address network_of(Ipv4Address address) { return {address.value & 
 constexpr Ipv4Address broadcast_of(Ipv4Address address) { return {address.value | ~kNetmask}; }
 constexpr bool is_loopback(Ipv4Address address) { return network_of(address) == network_of(kLoopbackAddress); }
 constexpr bool is_multicast(Ipv4Address address) { return address.value >> 28 == 0xe; }
+constexpr bool is_broadcast_for(Ipv4Address own, Ipv4Address address) {
+  return address.value == UINT32_MAX || address == broadcast_of(own) || address == broadcast_of(kLoopbackAddress);
+}
+inline constexpr char kWarningOfGroups[] = "multicast and broadcast packets reach no other guest";
 // The one that a packet for this address leaves by, or counts as having come by.
 constexpr int interface_for(Ipv4Address destination) {
   return is_loopback(destination) ? kLoopbackIndex : kEthernetIndex;

@@ -20,10 +20,7 @@ IpLayer::IpLayer(Kernel& kernel)
       mtu_(guest::world().scenario().network.mtu),
       uplink_(kernel.spec().uplink()) {}
 
-bool IpLayer::is_broadcast(Ipv4Address address) const {
-  return address.value == INADDR_BROADCAST || address == broadcast_of(address_) ||
-         address == broadcast_of(kLoopbackAddress);
-}
+bool IpLayer::is_broadcast(Ipv4Address address) const { return is_broadcast_for(address_, address); }
 
 Result<Ipv4Address> IpLayer::source_for(Ipv4Address destination, Ipv4Address bound, int device) const {
   if (bound == kAnyAddress || is_group(bound)) {

@@ -89,6 +89,9 @@ static u64 ask_to_advance(u64 target) {
     return target;
   }
   answer = simclock_ask(SIMCLOCK_ADVANCE, target, NULL, 0);
+  if (answer->reply.kind == SIMCLOCK_POWER_LOST) {
+    simclock_lose_power();
+  }
   free_until = answer->reply.free_until;
   simclock_prices = answer->reply.prices;
   simclock_counts_programs = answer->reply.counts_programs;

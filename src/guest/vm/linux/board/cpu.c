@@ -72,6 +72,8 @@ void simclock_charge_long_loop(void) {
   }
 }
 
+void simclock_spin(void) { time_travel_compute(TICK_NSEC, false); }
+
 // A host with that page has returned from the entry before it raises SIGSYS. One without it faults on the entry.
 int simclock_emulate_vsyscall(struct uml_pt_regs* registers, unsigned long entry) {
   static const int calls[] = {__NR_gettimeofday, __NR_time, __NR_getcpu};

@@ -5,6 +5,7 @@
 #include <linux/netdevice.h>
 #include <linux/time-internal.h>
 #include <linux/workqueue.h>
+#include <net/icmp.h>
 
 #include "board.h"
 
@@ -33,6 +34,7 @@ struct notes {
   u64 price;
   u64 acts_at;
   bool is_in_train;
+  bool is_in_own_network;
 };
 
 static struct notes* notes_of(struct sk_buff* buffer) { return (struct notes*)buffer->cb; }
@@ -135,10 +137,27 @@ static int poll_arrivals(struct napi_struct* napi, int budget) {
   return done;
 }
 
+static struct sk_buff_head undeliverable;
+
+// As when nobody answers ARP. A socket would ignore that while it is still sending.
+static void report_undeliverable(struct work_struct* work) {
+  struct sk_buff* buffer;
+
+  while ((buffer = skb_dequeue(&undeliverable))) {
+    const int code = notes_of(buffer)->is_in_own_network ? ICMP_HOST_UNREACH : ICMP_NET_UNREACH;
+
+    memset(buffer->cb, 0, sizeof(buffer->cb));
+    icmp_send(buffer, ICMP_DEST_UNREACH, code, 0);
+    kfree_skb(buffer);
+  }
+}
+
+static DECLARE_WORK(report, report_undeliverable);
+
 static netdev_tx_t transmit(struct sk_buff* buffer, struct net_device* unused) {
   const u64 now = time_travel_now();
   const struct simclock_reply* reply = &simclock_ask(SIMCLOCK_SEND, now, buffer->data, buffer->len)->reply;
-  const u64 room_at = reply->time;
+  const u64 room_at = reply->time, outcome = reply->kind;
 
   simclock_owe(reply->price);
   if (room_at > now) {
@@ -147,7 +166,13 @@ static netdev_tx_t transmit(struct sk_buff* buffer, struct net_device* unused) {
   }
   device->stats.tx_packets++;
   device->stats.tx_bytes += buffer->len;
-  dev_consume_skb_any(buffer);
+  if (outcome == SIMCLOCK_GO) {
+    dev_consume_skb_any(buffer);
+  } else {
+    notes_of(buffer)->is_in_own_network = outcome == SIMCLOCK_NO_HOST;
+    skb_queue_tail(&undeliverable, buffer);
+    queue_work(system_highpri_wq, &report);
+  }
   return NETDEV_TX_OK;
 }
 
@@ -160,6 +185,7 @@ static void describe(struct net_device* blank) {
   blank->mtu = blank->max_mtu = network_mtu;
   blank->min_mtu = ETH_MIN_MTU;
   blank->tx_queue_len = 1000;
+  netif_keep_dst(blank);
 }
 
 static int __init add_nic(void) {
@@ -169,6 +195,7 @@ static int __init add_nic(void) {
   }
   skb_queue_head_init(&arrivals);
   skb_queue_head_init(&in_work);
+  skb_queue_head_init(&undeliverable);
   netif_napi_add(device, &poller, poll_arrivals);
   napi_enable(&poller);
   return register_netdev(device);

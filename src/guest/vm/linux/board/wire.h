@@ -15,7 +15,7 @@ enum {
 };
 
 enum simclock_request_kind {
-  SIMCLOCK_ADVANCE,  // May the clock move to `time`? The reply is GO, PACKET, ORDER or FINISH.
+  SIMCLOCK_ADVANCE,  // May the clock move to `time`? The reply is GO, PACKET, ORDER, FINISH or POWER_LOST.
   SIMCLOCK_SEND,     // The payload leaves at `time`. The reply's `time` is when the NIC has room for another.
   SIMCLOCK_CPUID,    // The payload is eax, ebx, ecx and edx, and so is the reply's.
   SIMCLOCK_STDOUT,   // These five get no reply.
@@ -57,6 +57,11 @@ enum simclock_request_kind {
   SIMCLOCK_DISK_READ,
   SIMCLOCK_DISK_FAILED,  // `time` is the host's errno, or 0 if it moved too few bytes.
 
+  // After POWER_LOST, for each file in ext4's cache. These get no reply, and `time` is a sector's number in the file.
+  SIMCLOCK_LAST_FILE,    // The payload is a simclock_last_file.
+  SIMCLOCK_LAST_EXTENT,  // The payload is the simclock_sectors where it lies on the disk.
+  SIMCLOCK_LAST_PAGE,    // The payload is a page that is dirty, or on its way to the disk.
+
   // The kernel's last words. If it ends without any, the host has ended it.
   SIMCLOCK_STOPPED,      // By the guest's own doing, which the payload describes.
   SIMCLOCK_HOST_FAILED,  // The payload says how, and `time` is the host's errno or 0.
@@ -73,6 +78,12 @@ struct simclock_sectors {
   __u64 count;
   __u64 bypass_cache;  // Of a write: it needs no flush.
   __u64 are_contents;  // Of an allocation: they are a regular file's.
+};
+
+struct simclock_last_file {
+  __u32 inode, generation;
+  __u64 size;
+  __u64 is_committed;  // The journal has its size, and all its extents.
 };
 
 // Init's ioctls on /dev/simclock/control.
@@ -122,10 +133,13 @@ struct simclock_request {
 
 enum simclock_reply_kind {
   SIMCLOCK_GO,
-  SIMCLOCK_PACKET,    // The payload has arrived.
-  SIMCLOCK_FINISH,    // The run is over: init gets SIGPWR.
-  SIMCLOCK_ORDER,     // Init gets SIMCLOCK_ORDER_SIGNAL, with the payload's 64 bits as its value.
-  SIMCLOCK_IO_ERROR,  // The disk's request fails.
+  SIMCLOCK_PACKET,  // The payload has arrived.
+  SIMCLOCK_FINISH,  // The run is over: init gets SIGPWR.
+  SIMCLOCK_ORDER,   // Init gets SIMCLOCK_ORDER_SIGNAL, with the payload's 64 bits as its value.
+  SIMCLOCK_POWER_LOST,
+  SIMCLOCK_NO_HOST,     // No guest has the address that a packet was sent to.
+  SIMCLOCK_NO_NETWORK,  // Nor is it in the sender's network.
+  SIMCLOCK_IO_ERROR,    // The disk's request fails.
 };
 
 // In picoseconds. While they are 0, programs pay only a flat price for each call.

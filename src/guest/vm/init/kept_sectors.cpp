@@ -1,0 +1,65 @@
+// Puts the sectors that a power loss has kept into their files, once ext4 has recovered by its own journal.
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <fstream>
+
+#include "guest/vm/init/init.h"
+
+namespace simclock::vm {
+namespace {
+
+// A file that the journal does not have stays closed, and its sectors are lost with it.
+class RecoveredFile {
+ public:
+  RecoveredFile(const FileDescriptor& disk, const KeptSectors& first) : id_{first.inode, first.generation} {
+    constexpr int kByInodeAndGeneration = 1;
+    struct {
+      unsigned size;
+      int type;
+      decltype(id_) id;
+    } handle{sizeof id_, kByInodeAndGeneration, id_};
+    file_ = FileDescriptor(open_by_handle_at(disk.get(), reinterpret_cast<file_handle*>(&handle), O_WRONLY));
+    fstat(file_.get(), &before_);
+  }
+  RecoveredFile(const RecoveredFile&) = delete;
+  RecoveredFile& operator=(const RecoveredFile&) = delete;
+  ~RecoveredFile() { futimens(file_.get(), std::array{before_.st_atim, before_.st_mtim}.data()); }
+
+  [[nodiscard]] bool has(const KeptSectors& sectors) const {
+    return id_ == std::array{sectors.inode, sectors.generation};
+  }
+  // False if they are lost after all, as when only a deletion that was lost too had made room for them.
+  bool write(uint64_t offset, std::string_view bytes) {
+    return file_ && pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) >= 0;
+  }
+
+ private:
+  std::array<uint32_t, 2> id_;
+  FileDescriptor file_;
+  struct stat before_ {};
+};
+
+}  // namespace
+
+void write_kept_sectors() {
+  std::ifstream kept(kKeptSectorsFile);
+  const FileDescriptor disk = mount_bare_disk();
+  std::optional<RecoveredFile> file;
+  std::string bytes;
+  for (KeptSectors sectors; kept.read(reinterpret_cast<char*>(&sectors), sizeof sectors);) {
+    bytes.resize(sectors.size);
+    kept.read(bytes.data(), std::ssize(bytes));
+    if (!file || !file->has(sectors)) {
+      file.emplace(disk, sectors);
+    }
+    file->write(sectors.offset, bytes);
+  }
+  file.reset();
+  sync();
+  notify({InitNotice::Kind::kSynced});
+}
+
+}  // namespace simclock::vm

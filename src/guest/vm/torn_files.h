@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "guest/disk_faults.h"
+#include "guest/kernel/files/storage/ranges.h"
+#include "guest/vm/disk_file.h"
+#include "guest/vm/init/protocol.h"
+
+namespace simclock::vm {
+
+// Chooses the unsynced sectors that a power loss keeps, of those that ext4's own recovery would not show: those in
+// Linux's cache, and those in blocks that the journal has yet to give to their file. It only sees the instant of the
+// loss.
+class TornFiles {
+ public:
+  // `kept_on_disk` is what DiskFaults::tear gave.
+  TornFiles(const DiskFile& disk, const guest::Tear& tear, kernel::FileRanges kept_on_disk)
+      : disk_(disk), tear_(tear), kept_on_disk_(std::move(kept_on_disk)) {}
+
+  // For the SIMCLOCK_LAST_ requests.
+  void on_report(const simclock_request& request, ByteView payload);
+  // As kKeptSectorsFile has them.
+  std::string take_kept_sectors() { return std::move(kept_); }
+
+ private:
+  void add_extent(uint64_t first_sector, const simclock_sectors& place);
+  void add_page(uint64_t first_sector, ByteView bytes);
+  [[nodiscard]] bool keeps(uint64_t sector) const;
+  void keep(uint64_t first_sector, ByteView bytes);
+
+  const DiskFile& disk_;
+  guest::Tear tear_;
+  kernel::FileRanges kept_on_disk_;
+  simclock_last_file file_{};
+  std::map<uint64_t, simclock_sectors> extents_;  // By their first sectors in that file.
+  std::string kept_;
+};
+
+}  // namespace simclock::vm
