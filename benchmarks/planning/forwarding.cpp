@@ -86,7 +86,7 @@ class Network final : public Forwarder::Exits {
       const GuestId destination = (source + 1 + peer % (guests_ - 1)) % guests_;
       const iphdr header{.ihl = sizeof(iphdr) / 4, .ttl = IPDEFTTL, .saddr = source, .daddr = destination};
       std::memcpy(packet_.data(), &header, sizeof header);
-      forwarders_[worker].launch(source, destination, at, at + 1us, 0, packet_);
+      forwarders_[worker].launch(source, destination, at, 0, packet_);
     }
   }
 

@@ -128,17 +128,19 @@ Port::Outcome Port::send(Instant now, Instant sent, size_t size) {
   if (const Fate fate = join(now, size); fate != Fate::kDelivered) {
     return {.fate = fate, .left = is_uplink_ ? starts : now};
   }
+  Outcome outcome{.left = starts};
   if (spec_.loss > 0 && random().chance(spec_.loss)) {
-    return {.fate = Fate::kLoss, .left = starts};
+    outcome.fate = Fate::kLoss;
+  } else {
+    const Duration jitter{spec_.jitter > 0ns ? random().below(spec_.jitter.count() + 1) : 0};
+    outcome.arrival = last_arrival_ = std::max(busy_until_ + spec_.latency + jitter, last_arrival_ + 1ns);
   }
-  const Duration jitter{spec_.jitter > 0ns ? random().below(spec_.jitter.count() + 1) : 0};
-  Instant arrival = last_arrival_ = std::max(busy_until_ + spec_.latency + jitter, last_arrival_ + 1ns);
+  // These were drawn even for a packet that was lost.
   if (!is_uplink_ && spec_.reorder > 0 && random().chance(spec_.reorder)) {
-    arrival += Duration{random().below(spec_.reorder_delay.count() + 1)};
+    outcome.arrival += Duration{random().below(spec_.reorder_delay.count() + 1)};
   }
-  return {.arrival = arrival,
-          .arrives_twice = !is_uplink_ && spec_.duplicate > 0 && random().chance(spec_.duplicate),
-          .left = starts};
+  outcome.arrives_twice = !is_uplink_ && spec_.duplicate > 0 && random().chance(spec_.duplicate);
+  return outcome;
 }
 
 }  // namespace simclock::records::earlier
