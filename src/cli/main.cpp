@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 #include <span>
 
 #include "base/error.h"
@@ -133,6 +134,7 @@ int main(int argc, char** argv) {
   using namespace simclock::cli;
   try {
     fill_closed_standard_streams();
+    std::signal(SIGCHLD, SIG_DFL);  // A parent may have ignored it, and children's statuses would then be lost.
     simclock::cluster::shut_out_openssl_configuration();
     return run_command(argc, argv);
   } catch (const CommandFailed&) {

@@ -362,6 +362,10 @@ class StudyRunner {
     if (was_refused && !take_refusal(launch)) {
       return true;
     }
+    if (is_stopping_ && !fs::exists(results_of(point) / "summary.json")) {
+      clear_false_start(results_of(point));  // The interrupt came before it had begun.
+      return true;
+    }
     if (!was_refused && !is_stopping_ && may_fit_without_warm_ups(point)) {
       fmt::print(stderr, "{}: short of disk, so it will go on without the shared warm-ups\n", study_.describe(point));
       needs_room_of_warm_ups_ = true;

@@ -4,12 +4,17 @@ import fcntl
 import signal
 
 from checker.evidence import read_progress
-from support.harness import wait_for
+from support.harness import Run, wait_for
 from support.tables import rows_of
 
 
 def checked_by(command):
     return {"duration": "5s", "guests": {"g": {"run": "sleep 3"}}, "checks": {"safe": {"command": command}}}
+
+
+def test_a_parent_may_ignore_sigchld(simclock):
+    words = ["run", simclock.scenario_file(checked_by("true")), "--out", "out", "--cores", "1"]
+    Run(simclock, simclock.folder / "out", words, ["env", "--ignore-signal=CHLD"]).wait()
 
 
 def test_a_commands_children_end_with_simclock(simclock):

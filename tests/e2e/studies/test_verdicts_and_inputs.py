@@ -1,11 +1,14 @@
 """What is used again is tied to what it was made from, and a study's failures can be found and repeated."""
 
+import fcntl
 import shlex
 import shutil
+import signal
 
 import pytest
 
 from support.asserting import report, says
+from support.harness import wait_for
 from support.printing import shell
 from support.tables import rows_of
 
@@ -138,3 +141,18 @@ def test_a_failure_with_pinned_guests_is_repeated_and_shrunk(simclock):
 def test_a_state_cannot_be_saved_before_the_one_that_it_comes_from(simclock):
     simclock.run(looking("true"), until="1s", save="state")
     assert "must be later" in simclock.run(looking("true"), until="1s", save="next", status=2, **{"from": "state"}).said
+
+
+def test_a_run_that_is_interrupted_as_it_starts_has_not_failed(simclock):
+    scenario = simclock.scenario_file(looking("true"))
+    with scenario.open() as file:
+        with simclock.held_at(1):
+            study = simclock.start(scenario, seeds="1..2", cores=4096)
+            wait_for((study.dir / "seed-1/hosts.json").exists, "the first run")
+            # A lease holds the second run as it opens its scenario.
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        wait_for(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "the second run")
+        study.process.send_signal(signal.SIGINT)
+        study.wait(status=1)
+    assert 'failures="0" skipped="1"' in (study.dir / "junit.xml").read_text()
