@@ -1,5 +1,7 @@
 # A run that needs no machine
 
+The charter and the deputy's folder have since been replaced: see [the ledger as the only truth](the-ledger-as-the-only-truth.md).
+
 ## The problem
 
 A run stopped with the machine of whoever began it, and stayed stopped until somebody typed `resume`. A lab's runs last hours.

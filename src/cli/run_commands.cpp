@@ -75,6 +75,14 @@ std::vector<GuestId> find_guests(const scenario::Scenario& scenario, const std::
   return found;
 }
 
+// It may be all that a script keeps of the run.
+void print_id(const std::string& run) {
+  fmt::print("{}\n", run);
+  if (std::fflush(stdout) != 0) {
+    throw_errno(fmt::format("cannot write the run's id, {}, to standard output", run));
+  }
+}
+
 // Calls `work`, shows its progress and its summary, and fails unless the run completed.
 void follow(const fs::path& results, const fs::path& cluster_file, bool detaches,
             const std::function<cluster::Summary(const cluster::Invocation&)>& work) {
@@ -84,7 +92,7 @@ void follow(const fs::path& results, const fs::path& cluster_file, bool detaches
   display.clear();
   if (summary.detached || (detaches && summary.ended)) {
     print_detached(summary, results);
-    return detaches ? fmt::print("{}\n", summary.run) : throw CommandFailed{};
+    return detaches ? print_id(summary.run) : throw CommandFailed{};
   }
   run_pending_checks(summary, results, invocation.interrupts);
   print_summary(summary, results);

@@ -41,9 +41,11 @@ TEST(Departures, EveryAgentMayBeRestartedInTurnAgainAndAgain) {
     std::ranges::for_each(schedule.hosts, [](Machine* host) { host->disk.sync_time = 30ms; });
     detach(schedule);
     for (const HostId host : {2, 1, 2, 0}) {
+      const Duration before = schedule.world.age();
       await_saving(schedule, 3);
       ASSERT_TRUE(retire(schedule, host));
       schedule.start_agent(host);
+      ASSERT_LT(schedule.world.age() - before, 1min);
     }
     schedule.expect_saved_to_the_end(attach(schedule));
   });
@@ -84,6 +86,17 @@ TEST(Departures, FromARunWithoutACoordinatorOnlyThoseSucceedThatItHasReleased) {
   });
 }
 
+TEST(Departures, OneFromADiskThatHangsEndsWithAFailure) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    make_long(schedule);
+    schedule.run();
+    schedule.hosts[1]->disk.hangs_until = schedule.world.scheduler.now + 1h;
+    schedule.run_for(3s);
+    EXPECT_FALSE(retire(schedule, 1));
+  });
+}
+
 TEST(Departures, NoneLeavesTooFewForATakeover) {
   for_each_seed(4, [](uint64_t) {
     Schedule schedule(5, 5);
@@ -119,6 +132,59 @@ TEST(ChangedHosts, EveryCommandFindsARunWhoseFirstHostsAreAllGone) {
     EXPECT_EQ(schedule.finish(stop(schedule, desk)).reason, "");
     EXPECT_EQ(schedule.finish(attach(schedule, desk)).status, "interrupted");
     schedule.expect_saved_to_the_end(schedule.resume(desk));
+  });
+}
+
+TEST(ChangedHosts, ADrainOutlastsAPowerCutAsSoonAsItIsReported) {
+  for_each_seed(6, [](uint64_t) {
+    Schedule schedule(3, 3);
+    make_long(schedule);
+    std::ranges::for_each(schedule.hosts, [](Machine* host) { host->disk.sync_time = 40ms; });
+    schedule.run();
+    ASSERT_EQ(schedule.finish(drain(schedule, 1)).reason, "");
+    schedule.cut_all_power();
+    schedule.heal();
+    schedule.expect_saved_to_the_end(schedule.resume());
+    EXPECT_EQ(schedule.ledger().members(), (Hosts{0, 2}));
+  });
+}
+
+TEST(ChangedHosts, AttachNeverTakesAHandOverForTheEnd) {
+  for_each_seed(6, [](uint64_t) {
+    Schedule schedule(3, 3);
+    make_long(schedule);
+    std::ranges::for_each(schedule.hosts, [](Machine* host) { host->disk.sync_time = 60ms; });
+    detach(schedule);
+    Command& attached = attach(schedule);
+    await_saving(schedule, 3);
+    Command& draining = drain(schedule, 2);
+    schedule.run_until([&] { return attached.summary.status != "running"; });
+    EXPECT_EQ(attached.summary.status, "completed");
+    EXPECT_EQ(schedule.finish(draining).reason, "");
+  });
+}
+
+TEST(ChangedHosts, ADrainedOneKeepsNoCheckpointAndIsRememberedThoughNoFileListsIt) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(2, 2);
+    make_long(schedule);
+    Command& run = schedule.run();
+    const HostId added = schedule.add_host();
+    schedule.run_for(2s);
+    ASSERT_EQ(schedule.finish(add(schedule, added)).reason, "");
+    schedule.run_for(4s);
+    ASSERT_EQ(schedule.finish(drain(schedule, added)).reason, "");
+    schedule.run_for(1s);
+    for (const auto& [name, file] : schedule.hosts[added]->disk.files_under(Audit::run_folder())) {
+      EXPECT_FALSE(name.starts_with(kCheckpointsFolder) && !name.ends_with("/manifest")) << name;
+    }
+    schedule.heal();
+    schedule.resume(&run.machine);
+    schedule.run_until_next<Prune>();
+    schedule.heal();
+    schedule.cluster_file = cluster_file_of({0, 1, added});
+    schedule.expect_saved_to_the_end(schedule.resume(&run.machine));
+    EXPECT_EQ(schedule.ledger().members(), (Hosts{0, 1}));
   });
 }
 

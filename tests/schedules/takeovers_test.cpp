@@ -57,21 +57,60 @@ TEST(Takeovers, WaitAsLongAsItTakesForTheHostsThatHaveAFile) {
 TEST(Takeovers, AreNotUndoneByTheVerdictOfTheCoordinatorThatWasDeposed) {
   for_each_seed(6, [](uint64_t) {
     Schedule schedule(3, 3);
+    schedule.guests.gate = records::start_of(10);
     detach_and_save(schedule);
-    // It hears of a stop, and is cut off before it can act on that.
-    Command& stopping = stop(schedule);
-    schedule.run_until([&] {
-      const Disk::File progress = schedule.hosts[2]->disk.find(Audit::run_folder() + "/coordinator/progress.jsonl");
-      return !stopping.is_alive() || progress->bytes.find("interrupted") != std::string::npos;
-    });
-    schedule.crash(stopping);
+    schedule.run_for(10s);
+    // The fourth death without progress fails a run.
+    for (const HostId host : {0, 1, 0}) {
+      schedule.inflict(Fault::kWorkerDies, host);
+      schedule.run_for(5s);
+    }
     for (const HostId other : {0, 1}) {
       schedule.cut(*schedule.hosts[2], *schedule.hosts[other], 10s);
     }
+    schedule.inflict(Fault::kWorkerDies, 2);
     schedule.run_for(1s);
-    if (Audit::vote_of(*schedule.hosts[2]).ledger().custody.is_with_hosts()) {
-      schedule.expect_saved_to_the_end(attach(schedule));
+    const Disk::File summary = schedule.hosts[2]->disk.find(Audit::run_folder() + "/coordinator/summary.json");
+    EXPECT_THAT(summary ? summary->bytes : "", HasSubstr("workers keep dying"));
+    schedule.run_for(20s);
+    schedule.guests.gate = kNever;
+    schedule.expect_saved_to_the_end(attach(schedule));
+  });
+}
+
+TEST(Takeovers, SoonFollowACoordinatorThatOnlyAMinorityHears) {
+  for_each_seed(6, [](uint64_t) {
+    Schedule schedule(5, 5);
+    detach_and_save(schedule);
+    const uint32_t first = schedule.ledger().version.epoch.coordinator;
+    for (const HostId other : {0, 1, 2}) {
+      schedule.cut(*schedule.hosts[4], *schedule.hosts[other]);
     }
+    schedule.run_for(7 * schedule.settings.host_timeout);
+    EXPECT_NE(schedule.ledger().version.epoch.coordinator, first);
+    schedule.expect_saved_to_the_end(attach(schedule));
+  });
+}
+
+TEST(Takeovers, OfACoordinatorWithoutRoomMayRepeatTheRunFromItsStart) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.repeat = true;
+    schedule.guests.gate = records::start_of(20);
+    detach_and_save(schedule);
+    schedule.leave_free(2, Disk::kAmpleBytes / 2);
+    schedule.run_until([&] { return schedule.ledger().committed.checkpoint.at == schedule.guests.gate; });
+    for (const auto& [name, file] : schedule.hosts[2]->disk.files_under(Audit::run_folder())) {
+      EXPECT_FALSE(name.ends_with(".tape") || name.ends_with("stdout") ? file->bytes.size() : 0) << name;
+    }
+    for (HostId host = 0; host < 3; ++host) {
+      schedule.remove(host, schedule.audit.proposal().manifest.pieces.front().name);
+    }
+    schedule.run_for(10s);
+    schedule.guests.gate = kNever;
+    Command& attached = attach(schedule);
+    schedule.expect_saved_to_the_end(attached);
+    EXPECT_GT(std::ranges::count(attached.summary.recoveries, 0, &Summary::Recovery::resumed_from_ns), 0);
   });
 }
 

@@ -85,6 +85,10 @@ void HostedRun::describe(Facts& facts) {
 
 void HostedRun::remove_checkpoints() {
   const std::scoped_lock lock(mutex_);
+  discard_all_pieces();
+}
+
+void HostedRun::discard_all_pieces() {
   if (const auto& accepted = vote_file_.vote().accepted; accepted && !work_) {
     const Pruning pruning({.id = accepted->manifest.id}, {std::numeric_limits<uint32_t>::max()});
     janitor_.post([this, pruning, pieces = accepted->manifest.pieces](const auto&) {
@@ -221,6 +225,8 @@ void HostedRun::handle(const std::shared_ptr<const Session>& session, Order orde
     } else if (std::holds_alternative<Release>(order.body)) {
       const DiskWait waiting(store_.folder());
       vote_file_.release();
+      stop_work();
+      discard_all_pieces();
       session->link->close();
     } else if (!work_ || work_->assignment.session != session) {
       return;

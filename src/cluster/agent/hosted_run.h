@@ -64,6 +64,7 @@ class HostedRun {
   void carry_out(Work& work, Order& order);
   void save(const Assignment& assignment, Vote vote);
   void discard(const std::string& checkpoint_folder);
+  void discard_all_pieces();
   void rehearse(Work& work, const Rehearse& order);
   void end_rehearsal();
   // Those of the work, and the survivors.

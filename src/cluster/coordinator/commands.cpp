@@ -158,6 +158,9 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
   name_run_in(folder, summary);
   RecordGatherer gatherer(folder.path(), setup.setup.scenario, with_library_names(invocation.other_runs, setup.setup),
                           !resumption.as_new_run);
+  if (resumption.is_by_deputy) {
+    gatherer.keep_only_spare_copy();
+  }
   try {
     const Remains remains{setup.setup, as_found, surveyed, gatherer};
     beginning.recalled = recall_clerks_history(remains);

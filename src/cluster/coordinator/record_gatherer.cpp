@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/anchored.h"
+#include "base/disk_reserve.h"
 #include "base/file_descriptor.h"
 #include "base/on_exit.h"
 #include "base/parallel.h"
@@ -96,6 +97,30 @@ records::ResultsWriter RecordGatherer::open_writer() {
     bookmark_.reset();
   }
   return {folder_, scenario_};
+}
+
+void RecordGatherer::keep_only_spare_copy() {
+  constexpr uint64_t kShares = 8;
+  shown_.is_in_folder = false;
+  least_free_bytes_ = (disk_space(folder_).free_bytes / kShares + bytes_taken_by(folder_) / kShares) * (kShares - 1);
+}
+
+void RecordGatherer::store(records::TapeId tape, ByteView segment) {
+  if (!has_dropped_records_) {
+    writer_.add(tape, segment);
+  }
+}
+
+void RecordGatherer::drop_records_unless_room_for(uint64_t bytes) {
+  if (has_dropped_records_ || disk_space(folder_).free_bytes >= least_free_bytes_ + bytes) {
+    return;
+  }
+  has_dropped_records_ = true;
+  logs_.remove_all();
+  for (const auto& [id, tape] : writer_.manifest().tapes) {
+    anchored::remove(records::records_folder(folder_) / id.file_name());
+  }
+  writer_ = open_writer();
 }
 
 // Before any log has been read.
@@ -218,6 +243,10 @@ void RecordGatherer::recall_for_repeat(uint32_t epoch, ByteView segment) {
   const Instant from = records::read_header(segment).from;
   const std::scoped_lock lock(mutex_);
   if (repeatable_ && from == kStart && forgotten_until_ > kStart && epoch > recalled_for_) {
+    // The next coordinator reads them from the hosts.
+    if (has_dropped_records_) {
+      throw std::system_error(ENOSPC, std::generic_category(), "the coordinator has kept no records to compare with");
+    }
     recalled_for_ = epoch;
     recalled_blocks_ = {};
     index_tapes(recalled_blocks_, writer_.manifest(), kStart, forgotten_until_);
@@ -234,8 +263,12 @@ records::SegmentSummary RecordGatherer::take(records::TapeId tape, ByteView segm
   if (repeatable_ || tape.epoch >= checkpoints_epoch_) {
     fail_if(blocks_.add(segment, bounds.binding_until));
   }
+  if (!shown_.is_in_folder) {
+    fail_if(repeatable_ ? endings_.add(tape, segment) : std::nullopt);
+    drop_records_unless_room_for(segment.size());
+  }
   if (repeatable_ || summary.from < bounds.final_before) {
-    writer_.add(tape, segment);
+    store(tape, segment);
   } else {
     withheld_.push_back({tape, summary.from, Bytes(segment.begin(), segment.end())});
   }
@@ -255,7 +288,7 @@ void RecordGatherer::read_log(Reading& reading, RemoteFiles& remote, HostId sour
         bookmarker_.note(reading.epoch, logged);
       }
     }
-    if (reading.is_outlined) {
+    if (reading.is_outlined && !has_dropped_records_) {
       const bool is_checked =
           is_strict || (reading.is_tail && (frame.worker != kLedgerFrame || decode_logged_ledger(contents)));
       logs_.add(log.name, parser.offset(), frame, contents, is_checked);
@@ -292,7 +325,7 @@ Gathered RecordGatherer::gather(const Gather& request, RemoteFiles& remote, cons
       gathered.segments.push_back({worker, take({request.epoch.number, worker}, segment, {})});
       if (repeatable_ && gathered.segments.back().summary.until == kNever) {
         const std::scoped_lock lock(mutex_);
-        fail_if(writer_.compare_ending(request.epoch.number));
+        fail_if(shown_.is_in_folder ? writer_.compare_ending(request.epoch.number) : std::nullopt);
       }
     } catch (const RepeatedDifferently&) {
       host_files_.await_difference();
@@ -422,14 +455,14 @@ void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_b
 
 Shown RecordGatherer::publish(const Ledger& ledger) {
   Shown shown = show(ledger);
-  ledger.outcome ? bookmarker_.remove() : advance_bookmarks(ledger);
+  ledger.outcome || !shown.is_in_folder ? bookmarker_.remove() : advance_bookmarks(ledger);
   return shown;
 }
 
 Shown RecordGatherer::show(const Ledger& ledger) {
   settle_host_files(ledger);
   // A ledger that was only guessed from the logs knows of no commit, and no run may be founded on it.
-  if (ledger.last_commit && !ledger.outcome && ledger.shown_until > shown().until) {
+  if (ledger.last_commit && !ledger.outcome && ledger.shown_until > shown().until && shown().is_in_folder) {
     logs_.secure(ledger);
   }
   const std::scoped_lock lock(mutex_);
@@ -438,7 +471,7 @@ Shown RecordGatherer::show(const Ledger& ledger) {
     const auto its = std::ranges::find(ledger.logs_by_epoch, each.tape.epoch, &EpochLogs::epoch);
     const bool is_final = its != ledger.logs_by_epoch.end() && each.from < final_before(ledger, *its);
     if (is_final) {
-      writer_.add(each.tape, each.segment);
+      store(each.tape, each.segment);
     }
     return is_final || each.tape.epoch < ledger.version.epoch.number;
   });
@@ -450,6 +483,11 @@ Shown RecordGatherer::show(const Ledger& ledger) {
     recalled_blocks_.forget_before(ledger.checkpoint.at);
   }
   note_takeovers(ledger);
+  if (!shown_.is_in_folder) {
+    shown_.until = std::max(shown_.until, ledger.shown_until);
+    shown_.saved_until = std::max(shown_.saved_until, ledger.saved_until);
+    return shown_;
+  }
   writer_.note_two_copies_until(ledger.saved_until);
   // The last sync may fail when the manifest shows more already.
   const OnExit keep_up([this] {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <filesystem>
 #include <functional>
@@ -14,6 +15,7 @@
 #include "cluster/store/setup.h"
 #include "cluster/transport/address_book.h"
 #include "records/store/block_index.h"
+#include "records/store/guest_files.h"
 #include "records/store/results_writer.h"
 
 namespace simclock::cluster {
@@ -30,6 +32,7 @@ struct Shown {
   Instant run_end = kNever;  // As far as is known.
   records::Totals totals;
   std::vector<std::string> missing_files;  // A sentence for each of the guests' files that could not be written.
+  bool is_in_folder = true;                // If not, it is only saved, and nothing can be worked out from it here.
 };
 
 // Brings records from the hosts' logs into the results folder, and checks that what is repeated comes out as before
@@ -43,6 +46,10 @@ class RecordGatherer {
 
   // Call it before the end is published, if guests may have left one of the scenario's large files.
   void take_sent_files_from(records::CopySentFile copy_sent) { copy_sent_ = std::move(copy_sent); }
+
+  // For a folder on a host, which no user reads and no plan has room for. Call it first. Records are then compared but
+  // never shown, and kept as a spare copy of the logs only until the disk has lost an eighth of its room.
+  void keep_only_spare_copy();
 
   // Why the folder cannot take the records of this history, if it cannot: they would not go on from those that it has.
   [[nodiscard]] std::optional<std::string> conflict_with(const Ledger& ledger) const;
@@ -101,6 +108,9 @@ class RecordGatherer {
   void take_up_bookmark(Instant compares_from);
   void advance_bookmarks(const Ledger& ledger);
   Shown show(const Ledger& ledger);
+  // For both, the mutex must be held.
+  void store(records::TapeId tape, ByteView segment);
+  void drop_records_unless_room_for(uint64_t bytes);
   static Bounds bounds_of(const Ledger& ledger, const EpochLogs& epoch_logs);
   void note_takeovers(const Ledger& ledger);
   [[nodiscard]] Instant start_of_tail(const Ledger& ledger) const;
@@ -154,6 +164,10 @@ class RecordGatherer {
   uint32_t checkpoints_epoch_ = 0;
   bool lacks_segments_ = false;
   bool finished_ = false;
+  // These are for a spare copy.
+  uint64_t least_free_bytes_ = 0;
+  std::atomic<bool> has_dropped_records_ = false;
+  records::EndingWatch endings_{scenario_.guests.size()};
 };
 
 }  // namespace simclock::cluster

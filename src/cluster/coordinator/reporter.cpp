@@ -330,12 +330,16 @@ Summary Reporter::conclude(const Leader& leader, Verdict verdict, const Shown& s
   describe_shown(summary_, shown);
   // Nothing would make up for a part of this once the summary says that the run has ended.
   try {
-    records::add_shadow_layout(scenario_, folder_.path());
-    if (shown.until > kStart) {
+    if (shown.is_in_folder) {
+      records::add_shadow_layout(scenario_, folder_.path());
+    }
+    if (shown.is_in_folder && shown.until > kStart) {
       records::keep_drawn_scenario(folder_.path(), scenario_.as_drawn);
     }
-    if (verdict.kind == Verdict::Kind::kEnded && outcome_) {
+    if (verdict.kind == Verdict::Kind::kEnded && outcome_ && shown.is_in_folder) {
       summary_ = with_outcome(summary_, *outcome_, scenario_, folder_.path());
+    } else if (verdict.kind == Verdict::Kind::kEnded && outcome_) {
+      describe_outcome(summary_, *outcome_, scenario_);
     }
   } catch (const std::runtime_error& error) {
     verdict = verdict.kind == Verdict::Kind::kFailed ? verdict : failure_by(error);
@@ -344,6 +348,8 @@ Summary Reporter::conclude(const Leader& leader, Verdict verdict, const Shown& s
     summary_.status = verdict.kind == Verdict::Kind::kInterrupted ? "interrupted" : "failed";
     summary_.reason = verdict.reason;
     summary_.remedy = verdict.remedy;
+  }
+  if (!summary_.ended && shown.is_in_folder) {
     describe_checks(summary_, scenario_, folder_.path());
     try {
       describe_events(summary_, scenario_, folder_.path());

@@ -161,9 +161,19 @@ bool Caretaker::hears_last_coordinator(const std::stop_token& stop) {
   return false;
 }
 
+// Its spare copy of the logs is of no more use once another host's deputy has saved something.
+void Caretaker::free_deputys_folder() {
+  const Instant saved = seat().vote.ledger().saved_until;
+  if (saved > folder_serves_until_.value_or(kNever)) {
+    records::remove_tree(deputys_folder_);
+    folder_serves_until_ = kNever;
+  }
+  folder_serves_until_ = folder_serves_until_.value_or(saved);
+}
+
 void Caretaker::look_for_coordinator(const std::stop_token& stop) {
   if (hears_last_coordinator(stop)) {
-    return;
+    return free_deputys_folder();
   }
   const Canvass found = ask_all(stop);
   const Custody& custody = found.ledger().custody;
@@ -205,6 +215,7 @@ void Caretaker::take_over(const Canvass& found) {
   deputys_term_ = found.ledger().custody.term;
   is_stopping_ = false;
   asked_at_ = {};
+  folder_serves_until_.reset();
   lock.unlock();
   agent_.log("coordinating run " + run_);
 }

@@ -35,6 +35,7 @@ class Caretaker {
   // Of hosts_, which it brings up to date.
   Canvass ask_all(const std::stop_token& stop);
   bool hears_last_coordinator(const std::stop_token& stop);
+  void free_deputys_folder();
   void look_for_coordinator(const std::stop_token& stop);
   void take_over(const Canvass& found);
   void oversee(const std::stop_token& stop);
@@ -62,6 +63,7 @@ class Caretaker {
   AddressBook hosts_;
   std::optional<HostAddress> own_address_;
   WallTime asked_at_;
+  std::optional<Instant> folder_serves_until_;
   std::optional<CustodyChange> verdict_;  // Of its last deputy, until a quorum has it or has gone on without it.
   std::jthread thread_;
 };

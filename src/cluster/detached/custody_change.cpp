@@ -9,7 +9,7 @@
 namespace simclock::cluster {
 namespace {
 
-// The votes of those who agree.
+// The votes of those who answer.
 std::map<HostId, Vote> put_to_vote(const Ballot& ballot, const Hosts& voters, const AddressBook& hosts,
                                    const Canvass& found, const std::stop_token& stop) {
   std::map<HostId, Vote> votes;
@@ -18,10 +18,8 @@ std::map<HostId, Vote> put_to_vote(const Ballot& ballot, const Hosts& voters, co
     const HostId host = *std::next(voters.begin(), item);
     try {
       Vote vote = hear<Vote>(*hosts.call(found.position_of_voter(host), ballot, stop), {hosts.host_timeout, stop});
-      if (ballot.history ? vote.version() == ballot.history->ledger.version : vote.promised == ballot.epoch) {
-        const std::scoped_lock lock(mutex);
-        votes[host] = std::move(vote);
-      }
+      const std::scoped_lock lock(mutex);
+      votes[host] = std::move(vote);
     } catch (const NetworkError&) {
       return;  // The others may do.
     }
@@ -54,16 +52,22 @@ CustodyChange::Result CustodyChange::commit(const AddressBook& hosts, const Canv
   if (!may_decide(found.ledger(), found.votes())) {
     return Result::kNoQuorum;
   }
-  if (!decide(found.ledger())) {
-    return Result::kDeclined;
-  }
-  Epoch epoch{0, coordinator};
-  for (const auto& [host, vote] : found.votes()) {
-    epoch.number = std::max(epoch.number, vote.promised.number + 1);
-  }
   Hosts asked = hosts_of(voters_of(found.votes()));
   std::erase_if(asked, [&](HostId host) { return found.ledger().releases(found.votes().at(host).disk); });
-  const std::map<HostId, Vote> promises = put_to_vote({epoch}, asked, hosts, found, stop);
+  Epoch epoch{0, coordinator};
+  std::map<HostId, Vote> promises = found.votes();
+  const auto refuses = [&](const auto& each) { return each.second.promised != epoch; };
+  // A canvass that has waited for silent hosts is seconds old.
+  for (int bids = 0; bids == 0 || (bids == 1 && outbids && std::ranges::any_of(promises, refuses)); ++bids) {
+    for (const auto& [host, vote] : promises) {
+      epoch.number = std::max(epoch.number, vote.promised.number + 1);
+    }
+    if (!decide(newest_history(promises).value_or(History{}).ledger)) {
+      return Result::kDeclined;
+    }
+    promises = put_to_vote({epoch}, asked, hosts, found, stop);
+  }
+  std::erase_if(promises, refuses);
   History history = newest_history(promises).value_or(History{});
   Ledger& ledger = history.ledger;
   if (!may_decide(ledger, promises)) {
@@ -81,14 +85,16 @@ CustodyChange::Result CustodyChange::commit(const AddressBook& hosts, const Canv
 }
 
 CustodyChange end_of_term(uint64_t term, Bulletin last_word, uint32_t coordinator) {
-  return {coordinator, [term, last_word = std::move(last_word)](const Ledger& ledger) -> std::optional<Custody> {
+  return {coordinator,
+          [term, last_word = std::move(last_word)](const Ledger& ledger) -> std::optional<Custody> {
             const Custody& custody = ledger.custody;
             if (custody.term != term || custody.holder == Custody::Holder::kCommand) {
               return std::nullopt;
             }
             // An end that too few hosts have heard of is committed as it is.
             return custody.is_with_hosts() ? custody.ended_with(last_word) : custody;
-          }};
+          },
+          true};
 }
 
 }  // namespace simclock::cluster

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kAskEvery = 100ms;
 constexpr Duration kTimeToAnswer = 2s;
+constexpr Duration kLongestRound = 2min;
 // A coordinator that is there calls a lost host several times in this.
 constexpr Duration kTimeToBeCalled = 3s;
 
@@ -97,16 +98,13 @@ class Departure {
   std::string problem_;
 };
 
-}  // namespace
-
-bool depart(Agent& agent, Caretakers& caretakers) try {
+bool leave_every_run(Agent& agent, Caretakers& caretakers, std::atomic<uint64_t>& rounds) try {
   using enum Departure::State;
-  agent.begin_draining();
   std::map<std::string, Departure> departures;
   const auto count = [&](Departure::State state) {
     return std::ranges::count(departures, state, [](const auto& each) { return each.second.state(); });
   };
-  while (true) {
+  for (;; ++rounds) {
     std::vector<Departure*> open;
     for (const std::string& run : agent.stored_runs()) {
       departures.try_emplace(run, agent, caretakers, run);
@@ -133,6 +131,24 @@ bool depart(Agent& agent, Caretakers& caretakers) try {
 } catch (const std::exception& error) {
   agent.log(fmt::format("not drained: {}", error.what()));
   return false;
+}
+
+}  // namespace
+
+bool depart(Agent& agent, Caretakers& caretakers) {
+  agent.begin_draining();
+  // Its thread may never come back from the disk.
+  const auto rounds = std::make_shared<std::atomic<uint64_t>>();
+  std::packaged_task<bool()> leaving([&, rounds] { return leave_every_run(agent, caretakers, *rounds); });
+  std::future<bool> has_left = leaving.get_future();
+  std::thread(std::move(leaving)).detach();
+  for (uint64_t seen = 0; has_left.wait_for(kLongestRound) != std::future_status::ready; seen = *rounds) {
+    if (seen == *rounds) {
+      agent.log(fmt::format("not drained: the disk of {} does not answer", agent.data_folder().string()));
+      return false;
+    }
+  }
+  return has_left.get();
 }
 
 }  // namespace simclock::cluster

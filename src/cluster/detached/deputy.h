@@ -13,7 +13,7 @@ namespace simclock::cluster {
 // Since 1970. Unlike the wall clock's, its readings mean the same on every host.
 Duration calendar_time();
 
-// A coordinator on a thread of an agent. It does what `resume` would, in a results folder that no user sees.
+// A coordinator on a thread of an agent. It does what `resume` would, but leaves the writing of results to `attach`.
 class Deputy {
  public:
   // `newest` is the ledger that calls for it.

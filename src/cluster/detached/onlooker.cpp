@@ -76,7 +76,8 @@ void Onlooker::require_detached() const {
 }
 
 bool Onlooker::ask_to_stop(uint64_t term) {
-  const std::optional<size_t> coordinator = found_.coordinator();
+  // One that cannot go on has no checkpoint to take.
+  const std::optional<size_t> coordinator = found_.hindrance() ? std::nullopt : found_.coordinator();
   const auto news = coordinator ? call_caretaker(hosts(), *coordinator, {.stops_term = term}) : std::nullopt;
   return news && news->coordinates && news->can_stand;
 }

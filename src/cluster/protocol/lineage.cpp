@@ -66,6 +66,9 @@ Ledger proven_part_of(Ledger ledger) {
 }
 
 Ledger saved_part_of(const Ledger& newest, const std::map<HostId, Vote>& votes) {
+  if (newest.electorates.empty()) {
+    return newest;
+  }
   std::vector<Ledger> held;
   for (const auto& [seat, voter] : seat_voters(newest.electorates.back(), voters_of(votes))) {
     held.push_back(votes.at(voter).accepted.value_or(History{}).ledger);

@@ -144,7 +144,7 @@ struct Probe {
   SIMCLOCK_FIELDS(hosts)
 };
 
-// A committed ledger says that the host is drained. It notes that on its disk, and hangs up.
+// A committed ledger says that the host is drained. It notes that on its disk, removes its checkpoint, and hangs up.
 struct Release {
   SIMCLOCK_NO_FIELDS
 };

@@ -92,6 +92,18 @@ class FileSummer final : public guest::FileSink {
 };
 
 // `is_wanted` takes a guest's position in the tape.
+void play_segment(SegmentFile& segment, const std::vector<GuestId>& guests,
+                  const std::function<bool(uint32_t)>& is_wanted, FilePlayer& player) {
+  ColumnReaders columns;
+  columns[kFiles] = segment.unpack(kFiles);
+  while (!columns[kFiles].at_end()) {
+    const FileStep step = ItemCoder::read_file_step(guests.size(), columns);
+    if (is_wanted(step.local)) {
+      player.play(guests[step.local], step);
+    }
+  }
+}
+
 void replay_tape(const fs::path& results, TapeId id, const TapeInfo& tape,
                  const std::function<bool(uint32_t)>& is_wanted,
                  const std::function<guest::FileSink&(GuestId)>& sink_for) {
@@ -101,14 +113,7 @@ void replay_tape(const fs::path& results, TapeId id, const TapeInfo& tape,
   for (uint64_t offset = tape.files_at.value_or(tape.bytes); offset < tape.bytes; offset += bytes.size()) {
     file.read_segment(offset, bytes);
     SegmentFile segment(bytes);
-    ColumnReaders columns;
-    columns[kFiles] = segment.unpack(kFiles);
-    while (!columns[kFiles].at_end()) {
-      const FileStep step = ItemCoder::read_file_step(tape.guests.size(), columns);
-      if (is_wanted(step.local)) {
-        player.play(tape.guests[step.local], step);
-      }
-    }
+    play_segment(segment, tape.guests, is_wanted, player);
   }
 }
 
@@ -140,6 +145,52 @@ std::vector<uint64_t> sum_files(const fs::path& results, const RecordsManifest& 
     }
   }
   return sums;
+}
+
+std::optional<Divergence> Ending::compare(const Ending& other) const {
+  const Instant last_interval = start_of(interval_of(std::min(end, other.end)));
+  if (end != other.end) {
+    return Divergence{0, last_interval, "last instants"};
+  }
+  const GuestId guest = std::ranges::mismatch(file_sums, other.file_sums).in1 - file_sums.begin();
+  return guest == file_sums.size() ? std::nullopt : std::optional(Divergence{guest, last_interval, "files"});
+}
+
+struct EndingWatch::Tape {
+  explicit Tape(std::vector<uint64_t>& sums)
+      : sink_for([this, &sums](GuestId guest) -> guest::FileSink& {
+          summer.add_to(sums.at(guest));
+          return summer;
+        }) {}
+
+  uint64_t segments = 0;
+  FileSummer summer;
+  std::function<guest::FileSink&(GuestId)> sink_for;
+  FilePlayer player{sink_for};
+};
+
+EndingWatch::EndingWatch(size_t guests) : guests_(guests) {}
+EndingWatch::~EndingWatch() = default;
+
+std::optional<Divergence> EndingWatch::add(TapeId id, ByteView segment_file) {
+  auto& [finished, ending] = epochs_[id.epoch];
+  ending.file_sums.resize(guests_);
+  std::unique_ptr<Tape>& tape = tapes_[id];
+  tape = tape ? std::move(tape) : std::make_unique<Tape>(ending.file_sums);
+  SegmentFile segment(segment_file);
+  if (segment.header().sequence != tape->segments) {
+    return std::nullopt;
+  }
+  ++tape->segments;
+  const SegmentDirectory directory = read_directory(segment);
+  play_segment(
+      segment, directory.guests, [](uint32_t) { return true; }, tape->player);
+  if (segment.header().until != kNever || (finished += directory.guests.size()) < guests_) {
+    return std::nullopt;
+  }
+  ending.end = directory.run_end;
+  first_ = first_.value_or(ending);
+  return first_->compare(ending);
 }
 
 }  // namespace simclock::records

@@ -4,8 +4,10 @@
 
 #include <filesystem>
 #include <functional>
+#include <memory>
 
 #include "guest/guest.h"
+#include "records/store/block_index.h"
 #include "records/store/manifest.h"
 
 namespace simclock::records {
@@ -19,5 +21,31 @@ void replay_files(const std::filesystem::path& results, const RecordsManifest& m
 // For each guest, a checksum of the files that one epoch recorded for it. It does not depend on the placement.
 std::vector<uint64_t> sum_files(const std::filesystem::path& results, const RecordsManifest& manifest, size_t guests,
                                 uint64_t epoch);
+
+// How the run ended in one epoch.
+struct Ending {
+  Instant end;
+  std::vector<uint64_t> file_sums;  // As sum_files gives them.
+
+  [[nodiscard]] std::optional<Divergence> compare(const Ending& other) const;
+};
+
+// Compares the endings of a run's epochs as their segments pass by, for one who keeps no tapes.
+class EndingWatch {
+ public:
+  explicit EndingWatch(size_t guests);
+  ~EndingWatch();
+
+  // Takes each tape's segments in order from its first, and ignores one that it has had. Throws DamagedRecords.
+  std::optional<Divergence> add(TapeId id, ByteView segment_file);
+
+ private:
+  struct Tape;
+
+  size_t guests_;
+  std::map<TapeId, std::unique_ptr<Tape>> tapes_;
+  std::map<uint64_t, std::pair<size_t, Ending>> epochs_;  // Each with how many guests have reached the end in it.
+  std::optional<Ending> first_;
+};
 
 }  // namespace simclock::records

@@ -433,15 +433,10 @@ std::optional<Divergence> ResultsWriter::compare_ending(uint64_t epoch) const {
   if (!ends.contains(epoch) || ends.begin()->first == epoch) {
     return std::nullopt;
   }
-  const auto [first, its_end] = *ends.begin();
-  const Instant last_interval = start_of(interval_of(std::min(its_end, ends.at(epoch))));
-  if (its_end != ends.at(epoch)) {
-    return Divergence{0, last_interval, "last instants"};
-  }
-  const auto before = sum_files(state_->folder(), state_->manifest, state_->guests.size(), first);
-  const auto now = sum_files(state_->folder(), state_->manifest, state_->guests.size(), epoch);
-  const GuestId guest = std::ranges::mismatch(before, now).in1 - before.begin();
-  return guest == before.size() ? std::nullopt : std::optional(Divergence{guest, last_interval, "files"});
+  const auto ending_of = [&](uint64_t its) {
+    return Ending{ends.at(its), sum_files(state_->folder(), state_->manifest, state_->guests.size(), its)};
+  };
+  return ending_of(ends.begin()->first).compare(ending_of(epoch));
 }
 
 std::optional<Instant> ResultsWriter::end_of_all_guests() const {

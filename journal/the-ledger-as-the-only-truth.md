@@ -1,0 +1,42 @@
+# The ledger as the only truth about a run
+
+## The problem
+
+In 0.9.0, plain commits and recoveries passed every check, and yet testers found 26 bugs in detaching, taking over, draining and adding. Those kept their state beside the ledger: a charter that spread by gossip,
+a list of hosts that nobody acknowledged, a setup without a version, and two files of the results folder. Each had its own idea of the newest, and all knew hosts by address.
+
+## The design
+
+All of that is now in the ledger, as [Takeovers and drains](../docs/internals/takeovers.md) describes. The options were weighed on paper, and only the chosen ones were built.
+
+| question | chosen | the other way, and why not |
+| --- | --- | --- |
+| Who writes "stopped", if no coordinator is there? | Anyone, by an epoch of one ledger that a quorum accepts | [The first design](detached-runs.md) assumed that only a coordinator could. A whole epoch needs every file, so a run that waits for hosts could not be stopped. |
+| Is a quorum enough, when a commit needs every voter? | Yes | That ledger claims no commit and allows no pruning. It only has to be seen by every later election. |
+| How does `resume` take a run back? | By an election | With a `stop` first, every failure between the two leaves the run stopped. |
+| Who wins if a deputy and a `resume` start together? | The agents turn the deputy away | Outbidding again and again has no bound, and two commands would duel too. |
+| What does a command do that meets a history which was saved further? | It leaves that host out until it has caught up | Its folder holds one history, and knows epochs by their numbers alone. To fail would end a run that can complete rightly. |
+| Where is the other history kept? | In hard links inside the run's folder | A copy needs room. A folder beside the run would outlive its removal. |
+| Is a host that left by SIGTERM undrained? | No | Three of five hosts could then not be retired in turn. The price is that a snapshot from that time has two hosts, and host0 can elect itself. It saves nothing alone, and gives way. |
+
+## The cost in availability
+
+A new coordinator needs a majority of all the undrained hosts, and not just of the last voters. A coordinator that stays alive still outlasts one loss after another.
+
+| Hosts lost one at a time | A takeover or `resume` in 0.9.0 needed | It now needs |
+| --- | --- | --- |
+| of 2 | host0 | host0 |
+| of 3 | as few as 1 | 2 |
+| of 5 | as few as 1 | 3 |
+| of 40 | as few as 1 | 21, or 20 with the lowest |
+
+Below that, the run waits for hosts, or goes on with `--as-new-run`. Draining a dead host, or leaving it out of a `resume`, takes it off the count. A drain that would leave no such majority is refused.
+
+The hosts' data is of format 7. A vote is about 50 bytes longer for each host. A commit that changes no host is as long as before, since both new parts lie in the ledger's sealed past.
+
+## Wrong guesses
+
+- The empty charter and custody of a sealed ledger still took 97 bytes, and a test of a commit's size failed. They are now left out.
+- We took seals to be short-lived, and hashed the new parts into all of them. But logs hold sealed ledgers, so 0.8.0's sample, without its votes, gave 100 ms of 400. A ledger without a charter now has its old seal.
+- `hosts` asked one agent after another. Two dead ones used up its whole patience, and a drain that had worked was called a dead run. It now asks those that a canvass has found at work.
+- `stop` took its epoch's number from a canvass that had waited 5 s for dead hosts. Deputies that were taking turns at waiting had outbid it by then, in 2 seeds of 60. It now bids once more.
