@@ -65,6 +65,14 @@ static void unmapped(void) {
   check_holds('s');
 }
 
+static void unmapped_with_a_great_hole(void) {
+  const size_t hole = 1UL << 30;
+  register_at(mmap(NULL, kSize + hole, kAll, kPrivate | MAP_NORESERVE, -1, 0));
+  CHECK_EQ(munmap(buffer + kSize, hole), 0);
+  CHECK_EQ(munmap(buffer, kSize + hole), 0);
+  check_is_intact();
+}
+
 static void mapped_twice(void) {
   register_new(MAP_SHARED | MAP_ANONYMOUS);
   const char* twin = mremap(buffer, 0, kSize, MREMAP_MAYMOVE);
@@ -114,6 +122,7 @@ int main(void) {
   mapped_over();
   discarded();
   unmapped();
+  unmapped_with_a_great_hole();
   mapped_twice();
   moved_and_shrunk();
   closed_by_mprotect();

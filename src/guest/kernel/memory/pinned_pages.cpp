@@ -18,9 +18,23 @@ using machine::Region;
 using Addresses = boost::icl::interval_set<uint64_t, std::less, boost::icl::right_open_interval<uint64_t>>;
 
 constexpr int kReadAndWrite = PROT_READ | PROT_WRITE;
+constexpr int kMovesThere = MREMAP_MAYMOVE | MREMAP_FIXED;
 
 Range pages_of(Range bytes) { return {machine::page_floor(bytes.start), machine::page_ceil(bytes.end)}; }
 Addresses::interval_type as_interval(Range range) { return {range.start, range.end}; }
+
+// A hole among the dropped addresses will not do.
+Result<uint64_t> find_shelter(const AddressSpace& space, uint64_t size, const Addresses& dropped) {
+  uint64_t ceiling = space.layout.mapping_ceiling;
+  while (const std::optional<uint64_t> start = space.regions().find_room(size, ceiling)) {
+    const Addresses common = dropped & as_interval({*start, *start + size});
+    if (common.empty()) {
+      return *start;
+    }
+    ceiling = dropped.find(common.begin()->lower())->lower();
+  }
+  return Errno{ENOMEM};
+}
 
 }  // namespace
 
@@ -52,14 +66,12 @@ class PinnedPages {
     Status done = move_out(space, dropped, moves);
     done = done ? drop() : done;
     for (const auto& [from, to] : boost::adaptors::reverse(moves)) {
-      if (!done) {
-        std::ignore = space.remap({to.start, to.size(), to.size(), MREMAP_MAYMOVE | MREMAP_FIXED, from.start});
+      if (done) {
+        std::ignore = space.set_on_fork(to, machine::OnFork::kOmit);
+        shelters_ += as_interval(to);
+      } else {
+        std::ignore = space.remap({to.start, to.size(), to.size(), kMovesThere, from.start});
         follow(to, from.start);
-        continue;
-      }
-      for (const auto shelter : Addresses(as_interval(to)) - dropped) {
-        std::ignore = space.set_on_fork({shelter.lower(), shelter.upper()}, machine::OnFork::kOmit);
-        shelters_ += shelter;
       }
     }
     return done;
@@ -83,7 +95,6 @@ class PinnedPages {
     return pinned;
   }
 
-  // A shelter may fall in a hole among the dropped addresses, and then its pages move again.
   Status move_out(AddressSpace& space, const Addresses& dropped, std::vector<Move>& moves) {
     for (Addresses left = pinned_among(dropped); !left.empty(); left = pinned_among(dropped)) {
       const Region* region = space.regions().find(left.begin()->lower());
@@ -91,7 +102,8 @@ class PinnedPages {
         break;  // Another process that shares the space has unmapped it.
       }
       const Range from = region->range.within({left.begin()->lower(), left.begin()->upper()});
-      const uint64_t to = TRY(space.remap({from.start, from.size(), from.size(), MREMAP_MAYMOVE | MREMAP_DONTUNMAP}));
+      const uint64_t to = TRY(find_shelter(space, from.size(), dropped));
+      TRY(space.remap({from.start, from.size(), from.size(), kMovesThere | MREMAP_DONTUNMAP, to}));
       follow(from, to);
       moves.push_back({from, {to, to + from.size()}});
     }

@@ -47,6 +47,9 @@ SyscallResult sys_pidfd_send_signal(Thread& thread, int fd, int signal, UserPtr<
   // An open /proc/PID will do as well.
   const int folders_pid = pid_of_proc_folder(TRY(thread.file(fd))->node());
   const int pid = folders_pid != 0 ? folders_pid : TRY(pid_of_pidfd(thread, fd));
+  if (details && TRY(details.read()).si_signo != signal) {
+    return Errno{EINVAL};
+  }
   return send_signal_as_user(thread.process(), *TRY(find_process(thread, pid)), signal, details);
 }
 

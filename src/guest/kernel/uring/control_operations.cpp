@@ -161,6 +161,9 @@ SyscallResult remove_buffers(Thread&, RingRequest& request) {
 }
 
 SyscallResult update_files(Thread& thread, RingRequest& request) {
+  if (static_cast<uint32_t>(request.entry.off) == IORING_FILE_INDEX_ALLOC) {
+    return request.ring.files.add(thread, {request.entry.addr}, request.entry.len);
+  }
   return request.ring.files.update(thread, request.entry.off, {request.entry.addr}, request.entry.len);
 }
 

@@ -53,14 +53,29 @@ SyscallResult call(Thread& thread, RingRequest& request) {
   return make_call(thread, kCall, kArguments(request.entry));
 }
 
-template <int kCall, SyscallArguments (*kArguments)(Entry)>
-SyscallResult open(Thread& thread, RingRequest& request) {
-  return place_new_file(request, call<kCall, kArguments>(thread, request));
+// Linux opens with O_NONBLOCK unless it hands the request to a worker, so a FIFO's other end is not waited for.
+SyscallResult open_path(Thread& thread, RingRequest& request) {
+  Entry entry = request.entry;
+  const UserPtr<uint64_t> how{entry.opcode == IORING_OP_OPENAT2 ? entry.addr2 : 0};
+  const uint64_t asked = how ? TRY(how.read()) : entry.open_flags;
+  const bool has_worker = request.has_flag(IOSQE_ASYNC) || (asked & (O_CREAT | O_TRUNC)) != 0;
+  const uint64_t flags = has_worker || (asked & O_PATH) != 0 ? asked : asked | O_NONBLOCK;
+  TRY(how.write_if_set(flags));
+  const SyscallResult result = make_call(thread, how ? SYS_openat2 : SYS_openat,
+                                         {fd_of(entry), entry.addr, how ? how.address : flags, entry.len});
+  if (flags != asked && !result.blocked() && result.value() >= 0) {
+    File* file =
+        request.opened_file ? request.opened_file.get() : thread.descriptors().find(static_cast<int>(result.value()));
+    file->status_flags &= ~O_NONBLOCK;
+  }
+  return place_new_file(request, result);
 }
 
-SyscallArguments to_open(Entry entry) { return {fd_of(entry), entry.addr, entry.open_flags, entry.len}; }
-SyscallArguments to_open_how(Entry entry) { return {fd_of(entry), entry.addr, entry.addr2, entry.len}; }
-SyscallArguments to_make_socket(Entry entry) { return {fd_of(entry), entry.off, entry.len}; }
+SyscallResult make_socket(Thread& thread, RingRequest& request) {
+  Entry entry = request.entry;
+  return place_new_file(request, make_call(thread, SYS_socket, {fd_of(entry), entry.off, entry.len}));
+}
+
 SyscallArguments to_stat(Entry entry) { return {fd_of(entry), entry.addr, entry.statx_flags, entry.len, entry.addr2}; }
 SyscallArguments to_sync_range(Entry entry) { return {fd_of(entry), entry.off, entry.len, entry.sync_range_flags}; }
 SyscallArguments to_allocate(Entry entry) { return {fd_of(entry), entry.len, entry.off, entry.addr}; }
@@ -94,9 +109,9 @@ SyscallResult close(Thread& thread, RingRequest& request) {
 
 void add_file_operations(Operations& table) {
   constexpr uint8_t kNeedsFile = Operation::kNeedsFile;
-  table[IORING_OP_OPENAT] = {open<SYS_openat, to_open>, keep_path_to_open, Operation::kOpensFile};
-  table[IORING_OP_OPENAT2] = {open<SYS_openat2, to_open_how>, keep_path_and_how, Operation::kOpensFile};
-  table[IORING_OP_SOCKET] = {open<SYS_socket, to_make_socket>, check_socket, Operation::kOpensFile};
+  table[IORING_OP_OPENAT] = {open_path, keep_path_to_open, Operation::kOpensFile};
+  table[IORING_OP_OPENAT2] = {open_path, keep_path_and_how, Operation::kOpensFile};
+  table[IORING_OP_SOCKET] = {make_socket, check_socket, Operation::kOpensFile};
   table[IORING_OP_CLOSE] = {close};
   table[IORING_OP_SHUTDOWN] = {call<SYS_shutdown, to_shut_down>, nullptr, kNeedsFile};
   table[IORING_OP_FSYNC] = {sync, nullptr, kNeedsFile};

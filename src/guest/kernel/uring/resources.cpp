@@ -15,6 +15,15 @@ constexpr uint32_t kMostRegisteredBuffers = 1 << 14;
 constexpr uint64_t kLargestRegisteredBuffer = 1 << 30;
 constexpr uint32_t kBufferIds = 1 << 16;
 
+Result<std::shared_ptr<File>> file_to_register(Thread& thread, int descriptor) {
+  std::shared_ptr<File> file = TRY(thread.descriptors().share_current(descriptor));
+  // A ring that held a ring might never be closed.
+  if (dynamic_cast<Ring*>(file.get()) != nullptr) {
+    return Errno{EBADF};
+  }
+  return file;
+}
+
 }  // namespace
 
 Status RegisteredFiles::set_up(Thread& thread, UserPtr<int> descriptors, uint32_t count) {
@@ -39,12 +48,7 @@ Status RegisteredFiles::put(Thread& thread, uint32_t slot, UserPtr<int> descript
   if (number == IORING_REGISTER_FILES_SKIP) {
     return {};
   }
-  std::shared_ptr<File> file = number == -1 ? nullptr : TRY(thread.descriptors().share_current(number));
-  // A ring that held a ring might never be closed.
-  if (dynamic_cast<Ring*>(file.get()) != nullptr) {
-    return Errno{EBADF};
-  }
-  slots_[slot] = std::move(file);
+  slots_[slot] = number == -1 ? nullptr : TRY(file_to_register(thread, number));
   return {};
 }
 
@@ -55,6 +59,23 @@ Result<uint32_t> RegisteredFiles::update(Thread& thread, uint32_t first, UserPtr
   for (uint32_t done = 0; done < count; ++done) {
     if (const Status changed = put(thread, first + done, descriptors + done); !changed) {
       return done > 0 ? Result<uint32_t>(done) : changed.error();
+    }
+  }
+  return count;
+}
+
+Result<uint32_t> RegisteredFiles::add(Thread& thread, UserPtr<int> descriptors, uint32_t count) {
+  if (empty() || count == 0) {
+    return Errno{count == 0 ? EINVAL : ENXIO};
+  }
+  const auto add_one = [&](UserPtr<int> descriptor) -> Status {
+    const int number = TRY(descriptor.read());
+    TRY(descriptor.write(number));  // No place is taken that the program cannot be told of.
+    return descriptor.write(TRY(install(IORING_FILE_INDEX_ALLOC, TRY(file_to_register(thread, number)))));
+  };
+  for (uint32_t done = 0; done < count; ++done) {
+    if (const Status added = add_one(descriptors + done); !added) {
+      return done > 0 ? Result<uint32_t>(done) : added.error();
     }
   }
   return count;

@@ -24,6 +24,8 @@ class RegisteredFiles {
   void clear() { slots_.clear(); }
   // Gives how many places it has changed.
   Result<uint32_t> update(Thread& thread, uint32_t first, UserPtr<int> descriptors, uint32_t count);
+  // Takes free places, and writes each over its descriptor. Gives how many.
+  Result<uint32_t> add(Thread& thread, UserPtr<int> descriptors, uint32_t count);
 
   [[nodiscard]] Result<std::shared_ptr<File>> share(uint32_t slot) const;
   // `file_index` is a place plus one, or IORING_FILE_INDEX_ALLOC. Gives the place if it chose it, and otherwise 0.

@@ -146,7 +146,9 @@ SyscallResult into_buffer(Thread& thread, RingRequest& request) {
     request.wanted_bytes = std::min(request.wanted_bytes, size);
     const SyscallResult result = kFill(thread, request);
     const int64_t filled = result.blocked() ? thread.call.progress : result.value();
-    if (filled > 0 && !request.own_buffer) {
+    // Unlike a receive, a read uses up a buffer on the end of its file.
+    const bool reads = request.entry.opcode == IORING_OP_READ || request.entry.opcode == IORING_OP_READV;
+    if ((filled > 0 || (filled == 0 && reads && !result.blocked())) && !request.own_buffer) {
       provided.take_next(request.entry.buf_group);
       request.own_buffer = buffer;
       request.completion_flags |= IORING_CQE_F_BUFFER | uint32_t{buffer.bid} << IORING_CQE_BUFFER_SHIFT;
