@@ -136,6 +136,23 @@ static void an_error_within_a_batch_is_kept(int type) {
   CHECK_EQ(wait_for(child), 0);
 }
 
+static void a_batchs_timeout_ends_no_wait(void) {
+  connect_pair(AF_UNIX);
+  const pid_t child = fork();
+  if (child == 0) {
+    struct timespec left = timespec_of(MS);
+    CHECK_EQ(write(near, "?", 1), 1);
+    CHECK_EQ(recvmmsg(near, batch, 2, 0, &left), 1);
+    CHECK_EQ(left.tv_nsec, 0);
+    _exit(0);
+  }
+  CHECK_EQ(read(far, bytes, 1), 1);
+  await_state(child, 'S');
+  sleep_ms(5);
+  CHECK_EQ(write(far, bytes, 20), 20);
+  CHECK_EQ(wait_for(child), 0);
+}
+
 static void a_peek_that_times_out_gives_its_bytes(void) {
   connect_pair(AF_INET);
   deliver(6);
@@ -162,6 +179,7 @@ int main(void) {
   a_reset_is_reported();
   an_error_within_a_batch_is_kept(SOCK_STREAM);
   an_error_within_a_batch_is_kept(SOCK_DGRAM);
+  a_batchs_timeout_ends_no_wait();
   a_peek_that_times_out_gives_its_bytes();
   a_queued_connection_keeps_its_options();
 }

@@ -4,7 +4,6 @@
 #include "rings.h"
 
 static void a_fifo_opens_at_once(void) {
-  CHECK_EQ(mkfifo("fifo", 0600), 0);
   ASK(1, 0, openat, AT_FDCWD, "fifo", O_WRONLY, 0);
   CHECK_EQ(result_of(1), -ENXIO);
   struct open_how how = {.flags = O_RDONLY};
@@ -12,7 +11,9 @@ static void a_fifo_opens_at_once(void) {
   const int reader = result_of(1);
   CHECK_EQ(fcntl(reader, F_GETFL) & O_NONBLOCK, 0);
   CHECK_EQ(close(reader), 0);
+}
 
+static void a_worker_waits_at_a_fifo(void) {
   ASK(1, IOSQE_ASYNC, openat, AT_FDCWD, "fifo", O_WRONLY, 0);
   check_nothing_completes();
   open_or_fail("fifo", O_RDONLY | O_NONBLOCK);
@@ -40,5 +41,10 @@ int main(void) {
   const int file = open_or_fail("empty", O_RDWR | O_CREAT);
   an_update_finds_free_slots(file);
   the_end_takes_a_buffer(file);
-  a_fifo_opens_at_once();
+  CHECK_EQ(mkfifo("fifo", 0600), 0);
+  // Linux too hands these to a worker if anybody on the machine mounts something during the lookup.
+  if (in_guest()) {
+    a_fifo_opens_at_once();
+  }
+  a_worker_waits_at_a_fifo();
 }

@@ -2,8 +2,9 @@
 
 import pytest
 
-from support.open_bugs import beside_linux
+from support.open_bugs import beside_linux, output_of
 from support.python_guests import answer_to
+from support.small_programs import compile_c
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 
@@ -23,20 +24,27 @@ print(os.read(out, 3).decode())
 
 @beside_linux("a request reaches only the memory of its own process")
 def test_a_child_writes_from_the_private_buffer_that_its_parent_registered(simclock, kind):
-    script = """
-from ctypes import CDLL, addressof, c_uint64, c_void_p, create_string_buffer
-uring = CDLL("liburing-ffi.so.2")
-uring.io_uring_get_sqe.restype = c_void_p
-ring, buffer = create_string_buffer(1024), create_string_buffer(b"parent")
-out, into = os.pipe()
-uring.io_uring_queue_init(1, ring, 0)
-uring.io_uring_register_buffers(ring, (c_uint64 * 2)(addressof(buffer), 6), 1)
-if os.fork() == 0:
-    buffer.value = b"child"
-    uring.io_uring_prep_write_fixed(c_void_p(uring.io_uring_get_sqe(ring)), into, buffer, 6, c_uint64(0), 0)
-    uring.io_uring_submit_and_wait(ring, 1)
-    os._exit(os.write(into, b"."))
-os.wait()
-print(os.read(out, 9).decode())
+    source = """
+#include <liburing.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/wait.h>
+#include <unistd.h>
+int main(void) {
+  struct io_uring ring;
+  char buffer[9] = "parent";
+  int ends[2];
+  if (pipe(ends) || io_uring_queue_init(1, &ring, 0) || io_uring_register_buffers(&ring, &(struct iovec){buffer, 6}, 1))
+    return 1;
+  memset(buffer, 0, fork() == 0 ? sizeof buffer : 0);
+  if (buffer[0] == 0) {
+    io_uring_prep_write_fixed(io_uring_get_sqe(&ring), ends[1], buffer, 6, 0, 0);
+    io_uring_submit_and_wait(&ring, 1);
+    return write(ends[1], ".", 1) != 1;
+  }
+  wait(NULL);
+  printf("%.*s", (int)read(ends[0], buffer, sizeof buffer), buffer);
+}
 """
-    assert answer_to(simclock, kind, script) == "parent."
+    program = compile_c(simclock, source, "-Wl,--no-as-needed", "-luring")
+    assert output_of(simclock, {"kind": kind, "run": program}) == "parent."

@@ -280,7 +280,7 @@ class Thread {
   ThreadSignals signals;
   FutexWaiter futex{*this};
   SpinRecord spin{*this};
-  Duration sleep_target{};  // The clock reading that ends a nanosleep.
+  Duration sleep_target{};  // The clock reading that ends a nanosleep, or a batch of receives.
   std::string name;         // As in /proc/self/task/N/comm.
   UserPtr<int32_t> set_tid_at;
   UserPtr<int32_t> clear_tid_at;

@@ -235,11 +235,14 @@ SyscallResult sys_sendmmsg(Thread& thread, int fd, UserPtr<BatchEntry> entries, 
   return finish_batch(thread, fd, socket, EPOLLOUT, flags, ended);
 }
 
-// Linux looks at the timeout only between messages. A zero one is honoured so here; a longer one also ends the wait.
+// As on Linux, the timeout is looked at only after a message, and ends no wait.
 SyscallResult sys_recvmmsg(Thread& thread, int fd, UserPtr<BatchEntry> entries, uint32_t count, int flags,
                            UserPtr<timespec> timeout) {
   Socket& socket = *TRY(find_socket(thread, fd));
-  const Duration span = timeout ? TRY(read_duration(timeout)) : kForever;
+  if (!thread.call.retried) {
+    const Duration span = timeout ? TRY(read_duration(timeout)) : kForever;
+    thread.sleep_target = thread.kernel().monotonic() + std::min(span, kForever);
+  }
   // Unlike other receives, it gives a pending error ahead of a stream's bytes.
   if (!thread.call.retried && (flags & MSG_ERRQUEUE) == 0 && (socket.poll() & EPOLLERR) != 0) {
     if (const int error = socket.take_error(); error != 0) {
@@ -249,18 +252,17 @@ SyscallResult sys_recvmmsg(Thread& thread, int fd, UserPtr<BatchEntry> entries, 
   const auto flags_now = [&] {
     return thread.call.progress > 0 && (flags & MSG_WAITFORONE) != 0 ? flags | MSG_DONTWAIT : flags;
   };
-  const Status ended = try_batch(thread.call, entries, span == 0ns ? std::min(count, 1U) : count,
-                                 [&](UserPtr<MessageHeader> header, int64_t& done) {
-                                   return try_receive_message(thread, socket, header, flags_now(), done);
-                                 });
+  const auto time_left = [&] { return std::max(thread.sleep_target - thread.kernel().monotonic(), 0ns); };
+  const Status ended =
+      try_batch(thread.call, entries, count, [&](UserPtr<MessageHeader> header, int64_t& done) -> Result<Moved> {
+        const Moved moved = TRY(try_receive_message(thread, socket, header, flags_now(), done));
+        std::ignore = timeout.write_if_set(to_timespec(time_left()));  // The message counts even so.
+        return Moved{moved.bytes, moved.ends_batch || time_left() == 0ns};
+      });
   if (!ended && !ended.is(EAGAIN) && thread.call.progress > 0) {
     socket.keep_error(ended.error().code);
   }
-  const SyscallResult result = finish_batch(thread, fd, socket, EPOLLIN, flags_now(), ended);
-  if (!thread.call.retried && span > 0ns && span < kForever) {
-    thread.call.deadline = std::min(thread.call.deadline, thread.kernel().after(span));
-  }
-  return result;
+  return finish_batch(thread, fd, socket, EPOLLIN, flags_now(), ended);
 }
 
 }  // namespace
