@@ -62,3 +62,4 @@ An earlier series gave 1.05 for Perl, 1.11 for xz and 1.12 for Redis. The noise 
 
 It was taken out again. Every run would pay that, and most of the target would remain: other guests' memory and all their kernels, stores by the stack pointer, and everything under `cpu: measured`.
 Closing the first two means changing the table at each switch of guest. Checking only under `isolate`, which hides other guests already, is left to try. It needs a second set of translations.
+[A fence round each space](bug-wild-stores-changed-other-guests.md) came later.

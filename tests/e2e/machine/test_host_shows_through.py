@@ -18,11 +18,13 @@ def test_a_store_through_a_truncated_pointer_faults(simclock, keys):
     assert output_of(simclock, c_source("machine/low_stores.c"), **keys) == "done"
 
 
-@open_bug("guests' code runs in the worker's address space")
-def test_a_wild_store_to_the_workers_data_faults(simclock):
+@pytest.mark.parametrize("cpu", ["modelled", pytest.param("measured", marks=open_bug("its code runs in place"))])
+def test_a_wild_store_to_the_workers_data_faults(simclock, cpu):
     source = """static void on_fault(int number) { _exit(write(1, "fault", 5) != 5); }
         int main(void) { signal(SIGSEGV, on_fault); __sync_fetch_and_add((volatile char*)ADDRESS, 0); }"""
-    assert output_of(simclock, source, f"-DADDRESS={address_in_worker('__data_start')}", isolate=True) == "fault"
+    assert (
+        output_of(simclock, source, f"-DADDRESS={address_in_worker('__data_start')}", isolate=True, cpu=cpu) == "fault"
+    )
 
 
 @pytest.mark.parametrize("cpu", ["modelled", "free"])

@@ -148,11 +148,19 @@ void Emitter::add_instruction(const TranslatedBlock& block, const GuestInstructi
     // The old value of what it overwrites can stay where it is.
     const bool needs_no_value = instruction.overwritten == kRcx || instruction.overwritten == kR10;
     give_back(instruction.registers & ~(needs_no_value ? 1 << instruction.overwritten : 0));
+    if (instruction.store != GuestInstruction::Store::kUnchecked) {
+      add_store_check(block, instruction);
+    }
     add_effect(block, instruction);
+    checked_bases_ &= ~instruction.operation.outputs;
     if (instruction.overwritten == kRcx) {
       given_ &= ~kRcxSpilt;
     } else if (instruction.overwritten == kR10) {
       begin(given_ | kR10Given);
+    }
+    // After a single instruction, MeteredRun looks for itself.
+    if (instruction.loads_stack_pointer && block.mode != Mode::kSingle) {
+      add_stack_check(block, instruction);
     }
   }
   if (instruction.is_pause) {

@@ -63,6 +63,7 @@ class Emitter {
   void begin_block(const TranslatedBlock& block) {
     begin(block.given);
     added_early_ = 0;
+    checked_bases_ = 0;
   }
 
   // What starts a block of changeable code.
@@ -161,6 +162,12 @@ class Emitter {
   void add_way_to_rest(const TranslatedBlock& block, uint8_t condition, int32_t price);
   void add_budget_check(const TranslatedBlock& block);
 
+  // See Fence.
+  template <class LoadAddress>
+  void add_fence(const GuestInstruction& instruction, FaultOrigin origin, LoadAddress load_address);
+  void add_store_check(const TranslatedBlock& block, const GuestInstruction& instruction);
+  void add_stack_check(const TranslatedBlock& block, const GuestInstruction& instruction);
+
   // For low memory. The first is for a rip-relative operand.
   [[nodiscard]] bool is_low(const GuestInstruction& instruction) const;
   void load_displacement(uint8_t number);
@@ -179,7 +186,8 @@ class Emitter {
   uint64_t base_;
   Given given_ = kNoneGiven;
   bool r10_holds_base_ = false;
-  int32_t added_early_ = 0;  // To the gauge, in this block. A fault takes it off again.
+  uint16_t checked_bases_ = 0;  // Registers that this block has stored through, and not changed since.
+  int32_t added_early_ = 0;     // To the gauge, in this block. A fault takes it off again.
 };
 
 }  // namespace simclock::machine::translation

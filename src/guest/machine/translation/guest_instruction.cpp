@@ -178,6 +178,33 @@ void note_operands(GuestInstruction& result, const Decoded& decoded) {
   result.is_wide = decoded.uses_avx512();
 }
 
+void note_stores(GuestInstruction& result, const Decoded& decoded) {
+  const ZydisDecodedOperand &first = decoded.operands[0], &second = decoded.operands[1];
+  const auto sets_stack = [](const ZydisDecodedOperand& operand) {
+    return operand.type == ZYDIS_OPERAND_TYPE_REGISTER && bit_of(operand.reg.value) == bit_of(ZYDIS_REGISTER_RSP) &&
+           (operand.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) != 0;
+  };
+  const ZydisMnemonic mnemonic = decoded.instruction.mnemonic;
+  const bool adds_constant = (mnemonic == ZYDIS_MNEMONIC_ADD || mnemonic == ZYDIS_MNEMONIC_SUB) && sets_stack(first) &&
+                             second.type == ZYDIS_OPERAND_TYPE_IMMEDIATE;
+  result.loads_stack_pointer =
+      mnemonic == ZYDIS_MNEMONIC_LEAVE ||
+      (!adds_constant &&
+       std::ranges::any_of(std::span(decoded.operands.data(), decoded.instruction.operand_count_visible), sets_stack));
+  const ZydisDecodedOperand* target = decoded.stored_operand();
+  if (target == nullptr || decoded.instruction.address_width == 32 || target->mem.base == ZYDIS_REGISTER_RIP ||
+      (target->mem.base == ZYDIS_REGISTER_RSP && target->mem.index == ZYDIS_REGISTER_NONE)) {
+    return;
+  }
+  result.pointer = GuestInstruction::Pointer::of(*target);
+  result.bit_offset = number_of(decoded.bit_offset());
+  if (decoded.instruction.raw.disp.size == 64) {
+    result.store = GuestInstruction::Store::kAtLongAddress;
+  } else if ((result.pointer.base & result.pointer.index & result.bit_offset) != kNoRegister) {
+    result.store = GuestInstruction::Store::kAtPointer;
+  }
+}
+
 void describe(GuestInstruction& result, const Decoded& decoded) {
   const ZydisDecodedInstruction& instruction = decoded.instruction;
   result.size = instruction.length;
@@ -194,6 +221,7 @@ void describe(GuestInstruction& result, const Decoded& decoded) {
     result.operation = {.issue = 1};
   }
   note_operands(result, decoded);
+  note_stores(result, decoded);
   switch (result.kind) {
     case Kind::kString:
       result.copied_bytes = instruction.cpu_flags->modified != 0 ? 0 : instruction.operand_width / 8;

@@ -47,6 +47,9 @@ struct GuestInstruction {
   // What it does to the stack. One that is kKept touches no memory at all.
   enum class Stack : uint8_t { kUnknown, kKept, kPopsRegister, kRaisedByDistance };
 
+  // What a store needs before it may run. One that lies near the code or the stack pointer needs no check.
+  enum class Store : uint8_t { kUnchecked, kAtPointer, kAtLongAddress };
+
   // A long one is of three bytes or more: VEX, EVEX or XOP.
   enum class Prefix : uint8_t { kNone, kRex, kShortVex, kLong, kForbidden };
 
@@ -99,6 +102,9 @@ struct GuestInstruction {
   bool is_pause = false;
   Flags flags = Flags::kNeeded;
   Stack stack = Stack::kUnknown;
+  Store store = Store::kUnchecked;
+  uint8_t bit_offset = kNoRegister;  // Of `bts` and its like, which store that many bits past their pointer.
+  bool loads_stack_pointer = false;  // With more than a constant's difference.
   Operation operation;
 };
 

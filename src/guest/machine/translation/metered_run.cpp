@@ -1,6 +1,7 @@
 #include "guest/machine/translation/metered_run.h"
 
 #include <signal.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <array>
@@ -30,6 +31,18 @@ Translations* start_afresh() {
   translations.renewal = renewal;
   Emitter(translations).add_routines();
   return &translations;
+}
+
+const Fence& fence() { return Translations::lookups().fence; }
+
+bool is_mapped_on_host(uint64_t address) {
+  unsigned char is_resident = 0;
+  return mincore(reinterpret_cast<void*>(page_floor(address)), 1, &is_resident) == 0 || errno != ENOMEM;
+}
+
+std::optional<uint64_t> stray_store(AddressSpace& space, const Registers& registers) {
+  const std::optional<Decoded> decoded = decode_again(space, registers.rip);
+  return decoded ? fence().stray_store(*decoded, registers) : std::nullopt;
 }
 
 uint64_t base_of(uint16_t module) { return Translations::tables().bases[module].address; }
@@ -63,6 +76,7 @@ MeteredRun::MeteredRun(AddressSpace& space, Context& context, Work& budget, Inst
     translations_ = start_afresh();
   }
   SpaceCode::enter(*translations_, space_).show_displacement();
+  Translations::writable_lookups().fence.put_round(space.slot(), space.roams());
   meter.first_gauge = meter.gauge =
       Gauge::with_budget(std::clamp(budget, -Gauge::kLargestBudget, Gauge::kLargestBudget));
   const int32_t correction = sampler != nullptr ? sampler->factor() : kNoCorrection;
@@ -93,7 +107,8 @@ SIMCLOCK_INLINE_WHEN_LINKED MeteredRun::End MeteredRun::resume() {
 }
 
 MeteredRun::Next MeteredRun::start() {
-  if (observer_ != nullptr || (registers_.rflags & HostCpu::kTrapFlag) != 0) [[unlikely]] {
+  if (observer_ != nullptr || (registers_.rflags & HostCpu::kTrapFlag) != 0 || fence().shuts_out(registers_.rsp))
+      [[unlikely]] {
     return arrive();
   }
   const LastStop last = translations_->last_stop.address == registers_.rip ? translations_->last_stop : LastStop{};
@@ -252,6 +267,13 @@ MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed, bool for_one_i
   if (module == nullptr) {
     return fail_to_fetch();
   }
+  // Translations trust the stack pointer. A program may keep anything there while it does not use it.
+  if (fence().shuts_out(registers_.rsp)) [[unlikely]] {
+    if (const std::optional<uint64_t> address = stray_store(space_, registers_)) {
+      return fail(page_fault(*address, PageAccess::kStore));
+    }
+    for_one_instruction = true;
+  }
   const auto offset = static_cast<int64_t>(registers_.rip - base_of(module->number));
   const Mode mode = stepping_ || piece_ || for_one_instruction ? Mode::kSingle
                     : observer_ == nullptr                     ? Mode::kLinked
@@ -259,8 +281,8 @@ MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed, bool for_one_i
                                                                : Mode::kObserved;
   Translator translator(*translations_, *translations_->running_code, space_, *module,
                         translations_->last_lane + (missed == kByCall ? 1 : 0));
-  const TranslatedBlock* block =
-      missed ? translator.add_landing(*missed, offset) : translator.translate(offset, mode, frame);
+  const TranslatedBlock* block = missed ? translator.add_landing(*missed, offset)
+                                        : translator.translate(offset, mode, for_one_instruction ? kNoFrame : frame);
   if (missed == kByCall && block != nullptr && !has_dropped_all) {
     Emitter(*translations_).note_callee(meter.missed_call, block->landings[kByCall]);
   }
@@ -398,7 +420,21 @@ MeteredRun::Next MeteredRun::on_signal() {
     registers_.rflags &= ~kZeroFlag;
     return code + origin.offset;
   }
-  if (caught.trap == kPageTrap) {
+  if (origin.follows_stack) {
+    leave_block_at(origin, code);
+    read_log(registers_.rip);
+    return arrive();
+  }
+  if (origin.is_fence) {
+    Registers before = registers_;
+    before.rip = base_of(origin.module) + origin.offset;
+    const std::optional<uint64_t> address = stray_store(space_, before);
+    // Where it can do no harm, the CPU knows best which fault is due, if any.
+    if (!address || !is_mapped_on_host(*address)) {
+      return code + Fence::kLoadBytes;
+    }
+    caught = page_fault(*address, PageAccess::kStore);
+  } else if (caught.trap == kPageTrap) {
     if (host_address(caught.address) != caught.address && space_.regions().find(caught.address) != nullptr) {
       return on_displaced_access(origin, code);
     }
@@ -410,10 +446,7 @@ MeteredRun::Next MeteredRun::on_signal() {
     }
     return code;
   }
-  registers_.rip = base_of(origin.module) + origin.offset_of(code);
-  restore_borrowed_registers(origin);
-  restore_registers(origin.given);
-  meter.add(origin.pending);
+  leave_block_at(origin, code);
   if (origin.calls && meter.is_used_up(kGraceAtCalls)) {
     return make_overdue_call();
   }
@@ -422,6 +455,13 @@ MeteredRun::Next MeteredRun::on_signal() {
     caught.address = registers_.rip;
   }
   return fail(caught);
+}
+
+void MeteredRun::leave_block_at(const FaultOrigin& origin, CodeAddress code) {
+  registers_.rip = base_of(origin.module) + origin.offset_of(code);
+  restore_borrowed_registers(origin);
+  restore_registers(origin.given);
+  meter.add(origin.pending);
 }
 
 // Its block has been paid for, so it is run by itself for nothing.

@@ -77,6 +77,7 @@ class MeteredRun {
   void take_registers(Given given);
   void restore_registers(Given given);
   // Those that the faulting instruction's translation has changed for itself, but for rcx.
+  void leave_block_at(const FaultOrigin& origin, CodeAddress code);
   void restore_borrowed_registers(const FaultOrigin& origin);
 
   AddressSpace& space_;

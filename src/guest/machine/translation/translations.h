@@ -14,6 +14,7 @@
 #include "guest/machine/layout.h"
 #include "guest/machine/pricing/work.h"
 #include "guest/machine/translation/block_index.h"
+#include "guest/machine/translation/fence.h"
 #include "guest/machine/translation/form_table.h"
 #include "guest/machine/translation/low_sites.h"
 #include "guest/machine/translation/observer.h"
@@ -179,6 +180,8 @@ struct FaultOrigin {
   Given given : 4 = kNoneGiven;
   bool is_redirected : 1 = false;       // It allows for displaced low memory, and can be begun again at `code`.
   bool has_moved_pointers : 1 = false;  // By Meter::added_to_pointers.
+  bool is_fence : 1 = false;            // It is the last instruction of a check against the Fence.
+  bool follows_stack : 1 = false;       // That check is of a stack pointer that has just been loaded.
   bool looks_ahead : 1 = false;  // It is a comparison of ours, `offset` bytes long, which a fault only makes fail.
 
   // Of the instruction that has faulted there.
@@ -196,6 +199,7 @@ struct Lookups {
   std::array<std::array<CodeAddress, kEntries>, 2> second;
   // What to add to an address, by its bits above those of kDisplaced. All but the first stay zero.
   std::array<uint64_t, 1 << 16> addends;
+  Fence fence;
 };
 
 // What translated code looks up that changes all the time.
