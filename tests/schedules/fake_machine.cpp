@@ -1,5 +1,6 @@
 // What an agent learns from its own program file and its CPU.
 
+#include "cluster/agent/defects.h"
 #include "cluster/agent/machine.h"
 #include "cluster/agent/timing.h"
 #include "cluster/agent/traits.h"
@@ -8,6 +9,7 @@
 namespace simclock::cluster {
 
 std::optional<std::string> find_defect() { return std::nullopt; }
+std::optional<std::string> find_defect_for_vms() { return std::nullopt; }
 std::filesystem::path worker_program() { return "/simclock-worker"; }
 uint64_t build_id() { return 1; }
 Duration time_cores() { return 30ms; }

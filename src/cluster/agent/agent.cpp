@@ -10,6 +10,7 @@
 #include "base/on_exit.h"
 #include "base/parallel.h"
 #include "base/secrets.h"
+#include "cluster/agent/defects.h"
 #include "cluster/agent/doorman.h"
 #include "cluster/agent/hosted_run.h"
 #include "cluster/agent/loans.h"
@@ -258,7 +259,8 @@ Facts Agent::gather_facts(HostedRun& run, const fs::path& folder, const Inquiry&
               .instance = instance_,
               .data_folder = data_folder_,
               .capacity = measure_capacity(data_folder_),
-              .defect = is_draining_ && !is_counted_on() ? "its agent is being drained" : find_defect()};
+              .defect = is_draining_ && !is_counted_on() ? "its agent is being drained" : find_defect(),
+              .defect_for_vms = find_defect_for_vms()};
   std::vector<uint64_t> fingerprints(inquiry.files.size());
   compute_in_parallel(fingerprints.size(), kFingerprintsAtOnce, [&](size_t index) {
     const DiskWait waiting(folder);

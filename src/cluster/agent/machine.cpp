@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <sched.h>
-#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -94,16 +93,6 @@ std::optional<std::string> MemoryGauge::find_shortage(uint64_t held_bytes) {
   return fmt::format(
       "its guests do not fit in its memory: they hold {}, and {} is left; use more hosts or fewer guests",
       scenario::format_bytes(held_bytes), scenario::format_bytes(free));
-}
-
-std::optional<std::string> find_defect() {
-  if (prctl(PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_OFF, 0, 0, 0) != 0) {
-    return "its kernel lacks Syscall User Dispatch, which came with Linux 5.11";
-  }
-  if (access(worker_program().c_str(), X_OK) != 0) {
-    return "it cannot run " + worker_program().string();
-  }
-  return std::nullopt;
 }
 
 fs::path worker_program() { return fs::read_symlink(kThisProgram).parent_path() / "simclock-worker"; }

@@ -33,9 +33,6 @@ class MemoryGauge {
 // Whether a second set of workers is sure to fit beside one that holds this much memory and has this much stored.
 bool has_room_for_twice(uint64_t held_bytes, uint64_t stored_bytes, const std::filesystem::path& data_folder);
 
-// Why no guest could run here, if so.
-std::optional<std::string> find_defect();
-
 // simclock-worker, beside this program.
 std::filesystem::path worker_program();
 

@@ -219,8 +219,12 @@ std::optional<std::string> objection(const Facts& facts, const Setup& setup) {
                        scenario::format_bytes(facts.capacity.disk_bytes), facts.data_folder,
                        scenario::format_bytes(needed));
   }
-  // One that gets no guests needs none of their programs.
-  return compare_traits(facts.traits, setup.traits) ? std::nullopt : differing_file(facts, setup);
+  // One that gets no guests needs nothing for them.
+  if (compare_traits(facts.traits, setup.traits)) {
+    return std::nullopt;
+  }
+  const bool has_vms = std::ranges::count(setup.scenario.guests, scenario::GuestKind::kVm, &scenario::Guest::kind) > 0;
+  return has_vms && facts.defect_for_vms ? facts.defect_for_vms : differing_file(facts, setup);
 }
 
 void enlist(Contact& contact, Join join, const SetupFile& setup, const std::function<bool(Duration)>& gives_up,

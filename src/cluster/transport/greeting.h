@@ -111,6 +111,7 @@ struct Facts {
   std::string data_folder;
   Capacity capacity;
   std::optional<std::string> defect;  // Why it cannot run guests at all.
+  std::optional<std::string> defect_for_vms;
   Fingerprints fingerprints;
   Traits traits;
   std::optional<Duration> round_trip;
@@ -125,8 +126,9 @@ struct Facts {
   bool has_lost_vote = false;
   std::optional<Ledger> lost_ledger;
   std::optional<std::string> failure;  // Why it could not find out. Nothing else is then told.
-  SIMCLOCK_FIELDS(wire_version, build, instance, data_folder, capacity, defect, fingerprints, traits, round_trip,
-                  core_time, host, founded_as, vote, inventory, setup_checksum, has_lost_vote, lost_ledger, failure)
+  SIMCLOCK_FIELDS(wire_version, build, instance, data_folder, capacity, defect, defect_for_vms, fingerprints, traits,
+                  round_trip, core_time, host, founded_as, vote, inventory, setup_checksum, has_lost_vote, lost_ledger,
+                  failure)
 };
 
 // More than a jumbo frame. It goes each way at a join, so that a host that exchanges only small packets stays out.

@@ -1,6 +1,7 @@
 // Readies a worker's process to hold guests.
 
 #include <sys/personality.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -52,6 +53,9 @@ void ensure_fixed_layout(char** argv) {
 }
 
 void prepare_host(const HostOptions& options) {
+  // Guests pay for the pages that are their own, and a page that KSM has merged would not count.
+  constexpr int kSetMemoryMerge = 67;
+  prctl(kSetMemoryMerge, 0, 0, 0, 0);
   HostCpu::prepare();
   host_memory::prepare();
   translation::Emitter::prepare(translation::Translations::prepare(options.forget_translations));

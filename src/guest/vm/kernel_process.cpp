@@ -34,10 +34,6 @@ KernelProcess::KernelProcess(const std::filesystem::path& kernel, const std::vec
                              const std::filesystem::path& folder, const FileDescriptor& disk,
                              const FileDescriptor& translations)
     : console_(folder / "console") {
-  if (access(kernel.c_str(), X_OK) != 0 && errno == EACCES) {
-    kernel::end_worker(
-        "this host's vm.memfd_noexec forbids running a VM's kernel; set it to 0 or 1, or use process guests");
-  }
   std::array<int, 2> ends{};
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) {
     throw_errno("make a VM's link");

@@ -47,7 +47,8 @@ file = open("{loop}/index", "w+b")
 file.truncate(8192)
 view = mmap.mmap(file.fileno(), 8192, access=mmap.ACCESS_COPY)
 os.abort()"""
-    run = simclock.run({"duration": "9s", "guests": {"a": {"run": ["/usr/bin/python3", "-Sc", program]}}}, status=1)
+    guest = {"run": ["/usr/bin/python3", "-Sc", program], "mounts": {str(simclock.folder): {"empty": True}}}
+    run = simclock.run({"duration": "9s", "guests": {"a": guest}}, status=1)
     assert run.summary["ended"] and "SIGABRT" in run.summary["reason"] and "#0" in run.summary["reason"]
 
 

@@ -46,5 +46,5 @@ def test_guests_run_where_memfds_do_not_by_default(simclock, vm_kernel, level, k
 @can_set_memfd_noexec
 def test_a_ban_on_running_memfds_is_named(simclock, vm_kernel):
     done = run_with_memfd_noexec(simclock, 2, "vm")
-    assert done.returncode == 1
+    assert done.returncode == 2
     assert "vm.memfd_noexec" in done.stdout + done.stderr

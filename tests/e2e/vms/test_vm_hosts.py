@@ -192,8 +192,19 @@ def test_no_sysctl_lets_a_stack_grow_into_the_lowest_pages(simclock):
 def test_a_host_that_must_randomise_addresses_is_refused(simclock, tmp_path):
     out = simclock.fresh_path("results")
     words = ["run", simclock.scenario_file(one_vm("head -n 1 /proc/meminfo")), "--out", out, "--cores", "1"]
-    run = Run(simclock, out, words, [compile_into(tmp_path, "without_personality")]).wait(status=1)
-    assert "personality" in run.summary["reason"] and not run.summary["ended"]
+    run = Run(simclock, out, words, [compile_into(tmp_path, "without_personality")]).wait(status=2)
+    assert "host0" in run.said and "personality" in run.said and not (out / "summary.json").exists()
+
+
+@pytest.mark.parametrize("kind", ["process", "vm"])
+def test_only_vms_are_refused_where_memory_may_not_become_executable(simclock, kind):
+    out = simclock.fresh_path("results")
+    # Linux has had PR_SET_MDWE since 6.3.
+    script = "print(ctypes.CDLL(None).prctl(65, 1, 0, 0, 0), flush=True); os.execv(sys.argv[1], sys.argv[1:])"
+    words = ["run", simclock.scenario_file(one_vm("true", kind=kind)), "--out", out]
+    run = Run(simclock, out, words, ["/usr/bin/python3", "-c", "import ctypes, os, sys; " + script]).wait(status=None)
+    is_refused = kind == "vm" and run.said.startswith("0\n")
+    assert (run.status, "MemoryDenyWriteExecute" in run.said) == ((2, True) if is_refused else (0, False))
 
 
 def test_the_tree_that_a_vm_is_formatted_from_shows_no_device_of_the_host(simclock):
