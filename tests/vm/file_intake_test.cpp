@@ -38,7 +38,7 @@ TEST(FileIntake, ASecondBootGivesOnlyWhatTheFirstCouldNot) {
   intake.on_notice({Kind::kFileLost, 1, EIO}, as_view("b"));
   intake.on_notice({Kind::kFilesDone}, {});
   EXPECT_FALSE(intake.has_all());
-  EXPECT_THAT(intake.warnings(), ElementsAre(HasSubstr("folder/b: Input/output error")));
+  EXPECT_THAT(intake.losses(), ElementsAre(HasSubstr("folder/b: Input/output error")));
 
   intake.begin_attempt();
   give(intake, 0, "a", "top");
@@ -48,7 +48,7 @@ TEST(FileIntake, ASecondBootGivesOnlyWhatTheFirstCouldNot) {
   intake.on_notice({Kind::kFilesDone}, {});
   EXPECT_TRUE(intake.has_all());
   EXPECT_EQ(sink.text, "folder()0 folder/a(new)3 a(top)3 folder/b(saved)5 ");
-  EXPECT_TRUE(intake.warnings().empty());
+  EXPECT_TRUE(intake.losses().empty());
 }
 
 TEST(FileIntake, AFileThatAKernelStopsInIsEndedAndNamed) {
@@ -62,7 +62,7 @@ TEST(FileIntake, AFileThatAKernelStopsInIsEndedAndNamed) {
   give(intake, 0, "other", "x");
   intake.on_notice({Kind::kFilesDone}, {});
   EXPECT_EQ(sink.text, "log(12)2 other(x)1 ");
-  EXPECT_THAT(intake.warnings(), ElementsAre(HasSubstr("only the start of its file log")));
+  EXPECT_THAT(intake.losses(), ElementsAre(HasSubstr("only the start of its file log")));
 }
 
 }  // namespace
