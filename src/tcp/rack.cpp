@@ -54,11 +54,14 @@ std::optional<Scoreboard::Number> Rack::oldest_original(const Scoreboard& board)
   return std::nullopt;
 }
 
+bool Rack::is_in_flight(const Copy& copy, const Scoreboard& board) {
+  return copy.number >= board.first() && board[copy.number].resent && board[copy.number].sent_at == copy.sent_at;
+}
+
 std::optional<Scoreboard::Number> Rack::oldest_copy(const Scoreboard& board) {
   for (; !copies_.empty(); copies_.pop_front()) {
-    const auto [sent_at, number] = copies_.front();
-    if (number >= board.first() && board[number].resent && board[number].sent_at == sent_at) {
-      return number;
+    if (is_in_flight(copies_.front(), board)) {
+      return copies_.front().number;
     }
   }
   return std::nullopt;
@@ -66,18 +69,36 @@ std::optional<Scoreboard::Number> Rack::oldest_copy(const Scoreboard& board) {
 
 Instant Rack::detect_losses(Instant now, Scoreboard& board, const RoundTrip& round_trip, bool in_recovery) {
   const Duration patience = latest_sample_ + allowance(board, round_trip, in_recovery);
-  Instant next_due = kNever;
+  bool has_suspects = false;
   for (const auto oldest : {&Rack::oldest_original, &Rack::oldest_copy}) {
     for (auto number = (this->*oldest)(board); number && is_overtaken(board[*number]);
          number = (this->*oldest)(board)) {
-      if (const Instant due = board[*number].sent_at + patience; due > now) {
-        next_due = std::min(next_due, due);
+      if (board[*number].sent_at + patience > now) {
+        has_suspects = true;
         break;
       }
       board.mark_lost(*number);
     }
   }
-  return next_due;
+  return has_suspects ? last_suspect_sent_at(board) + patience : kNever;
+}
+
+Instant Rack::last_suspect_sent_at(const Scoreboard& board) const {
+  Instant last = Instant::min();
+  for (auto number = next_original_; number < board.end(); number += std::max(board[number].sacked_run, 1U)) {
+    if (const SentSegment& segment = board[number]; !segment.is_sacked() && !segment.lost && !segment.resent) {
+      if (!is_overtaken(segment)) {
+        break;
+      }
+      last = std::max(last, segment.sent_at);
+    }
+  }
+  for (auto copy = copies_.begin(); copy != copies_.end() && copy->sent_at <= newest_sent_at_; ++copy) {
+    if (is_in_flight(*copy, board) && is_overtaken(board[copy->number])) {
+      last = std::max(last, copy->sent_at);
+    }
+  }
+  return last;
 }
 
 }  // namespace simclock::tcp

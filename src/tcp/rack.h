@@ -27,7 +27,7 @@ class Rack {
   // Whether anything has been delivered, or given back, since the last call.
   bool take_news() { return std::exchange(has_news_, false); }
   void note_news() { has_news_ = true; }
-  // Marks what is lost. Returns when the next suspect's time is up, or kNever.
+  // Marks what is lost. Returns when the last suspect's time is up, or kNever.
   Instant detect_losses(Instant now, Scoreboard& board, const RoundTrip& round_trip, bool in_recovery);
   // The round trip of the latest delivery.
   [[nodiscard]] Duration latest_sample() const { return latest_sample_; }
@@ -41,7 +41,9 @@ class Rack {
   [[nodiscard]] Duration allowance(const Scoreboard& board, const RoundTrip& round_trip, bool in_recovery) const;
   [[nodiscard]] bool is_overtaken(const SentSegment& segment) const;
   std::optional<Scoreboard::Number> oldest_original(const Scoreboard& board);
+  static bool is_in_flight(const Copy& copy, const Scoreboard& board);
   std::optional<Scoreboard::Number> oldest_copy(const Scoreboard& board);
+  [[nodiscard]] Instant last_suspect_sent_at(const Scoreboard& board) const;
 
   // First transmissions leave in the scoreboard's order and copies in this queue's, so each is passed only once.
   Scoreboard::Number next_original_ = 0;

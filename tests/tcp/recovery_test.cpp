@@ -148,6 +148,19 @@ TEST_F(Losses, ReorderingIsUndoneAndThenTolerated) {
   EXPECT_EQ(client.retransmits, 1);
 }
 
+// The third is reported at 112 ms, and the second's time is up at 114.5. Linux adds 2 ms, rounds up, and fires a tick
+// late.
+TEST_F(Losses, TheTimerForSuspectsWaitsForTheLastOfThem) {
+  open();
+  client.tcp.set_options(now, {.no_delay = true});
+  client.meddle = lose_data({1, 2});
+  ASSERT_TRUE(client.send(segments(1)));
+  run_for(2ms);
+  ASSERT_TRUE(client.send(segments(2)));
+  run_for(1s);
+  EXPECT_THAT(times_of_segment(1), ElementsAre(100, 118));
+}
+
 class ADelaySpike : public Losses, public testing::WithParamInterface<int> {};
 
 TEST_P(ADelaySpike, IsUndone) {
