@@ -46,8 +46,8 @@ Graph graph_of(const Network& network) {
 void divide_among_paths(std::vector<BackgroundFlow::Step>& steps, size_t routers) {
   std::vector<long double> paths_from(routers);
   paths_from[steps.back().to] = 1;
-  for (auto step = steps.rbegin(); step != steps.rend(); ++step) {
-    paths_from[step->from] += paths_from[step->to];
+  for (size_t place = steps.size(); place-- > 0;) {
+    paths_from[steps[place].from] += paths_from[steps[place].to];
   }
   if (std::isinf(paths_from[steps.front().from])) {
     throw InputError("there are too many shortest paths to count; give each part of the way an entry of its own");
