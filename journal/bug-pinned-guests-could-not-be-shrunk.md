@@ -10,4 +10,5 @@
 
 **Test:** `test_a_failure_with_pinned_guests_is_repeated_and_shrunk`.
 
-**Failed tries and cost:** none.
+**Failed tries and cost:** none. In one of 20 loops of the test on a crowded machine, a trial's local agent reset its connection and said nothing, so `shrink` ended with status 1.
+The cause was not found, and 25 more shrinks did not repeat it.
