@@ -188,6 +188,24 @@ TEST(ChangedHosts, ADrainedOneKeepsNoCheckpointAndIsRememberedThoughNoFileListsI
   });
 }
 
+TEST(ChangedHosts, GuestsLeaveTheSparesOnceTheirHostIsBack) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.intervals = 60;
+    schedule.guests.time_for_interval = 2s;
+    schedule.cluster_file = cluster_file_of({0}) + "spares: ['host1:7400', 'host2:7400']\n";
+    schedule.settings.spares = {1, 2};
+    Command& run = schedule.run();
+    await_saving(schedule, 3);
+    schedule.crash(0);
+    await_saving(schedule, 2);
+    schedule.start_agent(0);
+    schedule.run_for(30s);
+    EXPECT_TRUE(schedule.has_workers(0) && !schedule.has_workers(1) && !schedule.has_workers(2));
+    schedule.expect_saved_to_the_end(run);
+  });
+}
+
 TEST(ChangedHosts, AMemberIsKnownByItsDiskAtADrainedHostsAddress) {
   for_each_seed(6, [](uint64_t) {
     Schedule schedule(4, 4);

@@ -78,6 +78,24 @@ TEST(Takeovers, AreNotUndoneByTheVerdictOfTheCoordinatorThatWasDeposed) {
   });
 }
 
+TEST(Takeovers, EndOnceTooManyHaveKilledTheirAgents) {
+  for_each_seed(3, [](uint64_t) {
+    Schedule schedule(3, 3);
+    detach_and_save(schedule);
+    schedule.on_order = [&](const Order&) {
+      const HostId host = std::ranges::find(schedule.hosts, &schedule.world.machine()) - schedule.hosts.begin();
+      schedule.after(0s, [&, host] { schedule.kill_agent(host); });
+      schedule.after(100ms, [&, host] { schedule.start_agent(host); });
+    };
+    schedule.run_for(1min);
+    const Summary& attached = schedule.finish(attach(schedule));
+    EXPECT_EQ(attached.status, "failed");
+    EXPECT_THAT(attached.reason, HasSubstr("as soon as they coordinate"));
+    schedule.on_order = [](const Order&) {};
+    schedule.expect_saved_to_the_end(schedule.resume());
+  });
+}
+
 TEST(Takeovers, SoonFollowACoordinatorThatOnlyAMinorityHears) {
   for_each_seed(6, [](uint64_t) {
     Schedule schedule(5, 5);

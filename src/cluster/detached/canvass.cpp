@@ -84,7 +84,7 @@ std::optional<size_t> Canvass::successor() const {
   const auto demerit = [this](size_t position) {
     const CaretakerNews& news = answers_.at(position);
     const Setbacks setbacks = setbacks_of(news);
-    return std::pair(setbacks.failures + setbacks.waits, news.is_draining);
+    return std::pair(setbacks.failures + setbacks.waits + setbacks.deaths, news.is_draining);
   };
   std::optional<size_t> best;
   for (const auto& [seat, voter] : seat_voters(ledger_.electorates.back(), voters_of(votes_))) {
@@ -107,10 +107,15 @@ std::optional<std::string> Canvass::hindrance() const {
 
 std::optional<std::string> Canvass::lasting_failure() const {
   uint32_t tries = 0;
+  uint32_t deaths = 0;
   for (const auto& [position, news] : answers_) {
     tries += setbacks_of(news).failures;
     if (tries >= kMostFailedTries) {
       return news.setbacks.reason;
+    }
+    deaths += setbacks_of(news).deaths;
+    if (deaths >= kMostDeaths) {
+      return "hosts keep failing as soon as they coordinate the run; their agents may lack the memory for that";
     }
   }
   return std::nullopt;

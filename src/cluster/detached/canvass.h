@@ -13,6 +13,8 @@ namespace simclock::cluster {
 class Canvass {
  public:
   static constexpr uint32_t kMostFailedTries = 4;
+  // More, since hosts also die for reasons of their own.
+  static constexpr uint32_t kMostDeaths = 16;
 
   explicit Canvass(std::map<size_t, CaretakerNews> answers = {});
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/on_exit.h"
+#include "cluster/detached/tries_file.h"
 #include "cluster/protocol/lineage.h"
 #include "cluster/transport/mailbox.h"
 #include "records/store/folder_tree.h"
@@ -36,10 +37,11 @@ CustodyChange unless_deposed(uint32_t coordinator, std::function<Custody(const C
 
 }  // namespace
 
-Caretaker::Caretaker(Agent& agent, std::string run)
+Caretaker::Caretaker(Agent& agent, std::string run, Setbacks setbacks)
     : agent_(agent),
       run_(std::move(run)),
       deputys_folder_(run_folder(agent.data_folder(), run_) / kDeputysFolder),
+      setbacks_(std::move(setbacks)),
       hosts_{agent.key(), run_} {}
 
 Seat Caretaker::seat() const {
@@ -211,7 +213,10 @@ void Caretaker::take_over(const Canvass& found) {
   AddressBook hosts{hosts_.key, run_, hosts_.addresses, hosts_.host_timeout};
   hosts.coordinators_disk = own.disk;
   std::unique_lock lock(mutex_);
-  deputy_ = std::make_unique<Deputy>(deputys_folder_, std::move(hosts), found.ledger());
+  const Instant final_until = found.ledger().final_until();
+  const Setbacks if_it_dies{.deaths = 1 + (setbacks_.final_until >= final_until ? setbacks_.deaths : 0),
+                            .final_until = final_until};
+  deputy_ = std::make_unique<Deputy>(deputys_folder_, std::move(hosts), found.ledger(), if_it_dies);
   deputys_term_ = found.ledger().custody.term;
   is_stopping_ = false;
   asked_at_ = {};
@@ -309,10 +314,16 @@ bool Caretakers::coordinates(const std::string& run) {
 
 Caretaker* Caretakers::inform(const std::string& run, const Seat& seat) {
   std::unique_lock lock(mutex_);
-  if (!seat.vote.ledger().custody.is_with_hosts() && !by_run_.contains(run)) {
-    return nullptr;
+  Setbacks setbacks;
+  if (!by_run_.contains(run)) {
+    if (!seat.vote.ledger().custody.is_with_hosts()) {
+      return nullptr;
+    }
+    lock.unlock();
+    setbacks = noted_setbacks(run_folder(agent_.data_folder(), run));
+    lock.lock();
   }
-  Caretaker& caretaker = by_run_.try_emplace(run, agent_, run).first->second;
+  Caretaker& caretaker = by_run_.try_emplace(run, agent_, run, std::move(setbacks)).first->second;
   lock.unlock();
   caretaker.note(seat);
   return &caretaker;

@@ -11,11 +11,10 @@
 
 namespace simclock::cluster {
 
-// One host's watch over a run that has been left to its hosts: it sees to it that one of them coordinates. It keeps
-// nothing on disk, and goes by the ledgers alone.
+// One host's watch over a run that has been left to its hosts: it sees to it that one of them coordinates.
 class Caretaker {
  public:
-  Caretaker(Agent& agent, std::string run);
+  Caretaker(Agent& agent, std::string run, Setbacks setbacks);
 
   // Any thread may call these three. The first begins the watch, if the host's ledger calls for one.
   void note(const Seat& seat);

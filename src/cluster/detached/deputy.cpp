@@ -1,19 +1,23 @@
 #include "cluster/detached/deputy.h"
 
+#include "base/on_exit.h"
 #include "cluster/coordinator/commands.h"
+#include "cluster/detached/tries_file.h"
 
 namespace simclock::cluster {
 
 Duration calendar_time() { return std::chrono::system_clock::now().time_since_epoch(); }
 
-Deputy::Deputy(std::filesystem::path folder, AddressBook hosts, const Ledger& newest)
+Deputy::Deputy(std::filesystem::path folder, AddressBook hosts, const Ledger& newest, const Setbacks& if_it_dies)
     : folder_(std::move(folder)),
       began_(newest.custody.began),
       host_timeout_(newest.charter.settings.host_timeout),
       result_(std::async(std::launch::async, &Deputy::coordinate, this, std::move(hosts),
-                         newest.version.epoch.number == newest.custody.since)) {}
+                         newest.version.epoch.number == newest.custody.since, if_it_dies)) {}
 
-Summary Deputy::coordinate(const AddressBook& hosts, bool is_handed_over) try {
+Summary Deputy::coordinate(const AddressBook& hosts, bool is_handed_over, const Setbacks& if_it_dies) try {
+  const OnExit returned([this] { strike_try(folder_.parent_path()); });
+  note_try(folder_.parent_path(), if_it_dies);
   const Invocation invocation{.results = folder_,
                               .cluster_file = folder_,
                               .observer = {std::bind_front(&Deputy::note, this), [](const std::string&) {}},

@@ -17,7 +17,7 @@ Duration calendar_time();
 class Deputy {
  public:
   // `newest` is the ledger that calls for it.
-  Deputy(std::filesystem::path folder, AddressBook hosts, const Ledger& newest);
+  Deputy(std::filesystem::path folder, AddressBook hosts, const Ledger& newest, const Setbacks& if_it_dies);
   Deputy(const Deputy&) = delete;
   // Ends it without a checkpoint.
   ~Deputy() { interrupts_ = kInterruptsToEndAtOnce; }
@@ -32,7 +32,7 @@ class Deputy {
   [[nodiscard]] std::optional<Summary> result() const;
 
  private:
-  Summary coordinate(const AddressBook& hosts, bool is_handed_over);
+  Summary coordinate(const AddressBook& hosts, bool is_handed_over, const Setbacks& if_it_dies);
   void note(ProgressLine line, Summary summary);
 
   std::filesystem::path folder_;

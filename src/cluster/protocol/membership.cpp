@@ -29,6 +29,15 @@ std::optional<std::string> why_too_few(const Hosts& hosts, const Team& team) {
   return std::nullopt;
 }
 
+// Spares have guests, though every other host is back.
+bool can_relieve_spares(const Team& team) {
+  const std::vector<ListedHost>& hosts = team.io.charter().hosts;
+  const auto is_spare = [&](HostId host) { return host < hosts.size() && hosts[host].is_spare; };
+  const auto is_missing = [&](const auto& each) { return !is_spare(each.first) && !team.members.contains(each.first); };
+  return std::ranges::any_of(team.runners, is_spare) &&
+         std::ranges::none_of(undrained_hosts(team.io.charter()), is_missing);
+}
+
 }  // namespace
 
 void set_aside_leavers(Team& team, Roster& roster, WallTime now) {
@@ -118,7 +127,8 @@ void Membership::consider_moving_guests(WallTime now) try {
     return is_awaited || now >= roster_.of(host).trusted_from + rest;
   };
   if (std::erase_if(newcomers_, is_ready) > 0 &&
-      team_.io.hosts_worth_using(team_.members, driver_.proposal().manifest) > team_.runners.size()) {
+      (can_relieve_spares(team_) ||
+       team_.io.hosts_worth_using(team_.members, driver_.proposal().manifest) > team_.runners.size())) {
     driver_.stay_at_next_checkpoint();
     if (is_awaited) {
       driver_.checkpoint_soon();

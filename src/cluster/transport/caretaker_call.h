@@ -32,11 +32,12 @@ struct CaretakerCall {
 // A host's own tries to coordinate, since the run last got further.
 struct Setbacks {
   uint32_t failures = 0;
-  uint32_t waits = 0;  // For hosts that were away, which is no failure.
+  uint32_t waits = 0;   // For hosts that were away, which is no failure.
+  uint32_t deaths = 0;  // Of its agent, in the midst of one.
   Instant final_until;
   Version version;  // Of the newest ledger, after the last of them.
   std::string reason;
-  SIMCLOCK_FIELDS(failures, waits, final_until, version, reason)
+  SIMCLOCK_FIELDS(failures, waits, deaths, final_until, version, reason)
 };
 
 struct CaretakerNews {
