@@ -40,3 +40,5 @@ The hosts' data is of format 7. A vote is about 50 bytes longer for each host. A
 - We took seals to be short-lived, and hashed the new parts into all of them. But logs hold sealed ledgers, so 0.8.0's sample, without its votes, gave 100 ms of 400. A ledger without a charter now has its old seal.
 - `hosts` asked one agent after another. Two dead ones used up its whole patience, and a drain that had worked was called a dead run. It now asks those that a canvass has found at work.
 - `stop` took its epoch's number from a canvass that had waited 5 s for dead hosts. Deputies that were taking turns at waiting had outbid it by then, in 2 seeds of 60. It now bids once more.
+- That change counted every answer to the ledger as a yes, so a `stop` that was outbid at the last step reported success. `Detached.AStoppedRunStaysSoWhoeverMissedIt` met it ten minutes later, when
+  another change had shifted its seeds. `Commands.AStopThatIsOutbidAfterItsPromisesIsNotCommitted` now forces that order.

@@ -1,6 +1,8 @@
 // What a takeover must remember, and what commands and deposed coordinators must not do to a detached run.
 
 #include "base/error.h"
+#include "cluster/detached/onlooker.h"
+#include "cluster/transport/wire.h"
 #include "schedules/operating.h"
 
 namespace simclock::schedules {
@@ -180,6 +182,26 @@ TEST(Commands, AStopThatIsSuspendedNeitherAwaitsNorEndsTheNextTerm) {
     const bool has_stopped_it = schedule.finish(stopping).status == "done";
     schedule.guests.gate = kNever;
     EXPECT_EQ(schedule.finish(attach(schedule)).status, has_stopped_it ? "interrupted" : "completed");
+  });
+}
+
+TEST(Commands, AStopThatIsOutbidAfterItsPromisesIsNotCommitted) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    detach_and_save(schedule);
+    schedule.finish(schedule.start_command(nullptr, [](const Invocation& invocation) {
+      Onlooker onlooker(invocation.cluster_file, {}, kRun);
+      int decisions = 0;
+      const auto outbid_at_second = [&](const Ledger& ledger) {
+        for (HostId host = 0, rivals = ++decisions == 2 ? 3 : 0; host < rivals; ++host) {
+          hear<Vote>(*onlooker.hosts().call(host, Ballot{{100, 1}}, {}), {5s});
+        }
+        return std::optional(ledger.custody.ended_with({}));
+      };
+      EXPECT_EQ(onlooker.commit({7, outbid_at_second}), CustodyChange::Result::kNoQuorum);
+      return Summary{};
+    }));
+    schedule.expect_saved_to_the_end(attach(schedule));
   });
 }
 

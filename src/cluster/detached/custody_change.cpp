@@ -80,7 +80,8 @@ CustodyChange::Result CustodyChange::commit(const AddressBook& hosts, const Canv
   ledger.custody = std::move(*custody);
   ledger.custody.since = epoch.number;
   ledger.ancestors.push_back(std::exchange(ledger.version, {epoch, 1}));
-  const auto accepted = put_to_vote({epoch, history}, audience_of(ledger, promises), hosts, found, stop);
+  auto accepted = put_to_vote({epoch, history}, audience_of(ledger, promises), hosts, found, stop);
+  std::erase_if(accepted, [&](const auto& each) { return each.second.version() != ledger.version; });
   return lacking_quorum(ledger, accepted, Candidate::kIncumbent) ? Result::kNoQuorum : Result::kCommitted;
 }
 
