@@ -209,6 +209,18 @@ TEST(Saving, ASlowResultsDiskLosesNothingOfARunThatDoesNotRepeat) {
   });
 }
 
+TEST(Saving, AHostThatIsNeededIsAwaitedHoweverOftenItHasFailedBetweenCommits) {
+  for_each_seed(3, [](uint64_t) {
+    Schedule schedule(2, 2);
+    Command& run = run_one_guest(schedule);
+    for (size_t faults = 1; faults <= 7; ++faults) {
+      schedule.hosts[0]->disk.syncs_to_fail = 1;
+      schedule.run_until([&] { return !run.is_alive() || run.summary.recoveries.size() >= faults; });
+      ASSERT_TRUE(saves_more(schedule, run, 2, 1min)) << run.summary.reason;
+    }
+  });
+}
+
 TEST(Requests, AHostThatReachesNoOtherIsRefused) {
   for_each_seed(4, [](uint64_t) {
     Schedule schedule(3, 3);

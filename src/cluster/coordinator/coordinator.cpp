@@ -19,6 +19,7 @@ namespace {
 
 constexpr Duration kTickEvery = 10ms;
 constexpr int kRestPerReview = 20;
+constexpr Duration kLookAtDisksEvery = 500ms;
 // A reader waits for one host at a time, so with few of them a commit would wait for many hosts in turn.
 constexpr size_t kReaders = 256;
 // A tick looks at every host several times.
@@ -188,6 +189,8 @@ void Coordinator::connect(Beginning& beginning) {
     if (!contacts[host].channel) {
       // One that has left is not awaited.
       on_rejected(host, beginning.hosts.hosts[host].has_left ? "" : contacts[host].problem);
+    } else {
+      leader_.on_surveyed(host, contacts[host].facts.inventory);
     }
   }
   desk_.open(beginning.hosts, join_of(0, beginning), std::move(contacts));
@@ -215,7 +218,7 @@ void Coordinator::loop(const std::function<int()>& interrupts) {
         watch_guests();
         stop_if_there();
         watch_balance(now);
-        watch_disks();
+        watch_disks(now);
         for (const int asked = interrupts(); interrupts_seen < asked; ++interrupts_seen) {
           interrupt();
         }
@@ -271,7 +274,10 @@ void Coordinator::watch_balance(WallTime now) {
   }
   const auto sketch = [&](const Measurements& measured) {
     return while_reporting(
-        [&] { return plan_source_.sketch(situation(driver->team().members, driver->proposal().manifest), measured); },
+        [&] {
+          return plan_source_.sketch_move(situation(driver->team().members, driver->proposal().manifest), measured,
+                                          driver->plan());
+        },
         Permits::kGoOn);
   };
   if (auto measured = balancer_.review(now, sketch)) {
@@ -284,19 +290,25 @@ void Coordinator::watch_balance(WallTime now) {
 }
 
 // Guests move by a checkpoint, so waiting until none fits would cost all that the run does meanwhile.
-void Coordinator::watch_disks() {
+// Large guests' checkpoints are minutes apart, so it also looks between them.
+void Coordinator::watch_disks(WallTime now) {
   const EpochDriver* driver = leader_.driver();
-  if (driver == nullptr || driver->finishing() || driver->lacked_room()) {
+  if (driver == nullptr || driver->finishing() || driver->lacked_room() || driver->checkpointing()) {
     return;
   }
   const CheckpointManifest& latest = driver->proposal().manifest;
-  if (latest.id.epoch == driver->team().epoch && std::exchange(disks_seen_at_, latest.id) != latest.id &&
-      while_reporting(
+  const bool is_new = latest.id.epoch == driver->team().epoch && std::exchange(disks_seen_at_, latest.id) != latest.id;
+  const bool has_run_on = reporter_.board().clock().value_or(kStart) > latest.id.at;
+  if (!is_new && (now < next_look_at_disks_ || !has_run_on || !driver->can_checkpoint())) {
+    return;
+  }
+  if (while_reporting(
           [&] { return plan_source_.is_filling_unevenly(situation(driver->team().members, latest), driver->plan()); },
           Permits::kGoOn)) {
     reporter_.on_move("leaves the fullest disk more room");
     leader_.replan();
   }
+  next_look_at_disks_ = now + std::max<Duration>(kLookAtDisksEvery, kRestPerReview * (WallClock::now() - now));
 }
 
 void Coordinator::fail_later(const std::exception& error) {

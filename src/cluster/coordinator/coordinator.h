@@ -63,7 +63,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   void watch_guests();
   void stop_if_there();
   void watch_balance(WallTime now);
-  void watch_disks();
+  void watch_disks(WallTime now);
   [[nodiscard]] PlanSource::Situation situation(const Hosts& members, const CheckpointManifest& from) const {
     return {members, leader_.stocks(), from, leader_.roster().barred()};
   }
@@ -109,6 +109,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   Balancer balancer_;
   WallTime next_review_;
   CheckpointId disks_seen_at_;
+  WallTime next_look_at_disks_;
   bool adopts_ = false;
   Hosts asked_to_join_;
   bool has_proposed_ = false;

@@ -182,10 +182,18 @@ engine::Plan PlanSource::plan(const Situation& situation) {
   return plan;
 }
 
-engine::Plan PlanSource::sketch(const Situation& situation, const std::optional<Measurements>& measured) const {
+engine::Plan PlanSource::sketch(const Situation& situation) const { return planner_.get()->sketch(request(situation)); }
+
+engine::Plan PlanSource::sketch_move(const Situation& situation, const Measurements& measured,
+                                     const engine::Plan& present) const {
   engine::PlanRequest what_if = request(situation);
-  apply(measured.value_or(measured_), settings_.core_limit, busy_at_first_, what_if);
-  return planner_.get()->sketch(what_if);
+  apply(measured, settings_.core_limit, busy_at_first_, what_if);
+  engine::Plan faster = planner_.get()->sketch(what_if);
+  if (engine::Room(what_if, faster.workers).checkpoint_fill() >
+      std::max(engine::kComfortableFill, engine::Room(what_if, present.workers).checkpoint_fill())) {
+    faster.workers = present.workers;
+  }
+  return faster;
 }
 
 }  // namespace simclock::cluster

@@ -53,7 +53,10 @@ class PlanSource {
   [[nodiscard]] engine::Plan plan(const Situation& situation);
   // Books the cores of the plan before the last again.
   void take_back_plan();
-  [[nodiscard]] engine::Plan sketch(const Situation& situation, const std::optional<Measurements>& measured = {}) const;
+  [[nodiscard]] engine::Plan sketch(const Situation& situation) const;
+  // For speed. It keeps the guests where they are if moving them would crowd a disk.
+  [[nodiscard]] engine::Plan sketch_move(const Situation& situation, const Measurements& measured,
+                                         const engine::Plan& present) const;
   [[nodiscard]] bool has_room_to_rehearse(const Situation& situation, const engine::Plan& plan) const;
   [[nodiscard]] bool can_make_room_for_checkpoints(const Situation& situation, const engine::Plan& present) const;
   // Whether checkpoints still fit, but some host's guests could not double, and another plan would be much emptier.

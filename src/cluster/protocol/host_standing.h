@@ -33,7 +33,8 @@ struct HostStanding {
   WallTime welcome_from;
   WallTime trusted_from;
   Backoff probation;
-  Backoff troubles;  // That it has reported itself.
+  Backoff troubles;     // That it has reported itself.
+  Instant troubled_at;  // How far the run was final at the last of those.
 
   bool was_asked_for = false;  // The user has added it, and it has yet to be offered guests.
   bool is_leaving = false;

@@ -105,6 +105,7 @@ void Leader::resume(std::optional<Instant> reached, std::optional<History> recal
   }
   // Asking for promises would stop a coordinator that is doing well on the other side of a partition.
   if (const auto reason = lacking_quorum(newest->ledger, votes_at_start_)) {
+    note_lack_of_copies(files_at_start_, newest->ledger);
     return fail_for({Obstacle::Kind::kNoMajority, *reason}, "");
   }
   if (const auto objection = objection_to(newest->ledger)) {
@@ -133,6 +134,7 @@ void Leader::call_election(bool keeps_workers) {
   }
   cut_search_.reset();
   votes_at_start_.clear();
+  files_at_start_ = {};
   // A rehearsal has one chance of being elected. Any other epoch's Prepare ends it.
   if (rehearsal_ && (rehearsal_->team().epoch == epoch_ || rehearsal_->team().epoch.number != highest_epoch_)) {
     rehearsal_.reset();
@@ -298,7 +300,11 @@ void Leader::leave_out(const LeaveOut& decision, bool was_plain) {
   if (will_recur) {
     rest = std::max(RetryPolicy::kLeastRestAfterTrouble, roster_.of(host).troubles.strike(rest, 1min, now_));
     // Hosts that come back only to fail again must not keep the run waiting for ever.
-    rested_at_ = awaiting_.empty() ? now_ + RetryPolicy::kLeastRestAfterTrouble : rested_at_;
+    const Instant reached = scene().history != nullptr ? scene().history->ledger.final_until() : kStart;
+    const bool has_served = std::exchange(roster_.of(host).troubled_at, reached) < reached;
+    rested_at_ = awaiting_.empty()
+                     ? std::max(rested_at_, now_ + (has_served ? rest : RetryPolicy::kLeastRestAfterTrouble))
+                     : rested_at_;
   }
   if (!roster_.is_connected(host)) {
     return;
@@ -385,6 +391,12 @@ std::optional<CopyCount> Leader::count_copies() const {
   return copies_left_ ? CopyCount{*copies_left_, 1} : driver_ ? driver_->count_copies() : std::nullopt;
 }
 
+void Leader::note_lack_of_copies(const Holdings& holdings, const Ledger& ledger) {
+  if (const auto count = holdings.count_copies(ledger, std::identity{}); count && count->hosts < policy_.copies) {
+    note_copies_left(count->hosts);
+  }
+}
+
 void Leader::interrupt() {
   if (interrupted_at_) {
     return end({Verdict::Kind::kInterrupted, "interrupted twice, so without a last checkpoint"});
@@ -463,10 +475,7 @@ void Leader::advance_election(const Election& election) {
   std::optional<History> history =
       has_proposed ? latest_ : newest_history(election.votes(), latest_ ? latest_ : recalled_);
   compare_histories(history ? history->ledger : Ledger{}, election.votes());
-  if (const auto count = history ? election.holdings().count_copies(history->ledger, std::identity{}) : std::nullopt;
-      count && count->hosts < policy_.copies) {
-    note_copies_left(count->hosts);
-  }
+  note_lack_of_copies(election.holdings(), history ? history->ledger : Ledger{});
   if (const auto objection = history && !latest_ ? objection_to(history->ledger) : std::nullopt) {
     end(*objection);
   }

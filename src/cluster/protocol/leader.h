@@ -41,6 +41,9 @@ class Leader {
   // `vote` is what the host had on its disk when it was reached.
   void on_connected(HostId host, uint32_t machine, const Vote& vote);
 
+  // Before `resume`.
+  void on_surveyed(HostId host, const Inventory& files) { files_at_start_.claim(host, files); }
+
   // A host could not be reached, or could not join. `problem` is empty for a number that no listed host has.
   void on_refused(HostId host, const std::string& problem) {
     roster_.of(host).is_listed |= !problem.empty();
@@ -104,6 +107,7 @@ class Leader {
   void act(const Decision& decision);
   void leave_out(const LeaveOut& decision, bool was_plain);
   void note_copies_left(uint32_t copies) { copies_left_ = std::min(copies, copies_left_.value_or(copies)); }
+  void note_lack_of_copies(const Holdings& holdings, const Ledger& ledger);
   void note_fault(const std::string& lost, const std::string& cause, WallTime since);
   // And for how long they have been.
   [[nodiscard]] std::pair<Hosts, Duration> awaited_voters() const;
@@ -142,6 +146,7 @@ class Leader {
   std::optional<Verdict> verdict_;
 
   std::map<HostId, Vote> votes_at_start_;
+  Holdings files_at_start_;
   uint32_t highest_epoch_ = policy_.epochs_used;
   Epoch epoch_;
   WallTime epoch_began_;

@@ -34,6 +34,9 @@ Decision RoomPolicy::on_shortage(const EpochDriver& driver, const Shortage& shor
     roster_.of(host).stalls.stop_avoiding();
     shortages_.start_over();
   }
+  if (driver.proposal().ledger.checkpoint.epoch == driver.team().epoch && !driver.proposal().manifest.pieces.empty()) {
+    shortages_.forget_last();
+  }
   const bool is_hopeless = shortages_.is_hopeless(shortage, shown_until);
   if (is_hopeless && is_of_guests && roster_.lift_bars(shown_until)) {
     shortages_.start_over();

@@ -40,6 +40,9 @@ class Shortages {
            (last && (is_of_guests ? is_overfull_ : last->of == shortage.of && last->host == shortage.host));
   }
 
+  // The epoch has got as far as a checkpoint, so the last shortage was overcome.
+  void forget_last() { before_this_epoch_.reset(); }
+
   // Room has been made in another way.
   void start_over() { *this = {}; }
 

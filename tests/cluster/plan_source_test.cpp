@@ -1,0 +1,68 @@
+#include "cluster/coordinator/plan_source.h"
+
+#include <gtest/gtest.h>
+
+#include "cluster/protocol/shortages.h"
+#include "scenario/load.h"
+
+namespace simclock::cluster {
+namespace {
+
+constexpr uint64_t kMegabyte = 1'000'000;
+
+// Of sixteen guests on four hosts, three are busy. It is fastest to heap the others on one host.
+size_t most_guests_after_a_move(uint64_t disk_bytes) {
+  const scenario::Scenario scenario =
+      scenario::parse_scenario("{duration: 1s, guests: {g: {count: 16, run: /bin/true, access: {latency: 20ms}}}}");
+  const RunSettings settings{.placement = engine::Placement::kSpread};
+  PlanSource source(scenario, settings);
+  source.start_planner(false);
+  const Hosts members{0, 1, 2, 3};
+  StockBook stocks;
+  for (const HostId host : members) {
+    Facts facts;
+    facts.capacity.cores = 1;
+    facts.capacity.machine = host;
+    facts.capacity.memory_bytes = 10'000 * kMegabyte;
+    source.note_host(host, facts);
+    Stock stock;
+    stock.disk = host;
+    stock.disk_free_bytes = stock.disk_size_bytes = disk_bytes;
+    stock.memory_free_bytes = facts.capacity.memory_bytes;
+    for (GuestId guest = 4 * host; guest < 4 * host + 4; ++guest) {
+      stock.guests[guest] = {kMegabyte, 40 * kMegabyte};
+    }
+    stocks.note(host, stock);
+  }
+  const CheckpointManifest start;
+  const PlanSource::Situation situation{members, stocks, start, {}};
+  Measurements measured;
+  measured.guest_load.assign(16, 0.0001);
+  std::fill_n(measured.guest_load.begin(), 3, 1);
+  size_t most = 0;
+  for (const auto& worker : source.sketch_move(situation, measured, source.sketch(situation)).workers) {
+    most = std::max(most, worker.guests.size());
+  }
+  return most;
+}
+
+TEST(AMoveForSpeed, CrowdsNoDisk) {
+  EXPECT_GT(most_guests_after_a_move(100'000 * kMegabyte), 10U);
+  EXPECT_LE(most_guests_after_a_move(2'000 * kMegabyte), 8U);
+}
+
+TEST(AShortage, IsNotHopelessForOneThatWasOvercome) {
+  for (const bool was_overcome : {false, true}) {
+    Shortages shortages;
+    const Shortage shortage{0, Shortage::Of::kRecords};
+    EXPECT_FALSE(shortages.is_hopeless(shortage, kStart));
+    shortages.begin_epoch({});
+    if (was_overcome) {
+      shortages.forget_last();
+    }
+    EXPECT_NE(shortages.is_hopeless(shortage, kStart + 1h), was_overcome);
+  }
+}
+
+}  // namespace
+}  // namespace simclock::cluster

@@ -1,0 +1,38 @@
+"""What a `resume` that cannot go on leaves behind."""
+
+import os
+import shutil
+
+from support.disk_faults import DiskFault
+from support.harness import wait_for
+from support.host_folders import folder_of
+from support.lost_copies import spread, stopped_at_a_checkpoint
+from support.open_bugs import on_the_way, open_bug
+
+
+def test_a_resume_without_a_majority_claims_no_copy_that_it_found_gone(make_rig):
+    rig = make_rig(2)
+    run = stopped_at_a_checkpoint(rig, spread())
+    assert run.summary["copies"] == 2
+    shutil.rmtree(folder_of(rig, 0, run))
+    for host in rig.hosts:
+        rig.start_agent(host)
+    summary = rig.resume(run.dir).wait(1).summary
+    assert "no majority" in summary["reason"] and summary["copies"] == 1
+
+
+@open_bug("only the command that tried knows the new run's id")
+def test_a_try_at_a_new_run_that_is_killed_leaves_nothing_on_the_hosts(simclock, make_rig):
+    with on_the_way():
+        rig = make_rig(2)
+        run = stopped_at_a_checkpoint(rig, spread())
+        rig.start_agent(0)
+        fault = DiskFault(simclock).begin("sync", "*/vote.partial")
+        rig.start_agent(1, fault.wrapper)
+        trying = rig.resume(run.dir, as_new_run=True, host_timeout="1h")
+        wait_for(lambda: fault.has_struck, "the new run's election")
+        trying.process.kill()
+        trying.wait(None)
+        fault.end()
+        rig.resume(run.dir).wait()
+    assert os.listdir(rig.data(0) / "runs") == [run.summary["run"]]
