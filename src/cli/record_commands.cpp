@@ -14,12 +14,15 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/run_display.h"
+#include "cluster/results/kept_setup.h"
+#include "cluster/store/setup.h"
 #include "records/analysis/audit/audit.h"
 #include "records/analysis/diff.h"
 #include "records/analysis/exports.h"
 #include "records/analysis/log_lines.h"
 #include "records/analysis/summary.h"
 #include "records/analysis/text.h"
+#include "records/store/drawn_scenario.h"
 #include "report/report.h"
 #include "scenario/document/spelling.h"
 #include "study/table.h"
@@ -72,6 +75,19 @@ void add_selection(CLI::App& command, Selection& selection) {
   selection.until_option = add_duration_option(command, "--until", selection.until, "Only before this virtual time");
 }
 
+// Neither `events`, `shrink` nor a replay could use these. No result rests on them, so only `verify` looks.
+void check_kept_inputs(const std::filesystem::path& results, records::Finding& whole) {
+  const auto check = [&](const char* name, const auto& is_sound) {
+    const std::filesystem::path path = records::records_folder(results) / name;
+    if (std::filesystem::exists(path) && !is_sound(read_file(path))) {
+      ++whole.problems;
+      whole.examples.insert(path.string() + " is damaged; `simclock collect` writes it again");
+    }
+  };
+  check(records::kDrawnScenarioFile, records::is_sound_drawn_scenario);
+  check(cluster::kKeptSetupFile, cluster::setup_checksum);
+}
+
 void add_verify(CLI::App& app) {
   const auto folder = std::make_shared<std::filesystem::path>();
   CLI::App* command = app.add_subcommand("verify", "Audit a run's records against every promise");
@@ -81,7 +97,8 @@ void add_verify(CLI::App& app) {
       return fmt::print("The run is starting, and has no records to audit yet.\n");
     }
     SavedRun run(*folder);
-    const records::Audit audit = records::audit(run);
+    records::Audit audit = records::audit(run);
+    check_kept_inputs(*folder, audit.findings[static_cast<size_t>(records::Check::kWhole)]);
     fmt::print("{}", records::harmless(audit.text()));
     if (!audit.passed()) {
       throw CommandFailed{};

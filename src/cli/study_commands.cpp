@@ -231,8 +231,9 @@ void run_and_tabulate(const Study& study, const std::vector<Point>& points, cons
              study.varies_only_the_seed() ? "seeds.csv" : "runs.csv", folder.string(), page.string());
   const size_t column = table.missed_column();
   if (const size_t missed = std::ranges::count_if(table.rows, [&](const auto& row) { return row[column] != "0"; })) {
-    print_warning(fmt::format("in {}, an event picked nobody or came after the end; see the column {}",
-                              counted(missed, "run"), table.heading[column]));
+    print_warning(
+        fmt::format("in {}, an event was missed; see the column {}, and the warnings in those runs' summaries",
+                    counted(missed, "run"), table.heading[column]));
   }
   if (!table.failures.empty()) {
     fmt::print("Verdict: failed. The failures are listed above the table.\n");

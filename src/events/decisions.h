@@ -36,8 +36,10 @@ struct Sighting {
 inline constexpr std::array<std::string_view, 3> kSignNotes = {"started", "ready", "completed"};
 // It notes a restart as this, and then how the process had ended.
 inline constexpr std::string_view kRestartNote = "restart: ";
-// Followed by a bit's number in a file, a space and its path; and by the wildcard of a `corrupt` that flipped nothing.
+// Followed by a bit's number in a file, a space and its path.
 inline constexpr std::string_view kFlipNote = "flipped: ";
+// One of these, and its wildcard, ends each `corrupt`.
+inline constexpr std::string_view kHitNote = "corrupted: ";
 inline constexpr std::string_view kMissNote = "missed: ";
 
 // From a sign to the cue that it completes. With a window, a packet that is due at a worker's very horizon is handed

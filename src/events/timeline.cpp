@@ -12,7 +12,7 @@ using scenario::GuestEvent;
 using scenario::GuestSettings;
 using Kind = GuestEvent::Kind;
 
-void apply(const scenario::SettingsChange& change, GuestSettings& to) {
+void apply(const scenario::SettingsChange& change, bool has_own_upload, GuestSettings& to) {
   const GuestSettings& from = change.values;
   const auto copy = [&](std::string_view key, const auto& value, auto& target) {
     if (std::ranges::find(change.keys, key) != change.keys.end()) {
@@ -28,7 +28,6 @@ void apply(const scenario::SettingsChange& change, GuestSettings& to) {
   copy("disk.writeback", from.disk.writeback, to.disk.writeback);
   copy("disk.errors", from.disk.errors, to.disk.errors);
   for (const auto link : {&GuestSettings::downlink, &GuestSettings::uplink}) {
-    copy("access.bandwidth", (from.*link).bandwidth, (to.*link).bandwidth);
     copy("access.latency", (from.*link).latency, (to.*link).latency);
     copy("access.jitter", (from.*link).jitter, (to.*link).jitter);
     copy("access.loss", (from.*link).loss, (to.*link).loss);
@@ -39,6 +38,10 @@ void apply(const scenario::SettingsChange& change, GuestSettings& to) {
   copy("access.reorder", from.downlink.reorder, to.downlink.reorder);
   copy("access.reorder_delay", from.downlink.reorder_delay, to.downlink.reorder_delay);
   copy("access.duplicate", from.downlink.duplicate, to.downlink.duplicate);
+  copy("access.bandwidth", from.downlink.bandwidth, to.downlink.bandwidth);
+  if (!has_own_upload || !change.sets(scenario::SettingsChange::kSparesUpload)) {
+    copy("access.bandwidth", from.uplink.bandwidth, to.uplink.bandwidth);
+  }
   copy("access.upload", from.uplink.bandwidth, to.uplink.bandwidth);
   copy("clock.offset", from.clock.offset, to.clock.offset);
   copy("clock.drift", from.clock.drift_ppb, to.clock.drift_ppb);
@@ -148,10 +151,11 @@ const GuestEvent& Timeline::peek(const scenario::Guest& guest) const {
   return next_fixed_at(guest) == next_at(guest) ? guest.events[next_] : guest.events.end()[coming_.begin()->place];
 }
 
-std::optional<GuestEvent> Timeline::take(const scenario::Guest& guest) {
+std::optional<Timeline::Turn> Timeline::take_turn(const scenario::Guest& guest) {
   if (std::exchange(owes_pause_, false)) {
-    return GuestEvent{.at = reached_, .kind = Kind::kPause};
+    return Turn{{.at = reached_, .kind = Kind::kPause}};
   }
+  const EventPlace place = EventPlace::of(peek(guest), guest);
   GuestEvent event = peek(guest);
   event.at = reached_ = next_at(guest);
   if (event.cued) {
@@ -160,7 +164,12 @@ std::optional<GuestEvent> Timeline::take(const scenario::Guest& guest) {
     ++next_;
   }
   const bool is_ours = event.pick == scenario::kNoPick || picked_by_.contains(event.pick);
-  return is_ours && has_effect(event) ? std::optional(event) : std::nullopt;
+  return is_ours ? std::optional(Turn{event, place, follow(event)}) : std::nullopt;
+}
+
+std::optional<GuestEvent> Timeline::take(const scenario::Guest& guest) {
+  const std::optional<Turn> turn = take_turn(guest);
+  return turn && turn->outcome == Outcome::kApplied ? std::optional(turn->event) : std::nullopt;
 }
 
 std::optional<GuestEvent> Timeline::take(const scenario::Scenario& scenario, GuestId guest, const Decisions& decisions,
@@ -173,32 +182,43 @@ std::optional<GuestEvent> Timeline::take(const scenario::Scenario& scenario, Gue
   return take(scenario.guests[guest]);
 }
 
-bool Timeline::has_effect(const GuestEvent& event) {
+Outcome Timeline::follow(const GuestEvent& event) {
+  const auto applied_if = [](bool is_so, Outcome otherwise) { return is_so ? Outcome::kApplied : otherwise; };
   switch (event.kind) {
     case Kind::kSet:
       changes_.push_back(event.value);
-      return true;
+      return Outcome::kApplied;
     case Kind::kUnset:
-      return std::erase(changes_, event.value) > 0;
+      return applied_if(std::erase(changes_, event.value) > 0, Outcome::kNothingToUndo);
     case Kind::kSignal:
     case Kind::kExec:
-      return !holds_.is_off();
-    case Kind::kRelease:
-    case Kind::kCorrupt:
-    case Kind::kMove:
-      return true;
+      return applied_if(!holds_.is_off(), Outcome::kWasOff);
+    case Kind::kKill:
+    case Kind::kCrash:
+      return applied_if(holds_.apply(event), Outcome::kWasOff);
+    case Kind::kPause: {
+      const bool is_first = holds_.apply(event);
+      return holds_.is_off() ? Outcome::kWasOff : applied_if(is_first, Outcome::kWasPaused);
+    }
+    case Kind::kStart:
+    case Kind::kResume:
+    case Kind::kRecover: {
+      const bool is_last = holds_.apply(event);
+      owes_pause_ = is_last && event.kind == Kind::kStart && holds_.is_paused();
+      return applied_if(is_last, Outcome::kNothingToUndo);
+    }
     default:
-      const bool changes_state = holds_.apply(event);
-      owes_pause_ = changes_state && event.kind == Kind::kStart && holds_.is_paused();
-      return changes_state;
+      return Outcome::kApplied;
   }
 }
 
 GuestSettings Timeline::settings(const scenario::Scenario& scenario, GuestId guest) const {
   GuestSettings settings = scenario.guests[guest].first_settings();
+  bool has_own_upload = scenario.guests[guest].unequal_uplink.has_value();
   for (const uint32_t change : changes_) {
     const Duration offset = settings.clock.offset;
-    apply(scenario.changes[change], settings);
+    apply(scenario.changes[change], has_own_upload, settings);
+    has_own_upload |= scenario.changes[change].sets("access.upload");
     // Cues may fall in any order, and a clock never goes back.
     settings.clock.offset = std::max(settings.clock.offset, offset);
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "events/decisions.h"
+#include "events/outcome_note.h"
 #include "scenario/events/holds.h"
 
 namespace simclock::events {
@@ -35,7 +36,15 @@ class Timeline {
   // Of the events whose cues have fallen, it keeps only those that a forecast is about.
   void forget_coming_decisions(const scenario::Scenario& scenario, GuestId guest);
 
-  // Moves past the next event, and gives it, with its instant, unless it changes nothing.
+  struct Turn {
+    scenario::GuestEvent event;       // With its instant.
+    std::optional<EventPlace> place;  // A pause that is given again has none.
+    // As far as the kills, pauses and crashes so far decide it.
+    Outcome outcome = Outcome::kApplied;
+  };
+  // Moves past the next event, and gives it unless its pick is another guest's.
+  std::optional<Turn> take_turn(const scenario::Guest& guest);
+  // The same, but it gives only an event that changes something.
   std::optional<scenario::GuestEvent> take(const scenario::Guest& guest);
 
   // For those who can ask what has been decided. Cues after `known_until` count as open, and picks as another guest's.
@@ -61,7 +70,7 @@ class Timeline {
   }
   [[nodiscard]] const scenario::GuestEvent& peek(const scenario::Guest& guest) const;
   [[nodiscard]] bool is_to_come(const scenario::GuestEvent& event, const scenario::Guest& guest) const;
-  bool has_effect(const scenario::GuestEvent& event);
+  Outcome follow(const scenario::GuestEvent& event);
 
   size_t next_ = 0;  // Among those with no cue.
   Instant reached_ = Instant::min();

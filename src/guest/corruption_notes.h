@@ -23,9 +23,7 @@ class CorruptionNotes {
   }
   [[nodiscard]] bool has_hit() const { return has_hit_; }
   void on_end(const scenario::Corruption& corruption) {
-    if (!std::exchange(has_hit_, false)) {
-      note_(fmt::format("{}{}", events::kMissNote, corruption.files));
-    }
+    note_(fmt::format("{}{}", std::exchange(has_hit_, false) ? events::kHitNote : events::kMissNote, corruption.files));
   }
 
  private:

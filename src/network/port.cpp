@@ -35,6 +35,8 @@ Port::Port(const scenario::Scenario& scenario, const LinkHistory& history, const
     queue.holding = std::make_unique<Holding>();
     queue.holding->events = history.events(id, decisions);
     queue.holding->spec = spec;
+    queue.holding->first_spec = &spec;
+    queue.holding->fault_salt = scenario.seed ^ scenario.fault_seed;
     queue.holding->holds_all_that_wait = queue.is_uplink && history.has_open_partition(id);
     queue.spec = &queue.holding->spec;
   }
@@ -104,6 +106,14 @@ Port::Outcome Port::send_slowly(Instant now, MutableByteView packet, PortId came
   return outcome;
 }
 
+bool Port::strikes(const scenario::LinkSpec& link, double scenario::LinkSpec::*chance) {
+  const Holding* holding = extras_->holding.get();
+  if (holding == nullptr || holding->fault_salt == 0 || link.*chance == holding->first_spec->*chance) {
+    return extras_->random.chance(link.*chance);
+  }
+  return Random(holding->fault_salt, as_text(bytes_of(extras_->random.next()))).chance(link.*chance);
+}
+
 Port::Outcome Port::propagate(const scenario::LinkSpec& link, Instant started, Instant departed, size_t size) {
   if (is_plain()) {
     return {.arrival = departed + plain_latency(), .left = started};
@@ -112,7 +122,7 @@ Port::Outcome Port::propagate(const scenario::LinkSpec& link, Instant started, I
   if (link.down) {
     return {.fate = Fate::kLinkDown, .left = started};
   }
-  if (link.loss > 0 && random.chance(link.loss)) {
+  if (link.loss > 0 && strikes(link, &scenario::LinkSpec::loss)) {
     return {.fate = Fate::kLoss, .left = started};
   }
   Instant arrival = departed + link.latency;
@@ -123,11 +133,11 @@ Port::Outcome Port::propagate(const scenario::LinkSpec& link, Instant started, I
   }
   // A link never reorders, whatever its jitter or a drop in its latency.
   arrival = extras_->last_arrival = std::max(arrival, extras_->last_arrival + 1ns);
-  if (!extras_->is_uplink && link.reorder > 0 && random.chance(link.reorder)) {
+  if (!extras_->is_uplink && link.reorder > 0 && strikes(link, &scenario::LinkSpec::reorder)) {
     arrival += Duration{random.below(link.reorder_delay.count() + 1)};
   }
   return {.arrival = arrival,
-          .arrives_twice = !extras_->is_uplink && link.duplicate > 0 && random.chance(link.duplicate),
+          .arrives_twice = !extras_->is_uplink && link.duplicate > 0 && strikes(link, &scenario::LinkSpec::duplicate),
           .left = started};
 }
 

@@ -97,6 +97,8 @@ class Port {
   struct Holding {
     std::unique_ptr<LinkEvents> events;
     scenario::LinkSpec spec;
+    const scenario::LinkSpec* first_spec = nullptr;
+    uint64_t fault_salt = 0;  // 0 while `fault_seed` is `seed`.
     Instant reached = Instant::min();
     bool holds_all_that_wait = false;
     std::deque<HeldPacket> packets;
@@ -124,6 +126,8 @@ class Port {
   Fate join(Instant now, size_t size, uint64_t& backlog);
   [[nodiscard]] bool must_hold_last(bool waits) const;
   void draw_background(Instant until, const std::optional<Background::Newcomer>& newcomer);
+  // A chance that an event has set is a fault, so `fault_seed` moves where it strikes.
+  bool strikes(const scenario::LinkSpec& link, double scenario::LinkSpec::*chance);
   // For a packet that started under `link`.
   Outcome propagate(const scenario::LinkSpec& link, Instant started, Instant departed, size_t size);
   std::optional<Outcome> release_slowly(Instant now, Holding& holding);

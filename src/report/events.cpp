@@ -9,8 +9,7 @@ namespace simclock::report {
 
 nlohmann::json event_list(const records::SavedRun& run) {
   auto list = nlohmann::json::array();
-  for (const records::PastEvent& event :
-       records::past_events(run.scenario, records::history_of(run), run.manifest.limit())) {
+  for (const records::PastEvent& event : records::past_events(run, records::history_of(run))) {
     list.push_back({{"at", in_seconds(event.at)}, {"text", event.text}});
   }
   return list;

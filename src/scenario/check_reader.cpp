@@ -41,24 +41,12 @@ void read_bounds(const Field& entry, const std::vector<Metric>& metrics, Check& 
   }
 }
 
-// Were they passed on as arguments, `./gather && ./judge` would pass without judging.
-void refuse_shell_operators(const Field& command) {
-  static const RE2 kQuoted(R"((?s)\\.|'[^']*'|"(\\.|[^"\\])*"|^\s+|\s+$)", RE2::Latin1);
-  std::string bare = command.is_list() ? "" : command.text();
-  RE2::GlobalReplace(&bare, kQuoted, "");
-  if (const size_t at = bare.find_first_of("|&;<>\n"); at != std::string::npos) {
-    command.fail(fmt::format("no shell reads this command, so {} would have no effect; put it in a script, or quote it",
-                             bare[at] == '\n' ? "its line break" : fmt::format("its '{}'", bare[at])));
-  }
-}
-
-void read_command(const Field& entry, const std::filesystem::path& file, Check& check,
+void read_checker(const Field& entry, const std::filesystem::path& file, Check& check,
                   std::vector<std::string>& warnings) {
   entry.allow_keys({"command", "timeout"});
   const Field command = entry.require("command");
   check.kind = Check::Kind::kCommand;
-  check.command = read_words(command);
-  refuse_shell_operators(command);
+  check.command = read_command(command);
   check.folder = without_dots(path_beside(file, "."));
   entry.read("timeout", check.timeout, parse_run_length);
   if (check.command.empty() || check.command.front().empty()) {
@@ -110,7 +98,7 @@ void read_checks(const std::vector<Field>& entries, const std::filesystem::path&
     if (const std::string kind = entry.require_one_of({"metric", "command", "antithesis"}).key(); kind == "metric") {
       read_bounds(entry, scenario.metrics, check);
     } else if (kind == "command") {
-      read_command(entry, file, check, scenario.warnings);
+      read_checker(entry, file, check, scenario.warnings);
     } else {
       read_asserting_guests(entry, guest_list, check);
     }

@@ -19,6 +19,9 @@ void refuse_overridden_assignments(const Field& root, const Overrides& overrides
     if (is_overridden && field && field->is_from_flag()) {
       field->fail(flag + " would undo this; give only one of the two");
     }
+    if (is_overridden && field) {
+      field->node().is_overridden = true;  // So a variable that only it uses is idle.
+    }
   };
   const auto general = root.find("general");
   refuse(overrides.seed.has_value(), general.value_or(root).find("seed"), "--seed or --seeds");
@@ -41,8 +44,8 @@ void refuse_keys(const Scenario& scenario, const std::filesystem::path& file) {
 Scenario read_document(const Document& document, const std::filesystem::path& file, const Overrides& overrides) {
   Scenario scenario =
       is_shadow_config(document) ? read_shadow_config(document, file) : read_native_scenario(document, file, overrides);
-  document.refuse_idle_assignments();
   refuse_overridden_assignments(document.root(), overrides);
+  document.refuse_idle_assignments();
   scenario.seed = overrides.seed.value_or(scenario.seed);
   scenario.duration = overrides.duration.value_or(scenario.duration);
   scenario.window = overrides.window.value_or(scenario.window);
@@ -63,6 +66,7 @@ Scenario parse_scenario(const std::string& text, const std::filesystem::path& fi
     const compose::Translation translation(text, file, overrides);
     Scenario scenario = read_document(translation.native(), file, overrides);
     scenario.warnings.insert(scenario.warnings.begin(), translation.warnings().begin(), translation.warnings().end());
+    scenario.as_drawn.insert(0, scenario.as_drawn.empty() ? "" : kFromComposeLine);
     return scenario;
   }
   if (!overrides.images.empty()) {

@@ -20,6 +20,9 @@ struct Overrides {
   std::filesystem::path images;          // Where a Compose file's images are. Empty if not given.
 };
 
+// Scenario::as_drawn begins with this if its events belong in a file where a dollar sign starts a variable.
+inline constexpr const char* kFromComposeLine = "# Translated from a Compose file.\n";
+
 // The file - is standard input. Throws InputError, naming the file, line and cause.
 Scenario load_scenario(const std::filesystem::path& file, const Overrides& overrides = {});
 

@@ -238,10 +238,12 @@ struct GuestEvent {
   // shares with its end.
   uint32_t value = 0;
   Cued cued;
+  uint32_t occurrence = kNoOccurrence;  // In Scenario::occurrences. The end of a `for` or an `after` has none.
 
   [[nodiscard]] bool changes_settings() const { return kind == Kind::kSet || kind == Kind::kUnset; }
   [[nodiscard]] bool is_outage() const { return kind <= Kind::kResume; }
-  SIMCLOCK_FIELDS(at, kind, SinceFormat(3, ends_one), SinceFormat(3, pick), SinceFormat(3, value), SinceFormat(5, cued))
+  SIMCLOCK_FIELDS(at, kind, SinceFormat(3, ends_one), SinceFormat(3, pick), SinceFormat(3, value), SinceFormat(5, cued),
+                  SinceFormat(7, occurrence))
 };
 
 enum class GuestKind : uint8_t { kProcess, kVm };
@@ -319,6 +321,8 @@ struct GuestSettings {
 struct SettingsChange {
   // Among the keys: its bandwidth holds for packets that are queued already. In runs of 0.4.0 and earlier it did not.
   static constexpr std::string_view kQueuedToo = "access.queued_too";
+  // Likewise: its bandwidth leaves an `upload` alone that has been given. In runs of 0.9.0 and earlier it did not.
+  static constexpr std::string_view kSparesUpload = "access.spares_upload";
 
   std::vector<std::string> keys;  // Those of `values` that count, such as disk.errors.
   GuestSettings values;
@@ -342,7 +346,7 @@ struct Guest {
   Ipv4Address address;  // Every guest is on one subnet, as far as it can tell.
   RouterId router = 0;
   LinkSpec access{.latency = 10us};
-  std::optional<LinkSpec> unequal_uplink;  // Where the direction from the guest differs from `access`.
+  std::optional<LinkSpec> unequal_uplink;  // If it has an `upload`.
   std::optional<LinkSpec> fastest_access;  // If events change the link: its least latency and most bandwidth.
   std::vector<Process> processes;
   std::string working_folder = kWorkingFolder;
@@ -450,7 +454,7 @@ enum class TraceLevel : uint8_t { kOff, kHeaders, kFull };
 struct Scenario {
   Duration duration{};
   uint64_t seed = 1;
-  uint64_t fault_seed = 1;  // Only for torn writes: the events have been drawn already.
+  uint64_t fault_seed = 1;  // For faults that strike by chance. The events have been drawn already.
   // A window gains speed: on 40 hosts, corvid-wan took 7% less time with 100 µs, and 43% less with 1 ms. It is off
   // because packets are then late: 1 ms added 1.4 ms to a round trip. Set it for a run that waits on its hosts and can
   // bear that error. See journal/slice-sizing.md.
@@ -481,12 +485,13 @@ struct Scenario {
   std::vector<Sign> signs;
   std::vector<Cue> cues;
   std::vector<Corruption> corruptions;
+  std::vector<Occurrence> occurrences;
   SIMCLOCK_FIELDS(duration, seed, window, trace, epoch_seconds, rewrite_calls, ends_early, shadow_folder, network,
                   guests, bundle, warnings, SinceFormat(3, profiles), SinceFormat(3, metrics), SinceFormat(3, watches),
                   SinceFormat(3, picks), SinceFormat(3, changes), SinceFormat(5, signs), SinceFormat(5, cues),
                   SinceFormat(5, corruptions), SinceFormat(5, fault_seed), SinceFormat(6, sampling),
                   SinceFormat(6, checks), SinceFormat(6, is_of_study), SinceFormat(6, may_branch),
-                  SinceFormat(6, as_drawn))
+                  SinceFormat(6, as_drawn), SinceFormat(7, occurrences))
 };
 
 }  // namespace simclock::scenario

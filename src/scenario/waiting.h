@@ -67,6 +67,19 @@ struct Pick {
   SIMCLOCK_FIELDS(at, watch, SinceFormat(5, cued))
 };
 
+inline constexpr uint32_t kNoOccurrence = ~uint32_t{0};
+
+// One copy of an event of the scenario, however many guests or links it names. A run tells of each that it has missed.
+struct Occurrence {
+  Instant at;
+  Cued cued;
+  std::string action;  // Its key, such as `kill`. Those of partitions are in the order of Network::partitions.
+  std::vector<PickId> picks;
+  // Those of its guests that an earlier kill or pause is certain to hold. The two are merged, so they get no event.
+  std::vector<GuestId> held_already;
+  SIMCLOCK_FIELDS(at, cued, action, picks, held_already)
+};
+
 // The links that events with a cue change. Which changes overlap depends on when the cues fall, so every state that any
 // order leads to is listed, and routes can be found for each before the run.
 struct CuedLinks {

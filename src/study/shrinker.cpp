@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include <set>
 
 #include "base/error.h"
@@ -54,9 +56,20 @@ DocumentNode without_pins(DocumentNode root) {
   return root;
 }
 
-bool has_setting_for_crashes(const DocumentNode& node) {
-  return (node.key == "disk" && node.find("crash") != nullptr) ||
-         std::ranges::any_of(node.children, has_setting_for_crashes);
+// Whether `fault_seed` may decide something that is drawn only as the run goes on.
+bool draws_faults(const DocumentNode& node, bool is_in_an_event = false) {
+  const auto has = [&](const char* key) { return node.find(key) != nullptr; };
+  return (node.key == "disk" && (has("crash") || has("errors"))) ||
+         (node.key == "dns" && (has("errors") || has("loss"))) ||
+         (is_in_an_event && (has("loss") || has("reorder") || has("duplicate"))) ||
+         std::ranges::any_of(node.children, [&](const DocumentNode& child) {
+           return draws_faults(child, is_in_an_event || node.key == "events");
+         });
+}
+
+void escape_dollars(DocumentNode& node) {
+  boost::replace_all(node.text, "$", "$$");
+  std::ranges::for_each(node.children, escape_dollars);
 }
 
 // What must stay wrong. A check that fails only because the run has broken down in another way does not count.
@@ -245,11 +258,13 @@ class Shrinker {
 
 std::string drawn_events(const fs::path& results) {
   DocumentNode root = read_drawn(results);
-  // Which sectors a kill tears is drawn only then.
-  const bool may_tear = has_setting_for_crashes(root);
+  const bool needs_seed = draws_faults(root);
   std::erase_if(root.children, [&](const DocumentNode& entry) {
-    return entry.key != "events" && !(may_tear && entry.key == "fault_seed");
+    return entry.key != "events" && !(needs_seed && entry.key == "fault_seed");
   });
+  if (records::read_drawn_scenario(results).starts_with(scenario::kFromComposeLine)) {
+    escape_dollars(root);
+  }
   return scenario::write_scenario(root);
 }
 

@@ -77,8 +77,12 @@ Json summary_in(const fs::path& results) {
   return summary;
 }
 
-// Those that picked nobody, and those that the run ended before. Empty if nothing says whether there were any.
+// Empty if nothing says whether there were any.
 std::string count_missed_events(Json& summary) {
+  if (const Json& counted = summary["missed_events"]; counted.is_number_unsigned()) {
+    return counted.dump();
+  }
+  // Releases up to 0.9.0 knew only of those that picked nobody, and those that the run ended before.
   const auto picked_nobody = [](const Json& event) { return event.contains("action") && event["action"] == "nobody"; };
   const Json& events = summary["events"];
   const uint64_t empty_picks = std::count_if(events.begin(), events.end(), picked_nobody);

@@ -3,11 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 
+#include "records/analysis/event_account.h"
 #include "records/analysis/metrics.h"
-#include "records/analysis/past_events.h"
 #include "records/analysis/summary.h"
 #include "records/store/run_description.h"
 
@@ -50,39 +49,6 @@ bool must_finish(const scenario::Guest& guest) {
          std::ranges::none_of(guest.events, [](const scenario::GuestEvent& event) {
            return event.kind == scenario::GuestEvent::Kind::kSignal || event.kind == scenario::GuestEvent::Kind::kCrash;
          });
-}
-
-void describe_flips(Summary& summary, const scenario::Scenario& scenario, const std::vector<records::PastFlip>& flips,
-                    Instant end) {
-  constexpr int kMostMissesTold = 10;
-  summary.corrupted.clear();
-  int misses = 0;
-  for (const auto& [at, guest, file, bit] : flips) {
-    const std::string& name = scenario.guests[guest].name;
-    if (at < end && bit) {
-      summary.corrupted.push_back({to_ns(at), name, file, *bit / 8, *bit % 8});
-    } else if (at < end && ++misses <= kMostMissesTold) {
-      add_warning(summary, fmt::format("the `corrupt` event at {:g} s did nothing: no data on {}'s disk matches {}",
-                                       in_seconds(at - kStart), name, file));
-    }
-  }
-}
-
-// Starts, resumes and the like mostly end what an earlier event began, and a run need not wait for that.
-void note_events_after_end(Summary& summary, const std::vector<records::PastEvent>& events, Instant end) {
-  constexpr std::array kFaults{"kill", "pause",  "signal", "set",  "partition",
-                               "link", "nobody", "crash",  "exec", "corrupt"};
-  const auto is_missed = [&](const records::PastEvent& event) {
-    return event.at >= end && std::ranges::count(kFaults, event.action) > 0;
-  };
-  summary.events_after_end = std::ranges::count_if(events, is_missed);
-  if (const auto first = std::ranges::find_if(events, is_missed); first != events.end()) {
-    add_warning(
-        summary,
-        fmt::format("the run ended at {:g} s, before the event at {:g} s{}; `end_early: false` lets it go on",
-                    in_seconds(end - kStart), in_seconds(first->at - kStart),
-                    summary.events_after_end > 1 ? fmt::format(" and {} more", summary.events_after_end - 1) : ""));
-  }
 }
 
 }  // namespace
@@ -204,38 +170,25 @@ void describe_metrics(Summary& summary, const scenario::Scenario& scenario, cons
 }
 
 void describe_events(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results) {
+  const bool has_network_events = !scenario.network.changes.empty() || !scenario.network.partitions.empty();
   const bool has_events =
-      !scenario.network.changes.empty() || !scenario.network.partitions.empty() || records::may_restart(scenario) ||
+      has_network_events || !scenario.occurrences.empty() || records::may_restart(scenario) ||
       std::ranges::any_of(scenario.guests, [](const scenario::Guest& guest) { return !guest.events.empty(); });
+  summary.missed_events = 0;
   if (!has_events || summary.virtual_seconds == 0) {
     return;
   }
-  const records::SavedRun run(results);
-  summary.events.clear();
-  const records::History history = records::history_of(run);
-  if (run.manifest.complete) {
-    note_events_after_end(summary, records::past_events(scenario, history, kStart + scenario.duration),
-                          run.manifest.limit());
-    summary.events_after_end += records::unmet_whens(scenario, history.decisions).size();
-    for (const std::string& wait : records::open_waits(scenario, history.decisions, run.manifest.limit())) {
-      add_warning(summary, wait);
-    }
+  records::SavedRun run(results);
+  if (has_network_events) {
+    run.load_network();
   }
-  const auto names_of = [&](const std::vector<GuestId>& guests) {
-    std::vector<std::string> names;
-    std::ranges::transform(guests, std::back_inserter(names),
-                           [&](GuestId guest) { return scenario.guests[guest].name; });
-    return names;
-  };
-  for (const records::PastEvent& event : records::past_events(scenario, history, run.manifest.limit())) {
-    summary.events.push_back({to_ns(event.at), event.action, names_of(event.guests), event.text});
-    std::ranges::transform(event.sides, std::back_inserter(summary.events.back().sides), names_of);
-  }
-  describe_flips(summary, scenario, history.flips, run.manifest.limit());
-  if (const auto missed = std::ranges::find(summary.events, "nobody", &Summary::Event::action);
-      missed != summary.events.end()) {
-    add_warning(summary,
-                fmt::format("the event at {:g} s did nothing. {}", in_seconds(Duration{missed->at_ns}), missed->text));
+  auto account = from_json_text<Summary>(records::event_account(run).dump(), "the account of the events");
+  summary.events = std::move(account.events);
+  summary.corrupted = std::move(account.corrupted);
+  summary.missed_events = account.missed_events;
+  summary.events_after_end = account.events_after_end;
+  for (const std::string& warning : account.warnings) {
+    add_warning(summary, warning);
   }
 }
 

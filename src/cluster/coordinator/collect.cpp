@@ -10,6 +10,7 @@
 #include "cluster/coordinator/history_choice.h"
 #include "cluster/coordinator/summary_ledger.h"
 #include "cluster/protocol/lineage.h"
+#include "records/analysis/kept_outcome.h"
 #include "records/analysis/shadow_layout.h"
 #include "records/store/drawn_scenario.h"
 #include "records/store/folder_tree.h"
@@ -238,6 +239,9 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
     describe_events(summary, setup.scenario, folder.path());
     describe_metrics(summary, setup.scenario, folder.path());
     describe_checks(summary, setup.scenario, folder.path());
+    if (summary.finished_guests) {
+      records::keep_outcome(folder.path(), to_json_text(summary));
+    }
     records::keep_drawn_scenario(folder.path(), setup.scenario.as_drawn);
   } catch (const std::runtime_error& error) {
     if (!failure) {

@@ -4,6 +4,7 @@
 #include "cluster/coordinator/outline.h"
 
 #include <algorithm>
+#include <array>
 #include <set>
 
 #include "base/hash.h"
@@ -54,6 +55,23 @@ scenario::Process without_sdk_output(scenario::Process process) {
   return process;
 }
 
+// No guest's state or notes hold that number.
+GuestEvent without_occurrence(GuestEvent event) {
+  event.occurrence = scenario::kNoOccurrence;
+  return event;
+}
+
+// Of a link that was as `first` before any event.
+bool strikes_by_chance(const scenario::LinkSpec& link, const scenario::LinkSpec& first = {}) {
+  using scenario::LinkSpec;
+  return std::ranges::any_of(std::array{&LinkSpec::loss, &LinkSpec::reorder, &LinkSpec::duplicate},
+                             [&](auto chance) { return link.*chance > 0 && link.*chance != first.*chance; });
+}
+
+bool fails_by_chance(const scenario::GuestSettings& settings) {
+  return settings.disk.errors > 0 || settings.dns.errors > 0 || settings.dns.loss > 0;
+}
+
 // By leaving out, so that a new field counts unless it is named here.
 uint64_t hash_setting(Scenario rest) {
   for (scenario::Guest& guest : rest.guests) {
@@ -76,7 +94,7 @@ uint64_t hash_setting(Scenario rest) {
   const auto leave_out = [](auto&... parts) { ((parts = {}), ...); };
   leave_out(network.specs, network.directions, network.changes, network.cued_links, network.partitions,
             network.background, rest.picks, rest.watches, rest.signs, rest.cues, rest.changes, rest.corruptions,
-            rest.fault_seed, rest.duration);
+            rest.occurrences, rest.fault_seed, rest.duration);
   // No guest sees these, and the files are compared by their contents.
   leave_out(rest.warnings, rest.metrics, rest.checks, rest.is_of_study, rest.may_branch, rest.as_drawn, rest.bundle);
   return hash_of(specs, rest);
@@ -136,13 +154,20 @@ class Outliner {
     envelope_ = hash_of(envelope_, parts...);
   }
 
+  [[nodiscard]] std::optional<uint64_t> fault_seed_if(bool counts) const {
+    return counts ? std::optional(scenario_.fault_seed) : std::nullopt;
+  }
+
   [[nodiscard]] uint64_t meaning_of(const scenario::Guest& guest, const GuestEvent& event) const {
     switch (event.kind) {
       case Kind::kKill:
         return guest.disk.crash == scenario::Disk::Crash::kTorn ? scenario_.fault_seed : 0;
       case Kind::kSet:
-      case Kind::kUnset:
-        return hash_of(scenario_.changes[event.value].keys, scenario_.changes[event.value].values);
+      case Kind::kUnset: {
+        const scenario::SettingsChange& change = scenario_.changes[event.value];
+        return hash_of(change.keys, change.values,
+                       fault_seed_if(fails_by_chance(change.values) || strikes_by_chance(change.values.downlink)));
+      }
       case Kind::kCorrupt:
         return hash_of(scenario_.corruptions[event.value]);
       case Kind::kExec:
@@ -160,14 +185,15 @@ class Outliner {
     for (const GuestEvent& event : guest.events) {
       const uint64_t meaning = hash_of(id, event.kind, meaning_of(guest, event));
       if (event.kind != Kind::kRelease) {
-        happenings_.push_back({event.at, event.cued, meaning, hash_of(event),
+        happenings_.push_back({event.at, event.cued, meaning, hash_of(without_occurrence(event)),
                                event.kind == Kind::kSet ? &scenario_.changes[event.value] : nullptr, id});
       }
       // A forecast keeps such an event by its place from the end.
       if (event.cued && events::is_forecast(scenario_, event)) {
-        add_to_envelope(meaning, event, &guest.events.back() - &event);
+        add_to_envelope(meaning, without_occurrence(event), &guest.events.back() - &event);
       }
     }
+    add_to_envelope(fault_seed_if(fails_by_chance(guest.first_settings())));
     add_to_envelope(events::must_land_on_time(scenario_, guest) || has_open_partition_[id], guest.gives_signs,
                     guest.reports_assertions, guest.later_addresses,
                     guest.fastest_access.value_or(guest.access).latency);
@@ -213,7 +239,11 @@ class Outliner {
       bounds.push_back(network.specs[link.spec].latency);
     }
     for (const scenario::LinkChange& change : network.changes) {
-      const uint64_t meaning = hash_of(change.link, hash_spec(network, change.spec));
+      const bool is_by_chance = std::ranges::any_of(std::array{0U, 1U}, [&](uint32_t port) {
+        return strikes_by_chance(network.spec_towards(change.spec, port),
+                                 network.spec_towards(network.links[change.link].spec, port));
+      });
+      const uint64_t meaning = hash_of(change.link, hash_spec(network, change.spec), fault_seed_if(is_by_chance));
       if (change.at == kNever) {
         add_to_envelope(meaning, change.spec);
       } else {

@@ -4,6 +4,7 @@
 
 #include "cluster/coordinator/backtrace.h"
 #include "cluster/coordinator/checks.h"
+#include "records/analysis/kept_outcome.h"
 #include "records/analysis/shadow_layout.h"
 #include "records/format/interval.h"
 #include "records/store/drawn_scenario.h"
@@ -37,6 +38,7 @@ Summary with_outcome(Summary summary, const Outcome& outcome, const scenario::Sc
   add_backtraces(summary, scenario, results);
   describe_metrics(summary, scenario, results);
   describe_checks(summary, scenario, results);
+  records::keep_outcome(results, to_json_text(summary));
   return summary;
 }
 

@@ -81,9 +81,9 @@ SIMCLOCK_JSON_KEYS(Summary::Flip, at_ns, guest, file, offset, bit)
 SIMCLOCK_JSON_KEYS(Summary::Recovery, lost, cause, at_ns, resumed_from_ns, wall_seconds, guests_repeated)
 SIMCLOCK_JSON_KEYS(Summary, run, status, reason, digest, virtual_seconds, wall_seconds, slowdown, guests, routers,
                    hosts, packets, lateness_ns, tcp, messages_between_hosts, saved_until_ns, copies,
-                   machines_with_copies, recoveries, warnings, metrics, events, corrupted, events_after_end, ended,
-                   duration_ns, checkpoint_ns, epoch, build, cluster_file, detached, coordinator, verdict, checks,
-                   holds_state)
+                   machines_with_copies, recoveries, warnings, metrics, events, corrupted, missed_events,
+                   events_after_end, ended, duration_ns, checkpoint_ns, epoch, build, cluster_file, detached,
+                   coordinator, verdict, checks, holds_state)
 SIMCLOCK_JSON_KEYS(HostEntry, name, address, data_dir, guests, workers, state, pid, rack, added)
 SIMCLOCK_JSON_KEYS(WallTimeUse, by_cause, by_guest)
 SIMCLOCK_JSON_KEYS(ProgressLine, wall_seconds, virtual_ns, saved_until_ns, packets, checkpoint_ns, epoch, activity,
@@ -104,6 +104,9 @@ std::string to_json_text(const Document& document, int indent) {
     }
   }
   if constexpr (std::is_same_v<Document, Summary>) {
+    if (document.missed_events < 0) {
+      json.erase("missed_events");
+    }
     if (!document.holds_state) {
       json.erase("holds_state");
     }

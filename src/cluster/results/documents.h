@@ -96,7 +96,8 @@ struct Summary {
   std::map<std::string, Check> checks;
   std::vector<Event> events;
   std::vector<Flip> corrupted;
-  uint64_t events_after_end = 0;  // That were due within the duration, but the run ended early.
+  int64_t missed_events = -1;     // Left out until they have been counted.
+  uint64_t events_after_end = 0;  // Those of them that were still to come.
   bool ended = false;             // The experiment reached its end, so there is nothing to resume.
   bool holds_state = false;       // It has stopped where --until said, for other runs to go on from. Else left out.
   int64_t duration_ns = 0;

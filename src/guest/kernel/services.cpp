@@ -15,6 +15,7 @@ namespace simclock::kernel {
 namespace {
 
 using EventKind = scenario::GuestEvent::Kind;
+using events::Outcome;
 using Role = scenario::Process::Role;
 using Sign = scenario::Sign::Kind;
 using Way = events::EndNote::Way;
@@ -32,6 +33,13 @@ const scenario::GuestEvent* release_of(const scenario::Guest& spec) {
 std::optional<size_t> process_with(Role role, const scenario::Guest& spec) {
   const auto found = std::ranges::find(spec.processes, role, &scenario::Process::role);
   return found == spec.processes.end() ? std::nullopt : std::optional<size_t>(found - spec.processes.begin());
+}
+
+// Cues may fall in any order, and a clock never goes back.
+bool is_clock_ahead_of(const scenario::GuestEvent& set, const events::Timeline& timeline, GuestId guest) {
+  const scenario::Scenario& scenario = guest::world().scenario();
+  const scenario::SettingsChange& change = scenario.changes[set.value];
+  return change.sets("clock.offset") && timeline.settings(scenario, guest).clock.offset > change.values.clock.offset;
 }
 
 }  // namespace
@@ -85,6 +93,9 @@ void Services::power_off() {
     service.restarts.own_failures = before.own_failures;
     service.restarts.last_own_failure = before.last_own_failure;
   }
+  for (const auto& [process, place] : std::exchange(open_execs_, {})) {
+    note_outcome(place, Outcome::kWasOff);
+  }
   is_powered_ = false;
   has_one_died_ = false;
   checking_since_ = kNever;
@@ -98,19 +109,54 @@ void Services::set_paused(bool paused) {
   paused_at_ = paused ? init_.now() : kNever;
 }
 
-void Services::apply(const scenario::GuestEvent& event) {
+std::optional<scenario::GuestEvent> Services::take_event(events::Timeline& timeline, GuestId guest) {
+  const std::optional<events::Timeline::Turn> turn = timeline.take_turn(init_.spec());
+  if (!turn) {
+    return std::nullopt;
+  }
+  const scenario::GuestEvent& event = turn->event;
+  if (!turn->place) {
+    init_.note(events::kStillPausedNote);
+    return event;
+  }
+  const events::EventPlace place = *turn->place;
+  if (turn->outcome != Outcome::kApplied) {
+    note_outcome(place, turn->outcome);
+    if (event.kind == EventKind::kExec) {
+      note_end(event.value, Way::kCut);
+    }
+    return std::nullopt;
+  }
+  const auto end_with = [&](bool has_hit) {
+    note_outcome(place, has_hit ? Outcome::kApplied : Outcome::kNoProcess);
+    return std::nullopt;
+  };
   switch (event.kind) {
     case EventKind::kSignal:
-      return signal_all(static_cast<int>(event.value));
+      return end_with(signal_all(static_cast<int>(event.value)));
     case EventKind::kCrash:
-      return crash(event.value != 0);
+      return end_with(crash(event.value != 0));
     case EventKind::kRecover:
-      return recover();
+      return end_with(recover());
+    case EventKind::kRelease:
+      release(init_.now());
+      return end_with(true);
     case EventKind::kExec:
-      return schedule(event.value, init_.now());
+      open_execs_.emplace(event.value, place);
+      schedule(event.value, init_.now());
+      return std::nullopt;
+    case EventKind::kCorrupt:
+      note_outcome(place, Outcome::kBegun);
+      return event;
     default:
-      return release(init_.now());
+      const bool is_late = event.kind == EventKind::kSet && is_clock_ahead_of(event, timeline, guest);
+      note_outcome(place, is_late ? Outcome::kClockWasAhead : Outcome::kApplied);
+      return event;
   }
+}
+
+void Services::note_outcome(events::EventPlace place, Outcome outcome) {
+  init_.note(events::OutcomeNote{place, outcome}.text());
 }
 
 void Services::release(Instant earliest) {
@@ -126,13 +172,16 @@ void Services::release(Instant earliest) {
   }
 }
 
-void Services::signal_all(int signal) {
+bool Services::signal_all(int signal) {
+  bool has_hit = false;
   for (size_t process = 0; process < services_.size(); ++process) {
     if (services_[process].runs && is_run(process)) {
       services_[process].signals_sent[signal] = kNever;
+      has_hit |= !services_[process].is_crashed;
       init_.signal(process, signal);
     }
   }
+  return has_hit;
 }
 
 void Services::on_signal_caught(size_t process, int signal) {
@@ -147,7 +196,12 @@ void Services::on_signal_survived(size_t process, int signal) {
                 [&](const auto& sent) { return sent.first == signal && sent.second != kNever; });
 }
 
-void Services::crash(bool keeps_down) {
+bool Services::crash(bool keeps_down) {
+  // What an earlier crash has killed may not have gone yet, as in a pause.
+  const bool has_hit =
+      std::ranges::any_of(services_, &Service::runs)
+          ? std::ranges::any_of(services_, [](const Service& each) { return each.runs && !each.is_crashed; })
+          : init_.has_any_process();
   for (size_t process = 0; process < services_.size(); ++process) {
     Service& service = services_[process];
     const bool is_due = service.start != kNever && is_run(process);
@@ -165,9 +219,11 @@ void Services::crash(bool keeps_down) {
     }
   }
   init_.kill_all();
+  return has_hit;
 }
 
-void Services::recover() {
+bool Services::recover() {
+  bool has_hit = false;
   for (size_t process = 0; process < services_.size(); ++process) {
     Service& service = services_[process];
     if (service.is_crashed && is_run(process) && !service.told_to_stop) {
@@ -176,8 +232,10 @@ void Services::recover() {
       if (!service.runs) {
         schedule(process, init_.now());
       }
+      has_hit |= service.runs || service.start != kNever;
     }
   }
+  return has_hit;
 }
 
 Instant Services::next_action() const {
@@ -217,6 +275,9 @@ void Services::start(size_t process) {
              .started_at = init_.now(),
              .runs = true,
              .restarts = service.restarts};
+  if (const auto exec = open_execs_.extract(process)) {
+    note_outcome(exec.mapped(), Outcome::kApplied);
+  }
   if (const auto status = std::exchange(service.restarts.pending, std::nullopt)) {
     init_.note(fmt::format("{}{} {}", events::kRestartNote, name_of(spec_of(process)), describe_exit(*status)));
   }

@@ -35,6 +35,8 @@ class Services {
     // With SIGKILL: a process and its group, even once it has gone; and all that the guest has.
     virtual void kill_group(size_t process) = 0;
     virtual void kill_all() = 0;
+    // Even one that the scenario's have left behind.
+    [[nodiscard]] virtual bool has_any_process() const = 0;
 
     // As guest::Sink has them.
     virtual void note(std::string_view text) = 0;
@@ -55,8 +57,9 @@ class Services {
   void power_on();
   void power_off();
   void set_paused(bool paused);
-  // One that is about the guest's processes: kSignal, kCrash, kRecover, kExec or kRelease.
-  void apply(const scenario::GuestEvent& event);
+  // Takes the timeline's next event, applies it if it is about the guest's processes, and notes its outcome. Gives any
+  // other that has an effect, for init to apply.
+  std::optional<scenario::GuestEvent> take_event(events::Timeline& timeline, GuestId guest);
 
   [[nodiscard]] Instant next_action() const;
   // Does what is due. Call it after events too.
@@ -107,9 +110,11 @@ class Services {
   // Unless its `stop` has passed by then.
   void schedule(size_t process, Instant earliest);
   void release(Instant earliest);
-  void signal_all(int signal);
-  void crash(bool keeps_down);
-  void recover();
+  // Each returns whether it has found a process.
+  bool signal_all(int signal);
+  bool crash(bool keeps_down);
+  bool recover();
+  void note_outcome(events::EventPlace place, events::Outcome outcome);
   void start(size_t process);
   void stop(size_t process);
   void sweep(size_t process);
@@ -125,6 +130,7 @@ class Services {
 
   Init& init_;
   std::vector<Service> services_;
+  std::map<size_t, events::EventPlace> open_execs_;  // Whose commands have yet to start.
   std::optional<size_t> check_;
   std::optional<size_t> taker_;  // Until it has filled the mounts.
   std::optional<size_t> giver_;

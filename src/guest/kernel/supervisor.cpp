@@ -51,7 +51,7 @@ void Supervisor::note_cue(scenario::CueId cue, Instant at) {
 void Supervisor::act() {
   const bool was_paused = paused_;
   while (timeline_.next_at(kernel_.spec()) <= kernel_.now()) {
-    if (const auto event = timeline_.take(kernel_.spec())) {
+    if (const auto event = services_.take_event(timeline_, kernel_.id())) {
       apply(*event);
     }
   }
@@ -90,7 +90,7 @@ void Supervisor::apply(const scenario::GuestEvent& event) {
     case EventKind::kMove:
       return names().note_move(guest::world().names(), {event.value});
     default:
-      return services_.apply(event);
+      return;
   }
 }
 
@@ -217,6 +217,8 @@ void Supervisor::kill_all() {
     kernel_.processes().send_signal(process->pid, SIGKILL);
   }
 }
+
+bool Supervisor::has_any_process() const { return !kernel_.processes().all().empty(); }
 
 void Supervisor::on_child_exit(int pid, int status) {
   if (const auto ended = running_.extract(pid)) {

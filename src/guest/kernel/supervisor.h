@@ -55,6 +55,7 @@ class Supervisor final : private InitProcess, private Services::Init {
   void signal(size_t process, int signal) override;
   void kill_group(size_t process) override;
   void kill_all() override;
+  [[nodiscard]] bool has_any_process() const override;
   void note(std::string_view text) override { kernel_.outbox().add_note(now(), text); }
   void settle() override { kernel_.outbox().add_settled(now()); }
   void fail(std::string_view reason) override { kernel_.outbox().add_failure(now(), reason); }

@@ -117,17 +117,20 @@ VmFolder::Boot VmFolder::boot(const scenario::Guest& guest, const kernel::NameSe
                               BootPurpose purpose, std::string kept_sectors) {
   fs::remove_all(path_ / "running");
   const int kernel = (kernel::HostPath::bundle() / guest::kBundledVmKernel).descriptor_for_mapping();
+  const std::string life = fmt::format("{} {}", guest.name, ++boots_);
+  const uint64_t names_fault_seed = Random(guest::world().scenario().fault_seed, "dns " + life).next();
   auto translator = std::make_unique<Translator>();
   return {std::make_unique<KernelProcess>(kernel::descriptor_cache::path_for_others(kernel), command_line(guest, seed),
                                           path_, disk_.descriptor(), translator->file()),
           std::move(translator),
           FileServer({what_init_needs(guest), std::exchange(is_disk_blank_, false), purpose,
-                      has_name_server(guest) ? std::optional(ServedNames{guest::world().names().entries(), names, seed})
-                                             : std::nullopt},
+                      has_name_server(guest)
+                          ? std::optional(ServedNames{guest::world().names().entries(), names, seed, names_fault_seed})
+                          : std::nullopt},
                      LowerTree(id_, etc_files(guest)), std::move(kept_sectors)),
           disk_,
           disk_faults_,
-          kernel::DiskQueue(scenario::Disk{}, Random(seed, "disk"))};
+          kernel::DiskQueue(scenario::Disk{}, Random(seed, "disk"), guest::FaultDice("disk " + life))};
 }
 
 }  // namespace simclock::vm

@@ -46,6 +46,7 @@ class VmFolder {
   DiskFile disk_;
   DiskFaults disk_faults_;
   bool is_disk_blank_ = true;
+  uint64_t boots_ = 0;
 };
 
 }  // namespace simclock::vm

@@ -216,7 +216,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     }
     if (next_event() == now_) {
       const scenario::GuestEvent first_start{.kind = EventKind::kStart};
-      if (const auto event = std::exchange(has_booted_, true) ? timeline_.take(spec_) : first_start) {
+      if (const auto event = std::exchange(has_booted_, true) ? services_.take_event(timeline_, id_) : first_start) {
         apply(*event);
       }
       if (next_event() != now_) {
@@ -274,7 +274,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
         names_.note_move(guest::world().names(), {event.value});
         return order(Order::Kind::kMove, event.value);
       default:
-        return services_.apply(event);
+        return;
     }
   }
 
@@ -425,6 +425,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     orders_.clear();
     unobeyed_ = 0;
     is_paused_ = false;
+    has_any_process_ = false;
     services_.power_off();
   }
 
@@ -444,6 +445,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   void signal(size_t process, int signal) override { order(Order::Kind::kSignal, process, signal); }
   void kill_group(size_t process) override { order(Order::Kind::kKillGroup, process); }
   void kill_all() override { order(Order::Kind::kKillAll); }
+  [[nodiscard]] bool has_any_process() const override { return has_any_process_; }
   void note(std::string_view text) override { sink_->note(now(), text); }
   void settle() override { sink_->settled(now()); }
   void fail(std::string_view reason) override { sink_->failed(now(), reason); }
@@ -511,7 +513,11 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
         return services_.on_signal_caught(process_of(notice), notice.value);
       case InitNotice::Kind::kSurvived:
         return services_.on_signal_survived(process_of(notice), notice.value);
+      case InitNotice::Kind::kAlone:
+        has_any_process_ = false;
+        return;
       case InitNotice::Kind::kStarted:
+        has_any_process_ = true;
         return output_.on_start(process_of(notice), notice.value);
       case InitNotice::Kind::kListening:
         return services_.on_listening(notice.value);
@@ -558,6 +564,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   bool is_synced_ = false;
   bool has_booted_ = false;
   bool is_paused_ = false;
+  bool has_any_process_ = false;
   bool has_failed_ = false;
   bool is_over_ = false;
 };

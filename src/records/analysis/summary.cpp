@@ -51,7 +51,9 @@ RecordsSummary read_summary(const std::filesystem::path& results) {
                         Duration{lateness.at("min").get<int64_t>()},
                         Duration{lateness.at("max").get<int64_t>()}};
     }
-    if (json.value("ended", false)) {
+    summary.ended = json.value("ended", false);
+    summary.copies = json.value("copies", 0U);
+    if (summary.ended || !json.value("metrics", Json::object()).empty() || json.value("verdict", "") == "passed") {
       summary.metrics = json.value("metrics", Json::object()).dump();
     }
     return summary;

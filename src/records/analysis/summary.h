@@ -19,7 +19,9 @@ struct RecordsSummary {
   Instant saved_until;
   Totals totals;  // Not read while the run is going on.
   Instant shown_until;
-  std::optional<std::string> metrics;  // As JSON, once the run has ended.
+  std::optional<std::string> metrics;  // As JSON, once it claims an end, a figure or a pass.
+  bool ended = false;
+  uint32_t copies = 0;
 };
 
 // Throws DamagedRecords.

@@ -11,14 +11,18 @@ namespace simclock::records {
 namespace {
 
 std::filesystem::path path_in(const std::filesystem::path& results) {
-  return records_folder(results) / "scenario.yaml";
+  return records_folder(results) / kDrawnScenarioFile;
 }
 
 std::string with_checksum(const std::string& text) {
   return fmt::format("# checksum {:016x}\n{}", hash64(as_view(text)), text);
 }
 
+std::string without_checksum(const std::string& file) { return file.substr(file.find('\n') + 1); }
+
 }  // namespace
+
+bool is_sound_drawn_scenario(const std::string& file) { return with_checksum(without_checksum(file)) == file; }
 
 void keep_drawn_scenario(const std::filesystem::path& results, const std::string& text) {
   if (!text.empty()) {
@@ -34,11 +38,10 @@ std::string read_drawn_scenario(const std::filesystem::path& results) {
                     path_in(results).string()));
   }
   const std::string file = read_file(path_in(results));
-  std::string text = file.substr(file.find('\n') + 1);
-  if (with_checksum(text) != file) {
+  if (!is_sound_drawn_scenario(file)) {
     throw InputError(fmt::format("{} has been changed; `simclock collect` writes it again", path_in(results).string()));
   }
-  return text;
+  return without_checksum(file);
 }
 
 }  // namespace simclock::records

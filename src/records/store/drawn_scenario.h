@@ -7,6 +7,10 @@
 
 namespace simclock::records {
 
+inline constexpr const char* kDrawnScenarioFile = "scenario.yaml";
+
+bool is_sound_drawn_scenario(const std::string& file);
+
 // It keeps nothing if the text is empty.
 void keep_drawn_scenario(const std::filesystem::path& results, const std::string& text);
 

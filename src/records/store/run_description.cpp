@@ -116,6 +116,9 @@ Json to_json(const scenario::Guest& guest) {
     if (event.pick != scenario::kNoPick) {
       events.back()["pick"] = event.pick;
     }
+    if (event.occurrence != scenario::kNoOccurrence) {
+      events.back()["occurrence"] = event.occurrence;
+    }
     if (!event.is_outage() || event.value != 0) {
       events.back()["value"] = event.value;
     }
@@ -129,6 +132,9 @@ Json to_json(const scenario::Guest& guest) {
             {"events", std::move(events)}};
   for (const Ipv4Address address : guest.later_addresses) {
     json["later_addresses"].push_back(address.text());
+  }
+  if (guest.unequal_uplink == guest.access) {
+    json["has_upload"] = true;
   }
   if (has_restart(guest)) {
     json["restarts"] = true;
@@ -151,6 +157,9 @@ scenario::Guest guest_from(const Json& json, const Scenario& run) {
       .access = spec_from(json.at("downlink")),
       .unequal_uplink = spec_from(json.at("uplink")),
       .cpu = {.model = json.at("measured_cpu") ? scenario::Cpu::Model::kMeasured : scenario::Cpu::Model::kFree}};
+  if (guest.unequal_uplink == guest.access && !json.value("has_upload", false)) {
+    guest.unequal_uplink.reset();
+  }
   for (const Json& event : json.at("events")) {
     using Kind = scenario::GuestEvent::Kind;
     const auto kind = from_name<Kind>(event.at("kind"), kGuestEventNames);
@@ -160,6 +169,9 @@ scenario::Guest guest_from(const Json& json, const Scenario& run) {
                                 ? index_from(event.at("value"), run.changes.size())
                                 : event.value("value", 0U),
                             cued_from(event, run)});
+    if (event.contains("occurrence")) {
+      guest.events.back().occurrence = index_from(event.at("occurrence"), run.occurrences.size());
+    }
     if (kind == Kind::kExec) {
       guest.events.back().value = guest.processes.size();
       guest.processes.push_back({.arguments = event.at("command"), .role = scenario::Process::Role::kExec});
@@ -342,6 +354,13 @@ void add_picks_and_changes(const Scenario& scenario, Json& json) {
   for (const scenario::Corruption& corruption : scenario.corruptions) {
     json["corruptions"].push_back({{"files", corruption.files}, {"bits", corruption.bits}});
   }
+  for (const scenario::Occurrence& occurrence : scenario.occurrences) {
+    json["occurrences"].push_back({{"at_ns", to_ns(occurrence.at)},
+                                   {"action", occurrence.action},
+                                   {"picks", occurrence.picks},
+                                   {"held_already", occurrence.held_already}});
+    add_cue(occurrence.cued, json["occurrences"].back());
+  }
   for (const scenario::SettingsChange& change : scenario.changes) {
     json["changes"].push_back({{"text", change.text},
                                {"keys", change.keys},
@@ -369,6 +388,11 @@ void read_picks_and_changes(const Json& json, size_t guests, Scenario& run) {
   for (const Json& pick : json.value("picks", Json::array())) {
     run.picks.push_back(
         {instant_from(pick.at("at_ns")), index_from(pick.at("watch"), run.watches.size()), cued_from(pick, run)});
+  }
+  for (const Json& occurrence : json.value("occurrences", Json::array())) {
+    run.occurrences.push_back({instant_from(occurrence.at("at_ns")), cued_from(occurrence, run),
+                               occurrence.at("action"), indexes_from(occurrence.at("picks"), run.picks.size()),
+                               indexes_from(occurrence.at("held_already"), guests)});
   }
   for (const Json& change : json.value("changes", Json::array())) {
     run.changes.push_back({change.at("keys"),
@@ -432,6 +456,9 @@ void describe_run(const std::filesystem::path& results, const Scenario& scenario
   Json run{{"duration_ns", scenario.duration.count()}, {"seed", scenario.seed},
            {"window_ns", scenario.window.count()},     {"trace", kTraceLevels.at(static_cast<size_t>(scenario.trace))},
            {"epoch_seconds", scenario.epoch_seconds},  {"format", kFormatVersion}};
+  if (scenario.fault_seed != scenario.seed) {
+    run["fault_seed"] = scenario.fault_seed;
+  }
   add_picks_and_changes(scenario, run);
   for (const scenario::Metric& metric : scenario.metrics) {
     run["metrics"].push_back(metric.name);
@@ -455,6 +482,7 @@ Scenario read_run(const std::filesystem::path& results, const RecordsManifest& m
     require(json.at("guests") == Json::array(), "its guests are no list of objects");
     Scenario run{.duration = duration_from(json.at("duration_ns")),
                  .seed = json.at("seed"),
+                 .fault_seed = json.value("fault_seed", json.at("seed")),
                  .window = duration_from(json.at("window_ns")),
                  .trace = from_name<scenario::TraceLevel>(json.at("trace"), kTraceLevels),
                  .epoch_seconds = json.at("epoch_seconds")};

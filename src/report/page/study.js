@@ -102,7 +102,7 @@ function plotCards() {
     const missed = completed.filter(missedAnEvent).length;
     about.textContent = "A dot for each run, a line through the medians, and a band from the least to the most." +
       (leftOut > 0 ? ` Left out: ${counted(leftOut, "run")} that did not complete, or gave no such figure.` : "") +
-      (missed > 0 ? ` In ${counted(missed, "run")}, an event picked nobody or came after the end.` : "");
+      (missed > 0 ? ` In ${counted(missed, "run")}, an event was missed.` : "");
     spreadTable.replaceChildren(table([
       ...(lines.length > 1 ? [["line", ({ label }) => label]] : []),
       [data.heading[key], ({ at }) => at], ["#runs", ({ values }) => asCount(values.length)],

@@ -27,7 +27,7 @@ namespace {
 
 using Kind = GuestEvent::Kind;
 
-constexpr uint64_t kBytesOfAnOccurrence = 2 * sizeof(GuestAction);
+constexpr uint64_t kBytesOfAnOccurrence = 2 * sizeof(GuestAction) + sizeof(Occurrence);
 
 struct Span {
   Moment from;
@@ -143,6 +143,7 @@ class EventReader {
     if (length && span.length == 0ns) {
       length->fail("it must be longer than 0");
     }
+    const PickId first_pick = scenario_.picks.size();
     if (verb == "link") {
       read_link_fault(action, event.require("set"), event.boolean_or("one_way", false), span);
     } else if (verb == "partition") {
@@ -153,6 +154,9 @@ class EventReader {
     if (const auto address = event.find("address")) {
       read_moves(*address);
     }
+    Occurrence occurrence{from.fixed(), from.cued(), verb, std::vector<PickId>(scenario_.picks.size() - first_pick)};
+    std::iota(occurrence.picks.begin(), occurrence.picks.end(), first_pick);
+    scenario_.occurrences.push_back(std::move(occurrence));
     for (const char* key : {"one_way", "with", "expect", "files", "bits", "address"}) {
       if (const auto given = event.find(key)) {
         transcript_.add(Transcript::copy_of(*given));
@@ -228,6 +232,7 @@ class EventReader {
           {{.at = at.fixed(), .kind = what, .ends_one = ends_one, .value = value, .cued = at.cued()}, targets, action});
     };
     add(span.from, kind, false);
+    guest_actions_.back().event.occurrence = scenario_.occurrences.size();
     if (span.length != kForever) {
       add(span.from + span.length, undoing, true);
     }
@@ -267,10 +272,13 @@ class EventReader {
       count_touched(address, std::ssize(everyone.guests));
       const Ipv4Address given = address.text() == "new" ? guest_list_.next_address() : address.as(parse_address);
       guest_list_.add_address(guest, given, address);
-      guest_actions_.push_back(
-          {{.at = start.event.at, .kind = Kind::kMove, .value = given.value, .cued = start.event.cued},
-           everyone,
-           address});
+      guest_actions_.push_back({{.at = start.event.at,
+                                 .kind = Kind::kMove,
+                                 .value = given.value,
+                                 .cued = start.event.cued,
+                                 .occurrence = start.event.occurrence},
+                                everyone,
+                                address});
     }
     guest_actions_.push_back(start);
   }

@@ -105,7 +105,11 @@ void apply_guest_actions(std::vector<GuestAction> actions, Scenario& scenario) {
         action.written.blame([&] { admit_change(event, scenario, guest); });
       }
       named_any = true;
-      changed_any |= lists[id].add(event, guest.events);
+      if (lists[id].add(event, guest.events)) {
+        changed_any = true;
+      } else if (event.kind == Kind::kKill || event.kind == Kind::kPause) {
+        scenario.occurrences[event.occurrence].held_already.push_back(id);
+      }
     });
     if (changed_any || action.event.ends_one || !named_any) {
       continue;

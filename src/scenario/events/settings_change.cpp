@@ -69,6 +69,9 @@ SettingsChange read_settings_change(const Field& set, bool is_temporary) {
   if (change.sets("access.bandwidth") || change.sets("access.upload")) {
     change.keys.emplace_back(SettingsChange::kQueuedToo);
   }
+  if (change.sets("access.bandwidth")) {
+    change.keys.emplace_back(SettingsChange::kSparesUpload);
+  }
   return change;
 }
 

@@ -34,7 +34,8 @@ def test_a_crash_kills_every_process_and_keeps_the_cache_and_the_kernel(simclock
     assert run.stdout("db") == "begins with False\n" + "begins with data\n" * 2
     assert run.stdout("client") == "closed b''\nrefused True\n"
     assert seconds(run, "client", "closed") == [approx(1, abs=0.01)]
-    assert happened(run, "start") == [(2.5, "db"), (5, "db")] and not run.warnings
+    assert happened(run, "start") == [(2.5, "db"), (5, "db")]
+    assert run.warnings == ["the `crash` event at 1.5 s missed: db had no process for it, and was only held"]
 
 
 def test_a_crash_in_a_pause_shows_at_its_end(simclock, kind):

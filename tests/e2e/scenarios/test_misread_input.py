@@ -99,3 +99,10 @@ def test_a_study_runs_the_values_that_were_typed(simclock, typed, meant):
 @pytest.mark.parametrize("typed, cause", [("'a,b", "not closed"), ("a[,b", "not closed"), ("1...3", "two dots")])
 def test_a_list_that_cannot_be_split_is_refused(simclock, typed, cause):
     assert cause in refusal(simclock, ECHO, "--vary", f"vars.v={typed}")
+
+
+@pytest.mark.parametrize("key, values", [("duration", "1s,3s"), ("window", "1ms,3ms"), ("seed", "1,3")])
+def test_a_flag_may_not_undo_a_varied_variable(simclock, key, values):
+    first = values.split(",")[0]
+    scenario = {"vars": {"v": first}, key: "{{v}}"}
+    assert "would change nothing" in refusal(simclock, scenario, "--vary", f"vars.v={values}", f"--{key}", first)

@@ -16,7 +16,7 @@ def test_a_table_does_not_count_the_missed_events_that_0_3_0_did_not(simclock, e
     study = simclock.run({"duration": "2s", "end_early": end_early, "guests": {"g": {"run": "true"}}}, seeds="1")
     file = study.dir / "seed-1/summary.json"
     summary = json.loads(file.read_text())
-    del summary["events_after_end"]
+    del summary["events_after_end"], summary["missed_events"]
     file.write_text(json.dumps(summary))
     simclock("report", study.dir)
     assert rows_of(study)[0]["missed_events"] == cell

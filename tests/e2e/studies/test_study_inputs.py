@@ -192,7 +192,7 @@ def test_a_study_tells_of_runs_whose_event_did_not_happen(simclock):
     study = simclock.run(scenario, vary="vars.when=1s,3s,8s")
     assert [(row["status"], row["missed_events"]) for row in rows_of(study)] == [("completed", n) for n in "101"]
     assert list(rows_of(study)[0])[-1] == "folder"
-    assert "in 2 runs, an event picked nobody or came after the end" in study.said
+    assert "in 2 runs, an event was missed" in study.said
     assert "before the event at 8 s" in (study.dir / "when-8s/summary.json").read_text()
 
 

@@ -21,6 +21,7 @@ class NameService {
  private:
   guest::NameBook book_;
   kernel::NameServer server_;
+  uint64_t fault_seed_;
   FileDescriptor socket_;
   std::multimap<Instant, std::pair<sockaddr_in, Bytes>> answers_;
 };

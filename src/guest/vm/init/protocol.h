@@ -26,7 +26,8 @@ struct ServedNames {
   std::vector<guest::NameBook::Entry> guests;
   kernel::NameServer::State state;
   uint64_t seed = 0;
-  SIMCLOCK_FIELDS(guests, state, seed)
+  uint64_t fault_seed = 0;  // Its own for each guest and boot.
+  SIMCLOCK_FIELDS(guests, state, seed, fault_seed)
 };
 
 struct KeptSectors {
@@ -79,6 +80,7 @@ struct InitNotice {
     kSurvived,      // The same, once it has gone back to sleep.
     kStarted,       // The same, with its pid, which is its session's too.
     kExited,        // The same, with its status.
+    kAlone,         // The last process has gone.
     kListening,     // `value` is the port.
     kObeyed,        // One order.
     kFlipped,       // `value` is the bit's number, and the bytes are its file's path.

@@ -101,10 +101,15 @@ class Supervisor {
 
   void reap() {
     int status = 0;
-    for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {
+    pid_t pid = 0;
+    bool has_reaped = false;
+    for (; (pid = waitpid(-1, &status, WNOHANG)) > 0; has_reaped = true) {
       if (const auto ended = running_.extract(pid)) {
         notify({InitNotice::Kind::kExited, ended.mapped(), static_cast<uint64_t>(status)});
       }
+    }
+    if (has_reaped && pid < 0) {
+      notify({InitNotice::Kind::kAlone});
     }
   }
 

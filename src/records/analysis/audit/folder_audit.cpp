@@ -14,8 +14,11 @@
 
 #include "base/content_id.h"
 #include "base/folder_lock.h"
+#include "records/analysis/event_account.h"
+#include "records/analysis/kept_outcome.h"
 #include "records/analysis/kept_verdict.h"
 #include "records/analysis/summary.h"
+#include "records/analysis/text.h"
 #include "records/store/folder_tree.h"
 #include "records/store/guest_files.h"
 #include "records/store/guest_output.h"
@@ -133,6 +136,20 @@ void compare_totals(const Totals& claimed, const Totals& recorded, Findings& fin
   compare("lateness_ns.max", claimed.most_lateness.count(), recorded.most_lateness.count());
 }
 
+// Earlier releases told of events by other rules.
+void compare_events(const SavedRun& run, Findings& findings) {
+  nlohmann::json claimed = nlohmann::json::parse(read_file(run.folder / "summary.json"));
+  if (run.scenario.occurrences.empty() && !claimed.contains("missed_events")) {
+    return;
+  }
+  const nlohmann::json recorded = event_account(run);
+  for (const auto& [key, value] : recorded.items()) {
+    if (key != "warnings" && claimed[key] != value) {
+      findings.fail(Check::kSummary, key + " is not what the records give");
+    }
+  }
+}
+
 }  // namespace
 
 void check_summary(const SavedRun& run, const Totals& recorded, Findings& findings) {
@@ -153,6 +170,25 @@ void check_summary(const SavedRun& run, const Totals& recorded, Findings& findin
   if (summary.saved_until > run.manifest.limit()) {
     findings.fail(Check::kSummary, fmt::format("saved_until_ns is {}, but the records go up to {}",
                                                to_ns(summary.saved_until), to_ns(run.manifest.limit())));
+  }
+  if (summary.copies > 1 && summary.saved_until > run.manifest.on_two_hosts_until && run.manifest.had_checksum) {
+    findings.fail(Check::kSummary, fmt::format("saved_until_ns is {}, but the records were on two hosts up to {}",
+                                               to_ns(summary.saved_until), to_ns(run.manifest.on_two_hosts_until)));
+  }
+  if (summary.status == "completed" && !summary.ended) {
+    findings.fail(Check::kSummary, "status is completed, but ended is not true");
+  }
+  if (summary.ended) {
+    // A double does not hold every nanosecond of a long run.
+    if (abs(summary.shown_until - run.manifest.limit()) > 1us) {
+      findings.fail(Check::kSummary,
+                    fmt::format("virtual_seconds is {}, but the records go up to {}", seconds_text(summary.shown_until),
+                                seconds_text(run.manifest.limit())));
+    }
+    compare_events(run, findings);
+  }
+  if (const auto difference = find_other_outcome(run.folder)) {
+    findings.fail(Check::kSummary, *difference);
   }
   compare_totals(summary.totals, recorded, findings);
   if (const auto kept = summary.metrics ? other_metrics_kept(run, *summary.metrics) : std::nullopt) {

@@ -72,7 +72,8 @@ Disk::Disk(Kernel& kernel)
     : Timer(kernel.timers(), TimeBase::kTrue),
       cache(cache_capacity(total_memory(kernel), 0)),
       kernel_(kernel),
-      queue_(kernel.spec().disk, Random(guest::world().scenario().seed, "disk " + kernel.spec().name)) {
+      queue_(kernel.spec().disk, Random(guest::world().scenario().seed, "disk " + kernel.spec().name),
+             guest::FaultDice("disk " + kernel.spec().name)) {
   cache.on_loss = [this](Pages pages) {
     if (failed.count() > 0 && !failed.first_in(pages).empty()) [[unlikely]] {
       on_loss_of_failed(pages);

@@ -14,6 +14,8 @@ void DiskQueue::follow(const scenario::Disk& settings, const events::DiskForecas
   change(settings);
 }
 
+bool DiskQueue::fails() { return dice_.strikes(settings_.errors, guest::world().scenario().fault_seed); }
+
 void DiskQueue::lose_power() {
   next_start_ = drained_at_ = flush_start_ = flush_end_ = Instant::min();
   if (forecasts_) {

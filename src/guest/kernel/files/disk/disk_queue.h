@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "base/time.h"
 #include "events/disk_forecast.h"
+#include "guest/fault_dice.h"
 #include "scenario/scenario.h"
 
 namespace simclock::kernel {
@@ -14,7 +15,8 @@ namespace simclock::kernel {
 // It flushes once at a time, and one flush serves every sync that was ready when it began.
 class DiskQueue {
  public:
-  DiskQueue(const scenario::Disk& settings, Random random) : settings_(settings), random_(random) {}
+  DiskQueue(const scenario::Disk& settings, Random random, guest::FaultDice dice = {})
+      : settings_(settings), random_(random), dice_(dice) {}
 
   [[nodiscard]] const scenario::Disk& settings() const { return settings_; }
   // Requests that are queued already keep their times.
@@ -23,7 +25,7 @@ class DiskQueue {
   // then it looks at no event, so that the runs of a study can share that time.
   void follow(const scenario::Disk& settings, const events::DiskForecast& forecast);
   // Ask once for each request.
-  bool fails() { return settings_.errors > 0 && random_.chance(settings_.errors); }
+  bool fails();
 
   // Each gives the instant of the answer.
   Instant transfer(Instant now, uint64_t bytes);
@@ -47,6 +49,7 @@ class DiskQueue {
   scenario::Disk settings_;
   std::optional<Forecasts> forecasts_;
   Random random_;
+  guest::FaultDice dice_;
   Instant next_start_ = Instant::min();
   Instant drained_at_ = Instant::min();
   Instant flush_start_ = Instant::min();

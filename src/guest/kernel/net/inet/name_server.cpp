@@ -102,8 +102,9 @@ void append_answer(Bytes& message, const Record& record) {
 
 }  // namespace
 
-std::optional<Bytes> NameServer::answer(const guest::NameBook& book, ByteView query) {
-  if (query.size() < sizeof(HEADER) || load<HEADER>(query.data()).qr || random_.chance(state.settings.loss)) {
+std::optional<Bytes> NameServer::answer(const guest::NameBook& book, ByteView query, uint64_t fault_seed) {
+  if (query.size() < sizeof(HEADER) || load<HEADER>(query.data()).qr ||
+      dice_.strikes(state.settings.loss, fault_seed)) {
     return std::nullopt;
   }
   const auto asked = load<HEADER>(query.data());
@@ -112,7 +113,7 @@ std::optional<Bytes> NameServer::answer(const guest::NameBook& book, ByteView qu
   Bytes reply(query.begin(), query.begin() + (question ? question->end : sizeof header));
   if (!question || asked.opcode != ns_o_query) {
     header.rcode = question ? ns_r_notimpl : ns_r_formerr;
-  } else if (random_.chance(state.settings.errors)) {
+  } else if (dice_.strikes(state.settings.errors, fault_seed)) {
     header.rcode = ns_r_servfail;
   } else if (std::vector<Record> records = look_up(book, state, question->name); records.empty()) {
     header.rcode = ns_r_nxdomain;

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/random.h"
+#include "guest/fault_dice.h"
 #include "guest/kernel/net/inet/inet_address.h"
 #include "guest/name_book.h"
 #include "scenario/scenario.h"
@@ -31,15 +32,17 @@ class NameServer {
     }
   };
 
-  NameServer(State first, Random random) : state(std::move(first)), random_(random) {}
+  NameServer(State first, Random random, guest::FaultDice dice = {})
+      : state(std::move(first)), random_(random), dice_(dice) {}
 
   // To be sent after the settings' latency. Gives nothing for a query that is lost, or a message that is none.
-  std::optional<Bytes> answer(const guest::NameBook& book, ByteView query);
+  std::optional<Bytes> answer(const guest::NameBook& book, ByteView query, uint64_t fault_seed);
 
   State state;
 
  private:
   Random random_;
+  guest::FaultDice dice_;
 };
 
 }  // namespace simclock::kernel

@@ -30,7 +30,8 @@ void write_udp_header(const Flow& flow, MutableByteView datagram) {
 
 UdpProtocol::UdpProtocol(Kernel& kernel)
     : kernel_(kernel),
-      name_server_({kernel.spec().dns}, Random(guest::world().scenario().seed, "dns " + kernel.spec().name)),
+      name_server_({kernel.spec().dns}, Random(guest::world().scenario().seed, "dns " + kernel.spec().name),
+                   guest::FaultDice("dns " + kernel.spec().name)),
       slow_answers_(kernel) {}
 
 void UdpProtocol::receive(const IpPacket& packet) {
@@ -70,7 +71,8 @@ void UdpProtocol::deliver_to_group(int interface, const IpHeader& header, const 
 }
 
 void UdpProtocol::answer_name_query(const Flow& flow, ByteView query) {
-  if (const std::optional<Bytes> answer = name_server_.answer(guest::world().names(), query)) {
+  if (const std::optional<Bytes> answer =
+          name_server_.answer(guest::world().names(), query, guest::world().scenario().fault_seed)) {
     Bytes datagram(sizeof(udphdr));
     append(datagram, *answer);
     write_udp_header(flow, datagram);

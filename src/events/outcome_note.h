@@ -1,0 +1,48 @@
+#pragma once
+
+// What a guest notes of each of its events. All that a run says of those comes from these notes.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "scenario/scenario.h"
+
+namespace simclock::events {
+
+enum class Outcome : uint8_t {
+  kApplied,
+  kWasOff,
+  kWasPaused,
+  kNoProcess,
+  kNothingToUndo,
+  kBegun,  // A `corrupt` takes time in a VM, and a later note tells whether it found data.
+  kNoData,
+  kClockWasAhead,  // The event's other settings were applied.
+};
+
+// Which of a guest's events. It counts only those before it with the same cue, or with none, so it means the same in
+// every run that goes on from one saved state.
+struct EventPlace {
+  scenario::CueId cue = scenario::kNoCue;
+  uint32_t rank = 0;
+
+  // `event` must be the guest's own, and no copy.
+  static EventPlace of(const scenario::GuestEvent& event, const scenario::Guest& guest);
+  // Null if the guest has none there.
+  [[nodiscard]] const scenario::GuestEvent* in(const scenario::Guest& guest) const;
+};
+
+struct OutcomeNote {
+  EventPlace place;
+  Outcome outcome = Outcome::kApplied;
+
+  [[nodiscard]] std::string text() const;
+  static std::optional<OutcomeNote> parse(std::string_view note);
+};
+
+// The guest has started during a pause.
+inline constexpr std::string_view kStillPausedNote = "still paused";
+
+}  // namespace simclock::events

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "records/analysis/saved_run.h"
+
+namespace simclock::records {
+
+// What summary.json must have under `events`, `corrupted`, `missed_events` and `events_after_end`, and among its
+// `warnings`. `run` must have its network.
+nlohmann::json event_account(const SavedRun& run);
+
+}  // namespace simclock::records
