@@ -6,10 +6,10 @@
 
 **Cause:** a packet's time was fixed as it started.
 
-**Fix:** a change of bandwidth times the rest of that packet again, and all behind it. A blocked sender is woken by the new times, and a VM's card
-asks again at the next change that is certain.
+**Fix:** a change of bandwidth times the rest of that packet again, and all behind it. A blocked sender is woken by the new times, and a VM's
+kernel is told of them.
 
-**Test:** `test_a_tiny_bandwidth_holds_nobody_after_its_end`.
+**Test:** `test_a_tiny_bandwidth_holds_nobody_after_its_end` and `test_a_blocked_sender_goes_on_once_its_link_is_fast`.
 
-**Failed tries and cost:** a VM cannot be told in advance of a `when` or a pick that speeds its link up. If its queue is full then, the queue drains
-at once, but its next packet still waits for the old instant.
+**Failed tries and cost:** to leave the VM's kernel alone, we first let its card ask again at the next change that was certain. That missed a `when`
+which sped the link up.

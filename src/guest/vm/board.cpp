@@ -24,11 +24,20 @@ Instant from_uptime(uint64_t uptime) {
 
 Instant Board::now() const { return from_uptime(latest_.now); }
 // An idle kernel might not ask for hours, so it is woken to hear of a new setting.
-Instant Board::wanted() const { return writeback_ != told_writeback_ ? now() : from_uptime(latest_.time); }
+Instant Board::wanted() const {
+  return writeback_ != told_writeback_ || has_room_moved_ ? now() : from_uptime(latest_.time);
+}
 
 void Board::change_disk(const scenario::Disk& settings) {
   disk_queue_.change(settings);
   writeback_ = settings.writeback;
+}
+
+void Board::note_uplink_change(Instant at) {
+  if (room_at_ > at) {
+    const Instant room = uplink_.room_at(at, guest::world().scenario().network.mtu);
+    has_room_moved_ |= std::exchange(room_at_, room) != room;
+  }
 }
 
 void Board::add_counts_to(guest::Report& report) const {
@@ -101,6 +110,7 @@ void Board::resume(simclock_reply_kind kind, Instant at, Instant limit, ByteView
                   .holds_programs = holds_programs_ ? 1U : 0U,
                   .counts_programs = prices_ ? 1U : 0U,
                   .writeback = writeback_ == kForever ? 0 : static_cast<uint64_t>(writeback_.count()),
+                  .room_at = std::exchange(has_room_moved_, false) ? to_uptime(std::max(room_at_, at)) : 0,
                   .price = kind == SIMCLOCK_PACKET ? price_of(&scenario::Profile::packet_received, payload) : 0,
                   .acts_at = to_uptime(last_packet_due_ + guest::world().scenario().network.receive_delay),
                   .is_in_train = is_in_train ? 1U : 0U,
@@ -235,9 +245,10 @@ void Board::send(ByteView packet) {
     }
     listener_.on_packet(now(), uplink_.add(now(), packet.size()), packet);
   }
+  room_at_ = uplink_.room_at(now(), guest::world().scenario().network.mtu);
   kernel_->reply({.kind = parsed && !destination ? outcome_for_nobody(parsed->header.source, parsed->header.destination)
                                                  : SIMCLOCK_GO,
-                  .time = to_uptime(listener_.room_at(now())),
+                  .time = to_uptime(room_at_),
                   .price = price});
 }
 

@@ -23,8 +23,6 @@ class Board {
   class Listener {
    public:
     virtual void on_packet(Instant sent, Instant departed, ByteView packet) = 0;
-    // When the kernel may next send a packet.
-    virtual Instant room_at(Instant now) = 0;
     virtual void on_output(Instant at, guest::OutputStream stream, ByteView text) = 0;
     virtual void on_writer(Instant at, const simclock_writer& writer) = 0;
     virtual void on_writer_ended(Instant at, int pid, bool is_by_signal) = 0;
@@ -59,6 +57,7 @@ class Board {
   // An order for init: see init/protocol.h.
   void order(Instant at, Instant limit, int64_t order) { resume(SIMCLOCK_ORDER, at, limit, bytes_of(order)); }
   void change_disk(const scenario::Disk& settings);
+  void note_uplink_change(Instant at);
   // Until this is called, programs run in place, where the host's CPU answers them.
   void count_programs(const scenario::Profile& profile, bool is_charged) {
     prices_.emplace(profile, is_charged);
@@ -125,6 +124,8 @@ class Board {
   Instant last_packet_due_;
   Duration writeback_ = kForever;
   Duration told_writeback_ = kForever;
+  Instant room_at_ = Instant::min();  // The kernel sends no packet until then.
+  bool has_room_moved_ = false;
   bool holds_programs_ = false;
   bool is_unseen_ = false;
   bool has_sent_to_a_group_ = false;

@@ -46,9 +46,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
         services_(*this, spec_),
         uplink_(spec_.uplink()),
         folder_(id),
-        log_(folder_.path() / "input") {
-    foresee_uplink();
-  }
+        log_(folder_.path() / "input") {}
 
   Instant deliver(Instant due, ByteView packet) override {
     due = std::max(due, now_);
@@ -331,28 +329,10 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     corruptions_.pop_front();
   }
 
-  void foresee_uplink() {
-    const scenario::Scenario& scenario = guest::world().scenario();
-    events::Timeline ahead = timeline_;
-    ahead.forget_coming_decisions(scenario, id_);
-    while ((uplink_steady_until_ = ahead.next_at(spec_)) != kNever) {
-      if (const auto event = ahead.take(spec_); event && events::is_forecast(scenario, *event)) {
-        return;
-      }
-    }
-  }
-
-  // Linux stops its queue until the instant that it is given, so it must ask again when the link may be faster.
-  Instant room_at(Instant now) override {
-    const Instant room = uplink_.room_at(now, guest::world().scenario().network.mtu);
-    return uplink_steady_until_ > now ? std::min(room, uplink_steady_until_) : room;
-  }
-
   void follow_settings() {
     const Duration offset_before = settings_.clock.offset;
     settings_ = timeline_.settings(guest::world().scenario(), id_);
     uplink_.change(now_, settings_.uplink);
-    foresee_uplink();
     names_.settings = settings_.dns;
     if (has_name_server(spec_)) {
       order(Order::Kind::kNamesLatency, settings_.dns.latency / 1us);
@@ -361,6 +341,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     }
     if (board_) {
       board_->change_disk(settings_.disk);
+      board_->note_uplink_change(now_);
     }
     if (board_ && settings_.clock.offset > offset_before) {
       orders_.push_back(order_to_step(settings_.clock.offset - offset_before));
@@ -538,7 +519,6 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   kernel::NameServer::State names_{spec_.dns};
   kernel::Services services_;
   kernel::Uplink uplink_;
-  Instant uplink_steady_until_;  // As far as is certain.
   VmFolder folder_;
   InputLog log_;
   std::unique_ptr<Board> board_;  // While the power is on.

@@ -2,6 +2,7 @@
 
 import pytest
 
+from support.open_bugs import on_the_way, open_bug
 from support.python_guests import BOTH_KINDS
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
@@ -88,6 +89,24 @@ def test_a_tiny_bandwidth_holds_nobody_after_its_end(simclock, kind, moment):
     event = {**moment, "guest": "sender", "set": {"access": {"upload": "10bps"}}, "for": "1s"}
     run = simclock.run(two_guests([event], kind=kind, access={**SLOW, "queue": "10 packets"}))
     assert heard(run) == pytest.approx([1.01 + index / 100 + (index >= 30) for index in range(100)], abs=0.001)
+
+
+@BOTH_KINDS
+@BY_CLOCK_AND_BY_CUE
+@pytest.mark.parametrize("pauses, goes_on_at", [([], 1.305), ([{"at": "1.2s", "pause": "sender", "for": "1s"}], 2.2)])
+def test_a_blocked_sender_goes_on_once_its_link_is_fast(simclock, kind, moment, pauses, goes_on_at):
+    event = {**moment, "guest": "sender", "set": {"access": {"upload": "1Gbps"}}}
+    run = simclock.run(two_guests([event, *pauses], kind=kind, access={"upload": "10bps", "queue": "10 packets"}))
+    assert heard(run)[20:] == pytest.approx([goes_on_at] * 80, abs=0.002)
+
+
+@open_bug("the network runs on under the scenario's events until it is empty, and a drop's record has no instant")
+def test_an_event_after_an_early_end_drops_nothing(simclock):
+    with on_the_way():
+        script = f"{BURST}; raise SystemExit"
+        run = simclock.run(two_guests([{"at": "1.5s", "kill": "sender"}], script, access=SLOW, expect=0))
+        assert run.summary["virtual_seconds"] < 1.5
+    assert set(fates(run)) == {"delivered", "in_flight"}
 
 
 @BY_CLOCK_AND_BY_CUE

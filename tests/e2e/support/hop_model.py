@@ -154,12 +154,13 @@ class Network:
             return
         port.sending = None
         self.at(self.now, NEXT_IN_QUEUE, lambda: port.queue and self.begin(port, port.queue.popleft()))
-        if self.is_parted(packet) and port.near == packet.source:
-            packet.fate = "partition"
-        elif port.begun_under["down"] or port.begun_under["loss"]:
+        if port.begun_under["down"] or port.begun_under["loss"]:
             packet.fate = "link_down" if port.begun_under["down"] else "loss"
         else:
             port.last_arrival = max(self.now + port.begun_under["latency"], port.last_arrival + 1)
+        if self.is_parted(packet) and port.near == packet.source:
+            packet.fate = "partition"
+        elif not packet.fate:
             self.at(port.last_arrival, ARRIVAL, self.arrive, port.far, packet, link=port.number)
 
     def arrive(self, place, packet):

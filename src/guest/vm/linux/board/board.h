@@ -41,6 +41,7 @@ long simclock_take_corruption(void __user* into);
 long simclock_flip_bit(const struct simclock_flip __user* from);
 void simclock_nic_receive(const struct simclock_answer* packet);
 bool simclock_nic_is_full(void);
+void simclock_nic_expect_room(u64 at);
 // Notes how the guest stands, in simclock_usage.
 void simclock_begin_move(void);
 

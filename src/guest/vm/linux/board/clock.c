@@ -96,6 +96,9 @@ static u64 ask_to_advance(u64 target) {
   simclock_prices = answer->reply.prices;
   simclock_counts_programs = answer->reply.counts_programs;
   simclock_set_writeback(answer->reply.time, answer->reply.writeback);
+  if (answer->reply.room_at != 0) {
+    simclock_nic_expect_room(answer->reply.room_at);
+  }
   if (answer->reply.time > target) {
     was_paused = true;
     paused_ns += answer->reply.time - target;

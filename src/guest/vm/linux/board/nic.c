@@ -154,6 +154,11 @@ static void report_undeliverable(struct work_struct* work) {
 
 static DECLARE_WORK(report, report_undeliverable);
 
+void simclock_nic_expect_room(u64 at) {
+  time_travel_del_event(&room);
+  time_travel_add_event_rel(&room, at - time_travel_now());
+}
+
 static netdev_tx_t transmit(struct sk_buff* buffer, struct net_device* unused) {
   const u64 now = time_travel_now();
   const struct simclock_reply* reply = &simclock_ask(SIMCLOCK_SEND, now, buffer->data, buffer->len)->reply;
@@ -162,7 +167,7 @@ static netdev_tx_t transmit(struct sk_buff* buffer, struct net_device* unused) {
   simclock_owe(reply->price);
   if (room_at > now) {
     netif_stop_queue(device);
-    time_travel_add_event_rel(&room, room_at - now);
+    simclock_nic_expect_room(room_at);
   }
   device->stats.tx_packets++;
   device->stats.tx_bytes += buffer->len;

@@ -161,6 +161,7 @@ struct simclock_reply {
   __u64 holds_programs;           // Init has orders to obey first.
   __u64 counts_programs;          // They run as translations, and not in place.
   __u64 writeback;                // Everything is synced this long after the oldest unsynced write. 0 for never.
+  __u64 room_at;                  // If not 0, the full uplink has changed, and will have room at this instant instead.
   __u64 price;                    // In picoseconds, also of a packet that leaves or arrives.
   __u64 acts_at;                  // The stack may not have the packet that arrives before this.
   __u64 is_in_train;              // It does not wait for a core to wake, and is paid for afterwards.
