@@ -123,6 +123,7 @@ class Relays : public ::testing::Test {
     deliver(0, 2);
   }
   Instant clock_of_1_at_2() { return hosts_.at(2).exchange.board(1).clock.load(); }
+  Instant idle_until_at_2() { return hosts_.at(2).exchange.idle_until(); }
 
  private:
   const scenario::Scenario scenario_ = star_of(3);
@@ -151,6 +152,22 @@ TEST_F(Relays, TellAStandInThoseClocksThoughTheyBeganAfterIt) {
   reach(1, kStart + 40ms);
   deliver(1, 2);
   EXPECT_EQ(clock_of_1_at_2(), kStart + 40ms);
+}
+
+// It skips up to the others' clocks without knowing of the packets that are still on their way between them.
+TEST_F(Relays, KeepAStandInsFirstSkipsToItself) {
+  send_packet_from_1_to_2();
+  reach(1, kStart + 40ms);
+  reach(2, kStart + 40ms);
+  replace(0);
+  skip(0, kStart + 40ms);
+  reach(0, kStart + 40ms);
+  deliver(0, 2);
+  EXPECT_LE(idle_until_at_2(), kStart);
+  skip(0, kStart + 60ms);
+  reach(0, kStart + 60ms);
+  deliver(0, 2);
+  EXPECT_EQ(idle_until_at_2(), kStart + 60ms);
 }
 
 constexpr size_t kPacketsInALoad = Relay::kBytesOfALoad / sizeof(network::Transit);

@@ -143,7 +143,11 @@ void Relay::tell_peers(const Send& send) {
 }
 
 Relay::Snapshot Relay::take_snapshot() {
-  Snapshot now{exchange_.idle_until(), kNever, {kNever, kNotStarted, kNever}, true};
+  const Instant idle_until = exchange_.idle_until();
+  Snapshot now{idle_until > skips_alone_until_ ? idle_until : std::min(idle_until, remote_idle_until_),
+               kNever,
+               {kNever, kNotStarted, kNever},
+               true};
   for (LocalIndex local = 0; local < local_.size(); ++local) {
     const ClockBoard& board = exchange_.board(exchange_.local_workers()[local]);
     local_[local] = {board.clock.load(), board.outlook()};
@@ -354,6 +358,7 @@ void Relay::hear(uint32_t host, ByteView message) {
     // A host that is no neighbour has heard only one clock for all.
     receipt.clocks.resize(local_.size(), Instant(receipt.clocks.at(0)));
     stand_in_->note_feed(index, std::move(receipt), least_clock);
+    skips_alone_until_ = stand_in_->outlook_of_others(restored_at_).next_event;
     std::ranges::for_each(peers_, std::bind_front(&Relay::show, this));
   } else {
     show(peer);

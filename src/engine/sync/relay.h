@@ -129,6 +129,8 @@ class Relay {
   std::vector<WorkerState> local_;
   Instant remote_sent_until_ = kNotStarted;
   Instant remote_idle_until_ = kNotStarted;
+  // A stand-in skips up to here knowing only the packets for itself, so no other host may follow those skips.
+  Instant skips_alone_until_ = kNotStarted;
   uint32_t own_host_;
   uint64_t messages_told_ = 0;
   std::vector<HeardSighting> heard_sightings_;  // By topic.
