@@ -104,17 +104,18 @@ void ReceiveWindow::time_window(Instant now, Sequence next, uint32_t offered) {
   timed_end_ = next + offered;
 }
 
-void ReceiveWindow::on_read(Instant now, uint32_t count, const Options& options) {
+void ReceiveWindow::on_read(Instant now, uint32_t count, uint32_t unread, const Options& options) {
   constexpr uint32_t kMostCounted = 1 << 30;
   read_this_round_ = std::min(read_this_round_ + count, kMostCounted);
   if (round_trip_ == Duration::zero() || now - round_start_ < round_trip_) {
     return;
   }
-  if (read_this_round_ > most_read_) {
+  // A reader that leaves data waiting has no need of more.
+  if (const uint32_t read = read_this_round_ - std::min(unread, read_this_round_); read > most_read_) {
     // Room for two rounds, and for the sender to go on speeding up as it just did.
-    const uint64_t steady = 2 * uint64_t{read_this_round_} + 16 * segment_size_;
-    make_room_for(steady + 2 * (steady * (read_this_round_ - most_read_) / most_read_), options);
-    most_read_ = read_this_round_;
+    const uint64_t steady = 2 * uint64_t{read} + 16 * segment_size_;
+    make_room_for(steady + 2 * (steady * (read - most_read_) / most_read_), options);
+    most_read_ = read;
   }
   read_this_round_ = 0;
   round_start_ = now;

@@ -26,7 +26,7 @@ class ReceiveWindow {
   void note_echo(uint32_t echo) { last_echo_ = echo; }
   // After data in order. `offered` is the window that the peer was last told.
   void time_window(Instant now, Sequence next, uint32_t offered);
-  void on_read(Instant now, uint32_t count, const Options& options);
+  void on_read(Instant now, uint32_t count, uint32_t unread, const Options& options);
 
   // What there is room for, in whole units of the scale. It stays zero until it is worth a segment.
   [[nodiscard]] uint32_t available(uint32_t held, uint32_t full_size) const;

@@ -44,7 +44,8 @@ bool Receiver::on_data(Instant now, const Segment& segment, const Terms& terms, 
     take_in_order(segment);
     if (!segment.payload.empty()) {
       acks_.on_data(now, segment.payload.size(), segment.has(kPsh), terms.receive_size, timeout);
-      window_.time_window(now, next_, window_end_ - acknowledged_);
+      // Linux does this before it takes in what had waited behind a hole.
+      window_.time_window(now, segment.sequence + segment.payload.size(), window_end_ - acknowledged_);
     }
   }
   if (has_holes()) {
@@ -147,7 +148,7 @@ Result<size_t> Receiver::peek(Sink& sink, size_t size, size_t offset) const {
 
 void Receiver::consume(Instant now, uint32_t count, const Options& options) {
   buffer_.drop_front(count);
-  window_.on_read(now, count, options);
+  window_.on_read(now, count, unread(), options);
   if (buffer_.empty()) {
     acks_.on_drained();
     if (!has_holes()) {

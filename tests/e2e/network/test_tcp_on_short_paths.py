@@ -5,6 +5,7 @@ import statistics
 import pytest
 
 from support.harness import BUILD
+from support.open_bugs import on_the_way, open_bug
 from support.small_programs import c_source, compile_c
 
 FLOW = str(BUILD / "benchmarks/flow")
@@ -70,3 +71,11 @@ def test_single_paths_with_no_jitter_before_a_reader_that_wakes_late(simclock, v
     link = {"bandwidth": "5Gbps", "queue": "20KB"}
     ratios = [time_over_linuxs(simclock, trip, link, 3, transfers=3, reader=reader) for trip in (180, 200)]
     assert ratios == pytest.approx([1, 1], abs=0.1)
+
+
+@open_bug("a VM takes packets only between its reader's calls, so another segment meets the full queue")
+def test_a_single_path_on_which_half_a_microsecond_decides(simclock, vm_kernel):
+    with on_the_way():
+        link = {"bandwidth": "5Gbps", "queue": "20KB", "latency": "91.3us"}
+        ratio = time_over_linuxs(simclock, 190, link, 3, transfers=3, reader=[compile_c(simclock, LATE_READER)])
+    assert ratio == pytest.approx(1, abs=0.1)
