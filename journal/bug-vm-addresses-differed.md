@@ -10,4 +10,4 @@
 
 **Test:** `vms/test_vm_addresses.py`, for both kinds of guest.
 
-**Failed tries and cost:** none. As on Linux, `sendto` on a UDP socket that is not connected still succeeds.
+**Failed tries and cost:** the first version also answered for 127.0.0.1 when a socket bound to `eth0` sent there, where Linux is silent. As on Linux, `sendto` on a UDP socket that is not connected still succeeds.

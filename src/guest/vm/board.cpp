@@ -257,6 +257,9 @@ simclock_reply_kind Board::outcome_for_nobody(Ipv4Address source, Ipv4Address de
     has_sent_to_a_group_ = true;
     return SIMCLOCK_GO;
   }
+  if (kernel::is_loopback(destination)) {
+    return SIMCLOCK_GO;  // No network answers for such an address.
+  }
   return kernel::network_of(destination) == kernel::network_of(source) ? SIMCLOCK_NO_HOST : SIMCLOCK_NO_NETWORK;
 }
 

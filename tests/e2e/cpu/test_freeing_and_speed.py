@@ -4,7 +4,7 @@ import pytest
 
 from support.disk_figures import figures_of
 from support.held_locks import CHAIN, share_of_held_time
-from support.open_bugs import on_the_way
+from support.open_bugs import on_the_way, open_bug
 
 
 @pytest.mark.parametrize("fill", ["os.posix_fallocate(fd, 0, 32 * MB)", "view[::4096]", "view[::4096] = bytes(8192)"])
@@ -40,7 +40,7 @@ def test_work_under_a_spin_lock_gets_all_of_its_correction(simclock):
     assert share > 0.95
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="chance decides which of its phases the samples meet")
+@open_bug("chance decides which of its phases the samples meet")
 def test_a_short_pipeline_takes_the_same_work_at_any_speed(simclock):
     script = "echo $EPOCHREALTIME; seq 300000 | tr 1 2 | sort | md5sum >&2; echo $EPOCHREALTIME"
     speeds = {f"at{round(speed * 100)}": speed for speed in (0.25, 0.9, 1, 1.05, 1.1, 8)}

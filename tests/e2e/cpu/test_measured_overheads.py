@@ -2,6 +2,7 @@
 
 import pytest
 
+from support.open_bugs import open_bug
 from support.small_programs import compile_c
 
 START = """
@@ -66,10 +67,11 @@ def test_a_trap_costs_little_more_than_its_price(simclock, work, price):
     assert added > price - 400
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="leaving a thread varies by more than a read takes")
+@open_bug("leaving a thread varies by more than a read takes")
 def test_a_clock_read_costs_about_its_price(simclock):
-    _, added = costs_of(simclock, "now()")
-    assert added == pytest.approx(25, abs=15)
+    for _ in range(20):
+        _, added = costs_of(simclock, "now()")
+        assert added == pytest.approx(25, abs=15)
 
 
 def test_a_first_touch_is_charged_by_its_price_only_if_no_burst_held_it(simclock):

@@ -91,6 +91,8 @@ def test_a_tun_device_gets_what_is_routed_to_it(simclock):
 SEND_ZEROS = """
 import subprocess
 time.sleep(0.5)
+# netem damages only the first packet of a batch, and chance decides how long batches get.
+subprocess.run("ip link set eth0 gso_max_segs 1".split(), check=True)
 connection = socket.create_connection(("sink", 7))
 subprocess.run("tc qdisc replace dev eth0 root netem corrupt 5%".split(), check=True)
 connection.sendall(bytes(3_000_000))
@@ -106,5 +108,5 @@ def test_a_process_guest_refuses_what_netem_has_damaged(simclock):
     guests = {"box": python(SEND_ZEROS, **AS_ROOT), "sink": python(COUNT_ZEROS, "process")}
     run = simclock.run({"duration": "600s", "guests": guests})
     zeros, refused = map(int, run.stdout("sink").split())
-    assert zeros == 3_000_000 and refused > 20
+    assert zeros == 3_000_000 and refused > 50
     run.verify()
