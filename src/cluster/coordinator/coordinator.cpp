@@ -189,8 +189,6 @@ void Coordinator::connect(Beginning& beginning) {
     if (!contacts[host].channel) {
       // One that has left is not awaited.
       on_rejected(host, beginning.hosts.hosts[host].has_left ? "" : contacts[host].problem);
-    } else {
-      leader_.on_surveyed(host, contacts[host].facts.inventory);
     }
   }
   desk_.open(beginning.hosts, join_of(0, beginning), std::move(contacts));

@@ -105,7 +105,6 @@ void Leader::resume(std::optional<Instant> reached, std::optional<History> recal
   }
   // Asking for promises would stop a coordinator that is doing well on the other side of a partition.
   if (const auto reason = lacking_quorum(newest->ledger, votes_at_start_)) {
-    note_lack_of_copies(files_at_start_, newest->ledger);
     return fail_for({Obstacle::Kind::kNoMajority, *reason}, "");
   }
   if (const auto objection = objection_to(newest->ledger)) {
@@ -134,7 +133,6 @@ void Leader::call_election(bool keeps_workers) {
   }
   cut_search_.reset();
   votes_at_start_.clear();
-  files_at_start_ = {};
   // A rehearsal has one chance of being elected. Any other epoch's Prepare ends it.
   if (rehearsal_ && (rehearsal_->team().epoch == epoch_ || rehearsal_->team().epoch.number != highest_epoch_)) {
     rehearsal_.reset();

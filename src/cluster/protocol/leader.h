@@ -41,9 +41,6 @@ class Leader {
   // `vote` is what the host had on its disk when it was reached.
   void on_connected(HostId host, uint32_t machine, const Vote& vote);
 
-  // Before `resume`.
-  void on_surveyed(HostId host, const Inventory& files) { files_at_start_.claim(host, files); }
-
   // A host could not be reached, or could not join. `problem` is empty for a number that no listed host has.
   void on_refused(HostId host, const std::string& problem) {
     roster_.of(host).is_listed |= !problem.empty();
@@ -146,7 +143,6 @@ class Leader {
   std::optional<Verdict> verdict_;
 
   std::map<HostId, Vote> votes_at_start_;
-  Holdings files_at_start_;
   uint32_t highest_epoch_ = policy_.epochs_used;
   Epoch epoch_;
   WallTime epoch_began_;

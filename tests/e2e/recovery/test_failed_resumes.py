@@ -10,15 +10,17 @@ from support.lost_copies import spread, stopped_at_a_checkpoint
 from support.open_bugs import on_the_way, open_bug
 
 
-def test_a_resume_without_a_majority_claims_no_copy_that_it_found_gone(make_rig):
-    rig = make_rig(2)
-    run = stopped_at_a_checkpoint(rig, spread())
-    assert run.summary["copies"] == 2
-    shutil.rmtree(folder_of(rig, 0, run))
-    for host in rig.hosts:
-        rig.start_agent(host)
-    summary = rig.resume(run.dir).wait(1).summary
-    assert "no majority" in summary["reason"] and summary["copies"] == 1
+@open_bug("hosts that have nothing of the run are taken for another cluster")
+def test_a_resume_that_finds_every_host_empty_claims_no_second_copy(make_rig):
+    with on_the_way():
+        rig = make_rig(2)
+        run = stopped_at_a_checkpoint(rig, spread())
+        assert run.summary["copies"] == 2
+        for host in rig.hosts:
+            shutil.rmtree(folder_of(rig, host, run))
+            rig.start_agent(host)
+        assert "no majority" in rig.resume(run.dir).wait(1).said
+    assert run.summary["copies"] == 1
 
 
 @open_bug("only the command that tried knows the new run's id")
