@@ -150,7 +150,7 @@ Instant Port::next_release() const {
   return std::min({leaves, holding.events->next_at(), holding.events->next_cue()});
 }
 
-std::optional<Port::Outcome> Port::release_slowly(Instant now, Holding& holding) {
+std::optional<Port::Outcome> Port::release_slowly(Instant now, Instant end, Holding& holding) {
   holding.reached = now;
   holding.events->hear(now);
   for (;;) {
@@ -166,12 +166,12 @@ std::optional<Port::Outcome> Port::release_slowly(Instant now, Holding& holding)
     if (next_change > now) {
       return std::nullopt;
     }
-    change(next_change, holding);
+    change(next_change, next_change >= end, holding);
   }
 }
 
 // It comes before any packet that would join or start at that instant.
-void Port::change(Instant at, Holding& holding) {
+void Port::change(Instant at, bool has_run_ended, Holding& holding) {
   if (extras_->background) {
     draw_background(at, std::nullopt);
   }
@@ -179,7 +179,8 @@ void Port::change(Instant at, Holding& holding) {
     holding.begun_under = spec();
   }
   const Bandwidth before = spec().bandwidth;
-  const LinkEvents::Change change = holding.events->take(spec());
+  LinkEvents::Change change = holding.events->take(spec());
+  change.loses_power = change.loses_power && !has_run_ended;
   holding.spec = change.spec;
 
   Backlog& waiting = extras_->waiting;

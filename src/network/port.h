@@ -53,9 +53,9 @@ class Port {
   Port(const scenario::Scenario& scenario, const LinkHistory& history, const events::Decisions& decisions, PortId id);
 
   // Follows the events up to `now`, but stops to give the outcome of each held packet, in the order in which they came.
-  // `now` never decreases.
-  std::optional<Outcome> release(Instant now) {
-    return extras_ && extras_->holding ? release_slowly(now, *extras_->holding) : std::nullopt;
+  // `now` never decreases. `end` is that of the run, if `now` has reached it.
+  std::optional<Outcome> release(Instant now, Instant end = kNever) {
+    return extras_ && extras_->holding ? release_slowly(now, end, *extras_->holding) : std::nullopt;
   }
   // When that may next give one. It is before the packet's last bit leaves, and news of a cue can bring it forward.
   [[nodiscard]] Instant next_release() const;
@@ -130,8 +130,8 @@ class Port {
   bool strikes(const scenario::LinkSpec& link, double scenario::LinkSpec::*chance);
   // For a packet that started under `link`.
   Outcome propagate(const scenario::LinkSpec& link, Instant started, Instant departed, size_t size);
-  std::optional<Outcome> release_slowly(Instant now, Holding& holding);
-  void change(Instant at, Holding& holding);
+  std::optional<Outcome> release_slowly(Instant now, Instant end, Holding& holding);
+  void change(Instant at, bool has_run_ended, Holding& holding);
   [[nodiscard]] uint64_t backlog_in(const scenario::QueueSize& unit) const;
   Extras& extras(const LinkHistory& history, PortId id);
 

@@ -154,7 +154,7 @@ void Forwarder::set_off() {
 
 network::Port::Outcome Forwarder::send_slowly(uint32_t local, OwnedTransit& packet) {
   network::Port& port = ports_[local].port;
-  ensure(!port.release(packet->at), "a port held a packet for too long");
+  ensure(!port.release(packet->at, end_), "a port held a packet for too long");
   const network::Port::Outcome outcome =
       port.send(packet->at, packet->bytes(), packet->came_from, history_, ports_[local].id);
   foreseen_until_ = std::max(foreseen_until_, packet->at);
@@ -190,7 +190,7 @@ void Forwarder::wake(uint32_t local) {
   note_joining(local, now);
   touch(port);
   foreseen_until_ = std::max(foreseen_until_, now);
-  while (const auto outcome = port.port.release(now)) {
+  while (const auto outcome = port.port.release(now, end_)) {
     OwnedTransit packet = held_in(port.table_entry.stage).take_first(local);
     packet->waited += outcome->left - packet->at;
     packet->at = now;

@@ -55,6 +55,7 @@ class Forwarder {
   Instant enqueue(network::OwnedTransit packet);
   // The instant of a cue has become known, or earlier.
   void hear_cues();
+  void note_early_end(Instant end) { end_ = end; }
 
   [[nodiscard]] Instant next_event() const {
     return std::min({next_in(Stage::kInbound), next_in(Stage::kOutbound), next_in(Stage::kShared)});
@@ -166,6 +167,7 @@ class Forwarder {
   bool is_outbound_urgent_ = false;
   bool routes_change_;
   Instant foreseen_until_;
+  Instant end_ = kNever;
 };
 
 }  // namespace simclock::engine

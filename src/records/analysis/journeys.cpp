@@ -53,6 +53,7 @@ class Replay {
  public:
   Replay(const SavedRun& run, uint32_t version, const Filter& filter, std::function<void(const Journey&)> take)
       : scenario_(run.scenario),
+        end_(run.manifest.run_end),
         lacks_turns_(version < kVersionWithTurns),
         settles_at_once_(version < kVersionWithHeldPackets),
         filter_(filter),
@@ -196,7 +197,7 @@ class Replay {
   }
 
   void release(PortId id, Instant now) {
-    while (const auto outcome = port(id).release(now)) {
+    while (const auto outcome = port(id).release(now, end_)) {
       go_on(held_[id].front(), id, *outcome);
       held_[id].pop_front();
     }
@@ -248,6 +249,7 @@ class Replay {
   }
 
   const scenario::Scenario& scenario_;
+  Instant end_;
   bool lacks_turns_;      // 0.3.0 or an earlier release made the run.
   bool settles_at_once_;  // 0.9.0 or an earlier one did, which fixed a packet's routes and partitions as it was sent.
   const Filter& filter_;
