@@ -1,0 +1,71 @@
+"""Each expected failure has its line in the README's known issues, and each line has an expected failure."""
+
+import os
+import re
+import subprocess
+import sys
+
+from support.harness import ROOT
+
+TESTS_OF = {
+    "Wild pointers": ["a_wild_store_to_the_workers_data_faults"],
+    "Cache misses": [
+        "short_spells_of_misses_in_a_long_loop_take_time",
+        "a_short_pipeline_takes_the_same_work_at_any_speed",
+    ],
+    "Locks": [
+        "cores_take_as_long_as_they_hold_a_lock_whose_waiters_count_their_rounds",
+        "a_briefly_held_lock_limits_measured_threads",
+    ],
+    "Prices": [
+        "the_first_use_of_a_programs_own_pages_takes_time",
+        "a_child_has_faults_of_its_own_on_a_file_on_the_disk",
+        "a_clock_read_costs_about_its_price",
+    ],
+    "Cold pages": [
+        "a_call_waits_for_the_disk_to_read_its_structure",
+        "a_write_larger_than_the_cache_waits_for_its_last_page",
+    ],
+    "Files": [
+        "an_overwrite_shows_in_pages_that_sendfile_has_queued",
+        "a_commit_saves_a_page_that_was_zeroed_in_part",
+        "the_hosts_hard_links_are_one_file",
+    ],
+    "Mappings": [
+        "a_private_mapping_goes_to_the_free_address_that_it_hints_at",
+        "mincore_shows_anonymous_memory_that_has_only_been_read",
+        "mincore_shows_very_many_scattered_shared_pages_of_zeros",
+        "these_uses_of_a_hole_in_memory_take_room",
+        "a_child_writes_from_the_private_buffer_that_its_parent_registered",
+    ],
+    "TTLs": ["the_usual_ttl_runs_out", "a_router_says_that_a_ttl_ran_out"],
+    "An excused death": ["a_process_that_has_computed_since_its_handler_has_survived_the_signal"],
+    "VMs": [
+        "a_hosts_file_keeps_its_permission_bits",
+        "a_guests_name_resolves_with_a_final_dot",
+        "a_vms_handler_is_told_which_unit_trapped_when_both_have_flags",
+        "a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck",
+    ],
+    "Heavy damage": [
+        "a_last_log_is_collected_however_much_of_it_is_damaged",
+        "a_run_that_does_not_repeat_goes_on_however_much_is_damaged",
+        "a_last_large_file_is_collected_however_much_of_it_is_damaged",
+    ],
+    "Leftovers": ["a_try_at_a_new_run_that_is_killed_leaves_nothing_on_the_hosts"],
+    "Hidden keys": ["a_key_is_known_deep_in_an_archive"],
+    "Runs of 0.4.0 and earlier": [
+        "a_table_shows_no_noise_of_a_sum_that_0_4_0_took_although_its_scenario_is_gone",
+        "old_logs_of_a_run_that_does_not_repeat_outlive_every_vote_and_the_summary",
+    ],
+}
+
+
+def test_the_readme_lists_just_these_issues():
+    section = (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+    assert re.findall(r"^- (?:\*\*(.*?)\.?\*\*)?", section, re.MULTILINE) == list(TESTS_OF)
+
+
+def test_just_their_tests_are_expected_to_fail():
+    command = [sys.executable, "-m", "pytest", "--collect-only", "-q", "-m", "xfail", "-p", "no:cacheprovider"]
+    listing = subprocess.check_output(command, cwd=ROOT, text=True, env={**os.environ, "PYTEST_ADDOPTS": ""})
+    assert set(re.findall(r"\.py::test_(\w+)", listing)) == {test for tests in TESTS_OF.values() for test in tests}
