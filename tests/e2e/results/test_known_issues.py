@@ -39,6 +39,8 @@ TESTS_OF = {
         "a_child_writes_from_the_private_buffer_that_its_parent_registered",
     ],
     "TTLs": ["the_usual_ttl_runs_out", "a_router_says_that_a_ttl_ran_out"],
+    "TCP": ["a_single_path_on_which_half_a_microsecond_decides"],
+    "An early end": ["an_event_after_an_early_end_drops_nothing"],
     "An excused death": ["a_process_that_has_computed_since_its_handler_has_survived_the_signal"],
     "VMs": [
         "a_hosts_file_keeps_its_permission_bits",
