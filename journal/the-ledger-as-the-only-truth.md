@@ -17,7 +17,7 @@ All of that is now in the ledger, as [Takeovers and drains](../docs/internals/ta
 | Who wins if a deputy and a `resume` start together? | The agents turn the deputy away | Outbidding again and again has no bound, and two commands would duel too. |
 | What does a command do that meets a history which was saved further? | It leaves that host out until it has caught up | Its folder holds one history, and knows epochs by their numbers alone. To fail would end a run that can complete rightly. |
 | Where is the other history kept? | In hard links inside the run's folder | A copy needs room. A folder beside the run would outlive its removal. |
-| Is a host that left by SIGTERM undrained? | No | Three of five hosts could then not be retired in turn. The price is that a snapshot from that time has two hosts, and host0 can elect itself. It saves nothing alone, and gives way. |
+| Is a host that left by SIGTERM undrained? | No | Three of five hosts could then not be retired in turn. The price is that a snapshot from that time has two hosts, and host0 can elect itself. It saves nothing alone, and gives way, but see [what it did with an empty disk](bug-an-old-disk-and-an-empty-one-saved-a-second-history.md). |
 
 ## The cost in availability
 
@@ -42,3 +42,4 @@ The hosts' data is of format 7. A vote is about 50 bytes longer for each host. A
 - `stop` took its epoch's number from a canvass that had waited 5 s for dead hosts. Deputies that were taking turns at waiting had outbid it by then, in 2 seeds of 60. It now bids once more.
 - That change counted every answer to the ledger as a yes, so a `stop` that was outbid at the last step reported success. `Detached.AStoppedRunStaysSoWhoeverMissedIt` met it ten minutes later, when
   another change had shifted its seeds. `Commands.AStopThatIsOutbidAfterItsPromisesIsNotCommitted` now forces that order.
+- A host began its watch as soon as it had accepted the custody, so one with a quicker disk could take over before the last host had. It now waits a little for those who have promised.

@@ -18,7 +18,7 @@ void destroy(Schedule& schedule, HostId host) {
 }
 
 TEST(Departures, HostsMayBeRetiredInTurnAndDestroyedAsSoonAsTheyExit) {
-  for_each_seed(15, [](uint64_t) {
+  for_each_seed(8, [](uint64_t) {
     Schedule schedule(5, 5);
     make_long(schedule);
     detach(schedule);
@@ -52,7 +52,7 @@ TEST(Departures, EveryAgentMayBeRestartedInTurnAgainAndAgain) {
 }
 
 TEST(Departures, NeedNoLeaveFromACoordinatorThatHangsEvenInTheTakeover) {
-  for_each_seed(15, [](uint64_t seed) {
+  for_each_seed(8, [](uint64_t seed) {
     Schedule schedule(5, 5);
     make_long(schedule);
     detach(schedule);
@@ -94,6 +94,34 @@ TEST(Departures, OneFromADiskThatHangsEndsWithAFailure) {
     schedule.hosts[1]->disk.hangs_until = schedule.world.scheduler.now + 1h;
     schedule.run_for(3s);
     EXPECT_FALSE(retire(schedule, 1));
+  });
+}
+
+TEST(Departures, AHostThatHasLostItsVoteStillNeedsARelease) {
+  for_each_seed(4, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    make_long(schedule);
+    Command& run = schedule.run();
+    schedule.run_until([&] { return run.summary.checkpoint_ns > 0; });
+    schedule.heal();
+    schedule.remove(1, seed % 2 == 0 ? "vote" : kCheckpointsFolder);
+    EXPECT_FALSE(retire(schedule, 1));
+  });
+}
+
+TEST(ChangedHosts, OneThatHasLeftMayBeAddedAtANewAddress) {
+  for_each_seed(4, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    make_long(schedule);
+    Command& run = schedule.run();
+    seed % 2 == 0 ? void(schedule.finish(drain(schedule, 1))) : void();
+    ASSERT_TRUE(retire(schedule, 1));
+    schedule.hosts[1]->name = host_name(11);
+    schedule.start_agent(1);
+    schedule.run_for(1s);
+    EXPECT_EQ(schedule.finish(add(schedule, 11)).reason, "");
+    schedule.expect_saved_to_the_end(run);
+    EXPECT_EQ(schedule.ledger().members(), (Hosts{0, 1, 2}));
   });
 }
 

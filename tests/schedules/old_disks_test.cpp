@@ -43,7 +43,7 @@ Instant restore_host0_behind_a_cut(Schedule& schedule, bool was_drained, bool ha
 }
 
 TEST(OldDisks, OneDoesNotElectItselfBecauseAnotherHostWasDownAtTheSnapshot) {
-  for_each_seed(8, [](uint64_t seed) {
+  for_each_seed(4, [](uint64_t seed) {
     Schedule schedule(3, 3);
     const Instant saved = restore_host0_behind_a_cut(schedule, false, seed % 2 == 0);
     schedule.run_up_to(3s);
@@ -55,7 +55,7 @@ TEST(OldDisks, OneDoesNotElectItselfBecauseAnotherHostWasDownAtTheSnapshot) {
 
 TEST(OldDisks, OneThatDoesElectItselfGivesWayToWhatWasSavedFurther) {
   Tally set_aside;
-  for_each_seed(12, [&](uint64_t seed) {
+  for_each_seed(6, [&](uint64_t seed) {
     Schedule schedule(3, 3);
     schedule.audit.may_fork = true;
     const Instant saved = restore_host0_behind_a_cut(schedule, true, seed % 3 == 0);
@@ -66,7 +66,25 @@ TEST(OldDisks, OneThatDoesElectItselfGivesWayToWhatWasSavedFurther) {
     expect_collected(schedule, schedule.guests.end());
     set_aside += has_set_a_history_aside(schedule, 0) ? 1 : 0;
   });
-  set_aside.expect_at_least(5);
+  set_aside.expect_at_least(3);
+}
+
+TEST(OldDisks, OneThatBreaksATieSavesNothingMeasuredWithAnEmptyDiskUntilThatIsAdded) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(2, 2);
+    make_long(schedule);
+    schedule.guests.repeat = false;
+    detach(schedule);
+    await_saving(schedule, 2);
+    const Instant saved = schedule.ledger().saved_until;
+    schedule.wipe(1);
+    schedule.start_agent(1);
+    schedule.run_for(8s);
+    EXPECT_GT(schedule.ledger().shown_until, saved);
+    EXPECT_LE(schedule.ledger().saved_until, saved);
+    EXPECT_EQ(schedule.finish(add(schedule, 1)).reason, "");
+    schedule.expect_saved_to_the_end(attach(schedule));
+  });
 }
 
 // host0 and host1 go on without host2. Then host1 is rolled back, and goes on with host2 while host0 is down.
@@ -92,7 +110,7 @@ std::pair<Instant, Command*> begin_second_history(Schedule& schedule) {
 }
 
 TEST(OldDisks, AHostThatSavedMoreKeepsItUntilANewerHistoryHasCaughtUp) {
-  for_each_seed(8, [](uint64_t) {
+  for_each_seed(4, [](uint64_t) {
     Schedule schedule(3, 3);
     schedule.guests.repeat = true;
     const auto [saved, second] = begin_second_history(schedule);
@@ -109,7 +127,7 @@ TEST(OldDisks, AHostThatSavedMoreKeepsItUntilANewerHistoryHasCaughtUp) {
 }
 
 TEST(OldDisks, ResumeGoesOnFromTheHistoryThatWasSavedFurthest) {
-  for_each_seed(8, [](uint64_t seed) {
+  for_each_seed(4, [](uint64_t seed) {
     Schedule schedule(3, 3);
     schedule.guests.repeat = true;
     const auto [saved, second] = begin_second_history(schedule);

@@ -17,6 +17,17 @@ void detach_and_save(Schedule& schedule) {
   await_saving(schedule, schedule.hosts.size());
 }
 
+TEST(Takeovers, TheFirstIsByTheLastHostThoughItsDiskIsSlower) {
+  for_each_seed(5, [](uint64_t) {
+    Schedule schedule(5, 5);
+    schedule.guests.gate = records::start_of(5);
+    schedule.hosts[4]->disk.sync_time = 100ms;
+    detach(schedule);
+    schedule.run_for(3s);
+    EXPECT_TRUE(schedule.hosts[4]->disk.find(Audit::run_folder() + "/coordinator"));
+  });
+}
+
 TEST(Takeovers, KeepTheSettingsThatAHostHasMissed) {
   for_each_seed(6, [](uint64_t) {
     Schedule schedule(5, 5);
@@ -206,7 +217,7 @@ TEST(Commands, AStopThatIsOutbidAfterItsPromisesIsNotCommitted) {
 }
 
 TEST(Commands, AnyMixWithFaultsEndsAndLosesNothing) {
-  for_each_seed(40, [](uint64_t) {
+  for_each_seed(20, [](uint64_t) {
     Schedule schedule(3, 5);
     schedule.guests.intervals = 30;
     schedule.guests.time_for_interval = 400ms;

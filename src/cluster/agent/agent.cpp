@@ -253,7 +253,7 @@ Facts Agent::gather_facts(HostedRun& run, const fs::path& folder, const Inquiry&
   // Only a coordinator can release it.
   const auto is_counted_on = [&] {
     const Seat seat = run.seat();
-    return seat.vote.accepted && !seat.is_released;
+    return (seat.vote.accepted || VoteFile(folder).has_lost_one()) && !seat.is_released;
   };
   Facts facts{.build = build_id(),
               .instance = instance_,

@@ -171,7 +171,8 @@ std::shared_ptr<const Setup> HostedRun::join(const Join& join, const std::string
     sync_path(folder.parent_path().parent_path());
   });
   if (!join.adopts.empty()) {
-    store_.adopt(path_inside(folder.parent_path(), join.adopts));
+    replaced_run_ = path_inside(folder.parent_path(), join.adopts);
+    store_.adopt(replaced_run_);
   }
   auto setup = decode_setup(setup_file.empty() ? read_file(folder / kSetupFile) : setup_file);
   if (!setup) {
@@ -316,6 +317,9 @@ void HostedRun::prune(Epoch epoch, const Prune& order) {
   if (const auto& accepted = vote_file_.vote().accepted; accepted && accepted->ledger.version.epoch == epoch) {
     for (const auto& [share, runner] : runners()) {
       runner->note_committed(order.keep);
+    }
+    if (const fs::path replaced = std::exchange(replaced_run_, {}); !replaced.empty() && inode_of(replaced)) {
+      VoteFile(replaced).release();
     }
     // Otherwise a later one has been proposed or will be, and its order will follow.
     if (const CheckpointManifest& own = accepted->manifest; own.id <= order.keep && may_remove_checkpoints()) {

@@ -86,6 +86,8 @@ class HostedRun {
   std::mutex mutex_;
   FileStore store_;
   VoteFile vote_file_;
+  // The folder of the run that this one goes on from, until this one's first commit releases the host from that.
+  std::filesystem::path replaced_run_;
   std::optional<uint64_t> joined_folder_;   // Its inode, at the last join.
   std::shared_future<void> storing_setup_;  // If it fails, so does every commit until the next join.
   MailboxThread janitor_;                   // Removing gigabytes must not hold up a vote.

@@ -55,7 +55,8 @@ bool must_finish(const scenario::Guest& guest) {
 
 Verdict failure_by(const std::exception& error) {
   const bool lacks_log = dynamic_cast<const LogUnavailable*>(&error) != nullptr;
-  const bool is_of_own_machine = lacks_log || dynamic_cast<const std::system_error*>(&error) != nullptr ||
+  const bool is_of_own_machine = lacks_log || dynamic_cast<const std::bad_alloc*>(&error) != nullptr ||
+                                 dynamic_cast<const std::system_error*>(&error) != nullptr ||
                                  dynamic_cast<const records::DamagedRecords*>(&error) != nullptr;
   return {Verdict::Kind::kFailed, error.what(), is_of_own_machine ? Remedy::kOtherCoordinator : Remedy::kNone,
           lacks_log};

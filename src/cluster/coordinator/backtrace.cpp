@@ -140,4 +140,14 @@ std::string describe_crashes(const fs::path& results, const std::string& guest) 
   return text;
 }
 
+void add_backtraces(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results) {
+  for (const scenario::Guest& guest : scenario.guests) {
+    const bool is_named = ("; " + summary.reason).find("; " + guest.name + ": ") != std::string::npos;
+    if (const std::string crashes = is_named ? describe_crashes(results, guest.name) : ""; !crashes.empty()) {
+      summary.reason += crashes;
+      return;
+    }
+  }
+}
+
 }  // namespace simclock::cluster

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/on_exit.h"
+#include "cluster/coordinator/backtrace.h"
 #include "cluster/coordinator/checks.h"
 #include "cluster/coordinator/copy_survey.h"
 #include "cluster/coordinator/existing_run.h"
@@ -184,7 +185,12 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
   std::vector<Contact> contacts = site.survey_run();
   const bool is_last_ledger_lost = lack_last_ledger(site.address_book(), contacts);
   const Setup setup = fetch_known_setup(folder, site, contacts);
-  summary.cluster_file = cluster_file_for(invocation, summary);
+  // A later `resume` would leave out the hosts that the file lacks.
+  const auto is_listed = [&](const auto& each) { return !site.address_book().address_of(each.first).host.empty(); };
+  if (summary.cluster_file.empty() || site.ledger().outcome ||
+      std::ranges::all_of(undrained_hosts(site.ledger().charter), is_listed)) {
+    summary.cluster_file = cluster_file_for(invocation, summary);
+  }
   const std::map<HostId, Vote> votes = testimonies_of(contacts);
   const Summary before = summary;
   const std::optional<Ledger> guessed =
@@ -237,6 +243,9 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
   }
   try {
     describe_events(summary, setup.scenario, folder.path());
+    if (summary.ended && !before.ended) {
+      add_backtraces(summary, setup.scenario, folder.path());
+    }
     describe_metrics(summary, setup.scenario, folder.path());
     describe_checks(summary, setup.scenario, folder.path());
     if (summary.finished_guests) {

@@ -127,7 +127,9 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
                             : invocation.cluster_file.empty() ? Site::Lineup::kOfRememberedFile
                                                               : Site::Lineup::kOfNamedFile);
   Setup stored = fetch_known_setup(folder, site, surveyed);
-  summary.cluster_file = cluster_file_for(invocation, summary);
+  if (summary.cluster_file.empty() || resumption.as_new_run || !lacking_quorum(site.ledger(), votes_of(surveyed))) {
+    summary.cluster_file = cluster_file_for(invocation, summary);
+  }
   if (stored.build != build_id()) {
     throw InputError("this is a different build of simclock from the one that began the run, and could not repeat it");
   }

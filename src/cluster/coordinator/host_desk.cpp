@@ -183,7 +183,7 @@ Contact HostDesk::check(const HostAddress& address) const {
 // A host is checked before it is listed, so that a mistake leaves nothing behind.
 HostAnswer HostDesk::add(const HostRequest& request) {
   const HostAddress address = scenario::parse_host_address(request.host);
-  const HostId host = std::ranges::find(charter_.hosts, address, &ListedHost::address) - charter_.hosts.begin();
+  HostId host = std::ranges::find(charter_.hosts, address, &ListedHost::address) - charter_.hosts.begin();
   const auto refuse = [&](const std::string& why) {
     return HostAnswer{kRefused, fmt::format("{} cannot be added: {}", address.text(), why)};
   };
@@ -209,6 +209,16 @@ HostAnswer HostDesk::add(const HostRequest& request) {
     return {};
   }
   const Contact contact = checking.get();
+  const auto has_its_disk = [&](const ListedHost& each) {
+    return contact.channel && each.disk == contact.facts.vote.disk;
+  };
+  if (const HostId known = std::ranges::find_if(charter_.hosts, has_its_disk) - charter_.hosts.begin();
+      host == charter_.hosts.size() && known < host && !leader_.roster().is_connected(known)) {
+    host = known;
+    charter_.hosts[host].address = address;
+    charter_.hosts[host].was_added = true;
+    enter(host, address, request.rack);
+  }
   if (const auto why = contact.channel ? numbers_.claim(host, contact.facts) : contact.problem) {
     return refuse(*why);
   }
@@ -225,7 +235,8 @@ void HostDesk::enter(HostId host, const HostAddress& address, const std::string&
     add_link({});
   }
   // It counts again once it has joined.
-  charter_.hosts[host].disk.reset();
+  charter_.hosts[host].disk = charter_.hosts[host].is_released() ? std::nullopt : charter_.hosts[host].disk;
+  leader_.on_refused(host, "");
   charter_.hosts[host].is_drained = charter_.hosts[host].has_left = false;
   hang_up_on_released(host);
   reporter_.on_added(host, charter_.hosts[host]);

@@ -20,17 +20,6 @@ constexpr size_t kMostGuestsInALine = 10;
 // Running hosts are heard from every 100 ms.
 constexpr Duration kSilenceWorthNaming = 700ms;
 
-// Of the first guest that the reason names and that has any.
-void add_backtraces(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results) {
-  for (const scenario::Guest& guest : scenario.guests) {
-    const bool is_named = ("; " + summary.reason).find("; " + guest.name + ": ") != std::string::npos;
-    if (const std::string crashes = is_named ? describe_crashes(results, guest.name) : ""; !crashes.empty()) {
-      summary.reason += crashes;
-      return;
-    }
-  }
-}
-
 Summary with_outcome(Summary summary, const Outcome& outcome, const scenario::Scenario& scenario,
                      const std::filesystem::path& results) {
   describe_outcome(summary, outcome, scenario);
@@ -114,8 +103,10 @@ void Reporter::on_rejected(HostId host, const std::string& problem) {
 
 void Reporter::on_added(HostId host, const ListedHost& listed) {
   if (host == hosts_.size()) {
-    hosts_.push_back({.name = host_name(host), .address = listed.address.text(), .rack = listed.rack, .added = true});
+    hosts_.push_back({.name = host_name(host), .rack = listed.rack});
   }
+  hosts_[host].address = listed.address.text();
+  hosts_[host].added = listed.was_added;
   hosts_[host].state = "waiting";
   summary_.hosts = hosts_.size();
   folder_.write(hosts_);

@@ -13,6 +13,7 @@ namespace {
 
 constexpr const char* kDeputysFolder = "coordinator";
 constexpr int kLooksInATimeout = 10;
+constexpr int kMostLooksAtBallot = 5;
 constexpr Duration kLongestRest = 500ms;
 constexpr Duration kOverseeEvery = 20ms;
 constexpr Duration kRestAfterWaiting = 2s;
@@ -25,6 +26,16 @@ Duration rest_between_looks(const Seat& seat) {
   const Electorate hosts = undrained_hosts(charter);
   const auto ahead = std::distance(hosts.upper_bound(seat.host.value_or(0)), hosts.end());
   return std::clamp(charter.settings.host_timeout / kLooksInATimeout, kOverseeEvery, kLongestRest) * (1 + ahead / 4);
+}
+
+// The host that is next in line may be the last to hear that the run is left to its hosts.
+bool is_being_voted_on(const Canvass& found) {
+  const Version& newest = found.ledger().version;
+  return newest.epoch.number == found.ledger().custody.since &&
+         std::ranges::any_of(found.votes(), [&](const auto& each) {
+           return each.second.promised == newest.epoch &&
+                  !found.answers().at(found.position_of_voter(each.first)).can_stand;
+         });
 }
 
 // What a coordinator says of the run counts only while no other has proposed anything.
@@ -199,7 +210,7 @@ void Caretaker::look_for_coordinator(const std::stop_token& stop) {
   } else if (const auto failure = found.lasting_failure()) {
     end_of_term(custody.term, {.summary = to_json_text(Summary{.status = "failed", .reason = *failure})})
         .commit(hosts_, found, stop);
-  } else {
+  } else if (!is_being_voted_on(found) || ++looks_at_ballot_ > kMostLooksAtBallot) {
     take_over(found);
   }
 }
@@ -220,6 +231,7 @@ void Caretaker::take_over(const Canvass& found) {
   deputys_term_ = found.ledger().custody.term;
   is_stopping_ = false;
   asked_at_ = {};
+  looks_at_ballot_ = 0;
   folder_serves_until_.reset();
   lock.unlock();
   agent_.log("coordinating run " + run_);

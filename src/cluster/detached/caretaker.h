@@ -62,6 +62,7 @@ class Caretaker {
   AddressBook hosts_;
   std::optional<HostAddress> own_address_;
   WallTime asked_at_;
+  int looks_at_ballot_ = 0;
   std::optional<Instant> folder_serves_until_;
   std::optional<CustodyChange> verdict_;  // Of its last deputy, until a quorum has it or has gone on without it.
   std::jthread thread_;

@@ -6,6 +6,7 @@
 #include "cluster/protocol/leader.h"
 #include "cluster/protocol/lineage.h"
 #include "cluster/store/disk.h"
+#include "cluster/store/vote_file.h"
 
 namespace simclock::cluster {
 namespace {
@@ -33,14 +34,16 @@ class Departure {
   [[nodiscard]] const std::string& problem() const { return problem_; }
 
   void advance() try {
-    const Seat seat = agent_.seat_in(run_);
+    Seat seat = agent_.seat_in(run_);
+    has_lost_vote_ = !seat.vote.accepted && recall_lost_vote(seat.vote);
     if (!seat.is_at_work && is_free_by_own_disk(seat)) {
       return set_free();
     }
     const HostAnswer answer = agent_.ask_coordinator(run_, {HostRequest::Kind::kLeave});
     if (answer.is_from_coordinator()) {
       heard_at_ = WallClock::now();
-    } else if (seat.vote.accepted ? is_free_by_others(seat) : answer.kind == HostAnswer::Kind::kNoCoordinator) {
+    } else if (seat.vote.accepted ? is_free_by_others(seat)
+                                  : !has_lost_vote_ && answer.kind == HostAnswer::Kind::kNoCoordinator) {
       return set_free();
     }
     if (answer.kind == HostAnswer::Kind::kRefused && std::exchange(refusal_, answer.text) != answer.text) {
@@ -55,6 +58,15 @@ class Departure {
   }
 
  private:
+  // Its logs may still be the last copies.
+  bool recall_lost_vote(Vote& vote) const {
+    const VoteFile file(run_folder(agent_.data_folder(), run_));
+    if (auto ledger = file.lost_ledger()) {
+      vote.accepted = History{std::move(*ledger)};
+    }
+    return file.has_lost_one();
+  }
+
   // A host that coordinates has yet to hand over.
   void set_free() { state_ = caretakers_.coordinates(run_) ? State::kBound : State::kFree; }
 
@@ -84,7 +96,7 @@ class Departure {
     const bool is_news = prevails(found.ledger(), own);
     const Ledger& newest = is_news ? found.ledger() : own;
     is_looked_after_ = newest.custody.is_with_hosts() || found.is_with_command();
-    return is_news && (is_finished(newest) || found.has_released(seat.vote.disk));
+    return is_news && (is_finished(newest) || (!has_lost_vote_ && found.has_released(seat.vote.disk)));
   }
 
   Agent& agent_;
@@ -92,6 +104,7 @@ class Departure {
   std::string run_;
   State state_ = State::kBound;
   WallTime heard_at_ = WallClock::now();
+  bool has_lost_vote_ = false;
   bool is_looked_after_ = false;
   std::optional<Instant> stop_at_;
   std::string refusal_;

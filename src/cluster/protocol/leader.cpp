@@ -13,7 +13,7 @@ namespace simclock::cluster {
 namespace {
 
 const Verdict kSuperseded{Verdict::Kind::kSuperseded, "another coordinator has taken over the run", Remedy::kSuccessor};
-constexpr Duration kRestWhileAhead = 2s;
+constexpr Duration kRestWhileKeptOut = 2s;
 
 }  // namespace
 
@@ -25,8 +25,13 @@ void Leader::on_connected(HostId host, uint32_t machine, const Vote& vote) {
   if (const History* own = scene().history; verdict_ || (own != nullptr && !meet(host, vote, own->ledger))) {
     return;
   }
+  if (vote.accepted) {
+    knowing_disks_.insert(vote.disk);
+  }
   if (!election_ && !driver_) {
     votes_at_start_[host] = vote;
+  } else if (keeps_out_stranger(host, vote)) {
+    return;
   } else if (election_ && vote.promised > epoch_) {
     call_election(true);
   } else if (election_) {
@@ -53,9 +58,24 @@ bool Leader::meet(HostId host, const Vote& vote, const Ledger& own) {
     } else if (membership_) {
       membership_->forget(host);
     }
-    io_.drop(host, roster_.of(host).refusal, kRestWhileAhead);
+    io_.drop(host, roster_.of(host).refusal, kRestWhileKeptOut);
   }
   return !verdict_ && !is_ahead;
+}
+
+// One disk that breaks a tie may be an old one, and with any empty disk it could save a second history.
+bool Leader::keeps_out_stranger(HostId host, const Vote& vote) {
+  if (!policy_.is_deputy || policy_.repeatable || vote.accepted || knowing_disks_.size() > 1 ||
+      roster_.of(host).was_asked_for) {
+    return false;
+  }
+  const std::string why =
+      "it has no data of the run, and no second host can say that this is the run's last ledger. If no disk was rolled "
+      "back, `simclock hosts DIR add` takes it in";
+  io_.warn(blame(host, why));
+  roster_.disconnect(host, true, now_);
+  io_.drop(host, why, kRestWhileKeptOut);
+  return true;
 }
 
 // If the run goes on, the other history's hosts set it aside, and become members.
@@ -110,6 +130,7 @@ void Leader::resume(std::optional<Instant> reached, std::optional<History> recal
   if (const auto objection = objection_to(newest->ledger)) {
     return end(*objection);
   }
+  std::erase_if(votes_at_start_, [this](const auto& each) { return keeps_out_stranger(each.first, each.second); });
   if (reached && !newest->ledger.outcome) {
     recoveries_.reached(std::max(*reached, newest->ledger.shown_until), now_);
     recoveries_.fault("coordinator", "the run was resumed", now_);

@@ -111,6 +111,7 @@ class Leader {
   [[nodiscard]] size_t hosts_to_search() const;
   // Returns whether the host may stay.
   bool meet(HostId host, const Vote& vote, const Ledger& own);
+  bool keeps_out_stranger(HostId host, const Vote& vote);
   void compare_histories(const Ledger& ledger, const std::map<HostId, Vote>& votes);
   [[nodiscard]] Duration time_to_suspect() const;
   void consider_rehearsing(const EpochDriver& driver);
@@ -143,6 +144,7 @@ class Leader {
   std::optional<Verdict> verdict_;
 
   std::map<HostId, Vote> votes_at_start_;
+  std::set<uint64_t> knowing_disks_;  // That had a ledger when they were reached.
   uint32_t highest_epoch_ = policy_.epochs_used;
   Epoch epoch_;
   WallTime epoch_began_;

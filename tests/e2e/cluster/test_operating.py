@@ -54,6 +54,36 @@ def test_an_agent_that_no_coordinator_releases_fails_and_names_the_run(simclock,
     assert f"not drained from run {run.summary['run']}" in log.read_text()
 
 
+def test_a_run_that_a_new_one_has_replaced_holds_no_agent_back(simclock, make_rig):
+    rig = make_rig(2)
+    with checkpointed(rig) as run:
+        run.process.terminate()
+        run.wait(status=1)
+    rig.resume(run.dir, as_new_run=True).wait()
+    rig.agents[1].terminate()
+    assert rig.agents[1].wait(120) == 0
+
+
+def test_a_resume_without_a_majority_leaves_the_folder_its_cluster_file(simclock, make_rig):
+    rig = make_rig(3)
+    with checkpointed(rig) as run:
+        run.process.terminate()
+        run.wait(status=1)
+    assert "no majority" in rig.resume(run.dir, cluster=rig.cluster_file([2])).wait(status=1).said
+    rig.collect(run.dir, cluster=rig.cluster_file([0, 1])).wait()
+    check_result(simclock, by_folder(rig, "resume", run))
+    assert [host["state"] for host in run.hosts] == ["member"] * 3
+
+
+def test_attach_gives_the_backtrace_of_a_crash(simclock, make_rig):
+    rig = make_rig(2)
+    crashing = {"duration": "4s", "guests": {"a": {"run": ["sh", "-c", "sleep 3; kill -SEGV 0"]}}}
+    with simclock.held_at(2):
+        run = detached(rig, crashing)
+    reasons = [each.wait(status=1).summary["reason"] for each in (by_folder(rig, "attach", run), rig.start(crashing))]
+    assert len(reasons[0].splitlines()) == len(reasons[1].splitlines()) > 1
+
+
 def test_attach_follows_a_run_to_new_hosts_and_never_calls_it_interrupted(simclock, make_rig):
     rig = make_rig(4)
     with simclock.held_at(2):
