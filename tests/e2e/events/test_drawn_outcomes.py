@@ -87,7 +87,7 @@ def draw_events(chance):
         sides = [[leader, "n"], [leader, chance.choice(NAMES)], [nobody, "n"], [nobody, "n0", "n2"]]
         event |= {
             "signal": {"with": "SIGHUP"},
-            "exec": {"command": f"echo exec {slot}"},
+            "exec": {"command": f"echo exec {slot}", "expect": "any"},
             "corrupt": {"files": chance.choice(["data", "data", "other"])},
             "guest": {"set": {"clock": {"offset": f"{offsets[is_cued]}s"}}},
             "partition": {"partition": chance.choice(sides)},

@@ -55,7 +55,7 @@ def test_shrinking_keeps_blank_values_blank(simclock):
         guests:
           a:
             env: {SKIP: }
-            run: [sh, -c, '[ -z "$SKIP{{flags}}" ] && a=$(date +%s) && sleep 2 && [ $(($(date +%s) - a)) -lt 4 ]']
+            run: [sh, -c, '[ -z "{{flags}}$SKIP" ] && a=$(date +%s) && sleep 2 && [ $(($(date +%s) - a)) -lt 4 ]']
         events: [{at: 1s, pause: a, for: 5s}]
     """
     simclock("shrink", simclock.run(scenario, status=1).dir, out="small.yaml")
