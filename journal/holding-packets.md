@@ -30,7 +30,7 @@ they were guests. Cued routes need only the cues of `reconverge` ago, so the def
   showed that it drew for reordering even for a lost packet.
 - The model differed on 2 of the first 1,000 networks. It took a partition's packets off the wire, where the engine lets them reach the first router,
   and so hold back others after a fall in latency. The rule had been silent, and now says the latter.
-- The model agreed on 125 networks with VMs. The digest held on 2, 3 and 5 hosts, through 125 recoveries, and in 250 runs that were offered a
+- It then agreed on all 1,000, and on 300 with VMs. The digest held on 2, 3 and 5 hosts, through 125 recoveries, and in 250 runs that were offered a
   state from other events.
 
 ## Cost
