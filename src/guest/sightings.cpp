@@ -52,8 +52,9 @@ struct Table {
 
 Table* table = nullptr;
 
+// Short paths collide under seeds that are near each other.
 uint64_t key_of(Sighting::Kind kind, std::string_view path) {
-  return hash64(as_view(path), static_cast<uint64_t>(kind));
+  return hash64(as_view(path), mix64(static_cast<uint64_t>(kind)));
 }
 
 }  // namespace

@@ -44,8 +44,8 @@ class FilePlayer {
   }
 
  private:
-  // The paths of a deep tree would fill our memory.
-  static uint64_t key_of(GuestId guest, std::string_view path) { return hash64(as_view(path), guest); }
+  // The paths of a deep tree would fill our memory. Short paths collide under seeds that are near each other.
+  static uint64_t key_of(GuestId guest, std::string_view path) { return hash64(as_view(path), mix64(guest)); }
 
   // The recorded path, unless one of its names is taken or is none that a file can have.
   std::string place(GuestId guest, std::string_view recorded, bool is_folder) {
