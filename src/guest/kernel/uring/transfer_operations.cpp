@@ -185,7 +185,7 @@ SyscallResult move_registered_bytes(Thread& thread, RingRequest& request) {
   places.resize(std::min(places.size(), kMostParts));
   const UserPtr<iovec> parts{TRY(request.work->stage())};
   for (size_t index = 0; index < places.size(); ++index) {
-    TRY((parts + index).write({places[index].data(), places[index].size()}));
+    TRY((parts + index).write({reinterpret_cast<void*>(places[index].start), places[index].size()}));
   }
   const Unprotected opened(*thread.process().memory, places);
   return move_parts<kCall, kDirection>(thread, request, parts.address, places.size());

@@ -1,6 +1,8 @@
 #include "guest/machine/translation/fence.h"
 
 #include <algorithm>
+#include <cstdlib>
+#include <utility>
 
 #include "guest/machine/translation/assembly.h"
 #include "guest/machine/translation/operands.h"
@@ -79,8 +81,11 @@ void Emitter::add_fence(const GuestInstruction& instruction, FaultOrigin origin,
 void Emitter::add_store_check(const TranslatedBlock& block, const GuestInstruction& instruction) {
   CodeWriter& a = assembler;
   const GuestInstruction::Pointer& pointer = instruction.pointer;
+  // A large displacement may be a fixed address, beside a register that is only a count and may be negative.
+  const bool is_large = std::cmp_greater_equal(std::abs(int64_t{instruction.distance}), kLowMemory.start);
+  const int32_t displacement = instruction.stores_at_distance && is_large ? instruction.distance : 0;
   const bool has_only_base = pointer.base != kNoRegister && pointer.index == kNoRegister && pointer.segment == 0 &&
-                             instruction.bit_offset == kNoRegister;
+                             instruction.bit_offset == kNoRegister && displacement == 0;
   if (has_only_base && (checked_bases_ >> pointer.base & 1) != 0) {
     return;
   }
@@ -97,8 +102,11 @@ void Emitter::add_store_check(const TranslatedBlock& block, const GuestInstructi
     } else if (instruction.bit_offset != kNoRegister) {
       a.rorx(scratch, x86::gpq(instruction.bit_offset), 3);  // The top bits are not looked at.
     } else {
-      a.lea(scratch, place_of(pointer, 0));
+      a.lea(scratch, place_of(pointer, displacement));
       return scratch;
+    }
+    if (displacement != 0) {
+      a.lea(scratch, x86::ptr(scratch, displacement));
     }
     if (pointer.base != kNoRegister) {
       a.lea(scratch, x86::ptr(x86::gpq(pointer.base), scratch));

@@ -193,15 +193,18 @@ void note_stores(GuestInstruction& result, const Decoded& decoded) {
        std::ranges::any_of(std::span(decoded.operands.data(), decoded.instruction.operand_count_visible), sets_stack));
   const ZydisDecodedOperand* target = decoded.stored_operand();
   if (target == nullptr || decoded.instruction.address_width == 32 || target->mem.base == ZYDIS_REGISTER_RIP ||
-      (target->mem.base == ZYDIS_REGISTER_RSP && target->mem.index == ZYDIS_REGISTER_NONE)) {
+      (target->mem.base == ZYDIS_REGISTER_RSP && target->mem.index == ZYDIS_REGISTER_NONE &&
+       decoded.bit_offset() == ZYDIS_REGISTER_NONE)) {
     return;
   }
   result.pointer = GuestInstruction::Pointer::of(*target);
   result.bit_offset = number_of(decoded.bit_offset());
   if (decoded.instruction.raw.disp.size == 64) {
     result.store = GuestInstruction::Store::kAtLongAddress;
-  } else if ((result.pointer.base & result.pointer.index & result.bit_offset) != kNoRegister) {
+  } else if ((result.pointer.base & result.pointer.index & result.bit_offset) != kNoRegister ||
+             result.pointer.segment != 0) {
     result.store = GuestInstruction::Store::kAtPointer;
+    result.stores_at_distance = decoded.instruction.raw.disp.size != 0;
   }
 }
 

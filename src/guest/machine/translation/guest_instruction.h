@@ -105,6 +105,7 @@ struct GuestInstruction {
   Store store = Store::kUnchecked;
   uint8_t bit_offset = kNoRegister;  // Of `bts` and its like, which store that many bits past their pointer.
   bool loads_stack_pointer = false;  // With more than a constant's difference.
+  bool stores_at_distance = false;   // From its pointer.
   Operation operation;
 };
 

@@ -52,6 +52,8 @@ static void store_to(uint64_t address) {
   WAY("mov %%rdi, %%r10; mov %%rdi, %%r11; mov %%r11, (%%r10)")
   WAY("sub %%fs:0, %%rdi; movq $1, %%fs:(%%rdi)")
   WAY("sub %%rsi, %%rdi; shl $3, %%rdi; bts %%rdi, (%%rsi)")
+  WAY("wrgsbase %%rdi; movq $1, %%gs:0")
+  WAY("sub %%rsp, %%rdi; shl $3, %%rdi; bts %%rdi, (%%rsp)")
   WAY("stosq")
   WAY("mov $9, %%ecx; rep movsb")
   WAY("mov $0x1000000, %%ecx; rep stosb")
@@ -60,6 +62,9 @@ static void store_to(uint64_t address) {
   WAY("lea 8(%%rdi), %%rsp; push $1")
   WAY("mov %%rdi, %%rsp; jmp 1f; 1: movq $1, (%%rsp)")
   WAY("add $8, %%rdi; push %%rdi; pop %%rsp; call 1f; 1: nop")
+#ifdef FURTHER_WAY
+  WAY(FURTHER_WAY)
+#endif
   TRY("movabs", store_by_long_address(address))
   // Neither of these stores anything.
   __asm__ volatile("rep stosb" ::"D"(address), "c"(0));
