@@ -10,4 +10,4 @@
 
 **Test.** `test_a_copy_whose_tapes_are_older_than_its_manifest_reads_as_far_as_they_go`.
 
-**Failed tries and cost.** Files' times cannot tell a copy from damage: rsync takes them before it reads any file. A copy that overlaps the run's end still needs `collect`.
+**Failed tries and cost.** Files' times cannot tell a copy from damage: rsync takes them before it reads any file. At first `verify` passed any such copy, and a tester showed it passing one that had lost a whole tape. It now fails if the copy lacks what its own summary calls saved. A copy that overlaps the run's end still needs `collect`.

@@ -43,13 +43,14 @@ def test_a_copy_whose_tapes_are_older_than_its_manifest_reads_as_far_as_they_go(
     with simclock.held_at(1.5) as gate:
         run = simclock.start(scenario, hosts=2, checkpoint_every="1h")
         await_saved_until(run, 1)
+        early_summary = (run.dir / "summary.json").read_bytes()
         subprocess.run(["cp", "-a", run.dir, copy], capture_output=True)
         gate.move_to(3 * 10**9)
         await_saved_until(run, 2.5)
         run.process.kill()
         run.wait(None)
-    for name in "records/manifest.json", "summary.json":
-        shutil.copy(run.dir / name, copy / name)
+    shutil.copy(run.dir / "records/manifest.json", copy / "records")
+    (copy / "summary.json").write_bytes(early_summary)
     tape = min(copy.glob("records/*.tape"))
     original = run.dir / "records" / tape.name
     tape.write_bytes(original.read_bytes()[: tape.stat().st_size + 20])
@@ -60,6 +61,8 @@ def test_a_copy_whose_tapes_are_older_than_its_manifest_reads_as_far_as_they_go(
         settled = [line for line in part.stdout.splitlines() if "in_flight" not in line]
         assert len(settled) > 40 and simclock(verb, run.dir).stdout.splitlines()[: len(settled)] == settled
     simclock("verify", copy)
+    shutil.copy(run.dir / "summary.json", copy)
+    assert "this copy's records go only up to" in simclock("verify", copy, status=1).stdout
     # In the folder that the run itself wrote, the same is damage.
     shutil.copy(tape, original)
     assert "cut short" in simclock("trace", run.dir, status=1).stderr

@@ -158,6 +158,13 @@ void check_summary(const SavedRun& run, const Totals& recorded, Findings& findin
     return findings.skip(Check::kSummary, "the run is still going on");
   }
   const RecordsSummary summary = read_summary(run.folder);
+  // Nothing tells a tape that was copied too early from one that was cut later.
+  if (run.is_live_copy && summary.saved_until > run.manifest.limit()) {
+    return findings.fail(
+        Check::kSummary,
+        fmt::format("saved_until_ns is {}, but this copy's records go only up to {}; `simclock collect` adds the rest",
+                    to_ns(summary.saved_until), to_ns(run.manifest.limit())));
+  }
   const RecordsManifest now = read_manifest(run.folder);
   const bool went_on = now.saved_until != run.manifest.saved_until || now.complete != run.manifest.complete;
   if (summary.status == "running" || went_on) {
