@@ -43,3 +43,4 @@ The hosts' data is of format 7. A vote is about 50 bytes longer for each host. A
 - That change counted every answer to the ledger as a yes, so a `stop` that was outbid at the last step reported success. `Detached.AStoppedRunStaysSoWhoeverMissedIt` met it ten minutes later, when
   another change had shifted its seeds. `Commands.AStopThatIsOutbidAfterItsPromisesIsNotCommitted` now forces that order.
 - A host began its watch as soon as it had accepted the custody, so one with a quicker disk could take over before the last host had. It now waits a little for those who have promised.
+- A deputy heeded a `stop` only for the term in which it had set out, though it can be elected in a later one. A tester's `stop` then hung (`Commands.StopEndsADeputyThatSetOutInAnEarlierTerm`).

@@ -216,6 +216,23 @@ TEST(Commands, AStopThatIsOutbidAfterItsPromisesIsNotCommitted) {
   });
 }
 
+TEST(Commands, StopEndsADeputyThatSetOutInAnEarlierTerm) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.gate = records::start_of(5);
+    detach(schedule);
+    const Disk& disk = schedule.hosts[2]->disk;
+    for (const WallTime limit = WallClock::now() + 5s; !disk.find(Audit::run_folder() + "/tries");) {
+      ASSERT_LT(WallClock::now(), limit);
+      schedule.run_for(50us);
+    }
+    schedule.agents[2]->paused_until = schedule.world.scheduler.now + 25s;
+    ASSERT_TRUE(schedule.finish(resume_detached(schedule)).detached);
+    schedule.run_for(25s);
+    EXPECT_EQ(schedule.finish(stop(schedule)).status, "done");
+  });
+}
+
 TEST(Commands, AnyMixWithFaultsEndsAndLosesNothing) {
   for_each_seed(20, [](uint64_t) {
     Schedule schedule(3, 5);

@@ -69,6 +69,7 @@ void Caretaker::note(const Seat& seat) {
   // Callers may overtake each other.
   if (seat.vote.disk != seat_.vote.disk || seat.vote.version() >= seat_.vote.version()) {
     seat_ = seat;
+    term_ = std::max(term_, seat.vote.ledger().custody.term);
   }
   if (is_on_duty() && !std::exchange(is_watching_, true)) {
     thread_ = std::jthread(std::bind_front(&Caretaker::watch, this));
@@ -83,7 +84,7 @@ CaretakerNews Caretaker::answer(const CaretakerCall& call) {
     coordinator_ = call.coordinator;
     heard_at_ = WallClock::now();
   }
-  is_stopping_ |= deputy_ && call.stops_term == deputys_term_;
+  stops_term_ = deputy_ && call.stops_term == term_ ? call.stops_term : stops_term_;
   CaretakerNews news{.hears_coordinator = coordinator_ && WallClock::now() < heard_at_ + timeout / 2,
                      .can_stand = has_quorum_ && (deputy_ || (is_on_duty() && WallClock::now() >= stands_from_)),
                      .is_draining = agent_.is_draining(),
@@ -149,6 +150,7 @@ Canvass Caretaker::ask_all(const std::stop_token& stop) {
   }
   has_quorum_ = found.has_quorum(deputy_ ? Candidate::kIncumbent : Candidate::kNewcomer);
   const Ledger& newest = found.ledger();
+  term_ = std::max(term_, newest.custody.term);
   const bool is_over = newest.custody.term > 0 && !newest.custody.is_with_hosts() && found.is_custody_settled();
   if (prevails(newest, seat_.vote.ledger()) && (is_over || found.has_released(seat_.vote.disk))) {
     rests_at_ = seat_.vote.version();
@@ -228,8 +230,8 @@ void Caretaker::take_over(const Canvass& found) {
   const Setbacks if_it_dies{.deaths = 1 + (setbacks_.final_until >= final_until ? setbacks_.deaths : 0),
                             .final_until = final_until};
   deputy_ = std::make_unique<Deputy>(deputys_folder_, std::move(hosts), found.ledger(), if_it_dies);
-  deputys_term_ = found.ledger().custody.term;
-  is_stopping_ = false;
+  term_ = found.ledger().custody.term;
+  stops_term_.reset();
   asked_at_ = {};
   looks_at_ballot_ = 0;
   folder_serves_until_.reset();
@@ -248,7 +250,7 @@ void Caretaker::oversee(const std::stop_token& stop) {
     return conclude(*summary, stop);
   }
   std::unique_lock lock(mutex_);
-  if (is_stopping_ || seat_.is_released || seat_.vote.version() == rests_at_) {
+  if (stops_term_ || seat_.is_released || seat_.vote.version() == rests_at_) {
     return deputy_->interrupt();
   }
   lock.unlock();
@@ -260,7 +262,7 @@ void Caretaker::oversee(const std::stop_token& stop) {
 void Caretaker::conclude(const Summary& summary, const std::stop_token& stop) {
   const Canvass found = ask_all(stop);
   std::unique_lock lock(mutex_);
-  const bool is_stopping = is_stopping_;
+  const std::optional<uint64_t> stops_term = stops_term_;
   lock.unlock();
   if (summary.remedy != Remedy::kNone) {
     note_setback(summary, found.ledger());
@@ -275,8 +277,8 @@ void Caretaker::conclude(const Summary& summary, const std::stop_token& stop) {
     }
   } else if (found.is_with_command()) {
     return;
-  } else if (is_stopping) {
-    end_of_term(deputys_term_, deputy_->bulletin(), summary.coordinator_id).commit(hosts_, found, stop);
+  } else if (stops_term) {
+    end_of_term(*stops_term, deputy_->bulletin(), summary.coordinator_id).commit(hosts_, found, stop);
   } else {
     // This host was drained. The next goes on as if the run had just been left to it.
     unless_deposed(summary.coordinator_id, std::identity{}).commit(hosts_, found, stop);

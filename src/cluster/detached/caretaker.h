@@ -55,8 +55,8 @@ class Caretaker {
   std::optional<HostAddress> coordinator_;
   WallTime heard_at_;
   std::unique_ptr<Deputy> deputy_;  // Only the thread changes it.
-  uint64_t deputys_term_ = 0;
-  bool is_stopping_ = false;
+  uint64_t term_ = 0;               // A deputy may be elected in a later one than it set out in.
+  std::optional<uint64_t> stops_term_;
   bool is_watching_ = false;
   // These are the thread's own.
   AddressBook hosts_;
