@@ -1,6 +1,11 @@
 // Runs STORE with rax from -STORES up to -1, and prints the sum of the data.
 #include <stdio.h>
 
+#ifndef STORE
+#define STORE ""
+#define STORES 1
+#endif
+
 volatile unsigned char data[4 * STORES];
 
 int main(void) {
