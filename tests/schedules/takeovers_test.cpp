@@ -17,11 +17,19 @@ void detach_and_save(Schedule& schedule) {
   await_saving(schedule, schedule.hosts.size());
 }
 
-TEST(Takeovers, TheFirstIsByTheLastHostThoughItsDiskIsSlower) {
+TEST(Takeovers, TheFirstIsByTheLastHostThoughItHearsLate) {
   for_each_seed(5, [](uint64_t) {
     Schedule schedule(5, 5);
     schedule.guests.gate = records::start_of(5);
-    schedule.hosts[4]->disk.sync_time = 100ms;
+    // It has promised well before host0 has, and is then cut off from the command for a moment.
+    schedule.hosts[0]->disk.sync_time = 40ms;
+    schedule.world.start(schedule.world.add_machine("saboteur"), [&] {
+      while (Audit::vote_of(*schedule.hosts[4]).promised.number < 2) {
+        schedule.run_for(2ms);
+      }
+      schedule.run_for(30ms);
+      schedule.cut(schedule.commands.back().machine, *schedule.hosts[4], 300ms);
+    });
     detach(schedule);
     schedule.run_for(3s);
     EXPECT_TRUE(schedule.hosts[4]->disk.find(Audit::run_folder() + "/coordinator"));
