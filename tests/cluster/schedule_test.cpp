@@ -390,13 +390,26 @@ TEST(Schedules, AHostThatKnowsBetterExposesRolledBackDisks) {
     }
     const bool witness_has_saved = has_saved(witness);
     const bool must_fail = !schedule.repeatable() && witness_has_saved && (seed % 2 == 1 || has_saved(0));
+    // If only the witness has saved anything, its history prevails, but the other disks have forgotten its files.
+    const auto is_gone = [&](const StoredFile& file) {
+      for (HostId host = 0; host <= witness; ++host) {
+        if (schedule.hosts.has(host, file)) {
+          return false;
+        }
+      }
+      return true;
+    };
+    const bool lacks_files =
+        !schedule.repeatable() && witness_has_saved &&
+        std::ranges::any_of(schedule.hosts.all[witness].disk.vote.accepted.value_or(History{}).files(), is_gone);
     Coordinator& informed = seed % 2 == 0 ? schedule.add_coordinator() : second;
     const Verdict verdict = schedule.finish(informed);
     EXPECT_TRUE(Schedule::reports_two_histories(informed)) << verdict.reason;
-    // If only the witness has saved anything, its history prevails, but the other disks have forgotten its files.
-    const bool lacks_files = !schedule.repeatable() && witness_has_saved && verdict.reason.starts_with("both copies");
     EXPECT_EQ(verdict.kind, must_fail || lacks_files ? Verdict::Kind::kFailed : Verdict::Kind::kEnded)
         << verdict.reason;
+    EXPECT_THAT(verdict.reason, testing::StartsWith(must_fail     ? "the run has two histories"
+                                                    : lacks_files ? "both copies"
+                                                                  : ""));
     forks += must_fail ? 1 : 0;
   });
   EXPECT_GT(forks, 0U);

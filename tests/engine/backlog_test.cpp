@@ -30,7 +30,7 @@ scenario::LinkSpec draw_link(Random& random, Duration latency) {
 }
 
 // Sites of a few routers that are close, joined in a line by links that are long, slow and busy.
-Sketch draw_sites(uint64_t seed) {
+Sketch draw_sites(uint64_t seed, int bursts_shorter_by = 1) {
   Random random(seed, "sites");
   Sketch sketch{{.duration = kLength, .seed = seed, .window = one_of<Duration>(random, {0us, 0us, 0us, 300us})}};
   sketch.scenario.ends_early = false;
@@ -53,7 +53,8 @@ Sketch draw_sites(uint64_t seed) {
       // The first never is, so that no run is over before its checkpoint.
       const bool bursts = random.chance(0.5) && router > 0;
       guest.access = {.bandwidth = {bursts ? 2'000'000U : 1'000'000'000U}, .latency = 10us, .queue = {8, true}};
-      chatter(guest, bursts ? 100us : 2ms, bursts ? 20ms + Duration{random.below(50'000'000)} : kLength);
+      chatter(guest, bursts ? 100us : 2ms,
+              bursts ? (20ms + Duration{random.below(50'000'000)}) / bursts_shorter_by : kLength);
     }
   }
   for (uint32_t port = 0; port < 2 * network.links.size(); ++port) {
@@ -123,8 +124,8 @@ TEST_P(BackloggedSites, GoOnFromAnyCheckpointAsTheyWouldHave) {
   }
 }
 
-TEST_P(BackloggedSites, GoOnFromAnotherRunsWarmUpAsTheyWouldHave) {
-  Sketch first = draw_sites(GetParam());
+// Two runs that part at 1.4 s.
+std::pair<Sketch, Sketch> sound_and_lossy(Sketch first) {
   Sketch second = first;
   const scenario::Network network = first.scenario.network;
   for (scenario::LinkId link = 0; link < network.links.size(); ++link) {
@@ -133,6 +134,22 @@ TEST_P(BackloggedSites, GoOnFromAnotherRunsWarmUpAsTheyWouldHave) {
     spec.loss = 0.5;
     second.change(kStart + 1400ms, link, spec);
   }
+  return {first, second};
+}
+
+TEST_P(BackloggedSites, AlwaysShareThePlannedWarmUpIfTheirUplinksDrainInTime) {
+  const auto [first, second] = sound_and_lossy(draw_sites(GetParam(), 2));
+  const cluster::ScenarioOutline outline(first.scenario);
+  const cluster::ScenarioOutline other(second.scenario);
+  const Instant planned = outline.common_until(other);
+  ASSERT_GT(planned, kStart);
+  const RestorePoint point = checkpoint(first.scenario, plan_for(first.scenario, 2, 1), planned);
+  EXPECT_TRUE(outline.agrees_until(other, foreseen_in(point)));
+  EXPECT_EQ(run(second.scenario, 2, point), run(second.scenario, 1));
+}
+
+TEST_P(BackloggedSites, GoOnFromAnotherRunsWarmUpAsTheyWouldHave) {
+  const auto [first, second] = sound_and_lossy(draw_sites(GetParam()));
   const cluster::ScenarioOutline outline(first.scenario);
   const cluster::ScenarioOutline other(second.scenario);
   const Instant planned = outline.common_until(other);

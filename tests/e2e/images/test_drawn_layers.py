@@ -140,6 +140,12 @@ def test_a_whiteout_does_not_reach_through_a_link_that_its_layer_makes_or_replac
     assert in_guest(simclock, layout, "find kept replaced") == ["kept", "kept/x", "replaced"]
 
 
+def test_a_file_behind_a_dangling_link_is_made_inside_the_image(simclock):
+    layout = make_layout(simclock, busybox_layer(), [link("away", "/no/such"), file("away/outside")])
+    assert (unpack(simclock, layout) / "no/such/outside").exists()
+    assert in_guest(simclock, layout, "find /no -type f") == ["/no/such/outside"]
+
+
 def test_a_hard_links_header_gives_the_files_mode_and_owner_as_in_docker(simclock):
     layer = [file("first"), member("second", tarfile.LNKTYPE, 0o750, (7, 8), "first")]
     layout = make_layout(simclock, busybox_layer(), layer)

@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+from support.captures import pcap_of, tshark
 from support.harness import BUILD
 from support.vm_harness import python, vm
 
@@ -91,11 +92,13 @@ def test_a_tun_device_gets_what_is_routed_to_it(simclock):
 SEND_ZEROS = """
 import subprocess
 time.sleep(0.5)
-# netem damages only the first packet of a batch, and chance decides how long batches get.
-subprocess.run("ip link set eth0 gso_max_segs 1".split(), check=True)
 connection = socket.create_connection(("sink", 7))
 subprocess.run("tc qdisc replace dev eth0 root netem corrupt 5%".split(), check=True)
 connection.sendall(bytes(3_000_000))
+"""
+# netem damages only the first packet of a batch, and chance decides how long batches get.
+NO_BATCHES = """
+assert os.system("ip link set eth0 gso_max_segs 1") == 0
 """
 COUNT_ZEROS = """
 got = socket.create_server(("", 7)).accept()[0].makefile("rb").read()
@@ -104,9 +107,13 @@ print(got.count(0), values[names.index("InCsumErrors")])
 """
 
 
-def test_a_process_guest_refuses_what_netem_has_damaged(simclock):
-    guests = {"box": python(SEND_ZEROS, **AS_ROOT), "sink": python(COUNT_ZEROS, "process")}
-    run = simclock.run({"duration": "600s", "guests": guests})
+@pytest.mark.parametrize("setup, more_than", [(NO_BATCHES, 50), ("", 0)], ids=["single packets", "batches"])
+def test_a_process_guest_refuses_what_netem_has_damaged(simclock, setup, more_than):
+    guests = {"box": python(setup + SEND_ZEROS, **AS_ROOT), "sink": python(COUNT_ZEROS, "process")}
+    run = simclock.run({"duration": "600s", "trace": "full", "guests": guests})
     zeros, refused = map(int, run.stdout("sink").split())
-    assert zeros == 3_000_000 and refused > 50
+    assert zeros == 3_000_000 and refused > more_than
+    checksums = tshark(pcap_of(simclock, run), "ip.checksum.status", "tcp.checksum.status")
+    # The two need not class a packet with a damaged header alike.
+    assert refused == pytest.approx(checksums.count({"ip.checksum.status": "1", "tcp.checksum.status": "0"}), abs=3)
     run.verify()
