@@ -9,6 +9,7 @@
 #include <map>
 
 #include "base/checksum.h"
+#include "records/analysis/event_account.h"
 #include "records/analysis/exports.h"
 #include "scenario/load.h"
 
@@ -183,11 +184,15 @@ ResultsFolder::ResultsFolder(const Story& story, const Epoch& epoch) {
 
 void ResultsFolder::write_summary(const std::string& status, Instant saved_until, const Totals& summed) {
   totals = summed;
-  write("summary.json",
-        fmt::format(R"({{"status": "{}", "saved_until_ns": {}, "digest": "{}", "lateness_ns": {{"min": {}, "max": {}}},
-                        "packets": {{"sent": {}, "delivered": {}, "dropped": {}}}}})",
-                    status, to_ns(saved_until), totals.digest, totals.least_lateness.count(),
-                    totals.most_lateness.count(), totals.sent, totals.delivered, totals.dropped));
+  nlohmann::json summary = status == "completed" ? event_account(SavedRun(path)) : nlohmann::json::object();
+  summary.update({{"status", status},
+                  {"ended", status == "completed"},
+                  {"virtual_seconds", std::chrono::duration<double>(saved_until - kStart).count()},
+                  {"saved_until_ns", to_ns(saved_until)},
+                  {"digest", totals.digest},
+                  {"lateness_ns", {{"min", totals.least_lateness.count()}, {"max", totals.most_lateness.count()}}},
+                  {"packets", {{"sent", totals.sent}, {"delivered", totals.delivered}, {"dropped", totals.dropped}}}});
+  write("summary.json", summary.dump());
 }
 
 std::string ResultsFolder::csv() const {

@@ -52,6 +52,7 @@ RecordsSummary read_summary(const std::filesystem::path& results) {
                         Duration{lateness.at("max").get<int64_t>()}};
     }
     summary.ended = json.value("ended", false);
+    summary.hosts = json.value("hosts", 0U);
     summary.copies = json.value("copies", 0U);
     if (summary.ended || !json.value("metrics", Json::object()).empty() || json.value("verdict", "") == "passed") {
       summary.metrics = json.value("metrics", Json::object()).dump();

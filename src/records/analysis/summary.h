@@ -21,6 +21,7 @@ struct RecordsSummary {
   Instant shown_until;
   std::optional<std::string> metrics;  // As JSON, once it claims an end, a figure or a pass.
   bool ended = false;
+  uint32_t hosts = 0;
   uint32_t copies = 0;
 };
 

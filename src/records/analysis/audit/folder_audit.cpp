@@ -178,7 +178,9 @@ void check_summary(const SavedRun& run, const Totals& recorded, Findings& findin
     findings.fail(Check::kSummary, fmt::format("saved_until_ns is {}, but the records go up to {}",
                                                to_ns(summary.saved_until), to_ns(run.manifest.limit())));
   }
-  if (summary.copies > 1 && summary.saved_until > run.manifest.on_two_hosts_until && run.manifest.had_checksum) {
+  // With more hosts, a second copy may be made after the last manifest, and only the summary then tells of it.
+  if (summary.hosts == 1 && summary.copies > 1 && summary.saved_until > run.manifest.on_two_hosts_until &&
+      run.manifest.had_checksum) {
     findings.fail(Check::kSummary, fmt::format("saved_until_ns is {}, but the records were on two hosts up to {}",
                                                to_ns(summary.saved_until), to_ns(run.manifest.on_two_hosts_until)));
   }
