@@ -22,7 +22,7 @@ It does not use libarchive, whose static form needs a library that Debian ships 
 - **Read-only mounts** are the usual takers. In a VM the carrier remounts them in a namespace of its own. A process guest protects them only once its own programs start.
 - **Docker fills a new volume from any service's image,** before the first starts. So the copy goes over the taker's own folder, and a top folder that is still root's with mode 0755
   keeps the taker's owner. The taker begins empty if an earlier service's image had files there, so that removals count. At first that held only if both named one image,
-  and so removed files came back from any other. One difference remains: the first service cannot see or `chown` files that only the later image has.
+  and so removed files came back from any other. The first service could not see or `chown` files that only the later image has, until volumes were [planned for the whole project](services-as-containers.md#volumes).
 - **The giver may come back with another address,** and at first the taker then called the old one for ever. It now asks its name server after each failed try. A list of all the giver's
   addresses was not built, since the carrier's arguments would then depend on later events, which a shared warm-up forbids.
 - **The program itself may be in the volume,** so one that is not found before the run is taken on trust if its path lies there.

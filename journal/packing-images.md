@@ -39,7 +39,7 @@ stop at the last file's last byte. Go's reader takes that, and libarchive calls 
   changes ready in its overlay's upper layer. A process guest finds them among the nodes that are loaded, so neither walks the image.
 - **`/run` is the image's.** Images keep folders there that belong to their servers, such as `/run/postgresql`.
 - **The cache goes by the origin's inodes and times, not by its digests.** By digest, a damaged archive would still run from the
-  cache on one machine, and be refused on the next.
+  cache on one machine, and be refused on the next. That [ran stale images](bug-stale-image-ran.md), and it now goes by the contents.
 
 ## VMs
 

@@ -33,7 +33,8 @@ struct Sighting {
 };
 
 // What a guest's init notes when it gives a sign, in the order of scenario::Sign::Kind.
-inline constexpr std::array<std::string_view, 3> kSignNotes = {"started", "ready", "completed"};
+inline constexpr std::array<std::string_view, 6> kSignNotes = {"started", "ready", "completed",
+                                                               "printed", "ended", "checked"};
 // It notes a restart as this, and then how the process had ended.
 inline constexpr std::string_view kRestartNote = "restart: ";
 // Followed by a bit's number in a file, a space and its path.

@@ -9,6 +9,7 @@
 #include "base/ascii.h"
 #include "base/fields.h"
 #include "base/packet.h"
+#include "scenario/container.h"
 
 namespace simclock::guest {
 
@@ -18,13 +19,22 @@ class NameBook {
   struct Entry {
     std::vector<std::string> names;      // Its own comes first.
     std::vector<Ipv4Address> addresses;  // As does the one that it begins with.
-    SIMCLOCK_FIELDS(names, addresses)
+    scenario::ScopedNames scoped;
+    SIMCLOCK_FIELDS(names, addresses, scoped)
   };
 
   explicit NameBook(std::vector<Entry> entries) : entries_(std::move(entries)) {
     for (GuestId guest = 0; guest < entries_.size(); ++guest) {
       for (const std::string& name : entries_[guest].names) {
-        by_name_[lower_case(name)].push_back(guest);
+        add(by_name_, name, guest);
+      }
+      for (const auto& [network, names] : entries_[guest].scoped.networks) {
+        for (const std::string& name : names) {
+          for (Names* scope : {&by_network_[network], &on_any_network_}) {
+            add(*scope, name, guest);
+            add(*scope, with_network(name, network), guest);
+          }
+        }
       }
       for (const Ipv4Address address : entries_[guest].addresses) {
         by_address_.emplace(address.value, guest);
@@ -33,10 +43,26 @@ class NameBook {
   }
 
   [[nodiscard]] const std::vector<Entry>& entries() const { return entries_; }
-  // In any case, as host names are. Guests may share an alias.
-  [[nodiscard]] std::span<const GuestId> find(std::string_view name) const {
-    const auto found = by_name_.find(lower_case(name));
-    return found == by_name_.end() ? std::span<const GuestId>{} : found->second;
+  static std::string with_network(const std::string& name, const std::string& network) { return name + "." + network; }
+
+  // In any case, as host names are. Guests may share an alias, and then come in order. As in Docker, the asker's links
+  // come first, and then the first of its networks that has the name. A guest on no network knows the names of all.
+  [[nodiscard]] std::span<const GuestId> find(std::string_view name, GuestId asker) const {
+    const std::string folded = lower_case(name);
+    const scenario::ScopedNames& own = entries_[asker].scoped;
+    for (const auto& [link, meaning] : own.links) {
+      if (const auto found = lower_case(link) == folded ? find_in(by_name_, lower_case(meaning)) : Guests{};
+          !found.empty()) {
+        return found;
+      }
+    }
+    for (const auto& [network, names] : own.networks) {
+      if (const auto found = find_in(by_network_.at(network), folded); !found.empty()) {
+        return found;
+      }
+    }
+    const auto found = find_in(by_name_, folded);
+    return found.empty() && own.networks.empty() ? find_in(on_any_network_, folded) : found;
   }
   [[nodiscard]] std::optional<GuestId> find(Ipv4Address address) const {
     const auto found = by_address_.find(address.value);
@@ -44,8 +70,23 @@ class NameBook {
   }
 
  private:
+  using Guests = std::span<const GuestId>;
+  using Names = std::unordered_map<std::string, std::vector<GuestId>>;
+
+  static void add(Names& names, const std::string& name, GuestId guest) {
+    if (std::vector<GuestId>& guests = names[lower_case(name)]; guests.empty() || guests.back() != guest) {
+      guests.push_back(guest);
+    }
+  }
+  static Guests find_in(const Names& names, const std::string& folded) {
+    const auto found = names.find(folded);
+    return found == names.end() ? Guests{} : found->second;
+  }
+
   std::vector<Entry> entries_;
-  std::unordered_map<std::string, std::vector<GuestId>> by_name_;
+  Names by_name_;
+  std::unordered_map<std::string, Names> by_network_;
+  Names on_any_network_;
   std::unordered_map<uint32_t, GuestId> by_address_;
 };
 

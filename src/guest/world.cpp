@@ -10,7 +10,7 @@ const World* the_world = nullptr;
 std::vector<NameBook::Entry> names_in(const scenario::Scenario& scenario) {
   std::vector<NameBook::Entry> entries;
   for (const scenario::Guest& guest : scenario.guests) {
-    NameBook::Entry& entry = entries.emplace_back(NameBook::Entry{{guest.name}, {guest.address}});
+    NameBook::Entry& entry = entries.emplace_back(NameBook::Entry{{guest.name}, {guest.address}, guest.scoped_names()});
     std::ranges::copy(guest.aliases, std::back_inserter(entry.names));
     std::ranges::copy(guest.later_addresses, std::back_inserter(entry.addresses));
   }

@@ -17,6 +17,22 @@ inline bool is_within(const std::filesystem::path& path, const std::filesystem::
 
 inline bool is_bundled_image(const std::filesystem::path& name) { return name.parent_path() == kBundledImages; }
 
+// Whether that process finds the folders in memory empty when it starts again. Another of `run` would still use them.
+inline bool starts_as_container(const Guest& guest, size_t process) {
+  return guest.container && process == 0 &&
+         std::ranges::count(guest.processes, Process::Role::kRun, &Process::role) == 1;
+}
+
+// The path itself, unless it lies in a mount with `same_as`.
+inline std::string first_place_of(const Guest& guest, const std::string& path) {
+  for (const GuestMount& mount : guest.mounts) {
+    if (mount.kind == GuestMount::Kind::kSecondPlace && is_within(path, mount.path)) {
+      return mount.source + path.substr(mount.path.size());
+    }
+  }
+  return path;
+}
+
 // Where in the bundle a guest's absolute path leads, if it lies among what the guest is given. It may not exist.
 inline std::optional<std::filesystem::path> bundled_at(const Guest& guest, const std::filesystem::path& path) {
   std::optional<std::filesystem::path> found;
@@ -26,10 +42,13 @@ inline std::optional<std::filesystem::path> bundled_at(const Guest& guest, const
     }
   };
   for (const GuestMount& mount : guest.mounts) {
+    if (mount.kind != GuestMount::Kind::kWhatIsThere && is_within(path, mount.path)) {
+      found.reset();
+    }
     consider(mount.path, mount.kind == GuestMount::Kind::kBundled ? mount.source : "");
   }
   for (const GuestFile& file : guest.files) {
-    consider(std::filesystem::path(guest.working_folder) / file.name, file.bundled);
+    consider(first_place_of(guest, std::filesystem::path(guest.working_folder) / file.name), file.bundled);
   }
   return found;
 }

@@ -14,6 +14,7 @@
 #include "base/fields.h"
 #include "base/packet.h"
 #include "base/time.h"
+#include "scenario/container.h"
 #include "scenario/profile.h"
 #include "scenario/waiting.h"
 
@@ -186,18 +187,20 @@ struct GuestFile {
 // Something that is laid over a guest's tree.
 struct GuestMount {
   // One in memory starts empty at each boot.
-  enum class Kind : uint8_t { kWhatIsThere, kBundled, kText, kEmpty, kInMemory };
+  enum class Kind : uint8_t { kWhatIsThere, kBundled, kText, kEmpty, kInMemory, kOfImage, kSecondPlace };
   std::string path;  // Absolute, and through none of the image's links.
   Kind kind = Kind::kWhatIsThere;
-  std::string source;  // The file or folder, relative to the bundle; the text; or what `copy` says.
+  // The file or folder, relative to the bundle; the text; what `copy` says; or a path in `image` or in the guest.
+  std::string source;
   std::string volume;  // The name under which the results get the folder, if they do.
   bool read_only = false;
   uint64_t size = 0;         // Of one in memory. 0 is half of the guest's memory.
   uint32_t permissions = 0;  // Of a text or a new folder.
+  std::string image;         // Relative to the bundle.
 
   [[nodiscard]] bool in_memory() const { return kind == Kind::kInMemory; }
   [[nodiscard]] bool is_copy() const { return (kind == Kind::kWhatIsThere || kind == Kind::kEmpty) && !source.empty(); }
-  SIMCLOCK_FIELDS(path, kind, source, volume, read_only, size, permissions)
+  SIMCLOCK_FIELDS(path, kind, source, volume, read_only, size, permissions, SinceFormat(7, image))
 };
 
 // Whom a guest's programs start as. It is not root by default, because servers such as PostgreSQL refuse to run as
@@ -388,9 +391,12 @@ struct Guest {
   NameService dns;
   bool is_drawn_from = false;       // An event with a `when` draws among guests that include it.
   bool reports_assertions = false;  // A check judges them, so it has kAssertionDevice.
+  std::optional<Container> container;
+  bool is_optional = false;  // Some guest waits for it, but goes on if it fails.
 
   [[nodiscard]] const LinkSpec& uplink() const { return unequal_uplink ? *unequal_uplink : access; }
   [[nodiscard]] const std::string& host_name() const { return hostname.empty() ? name : hostname; }
+  [[nodiscard]] ScopedNames scoped_names() const { return container ? container->names : ScopedNames{}; }
   [[nodiscard]] GuestSettings first_settings() const {
     return {disk, access, uplink(), clock, cpu.speed_thousandths, dns};
   }
@@ -404,7 +410,8 @@ struct Guest {
                   SinceFormat(5, user), SinceFormat(5, image), SinceFormat(5, mounts), SinceFormat(5, readiness),
                   SinceFormat(5, gives_signs), SinceFormat(5, hostname), SinceFormat(5, aliases),
                   SinceFormat(5, own_names), SinceFormat(5, later_addresses), SinceFormat(5, dns),
-                  SinceFormat(6, is_drawn_from), SinceFormat(6, reports_assertions))
+                  SinceFormat(6, is_drawn_from), SinceFormat(6, reports_assertions), SinceFormat(7, container),
+                  SinceFormat(7, is_optional))
 };
 
 // One file that is sent to the hosts. A folder is listed too, before what it holds.

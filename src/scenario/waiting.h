@@ -30,7 +30,8 @@ struct Watch {
 
 // The first time that a guest does something.
 struct Sign {
-  enum class Kind : uint8_t { kStarted, kReady, kCompleted, kPrinted };
+  // kEnded is kCompleted with any status. kChecked is the first of kReady, kEnded and the last of the `retries`.
+  enum class Kind : uint8_t { kStarted, kReady, kCompleted, kPrinted, kEnded, kChecked };
   static constexpr uint32_t kNoWatch = ~uint32_t{0};
 
   Kind kind = Kind::kStarted;
@@ -109,8 +110,9 @@ struct Readiness {
   Duration timeout = 30s;
   Duration start_period{};
   Duration start_interval = 1s;
-  uint32_t retries = 0;  // 0 is no limit.
-  SIMCLOCK_FIELDS(port, every, timeout, start_period, start_interval, retries)
+  uint32_t retries = 0;   // 0 is no limit.
+  bool is_needed = true;  // So the run fails at that limit.
+  SIMCLOCK_FIELDS(port, every, timeout, start_period, start_interval, retries, SinceFormat(7, is_needed))
 };
 
 struct Restart {

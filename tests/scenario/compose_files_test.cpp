@@ -111,7 +111,7 @@ services:
   for (const GuestMount& mount : guest.mounts) {
     mounts[mount.path] = mount.source;
   }
-  EXPECT_EQ(mounts, (Values{{"/one", "common/one"}, {"/t", ""}, {"/two", "two"}}));
+  EXPECT_EQ(mounts, (Values{{"/dev/shm", ""}, {"/one", "common/one"}, {"/t", ""}, {"/two", "two"}}));
 }
 
 TEST_F(ComposeFiles, AnIncludedFileHasItsOwnVariablesAndMayBeAddedTo) {
@@ -173,10 +173,11 @@ TEST_F(ComposeFiles, AFileMeansWhatItsScenarioDoes) {
 duration: 10s
 guests:
   s: {image: images/app, args: [env, "{{'{{'}}x}}"], user: db, memory: 1GiB, expect: warn,
-      mounts: {/a: {from: a.conf, read_only: true}}}
+      container: {networks: {p_default: [s, p-s-1]}},
+      mounts: {/dev/shm: {tmpfs: true, size: 64MiB}, /a: {from: a.conf, read_only: true}}}
 events: [{at: 1s, kill: s}])");
   EXPECT_EQ(meaning_of(load(service("command: [env, '{{x}}'], user: db, mem_limit: 1g, volumes: [./a.conf:/a:ro]") +
-                            "x-simclock: {events: [{at: 1s, kill: s}]}")),
+                            "name: p\nx-simclock: {events: [{at: 1s, kill: s}]}")),
             meaning_of(native));
 }
 

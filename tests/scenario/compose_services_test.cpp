@@ -9,6 +9,7 @@ using ::testing::Contains;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
+using ::testing::Pair;
 using ::testing::UnorderedElementsAre;
 using ComposeServices = ComposeTest;
 
@@ -69,8 +70,11 @@ networks: {back: {ipam: {config: [{subnet: 172.20.0.0/24}]}}})");
     addresses.push_back(guest.name + " " + guest.address.text());
   }
   EXPECT_THAT(addresses, ElementsAre("s0 172.20.0.2", "s1 172.20.0.4", "t 172.20.0.3"));
-  EXPECT_THAT(scenario.guests[1].aliases, UnorderedElementsAre("s", "db", "store", "shop-s-2"));
-  EXPECT_THAT(scenario.guests[2].aliases, Contains("box"));
+  EXPECT_THAT(scenario.guests[1].aliases, ElementsAre("s"));
+  EXPECT_THAT(scenario.guests[1].scoped_names().networks,
+              ElementsAre(Pair("shop_back", UnorderedElementsAre("s", "db", "shop-s-2"))));
+  EXPECT_THAT(scenario.guests[2].scoped_names().networks, ElementsAre(Pair("shop_back", Contains("box"))));
+  EXPECT_THAT(scenario.guests[2].scoped_names().links, Contains(Pair("store", "s")));
   EXPECT_EQ(scenario.guests[2].hostname, "t.lab");
   EXPECT_THAT(scenario.warnings, IsEmpty());
 }
@@ -97,7 +101,8 @@ TEST_F(ComposeServices, WhatIsSharedMustBeReadOnly) {
   EXPECT_THAT(error(with("./data:/a:ro", "./data/inner:/b")), HasSubstr("t and s share the folder"));
   EXPECT_THAT(error(with("./new:/a", "./new:/b")), HasSubstr("share the folder"));
   EXPECT_THAT(error(with("v:/a", "/b"), {"services.s.scale=2"}), HasSubstr("the replicas of s share"));
-  EXPECT_THAT(error(with("v:/a", "w:/b"), {"volumes.w.name=v"}), HasSubstr("s and t share the volume 'v'"));
+  EXPECT_THAT(error(with("v:/a", "w:/b"), {"volumes.v.name=one", "volumes.w.name=one"}),
+              HasSubstr("s and t share the volume 'v'"));
   EXPECT_THAT(load(with("v:/a:ro", "v:/b:ro")).warnings, IsEmpty());
   EXPECT_THAT(load(with("./data:/a:ro", "./data:/b:ro,z")).warnings, IsEmpty());
   EXPECT_THAT(load(with("./data/inner/file:/a", "./data/inner/file:/b")).warnings,

@@ -373,16 +373,40 @@ void Services::on_exit(size_t process, int status) {
     if (is_own_doing && !meets_expectation(spec, status, service.told_to_stop)) {
       const bool was_swept = service.is_swept && fatal_signal(status) == SIGKILL;
       init_.fail(describe_unmet(
-          spec, was_swept ? "was killed by the `restart` of its guest's process" : describe_exit(status)));
+          spec, was_swept ? "was killed by the `restart` of its guest's process, or the end of its service"
+                          : describe_exit(status)));
     }
-    if (all_that_run([](const Service& each) { return each.has_succeeded; })) {
-      give(Sign::kCompleted);
-      if (giver_) {
-        schedule(*giver_, init_.now() + kLeastReaction);
-      }
+    service.has_ended = service.has_succeeded || !service.is_kept_down;
+    if (is_run(process) && all_that_run([](const Service& each) { return each.has_ended; })) {
+      on_last_exit(process);
     }
   }
   review();
+}
+
+void Services::on_last_exit(size_t process) {
+  const scenario::Guest& guest = init_.spec();
+  const bool is_complete = all_that_run([](const Service& each) { return each.has_succeeded; });
+  if (is_complete) {
+    give(Sign::kCompleted);
+  }
+  give(Sign::kEnded);
+  give(Sign::kChecked);
+  if (giver_ && (is_complete || guest.is_optional)) {
+    schedule(*giver_, init_.now() + kLeastReaction);
+  }
+  if (!guest.container) {
+    return;
+  }
+  const bool is_crashed = services_[process].is_crashed;
+  services_[process].sweep = is_crashed ? kNever : init_.now() + kLeastReaction;
+  // A container that has stopped cannot become healthy.
+  if (check_ && !signs_given_[static_cast<size_t>(Sign::kReady)]) {
+    checking_since_ = services_[*check_].start = kNever;
+    if (guest.readiness.retries > 0 && guest.readiness.is_needed) {
+      init_.fail(name_of(spec_of(process)) + " ended before it was ready");
+    }
+  }
 }
 
 void Services::on_carrier_end(size_t process, int status) {
@@ -427,6 +451,9 @@ void Services::schedule_check() {
 }
 
 void Services::on_check_end(int status) {
+  if (checking_since_ == kNever) {
+    return;
+  }
   const scenario::Readiness& readiness = init_.spec().readiness;
   const Service& check = services_[*check_];
   last_check_ = status;
@@ -434,9 +461,12 @@ void Services::on_check_end(int status) {
     return give(Sign::kReady);
   }
   if (check.started_at >= checking_since_ + readiness.start_period && ++failed_checks_ == readiness.retries) {
-    init_.fail(fmt::format("it is not ready after {} checks in a row; in the last, {} {}", failed_checks_,
-                           name_of(spec_of(*check_)),
-                           check.told_to_stop ? "took longer than its `timeout`" : describe_exit(status)));
+    give(Sign::kChecked);
+    if (readiness.is_needed) {
+      init_.fail(fmt::format("it is not ready after {} checks in a row; in the last, {} {}", failed_checks_,
+                             name_of(spec_of(*check_)),
+                             check.told_to_stop ? "took longer than its `timeout`" : describe_exit(status)));
+    }
   }
   schedule_check();
 }
@@ -448,8 +478,13 @@ void Services::on_listening(uint16_t port) {
 }
 
 void Services::give(Sign sign) {
-  if (!std::exchange(signs_given_[static_cast<size_t>(sign)], true) && init_.spec().gives_signs) {
+  const bool is_awaited =
+      sign == Sign::kEnded || sign == Sign::kChecked ? init_.spec().is_optional : init_.spec().gives_signs;
+  if (!std::exchange(signs_given_[static_cast<size_t>(sign)], true) && is_awaited) {
     init_.note(events::kSignNotes[static_cast<size_t>(sign)]);
+  }
+  if (sign == Sign::kReady) {
+    give(Sign::kChecked);
   }
 }
 

@@ -90,6 +90,7 @@ class Services {
     Instant started_at = kNever;
     bool runs = false;
     bool told_to_stop = false;
+    bool has_ended = false;  // And nothing is to start it again.
     bool has_succeeded = false;
     bool is_crashed = false;              // A crash has killed it, or is about to.
     bool is_swept = false;                // So has the restart of another process.
@@ -122,6 +123,7 @@ class Services {
   void note_end(size_t process, events::EndNote::Way way);
   void note_exit(size_t process, int status, bool is_own_doing);
   bool restart_by_policy(size_t process, int status, bool is_own_doing);
+  void on_last_exit(size_t process);
   void schedule_check();
   void on_check_end(int status);
   void on_carrier_end(size_t process, int status);

@@ -18,6 +18,7 @@
 #include "guest/kernel/process/lifecycle.h"
 #include "guest/kernel/signals/signals.h"
 #include "guest/world.h"
+#include "scenario/guest_paths.h"
 
 namespace simclock::kernel {
 namespace {
@@ -156,6 +157,9 @@ Instant Supervisor::turn_of(size_t process) const {
 void Supervisor::start(size_t process) {
   last_started_ = now();
   const scenario::Process& wanted = spec().processes[process];
+  if (scenario::starts_as_container(spec(), process) && last_pids_[process] != 0) {
+    kernel_.files().renew_memory_mounts();
+  }
   // The carrier fills read-only mounts too, before the guest's own programs start.
   if (wanted.role == Role::kTake || wanted.role == Role::kRun) {
     kernel_.files().volume().has_read_only_mount =

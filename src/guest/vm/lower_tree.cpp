@@ -14,6 +14,7 @@ namespace simclock::vm {
 
 namespace fs = std::filesystem;
 using kernel::HostPath;
+using Kind = scenario::GuestMount::Kind;
 
 Result<Place> Place::of(HostPath path, const scenario::User& user) {
   HostPath::Facts facts = TRY(path.facts());
@@ -64,21 +65,34 @@ LowerTree::LowerTree(GuestId id, std::map<std::string, std::string> etc_files)
     put("/tmp", Place::folder(01777));
   }
   for (const scenario::GuestMount& mount : guest_.mounts) {
-    using Kind = scenario::GuestMount::Kind;
     if (mount.kind == Kind::kWhatIsThere) {
       put_unless_a_folder_is_there(mount.path, has_image ? Place::folder() : users_folder);
-    } else {
+    } else if (mount.kind == Kind::kOfImage) {
+      const Result<Place> folder =
+          Place::of(HostPath::mounted_from_image(id, &mount - guest_.mounts.data()), guest_.user);
+      put(mount.path, folder ? *folder : Place::folder());
+    } else if (mount.kind != Kind::kSecondPlace) {
       put(mount.path, mount.kind == Kind::kBundled ? bundled(mount.source)
                       : mount.kind == Kind::kText
                           ? Place::holding(mount.source, S_IFREG | mount.permissions, guest_.user)
                           : Place::folder(mount.permissions, guest_.user));
     }
   }
+  // Init binds the first place over the second.
+  for (const scenario::GuestMount& mount : guest_.mounts) {
+    if (mount.kind == Kind::kSecondPlace) {
+      if (!find(mount.source)) {
+        put(mount.source, users_folder);
+      }
+      put(mount.path, S_ISDIR(find(mount.source)->facts.mode) ? Place::folder() : Place::holding("", S_IFREG | 0644));
+    }
+  }
   // Without an image, the working folder is init's to fill.
   if (has_image) {
-    put_unless_a_folder_is_there(guest_.working_folder, users_folder);
+    put_unless_a_folder_is_there(scenario::first_place_of(guest_, guest_.working_folder), users_folder);
     for (const scenario::GuestFile& file : guest_.files) {
-      put(fs::path(guest_.working_folder) / file.name, bundled(file.bundled), users_folder);
+      put(scenario::first_place_of(guest_, fs::path(guest_.working_folder) / file.name), bundled(file.bundled),
+          users_folder);
     }
   }
 }

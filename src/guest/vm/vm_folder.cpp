@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "guest/guest.h"
 #include "guest/kernel/files/standard_files.h"
 #include "guest/kernel/files/storage/descriptor_cache.h"
@@ -21,21 +23,37 @@ fs::path empty_folder_for(GuestId id) {
   return path;
 }
 
-std::map<std::string, std::string> etc_files(const scenario::Guest& own) {
-  const bool has_server = has_name_server(own);
-  std::string hosts = kernel::hosts_text(own);
-  for (const scenario::Guest& guest : guest::world().scenario().guests) {
-    // Its own host name has a line already.
-    std::vector<std::string> names{guest.name};
-    std::ranges::copy(guest.aliases, std::back_inserter(names));
-    std::erase_if(names, [&](const std::string& name) {
-      return (guest.name == own.name && name == own.host_name()) ||
-             std::ranges::count(own.own_names, name, [](const auto& line) { return line.first; }) > 0;
-    });
-    if (!has_server && !names.empty()) {
-      hosts += fmt::format("{}\t{}\n", guest.address.text(), fmt::join(names, " "));
+// What a name server would answer.
+std::string lines_of_guests(GuestId asker) {
+  const scenario::Guest& own = guest::world().scenario().guests[asker];
+  const guest::NameBook& book = guest::world().names();
+  std::string lines;
+  for (GuestId id = 0; id < book.entries().size(); ++id) {
+    const guest::NameBook::Entry& entry = book.entries()[id];
+    std::set<std::string> written{id == asker ? own.host_name() : ""};  // That has a line already.
+    const auto add_line = [&](std::vector<std::string> names) {
+      std::erase_if(names, [&](const std::string& name) {
+        return !written.insert(name).second || !std::ranges::binary_search(book.find(name, asker), id) ||
+               std::ranges::count(own.own_names, name, [](const auto& line) { return line.first; }) > 0;
+      });
+      lines += names.empty() ? "" : fmt::format("{}\t{}\n", entry.addresses.front().text(), fmt::join(names, " "));
+    };
+    add_line(entry.names);
+    for (const auto& [network, names] : entry.scoped.networks) {
+      for (const std::string& name : names) {
+        add_line({name, guest::NameBook::with_network(name, network)});
+      }
+    }
+    for (const auto& [link, meaning] : book.entries()[asker].scoped.links) {
+      add_line({link});
     }
   }
+  return lines;
+}
+
+std::map<std::string, std::string> etc_files(GuestId id, const scenario::Guest& own) {
+  const bool has_server = has_name_server(own);
+  const std::string hosts = kernel::hosts_text(own) + (has_server ? "" : lines_of_guests(id));
   return {{"hosts", hosts},
           {"hostname", own.host_name() + "\n"},
           {"passwd", kernel::passwd_text()},
@@ -75,6 +93,10 @@ std::vector<std::string> command_line(const scenario::Guest& guest, uint64_t see
 
 // The plan's size moves init's memory and its clock, so it holds nothing that later events could change.
 scenario::Guest what_init_needs(const scenario::Guest& guest) {
+  std::vector<scenario::GuestMount> mounts = guest.mounts;
+  for (scenario::GuestMount& mount : mounts) {
+    mount.image.clear();
+  }
   return {.name = guest.name,
           .address = guest.address,
           .processes = guest.processes,
@@ -83,10 +105,11 @@ scenario::Guest what_init_needs(const scenario::Guest& guest) {
           .congestion = guest.congestion,
           .user = guest.user,
           .image = guest.image.empty() ? "" : "any",  // Its name would make equal trees differ.
-          .mounts = guest.mounts,
+          .mounts = mounts,
           .sysctl = guest.sysctl,
           .readiness = guest.readiness,
-          .hostname = guest.hostname};
+          .hostname = guest.hostname,
+          .container = guest.container ? std::optional(scenario::Container{}) : std::nullopt};
 }
 
 }  // namespace
@@ -124,10 +147,10 @@ VmFolder::Boot VmFolder::boot(const scenario::Guest& guest, const kernel::NameSe
                                           path_, disk_.descriptor(), translator->file()),
           std::move(translator),
           FileServer({what_init_needs(guest), std::exchange(is_disk_blank_, false), purpose,
-                      has_name_server(guest)
-                          ? std::optional(ServedNames{guest::world().names().entries(), names, seed, names_fault_seed})
-                          : std::nullopt},
-                     LowerTree(id_, etc_files(guest)), std::move(kept_sectors)),
+                      has_name_server(guest) ? std::optional(ServedNames{guest::world().names().entries(), names, seed,
+                                                                         names_fault_seed, id_})
+                                             : std::nullopt},
+                     LowerTree(id_, etc_files(id_, guest)), std::move(kept_sectors)),
           disk_,
           disk_faults_,
           kernel::DiskQueue(scenario::Disk{}, Random(seed, "disk"), guest::FaultDice("disk " + life))};

@@ -21,7 +21,7 @@ using scenario::Scenario;
 constexpr std::array kTraceLevels = {"off", "headers", "full"};
 
 // In the order of scenario::Sign::Kind.
-constexpr std::array kSignNames = {"started", "ready", "completed", "printed"};
+constexpr std::array kSignNames = {"started", "ready", "completed", "printed", "ended", "checked"};
 
 // In the order of scenario::Metric::Reduction.
 constexpr std::array kReductions = {"last", "first", "min", "max", "sum", "mean", "median", "p90", "p99", "count"};

@@ -46,29 +46,42 @@ std::string Image::read(const Entry& file, uint64_t most) const {
   return read_bytes(file.at, std::min(file.size, most));
 }
 
-Image::Place Image::resolve(const fs::path& path) const {
-  constexpr int kMostLinks = 40;
+const Entry* Image::find(const fs::path& path) const {
   const Index index(as_view(index_));
-  std::vector<Place> way{{"/", &index[Index::kRoot]}};
+  const Entry* entry = &index[Index::kRoot];
+  for (const fs::path& step : path.relative_path()) {
+    entry = entry != nullptr ? index.find(*entry, step.native()) : nullptr;
+  }
+  return entry;
+}
+
+std::string Image::target_of(const Entry* entry) const {
+  return entry != nullptr && S_ISLNK(entry->mode) ? std::string(Index(as_view(index_)).target_of(*entry)) : "";
+}
+
+Image::Place Image::resolve(const fs::path& path) const {
+  const fs::path place = follow_links(path, [&](const fs::path& each) { return target_of(find(each)); });
+  return {place, find(place)};
+}
+
+fs::path follow_links(const fs::path& path, const std::function<fs::path(const fs::path&)>& target_at) {
+  constexpr int kMostLinks = 40;
+  fs::path place = "/";
   std::deque<fs::path> steps(path.begin(), path.end());
   for (int links = 0; !steps.empty();) {
     const fs::path step = std::move(steps.front());
     steps.pop_front();
     if (step == "/" || step == "..") {
-      way.resize(step == "/" ? 1 : std::max<size_t>(way.size() - 1, 1));
+      place = step == "/" ? step : place.parent_path();
     } else if (!step.empty() && step != ".") {
-      const Place& folder = way.back();
-      const Entry* entry = folder.entry != nullptr ? index.find(*folder.entry, step.native()) : nullptr;
-      if (entry != nullptr && S_ISLNK(entry->mode) && ++links <= kMostLinks) {
-        const fs::path target = index.target_of(*entry);
+      if (const fs::path target = target_at(place / step); !target.empty() && ++links <= kMostLinks) {
         steps.insert(steps.begin(), target.begin(), target.end());
       } else {
-        const bool is_below_file = folder.entry != nullptr ? !S_ISDIR(folder.entry->mode) : folder.is_below_file;
-        way.push_back({folder.path / step, entry, is_below_file});
+        place /= step;
       }
     }
   }
-  return way.back();
+  return place;
 }
 
 std::shared_ptr<const Image> open_image(const Origin& origin) try {

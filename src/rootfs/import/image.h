@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -22,10 +23,13 @@ class Image {
   struct Place {
     std::filesystem::path path;    // Absolute, and through no link.
     const Entry* entry = nullptr;  // Null if nothing is there.
-    bool is_below_file = false;
   };
   // Where a path from the root leads. It follows links up to and including the last.
   [[nodiscard]] Place resolve(const std::filesystem::path& path) const;
+  // For a path with no dots. It follows no link, and gives null if nothing is there.
+  [[nodiscard]] const Entry* find(const std::filesystem::path& path) const;
+  // Empty unless it is a link.
+  [[nodiscard]] std::string target_of(const Entry* entry) const;
   // Up to `most` bytes of a regular file.
   [[nodiscard]] std::string read(const Entry& file, uint64_t most) const;
 
@@ -37,6 +41,10 @@ class Image {
   std::string index_;
   Config config_;
 };
+
+// Where a path from the root leads in any tree. `target_at` is empty for what is no link.
+std::filesystem::path follow_links(const std::filesystem::path& path,
+                                   const std::function<std::filesystem::path(const std::filesystem::path&)>& target_at);
 
 // Throws InputError, naming the origin.
 std::shared_ptr<const Image> open_image(const Origin& origin);

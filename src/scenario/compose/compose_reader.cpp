@@ -11,6 +11,7 @@
 #include "scenario/compose/long_forms.h"
 #include "scenario/compose/merging.h"
 #include "scenario/compose/mount_keys.h"
+#include "scenario/compose/mount_plan.h"
 #include "scenario/compose/native_nodes.h"
 #include "scenario/compose/network_keys.h"
 #include "scenario/compose/process_keys.h"
@@ -152,7 +153,7 @@ bool is_in_a_profile(const Field& service, const std::vector<std::string>& activ
 }
 
 Service counted(const Field& field) {
-  Service service{field, map_node(field, field.key()), field.find("scale"), 1};
+  Service service{field, map_node(field, field.key(), {map_node(field, "container")}), field.find("scale"), 1};
   const auto deploy = field.find("deploy");
   if (const auto replicas = deploy ? deploy->find("replicas") : std::nullopt) {
     if (service.replicas && service.replicas->text() != replicas->text()) {
@@ -235,14 +236,15 @@ DocumentNode translate(const Field& root, const Project& project, const fs::path
     translate_process(service, file, project.variables_of(service.name()), rules);
   }
   translate_networks(services, root, project, rules);
-  translate_mounts(services, root, project, file, rules);
+  read_mounts(services, root, project, file, rules);
+  hand_mounts_on(services, rules);
   // After all that needs no image, since those take a while to make.
   Images images(overrides.images, project.name);
   for (Service& service : services) {
     images.translate(service, rules);
     translate_supervision(service, rules);
   }
-  fill_volumes_only_once(services);
+  plan_mounts(services, rules);
   translate_dependencies(services, root, rules);
 
   const auto own = root.find("x-simclock");

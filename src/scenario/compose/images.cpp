@@ -58,7 +58,9 @@ Images::Opened Images::find(const Wish& wish, const Field& service, const Field&
                       file, name, found->assumed_name));
     }
   }
-  return {*found, source.blame([&] { return rootfs::open_image(found->origin); })};
+  const auto same = std::ranges::find(found_, found->origin, [](const auto& each) { return each.second.first.origin; });
+  return {*found,
+          same != found_.end() ? same->second.second : source.blame([&] { return rootfs::open_image(found->origin); })};
 }
 
 void Images::fail_for_lack_of(const std::string& name, const Field& service) const {

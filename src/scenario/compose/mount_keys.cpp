@@ -9,40 +9,33 @@
 
 #include "base/folders.h"
 #include "scenario/compose/native_nodes.h"
-#include "scenario/compose/sharing.h"
 #include "scenario/document/input_file.h"
 #include "scenario/document/input_log.h"
+#include "scenario/limits.h"
 
 namespace simclock::scenario::compose {
 namespace {
 
 namespace fs = std::filesystem;
 
-std::string plain_target(const std::string& written) {
-  return (fs::path(written) / "").lexically_normal().parent_path();
+// Links give one folder several names. What cannot be reached is refused where it is copied.
+fs::path real_place_of(const fs::path& path) {
+  std::error_code unreachable;
+  const fs::path real = fs::weakly_canonical(path, unreachable);
+  return plain_target(unreachable ? path : real);
 }
 
-class MountTranslator {
+class MountReader {
  public:
-  MountTranslator(const Field& root, const Project& project, const fs::path& file, KeyRules& rules, Sharing& sharing)
-      : root_(root), project_(project), file_(file), rules_(rules), sharing_(sharing) {}
+  MountReader(const Field& root, const Project& project, const fs::path& file, KeyRules& rules, Service& service)
+      : root_(root), project_(project), file_(file), rules_(rules), service_(service) {}
 
-  void translate(Service& service) {
-    const Field& field = service.field;
-    service_ = &service;
-    mounts_ = map_node(field, "mounts");
-    volume_names_.clear();
-    for (const Field& volume : field.items_of("volumes")) {
-      if (const auto name = volume.find("source"); name && volume.require("type").text() == "volume") {
-        volume_names_.insert(name->text());
-      }
-    }
+  void read() {
+    const Field& field = service_.field;
     if (field.boolean_or("read_only", false)) {
-      add(field.require("read_only"), "/", {}, true);
+      add({field.require("read_only"), "/", Mount::Kind::kRoot, false});
     }
-    if (const auto size = field.find("shm_size")) {
-      add(*size, "/dev/shm", {text_node(*size, "tmpfs", "true"), size_node(*size, size->text())});
-    }
+    add_shared_memory();
     for (const Field& tmpfs : field.items_of("tmpfs")) {
       add_short_tmpfs(tmpfs);
     }
@@ -54,9 +47,6 @@ class MountTranslator {
         add_config(use, key);
       }
     }
-    if (!mounts_.children.empty()) {
-      service.add(std::move(mounts_));
-    }
   }
 
  private:
@@ -66,24 +56,32 @@ class MountTranslator {
     return text_node(source, "size", std::to_string(source.blame([&] { return parse_size(size); })));
   }
 
-  [[nodiscard]] Sharing::Use use_of(const Field& volume, bool writes) const {
-    return {service_, volume, plain_target(volume.require("target").text()), writes};
-  }
-
   [[nodiscard]] bool is_replaced(const std::string& target) const {
-    const auto own = own_key(service_->field, "mounts");
+    const auto own = own_key(service_.field, "mounts");
     return own && std::ranges::any_of(own->entries(), [&](const Field& mount) {
              return plain_target(mount.key()) == plain_target(target);
            });
   }
 
-  void add(const Field& source, const std::string& target, Keys keys, bool is_read_only = false) {
-    if (is_read_only) {
-      keys.push_back(text_node(source, "read_only", "true"));
+  void add(Mount mount) {
+    mount.target = plain_target(mount.target);
+    if (!is_replaced(mount.target)) {
+      std::erase_if(service_.mounts, [&](const Mount& earlier) { return earlier.target == mount.target; });
+      if (service_.mounts.size() == kMaxMounts) {
+        mount.written.fail(fmt::format("this makes more mounts than a guest's limit of {}", kMaxMounts));
+      }
+      service_.mounts.push_back(std::move(mount));
     }
-    if (!is_replaced(target)) {
-      std::erase_if(mounts_.children, [&](const DocumentNode& mount) { return mount.key == plain_target(target); });
-      mounts_.children.push_back(map_node(source, plain_target(target), std::move(keys)));
+  }
+
+  void add_shared_memory() {
+    const auto given = service_.field.find("shm_size");
+    const bool is_given = given && given->as(parse_size) > 0;
+    if (const auto ipc = service_.field.find("ipc"); is_given || !ipc || ipc->text() != "host") {
+      const Field source = given.value_or(service_.field);
+      add({.written = source,
+           .target = "/dev/shm",
+           .contents = {text_node(source, "tmpfs", "true"), size_node(source, is_given ? given->text() : "64m")}});
     }
   }
 
@@ -104,25 +102,30 @@ class MountTranslator {
         rules_.warn(tmpfs, fmt::format("the option {} has no effect", option));
       }
     }
-    add(tmpfs, written.substr(0, colon), std::move(keys), std::ranges::count(options, "ro") > 0);
+    add({.written = tmpfs,
+         .target = written.substr(0, colon),
+         .writes = std::ranges::count(options, "ro") == 0,
+         .contents = std::move(keys)});
   }
 
   void add_volume(const Field& volume) {
-    using Translate = Keys (MountTranslator::*)(const Field&, bool);
+    using Read = void (MountReader::*)(Mount&);
     rules_.sort(volume, {.read = {"type", "source", "target", "read_only", "bind", "volume", "tmpfs"},
                          .inert = {"consistency", "image"}});
-    const Translate translate = volume.require("type").choice<Translate>({{"bind", &MountTranslator::bound},
-                                                                          {"volume", &MountTranslator::named},
-                                                                          {"tmpfs", &MountTranslator::in_memory}});
-    const bool is_read_only = volume.boolean_or("read_only", false);
-    if (const std::string target = volume.require("target").text(); !is_replaced(target)) {
-      add(volume, target, (this->*translate)(volume, !is_read_only), is_read_only);
+    const Read read = volume.require("type").choice<Read>({{"bind", &MountReader::read_bound},
+                                                           {"volume", &MountReader::read_volume},
+                                                           {"tmpfs", &MountReader::read_tmpfs}});
+    Mount mount{
+        .written = volume, .target = volume.require("target").text(), .writes = !volume.boolean_or("read_only", false)};
+    if (!is_replaced(mount.target)) {
+      (this->*read)(mount);
+      add(std::move(mount));
     }
   }
 
-  Keys in_memory(const Field& volume, bool /*writes*/) {
-    Keys keys{text_node(volume, "tmpfs", "true")};
-    if (const auto options = volume.find("tmpfs")) {
+  void read_tmpfs(Mount& mount) {
+    Keys& keys = mount.contents = {text_node(mount.written, "tmpfs", "true")};
+    if (const auto options = mount.written.find("tmpfs")) {
       rules_.sort(*options, {.read = {"size", "mode"}});
       if (const auto size = options->find("size")) {
         keys.push_back(size_node(*size, size->text()));
@@ -131,37 +134,23 @@ class MountTranslator {
         keys.push_back(renamed(*mode, "mode"));
       }
     }
-    return keys;
   }
 
-  // For the results' copy of a folder that has no name of its own.
-  DocumentNode volume_called_after(const Field& source, const fs::path& path) {
-    constexpr size_t kLongest = 100;
-    std::string stem = path.filename().string().substr(0, kLongest);
-    RE2::GlobalReplace(&stem, RE2("[^\\w.-]", RE2::Latin1), "_");
-    std::string name = stem;
-    for (int copy = 2; !volume_names_.insert(name).second; ++copy) {
-      name = fmt::format("{}-{}", stem, copy);
-    }
-    return text_node(source, "volume", name);
-  }
-
-  Keys named(const Field& volume, bool writes) {
-    Keys keys;
+  void read_volume(Mount& mount) {
+    const Field& volume = mount.written;
+    mount.kind = Mount::Kind::kVolume;
     if (const auto options = volume.find("volume")) {
       rules_.sort(*options, {.read = {"nocopy"},
                              .inert = {"labels"},
                              .refused = {{"subpath",
                                           "a volume begins empty or as the image's folder, so give this "
                                           "part a volume of its own"}}});
-      if (options->boolean_or("nocopy", false)) {
-        keys.push_back(text_node(*options, "empty", "true"));
-      }
+      mount.may_be_filled = !options->boolean_or("nocopy", false);
     }
     const auto name = volume.find("source");
     if (!name || name->text().empty()) {
-      keys.push_back(volume_called_after(volume, plain_target(volume.require("target").text())));
-      return keys;
+      mount.result_name = fs::path(plain_target(mount.target)).filename();
+      return;
     }
     const Field definition = definition_of(*name, "volumes");
     if (const auto driver = definition.find("driver"); driver && driver->text() != "local") {
@@ -174,12 +163,13 @@ class MountTranslator {
                               "what Docker keeps in this volume is unknown here; copy it into a folder, and "
                               "mount that, or leave this out to begin with an empty one"},
                              {"driver_opts", "a volume lies on its guest's own disk; use a bind mount or tmpfs"}}});
-    sharing_.add_volume(definition.find("name").value_or(*name).text(), use_of(volume, writes));
-    keys.push_back(renamed(*name, "volume"));
-    return keys;
+    const auto own_name = definition.find("name");
+    mount.source = own_name && !own_name->text().empty() ? own_name->text() : project_.name + "_" + name->text();
+    mount.result_name = name->text();
   }
 
-  Keys bound(const Field& volume, bool writes) {
+  void read_bound(Mount& mount) {
+    const Field& volume = mount.written;
     const auto options = volume.find("bind");
     if (options) {
       rules_.sort(*options, {.read = {"create_host_path"}, .inert = {"propagation", "selinux", "recursive"}});
@@ -188,18 +178,17 @@ class MountTranslator {
     const std::string written = source.text();
     const fs::path path = without_dots(path_beside(file_, written));
     if (path == "/dev/null") {
-      return {text_node(source, "text", "")};  // The usual way to blank a file of the image.
+      mount.contents = {text_node(source, "text", "")};  // The usual way to blank a file of the image.
+      return;
     }
     if (RE2::FullMatch(path.string(), "/|/(dev|proc|sys)(/.*)?|(/var)?/run(/.*\\.sock)?")) {
       source.fail(fmt::format("a guest cannot reach the host's {}; only files and folders can be copied in", written));
     }
     std::error_code unreachable;
     const bool exists = fs::exists(path, unreachable) || unreachable;
-    if (exists && !fs::is_directory(path, unreachable)) {
-      sharing_.add_file(path, use_of(volume, writes));
-      return {renamed(source, "from")};
-    }
-    Keys keys{exists ? renamed(source, "from") : text_node(source, "empty", "true")};
+    mount.source = real_place_of(path);
+    mount.contents = {exists ? renamed(source, "from") : text_node(source, "empty", "true")};
+    mount.kind = exists && !fs::is_directory(path, unreachable) ? Mount::Kind::kFile : Mount::Kind::kFolder;
     if (!exists) {
       if (!options || !options->boolean_or("create_host_path", true)) {
         source.fail(fmt::format("there is no file or folder {}", path.string()));
@@ -207,13 +196,11 @@ class MountTranslator {
       InputLog::note_absence(path);
       rules_.warn(volume, fmt::format("there is no {}, so the service gets an empty folder", written));
     }
-    sharing_.add_folder(path, use_of(volume, writes));
-    if (writes) {
+    if (mount.writes && mount.kind == Mount::Kind::kFolder) {
       const std::string plain = plain_target(written);
-      keys.push_back(volume_called_after(
-          source, plain.empty() || plain.ends_with('.') ? plain_target(volume.require("target").text()) : plain));
+      mount.result_name =
+          fs::path(plain.empty() || plain.ends_with('.') ? plain_target(mount.target) : plain).filename();
     }
-    return keys;
   }
 
   [[nodiscard]] Field definition_of(const Field& name, const char* section) const {
@@ -236,7 +223,7 @@ class MountTranslator {
     const auto mode = use.find("mode");
     Keys keys{renamed(source, source.key() == "file" ? "from" : "text")};
     if (source.key() == "environment") {
-      const auto value = project_.variables_of(service_->name()).find(source.text());
+      const auto value = project_.variables_of(service_.name()).find(source.text());
       if (!value) {
         source.fail(fmt::format("the variable {} is not set", source.text()));
       }
@@ -244,33 +231,31 @@ class MountTranslator {
     }
     if (mode && source.key() == "file") {
       rules_.ignore(*mode);  // As Docker Compose does.
-    } else if (mode) {
-      keys.push_back(renamed(*mode, "mode"));
+    } else if (source.key() != "file") {
+      keys.push_back(mode ? renamed(*mode, "mode") : text_node(use, "mode", "0444"));
     }
-    add(use, use.require("target").text(), std::move(keys), true);
+    Mount mount{.written = use, .target = use.require("target").text(), .writes = false, .contents = std::move(keys)};
+    if (source.key() == "file") {
+      mount.kind = Mount::Kind::kFile;
+      mount.source = real_place_of(without_dots(path_beside(file_, source.text())));
+    }
+    add(std::move(mount));
   }
 
   Field root_;
   const Project& project_;
   const fs::path& file_;
   KeyRules& rules_;
-  Sharing& sharing_;
-  // Of the service that is being translated.
-  Service* service_ = nullptr;
-  DocumentNode mounts_;
-  std::set<std::string> volume_names_;
+  Service& service_;
 };
 
 }  // namespace
 
-void translate_mounts(std::span<Service> services, const Field& root, const Project& project, const fs::path& file,
-                      KeyRules& rules) {
-  Sharing sharing(services);
-  MountTranslator translator(root, project, file, rules, sharing);
+void read_mounts(std::span<Service> services, const Field& root, const Project& project, const fs::path& file,
+                 KeyRules& rules) {
   for (Service& service : services) {
-    translator.translate(service);
+    MountReader(root, project, file, rules, service).read();
   }
-  sharing.settle(rules);
 }
 
 }  // namespace simclock::scenario::compose

@@ -10,7 +10,7 @@
 namespace simclock::scenario::compose {
 
 // The services' volumes, bind mounts, tmpfs, configs and secrets. `root` is the project's, and `file` its first.
-void translate_mounts(std::span<Service> services, const Field& root, const Project& project,
-                      const std::filesystem::path& file, KeyRules& rules);
+void read_mounts(std::span<Service> services, const Field& root, const Project& project,
+                 const std::filesystem::path& file, KeyRules& rules);
 
 }  // namespace simclock::scenario::compose

@@ -14,7 +14,9 @@
 namespace simclock::scenario::compose {
 namespace {
 
-constexpr size_t kLongestName = 63;
+constexpr std::string_view kOwnMachine =
+    "each service is a machine of its own on the simulated network, and cannot share another's addresses or have "
+    "none; leave this out, and reach services by name";
 
 uint32_t parse_ipv4(const std::string& text) {
   in_addr address{};
@@ -96,17 +98,15 @@ std::set<std::string> networks_of(const Field& service) {
 void check_keys(const Field& service, const Field& root, KeyRules& rules) {
   if (const auto mode = service.find("network_mode");
       mode && mode->text() != "bridge" && mode->text() != "default" && !mode->text().empty()) {
-    mode->fail(
-        "each service is a machine of its own on the simulated network, and cannot share another's addresses or have "
-        "none; leave this out, and reach services by name");
+    mode->fail(kOwnMachine);
   }
   const auto declared = root.find("networks");
   for (const Field& network : service.entries_of("networks")) {
     if (network.key() != "default" && (!declared || declared->node().find(network.key()) == nullptr)) {
       network.fail("there is no such network under the top-level `networks`");
     }
-    rules.sort(network, {.read = {"aliases", "ipv4_address"},
-                         .inert = {"priority", "gw_priority"},
+    rules.sort(network, {.read = {"aliases", "ipv4_address", "gw_priority"},
+                         .inert = {"priority"},
                          .ignored = {"ipv6_address", "link_local_ips", "mac_address", "interface_name", "driver_opts",
                                      "use_service_name_alias"}});
   }
@@ -156,36 +156,95 @@ void give_addresses(Service& service, Addresses& addresses) {
   service.add(std::move(members));
 }
 
-// A service's own name, container and replicas are known to every other.
-void give_names(Service& service, const Project& project, const std::vector<DocumentNode>& from_links) {
-  const Field& field = service.field;
-  DocumentNode aliases = list_node(field, "aliases", {});
-  aliases.children = from_links;
-  if (service.replicas) {
-    aliases.children.push_back(text_node(field, "", service.name()));
+// A service's place on one network.
+struct Endpoint {
+  std::string network;  // As Docker calls it.
+  std::optional<Field> settings;
+  int64_t priority = 0;
+  bool is_internal = false;
+  bool has_ipv6 = false;
+};
+
+std::string docker_name_of(const std::string& key, const std::optional<Field>& network, const Project& project) {
+  const auto external = network ? network->find("external") : std::nullopt;
+  for (const auto& holder : {network, external}) {
+    if (const auto name = holder && holder->is_map() ? holder->find("name") : std::nullopt;
+        name && !name->text().empty()) {
+      if (name->text() == "host" || name->text() == "none") {
+        name->fail(kOwnMachine);
+      }
+      return name->text();
+    }
   }
-  const std::string stem = fmt::format("{}-{}-", project.name, service.name());
-  if (const auto container = field.find("container_name")) {
+  return external && (external->is_map() || network->boolean_or("external", false)) ? key : project.name + "_" + key;
+}
+
+// In the order in which Docker's name server tries them.
+std::vector<Endpoint> endpoints_of(const Field& service, const Field& root, const Project& project) {
+  std::vector<Endpoint> endpoints;
+  for (const std::string& key : networks_of(service)) {
+    const auto network = root.find("networks") ? root.require("networks").find(key) : std::nullopt;
+    const auto settings = service.find("networks") ? service.require("networks").find(key) : std::nullopt;
+    if (network && !network->boolean_or("enable_ipv4", true)) {
+      network->require("enable_ipv4").fail("guests reach each other only over IPv4");
+    }
+    endpoints.push_back({docker_name_of(key, network, project), settings,
+                         settings ? settings->integer_or("gw_priority", 0, INT32_MIN, INT32_MAX) : 0,
+                         network && network->boolean_or("internal", false),
+                         network && network->boolean_or("enable_ipv6", false)});
+  }
+  std::ranges::stable_sort(endpoints, {}, [](const Endpoint& each) {
+    return std::tuple(-each.priority, each.is_internal, each.is_internal || !each.has_ipv6, each.network);
+  });
+  return endpoints;
+}
+
+DocumentNode container_name_of(const Service& service, const Project& project) {
+  if (const auto given = service.field.find("container_name"); given && !given->text().empty()) {
     if (service.may_be_several()) {
-      container->fail("replicas cannot share one container's name");
+      given->fail("replicas cannot share one container's name");
     }
-    aliases.children.push_back(renamed(*container, ""));
-  } else if ((service.replicas || project.name_is_given) && !project.name.empty() &&
-             stem.size() + std::to_string(service.count.value_or(INT16_MAX)).size() <= kLongestName) {
-    aliases.children.push_back(text_node(field, "", stem + "{{index + 1}}"));
-    aliases.children.back().is_literal = false;
+    return renamed(*given, "");
   }
-  for (const Field& network : field.entries_of("networks")) {
-    for (const Field& alias : network.items_of("aliases")) {
-      aliases.children.push_back(renamed(alias, ""));
-    }
+  DocumentNode name = text_node(service.field, "", project.name + "-" + service.name() + "-{{index + 1}}");
+  name.is_literal = false;
+  return name;
+}
+
+void give_names(Service& service, const std::vector<Endpoint>& endpoints, const Project& project) {
+  const Field& field = service.field;
+  std::vector<DocumentNode> everywhere{text_node(field, "", service.name()), container_name_of(service, project)};
+  if (service.replicas) {
+    service.add(list_node(field, "aliases", {service.name()}));
   }
-  if (!aliases.children.empty()) {
-    service.add(std::move(aliases));
-  }
-  if (const auto hostname = field.find("hostname"); hostname && !hostname->text().empty()) {
+  if (const auto hostname = field.find("hostname");
+      hostname && !hostname->text().empty() && !own_key(field, "hostname")) {
     service.add(renamed(*hostname, "hostname"));
+    everywhere.push_back(renamed(*hostname, ""));
   }
+  DocumentNode networks = map_node(field, "networks");
+  for (const Endpoint& endpoint : endpoints) {
+    if (networks.find(endpoint.network) == nullptr) {
+      networks.children.emplace_back(list_node(field, endpoint.network, {})).children = everywhere;
+    }
+    for (const Field& alias : endpoint.settings ? endpoint.settings->items_of("aliases") : std::vector<Field>{}) {
+      networks.find(endpoint.network)->children.push_back(renamed(alias, ""));
+    }
+  }
+  service.add_to_container(std::move(networks));
+}
+
+// SERVICE[:ALIAS]
+void translate_links(Service& service) {
+  DocumentNode links = map_node(service.field, "links");
+  for (const Field& link : service.field.items_of("links")) {
+    const std::string other = link.text().substr(0, link.text().find(':'));
+    for (const std::string& name : {link.text().substr(link.text().find(':') + 1), other + "-1"}) {
+      std::erase_if(links.children, [&](const DocumentNode& earlier) { return earlier.key == name; });
+      links.children.push_back(text_node(link, name, other));
+    }
+  }
+  service.add_to_container(std::move(links));
 }
 
 void translate_extra_hosts(Service& service, KeyRules& rules) {
@@ -230,26 +289,21 @@ void warn_of_separation(std::span<const Service> services, KeyRules& rules) {
 void translate_networks(std::span<Service> services, const Field& root, const Project& project, KeyRules& rules) {
   Addresses addresses;
   for (const Field& network : root.entries_of("networks")) {
-    rules.sort(network, {.read = {"ipam"},
-                         .inert = {"name", "driver", "external", "internal", "attachable", "labels", "enable_ipv4"},
+    rules.sort(network, {.read = {"ipam", "name", "external", "internal", "enable_ipv4"},
+                         .inert = {"driver", "attachable", "labels"},
                          .ignored = {"driver_opts", "enable_ipv6"}});
     addresses.add_network(network, rules);
   }
-  std::map<std::string, std::vector<DocumentNode>> from_links;
   for (const Service& service : services) {
     check_keys(service.field, root, rules);
     if (const auto fixed = fixed_address_of(service)) {
       addresses.reserve(*fixed);
     }
-    for (const Field& link : service.field.items_of("links")) {
-      if (const size_t colon = link.text().find(':'); colon != std::string::npos) {
-        from_links[link.text().substr(0, colon)].push_back(text_node(link, "", link.text().substr(colon + 1)));
-      }
-    }
   }
   for (Service& service : services) {
     give_addresses(service, addresses);
-    give_names(service, project, from_links[service.name()]);
+    give_names(service, endpoints_of(service.field, root, project), project);
+    translate_links(service);
     translate_extra_hosts(service, rules);
   }
   warn_of_separation(services, rules);

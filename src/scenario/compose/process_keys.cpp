@@ -31,6 +31,10 @@ void translate_command(Service& service, KeyRules& rules) {
       rules.warn(*command, fmt::format("as in Docker Compose, no shell runs this, so '{:.40}' is left out; use sh -c",
                                        split.dropped));
     }
+    const DocumentNode* entrypoint = service.guest.find("entrypoint");
+    if (command->key() == "command" && split.words.empty() && (entrypoint == nullptr || entrypoint->children.empty())) {
+      rules.warn(*command, "as in Docker, an empty command leaves the image's in force; an `entrypoint` drops that");
+    }
     service.add(list_node(*command, native, split.words));
   }
 }
@@ -63,14 +67,18 @@ Values read_env_files(const Field& service, const fs::path& file, const Variable
 
 void translate_environment(Service& service, const fs::path& file, Variables variables, KeyRules& rules) {
   DocumentNode env = map_node(service.field, "env");
+  DocumentNode unset = list_node(service.field, "unset", {});
   Values own;
   for (const Field& entry : service.field.entries_of("environment")) {
     const bool is_inherited = entry.node().kind == DocumentNode::Kind::kNull;
     if (const auto value = is_inherited ? variables.find(entry.key()) : entry.text()) {
       env.children.push_back(text_node(entry, entry.key(), *value));
       own.emplace(entry.key(), *value);
+    } else {
+      unset.children.push_back(text_node(entry, "", entry.key()));
     }
   }
+  service.add_to_container(std::move(unset));
   variables.add(own);
   const auto environment = service.field.find("environment");
   for (const auto& [name, value] : read_env_files(service.field, file, variables, rules)) {

@@ -3,93 +3,66 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
+#include <set>
 
-#include "rootfs/import/image.h"
-#include "scenario/compose/native_nodes.h"
 #include "scenario/guest_paths.h"
 
 namespace simclock::scenario::compose {
 namespace {
 
 namespace fs = std::filesystem;
-using Use = Sharing::Use;
 
-// Links give one folder several names. What cannot be reached is refused where it is copied.
-fs::path real_place_of(const fs::path& path) {
-  std::error_code unreachable;
-  const fs::path real = fs::weakly_canonical(path, unreachable);
-  return unreachable ? path : real;
-}
-
-void add(std::vector<Use>& uses, const Use& use) {
-  if (use.service->count != 0) {
-    uses.push_back(use);
-  }
-}
+struct Use {
+  const Service* service;
+  Mount* mount;
+};
 
 std::string names_of(const Use& writer, const Use& other) {
   return writer.service == other.service ? "the replicas of " + writer.service->name()
                                          : fmt::format("{} and {}", writer.service->name(), other.service->name());
 }
 
-bool image_fills(const Service& service, const DocumentNode& mount) {
-  const DocumentNode* named = service.guest.find("image");
-  if (named == nullptr || mount.find("empty") != nullptr) {
-    return false;
-  }
-  const auto image = rootfs::open_image({named->find("from")->text, named->find("name")->text});
-  const rootfs::Entry* folder = image->resolve(mount.key).entry;
-  return folder != nullptr && folder->size > 0;
-}
+class Sharing {
+ public:
+  explicit Sharing(std::span<Service> services);
+  void settle(KeyRules& rules);
 
-void copy(const Use& from, const Use& to) {
-  DocumentNode& mount = *to.service->guest.find("mounts")->find(to.target);
-  const bool was_bound = std::erase_if(mount.children, [](const DocumentNode& key) { return key.key == "from"; }) > 0;
-  if (was_bound && mount.find("empty") == nullptr) {
-    mount.children.push_back(text_node(to.written, "empty", "true"));
-  }
-  mount.children.push_back(text_node(to.written, "copy", from.service->name() + ":" + from.target));
-}
+ private:
+  using Uses = std::vector<Use>;
+  enum class Turns : uint8_t { kClash, kHandOn };
 
-// Whether the image of any service through which the volume has come has put files into it.
-bool was_filled_earlier(const DocumentNode* mount, std::span<const Service> services) {
-  // A cycle is refused later.
-  for (size_t step = 0; step < services.size() && mount->find("copy") != nullptr; ++step) {
-    const std::string& source = mount->find("copy")->text;
-    const size_t colon = source.find(":/");
-    const Service& giver = *std::ranges::find(services, source.substr(0, colon), &Service::name);
-    mount = giver.guest.find("mounts")->find(source.substr(colon + 1));
-    if (giver.field.blame([&] { return image_fills(giver, *mount); })) {
-      return true;
-    }
-  }
-  return false;
-}
+  // Those that have ended before it starts.
+  const std::set<const Service*>& finished_before(const Service* service);
+  bool comes_before(const Use& one, const Use& other) { return finished_before(other.service).contains(one.service); }
+  // A writer among the first, and a use by another guest among the second. Null if there are none.
+  std::pair<const Use*, const Use*> clash(const Uses& writers, const Uses& others, Turns turns);
+  void refuse_if_shared(const std::string& what, const Uses& writers, const Uses& others, Turns turns);
+  void hand_on(const std::string& what, const Uses& uses);
 
-}  // namespace
+  std::map<std::string, const Service*> services_;
+  std::map<const Service*, std::set<const Service*>> finished_before_;
+  std::map<fs::path, Uses> volumes_;
+  std::map<fs::path, Uses> folders_;  // So each comes just before those inside it.
+  std::map<fs::path, Uses> files_;
+};
 
-void fill_volumes_only_once(std::span<Service> services) {
+Sharing::Sharing(std::span<Service> services) {
   for (Service& service : services) {
-    DocumentNode* mounts = service.guest.find("mounts");
-    for (DocumentNode& mount : mounts != nullptr ? std::span(mounts->children) : std::span<DocumentNode>{}) {
-      if (mount.find("empty") == nullptr && was_filled_earlier(&mount, services)) {
-        mount.children.push_back(text_node(service.field, "empty", "true"));
+    if (service.count == 0) {
+      continue;
+    }
+    services_.emplace(service.name(), &service);
+    for (Mount& mount : service.mounts) {
+      if (!mount.source.empty()) {
+        auto& of_its_kind = mount.kind == Mount::Kind::kVolume   ? volumes_
+                            : mount.kind == Mount::Kind::kFolder ? folders_
+                                                                 : files_;
+        of_its_kind[mount.source].push_back({&service, &mount});
       }
     }
   }
 }
-
-Sharing::Sharing(std::span<const Service> services) {
-  for (const Service& service : services) {
-    if (service.count != 0) {
-      services_.emplace(service.name(), &service);
-    }
-  }
-}
-
-void Sharing::add_volume(const std::string& name, const Use& use) { add(volumes_[name], use); }
-void Sharing::add_folder(const fs::path& folder, const Use& use) { add(folders_[real_place_of(folder)], use); }
-void Sharing::add_file(const fs::path& file, const Use& use) { add(files_[real_place_of(file)], use); }
 
 // A cycle ends the search, and is refused later.
 const std::set<const Service*>& Sharing::finished_before(const Service* service) {
@@ -108,7 +81,7 @@ const std::set<const Service*>& Sharing::finished_before(const Service* service)
 
 std::pair<const Use*, const Use*> Sharing::clash(const Uses& writers, const Uses& others, Turns turns) {
   for (const Use& writer : writers) {
-    for (const Use& other : writer.writes ? std::span(others) : std::span<const Use>{}) {
+    for (const Use& other : writer.mount->writes ? std::span(others) : std::span<const Use>{}) {
       if (other.service == writer.service
               ? writer.service->may_be_several()
               : !comes_before(other, writer) && !(turns == Turns::kHandOn && comes_before(writer, other))) {
@@ -121,7 +94,7 @@ std::pair<const Use*, const Use*> Sharing::clash(const Uses& writers, const Uses
 
 void Sharing::refuse_if_shared(const std::string& what, const Uses& writers, const Uses& others, Turns turns) {
   if (const auto [writer, other] = clash(writers, others, turns); writer != nullptr) {
-    writer->written.fail(fmt::format(
+    writer->mount->written.fail(fmt::format(
         "{} share {}, but each is a machine with a disk of its own, and would never see what another writes there. "
         "Make it read-only (:ro), or give each its own. A service that mounts the same source only after the writer's "
         "`service_completed_successfully` gets a copy",
@@ -134,20 +107,21 @@ void Sharing::hand_on(const std::string& what, const Uses& uses) {
   for (const Use& use : uses) {
     const Use* last = nullptr;
     for (const Use& writer : uses) {
-      if (writer.writes && writer.service != use.service && comes_before(writer, use) &&
+      if (writer.mount->writes && writer.service != use.service && comes_before(writer, use) &&
           (last == nullptr || comes_before(*last, writer))) {
         last = &writer;
       }
     }
     if (last != nullptr) {
-      copy(*last, use);
+      use.mount->giver = last->service;
+      use.mount->givers_target = last->mount->target;
     }
   }
 }
 
 void Sharing::settle(KeyRules& rules) {
   for (const auto& [name, uses] : volumes_) {
-    hand_on(fmt::format("the volume '{}'", name), uses);
+    hand_on(fmt::format("the volume '{}'", uses.front().mount->result_name), uses);
   }
   for (auto outer = folders_.begin(); outer != folders_.end(); ++outer) {
     hand_on("the folder " + outer->first.string(), outer->second);
@@ -165,10 +139,14 @@ void Sharing::settle(KeyRules& rules) {
       }
     }
     if (const auto [writer, other] = clash(all, uses, Turns::kClash); writer != nullptr) {
-      rules.warn(writer->written, fmt::format("{} each have their own copy of {}; if none writes to it, add :ro",
-                                              names_of(*writer, *other), file.filename().string()));
+      rules.warn(writer->mount->written, fmt::format("{} each have their own copy of {}; if none writes to it, add :ro",
+                                                     names_of(*writer, *other), file.filename().string()));
     }
   }
 }
+
+}  // namespace
+
+void hand_mounts_on(std::span<Service> services, KeyRules& rules) { Sharing(services).settle(rules); }
 
 }  // namespace simclock::scenario::compose

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <set>
 
 #include "scenario/compose/native_nodes.h"
 #include "scenario/guests/process_reader.h"
@@ -140,7 +141,10 @@ class Dependencies {
     if (condition == "ready" && other.guest.find("ready") == nullptr && !own_key(other.field, "ready")) {
       given->fail(fmt::format("'{}' has no health check, so it would never be healthy", other.name()));
     }
-    return condition;
+    if (need.boolean_or("required", true) || condition == "started") {
+      return condition;
+    }
+    return condition == "ready" ? "checked" : "ended";
   }
 
   Field project_;
@@ -158,9 +162,32 @@ void translate_supervision(Service& service, KeyRules& rules) {
 
 void translate_dependencies(std::span<Service> services, const Field& project, KeyRules& rules) {
   Dependencies dependencies(services, project, rules);
+  std::set<std::pair<std::string, std::string>> awaited;
   for (Service& service : services) {
     if (DocumentNode after = dependencies.after(service.field); !after.children.empty()) {
+      for (const DocumentNode& need : after.children) {
+        awaited.emplace(need.key, need.text);
+      }
       service.add(std::move(after));
+    }
+  }
+  for (Service& service : services) {
+    // With no limit it would never count as unhealthy, and those that can do without it would wait for ever.
+    if (DocumentNode* ready = service.guest.find("ready"); ready != nullptr && ready->find("retries") == nullptr &&
+                                                           awaited.contains({service.name(), "checked"}) &&
+                                                           !awaited.contains({service.name(), "ready"})) {
+      ready->children.push_back(text_node(service.field, "retries", "3"));
+    }
+    // A service that may fail hands on whatever it has written.
+    for (const Mount& mount : service.mounts) {
+      DocumentNode* after = service.guest.find("after");
+      if (mount.giver != nullptr && awaited.contains({mount.giver->name(), "ended"})) {
+        if (DocumentNode* need = after->find(mount.giver->name()); need == nullptr) {
+          after->children.push_back(text_node(mount.written, mount.giver->name(), "ended"));
+        } else if (need->text == "started" || need->text == "checked") {
+          need->text = "ended";
+        }
+      }
     }
   }
 }

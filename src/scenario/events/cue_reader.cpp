@@ -19,15 +19,16 @@ namespace {
 using Kind = Sign::Kind;
 
 // In the order of Sign::Kind.
-constexpr std::array kVerbs = {"start", "be ready", "exit with 0"};
+constexpr std::array kVerbs = {"start", "be ready", "exit with 0", "print", "end", "be ready or fail"};
 
 Kind kind_named(const Field& field, std::string_view name) {
-  constexpr auto kNames = std::to_array<std::string_view>({"started", "ready", "completed"});
+  constexpr auto kNames = std::to_array<std::string_view>({"started", "ready", "completed", "ended", "checked"});
+  constexpr std::array kKinds{Kind::kStarted, Kind::kReady, Kind::kCompleted, Kind::kEnded, Kind::kChecked};
   const auto* const found = std::ranges::find(kNames, name);
   if (found == kNames.end()) {
     field.fail(unknown_name("condition", name, kNames));
   }
-  return static_cast<Kind>(found - kNames.begin());
+  return kKinds.at(found - kNames.begin());
 }
 
 std::string describe(Kind kind, std::string_view guests) {
@@ -70,7 +71,8 @@ void CueReader::read_guest(const Field& field, Guest& guest, Programs& programs,
   }
   Waiter waiter{id, {}, delay ? delay->as([&](std::string_view text) { return draw_duration(text, random); }) : 0ns};
   for (const Copy& copy : copies) {
-    waiter.needs.push_back({Kind::kCompleted, copy.giver, copy.written});
+    const auto own = after && after->is_map() ? after->find(copy.giver) : std::nullopt;
+    waiter.needs.push_back({own && own->text() == "ended" ? Kind::kEnded : Kind::kCompleted, copy.giver, copy.written});
     copies_.push_back(copy);
   }
   for (const Field& need : !after ? std::vector<Field>{} : after->is_map() ? after->entries() : after->items()) {
@@ -130,7 +132,15 @@ SignId CueReader::sign_of(Kind kind, GuestId guest) {
   if (const auto own = ready_signs_.find(guest); kind == Kind::kReady && own != ready_signs_.end()) {
     return own->second;
   }
+  if (const auto own = ready_signs_.find(guest);
+      kind == Kind::kChecked && own != ready_signs_.end() && scenario_.signs[own->second].watch != Sign::kNoWatch) {
+    throw InputError(
+        fmt::format("{} is ready once it `prints` a line, so nothing tells that it has failed; give it a `command` or "
+                    "`listens`, or wait until it is ready",
+                    scenario_.guests[guest].name));
+  }
   scenario_.guests[guest].gives_signs = true;
+  scenario_.guests[guest].is_optional |= kind == Kind::kEnded || kind == Kind::kChecked;
   return add_sign({kind == Kind::kReady ? Kind::kCompleted : kind, guest});
 }
 
@@ -192,7 +202,9 @@ void CueReader::order_guests() {
     }
   }
   for (const auto& [guest, sign] : ready_signs_) {
-    if (!needed.contains(guest)) {
+    if (!needed.contains(guest) && scenario_.guests[guest].is_optional) {
+      scenario_.guests[guest].readiness.is_needed = false;
+    } else if (!needed.contains(guest)) {
       scenario_.guests[guest].readiness.retries = 0;
     }
   }

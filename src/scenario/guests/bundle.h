@@ -33,6 +33,7 @@ class Bundle {
   void add_as(const std::filesystem::path& source, const std::filesystem::path& name, Links links = Links::kFollow);
   // Packs an image, adds that, and returns its name in the bundle. Throws InputError.
   const std::string& add_image(const rootfs::Origin& origin);
+  [[nodiscard]] const rootfs::Image& image_named(const std::string& name) const { return *images_.at(name); }
   // Null if it has none.
   [[nodiscard]] const rootfs::Image* image_of(const Guest& guest) const;
 

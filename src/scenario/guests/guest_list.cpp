@@ -34,11 +34,22 @@ void GuestList::add_address(GuestId id, Ipv4Address address, const Field& writte
 }
 
 void GuestList::check_aliases() const {
+  std::set<std::string> aliases;
   for (GuestId id = 0; id < guests_.size(); ++id) {
     for (const std::string& alias : guests_[id].aliases) {
       if (const auto other = ids_.find(boost::to_lower_copy(alias)); other != ids_.end()) {
         written_[id].fail(
             fmt::format("{} cannot also be called '{}', which is another guest's name", guests_[id].name, alias));
+      }
+      aliases.insert(boost::to_lower_copy(alias));
+    }
+  }
+  for (GuestId id = 0; id < guests_.size(); ++id) {
+    for (const ScopedNames names = guests_[id].scoped_names(); const auto& [name, meaning] : names.links) {
+      const auto group = groups_.find(meaning);
+      if (const std::string folded = boost::to_lower_copy(meaning);
+          !ids_.contains(folded) && !aliases.contains(folded) && (group == groups_.end() || !group->second.empty())) {
+        written_[id].fail(fmt::format("the link '{}' leads to '{}', which is no guest's name or alias", name, meaning));
       }
     }
   }

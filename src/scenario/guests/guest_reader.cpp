@@ -6,6 +6,7 @@
 #include <array>
 
 #include "scenario/document/budget.h"
+#include "scenario/guests/container_reader.h"
 #include "scenario/guests/cpu_reader.h"
 #include "scenario/guests/disk_reader.h"
 #include "scenario/guests/members.h"
@@ -25,7 +26,7 @@ constexpr auto kGuestKeys = std::to_array<std::string_view>(
     {"count",  "at",      "access",   "run",     "expect", "start",   "stop",       "stop_signal", "env",     "files",
      "tcp",    "disk",    "cpu",      "clock",   "host",   "user",    "isolate",    "kind",        "core_at", "memory",
      "sysctl", "members", "image",    "mounts",  "groups", "workdir", "entrypoint", "args",        "ready",   "after",
-     "delay",  "restart", "hostname", "aliases", "names",  "dns",     "address"});
+     "delay",  "restart", "hostname", "aliases", "names",  "dns",     "address",    "container"});
 
 int64_t count_of(const Field& group) { return group.integer_or("count", 1, 0, kMaxGuests); }
 
@@ -274,6 +275,7 @@ void read_guests(const Field& guests, const Topology& topology, const LinkPatch&
       }
       read_access(field, link_defaults, guest);
       read_names(field, guest);
+      read_container(field, guest);
       read_tree(field, bundle, guest);
       guest.files = read_files(field, bundle);
       guest.processes = read_processes(field, guest, programs, Random(seed, "start " + guest.name));

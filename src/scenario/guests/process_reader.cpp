@@ -57,11 +57,19 @@ bool is_one_command(const Field& run) {
   return !items.empty() && all_text && items.front().text().find(' ') == std::string::npos;
 }
 
+bool is_unset(const std::string& variable, const Guest& guest) {
+  return guest.container && std::ranges::count(guest.container->unset, variable) > 0;
+}
+
 // With what Docker adds.
 Environment environment_of(const rootfs::Image& image, const Guest& guest) {
-  Environment environment{{"HOME", Accounts(&image).home_of(guest.user.uid)}, {"HOSTNAME", guest.host_name()}};
+  Environment environment{{"HOME", Accounts(&image).home_of(guest.user.uid)}};
+  if (!is_unset("HOSTNAME", guest)) {
+    environment.emplace("HOSTNAME", guest.host_name());
+  }
   for (const std::string& entry : image.config().environment) {
-    if (const size_t equals = entry.find('='); equals != std::string::npos) {
+    if (const size_t equals = entry.find('=');
+        equals != std::string::npos && !is_unset(entry.substr(0, equals), guest)) {
       environment[entry.substr(0, equals)] = entry.substr(equals + 1);
     }
   }
@@ -69,17 +77,19 @@ Environment environment_of(const rootfs::Image& image, const Guest& guest) {
 }
 
 // As in Docker, another entrypoint does not get the image's command.
-std::vector<std::string> command_of(const rootfs::Config& config, const Field& field) {
+std::vector<std::string> command_of(const rootfs::Config& config, const Field& field, const Guest& guest) {
   const auto entrypoint = field.find("entrypoint");
   const auto given = field.find("args");
   std::vector<std::string> words = entrypoint ? read_command(*entrypoint) : config.entrypoint;
+  std::vector<std::string> arguments = given ? read_command(*given) : std::vector<std::string>{};
+  // To Docker's engine, an empty list is as good as none. In a scenario `args: []` means what it says.
+  if (arguments.empty() && (!given || guest.container) && (!entrypoint || words.empty())) {
+    arguments = config.command;
+  }
   if (words == std::vector<std::string>{""}) {
     words.clear();
   }
-  std::ranges::copy(given        ? read_command(*given)
-                    : entrypoint ? std::vector<std::string>{}
-                                 : config.command,
-                    std::back_inserter(words));
+  words.insert(words.end(), arguments.begin(), arguments.end());
   if (words.empty()) {
     field.require("image").fail("the image gives no command, so the guest needs a `run`");
   }
@@ -183,11 +193,14 @@ void complete_process(Process& process, Environment given, const Field& command,
     given.merge(environment_of(*image, guest));
   }
   given.emplace("HOME", guest.working_folder);
-  given.emplace("PATH", kDefaultPath);
+  if (!is_unset("PATH", guest)) {
+    given.emplace("PATH", kDefaultPath);
+  }
   for (const auto& [name, value] : given) {
     process.environment.push_back(fmt::format("{}={}", name, value));
   }
   command.blame([&] { Budget::spend(bytes_in(process)); });
+  given.emplace("PATH", kDefaultPath);
   process.program = command.blame([&] { return programs.find(process.arguments.front(), given["PATH"], guest); });
   // Programs find themselves through argv[0], and the path as written does not lead to a copy in the bundle.
   std::string& name = process.arguments.front();
@@ -220,7 +233,7 @@ std::vector<Process> read_processes(const Field& field, const Guest& guest, Prog
   }
   defaults.read(field, random);
   if (image != nullptr && !field.find("run")) {
-    defaults.process.arguments = command_of(image->config(), field);
+    defaults.process.arguments = command_of(image->config(), field, guest);
     const auto given =
         field.find(field.find("entrypoint") || !image->config().entrypoint.empty() ? "entrypoint" : "args");
     complete_process(defaults.process, std::move(defaults.environment), given.value_or(field.require("image")), guest,

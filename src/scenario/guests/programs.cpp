@@ -16,6 +16,7 @@
 #include "base/folders.h"
 #include "scenario/document/input_log.h"
 #include "scenario/guest_paths.h"
+#include "scenario/guests/guest_tree.h"
 
 namespace simclock::scenario {
 namespace {
@@ -86,30 +87,23 @@ bool shows_only_in_the_run(const fs::path& path, const Guest& guest, const Bundl
 
 std::optional<Candidate> as_guest_sees(const fs::path& written, const Guest& guest, const Bundle& bundle) {
   const fs::path path = guest.working_folder / written;
-  const rootfs::Image* image = bundle.image_of(guest);
-  const fs::path by_last_name =
-      image != nullptr ? image->resolve(path.parent_path()).path / path.filename() : path.lexically_normal();
-  if (const GuestMount* mount = text_at(guest, by_last_name)) {
-    std::string head = mount->source;
+  const fs::path plain = path.lexically_normal();
+  const GuestTree tree(guest, bundle);
+  const GuestTree::Thing file =
+      guest.image.empty() ? GuestTree::Thing{.text = text_at(guest, plain),
+                                             .on_this_machine = source_among(guest, plain, bundle).value_or(path)}
+                          : tree.at(tree.resolve(path));
+  if (file.text != nullptr) {
+    std::string head = file.text->source;
     head.resize(kHeadBytes);
-    return Candidate{path.string(), (mount->permissions & S_IXUSR) != 0, head};
+    return Candidate{path.string(), (file.text->permissions & S_IXUSR) != 0, head};
   }
-  if (image == nullptr) {
-    return on_this_machine(source_among(guest, by_last_name, bundle).value_or(path));
+  if (file.entry == nullptr || file.type != S_IFREG) {
+    return on_this_machine(file.on_this_machine);
   }
-  const rootfs::Image::Place place = image->resolve(path);
-  for (const fs::path& in_guest : {by_last_name, place.path}) {
-    if (bundled_at(guest, in_guest)) {
-      return on_this_machine(source_among(guest, in_guest, bundle).value_or(""));
-    }
-  }
-  if (place.entry == nullptr || !S_ISREG(place.entry->mode)) {
-    return std::nullopt;
-  }
-  std::string head = image->read(*place.entry, kHeadBytes);
+  std::string head = file.image->read(*file.entry, kHeadBytes);
   head.resize(kHeadBytes);
-  return Candidate{path.lexically_normal().string() + " in the image",
-                   (place.entry->mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0, head};
+  return Candidate{plain.string() + " in the image", (file.entry->mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0, head};
 }
 
 std::string interpreter_of_script(const Candidate& script) {

@@ -5,18 +5,19 @@
 #include <sys/stat.h>
 
 #include <charconv>
+#include <utility>
 
 #include "scenario/document/budget.h"
 #include "scenario/guest_paths.h"
 #include "scenario/guests/accounts.h"
+#include "scenario/guests/guest_tree.h"
+#include "scenario/limits.h"
 #include "scenario/units.h"
 
 namespace simclock::scenario {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr size_t kMostMounts = 200;
 
 // PATH, PATH:NAME as skopeo and umoci write it, or a map.
 rootfs::Origin read_origin(const Field& field, const Bundle& bundle) {
@@ -44,6 +45,11 @@ rootfs::Origin read_origin(const Field& field, const Bundle& bundle) {
                   written));
 }
 
+std::string add_image(const Field& field, Bundle& bundle) {
+  const rootfs::Origin origin = read_origin(field, bundle);
+  return field.blame([&] { return bundle.add_image(origin); });
+}
+
 fs::path parse_guest_path(std::string_view text) {
   fs::path path = (fs::path(text) / "").lexically_normal().parent_path();
   if (!path.is_absolute()) {
@@ -56,29 +62,56 @@ fs::path parse_guest_path(std::string_view text) {
   return path;
 }
 
-void refuse_special_place(const fs::path& path) {
+// Null unless the path lies in one.
+const char* special_folder_of(const fs::path& path) {
   for (const char* own : {"/proc", "/sys", "/dev", kBundleMount}) {
     if (is_within(path, own) && !is_within(path, "/dev/shm")) {
-      throw InputError(fmt::format("{} is the guest's own, so nothing can be put at {}", own, path.string()));
+      return own;
     }
+  }
+  return nullptr;
+}
+
+void refuse_special_place(const fs::path& path) {
+  if (const char* own = special_folder_of(path)) {
+    throw InputError(fmt::format("{} is the guest's own, so nothing can be put at {}", own, path.string()));
   }
 }
 
-// Where a path leads, through the links of the image or else of this machine. A file replaces a link in its place.
-fs::path place_for(const fs::path& path, bool is_folder, const rootfs::Image* image) {
-  refuse_special_place(path);
-  const fs::path folder = is_folder ? path : path.parent_path();
-  fs::path place;
-  if (image != nullptr) {
-    const rootfs::Image::Place found = image->resolve(folder);
-    if (found.is_below_file || (found.entry != nullptr && !S_ISDIR(found.entry->mode))) {
-      throw InputError(fmt::format("the image has a file where the folder {} would be", folder.string()));
-    }
-    place = found.path;
-  } else if (std::error_code closed; (place = fs::weakly_canonical(folder, closed)).empty()) {
-    place = folder;
+fs::path place_in_image(const fs::path& path, bool is_folder, const GuestTree& tree) {
+  fs::path place = tree.resolve(path);
+  // The guest's own files stand in the place of these links. One such as a log's to /dev/stdout gives way too.
+  const fs::path own_name = tree.resolve(path.parent_path()) / path.filename();
+  const std::set<fs::path> own_files{"/etc/hostname", "/etc/hosts", "/etc/mtab", "/etc/resolv.conf"};
+  if (!is_folder && (special_folder_of(place) != nullptr || own_files.contains(own_name))) {
+    place = own_name;
   }
-  place = is_folder ? place : place / path.filename();
+  for (fs::path above = is_folder ? place : place.parent_path(); above != "/"; above = above.parent_path()) {
+    if (const GuestTree::Thing thing = tree.at(above); thing.entry != nullptr && thing.type != S_IFDIR) {
+      throw InputError(fmt::format("the image has a file where the folder {} would be",
+                                   (is_folder ? path : path.parent_path()).string()));
+    }
+  }
+  if (const GuestTree::Thing covered = tree.at(place);
+      !is_folder && covered.entry != nullptr && covered.type == S_IFDIR) {
+    throw InputError(fmt::format("this is a file, and the image has a folder at {}", place.string()));
+  }
+  return place;
+}
+
+// Where a path leads, through the links of the image and the mounts, or else through those of this machine's folders.
+fs::path place_for(const fs::path& path, bool is_folder, const Guest& guest, const Bundle& bundle) {
+  refuse_special_place(path);
+  fs::path place;
+  if (guest.image.empty()) {
+    const fs::path folder = is_folder ? path : path.parent_path();
+    if (std::error_code closed; (place = fs::weakly_canonical(folder, closed)).empty()) {
+      place = folder;
+    }
+    place = is_folder ? place : place / path.filename();
+  } else {
+    place = place_in_image(path, is_folder, GuestTree(guest, bundle));
+  }
   refuse_special_place(place);
   return place;
 }
@@ -106,15 +139,16 @@ std::string parse_volume_name(std::string_view text) {
 
 using Kind = GuestMount::Kind;
 
-GuestMount read_settings_of_mount(const Field& entry, Bundle& bundle) {
+GuestMount read_settings_of_mount(const Field& entry, Bundle& bundle, const Guest& guest) {
   if (!entry.is_map()) {
     return {.kind = Kind::kBundled, .source = entry.as(std::bind_front(&Bundle::add_with_links, &bundle))};
   }
-  entry.allow_keys({"from", "text", "empty", "tmpfs", "copy", "volume", "read_only", "size", "mode"});
+  entry.allow_keys({"from", "text", "empty", "tmpfs", "from_image", "image", "same_as", "copy", "volume", "read_only",
+                    "size", "mode"});
   GuestMount mount{.read_only = entry.boolean_or("read_only", false)};
   const auto is = [&](Kind kind, uint32_t permissions) {
     if (std::exchange(mount.kind, kind) != Kind::kWhatIsThere) {
-      entry.fail("give only one of: from, text, empty, tmpfs");
+      entry.fail("give only one of: from, text, empty, tmpfs, from_image, same_as");
     }
     mount.permissions = permissions;
   };
@@ -132,16 +166,35 @@ GuestMount read_settings_of_mount(const Field& entry, Bundle& bundle) {
   if (entry.boolean_or("tmpfs", false)) {
     is(Kind::kInMemory, 01777);
   }
+  if (const auto folder = entry.find("from_image")) {
+    is(Kind::kOfImage, 0);
+    const auto other = entry.find("image");
+    mount.image = other ? add_image(*other, bundle) : guest.image;
+    if (mount.image.empty()) {
+      folder->fail("neither this mount nor its guest has an `image`");
+    }
+    const rootfs::Image::Place place = bundle.image_named(mount.image).resolve(folder->as(parse_guest_path));
+    if (place.entry != nullptr && !S_ISDIR(place.entry->mode)) {
+      folder->fail(fmt::format("the image has a file where the folder {} would be", folder->text()));
+    }
+    mount.source = place.path;
+  }
+  if (const auto first_place = entry.find("same_as")) {
+    is(Kind::kSecondPlace, 0);
+    mount.source = first_place->as(parse_guest_path);
+  }
   const auto allow_only_if = [&](bool allowed, const char* key, const char* why_not) {
     if (const auto misplaced = allowed ? std::nullopt : entry.find(key)) {
       misplaced->fail(why_not);
     }
   };
+  allow_only_if(mount.kind == Kind::kOfImage, "image", "this key goes with `from_image`");
+  allow_only_if(!guest.image.empty(), "same_as", "this key is only for a guest with an `image`");
   allow_only_if(mount.in_memory(), "size", "this key is only for `tmpfs: true`");
   allow_only_if(mount.permissions != 0, "mode", "this key is only for `text`, `empty` or `tmpfs`");
   allow_only_if(!mount.in_memory(), "volume", "a volume is on the disk, so it cannot be a tmpfs");
   allow_only_if(mount.kind == Kind::kWhatIsThere || mount.kind == Kind::kEmpty, "copy",
-                "this key does not go with `from`, `text` or `tmpfs`");
+                "this key does not go with `from`, `text`, `tmpfs`, `from_image` or `same_as`");
   if (const auto copy = entry.find("copy")) {
     mount.source = copy->text();
   }
@@ -151,12 +204,18 @@ GuestMount read_settings_of_mount(const Field& entry, Bundle& bundle) {
   return mount;
 }
 
-GuestMount read_mount(const Field& entry, Bundle& bundle, const rootfs::Image* image) {
-  GuestMount mount = read_settings_of_mount(entry, bundle);
-  const bool is_folder = mount.kind == Kind::kBundled ? fs::is_directory(bundle.source_of_bundled(mount.source))
-                                                      : mount.kind != Kind::kText;
+GuestMount read_mount(const Field& entry, Bundle& bundle, const Guest& guest) {
+  GuestMount mount = read_settings_of_mount(entry, bundle, guest);
+  bool is_folder = mount.kind != Kind::kText;
+  if (mount.kind == Kind::kBundled) {
+    is_folder = fs::is_directory(bundle.source_of_bundled(mount.source));
+  } else if (mount.kind == Kind::kSecondPlace) {
+    const GuestTree tree(guest, bundle);
+    mount.source = tree.resolve(mount.source);
+    is_folder = tree.at(mount.source).type != S_IFREG;
+  }
   const std::string written = entry.expanded_key();
-  mount.path = entry.blame([&] { return place_for(parse_guest_path(written), is_folder, image); });
+  mount.path = entry.blame([&] { return place_for(parse_guest_path(written), is_folder, guest, bundle); });
   const bool changes_contents = mount.kind != Kind::kWhatIsThere || !mount.volume.empty() || mount.is_copy();
   if (!changes_contents && !mount.read_only) {
     entry.fail("give a file or folder, or one of: from, text, empty, tmpfs, copy, volume, read_only");
@@ -166,10 +225,6 @@ GuestMount read_mount(const Field& entry, Bundle& bundle, const rootfs::Image* i
   }
   if (!is_folder && !mount.volume.empty()) {
     entry.fail("a volume begins from a folder, and this is a file");
-  }
-  const rootfs::Entry* covered = image != nullptr ? image->resolve(mount.path).entry : nullptr;
-  if (!is_folder && covered != nullptr && S_ISDIR(covered->mode)) {
-    entry.fail(fmt::format("this is a file, and the image has a folder at {}", mount.path));
   }
   entry.blame([&] { Budget::spend(sizeof mount + mount.path.size() + mount.source.size()); });
   return mount;
@@ -186,24 +241,59 @@ void refuse_place_below_file(const fs::path& folder, const Guest& guest, const B
   }
 }
 
+// Both places must show the same, whichever kind of guest it is.
+void check_second_place(const GuestMount& mount, const Guest& guest) {
+  const GuestMount* holder = nullptr;
+  for (const GuestMount& other : guest.mounts) {
+    holder = is_within(mount.source, other.path) ? &other : holder;
+    for (const std::string& place : {mount.source, mount.path}) {
+      if (other.path != place && is_within(other.path, place)) {
+        throw InputError(
+            fmt::format("{} is mounted twice, so nothing can be mounted inside it, as {} is", place, other.path));
+      }
+    }
+  }
+  if (holder == nullptr || holder->path == "/" || holder->in_memory() || holder->kind == Kind::kSecondPlace) {
+    throw InputError(
+        fmt::format("{} must lie in another mount, which has neither `tmpfs` nor `same_as`", mount.source));
+  }
+  if (std::cmp_greater(std::ranges::count(guest.mounts, Kind::kSecondPlace, &GuestMount::kind), kMaxSecondPlaces)) {
+    throw InputError(fmt::format("a guest may mount at most {} things a second time", kMaxSecondPlaces));
+  }
+}
+
 void read_mounts(const Field& field, Bundle& bundle, Guest& guest) {
-  std::map<fs::path, std::pair<GuestMount, Field>> by_path;
-  std::set<std::string> volumes;
+  // As in Docker the outer come first, and an inner one's path leads through them.
+  std::multimap<std::pair<bool, ptrdiff_t>, Field> in_order;
   for (const Field& entry : field.entries_of("mounts")) {
-    const GuestMount mount = read_mount(entry, bundle, bundle.image_of(guest));
-    if (!by_path.try_emplace(mount.path, mount, entry).second) {
+    const fs::path path = (fs::path(entry.expanded_key()) / "").lexically_normal();
+    in_order.emplace(std::pair(entry.is_map() && entry.find("same_as"), std::distance(path.begin(), path.end())),
+                     entry);
+    if (in_order.size() > kMaxMounts) {
+      entry.fail(fmt::format("this makes more mounts than a guest's limit of {}", kMaxMounts));
+    }
+  }
+  std::map<fs::path, Field> by_path;
+  std::set<std::string> volumes;
+  for (const auto& [turn, entry] : in_order) {
+    const GuestMount mount = read_mount(entry, bundle, guest);
+    const auto [place, is_new] = by_path.try_emplace(mount.path, entry);
+    if (!is_new) {
       entry.fail(fmt::format("two mounts lead to {}", mount.path));
     }
     if (!mount.volume.empty() && !volumes.insert(mount.volume).second) {
       entry.fail(fmt::format("the volume '{}' is mounted twice", mount.volume));
     }
-    if (by_path.size() > kMostMounts) {
-      entry.fail(fmt::format("this makes more mounts than a guest's limit of {}", kMostMounts));
-    }
+    guest.mounts.insert(guest.mounts.begin() + std::distance(by_path.begin(), place), mount);
   }
-  for (const auto& [path, read] : by_path) {
-    read.second.blame([&, &path = path] { refuse_place_below_file(path.parent_path(), guest, bundle); });
-    guest.mounts.push_back(read.first);
+  for (const GuestMount& mount : guest.mounts) {
+    by_path.at(mount.path).blame([&] {
+      refuse_place_below_file(fs::path(mount.path).parent_path(), guest, bundle);
+      if (mount.kind == Kind::kSecondPlace) {
+        refuse_place_below_file(fs::path(mount.source).parent_path(), guest, bundle);
+        check_second_place(mount, guest);
+      }
+    });
   }
 }
 
@@ -229,8 +319,7 @@ void read_user(const Field& field, const rootfs::Image* image, Guest& guest) {
 void read_tree(const Field& field, Bundle& bundle, Guest& guest) {
   const auto image = field.find("image");
   if (image) {
-    const rootfs::Origin origin = read_origin(*image, bundle);
-    guest.image = image->blame([&] { return bundle.add_image(origin); });
+    guest.image = add_image(*image, bundle);
   }
   for (const char* key : {"workdir", "entrypoint", "args"}) {
     if (const auto misplaced = image ? std::nullopt : field.find(key)) {
@@ -243,7 +332,7 @@ void read_tree(const Field& field, Bundle& bundle, Guest& guest) {
     const auto given = field.find("workdir");
     const std::string written = given ? given->text() : "/" + bundle.image_of(guest)->config().working_folder;
     given.value_or(*image).blame([&] {
-      guest.working_folder = place_for(parse_guest_path(written), true, bundle.image_of(guest));
+      guest.working_folder = place_for(parse_guest_path(written), true, guest, bundle);
       refuse_place_below_file(guest.working_folder, guest, bundle);
     });
   }

@@ -83,7 +83,9 @@ class TreeExport {
   void run(bool only_changes, const std::map<std::string, StoredDirectory*>& volumes) {
     for (const auto& [name, folder] : volumes) {
       later_.emplace_back(scenario::kVolumeFolderPrefix + name, folder, true);
-      volumes_.insert(folder);
+      if (folder->is_mount_point()) {  // One that is mounted a second time stays in its first place too.
+        volumes_.insert(folder);
+      }
     }
     changes_ = only_changes ? find_changes(top_) : std::set<const Node*>{};
     export_below(top_, "", !only_changes || lies_in_moved_folder(top_));

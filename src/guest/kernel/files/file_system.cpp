@@ -22,7 +22,8 @@ FileSystem::FileSystem(Kernel& kernel)
 FileSystem::~FileSystem() = default;
 
 void FileSystem::set_up_process(Process& process) {
-  process.paths = std::make_shared<PathContext>(PathContext{volume_->root(), layout_->folder_to_start_in()});
+  process.paths = std::make_shared<PathContext>(
+      PathContext{volume_->root(), layout_->folder_to_start_in(), volume_->second_places.ways});
   process.descriptors = std::make_shared<DescriptorTable>();
   DescriptorTable& table = *process.descriptors;
   table.replace(process, STDIN_FILENO, layout_->open_null_device(process, O_RDONLY), false);
@@ -104,6 +105,8 @@ void FileSystem::lose_power() {
   layout_->renew_memory_mounts();
 }
 
+void FileSystem::renew_memory_mounts() { layout_->renew_memory_mounts(); }
+
 void FileSystem::corrupt(const scenario::Corruption& corruption) {
   Kernel& kernel = volume_->kernel();
   guest::CorruptionNotes notes([&](std::string_view text) { kernel.outbox().add_note(kernel.now(), text); });
@@ -120,9 +123,11 @@ void FileSystem::export_files(guest::FileSink& sink) {
   std::map<std::string, StoredDirectory*> volumes;
   for (size_t index = 0; index < mounts.size(); ++index) {
     if (!mounts[index].volume.empty()) {
-      volumes[mounts[index].volume] = static_cast<StoredDirectory*>(layout_->mounted()[index].get());
+      volumes[mounts[index].volume] =
+          static_cast<StoredDirectory*>(volume_->second_places.arrive_at(layout_->mounted()[index]).get());
     }
   }
+  volume_->second_places.ways = 0;
   export_folders(*layout_->find_working_folder(), volume_->has_image(), volumes, sink);
   core_dumps_->export_to(sink);
 }

@@ -11,6 +11,7 @@
 #include "guest/kernel/files/export.h"
 #include "guest/vm/init/init.h"
 #include "guest/vm/linux/board/wire.h"
+#include "scenario/guest_paths.h"
 
 namespace simclock::vm {
 namespace {
@@ -158,7 +159,7 @@ void export_files(const Leavings& leavings, const scenario::Guest& guest) {
   TreeExport tree;
   for (const scenario::GuestMount& mount : guest.mounts) {
     if (!mount.volume.empty()) {
-      tree.add_volume(mount.volume, leavings.volumes + mount.path);
+      tree.add_volume(mount.volume, leavings.volumes + scenario::first_place_of(guest, mount.path));
     }
     if (!mount.volume.empty() || mount.in_memory()) {
       tree.leave_out(leavings.tree + mount.path);

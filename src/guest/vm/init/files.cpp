@@ -2,6 +2,7 @@
 // disk.
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <ftw.h>
 #include <linux/magic.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
@@ -99,8 +100,9 @@ void mount_kernel_folders() {
 
 // The overlay has it already. It is mounted again so that it shows through whatever init has put on top, can be
 // read-only, and cannot be removed.
-void mount_one_of_scenario(const scenario::GuestMount& which, const scenario::User& user, const std::string& root) {
-  const fs::path source = "tree" + which.path;
+void mount_one_of_scenario(const scenario::GuestMount& which, const scenario::Guest& guest, const std::string& root) {
+  const scenario::User& user = guest.user;
+  const fs::path source = "tree" + scenario::first_place_of(guest, which.path);
   const fs::path target = root + which.path;
   if (which.in_memory()) {
     mount_on(target, "tmpfs", "tmpfs",
@@ -148,9 +150,16 @@ void copy_scenario_files(const scenario::Guest& guest) {
   }
 }
 
-bool works_in_memory(const scenario::Guest& guest) {
+bool is_in_memory(const std::string& path) {
   struct statfs status {};
-  return statfs(guest.working_folder.c_str(), &status) == 0 && status.f_type == TMPFS_MAGIC;
+  return statfs(path.c_str(), &status) == 0 && status.f_type == TMPFS_MAGIC;
+}
+
+void enter_working_folder(const scenario::Guest& guest) {
+  if (fs::create_directories(guest.working_folder)) {
+    check_call(chown(guest.working_folder.c_str(), guest.user.uid, guest.user.gid), "chown the working folder");
+  }
+  fs::current_path(guest.working_folder);
 }
 
 }  // namespace
@@ -171,10 +180,35 @@ Leavings mount_only_the_disk(const scenario::Guest& guest) {
   }
   for (const scenario::GuestMount& each : guest.mounts) {
     if (guest.image.empty() && scenario::is_within(each.path, guest.working_folder)) {
-      mount_one_of_scenario(each, guest.user, kOwnFolders);
+      mount_one_of_scenario(each, guest, kOwnFolders);
     }
   }
   return leavings;
+}
+
+void renew_memory_mounts(const scenario::Guest& guest) {
+  // What is mounted inside stays, and so do the folders that lead there.
+  const auto empty = [](const std::string& folder) {
+    constexpr int kOpenFolders = 16;
+    const auto remove_below_top = [](const char* path, const struct stat*, int, FTW* place) {
+      std::ignore = place->level > 0 && remove(path) == 0;
+      return 0;
+    };
+    nftw(folder.c_str(), remove_below_top, kOpenFolders, FTW_DEPTH | FTW_MOUNT | FTW_PHYS);
+  };
+  empty("/dev/shm");
+  for (const scenario::GuestMount& each : guest.mounts) {
+    if (each.in_memory() && is_in_memory(each.path)) {
+      empty(each.path);
+      // One that is read-only has not changed.
+      std::ignore = chown(each.path.c_str(), guest.user.uid, guest.user.gid);
+      chmod(each.path.c_str(), each.permissions);
+    }
+  }
+  if (is_in_memory(".")) {
+    enter_working_folder(guest);
+    copy_scenario_files(guest);
+  }
 }
 
 Leavings set_up_files(const BootPlan& plan) {
@@ -198,15 +232,12 @@ Leavings set_up_files(const BootPlan& plan) {
   mount_host(std::string("root") + scenario::kBundleMount, kHostBundleFolder);
   mount_kernel_folders();
   for (const scenario::GuestMount& each : guest.mounts) {
-    mount_one_of_scenario(each, guest.user, "root");
+    mount_one_of_scenario(each, guest, "root");
   }
   check_call(chroot("root"), "chroot");
-  if (fs::create_directories(guest.working_folder)) {
-    check_call(chown(guest.working_folder.c_str(), guest.user.uid, guest.user.gid), "chown the working folder");
-  }
-  fs::current_path(guest.working_folder);
+  enter_working_folder(guest);
   // An image's lower layer has them.
-  if ((plan.is_disk_blank && !has_image) || works_in_memory(guest)) {
+  if ((plan.is_disk_blank && !has_image) || is_in_memory(".")) {
     copy_scenario_files(guest);
     sync();
   }

@@ -19,6 +19,8 @@ struct Leavings {
 void format_disk(const char* device);
 // Leaves this process in the root that programs see.
 Leavings set_up_files(const BootPlan& plan);
+// For a container that starts again.
+void renew_memory_mounts(const scenario::Guest& guest);
 void set_up_network(const scenario::Guest& guest);
 // Asks the worker for the next `corrupt` event, and carries it out.
 void corrupt_files(const std::string& guest);

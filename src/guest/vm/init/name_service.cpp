@@ -12,6 +12,7 @@ namespace simclock::vm {
 
 NameService::NameService(const ServedNames& names)
     : book_(names.guests),
+      own_(names.own),
       server_(names.state, Random(names.seed, "dns")),
       fault_seed_(names.fault_seed),
       socket_(check_call(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket")) {
@@ -44,7 +45,7 @@ Instant NameService::serve(Instant now) {
   socklen_t size = sizeof asker;
   for (ssize_t got = 0; (got = recvfrom(socket_.get(), query.data(), query.size(), 0,
                                         reinterpret_cast<sockaddr*>(&asker), &size)) >= 0;) {
-    if (auto answer = server_.answer(book_, ByteView(query).first(got), fault_seed_)) {
+    if (auto answer = server_.answer(book_, own_, ByteView(query).first(got), fault_seed_)) {
       answers_.emplace(now + server_.state.settings.latency, std::pair(asker, *std::move(answer)));
     }
   }

@@ -20,6 +20,7 @@ class NameService {
 
  private:
   guest::NameBook book_;
+  GuestId own_;
   kernel::NameServer server_;
   uint64_t fault_seed_;
   FileDescriptor socket_;

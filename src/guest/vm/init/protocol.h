@@ -27,7 +27,8 @@ struct ServedNames {
   kernel::NameServer::State state;
   uint64_t seed = 0;
   uint64_t fault_seed = 0;  // Its own for each guest and boot.
-  SIMCLOCK_FIELDS(guests, state, seed, fault_seed)
+  GuestId own = 0;
+  SIMCLOCK_FIELDS(guests, state, seed, fault_seed, own)
 };
 
 struct KeptSectors {

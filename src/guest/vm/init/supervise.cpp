@@ -21,6 +21,7 @@
 #include "guest/vm/init/name_service.h"
 #include "guest/vm/init/proc_files.h"
 #include "guest/vm/linux/board/wire.h"
+#include "scenario/guest_paths.h"
 
 namespace simclock::vm {
 namespace {
@@ -144,6 +145,9 @@ class Supervisor {
   }
 
   void start(uint32_t process) {
+    if (scenario::starts_as_container(guest_, process) && last_pids_[process] != 0) {
+      renew_memory_mounts(guest_);
+    }
     const pid_t pid = last_pids_[process] = check_call(fork(), "fork");
     if (pid == 0) {
       const scenario::Process& wanted = guest_.processes[process];

@@ -141,12 +141,12 @@ Result<std::shared_ptr<Directory>> enter(Thread& thread, const std::shared_ptr<N
 }
 
 SyscallResult sys_chdir(Thread& thread, UserString path) {
-  thread.process().paths->working = TRY(enter(thread, TRY(find_node(thread, AT_FDCWD, path))));
+  thread.process().paths->work_in(TRY(enter(thread, TRY(find_node(thread, AT_FDCWD, path)))));
   return 0;
 }
 
 SyscallResult sys_fchdir(Thread& thread, int fd) {
-  thread.process().paths->working = TRY(enter(thread, TRY(node_of_any_descriptor(thread, fd))));
+  thread.process().paths->work_in(TRY(enter(thread, TRY(node_of_any_descriptor(thread, fd)))));
   return 0;
 }
 
@@ -164,7 +164,7 @@ SyscallResult sys_getcwd(Thread& thread, UserBytes buffer, size_t size) {
   if (paths.working->deleted()) {
     return Errno{ENOENT};
   }
-  std::string path = paths.working->path();
+  std::string path = paths.reach_working()->path();
   if (const std::string root = paths.root->path(); (path + "/").starts_with(root + "/")) {
     path = path == root ? "/" : path.substr(root.size());
   }

@@ -21,11 +21,6 @@ namespace {
 
 using guest::Sighting;
 
-uint64_t inode_of(const rootfs::Entry& entry) {
-  // Between the numbers that a guest counts out and those that follow from names.
-  return entry.links > 1 ? uint64_t{1} << 51 | entry.first_name : 0;
-}
-
 }  // namespace
 
 HostPath HostPath::root_of(GuestId guest) {
@@ -38,16 +33,39 @@ HostPath HostPath::root_of(GuestId guest) {
   return top;
 }
 
-const rootfs::Entry* HostPath::entry() const { return entry_ == kNoEntry ? nullptr : &image_index_of(guest_)[entry_]; }
+HostPath HostPath::mounted_from_image(GuestId guest, size_t mount) {
+  HostPath place(Source::kImage, "");
+  place.mount_ = mount + 1;
+  place.guest_ = guest;
+  place.entry_ = rootfs::Index::kRoot;
+  for (const auto& step :
+       std::filesystem::path(guest::world().scenario().guests[guest].mounts[mount].source).relative_path()) {
+    place = place / step.native();
+  }
+  return place;
+}
+
+const std::string& HostPath::image() const {
+  const scenario::Guest& guest = guest::world().scenario().guests[guest_];
+  return mount_ == 0 ? guest.image : guest.mounts[mount_ - 1].image;
+}
+
+uint64_t HostPath::inode_of(const rootfs::Entry& entry) const {
+  // Between the numbers that a guest counts out and those that follow from names. Each mount has its own copy.
+  return entry.links > 1 ? uint64_t{1} << 51 | uint64_t{mount_} << 32 | entry.first_name : 0;
+}
+
+const rootfs::Entry* HostPath::entry() const { return entry_ == kNoEntry ? nullptr : &image_index_of(image())[entry_]; }
 
 HostPath HostPath::operator/(std::string_view name) const {
   std::string path;
   path.reserve(path_.size() + 1 + name.size());
   path.append(path_).append("/").append(name);
   HostPath below(source_, std::move(path));
+  below.mount_ = mount_;
   below.guest_ = guest_;
   if (entry_ != kNoEntry) {
-    const rootfs::Index index = image_index_of(guest_);
+    const rootfs::Index index = image_index_of(image());
     const rootfs::Entry* found = index.find(index[entry_], name);
     below.entry_ = found != nullptr ? index.number_of(*found) : kNoEntry;
   }
@@ -146,7 +164,7 @@ Result<HostPath::Facts> HostPath::facts() const {
 
 Result<std::string> HostPath::link_target() const {
   if (in_image()) {
-    return std::string(image_index_of(guest_).target_of(*entry()));
+    return std::string(image_index_of(image()).target_of(*entry()));
   }
   return std::string(sight(Sighting::Kind::kLink, [this] {
     std::array<char, PATH_MAX> target;
@@ -202,7 +220,7 @@ std::string HostPath::read_listing() const {
 Result<std::vector<NameAndType>> HostPath::list() const {
   std::vector<NameAndType> names;
   if (in_image()) {
-    const rootfs::Index index = image_index_of(guest_);
+    const rootfs::Index index = image_index_of(image());
     for (const rootfs::Entry& each :
          entry_ == kNoEntry ? std::span<const rootfs::Entry>{} : index.entries_in(*entry())) {
       names.push_back({std::string(index.name_of(each)), each.mode & S_IFMT, inode_of(each)});
@@ -221,7 +239,7 @@ std::optional<ContentId> HostPath::sent_as() const {
 
 Result<HostFile> HostPath::contents() const {
   if (in_image()) {
-    return file_in_image_of(guest_, *entry());
+    return file_in_image_of(image(), *entry());
   }
   return HostFile::open(on_this_host(), bundled(), [this]() -> Result<uint64_t> {
     const uint64_t size = TRY(facts()).size;

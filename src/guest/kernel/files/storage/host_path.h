@@ -33,6 +33,8 @@ class HostPath {
   static HostPath bundle() { return {Source::kBundle, ""}; }
   // Its image, or else the host's tree.
   static HostPath root_of(GuestId guest);
+  // The source of one of its mounts that has `from_image`.
+  static HostPath mounted_from_image(GuestId guest, size_t mount);
   [[nodiscard]] HostPath operator/(std::string_view name) const;
   [[nodiscard]] bool on_host() const { return source_ == Source::kHost; }
   [[nodiscard]] bool bundled() const { return source_ == Source::kBundle; }
@@ -70,6 +72,8 @@ class HostPath {
   static constexpr uint32_t kNoEntry = ~uint32_t{0};
 
   HostPath(Source source, std::string path) : source_(source), path_(std::move(path)) {}
+  [[nodiscard]] const std::string& image() const;
+  [[nodiscard]] uint64_t inode_of(const rootfs::Entry& entry) const;
   // Null if the image has no such name.
   [[nodiscard]] const rootfs::Entry* entry() const;
   [[nodiscard]] std::string on_this_host() const;
@@ -87,7 +91,8 @@ class HostPath {
   [[nodiscard]] HostFile readable_contents() const;
 
   Source source_;
-  GuestId guest_ = 0;  // Whose image it is in, and its number there.
+  uint16_t mount_ = 0;  // From 1, if the image is that of one of the guest's mounts.
+  GuestId guest_ = 0;   // Whose image it is in, and its number there.
   uint32_t entry_ = kNoEntry;
   std::string path_;  // Empty, or starts with a slash.
 };

@@ -323,7 +323,7 @@ std::shared_ptr<Node> executable(const Subject& about) {
   return about.process.executable ? about.process.executable->node()->shared_from_this() : nullptr;
 }
 std::shared_ptr<Node> working_folder(const Subject& about) {
-  return about.process.paths ? about.process.paths->working : nullptr;
+  return about.process.paths ? about.process.paths->reach_working() : nullptr;
 }
 
 constexpr TableEntry kTable[] = {

@@ -75,7 +75,8 @@ std::shared_ptr<StoredDirectory> make_way(std::shared_ptr<StoredDirectory> folde
       const auto found = folder->entry(name);
       const bool exists = found && (*found)->is_folder();
       spec.mount = folder->mount();
-      folder = exists ? (*found)->shared_as<StoredDirectory>() : put_folder(*folder, name, spec);
+      folder = exists ? folder->volume().second_places.arrive_at(*found)->shared_as<StoredDirectory>()
+                      : put_folder(*folder, name, spec);
     }
   }
   return folder;
@@ -144,6 +145,10 @@ std::shared_ptr<Node> node_to_mount(Volume& volume, size_t index) {
   if (mount.kind == Kind::kBundled) {
     return load_bundled(root, mount.path, mount.source);
   }
+  if (mount.kind == Kind::kOfImage) {
+    const auto folder = load_host_node(root, mount.path, HostPath::mounted_from_image(volume.kernel().id(), index));
+    return folder ? *folder : std::make_shared<StoredDirectory>(folder_info(root, mount.path, {}));
+  }
   if (mount.kind != Kind::kWhatIsThere) {
     NodeInfo info = folder_info(root, mount.path,
                                 {mount.in_memory() ? mount_of_scenario(index) : Mount::kDisk, mount.permissions, true});
@@ -185,6 +190,7 @@ TreeLayout::TreeLayout(Volume& volume) : volume_(volume) {
 }
 
 void TreeLayout::renew_memory_mounts() {
+  volume_.second_places.ways = 0;
   // They are taken out first, since one on the disk may lie in one that is cleared.
   for (size_t index = mounted_.size(); index-- > 0;) {
     const std::shared_ptr<Node>& node = mounted_[index];
@@ -207,6 +213,7 @@ void TreeLayout::renew_memory_mounts() {
     memory_mounts_.push_back(put_folder_at<RunDirectory>(volume_, "/run", {Mount::kRun}));
   }
   put_mounts();
+  join_second_places();
   if (!are_files_on_disk_) {
     put_working_folder();
   }
@@ -245,6 +252,20 @@ void TreeLayout::put_mounts() {
     }
     if (mounts[index].in_memory()) {
       memory_mounts_.push_back(node->shared_as<StoredDirectory>());
+    }
+  }
+}
+
+void TreeLayout::join_second_places() {
+  const std::vector<scenario::GuestMount>& mounts = volume_.kernel().spec().mounts;
+  for (size_t index = 0; index < mounts.size(); ++index) {
+    if (mounts[index].kind != scenario::GuestMount::Kind::kSecondPlace) {
+      continue;
+    }
+    const auto found = find_stored_node({volume_.root(), volume_.root()}, mounts[index].source);
+    if (const std::shared_ptr<Node> node = found ? found : reach_folder(volume_, mounts[index].source, true)) {
+      mounted_[index]->restore_attributes({.mode = node->attributes().mode, .changed = host_file_time()});
+      volume_.second_places.join(*mounted_[index], node);
     }
   }
 }

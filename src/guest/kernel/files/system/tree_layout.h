@@ -25,6 +25,7 @@ class TreeLayout {
 
  private:
   void put_mounts();
+  void join_second_places();
   void put_working_folder();
 
   Volume& volume_;

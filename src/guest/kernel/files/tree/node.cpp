@@ -45,7 +45,8 @@ std::string Node::path_by(const NodeName& own) const {
     return own.text;
   }
   std::vector<std::string_view> names;
-  for (const NodeName* name = &own; name->parent; name = &name->parent->name_) {
+  for (const NodeName* name = &as_reached() == this ? &own : &as_reached().name_; name->parent;
+       name = &name->parent->as_reached().name_) {
     names.emplace_back(name->text);
   }
   std::string path;
@@ -122,6 +123,8 @@ bool Node::owned_by(const Credentials& who) const {
   return open_to_all_ || who.file_uid == 0 || who.file_uid == attributes_.uid;
 }
 
+const Node& Node::as_reached() const { return volume_.second_places.as_reached(*this); }
+
 void Node::make_mount_point(bool read_only) {
   is_mount_point_ = true;
   is_read_only_mount_ = read_only;
@@ -133,6 +136,7 @@ void Node::make_mount_point(bool read_only) {
 const Node* Node::mount_point() const {
   for (const Node* node = this; volume_.has_mount_points && node != nullptr && node->mount_ == mount_;
        node = node->parent().get()) {
+    node = &node->as_reached();
     if (node->is_mount_point_) {
       return node;
     }

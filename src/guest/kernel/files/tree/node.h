@@ -98,7 +98,9 @@ class Node : public std::enable_shared_from_this<Node> {
 
   // For the top of one of the guest's `mounts`.
   void make_mount_point(bool read_only);
-  [[nodiscard]] bool is_mount_point() const { return is_mount_point_; }
+  [[nodiscard]] bool is_mount_point() const { return as_reached().is_mount_point_; }
+  // As SecondPlaces has it.
+  [[nodiscard]] const Node& as_reached() const;
   // The top of the one that it lies in, if any.
   [[nodiscard]] const Node* mount_point() const;
   // EROFS if it lies in a mount that is read-only.

@@ -10,7 +10,9 @@
 namespace simclock::kernel {
 
 NodeFile::NodeFile(std::shared_ptr<Node> node, int flags)
-    : File(flags, std::move(node)), tellings_at_open_(backing_node()->volume().disk().failures_to_tell.tellings()) {
+    : File(flags, std::move(node)),
+      tellings_at_open_(backing_node()->volume().disk().failures_to_tell.tellings()),
+      ways_(backing_node()->volume().second_places.ways) {
   if (!backing_node()->is_folder()) {
     backing_node()->add_open_name(name_);
   }
@@ -29,10 +31,12 @@ std::shared_ptr<WriteFailures::Listener> NodeFile::listener_of(File* file) {
 }
 
 std::string NodeFile::link_text() const {
+  backing_node()->volume().second_places.ways = ways_;
   return name_.is_linked() ? backing_node()->shown_path_by(name_) : backing_node()->shown_path();
 }
 
 Node* NodeFile::node() {
+  backing_node()->volume().second_places.ways = ways_;
   if (name_.is_linked()) {
     backing_node()->place(name_);
   }

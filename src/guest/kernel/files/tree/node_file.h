@@ -5,7 +5,7 @@
 
 #include "guest/kernel/files/disk/write_failures.h"
 #include "guest/kernel/files/file.h"
-#include "guest/kernel/files/tree/node.h"
+#include "guest/kernel/files/tree/second_places.h"
 
 namespace simclock::kernel {
 
@@ -25,6 +25,7 @@ class NodeFile : public File {
  private:
   OpenName name_;  // Not for a folder, which has only one.
   uint64_t tellings_at_open_;
+  SecondPlaces::Ways ways_;
   std::shared_ptr<WriteFailures::Listener> listener_;  // From its first sync on.
 };
 

@@ -75,14 +75,14 @@ class Walk {
       return folder;
     }
     if (name == "..") {
-      return folder->parent();
+      return folder->as_reached().parent();
     }
     if (name.size() > NAME_MAX) {
       return Errno{ENAMETOOLONG};
     }
     Result<std::shared_ptr<Node>> found =
         process_ != nullptr ? folder->find(*process_, name) : static_cast<StoredDirectory&>(*folder).entry(name);
-    return found.is(ENOENT) ? Result<std::shared_ptr<Node>>(nullptr) : std::move(found);
+    return found.is(ENOENT) ? nullptr : folder->volume().second_places.arrive_at(TRY(std::move(found)));
   }
 
   const PathContext& paths_;
@@ -92,12 +92,22 @@ class Walk {
 
 Result<std::shared_ptr<Node>> node_of_descriptor(Process& process, int descriptor) {
   if (descriptor == AT_FDCWD) {
-    return process.paths->working;
+    return process.paths->reach_working();
   }
   return node_of(process.paths->root->volume(), TRY(process.descriptors->share_any(descriptor)));
 }
 
 }  // namespace
+
+void PathContext::work_in(std::shared_ptr<Directory> folder) {
+  working = std::move(folder);
+  ways = working->volume().second_places.ways;
+}
+
+const std::shared_ptr<Directory>& PathContext::reach_working() const {
+  working->volume().second_places.ways = ways;
+  return working;
+}
 
 std::shared_ptr<Node> find_stored_node(const PathContext& paths, std::string_view path) {
   const Result<Place> place = Walk(paths, nullptr).from(paths.working, path, LastLink::kFollow);

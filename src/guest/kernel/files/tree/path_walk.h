@@ -14,7 +14,13 @@ namespace simclock::kernel {
 struct PathContext {
   std::shared_ptr<Directory> root;
   std::shared_ptr<Directory> working;
+  SecondPlaces::Ways ways = 0;  // To the working folder.
   uint32_t umask = 022;
+
+  // For a folder that has just been reached.
+  void work_in(std::shared_ptr<Directory> folder);
+  // It then counts as reached in the way that it was entered.
+  [[nodiscard]] const std::shared_ptr<Directory>& reach_working() const;
 };
 
 // Where a path leads.

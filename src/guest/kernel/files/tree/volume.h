@@ -12,6 +12,7 @@
 #include "guest/kernel/files/tree/file_handles.h"
 #include "guest/kernel/files/tree/journal.h"
 #include "guest/kernel/files/tree/regular_file.h"
+#include "guest/kernel/files/tree/second_places.h"
 #include "guest/kernel/files/tree/stored_directory.h"
 #include "guest/kernel/files/tree/write_back.h"
 
@@ -45,6 +46,7 @@ class Volume final {
   std::shared_ptr<Node>& node_with_links(uint64_t inode) { return nodes_with_links_[inode]; }
   bool has_mount_points = false;
   bool has_read_only_mount = false;
+  SecondPlaces second_places;
 
   uint64_t next_inode_number() { return next_inode_++; }
   // For a node that is made now.

@@ -80,13 +80,14 @@ std::vector<Record> look_up_reversed(const guest::NameBook& book, const NameServ
 }
 
 // All are of one type.
-std::vector<Record> look_up(const guest::NameBook& book, const NameServer::State& state, const std::string& name) {
+std::vector<Record> look_up(const guest::NameBook& book, const NameServer::State& state, GuestId asker,
+                            const std::string& name) {
   const std::string folded = lower_case(name);
   if (folded.ends_with(kReverseZone)) {
     return look_up_reversed(book, state, folded.substr(0, folded.size() - kReverseZone.size()));
   }
   std::vector<Record> records;
-  for (const GuestId guest : book.find(name)) {
+  for (const GuestId guest : book.find(name, asker)) {
     records.push_back(address_record(state.address_of(book, guest)));
   }
   return folded == kLocalName ? std::vector{address_record(kLoopbackAddress)} : records;
@@ -102,7 +103,8 @@ void append_answer(Bytes& message, const Record& record) {
 
 }  // namespace
 
-std::optional<Bytes> NameServer::answer(const guest::NameBook& book, ByteView query, uint64_t fault_seed) {
+std::optional<Bytes> NameServer::answer(const guest::NameBook& book, GuestId asker, ByteView query,
+                                        uint64_t fault_seed) {
   if (query.size() < sizeof(HEADER) || load<HEADER>(query.data()).qr ||
       dice_.strikes(state.settings.loss, fault_seed)) {
     return std::nullopt;
@@ -115,7 +117,7 @@ std::optional<Bytes> NameServer::answer(const guest::NameBook& book, ByteView qu
     header.rcode = question ? ns_r_notimpl : ns_r_formerr;
   } else if (dice_.strikes(state.settings.errors, fault_seed)) {
     header.rcode = ns_r_servfail;
-  } else if (std::vector<Record> records = look_up(book, state, question->name); records.empty()) {
+  } else if (std::vector<Record> records = look_up(book, state, asker, question->name); records.empty()) {
     header.rcode = ns_r_nxdomain;
   } else if (question->type == records.front().type || question->type == ns_t_any) {
     // As Docker's does, it varies the order. Nothing serves TCP, so what does not fit a datagram is left out.

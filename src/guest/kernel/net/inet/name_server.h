@@ -36,7 +36,7 @@ class NameServer {
       : state(std::move(first)), random_(random), dice_(dice) {}
 
   // To be sent after the settings' latency. Gives nothing for a query that is lost, or a message that is none.
-  std::optional<Bytes> answer(const guest::NameBook& book, ByteView query, uint64_t fault_seed);
+  std::optional<Bytes> answer(const guest::NameBook& book, GuestId asker, ByteView query, uint64_t fault_seed);
 
   State state;
 

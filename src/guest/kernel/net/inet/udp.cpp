@@ -72,7 +72,7 @@ void UdpProtocol::deliver_to_group(int interface, const IpHeader& header, const 
 
 void UdpProtocol::answer_name_query(const Flow& flow, ByteView query) {
   if (const std::optional<Bytes> answer =
-          name_server_.answer(guest::world().names(), query, guest::world().scenario().fault_seed)) {
+          name_server_.answer(guest::world().names(), kernel_.id(), query, guest::world().scenario().fault_seed)) {
     Bytes datagram(sizeof(udphdr));
     append(datagram, *answer);
     write_udp_header(flow, datagram);
