@@ -184,7 +184,12 @@ ResultsFolder::ResultsFolder(const Story& story, const Epoch& epoch) {
 
 void ResultsFolder::write_summary(const std::string& status, Instant saved_until, const Totals& summed) {
   totals = summed;
-  nlohmann::json summary = status == "completed" ? event_account(SavedRun(path)) : nlohmann::json::object();
+  auto summary = nlohmann::json::object();
+  if (status == "completed") {
+    SavedRun run(path);
+    run.load_network();
+    summary = event_account(run);
+  }
   summary.update({{"status", status},
                   {"ended", status == "completed"},
                   {"virtual_seconds", std::chrono::duration<double>(saved_until - kStart).count()},
