@@ -144,6 +144,16 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [verdicts](verdicts.md): where checks run, drawn events, and shrinking.
 - [cheap-branches](cheap-branches.md): what many short runs from one state cost.
 
+## The redesigns of 0.10.0
+
+- [the-ledger-as-the-only-truth](the-ledger-as-the-only-truth.md): members, settings and custody, and which history prevails.
+- [receipts](receipts.md): what has to be shown before anything is called saved.
+- [after-a-failed-sync](after-a-failed-sync.md): why what reads well is not trusted.
+- [holding-packets](holding-packets.md): a packet's fate, at the instant and place where it happens.
+- [event-outcomes](event-outcomes.md): reporting what was applied.
+- [verdicts-from-evidence](verdicts-from-evidence.md), [verdicts-and-their-inputs](verdicts-and-their-inputs.md) and [lines-by-writer](lines-by-writer.md): what "passed" rests on.
+- [tests-changed-in-0.10.0](tests-changed-in-0.10.0.md): each test that changed, and whether it is as strict.
+
 ## Shelved work on top of 0.3.0
 
 - [cost-of-a-packet](cost-of-a-packet.md): twenty tries at a cheaper packet, and a way of measuring that lied.
@@ -163,6 +173,25 @@ The design rests on seven decisions. The first entry under each explains it, and
 
 [Performance](../docs/performance.md) says which targets are missed.
 
+Of the fixes in 0.10.0, worst first:
+
+- **The one storm** that draws every fault with every command was not built; each fix has seeded tests of its own. The outside check of detached runs is not committed.
+- **A snapshot of host0 from when its run had two hosts** still elects itself by the tie rule, and runs alone, even a stopped run, until it meets a later host. It takes nothing back.
+  An added host that `--cluster` omits is still used if it answers and the file is unchanged. `tells_of_spoilt_log` still reads an error's text. A late prune on a voter that is no clerk was only read.
+- **One trial of `shrink`** once got "Connection reset by peer" from its own new agent, under load. It did not come again in 833 runs, and is unexplained.
+- **Verdicts:** an `exec` audit past the end, or behind an unmet `when`, is counted as missed but fails no check. A checker's file outside the scenario's folder that changes in mid-study is seen only by the next `resume`.
+  A study does not print its runs' other warnings. `verify` passes a mid-run copy of a one-host run with a short tape, with a warning, and checks `saved_until_ns` against the second copy only for one host.
+- **Events:** if a pick finds nobody, the rest of the event happens, and it is reported as done in part. A link's steady loss and all jitter follow `seed`, not `fault_seed`.
+- **Guests, with no expected failure:** AVX-512 scatters and wild loads pass the fence; `MLOCK_ONFAULT` can exceed `memory`; a half-cached `read` under errors gives only `EIO`; a process's exit drops its AIO syncs;
+  `EVENTFD_ASYNC`, the core-dump bit, writes to code through `/proc/self/mem`, and `wrgsbase` under `measured` differ from Linux. Under `crash: torn`, an unsynced truncation and rewrite may mix old and new sectors.
+  LTP passes 797 of 1,185 and liburing 158 of 276, mostly for missing features, and not every difference was looked into. `db_stress` was not run. The drawn comparison with ext4 lacks failing syncs, mounts and images.
+- **Most of the README's older known issues** had no new attempt. One expected failure is not strict, `test_a_briefly_held_lock_limits_measured_threads`, since it passes on a loaded host.
+- **CPUs:** nothing has run on Intel, and AMX was only imitated. The journal's bugs of one kind of guest were not all tried on the other. corvid-wan was not run through a killed host.
+- **The network's model** ran on 1,000 networks of process guests, but 300 with VMs. The tables of TCP's accuracy were not measured again, and four rows still have more seeds than the rest.
+- **Compose and Shadow** were judged by their source, not run. The 258 public Compose files were not read again.
+- **Promises:** those that the manual's rewrite dropped are stated again only where the system keeps them. The manual's contradictions, the checks that 0.9.0 loosened, and the list of warnings that excuse a wrong result are left.
+- **Tests:** most new ones were looped 20 times under load and not idle, and those with VMs and of the network less often. The last fixes of the cluster, and the testers' own fixes, had no further tester.
+
 Of large state and faults:
 
 - **corvid-ceph on real hosts** needed a `window`, guests pinned to hosts, and its OSDs' files left out of the results. The balancer's plans for it are still uneven.
@@ -172,7 +201,7 @@ Of large state and faults:
 - **Replay** does not spread a lost share over several hosts or cores, nor work with up to four local hosts, nor serve a drain. Until the first checkpoint, relays take a tenth more CPU time than 0.6.0's.
 - **Two failures are unexplained,** and never came again after [the hang](bug-a-second-stand-in-held-back-its-clocks.md) was mended: one of a test of replays, whose output was lost, and one hung schedule.
 - **The code has not become smaller.** Room still has several thresholds. Rehearsals and the model in tests/cluster were measured, and earn their places.
- of the hosts takes the majority with it. A study cannot be detached, and a takeover reads all the logs and has not been timed.
+- A rack with half of the hosts takes the majority with it. A study cannot be detached, and a takeover reads all the logs and has not been timed.
 
 Of scale:
 
@@ -187,7 +216,7 @@ Of answers:
 - Each branch still starts an agent, for 0.3 s. One agent for a study is left to try.
 - The real Antithesis SDKs and Porcupine were tried by hand only, and the example has a checker of its own. `profile` of Rust was too.
 - `--from` starts at time 0 for a new `when`, `last_printed`, address or faster link. VMs cannot be saved or profiled, and report no assertions.
-- A check whose metric overlooks a client passes, with a warning. `profile` counts a function without loops as its caller, if it is called through a pointer.
+- `profile` counts a function without loops as its caller, if it is called through a pointer.
 
 Of speed, these designs are left to try:
 
@@ -205,9 +234,8 @@ Of speed, these designs are left to try:
 
 Of 0.7.0's work:
 
-- **The README's known issues.** Short spells of misses, and locks whose waiters count, had attempts that failed. A check before each store stopped wild ones,
-  but cost up to an eighth and left other guests in reach. No attempt was made to find an encoded key. A slow, finite walk in a free VM is a regression.
-- **Parity stays,** so the cluster's code grew. A plain `resume` on rolled-back disks repeats, and does not refill. A `resume` with no majority leaves `copies` as it
+- **The README's known issues.** Short spells of misses, and locks whose waiters count, had attempts that failed. A slow, finite walk in a free VM is a regression.
+- **Parity stays,** so the cluster's code grew. A plain `resume` on rolled-back disks repeats, and does not refill. A `resume` that finds every host empty leaves `copies` as it
   was. A `resume --as-new-run` that is killed leaves its folder on the hosts. From a host's fifth self-reported fault in a row, a run may need a `resume`.
   `seed_choice.cpp` has two checks that overlap.
 - **ext4** keeps the unsynced bytes of a page at which a file was truncated or extended, and a process guest does not: following it broke the promise that
@@ -226,44 +254,85 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 [those that are open](../README.md#known-issues). All the finders were models. A bug whose entry names none was found in the survey of
 0.3.0, by [a check of the promises](promise-checks.md), or by whoever was mending or trying to break the code around it.
 
+- [A `cp -al` backup went on changing with its run](bug-a-backup-of-hard-links-went-on-changing.md)
 - [A checkpoint that was still being written took the room that guests needed](bug-a-checkpoint-being-written-took-guests-room.md)
+- [A copy that was made in mid-run did not read](bug-a-copy-made-in-mid-run-did-not-read.md)
 - [A damaged last copy lost the run](bug-a-damaged-last-copy-lost-the-run.md)
+- [A deposed coordinator ended its successor's run](bug-a-deposed-coordinator-ended-its-successors-run.md)
+- [A deputy's results filled its host's disk](bug-a-deputys-results-filled-its-disk.md)
+- [A detached run that saves a state never ended](bug-a-detached-save-never-ended.md)
+- [A drain of the coordinator called the run over](bug-a-drain-of-the-coordinator-called-the-run-over.md)
 - [A drain of the coordinating host returned before the hand-over](bug-a-drain-returned-before-the-hand-over.md)
+- [A drained host was forgotten, and kept its checkpoint](bug-a-drained-host-was-forgotten-and-kept-its-checkpoint.md)
+- [A host that was drained while it hung woke as a member](bug-a-drained-host-woke-as-a-member.md)
 - [While no checkpoint fitted, a host that kept failing kept the run at its start](bug-a-failing-host-kept-the-run-at-its-start.md)
+- [A coordinator that one host still heard held up the run](bug-a-half-cut-coordinator-held-the-run.md)
+- [A drain or Ctrl-C in the last 100 ms hung the run](bug-a-held-worker-finished.md)
+- [A host could not be added again at a new address](bug-a-host-could-not-be-added-at-a-new-address.md)
+- [A host that was lost in its drain ended all saving](bug-a-host-lost-in-its-drain-ended-saving.md)
 - [While checkpoints did not fit, a host that had restarted was never taken back](bug-a-host-was-not-taken-back-without-a-checkpoint.md)
 - [A hung mount under a large file held a run's ending for good](bug-a-hung-mount-held-the-ending.md)
+- [A local host that was added again stayed drained](bug-a-local-host-that-was-added-again-stayed-drained.md)
 - [A copy with another log's frames was collected as the run's](bug-a-log-was-read-without-its-checksum.md)
 - [A relay's message of over 1 GiB killed its agent](bug-a-long-relay-message-killed-an-agent.md)
+- [A lost host that had been added could not be left out](bug-a-lost-added-host-could-not-be-left-out.md)
+- [A member at a drained host's address was ignored](bug-a-member-at-a-drained-address-was-ignored.md)
 - [A move could take a test's fault away](bug-a-move-took-a-tests-fault-away.md)
+- [A run failed at a needed host's fifth fault](bug-a-needed-host-was-not-awaited.md)
 - [A new run from time 0 forgot the logs that were left](bug-a-new-run-from-time-0-forgot-the-logs.md)
 - [With `cpu: measured` and `last_printed`, a crash failed the run](bug-a-pick-was-called-a-different-repeat.md)
+- [A power cut forgot a drain](bug-a-power-cut-forgot-a-drain.md)
 - [A rack that was cut off stopped a run for minutes](bug-a-rack-that-is-cut-off-stops-a-run-for-minutes.md)
+- [A resume without a majority changed the folder's cluster file](bug-a-refused-resume-changed-the-cluster-file.md)
+- [A refused resume stopped a detached run](bug-a-refused-resume-stopped-a-detached-run.md)
 - [A replay that was rehearsed gave two checkpoints one number](bug-a-rehearsed-replay-reused-a-checkpoints-number.md)
 - [A relay held any backlog in memory](bug-a-relay-held-any-backlog.md)
 - [A repair copied part of a growing log, and its keeper was left out](bug-a-repair-copied-a-growing-log.md)
 - [A repeat from time 0 removed the only way on](bug-a-repeat-removed-the-only-way-on.md)
+- [A restarted coordinator drained itself for ever](bug-a-restarted-coordinator-drained-itself-for-ever.md)
 - [Disks that lost only their last commit took back what was saved](bug-a-rollback-of-one-commit-went-unseen.md)
+- [A whole `collect` kept the failure of an earlier one](bug-a-second-collect-kept-a-false-loss.md)
 - [After two replays in a row, a run could stand still for ever](bug-a-second-stand-in-held-back-its-clocks.md)
 - [A Shadow host's processes with one `start_time` raced](bug-a-shadow-hosts-processes-raced.md)
+- [`--run ID/` wrecked a live run](bug-a-slash-after-an-id-wrecked-the-run.md)
+- [With `cpu: measured`, a slow results disk dropped records](bug-a-slow-results-disk-dropped-records.md)
+- [A staggered restart ended a detached run](bug-a-staggered-restart-ended-a-detached-run.md)
+- [A study kept runs whose sync had failed, and removed sound ones](bug-a-study-kept-runs-whose-sync-failed.md)
 - [A study that was moved with its scenario was refused](bug-a-study-that-moved-with-its-scenario-was-refused.md)
+- [A study's logs showed guests' output to every user](bug-a-studys-logs-were-public.md)
+- [A takeover forgot the settings, and the hosts' names and roles](bug-a-takeover-forgot-the-settings.md)
 - [The host's timer cleared a guest's ID flag](bug-a-tick-cleared-the-id-flag.md)
 - [A VM could not open its output to read as well](bug-a-vm-could-not-open-its-output-to-read.md)
 - [A VM's seccomp filter was told an address in the kernel](bug-a-vms-filter-gets-a-kernel-address.md)
 - [Records that were never saved bound the epochs after them](bug-abandoned-ending-becomes-the-result.md)
+- [`hosts add` of a host behind a firewall never returned](bug-adding-a-cut-off-host-never-returned.md)
 - [An addition to a study changed the hosts of its waiting runs](bug-addition-changed-the-hosts-of-waiting-runs.md)
 - [An agent aborted when a real-time signal killed its worker](bug-agent-aborts-on-a-real-time-signal.md)
 - [`resume` made two hosts of an agent that was listed twice](bug-agent-listed-twice.md)
 - [A local agent made a moved results folder again](bug-agent-made-a-moved-folder-again.md)
 - [AIO ignored `RWF_APPEND`, so records overwrote each other](bug-aio-ignored-rwf-append.md)
+- [A name reached the wrong service, or none](bug-alias-reached-wrong-service.md)
+- [Ctrl-C waited for a whole replay](bug-an-interrupt-waited-for-a-replay.md)
+- [An old disk and an empty one saved a second history](bug-an-old-disk-and-an-empty-one-saved-a-second-history.md)
 - [An unfinished run showed parts of rows, no events, or too late an end](bug-an-unfinished-run-showed-parts-of-rows.md)
 - [What a kernel answered by itself left before the work on it had passed](bug-answers-left-before-their-work.md)
+- [Any sync saved other files' names](bug-any-sync-saved-all-names.md)
 - [Gigabytes of messages of one size, and then of another, failed the run](bug-arena-kept-freed-blocks-for-one-size.md)
+- [Attach gave no backtrace](bug-attach-gave-no-backtrace.md)
+- [Attach hung after the hosts got new addresses](bug-attach-hung-after-hosts-got-new-addresses.md)
 - [AVX-512's registers were lost or ignored](bug-avx512-state-was-lost.md)
 - [Background traffic on a link that an event had changed differed after a restore](bug-background-after-a-restore.md)
+- [Background traffic queued again at each hop](bug-background-queued-again-at-each-hop.md)
 - [Background traffic gave wrong queues and losses](bug-background-queues-and-losses.md)
+- [Background traffic was not divided evenly among its paths](bug-background-was-divided-by-router.md)
 - [A guest's crash left the run `running` for ever](bug-backtrace-meets-a-closed-folder.md)
 - [A backup by hard links failed a live run's host, and then changed](bug-backup-failed-a-live-host.md)
+- [A change of `bandwidth` overwrote `upload`](bug-bandwidth-overwrote-upload.md)
+- [`recvmmsg` lost the bytes of a message that was not whole](bug-batch-dropped-a-partial-message.md)
 - [sendmmsg repeated bytes after a signal](bug-batch-repeats-bytes.md)
+- [`recvmmsg` made a reset stream look cleanly ended](bug-batch-swallowed-an-error.md)
+- [`recvmmsg`'s timeout hid a well-known hang](bug-batch-timeout-ended-a-wait.md)
+- [After a rack had been away, both copies fell back into the other](bug-both-copies-fell-back-into-one-rack.md)
 - [Both copies stayed on one machine after another machine's host was back](bug-both-copies-on-one-machine.md)
 - [A briefly held lock limited other cores only in part](bug-brief-lock-limited-little.md)
 - [A busy worker was taken for a cut link](bug-busy-worker-looked-like-a-cut.md)
@@ -272,8 +341,12 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [After a pause, a process made one more call before the signal of its own timer](bug-call-came-before-a-timer-in-a-pause.md)
 - [A call read mapped holes for which `/dev/shm` had no room](bug-calls-read-holes-that-had-no-room.md)
 - [A call got the bytes of a mapped page that the disk failed to read](bug-calls-read-pages-that-the-disk-cannot.md)
+- [A write that was reported as cancelled had landed](bug-cancelled-write-had-landed.md)
 - [The carry flag in a fault's frame depended on the neighbours](bug-carry-flag-depended-on-neighbours.md)
+- [Writes kept set-id bits, and two smaller differences](bug-changes-lacked-side-effects.md)
 - [Cheap checkpoints blinded the balancer](bug-cheap-checkpoints-blinded-the-balancer.md)
+- [A check passed although it had not heard from a client](bug-check-overlooked-a-client.md)
+- [A checker's children outlived simclock](bug-checker-outlived-simclock.md)
 - [The checker took a killed coordinator's last writes for a broken promise](bug-checker-took-a-ragged-end-for-a-fault.md)
 - [A checkpoint just after a fork could change the result](bug-checkpoint-finished-a-fork-early.md)
 - [A checkpoint took the room that guests' files needed](bug-checkpoint-takes-the-room-of-files.md)
@@ -284,16 +357,24 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A call on a cold mapping stayed slow after the disk had recovered](bug-cold-mapping-outlasted-a-slow-disk.md)
 - [`collect` changed a metric that an earlier release had saved](bug-collect-changed-an-earlier-releases-metric.md)
 - [`collect` counted copies that had rotted](bug-collect-counted-rotten-copies.md)
+- [`collect` called records gone that lay on hosts with another key](bug-collect-did-not-name-refusing-hosts.md)
 - [A `collect` that failed midway left a guest with part of its files](bug-collect-leaves-half-the-files.md)
+- [`collect` of a live run reported a lost ledger](bug-collect-of-a-live-run-reported-a-loss.md)
 - [`collect` removed what a user had put beside a guest's files](bug-collect-removed-a-users-files.md)
 - [Each `collect` set a guest's folder aside once more](bug-collect-set-a-folder-aside-again.md)
 - [`collect` called a ledger saved that only one host had](bug-collect-shows-an-uncommitted-ledger.md)
 - [`collect` waited for a silent host once for each large file](bug-collect-waits-for-each-file.md)
 - [The peer of a collected Unix socket was reset](bug-collected-socket-reset-its-peer.md)
+- [A check's command passed a folder that lacked a file](bug-command-judged-a-damaged-folder.md)
+- [Commands lost a run whose hosts had changed](bug-commands-lost-a-run-whose-hosts-had-changed.md)
+- [Env files gave other values than in Compose](bug-compose-env-files-differed.md)
+- [The events of a Compose file lost their dollar signs](bug-compose-events-lost-their-dollars.md)
+- [Five Compose keys differed from Docker in silence](bug-compose-keys-misread.md)
 - [One recovery left both copies of a pack on neighbours](bug-copies-on-neighbours.md)
 - [`core_at` changed the run](bug-core-at-changed-the-run.md)
 - [A core file made the host supply all of a program's shared memory](bug-core-file-fills-host.md)
 - [A corked TCP sender crawled once its guest's buffers were used up](bug-corked-sender-crawled-without-memory.md)
+- [The C++ SDK's assertions were never heard](bug-cpp-sdk-was-never-heard.md)
 - [A host that was cut off from one peer lost its vote](bug-cut-off-host-loses-its-vote.md)
 - [Damage late in a tape hid the start of a log](bug-damage-hid-the-start-of-a-log.md)
 - [An agent's data was open to every user, and it took a folder that another user owned](bug-data-folder-open-to-others.md)
@@ -301,36 +382,52 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A loop whose data grew again was charged late](bug-data-that-grows-again-is-charged-late.md)
 - [A blocked Unix datagram sender missed its wake-up](bug-datagram-sender-not-woken.md)
 - [With a kill to come, deleted files filled the host's disk](bug-deleted-files-filled-the-host.md)
+- [Deputies that killed their agents were tried for ever](bug-deputies-that-killed-their-agents-were-tried-for-ever.md)
 - [Descriptors in flight outlived a kill](bug-descriptors-in-flight-never-close.md)
+- [Detaching lost the run's id in silence](bug-detach-lost-the-id-in-silence.md)
 - [What root did in `/dev` outlived a `kill`](bug-dev-outlived-a-kill.md)
 - [`/dev/shm` had no size](bug-dev-shm-had-no-size.md)
 - [`diff` and the digest called two runs the same, although one had lost packets](bug-diff-missed-packets-that-a-guest-never-got.md)
 - [The digest had fates as they were first recorded, not as they ended](bug-digest-missed-final-fates.md)
+- [Opening a file into a ring's slot dropped its locks](bug-direct-open-dropped-locks.md)
+- [Sectors that were written directly survived as a hole](bug-direct-sectors-survived-as-a-hole.md)
+- [A direct read showed pages that the disk never took](bug-direct-transfers-saw-failed-pages.md)
 - [A disk that failed as the first workers started refused the run](bug-disk-fault-at-the-start-refused-the-run.md)
 - [A host that was told twice to hold wrote its checkpoint twice](bug-doubled-hold-rewrote-a-checkpoint.md)
 - [Code that could not be rewritten got the host's answers](bug-doubtful-code-saw-the-host.md)
 - [A change of `clock.drift` bent the waits for the disk and the uplink](bug-drift-bent-the-disk.md)
 - [Early write-back flooded the disk, and waiting for it returned at once](bug-early-write-back-flooded-the-disk.md)
+- [A changed verdict in the summary was believed](bug-edited-verdict-was-believed.md)
 - [Emptying old scratch files followed a link](bug-emptying-scratch-followed-a-link.md)
 - [A run was `ended` before its results were whole](bug-ended-before-the-results-were-whole.md)
 - [An endless walk over scattered pages is called stuck late](bug-endless-scattered-walk-is-called-stuck-late.md)
 - [Hosts whose disks were all equally slow were left out in turn](bug-equally-slow-disks-were-left-out-in-turn.md)
 - [The example of a cut-off etcd leader, and its test, assumed one round of election](bug-etcd-test-assumes-one-round.md)
 - [An even split failed a run whose coordinator reached every host](bug-even-split-runs-out-of-cuts.md)
+- [An event that found nothing to act on vanished, or was listed as done](bug-event-that-found-nothing-vanished.md)
 - [A throttled link and a slowed CPU outlasted their events](bug-events-outlasted-their-ends.md)
 - [Every host called one survivor at once](bug-every-host-called-one-at-once.md)
 - [Every waiter paid for one wake-up](bug-every-waiter-pays-for-a-wake-up.md)
 - [A fork that failed for lack of memory panicked a VM](bug-failed-fork-panicked-a-vm.md)
 - [One failed read deleted a host's vote and ledger](bug-failed-read-deleted-votes.md)
 - [A `resume` that failed could say that less was saved than its folder showed](bug-failed-resume-shows-more-than-is-saved.md)
+- [Failed runs did not come first in a study without checks](bug-failed-runs-were-not-first.md)
+- [A write that the disk had failed was in the file](bug-failed-writes-landed.md)
+- [A write that failed had moved its position, or emptied its pipe](bug-failed-writes-moved-positions.md)
 - [A run that was killed before its hosts knew it kept its folder](bug-false-start-kept-its-folder.md)
 - [A plain partition was reported as disks rolled back](bug-false-two-histories.md)
+- [A fault past `duration` was not counted as missed](bug-fault-past-duration-was-not-missed.md)
+- [`fault_seed` did not move failed syncs or look-ups](bug-fault-seed-did-not-move-errors.md)
 - [Faults on mapped files were nearly free](bug-faults-on-mapped-files-were-nearly-free.md)
+- [A wild store through a segment's base passed the fence](bug-fence-missed-segment-stores.md)
+- [The fence trapped each store of an ordinary loop](bug-fence-trapped-good-stores.md)
 - [Fences and flushes were nearly free](bug-fences-and-flushes-were-nearly-free.md)
 - [Metrics, tables and readers gave figures from part of their input](bug-figures-from-part.md)
 - [A scenario's files lose their permission bits](bug-files-lose-their-permission-bits.md)
 - [seccomp missed `restart_syscall`, the vsyscall page and `rdtsc`](bug-filters-missed-calls.md)
 - [A seccomp filter saw clock calls that Linux keeps in the vDSO](bug-filters-saw-calls-that-linux-keeps-in-the-vdso.md)
+- [A flag could set a default that no process took](bug-flag-set-an-unused-default.md)
+- [A folder that a service bound twice became two](bug-folder-bound-twice-split.md)
 - [A folder that a failed try had made was never synced into its parent](bug-folder-of-a-failed-try-was-never-synced.md)
 - [A guest received datagrams that nobody had sent](bug-fragments-of-two-datagrams-were-joined.md)
 - [Deleting or truncating a large cached file took no time](bug-freeing-cached-pages-was-free.md)
@@ -342,6 +439,8 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Waiters for a priority-inheritance condition were woken, not moved](bug-futex-waiters-were-woken-not-moved.md)
 - [Generated code under `cpu: free` got the host's random numbers](bug-generated-code-saw-the-host.md)
 - [A GML graph with node ids of 2^31 or more was refused](bug-gml-ids-had-32-bits.md)
+- [Data called `id` renamed a GraphML node](bug-graphml-data-renamed-nodes.md)
+- [Guests stayed on the spares](bug-guests-stayed-on-spares.md)
 - [A crash while a host was replaced could cost a majority](bug-half-replaced-host-costs-a-majority.md)
 - [`resume` and `collect` changed files that were hard links of results](bug-hard-links-changed-with-results.md)
 - [A write that was held up landed in the folder that had replaced its own](bug-held-up-write-reached-the-next-folder.md)
@@ -357,26 +456,40 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [No VM booted on a host that has /dev/sda](bug-host-with-sda-booted-no-vm.md)
 - [Ordinary settings of a host's memory failed a run, and the message blamed others](bug-hosts-address-settings-were-refused.md)
 - [Hosts whose CPUs or decoders differed shared a run unseen](bug-hosts-whose-cpus-differ.md)
+- [Hosts with different instruction sets counted as one kind](bug-hosts-with-other-instructions-were-one-kind.md)
 - [Hosts that had lacked a file were never tried again, yet counted as stand-ins](bug-hosts-without-guests-were-misjudged.md)
 - [A disk that hung as a checkpoint began kept the host's workers](bug-hung-checkpoint-folder-kept-workers.md)
 - [A host whose disk hung kept its workers after the run had left it](bug-hung-disk-keeps-its-workers.md)
 - [A disk that hung on a sent file held up a run's start for a minute](bug-hung-join-held-up-the-start.md)
 - [A read or write that hung was never noticed](bug-hung-reads-unnoticed.md)
 - [Idle connections without the key shut out those with it](bug-idle-connections-shut-out-the-key.md)
+- [Under a parent that ignored SIGCHLD, every command failed](bug-ignored-sigchld-failed-checks.md)
+- [An image with another name ran](bug-image-of-another-name-ran.md)
 - [The comparison with Linux failed on an incast, and the idle round trip's test was loose](bug-incast-compared-at-unequal-computing-time.md)
 - [Ordinary input was refused, or read as something else](bug-input-was-misread.md)
 - [Sequences that shared a descriptor got no read-ahead](bug-interleaved-reads-got-no-read-ahead.md)
+- [Ctrl-C made a study's starting run count as failed](bug-interrupt-failed-a-starting-run.md)
 - [Ctrl-C was ignored while hosts joined](bug-interrupts-ignored-while-hosts-join.md)
 - [A folder that was pruned meanwhile cut a host's inventory short](bug-inventory-cut-short.md)
+- [`io_destroy` dropped a sync in flight](bug-io-destroy-dropped-a-sync.md)
+- [Jitter brought packets faster than their link](bug-jitter-bunched-packets.md)
 - [A resumed guest answered its kept packets before the instant's other events](bug-kept-packets-beat-an-instants-events.md)
 - [The cluster's key reached the results](bug-key-reached-results.md)
 - [A kill's lost pages delayed the next start](bug-kill-delayed-the-next-start.md)
 - [A kill undid truncations that were saved, and kept attributes and room that were not](bug-kill-mishandled-sizes-attributes-and-room.md)
+- [A kill removed a link to a mounted file](bug-kill-removed-a-link-to-a-mounted-file.md)
+- [A guest that had lost power went on sending](bug-killed-guest-kept-sending.md)
+- [A VM that ended killed lost its mounted files from the results, and a loss only got a warning](bug-killed-vm-lost-mounted-files.md)
+- [A killed VM's kernel ran on, and tearing struck what was synced or never written](bug-killed-vm-ran-on.md)
 - [Going through memory paid for no bandwidth](bug-large-copies-were-cheaper-than-small-ones.md)
+- [A sum of large whole numbers was rounded](bug-large-sum-was-rounded.md)
 - [A host that was down as `resume` began was never taken back](bug-late-host-was-refused-for-good.md)
 - [`run` removed a run that had completed](bug-late-input-error-removed-a-run.md)
 - [An order that arrived late on an old connection deafened hosts, or ended the next coordinator](bug-late-orders-from-old-connections.md)
 - [After a restore, packets for a worker's own guests were handled late](bug-late-packets-after-a-restore.md)
+- [A later hint lost pages that had been written](bug-later-hint-lost-written-pages.md)
+- [Layers did not add up as the OCI specification says](bug-layers-unpacked-wrongly.md)
+- [A link that a cue had cut went on carrying](bug-link-cut-by-a-cue-went-on-carrying.md)
 - [Whether a link had a row could depend on the plan, if an event made it faster](bug-link-rows-depended-on-the-plan.md)
 - [Links' samples were up to a path's latency late](bug-link-samples-were-dated-wrongly.md)
 - [Links' totals were wrong after a recovery or a move](bug-link-totals-after-a-recovery.md)
@@ -384,6 +497,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [The links' figures missed a bottleneck at a guest](bug-links-miss-the-bottleneck.md)
 - [A lock between processes limited nothing on several cores](bug-lock-between-processes-limited-nothing.md)
 - [A lock limited nothing under `cpu: measured`](bug-lock-limited-nothing-when-measured.md)
+- [A guest could lock more of a file than its `memory`](bug-locked-files-exceeded-memory.md)
 - [`mlock` and `madvise` succeeded where Linux refuses](bug-locking-refuses-too-little.md)
 - [Locks did not reach other machines, and their errors passed for success](bug-locks-did-not-reach-other-machines.md)
 - [Locks on memory had no limit, and held nothing](bug-locks-held-nothing.md)
@@ -403,6 +517,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Losses that a host reported itself counted against no limit](bug-losses-without-limit.md)
 - [A lost `metrics.json` beside a wrong summary passed `verify`](bug-lost-metrics-file-passed-verify.md)
 - [Parity that a power cut took was never made again](bug-lost-parity-was-never-made-again.md)
+- [A ring's registered buffer in low memory gave EFAULT](bug-low-registered-buffers-gave-efault.md)
 - [A reader with `SO_RCVLOWAT` crawled once its guest's TCP memory was used up](bug-low-water-mark-crawled-without-memory.md)
 - [A flipped bit in an earlier release's manifest gave part of the run](bug-manifest-without-a-checksum.md)
 - [Losing a hundred hosts at once lost all the others too](bug-many-losses-at-once-lost-every-host.md)
@@ -414,33 +529,50 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [`cpu: measured` charged twice for a first touch](bug-measured-charged-first-touches-twice.md)
 - [`cpu: measured` charged for the simulator's own traps](bug-measured-charged-for-traps.md)
 - [Memory calls that cost the square of their size](bug-memory-calls-cost-the-square-of-their-size.md)
+- [A message missed the receiver that waited for it](bug-messages-missed-waiting-receivers.md)
 - [A metric read a number that a signal had cut short](bug-metric-cut-by-a-signal.md)
 - [A metric over 2^53 lost its last digits](bug-metric-lost-its-last-digits.md)
+- [A metric skipped lines with an empty group or a CRLF](bug-metric-skipped-lines.md)
 - [Misses in a short loop with a call were never charged](bug-misses-beside-a-call-were-free.md)
 - [A host that lacked a file which guests had used ended a recovery](bug-missing-program-ended-a-recovery.md)
+- [Mistyped quantities were read as others](bug-mistyped-quantities.md)
 - [`mlock` gave `EFAULT` where Linux gives `ENOMEM`](bug-mlock-gave-the-error-of-madvise.md)
 - [A modelled host said that it had finished pruning when it had not](bug-model-answered-before-it-had-pruned.md)
+- [A mount replaced a link that Docker follows](bug-mount-replaced-a-link.md)
 - [Code that `mremap` moved jumped astray](bug-moved-code-jumps-astray.md)
 - [A command whose folder was moved wrote into the next one at that path](bug-moved-folder-was-written-by-its-path.md)
+- [A moved study's unfinished run lost its checker](bug-moved-study-lost-its-checker.md)
 - [Over 2 GiB of output between two cuts aborted the worker](bug-much-output-in-one-round.md)
+- [An `Always` hid a `Sometimes` with the same message](bug-namesake-hid-a-sometimes.md)
 - [A guest lost its nested task flag at instants of real time](bug-nested-task-flag-was-lost.md)
 - [`resume --as-new-run` did not find the old run's large files](bug-new-run-lost-the-sent-files.md)
 - [nice starved threads on several cores](bug-nice-starves-on-several-cores.md)
+- [No VM started on a host with AMX](bug-no-vm-started-on-hosts-with-amx.md)
+- [`null` reached guests as text, and blank values became `null`](bug-null-was-read-as-text.md)
 - [`trace` of a result from 0.2.0 called packets lost that the guest had answered](bug-old-trace-got-false-drops.md)
 - [A file that was once mapped stayed in the host's memory](bug-once-mapped-file-stayed-in-memory.md)
 - [One host whose workers kept dying used up the run's tries](bug-one-bad-host-used-up-the-tries.md)
+- [One disk filled while the cluster had room](bug-one-disk-filled-while-others-had-room.md)
 - [One entry that could not be unpacked lost every guest's files](bug-one-entry-loses-all-files.md)
 - [One lost host filled the survivors' disks in turn, and the run failed for good](bug-one-lost-host-fills-the-other-disks.md)
+- [One old disk erased saved records](bug-one-old-disk-erased-saved-records.md)
 - [A host with another version of a program could end a recovery](bug-one-other-program-ended-a-recovery.md)
+- [Drains or losses left all copies in one rack, with no warning](bug-one-rack-was-left-without-a-warning.md)
 - [One VM's trouble lost every guest's files](bug-one-vm-lost-every-guests-files.md)
 - [Open MPI 5 and OpenSSH 10's server did not work](bug-open-mpi-5-and-openssh-10-do-not-work.md)
+- [A dependency with `required: false` held up its service](bug-optional-dependency-blocked-start.md)
 - [A missing file was also called an internal error](bug-other-version-was-called-an-internal-error.md)
 - [`collect` and `resume` cut sound output before they could replace it](bug-output-cut-before-replaced.md)
 - [An instruction of over 15 bytes raised `SIGILL` under `cpu: modelled`](bug-overlong-instruction-raises-sigill.md)
 - [Damage between a worker's write and the agent's checksum was committed as sound](bug-pack-damaged-before-its-checksum.md)
 - [Packets kept during a pause panicked a VM's kernel](bug-packets-after-a-pause-panicked-a-vm.md)
 - [The packets of a paused guest got their fate too early](bug-packets-of-a-paused-guest.md)
+- [A folder that was listed in pages lost names](bug-paged-listings-skipped-names.md)
+- [`PR_SET_PDEATHSIG` ignored threads](bug-parent-death-signal-ignored-threads.md)
 - [What `collect` showed of partly lost records lacked the last packets](bug-partial-collect-lacks-packets.md)
+- [A partition with an empty side was misreported both ways](bug-partition-with-an-empty-side.md)
+- [`pidfd_send_signal` sent a signal that Linux refuses](bug-pidfd-sent-a-refused-signal.md)
+- [A failure with pinned guests could not be repeated or shrunk](bug-pinned-guests-could-not-be-shrunk.md)
 - [Full pipes and Unix sockets exhausted a guest's kernel and failed the run](bug-pipes-and-unix-sockets-exhaust-arena.md)
 - [Plans did not know guests' sizes, so runs failed with no fault](bug-plans-do-not-know-guests-sizes.md)
 - [The tests' search for stray pointers raised false alarms](bug-pointer-scan-false-alarm.md)
@@ -448,58 +580,86 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Populating a private mapping's own pages took room in `/dev/shm`](bug-populating-own-pages-takes-room.md)
 - [PostgreSQL's scan seemed more than 1.7 times too quick](bug-postgresql-scan-is-too-quick.md)
 - [A thread paid for other work's cache misses](bug-prices-did-not-add-up.md)
+- [Pages of a private mapping read as zeros after a restore](bug-private-pages-read-zeros-after-a-restore.md)
 - [/proc/self/exe named another file after an upgrade](bug-proc-exe-is-only-a-path.md)
 - [/proc said that nobody waited for a core or a disk](bug-proc-said-that-nobody-waited.md)
 - [/proc said that the disk was idle](bug-proc-said-the-disk-was-idle.md)
+- [`/proc` gave a process the state of any of its threads](bug-process-state-was-any-threads.md)
+- [An off-CPU profile lacked most of the run queue's time](bug-profile-lacked-wake-ups.md)
 - [A profiler's signals all went to the main thread](bug-profiler-sampled-the-main-thread.md)
 - [A program behind a link was run as changed, if it changed before its first start](bug-program-behind-a-link-run-as-changed.md)
 - [A running program took the name of another of its links](bug-program-took-another-links-name.md)
 - [Progress went back after a power cut](bug-progress-went-back-after-a-power-cut.md)
+- [A change of a queue acted before its time](bug-queue-change-acted-early.md)
+- [A queued connection took its listener's later options](bug-queued-connection-took-later-options.md)
+- [Queued packets crossed a partition](bug-queued-packets-crossed-a-partition.md)
 - [A quiet UDP socket was refused beside a TCP upload](bug-quiet-socket-refused-beside-bulk.md)
 - [`no majority` hid why the hosts could not join](bug-reason-hid-why-hosts-were-refused.md)
+- [Some paths were 20% slower than Linux's, and an incast only seemed to be off](bug-receive-buffers-grew-unlike-linuxs.md)
 - [Records were called saved after a copy of their log had rotted](bug-records-are-saved-onto-a-rotten-log.md)
 - [A recovery named hosts twice, and members as lost](bug-recovery-named-members-as-lost.md)
+- [A refused call had changed its file](bug-refused-calls-changed-files.md)
 - [A refused command changed a study](bug-refused-command-changed-a-study.md)
 - [A refused command removed a folder that another was about to use](bug-refused-command-took-anothers-folder.md)
 - [Stalled connections timed out once a guest's TCP buffers held 3 GiB](bug-refused-data-ended-stalled-connections.md)
 - [A refused study left an empty folder](bug-refused-study-left-a-folder.md)
+- [A ring's registered buffers were kept by address](bug-registered-buffers-were-not-pinned.md)
 - [A run failed as `does not fit` while an old file was being removed](bug-removed-file-still-took-its-room.md)
+- [A renamed folder lacked its files in the results](bug-renamed-folder-was-empty-in-results.md)
 - [A repair that had no room to mend a log hung the run](bug-repair-without-room-to-mend-hung.md)
 - [`tcp.retransmits` left out the answer to a repeated SYN](bug-repeated-syn-ack-was-not-counted.md)
 - [A file that replaced another came back empty](bug-replaced-file-came-back-empty.md)
 - [A replaced host took its successor's number](bug-replaced-host-took-its-successors-seat.md)
+- [A working folder that the guest replaced was lost](bug-replaced-working-folder-was-lost.md)
 - [`report` hung when it could not write](bug-report-hung-when-it-could-not-write.md)
+- [`report` succeeded on damaged records](bug-report-passed-damaged-records.md)
+- [The report's peak wait ignored a change of bandwidth](bug-report-wait-ignored-events.md)
 - [A reset during a blocked write read as an orderly end](bug-reset-read-as-a-clean-end.md)
+- [A restart killed an `exec` and excused its death](bug-restart-excused-an-audit.md)
 - [The results' own files were not synced, and a `collect` that was cut short barred the next](bug-results-not-synced.md)
 - [Results were open to every user of the machine](bug-results-were-open-to-other-users.md)
 - [`resume` began a run again on hosts that had never voted in it](bug-resume-began-a-run-again-without-a-majority.md)
+- [A detached run's folder said so for too long](bug-resume-detach-succeeded-without-hosts.md)
 - [`resume` ignored the spares of its cluster file](bug-resume-ignored-its-spares.md)
 - [`resume` kept to the wrong hosts](bug-resume-kept-the-wrong-hosts.md)
 - [`resume` called a copy completed that had only part of the results](bug-resume-passed-off-a-torn-copy.md)
+- [`resume` trusted what a failed sync had left](bug-resume-trusted-a-failed-sync.md)
 - [A retired block led back to itself](bug-retired-block-led-to-itself.md)
 - [`tcp.retransmits` was a few more than the trace's retransmissions](bug-retransmits-and-the-trace-disagreed.md)
 - [A host that returned to a lone one gave up its checkpoint before it had the newer one](bug-returning-host-pruned-before-copying.md)
 - [Rewritten code missed later writes to its file](bug-rewritten-code-missed-later-writes.md)
+- [Three requests of a ring answered unlike Linux's](bug-rings-followed-the-plain-calls-too-closely.md)
+- [Rings took what Linux refuses](bug-rings-took-what-linux-refuses.md)
 - [After a rollback of the disks, a summary showed more than it called saved](bug-rolled-back-disks-lowered-the-saved-point.md)
 - [A rotten pack failed a run on two hosts, though the other copy was sound](bug-rotten-pack-of-two-hosts.md)
 - [Routers did not lower a packet's TTL](bug-routers-did-not-lower-a-ttl.md)
+- [Routers used a dead link after they had reconverged](bug-routes-used-a-dead-link.md)
 - [A running program's file could be opened for writing](bug-running-program-could-be-written.md)
 - [A profiler's samples after a clock read fell on the same few instructions](bug-samples-fell-on-whole-nanoseconds.md)
 - [One scan evicted the pages that were in use](bug-scan-evicted-the-hot-pages.md)
 - [The setup and the files sent apart were not kept as two sound copies](bug-scenario-files-had-one-copy.md)
 - [Scenarios and flags were silently misread](bug-scenarios-silently-misread.md)
 - [Python and Java aborted the worker before Linux 6.7](bug-sealed-copy-on-older-linux.md)
+- [A second command became arguments of the first](bug-second-command-became-arguments.md)
 - [A second link to a given file undid its synced changes](bug-second-link-undid-a-write.md)
 - [Each seek counted its file's blocks](bug-seeks-counted-a-files-blocks.md)
+- [A service kept its tmpfs over a restart, and its children after its end](bug-service-outlived-its-container.md)
 - [Ordinary settings of a host failed a run, or went unseen](bug-settings-of-a-host-failed-a-run.md)
+- [A comment in Shadow's `args` reached the program](bug-shadow-comment-became-arguments.md)
+- [A one-way edge of a Shadow graph was used backwards](bug-shadow-edge-used-backwards.md)
 - [Hosts on one node of a Shadow graph got another edge's latency and loss](bug-shadow-hosts-left-their-self-loop.md)
 - [A Shadow program with a name of 244 bytes failed its run at the end](bug-shadow-output-name-too-long.md)
 - [A Shadow study that named its own folder stopped](bug-shadow-study-sends-its-own-folder.md)
 - [Of two equally short paths in a Shadow graph, half of the flows took the lossy one](bug-shadow-ties-ignored-loss.md)
 - [Code in a shared mapping of a file got the host's answers](bug-shared-code-of-a-file-saw-the-host.md)
 - [Shared memory did not count against a control group's limit](bug-shared-memory-escaped-the-groups-limit.md)
+- [Guests' files got other names in the results, by placement](bug-short-names-clashed-between-guests.md)
 - [Short spells of misses were charged in part or not at all](bug-short-spells-of-misses-were-free.md)
 - [A short transfer through a shallow queue was 15% quicker or 17% slower than Linux's](bug-short-transfers-through-shallow-queues.md)
+- [A signal cut a ring's `MSG_WAITALL` short](bug-signal-cut-a-rings-request.md)
+- [SIGTERM between two coordinators skipped the drain](bug-sigterm-between-coordinators-skipped-the-drain.md)
+- [SIGTERM in a takeover never ended the agent](bug-sigterm-in-a-takeover-never-ended-the-agent.md)
+- [SIGTERM waited for a deposed coordinator](bug-sigterm-waited-for-a-deposed-coordinator.md)
 - [A silent host slowed `resume`, and a cut failed it](bug-silent-host-slowed-or-failed-resume.md)
 - [The clock ran on past a silent host without guests](bug-silent-host-without-guests.md)
 - [Alarms that were slow to arrive overflowed the worker's signal stack](bug-slow-alarms-overflowed-the-signal-stack.md)
@@ -512,14 +672,26 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Small incasts ran 1.6 times as fast as Linux's](bug-small-incasts-ran-too-fast.md)
 - [Some socket options were accepted and ignored](bug-socket-options-are-ignored.md)
 - [Scattered copies of up to 8 KiB were too cheap](bug-some-memory-work-is-too-cheap.md)
+- [An SBOM or a second build made a sound layout ambiguous](bug-sound-oci-index-refused.md)
+- [A layer with a sparse file or a long zstd window was refused](bug-sparse-file-refused.md)
 - [`cpu.speed` did not divide the time of processes that share a core](bug-speed-missed-shared-cores.md)
 - [A spinning thread was charged late or never](bug-spinning-thread-charged-late.md)
+- [Splicing into a packet pipe lost bytes](bug-splice-made-packets.md)
+- [A rebuilt image ran as its old build](bug-stale-image-ran.md)
 - [Stalled connections exhausted a guest's kernel and aborted its worker](bug-stalled-connections-exhaust-arena.md)
 - [A stalled tunnel, or `localhost` in a cluster file, hung a run](bug-stalled-tunnel-hung-a-run.md)
 - [One host whose workers always stalled held the run for ever longer](bug-stalling-host-held-the-run.md)
+- [A stand-in's skip overtook a packet between two other hosts](bug-stand-ins-skip-overtook-a-packet.md)
+- [A saved state outlived a change to a file that its guests had read](bug-state-outlived-a-changed-file.md)
+- [A saved state refused a later cut under background traffic](bug-state-refused-a-cut-under-background.md)
+- [A saved state refused a new check of assertions](bug-state-refused-an-assertion-check.md)
 - [A flood just under a core's limit stopped every thread](bug-steady-flood-stops-threads.md)
 - [A stepped branch did not wait for a cold mapped page](bug-stepped-branch-skipped-its-wait.md)
+- [Stop called a running run not running](bug-stop-called-a-running-run-not-running.md)
 - [A stop did not interrupt calls](bug-stop-did-not-interrupt-calls.md)
+- [A `stop` excused any death of a server](bug-stop-excused-a-crash.md)
+- [Stop waited for a run that had been resumed](bug-stop-waited-for-the-next-term.md)
+- [A stopped orphan was never hung up](bug-stopped-orphan-was-never-hung-up.md)
 - [A stopped process took wake-ups that were meant for others](bug-stopped-process-takes-wake-ups.md)
 - [Stores through a mapping left the file's times alone](bug-stores-left-the-files-times-alone.md)
 - [Stores through a mapping took no room in memory, and outran the disk](bug-stores-took-no-room-and-outran-the-disk.md)
@@ -528,6 +700,8 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A `rep` string paid only for its length](bug-strings-paid-for-no-bandwidth.md)
 - [A study gave runs one copy, or stopped, when hosts came and went](bug-study-and-its-hosts.md)
 - [A study deleted a run that had lost its summary, and replaced the user's own files](bug-study-deletes-files.md)
+- [A study passed without the assertions that it needed](bug-study-excused-missing-assertions.md)
+- [A study kept the verdicts of a checker that had been corrected](bug-study-mixed-two-checkers.md)
 - [One study's table mixed experiments](bug-study-mixes-experiments.md)
 - [A study's runs could read different versions of a host's file](bug-study-mixes-host-files.md)
 - [A study's runs could start different programs of one name](bug-study-name-means-another-program.md)
@@ -538,25 +712,39 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [`sync_file_range` reported no failed write](bug-sync-file-range-hid-failures.md)
 - [A guest's sync saved changes that it never wrote](bug-sync-saved-what-it-never-wrote.md)
 - [A sync chased other threads' writes, and stores to a mapping took no time to sync](bug-sync-took-the-wrong-time.md)
+- [Syncs that overlapped or failed lost what ext4 keeps](bug-syncs-forgot-what-they-had-not-saved.md)
 - [A study's table showed the noise of a mean](bug-table-showed-the-noise-of-a-mean.md)
 - [TCP was slower than Linux's on short paths with loss, and under reordering](bug-tcp-slow-on-short-or-reordering-paths.md)
 - [TCP's timers ignored `clock.drift`](bug-tcp-timers-ignored-drift.md)
 - [Tests shared the folder that pytest was started in](bug-tests-shared-the-folder-they-were-started-in.md)
 - [Tests failed, or passed without their fault, when a run ended before it](bug-tests-whose-runs-end-before-the-fault.md)
+- [The cluster's key reached guests through variables, and in encoded forms](bug-the-key-reached-guests-by-other-routes.md)
 - [A given file vanished, a populated mapping was no copy, and a failed bind lost data](bug-three-silent-differences.md)
 - [Three small errors in `logs` and studies](bug-three-small-errors-in-logs-and-studies.md)
+- [With `copies: 3`, three voters saved on two disks after a cut](bug-three-voters-saved-on-two.md)
 - [Tight disks cost more speed and checkpoints than they needed](bug-tight-disks-cost-speed-and-checkpoints.md)
+- [A peek that timed out hid its bytes](bug-timed-out-peek-hid-its-bytes.md)
 - [A deleted timer's signal killed the program after an exec](bug-timer-signal-outlives-exec.md)
+- [A tiny bandwidth held a link long after its event](bug-tiny-bandwidth-outlasted-its-event.md)
 - [Translated code changed a program's flags, and the word that `ret N` pops](bug-translated-code-changed-flags.md)
 - [A program can tell that it was translated](bug-translation-shows.md)
 - [A link that was turned before its program's first start ran the new program](bug-turned-link-runs-another-program.md)
 - [The summary claimed two copies too soon](bug-two-copies-were-claimed-too-soon.md)
+- [Two processes' output was spliced into numbers that nobody printed](bug-two-processes-spliced-a-metric.md)
+- [An assertion's report without its newline was dropped](bug-unfinished-report-was-dropped.md)
+- [A host that could not run a guest was found only when its workers died](bug-unfit-hosts-failed-in-the-run.md)
+- [`--until` could lie before the state of `--from`](bug-until-before-the-state.md)
 - [An uplink's figures counted drops that the trace gave to a partition](bug-uplink-counted-a-partitions-drops.md)
 - [A VM's urgent data was read in line, and three other options misled](bug-urgent-data-was-read-in-line.md)
+- [`--vary` changed or ignored its values](bug-vary-changed-its-values.md)
 - [Verdicts that looked better than the run](bug-verdicts-looked-better-than-the-run.md)
+- [`verify` failed a run whose second copy was made after its end](bug-verify-failed-a-late-second-copy.md)
 - [A `resume` that reached no host made `verify` fail](bug-verify-fails-after-a-resume-without-hosts.md)
 - [`verify` failed sound runs that had not ended](bug-verify-fails-unfinished-runs.md)
+- [`verify` passed a summary that its records belie](bug-verify-passed-a-changed-summary.md)
 - [Views of a run misled, though its records were right](bug-views-of-a-run-misled.md)
+- [A VM could not reach some addresses, and was not told of others](bug-vm-addresses-differed.md)
+- [Each boot of a VM reset the mode and owner of its own folders](bug-vm-boot-undid-a-synced-mode.md)
 - [A VM on a slow disk booted into the run](bug-vm-booted-into-the-run.md)
 - [After a pause, a VM's program made one more call before its alarm's handler](bug-vm-call-came-before-an-alarm-in-a-pause.md)
 - [A VM charged its pause to the thread that was running](bug-vm-charged-a-pause-to-a-thread.md)
@@ -570,12 +758,14 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [`rdtsc` with a prefix was a `SIGSEGV` in a VM](bug-vm-faulted-on-a-prefixed-rdtsc.md)
 - [A VM's signal handlers were told of an earlier fault](bug-vm-handlers-were-told-of-an-earlier-fault.md)
 - [A VM's programs had only 512 GiB of address space](bug-vm-has-too-few-addresses.md)
+- [A polling io_uring stopped a VM's clock](bug-vm-hung-on-a-polling-ring.md)
 - [A VM accepted `disk.writeback` and ignored it](bug-vm-ignored-disk-writeback.md)
 - [A VM's program kept pages that it had replaced](bug-vm-kept-pages-that-were-replaced.md)
 - [A VM's kernel spun for ever, waiting for a program that it had killed](bug-vm-kernel-spun-for-a-killed-program.md)
 - [A VM's kernel worked for free](bug-vm-kernel-worked-for-free.md)
 - [A VM that ran out of memory could kill all its programs and panic](bug-vm-killed-too-many-for-memory.md)
 - [A VM's long `rep` string held off signals](bug-vm-long-string-held-off-signals.md)
+- [A VM lost an `O_DSYNC` write that lay below an unsynced one](bug-vm-lost-a-synchronous-write.md)
 - [A VM with no memory free lost an order, and its programs never ran again](bug-vm-lost-an-order-for-lack-of-memory.md)
 - [A VM lost signals that had waited through a pause](bug-vm-lost-signals-kept-through-a-pause.md)
 - [A VM lost the last x87 address on a busy host](bug-vm-lost-the-x87-address-on-a-busy-host.md)
@@ -605,13 +795,16 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A VM whose system calls were slow was called stuck](bug-vm-with-slow-calls-was-called-stuck.md)
 - [A VM accepted `disk.writeback: 30s` and lost older writes](bug-vm-writes-back-later-than-asked.md)
 - [A VM's lazy binding lost half of an AVX-512 argument](bug-vm-xrstor-cleared-avx-512.md)
+- [A volume began with the wrong files](bug-volume-began-wrongly.md)
 - [Calls to the vsyscall page failed in a VM](bug-vsyscall-failed-in-a-vm.md)
+- [A call that waited went on with another file](bug-waiting-calls-went-on-with-another-file.md)
 - [Some waits for a store to reach memory were free](bug-waits-for-memory-were-free.md)
 - [A run or a command waited for minutes](bug-waits-without-end.md)
 - [A shared warm-up could hold another run's link event](bug-warm-up-holds-another-runs-event.md)
 - [A warm-up kept the room that its runs' files needed](bug-warm-up-keeps-the-room-of-files.md)
 - [The way to the results was misread, and not all of it was synced](bug-way-to-the-results.md)
 - [An event with `when`, and the same with `at`, gave two digests](bug-when-and-at-gave-two-digests.md)
+- [A wild store changed another guest in silence](bug-wild-stores-changed-other-guests.md)
 - [A woken thread waited beside idle cores](bug-woken-thread-waits-beside-idle-cores.md)
 - [Faults on forked and shared pages were free](bug-work-on-many-pages-is-free.md)
 - [New workers raced the removal of the last ones' files](bug-workers-raced-the-removal-of-old-files.md)
@@ -624,4 +817,5 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Writes never waited behind a sync](bug-writes-never-waited-for-a-sync.md)
 - [Guests were told wrong facts about files](bug-wrong-facts-about-files.md)
 - [A host that got only small packets held the run again and again](bug-wrong-mtu-held-the-run.md)
+- [Lazy binding zeroed AVX-512 registers, and crashed on RHEL 10's C library](bug-xrstor-and-the-loader-disagreed.md)
 - [The ZooKeeper example seldom ended with another digest](bug-zookeeper-seldom-has-another-digest.md)
