@@ -152,6 +152,7 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [holding-packets](holding-packets.md): a packet's fate, at the instant and place where it happens.
 - [event-outcomes](event-outcomes.md): reporting what was applied.
 - [verdicts-from-evidence](verdicts-from-evidence.md), [verdicts-and-their-inputs](verdicts-and-their-inputs.md) and [lines-by-writer](lines-by-writer.md): what "passed" rests on.
+- [services-as-containers](services-as-containers.md): what a Compose service needs beyond a guest.
 - [tests-changed-in-0.10.0](tests-changed-in-0.10.0.md): each test that changed, and whether it is as strict.
 
 ## Shelved work on top of 0.3.0
@@ -180,7 +181,8 @@ Of the fixes in 0.10.0, worst first:
   An added host that `--cluster` omits is still used if it answers and the file is unchanged. `tells_of_spoilt_log` still reads an error's text. A late prune on a voter that is no clerk was only read.
 - **One trial of `shrink`** once got "Connection reset by peer" from its own new agent, under load. It did not come again in 833 runs, and is unexplained.
 - **Verdicts:** an `exec` audit past the end, or behind an unmet `when`, is counted as missed but fails no check. A checker's file outside the scenario's folder that changes in mid-study is seen only by the next `resume`.
-  A study does not print its runs' other warnings. `verify` passes a mid-run copy of a one-host run with a short tape, with a warning, and checks `saved_until_ns` against the second copy only for one host.
+  A study does not print its runs' other warnings, and does not go on once a host's folder that its guests listed has a new name. A check whose `from` names a silent server
+  fails if that has only `expect: warn` or `any`. `verify` passes a mid-run copy of a one-host run with a short tape, with a warning, and checks `saved_until_ns` against the second copy only for one host.
 - **Events:** if a pick finds nobody, the rest of the event happens, and it is reported as done in part. A link's steady loss and all jitter follow `seed`, not `fault_seed`.
 - **Guests, with no expected failure:** AVX-512 scatters and wild loads pass the fence; `MLOCK_ONFAULT` can exceed `memory`; a half-cached `read` under errors gives only `EIO`; a process's exit drops its AIO syncs;
   `EVENTFD_ASYNC`, the core-dump bit, writes to code through `/proc/self/mem`, and `wrgsbase` under `measured` differ from Linux. Under `crash: torn`, an unsynced truncation and rewrite may mix old and new sectors.
@@ -546,6 +548,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [An `Always` hid a `Sometimes` with the same message](bug-namesake-hid-a-sometimes.md)
 - [A guest lost its nested task flag at instants of real time](bug-nested-task-flag-was-lost.md)
 - [`resume --as-new-run` did not find the old run's large files](bug-new-run-lost-the-sent-files.md)
+- [The new verdicts misjudged three cases](bug-new-verdicts-misjudged-three-cases.md)
 - [nice starved threads on several cores](bug-nice-starves-on-several-cores.md)
 - [No VM started on a host with AMX](bug-no-vm-started-on-hosts-with-amx.md)
 - [`null` reached guests as text, and blank values became `null`](bug-null-was-read-as-text.md)

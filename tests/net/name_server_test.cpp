@@ -20,7 +20,7 @@ class NameServerTest : public ::testing::Test {
   }
 
   std::string ask(const char* name, int type) {
-    const Bytes reply = server_.answer(book_, query(name, type), 1).value_or(Bytes{});
+    const Bytes reply = server_.answer(book_, 0, query(name, type), 1).value_or(Bytes{});
     ns_msg message;
     ns_rr record;
     if (ns_initparse(reply.data(), static_cast<int>(reply.size()), &message) != 0) {
@@ -72,7 +72,7 @@ TEST_F(NameServerTest, GivesAsManyOfASharedNamesAddressesAsFit) {
   for (uint32_t guest = 0; guest < 600; ++guest) {
     guests.push_back({{"db" + std::to_string(guest), "db"}, {{0x0a000001 + guest}}});
   }
-  const Bytes reply = server_.answer(guest::NameBook(guests), query("db", ns_t_a), 1).value_or(Bytes{});
+  const Bytes reply = server_.answer(guest::NameBook(guests), 0, query("db", ns_t_a), 1).value_or(Bytes{});
   ns_msg message;
   ASSERT_EQ(ns_initparse(reply.data(), static_cast<int>(reply.size()), &message), 0);
   EXPECT_LE(reply.size(), NS_PACKETSZ);
@@ -82,7 +82,7 @@ TEST_F(NameServerTest, GivesAsManyOfASharedNamesAddressesAsFit) {
 TEST_F(NameServerTest, ACutQuestionGetsAFormatError) {
   const Bytes whole = query("db0", ns_t_a);
   for (size_t size = 0; size < whole.size(); ++size) {
-    const std::optional<Bytes> reply = server_.answer(book_, ByteView(whole).first(size), 1);
+    const std::optional<Bytes> reply = server_.answer(book_, 0, ByteView(whole).first(size), 1);
     ASSERT_EQ(reply.has_value(), size >= sizeof(HEADER));
     EXPECT_TRUE(!reply || load<HEADER>(reply->data()).rcode == ns_r_formerr);
   }

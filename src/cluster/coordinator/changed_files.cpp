@@ -27,12 +27,17 @@ Fingerprints ask(const AddressBook& address_book, HostId host, const Inquiry& in
   return {};
 }
 
+ChangedFile changed_everywhere(const std::string& question) {
+  const std::string path = question.substr(1);
+  return {.path = path, .is_listing = question == guest::question_about(guest::Sighting::Kind::kListing, path)};
+}
+
 }  // namespace
 
 std::optional<ChangedFile> find_changed_file(const Fingerprints& answers, int64_t epoch_seconds) {
   for (const std::string& question : questions_in(answers)) {
     if (guest::hash_of_answer(question, epoch_seconds) != answers.at(question)) {
-      return ChangedFile{question.substr(1)};
+      return changed_everywhere(question);
     }
   }
   return std::nullopt;
@@ -52,7 +57,7 @@ std::optional<ChangedFile> find_changed_file(const Fingerprints& answers, int64_
     const size_t unchanged =
         std::ranges::count_if(replies, [&](Fingerprints& reply) { return reply[question] == answers.at(question); });
     if (unchanged == 0) {
-      return ChangedFile{question.substr(1)};
+      return changed_everywhere(question);
     }
     if (unchanged < replies.size() && !changed) {
       changed = {question.substr(1), false};

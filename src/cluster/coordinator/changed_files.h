@@ -13,6 +13,7 @@ namespace simclock::cluster {
 struct ChangedFile {
   std::string path;
   bool is_everywhere = true;  // No host that has answered has it as it was.
+  bool is_listing = false;    // It is a folder, and its names have changed.
 };
 
 // `answers` are as OtherRuns takes them. The first looks on this machine.

@@ -206,7 +206,8 @@ class SavedState {
     }
     if (const auto changed = find_changed_file(answers, setup.scenario.epoch_seconds, hosts,
                                                setup.hosts - setup.settings.spares.size())) {
-      insist(!changed->is_everywhere, changed->path + " has changed since it was saved");
+      // The state itself may be the new name in a folder, so such a run begins at time 0.
+      insist(!changed->is_everywhere || changed->is_listing, changed->path + " has changed since it was saved");
       throw std::runtime_error(changed->path + " is not on every host as its guests found it");
     }
   }

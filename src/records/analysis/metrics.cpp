@@ -58,6 +58,7 @@ class Gauge {
       if (!(counts ? RE2::PartialMatch(line, *pattern_) : RE2::PartialMatch(line, *pattern_, &group))) {
         return;
       }
+      ++matches_[lines.guest];
       basis_.heard[lines.guest].insert(lines.process);
       if (counts) {
         values_.emplace_back();
@@ -72,6 +73,12 @@ class Gauge {
   }
 
   void note_long_line(GuestId guest, const std::string& name) { long_line_of_ = reads_[guest] ? name : long_line_of_; }
+
+  // Nothing tells whether two processes meant to write one line between them, so such a line is left out, but not in
+  // silence. `as_filed` has read the guest's lines as its files have them.
+  void compare_with(Gauge& as_filed, GuestId guest, const std::string& name) {
+    joint_line_of_ = as_filed.matches_[guest] > matches_[guest] ? name : joint_line_of_;
+  }
 
   void report(Measurements& measurements) {
     const long double exact = reduce();
@@ -93,6 +100,11 @@ class Gauge {
       basis_.omission = measurements.warnings.emplace_back(
           fmt::format("the metric {} leaves out a line that {} never finished, whose number may be cut short",
                       metric_->name, cut_line_of_));
+    }
+    if (!joint_line_of_.empty()) {
+      basis_.omission = measurements.warnings.emplace_back(
+          fmt::format("the metric {} leaves out a line that two processes of {} wrote between them", metric_->name,
+                      joint_line_of_));
     }
     if (!long_line_of_.empty()) {
       basis_.omission = measurements.warnings.emplace_back(
@@ -193,7 +205,31 @@ class Gauge {
   std::string misread_;
   std::string cut_line_of_;
   std::string long_line_of_;
+  std::string joint_line_of_;
+  std::map<GuestId, uint64_t> matches_;
 };
+
+void look_for_joint_lines(const SavedRun& run, const std::vector<Metric>& metrics, const std::set<GuestId>& guests,
+                          std::vector<Gauge>& gauges) {
+  std::vector<Gauge> as_filed;
+  as_filed.reserve(metrics.size());
+  for (const Metric& metric : metrics) {
+    as_filed.emplace_back(metric, run.guest_count());
+  }
+  LogMerger(run, {}, false, [&](const LogLines& lines) {
+    if (!guests.contains(lines.guest)) {
+      return;
+    }
+    for (Gauge& gauge : as_filed) {
+      gauge.read(lines, false, run.name_of(lines.guest));
+    }
+  }).read_all();
+  for (size_t index = 0; index < gauges.size(); ++index) {
+    for (const GuestId guest : guests) {
+      gauges[index].compare_with(as_filed[index], guest, run.name_of(guest));
+    }
+  }
+}
 
 }  // namespace
 
@@ -210,7 +246,11 @@ Measurements measure(const std::vector<Metric>& metrics, const std::filesystem::
     gauges.emplace_back(metric, run.guest_count());
   }
   std::set<std::tuple<GuestId, guest::OutputStream, uint64_t>> in_long_line;
+  std::set<GuestId> interleaved;
   LogMerger merger(run, {}, false, [&](LogLines lines) {
+    if (lines.strand > 0) {
+      interleaved.insert(lines.guest);
+    }
     const bool began_earlier = in_long_line.erase({lines.guest, lines.stream, lines.strand}) > 0;
     const bool goes_on = lines.ending == LogLines::Ending::kLength;
     if (goes_on) {
@@ -235,6 +275,9 @@ Measurements measure(const std::vector<Metric>& metrics, const std::filesystem::
   merger.longest_line = kLongestLine;
   merger.keeps_writers_apart = true;
   merger.read_all();
+  if (!interleaved.empty()) {
+    look_for_joint_lines(run, metrics, interleaved, gauges);
+  }
   Measurements measurements;
   for (Gauge& gauge : gauges) {
     gauge.report(measurements);

@@ -66,7 +66,11 @@ std::optional<std::string> Witnesses::find_missing(const std::vector<GuestId>& g
   for (const GuestId id : guests.empty() ? all : guests) {
     const scenario::Guest& guest = scenario_.guests[id];
     const std::set<uint32_t> spoke = heard.contains(id) ? heard.at(id) : std::set<uint32_t>{};
-    const bool is_silent_client = spoke.empty() && (guests.empty() ? clients.contains(guest.group) : !clients.empty());
+    const bool serves = std::ranges::any_of(guest.processes, [](const scenario::Process& process) {
+      return process.role == Role::kRun && process.expect.kind == scenario::Expectation::Kind::kRunning;
+    });
+    const bool is_silent_client =
+        spoke.empty() && (guests.empty() || serves ? clients.contains(guest.group) : !clients.empty());
     for (uint32_t index = 0; index < guest.processes.size() && !spoke.contains(events::kUnknownProcess); ++index) {
       const scenario::Process& process = guest.processes[index];
       const bool was_due =

@@ -1,6 +1,5 @@
-"""Verdicts and saved states that are still wrong. Each test first shows that it is right without the trigger."""
+"""Verdicts and saved states where two features meet. Each test first runs without its trigger."""
 
-from support.open_bugs import on_the_way, open_bug
 from support.printing import shell
 
 
@@ -14,42 +13,34 @@ def counting(guests, *events, **metric):
     }
 
 
-@open_bug("a line that an older child finishes is read as two, and neither matches")
 def test_a_line_that_an_older_child_finishes_is_not_lost(simclock):
-    with on_the_way():
-        simclock.run(counting({"c": shell("echo lost=0; printf lost=; (sleep 1; echo 7) & wait")}), status=1)
+    simclock.run(counting({"c": shell("echo lost=0; printf lost=; (sleep 1; echo 7) & wait")}), status=1)
     simclock.run(counting({"c": shell("echo lost=0; (sleep 1; echo 7) & printf lost=; wait")}), status=1)
 
 
-@open_bug("a check does not miss an `exec` that never began")
 def test_an_audit_of_a_guest_that_is_off_fails_the_check(simclock):
     def scenario(at):
         guests = {"db": shell("sleep 99", expect="running"), "c": shell("sleep 5")}
         audit = {"at": at, "exec": "db", "command": "echo lost=7"}
         return counting(guests, {"at": "1s", "kill": "db", "for": "2s"}, audit, reduce="count")
 
-    with on_the_way():
-        simclock.run(scenario("4s"), status=1)
+    simclock.run(scenario("4s"), status=1)
     simclock.run(scenario("2s"), status=1)
 
 
-@open_bug("a server's helper is taken for a client that never reported")
 def test_a_servers_helper_need_not_report(simclock):
     def scenario(expect):
         db = {"run": [{"command": "sleep 99", "expect": each} for each in ("running", expect)]}
         return counting({"c": shell("echo lost=0"), "db": db}, **{"from": ["c", "db"]})
 
-    with on_the_way():
-        simclock.run(scenario("running"))
+    simclock.run(scenario("running"))
     simclock.run(scenario("any"))
 
 
-@open_bug("saving a state changes the folder that Python has listed")
 def test_a_state_may_lie_beside_a_python_script_of_the_host(simclock, shared):
     (shared / "p.py").write_text("import json, time; time.sleep(3)")
     scenario = {"duration": "9s", "guests": {"c": {"run": ["/usr/bin/python3", str(shared / "p.py")]}}}
-    with on_the_way():
-        simclock.run(scenario, until="2s", save="state")
-        simclock.run(scenario, **{"from": "state"})
-        simclock.run(scenario, until="2s", save=str(shared / "state"))
+    simclock.run(scenario, until="2s", save="state")
+    simclock.run(scenario, **{"from": "state"})
+    simclock.run(scenario, until="2s", save=str(shared / "state"))
     simclock.run(scenario, **{"from": str(shared / "state")})
