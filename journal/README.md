@@ -443,6 +443,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A GML graph with node ids of 2^31 or more was refused](bug-gml-ids-had-32-bits.md)
 - [Data called `id` renamed a GraphML node](bug-graphml-data-renamed-nodes.md)
 - [Guests stayed on the spares](bug-guests-stayed-on-spares.md)
+- [Guests were moved for speed as their run ended](bug-guests-moved-for-speed-as-the-run-ended.md)
 - [A crash while a host was replaced could cost a majority](bug-half-replaced-host-costs-a-majority.md)
 - [`resume` and `collect` changed files that were hard links of results](bug-hard-links-changed-with-results.md)
 - [A write that was held up landed in the folder that had replaced its own](bug-held-up-write-reached-the-next-folder.md)

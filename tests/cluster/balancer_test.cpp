@@ -32,7 +32,8 @@ class BalancerTest : public testing::Test {
         heartbeat.usage.absent += host == 0 && stands_still ? kStep - simulated : 0s;
         balancer.update(host, heartbeat, now);
       }
-      measured = balancer.review(now, [this](const Measurements&) { return alternative; });
+      measured = balancer.review(
+          now, [this](const Measurements&) { return alternative; }, left);
     }
     return measured.has_value();
   }
@@ -41,6 +42,7 @@ class BalancerTest : public testing::Test {
   engine::Plan plan;
   engine::Plan alternative{.workers = {{1, {0, 1, 2, 3}}, {2, {4, 5, 6, 7}}, {3, {8, 9, 10, 11}}},
                            .predicted_slowdown = 1.4};
+  Duration left = kForever;
   bool stands_still = false;  // Then host 0 loses its time while it seems to be waiting for the others.
   Balancer balancer;
   WallTime now;
@@ -92,6 +94,13 @@ TEST_F(BalancerTest, WaitsLongerWhenThereIsMoreToMove) {
   heartbeats[1].usage.memory_bytes = 6'000'000'000;
   EXPECT_FALSE(run(20s, 0.2));
   EXPECT_TRUE(run(30s, 0.2));
+}
+
+TEST_F(BalancerTest, StaysIfTheRunEndsBeforeAMoveWouldPay) {
+  left = 500ms;
+  EXPECT_FALSE(run(30s, 0.2));
+  left = 5s;
+  EXPECT_TRUE(run(2s, 0.2));
 }
 
 TEST_F(BalancerTest, TakesBackAMoveThatDidHarm) {

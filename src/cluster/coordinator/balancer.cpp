@@ -115,7 +115,7 @@ std::optional<Measurements> Balancer::weigh_fewer_cores(const LoadMeter::Reading
              : std::optional(std::move(fewer));
 }
 
-std::optional<Measurements> Balancer::review(WallTime now, const Sketch& sketch) {
+std::optional<Measurements> Balancer::review(WallTime now, const Sketch& sketch, Duration left) {
   if (has_asked_ ||
       now < reviewed_at_ +
                 (meter_.is_split_on_one_host() && readings_ < kEarlyReviews ? kReviewAtFirstEvery : kReviewEvery)) {
@@ -141,7 +141,8 @@ std::optional<Measurements> Balancer::review(WallTime now, const Sketch& sketch)
                                                         : seconds_lost_ * kKeptAfterACalmReading;
   const std::optional<Measurements> fewer =
       !going_back && meter_.is_split_on_one_host() ? weigh_fewer_cores(*reading, sketch) : std::nullopt;
-  if (!fewer && seconds_lost_ < seconds_to_move(kLeastSecondsToMove)) {
+  // What has been lost is a guess at what will be, but no imbalance outlasts the run.
+  if (!fewer && std::min(seconds_lost_, gain * in_seconds(left)) < seconds_to_move(kLeastSecondsToMove)) {
     return std::nullopt;
   }
   has_asked_ = true;

@@ -17,7 +17,8 @@ class Balancer {
   void update(HostId host, const Heartbeat& heartbeat, WallTime now) { meter_.update(host, heartbeat, now); }
 
   // Call it often. Returns what to plan by, once in an epoch at most. `sketch` gives the plan that would be made.
-  std::optional<Measurements> review(WallTime now, const Sketch& sketch);
+  // `left` is the most virtual time that the run can still take.
+  std::optional<Measurements> review(WallTime now, const Sketch& sketch, Duration left = kForever);
 
  private:
   struct BeforeMove {

@@ -278,7 +278,8 @@ void Coordinator::watch_balance(WallTime now) {
         },
         Permits::kGoOn);
   };
-  if (auto measured = balancer_.review(now, sketch)) {
+  const Duration left = setup_.setup.scenario.duration - (reporter_.board().clock().value_or(kStart) - kStart);
+  if (auto measured = balancer_.review(now, sketch, left)) {
     plan_source_.note_measurements(std::move(*measured));
     reporter_.on_move("promises to be faster");
     leader_.replan();
