@@ -35,3 +35,4 @@ A test that is itself wrong may only be replaced by one as strict. A model that 
 | `test_freeing_and_speed`, `test_measured_overheads` | Expected failures became strict. | Stricter. |
 | Nine tests of `event_queue_test`, `fault_probes_test`, `name_server_test` and `file_intake_test` | New names and arguments. | The same. |
 | Helpers of ports, sketches, schedules, images and Shadow's graphs; the checker's `tapes.py` | Moves, arguments, a duration that covers the changes, and the fate `sender_off`. | The same, or stricter. No released sample changed. |
+| The fixtures of `balancer_test` and `records/story.cpp` | A new argument, and a summary with more of a real one's keys. | The same assertions. |
