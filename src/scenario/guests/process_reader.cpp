@@ -151,8 +151,14 @@ std::vector<std::string> read_command(const Field& command) {
   static const RE2 kGoesOn(R"(\s+-|://[^\s|&;<>?]*\?[^\s|&;<>]*(&[\w.-]+=[^\s|&;<>]*)*)", RE2::Latin1);
   std::vector<std::string> words = read_words(command);
   std::string bare = command.is_list() ? "" : command.text();
+  const bool begins_indented = bare.find_first_of(" \t\r\n") == 0;
   RE2::GlobalReplace(&bare, kQuoted, "_");
   RE2::GlobalReplace(&bare, kGoesOn, "_");
+  if (!begins_indented) {
+    // A line that is indented under the first continues it. YAML's `>` folds every break but these.
+    static const RE2 kIndent(R"(\n[ \t]+)", RE2::Latin1);
+    RE2::GlobalReplace(&bare, kIndent, " ");
+  }
   if (const size_t at = bare.find_first_of("|&;<>\n"); at != std::string::npos) {
     command.fail(fmt::format(
         "no shell reads this command, so {} would have no effect; use sh -c, put it in a script, or quote it",

@@ -98,7 +98,12 @@ SyscallResult sys_renameat2(Thread& thread, int old_folder, UserString old_path,
     return Errno{EINVAL};
   }
   const Place from = TRY(locate(thread, old_folder, old_path, LastLink::kKeep));
+  // A folder that is mounted twice lies in the mount by which it was last reached, so ask before the second walk.
+  const Node* const old_mount = from.folder->mount_point();
   const Place to = TRY(locate(thread, folder, path, LastLink::kKeep));
+  if (to.folder->mount_point() != old_mount) {
+    return Errno{EXDEV};
+  }
   return move_name(thread.process(), from, to, flags);
 }
 
