@@ -2,13 +2,11 @@
 
 import pytest
 
-from support.open_bugs import beside_linux, on_the_way
 from support.projects import add_files, add_image, both_kinds, project, service, words_of
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 
 
-@on_the_way()
 def names_after(simclock, kind, script):
     add_image(simclock, "box")
     add_files(simclock, {"src/data/a": "a\n"})
@@ -21,6 +19,6 @@ def test_no_file_is_renamed_out_of_a_read_only_place(simclock, kind):
     assert names_after(simclock, kind, "mv /view/a /app/data/b; mv /app/data/b /app/data/c") == ["a", "c"]
 
 
-@beside_linux("a hard link may cross between the two places of a folder that is mounted twice")
+@both_kinds
 def test_no_hard_link_crosses_between_two_places(simclock, kind):
     assert names_after(simclock, kind, "ln /view/a /app/data/b") == ["a"]

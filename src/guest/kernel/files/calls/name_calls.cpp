@@ -63,6 +63,7 @@ SyscallResult sys_linkat(Thread& thread, int old_folder, UserString old_path, in
   TRY(check_flags(flags, AT_SYMLINK_FOLLOW | AT_EMPTY_PATH));
   const int lookup = (flags & AT_EMPTY_PATH) | ((flags & AT_SYMLINK_FOLLOW) != 0 ? 0 : AT_SYMLINK_NOFOLLOW);
   const std::shared_ptr<Node> node = TRY(find_node(thread, old_folder, old_path, lookup));
+  const Node* const old_mount = node->mount_point();
   const Place place = TRY(locate(thread, folder, path, LastLink::kKeep));
   auto* regular = dynamic_cast<RegularFile*>(node.get());
   if (!place.node && node->is_folder()) {
@@ -70,6 +71,10 @@ SyscallResult sys_linkat(Thread& thread, int old_folder, UserString old_path, in
   }
   if (!place.node && node->deleted() && (regular == nullptr || !regular->awaits_name)) {
     return Errno{ENOENT};
+  }
+  // The second walk has come by the other place of a folder that is mounted twice.
+  if (!place.node && node->mount_point() != old_mount) {
+    return Errno{EXDEV};
   }
   TRY(add_name(thread.process(), place, node));
   if (regular != nullptr) {
