@@ -179,6 +179,8 @@ Of the fixes in 0.10.0, worst first:
 - **The one storm** that draws every fault with every command was not built; each fix has seeded tests of its own. The outside check of detached runs is not committed.
 - **A snapshot of host0 from when its run had two hosts** still elects itself by the tie rule, and runs alone, even a stopped run, until it meets a later host. It takes nothing back.
   An added host that `--cluster` omits is still used if it answers and the file is unchanged. `tells_of_spoilt_log` still reads an error's text. A late prune on a voter that is no clerk was only read.
+- **Two histories under `cpu: measured`** fail a sitting coordinator even if only the returning host had saved, in 4 of 303 modelled seeds. Nothing is lost.
+- **`test_resume_takes_its_spares_from_its_own_cluster_file`** takes no move for speed into account, and can fail if one of its hosts gets under a tenth of its time.
 - **One trial of `shrink`** once got "Connection reset by peer" from its own new agent, under load. It did not come again in 833 runs, and is unexplained.
 - **Verdicts:** an `exec` audit past the end, or behind an unmet `when`, is counted as missed but fails no check. A checker's file outside the scenario's folder that changes in mid-study is seen only by the next `resume`.
   A study does not print its runs' other warnings, and does not go on once a host's folder that its guests listed has a new name. A check whose `from` names a silent server
@@ -190,7 +192,7 @@ Of the fixes in 0.10.0, worst first:
 - **Most of the README's older known issues** had no new attempt. One expected failure is not strict, `test_a_briefly_held_lock_limits_measured_threads`, since it passes on a loaded host.
 - **CPUs:** nothing has run on Intel, and AMX was only imitated. The journal's bugs of one kind of guest were not all tried on the other. corvid-wan was not run through a killed host.
 - **The network's model** ran on 1,000 networks of process guests, but 300 with VMs. The tables of TCP's accuracy were not measured again, and four rows still have more seeds than the rest.
-- **Compose and Shadow** were judged by their source, not run. The 258 public Compose files were not read again.
+- **Compose and Shadow** were judged by their source, not run. The 258 public Compose files were not read again. A fabric's directed edge with no reverse is still a two-way link, with a warning.
 - **Promises:** those that the manual's rewrite dropped are stated again only where the system keeps them. The manual's contradictions, the checks that 0.9.0 loosened, and the list of warnings that excuse a wrong result are left.
 - **Tests:** most new ones were looped 20 times under load and not idle, and those with VMs and of the network less often. The last fixes of the cluster, and the testers' own fixes, had no further tester.
 
@@ -442,8 +444,8 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Generated code under `cpu: free` got the host's random numbers](bug-generated-code-saw-the-host.md)
 - [A GML graph with node ids of 2^31 or more was refused](bug-gml-ids-had-32-bits.md)
 - [Data called `id` renamed a GraphML node](bug-graphml-data-renamed-nodes.md)
-- [Guests stayed on the spares](bug-guests-stayed-on-spares.md)
 - [Guests were moved for speed as their run ended](bug-guests-moved-for-speed-as-the-run-ended.md)
+- [Guests stayed on the spares](bug-guests-stayed-on-spares.md)
 - [A crash while a host was replaced could cost a majority](bug-half-replaced-host-costs-a-majority.md)
 - [`resume` and `collect` changed files that were hard links of results](bug-hard-links-changed-with-results.md)
 - [A write that was held up landed in the folder that had replaced its own](bug-held-up-write-reached-the-next-folder.md)
@@ -469,6 +471,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Under a parent that ignored SIGCHLD, every command failed](bug-ignored-sigchld-failed-checks.md)
 - [An image with another name ran](bug-image-of-another-name-ran.md)
 - [The comparison with Linux failed on an incast, and the idle round trip's test was loose](bug-incast-compared-at-unequal-computing-time.md)
+- [A command that went on in an indented line was refused](bug-indented-line-was-refused.md)
 - [Ordinary input was refused, or read as something else](bug-input-was-misread.md)
 - [Sequences that shared a descriptor got no read-ahead](bug-interleaved-reads-got-no-read-ahead.md)
 - [Ctrl-C made a study's starting run count as failed](bug-interrupt-failed-a-starting-run.md)
@@ -609,6 +612,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A refused study left an empty folder](bug-refused-study-left-a-folder.md)
 - [A ring's registered buffers were kept by address](bug-registered-buffers-were-not-pinned.md)
 - [A run failed as `does not fit` while an old file was being removed](bug-removed-file-still-took-its-room.md)
+- [A rename took a file out of a read-only mount](bug-rename-left-a-read-only-place.md)
 - [A renamed folder lacked its files in the results](bug-renamed-folder-was-empty-in-results.md)
 - [A repair that had no room to mend a log hung the run](bug-repair-without-room-to-mend-hung.md)
 - [`tcp.retransmits` left out the answer to a repeated SYN](bug-repeated-syn-ack-was-not-counted.md)

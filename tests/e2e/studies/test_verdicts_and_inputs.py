@@ -16,7 +16,6 @@ CHANGES = {
     "contents": ("cat {}/data", "data", lambda folder: (folder / "data").write_text("wrong\n")),
     "removed": ("cat {}/data", "data", lambda folder: (folder / "data").unlink()),
     "appeared": ("test -e {}/new", "new", lambda folder: (folder / "new").touch()),
-    "listing": ("ls {}", "", lambda folder: (folder / "new").touch()),
     "mode": ("test -x {}/data", "data", lambda folder: (folder / "data").chmod(0o755)),
 }
 
@@ -33,6 +32,16 @@ def test_a_state_is_refused_once_what_its_guests_have_seen_has_changed(simclock,
     assert "goes on from the saved state" in simclock.run(scenario, **{"from": "state"}).said
     change(shared)
     assert f"{shared / name} has changed" in simclock.run(scenario, status=2, **{"from": "state"}).said
+
+
+def test_a_state_is_not_used_once_a_folder_that_its_guests_listed_has_changed(simclock, shared):
+    scenario = looking(f"ls {shared}; /usr/bin/python3 -c 'import json'")
+    simclock.run(scenario, until="1s", save="state")
+    assert "goes on from the saved state" in simclock.run(scenario, **{"from": "state"}).said
+    (shared / "new").touch()
+    run = simclock.run(scenario, **{"from": "state"})
+    assert "goes on from the saved state" not in run.said and str(shared) in run.said
+    assert run.stdout("g").split() == ["data", "new"] and run.digest == simclock.run(scenario).digest
 
 
 def test_a_clusters_hosts_are_asked_about_their_files(simclock, shared, make_rig):
