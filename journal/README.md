@@ -191,6 +191,7 @@ Of the fixes in 0.10.0, worst first:
   LTP passes 797 of 1,185 and liburing 158 of 276, mostly for missing features, and not every difference was looked into. `db_stress` was not run. The drawn comparison with ext4 lacks failing syncs, mounts and images.
 - **Most of the README's older known issues** had no new attempt. One expected failure is not strict, `test_a_briefly_held_lock_limits_measured_threads`, since it passes on a loaded host.
 - **CPUs:** nothing has run on Intel, and AMX was only imitated. The journal's bugs of one kind of guest were not all tried on the other. corvid-wan was not run through a killed host.
+- **A `when` on a link** can make a run on five or more hosts far slower while long queues drain: one took 209 s on a loaded machine, where 0.9.0 took 0.7 s. Its digest was right.
 - **The network's model** ran on 1,000 networks of process guests, but 300 with VMs. The tables of TCP's accuracy were not measured again, and four rows still have more seeds than the rest.
 - **Compose and Shadow** were judged by their source, not run. The 258 public Compose files were not read again. A fabric's directed edge with no reverse is still a two-way link, with a warning.
 - **Promises:** those that the manual's rewrite dropped are stated again only where the system keeps them. The manual's contradictions, the checks that 0.9.0 loosened, and the list of warnings that excuse a wrong result are left.
@@ -647,6 +648,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [One scan evicted the pages that were in use](bug-scan-evicted-the-hot-pages.md)
 - [The setup and the files sent apart were not kept as two sound copies](bug-scenario-files-had-one-copy.md)
 - [Scenarios and flags were silently misread](bug-scenarios-silently-misread.md)
+- [The program of seeded schedules could crash after its test had passed](bug-schedules-crashed-at-their-exit.md)
 - [Python and Java aborted the worker before Linux 6.7](bug-sealed-copy-on-older-linux.md)
 - [A second command became arguments of the first](bug-second-command-became-arguments.md)
 - [A second link to a given file undid its synced changes](bug-second-link-undid-a-write.md)

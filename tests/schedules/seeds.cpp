@@ -45,8 +45,9 @@ bool fork_and_wait(const std::string& what) {
 }  // namespace
 
 void for_each_seed(uint64_t count, const std::function<void(uint64_t seed)>& test) {
-  // TBB must know the real thread, and start no other.
-  static const tbb::global_control one_thread(tbb::global_control::max_allowed_parallelism, 1);
+  // TBB must know the real thread, and start no other. It would at the exit, if this were destroyed.
+  [[maybe_unused]] static const auto* const one_thread =
+      new tbb::global_control(tbb::global_control::max_allowed_parallelism, 1);
   tbb::parallel_for(0, 2, [](int) {});
   // Page faults would take most of the time.
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
