@@ -210,6 +210,26 @@ void print_failures(const report::StudyTable& table, const fs::path& folder) {
   }
 }
 
+// Nobody reads a thousand logs. The commonest come first.
+void print_warnings_of_runs(const report::StudyTable& table, const fs::path& folder) {
+  constexpr size_t kMostShown = 10;
+  std::map<std::string, std::vector<std::string>> runs_by_warning;
+  for (const report::StudyTable::Row& row : table.rows) {
+    for (const std::string& warning : study::warnings_of(folder / row.back())) {
+      runs_by_warning[warning].push_back(row.back());
+    }
+  }
+  std::vector<std::pair<std::string, std::vector<std::string>>> all(runs_by_warning.begin(), runs_by_warning.end());
+  std::ranges::stable_sort(all, std::greater{}, [](const auto& each) { return each.second.size(); });
+  for (const auto& [warning, runs] : std::span(all).first(std::min(all.size(), kMostShown))) {
+    const std::string others = runs.size() > 1 ? " and " + counted(runs.size() - 1, "other run") : "";
+    print_warning(fmt::format("in {}{}: {}", runs.front(), others, warning));
+  }
+  if (all.size() > kMostShown) {
+    print_warning(fmt::format("the runs' summaries have {}", counted(all.size() - kMostShown, "other warning")));
+  }
+}
+
 void run_and_tabulate(const Study& study, const std::vector<Point>& points, const fs::path& folder,
                       const fs::path& old_scenario_file, const std::function<int()>& interrupts) {
   const HeldFolder held(folder);
@@ -229,6 +249,7 @@ void run_and_tabulate(const Study& study, const std::vector<Point>& points, cons
   print_failures(table, folder);
   fmt::print("{}\nThe runs and this table, as {}, are in {}\nThe plots are in {}\n", study::aligned(table),
              study.varies_only_the_seed() ? "seeds.csv" : "runs.csv", folder.string(), page.string());
+  print_warnings_of_runs(table, folder);
   const size_t column = table.missed_column();
   if (const size_t missed = std::ranges::count_if(table.rows, [&](const auto& row) { return row[column] != "0"; })) {
     print_warning(

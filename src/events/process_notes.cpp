@@ -10,7 +10,7 @@
 namespace simclock::events {
 namespace {
 
-constexpr std::array<std::string_view, 3> kEnds{"finished:", "stopped:", "cut:"};
+constexpr std::array<std::string_view, 5> kStages{"finished:", "stopped:", "cut:", "failed:", "begun:"};
 constexpr std::array<std::string_view, 2> kStreams{"stdout:", "stderr:"};
 constexpr std::string_view kSdk = "sdk:";
 // Releases up to 0.9.0 noted each whole line after this.
@@ -40,12 +40,12 @@ std::string name_of(const scenario::Process& spec) {
   return program.substr(program.rfind('/') + 1);
 }
 
-std::string EndNote::text() const { return fmt::format("{} {}", kEnds[static_cast<size_t>(way)], process); }
+std::string StageNote::text() const { return fmt::format("{} {}", kStages[static_cast<size_t>(stage)], process); }
 
-std::optional<EndNote> EndNote::parse(std::string_view note) {
-  for (size_t way = 0; way < kEnds.size(); ++way) {
-    if (EndNote end{.way = static_cast<Way>(way)}; take(note, kEnds[way], end.process)) {
-      return end;
+std::optional<StageNote> StageNote::parse(std::string_view note) {
+  for (size_t stage = 0; stage < kStages.size(); ++stage) {
+    if (StageNote parsed{.stage = static_cast<Stage>(stage)}; take(note, kStages[stage], parsed.process)) {
+      return parsed;
     }
   }
   return std::nullopt;

@@ -19,18 +19,20 @@ std::string name_of(const scenario::Process& spec);
 
 inline constexpr uint32_t kUnknownProcess = UINT32_MAX;
 
-// How one has ended.
-struct EndNote {
-  enum class Way : uint8_t {
+// That one has begun, or how it has ended. Releases up to 0.10.0 noted neither of the last two stages.
+struct StageNote {
+  enum class Stage : uint8_t {
     kFinished,  // As its `expect` says, or with 0 if that allows anything.
     kStopped,   // It died of its `stop`.
     kCut,       // An event has ended it, or keeps it from starting.
+    kFailed,    // It has ended of itself in any other way.
+    kBegun,
   };
   uint32_t process = 0;
-  Way way = Way::kFinished;
+  Stage stage = Stage::kFinished;
 
   [[nodiscard]] std::string text() const;
-  static std::optional<EndNote> parse(std::string_view note);
+  static std::optional<StageNote> parse(std::string_view note);
 };
 
 // Whose the output that follows on a stream is. At first it is that of process 0, in strand 0.

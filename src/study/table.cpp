@@ -155,6 +155,15 @@ std::string reason_of(const fs::path& results) { return cell_for(summary_in(resu
 
 std::string verdict_of(const fs::path& results) { return cell_for(summary_in(results)["verdict"]); }
 
+std::vector<std::string> warnings_of(const fs::path& results) {
+  Json summary = summary_in(results);
+  std::vector<std::string> warnings;
+  for (const Json& warning : summary["warnings"]) {
+    warnings.push_back(cell_for(warning));
+  }
+  return warnings;
+}
+
 bool is_done(const fs::path& results) {
   Json summary = summary_in(results);
   const Json& checks = summary["checks"];

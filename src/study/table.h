@@ -17,6 +17,7 @@ std::string reason_of(const std::filesystem::path& results);
 
 // Empty if it has none.
 std::string verdict_of(const std::filesystem::path& results);
+std::vector<std::string> warnings_of(const std::filesystem::path& results);
 
 // Whether it has completed, and all its checks have been made.
 bool is_done(const std::filesystem::path& results);

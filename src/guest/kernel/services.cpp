@@ -18,7 +18,7 @@ using EventKind = scenario::GuestEvent::Kind;
 using events::Outcome;
 using Role = scenario::Process::Role;
 using Sign = scenario::Sign::Kind;
-using Way = events::EndNote::Way;
+using Stage = events::StageNote::Stage;
 
 // Guests that start together must not read the same clock: Raft members seed their timers from it.
 constexpr Duration kStartJitter = 100us;
@@ -86,7 +86,7 @@ void Services::power_off() {
   for (size_t process = 0; process < services_.size(); ++process) {
     Service& service = services_[process];
     if (is_run(process) || service.runs || service.start != kNever) {
-      note_end(process, Way::kCut);
+      note_stage(process, Stage::kCut);
     }
     const Restarts before = service.restarts;
     service = {};
@@ -123,7 +123,7 @@ std::optional<scenario::GuestEvent> Services::take_event(events::Timeline& timel
   if (turn->outcome != Outcome::kApplied) {
     note_outcome(place, turn->outcome);
     if (event.kind == EventKind::kExec) {
-      note_end(event.value, Way::kCut);
+      note_stage(event.value, Stage::kCut);
     }
     return std::nullopt;
   }
@@ -211,7 +211,7 @@ bool Services::crash(bool keeps_down) {
       service.is_recalled = false;
     }
     if (is_run(process) && !service.runs && keeps_down) {
-      note_end(process, Way::kCut);
+      note_stage(process, Stage::kCut);
     }
     if (is_due && keeps_down) {
       service.start = kNever;
@@ -288,6 +288,9 @@ void Services::start(size_t process) {
   if (all_that_run([](const Service& each) { return each.started_at != kNever; })) {
     give(Sign::kStarted);
   }
+  if (process != check_ && !spec_of(process).is_carrier()) {
+    note_stage(process, Stage::kBegun);
+  }
   init_.start(process);
 }
 
@@ -331,9 +334,9 @@ bool Services::is_excused(const Service& service, int status) const {
 }
 
 // A run that goes on from this one's state may add checks.
-void Services::note_end(size_t process, Way way) {
+void Services::note_stage(size_t process, Stage stage) {
   if (const scenario::Scenario& scenario = guest::world().scenario(); !scenario.checks.empty() || scenario.may_branch) {
-    init_.note(events::EndNote{static_cast<uint32_t>(process), way}.text());
+    init_.note(events::StageNote{static_cast<uint32_t>(process), stage}.text());
   }
 }
 
@@ -341,11 +344,13 @@ void Services::note_exit(size_t process, int status, bool is_own_doing) {
   const scenario::Process& spec = spec_of(process);
   const bool is_as_expected = spec.expect.awaited() ? meets_expectation(spec, status, false) : status == 0;
   if (is_as_expected && (is_own_doing || status != 0)) {
-    note_end(process, Way::kFinished);
+    note_stage(process, Stage::kFinished);
   } else if (!is_own_doing) {
-    note_end(process, Way::kCut);
+    note_stage(process, Stage::kCut);
   } else if (services_[process].told_to_stop && fatal_signal(status) == spec.stop_signal) {
-    note_end(process, Way::kStopped);
+    note_stage(process, Stage::kStopped);
+  } else {
+    note_stage(process, Stage::kFailed);
   }
 }
 

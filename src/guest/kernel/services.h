@@ -120,7 +120,7 @@ class Services {
   void stop(size_t process);
   void sweep(size_t process);
   [[nodiscard]] bool is_excused(const Service& service, int status) const;
-  void note_end(size_t process, events::EndNote::Way way);
+  void note_stage(size_t process, events::StageNote::Stage stage);
   void note_exit(size_t process, int status, bool is_own_doing);
   bool restart_by_policy(size_t process, int status, bool is_own_doing);
   void on_last_exit(size_t process);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/packet.h"
+#include "events/decisions.h"
 #include "events/process_notes.h"
 
 namespace simclock::scenario {
@@ -30,15 +31,24 @@ class Witnesses {
   [[nodiscard]] const Heard& all_that_printed() const { return printed_; }
 
  private:
-  using Way = events::EndNote::Way;
+  using Stage = events::StageNote::Stage;
   class Reader;
+  struct Question;
 
-  [[nodiscard]] bool has_ended(GuestId guest, uint32_t process, Way way) const;
-  [[nodiscard]] std::set<std::string> groups_of_clients(const Heard& heard) const;
+  [[nodiscard]] bool has_reached(GuestId guest, uint32_t process, Stage stage) const;
+  // Nothing if it has neither begun nor been kept from that.
+  [[nodiscard]] std::optional<Stage> last_stage(GuestId guest, uint32_t process) const;
+  [[nodiscard]] Question describe(const std::vector<GuestId>& guests, const Heard& heard) const;
+  [[nodiscard]] bool is_needed(const Question& question, GuestId guest, uint32_t process) const;
+  [[nodiscard]] bool is_audit_due(GuestId guest, uint32_t process) const;
 
+  const SavedRun& run_;
   const scenario::Scenario& scenario_;
-  std::set<std::tuple<GuestId, uint32_t, Way>> ends_;
+  std::set<std::tuple<GuestId, uint32_t, Stage>> reached_;
+  std::map<std::pair<GuestId, uint32_t>, Stage> last_stages_;
+  bool notes_beginnings_ = false;
   Heard printed_;
+  mutable std::optional<events::Decisions> decisions_;  // They take another pass over the output.
 };
 
 }  // namespace simclock::records

@@ -1,0 +1,90 @@
+"""A count of complaints is 0 both if all went well and if nobody looked. Only the first may pass."""
+
+import pytest
+
+from support.printing import shell
+
+SERVER = {"run": "sleep 99", "expect": "running"}
+LEADER = {"last_printed": "I lead", "among": "db"}
+
+
+def complaints(guests, *events, **metric):
+    return {
+        "duration": "9s",
+        "end_early": False,
+        "guests": guests,
+        "events": list(events),
+        "metrics": {"stale": {"match": "stale", "reduce": "count"} | metric},
+        "checks": {"fresh": {"metric": "stale", "at_most": 0}},
+    }
+
+
+def missing_in(simclock, scenario):
+    summary = simclock.run(scenario, status=1).summary
+    assert summary["status"] == "completed"
+    return summary["checks"]["fresh"]["detail"].removesuffix(" gave no number, and never finished")
+
+
+@pytest.mark.parametrize("kind", ["process", "vm"])
+@pytest.mark.parametrize(
+    "sound, missed",
+    [
+        ({"when": {"printed": "I lead", "by": "db"}}, {"when": {"printed": "loaded", "by": "db"}}),
+        ({"when": {"started": "db"}, "delay": "2s"}, {"when": {"started": "db"}, "delay": "8950ms"}),
+        ({"at": "5s", "exec": LEADER}, {"at": "5s", "exec": LEADER | {"last_printed": "I rule"}}),
+    ],
+    ids=["unmet when", "past the end", "nobody picked"],
+)
+def test_an_audit_that_never_began_fails_the_check(simclock, vm_kernel, kind, sound, missed):
+    guests = {"db": shell("test {{index}} = 0 || echo I lead; sleep 99", expect="running", count=2, kind=kind)}
+    audit = {"exec": "db", "command": "true"}
+    simclock.run(complaints(guests, audit | sound))
+    assert missing_in(simclock, complaints(guests, audit | missed)) == "true on db0"
+    simclock.run(complaints(guests, audit | missed | {"expect": "any"}))
+
+
+@pytest.mark.parametrize("expect", ["any", "warn"])
+@pytest.mark.parametrize("metric", [{}, {"from": "c"}, {"from": ["c", "db"]}], ids=str)
+def test_events_may_not_end_every_client(simclock, expect, metric):
+    def scenario(event):
+        guests = {"db": SERVER, "c": shell("sleep 99", count=2, expect=expect)}
+        return complaints(guests, {"at": "1s"} | event, **metric)
+
+    assert missing_in(simclock, scenario({"kill": "c"})) == "sh on c0"
+    assert missing_in(simclock, scenario({"signal": "c", "with": "KILL"})) == "sh on c0"
+    for event in {"kill": "c1"}, {"kill": "c", "for": "1s"}, {"kill": "db"}:
+        simclock.run(scenario(event))
+
+
+def test_a_client_whose_peer_finished_must_finish_too(simclock):
+    def scenario(expect, **metric):
+        return complaints({"c": shell("sleep 2", count=2, expect=expect)}, {"at": "1s", "kill": "c1"}, **metric)
+
+    assert missing_in(simclock, scenario("warn")) == "sh on c1"
+    assert missing_in(simclock, scenario("any", **{"from": "c"})) == "sh on c1"
+    simclock.run(scenario("any"))
+
+
+@pytest.mark.parametrize("events", [[], [{"at": "1s", "kill": "c"}]], ids=["left", "killed afterwards"])
+def test_a_client_that_failed_of_itself_has_not_looked(simclock, events):
+    def scenario(script, expect):
+        return complaints({"db": SERVER, "c": shell(script, expect=expect)}, *events)
+
+    assert missing_in(simclock, scenario("exit 3", "warn")) == "sh on c"
+    simclock.run(scenario("exit 0", "warn"))
+    simclock.run(scenario("exit 3", "any"))
+
+
+@pytest.mark.parametrize("expect", ["warn", "running"])
+def test_a_guest_that_waited_until_the_end_has_not_looked(simclock, expect):
+    def scenario(word):
+        db = shell("echo up; sleep 99", expect="running", ready={"prints": word})
+        return complaints({"db": db, "setup": shell("true"), "c": shell("sleep 99", expect=expect, after=["db"])})
+
+    assert missing_in(simclock, scenario("ready")) == "sh on c"
+    simclock.run(scenario("up"))
+
+
+def test_a_study_passes_on_its_runs_warnings(simclock):
+    study = simclock.run({"guests": {"c": shell("test {{seed}} = 1", expect="warn")}, "duration": "1s"}, seeds="1..3")
+    assert "warning: in seed-2 and 1 other run: c: sh exited with" in study.said
