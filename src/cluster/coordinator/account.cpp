@@ -118,6 +118,10 @@ void describe_outcome(Summary& summary, const Outcome& outcome, const scenario::
   std::vector<std::string> failures = outcome.failures;
   std::ranges::sort(failures);
   failures.insert(failures.end(), summary.missing_files.begin(), summary.missing_files.end());
+  if (scenario.may_branch && failures.empty()) {
+    failures.push_back(
+        fmt::format("the run ended at {:g} s, before --until, so no state is saved", summary.virtual_seconds));
+  }
   summary.status = failures.empty() ? "completed" : "failed";
   // A coordinator may have added backtraces, on lines of their own.
   if (const std::string reason = list_some(failures, "; ");

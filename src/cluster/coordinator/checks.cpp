@@ -13,12 +13,30 @@ namespace {
 
 namespace fs = std::filesystem;
 using Kind = scenario::Check::Kind;
+using Silence = records::Witnesses::Silence;
 
 constexpr const char* kUnfinished = "the run did not reach its end";
 constexpr const char* kBeforeBound = ", and must be at ";
 constexpr const char* kUnreadable = "the assertions are unknown: ";
 constexpr const char* kLacksFigure = " has no figure";
 constexpr const char* kNeverFinished = ", and never finished";
+
+// Beyond what the scenario has sent it. An empty file may have had a whole history in its buffer.
+bool has_own_data(const fs::path& files, const scenario::Guest& guest) {
+  std::set<fs::path> sent;
+  for (const scenario::GuestFile& file : guest.files) {
+    sent.insert((files / file.name).lexically_normal());
+  }
+  std::error_code absent;
+  for (fs::recursive_directory_iterator entry(files, absent), end; entry != end; entry.increment(absent)) {
+    if (sent.contains(entry->path().lexically_normal())) {
+      entry.disable_recursion_pending();
+    } else if (!entry->is_symlink(absent) && entry->is_regular_file(absent) && entry->file_size(absent) > 0) {
+      return true;
+    }
+  }
+  return false;
+}
 
 // Makes the checks that the records decide. A check passes only if it has heard everybody, and understood everything.
 class Judge {
@@ -35,7 +53,7 @@ class Judge {
       case Kind::kCommand:
         break;
     }
-    if (const auto missing = witnesses_.find_missing({}, all_that_left_anything())) {
+    if (const auto missing = witnesses_.find_missing({}, all_that_left_anything(), Silence::kIsAnAnswer)) {
       return {false, *missing + " left no output or file" + kNeverFinished};
     }
     return pending_check({check.command, check.folder, check.timeout.count()});
@@ -80,11 +98,20 @@ class Judge {
         return hidden;
       }
     }
+    if (basis.with_later_numbers) {
+      if (auto hidden =
+              hold_to_bounds(check, name + ", with the later matches in its lines,", *basis.with_later_numbers);
+          !hidden.passed) {
+        return hidden;
+      }
+    }
     const auto metric = std::ranges::find(scenario_.metrics, name, &scenario::Metric::name);
     if (!metric->from_all && metric->from.empty()) {
       return {false, "the metric " + name + " has no guest to read"};
     }
-    if (const auto missing = witnesses_.find_missing(metric->from, basis.heard)) {
+    const bool counts = metric->reduction == scenario::Metric::Reduction::kCount;
+    if (const auto missing =
+            witnesses_.find_missing(metric->from, basis.heard, counts ? Silence::kIsAnAnswer : Silence::kSaysNothing)) {
       return {false, *missing + " gave no number" + kNeverFinished};
     }
     return basis.omission.empty() ? outcome : Summary::Check{false, basis.omission};
@@ -93,7 +120,8 @@ class Judge {
   [[nodiscard]] Summary::Check check_assertions(const scenario::Check& check) const try {
     auto [assertions, heard] = records::read_assertions(run_, check.guests);
     std::vector<std::string> faults = records::violations(assertions);
-    if (const auto missing = faults.empty() ? witnesses_.find_missing(check.guests, heard) : std::nullopt) {
+    if (const auto missing =
+            faults.empty() ? witnesses_.find_missing(check.guests, heard, Silence::kIsAnAnswer) : std::nullopt) {
       faults.push_back(*missing + " reached no assertion" + kNeverFinished);
     } else if (!scenario_.is_of_study) {
       std::ranges::copy(records::shortfalls(assertions), std::back_inserter(faults));
@@ -109,8 +137,7 @@ class Judge {
   [[nodiscard]] records::Heard all_that_left_anything() const {
     records::Heard heard = witnesses_.all_that_printed();
     for (GuestId guest = 0; guest < run_.guest_count(); ++guest) {
-      const fs::path files = records::guest_folder(run_.folder, run_.name_of(guest)) / "files";
-      if (std::error_code absent; !fs::is_empty(files, absent) && !absent) {
+      if (has_own_data(records::guest_folder(run_.folder, run_.name_of(guest)) / "files", scenario_.guests[guest])) {
         heard[guest].insert(events::kUnknownProcess);
       }
     }

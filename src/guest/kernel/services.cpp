@@ -22,6 +22,8 @@ using Stage = events::StageNote::Stage;
 
 // Guests that start together must not read the same clock: Raft members seed their timers from it.
 constexpr Duration kStartJitter = 100us;
+// No run waits for a server, so one may end while that is still obeying its `stop`.
+constexpr Duration kTimeToLeave = 1s;
 // These ask a process to leave, which may take it any time.
 constexpr std::array kRequestsToLeave{SIGTERM, SIGINT, SIGQUIT};
 
@@ -33,6 +35,10 @@ const scenario::GuestEvent* release_of(const scenario::Guest& spec) {
 std::optional<size_t> process_with(Role role, const scenario::Guest& spec) {
   const auto found = std::ranges::find(spec.processes, role, &scenario::Process::role);
   return found == spec.processes.end() ? std::nullopt : std::optional<size_t>(found - spec.processes.begin());
+}
+
+bool must_leave_at_its_stop(const scenario::Process& spec) {
+  return spec.expect.kind == scenario::Expectation::Kind::kRunning && spec.expect.excused_by_stop;
 }
 
 // Cues may fall in any order, and a clock never goes back.
@@ -242,7 +248,7 @@ Instant Services::next_action() const {
   Instant next = kNever;
   if (paused_at_ == kNever) {
     for (const Service& service : services_) {
-      next = std::min({next, service.start, service.stop, service.sweep});
+      next = std::min({next, service.start, service.stop, service.sweep, service.leave});
     }
   }
   return next;
@@ -252,6 +258,9 @@ void Services::act() {
   const Instant now = init_.now();
   for (size_t process = 0; process < services_.size() && paused_at_ == kNever; ++process) {
     Service& service = services_[process];
+    if (service.leave <= now) {
+      service.leave = kNever;
+    }
     if (service.sweep <= now) {
       sweep(process);
     }
@@ -301,6 +310,7 @@ void Services::stop(size_t process) {
   if (service.runs && process == check_) {
     init_.kill_group(process);
   } else if (service.runs) {
+    service.leave = must_leave_at_its_stop(spec_of(process)) ? init_.now() + kTimeToLeave : kNever;
     init_.signal(process, spec_of(process).stop_signal);
   }
 }
@@ -357,7 +367,7 @@ void Services::note_exit(size_t process, int status, bool is_own_doing) {
 void Services::on_exit(size_t process, int status) {
   Service& service = services_[process];
   service.runs = false;
-  service.stop = kNever;
+  service.stop = service.leave = kNever;
   if (process == check_) {
     return on_check_end(status);
   }
@@ -562,6 +572,9 @@ void Services::add_to(guest::Report& report) const {
       unmet("had not started at the end");
     } else if (service.runs && spec.expect.awaited()) {
       unmet("was still running at the end");
+    } else if (service.runs && service.told_to_stop && must_leave_at_its_stop(spec)) {
+      (service.leave == kNever ? report.unmet_expectations : report.warnings)
+          .push_back(name_of(spec) + " had not obeyed its `stop` at the end");
     }
     if (service.failure_to_tell) {
       report.warnings.push_back(name_of(spec) + " " + describe_exit(*service.failure_to_tell));

@@ -87,6 +87,7 @@ class Services {
     Instant start = kNever;  // While it waits to start.
     Instant stop = kNever;   // While it waits to be stopped.
     Instant sweep = kNever;  // While what it has left behind waits to be killed.
+    Instant leave = kNever;  // While a server has time to obey its `stop`.
     Instant started_at = kNever;
     bool runs = false;
     bool told_to_stop = false;

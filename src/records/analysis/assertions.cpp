@@ -40,7 +40,8 @@ class LineCollector final : public RecordVisitor {
     if (const auto piece = guests_.contains(guest) ? events::AssertionNote::parse(text) : std::nullopt) {
       Line& line = open_[{guest, piece->pid}];
       line = {at, guest, piece->process, std::move(line.text.append(piece->bytes))};
-      if (line.text.ends_with('\n') || piece->process == events::kUnknownProcess) {
+      if (line.text.ends_with('\n') || piece->process == events::kUnknownProcess ||
+          (line.text.ends_with('}') && Json::accept(line.text))) {
         lines_.push_back(std::move(line));
         open_.erase({guest, piece->pid});
       }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <limits>
 #include <numeric>
@@ -69,6 +70,9 @@ class Gauge {
         misread_ = fmt::format("'{:.40}', which {} printed at {} s,", harmless({group.data(), group.size()}), guest,
                                seconds_text(lines.at));
       }
+      if (!counts) {
+        take_later_numbers(line, group);
+      }
     });
   }
 
@@ -111,6 +115,10 @@ class Gauge {
           fmt::format("the metric {} leaves out what follows the first {} MiB of a line of {}", metric_->name,
                       kLongestLine >> 20, long_line_of_));
     }
+    if (!later_numbers_.empty()) {
+      values_.insert(values_.end(), later_numbers_.begin(), later_numbers_.end());
+      basis_.with_later_numbers = reduce();
+    }
     measurements.bases[metric_->name] = basis_;
     if (std::isnan(figure)) {
       measurements.warnings.push_back(
@@ -124,6 +132,7 @@ class Gauge {
   double take_figure() {
     const auto figure = values_.empty() ? kNoNumber : static_cast<double>(reduce());
     values_.clear();
+    later_numbers_.clear();
     misread_.clear();
     return figure;
   }
@@ -136,6 +145,20 @@ class Gauge {
       basis_.own_figures[guest] = number;
     }
     return values_.emplace_back(number);
+  }
+
+  // Two commands may print their answers with no newline between, and a progress line has only carriage returns.
+  void take_later_numbers(re2::StringPiece line, re2::StringPiece first) {
+    if (metric_->reduction == Metric::Reduction::kLast) {
+      later_numbers_.clear();
+    }
+    for (std::array<re2::StringPiece, 2> match{first, first};
+         !match[1].empty() && pattern_->Match(line, match[0].end() - line.begin(), line.size(), RE2::UNANCHORED,
+                                              match.data(), match.size());) {
+      if (const long double number = number_in(match[1]); !std::isnan(number)) {
+        later_numbers_.push_back(number);
+      }
+    }
   }
 
   // If all are whole numbers of up to 64 bits.
@@ -201,6 +224,7 @@ class Gauge {
   std::unique_ptr<RE2> pattern_;
   std::vector<bool> reads_;  // By guest.
   std::vector<long double> values_;
+  std::vector<long double> later_numbers_;
   Basis basis_;
   std::string misread_;
   std::string cut_line_of_;

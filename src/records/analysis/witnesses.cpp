@@ -20,6 +20,21 @@ bool is_server(const scenario::Guest& guest) {
   });
 }
 
+const scenario::GuestEvent* event_of(const scenario::Guest& guest, uint32_t process) {
+  const auto event = std::ranges::find_if(guest.events, [&](const scenario::GuestEvent& each) {
+    return each.kind == scenario::GuestEvent::Kind::kExec && each.value == process;
+  });
+  return event == guest.events.end() ? nullptr : &*event;
+}
+
+// Peers have one job: the same place in the `run` of one group, or the same `exec` event.
+using Job = std::pair<std::string_view, uint32_t>;
+
+Job job_of(const scenario::Guest& guest, uint32_t process) {
+  const scenario::GuestEvent* event = guest.processes[process].role == Role::kExec ? event_of(guest, process) : nullptr;
+  return event == nullptr ? Job{guest.group, process} : Job{"", event->occurrence};
+}
+
 }  // namespace
 
 class Witnesses::Reader final : public RecordVisitor {
@@ -54,9 +69,11 @@ struct Witnesses::Question {
   const Heard& heard;
   std::vector<GuestId> guests;
   bool names_them = false;
-  std::set<std::string> groups_that_finished{};
-  std::set<std::string> groups_that_reported{};  // Those with a process that both reported and finished.
-  bool has_spared_client = false;                // Events have not ended all the guests that are no servers.
+  bool takes_silence = false;
+  std::set<Job> finished_jobs{};
+  std::set<Job> answered_jobs{};     // A process has reported, and has then come to its end.
+  bool has_answered_client = false;  // One of a `run` has reported and finished.
+  bool has_spared_client = false;    // Events have not ended all the guests that are no servers.
 };
 
 Witnesses::Witnesses(const SavedRun& run, const scenario::Scenario& scenario) : run_(run), scenario_(scenario) {
@@ -73,8 +90,8 @@ std::optional<Witnesses::Stage> Witnesses::last_stage(GuestId guest, uint32_t pr
   return last == last_stages_.end() ? std::nullopt : std::optional(last->second);
 }
 
-Witnesses::Question Witnesses::describe(const std::vector<GuestId>& guests, const Heard& heard) const {
-  Question question{heard, guests, !guests.empty()};
+Witnesses::Question Witnesses::describe(const std::vector<GuestId>& guests, const Heard& heard, Silence silence) const {
+  Question question{heard, guests, !guests.empty(), silence == Silence::kIsAnAnswer};
   if (guests.empty()) {
     question.guests.resize(scenario_.guests.size());
     std::iota(question.guests.begin(), question.guests.end(), 0);
@@ -82,15 +99,19 @@ Witnesses::Question Witnesses::describe(const std::vector<GuestId>& guests, cons
   for (const GuestId id : question.guests) {
     const scenario::Guest& guest = scenario_.guests[id];
     for (uint32_t process = 0; process < guest.processes.size(); ++process) {
-      if (guest.processes[process].role != Role::kRun) {
-        continue;
+      const scenario::Process& spec = guest.processes[process];
+      const bool has_finished = has_reached(id, process, Stage::kFinished);
+      const bool has_reported = heard.contains(id) && heard.at(id).contains(process);
+      const bool was_stopped = spec.expect.kind != Expected::kRunning && has_reached(id, process, Stage::kStopped);
+      if (has_finished) {
+        question.finished_jobs.insert(job_of(guest, process));
       }
-      question.has_spared_client |= !is_server(guest) && last_stage(id, process).value_or(Stage::kCut) != Stage::kCut;
-      if (has_reached(id, process, Stage::kFinished)) {
-        question.groups_that_finished.insert(guest.group);
-        if (heard.contains(id) && heard.at(id).contains(process)) {
-          question.groups_that_reported.insert(guest.group);
-        }
+      if (has_reported && (has_finished || was_stopped)) {
+        question.answered_jobs.insert(job_of(guest, process));
+      }
+      if (spec.role == Role::kRun) {
+        question.has_answered_client |= has_reported && has_finished;
+        question.has_spared_client |= !is_server(guest) && last_stage(id, process).value_or(Stage::kCut) != Stage::kCut;
       }
     }
   }
@@ -99,41 +120,54 @@ Witnesses::Question Witnesses::describe(const std::vector<GuestId>& guests, cons
 
 // Each guest that a `last_printed` may pick has the process, and it is due unless another was picked.
 bool Witnesses::is_audit_due(GuestId guest, uint32_t process) const {
-  if (!notes_beginnings_ || last_stage(guest, process)) {
+  const scenario::GuestEvent* event = event_of(scenario_.guests[guest], process);
+  if (!notes_beginnings_ || event == nullptr) {
     return has_reached(guest, process, Stage::kCut);
   }
-  return std::ranges::any_of(scenario_.guests[guest].events, [&](const scenario::GuestEvent& event) {
-    if (event.kind != scenario::GuestEvent::Kind::kExec || event.value != process) {
-      return false;
-    }
-    if (event.pick != scenario::kNoPick && !decisions_) {
-      decisions_.emplace(decisions_of(run_));
-    }
-    return event.pick == scenario::kNoPick || decisions_->guest_of(event.pick).value_or(guest) == guest;
-  });
+  if (event->pick != scenario::kNoPick && !decisions_) {
+    decisions_.emplace(decisions_of(run_));
+  }
+  return event->pick == scenario::kNoPick || decisions_->guest_of(event->pick).value_or(guest) == guest;
 }
 
 // Of a process that has neither reported nor finished.
 bool Witnesses::is_needed(const Question& question, GuestId guest, uint32_t process) const {
+  const scenario::Process& spec = scenario_.guests[guest].processes[process];
+  if (spec.role == Role::kExec) {
+    const bool must_succeed = spec.expect.awaited() || spec.expect.kind == Expected::kWarn;
+    return (must_succeed || lags_behind_a_peer(question, guest, process)) && is_audit_due(guest, process);
+  }
+  return spec.role == Role::kRun &&
+         ((spec.expect.awaited() && !has_reached(guest, process, Stage::kStopped)) ||
+          lags_behind_a_peer(question, guest, process) || has_not_looked(question, guest, process));
+}
+
+bool Witnesses::lags_behind_a_peer(const Question& question, GuestId guest, uint32_t process) const {
   const scenario::Guest& spec = scenario_.guests[guest];
-  const scenario::Expectation& expect = spec.processes[process].expect;
-  if (const Role role = spec.processes[process].role; role != Role::kRun) {
-    return role == Role::kExec && expect.awaited() && is_audit_due(guest, process);
-  }
-  if (expect.awaited() && !has_reached(guest, process, Stage::kStopped)) {
-    return true;
-  }
-  if (question.heard.contains(guest)) {
+  const Expected expected = spec.processes[process].expect.kind;
+  const bool has_ended_well = has_reached(guest, process, Stage::kStopped) ||
+                              (expected == Expected::kAny && last_stage(guest, process) == Stage::kFailed);
+  if (expected == Expected::kRunning || (has_ended_well && question.takes_silence)) {
     return false;
   }
-  const bool has_peer_that_reported = question.names_them && !is_server(spec)
-                                          ? !question.groups_that_reported.empty()
-                                          : question.groups_that_reported.contains(spec.group);
-  if (has_peer_that_reported && expect.kind != Expected::kRunning) {
+  if (question.answered_jobs.contains(job_of(spec, process))) {
     return true;
   }
+  // Compose's clients are each a group, so any two guests that a check names may be peers.
+  bool has_answered = question.heard.contains(guest);
+  for (uint32_t other = 0; other < spec.processes.size(); ++other) {
+    has_answered |= spec.processes[other].role == Role::kRun && spec.processes[other].expect.awaited() &&
+                    has_reached(guest, other, Stage::kFinished);
+  }
+  return question.names_them && question.has_answered_client && spec.processes[process].role == Role::kRun &&
+         !is_server(spec) && !has_answered;
+}
+
+bool Witnesses::has_not_looked(const Question& question, GuestId guest, uint32_t process) const {
+  const scenario::Guest& spec = scenario_.guests[guest];
+  const scenario::Expectation& expect = spec.processes[process].expect;
   // A check that reads all guests and has heard some does not rest on the others' silence.
-  if (!notes_beginnings_ || (!question.names_them && !question.heard.empty())) {
+  if (!notes_beginnings_ || (question.names_them ? question.heard.contains(guest) : !question.heard.empty())) {
     return false;
   }
   const std::optional<Stage> last = last_stage(guest, process);
@@ -144,22 +178,27 @@ bool Witnesses::is_needed(const Question& question, GuestId guest, uint32_t proc
   if (last.value_or(Stage::kCut) == Stage::kCut && question.heard.empty() && !question.has_spared_client) {
     return true;
   }
-  return !is_helper && (!last || (last == Stage::kCut && question.groups_that_finished.contains(spec.group)) ||
-                        (last == Stage::kFailed && expect.kind == Expected::kWarn));
+  return !is_helper &&
+         (!last ||
+          ((last == Stage::kCut || last == Stage::kBegun) && question.finished_jobs.contains(job_of(spec, process))) ||
+          (last == Stage::kFailed && expect.kind == Expected::kWarn));
 }
 
-std::optional<std::string> Witnesses::find_missing(const std::vector<GuestId>& guests, const Heard& heard) const {
+std::optional<std::string> Witnesses::find_missing(const std::vector<GuestId>& guests, const Heard& heard,
+                                                   Silence silence) const {
   // Releases up to 0.9.0 noted no stages.
   if (reached_.empty()) {
     return std::nullopt;
   }
-  const Question question = describe(guests, heard);
+  const Question question = describe(guests, heard, silence);
   for (const GuestId id : question.guests) {
     const scenario::Guest& guest = scenario_.guests[id];
     const std::set<uint32_t> spoke = heard.contains(id) ? heard.at(id) : std::set<uint32_t>{};
-    for (uint32_t process = 0; process < guest.processes.size() && !spoke.contains(events::kUnknownProcess);
-         ++process) {
-      if (!spoke.contains(process) && !has_reached(id, process, Stage::kFinished) && is_needed(question, id, process)) {
+    for (uint32_t process = 0; process < guest.processes.size(); ++process) {
+      // What is of no known process, such as a file, does not speak for an audit.
+      const bool has_reported = spoke.contains(process) || (spoke.contains(events::kUnknownProcess) &&
+                                                            guest.processes[process].role == Role::kRun);
+      if (!has_reported && !has_reached(id, process, Stage::kFinished) && is_needed(question, id, process)) {
         return fmt::format("{} on {}", events::name_of(guest.processes[process]), guest.name);
       }
     }

@@ -26,8 +26,12 @@ class Witnesses {
  public:
   Witnesses(const SavedRun& run, const scenario::Scenario& scenario);
 
+  // Whether a sound process may have nothing to say, as for a count of complaints.
+  enum class Silence : bool { kSaysNothing, kIsAnAnswer };
+
   // For people: one of those guests' processes that may still have had something to say. No guests means all.
-  [[nodiscard]] std::optional<std::string> find_missing(const std::vector<GuestId>& guests, const Heard& heard) const;
+  [[nodiscard]] std::optional<std::string> find_missing(const std::vector<GuestId>& guests, const Heard& heard,
+                                                        Silence silence) const;
   [[nodiscard]] const Heard& all_that_printed() const { return printed_; }
 
  private:
@@ -38,8 +42,10 @@ class Witnesses {
   [[nodiscard]] bool has_reached(GuestId guest, uint32_t process, Stage stage) const;
   // Nothing if it has neither begun nor been kept from that.
   [[nodiscard]] std::optional<Stage> last_stage(GuestId guest, uint32_t process) const;
-  [[nodiscard]] Question describe(const std::vector<GuestId>& guests, const Heard& heard) const;
+  [[nodiscard]] Question describe(const std::vector<GuestId>& guests, const Heard& heard, Silence silence) const;
   [[nodiscard]] bool is_needed(const Question& question, GuestId guest, uint32_t process) const;
+  [[nodiscard]] bool lags_behind_a_peer(const Question& question, GuestId guest, uint32_t process) const;
+  [[nodiscard]] bool has_not_looked(const Question& question, GuestId guest, uint32_t process) const;
   [[nodiscard]] bool is_audit_due(GuestId guest, uint32_t process) const;
 
   const SavedRun& run_;

@@ -88,3 +88,50 @@ def test_a_guest_that_waited_until_the_end_has_not_looked(simclock, expect):
 def test_a_study_passes_on_its_runs_warnings(simclock):
     study = simclock.run({"guests": {"c": shell("test {{seed}} = 1", expect="warn")}, "duration": "1s"}, seeds="1..3")
     assert "warning: in seed-2 and 1 other run: c: sh exited with" in study.said
+
+
+@pytest.mark.parametrize("script", ["sleep 2; echo ok >history", "exec >history; sync; sleep 2; echo ok"])
+def test_a_sent_or_empty_file_is_no_report(simclock, script):
+    (simclock.folder / "lib").mkdir()
+    (simclock.folder / "lib/client.sh").write_text(script + "; sync; sleep 2")
+
+    def scenario(at):
+        guests = {"c": {"files": ["lib"], "run": "sh lib/client.sh"}}
+        return complaints(guests, {"at": at, "kill": "c"}) | {"checks": {"fresh": {"command": "true"}}}
+
+    assert missing_in(simclock, scenario("1s")).startswith("sh on c left no output")
+    simclock.run(scenario("3s"))
+
+
+def test_a_servers_files_do_not_speak_for_its_audit(simclock):
+    guests = {"db": shell("echo data >store; sync; sleep 99", expect="running")}
+    scenario = complaints(guests, {"at": "1s", "exec": "db", "command": "sleep 2"}, {"at": "2s", "crash": "db"})
+    assert missing_in(simclock, scenario | {"checks": {"fresh": {"command": "true"}}}).startswith("sleep on db")
+
+
+def test_a_stopped_client_owes_a_number_but_no_complaint(simclock):
+    guests = {"c": shell("test {{index}} = 1 || echo stale=0; exec sleep 99", count=2, stop="3s")}
+    assert missing_in(simclock, complaints(guests, match="stale=(.*)", reduce="max")) == "sh on c1"
+    simclock.run(complaints(guests) | {"checks": {"few": {"metric": "stale", "at_most": 1}}})
+
+
+@pytest.mark.parametrize("expect", ["warn", "any"])
+def test_an_audit_that_hangs_beside_one_that_reports_fails_the_check(simclock, expect):
+    script = "test $(hostname) = db0 || sleep 99; echo stale=0"
+    audit = {"at": "1s", "exec": "db", "command": ["sh", "-c", script], "expect": expect}
+    scenario = complaints({"db": SERVER | {"count": 2}}, audit, match="stale=(.*)", reduce="max")
+    assert missing_in(simclock, scenario) == "sh on db1"
+
+
+def test_an_early_end_does_not_excuse_an_audit(simclock):
+    audit = {"at": "2s", "exec": "db", "command": "sleep 1", "expect": "warn"}
+    scenario = complaints({"db": SERVER, "c": shell("sleep 1")}, audit)
+    assert missing_in(simclock, scenario | {"end_early": True}) == "sleep on db"
+    simclock.run(scenario)
+
+
+@pytest.mark.parametrize("metric", [{}, {"from": "c"}], ids=str)
+def test_a_finished_clients_helper_need_not_finish(simclock, metric):
+    run = [["sh", "-c", "test {{index}} = 1 || echo stale"], {"command": "sleep 99", "expect": "any"}]
+    scenario = complaints({"c": {"count": 2, "run": run}}, **metric)
+    simclock.run(scenario | {"checks": {"few": {"metric": "stale", "at_most": 1}}})
