@@ -1,6 +1,6 @@
 simclock_unit_tests(schedules LINKS simclock_cluster)
-file(GLOB world CONFIGURE_DEPENDS world/*.cpp)
-target_sources(schedules_tests PRIVATE ${world})
+file(GLOB parts CONFIGURE_DEPENDS storm/*.cpp world/*.cpp)
+target_sources(schedules_tests PRIVATE ${parts})
 
 # The first option lets fake_engine.cpp and fake_machine.cpp take the place of the product's functions. The last three
 # let wiretap.cpp hear to_wire<Order>, to_wire<Notice> and from_wire<Order>.

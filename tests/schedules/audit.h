@@ -27,6 +27,7 @@ class Audit {
 
   // A fault is about to take these files of the run from the host, which the product cannot help.
   void excuse(const Machine& host, const std::vector<std::string>& names);
+  void end_excuses() { excused_.clear(); }
   [[nodiscard]] std::vector<Machine*> harmed_hosts() const;
 
   // As each would be after a power loss.

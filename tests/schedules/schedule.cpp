@@ -11,8 +11,6 @@ namespace simclock::schedules {
 namespace {
 
 constexpr uint16_t kPort = 7400;
-constexpr Duration kLongEnough = 10min;
-constexpr double kChanceOfATrial = 0.04;
 
 std::type_index type_of(const auto& message) {
   return std::visit([](const auto& body) { return std::type_index(typeid(body)); }, message.body);
@@ -85,12 +83,15 @@ void Schedule::terminate(HostId host) {
   if (!departure || !agent.is_alive) {
     return kill_agent(host);
   }
-  world.scheduler.start(agent, [this, &agent, depart = departure.mapped()] {
+  world.scheduler.start(agent, [this, host, &agent, depart = departure.mapped()] {
     const bool has_departed = depart();
     narrate([&] { return has_departed ? "exits with 0" : "exits with 1"; });
     is_drained[&agent] = has_departed;
     world.scheduler.wake(this);
-    world.scheduler.at_once([&] { world.kill(agent); });
+    world.scheduler.at_once([&] {
+      world.kill(agent);
+      on_exit(host, has_departed);
+    });
   });
 }
 
@@ -119,6 +120,7 @@ Command& Schedule::start_command(Machine* machine, Body body) {
     if (command.summary.status == "completed") {
       Audit::check_results(command.machine, command.summary);
     }
+    world.scheduler.at_once(command.on_end);
     world.scheduler.wake(this);
   });
   return command;
@@ -174,7 +176,7 @@ void Schedule::on_shown(Command& command, const Summary& summary) {
     audit.on_shown(summary);
     if (audit.saved_until() > before) {
       narrate([&] { return fmt::format("announces {} s as saved", in_seconds(audit.saved_until() - kStart)); });
-      if (random.chance(kChanceOfATrial) && !is_a_trial_ && audit.harmed_hosts().size() < 2) {
+      if (random.chance(chance_of_a_trial) && !is_a_trial_ && audit.harmed_hosts().size() < 2) {
         if_all_lost_power([this] { try_collecting(); });
       }
     }
@@ -206,8 +208,8 @@ void Schedule::run_up_to(Duration most) {
   }
 }
 
-bool Schedule::run_until(const std::function<bool()>& is_done) {
-  for (const WallTime limit = world.scheduler.now + kLongEnough; !is_done();) {
+bool Schedule::run_until(const std::function<bool()>& is_done, Duration patience) {
+  for (const WallTime limit = world.scheduler.now + patience; !is_done();) {
     if (world.scheduler.now >= limit) {
       return false;
     }

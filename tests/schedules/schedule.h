@@ -50,6 +50,7 @@ struct Command {
   int interrupts = 0;
   Summary summary;  // The latest. If the command throws, the status is "error".
   std::vector<std::string> news;
+  std::function<void()> on_end = [] {};  // Unless it is killed. It must let no time pass.
 
   [[nodiscard]] bool is_alive() const { return process->is_alive; }
   // In its reason, warnings or news.
@@ -74,11 +75,11 @@ class Schedule final : private Wiretap {
   // It is not in the cluster file.
   HostId add_host();
 
-  // These let time pass. The second often stops in the midst of some host's writes. The third gives up after ten
-  // minutes, and returns whether it is done.
+  // These let time pass. The second often stops in the midst of some host's writes. The third returns whether it
+  // is done.
   void run_for(Duration span) { world.scheduler.sleep(span); }
   void run_up_to(Duration most);
-  bool run_until(const std::function<bool()>& is_done);
+  bool run_until(const std::function<bool()>& is_done, Duration patience = 10min);
   // Of a type of order or notice. Returns false if the last command ends first.
   template <class Message>
   bool run_until_next() {
@@ -97,6 +98,8 @@ class Schedule final : private Wiretap {
   void storm(Fault limit);
   // Ends all commands and all faults, and starts the agents that are down.
   void heal();
+  // Ends only the faults, and at once.
+  void end_faults();
 
   // The process dies, or its machine loses power. A command's machine is on again at once.
   void crash(HostId host);
@@ -146,6 +149,9 @@ class Schedule final : private Wiretap {
   std::function<void(const Order&)> on_order = [](const Order&) {};
   std::function<void(const Notice&)> on_notice = [](const Notice&) {};
   using Wiretap::delay_of;
+  // Likewise, when an agent has exited after SIGTERM.
+  std::function<void(HostId, bool with_0)> on_exit = [](HostId, bool) {};
+  double chance_of_a_trial = 0.04;  // Of `collect` without some host, whenever more is announced as saved.
 
  private:
   void on_sent(const Order& order) override;

@@ -174,16 +174,20 @@ void Schedule::storm(Fault limit) {
   run_up_to(3s);
 }
 
-void Schedule::heal() {
+void Schedule::end_faults() {
   narrate([] { return "all is healed"; });
   ++healings_;
-  for (Command& command : commands) {
-    world.kill(*command.process);
-  }
   for (auto& [machine, faults] : guests.faults) {
     faults = {};
   }
   world.heal();
+}
+
+void Schedule::heal() {
+  for (Command& command : commands) {
+    world.kill(*command.process);
+  }
+  end_faults();
   for (HostId host = 0; host < hosts.size(); ++host) {
     start_agent(host);
   }

@@ -16,13 +16,16 @@ const char* const kOneSeed = std::getenv("SIMCLOCK_SEED");
 const char* const kOtherSeeds = std::getenv("SIMCLOCK_SEEDS");
 
 Process* tester = nullptr;
+int failures_before = 0;
+
+int count_failures() { return testing::UnitTest::GetInstance()->current_test_info()->result()->total_part_count(); }
 
 void start_test(const std::function<void()>& test) {
-  const auto& results = *testing::UnitTest::GetInstance()->current_test_info()->result();
-  world().scheduler.start(*tester, [test, &results, before = results.total_part_count()] {
+  failures_before = count_failures();
+  world().scheduler.start(*tester, [test] {
     test();
     std::fflush(stdout);
-    _exit(results.total_part_count() > before ? 1 : 0);
+    _exit(has_failed() ? 1 : 0);
   });
 }
 
@@ -44,7 +47,7 @@ bool fork_and_wait(const std::string& what) {
 
 }  // namespace
 
-void for_each_seed(uint64_t count, const std::function<void(uint64_t seed)>& test) {
+void for_each_seed(uint64_t count, const std::function<void(uint64_t seed)>& test, uint64_t first_seed) {
   // TBB must know the real thread, and start no other. It would at the exit, if this were destroyed.
   [[maybe_unused]] static const auto* const one_thread =
       new tbb::global_control(tbb::global_control::max_allowed_parallelism, 1);
@@ -54,8 +57,8 @@ void for_each_seed(uint64_t count, const std::function<void(uint64_t seed)>& tes
   mallopt(M_TRIM_THRESHOLD, 1 << 30);
 
   const std::string asked = kOneSeed != nullptr ? kOneSeed : kOtherSeeds != nullptr ? kOtherSeeds : "";
-  const uint64_t first = asked.empty() ? 0 : std::stoull(asked);
-  const uint64_t last = asked.empty() ? count - 1 : std::stoull(asked.substr(asked.find('-') + 1));
+  const uint64_t first = asked.empty() ? first_seed : std::stoull(asked);
+  const uint64_t last = asked.empty() ? first + count - 1 : std::stoull(asked.substr(asked.find('-') + 1));
   for (uint64_t seed = first; seed <= last && (!asked.empty() || !testing::Test::HasFailure()); ++seed) {
     if (fork_and_wait(fmt::format("SIMCLOCK_SEED={}", seed))) {
       World world(seed);
@@ -65,6 +68,8 @@ void for_each_seed(uint64_t count, const std::function<void(uint64_t seed)>& tes
     }
   }
 }
+
+bool has_failed() { return count_failures() > failures_before; }
 
 void narrate(const std::function<std::string()>& text) {
   if (kOneSeed != nullptr) {

@@ -7,9 +7,12 @@
 
 namespace simclock::schedules {
 
-// Runs `test` as a thread of a new world for each seed below `count`, until one fails. Each has a process of its own.
+// Runs `test` as a thread of a new world for each of `count` seeds, until one fails. Each has a process of its own.
 // SIMCLOCK_SEED=N runs that seed alone, and prints all that happens. SIMCLOCK_SEEDS=N-M runs those, whatever fails.
-void for_each_seed(uint64_t count, const std::function<void(uint64_t seed)>& test);
+void for_each_seed(uint64_t count, const std::function<void(uint64_t seed)>& test, uint64_t first_seed = 0);
+
+// Whether this seed has.
+bool has_failed();
 
 // Says what has happened, with the time and the machine, if one seed is run alone.
 void narrate(const std::function<std::string()>& text);

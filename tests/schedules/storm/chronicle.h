@@ -1,0 +1,62 @@
+#pragma once
+
+#include "schedules/schedule.h"
+
+namespace simclock::schedules {
+
+// Follows a run's ledgers, and holds each against what its operator has asked for and been told. It knows hosts by
+// their place in the schedule, whatever numbers and addresses the run gives them.
+class Chronicle {
+ public:
+  explicit Chronicle(Schedule& schedule) : schedule_(schedule) {}
+
+  void on_sent(const Order& order);
+  void on_sent(const Notice& notice);
+
+  // The most that any coordinator may have announced.
+  [[nodiscard]] Instant saved_until() const { return std::max(saved_until_, schedule_.audit.saved_until()); }
+  [[nodiscard]] bool has_end() const { return schedule_.ledger().outcome.has_value(); }
+  [[nodiscard]] bool has_proposed(const Process& process) const { return proposers_.contains(&process); }
+  // Of the newest proposal.
+  [[nodiscard]] Hosts members() const;
+  [[nodiscard]] Hosts voters() const;
+  [[nodiscard]] Hosts hosts_in(const Electorate& electorate) const;
+  // The one that prevails among those that are synced. Changes of custody show only here.
+  [[nodiscard]] Ledger ledger_on_disks() const;
+  [[nodiscard]] size_t count_racks(const Hosts& hosts) const;
+  // Whether each file of the newest proposal lies on so many voters.
+  [[nodiscard]] bool has_copies(size_t copies) const;
+
+  // What commands have reported.
+  void note_drained(HostId host);
+  void note_stopped(const Ledger& ledger);
+  void allow_back(HostId host);
+
+  std::map<HostId, std::string> racks;              // A host without one is alone in its own.
+  std::map<const Process*, uint32_t> copies_asked;  // By each command that may coordinate.
+  bool may_lack_room = false;
+  Machine* coordinator = nullptr;  // Of the newest proposal.
+  Hosts members_since_asked;       // The storm takes out a host that it asks to add.
+  // The fewest that the ledgers have promised, from the last that saved more.
+  size_t copies_promised = 0;
+  size_t racks_promised = 0;
+  // The same, since the storm last set them.
+  size_t fewest_copies = 0;
+  size_t fewest_racks = 0;
+
+ private:
+  void on_proposed(const Ledger& ledger);
+  void check_settings(const Ledger& ledger);
+  void check_copies(const Ledger& ledger) const;
+
+  Schedule& schedule_;
+  std::map<uint64_t, HostId> hosts_by_disk_;
+  std::set<uint64_t> drained_disks_;
+  std::map<Epoch, uint32_t> copies_by_epoch_;
+  std::set<const Process*> proposers_;
+  Ledger last_;
+  Ledger stopped_;
+  Instant saved_until_;
+};
+
+}  // namespace simclock::schedules

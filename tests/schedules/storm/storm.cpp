@@ -1,0 +1,358 @@
+#include "schedules/storm/storm.h"
+
+#include <fmt/format.h>
+
+namespace simclock::schedules {
+namespace {
+
+using testing::ContainsRegex;
+
+constexpr Duration kLongEnough = 3min;
+
+// More than seven have voters that are no clerks.
+size_t draw_host_count() {
+  constexpr std::array kCounts{2, 2, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 4, 5, 5, 5, 6, 9};
+  return kCounts[world().random.below(kCounts.size())];
+}
+
+Schedule schedule_of(size_t hosts) { return Schedule(hosts, hosts); }
+
+}  // namespace
+
+Storm::Storm() : schedule_(schedule_of(draw_host_count())) {
+  schedule_.chance_of_a_trial = 0;
+  schedule_.on_order = [this](const Order& order) {
+    orders_seen_.insert(order.body.index());
+    chronicle_.on_sent(order);
+  };
+  schedule_.on_notice = [this](const Notice& notice) { chronicle_.on_sent(notice); };
+  schedule_.on_exit = std::bind_front(&Storm::on_exit, this);
+  draw_cluster();
+  draw_deeds();
+}
+
+void Storm::draw_cluster() {
+  guests_.count = any_of(std::array{1, 1, 2, 3, 5});
+  guests_.intervals = 40;
+  guests_.time_for_interval = 200ms + schedule_.up_to(600ms);
+  schedule_.settings.checkpoint_every = 1ms + schedule_.up_to(guests_.repeat ? 3s : 1s);
+  copies_ = hosts_.size() > 2 && random_.chance(0.25) ? 3 : 2;
+  schedule_.settings.copies = copies_;
+  const uint64_t racks = random_.chance(0.4) ? 2 + random_.below(2) : 0;
+  for (HostId host = 0; host < hosts_.size(); ++host) {
+    roles_[host] = Role::kMember;
+    whole_.insert(host);
+    if (racks > 0) {
+      chronicle_.racks[host] = fmt::format("r{}", random_.below(racks));
+    }
+  }
+  home_ = &world_.add_machine("home");
+  write_cluster_file();
+  stays_at_home_ = random_.chance(0.3);
+  narrate([&] {
+    return fmt::format("{} guests, {}, {}\n{}", guests_.count, guests_.repeat ? "repeatable" : "measured",
+                       stays_at_home_ ? "one desk" : "many desks", schedule_.cluster_file);
+  });
+}
+
+// Each seed has only some kinds, so that those meet each other often.
+void Storm::draw_deeds() {
+  constexpr std::array kAll{&Storm::strike_host,
+                            &Storm::strike_host,
+                            &Storm::crash_host,
+                            &Storm::crash_host,
+                            &Storm::strike_rack,
+                            &Storm::split_hosts,
+                            &Storm::black_out,
+                            &Storm::fail_syncs,
+                            &Storm::slow_disk,
+                            &Storm::harm_disk,
+                            &Storm::roll_back,
+                            &Storm::strike_command,
+                            &Storm::strike_results_disk,
+                            &Storm::change_addresses,
+                            &Storm::resume,
+                            &Storm::resume_in_vain,
+                            &Storm::interrupt,
+                            &Storm::attach,
+                            &Storm::stop,
+                            &Storm::collect,
+                            &Storm::add,
+                            &Storm::drain,
+                            &Storm::drain,
+                            &Storm::terminate,
+                            &Storm::terminate};
+  for (uint64_t left = 2 + random_.below(random_.chance(0.7) ? 4 : 20); left > 0; --left) {
+    deeds_.push_back(any_of(kAll));
+  }
+}
+
+bool Storm::blow() {
+  const Command& first = coordinate(random_.chance(0.6), home_, [this](const Invocation& invocation) {
+    chronicle_.copies_asked[&world_.scheduler.process()] = copies_;
+    return start_run(invocation, kRun, guests_.scenario(), schedule_.settings, 0);
+  });
+  EXPECT_TRUE(schedule_.run_until_next<Prune>()) << first.summary.reason;
+  if (random_.chance(0.8)) {
+    await_errands();
+    EXPECT_TRUE(await_saving());
+    note_whole();
+  } else {
+    ++disturbances_;
+    may_be_halted_ = true;
+  }
+  for (uint64_t left = 1 + random_.below(3); left > 0 && !is_lost_ && !has_failed(); --left) {
+    if (left == 1 && random_.chance(0.25)) {
+      hurry_to_the_end();
+    }
+    bout();
+    if (left > 1 || random_.chance(0.3)) {
+      lull();
+    }
+  }
+  return !has_failed() && conclude();
+}
+
+void Storm::bout() {
+  for (uint64_t left = 1 + random_.below(random_.chance(0.7) ? 3 : 7); left > 0; --left) {
+    take_snapshots();
+    await_any_instant();
+    (this->*any_of(deeds_))();
+  }
+  await_any_instant();
+  perhaps_try_collecting(0.3);
+}
+
+void Storm::await_any_instant() {
+  if (random_.chance(0.6)) {
+    return schedule_.run_up_to(any_of(std::array<Duration, 4>{5ms, 100ms, 500ms, 2s}));
+  }
+  const auto place_of = [](auto body) { return Order{{}, std::move(body)}.body.index(); };
+  const size_t type = any_of(std::array{place_of(Prepare{}), place_of(Commit{}), place_of(Obtain{}), place_of(Start{}),
+                                        place_of(Hold{}), place_of(EndHold{}), place_of(Prune{}), place_of(List{}),
+                                        place_of(Release{}), place_of(HostList{})});
+  orders_seen_.clear();
+  schedule_.run_until([&] { return orders_seen_.contains(type); }, 1500ms);
+  schedule_.run_up_to(random_.chance(0.5) ? 1ms : 30ms);
+}
+
+void Storm::hurry_to_the_end() {
+  const Duration usual = std::exchange(guests_.time_for_interval, 4ms);
+  const int64_t last = guests_.intervals - 1 - static_cast<int64_t>(random_.below(3));
+  schedule_.run_until([&] { return guests_.segments.contains(last - 1); }, 3s);
+  guests_.time_for_interval = usual;
+}
+
+void Storm::lull() {
+  if (is_bearable() && random_.chance(0.7)) {
+    narrate([] { return "a lull, in which the faults last"; });
+    keep_going();
+    take_snapshots();
+    if (random_.chance(0.4)) {
+      return;
+    }
+  }
+  mend();
+  keep_going();
+  if (!is_lost_ && !has_failed() && random_.chance(0.7)) {
+    make_whole();
+  }
+}
+
+void Storm::mend() {
+  schedule_.end_faults();
+  for (const auto& [host, role] : roles_) {
+    if (role == Role::kMember || role == Role::kInDoubt) {
+      schedule_.start_agent(host);
+    }
+  }
+  schedule_.run_for(300ms);
+  is_mended_ = true;
+}
+
+void Storm::await_errands() {
+  using enum Verb;
+  const auto open = [this] { return running({kDetach, kStop, kCollect, kAdd, kDrain, kRefused}); };
+  // The run's end would release any that waits in vain.
+  const Instant gate = std::exchange(guests_.gate, is_ending() ? kNever : guests_.end() - records::kInterval);
+  EXPECT_TRUE(schedule_.run_until([&] { return open().empty(); }, kLongEnough))
+      << "the command on " << open().front()->machine.name << " hangs";
+  guests_.gate = gate;
+}
+
+// An agent rightly stays for as long as the run cannot spare it.
+void Storm::await_departures() {
+  for (const auto& [host, agent] : std::map(leaving_)) {
+    const auto can_be_spared = [&, host = host] {
+      Hosts others = chronicle_.members();
+      std::erase_if(others, [&](HostId other) { return leaving_.contains(other) || troubled_.contains(other); });
+      return !troubled_.contains(host) && !audit_.may_fork && others.size() >= schedule_.ledger().wanted_copies &&
+             others.size() > troubled_.size();
+    };
+    EXPECT_TRUE(schedule_.run_until([&, agent = agent] { return !agent->is_alive || !can_be_spared(); }, kLongEnough))
+        << host_name(host) << " never exits";
+    if (agent->is_alive) {
+      narrate([host = host] { return host_name(host) + " is killed, since it stays"; });
+      troubled_.insert(host);
+      ++disturbances_;
+      schedule_.kill_agent(host);
+    }
+    leaving_.erase(host);
+  }
+}
+
+void Storm::keep_going() {
+  for (Machine* desk : struck_desks_) {
+    desk->disk.syncs_to_fail = 0;
+    desk->disk.added_sync_time = 0s;
+  }
+  await_errands();
+  if (!leaving_.empty()) {
+    await_departures();
+    is_mended_ ? mend() : void();
+  }
+  if (!is_mended_ && !is_bearable()) {
+    mend();
+  }
+  for (int tries = 0; !await_saving() && !is_lost_ && !has_failed(); ++tries) {
+    judge_standstill(chronicle_.ledger_on_disks());
+    ASSERT_LT(tries, audit_.may_fork ? 4 : 1) << "the run has been resumed, and stands still again";
+    const Command& command = resume_at(audit_.may_fork ? nullptr : pick_desk());
+    const uint64_t commits = schedule_.count<Prune>();
+    schedule_.run_until([&] { return !command.is_alive() || schedule_.count<Prune>() > commits; });
+    await_errands();
+    if (!await_saving()) {
+      judge_failure(command.summary);
+    } else {
+      break;
+    }
+  }
+  halts_ += may_be_halted_ || !is_bearable() ? 1 : 0;
+  may_be_halted_ = std::ranges::any_of(running({Verb::kCoordinate}), [this](const Command* command) {
+    return command->interrupts > 0 || struck_desks_.contains(&command->machine) ||
+           &command->machine != chronicle_.coordinator;
+  });
+}
+
+// Returns false if nobody is left to keep the run going.
+bool Storm::await_saving() {
+  const Instant shown = std::max(schedule_.ledger().shown_until, chronicle_.saved_until());
+  const auto has_gone_on = [&] {
+    const Ledger& ledger = schedule_.ledger();
+    return ledger.committed.shown_until > shown || (ledger.outcome && ledger.proves_its_standing());
+  };
+  const auto is_kept = [&] {
+    return !running({Verb::kCoordinate}).empty() || chronicle_.ledger_on_disks().custody.is_with_hosts();
+  };
+  // Hosts wait without end for a majority, even if that has lost its disks.
+  const bool may_wait = (harmed_ && !is_bearable()) || audit_.may_fork;
+  for (const WallTime began = world_.scheduler.now; is_kept();) {
+    if (schedule_.run_until(has_gone_on, 300ms)) {
+      return true;
+    }
+    const Duration waited = world_.scheduler.now - began;
+    if (may_wait && waited > 10s && running({Verb::kCoordinate}).empty()) {
+      return false;
+    }
+    if (waited > kLongEnough) {
+      ADD_FAILURE() << "the run does not go on";
+      return false;
+    }
+  }
+  return has_gone_on();
+}
+
+void Storm::judge_standstill(const Ledger& ledger) {
+  if (may_be_halted() || audit_.may_fork || ledger.custody.is_with_hosts()) {
+    return;
+  }
+  const std::string& last_word = ledger.custody.last_word.summary;
+  EXPECT_FALSE(is_bearable()) << "the run has stopped by itself " << last_word;
+  if (ledger.custody.holder == Custody::Holder::kNobody && !harmed_) {
+    EXPECT_THAT(last_word, ContainsRegex("keep dying|keep losing|keep failing|Input/output|No space|does not fit"))
+        << "a detached run has given up";
+  }
+}
+
+// Of a `resume` that nothing has disturbed.
+void Storm::judge_failure(const Summary& summary) {
+  if (audit_.may_fork && summary.reason.find("two histories") == std::string::npos &&
+      (summary.detached || summary.remedy == Remedy::kSuccessor)) {
+    return;
+  }
+  // The hosts were just noting that the run is over.
+  if (summary.remedy == Remedy::kSuccessor && chronicle_.has_end()) {
+    return;
+  }
+  is_lost_ = true;
+  EXPECT_TRUE((harmed_ && !is_bearable()) || audit_.may_fork) << "`resume` fails: " << summary.reason;
+  EXPECT_THAT(summary.reason, ContainsRegex(audit_.may_fork && !guests_.repeat ? "no majority|both copies|two histories"
+                                                                               : "no majority|both copies"));
+}
+
+void Storm::make_whole() {
+  for (const HostId host : hosts_that_are(Role::kInDoubt)) {
+    add_host(host);
+    await_errands();
+  }
+  const auto is_whole = [this] {
+    const Ledger& ledger = schedule_.ledger();
+    return chronicle_.members() == hosts_that_are(Role::kMember) && ledger.electorates.size() == 1 &&
+           undrained_hosts(ledger.charter) == ledger.electorates.back();
+  };
+  if (audit_.may_fork || !hosts_that_are(Role::kInDoubt).empty()) {
+    return;
+  }
+  // The first saving may be of what was under way, and a fault shows only after a timeout.
+  const WallTime began = world_.scheduler.now;
+  for (int rounds = 0; rounds < 2; rounds = is_whole() ? rounds + 1 : 0) {
+    if (!await_saving() || is_ending()) {
+      return;
+    }
+    ASSERT_LT(world_.scheduler.now - began, kLongEnough)
+        << "only these are members: " << host_names(chronicle_.members());
+  }
+  if (chronicle_.has_copies(chronicle_.copies_promised) && !may_be_halted()) {
+    note_whole();
+  }
+}
+
+void Storm::note_whole() {
+  narrate([] { return "the run is whole"; });
+  whole_ = chronicle_.members();
+  chronicle_.fewest_copies = chronicle_.copies_promised;
+  chronicle_.fewest_racks = chronicle_.racks_promised;
+  troubled_.clear();
+  harmed_.reset();
+  audit_.end_excuses();
+  disturbances_ = 0;
+}
+
+bool Storm::conclude() {
+  mend();
+  await_errands();
+  guests_.time_for_interval = 4ms;
+  for (int tries = 0; !is_lost_ && !has_failed() && (tries == 0 || !chronicle_.has_end()); ++tries) {
+    keep_going();
+  }
+  for (Command* command : running({Verb::kCoordinate, Verb::kAttach})) {
+    has_failed() ? void() : void(schedule_.finish(*command));
+  }
+  const auto has_results = [](const Errand& each) { return each.command.summary.status == "completed"; };
+  for (int tries = 0; !is_lost_ && !has_failed() && std::ranges::none_of(errands_, has_results); ++tries) {
+    const Summary& summary = schedule_.finish(resume_at(audit_.may_fork ? nullptr : pick_desk()));
+    if (summary.detached) {
+      attach();
+      schedule_.finish(errands_.back().command);
+    } else if (!summary.ended) {
+      judge_failure(summary);
+    }
+    EXPECT_LT(tries, 4) << "the run never completes";
+  }
+  if (!has_failed()) {
+    perhaps_try_collecting(is_lost_ || audit_.may_fork ? 1 : 0.3);
+  }
+  return !is_lost_;
+}
+
+}  // namespace simclock::schedules

@@ -1,0 +1,148 @@
+#pragma once
+
+// One run under every fault and every command, all drawn from the seed. They come in bouts, each at any instant. In the
+// lull after a bout, the run must do by itself all that is promised of it, and its operator does the rest.
+
+#include "schedules/storm/chronicle.h"
+
+namespace simclock::schedules {
+
+class Storm {
+ public:
+  Storm();
+
+  // Returns whether the run has completed. If not, it has named a loss that is beyond the promises.
+  bool blow();
+
+ private:
+  // What the operator believes of a host.
+  enum class Role : uint8_t {
+    kMember,
+    kInDoubt,  // A command to add or drain it has not succeeded.
+    kDrained,
+    kRetired,  // Its agent has exited with 0, and is not started again.
+  };
+  enum class Verb : uint8_t { kCoordinate, kDetach, kAttach, kStop, kCollect, kAdd, kDrain, kRefused };
+  struct Errand {
+    Verb verb;
+    Command& command;
+    std::optional<HostId> host;
+  };
+  struct Snapshot {
+    HostId host;
+    Disk::File files;
+    Duration taken_at;
+  };
+  using Deed = void (Storm::*)();
+
+  // storm.cpp: the course of the storm.
+  void draw_cluster();
+  void draw_deeds();
+  void bout();
+  void await_any_instant();
+  void hurry_to_the_end();
+  void lull();
+  void mend();
+  void await_errands();
+  void await_departures();
+  void keep_going();
+  bool await_saving();
+  void judge_standstill(const Ledger& ledger);
+  void judge_failure(const Summary& summary);
+  void make_whole();
+  void note_whole();
+  bool conclude();
+
+  // storm_faults.cpp
+  HostId pick_host();
+  void trouble(HostId host);
+  bool may_harm(HostId host);
+  void strike_host();
+  void crash_host();
+  void strike_rack();
+  void split_hosts();
+  void black_out();
+  void fail_syncs();
+  void slow_disk();
+  void harm_disk();
+  void take_snapshots();
+  void roll_back();
+  void strike_command();
+  void strike_results_disk();
+  void change_addresses();
+  void destroy_released(HostId host);
+  // Whether the run is promised to go on by itself through all the faults since it was last whole.
+  [[nodiscard]] bool is_bearable() const;
+  void perhaps_try_collecting(double chance);
+
+  // storm_commands.cpp
+  void write_cluster_file();
+  [[nodiscard]] std::string cluster_file_for(const Hosts& hosts) const;
+  Command& give(Verb verb, Machine* desk, Schedule::Body body, std::function<void(const Summary&)> judge,
+                std::optional<HostId> host = {});
+  Machine* pick_desk();
+  Command& coordinate(bool detaches, Machine* desk, const Schedule::Body& body);
+  Command& resume_at(Machine* desk);
+  void resume();
+  void resume_in_vain();
+  void interrupt();
+  void attach();
+  void stop();
+  void collect();
+  Command& collect_all(bool must_succeed);
+  void add();
+  void add_host(HostId host);
+  void drain();
+  void ask(const HostRequest& request, HostId host, std::function<void(const Summary&)> judge);
+  void terminate();
+  void on_exit(HostId host, bool with_0);
+  [[nodiscard]] Hosts hosts_that_are(Role role) const;
+  [[nodiscard]] Hosts hosts_that_are_not(std::optional<Role> role) const;
+  [[nodiscard]] std::vector<Command*> running(std::initializer_list<Verb> verbs) const;
+  [[nodiscard]] bool is_being_changed(HostId host) const;
+  // Whether nothing but one command or signal has befallen the run since it was last whole.
+  [[nodiscard]] bool is_undisturbed() const { return disturbances_ <= 1 && !audit_.may_fork; }
+  [[nodiscard]] bool is_ending() const;
+  [[nodiscard]] bool may_be_halted() const;
+
+  template <class Range>
+  auto any_of(const Range& range) {
+    return *std::next(std::begin(range), random_.below(std::size(range)));
+  }
+
+  Schedule schedule_;
+  World& world_ = schedule_.world;
+  Random& random_ = schedule_.random;
+  Audit& audit_ = schedule_.audit;
+  ToyGuests& guests_ = schedule_.guests;
+  std::vector<Machine*>& hosts_ = schedule_.hosts;
+  Chronicle chronicle_{schedule_};
+  std::vector<Deed> deeds_;
+  std::set<size_t> orders_seen_;  // By their types' places.
+
+  // What the operator has and knows.
+  std::map<HostId, Role> roles_;
+  Hosts listed_;  // In its cluster file.
+  uint32_t copies_ = 2;
+  Machine* home_ = nullptr;     // Has the first results folder.
+  bool stays_at_home_ = false;  // It then never edits its cluster file's hosts, and relies on that folder.
+  std::list<Errand> errands_;
+  std::map<HostId, const Process*> leaving_;  // Agents that have had SIGTERM.
+  std::vector<Snapshot> snapshots_;
+  std::set<Machine*> struck_desks_;
+  HostId last_picked_ = 0;
+
+  // Since the run was last whole, with every host a member and every copy made.
+  Hosts whole_;
+  Hosts troubled_;
+  std::optional<HostId> harmed_;
+  uint64_t disturbances_ = 0;
+  // Since it last went on.
+  bool may_be_halted_ = false;
+  bool is_mended_ = true;
+  bool is_lost_ = false;
+  uint64_t halts_ = 0;
+  uint64_t term_asked_to_stop_ = 0;  // A `stop` that has been killed may yet take effect.
+};
+
+}  // namespace simclock::schedules

@@ -1,0 +1,247 @@
+// The Storm's part that deals faults, and knows which of them a run is promised to outlast.
+
+#include <fmt/format.h>
+
+#include "schedules/storm/storm.h"
+
+namespace simclock::schedules {
+
+// Faults matter most where something else is going on.
+HostId Storm::pick_host() {
+  const auto coordinator = std::ranges::find(hosts_, chronicle_.coordinator);
+  if (coordinator != hosts_.end() && random_.chance(0.25)) {
+    last_picked_ = coordinator - hosts_.begin();
+  } else if (random_.chance(0.7)) {
+    last_picked_ = schedule_.any_host();
+  }
+  return last_picked_;
+}
+
+void Storm::trouble(HostId host) {
+  troubled_.insert(host);
+  disturbances_ += 2;
+  is_mended_ = false;
+}
+
+bool Storm::is_bearable() const {
+  Hosts sound = whole_;
+  std::erase_if(sound, [this](HostId host) {
+    return troubled_.contains(host) || leaving_.contains(host) || roles_.at(host) != Role::kMember;
+  });
+  const bool has_a_copy = troubled_.size() < std::max<size_t>(2, chronicle_.fewest_copies) ||
+                          (chronicle_.fewest_racks > 1 && chronicle_.count_racks(troubled_) == 1);
+  return !audit_.may_fork && (troubled_.empty() || (has_a_copy && sound.size() > troubled_.size()));
+}
+
+void Storm::strike_host() {
+  const HostId host = pick_host();
+  const Fault fault = schedule_.any_fault_before(kFirstLossOfData);
+  trouble(host);
+  if (fault == Fault::kCutFromOnePeer) {
+    trouble((host + 1) % hosts_.size());
+  }
+  chronicle_.may_lack_room |= fault == Fault::kDiskFull || fault == Fault::kCheckpointsDoNotFit;
+  schedule_.inflict(fault, host);
+}
+
+void Storm::crash_host() {
+  const HostId host = pick_host();
+  trouble(host);
+  schedule_.inflict(any_of(std::array{Fault::kCrash, Fault::kRestart, Fault::kPause}), host);
+}
+
+void Storm::strike_rack() {
+  const HostId one = pick_host();
+  const Fault fault = any_of(std::array{Fault::kCrash, Fault::kRestart, Fault::kPause});
+  for (HostId host = 0; host < hosts_.size(); ++host) {
+    if (chronicle_.count_racks({one, host}) == 1) {
+      trouble(host);
+      schedule_.inflict(fault, host);
+    }
+  }
+}
+
+void Storm::split_hosts() {
+  const Duration lasting = random_.chance(0.3) ? 1h : schedule_.up_to(5s);
+  std::array<std::vector<Machine*>, 2> sides;
+  for (Machine& machine : world_.machines) {
+    sides[random_.below(2)].push_back(&machine);
+  }
+  for (Machine* one : sides[0]) {
+    std::ranges::for_each(sides[1], [&](Machine* other) { schedule_.cut(*one, *other, lasting); });
+  }
+  std::ranges::for_each(roles_, [this](const auto& each) { trouble(each.first); });
+}
+
+// The hosts come back one by one, and some of them late.
+void Storm::black_out() {
+  narrate([] { return "all hosts lose power"; });
+  for (const auto& [host, role] : roles_) {
+    trouble(host);
+    world_.cut_power(*hosts_[host]);
+    if (role != Role::kRetired && random_.chance(0.7)) {
+      schedule_.after(schedule_.up_to(1s), [this, host = host] { schedule_.start_agent(host); });
+    }
+  }
+  if (random_.chance(0.15)) {
+    schedule_.run_up_to(20s);
+  }
+}
+
+void Storm::fail_syncs() {
+  const HostId host = pick_host();
+  narrate([&] { return host_name(host) + " will fail to sync"; });
+  trouble(host);
+  hosts_[host]->disk.syncs_to_fail = 1 + random_.below(3);
+}
+
+void Storm::slow_disk() {
+  const HostId host = pick_host();
+  narrate([&] { return host_name(host) + "'s disk is slow"; });
+  trouble(host);
+  hosts_[host]->disk.added_sync_time = schedule_.up_to(random_.chance(0.7) ? 60ms : 2s);
+}
+
+// A second loss of data must wait until the first is made good.
+bool Storm::may_harm(HostId host) {
+  if (harmed_.value_or(host) != host) {
+    return false;
+  }
+  harmed_ = host;
+  trouble(host);
+  return true;
+}
+
+void Storm::harm_disk() {
+  if (const HostId host = pick_host(); may_harm(host)) {
+    schedule_.inflict(random_.chance(0.6) ? Fault::kWipe : Fault::kRot, host);
+  }
+}
+
+void Storm::take_snapshots() {
+  if (std::ranges::count(deeds_, &Storm::roll_back) > 0) {
+    const HostId host = random_.chance(0.3) ? 0 : schedule_.any_host();
+    narrate([&] { return "a snapshot is taken of " + host_name(host); });
+    snapshots_.push_back({host, hosts_[host]->disk.back_up(), world_.age()});
+  }
+}
+
+void Storm::roll_back() {
+  const auto [host, files, taken_at] = any_of(snapshots_);
+  if (!may_harm(host)) {
+    return;
+  }
+  narrate([&, host = host, at = taken_at] { return fmt::format("host{} goes back to {} s", host, in_seconds(at)); });
+  const Version committed = schedule_.ledger().last_commit.value_or(Version{});
+  schedule_.roll_back(host, files);
+  // It can be a majority only by a tie, or beside a host that was left out.
+  audit_.may_fork |= undrained_hosts(Audit::vote_of(*hosts_[host]).ledger().charter).size() == 2;
+  for (HostId other = 0; other < hosts_.size(); ++other) {
+    const Vote vote = Audit::vote_of(*hosts_[other]);
+    audit_.may_fork |= other != host && vote.promised > Epoch{} &&
+                       (vote.version().epoch < committed.epoch || !chronicle_.voters().contains(other));
+  }
+  if (random_.chance(0.5)) {
+    schedule_.inflict(Fault::kCutFromAllPeers, host);
+  }
+  schedule_.start_agent(host);
+}
+
+void Storm::strike_command() {
+  using enum Verb;
+  const std::vector<Command*> commands = running({kCoordinate, kDetach, kAttach, kStop, kCollect, kAdd, kDrain});
+  if (commands.empty()) {
+    return;
+  }
+  Command& command = *any_of(commands);
+  disturbances_ += 2;
+  struck_desks_.insert(&command.machine);
+  may_be_halted_ |= !running({kCoordinate, kDetach}).empty();
+  if (random_.chance(0.5)) {
+    schedule_.crash(command);
+  } else {
+    schedule_.pause(*command.process, schedule_.up_to(4s));
+  }
+}
+
+void Storm::strike_results_disk() {
+  const std::vector<Command*> commands = running({Verb::kCoordinate, Verb::kAttach});
+  if (commands.empty()) {
+    return;
+  }
+  Machine& desk = any_of(commands)->machine;
+  narrate([&] { return "the disk of " + desk.name + " is struck"; });
+  disturbances_ += 2;
+  struck_desks_.insert(&desk);
+  may_be_halted_ |= !running({Verb::kCoordinate}).empty();
+  if (random_.chance(0.6)) {
+    desk.disk.syncs_to_fail = 1 + random_.below(12);
+  } else {
+    desk.disk.added_sync_time = schedule_.up_to(5s);
+  }
+}
+
+// The cluster is switched off, and two hosts come back with each other's addresses, or one with a new one.
+void Storm::change_addresses() {
+  const Hosts drained = hosts_that_are(Role::kDrained);
+  const HostId one = pick_host();
+  const HostId other = drained.empty() ? schedule_.any_host() : any_of(drained);
+  may_be_halted_ |= !running({Verb::kCoordinate, Verb::kDetach}).empty();
+  std::ranges::for_each(errands_, [this](Errand& each) { world_.kill(*each.command.process); });
+  for (const auto& [host, role] : roles_) {
+    trouble(host);
+    world_.cut_power(*hosts_[host]);
+  }
+  narrate([&] { return fmt::format("{} and {} change addresses", hosts_[one]->name, hosts_[other]->name); });
+  one == other ? void(hosts_[one]->name += "x") : std::swap(hosts_[one]->name, hosts_[other]->name);
+  stays_at_home_ = false;
+  schedule_.start_agent(roles_[other] == Role::kDrained ? other : *hosts_that_are_not(Role::kRetired).begin());
+  mend();
+  // Only a command can tell the hosts.
+  chronicle_.ledger_on_disks().custody.is_with_hosts() && random_.chance(0.5) ? attach() : resume();
+  schedule_.run_for(1s);
+}
+
+// The run has said that it needs nothing of this host.
+void Storm::destroy_released(HostId host) {
+  if (!audit_.may_fork && random_.chance(0.5)) {
+    world_.cut_power(*hosts_[host]);
+    schedule_.wipe(host);
+  }
+  perhaps_try_collecting(0.5);
+}
+
+// What "saved" promises, by the letter.
+void Storm::perhaps_try_collecting(double chance) {
+  if (!random_.chance(chance) || chronicle_.saved_until() == kStart) {
+    return;
+  }
+  Hosts lost{harmed_.value_or(schedule_.any_host())};
+  if (harmed_) {
+    // A second history may have only this host's copy and another that is set aside.
+    lost = random_.chance(0.5) || audit_.may_fork ? Hosts{} : lost;
+  } else if (chronicle_.racks_promised > 1 && !chronicle_.racks.empty()) {
+    std::ranges::copy_if(hosts_that_are_not(Role::kRetired), std::inserter(lost, lost.end()),
+                         [&, one = *lost.begin()](HostId host) {
+                           return chronicle_.count_racks({one, host}) == 1;
+                         });
+  } else if (chronicle_.copies_promised > 2) {
+    lost.insert(schedule_.any_host());
+  }
+  const auto trial = [this, lost] {
+    narrate([&] { return "a trial begins: all lose power, and all return but " + host_names(lost); });
+    schedule_.end_faults();
+    for (const auto& [host, role] : roles_) {
+      const bool is_needed = role == Role::kMember || role == Role::kInDoubt || audit_.may_fork;
+      if (!lost.contains(host) && (is_needed || random_.chance(0.5))) {
+        schedule_.start_agent(host);
+      }
+    }
+    schedule_.run_for(500ms);
+    schedule_.finish(collect_all(true));
+    narrate([] { return "the trial ends"; });
+  };
+  world_.scheduler.at_once([&] { if_all_lost_power(trial); });
+}
+
+}  // namespace simclock::schedules
