@@ -12,4 +12,4 @@
 
 **Failed tries and cost.** Each store to a thread's own variable now has a check. Its cost was not measured.
 
-**Still open.** A 32-bit address within `fs` or `gs` is not checked, nor is a 64-bit bit offset from a `rip`-relative address. `test_a_rare_kind_of_store_reaches_no_other_guest` is expected to fail.
+A 32-bit address within `fs` or `gs`, and a bit offset from a `rip`-relative address, were [mended later](bug-wild-loads-and-rare-stores-passed-the-fence.md).

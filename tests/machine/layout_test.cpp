@@ -25,7 +25,7 @@ TEST(Layout, EachEndOfASlotLeadsBackToIt) {
 TEST(Layout, NoAddressOfASlotIsAPowerOfTwoFromAnothersMemory) {
   std::vector<Range> others{kWorkersHeap, kPackedArenas, kWorkersMappings};
   for (uint32_t number = 0; number < guest::kSlotCount; ++number) {
-    others.push_back({Slot(number).vdso().start, Slot(number).arena().end});
+    others.push_back(Slot(number).arena());
     others.push_back(Slot(number).annex());
   }
   for (uint32_t number = 0; number < guest::kSlotCount; ++number) {

@@ -40,27 +40,13 @@ uint64_t Registers::*word_of(ZydisRegister name) {
   return ZydisRegisterGetClass(whole) == ZYDIS_REGCLASS_GPR64 ? kWords[ZydisRegisterGetId(whole)] : nullptr;
 }
 
-const ZydisDecodedOperand* Decoded::stored_operand() const {
-  for (size_t index = 0; index < instruction.operand_count; ++index) {
-    const ZydisDecodedOperand& operand = operands[index];
-    if (operand.type == ZYDIS_OPERAND_TYPE_MEMORY && (operand.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) != 0) {
-      return &operand;
-    }
-  }
-  return nullptr;
-}
-
-ZydisRegister Decoded::bit_offset() const {
-  const bool has_one = instruction.meta.category == ZYDIS_CATEGORY_BITBYTE && instruction.operand_width == 64 &&
-                       instruction.operand_count_visible == 2 && operands[1].type == ZYDIS_OPERAND_TYPE_REGISTER;
-  return has_one ? operands[1].reg.value : ZYDIS_REGISTER_NONE;
-}
-
 MemoryPlace::MemoryPlace(const ZydisDecodedInstruction& instruction, const ZydisDecodedOperand& operand)
     : segment(operand.mem.segment == ZYDIS_REGISTER_FS   ? &Registers::fs_base
               : operand.mem.segment == ZYDIS_REGISTER_GS ? &Registers::gs_base
                                                          : nullptr),
-      base(operand.mem.base == ZYDIS_REGISTER_RIP ? &Registers::rip : word_of(operand.mem.base)),
+      base(operand.mem.base == ZYDIS_REGISTER_RIP || operand.mem.base == ZYDIS_REGISTER_EIP
+               ? &Registers::rip
+               : word_of(operand.mem.base)),
       index(word_of(operand.mem.index)),
       displacement(operand.mem.disp.value + (base == &Registers::rip ? instruction.length : 0)),
       scale(operand.mem.scale) {}

@@ -20,10 +20,6 @@ struct Decoded {
   static bool is_too_long(ByteView code);
 
   [[nodiscard]] bool uses_avx512() const;
-  // The memory that it may write to, or null.
-  [[nodiscard]] const ZydisDecodedOperand* stored_operand() const;
-  // The 64-bit register, if any, by which `bts` and its like reach past that operand.
-  [[nodiscard]] ZydisRegister bit_offset() const;
 
   ZydisDecodedInstruction instruction;
   std::array<ZydisDecodedOperand, ZYDIS_MAX_OPERAND_COUNT> operands;

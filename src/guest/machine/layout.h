@@ -8,7 +8,7 @@
 //   5.5 GiB      the tables that it writes, then the worker's code, data and heap
 //   64 GiB       nothing, but for a process that roams
 //   below 4 TiB  the packed arenas
-//   4 TiB        the slots, unevenly spaced. In each: the break, mappings, the stack, a gap, the vDSO, the arena
+//   4 TiB        the slots, unevenly spaced. In each: the break, mappings, the stack, the vDSO and the arena, with gaps
 //                Between them, the annexes
 //   124 TiB      the worker's own mappings and stack
 //
@@ -89,6 +89,8 @@ inline constexpr Range kSlotsAndPackedArenas{kPackedArenas.start, kAllSlots.end}
 inline constexpr Range kBelowArenas{64 * kGiB, kPackedArenas.start};
 inline constexpr Range kGuestsHighAddresses{kBelowArenas.start, kAllSlots.end};
 inline constexpr uint64_t kVdsoBytes = 2 * kPageSize;
+// A guest may read its vDSO, and the Fence must tell that from its arena. vdso.lds knows this.
+inline constexpr uint64_t kGapAfterVdso = 516 * kMiB;
 
 inline constexpr Range kLowMemory{0x10000, 0x60000000};
 inline constexpr Range kDisplaced{0, LowMemory::kReach};
@@ -116,7 +118,7 @@ class Slot {
     const uint64_t start = kPackedArenas.start + number() * kPackedArenaBytes;
     return {start, start + kPackedArenaBytes};
   }
-  [[nodiscard]] constexpr Range vdso() const { return {arena().start - kVdsoBytes, arena().start}; }
+  [[nodiscard]] constexpr Range vdso() const { return {arena_ - kGapAfterVdso - kVdsoBytes, arena_ - kGapAfterVdso}; }
   // It need not lie within the slot.
   [[nodiscard]] constexpr Range annex() const {
     const uint64_t start = base_ + kAnnexOffsets[number() % kGroupSize] + kHugePageSize;

@@ -148,11 +148,9 @@ void Emitter::add_instruction(const TranslatedBlock& block, const GuestInstructi
     // The old value of what it overwrites can stay where it is.
     const bool needs_no_value = instruction.overwritten == kRcx || instruction.overwritten == kR10;
     give_back(instruction.registers & ~(needs_no_value ? 1 << instruction.overwritten : 0));
-    if (instruction.store != GuestInstruction::Store::kUnchecked) {
-      add_store_check(block, instruction);
-    }
+    add_checks(block, instruction);
     add_effect(block, instruction);
-    checked_bases_ &= ~instruction.operation.outputs;
+    checked_bases_ &= ~instruction.written_registers;
     if (instruction.overwritten == kRcx) {
       given_ &= ~kRcxSpilt;
     } else if (instruction.overwritten == kR10) {

@@ -9,6 +9,8 @@
 
 namespace simclock::machine::translation {
 
+struct MemoryUse;
+
 // A direct way from one block to another.
 struct Edge {
   int64_t target = 0;  // From the module's base.
@@ -165,7 +167,9 @@ class Emitter {
   // See Fence.
   template <class LoadAddress>
   void add_fence(const GuestInstruction& instruction, FaultOrigin origin, LoadAddress load_address);
-  void add_store_check(const TranslatedBlock& block, const GuestInstruction& instruction);
+  void add_checks(const TranslatedBlock& block, const GuestInstruction& instruction);
+  void add_pointer_check(const GuestInstruction& instruction, const FaultOrigin& origin);
+  void load_address_of(const GuestInstruction& instruction, const MemoryUse& use, uint8_t number);
   void add_stack_check(const TranslatedBlock& block, const GuestInstruction& instruction);
 
   // For low memory. The first is for a rip-relative operand.
@@ -186,7 +190,7 @@ class Emitter {
   uint64_t base_;
   Given given_ = kNoneGiven;
   bool r10_holds_base_ = false;
-  uint16_t checked_bases_ = 0;  // Registers that this block has stored through, and not changed since.
+  uint16_t checked_bases_ = 0;  // Registers that this block has had checked, and not changed since.
   int32_t added_early_ = 0;     // To the gauge, in this block. A fault takes it off again.
 };
 

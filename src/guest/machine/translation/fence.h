@@ -4,35 +4,42 @@
 #include <cstdint>
 #include <optional>
 
+#include "guest/machine/cpu/host_cpu.h"
 #include "guest/machine/decoded.h"
 #include "guest/machine/layout.h"
 
 namespace simclock::machine::translation {
 
-// Where the running space may store. Its host process also holds other guests and the worker, so the host would let a
-// wild store through. Translated code therefore looks here first. See journal/bug-wild-stores-changed-other-guests.md.
-//
-// It need only be right to within a store's 32-bit displacement, since nothing lies that near to a space.
+// Where the running space may load and store. Its host process also holds other guests and the worker, so the host
+// would let a wild pointer through. Translated code therefore looks here first. See journal/fencing-loads.md.
 class Fence {
  public:
-  static constexpr int kStepBits = 31;
-  // Of the load that ends a check, and faults if the address is outside.
-  static constexpr uint32_t kLoadBytes = 7;
+  static constexpr int kStepBits = 29;
+  // A check may leave out a displacement that is less than this, since nothing lies so near to what is inside.
+  static constexpr int32_t kSlack = kLowMemory.start;
+  // Of the two loads that end a check. One of them faults if the address is outside.
+  static constexpr uint32_t kLoadBytes = 16;
 
   void put_round(Slot slot, bool roams);
   [[nodiscard]] bool shuts_out(uint64_t address) const {
     return address < kUserAddressLimit && steps[address >> kStepBits] != 0;
   }
-  // Where the instruction at `rip` is about to store, if that is outside.
-  [[nodiscard]] std::optional<uint64_t> stray_store(const Decoded& decoded, const Registers& registers) const;
+  // Translations do not check what lies near the stack pointer or the thread pointer.
+  [[nodiscard]] bool can_trust(const Registers& registers) const {
+    return !shuts_out(registers.rsp) && !shuts_out(registers.fs_base);
+  }
+  // For the instruction at `rip`. Nothing if it can do no harm, so that it may be run.
+  [[nodiscard]] std::optional<CaughtSignal> fault_of(const Decoded& decoded, const Context& context) const;
 
-  std::array<int8_t, 1 << 16> steps;  // 0 inside, and -1 outside.
+  // 0 inside, and -1 outside. The last is for a pointer just past the worker's stack.
+  std::array<int8_t, (kUserAddressLimit >> kStepBits) + 2> steps;
 
  private:
   void mark(Range range, int8_t value);
+  void mark(Slot slot, int8_t value);
 
   // It lies in memory that starts as zeros.
-  Range inside_;
+  uint64_t start_of_slot_;
   bool roams_;
 };
 

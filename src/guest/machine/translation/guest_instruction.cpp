@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "guest/machine/telltales/telltale.h"
+#include "guest/machine/translation/memory_use.h"
 #include "guest/machine/translation/served.h"
 #include "guest/machine/translation/translations.h"
 
@@ -165,6 +166,8 @@ void note_operands(GuestInstruction& result, const Decoded& decoded) {
   for (const ZydisDecodedOperand& operand : std::span(decoded.operands.data(), decoded.instruction.operand_count)) {
     if (operand.type == ZYDIS_OPERAND_TYPE_REGISTER) {
       result.registers |= bit_of(operand.reg.value);
+      result.written_registers |=
+          (operand.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) != 0 ? bit_of(operand.reg.value) : 0;
     } else if (operand.type == ZYDIS_OPERAND_TYPE_MEMORY) {
       result.registers |= bit_of(operand.mem.base) | bit_of(operand.mem.index);
       if (operand.mem.base == ZYDIS_REGISTER_RIP || operand.mem.base == ZYDIS_REGISTER_EIP) {
@@ -178,7 +181,7 @@ void note_operands(GuestInstruction& result, const Decoded& decoded) {
   result.is_wide = decoded.uses_avx512();
 }
 
-void note_stores(GuestInstruction& result, const Decoded& decoded) {
+void note_reach(GuestInstruction& result, const Decoded& decoded) {
   const ZydisDecodedOperand &first = decoded.operands[0], &second = decoded.operands[1];
   const auto sets_stack = [](const ZydisDecodedOperand& operand) {
     return operand.type == ZYDIS_OPERAND_TYPE_REGISTER && bit_of(operand.reg.value) == bit_of(ZYDIS_REGISTER_RSP) &&
@@ -187,24 +190,24 @@ void note_stores(GuestInstruction& result, const Decoded& decoded) {
   const ZydisMnemonic mnemonic = decoded.instruction.mnemonic;
   const bool adds_constant = (mnemonic == ZYDIS_MNEMONIC_ADD || mnemonic == ZYDIS_MNEMONIC_SUB) && sets_stack(first) &&
                              second.type == ZYDIS_OPERAND_TYPE_IMMEDIATE;
+  // `leave` has the frame pointer checked before it takes that.
   result.loads_stack_pointer =
-      mnemonic == ZYDIS_MNEMONIC_LEAVE ||
-      (!adds_constant &&
-       std::ranges::any_of(std::span(decoded.operands.data(), decoded.instruction.operand_count_visible), sets_stack));
-  const ZydisDecodedOperand* target = decoded.stored_operand();
-  if (target == nullptr || decoded.instruction.address_width == 32 || target->mem.base == ZYDIS_REGISTER_RIP ||
-      (target->mem.base == ZYDIS_REGISTER_RSP && target->mem.index == ZYDIS_REGISTER_NONE &&
-       decoded.bit_offset() == ZYDIS_REGISTER_NONE)) {
-    return;
-  }
-  result.pointer = GuestInstruction::Pointer::of(*target);
-  result.bit_offset = number_of(decoded.bit_offset());
-  if (decoded.instruction.raw.disp.size == 64) {
-    result.store = GuestInstruction::Store::kAtLongAddress;
-  } else if ((result.pointer.base & result.pointer.index & result.bit_offset) != kNoRegister ||
-             result.pointer.segment != 0) {
-    result.store = GuestInstruction::Store::kAtPointer;
-    result.stores_at_distance = decoded.instruction.raw.disp.size != 0;
+      !adds_constant &&
+      std::ranges::any_of(std::span(decoded.operands.data(), decoded.instruction.operand_count_visible), sets_stack);
+  result.has_displacement = decoded.instruction.raw.disp.size != 0;
+  for (const MemoryUse& use : MemoryUse::all_of(decoded)) {
+    using enum GuestInstruction::Reach;
+    const auto pointer = GuestInstruction::Pointer::of(use.operand);
+    const ZydisRegister base = use.operand.mem.base;
+    const bool is_named = use.operand.visibility == ZYDIS_OPERAND_VISIBILITY_EXPLICIT;
+    const bool is_usual = !use.is_narrow && !use.is_conditional && use.bit_offset == ZYDIS_REGISTER_NONE &&
+                          decoded.instruction.raw.disp.size != 64 &&
+                          (base != ZYDIS_REGISTER_RIP || pointer.segment == 0);
+    if ((base == ZYDIS_REGISTER_RSP && !is_named) || (base == ZYDIS_REGISTER_RIP && is_usual)) {
+      continue;
+    }
+    result.reach = is_usual && result.reach == kNone ? kAtPointer : kOther;
+    result.pointer = pointer;
   }
 }
 
@@ -224,7 +227,7 @@ void describe(GuestInstruction& result, const Decoded& decoded) {
     result.operation = {.issue = 1};
   }
   note_operands(result, decoded);
-  note_stores(result, decoded);
+  note_reach(result, decoded);
   switch (result.kind) {
     case Kind::kString:
       result.copied_bytes = instruction.cpu_flags->modified != 0 ? 0 : instruction.operand_width / 8;

@@ -47,8 +47,8 @@ struct GuestInstruction {
   // What it does to the stack. One that is kKept touches no memory at all.
   enum class Stack : uint8_t { kUnknown, kKept, kPopsRegister, kRaisedByDistance };
 
-  // What a store needs before it may run. One that lies near the code or the stack pointer needs no check.
-  enum class Store : uint8_t { kUnchecked, kAtPointer, kAtLongAddress };
+  // What memory it can reach, besides what lies near its code or is pushed or popped. See Fence.
+  enum class Reach : uint8_t { kNone, kAtPointer, kOther };
 
   // A long one is of three bytes or more: VEX, EVEX or XOP.
   enum class Prefix : uint8_t { kNone, kRex, kShortVex, kLong, kForbidden };
@@ -102,10 +102,10 @@ struct GuestInstruction {
   bool is_pause = false;
   Flags flags = Flags::kNeeded;
   Stack stack = Stack::kUnknown;
-  Store store = Store::kUnchecked;
-  uint8_t bit_offset = kNoRegister;  // Of `bts` and its like, which store that many bits past their pointer.
+  Reach reach = Reach::kNone;
   bool loads_stack_pointer = false;  // With more than a constant's difference.
-  bool stores_at_distance = false;   // From its pointer.
+  bool has_displacement = false;
+  uint16_t written_registers = 0;
   Operation operation;
 };
 

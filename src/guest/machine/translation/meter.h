@@ -42,6 +42,8 @@ struct alignas(64) Meter {
   uint64_t pauses;
   uint16_t left_frame;                        // The Frame of the last inlined return that could not go straight on.
   std::array<uint64_t, 2> added_to_pointers;  // To rsi and rdi, by a redirected string.
+  std::array<uint64_t, 3> lent_to_check;
+  alignas(64) std::array<uint64_t, 8> indices;  // Of a gather or a scatter that is being checked.
 
   static constexpr uint32_t kNoX87Site = 1 << 16, kClearedX87Site = 1 << 17;
 

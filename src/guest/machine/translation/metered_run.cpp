@@ -1,7 +1,6 @@
 #include "guest/machine/translation/metered_run.h"
 
 #include <signal.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 #include <array>
@@ -35,14 +34,9 @@ Translations* start_afresh() {
 
 const Fence& fence() { return Translations::lookups().fence; }
 
-bool is_mapped_on_host(uint64_t address) {
-  unsigned char is_resident = 0;
-  return mincore(reinterpret_cast<void*>(page_floor(address)), 1, &is_resident) == 0 || errno != ENOMEM;
-}
-
-std::optional<uint64_t> stray_store(AddressSpace& space, const Registers& registers) {
-  const std::optional<Decoded> decoded = decode_again(space, registers.rip);
-  return decoded ? fence().stray_store(*decoded, registers) : std::nullopt;
+std::optional<CaughtSignal> fault_at_fence(AddressSpace& space, const Context& context) {
+  const std::optional<Decoded> decoded = decode_again(space, context.registers.rip);
+  return decoded ? fence().fault_of(*decoded, context) : std::nullopt;
 }
 
 uint64_t base_of(uint16_t module) { return Translations::tables().bases[module].address; }
@@ -107,7 +101,7 @@ SIMCLOCK_INLINE_WHEN_LINKED MeteredRun::End MeteredRun::resume() {
 }
 
 MeteredRun::Next MeteredRun::start() {
-  if (observer_ != nullptr || (registers_.rflags & HostCpu::kTrapFlag) != 0 || fence().shuts_out(registers_.rsp))
+  if (observer_ != nullptr || (registers_.rflags & HostCpu::kTrapFlag) != 0 || !fence().can_trust(registers_))
       [[unlikely]] {
     return arrive();
   }
@@ -267,10 +261,10 @@ MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed, bool for_one_i
   if (module == nullptr) {
     return fail_to_fetch();
   }
-  // Translations trust the stack pointer. A program may keep anything there while it does not use it.
-  if (fence().shuts_out(registers_.rsp)) [[unlikely]] {
-    if (const std::optional<uint64_t> address = stray_store(space_, registers_)) {
-      return fail(page_fault(*address, PageAccess::kStore));
+  // A program may keep anything in those registers while it does not use them.
+  if (!fence().can_trust(registers_)) [[unlikely]] {
+    if (const std::optional<CaughtSignal> fault = fault_at_fence(space_, context_)) {
+      return fail(*fault);
     }
     for_one_instruction = true;
   }
@@ -426,14 +420,13 @@ MeteredRun::Next MeteredRun::on_signal() {
     return arrive();
   }
   if (origin.is_fence) {
-    Registers before = registers_;
-    before.rip = base_of(origin.module) + origin.offset;
-    const std::optional<uint64_t> address = stray_store(space_, before);
-    // Where it can do no harm, the CPU knows best which fault is due, if any.
-    if (!address || !is_mapped_on_host(*address)) {
-      return code + Fence::kLoadBytes;
+    // The check has changed no register that the instruction uses.
+    registers_.rip = base_of(origin.module) + origin.offset;
+    const std::optional<CaughtSignal> fault = fault_at_fence(space_, context_);
+    if (!fault) {
+      return origin.code + Fence::kLoadBytes;
     }
-    caught = page_fault(*address, PageAccess::kStore);
+    caught = *fault;
   } else if (caught.trap == kPageTrap) {
     if (host_address(caught.address) != caught.address && space_.regions().find(caught.address) != nullptr) {
       return on_displaced_access(origin, code);

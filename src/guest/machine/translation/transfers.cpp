@@ -170,6 +170,7 @@ void Emitter::load_pointer(const TranslatedBlock& block, const GuestInstruction&
     take_registers();
   }
   give_back(branch.registers);
+  add_checks(block, branch);
   take_rcx();
   const uint8_t into = (given_ & kR10Given) == 0 ? kR10 : kRcx;
   if (!pointer.in_memory) {

@@ -180,7 +180,7 @@ struct FaultOrigin {
   Given given : 4 = kNoneGiven;
   bool is_redirected : 1 = false;       // It allows for displaced low memory, and can be begun again at `code`.
   bool has_moved_pointers : 1 = false;  // By Meter::added_to_pointers.
-  bool is_fence : 1 = false;            // It is the last instruction of a check against the Fence.
+  bool is_fence : 1 = false;            // It is the end of a check against the Fence.
   bool follows_stack : 1 = false;       // That check is of a stack pointer that has just been loaded.
   bool looks_ahead : 1 = false;  // It is a comparison of ours, `offset` bytes long, which a fault only makes fail.
 
@@ -291,7 +291,7 @@ struct Lane {
   static constexpr size_t kCount = 8;
   static constexpr uint32_t kStretchBytes = 256 * kKiB;
   // More than any one block can take.
-  static constexpr uint32_t kMargin = 12 * kKiB;
+  static constexpr uint32_t kMargin = 20 * kKiB;
 
   static size_t holding(CodeAddress code) { return code / kStretchBytes % kCount; }
   static bool has_room_at(CodeAddress code) { return code % kStretchBytes < kStretchBytes - kMargin; }

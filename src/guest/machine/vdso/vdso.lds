@@ -1,9 +1,9 @@
-/* One read-only segment of two pages. The arena, which starts with the ClockPage, follows it (see layout.h). */
+/* One read-only segment of two pages. The arena, which starts with the ClockPage, follows a gap (see layout.h). */
 SECTIONS {
   PROVIDE_HIDDEN(meter = . + 0x1fe8);
   PROVIDE_HIDDEN(call_entry = . + 0x1ff0);
   PROVIDE_HIDDEN(clock_entry = . + 0x1ff8);
-  PROVIDE_HIDDEN(clock_page = . + 0x2000);
+  PROVIDE_HIDDEN(clock_page = . + 0x2000 + 516M);
   . = SIZEOF_HEADERS;
   .hash : { *(.hash) } :text
   .gnu.hash : { *(.gnu.hash) }
