@@ -25,4 +25,4 @@ These are CPU seconds, in three alternating pairs on a very busy machine. The co
 
 **Left open then.** [Loads and scatters](bug-wild-loads-and-rare-stores-passed-the-fence.md) came later. Under `cpu: measured` code runs in place, so it can have no check.
 We tried `isolate: true` as that model's default, which puts other guests out of reach but not the worker. Redis and one client made 104,000 and 106,000 requests a second with it, and 98,000 and 109,000 without.
-But a measured guest pays for the host's cold caches after each switch of process, and the machine was too busy to show what that does to many guests. So the default stayed.
+But a measured guest pays for the host's cold caches after each switch of process, and the machine was too busy to show what that does to many guests. So the default stayed, [until later](bug-measured-stores-changed-other-guests.md).

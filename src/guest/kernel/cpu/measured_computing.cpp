@@ -6,6 +6,7 @@
 #include "guest/kernel/cpu/shared_locks.h"
 #include "guest/machine/cpu/host_usage.h"
 #include "guest/machine/observers/spin_finder.h"
+#include "guest/machine/processes/shutters.h"
 #include "guest/world.h"
 
 namespace simclock::kernel {
@@ -60,6 +61,7 @@ Burst MeasuredComputing::run(Thread& thread) {
   if (const std::optional<Stop> stop = look_for_spin(thread)) {
     return {*stop};
   }
+  machine::shutters::shut();  // Its time is not the program's.
   const uint64_t faults_before = machine::host_page_faults();
   const Burst burst = may_contend_for_a_lock(thread) ? run_briefly(thread) : run_timed(thread, host_cpu_time());
   thread.process().pages.timed_faults += machine::host_page_faults() - faults_before;

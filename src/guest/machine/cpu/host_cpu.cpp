@@ -36,7 +36,8 @@ void HostCpu::prepare() {
 #pragma GCC diagnostic push
 #pragma GCC diagnostic ignored "-Winvalid-offsetof"
   static_assert(offsetof(Context, extended_) == 164 && offsetof(Context, vector_) == 192 &&
-                offsetof(SwitchState, in_guest) == 48 && offsetof(SwitchState, wide_image) == 56);
+                offsetof(SwitchState, in_guest) == 48 && offsetof(SwitchState, wide_image) == 56 &&
+                offsetof(SwitchState, guest_fs_base) == 64);
 #pragma GCC diagnostic pop
   if (const auto defect = cpu::find_defect()) {
     throw InputError("this host cannot run guests: " + *defect);

@@ -12,6 +12,7 @@
 #define CAN_ASK_STATE_IN_USE simclock_switch + 49(%rip)
 #define HAS_AVX512 simclock_switch + 50(%rip)
 #define WIDE_IMAGE simclock_switch + 56(%rip)
+#define GUEST_FS_BASE simclock_switch + 64(%rip)
 
 // Context.
 #define RDI 64
@@ -152,12 +153,15 @@ function \name
 .endm
 
 entry simclock_clock_entry, 1
-  jmp .Lsave_rest
+  jmp .Lsave_fs_base
 
 entry simclock_intact_entry, 2
   jmp .Lsave_rest
 
 entry simclock_call_entry, 0
+.Lsave_fs_base:
+  rdfsbase %rax
+  mov %rax, GUEST_FS_BASE
 .Lsave_rest:
   mov %rcx, RIP(%r11)
   mov GUEST_STACK, %rax
@@ -247,6 +251,10 @@ function simclock_clean_x87
 function simclock_signal_entry
   rdfsbase %rax
   push %rax
+  cmp WORKER_FS_BASE, %rax
+  je 1f
+  mov %rax, GUEST_FS_BASE
+1:
   mov WORKER_FS_BASE, %rax
   wrfsbase %rax
   // Linux's sigreturn gives back every other flag.

@@ -25,8 +25,9 @@ struct alignas(64) SwitchState {
   uint8_t in_guest;  // Also the selector of Syscall User Dispatch.
   bool can_ask_state_in_use;
   bool has_avx512;
-  uint8_t* wide_image;  // If set, leaving by an entry saves the AVX-512 registers there, as xsave lays them out.
-  uint64_t guest_rcx;   // Code that leaves by simclock_intact_entry puts these two here first.
+  uint8_t* wide_image;     // If set, leaving by an entry saves the AVX-512 registers there, as xsave lays them out.
+  uint64_t guest_fs_base;  // As code that runs in place has left it.
+  uint64_t guest_rcx;      // Code that leaves by simclock_intact_entry puts these two here first.
   uint64_t guest_r11;
   uint64_t copy_fault_address;  // Where and how simclock_copy last failed.
   int copy_fault_signal;

@@ -15,6 +15,7 @@
 #include "guest/machine/cpu/host_cpu.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
+#include "guest/machine/processes/shutters.h"
 #include "guest/machine/telltales/telltale.h"
 #include "guest/machine/telltales/vsyscall.h"
 
@@ -79,6 +80,9 @@ bool emulate_for_worker(greg_t* registers) {
 
 bool recover_in_worker(const siginfo_t& info, greg_t* registers, bool on_guests_behalf) {
   const auto address = static_cast<uint64_t>(registers[REG_RIP]);
+  if (info.si_signo == SIGSEGV && shutters::open(reinterpret_cast<uint64_t>(info.si_addr))) {
+    return true;
+  }
   if (between(reinterpret_cast<const void*>(simclock_copy), simclock_copy_failed).contains(address)) {
     simclock_switch.copy_fault_address = reinterpret_cast<uint64_t>(info.si_addr);
     simclock_switch.copy_fault_signal = info.si_signo;

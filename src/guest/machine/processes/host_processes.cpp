@@ -206,8 +206,8 @@ void HostProcesses::end_all() {
 }
 
 bool HostProcesses::suits_worker(const AddressSpace& space) const {
-  return !isolate_ && !space.roams() && (is_translated_ || !space.has_low_memory()) &&
-         !is_crowded_with(space.regions().size());
+  // Only translated code has a Fence.
+  return !isolate_ && is_translated_ && !space.roams() && !is_crowded_with(space.regions().size());
 }
 
 std::vector<AddressSpace*> HostProcesses::spaces() const {
