@@ -76,7 +76,8 @@ AddressSpace::~AddressSpace() {
 Result<uint64_t> AddressSpace::map(const MapRequest& request) {
   const bool shared = (request.flags & MAP_TYPE) != MAP_PRIVATE;
   const bool writable = (request.protection & PROT_WRITE) != 0;
-  if (request.length == 0 || !is_page_aligned(request.offset) || (shared && !request.file)) {
+  if (request.length == 0 || !is_page_aligned(request.offset) || (shared && !request.file) ||
+      (request.file && request.kind() == RegionKind::kGrowsDown)) {
     return Errno{EINVAL};
   }
   if (request.length > kAllSlots.size() || overcommits(request, largest_commitment) || regions_.size() >= kMaxRegions) {
@@ -94,6 +95,7 @@ Result<uint64_t> AddressSpace::map(const MapRequest& request) {
                       .file = request.file,
                       .offset = request.file ? request.offset : 0,
                       .protection = static_cast<uint8_t>(request.protection & kAccessBits),
+                      .kind = request.kind(),
                       .lock = (request.flags & MAP_LOCKED) != 0 ? MemoryLock::kWhole : lock_of_new_mappings,
                       .shared = shared,
                       .may_write = !shared || request.may_write};
@@ -309,7 +311,7 @@ Status AddressSpace::protect(uint64_t address, uint64_t length, int protection) 
   Range wanted{address, page_ceil(address + length)};
   if ((protection & PROT_GROWSDOWN) != 0) {
     const Region* stack = regions_.find(address);
-    if (stack == nullptr || stack->kind != RegionKind::kStack) {
+    if (stack == nullptr || (stack->kind != RegionKind::kStack && stack->kind != RegionKind::kGrowsDown)) {
       return Errno{stack == nullptr ? ENOMEM : EINVAL};
     }
     wanted.start = stack->range.start;
@@ -441,6 +443,7 @@ Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
   child->lock_all(MemoryLock::kNone);
   give_own_page_tables(child->regions_);
   child->store_watch_.inherit(store_watch_);
+  child->stack_limit = stack_limit;
   child->largest_commitment = largest_commitment;
   count_pages();
   const bool watches_child = kinship.is_watched && touched.bytes() >= kLeastBytesWatchedFromAFork;

@@ -26,6 +26,10 @@ struct MapRequest {
   std::shared_ptr<Mappable> file;  // A shared mapping must have one.
   uint64_t offset = 0;
   bool may_write = true;  // False if a shared mapping's file is open for reading only.
+
+  [[nodiscard]] RegionKind kind() const {
+    return (flags & MAP_GROWSDOWN) != 0 ? RegionKind::kGrowsDown : RegionKind::kPlain;
+  }
 };
 
 struct RemapRequest {
@@ -106,6 +110,8 @@ class AddressSpace {
   Status protect(uint64_t address, uint64_t length, int protection);
   Result<uint64_t> remap(const RemapRequest& request);
   uint64_t set_break(uint64_t address);
+  // For a use of an address where nothing is mapped. Returns whether a mapping of MAP_GROWSDOWN now holds it.
+  bool grow_down_to(uint64_t address);
   // MADV_DONTNEED.
   Status discard(Range range);
   Status set_on_fork(Range range, OnFork behaviour, bool wanted = true);
@@ -151,6 +157,7 @@ class AddressSpace {
   mutable Kinship kinship;
   MemoryLock lock_of_new_mappings = MemoryLock::kNone;
   uint64_t largest_commitment = kGuestRamBytes;  // The most that one request may ask for.
+  uint64_t stack_limit = 0;
 
   // The rest are for this folder alone.
   // For a region that the host has just mapped or given a new protection: withholds the accesses that we must see.

@@ -55,6 +55,7 @@ Status map_vdso(AddressSpace& space) {
 Status map_stack(AddressSpace& space, uint64_t bytes, bool executable) {
   const uint64_t top = space.slot().user().end;
   const Range stack{top - page_ceil(bytes), top};
+  space.stack_limit = bytes;
   space.layout.mapping_ceiling = std::min(stack.start, top - kLeastRoomForStack) - kStackGap;
   const uint8_t protection = PROT_READ | PROT_WRITE | (executable ? PROT_EXEC : 0);
   return space.install({.range = stack, .protection = protection, .kind = RegionKind::kStack});
@@ -108,6 +109,7 @@ Result<ElfInfo> inspect_elf(Mappable& file) {
 }
 
 void grow_stack(AddressSpace& space, uint64_t limit_bytes) {
+  space.stack_limit = limit_bytes;
   const uint64_t top = space.slot().user().end;
   const uint64_t size = page_floor(std::min(limit_bytes, top - space.layout.mapping_ceiling - kStackGap));
   const auto in_reach = space.regions().overlapping({top - size, top});

@@ -11,8 +11,11 @@ namespace simclock::machine {
 
 class AddressSpace;
 
-Bytes read_memory_of(AddressSpace& space, uint64_t address, size_t size);
+// Linux lets a debugger read any page, and write to any that is private.
+enum class Protection : uint8_t { kHeeded, kOverridden };
+
+Bytes read_memory_of(AddressSpace& space, uint64_t address, size_t size, Protection protection = Protection::kHeeded);
 // Gives the number of bytes written.
-size_t write_memory_of(AddressSpace& space, uint64_t address, Bytes bytes);
+size_t write_memory_of(AddressSpace& space, uint64_t address, Bytes bytes, Protection protection = Protection::kHeeded);
 
 }  // namespace simclock::machine

@@ -8,8 +8,8 @@ namespace simclock::machine {
 namespace {
 
 constexpr int kFixedPlace = MAP_FIXED | MAP_FIXED_NOREPLACE;
-// The JVM tries hints below this for its heap, and does as well without them.
-constexpr uint64_t kLowestHintWorthRoaming = 1024 * kGiB;
+// The JVM tries to reserve its heap below this, and does as well elsewhere.
+constexpr uint64_t kLowestReservationWorthRoaming = 1024 * kGiB;
 
 }  // namespace
 
@@ -22,11 +22,28 @@ bool AddressSpace::must_roam_for(const MapRequest& request) const {
   if (!fixed && (request.flags & MAP_32BIT) != 0) {
     return !has_low_memory_;
   }
-  const bool only_scatters = request.length < kGiB && request.protection == PROT_NONE &&
-                             (request.flags & (MAP_TYPE | MAP_ANONYMOUS)) == (MAP_PRIVATE | MAP_ANONYMOUS);
-  const bool needs_place = fixed || (!only_scatters && request.address >= kLowestHintWorthRoaming);
-  return (needs_place && slot().is_surrounded_by(request.address, request.length)) ||
-         (!fixed && !find_room(page_ceil(request.length), request.flags));
+  const bool only_reserves =
+      request.protection == PROT_NONE && (request.flags & (MAP_TYPE | MAP_ANONYMOUS)) == (MAP_PRIVATE | MAP_ANONYMOUS);
+  const bool needs_place =
+      fixed || !only_reserves || (request.length >= kGiB && request.address >= kLowestReservationWorthRoaming);
+  const bool lacks_place = slot().is_surrounded_by(request.address, request.length) ||
+                           (!has_low_memory_ && kLowMemory.contains(request.address, request.length));
+  return (needs_place && lacks_place) || (!fixed && !find_room(page_ceil(request.length), request.flags));
+}
+
+bool AddressSpace::grow_down_to(uint64_t address) {
+  const auto above = regions_.overlapping({std::min(address, kUserAddressLimit), kUserAddressLimit});
+  if (above.empty() || above.front().kind != RegionKind::kGrowsDown) {
+    return false;
+  }
+  const Region& stack = above.front();
+  const Range added{page_floor(address), stack.range.start};
+  // Linux's stack_guard_gap.
+  const auto near = regions_.overlapping({added.start - std::min(added.start, kMiB), added.start});
+  const bool is_hemmed_in =
+      !near.empty() && near.back().protection != PROT_NONE && near.back().kind != RegionKind::kGrowsDown;
+  return !added.empty() && !is_hemmed_in && stack.range.end - added.start <= stack_limit &&
+         owns(added.start, added.size()) && install(stack.over(added));
 }
 
 void AddressSpace::roam() {

@@ -63,7 +63,8 @@ bool cure_fault(Range range, PageAccess access, Loans& loans) {
     }
     return loans.add(space->borrow(address, range, access));
   }
-  return space != nullptr && space->lift_guard(address, access);
+  const bool only_looks = access == PageAccess::kLoad && !Machine::current().serves_call;
+  return space != nullptr && (space->lift_guard(address, access) || (!only_looks && space->grow_down_to(address)));
 }
 
 Status copy(void* to, const void* from, size_t size, uint64_t user_address, PageAccess access) {

@@ -7,6 +7,7 @@
 #include "pages.h"
 
 #define GIB (1L << 30)
+#define TO_ARENA (516L << 20)
 #define FIRST_SLOT (4352 * GIB)
 #define TO_NEXT_GUEST (9 * 1228 * GIB)  // The testbed uses every 27th slot.
 
@@ -36,17 +37,20 @@ int main(void) {
   CHECK(uname(&names) == 0 && sscanf(names.nodename, "guest%d", &number) == 1);
   // Else the slots have moved, and no guest is where this looks.
   CHECK((unsigned long)mine - FIRST_SLOT - number * TO_NEXT_GUEST < 52 * GIB);
+  char* past_vdso = (char*)getauxval(AT_SYSINFO_EHDR) + 2 * PAGE;
   check_out_of_reach((char*)mine + TO_NEXT_GUEST);
   check_out_of_reach((char*)mine - (number > 0 ? TO_NEXT_GUEST : 2048 * GIB));
-  check_refused((char*)getauxval(AT_SYSINFO_EHDR) + 2 * PAGE);
+  check_refused(past_vdso);
+  check_refused(past_vdso + TO_ARENA);
   check_refused((char*)0x160600000);
-  check_refused((char*)0x400000);
+  check_refused((char*)0x60200000);
   // One of the guests gets there by a hint.
   const int fixed = number == 1 ? 0 : MAP_FIXED;
   char* in_next = mmap((char*)mine + TO_NEXT_GUEST, PAGE, READ_WRITE, ANONYMOUS | fixed, -1, 0);
   CHECK(in_next == mine + TO_NEXT_GUEST && in_next[0] == 0);
   in_next[0] = 2;
-  check_refused((char*)getauxval(AT_SYSINFO_EHDR) + 2 * PAGE);
+  check_refused(past_vdso);
+  check_refused(past_vdso + TO_ARENA);
   check_refused((char*)0x160600000);
   sleep_ms(1);
   CHECK_EQ(mine[0], 1);

@@ -13,7 +13,9 @@ pytestmark = pytest.mark.usefixtures("vm_kernel")
     [
         ("0x22004000000", "PROT_READ"),
         pytest.param("0x22004000000", "PROT_NONE", marks=open_bug("every Go and node program would roam")),
-        pytest.param("0xc000000000", "PROT_READ", marks=open_bug("the first TiB is kept for the worker's heap")),
+        ("0xc000000000", "PROT_READ"),
+        ("0x50000000", "PROT_READ"),
+        pytest.param("0x200000000", "PROT_READ", marks=open_bug("the worker's heap may be there")),
     ],
 )
 def test_a_private_mapping_goes_to_the_free_address_that_it_hints_at(simclock, hint, protection):

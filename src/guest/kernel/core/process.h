@@ -103,8 +103,9 @@ class Process {
   Switches children_switches;
   Switches switches_of_ended_threads;
   ProcessSignals signals;
-  std::unique_ptr<ProcessTimers> timers;  // Null until it sets one.
-  std::unique_ptr<Timer> page_count;      // Null until one is put off.
+  std::unique_ptr<ProcessTimers> timers;   // Null until it sets one.
+  std::unique_ptr<Timer> page_count;       // Null until one is put off.
+  std::unique_ptr<Timer> cpu_limit_watch;  // Null while its CPU time has no limit.
 
   // Statuses are as wait gives them.
   std::optional<int> exit_status;        // Set once it is bound to exit.

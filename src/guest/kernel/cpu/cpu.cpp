@@ -266,7 +266,9 @@ CpuTime Cpu::on_stop(Thread& thread, const machine::Stop& stop) {
       thread.step = Step::kClockRead;
       return {.user = Duration{clock_.read_cost}};
     case machine::Stop::Kind::kFault:
-      if (!stop.awaits_page) {
+      if (stop.trap == machine::kPageTrap && thread.process().memory->grow_down_to(stop.address)) {
+        note_mapping_call(thread.process());
+      } else if (!stop.awaits_page) {
         on_fault(thread, stop);
       } else if (!wait_for_page(thread, stop.address, stop.is_store())) {
         on_fault(thread, {stop.kind, SIGBUS, BUS_ADRERR, stop.address, stop.error, stop.trap});

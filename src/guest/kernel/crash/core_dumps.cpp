@@ -22,9 +22,11 @@ namespace {
 
 constexpr SignalSet kCoreSignals = signal_bit(SIGQUIT) | signal_bit(SIGILL) | signal_bit(SIGTRAP) |
                                    signal_bit(SIGABRT) | signal_bit(SIGBUS) | signal_bit(SIGFPE) | signal_bit(SIGSEGV) |
-                                   signal_bit(SIGSYS);
+                                   signal_bit(SIGSYS) | signal_bit(SIGXCPU) | signal_bit(SIGXFSZ);
 // A program may crash again and again. The first ones and the latest are kept.
 constexpr size_t kMostCrashes = 3;
+
+bool leaves_core(int status) { return WIFSIGNALED(status) && (signal_bit(WTERMSIG(status)) & kCoreSignals) != 0; }
 
 std::string name_in(const std::string& path) { return path.substr(path.rfind('/') + 1); }
 
@@ -32,11 +34,16 @@ bool is_of_the_system(const std::string& path) { return path.starts_with("/usr/"
 
 }  // namespace
 
+int with_core_flag(const Process& process, int status) {
+  const bool is_allowed = process.settings.dumpable && process.limits[RLIMIT_CORE].rlim_cur >= machine::kPageSize;
+  return leaves_core(status) && is_allowed ? status | WCOREFLAG : status;
+}
+
 CoreDumps::CoreDumps(Kernel& kernel, ScratchFolder& scratch)
     : kernel_(kernel), scratch_(scratch), snapshot_due_(kernel.spec().core_at.value_or(kNever)) {}
 
 void CoreDumps::note_death(Process& process, int status) {
-  if (!WIFSIGNALED(status) || (signal_bit(WTERMSIG(status)) & kCoreSignals) == 0 || !process.memory) {
+  if (!leaves_core(status) || !process.memory) {
     return;
   }
   if (crashes_.size() == kMostCrashes) {

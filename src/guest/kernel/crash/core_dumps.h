@@ -46,4 +46,7 @@ class CoreDumps {
   std::list<Dump> snapshots_;
 };
 
+// The results get a core whatever the process's settings. Its parent is told of one only if Linux would make it.
+int with_core_flag(const Process& process, int status);
+
 }  // namespace simclock::kernel

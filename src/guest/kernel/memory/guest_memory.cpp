@@ -11,6 +11,7 @@
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/tree/volume.h"
 #include "guest/kernel/memory/buffer_memory.h"
+#include "guest/kernel/memory/locking.h"
 #include "guest/kernel/signals/signals.h"
 #include "guest/machine/address_space.h"
 #include "guest/machine/machine.h"
@@ -41,11 +42,8 @@ uint64_t file_bytes_locked_by(const std::vector<Process*>& holders) {
   PageSet locked;
   for (const Process* process : holders) {
     for (const machine::Region& region : process->memory->regions().all()) {
-      const bool locks_file = region.lock == machine::MemoryLock::kWhole && region.file &&
-                              region.protection != PROT_NONE && !region.may_have_own_pages();
-      if (const MappedReads* reads = locks_file ? RegularFile::reads_of(*region.file) : nullptr) {
-        const uint64_t length = RegularFile::behind(*region.file)->bytes_within(region.offset, region.range.size());
-        locked.add(reads->pages().touched_by(region.offset, length));
+      if (region.lock != machine::MemoryLock::kWhole || !region.may_have_own_pages()) {
+        for_each_locked_run(region, [&](Pages run) { locked.add(run); });
       }
     }
   }

@@ -7,6 +7,7 @@
 #include "guest/kernel/files/disk/page_cache.h"
 #include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/memory/populating.h"
+#include "guest/kernel/memory/size_limits.h"
 #include "guest/machine/address_space.h"
 
 namespace simclock::kernel {
@@ -18,16 +19,9 @@ using machine::Range;
 using machine::Region;
 using machine::RegionKind;
 
-// Linux maps a stack only as far as it has grown, where ours is there up to its limit. Its vDSO cannot be locked.
+// Linux's vDSO cannot be locked.
 Range lockable_part(const AddressSpace& memory, const Region& region) {
-  constexpr uint64_t kFirstStackBytes = 132 * machine::kKiB;
-  if (region.kind != RegionKind::kStack) {
-    return region.kind == RegionKind::kVdso ? Range{} : region.range;
-  }
-  std::vector<Range> touched;
-  memory.touched.append_runs_in(region.range, touched);
-  const uint64_t reached = touched.empty() ? region.range.end : touched.front().start;
-  return region.range.within({std::min(reached, region.range.end - kFirstStackBytes), region.range.end});
+  return region.kind == RegionKind::kVdso ? Range{} : part_that_linux_maps(memory, region);
 }
 
 uint64_t size_of(Range range) { return range.empty() ? 0 : range.size(); }
@@ -81,20 +75,23 @@ void populate_locked(Thread& thread, Range range) {
   }
 }
 
+void for_each_locked_run(const Region& region, const std::function<void(Pages)>& visit) {
+  const MappedReads* reads =
+      region.lock != MemoryLock::kNone && region.file ? RegularFile::reads_of(*region.file) : nullptr;
+  if (reads == nullptr) {
+    return;
+  }
+  const uint64_t length = RegularFile::behind(*region.file)->bytes_within(region.offset, region.range.size());
+  const Pages pages = reads->pages().touched_by(region.offset, length);
+  if (region.lock == MemoryLock::kWhole && region.protection != PROT_NONE) {
+    visit(pages);
+  } else {
+    reads->mapped_in().for_each_in(pages, visit);
+  }
+}
+
 void show_locks(Kernel& kernel, PageCache& cache) {
-  const auto show = [&](const Region& region) {
-    const MappedReads* reads =
-        region.lock != MemoryLock::kNone && region.file ? RegularFile::reads_of(*region.file) : nullptr;
-    if (reads == nullptr) {
-      return;
-    }
-    const Pages pages = reads->pages().touched_by(region.offset, region.range.size());
-    if (region.lock == MemoryLock::kWhole && region.protection != PROT_NONE) {
-      cache.lock(pages);
-    } else {
-      reads->mapped_in().for_each_in(pages, [&](Pages run) { cache.lock(run); });
-    }
-  };
+  const auto show = [&](const Region& region) { for_each_locked_run(region, [&](Pages run) { cache.lock(run); }); };
   for (const Process* process : kernel.processes().all()) {
     if (process->memory) {
       std::ranges::for_each(process->memory->regions().all(), show);

@@ -16,6 +16,7 @@
 #include "guest/kernel/memory/pinned_pages.h"
 #include "guest/kernel/memory/populating.h"
 #include "guest/kernel/memory/residency.h"
+#include "guest/kernel/memory/size_limits.h"
 #include "guest/kernel/syscall_groups.h"
 #include "guest/machine/address_space.h"
 
@@ -121,6 +122,14 @@ SyscallResult sys_mmap(Thread& thread, uint64_t address, uint64_t length, int pr
     return block_or_fail(thread);
   }
   machine::MapRequest request{address, length, protection, flags, nullptr, offset};
+  const Range replaced = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == MAP_FIXED
+                             ? Range{address, machine::page_ceil(address + length)}
+                             : Range{};
+  if (!may_grow(thread.process(), length,
+                {.protection = static_cast<uint8_t>(protection), .kind = request.kind(), .shared = type != MAP_PRIVATE},
+                replaced)) {
+    return Errno{ENOMEM};
+  }
   if (memory_of(thread).must_roam_for(request)) {
     // The call goes on in the new host process. It is put off even if there is no move, so that no guest can tell.
     memory_of(thread).roam();
@@ -128,9 +137,8 @@ SyscallResult sys_mmap(Thread& thread, uint64_t address, uint64_t length, int pr
     return thread.block(OnSignal::kIgnore);
   }
   TRY(choose_backing(thread, descriptor, request));
-  const bool replaces = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == MAP_FIXED;
   uint64_t start = 0;
-  TRY(sparing_pinned_pages(thread.process(), {replaces ? Range{address, address + length} : Range{}}, [&]() -> Status {
+  TRY(sparing_pinned_pages(thread.process(), {replaced}, [&]() -> Status {
     start = TRY(memory_of(thread).map(request));
     return {};
   }));
@@ -147,8 +155,11 @@ SyscallResult sys_munmap(Thread& thread, uint64_t address, uint64_t length) {
 }
 
 SyscallResult sys_mprotect(Thread& thread, uint64_t address, uint64_t length, int protection) {
-  const Status changed = memory_of(thread).protect(address, length, protection);
   const Range writable = writable_pages(address, length, protection);
+  if (!may_make_writable(thread.process(), writable)) {
+    return Errno{ENOMEM};
+  }
+  const Status changed = memory_of(thread).protect(address, length, protection);
   if (changed) {
     populate_locked(thread, writable);
   }
@@ -169,6 +180,10 @@ SyscallResult sys_mremap(Thread& thread, uint64_t address, uint64_t old_length, 
   }
   const Range kept{address, address + machine::page_ceil(std::min(old_length, new_length))};
   const Range replaced = (flags & MREMAP_FIXED) != 0 ? Range{new_address, new_address + new_length} : Range{};
+  const uint64_t given_up = (flags & MREMAP_DONTUNMAP) != 0 ? 0 : machine::page_ceil(old_length);
+  if (old != nullptr && new_length > given_up && !may_grow(thread.process(), new_length - given_up, *old, replaced)) {
+    return Errno{ENOMEM};
+  }
   uint64_t start = 0;
   TRY(sparing_pinned_pages(thread.process(), {Range{kept.end, address + old_length}, replaced}, [&]() -> Status {
     start = TRY(memory_of(thread).remap({address, old_length, new_length, flags, new_address}));
@@ -185,9 +200,12 @@ SyscallResult sys_mremap(Thread& thread, uint64_t address, uint64_t old_length, 
 
 SyscallResult sys_brk(Thread& thread, uint64_t address) {
   const uint64_t old_end = memory_of(thread).layout.heap.end;
+  const auto may_add = [&](uint64_t bytes) {
+    return may_map_more(thread.process(), bytes) &&
+           may_grow(thread.process(), bytes, {.protection = PROT_WRITE, .kind = machine::RegionKind::kHeap});
+  };
   if (address < memory_of(thread).layout.heap.start || address > machine::kUserAddressLimit ||
-      (address > machine::page_ceil(old_end) &&
-       !may_map_more(thread.process(), address - machine::page_ceil(old_end)))) {
+      (address > machine::page_ceil(old_end) && !may_add(address - machine::page_ceil(old_end)))) {
     return static_cast<int64_t>(old_end);
   }
   const Status moved = sparing_pinned_pages(thread.process(), {Range{machine::page_ceil(address), old_end}}, [&] {

@@ -10,6 +10,7 @@
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/files/tree/volume.h"
+#include "guest/kernel/memory/guest_memory.h"
 #include "guest/machine/address_space.h"
 
 namespace simclock::kernel {
@@ -72,6 +73,7 @@ Duration map_in(Thread& thread, Range range, machine::PageAccess access) {
   const Range around{range.start / kMappedByOneLoad * kMappedByOneLoad,
                      (range.end + kMappedByOneLoad - 1) / kMappedByOneLoad * kMappedByOneLoad};
   Duration price{};
+  bool has_locked = false;
   for (const machine::Region& region : thread.process().memory->regions().overlapping(range)) {
     RegularFile* file = region.file ? RegularFile::behind(*region.file) : nullptr;
     if (file == nullptr) {
@@ -88,7 +90,8 @@ Duration map_in(Thread& thread, Range range, machine::PageAccess access) {
     const uint64_t stores =
         region.file->is_in_memory() ? std::max<uint64_t>(pages, 1) : used.size() / machine::kPageSize;
     if (MappedReads* reads = RegularFile::reads_of(*region.file);
-        reads != nullptr && region.lock == machine::MemoryLock::kOnFault) {
+        reads != nullptr && region.lock != machine::MemoryLock::kNone) {
+      reads->pages().disk().may_have_locked_pages = has_locked = true;
       reads->pages().disk().cache.lock(reads->pages().touched_by(part.start, part.size()));
     }
     // A private mapping's stores are charged with the process's other pages.
@@ -98,6 +101,9 @@ Duration map_in(Thread& thread, Range range, machine::PageAccess access) {
     // To map a page takes about as long as to give one back.
     price += kernel.cost_of(&scenario::Profile::page_touched, faults) +
              kernel.cost_of(&scenario::Profile::page_freed, pages);
+  }
+  if (has_locked) {
+    enforce_memory_limit(thread.kernel());
   }
   return price;
 }

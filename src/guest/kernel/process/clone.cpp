@@ -9,6 +9,7 @@
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/memory/page_charges.h"
 #include "guest/kernel/process/process_syscalls.h"
+#include "guest/kernel/time/cpu_limits.h"
 #include "guest/machine/address_space.h"
 
 namespace simclock::kernel {
@@ -74,6 +75,7 @@ void inherit_identity(const Process& parent, Process& child) {
   child.credentials = parent.credentials;
   child.settings = parent.settings;
   child.limits = parent.limits;
+  watch_cpu_limits(child);
 }
 
 void share_or_copy_resources(const Process& parent, Process& child, const CloneRequest& request) {

@@ -163,7 +163,7 @@ void exit_process(Process& process, int status) {
   while (!process.zombie()) {
     remove_thread(*process.threads().front());
   }
-  become_zombie(process, status);
+  become_zombie(process, with_core_flag(process, status));
 }
 
 void exit_other_threads(Thread& survivor) {

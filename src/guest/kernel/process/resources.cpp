@@ -4,8 +4,10 @@
 #include <sys/times.h>
 
 #include "guest/kernel/memory/page_charges.h"
+#include "guest/kernel/memory/size_limits.h"
 #include "guest/kernel/process/lifecycle.h"
 #include "guest/kernel/process/process_syscalls.h"
+#include "guest/kernel/time/cpu_limits.h"
 #include "guest/machine/loader.h"
 
 namespace simclock::kernel {
@@ -23,6 +25,7 @@ Status set_limit(const Process& caller, Process& target, uint32_t resource, cons
     return Errno{EPERM};
   }
   target.limits[resource] = wanted;
+  watch_cpu_limits(target);
   if (resource == RLIMIT_STACK && target.memory == caller.memory) {
     machine::grow_stack(*target.memory, wanted.rlim_cur);
   }
@@ -83,8 +86,7 @@ std::array<rlimit, RLIM_NLIMITS> default_limits() {
   std::array<rlimit, RLIM_NLIMITS> limits{};
   limits.fill({RLIM_INFINITY, RLIM_INFINITY});
   limits[RLIMIT_STACK].rlim_cur = 8 << 20;
-  // Programs that reserve addresses by the terabyte, as MariaDB does, ask for less when told how many there are.
-  limits[RLIMIT_AS].rlim_cur = machine::Slot(0).user().size();
+  limits[RLIMIT_AS].rlim_cur = kAdvisedAddressBytes;
   limits[RLIMIT_CORE].rlim_cur = 0;
   limits[RLIMIT_NOFILE] = {kMaxOpenFiles, kMaxOpenFiles};
   limits[RLIMIT_NPROC] = limits[RLIMIT_SIGPENDING] = {kMaxThreads, kMaxThreads};

@@ -60,7 +60,7 @@ siginfo_t make_child_info(const Process& child, int status) {
     info.si_code = CLD_STOPPED;
     info.si_status = WSTOPSIG(status);
   } else {
-    info.si_code = CLD_KILLED;
+    info.si_code = WCOREDUMP(status) ? CLD_DUMPED : CLD_KILLED;
     info.si_status = WTERMSIG(status);
   }
   return info;

@@ -12,6 +12,7 @@
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/memory/locking.h"
+#include "guest/kernel/memory/size_limits.h"
 #include "guest/kernel/sysv/system_v.h"
 #include "guest/machine/address_space.h"
 
@@ -93,6 +94,9 @@ SyscallResult sys_shmat(Thread& thread, int id, uint64_t address, int flags) {
   }
   if (!may_map_more(thread.process(), segment.status.shm_segsz)) {
     return Errno{EAGAIN};
+  }
+  if (!may_grow(thread.process(), segment.status.shm_segsz, {.shared = true})) {
+    return Errno{ENOMEM};
   }
   const int placement = address == 0 ? 0 : (flags & SHM_REMAP) != 0 ? MAP_FIXED : MAP_FIXED_NOREPLACE;
   const Result<uint64_t> mapped = thread.process().memory->map(

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <memory>
+
 #include "guest/kernel/sysv/message_queues.h"
 #include "guest/kernel/sysv/object_table.h"
 #include "guest/kernel/sysv/semaphores.h"
@@ -12,6 +15,8 @@ struct SystemV {
   ObjectTable<MessageQueue> queues;
   ObjectTable<SemaphoreSet> semaphore_sets;
   ObjectTable<SharedSegment> segments;
+  // By user, what POSIX queues may hold. Each of those shares its user's sum, since it may outlast a boot's record.
+  std::map<uint32_t, std::shared_ptr<uint64_t>> posix_queue_bytes;
 
   // From whichever set of semaphores it waits for.
   void remove_sleeper(const Thread& thread);

@@ -16,7 +16,7 @@ namespace simclock::machine {
 
 inline constexpr uint8_t kCodeProtection = PROT_READ | PROT_EXEC;
 
-enum class RegionKind : uint8_t { kPlain, kHeap, kStack, kVdso };
+enum class RegionKind : uint8_t { kPlain, kHeap, kStack, kGrowsDown, kVdso };
 enum class OnFork : uint8_t { kOmit, kWipe };
 enum class MemoryLock : uint8_t { kNone, kOnFault, kWhole };
 

@@ -10,6 +10,7 @@
 #include "guest/kernel/files/tree/volume.h"
 #include "guest/kernel/ipc/handover.h"
 #include "guest/kernel/poll/events.h"
+#include "guest/kernel/sysv/system_v.h"
 
 namespace simclock::kernel {
 namespace {
@@ -19,14 +20,27 @@ constexpr mq_attr kUsualSize{.mq_maxmsg = 10, .mq_msgsize = 8192};
 constexpr mq_attr kLargestSize{.mq_maxmsg = 65536, .mq_msgsize = 16 << 20};
 constexpr uint32_t kPriorities = 32768;
 
+// For RLIMIT_MSGQUEUE. Linux adds a record for each message, and one for each priority that may be in use.
+uint64_t bytes_for(const mq_attr& size) {
+  constexpr uint64_t kRecordBytes = 48;
+  return size.mq_maxmsg * (size.mq_msgsize + kRecordBytes) +
+         std::min<uint64_t>(size.mq_maxmsg, kPriorities) * kRecordBytes;
+}
+
 class Queue final : public Node {
  public:
   using Node::Node;
+  ~Queue() override {
+    if (bytes_of_maker) {
+      *bytes_of_maker -= bytes_for(size);
+    }
+  }
 
   Result<std::shared_ptr<File>> open(Process& process, int flags) override;
   [[nodiscard]] bool full() const { return std::ssize(messages) >= size.mq_maxmsg; }
 
   mq_attr size = kUsualSize;
+  std::shared_ptr<uint64_t> bytes_of_maker;
   std::multimap<uint32_t, Bytes, std::greater<>> messages;  // By priority, and then in order of sending.
   WaitQueue changes;
   HandoverLine senders, receivers;
@@ -67,8 +81,18 @@ Result<std::shared_ptr<Node>> create_queue(Process& process, const Place& place,
       wanted.mq_msgsize > most.mq_msgsize) {
     return Errno{EINVAL};
   }
+  const std::shared_ptr<uint64_t> bytes =
+      process.kernel()
+          .system_v()
+          .posix_queue_bytes.try_emplace(process.credentials.uid, std::make_shared<uint64_t>())
+          .first->second;
+  if (!place.node && *bytes + bytes_for(wanted) > process.limits[RLIMIT_MSGQUEUE].rlim_cur) {
+    return Errno{EMFILE};
+  }
   std::shared_ptr<Node> node = TRY(create_node<Queue>(process, place, S_IFREG | (mode & ACCESSPERMS)));
   static_cast<Queue&>(*node).size = {.mq_maxmsg = wanted.mq_maxmsg, .mq_msgsize = wanted.mq_msgsize};
+  static_cast<Queue&>(*node).bytes_of_maker = bytes;
+  *bytes += bytes_for(wanted);
   return node;
 }
 

@@ -122,7 +122,7 @@ class OpenMemory final : public SeekableFile {
 
   Result<size_t> read_at(Thread& /*thread*/, UserBuffer& buffer, uint64_t offset) override {
     return move(buffer, [&](machine::AddressSpace& space, size_t done, size_t size) -> Result<size_t> {
-      const Bytes bytes = machine::read_memory_of(space, offset + done, size);
+      const Bytes bytes = machine::read_memory_of(space, offset + done, size, machine::Protection::kOverridden);
       TRY(buffer.copy_out(bytes));
       return bytes.size();
     });
@@ -132,7 +132,7 @@ class OpenMemory final : public SeekableFile {
     return move(buffer, [&](machine::AddressSpace& space, size_t done, size_t size) -> Result<size_t> {
       Bytes bytes(size);
       TRY(buffer.copy_in(bytes));
-      return machine::write_memory_of(space, offset + done, std::move(bytes));
+      return machine::write_memory_of(space, offset + done, std::move(bytes), machine::Protection::kOverridden);
     });
   }
 

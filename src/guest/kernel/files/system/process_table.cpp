@@ -15,6 +15,7 @@
 #include "guest/kernel/files/tree/path_walk.h"
 #include "guest/kernel/memory/locking.h"
 #include "guest/kernel/memory/page_charges.h"
+#include "guest/kernel/memory/size_limits.h"
 #include "guest/kernel/process/call_filter.h"
 #include "guest/machine/address_space.h"
 #include "guest/machine/other_memory.h"
@@ -190,7 +191,7 @@ std::string status(const Subject& about) {
   return identity_lines(about) + size_line("VmPeak", use.mapped) + size_line("VmSize", use.mapped) +
          size_line("VmLck", locked_bytes(about.process)) + size_line("VmHWM", use.pages.peak_bytes) +
          size_line("VmRSS", use.resident) + size_line("RssAnon", use.resident) + size_line("RssFile", 0) +
-         size_line("RssShmem", 0) + size_line("VmData", use.resident) + size_line("VmSwap", 0) +
+         size_line("RssShmem", 0) + size_line("VmData", data_bytes(about.process)) + size_line("VmSwap", 0) +
          format("Threads:\t%zu\nSigPnd:\t%016lx\nShdPnd:\t%016lx\n", about.process.threads().size(), signals.pending,
                 about.process.signals.pending.set()) +
          format("SigBlk:\t%016lx\nSigIgn:\t%016lx\nSigCgt:\t%016lx\n", signals.blocked, signals.ignored,
