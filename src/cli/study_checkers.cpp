@@ -58,18 +58,25 @@ StudyCheckers::StudyCheckers(const study::Study& study, fs::path folder, const f
       folder_(std::move(folder)),
       old_home_(without_dots(old_scenario_file.parent_path())),
       home_(without_dots(fs::path(study.scenario_file).parent_path())),
-      interrupts_(std::move(interrupts)) {
-  std::error_code gone;
-  for (const fs::path& file : study.has_commands ? files_near(home_) : std::vector<fs::path>{}) {
-    written_at_[file] = fs::last_write_time(file, gone);
+      interrupts_(std::move(interrupts)),
+      written_at_(look_at_files()) {}
+
+StudyCheckers::WriteTimes StudyCheckers::look_at_files() const {
+  std::set<std::string> folders = study_.checker_folders;
+  if (!folders.empty()) {
+    folders.insert(home_);  // The scenario may have moved.
   }
+  WriteTimes times;
+  std::error_code gone;
+  for (const std::string& folder : folders) {
+    for (const fs::path& file : files_near(folder)) {
+      times[file] = fs::last_write_time(file, gone);
+    }
+  }
+  return times;
 }
 
-bool StudyCheckers::may_have_changed() const {
-  std::error_code gone;
-  return std::ranges::any_of(written_at_,
-                             [&](const auto& file) { return fs::last_write_time(file.first, gone) != file.second; });
-}
+bool StudyCheckers::may_have_changed() const { return look_at_files() != written_at_; }
 
 void StudyCheckers::take_verdicts_back(const fs::path& results) const {
   cluster::ResultsFolder folder(results);

@@ -19,10 +19,13 @@ class StudyCheckers {
 
   // Runs the commands of all runs that have ended. Throws, and changes nothing, if one's folder is no longer whole.
   void judge_again() const;
-  // Whether a file beside the scenario, and so perhaps a part of a checker, has changed since this was made.
+  // Whether a file near a checker, and so perhaps a part of it, has come, gone or changed since this was made.
   [[nodiscard]] bool may_have_changed() const;
 
  private:
+  using WriteTimes = std::map<std::filesystem::path, std::filesystem::file_time_type>;
+
+  [[nodiscard]] WriteTimes look_at_files() const;
   void take_verdicts_back(const std::filesystem::path& results) const;
 
   const study::Study& study_;
@@ -30,7 +33,7 @@ class StudyCheckers {
   std::filesystem::path old_home_;
   std::filesystem::path home_;
   std::function<int()> interrupts_;
-  std::map<std::filesystem::path, std::filesystem::file_time_type> written_at_;
+  WriteTimes written_at_;
 };
 
 }  // namespace simclock::cli

@@ -54,8 +54,14 @@ void note_scenario(Study& study, const scenario::Scenario& scenario) {
   study.guests = std::max<uint64_t>(study.guests, scenario.guests.size());
   study.needs_whole_cluster |=
       std::ranges::any_of(scenario.guests, [](const auto& guest) { return guest.host.has_value(); });
-  study.has_commands |=
-      std::ranges::count(scenario.checks, scenario::Check::Kind::kCommand, &scenario::Check::kind) > 0;
+  for (const scenario::Check& check : scenario.checks) {
+    for (const std::string& word : check.command) {
+      std::error_code absent;
+      const fs::path file = without_dots(fs::path(check.folder) / word);
+      study.checker_folders.insert(
+          {check.folder, fs::is_regular_file(file, absent) ? file.parent_path().string() : check.folder});
+    }
+  }
   for (const scenario::Metric& metric : scenario.metrics) {
     if (std::ranges::count(study.metrics, metric.name) == 0) {
       study.metrics.push_back(metric.name);

@@ -52,8 +52,12 @@ void read_checker(const Field& entry, const std::filesystem::path& file, Check& 
   if (check.command.empty() || check.command.front().empty()) {
     command.fail("the command is empty");
   }
-  // A study takes no other checker, which may follow its interpreter. A later word may name a file that it writes.
+  // A study takes no other checker, which may follow its interpreter. A later word, or the value of an option, may name
+  // a file that it writes.
   for (const std::string& word : check.command) {
+    if (word.starts_with('-')) {
+      break;
+    }
     if (std::error_code absent; std::filesystem::is_regular_file(path_beside(file, word), absent)) {
       InputLog::note(path_beside(file, word));
       if (word != check.command.front() || !word.starts_with('/')) {

@@ -19,7 +19,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WarmUp, until_ns, points, after_
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Batch, points, host_arguments, guests, local_hosts, cores, cluster_file,
                                    needs_whole_cluster)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Study, build, working_folder, arguments, scenario_arguments, scenario_file,
-                                   way_to_scenario, keys, metrics, points, warm_ups, epoch_seconds, has_commands,
+                                   way_to_scenario, keys, metrics, points, warm_ups, epoch_seconds, checker_folders,
                                    names_may_clash, earlier_batches, host_arguments, guests, local_hosts, cores,
                                    cluster_file, needs_whole_cluster)
 
@@ -90,7 +90,7 @@ std::optional<Study> Study::read(const fs::path& folder) {
     json.emplace("earlier_batches", nlohmann::json::array());
     json.emplace("host_arguments", nlohmann::json::array());
     json.emplace("epoch_seconds", 0);
-    json.emplace("has_commands", false);
+    json.emplace("checker_folders", nlohmann::json::array());
     json.emplace("names_may_clash", true);
     auto study = json.get<Study>();
     const auto misfits = [&](const Point& point) { return point.size() != study.keys.size(); };

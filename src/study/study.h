@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -71,9 +72,9 @@ struct Study {
   std::vector<std::string> metrics;
   std::vector<Point> points;
   std::vector<WarmUp> warm_ups;
-  int64_t epoch_seconds = 0;     // Of its first run, for what guests see of hosts' files.
-  bool has_commands = false;     // As checks.
-  bool names_may_clash = false;  // It is from a release up to 0.3.0.
+  int64_t epoch_seconds = 0;              // Of its first run, for what guests see of hosts' files.
+  std::set<std::string> checker_folders;  // Where its checks' commands run, and where the files that they name lie.
+  bool names_may_clash = false;           // It is from a release up to 0.3.0.
   // It gains the time of the runs after the first failure. It is off because how often a check fails is a result too.
   // Turn it on to hunt for one. `resume` does not keep it. See journal/verdicts.md.
   bool stops_on_failure = false;

@@ -138,7 +138,7 @@ class Judge {
     records::Heard heard = witnesses_.all_that_printed();
     for (GuestId guest = 0; guest < run_.guest_count(); ++guest) {
       if (has_own_data(records::guest_folder(run_.folder, run_.name_of(guest)) / "files", scenario_.guests[guest])) {
-        heard[guest].insert(events::kUnknownProcess);
+        heard[guest][events::kUnknownProcess] = kNever;
       }
     }
     return heard;

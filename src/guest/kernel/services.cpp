@@ -95,7 +95,7 @@ void Services::power_off() {
       note_stage(process, Stage::kCut);
     }
     const Restarts before = service.restarts;
-    service = {};
+    service = {.failure_to_mend = service.failure_to_mend};
     service.restarts.own_failures = before.own_failures;
     service.restarts.last_own_failure = before.last_own_failure;
   }
@@ -451,6 +451,7 @@ bool Services::restart_by_policy(size_t process, int status, bool is_own_doing) 
   service.sweep = init_.now() + kLeastReaction;
   service.restarts.pending = status;
   if (is_own_doing && status != 0) {
+    service.failure_to_mend = status;
     ++service.restarts.own_failures;
     service.restarts.last_own_failure = status;
   }
@@ -568,7 +569,10 @@ void Services::add_to(guest::Report& report) const {
       unmet("was still waiting at the end for the copy of another guest's folder");
     } else if (service.start != kNever && service.restarts.pending && spec.expect.awaited()) {
       unmet(describe_exit(*service.restarts.pending) + " and had not started again at the end");
-    } else if (service.start != kNever && !service.restarts.pending && spec.expect.judged()) {
+    } else if (service.failure_to_mend && spec.expect.awaited() && !service.told_to_stop) {
+      unmet(describe_exit(*service.failure_to_mend) + " and an event kept it from starting again");
+    } else if (service.start != kNever && !service.restarts.pending && spec.expect.judged() &&
+               (spec.expect.awaited() || paused_at_ == kNever)) {
       unmet("had not started at the end");
     } else if (service.runs && spec.expect.awaited()) {
       unmet("was still running at the end");

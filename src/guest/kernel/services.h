@@ -99,6 +99,7 @@ class Services {
     bool is_recalled = false;             // The crash has ended before it had died.
     std::map<int, Instant> signals_sent;  // By events, with until when each may be the cause of its end.
     std::optional<int> failure_to_tell;   // The last, under `expect: warn`.
+    std::optional<int> failure_to_mend;   // Its own, until the restart that excuses it.
     Restarts restarts;
   };
 

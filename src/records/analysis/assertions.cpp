@@ -163,7 +163,7 @@ Reports read_assertions(const SavedRun& run, const std::vector<GuestId>& guests)
           const Assertion assertion = assertion_in(report["antithesis_assert"], occasion);
           add(reports.assertions, assertion);
           if (assertion.reached) {
-            reports.heard[guest].insert(process);
+            reports.heard[guest][process] = at;
           }
         }
       }

@@ -60,7 +60,7 @@ class Gauge {
         return;
       }
       ++matches_[lines.guest];
-      basis_.heard[lines.guest].insert(lines.process);
+      basis_.heard[lines.guest][lines.process] = lines.at;
       if (counts) {
         values_.emplace_back();
       } else if (is_unfinished && (group.empty() || may_go_on({group.end(), line.end()}))) {

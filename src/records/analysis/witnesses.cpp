@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <numeric>
+#include <set>
 
 #include "records/analysis/history.h"
 #include "records/analysis/saved_run.h"
@@ -42,13 +43,13 @@ class Witnesses::Reader final : public RecordVisitor {
   explicit Reader(Witnesses& witnesses) : witnesses_(witnesses) {}
 
  private:
-  void note(GuestId guest, Instant /*at*/, std::string_view text) override {
+  void note(GuestId guest, Instant at, std::string_view text) override {
     if (const auto step = events::StageNote::parse(text)) {
-      witnesses_.reached_.emplace(guest, step->process, step->stage);
       witnesses_.notes_beginnings_ |= step->stage == Stage::kBegun;
       // A power loss notes a cut even of a process that has ended.
-      Stage& last = witnesses_.last_stages_.try_emplace({guest, step->process}, step->stage).first->second;
-      last = step->stage != Stage::kCut || last == Stage::kBegun ? step->stage : last;
+      Life& life = witnesses_.lives_.try_emplace({guest, step->process}, Life{step->stage}).first->second;
+      life.stage = step->stage != Stage::kCut || life.stage == Stage::kBegun ? step->stage : life.stage;
+      life.begun_at = step->stage == Stage::kBegun ? at : life.begun_at;
     } else if (const auto writer = events::WriterNote::parse(text)) {
       writers_[{guest, writer->is_error_stream}] = writer->process;
     }
@@ -56,7 +57,7 @@ class Witnesses::Reader final : public RecordVisitor {
 
   void output(GuestId guest, int64_t /*interval*/, const Output& output) override {
     if (output.stream != guest::OutputStream::kStrace) {
-      witnesses_.printed_[guest].insert(writers_[{guest, output.stream == guest::OutputStream::kStderr}]);
+      witnesses_.printed_[guest][writers_[{guest, output.stream == guest::OutputStream::kStderr}]] = kNever;
     }
   }
 
@@ -81,13 +82,25 @@ Witnesses::Witnesses(const SavedRun& run, const scenario::Scenario& scenario) : 
   read_outputs(run, reader);
 }
 
-bool Witnesses::has_reached(GuestId guest, uint32_t process, Stage stage) const {
-  return reached_.contains({guest, process, stage});
+std::optional<Witnesses::Stage> Witnesses::last_stage(GuestId guest, uint32_t process) const {
+  const auto life = lives_.find({guest, process});
+  return life == lives_.end() ? std::nullopt : std::optional(life->second.stage);
 }
 
-std::optional<Witnesses::Stage> Witnesses::last_stage(GuestId guest, uint32_t process) const {
-  const auto last = last_stages_.find({guest, process});
-  return last == last_stages_.end() ? std::nullopt : std::optional(last->second);
+bool Witnesses::has_reported(const Heard& heard, GuestId guest, uint32_t process) const {
+  const auto reports = heard.find(guest);
+  if (reports == heard.end()) {
+    return false;
+  }
+  // What is of no known process, such as a file, does not speak for an audit.
+  if (reports->second.contains(events::kUnknownProcess) &&
+      scenario_.guests[guest].processes[process].role == Role::kRun) {
+    return true;
+  }
+  // What it said before a power loss does not tell what it would have found afterwards.
+  const auto last = reports->second.find(process);
+  return last != reports->second.end() &&
+         (last_stage(guest, process) != Stage::kCut || last->second >= lives_.at({guest, process}).begun_at);
 }
 
 Witnesses::Question Witnesses::describe(const std::vector<GuestId>& guests, const Heard& heard, Silence silence) const {
@@ -100,17 +113,17 @@ Witnesses::Question Witnesses::describe(const std::vector<GuestId>& guests, cons
     const scenario::Guest& guest = scenario_.guests[id];
     for (uint32_t process = 0; process < guest.processes.size(); ++process) {
       const scenario::Process& spec = guest.processes[process];
-      const bool has_finished = has_reached(id, process, Stage::kFinished);
-      const bool has_reported = heard.contains(id) && heard.at(id).contains(process);
-      const bool was_stopped = spec.expect.kind != Expected::kRunning && has_reached(id, process, Stage::kStopped);
+      const bool has_finished = last_stage(id, process) == Stage::kFinished;
+      const bool has_spoken = heard.contains(id) && heard.at(id).contains(process);
+      const bool was_stopped = spec.expect.kind != Expected::kRunning && last_stage(id, process) == Stage::kStopped;
       if (has_finished) {
         question.finished_jobs.insert(job_of(guest, process));
       }
-      if (has_reported && (has_finished || was_stopped)) {
+      if (has_spoken && (has_finished || was_stopped)) {
         question.answered_jobs.insert(job_of(guest, process));
       }
       if (spec.role == Role::kRun) {
-        question.has_answered_client |= has_reported && has_finished;
+        question.has_answered_client |= has_spoken && has_finished;
         question.has_spared_client |= !is_server(guest) && last_stage(id, process).value_or(Stage::kCut) != Stage::kCut;
       }
     }
@@ -122,7 +135,7 @@ Witnesses::Question Witnesses::describe(const std::vector<GuestId>& guests, cons
 bool Witnesses::is_audit_due(GuestId guest, uint32_t process) const {
   const scenario::GuestEvent* event = event_of(scenario_.guests[guest], process);
   if (!notes_beginnings_ || event == nullptr) {
-    return has_reached(guest, process, Stage::kCut);
+    return last_stage(guest, process) == Stage::kCut;
   }
   if (event->pick != scenario::kNoPick && !decisions_) {
     decisions_.emplace(decisions_of(run_));
@@ -138,14 +151,14 @@ bool Witnesses::is_needed(const Question& question, GuestId guest, uint32_t proc
     return (must_succeed || lags_behind_a_peer(question, guest, process)) && is_audit_due(guest, process);
   }
   return spec.role == Role::kRun &&
-         ((spec.expect.awaited() && !has_reached(guest, process, Stage::kStopped)) ||
+         ((spec.expect.awaited() && last_stage(guest, process) != Stage::kStopped) ||
           lags_behind_a_peer(question, guest, process) || has_not_looked(question, guest, process));
 }
 
 bool Witnesses::lags_behind_a_peer(const Question& question, GuestId guest, uint32_t process) const {
   const scenario::Guest& spec = scenario_.guests[guest];
   const Expected expected = spec.processes[process].expect.kind;
-  const bool has_ended_well = has_reached(guest, process, Stage::kStopped) ||
+  const bool has_ended_well = last_stage(guest, process) == Stage::kStopped ||
                               (expected == Expected::kAny && last_stage(guest, process) == Stage::kFailed);
   if (expected == Expected::kRunning || (has_ended_well && question.takes_silence)) {
     return false;
@@ -157,7 +170,7 @@ bool Witnesses::lags_behind_a_peer(const Question& question, GuestId guest, uint
   bool has_answered = question.heard.contains(guest);
   for (uint32_t other = 0; other < spec.processes.size(); ++other) {
     has_answered |= spec.processes[other].role == Role::kRun && spec.processes[other].expect.awaited() &&
-                    has_reached(guest, other, Stage::kFinished);
+                    last_stage(guest, other) == Stage::kFinished;
   }
   return question.names_them && question.has_answered_client && spec.processes[process].role == Role::kRun &&
          !is_server(spec) && !has_answered;
@@ -187,18 +200,15 @@ bool Witnesses::has_not_looked(const Question& question, GuestId guest, uint32_t
 std::optional<std::string> Witnesses::find_missing(const std::vector<GuestId>& guests, const Heard& heard,
                                                    Silence silence) const {
   // Releases up to 0.9.0 noted no stages.
-  if (reached_.empty()) {
+  if (lives_.empty()) {
     return std::nullopt;
   }
   const Question question = describe(guests, heard, silence);
   for (const GuestId id : question.guests) {
     const scenario::Guest& guest = scenario_.guests[id];
-    const std::set<uint32_t> spoke = heard.contains(id) ? heard.at(id) : std::set<uint32_t>{};
     for (uint32_t process = 0; process < guest.processes.size(); ++process) {
-      // What is of no known process, such as a file, does not speak for an audit.
-      const bool has_reported = spoke.contains(process) || (spoke.contains(events::kUnknownProcess) &&
-                                                            guest.processes[process].role == Role::kRun);
-      if (!has_reported && !has_reached(id, process, Stage::kFinished) && is_needed(question, id, process)) {
+      if (!has_reported(heard, id, process) && last_stage(id, process) != Stage::kFinished &&
+          is_needed(question, id, process)) {
         return fmt::format("{} on {}", events::name_of(guest.processes[process]), guest.name);
       }
     }

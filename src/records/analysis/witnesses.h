@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -18,8 +17,8 @@ namespace simclock::records {
 
 struct SavedRun;
 
-// The scenario's processes that have given a check something to judge, by guest.
-using Heard = std::map<GuestId, std::set<uint32_t>>;
+// The scenario's processes that have given a check something to judge, by guest, and when each last did.
+using Heard = std::map<GuestId, std::map<uint32_t, Instant>>;
 
 // A process's silence tells a check something only if it ran to its end. This knows which did.
 class Witnesses {
@@ -32,14 +31,20 @@ class Witnesses {
   // For people: one of those guests' processes that may still have had something to say. No guests means all.
   [[nodiscard]] std::optional<std::string> find_missing(const std::vector<GuestId>& guests, const Heard& heard,
                                                         Silence silence) const;
+  // A command may judge what any boot has printed, so this gives no times.
   [[nodiscard]] const Heard& all_that_printed() const { return printed_; }
 
  private:
   using Stage = events::StageNote::Stage;
   class Reader;
   struct Question;
+  // A process's last.
+  struct Life {
+    Stage stage;
+    Instant begun_at = kStart;
+  };
 
-  [[nodiscard]] bool has_reached(GuestId guest, uint32_t process, Stage stage) const;
+  [[nodiscard]] bool has_reported(const Heard& heard, GuestId guest, uint32_t process) const;
   // Nothing if it has neither begun nor been kept from that.
   [[nodiscard]] std::optional<Stage> last_stage(GuestId guest, uint32_t process) const;
   [[nodiscard]] Question describe(const std::vector<GuestId>& guests, const Heard& heard, Silence silence) const;
@@ -50,8 +55,7 @@ class Witnesses {
 
   const SavedRun& run_;
   const scenario::Scenario& scenario_;
-  std::set<std::tuple<GuestId, uint32_t, Stage>> reached_;
-  std::map<std::pair<GuestId, uint32_t>, Stage> last_stages_;
+  std::map<std::pair<GuestId, uint32_t>, Life> lives_;
   bool notes_beginnings_ = false;
   Heard printed_;
   mutable std::optional<events::Decisions> decisions_;  // They take another pass over the output.

@@ -58,3 +58,47 @@ def test_a_resumed_save_that_ends_too_early_fails(simclock):
     for _ in range(2):
         done = simclock("resume", run.dir, status=1)
         assert "no state is saved" in done.stdout + done.stderr
+
+
+@pytest.mark.parametrize("first_boot", ["true", "echo lost=0"])
+def test_an_earlier_boot_does_not_speak_for_a_later_one(simclock, first_boot):
+    def scenario(last_kill):
+        script = f"if test -e written; then sleep 1; echo lost=0; sleep 5; else touch written; sync; {first_boot}; fi"
+        return {
+            "duration": "9s",
+            "guests": {"c": shell(script)},
+            "events": [{"at": "1s", "kill": "c", "for": "1s"}, {"at": last_kill, "kill": "c"}],
+            "metrics": {"lost": {"match": "lost=[1-9]|lost=0", "reduce": "count"}},
+            "checks": {"safe": {"metric": "lost", "at_most": 2}},
+        }
+
+    assert "sh on c gave no number" in simclock.run(scenario("2500ms"), status=1).summary["checks"]["safe"]["detail"]
+    simclock.run(scenario("4s"))
+
+
+@pytest.mark.parametrize("action", ["crash", "kill"])
+def test_a_failure_is_excused_only_by_a_restart_that_happens(simclock, action):
+    def scenario(length):
+        client = shell("test -e tried || { touch tried; sync; sleep 1; exit 3; }", restart="on-failure")
+        return {"duration": "9s", "guests": {"c": client}, "events": [{"at": "1050ms", action: "c", "for": length}]}
+
+    assert "status 3 and an event kept it" in simclock.run(scenario("20s"), status=1).summary["reason"]
+    simclock.run(scenario("1s"))
+
+
+def test_a_server_may_be_paused_from_before_its_boot_until_the_end(simclock):
+    events = [{"at": "1s", "kill": "db", "for": "2s"}, {"at": "2s", "pause": "db", "for": "5s"}]
+    simclock.run({"duration": "5s", "guests": {"db": shell("sleep 99", expect="running")}, "events": events})
+
+
+def test_a_study_notices_a_rule_that_is_added_beside_its_checker(simclock, shared):
+    (shared / "check").write_text(f"test ! -e {shared}/rule && touch {shared}/rule\n")
+    scenario = {"duration": "1s", "guests": {"c": shell("true")}, "checks": {"all": {"command": f"sh {shared}/check"}}}
+    assert "all failed in 1 of 1 runs" in simclock.run(scenario, seeds="1", status=1).said
+
+
+def test_a_checkers_log_is_no_input(simclock):
+    (simclock.folder / "log").write_text("old\n")
+    checks = {"all": {"command": ["sh", "-c", "echo $1 >>$0", "log"]}}
+    study = simclock.run({"duration": "1s", "guests": {"c": shell("true")}, "checks": checks}, seeds="1..2")
+    simclock("resume", study.dir)
