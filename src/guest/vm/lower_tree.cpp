@@ -18,11 +18,7 @@ using Kind = scenario::GuestMount::Kind;
 
 Result<Place> Place::of(HostPath path, const scenario::User& user) {
   HostPath::Facts facts = TRY(path.facts());
-  if (path.on_host()) {
-    // The host has the last word on who may read, so what its owner may do is offered to everyone.
-    const uint32_t access = ((facts.mode & S_IRUSR) != 0 ? 0444 : 0) | ((facts.mode & S_IXUSR) != 0 ? 0111 : 0);
-    facts.mode = (facts.mode & S_IFMT) | access | S_IWUSR;
-  } else if (path.bundled()) {
+  if (path.bundled()) {
     facts.uid = user.uid;
     facts.gid = user.gid;
   }
@@ -55,7 +51,7 @@ LowerTree::LowerTree(GuestId id, std::map<std::string, std::string> etc_files)
     // Init covers these, but would bring what the host has there back with a mount inside them.
     for (const char* own : {"/tmp", "/var/tmp", scenario::kWorkingFolder}) {
       if (std::ranges::any_of(guest_.mounts, [&](const auto& mount) { return scenario::is_within(mount.path, own); })) {
-        put(own, Place::folder());
+        put(own, own == std::string_view(scenario::kWorkingFolder) ? users_folder : Place::folder(01777));
       }
     }
     if (const auto cache = Place::of(HostPath::bundle() / scenario::kBundledLoaderCache, scenario::User::root())) {
@@ -87,9 +83,9 @@ LowerTree::LowerTree(GuestId id, std::map<std::string, std::string> etc_files)
       put(mount.path, S_ISDIR(find(mount.source)->facts.mode) ? Place::folder() : Place::holding("", S_IFREG | 0644));
     }
   }
+  put_unless_a_folder_is_there(scenario::first_place_of(guest_, guest_.working_folder), users_folder);
   // Without an image, the working folder is init's to fill.
   if (has_image) {
-    put_unless_a_folder_is_there(scenario::first_place_of(guest_, guest_.working_folder), users_folder);
     for (const scenario::GuestFile& file : guest_.files) {
       put(scenario::first_place_of(guest_, fs::path(guest_.working_folder) / file.name), bundled(file.bundled),
           users_folder);

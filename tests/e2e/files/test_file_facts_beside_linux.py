@@ -116,7 +116,7 @@ def test_a_scenarios_file_keeps_its_permission_bits(simclock, kind):
     assert {name: (run.files("a") / name).stat().st_mode & 0o777 for name in modes} == modes
 
 
-@pytest.mark.parametrize("kind", ["process", pytest.param("vm", marks=open_bug("they are made from the owner's"))])
+@pytest.mark.parametrize("kind", ["process", "vm"])
 def test_a_hosts_file_keeps_its_permission_bits(simclock, shared, kind):
     (shared / "data").chmod(0o640)
     assert output_of(simclock, {"kind": kind, "run": f"stat -c %a {shared}/data"}) == "640"

@@ -63,6 +63,19 @@ os.posix_fadvise(log, 0, 2**18, os.POSIX_FADV_DONTNEED)"""
     assert abs(sectors[:512].count("n") - 256) < 57 and abs(sectors[512:].count("n") - 256) < 57
 
 
+@in_both_kinds
+@pytest.mark.parametrize("free", ["os.ftruncate(log, 0)", "ctypes.CDLL(None).fallocate(log, 3, None, 2**18)"])
+def test_sectors_do_not_land_in_blocks_whose_freeing_was_lost(simclock, kind, free):
+    before = f"""
+log = os.open("log", os.O_RDWR | os.O_CREAT)
+os.pwrite(log, b"o" * 2**17, 0), os.fsync(log)
+{free}
+os.pwrite(log, b"n" * 2**17, 0)
+os.posix_fadvise(log, 0, 2**16, os.POSIX_FADV_DONTNEED)"""
+    sectors = after_a_restart(simclock, before, "print(open('log').read()[::512])", kind=kind, disk={"crash": "torn"})
+    assert sectors == "o" * 256 + "\n"
+
+
 def test_sectors_do_not_land_where_a_lost_collapse_would_have_put_them(simclock):
     before = """
 log = os.open("log", os.O_RDWR | os.O_CREAT)

@@ -61,13 +61,18 @@ bool lies_in_moved_folder(const Node& node) {
   return false;
 }
 
+// A power loss may undo a file's times and leave its new bytes, and `corrupt` changes no time.
+bool is_changed(const Node& node) {
+  const auto* file = dynamic_cast<const RegularFile*>(&node);
+  return node.attributes().changed != host_file_time() || (file != nullptr && file->has_saved_bytes());
+}
+
 // What the guest has made or changed below `top`, and the folders that lead there. All of that is loaded.
 std::set<const Node*> find_changes(StoredDirectory& top) {
   std::set<const Node*> changes;
   for (const StoredDirectory* folder : top.folders_from_below()) {
     for (const auto& [name, node] : folder->loaded_entries()) {
-      if (node && node->mount() == folder->mount() &&
-          (node->attributes().changed != host_file_time() || changes.contains(node.get()))) {
+      if (node && node->mount() == folder->mount() && (is_changed(*node) || changes.contains(node.get()))) {
         changes.insert({node.get(), folder});
       }
     }

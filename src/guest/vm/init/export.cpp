@@ -1,6 +1,7 @@
 // Hands back a folder's files. It goes from folder to folder, since a guest chooses the length of their paths.
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <deque>
@@ -55,6 +56,23 @@ std::deque<std::string> names_in(const fs::path& folder) {
   return names;
 }
 
+// For a folder of the upper layer. All that it was given then lies somewhere else.
+bool was_moved(const FileDescriptor& folder) {
+  return fgetxattr(folder.get(), "trusted.overlay.redirect", nullptr, 0) > 0;
+}
+
+FileDescriptor open_folder(const FileDescriptor& parent, const std::string& name) {
+  return FileDescriptor(openat(parent.get(), name.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW));
+}
+
+// Of a folder of the upper layer, where a device stands for a name that was removed.
+std::deque<std::string> changed_names_in(const FileDescriptor& folder) {
+  const fs::path path = "/proc/self/fd/" + std::to_string(folder.get());
+  std::deque<std::string> names = names_in(path);
+  std::erase_if(names, [&](const std::string& name) { return fs::is_character_file(fs::symlink_status(path / name)); });
+  return names;
+}
+
 class TreeExport {
  public:
   // A folder that is not the working folder's, though it may lie in that.
@@ -71,18 +89,27 @@ class TreeExport {
     }
   }
 
-  // An overlay's upper layer lacks a folder in which nothing has changed.
-  void run(const std::string& top, bool may_be_missing) {
-    if (!may_be_missing || fs::is_directory(fs::symlink_status(top))) {
-      fs::current_path(top);
-      top_ = FileDescriptor::open(".", O_PATH);
-      export_below(0, 0);
+  // With `only_changes`, the names come from the overlay's upper layer, which lacks a folder in which nothing has
+  // changed.
+  void add_working_folder(const std::string& root, const fs::path& path, bool only_changes) {
+    top_ = FileDescriptor::open(root + path.string(), O_PATH);
+    changes_ = FileDescriptor::open(kChanges, O_RDONLY);
+    for (const fs::path& name : path.relative_path()) {
+      changes_ = open_folder(changes_, name);
+      only_changes &= !was_moved(changes_);
     }
+    if (changes_ || !only_changes) {
+      check_call(fchdir(top_.get()), "enter the working folder");
+      export_below(level_here(0, 0, only_changes));
+    }
+  }
+
+  void finish() {
     for (; !later_.empty(); later_.pop_front()) {
       const Moved& moved = later_.front();
       export_name(0, moved.name, moved.mode);
       check_call(fchdir(moved.folder.get()), "enter " + moved.name);
-      export_below(1, moved.name.size() + 1);
+      export_below(level_here(1, moved.name.size() + 1, false));
     }
   }
 
@@ -91,6 +118,7 @@ class TreeExport {
     std::deque<std::string> names;
     uint32_t depth = 0;
     size_t prefix_size = 0;
+    bool only_changes = false;
   };
   struct Moved {
     std::string name;
@@ -98,10 +126,17 @@ class TreeExport {
     FileDescriptor folder;
   };
 
-  void export_below(uint32_t depth, size_t prefix_size) {
-    for (levels_ = {{names_in("."), depth, prefix_size}}; !levels_.empty();) {
+  [[nodiscard]] Level level_here(uint32_t depth, size_t prefix_size, bool only_changes) const {
+    return {only_changes ? changed_names_in(changes_) : names_in("."), depth, prefix_size, only_changes};
+  }
+
+  void export_below(Level first) {
+    for (levels_ = {std::move(first)}; !levels_.empty();) {
       Level& level = levels_.back();
       if (level.names.empty()) {
+        if (level.only_changes) {
+          changes_ = open_folder(changes_, "..");
+        }
         levels_.pop_back();
         check_call(chdir(".."), "leave a folder");
         continue;
@@ -131,8 +166,14 @@ class TreeExport {
       export_name(level.depth, name, S_IFLNK | ACCESSPERMS, later_.back().name);
     } else {
       export_name(level.depth, name, status.st_mode);
-      Level below{names_in(name), level.depth + 1, path_size + 1};
+      FileDescriptor changes = level.only_changes ? open_folder(changes_, name) : FileDescriptor();
+      const bool only_changes = changes && !was_moved(changes);
+      Level below{only_changes ? changed_names_in(changes) : names_in(name), level.depth + 1, path_size + 1,
+                  only_changes};
       check_call(chdir(name.c_str()), "enter a folder");
+      if (only_changes) {
+        changes_ = std::move(changes);
+      }
       levels_.push_back(std::move(below));
     }
   }
@@ -146,6 +187,7 @@ class TreeExport {
   }
 
   FileDescriptor top_;
+  FileDescriptor changes_;  // In the upper layer, the last level that has only changes.
   std::set<std::pair<dev_t, ino_t>> left_out_;
   std::deque<Level> levels_;
   std::deque<Moved> later_;
@@ -154,18 +196,27 @@ class TreeExport {
 
 }  // namespace
 
-void export_files(const Leavings& leavings, const scenario::Guest& guest) {
-  check_call(fchdir(leavings.start.get()), "leave the programs' root");
+void export_files(const FileDescriptor& staging, const scenario::Guest& guest) {
+  const bool has_image = !guest.image.empty();
+  const std::string root = has_image ? kTree : kRoot;
+  check_call(fchdir(staging.get()), "leave the programs' root");
   TreeExport tree;
   for (const scenario::GuestMount& mount : guest.mounts) {
     if (!mount.volume.empty()) {
-      tree.add_volume(mount.volume, leavings.volumes + scenario::first_place_of(guest, mount.path));
+      tree.add_volume(mount.volume, kTree + scenario::first_place_of(guest, mount.path));
     }
     if (!mount.volume.empty() || mount.in_memory()) {
-      tree.leave_out(leavings.tree + mount.path);
+      tree.leave_out(root + mount.path);
     }
   }
-  tree.run(leavings.tree + guest.working_folder, !guest.image.empty());
+  // It goes by its path, through any links that the guest has put there.
+  if (std::error_code missing; fs::is_directory(guest.working_folder, missing)) {
+    const std::string path = scenario::first_place_of(guest, fs::canonical(guest.working_folder));
+    if (fs::is_directory(root + path)) {
+      tree.add_working_folder(root, path, has_image);
+    }
+  }
+  tree.finish();
   notify({Kind::kFilesDone});
 }
 

@@ -9,6 +9,7 @@
 #include <sys/statfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "base/file_descriptor.h"
@@ -23,7 +24,6 @@ namespace fs = std::filesystem;
 
 constexpr const char* kDisk = "/dev/sda";
 constexpr const char* kOwnFolders = "disk/own";
-constexpr const char* kChanges = "disk/upper";
 constexpr uintmax_t kNearlyFullBytes = 1 << 20;
 
 void mount_on(const fs::path& target, const char* type, const char* source, const std::string& options = "",
@@ -46,7 +46,7 @@ void mount_disk() { mount_on("disk", "ext4", kDisk, "noinit_itable,no_prefetch_b
 
 // An overlay needs some blocks and inodes to mount, and turns read-only without them. So that a full disk has them, it
 // may use the blocks that ext4 holds back, and the inodes of some files that are kept only for this.
-void mount_overlay(unsigned long flags) {
+void mount_overlay(bool is_of_image) {
   constexpr int kSpareInodes = 8;
   const fs::path held_back = "sys/fs/ext4/sda/reserved_clusters";
   const auto hold_back = [&](const std::string& blocks) {
@@ -59,7 +59,12 @@ void mount_overlay(unsigned long flags) {
   sync();  // What was freed can be used once that is in the journal.
   fs::create_directories(kChanges);
   fs::create_directories("disk/work");
-  mount_on("tree", "overlay", "root", std::string("lowerdir=host,workdir=disk/work,upperdir=") + kChanges, flags);
+  FileDescriptor::open("sys/module/overlay/parameters/share_host", O_WRONLY)
+      .write_all(as_view(is_of_image ? "0" : "1"));
+  // Without redirects, no folder of a mount could be renamed.
+  mount_on(kTree, "overlay", "root",
+           std::string("redirect_dir=on,lowerdir=host,workdir=disk/work,upperdir=") + kChanges,
+           is_of_image ? 0 : MS_NOSUID);
   mkdir("disk/spare", S_IRWXU);
   for (int number = 0; number < kSpareInodes; ++number) {
     mknod(("disk/spare/" + std::to_string(number)).c_str(), S_IFREG, 0);
@@ -69,9 +74,10 @@ void mount_overlay(unsigned long flags) {
 }
 
 // A folder that starts empty, whatever the host has there.
-void mount_own(const std::string& path, mode_t mode, const scenario::User& owner) {
+void mount_own(BootPurpose purpose, const std::string& path, mode_t mode, const scenario::User& owner) {
   const fs::path on_disk = kOwnFolders + path;
-  if (fs::create_directories(on_disk)) {
+  // Empty results must not stand in for files that are lost.
+  if (purpose != BootPurpose::kExport && fs::create_directories(on_disk)) {
     check_call(chmod(on_disk.c_str(), mode), "chmod " + path);
     check_call(chown(on_disk.c_str(), owner.uid, owner.gid), "chown " + path);
   }
@@ -100,10 +106,10 @@ void mount_kernel_folders() {
 
 // The overlay has it already. It is mounted again so that it shows through whatever init has put on top, can be
 // read-only, and cannot be removed.
-void mount_one_of_scenario(const scenario::GuestMount& which, const scenario::Guest& guest, const std::string& root) {
+void mount_one_of_scenario(const scenario::GuestMount& which, const scenario::Guest& guest) {
   const scenario::User& user = guest.user;
-  const fs::path source = "tree" + scenario::first_place_of(guest, which.path);
-  const fs::path target = root + which.path;
+  const fs::path source = kTree + scenario::first_place_of(guest, which.path);
+  const fs::path target = kRoot + which.path;
   if (which.in_memory()) {
     mount_on(target, "tmpfs", "tmpfs",
              fmt::format("mode={:o},uid={},gid={}{}", which.permissions, user.uid, user.gid,
@@ -120,12 +126,10 @@ void mount_one_of_scenario(const scenario::GuestMount& which, const scenario::Gu
   }
 }
 
-void make_read_only(const scenario::Guest& guest) {
-  for (const scenario::GuestMount& each : guest.mounts) {
-    if (each.read_only) {
-      check_call(mount(nullptr, each.path.c_str(), nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY, nullptr),
-                 "protect " + each.path);
-    }
+void protect_if_read_only(const scenario::GuestMount& which) {
+  if (which.read_only) {
+    check_call(mount(nullptr, which.path.c_str(), nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY, nullptr),
+               "protect " + which.path);
   }
 }
 
@@ -162,6 +166,19 @@ void enter_working_folder(const scenario::Guest& guest) {
   fs::current_path(guest.working_folder);
 }
 
+// As in Docker, a second place shows what is at the first as the container starts, which may be another file by now.
+void bind_second_places_again(const FileDescriptor& staging, const scenario::Guest& guest) {
+  const FileDescriptor here = FileDescriptor::open(".", O_PATH);
+  check_call(fchdir(staging.get()), "leave the programs' root");
+  for (const scenario::GuestMount& each : guest.mounts) {
+    if (each.kind == scenario::GuestMount::Kind::kSecondPlace && umount2(each.path.c_str(), MNT_DETACH) == 0) {
+      mount_one_of_scenario(each, guest);
+      protect_if_read_only(each);
+    }
+  }
+  check_call(fchdir(here.get()), "enter the working folder");
+}
+
 }  // namespace
 
 FileDescriptor mount_bare_disk() {
@@ -170,23 +187,7 @@ FileDescriptor mount_bare_disk() {
   return FileDescriptor::open("disk", O_RDONLY);
 }
 
-Leavings mount_only_the_disk(const scenario::Guest& guest) {
-  Leavings leavings{enter_staging_folder(), guest.image.empty() ? kOwnFolders : kChanges, "tree"};
-  mount_disk();
-  // With no upper layer, an overlay writes nothing.
-  if (!guest.mounts.empty()) {
-    mount_host("host", kLowerTree);
-    mount_on("tree", "overlay", "root", fmt::format("lowerdir={}:host", kChanges), MS_RDONLY);
-  }
-  for (const scenario::GuestMount& each : guest.mounts) {
-    if (guest.image.empty() && scenario::is_within(each.path, guest.working_folder)) {
-      mount_one_of_scenario(each, guest, kOwnFolders);
-    }
-  }
-  return leavings;
-}
-
-void renew_memory_mounts(const scenario::Guest& guest) {
+void renew_mounts(const FileDescriptor& staging, const scenario::Guest& guest) {
   // What is mounted inside stays, and so do the folders that lead there.
   const auto empty = [](const std::string& folder) {
     constexpr int kOpenFolders = 16;
@@ -205,44 +206,49 @@ void renew_memory_mounts(const scenario::Guest& guest) {
       chmod(each.path.c_str(), each.permissions);
     }
   }
+  bind_second_places_again(staging, guest);
   if (is_in_memory(".")) {
     enter_working_folder(guest);
     copy_scenario_files(guest);
   }
 }
 
-Leavings set_up_files(const BootPlan& plan) {
+FileDescriptor build_root(const BootPlan& plan) {
   const scenario::Guest& guest = plan.guest;
   const bool has_image = !guest.image.empty();
   umask(022);
-  Leavings leavings{enter_staging_folder(), has_image ? kChanges : "root", "tree"};
+  FileDescriptor staging = enter_staging_folder();
   mount_host("host", kLowerTree);
   if (plan.is_disk_blank) {
     format_disk(kDisk);
   }
   mount_disk();
-  mount_overlay(has_image ? 0 : MS_NOSUID);
-  mount_on("root", nullptr, "tree", "", MS_BIND);
+  mount_overlay(has_image);
+  mount_on(kRoot, nullptr, kTree, "", MS_BIND);
   if (!has_image) {
-    mount_own(scenario::kWorkingFolder, 0755, guest.user);
-    mount_own("/tmp", 01777, scenario::User::root());
-    mount_own("/var/tmp", 01777, scenario::User::root());
+    mount_own(plan.purpose, scenario::kWorkingFolder, 0755, guest.user);
+    mount_own(plan.purpose, "/tmp", 01777, scenario::User::root());
+    mount_own(plan.purpose, "/var/tmp", 01777, scenario::User::root());
     mount_run();
   }
   mount_host(std::string("root") + scenario::kBundleMount, kHostBundleFolder);
   mount_kernel_folders();
   for (const scenario::GuestMount& each : guest.mounts) {
-    mount_one_of_scenario(each, guest, "root");
+    mount_one_of_scenario(each, guest);
   }
-  check_call(chroot("root"), "chroot");
+  check_call(chroot(kRoot), "chroot");
+  return staging;
+}
+
+void set_up_files(const BootPlan& plan) {
+  const scenario::Guest& guest = plan.guest;
   enter_working_folder(guest);
   // An image's lower layer has them.
-  if ((plan.is_disk_blank && !has_image) || is_in_memory(".")) {
+  if ((plan.is_disk_blank && guest.image.empty()) || is_in_memory(".")) {
     copy_scenario_files(guest);
     sync();
   }
-  make_read_only(guest);
-  return leavings;
+  std::ranges::for_each(guest.mounts, protect_if_read_only);
 }
 
 }  // namespace simclock::vm

@@ -26,14 +26,14 @@ void run() {
   if (plan.purpose == BootPurpose::kWriteKeptSectors) {
     return write_kept_sectors();
   }
-  if (plan.purpose == BootPurpose::kExport) {
-    return export_files(mount_only_the_disk(plan.guest), plan.guest);
+  const FileDescriptor staging = build_root(plan);
+  if (plan.purpose != BootPurpose::kExport) {
+    set_up_files(plan);
+    set_up_network(plan.guest);
+    notify({InitNotice::Kind::kReady});
+    supervise(plan, staging);
   }
-  const Leavings leavings = set_up_files(plan);
-  set_up_network(plan.guest);
-  notify({InitNotice::Kind::kReady});
-  supervise(plan);
-  export_files(leavings, plan.guest);
+  export_files(staging, plan.guest);
 }
 
 }  // namespace

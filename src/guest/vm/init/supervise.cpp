@@ -61,8 +61,9 @@ void lift_read_only(const scenario::Guest& guest) {
 
 class Supervisor {
  public:
-  explicit Supervisor(const BootPlan& plan)
+  Supervisor(const BootPlan& plan, const FileDescriptor& staging)
       : guest_(plan.guest),
+        staging_(staging),
         last_pids_(guest_.processes.size()),
         awaited_port_(guest_.readiness.port),
         names_(plan.names) {}
@@ -146,7 +147,7 @@ class Supervisor {
 
   void start(uint32_t process) {
     if (scenario::starts_as_container(guest_, process) && last_pids_[process] != 0) {
-      renew_memory_mounts(guest_);
+      renew_mounts(staging_, guest_);
     }
     const pid_t pid = last_pids_[process] = check_call(fork(), "fork");
     if (pid == 0) {
@@ -171,6 +172,7 @@ class Supervisor {
   }
 
   const scenario::Guest& guest_;
+  const FileDescriptor& staging_;
   std::vector<pid_t> last_pids_;
   std::map<pid_t, uint32_t> running_;
   uint16_t awaited_port_;
@@ -182,7 +184,7 @@ class Supervisor {
 
 }  // namespace
 
-void supervise(const BootPlan& plan) {
+void supervise(const BootPlan& plan, const FileDescriptor& staging) {
   const rlimit open_files{kOpenFiles, kOpenFiles};
   check_call(setrlimit(RLIMIT_NOFILE, &open_files), "raise the limit on open files");
   // Not real-time: the kernel then has no way to let a dying thread finish what init's wait() spins on.
@@ -196,7 +198,7 @@ void supervise(const BootPlan& plan) {
   sigaddset(&awaited, SIMCLOCK_ORDER_SIGNAL);
   sigprocmask(SIG_BLOCK, &awaited, nullptr);
 
-  Supervisor supervisor(plan);
+  Supervisor supervisor(plan, staging);
   for (int signal = 0; signal != SIGPWR;) {
     supervisor.reap();
     const Duration wait = std::max(supervisor.act() - now(), Duration::zero());

@@ -80,8 +80,11 @@ SyscallResult sys_fallocate(Thread& thread, int fd, int mode, int64_t offset, in
   if (reserves && file->room_for(offset, length) < static_cast<uint64_t>(length)) {
     return Errno{ENOSPC};
   }
+  if (!reserves && !is_in_memory && std::cmp_greater_equal(offset, file->size())) {
+    return 0;  // ext4 makes no hole there, even in room that is reserved.
+  }
   if (action != 0) {
-    TRY(file->fill_with_zeros(offset, length));
+    TRY(file->fill_with_zeros(offset, length, reserves ? UndoLog::Kind::kWipe : UndoLog::Kind::kHole));
   }
   if (grows) {
     TRY(file->resize(end));

@@ -53,12 +53,6 @@ uint64_t FilePages::next_hole(uint64_t offset) const {
   return run.first == rest.first ? offset_of(run.end) : offset;
 }
 
-FileRanges FilePages::failed_bytes() const {
-  FileRanges bytes;
-  disk_.failed.for_each_in(all(), [&](Pages run) { bytes += FileRange(offset_of(run.first), offset_of(run.end)); });
-  return bytes;
-}
-
 uint64_t FilePages::room_for(uint64_t offset, uint64_t length) const {
   const Pages wanted = touched_by(offset, length);
   const uint64_t end = disk_.allocated.reach(wanted, disk_.free_pages());

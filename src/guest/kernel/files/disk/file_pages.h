@@ -40,7 +40,6 @@ class FilePages {
   [[nodiscard]] uint64_t next_hole(uint64_t offset) const;
 
   // See Disk::failed.
-  [[nodiscard]] FileRanges failed_bytes() const;
 
   // How many of these bytes the disk has room for.
   [[nodiscard]] uint64_t room_for(uint64_t offset, uint64_t length) const;

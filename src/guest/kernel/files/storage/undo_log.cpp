@@ -13,6 +13,10 @@ namespace {
 
 constexpr uint64_t kPage = kSummedBytes;
 
+FileRange whole_pages_in(const UndoLog::Step& step) {
+  return {(step.start + kPage - 1) / kPage * kPage, step.end / kPage * kPage};
+}
+
 }  // namespace
 
 void UndoLog::preserve(const Contents& file, uint64_t start, uint64_t end) {
@@ -75,7 +79,7 @@ void UndoLog::apply(const Step& step, Layer& layer) {
   } else if (step.start < step.end) {
     free_saved(layer, FileRange(step.start, step.end));
     layer.bytes.erase(FileRange(step.start, step.end));
-    layer.room.erase(FileRange((step.start + kPage - 1) / kPage * kPage, step.end / kPage * kPage));
+    layer.room.erase(whole_pages_in(step));
   }
 }
 
@@ -149,10 +153,15 @@ void UndoLog::put_back(Contents& file, const Layer& layer, FileRange range) cons
   }
 }
 
-void UndoLog::put_back(Contents& file, FileRange range) const {
-  const std::vector<const Layer*> all = layers();
-  for (const Layer* layer : boost::adaptors::reverse(all)) {
-    put_back(file, *layer, range);
+void UndoLog::put_back(Contents& file, FileRange range, const std::function<FileRanges(Mark)>& lost_by) const {
+  put_back(file, latest_, range);
+  FileRanges rest(range);
+  for (const auto& [mark, pending] : boost::adaptors::reverse(pending_)) {
+    rest -= FileRanges(pending.step.kind != Kind::kReservation ? whole_pages_in(pending.step) : FileRange()) -
+            lost_by(mark);
+    for (const FileRange& part : rest) {
+      put_back(file, pending.before, part);
+    }
   }
 }
 
@@ -162,6 +171,16 @@ void UndoLog::flip(uint64_t offset, uint8_t bits) {
       saved_bytes_.flip(offset + saved->second, bits);
     }
   }
+}
+
+FileRanges UndoLog::being_freed() const {
+  FileRanges bytes;
+  for (const auto& [mark, pending] : pending_) {
+    if (const Step& step = pending.step; step.kind == Kind::kResize || step.kind == Kind::kHole) {
+      bytes += whole_pages_in(step);
+    }
+  }
+  return bytes;
 }
 
 void UndoLog::roll_back(Contents& file, const RoomVisitor& restore_room) {

@@ -21,7 +21,8 @@ using RoomVisitor = std::function<void(uint64_t start, uint64_t end, uint8_t roo
 // finishes, and steps may overlap. So the log has a layer for the changes before each unfinished step.
 class UndoLog {
  public:
-  enum class Kind : uint8_t { kSync, kResize, kHole, kReservation };
+  // Unlike a hole, a wipe leaves the bytes their places on the disk.
+  enum class Kind : uint8_t { kSync, kResize, kHole, kWipe, kReservation };
   // All but syncs begin just after their change, and finish before any step that began later.
   struct Step {
     Kind kind = Kind::kSync;
@@ -43,11 +44,13 @@ class UndoLog {
   void finish_part(Mark mark, FileRange part, const FileRanges& failed, bool saves_size);
   void abandon(Mark mark);
 
+  // The whole pages whose places an unfinished step frees. The disk keeps those from any later write.
+  [[nodiscard]] FileRanges being_freed() const;
   void roll_back(Contents& file, const RoomVisitor& restore_room);
   // Just after that, for a file in which some of the unsynced bytes have survived.
   void take_as_synced(const Contents& file) { synced_size_ = file.size(); }
-  // Puts back some bytes alone. They stay in the log.
-  void put_back(Contents& file, FileRange range) const;
+  // Takes some bytes back to the last step that brought them to the disk, and has not lost them. They stay in the log.
+  void put_back(Contents& file, FileRange range, const std::function<FileRanges(Mark)>& lost_by) const;
   // Flips bits in every version of that byte that it has saved.
   void flip(uint64_t offset, uint8_t bits);
   // For a file that only a power loss can bring back: frees the bytes that it would then not have.

@@ -34,10 +34,13 @@ ChangeAges::Mark ChangeAges::begin_sync() {
   return next_mark_++;
 }
 
-void ChangeAges::note_saved(Mark mark, Pages pages) {
+bool ChangeAges::note_saved(Mark mark, Pages pages) {
+  bool had_change = false;
   for (auto& [earlier, layer] : boost::make_iterator_range(layers_.begin(), layers_.upper_bound(mark))) {
+    had_change |= !pages.empty() && boost::icl::intersects(layer, range_of(pages));
     layer.erase(range_of(pages));
   }
+  return had_change;
 }
 
 // Its layer joins the next, and where both have a page the older one counts.

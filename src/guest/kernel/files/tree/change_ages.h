@@ -24,7 +24,8 @@ class ChangeAges {
   void forget_all();
 
   Mark begin_sync();
-  void note_saved(Mark mark, Pages pages);
+  // Gives whether any of them had a change.
+  bool note_saved(Mark mark, Pages pages);
   void end_sync(Mark mark);
 
   [[nodiscard]] std::optional<Duration> oldest() const;

@@ -116,7 +116,13 @@ void OrderedData::abandon_if(Predicate is_useless) {
 
 ChangeAges::Mark OrderedData::add_early_write(FileRange bytes, bool is_awaited) {
   const FileSync sync = file_.begin_sync(bytes.lower(), bytes.upper() - bytes.lower());
-  early_writes_.emplace(sync.ages, EarlyWrite{sync, running(), file_.size(), FileRanges(bytes), is_awaited});
+  EarlyWrite write{sync, running(), file_.size(), FileRanges(bytes), is_awaited};
+  for (const auto& [transaction, placed] : placed_in_) {
+    for (const FileRange& part : parts_in(placed, bytes)) {
+      write.placed_in[transaction] += part;
+    }
+  }
+  early_writes_.emplace(sync.ages, std::move(write));
   join_next_sync();
   return sync.ages;
 }
@@ -169,7 +175,10 @@ void OrderedData::drop_writes_repeated_by(ChangeAges::Mark mark) {
     const auto earlier = std::prev(later);
     const EarlyWrite& write = earlier->second;
     if (write.transaction != later->second.transaction || write.is_in_a_sync ||
-        !boost::icl::contains(later->second.unsaved, write.unsaved)) {
+        boost::icl::intersects(file_.pages_lost_by(later->second.sync),
+                               write.unsaved - file_.pages_lost_by(write.sync)) ||
+        !boost::icl::contains(later->second.unsaved, write.unsaved) ||
+        !boost::icl::contains(savable(later->second, 0), savable(write, 0))) {
       return;
     }
     later->second.is_awaited |= write.is_awaited;
@@ -211,8 +220,8 @@ FileRanges OrderedData::savable(const EarlyWrite& write, Transaction commit) con
     return bytes;
   }
   bytes -= FileRange(machine::page_ceil(write.size), UINT64_MAX);
-  for (const auto& [transaction, placed] : placed_in_) {
-    if (commit < transaction && transaction <= write.transaction && !journal.has_committed(transaction)) {
+  for (const auto& [transaction, placed] : write.placed_in) {
+    if (commit < transaction && !journal.has_committed(transaction)) {
       bytes -= placed;
     }
   }

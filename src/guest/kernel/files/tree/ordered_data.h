@@ -68,6 +68,8 @@ class OrderedData
     FileRanges unsaved;
     bool is_awaited = false;
     bool is_in_a_sync = false;
+    // As it stood then: what moves its pages later cannot take the write back.
+    std::map<Transaction, FileRanges> placed_in;
   };
 
   [[nodiscard]] Transaction running() const;

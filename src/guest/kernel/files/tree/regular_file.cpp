@@ -342,7 +342,7 @@ Status RegularFile::resize(uint64_t size) {
   return {};
 }
 
-Status RegularFile::fill_with_zeros(uint64_t offset, uint64_t length) {
+Status RegularFile::fill_with_zeros(uint64_t offset, uint64_t length, UndoLog::Kind how) {
   if ((seals & kWriteSeals) != 0) {
     return Errno{EPERM};
   }
@@ -356,7 +356,7 @@ Status RegularFile::fill_with_zeros(uint64_t offset, uint64_t length) {
     ages_.forget(Pages::covered_by(start, std::min(end, size() - 1) - start));
   }
   contents_.fill_with_zeros(start, end - start);
-  note_step({UndoLog::Kind::kHole, offset, offset + length});
+  note_step({how, offset, offset + length});
   after_change();
   return {};
 }
@@ -449,6 +449,7 @@ void RegularFile::before_cached_change(uint64_t offset, uint64_t length) {
 void RegularFile::note_age(uint64_t offset, uint64_t length) {
   if (mount() == Mount::kDisk) {
     ages_.note_change(Pages::touched_by(offset, length), volume().kernel().monotonic());
+    losses_.settle(*pages(), pages()->touched_by(offset, length));
     if (PageSet& failed = volume().disk().failed; failed.count() > 0) [[unlikely]] {
       failed.remove(pages()->touched_by(offset, length));
     }
@@ -550,6 +551,7 @@ void RegularFile::discard(uint64_t offset, uint64_t length) {
     held->discard(offset, length);
   } else if (FilePages* own = pages()) {
     preserve_room(offset, length);
+    losses_.settle(*own, own->covered_by(offset, length));
     free_pages(volume(), [&] { own->discard(own->covered_by(offset, length)); });
   }
   if (has_pages_in_memory() && mappings_ > 0) {
@@ -741,24 +743,31 @@ FileSync RegularFile::begin_sync(uint64_t offset, uint64_t length) {
   if (offset < size() && offset + length >= size()) {
     contents_.clear_tail();
   }
-  return {.step = undo_ ? undo_->begin({UndoLog::Kind::kSync, offset, offset + length}, contents_) : 0,
+  const UndoLog::Mark step = undo_ ? undo_->begin({UndoLog::Kind::kSync, offset, offset + length}, contents_) : 0;
+  losses_.begin(step, *pages(), pages()->touched_by(offset, length));
+  return {.step = step,
           .changes = changes_,
           .ages = mark,
           .pages = Pages::touched_by(offset, length),
           .is_whole = offset == 0 && length >= kLargestSize};
 }
 
+FileRanges RegularFile::pages_lost_by(const FileSync& sync) {
+  losses_.settle(*pages(), pages()->on_disk(sync.pages).within(pages()->all()));
+  return losses_.of(sync.step);
+}
+
 void RegularFile::finish_part(const FileSync& sync, FileRange part, bool saves_size) {
   if (undo_) {
-    undo_->finish_part(sync.step, part, pages()->failed_bytes(), saves_size);
+    undo_->finish_part(sync.step, part, pages_lost_by(sync), saves_size);
   }
-  ages_.note_saved(sync.ages, pages_of(part));
+  has_saved_bytes_ |= ages_.note_saved(sync.ages, pages_of(part));
   ordered_data_->note_saved(sync.ages, part);
 }
 
 void RegularFile::finish_sync(const FileSync& sync) {
   finish_part(sync, bytes_of_pages(sync.pages), true);
-  if (sync.is_whole && sync.changes == changes_ && !is_mapped_for_writing() && pages()->failed_bytes().empty()) {
+  if (sync.is_whole && sync.changes == changes_ && !is_mapped_for_writing() && pages_lost_by(sync).empty()) {
     unlink();
   }
   abandon_sync(sync);
@@ -766,6 +775,7 @@ void RegularFile::finish_sync(const FileSync& sync) {
 
 void RegularFile::abandon_sync(const FileSync& sync) {
   ages_.end_sync(sync.ages);
+  losses_.end(sync.step);
   if (undo_) {
     undo_->abandon(sync.step);
   }
@@ -787,9 +797,10 @@ void RegularFile::lose_failed_pages(Pages among) {
     rest.first = lost.empty() ? run.end : lost.end;
     if (!lost.empty()) {
       const FileRange bytes(own.offset_of(lost.first), std::min(size(), own.offset_of(lost.end)));
+      losses_.settle(own, lost);
       disk.failed.remove(lost);
       before_new_bytes(bytes.lower(), bytes.upper());
-      undo_->put_back(contents_, bytes);
+      undo_->put_back(contents_, bytes, std::bind_front(&SyncLosses::of, &losses_));
     }
   }
 }
@@ -797,6 +808,7 @@ void RegularFile::lose_failed_pages(Pages among) {
 void RegularFile::flip(uint64_t offset, uint8_t bits) {
   before_new_bytes(offset, offset + 1);
   contents_.flip(offset, bits);
+  has_saved_bytes_ = true;
   if (undo_) {
     undo_->flip(offset, bits);
   }
@@ -806,7 +818,8 @@ void RegularFile::lose_unsynced_changes(const std::optional<guest::Tear>& tear) 
   unlink();
   std::optional<TornSectors> torn;
   if (tear) {
-    torn.emplace(volume().scratch(), contents_, ages_.bytes(), tear->of(inode()));
+    torn.emplace(volume().scratch(), contents_, ages_.bytes() - (undo_ ? undo_->being_freed() : FileRanges{}),
+                 tear->of(inode()));
   }
   ages_.forget_all();
   FilePages& own = *pages();
@@ -815,7 +828,10 @@ void RegularFile::lose_unsynced_changes(const std::optional<guest::Tear>& tear) 
     undo_->roll_back(contents_, std::bind_front(&FilePages::restore_room, &own));
   }
   if (torn) {
-    torn->put_into(contents_, [&](uint64_t start, uint64_t end) { own.note_data(own.touched_by(start, end - start)); });
+    torn->put_into(contents_, [&](uint64_t start, uint64_t end) {
+      own.note_data(own.touched_by(start, end - start));
+      has_saved_bytes_ = true;
+    });
     if (undo_) {
       undo_->take_as_synced(contents_);
     }

@@ -17,6 +17,7 @@
 #include "guest/kernel/files/tree/file_sync.h"
 #include "guest/kernel/files/tree/node.h"
 #include "guest/kernel/files/tree/ordered_data.h"
+#include "guest/kernel/files/tree/sync_losses.h"
 #include "guest/kernel/files/user_buffer.h"
 #include "guest/machine/mappable.h"
 
@@ -50,7 +51,7 @@ class RegularFile final
   // Comes before a write that is not direct.
   void before_cached_change(uint64_t offset, uint64_t length);
   Status resize(uint64_t size);
-  Status fill_with_zeros(uint64_t offset, uint64_t length);
+  Status fill_with_zeros(uint64_t offset, uint64_t length, UndoLog::Kind how = UndoLog::Kind::kHole);
   // How many of these bytes its mount has room for.
   uint64_t room_for(uint64_t offset, uint64_t length);
   void reserve(uint64_t offset, uint64_t length);
@@ -95,6 +96,9 @@ class RegularFile final
   // Whether it is an unchanged file of the host's packages, rather than data.
   [[nodiscard]] bool is_installed() const;
 
+  // Whether any change to its bytes has reached the disk.
+  [[nodiscard]] bool has_saved_bytes() const { return has_saved_bytes_; }
+
   // For PendingSync and the journal.
   [[nodiscard]] bool has_unsynced_changes() const { return is_linked(); }
   // By CLOCK_MONOTONIC, no unsynced byte is older. Nothing if there is none.
@@ -104,6 +108,8 @@ class RegularFile final
   // What Linux would have to commit for an fdatasync that has begun.
   [[nodiscard]] Transaction layout_changed_in() const;
   FileSync begin_sync(uint64_t offset, uint64_t length);
+  // Those whose writes have failed.
+  FileRanges pages_lost_by(const FileSync& sync);
   void finish_sync(const FileSync& sync);
   // For some of its pages. It goes on.
   void finish_part(const FileSync& sync, FileRange part, bool saves_size);
@@ -173,10 +179,12 @@ class RegularFile final
   PageSet presumed_;  // What the faults of thinned mappings have stood for: see PageTables.
   uint64_t changes_ = 0;
   ChangeAges ages_;
+  SyncLosses losses_;
   uint32_t mappings_ = 0;
   uint32_t writable_mappings_ = 0;
   uint32_t mappings_that_may_write_ = 0;  // Those too that mprotect could make writable.
   bool is_translated_ = false;
+  bool has_saved_bytes_ = false;
 };
 
 }  // namespace simclock::kernel

@@ -8,29 +8,72 @@
 #include "board.h"
 
 static struct super_block* file_system;
-// By inode: the last transaction that moved its blocks to other offsets.
-static DEFINE_XARRAY(shifts);
+
+// Blocks of a file that a transaction has freed or moved. Until it commits, the disk's copy of the file has the old
+// ones, which no later write can reach.
+struct removal {
+  struct removal* earlier;
+  tid_t transaction;
+  u32 first, last;
+};
+static DEFINE_XARRAY(removals);  // By inode.
 
 void simclock_note_file_system(struct super_block* mounted) { file_system = mounted; }
-
-void simclock_note_shift(const struct inode* inode, u32 transaction) {
-  xa_store(&shifts, inode->i_ino, xa_mk_value(transaction), GFP_NOFS | __GFP_NOFAIL);
-}
 
 static bool is_committed(tid_t transaction) {
   return tid_geq(EXT4_SB(file_system)->s_journal->j_commit_sequence, transaction);
 }
 
-static void tell_extents(struct inode* inode) {
-  const int to_sectors = inode->i_blkbits - SECTOR_SHIFT;
+void simclock_note_removal(const struct inode* inode, u32 transaction, u32 first, u32 last) {
+  struct removal* each;
 
+  if (inode->i_sb != file_system || !S_ISREG(inode->i_mode) || (inode->i_state & I_FREEING)) {
+    return;
+  }
+  each = kmalloc(sizeof(*each), GFP_NOFS | __GFP_NOFAIL);
+  *each = (struct removal){xa_load(&removals, inode->i_ino), transaction, first, last};
+  xa_store(&removals, inode->i_ino, each, GFP_NOFS | __GFP_NOFAIL);
+  while (each->earlier) {
+    struct removal* old = each->earlier;
+
+    if (is_committed(old->transaction) || (first <= old->first && old->last <= last)) {
+      each->earlier = old->earlier;
+      kfree(old);
+    } else if (old->transaction == transaction) {
+      break;  // The first of this transaction has looked at the rest.
+    } else {
+      each = old;
+    }
+  }
+}
+
+static bool is_removed(const struct inode* inode, u64 first, u64 last) {
+  for (struct removal* each = xa_load(&removals, inode->i_ino); each; each = each->earlier) {
+    if (!is_committed(each->transaction) && each->first <= last && first <= each->last) {
+      return true;
+    }
+  }
+  return false;
+}
+
+static void tell_blocks(const struct inode* inode, u64 first, u64 on_disk, u64 count) {
+  const int to_sectors = inode->i_blkbits - SECTOR_SHIFT;
+  const struct simclock_sectors place = {.first = on_disk << to_sectors, .count = count << to_sectors};
+
+  if (!is_removed(inode, first, first + count - 1)) {
+    simclock_tell(SIMCLOCK_LAST_EXTENT, first << to_sectors, &place, sizeof(place));
+  } else if (count > 1) {
+    tell_blocks(inode, first, on_disk, count / 2);
+    tell_blocks(inode, first + count / 2, on_disk + count / 2, count - count / 2);
+  }
+}
+
+static void tell_extents(struct inode* inode) {
   for (struct rb_node* node = rb_first(&EXT4_I(inode)->i_es_tree.root); node; node = rb_next(node)) {
     struct extent_status* extent = rb_entry(node, struct extent_status, rb_node);
-    const struct simclock_sectors place = {.first = ext4_es_pblock(extent) << to_sectors,
-                                           .count = (u64)extent->es_len << to_sectors};
 
     if (ext4_es_is_mapped(extent)) {
-      simclock_tell(SIMCLOCK_LAST_EXTENT, (u64)extent->es_lblk << to_sectors, &place, sizeof(place));
+      tell_blocks(inode, extent->es_lblk, ext4_es_pblock(extent), extent->es_len);
     }
   }
 }
@@ -40,7 +83,8 @@ static void tell_unwritten_pages(struct inode* inode) {
   struct folio* folio;
 
   xa_for_each(&inode->i_mapping->i_pages, index, folio) {
-    if (!xa_is_value(folio) && folio_test_uptodate(folio) && (folio_test_dirty(folio) || folio_test_writeback(folio))) {
+    if (!xa_is_value(folio) && folio_test_uptodate(folio) && (folio_test_dirty(folio) || folio_test_writeback(folio)) &&
+        !is_removed(inode, index, index)) {
       simclock_tell(SIMCLOCK_LAST_PAGE, folio_pos(folio) >> SECTOR_SHIFT, folio_address(folio), PAGE_SIZE);
     }
   }
@@ -55,9 +99,7 @@ void simclock_lose_power(void) {
                                             .size = inode->i_size,
                                             .is_committed = is_committed(EXT4_I(inode)->i_datasync_tid)};
 
-    // After a shift that the disk will not keep, its pages would land on other bytes.
-    if (S_ISREG(inode->i_mode) && !(inode->i_state & (I_NEW | I_FREEING)) &&
-        is_committed(xa_to_value(xa_load(&shifts, inode->i_ino)))) {
+    if (S_ISREG(inode->i_mode) && !(inode->i_state & (I_NEW | I_FREEING))) {
       simclock_tell(SIMCLOCK_LAST_FILE, 0, &file, sizeof(file));
       tell_extents(inode);
       tell_unwritten_pages(inode);

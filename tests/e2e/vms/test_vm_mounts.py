@@ -1,0 +1,69 @@
+"""A VM's mounts and image lie under an overlay, which must not show. Process guests have to agree."""
+
+import pytest
+
+from support.images import busybox_image, file, folder
+from support.small_programs import compile_c
+
+pytestmark = [pytest.mark.usefixtures("vm_kernel"), pytest.mark.parametrize("kind", ["vm", "process"])]
+however_it_ends = pytest.mark.parametrize("events", [[], [{"at": "1s", "kill": "a"}]], ids=["running", "killed"])
+
+
+def run_of(simclock, kind, script, events=(), **keys):
+    guest = {"kind": kind, "run": ["sh", "-ec", f"{script}; sleep 99"], "expect": "running", **keys}
+    return simclock.run({"duration": "2s", "end_early": False, "guests": {"a": guest}, "events": list(events)})
+
+
+def results_of(run):
+    top = run.files("a")
+    return {str(path.relative_to(top)): path.read_text() for path in top.rglob("*") if path.is_file()}
+
+
+@however_it_ends
+def test_a_given_folder_can_be_renamed_and_is_whole_in_the_results(simclock, kind, events):
+    (simclock.folder / "seed/old/deep").mkdir(parents=True)
+    for name in "old/deep/table", "old/gone", "same", "gone":
+        (simclock.folder / "seed" / name).write_text("rows")
+    keys = {"image": busybox_image(simclock), "workdir": "/work", "mounts": {"/work/data": "seed"}}
+    # A copy, which is what mv falls back on, would have another inode.
+    script = """cd data; exec 3< old/deep/table; mv old new; rm gone new/gone; sync
+        test $(readlink /proc/self/fd/3) = $PWD/new/deep/table"""
+    assert results_of(run_of(simclock, kind, script, events, **keys)) == {"data/new/deep/table": "rows"}
+
+
+@however_it_ends
+def test_the_results_follow_a_link_at_the_working_folder(simclock, kind, events):
+    script = "cd /; mkdir next; rmdir work; ln -s /next work; echo rows > work/table; sync"
+    run = run_of(simclock, kind, script, events, image=busybox_image(simclock), workdir="/work")
+    assert results_of(run) == {"table": "rows\n"}
+
+
+def test_the_results_have_a_file_whose_new_times_a_kill_has_taken(simclock, kind):
+    image = busybox_image(
+        simclock, folder("work"), *(file(f"work/{name}", "old") for name in ("synced", "hit", "same"))
+    )
+    source = 'int main() { return write(open("synced", O_WRONLY | O_DSYNC), "new", 3) != 3; }'
+    mounts = {"/write": compile_c(simclock, source, "-static", "-includefcntl.h", "-includeunistd.h")}
+    events = [{"at": "1s", "kill": "a"}, {"at": "1.5s", "corrupt": "a", "files": "hit", "bits": 1}]
+    top = run_of(simclock, kind, "/write", events, image=image, workdir="/work", mounts=mounts).files("a")
+    assert sorted(path.name for path in top.iterdir()) == ["hit", "synced"]
+    assert (top / "synced").read_text() == "new"
+
+
+@pytest.mark.parametrize(
+    "mounts", [{"/home/guest": {"volume": "home"}, "/tmp": {"volume": "tmp"}}, {"/home": {"empty": True}}]
+)
+def test_a_mount_leaves_the_guest_its_own_folders(simclock, kind, mounts):
+    run = run_of(simclock, kind, "stat -c '%u %a' . /tmp; touch made /tmp/made", mounts=mounts)
+    assert run.stdout("a") == "1000 755\n0 1777\n"
+
+
+def test_a_container_that_starts_again_has_the_new_file_in_its_second_place(simclock, kind):
+    (simclock.folder / "conf").mkdir()
+    (simclock.folder / "conf/port").write_text("1\n")
+    mounts = {"/conf": "conf", "/port": {"same_as": "/conf/port", "read_only": True}}
+    script = "cat /port; ! echo 9 > /port || exit; sed -i s/1/2/ /conf/port; cat /port; sleep 1; exit 1"
+    process = {"command": ["sh", "-c", script], "restart": "always"}
+    guest = {"kind": kind, "run": [process], "expect": "any", "container": {}}
+    guest |= {"image": busybox_image(simclock), "mounts": mounts}
+    assert simclock.run({"duration": "4s", "guests": {"a": guest}}).stdout("a").split()[:4] == list("1122")
