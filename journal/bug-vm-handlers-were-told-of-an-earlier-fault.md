@@ -21,7 +21,7 @@ fault. An x87 exception had trap 19 for 16, an instruction of over 15 bytes was 
 one instruction late, which [has been mended](bug-vm-programs-read-the-hosts-rdrand.md).
 
 The long instruction now gives `SIGSEGV`. By the rule above, an x87 exception that an MMX instruction raises while SSE also has an unmasked flag is
-still given 19. That case of the second test is expected to fail.
+given 19, which [has been mended](bug-vm-took-mmx-for-sse.md).
 
 **Tries at breaking:** by a tester of the fix, model-run. For the x87's number, 13 sequences of x87, SSE, AVX and integer instructions under eight settings of masks and old flags gave the
 host's signal, code and trap number, with `cpu: free` and with the default.

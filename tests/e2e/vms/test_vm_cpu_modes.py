@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from support.open_bugs import check_natively, open_bug, output_of
+from support.open_bugs import check_natively, output_of
 from support.small_programs import c_source, compile_c
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
@@ -39,7 +39,10 @@ def test_a_vms_handler_is_told_the_number_of_an_x87_exception(simclock):
         ("fwait", "16"),
         ("fld1", "16"),
         ("ldmxcsr masked; emms", "16"),
-        pytest.param("emms", "16", marks=open_bug("an MMX instruction is taken for one of SSE")),
+        ("emms", "16"),
+        ("pshufb %mm1, %mm0", "16"),
+        ("cvtps2pi %xmm1, %mm0", "16"),
+        ("fnclex; pcmpeqb %xmm1, %xmm1; cvtps2pi %xmm1, %mm0", "19"),
     ],
 )
 def test_a_vms_handler_is_told_which_unit_trapped_when_both_have_flags(simclock, last, trap):

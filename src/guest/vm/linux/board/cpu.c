@@ -176,27 +176,40 @@ bool simclock_emulate_instruction(struct uml_pt_regs* registers) {
   return true;
 }
 
-static bool is_at_x87_instruction(struct uml_pt_regs* registers) {
-  enum { FWAIT = 0x9b, FIRST_ESCAPE = 0xd8, LAST_ESCAPE = 0xdf };
-  u8 byte;
+// Of the opcodes after 0x0f that can raise either exception, those with an MMX register.
+static bool uses_mmx(u8 opcode, u8 modrm, bool is_scalar) {
+  const bool converts = opcode == 0x2c || opcode == 0x2d || (opcode == 0x2a && modrm >= 0xc0);
 
-  for (size_t prefixes = 0; prefixes < SIMCLOCK_LONGEST_INSTRUCTION; ++prefixes) {
-    if (copy_from_user(&byte, (void __user*)UPT_IP(registers) + prefixes, 1)) {
-      return false;
-    }
-    if (!is_ignored_prefix(byte)) {
-      return byte == FWAIT || (byte >= FIRST_ESCAPE && byte <= LAST_ESCAPE);
-    }
-  }
-  return false;
+  return (converts && !is_scalar) || opcode == 0x38 || (opcode == 0x3a && modrm == 0x0f) ||
+         (opcode >= 0x60 && opcode <= 0x7f && opcode != 0x7c && opcode != 0x7d) ||
+         (opcode >= 0xc4 && opcode != 0xd0 && opcode != 0xe6);
 }
 
-// SSE leaves a flag that is not masked, but that may be an old one. MMX instructions raise x87 exceptions too.
+static bool waits_for_x87(struct uml_pt_regs* registers) {
+  enum { FWAIT = 0x9b, FIRST_ESCAPE = 0xd8, LAST_ESCAPE = 0xdf, SECOND_MAP = 0x0f, REPNE = 0xf2, REP = 0xf3 };
+  u8 code[SIMCLOCK_LONGEST_INSTRUCTION + 3] = {};
+  const u8* next = code;
+  bool is_scalar = false;
+
+  for (size_t size = 0; size < SIMCLOCK_LONGEST_INSTRUCTION; ++size) {
+    if (copy_from_user(&code[size], (void __user*)UPT_IP(registers) + size, 1)) {
+      break;
+    }
+  }
+  for (; is_ignored_prefix(*next); ++next) {
+    is_scalar |= *next == REPNE || *next == REP;
+  }
+  return *next == FWAIT || (*next >= FIRST_ESCAPE && *next <= LAST_ESCAPE) ||
+         (*next == SECOND_MAP && uses_mmx(next[1], next[2], is_scalar));
+}
+
+// SSE leaves a flag that is not masked, but that may be an old one. An x87 exception that is pending comes first.
 static bool is_simd_exception(struct uml_pt_regs* registers) {
   enum { FLAGS = 0x3f, MASKS_SHIFT = 7 };
-  const u32 mxcsr = ((struct _xstate*)registers->fp)->fpstate.mxcsr;
+  const struct _fpstate* state = &((struct _xstate*)registers->fp)->fpstate;
+  const bool x87_is_pending = state->swd & ~state->cwd & FLAGS;
 
-  return (mxcsr & ~(mxcsr >> MASKS_SHIFT) & FLAGS) && !is_at_x87_instruction(registers);
+  return (state->mxcsr & ~(state->mxcsr >> MASKS_SHIFT) & FLAGS) && !(x87_is_pending && waits_for_x87(registers));
 }
 
 // The host gives only the signal and its code.
