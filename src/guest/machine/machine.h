@@ -185,6 +185,8 @@ class Machine {
   // divided by it.
   Stop run_metered(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer = nullptr,
                    Sampler* sampler = nullptr);
+  // The address of the last return that `run_metered` has run, or 0 if that is not known.
+  static uint64_t last_return();
   // Runs about that many instructions, or the context's `steps_to_find_spin` if more, in search of a spin. Nothing
   // means that the thread is still computing.
   std::optional<Stop> look_for_spin(AddressSpace& space, Context& context, uint32_t steps);

@@ -4,6 +4,7 @@
 #include "guest/kernel/stacks/wait_names.h"
 #include "guest/kernel/trace/call_trace.h"
 #include "guest/machine/address_space.h"
+#include "guest/machine/machine.h"
 
 namespace simclock::kernel {
 namespace {
@@ -21,29 +22,10 @@ std::optional<uint64_t> call_of(const Thread& thread) {
 
 std::string kernel_frame(std::optional<uint64_t> call) { return call ? "[" + syscall_name(*call) + "]" : "[kernel]"; }
 
-template <class T>
-T peek(uint64_t address) {
-  const Result<T> value = UserPtr<T>{address}.read();
-  return value ? *value : T{};
-}
-
-// A thread stops only after a return, so a function with no loop would never be seen. Its caller's instruction tells
-// which it was, unless that took the address from a register. All that is read here has just been used.
+// A thread stops only after a return, so a function with no loop would never be seen. A jump leaves no such word.
 uint64_t function_just_left(const machine::Registers& registers) {
-  constexpr uint8_t kCall = 0xe8, kBoundPrefix = 0xf2;
-  constexpr uint16_t kCallThroughTable = 0x15ff, kJumpThroughTable = 0x25ff;
-  constexpr uint32_t kEndOfBranch = 0xfa1e0ff3;
-  const auto operand_before = [](uint64_t end) { return end + peek<int32_t>(end - sizeof(int32_t)); };
-  if (peek<uint64_t>(registers.rsp - sizeof(uint64_t)) != registers.rip) {
-    return 0;
-  }
-  if (peek<uint8_t>(registers.rip - 5) != kCall) {
-    return peek<uint16_t>(registers.rip - 6) == kCallThroughTable ? peek<uint64_t>(operand_before(registers.rip)) : 0;
-  }
-  const uint64_t callee = operand_before(registers.rip);
-  uint64_t first = callee + (peek<uint32_t>(callee) == kEndOfBranch ? sizeof kEndOfBranch : 0);
-  first += peek<uint8_t>(first) == kBoundPrefix ? 1 : 0;
-  return peek<uint16_t>(first) == kJumpThroughTable ? peek<uint64_t>(operand_before(first + 6)) : callee;
+  const Result<uint64_t> popped = UserPtr<uint64_t>{registers.rsp - sizeof(uint64_t)}.read();
+  return popped && *popped == registers.rip ? machine::Machine::last_return() : 0;
 }
 
 // A thread that has been given a core still waits, from the end of its waker's call until that has woken, or has done

@@ -28,6 +28,7 @@ Translations* start_afresh() {
       Translations::existing() != nullptr ? Translations::existing()->renewal.successor() : Renewal{};
   Translations& translations = Translations::start_afresh();
   translations.renewal = renewal;
+  meter.last_return = 0;
   Emitter(translations).add_routines();
   return &translations;
 }
@@ -71,6 +72,7 @@ MeteredRun::MeteredRun(AddressSpace& space, Context& context, Work& budget, Inst
   }
   SpaceCode::enter(*translations_, space_).show_displacement();
   Translations::writable_lookups().fence.put_round(space.slot(), space.roams());
+  meter.last_return = 0;
   meter.first_gauge = meter.gauge =
       Gauge::with_budget(std::clamp(budget, -Gauge::kLargestBudget, Gauge::kLargestBudget));
   const int32_t correction = sampler != nullptr ? sampler->factor() : kNoCorrection;

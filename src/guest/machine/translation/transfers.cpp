@@ -111,6 +111,7 @@ void Emitter::add_inlined_return(const TranslatedBlock& block, const GuestInstru
     {
       const Elsewhere cold(translations_.cold_end);
       a.mov(at(meter.left_frame), block.frame);
+      a.mov(at(meter.last_return), lane_->origins.back().code);
       a.jump(translations_.routines.look_up_or_stop);
     }
     CodeAddress way = 0;
@@ -278,6 +279,7 @@ void Emitter::add_return(const TranslatedBlock& block, const GuestInstruction& i
                .pending = block.pending - pending,
                .pops = true});
   a.pop(r10);
+  a.mov(at(meter.last_return), lane_->origins.back().code);
   if (block.mode != Mode::kLinked || popped != 0) {
     a.push(r10);  // A stack that cannot be written faults in every mode alike.
     a.lea(rsp, x86::ptr(rsp, popped + 8));
