@@ -34,7 +34,7 @@ first reads.
 - Filling shared memory in order takes about twice the real time.
 
 **Still open.** Faults on programs and libraries are free beyond those of the smallest program, which `exec` and `exit` stand for (`test_the_first_use_of_a_programs_own_pages_takes_time`).
-So are a forked child's faults on files on the disk that its parent has mapped in (`test_a_child_has_faults_of_its_own_on_a_file_on_the_disk`).
+A forked child's faults on files on the disk [have been mended](bug-a-childs-file-faults-were-free.md).
 
 Watching the loader's mappings as well was built and dropped. It mended a library's data, but not its code or the program's own pages, and charged `/bin/true` 4% twice over, since `exec` stands for those faults.
 Code cannot be watched in this way: it runs from translations that processes share, and when one is made does not repeat.

@@ -47,11 +47,16 @@ std::string name_of(const Region& region) {
   }
 }
 
-// As on Linux, a child has faults of its own on shared memory.
+// As on Linux, a child has faults of its own wherever its parent can have no pages of its own.
+bool child_faults_afresh(const Region& region) {
+  return region.file && !region.may_have_own_pages() &&
+         (region.file->is_in_memory() ? region.shared : !region.ever_code && region.file->watches_loads());
+}
+
 void give_own_page_tables(RegionTable& regions) {
   std::map<const Mappable*, std::shared_ptr<Mappable>> made;
   regions.update({0, kUserAddressLimit}, [&](Region& region) {
-    if (region.shared && region.file->is_in_memory()) {
+    if (child_faults_afresh(region)) {
       std::shared_ptr<Mappable>& own = made[region.file.get()];
       own = own ? own : region.file->for_child();
       region.file = own ? own : region.file;
@@ -472,7 +477,7 @@ void AddressSpace::finish_fork() {
   for (const Region& region : regions_.all()) {
     if (region.wiped_on_fork) {
       madvise(region.range.data(), region.range.size(), MADV_DONTNEED);
-    } else if (region.shared && region.file->is_in_memory()) {
+    } else if (child_faults_afresh(region)) {
       store_watch_.on_mapped(region);
     } else if (kinship.is_from_fork && kinship.is_watched && WriteWatch::suits(region)) {
       WriteWatch::watch_all(region.range, OwnPages().pagemap());

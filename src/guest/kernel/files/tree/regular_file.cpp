@@ -115,13 +115,17 @@ class RegularFile::Mapping final : public machine::Mappable {
   [[nodiscard]] bool is_mapped_for_writing() const override { return file_->is_mapped_for_writing(); }
 
   std::shared_ptr<Mappable> for_child() override {
-    if (!mapped_in) {
+    if ((!mapped_in && !reads) || view_) {
       return nullptr;
     }
     auto child = std::make_shared<Mapping>(file_, may_write_, claim_);
     child->opened = opened;
     child->watches_holes = watches_holes;
-    child->mapped_in.emplace();
+    if (reads) {
+      child->reads.emplace(reads->pages()).is_random = reads->is_random;
+    } else {
+      child->mapped_in.emplace();
+    }
     if (writable_) {
       child->writable_ = true;
       ++file_->writable_mappings_;
