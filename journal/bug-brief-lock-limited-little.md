@@ -52,4 +52,4 @@ that waits for long. It costs one hash for each burst that uses up its budget, o
 | `xchg`, counting its rounds | 0.42 still | 0.56 still | 0.33 still |
 
 At first the lock between processes stayed at 0.55: by the time a wait has ended, its address has left the registers. So that is noted when the wait begins.
-A waiter that counts is not found. To a stop it looks like any loop with one index, and brief bursts after each of those would slow numerical code many times over.
+A waiter that counts was not found, [until its code was looked at](bug-counting-waiters-were-not-seen.md). To a stop it looks like any loop with one index, and brief bursts after each of those would slow numerical code many times over.

@@ -90,6 +90,8 @@ class Context {
   enum class Wait : uint8_t { kNone, kOnOwnMemory, kOnSharedMemory };
   uint32_t state_at_last_stop = 0;  // A hash of its registers, if that burst used up its budget.
   Wait wait = Wait::kNone;
+  std::optional<bool> polls;  // Whether the loop does in which it was last stopped, once it has been there twice.
+  uint64_t last_stop = 0;
 };
 
 }  // namespace simclock::machine

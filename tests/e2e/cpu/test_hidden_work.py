@@ -1,9 +1,11 @@
 """Work whose price is hard for the CPU models to find."""
 
 import re
+import statistics
 
 import pytest
 
+from support.open_bugs import on_the_way, open_bug
 from support.small_programs import c_source
 from support.timed_work import times_of
 
@@ -132,11 +134,13 @@ def test_short_spells_of_misses_in_a_long_loop_take_time(simclock, requests, fil
     assert min(times_of(simclock, source)) > requests * 200 * 60e-9
 
 
-@pytest.mark.xfail(strict=False, reason="few measured bursts end within so short a hold; real time decides how few")
+@open_bug("few measured bursts end within so short a hold")
 def test_a_briefly_held_lock_limits_measured_threads(simclock):
-    source = c_source("cpu/briefly_held_lock_limits_measured.c")
-    held, took = times_of(simclock, source, cpu={"model": "measured", "cores": 4})
-    assert took > 0.75 * held
+    """No round can be quicker than its holds. A busy host only adds time, so the quickest of many hardly depend on it."""
+    with on_the_way():
+        source = c_source("cpu/briefly_held_lock_limits_measured.c")
+        times = list(times_of(simclock, source, cpu={"model": "measured", "cores": 32}))
+    assert min(times[1::2]) > 0.75 * statistics.median(times[::2])
 
 
 def test_postgresql_scans_within_the_stated_bound_of_its_native_time(simclock):

@@ -5,12 +5,10 @@ import pytest
 
 from support.held_locks import NOPS, share_of_held_time
 from support.memory_work import seconds_of
-from support.open_bugs import on_the_way, open_bug
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 
 
-@open_bug("a child shares its parent's record of what is mapped in")
 def test_a_child_has_faults_of_its_own_on_a_file_on_the_disk(simclock):
     start = """
       static char page[4096] = {1};
@@ -38,8 +36,7 @@ def test_cores_take_as_long_as_they_hold_a_lock_that_they_await_without_pause(si
     assert share_of_bare_lock(simclock, "", forks) > 0.9
 
 
-@open_bug("a wait with no `pause` is known only by registers that stay the same")
-def test_cores_take_as_long_as_they_hold_a_lock_whose_waiters_count_their_rounds(simclock):
-    with on_the_way():
-        share = share_of_bare_lock(simclock, 'asm volatile("inc %0" : "+r"(round));', forks=0)
-    assert share > 0.9
+@pytest.mark.parametrize("forks", [0, 1], ids=["threads", "processes"])
+@pytest.mark.parametrize("place", ["r", "m"], ids=["in a register", "in memory"])
+def test_cores_take_as_long_as_they_hold_a_lock_whose_waiters_count_their_rounds(simclock, place, forks):
+    assert share_of_bare_lock(simclock, f'asm volatile("incq %0" : "+{place}"(round));', forks) > 0.9

@@ -12,6 +12,7 @@
 #include "guest/kernel/cpu/shared_locks.h"
 #include "guest/kernel/cpu/speed.h"
 #include "guest/kernel/stacks/stack_sampler.h"
+#include "guest/machine/observers/polling.h"
 #include "guest/machine/observers/spin_finder.h"
 #include "guest/world.h"
 
@@ -58,12 +59,23 @@ bool may_be_of_shared_memory(const machine::Registers& registers, const machine:
                              [&](uint64_t word) { return memory.shared_word(word).has_value(); });
 }
 
-// A thread that spins with no `pause` is stopped twice running with the same registers. This gives the kind of wait
-// that has just ended. One that lasts for ever is no lock, and is not worth brief bursts.
+bool is_still_polling(machine::Context& context, const Stop& stop) {
+  const uint64_t place = stop.kind == Stop::Kind::kCounted ? context.registers.rip : 0;
+  if (std::exchange(context.last_stop, place) != place || place == 0) {
+    context.polls.reset();
+  } else if (!context.polls) {
+    context.polls = machine::is_polling_loop(place);
+  }
+  return context.polls.value_or(false);
+}
+
+// A thread that spins with no `pause` is stopped twice running in a loop that polls, or with the same registers. This
+// gives the kind of wait that has just ended. One that lasts for ever is no lock, and is not worth brief bursts.
 Wait follow_bare_wait(machine::Context& context, const Stop& stop, const machine::AddressSpace& memory) {
   const ByteView general = bytes_of(context.registers).first(offsetof(machine::Registers, rflags));
   const uint32_t state = stop.kind == Stop::Kind::kCounted ? hash64(general) | 1 : 0;
-  if (std::exchange(context.state_at_last_stop, state) != state || state == 0) {
+  const bool has_moved_on = std::exchange(context.state_at_last_stop, state) != state || state == 0;
+  if (!is_still_polling(context, stop) && has_moved_on) {
     return std::exchange(context.wait, Wait::kNone);
   }
   if (context.wait == Wait::kNone) {
