@@ -261,7 +261,31 @@ def test_a_restore_while_a_call_waits_for_its_path_changes_nothing(simclock):
     simclock.check_crash_changes_nothing(scenario, simclock.start(scenario), after=2.5)
 
 
-@beside_linux("only paths and the bytes that a call writes or sends are read beforehand")
+@both_kinds
+@pytest.mark.parametrize(
+    "call",
+    [
+        "libc.sendto(sender, b'x', 1, 0, text_at(3 * MB), 16)",
+        "libc.sendmsg(sender, struct.pack('7Q', ctypes.addressof(text_at(3 * MB)._obj), 16, 0, 0, 0, 0, 0), 0)",
+    ],
+    ids=["sendto", "sendmsg"],
+)
+def test_a_datagram_waits_for_the_disk_to_read_its_address(simclock, call, kind):
+    script = f"""{LIBC}
+        import struct
+        ends = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(2)]
+        sender, _ = ends[0].fileno(), ends[1].bind(("127.0.0.1", 0x2020))
+        os.pwrite(fd, bytes([2, 0, 0x20, 0x20, 127, 0, 0, 1] + [0] * 8), 3 * MB), os.fsync(fd)
+        os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED)
+        view = mmap.mmap(fd, 0)
+        at(2)
+        in_child(lambda: {call})
+        report(*(at(instant) or len(select.select(ends[1:], [], [], 0)[0]) for instant in (2.5, 3.5)))
+    """
+    assert figures_of(simclock, script, kind) == [0, 1]
+
+
+@both_kinds
 def test_a_call_waits_for_the_disk_to_read_its_structure(simclock, kind):
     script = f"""{LIBC}
         open("file", "w").close()

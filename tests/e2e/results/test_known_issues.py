@@ -14,16 +14,13 @@ TESTS_OF = {
         "a_short_pipeline_takes_the_same_work_at_any_speed",
     ],
     "Locks": [
-        "cores_take_as_long_as_they_hold_a_lock_whose_waiters_count_their_rounds",
         "a_briefly_held_lock_limits_measured_threads",
     ],
     "Prices": [
         "the_first_use_of_a_programs_own_pages_takes_time",
-        "a_child_has_faults_of_its_own_on_a_file_on_the_disk",
         "a_clock_read_costs_about_its_price",
     ],
     "Cold pages": [
-        "a_call_waits_for_the_disk_to_read_its_structure",
         "a_write_larger_than_the_cache_waits_for_its_last_page",
     ],
     "Files": [
@@ -46,7 +43,6 @@ TESTS_OF = {
     "VMs": [
         "a_hosts_file_keeps_its_permission_bits",
         "a_guests_name_resolves_with_a_final_dot",
-        "a_vms_handler_is_told_which_unit_trapped_when_both_have_flags",
         "a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck",
     ],
     "Heavy damage": [

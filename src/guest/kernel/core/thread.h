@@ -63,10 +63,10 @@ struct CallState {
   std::shared_ptr<File> file;                // The one that it waits on.
   std::shared_ptr<GuestDiskWait> disk_wait;  // See files/calls/disk_wait.h.
   Instant held_until = Instant::min();       // It has had its effect, and returns no sooner.
-  // See files/calls/source_wait.h.
+  // See files/calls/source_wait.h and memory/call_inputs.h.
   Instant source_due = kNever;
   size_t readable_source = 0;
-  std::optional<uint8_t> unreadable_strings;  // A bit for each argument, once they have been asked for.
+  std::optional<uint8_t> unreadable_inputs;  // A bit for each argument, once they have been asked for.
   std::shared_ptr<WriteTurn> write_turn;
   std::shared_ptr<Handover> handover;
   std::vector<std::pair<int, std::shared_ptr<File>>> held_files;  // See Thread::file.

@@ -8,6 +8,7 @@
 #include "guest/kernel/core/call_prices.h"
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/files/calls/source_wait.h"
+#include "guest/kernel/memory/call_inputs.h"
 #include "guest/kernel/memory/page_charges.h"
 #include "guest/kernel/memory/page_ins.h"
 #include "guest/kernel/process/call_filter.h"
@@ -342,7 +343,7 @@ void Cpu::attempt_call(Thread& thread) {
   SyscallArguments arguments{registers.rdi, registers.rsi, registers.rdx, registers.r10, registers.r8, registers.r9};
   SyscallHandler handler = syscalls.find(registers.rax);
   handler = handler != nullptr ? handler : unknown_call;
-  // A call that waits for its strings has passed its filter.
+  // A call that waits for its inputs has passed its filter.
   const SyscallHandler refusal =
       thread.call_filter && !awaits_source(thread) ? refusal_of_call(thread, arguments) : nullptr;
   handler = refusal != nullptr ? refusal : handler;
@@ -352,7 +353,7 @@ void Cpu::attempt_call(Thread& thread) {
   thread.bring_credentials();
   thread.process().memory->borrowed.clear();
   kernel_.machine().serves_call = true;
-  if (refusal == nullptr && waits_for_strings(thread, syscalls.signature(registers.rax), arguments)) [[unlikely]] {
+  if (refusal == nullptr && waits_for_inputs(thread, syscalls.signature(registers.rax), arguments)) [[unlikely]] {
     kernel_.machine().serves_call = false;
     thread.sleep();
     wait_for_borrowed_pages(thread);

@@ -204,7 +204,7 @@ void put_signals_before_calls(Process& process) {
         stop_process(process, signal);
       }
     }
-    const bool has_begun = thread->call.retried || thread->call.unreadable_strings.has_value();
+    const bool has_begun = thread->call.retried || thread->call.unreadable_inputs.has_value();
     if (thread->signal_pending() && thread->step == Step::kCall && !has_begun) {
       thread->back_up_over_call();
       thread->step = Step::kRun;

@@ -1,6 +1,5 @@
 #include "guest/kernel/files/calls/source_wait.h"
 
-#include <limits.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -51,44 +50,7 @@ machine::Mappable::Fetched fetch(const machine::AddressSpace& memory, const User
   return {buffer.remaining(), fetched.at};
 }
 
-void ask_for_strings(Thread& thread, const SyscallSignature& kinds, const SyscallArguments& arguments) {
-  const machine::AddressSpace& memory = *thread.process().memory;
-  uint8_t& unreadable = thread.call.unreadable_strings.emplace();
-  for (size_t index = 0; index < kinds.size(); ++index) {
-    const machine::Region* region =
-        kinds[index] == ArgumentKind::kString ? memory.regions().find(arguments[index]) : nullptr;
-    if (region != nullptr && reads_of(*region) != nullptr &&
-        machine::read_user_string(arguments[index], PATH_MAX).is(EFAULT)) {
-      unreadable |= 1 << index;
-    }
-  }
-  thread.call.source_due = Instant::min();
-  for (const auto& loan : memory.borrowed) {
-    thread.call.source_due = std::max(thread.call.source_due, loan.fetched);
-  }
-}
-
 }  // namespace
-
-bool waits_for_strings(Thread& thread, const SyscallSignature& kinds, SyscallArguments& arguments) {
-  CallState& call = thread.call;
-  if (call.retried || std::ranges::count(kinds, ArgumentKind::kString) == 0) [[likely]] {
-    return false;
-  }
-  if (!call.unreadable_strings) {
-    ask_for_strings(thread, kinds, arguments);
-  }
-  if (call.source_due > thread.kernel().now()) {
-    return true;
-  }
-  call.source_due = kNever;
-  for (size_t index = 0; index < arguments.size(); ++index) {
-    if ((*call.unreadable_strings >> index & 1) != 0) {
-      arguments[index] = machine::page_ceil(machine::kUserAddressLimit);
-    }
-  }
-  return false;
-}
 
 bool has_cold_source(Thread& thread, File& file, const UserBuffer& buffer) {
   const Disk& disk = thread.kernel().files().volume().disk();

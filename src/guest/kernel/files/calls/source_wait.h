@@ -28,10 +28,6 @@ Result<size_t> take_source(Thread& thread, File& file, UserBuffer& buffer, Take 
   return take(buffer);
 }
 
-// For paths and names, before a call's first attempt: whether its thread must sleep until the disk has read them. One
-// that the disk has failed to read is replaced by a bad address, so that the call does not ask for it again.
-bool waits_for_strings(Thread& thread, const SyscallSignature& kinds, SyscallArguments& arguments);
-
 // Linux holds a file's lock while a write waits for its source, so that later writes come after it.
 struct WriteTurn {
   WriteTurn() = default;

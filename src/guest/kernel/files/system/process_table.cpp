@@ -231,7 +231,8 @@ std::string smaps(const Subject& about) {
     const uint64_t resident = about.process.memory->touched.bytes_in({mapping.start, mapping.end});
     text += size_line("Rss", resident) + size_line("Pss", resident) + size_line("Shared_Dirty", 0) +
             size_line("Private_Clean", 0) + size_line("Private_Dirty", resident) + size_line("AnonHugePages", 0) +
-            size_line("Swap", 0);
+            size_line("Swap", 0) +
+            size_line("Locked", std::min(resident, locked_bytes(about.process, {mapping.start, mapping.end})));
   }
   return text;
 }
