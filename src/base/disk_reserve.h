@@ -24,9 +24,6 @@ inline constexpr uint64_t kVotesDiskReserve = 3 << 20;
 // With less it cannot be relied on to.
 inline constexpr uint64_t kLeastDiskToVote = 1 << 20;
 
-// In the last words of a worker whose guests' files have too little room.
-inline constexpr std::string_view kFillsItsDisk = "is filling its host's disk";
-
 // A file system that does not tell its size has no limit.
 struct DiskSpace {
   static constexpr uint64_t kNoLimit = std::numeric_limits<int64_t>::max() >> 16;

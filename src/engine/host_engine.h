@@ -140,6 +140,8 @@ struct Broken {
     kHostUnfit,   // The host lacks a kernel feature or a resource.
     kPeerLink,
     kReplayDiffers,
+    kGuestsFillDisk,
+    kOtherVersionOfHostsFile,
   };
   Cause cause = Cause::kWorkerDied;
   std::string reason;

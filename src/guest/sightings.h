@@ -51,9 +51,6 @@ struct HostFileStatus {
 // A digit for the kind, and then the path.
 std::string question_about(Sighting::Kind kind, std::string_view path);
 
-// Follows the path in a worker's last words, if it has ended rather than give guests a second version of a file.
-inline constexpr std::string_view kIsOtherVersion = " is not the version that the run has used";
-
 // The entries of a kListing's answer, each with its DT_ byte and without its zero.
 std::vector<std::string_view> listed_entries(std::string_view listing);
 

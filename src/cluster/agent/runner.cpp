@@ -576,18 +576,14 @@ void Runner::on_event(engine::Finished event) {
 void Runner::on_event(const engine::Broken& event) {
   using Cause = engine::Broken::Cause;
   switch (event.cause) {
+    case Cause::kGuestsFillDisk:
+      if (workplace_ != nullptr) {
+        workplace_->stocktaker.tell();
+      }
+      return give_up({Trouble::Kind::kShortOfDisk, event.reason});
+    case Cause::kOtherVersionOfHostsFile:
+      return give_up({Trouble::Kind::kOtherFile, event.reason});
     case Cause::kWorkerDied:
-      if (event.reason.find(kFillsItsDisk) != std::string::npos) {
-        if (workplace_ != nullptr) {
-          workplace_->stocktaker.tell();
-        }
-        return give_up({Trouble::Kind::kShortOfDisk, event.reason});
-      }
-      // The scenario's own files are made afresh for the next workers.
-      if (event.reason.find(guest::kIsOtherVersion) != std::string::npos &&
-          event.reason.find(scratch_.native()) == std::string::npos) {
-        return give_up({Trouble::Kind::kOtherFile, event.reason});
-      }
       return give_up({Trouble::Kind::kWorker, event.reason});
     case Cause::kReplayDiffers:
       return give_up({Trouble::Kind::kCannotReplay, event.reason});

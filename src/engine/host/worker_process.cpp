@@ -12,6 +12,7 @@
 #include "base/child_process.h"
 #include "base/error.h"
 #include "base/serialize.h"
+#include "base/worker_exit.h"
 #include "engine/host/worker_launch.h"
 
 namespace simclock::engine {
@@ -67,7 +68,7 @@ void WorkerProcess::listen(const std::function<void(EngineEvent)>& on_event) {
       if (killed_) {
         return;
       }
-      event = Broken{Broken::Cause::kWorkerDied, cause_of_death()};
+      event = cause_of_death();
     }
     if (auto* written = std::get_if<CheckpointWritten>(&event)) {
       spool_.write(std::move(*written), on_event);
@@ -83,7 +84,7 @@ void WorkerProcess::listen(const std::function<void(EngineEvent)>& on_event) {
   }
 }
 
-std::string WorkerProcess::cause_of_death() const {
+Broken WorkerProcess::cause_of_death() const {
   siginfo_t death{};
   // It is left unreaped, so that its number stays ours to kill.
   waitid(P_PID, pid_, &death, WEXITED | WNOWAIT);
@@ -92,10 +93,17 @@ std::string WorkerProcess::cause_of_death() const {
   // Real-time signals have no names.
   const char* name = sigabbrev_np(death.si_status);
   const std::string signal = name != nullptr ? fmt::format("SIG{}", name) : fmt::format("signal {}", death.si_status);
-  return fmt::format(
-      "worker {} {}{}{}", worker_,
-      death.si_code == CLD_EXITED ? fmt::format("exited with status {}", death.si_status) : "was killed by " + signal,
-      said.empty() ? "" : ": ", said);
+  const auto exited_for = [&](WorkerExit status) {
+    return death.si_code == CLD_EXITED && death.si_status == static_cast<int>(status);
+  };
+  using enum Broken::Cause;
+  const Broken::Cause cause = exited_for(WorkerExit::kGuestsFillDisk)            ? kGuestsFillDisk
+                              : exited_for(WorkerExit::kOtherVersionOfHostsFile) ? kOtherVersionOfHostsFile
+                                                                                 : kWorkerDied;
+  return {cause, fmt::format("worker {} {}{}{}", worker_,
+                             death.si_code == CLD_EXITED ? fmt::format("exited with status {}", death.si_status)
+                                                         : "was killed by " + signal,
+                             said.empty() ? "" : ": ", said)};
 }
 
 }  // namespace simclock::engine

@@ -34,7 +34,7 @@ class WorkerProcess {
 
  private:
   void listen(const std::function<void(EngineEvent)>& on_event);
-  [[nodiscard]] std::string cause_of_death() const;
+  [[nodiscard]] Broken cause_of_death() const;
 
   WorkerId worker_;
   Spool& spool_;

@@ -16,6 +16,7 @@
 #include <string>
 
 #include "base/error.h"
+#include "base/worker_exit.h"
 #include "guest/machine/arena.h"
 #include "guest/machine/memory/host_memory.h"
 
@@ -131,8 +132,8 @@ void fail_for_death_of(int pid) {
   int status = 0;
   waitpid(pid, &status, __WALL);
   // It has met a fault of the host, and has said which on the standard error that we share.
-  if (WIFEXITED(status) && WEXITSTATUS(status) == 1) {
-    _exit(1);
+  if (WIFEXITED(status) && is_worker_exit(WEXITSTATUS(status))) {
+    _exit(WEXITSTATUS(status));
   }
   Arena::current = nullptr;
   const std::string which = "host process " + std::to_string(pid) + ", which a guest needs, ";

@@ -182,7 +182,7 @@ void HostFile::has_changed() const {
       sent && truncate(path_.c_str(), static_cast<off_t>(guest::sums_offset_in(*sent))) != 0) {
     host_failed("discard the damaged", path_);
   }
-  end_worker(path_ + std::string(guest::kIsOtherVersion));
+  end_worker_for_changed(path_);
 }
 
 }  // namespace simclock::kernel

@@ -7,6 +7,8 @@
 #include <cstdio>
 #include <cstring>
 
+#include "guest/world.h"
+
 namespace simclock::kernel {
 namespace {
 
@@ -30,9 +32,16 @@ bool move_exactly(int descriptor, uint64_t offset, View& bytes, Move move) {
 
 }  // namespace
 
-void end_worker(std::string_view cause) {
+void end_worker(std::string_view cause, WorkerExit status) {
   std::fprintf(stderr, "%.*s\n", static_cast<int>(cause.size()), cause.data());
-  _exit(1);
+  _exit(static_cast<int>(status));
+}
+
+void end_worker_for_changed(const std::string& path) {
+  // The scenario's own files are made afresh for the next workers.
+  const bool is_scenarios = path.starts_with(guest::world().folders().scratch.parent_path().native());
+  end_worker(path + " is not the version that the run has used",
+             is_scenarios ? WorkerExit::kHostFailed : WorkerExit::kOtherVersionOfHostsFile);
 }
 
 void host_failed(std::string_view doing, std::string_view path) {

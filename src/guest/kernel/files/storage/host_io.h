@@ -8,13 +8,16 @@
 #include <string_view>
 
 #include "base/bytes.h"
+#include "base/worker_exit.h"
 
 namespace simclock::kernel {
 
 // How much is moved at once through a buffer on the stack.
 inline constexpr size_t kChunkBytes = 64 << 10;
 
-[[noreturn]] void end_worker(std::string_view cause);
+[[noreturn]] void end_worker(std::string_view cause, WorkerExit status = WorkerExit::kHostFailed);
+// Rather than give guests a second version of the file.
+[[noreturn]] void end_worker_for_changed(const std::string& path);
 // Names errno as the cause.
 [[noreturn]] void host_failed(std::string_view doing, std::string_view path);
 

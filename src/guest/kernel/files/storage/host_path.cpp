@@ -122,7 +122,7 @@ std::string_view HostPath::sight(Sighting::Kind kind, Look look) const {
   }
   const std::string answer = look();
   if (guest::sightings::differs_from_earlier(kind, path, answer)) {
-    end_worker(path + std::string(guest::kIsOtherVersion));
+    end_worker_for_changed(path);
   }
   return guest::sightings::remember(kind, path, answer, on_host());
 }

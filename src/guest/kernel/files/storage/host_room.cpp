@@ -28,11 +28,12 @@ uint64_t stop_if_guests_are_the_cause(uint64_t free_bytes) {
     return (free_bytes - total) / 64;
   }
   const auto most = std::ranges::max_element(taken);
-  end_worker(
-      fmt::format("guest {} {}: it has {} MiB of files, and the last {} MiB are kept for the records. Give "
-                  "it a smaller `disk.size`, or use more hosts or a larger disk for {}",
-                  world.scenario().guests[most - taken.begin()].name, kFillsItsDisk, *most / kMiB, free_bytes / kMiB,
-                  world.folders().scratch.native()));
+  end_worker(fmt::format("guest {} is filling its host's disk: it has {} MiB of files, and the last {} MiB are kept "
+                         "for the records. Give "
+                         "it a smaller `disk.size`, or use more hosts or a larger disk for {}",
+                         world.scenario().guests[most - taken.begin()].name, *most / kMiB, free_bytes / kMiB,
+                         world.folders().scratch.native()),
+             WorkerExit::kGuestsFillDisk);
 }
 
 }  // namespace
