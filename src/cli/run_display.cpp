@@ -8,6 +8,8 @@
 #include <fstream>
 #include <set>
 
+#include "cluster/agent/machine.h"
+#include "cluster/coordinator/commands.h"
 #include "records/analysis/text.h"
 #include "records/store/guest_output.h"
 #include "scenario/units.h"
@@ -124,6 +126,9 @@ void print_summary(const cluster::Summary& summary, const std::filesystem::path&
   if (summary.holds_state) {
     fmt::print("It holds the state at {}. `simclock run SCENARIO --from {}` goes on from there.\n",
                format_ns(summary.checkpoint_ns), records::shell_word(results));
+  } else if (summary.status == "interrupted" && !summary.build.empty() &&
+             summary.build != cluster::build_text(cluster::build_id())) {
+    tell("simclock: another build of simclock began this run, and only that build can go on with it\n");
   } else if (summary.status == "interrupted") {
     tell(fmt::format("simclock: {} goes on from {}\n", resume_command(results), format_ns(summary.checkpoint_ns)));
   }

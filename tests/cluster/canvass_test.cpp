@@ -66,6 +66,7 @@ TEST(Canvass, PassesOverHostsThatHaveFailedAndGivesUpUnlessTheRunGetsFurther) {
     Setbacks& setbacks = answers[next].setbacks;
     ++setbacks.failures;
     setbacks.final_until = kStart + 1s;
+    setbacks.version = ledger_of(answers[next]).version;
     setbacks.reason = "both copies";
   }
   EXPECT_EQ(Canvass(answers).lasting_failure(), "both copies");
@@ -76,7 +77,7 @@ TEST(Canvass, PassesOverHostsThatHaveFailedAndGivesUpUnlessTheRunGetsFurther) {
 
 TEST(Canvass, NeverGivesUpForWaiting) {
   Answers answers = answered_by({0, 1, 2});
-  answers[2].setbacks = {.waits = 100, .final_until = kStart + 1s};
+  answers[2].setbacks = {.waits = 100, .final_until = kStart + 1s, .version = ledger_of(answers[2]).version};
   EXPECT_EQ(Canvass(answers).lasting_failure(), std::nullopt);
   EXPECT_EQ(Canvass(answers).successor(), 1);
 }
@@ -97,6 +98,12 @@ TEST(Custody, AStopEndsEveryLedgerOfItsTermButNotTheNextTerm) {
   EXPECT_EQ(stop.decide(ledger).value_or(Custody{}).holder, Custody::Holder::kNobody);
   ++ledger.custody.term;
   EXPECT_FALSE(stop.decide(ledger));
+}
+
+TEST(Setbacks, OfAnEarlierTermNoLongerCount) {
+  const Setbacks setbacks{.deaths = Canvass::kMostDeaths, .version = {{7}}};
+  EXPECT_TRUE(setbacks.still_count({.custody = {.since = 7}}));
+  EXPECT_FALSE(setbacks.still_count({.custody = {.since = 9}}));
 }
 
 }  // namespace

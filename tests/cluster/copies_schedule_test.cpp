@@ -78,8 +78,8 @@ Coordinator& settled(Schedule& schedule) {
 }
 
 void report_spoilt(Coordinator& coordinator, HostId host, const std::string& log) {
-  coordinator.leader.on_notice(host,
-                               {coordinator.leader.epoch(), Trouble{Trouble::Kind::kDisk, describe_spoilt_copy(log)}});
+  coordinator.leader.on_notice(
+      host, {coordinator.leader.epoch(), Trouble{Trouble::Kind::kSpoiltLog, describe_spoilt_copy(log)}});
 }
 
 // They are left alone for longer than the schedules' host timeout.

@@ -405,6 +405,11 @@ TEST(Schedules, AHostThatKnowsBetterExposesRolledBackDisks) {
     Coordinator& informed = seed % 2 == 0 ? schedule.add_coordinator() : second;
     const Verdict verdict = schedule.finish(informed);
     EXPECT_TRUE(Schedule::reports_two_histories(informed)) << verdict.reason;
+    // A coordinator that has saved nothing makes way for one that goes on from the witness's history.
+    if (must_fail && verdict.kind == Verdict::Kind::kSuperseded) {
+      EXPECT_FALSE(has_saved(0));
+      return;
+    }
     EXPECT_EQ(verdict.kind, must_fail || lacks_files ? Verdict::Kind::kFailed : Verdict::Kind::kEnded)
         << verdict.reason;
     EXPECT_THAT(verdict.reason, testing::StartsWith(must_fail     ? "the run has two histories"

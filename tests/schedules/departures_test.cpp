@@ -145,6 +145,26 @@ TEST(Departures, NoneLeavesTooFewForATakeover) {
   });
 }
 
+TEST(Departures, NorOneThatBeganJustBeforeOthersFellSilent) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(5, 5);
+    make_long(schedule);
+    schedule.guests.gate = records::start_of(30);
+    schedule.cluster_file =
+        "key_file: key\nhosts: [{address: 'host0:7400', rack: a}, {address: 'host1:7400', rack: a}, "
+        "'host2:7400', 'host3:7400', 'host4:7400']\n";
+    detach(schedule);
+    await_saving(schedule, 5);
+    for (const HostId silent : {0, 1}) {
+      schedule.pause(*schedule.agents[silent], 1h);
+    }
+    schedule.terminate(4);
+    schedule.run_for(2min);
+    const Ledger& ledger = schedule.ledger();
+    EXPECT_TRUE(has_quorum({undrained_hosts(ledger.charter)}, ledger.electorates.back()));
+  });
+}
+
 TEST(ChangedHosts, EveryCommandFindsARunWhoseFirstHostsAreAllGone) {
   for_each_seed(6, [](uint64_t) {
     Schedule schedule(2, 2);

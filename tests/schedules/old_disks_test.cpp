@@ -33,12 +33,22 @@ Instant restore_host0_behind_a_cut(Schedule& schedule, bool was_drained, bool ha
   await_saving(schedule, 3);
   has_ended ? schedule.expect_completed(attach(schedule)) : schedule.run_for(8s);
   const Instant saved = schedule.ledger().announceable_until;
+  const Duration apart = was_drained ? 16s : 6s;  // A command waits twice for the hosts that it does not reach.
+  schedule.guests.gate = was_drained ? records::start_of(110) : kNever;
+  schedule.after(apart + 5s, [&] { schedule.guests.gate = kNever; });
   for (const HostId other : {1, 2}) {
-    schedule.cut(*schedule.hosts[0], *schedule.hosts[other], 6s);
+    schedule.cut(*schedule.hosts[0], *schedule.hosts[other], apart);
   }
   schedule.roll_back(0, snapshot);
   schedule.start_agent(0);
-  schedule.run_for(6s);
+  if (was_drained) {
+    schedule.run_for(200ms);
+    Command& resumed = resume_detached(schedule);
+    for (const HostId other : {1, 2}) {
+      schedule.cut(resumed.machine, *schedule.hosts[other]);
+    }
+  }
+  schedule.run_for(apart);
   return saved;
 }
 
@@ -53,7 +63,7 @@ TEST(OldDisks, OneDoesNotElectItselfBecauseAnotherHostWasDownAtTheSnapshot) {
   });
 }
 
-TEST(OldDisks, OneThatDoesElectItselfGivesWayToWhatWasSavedFurther) {
+TEST(OldDisks, OneThatAResumeElectsGivesWayToWhatWasSavedFurther) {
   Tally set_aside;
   for_each_seed(6, [&](uint64_t seed) {
     Schedule schedule(3, 3);
@@ -69,21 +79,96 @@ TEST(OldDisks, OneThatDoesElectItselfGivesWayToWhatWasSavedFurther) {
   set_aside.expect_at_least(3);
 }
 
-TEST(OldDisks, OneThatBreaksATieSavesNothingMeasuredWithAnEmptyDiskUntilThatIsAdded) {
-  for_each_seed(4, [](uint64_t) {
+TEST(OldDisks, OneFromWhenTheRunHadTwoHostsStartsNothingByItself) {
+  for_each_seed(2, [](uint64_t seed) {
     Schedule schedule(2, 2);
     make_long(schedule);
-    schedule.guests.repeat = false;
+    schedule.guests.gate = records::start_of(100);
+    Machine* desk = &detach(schedule).machine;
+    await_saving(schedule, 2);
+    const Disk::File snapshot = schedule.hosts[0]->disk.back_up();
+    for (const HostId added : {schedule.add_host(), schedule.add_host()}) {
+      schedule.run_for(500ms);
+      ASSERT_EQ(schedule.finish(add(schedule, added, desk)).reason, "");
+    }
+    ASSERT_EQ(schedule.finish(drain(schedule, 1, desk)).reason, "");
+    schedule.wipe(1);
+    if (seed % 2 == 0) {
+      schedule.start_agent(1);
+    }
+    ASSERT_EQ(schedule.finish(stop(schedule, desk)).reason, "");
+    schedule.run_for(5s);
+    const uint64_t elections = schedule.count<Prepare>();
+    schedule.roll_back(0, snapshot);
+    schedule.start_agent(0);
+    schedule.run_for(1s);
+    EXPECT_THAT(schedule.finish(attach(schedule)).reason, HasSubstr("its disk may be an old one"));
+    EXPECT_EQ(schedule.count<Prepare>(), elections);
+    schedule.guests.gate = kNever;
+    schedule.cluster_file = cluster_file_of({0, 2, 3});
+    schedule.expect_saved_to_the_end(schedule.resume(desk));
+  });
+}
+
+TEST(OldDisks, OneOfTwoBreaksTheTieOnceItHasCaughtUpOrIfItsUserSaysSo) {
+  for_each_seed(4, [](uint64_t seed) {
+    const bool catches_up = seed % 2 == 0;
+    Schedule schedule(2, 2);
+    make_long(schedule);
+    schedule.guests.repeat = seed % 4 < 2;
     detach(schedule);
     await_saving(schedule, 2);
-    const Instant saved = schedule.ledger().saved_until;
+    schedule.crash(0);
+    if (catches_up) {
+      schedule.start_agent(0);
+      const Epoch before = schedule.ledger().version.epoch;
+      schedule.run_until([&] { return schedule.ledger().last_commit.value_or(Version{}).epoch > before; });
+    }
     schedule.wipe(1);
-    schedule.start_agent(1);
-    schedule.run_for(8s);
-    EXPECT_GT(schedule.ledger().shown_until, saved);
-    EXPECT_LE(schedule.ledger().saved_until, saved);
-    EXPECT_EQ(schedule.finish(add(schedule, 1)).reason, "");
+    schedule.heal();
+    if (!catches_up) {
+      ASSERT_TRUE(schedule.finish(resume_detached(schedule)).detached);
+    }
     schedule.expect_saved_to_the_end(attach(schedule));
+  });
+}
+
+TEST(OldDisks, AMeasuredHistoryThatHasSavedNothingGivesWayToOneThatHas) {
+  for_each_seed(4, [](uint64_t seed) {
+    Schedule schedule(5, 5);
+    make_long(schedule);
+    schedule.guests.count = 1;
+    schedule.guests.repeat = false;
+    schedule.audit.may_fork = true;
+    schedule.guests.gate = kStart;
+    schedule.run();
+    schedule.run_for(5s);
+    schedule.heal();
+    const Disk::File snapshot = schedule.hosts[2]->disk.back_up();
+    schedule.kill_agent(3);
+    schedule.kill_agent(4);
+    schedule.guests.gate = kNever;
+    const auto go_on = [&]() -> Command& { return seed % 2 == 0 ? schedule.resume() : resume_detached(schedule); };
+    Command& first = go_on();
+    schedule.run_until([&] { return schedule.ledger().announceable_until > records::start_of(20); });
+    schedule.crash(first);
+    schedule.kill_agent(0);
+    schedule.kill_agent(1);
+    schedule.roll_back(2, snapshot);
+    for (const HostId host : {2, 3, 4}) {
+      schedule.start_agent(host);
+    }
+    schedule.guests.gate = kStart;
+    schedule.run_for(1s);
+    Command& second = go_on();
+    schedule.run_for(10s);
+    schedule.start_agent(0);
+    schedule.start_agent(1);
+    schedule.run_for(10s);
+    schedule.guests.gate = kNever;
+    schedule.expect_saved_to_the_end(seed % 2 == 0 ? second : attach(schedule));
+    EXPECT_FALSE(has_set_a_history_aside(schedule, 0));
+    EXPECT_TRUE(has_set_a_history_aside(schedule, 2));
   });
 }
 

@@ -230,6 +230,8 @@ TEST(Requests, AHostThatReachesNoOtherIsRefused) {
       schedule.cut(*schedule.hosts[host], *schedule.hosts[added], 20s);
     }
     EXPECT_THAT(schedule.finish(change(schedule, kAdd, added)).reason, testing::HasSubstr("does not reach"));
+    EXPECT_FALSE(saves_more(schedule, run, 4, 40s));
+    EXPECT_EQ(schedule.finish(change(schedule, kAdd, added)).reason, "");
     EXPECT_TRUE(saves_more(schedule, run, 4, 1min));
   });
 }

@@ -224,6 +224,27 @@ TEST(Commands, AStopThatIsOutbidAfterItsPromisesIsNotCommitted) {
   });
 }
 
+TEST(Commands, AResumeIsNotOutbidByACaretakersOldCanvass) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    detach_and_save(schedule);
+    bool has_resumed = false;
+    schedule.start_command(nullptr, [&](const Invocation& invocation) {
+      const Onlooker onlooker(invocation.cluster_file, {}, kRun);
+      while (!has_resumed) {
+        std::this_thread::sleep_for(10ms);
+      }
+      for (HostId host = 0; host < 3; ++host) {
+        hear<Vote>(*onlooker.hosts().call(host, Ballot{.epoch = {100, 1}, .is_by_caretaker = true}, {}), {5s});
+      }
+      return Summary{};
+    });
+    Command& resumed = schedule.resume();
+    has_resumed = schedule.run_until([&] { return !schedule.ledger().custody.is_with_hosts(); });
+    schedule.expect_saved_to_the_end(resumed);
+  });
+}
+
 TEST(Commands, StopEndsADeputyThatSetOutInAnEarlierTerm) {
   for_each_seed(4, [](uint64_t) {
     Schedule schedule(3, 3);

@@ -9,6 +9,7 @@
 #include "base/parallel.h"
 #include "cluster/agent/machine.h"
 #include "cluster/agent/rereading.h"
+#include "cluster/protocol/election.h"
 
 namespace simclock::cluster {
 namespace {
@@ -56,7 +57,7 @@ void Copier::post(std::function<decltype(Notice::body)(const std::stop_token&)> 
     } catch (const NoRoomForRecords& error) {
       answer = Trouble{Trouble::Kind::kShortForRecords, error.what()};
     } catch (const std::exception& error) {
-      answer = Trouble{Trouble::Kind::kDisk, error.what()};
+      answer = trouble_with_disk(error);
     }
     if (!stop.stop_requested()) {
       assignment_.tell(std::move(answer));
@@ -81,6 +82,10 @@ void Copier::obtain(Obtain request) {
                  : throw;
     }
   });
+}
+
+void Copier::prune(Pruning pruning) {
+  lane_.post([this, pruning = std::move(pruning)](const auto&) { store_.prune(pruning); });
 }
 
 Obtained Copier::obtain_all(const Obtain& request, const std::stop_token& stop) {

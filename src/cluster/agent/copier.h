@@ -18,6 +18,8 @@ class Copier {
          size_t threads);
 
   void obtain(Obtain request);
+  // For a list of pieces to keep that a later request may add to.
+  void prune(Pruning pruning);
   // Checks and syncs the pieces that this host's workers wrote, and then gives the answer.
   void seal_checkpoint(Checkpointed answer);
   // A plan takes the room of earlier workers' files as free. Waits until it is, if that much could matter.

@@ -133,6 +133,9 @@ Vote HostedRun::cast(const Ballot& ballot) {
   const std::scoped_lock lock(mutex_);
   vote_file_.void_if_tampered();
   Vote vote = vote_file_.vote();
+  if (const std::scoped_lock callers_lock(callers_mutex_); ballot.is_by_caretaker && serves_command()) {
+    return vote;
+  }
   const std::optional<HostId> host = vote_file_.host();
   if (!host || !vote.promise(ballot.epoch) ||
       (ballot.history && !vote.accept(ballot.history->ledger, ballot.history->manifest))) {
@@ -145,8 +148,9 @@ Vote HostedRun::cast(const Ballot& ballot) {
   const DiskWait waiting(store_.folder());
   vote_file_.save(*host, vote);
   // They have been outbid, and their machines may be gone without a word.
-  const std::scoped_lock callers_lock(callers_mutex_);
-  commands_.clear();
+  if (const std::scoped_lock callers_lock(callers_mutex_); !ballot.is_by_caretaker) {
+    commands_.clear();
+  }
   return vote;
 }
 
@@ -239,7 +243,7 @@ void HostedRun::handle(const std::shared_ptr<const Session>& session, Order orde
       carry_out(*rehearsal_, order);
     }
   } catch (const std::exception& error) {
-    assignment.tell(Trouble{Trouble::Kind::kDisk, error.what()});
+    assignment.tell(trouble_with_disk(error));
   }
 }
 
@@ -325,7 +329,11 @@ void HostedRun::prune(Epoch epoch, const Prune& order) {
     if (const CheckpointManifest& own = accepted->manifest; own.id <= order.keep && may_remove_checkpoints()) {
       CheckpointManifest kept{.id = order.keep, .pieces = own.id == order.keep ? own.pieces : order.pieces};
       kept.pieces.push_back({own.id.folder() + "/" + kManifestFile});  // The vote needs it.
-      janitor_.post([this, pruning = Pruning(kept, epoch)](const auto&) { store_.prune(pruning); });
+      if (own.id == order.keep) {
+        janitor_.post([this, pruning = Pruning(kept, epoch)](const auto&) { store_.prune(pruning); });
+      } else {
+        work_->bulk_copier.prune({kept, epoch});
+      }
     }
     janitor_.post([this, ledger = accepted->ledger](const auto&) { store_.drop_abandoned_records(ledger); });
   }

@@ -1,6 +1,7 @@
 #include "cluster/agent/log_writer.h"
 
 #include "base/disk_reserve.h"
+#include "cluster/protocol/election.h"
 #include "cluster/store/log_format.h"
 
 namespace simclock::cluster {
@@ -26,7 +27,7 @@ LogWriter::LogWriter(Assignment assignment, FileStore& store)
         } catch (const NoRoomForRecords& error) {
           assignment_.tell(Trouble{Trouble::Kind::kShortForRecords, error.what()});
         } catch (const std::exception& error) {
-          assignment_.tell(Trouble{Trouble::Kind::kDisk, error.what()});
+          assignment_.tell(trouble_with_disk(error));
         }
       }) {}
 

@@ -8,8 +8,7 @@
 namespace simclock::cluster {
 namespace {
 
-void reread_scenario(const std::filesystem::path& folder, const Setup& setup, const std::set<ContentId>& unneeded,
-                     const std::stop_token& stop) {
+void reread_scenario(const std::filesystem::path& folder, const Setup& setup, const std::stop_token& stop) {
   const std::string stored = read_if_there(folder / kSetupFile);
   const auto read_setup = [&](const OnData& on_data) {
     on_data(0, as_view(stored));
@@ -25,9 +24,6 @@ void reread_scenario(const std::filesystem::path& folder, const Setup& setup, co
     }
   });
   for (const auto& [id, source] : sources_of_sent_files(setup)) {
-    if (unneeded.contains(id)) {
-      continue;
-    }
     if (!sent.reread(id)) {
       throw std::runtime_error(describe_spoilt_copy(source));
     }
@@ -44,7 +40,7 @@ Obtained reread(const Obtain& request, FileStore& store, const Setup& setup, con
       answer.read.push_back(wanted.file.name);
     }
   }
-  reread_scenario(store.folder(), setup, request.is_at_end ? images_in(setup.bundle) : std::set<ContentId>{}, stop);
+  reread_scenario(store.folder(), setup, stop);
   answer.read.emplace_back(kScenarioFiles);
   return answer;
 }

@@ -184,7 +184,7 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
   Site site = site_of(folder, invocation, summary);
   std::vector<Contact> contacts = site.survey_run();
   const bool is_last_ledger_lost = lack_last_ledger(site.address_book(), contacts);
-  const Setup setup = fetch_known_setup(folder, site, contacts);
+  const Setup setup = fetch_known_setup(folder, site, contacts, summary);
   // A later `resume` would leave out the hosts that the file lacks.
   const auto is_listed = [&](const auto& each) { return !site.address_book().address_of(each.first).host.empty(); };
   if (summary.cluster_file.empty() || site.ledger().outcome ||

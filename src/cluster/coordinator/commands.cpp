@@ -12,6 +12,7 @@
 #include "cluster/coordinator/coordinator.h"
 #include "cluster/coordinator/existing_run.h"
 #include "cluster/coordinator/kept_images.h"
+#include "cluster/coordinator/killed_tries.h"
 #include "cluster/coordinator/library_names.h"
 #include "cluster/coordinator/seed_choice.h"
 #include "cluster/coordinator/site.h"
@@ -126,7 +127,7 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
       site.survey_to_resume(resumption.is_by_deputy           ? Site::Lineup::kOfLedger
                             : invocation.cluster_file.empty() ? Site::Lineup::kOfRememberedFile
                                                               : Site::Lineup::kOfNamedFile);
-  Setup stored = fetch_known_setup(folder, site, surveyed);
+  Setup stored = fetch_known_setup(folder, site, surveyed, summary);
   if (summary.cluster_file.empty() || resumption.as_new_run || !lacking_quorum(site.ledger(), votes_of(surveyed))) {
     summary.cluster_file = cluster_file_for(invocation, summary);
   }
@@ -176,7 +177,15 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
       resumption.stop_old_run(summary.cluster_file, summary.run, folder.path())) {
     throw OutdatedSurvey("the run keeps being left to its hosts");
   }
-  return coordinate(invocation, folder, site, setup, plan_source, gatherer, summary, std::move(beginning));
+  remove_killed_try(folder, as_found, summary);
+  if (resumption.as_new_run) {
+    note_new_run(folder, site.address_book().run);
+  }
+  Summary last = coordinate(invocation, folder, site, setup, plan_source, gatherer, summary, std::move(beginning));
+  if (resumption.as_new_run) {
+    forget_new_run(folder);
+  }
+  return last;
 }
 
 // The last coordinator may add or drain a host until this one is elected.

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "cluster/agent/traits.h"
+#include "cluster/coordinator/killed_tries.h"
 #include "cluster/protocol/lineage.h"
 #include "cluster/transport/wire.h"
 #include "engine/plan/cost_model.h"
@@ -105,7 +106,9 @@ Summary Coordinator::run(Beginning beginning, const std::function<int()>& interr
   };
   attempt([this] { while_reporting([this] { publisher_.reset(); }); });
   if (committed_ && caught_up_) {
-    attempt([this] { reporter_.on_shown(*committed_, while_reporting([this] { return show(*committed_, {}); })); });
+    attempt([this] {
+      reporter_.on_shown(*committed_, while_reporting([this] { return gatherer_.publish(*committed_); }));
+    });
   }
   attempt([this] { while_reporting([this] { gatherer_.close(); }); });
   if (stuck_guest_) {
@@ -118,8 +121,7 @@ Summary Coordinator::run(Beginning beginning, const std::function<int()>& interr
 void Coordinator::remove_failed_try() {
   if (adopts_ && !caught_up_ &&
       (has_proposed_ || !while_reporting([this] { return abandon_run(address_book_, asked_to_join_); }))) {
-    reporter_.warn(fmt::format("a try at a new run has left runs/{} in the hosts' data folders; it can be removed",
-                               address_book_.run));
+    reporter_.warn(describe_left_try(address_book_.run));
   }
 }
 
@@ -241,8 +243,8 @@ void Coordinator::stop_if_there() {
   const EpochDriver* driver = leader_.driver();
   const Instant clock = reporter_.board().clock().value_or(kStart);
   if (clock < kNever && clock >= setup_.setup.settings.stop_at && driver != nullptr && driver->can_checkpoint() &&
-      !driver->checkpointing() && !std::exchange(is_stopping_, true)) {
-    leader_.interrupt();
+      !driver->checkpointing()) {
+    leader_.stop_at_checkpoint();
   }
 }
 
@@ -398,9 +400,10 @@ void Coordinator::gather(const Gather& request) {
       mailbox_.post(
           [this, gathered = gatherer_.gather(request, reader.remote, stop)] { leader_.on_gathered(gathered); });
     } catch (const LogUnavailable& error) {
-      mailbox_.post([this, request, cause = std::string(error.what())] {
+      const bool is_spoilt = dynamic_cast<const OutOfReach*>(&error) == nullptr;
+      mailbox_.post([this, request, is_spoilt, cause = std::string(error.what())] {
         if (request.epoch == leader_.epoch()) {
-          leader_.lose(request.owner, cause);
+          leader_.lose(request.owner, cause, is_spoilt);
         }
       });
     } catch (const std::exception& error) {
@@ -439,24 +442,19 @@ void Coordinator::catch_up(const Ledger& ledger) {
   });
 }
 
-Shown Coordinator::show(const Ledger& ledger, const std::stop_token& stop) {
-  gatherer_.mend_if_damaged(ledger, address_book_, *log_sources_, stop);
-  return gatherer_.publish(ledger);
-}
-
 void Coordinator::publish(const Ledger& ledger) {
   // A slow disk under the results must not fall ever further behind.
   *is_outdated_ = committed_ && committed_->version.epoch == ledger.version.epoch;
   is_outdated_ = std::make_shared<std::atomic<bool>>();
   committed_ = ledger;
-  desk_.on_committed(ledger.charter);
+  desk_.on_committed(ledger);
   if (!caught_up_) {
     return;
   }
-  publisher_->post([this, ledger, is_outdated = is_outdated_](const std::stop_token& stop) {
+  publisher_->post([this, ledger, is_outdated = is_outdated_](const std::stop_token&) {
     try {
       if (!*is_outdated) {
-        mailbox_.post([this, ledger, shown = show(ledger, stop)] { reporter_.on_shown(ledger, shown); });
+        mailbox_.post([this, ledger, shown = gatherer_.publish(ledger)] { reporter_.on_shown(ledger, shown); });
       }
     } catch (const std::exception& error) {
       fail_later(error);

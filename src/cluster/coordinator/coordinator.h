@@ -69,7 +69,6 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   }
   Reader& reader_of(HostId host);
   void pass_on_part(HostId host, const PartWanted& wanted);
-  Shown show(const Ledger& ledger, const std::stop_token& stop);
   void fail_later(const std::exception& error);
 
   void send(HostId host, const Order& order) override { send_to_all({host}, order); }
@@ -113,7 +112,6 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   bool adopts_ = false;
   Hosts asked_to_join_;
   bool has_proposed_ = false;
-  bool is_stopping_ = false;
   std::optional<Ledger> committed_;
   std::shared_ptr<std::atomic<bool>> is_outdated_ = std::make_shared<std::atomic<bool>>();  // Its showing.
   std::unique_ptr<LogSources> log_sources_;

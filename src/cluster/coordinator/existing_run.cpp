@@ -4,13 +4,37 @@
 
 #include "base/error.h"
 #include "base/folders.h"
+#include "cluster/coordinator/account.h"
+#include "cluster/coordinator/copy_survey.h"
 #include "cluster/results/kept_setup.h"
 #include "records/analysis/shadow_layout.h"
 #include "scenario/limits.h"
 
 namespace simclock::cluster {
+namespace {
 
 namespace fs = std::filesystem;
+
+// Of the run's own. The command may have been given another cluster's file.
+size_t count_unheard_hosts(const ResultsFolder& folder, const Site& site, const std::vector<Contact>& contacts,
+                           const Summary& summary) try {
+  std::set<std::string> heard;
+  for (const HostId host : answering_hosts(contacts)) {
+    heard.insert(site.address_book().address_of(host).text());
+  }
+  if (site.address_book().is_local) {
+    return contacts.size() - heard.size();
+  }
+  const std::vector<HostEntry> entries = folder.hosts();
+  const auto is_unheard = [&](const HostEntry& entry) {
+    return !entry.address.empty() && entry.state != "drained" && !heard.contains(entry.address);
+  };
+  return entries.empty() ? summary.hosts : std::ranges::count_if(entries, is_unheard);
+} catch (const std::runtime_error&) {
+  return summary.hosts;  // hosts.json is damaged.
+}
+
+}  // namespace
 
 Summary identify_run(ResultsFolder& folder, const Invocation& invocation, const std::string& run) {
   uint32_t local_hosts = 0;
@@ -55,7 +79,8 @@ Site site_of(const ResultsFolder& folder, const Invocation& invocation, const Su
                           : Site(cluster_file_for(invocation, summary), folder.path(), summary.hosts, summary.run);
 }
 
-Setup fetch_known_setup(const ResultsFolder& folder, const Site& site, const std::vector<Contact>& contacts) {
+Setup fetch_known_setup(const ResultsFolder& folder, const Site& site, const std::vector<Contact>& contacts,
+                        Summary& summary) {
   try {
     Setup setup = site.fetch_setup(contacts);
     if (!folder.summary()) {
@@ -63,10 +88,16 @@ Setup fetch_known_setup(const ResultsFolder& folder, const Site& site, const std
     }
     return setup;
   } catch (const RunNotFound& error) {
-    if (folder.summary()) {
-      throw;
+    std::optional<Summary> kept = folder.summary();
+    if (!kept) {
+      throw InputError(error.what());
     }
-    throw InputError(error.what());
+    if (kept->copies > 1 && count_unheard_hosts(folder, site, contacts, *kept) < 2) {
+      describe_lack_of_copies(*kept);
+      describe_lack_of_copies(summary);
+      folder.write(*kept);
+    }
+    throw;
   }
 }
 

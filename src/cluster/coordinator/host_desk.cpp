@@ -11,6 +11,7 @@ namespace {
 
 // A message takes about 20 µs to send, and the clock may be waiting for all the answers.
 constexpr size_t kHostsInATrunk = 32;
+constexpr Duration kTimeToAskAgain = 10s;
 
 }  // namespace
 
@@ -42,6 +43,23 @@ void HostDesk::send(HostId host, ByteView order) {
 void HostDesk::on_joined(HostId host, uint64_t disk) {
   uninformed_.insert(host);
   releasing_.erase(host);
+  // Until a new host has a vote it cannot help to make a majority, so it must not raise one either.
+  if ((charter_.hosts[host].disk && !entered_.contains(host)) || !leader_.has_led()) {
+    note_disk(host, disk);
+  }
+}
+
+void HostDesk::on_committed(const Ledger& ledger) {
+  committed_revision_ = ledger.charter.revision;
+  for (const auto& [host, disk] : ledger.electorates.back()) {
+    if ((entered_.contains(host) || !charter_.hosts[host].disk) && leader_.roster().is_connected(host)) {
+      entered_.erase(host);
+      note_disk(host, disk);
+    }
+  }
+}
+
+void HostDesk::note_disk(HostId host, uint64_t disk) {
   if (ListedHost& its = charter_.hosts[host]; its.disk != disk || its.has_left) {
     its.disk = disk;
     its.has_left = false;
@@ -100,6 +118,10 @@ void HostDesk::tick() {
 }
 
 void HostDesk::on_request(HostId sender, const HostRequest& request) {
+  // Deputies may take turns at waiting for hosts without end, and each answer would keep the sender waiting too.
+  if (!leader_.has_led()) {
+    return;
+  }
   HostAnswer answer;
   try {
     if (leader_.driver() != nullptr) {
@@ -150,8 +172,10 @@ HostAnswer HostDesk::drain(HostId host, bool for_good) {
     release_drained();
     return {is_committed() ? kDone : kUnderWay, host_name(host)};
   }
-  const std::optional<std::string> why =
-      leader_.roster().of(host).is_leaving ? std::nullopt : why_needed_for_majority(host);
+  const std::optional<std::string> why = why_needed_for_majority(host);
+  if (why && leader_.roster().of(host).is_leaving) {
+    leader_.keep_back(host, *why);
+  }
   HostAnswer answer = why ? HostAnswer{kRefused, *why} : leader_.drain(host);
   for_good = draining_[host] |= for_good;
   if (answer.kind == kUnderWay) {
@@ -187,19 +211,31 @@ HostAnswer HostDesk::add(const HostRequest& request) {
   const auto refuse = [&](const std::string& why) {
     return HostAnswer{kRefused, fmt::format("{} cannot be added: {}", address.text(), why)};
   };
-  if (host < charter_.hosts.size() && !request.rack.empty() && request.rack != rack_of(host)) {
-    return refuse(fmt::format("it is listed as {} already, and not in that rack", host_name(host)));
+  if (const auto due = refusals_.find(address.text()); due != refusals_.end()) {
+    if (!is_committed()) {
+      due->second.second = WallClock::now();
+      return {};
+    }
+    // The command that it was meant for may be gone.
+    if (const auto [refusal, asked_at] = refusals_.extract(due).mapped();
+        WallClock::now() < asked_at + kTimeToAskAgain) {
+      return refusal;
+    }
   }
   if (host == charter_.hosts.size() && (address_book_.is_local || host == scenario::kMaxHosts)) {
     return refuse(address_book_.is_local ? "only a run on a --cluster takes new hosts"
                                          : "the run has all the hosts that it may");
   }
+  const auto is_in_other_rack = [&] { return !request.rack.empty() && request.rack != rack_of(host); };
   if (const EpochDriver& driver = *leader_.driver(); leader_.roster().is_connected(host)) {
-    if (!driver.team().members.contains(host) && leader_.roster().of(host).apart_from) {
-      return refuse("it does not reach the other hosts; it is listed, and will join once it does");
+    if (is_in_other_rack()) {
+      return refuse(fmt::format("it is listed as {} already, and not in that rack", host_name(host)));
     }
-    return {is_committed() && driver.is_settled() && driver.team().members.contains(host) ? kDone : kUnderWay,
-            host_name(host)};
+    if (!driver.team().members.contains(host) && leader_.roster().of(host).apart_from) {
+      return turn_away(host, address, refuse("it does not reach the other hosts"));
+    }
+    const bool is_in = driver.team().members.contains(host) && charter_.hosts[host].disk;
+    return {is_in && is_committed() && driver.is_settled() ? kDone : kUnderWay, host_name(host)};
   }
   std::future<Contact>& checking = checks_[address.text()];
   if (!checking.valid()) {
@@ -213,33 +249,63 @@ HostAnswer HostDesk::add(const HostRequest& request) {
     return contact.channel && each.disk == contact.facts.vote.disk;
   };
   if (const HostId known = std::ranges::find_if(charter_.hosts, has_its_disk) - charter_.hosts.begin();
-      host == charter_.hosts.size() && known < host && !leader_.roster().is_connected(known)) {
+      known < charter_.hosts.size() && !leader_.roster().is_connected(known)) {
     host = known;
-    charter_.hosts[host].address = address;
-    charter_.hosts[host].was_added = true;
-    enter(host, address, request.rack);
+  } else if (host == charter_.hosts.size() && !vacant_.empty()) {
+    host = *vacant_.begin();
   }
   if (const auto why = contact.channel ? numbers_.claim(host, contact.facts) : contact.problem) {
-    return refuse(*why);
+    return turn_away(host, address, refuse(*why));
   }
-  if (host == charter_.hosts.size() || charter_.hosts[host].is_drained) {
+  if (host == charter_.hosts.size() || charter_.hosts[host].is_drained || charter_.hosts[host].address != address ||
+      is_in_other_rack()) {
     enter(host, address, request.rack);
   }
   const std::string refusal = leader_.expect(host);
-  return refusal.empty() ? HostAnswer{} : refuse(refusal + "; it is listed, and will be tried again");
+  return refusal.empty() ? HostAnswer{} : turn_away(host, address, refuse(refusal));
+}
+
+HostAnswer HostDesk::turn_away(HostId host, const HostAddress& address, HostAnswer refusal) {
+  if (!entered_.contains(host) || leader_.driver()->depends_on(host)) {
+    return refusal;
+  }
+  const ListedHost& before = charter_.hosts[host] = std::move(entered_.extract(host).mapped());
+  if (before == ListedHost{}) {
+    vacant_.insert(host);
+    numbers_.free(host);
+  }
+  leader_.forget(host);
+  if (!has_released(host)) {
+    leader_.on_refused(host, refusal.text);
+  }
+  publish_list();
+  drop(host, RetryPolicy::kRestAfterLoss);
+  reporter_.on_absent(host, before);
+  refusals_[address.text()] = {std::move(refusal), WallClock::now()};
+  return {};
 }
 
 void HostDesk::enter(HostId host, const HostAddress& address, const std::string& rack) {
   if (host == charter_.hosts.size()) {
-    charter_.hosts.push_back({.address = address, .rack = rack, .was_added = true});
+    charter_.hosts.emplace_back();
     add_link({});
   }
-  // It counts again once it has joined.
-  charter_.hosts[host].disk = charter_.hosts[host].is_released() ? std::nullopt : charter_.hosts[host].disk;
+  ListedHost& its = charter_.hosts[host];
+  entered_.try_emplace(host, its);
+  vacant_.erase(host);
+  for (HostId other = 0; other < charter_.hosts.size(); ++other) {
+    if (ListedHost& former = charter_.hosts[other]; other != host && former.address == address) {
+      former.address = {};
+      reporter_.on_absent(other, former);
+    }
+  }
+  its.was_added |= std::exchange(its.address, address) != address;
+  its.rack = rack.empty() ? its.rack : rack;
+  its.disk = its.is_released() ? std::nullopt : its.disk;
   leader_.on_refused(host, "");
-  charter_.hosts[host].is_drained = charter_.hosts[host].has_left = false;
+  its.is_drained = its.has_left = false;
   hang_up_on_released(host);
-  reporter_.on_added(host, charter_.hosts[host]);
+  reporter_.on_added(host, its);
   publish_list();
 }
 

@@ -30,12 +30,12 @@ class HostDesk {
   [[nodiscard]] const Charter& charter() const { return charter_; }
   [[nodiscard]] const std::string& rack_of(HostId host) const { return charter_.hosts[host].rack; }
   [[nodiscard]] bool has_released(HostId host) const {
-    return host < charter_.hosts.size() && charter_.hosts[host].is_released();
+    return host < charter_.hosts.size() && (charter_.hosts[host].is_released() || vacant_.contains(host));
   }
 
   void on_joined(HostId host, uint64_t disk);
   void on_broken(HostId host);
-  void on_committed(const Charter& charter) { committed_revision_ = charter.revision; }
+  void on_committed(const Ledger& ledger);
   // Sends the list to those who lack it. Call it only once an election is won.
   void inform_hosts();
   void on_request(HostId sender, const HostRequest& request);
@@ -48,6 +48,9 @@ class HostDesk {
   HostAnswer drain(HostId host, bool for_good);
   [[nodiscard]] Contact check(const HostAddress& address) const;
   void enter(HostId host, const HostAddress& address, const std::string& rack);
+  // Takes back what `enter` did, unless the host has had a vote since.
+  HostAnswer turn_away(HostId host, const HostAddress& address, HostAnswer refusal);
+  void note_disk(HostId host, uint64_t disk);
   void publish_list();
   [[nodiscard]] bool is_committed() const { return committed_revision_ == charter_.revision; }
   [[nodiscard]] std::optional<std::string> why_needed_for_majority(HostId host) const;
@@ -66,6 +69,11 @@ class HostDesk {
   Hosts uninformed_;
   std::map<HostId, bool> draining_;                     // And whether for good.
   std::map<std::string, std::future<Contact>> checks_;  // Of the hosts to add, by address.
+  std::map<HostId, ListedHost>
+      entered_;  // Those that are being added and have no vote yet, as they were listed before.
+  // By address, each with when it was last asked for. One is told once the ledger no longer lists its host.
+  std::map<std::string, std::pair<HostAnswer, WallTime>> refusals_;
+  Hosts vacant_;  // The numbers of new hosts that were turned away.
   // Those that are drained, but keep their links until they have been told. Each with when it was, if it has been.
   std::map<HostId, std::optional<WallTime>> releasing_;
   HostNumbers numbers_;

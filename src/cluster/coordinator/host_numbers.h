@@ -30,6 +30,12 @@ class HostNumbers {
     return its == host ? std::nullopt : std::optional("its agent is " + host_name(its) + " of this run");
   }
 
+  void free(HostId host) {
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(by_instance_, [&](const auto& each) { return each.second == host; });
+    disks_.erase(host);
+  }
+
  private:
   // The survey could only guess the number of a host that did not answer. The guess stands, since a seat goes by disk.
   [[nodiscard]] HostId number_of(const Facts& facts, HostId called_as) const {

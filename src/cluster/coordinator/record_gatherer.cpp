@@ -26,10 +26,6 @@ struct RepeatedDifferently : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-struct OutOfReach : LogUnavailable {
-  using LogUnavailable::LogUnavailable;
-};
-
 // Of a copy that lacks the log's checksum: whether its first ledger shows it to be another log's bytes, which the
 // frames of earlier formats do not. A copy that was cut back ends with a ledger of a later epoch.
 bool is_of_another_log(RemoteFiles& remote, HostId host, const StoredFile& log, uint32_t epoch,
@@ -93,7 +89,6 @@ records::ResultsWriter RecordGatherer::open_writer() {
       return {folder_, scenario_, &bookmark_->writer};
     }
   } catch (const records::DamagedRecords&) {
-    bookmarker_.end_check();
     bookmark_.reset();
   }
   return {folder_, scenario_};
@@ -126,7 +121,6 @@ void RecordGatherer::drop_records_unless_room_for(uint64_t bytes) {
 // Before any log has been read.
 void RecordGatherer::open_without_bookmark() {
   const std::scoped_lock lock(mutex_);
-  bookmarker_.end_check();
   bookmark_.reset();
   writer_ = open_writer();
   found_ = writer_.manifest();
@@ -157,25 +151,6 @@ void RecordGatherer::advance_bookmarks(const Ledger& ledger) {
                         const std::scoped_lock lock(mutex_);
                         return Bookmark{reach_, writer_.mark(), std::move(logs)};
                       });
-}
-
-void RecordGatherer::mend_if_damaged(const Ledger& ledger, const AddressBook& address_book, LogSources& sources,
-                                     const std::stop_token& stop) {
-  if (!bookmarker_.has_found_damage(ledger.outcome.has_value())) {
-    return;
-  }
-  if (const std::scoped_lock lock(mutex_); std::exchange(bookmark_, std::nullopt)) {
-    writer_ = open_writer();
-  }
-  const auto add = [this](records::TapeId tape, ByteView segment, Bounds bounds) {
-    if (const std::scoped_lock lock(mutex_); repeatable_ || records::read_header(segment).from < bounds.final_before) {
-      writer_.add(tape, segment);
-    }
-  };
-  if (const auto lost = read_old_logs(inherited_, address_book, sources, !inherited_.outcome, add, stop)) {
-    throw LogUnavailable(*lost);
-  }
-  bookmarker_.end_check();
 }
 
 std::optional<std::string> RecordGatherer::conflict_with(const Ledger& ledger) const {
@@ -428,7 +403,6 @@ void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_b
   if (const auto conflict = conflict_with(ledger)) {
     throw std::runtime_error(*conflict);
   }
-  inherited_ = ledger;
   take_up_bookmark(std::min(start_of_tail(ledger), ledger.checkpoint.at));
   for (const auto& [id, tape] : found_.tapes) {
     reach_ = std::max(reach_, tape.until);
@@ -511,6 +485,7 @@ Shown RecordGatherer::show(const Ledger& ledger) {
     shown_.until = ledger.outcome->end;
     logs_.remove_all();
   }
+  writer_.publish_copies();
   // Disks that were rolled back may be behind what the folder knows to have been saved.
   shown_.saved_until = std::min(writer_.manifest().on_two_hosts_until, shown_.until);
   shown_.run_end = writer_.manifest().run_end;
@@ -530,10 +505,6 @@ Shown RecordGatherer::publish_all_that_is_whole() {
 }
 
 void RecordGatherer::close() {
-  // Even without the hosts, the folder is left as one that verifies.
-  if (inherited_.logs_by_epoch.empty() && bookmarker_.has_found_damage(true)) {
-    open_without_bookmark();
-  }
   const std::scoped_lock lock(mutex_);
   writer_.close();
 }

@@ -26,6 +26,12 @@ class LogUnavailable : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// Its copy may well be sound.
+class OutOfReach : public LogUnavailable {
+ public:
+  using LogUnavailable::LogUnavailable;
+};
+
 struct Shown {
   Instant until;
   Instant saved_until;
@@ -62,11 +68,6 @@ class RecordGatherer {
   Gathered gather(const Gather& request, RemoteFiles& remote, const std::stop_token& stop);
   void catch_up(const Ledger& ledger, const AddressBook& address_book, LogSources& sources,
                 const std::stop_token& stop);
-
-  // Call it before each `publish`. If what came before the bookmark has turned out to be damaged, it reads that from
-  // the hosts after all. Only for an outcome does it wait to know.
-  void mend_if_damaged(const Ledger& ledger, const AddressBook& address_book, LogSources& sources,
-                       const std::stop_token& stop);
 
   // Before a new run starts from time 0 in place of that ledger's. It is then held to all that is left of its logs.
   void recall_remains(const Ledger& ledger, const AddressBook& address_book, LogSources& sources);
@@ -144,7 +145,6 @@ class RecordGatherer {
   std::mutex mutex_;
   Bookmarker bookmarker_;
   std::optional<Bookmark> bookmark_;  // That this command has begun from.
-  Ledger inherited_;                  // That it has caught up with.
   Instant reach_;                     // Of all the records that it knows of.
   records::ResultsWriter writer_;
   records::CopySentFile copy_sent_;

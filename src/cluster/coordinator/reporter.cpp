@@ -103,12 +103,23 @@ void Reporter::on_rejected(HostId host, const std::string& problem) {
 
 void Reporter::on_added(HostId host, const ListedHost& listed) {
   if (host == hosts_.size()) {
-    hosts_.push_back({.name = host_name(host), .rack = listed.rack});
+    hosts_.push_back({.name = host_name(host)});
   }
+  hosts_[host].rack = listed.rack;
   hosts_[host].address = listed.address.text();
   hosts_[host].added = listed.was_added;
   hosts_[host].state = "waiting";
   summary_.hosts = hosts_.size();
+  folder_.write(hosts_);
+}
+
+void Reporter::on_absent(HostId host, const ListedHost& listed) {
+  hosts_[host] = {.name = host_name(host),
+                  .address = listed.address.host.empty() ? "" : listed.address.text(),
+                  .state = listed.is_released() ? "drained" : "lost",
+                  .rack = listed.rack,
+                  .added = listed.was_added};
+  summary_.hosts -= listed == ListedHost{} && host + 1 == summary_.hosts ? 1 : 0;
   folder_.write(hosts_);
 }
 
@@ -176,7 +187,9 @@ void Reporter::on_shown(const Ledger& ledger, const Shown& shown) {
     folder_.write(hosts_);
   }
   shown_ledger_ = ledger;
-  summary_.checkpoint_ns = ledger.outcome ? summary_.checkpoint_ns : to_ns(ledger.checkpoint.at);
+  // One that is taken while the queues drain lies past the run's end.
+  const Instant checkpoint = std::min({ledger.checkpoint.at, shown.run_end, kStart + scenario_.duration});
+  summary_.checkpoint_ns = ledger.outcome ? summary_.checkpoint_ns : to_ns(checkpoint);
   outcome_ = ledger.outcome;
   summary_is_stale_ = !outcome_;
   observer_.on_commit();

@@ -164,11 +164,19 @@ void Site::search(Reach reach, const std::function<std::map<HostId, Vote>(const 
   } catch (const std::runtime_error&) {
     // A damaged hosts.json is written anew.
   }
-  add_addresses(address_book_.addresses, more);
+  const bool heeds_file = reach == Reach::kAddedHostsUnlessFileDiffers;
+  if (!heeds_file) {
+    add_addresses(address_book_.addresses, more);
+  }
   do {
     const std::map<HostId, Vote> votes = ask(address_book_);
     ledger_ = newest_history(votes).value_or(History{}).ledger;
-    more.clear();
+    if (ledger_.electorates.empty()) {
+      continue;
+    }
+    if (heeds_file && !lists_the_ledgers_first_hosts(votes)) {
+      return;
+    }
     for (const ListedHost& host : ledger_.charter.hosts) {
       const bool is_found = std::ranges::any_of(votes, [&](const auto& each) { return each.second.disk == host.disk; });
       if (!local_ && !is_found && !host.is_drained && (host.was_added || reach == Reach::kAllHosts)) {
@@ -212,6 +220,7 @@ std::vector<Contact> Site::arrange(std::vector<Contact> contacts, const std::vec
     if (position < in_file.size()) {
       host.rack = in_file[position].rack;
       host.is_spare = in_file[position].is_spare;
+      host.was_added = false;
     }
     by_number[number] = std::move(contacts[position]);
   }
@@ -234,18 +243,26 @@ std::vector<Contact> Site::survey_run() {
   });
 }
 
-bool Site::lists_the_ledgers_first_hosts() const {
+// An address that the ledger lacks, and at which nobody answers, may be the old one of a host that has moved.
+bool Site::lists_the_ledgers_first_hosts(const std::map<HostId, Vote>& by_position) const {
   std::vector<HostAddress> first;
   for (const ListedHost& host : ledger_.charter.hosts) {
     if (!host.was_added && !host.address.host.empty()) {
       first.push_back(host.address);
     }
   }
-  return std::ranges::is_permutation(first, listed_.hosts);
+  for (HostId position = 0; position < listed_.hosts.size(); ++position) {
+    if (std::erase(first, listed_.hosts[position]) == 0 && by_position.contains(position)) {
+      return false;
+    }
+  }
+  return first.empty();
 }
 
 std::vector<Contact> Site::survey_to_resume(Lineup lineup) {
-  std::vector<Contact> contacts = survey_all(lineup == Lineup::kOfLedger ? Reach::kAllHosts : Reach::kAddedHosts);
+  std::vector<Contact> contacts = survey_all(lineup == Lineup::kOfLedger      ? Reach::kAllHosts
+                                             : lineup == Lineup::kOfNamedFile ? Reach::kAddedHostsUnlessFileDiffers
+                                                                              : Reach::kAddedHosts);
   const std::vector<ListedHost>& chartered = ledger_.charter.hosts;
   if (local_) {
     for (HostId host = 0; host < std::min(chartered.size(), contacts.size()); ++host) {
@@ -255,7 +272,7 @@ std::vector<Contact> Site::survey_to_resume(Lineup lineup) {
   } else {
     const auto known = recognise(contacts, address_book_.addresses, ledger_.charter);
     const Hosts answering = answering_hosts(contacts);
-    const bool leaves_out_added = lineup == Lineup::kOfNamedFile && !lists_the_ledgers_first_hosts();
+    const bool leaves_out_added = lineup == Lineup::kOfNamedFile && !lists_the_ledgers_first_hosts(votes_of(contacts));
     contacts = arrange(std::move(contacts), known, [&](size_t position) {
       const std::optional<HostId> number = known[position];
       if (position < listed_.hosts.size() || !number) {

@@ -33,7 +33,11 @@ class RunNotFound : public CannotResume {
 class Site {
  public:
   // Which of the hosts that the ledger names are called, beside those that the site began with.
-  enum class Reach : uint8_t { kAddedHosts, kAllHosts };
+  enum class Reach : uint8_t {
+    kAddedHostsUnlessFileDiffers,  // From the run's last cluster file. That one leaves no host out.
+    kAddedHosts,
+    kAllHosts,
+  };
   // Who a coordinator's hosts are.
   enum class Lineup : uint8_t {
     kOfLedger,
@@ -85,7 +89,7 @@ class Site {
   // ledger.
   std::vector<Contact> arrange(std::vector<Contact> contacts, const std::vector<std::optional<HostId>>& known,
                                const std::function<bool(size_t position)>& keeps);
-  [[nodiscard]] bool lists_the_ledgers_first_hosts() const;
+  [[nodiscard]] bool lists_the_ledgers_first_hosts(const std::map<HostId, Vote>& by_position) const;
   // A small file of the run's folder there. Empty if the host does not give it.
   [[nodiscard]] std::string fetch_file(HostId host, const Facts& facts, const std::string& name) const;
 

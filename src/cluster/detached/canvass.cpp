@@ -33,6 +33,11 @@ bool Canvass::has_quorum(Candidate candidate) const {
   return !ledger_.electorates.empty() && !lacking_quorum(ledger_, votes_, candidate);
 }
 
+bool Canvass::rests_on_one_of_two() const {
+  const Electorate all = undrained_hosts(ledger_.charter);
+  return all.size() == 2 && has_quorum() && seat_voters(all, voters_of(votes_)).size() == 1;
+}
+
 bool Canvass::has_quorum_where(const std::function<bool(const Ledger&)>& holds) const {
   Electorate voters;
   for (const auto& [host, vote] : votes_) {
@@ -72,7 +77,7 @@ bool Canvass::is_with_command() const {
 }
 
 Setbacks Canvass::setbacks_of(const CaretakerNews& news) const {
-  return news.setbacks.final_until >= ledger_.final_until() ? news.setbacks : Setbacks{};
+  return news.setbacks.still_count(ledger_) ? news.setbacks : Setbacks{};
 }
 
 // Among equals it is the last, since guests go to the first hosts.
@@ -106,11 +111,16 @@ std::optional<std::string> Canvass::hindrance() const {
 }
 
 std::optional<std::string> Canvass::lasting_failure() const {
+  // One host's tries show nothing of the others, which may only have waited.
+  const std::map<HostId, HostId> voters = seat_voters(ledger_.electorates.back(), voters_of(votes_));
+  const size_t failed = std::ranges::count_if(
+      voters, [this](const auto& seat) { return setbacks_of(answers_.at(positions_.at(seat.second))).failures > 0; });
+  const bool have_enough_tried = failed >= std::min<size_t>(voters.size(), kMostFailedTries);
   uint32_t tries = 0;
   uint32_t deaths = 0;
   for (const auto& [position, news] : answers_) {
     tries += setbacks_of(news).failures;
-    if (tries >= kMostFailedTries) {
+    if (tries >= kMostFailedTries && have_enough_tried) {
       return news.setbacks.reason;
     }
     deaths += setbacks_of(news).deaths;

@@ -17,6 +17,7 @@ constexpr int kMostLooksAtBallot = 5;
 constexpr Duration kLongestRest = 500ms;
 constexpr Duration kOverseeEvery = 20ms;
 constexpr Duration kRestAfterWaiting = 2s;
+constexpr Duration kRestAfterLeading = 5min;  // Or until the hosts or the run change.
 // Between a coordinator's calls to all hosts, by which it learns whether it has been cut off or drained.
 constexpr int kTimeoutsBetweenCalls = 2;
 
@@ -48,10 +49,11 @@ CustodyChange unless_deposed(uint32_t coordinator, std::function<Custody(const C
 
 }  // namespace
 
-Caretaker::Caretaker(Agent& agent, std::string run, Setbacks setbacks)
+Caretaker::Caretaker(Agent& agent, std::string run, Setbacks setbacks, std::optional<Version> found)
     : agent_(agent),
       run_(std::move(run)),
       deputys_folder_(run_folder(agent.data_folder(), run_) / kDeputysFolder),
+      found_on_disk_(found),
       setbacks_(std::move(setbacks)),
       hosts_{agent.key(), run_} {}
 
@@ -148,7 +150,14 @@ Canvass Caretaker::ask_all(const std::stop_token& stop) {
   if (const auto own = found.position_of_disk(seat_.vote.disk)) {
     own_address_ = hosts_.addresses[*own];
   }
-  has_quorum_ = found.has_quorum(deputy_ ? Candidate::kIncumbent : Candidate::kNewcomer);
+  const Hosts answering = hosts_of(voters_of(found.votes()));
+  const bool has_new_host = !deputy_ && !std::ranges::includes(std::exchange(answering_, answering), answering);
+  if (has_new_host || !setbacks_.still_count(found.ledger())) {
+    stands_from_ = std::min(stands_from_, asked_at_ + kRestAfterWaiting);
+  }
+  // The disk may be a snapshot, of a run that has since grown or been stopped.
+  const bool may_be_old = seat_.vote.version() == found_on_disk_ && found.rests_on_one_of_two();
+  has_quorum_ = found.has_quorum(deputy_ ? Candidate::kIncumbent : Candidate::kNewcomer) && !may_be_old;
   const Ledger& newest = found.ledger();
   term_ = std::max(term_, newest.custody.term);
   const bool is_over = newest.custody.term > 0 && !newest.custody.is_with_hosts() && found.is_custody_settled();
@@ -199,7 +208,7 @@ void Caretaker::look_for_coordinator(const std::stop_token& stop) {
     const std::scoped_lock lock(mutex_);
     coordinator_ = hosts_.addresses[*coordinator];
     heard_at_ = WallClock::now();
-  } else if (!successor || successor != found.position_of_disk(seat().vote.disk)) {
+  } else if (!has_quorum_ || !successor || successor != found.position_of_disk(seat().vote.disk)) {
     return;
   } else if (!custody.is_with_hosts()) {
     // Whoever ended the hosts' custody was cut short.
@@ -207,11 +216,11 @@ void Caretaker::look_for_coordinator(const std::stop_token& stop) {
       return ledger.version == found.ledger().version ? std::optional(ledger.custody) : std::nullopt;
     };
     if (!found.is_custody_settled()) {
-      CustodyChange{static_cast<uint32_t>(random_id()), as_it_is}.commit(hosts_, found, stop);
+      commit({static_cast<uint32_t>(random_id()), as_it_is}, found, stop);
     }
   } else if (const auto failure = found.lasting_failure()) {
-    end_of_term(custody.term, {.summary = to_json_text(Summary{.status = "failed", .reason = *failure})})
-        .commit(hosts_, found, stop);
+    commit(end_of_term(custody.term, {.summary = to_json_text(Summary{.status = "failed", .reason = *failure})}), found,
+           stop);
   } else if (!is_being_voted_on(found) || ++looks_at_ballot_ > kMostLooksAtBallot) {
     take_over(found);
   }
@@ -226,9 +235,9 @@ void Caretaker::take_over(const Canvass& found) {
   AddressBook hosts{hosts_.key, run_, hosts_.addresses, hosts_.host_timeout};
   hosts.coordinators_disk = own.disk;
   std::unique_lock lock(mutex_);
-  const Instant final_until = found.ledger().final_until();
-  const Setbacks if_it_dies{.deaths = 1 + (setbacks_.final_until >= final_until ? setbacks_.deaths : 0),
-                            .final_until = final_until};
+  const Setbacks if_it_dies{.deaths = 1 + (setbacks_.still_count(found.ledger()) ? setbacks_.deaths : 0),
+                            .final_until = found.ledger().final_until(),
+                            .version = found.ledger().version};
   deputy_ = std::make_unique<Deputy>(deputys_folder_, std::move(hosts), found.ledger(), if_it_dies);
   term_ = found.ledger().custody.term;
   stops_term_.reset();
@@ -278,10 +287,10 @@ void Caretaker::conclude(const Summary& summary, const std::stop_token& stop) {
   } else if (found.is_with_command()) {
     return;
   } else if (stops_term) {
-    end_of_term(*stops_term, deputy_->bulletin(), summary.coordinator_id).commit(hosts_, found, stop);
+    commit(end_of_term(*stops_term, deputy_->bulletin(), summary.coordinator_id), found, stop);
   } else {
     // This host was drained. The next goes on as if the run had just been left to it.
-    unless_deposed(summary.coordinator_id, std::identity{}).commit(hosts_, found, stop);
+    commit(unless_deposed(summary.coordinator_id, std::identity{}), found, stop);
   }
 }
 
@@ -290,25 +299,33 @@ void Caretaker::note_setback(const Summary& summary, const Ledger& newest) {
     return;
   }
   std::unique_lock lock(mutex_);
-  if (newest.final_until() > setbacks_.final_until) {
+  if (!setbacks_.still_count(newest)) {
     setbacks_ = {.final_until = newest.final_until()};
   }
   setbacks_.version = newest.version;
   setbacks_.reason = summary.reason;
   if (summary.remedy == Remedy::kMoreHosts) {
     ++setbacks_.waits;
-    stands_from_ = WallClock::now() + kRestAfterWaiting;
+    // A try that gets as far as a commit lengthens the ledger, and may run guests for long.
+    const bool has_led = newest.version.epoch.coordinator == summary.coordinator_id;
+    stands_from_ = WallClock::now() + (has_led ? kRestAfterLeading : kRestAfterWaiting);
     return;
   }
-  ++setbacks_.failures;
+  if (++setbacks_.failures >= Canvass::kMostFailedTries) {
+    stands_from_ = WallClock::now() + kRestAfterWaiting;
+  }
   lock.unlock();
   // The folder may be to blame.
   records::remove_tree(deputys_folder_);
 }
 
+CustodyChange::Result Caretaker::commit(CustodyChange change, const Canvass& found, const std::stop_token& stop) const {
+  change.is_by_caretaker = true;
+  return change.commit(hosts_, found, stop);
+}
+
 void Caretaker::commit_verdict(const Canvass& found, const std::stop_token& stop) {
-  if (verdict_ && !found.is_with_command() &&
-      verdict_->commit(hosts_, found, stop) != CustodyChange::Result::kNoQuorum) {
+  if (verdict_ && !found.is_with_command() && commit(*verdict_, found, stop) != CustodyChange::Result::kNoQuorum) {
     verdict_.reset();
   }
 }
@@ -316,7 +333,7 @@ void Caretaker::commit_verdict(const Canvass& found, const std::stop_token& stop
 Caretakers::Caretakers(Agent& agent) : agent_(agent) {
   agent.appoint(*this);
   for (const std::string& run : agent.stored_runs()) {
-    on_new_seat(run);
+    look_at_seat(run, Source::kDisk);
   }
 }
 
@@ -326,7 +343,7 @@ bool Caretakers::coordinates(const std::string& run) {
   return found != by_run_.end() && found->second.coordinates();
 }
 
-Caretaker* Caretakers::inform(const std::string& run, const Seat& seat) {
+Caretaker* Caretakers::inform(const std::string& run, const Seat& seat, Source source) {
   std::unique_lock lock(mutex_);
   Setbacks setbacks;
   if (!by_run_.contains(run)) {
@@ -337,21 +354,22 @@ Caretaker* Caretakers::inform(const std::string& run, const Seat& seat) {
     setbacks = noted_setbacks(run_folder(agent_.data_folder(), run));
     lock.lock();
   }
-  Caretaker& caretaker = by_run_.try_emplace(run, agent_, run, std::move(setbacks)).first->second;
+  const auto found = source == Source::kDisk ? std::optional(seat.vote.version()) : std::nullopt;
+  Caretaker& caretaker = by_run_.try_emplace(run, agent_, run, std::move(setbacks), found).first->second;
   lock.unlock();
   caretaker.note(seat);
   return &caretaker;
 }
 
-void Caretakers::on_new_seat(const std::string& run) try {
-  inform(run, agent_.seat_in(run));
+void Caretakers::look_at_seat(const std::string& run, Source source) try {
+  inform(run, agent_.seat_in(run), source);
 } catch (const std::exception& error) {
   agent_.log(fmt::format("cannot look after run {}: {}", run, error.what()));
 }
 
 CaretakerNews Caretakers::answer(const std::string& run, const CaretakerCall& call) {
   Seat seat = agent_.seat_in(run);
-  Caretaker* caretaker = inform(run, seat);
+  Caretaker* caretaker = inform(run, seat, Source::kDisk);
   CaretakerNews news = caretaker != nullptr ? caretaker->answer(call) : CaretakerNews{};
   news.seat = std::move(seat);
   return news;

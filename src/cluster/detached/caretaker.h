@@ -14,7 +14,8 @@ namespace simclock::cluster {
 // One host's watch over a run that has been left to its hosts: it sees to it that one of them coordinates.
 class Caretaker {
  public:
-  Caretaker(Agent& agent, std::string run, Setbacks setbacks);
+  // `found` is the version of the host's ledger, unless a coordinator has just given it that.
+  Caretaker(Agent& agent, std::string run, Setbacks setbacks, std::optional<Version> found);
 
   // Any thread may call these three. The first begins the watch, if the host's ledger calls for one.
   void note(const Seat& seat);
@@ -40,16 +41,18 @@ class Caretaker {
   void oversee(const std::stop_token& stop);
   void conclude(const Summary& summary, const std::stop_token& stop);
   void note_setback(const Summary& summary, const Ledger& newest);
+  CustodyChange::Result commit(CustodyChange change, const Canvass& found, const std::stop_token& stop) const;
   void commit_verdict(const Canvass& found, const std::stop_token& stop);
 
   Agent& agent_;
   std::string run_;
   std::filesystem::path deputys_folder_;
+  std::optional<Version> found_on_disk_;
   mutable std::mutex mutex_;  // Never held while waiting for a disk or a host.
   Seat seat_;
   std::optional<Version> rests_at_;  // This host's ledger, when others showed that there is nothing for it to do.
   std::vector<HostAddress> hints_;
-  bool has_quorum_ = true;
+  bool has_quorum_ = true;  // Only the thread changes it.
   Setbacks setbacks_;
   WallTime stands_from_;
   std::optional<HostAddress> coordinator_;
@@ -62,6 +65,7 @@ class Caretaker {
   AddressBook hosts_;
   std::optional<HostAddress> own_address_;
   WallTime asked_at_;
+  Hosts answering_;  // When it last asked while it had no deputy.
   int looks_at_ballot_ = 0;
   std::optional<Instant> folder_serves_until_;
   std::optional<CustodyChange> verdict_;  // Of its last deputy, until a quorum has it or has gone on without it.
@@ -77,10 +81,13 @@ class Caretakers final : private Agent::Steward {
   bool coordinates(const std::string& run);
 
  private:
+  enum class Source : uint8_t { kDisk, kCoordinator };
+
   CaretakerNews answer(const std::string& run, const CaretakerCall& call) override;
-  void on_new_seat(const std::string& run) override;
+  void on_new_seat(const std::string& run) override { look_at_seat(run, Source::kCoordinator); }
+  void look_at_seat(const std::string& run, Source source);
   // Null if the run has never been this host's to look after.
-  Caretaker* inform(const std::string& run, const Seat& seat);
+  Caretaker* inform(const std::string& run, const Seat& seat, Source source);
 
   Agent& agent_;
   std::mutex mutex_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/parallel.h"
+#include "cluster/agent/machine.h"
 #include "cluster/protocol/leader.h"
 #include "cluster/protocol/lineage.h"
 #include "cluster/store/disk.h"
@@ -83,9 +84,14 @@ class Departure {
     if (seat.vote.accepted && !stop_at_) {
       const auto setup = decode_setup(read_if_there(run_folder(agent_.data_folder(), run_) / kSetupFile));
       stop_at_ = setup ? setup->settings.stop_at : kNever;
+      is_of_other_build_ = setup && setup->build != build_id();
+      if (is_of_other_build_) {
+        agent_.log(fmt::format(
+            "run {} is of another build, and cannot go on with this one. `simclock collect` reads it", run_));
+      }
     }
     // A saved state goes no further either.
-    return ledger.checkpoint.at == stop_at_ && !ledger.outcome;
+    return is_of_other_build_ || (ledger.checkpoint.at == stop_at_ && !ledger.outcome);
   }
 
   // This host may have been away when the run ended or released it.
@@ -105,6 +111,7 @@ class Departure {
   State state_ = State::kBound;
   WallTime heard_at_ = WallClock::now();
   bool has_lost_vote_ = false;
+  bool is_of_other_build_ = false;
   bool is_looked_after_ = false;
   std::optional<Instant> stop_at_;
   std::string refusal_;

@@ -1,10 +1,18 @@
 #include "cluster/detached/deputy.h"
 
+#include "base/error.h"
 #include "base/on_exit.h"
 #include "cluster/coordinator/commands.h"
 #include "cluster/detached/tries_file.h"
 
 namespace simclock::cluster {
+namespace {
+
+std::vector<HostEntry> hosts_in(const ResultsFolder& folder) try { return folder.hosts(); } catch (const InputError&) {
+  return {};  // A power cut has torn the last deputy's list, and this one has yet to write its own.
+}
+
+}  // namespace
 
 Duration calendar_time() { return std::chrono::system_clock::now().time_since_epoch(); }
 
@@ -46,7 +54,7 @@ void Deputy::note(ProgressLine line, Summary summary) {
   describe_wall_time(summary, line.wall_seconds);
   summary.events.clear();
   summary.corrupted.clear();
-  const std::vector<HostEntry> hosts = ResultsFolder(folder_).hosts();
+  const std::vector<HostEntry> hosts = hosts_in(ResultsFolder(folder_));
   Bulletin bulletin{to_json_text(summary, -1), to_json_text(hosts, -1), to_json_text(line, -1)};
   const std::scoped_lock lock(mutex_);
   bulletin_ = std::move(bulletin);

@@ -16,6 +16,7 @@ constexpr Duration kLookEvery = 100ms;
 // Gathering takes the hosts' time too.
 constexpr int kRestPerGathering = 4;
 constexpr Duration kLeastRest = 500ms;
+constexpr const char* kStillLeft = ". The run is still left to its hosts, and goes on by itself once it can";
 
 // What only a coordinator knows. All else in the summary describes the folder.
 void take_over_account(Summary& summary, const std::string& json, bool is_last_word) {
@@ -122,9 +123,20 @@ class Mirror {
   std::future<std::optional<Shown>> gathering_;
 };
 
+// Nothing before this shows that the hosts can call each other.
+void await_deputy(Onlooker& onlooker) {
+  for (onlooker.look_at_all();
+       onlooker.custody().is_with_hosts() && onlooker.has_quorum() && !onlooker.found().coordinator();
+       onlooker.look_at_all()) {
+    if (onlooker.has_given_up()) {
+      throw std::runtime_error(onlooker.describe_standstill() + kStillLeft);
+    }
+    std::this_thread::sleep_for(kLookEvery);
+  }
+}
+
 // `summary` is the last of this command's coordinator. Throws unless a quorum has the ledger that says so.
-void leave_to_hosts(const ResultsFolder& folder, const Summary& summary) {
-  Onlooker onlooker(summary.cluster_file, folder.path(), summary.run);
+void leave_to_hosts(Onlooker& onlooker, const Summary& summary) {
   Custody next{.holder = summary.ended ? Custody::Holder::kNobody : Custody::Holder::kHosts,
                .began = calendar_time() - std::chrono::duration_cast<Duration>(summary.wall_seconds * 1s)};
   const CustodyChange change{summary.coordinator_id, [&](const Ledger& ledger) -> std::optional<Custody> {
@@ -164,12 +176,14 @@ Summary detach_run(Invocation invocation, const std::function<Summary(const Invo
   }
   ResultsFolder folder(invocation.results);
   folder.lock();
-  leave_to_hosts(folder, summary);
+  Onlooker onlooker(summary.cluster_file, folder.path(), summary.run);
+  leave_to_hosts(onlooker, summary);
   if (!summary.ended) {
     summary.status = "running";
     summary.reason.clear();
     summary.detached = true;
     folder.write(summary);
+    await_deputy(onlooker);
   }
   return summary;
 }
@@ -193,8 +207,7 @@ Summary attach_run(const Invocation& invocation, const std::string& run) {
   if (!onlooker.is_over()) {
     folder.write(summary = mirror.finish());
     if (onlooker.has_given_up()) {
-      throw std::runtime_error(onlooker.describe_standstill() +
-                               ". The run is still left to its hosts, and goes on by itself once it can");
+      throw std::runtime_error(onlooker.describe_standstill() + kStillLeft);
     }
     return summary;
   }

@@ -128,8 +128,8 @@ std::string change_hosts(const fs::path& results, const fs::path& cluster_file, 
     const Duration timeout =
         ledger.custody.is_with_hosts() || found.is_at_work() ? ledger.charter.settings.host_timeout : 0s;
     if (asked > heard + time_to_await_coordinator(timeout)) {
-      throw std::runtime_error(
-          fmt::format("run {} is no longer running, or its coordinator cannot be reached", first.run));
+      throw std::runtime_error(found.hindrance().value_or(
+          fmt::format("run {} is no longer running, or its coordinator cannot be reached", first.run)));
     }
   }
 }

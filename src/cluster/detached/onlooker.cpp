@@ -107,6 +107,12 @@ bool Onlooker::has_given_up() const {
 }
 
 std::string Onlooker::describe_standstill() const {
+  if (found_.rests_on_one_of_two() && !found_.hindrance()) {
+    return fmt::format(
+        "only one of the two hosts of run {} answers with its data, and that has restarted, so its disk may be an old "
+        "one. If it is not, `simclock resume` goes on from it",
+        hosts().run);
+  }
   if (has_quorum()) {
     return found_.hindrance().value_or(
         fmt::format("the hosts of run {} answer, but none takes over; they may not reach each other", hosts().run));

@@ -23,6 +23,7 @@ struct LeaveOut {
   HostId host = 0;
   std::string cause;
   bool will_recur = false;  // As soon as the host is back, most likely. So it is left alone for longer.
+  bool has_spoilt_log = false;
 };
 
 // The epoch frees what it can of the disks, and then ends.

@@ -5,13 +5,6 @@
 #include "cluster/protocol/lineage.h"
 
 namespace simclock::cluster {
-namespace {
-
-constexpr const char* kBeforeLostFile = "both copies of ";
-constexpr const char* kBeforeSpoiltCopy = "its copy of ";
-constexpr const char* kAfterLostFile = " are gone or damaged";
-
-}  // namespace
 
 Obstacle Obstacle::of_lost_file(const std::string& name) {
   return {name.starts_with(kLogsFolder) ? Kind::kLostLog : Kind::kLostPiece, describe_lost_file(name)};
@@ -73,13 +66,23 @@ std::optional<std::string> lacking_quorum(const Ledger& ledger, const std::map<H
 }
 
 std::string describe_spoilt_copy(const std::string& name) {
-  return fmt::format("{}{} is gone or damaged", kBeforeSpoiltCopy, name);
+  return fmt::format("its copy of {} is gone or damaged", name);
 }
 
-bool tells_of_spoilt_log(const std::string& cause) {
-  return cause.starts_with(std::string(kBeforeSpoiltCopy) + kLogsFolder);
+void throw_spoilt_copy(const std::string& name) {
+  if (name.starts_with(kLogsFolder)) {
+    throw SpoiltLog(describe_spoilt_copy(name));
+  }
+  throw std::runtime_error(describe_spoilt_copy(name));
 }
 
-std::string describe_lost_file(const std::string& name) { return kBeforeLostFile + name + kAfterLostFile; }
+std::string describe_lost_file(const std::string& name) {
+  return fmt::format("both copies of {} are gone or damaged", name);
+}
+
+Trouble trouble_with_disk(const std::exception& error) {
+  return {dynamic_cast<const SpoiltLog*>(&error) != nullptr ? Trouble::Kind::kSpoiltLog : Trouble::Kind::kDisk,
+          error.what()};
+}
 
 }  // namespace simclock::cluster

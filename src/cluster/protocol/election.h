@@ -48,8 +48,17 @@ std::optional<std::string> lacking_quorum(const Ledger& ledger, const std::map<H
 
 inline constexpr const char* kLastLedger = "the last ledger that was committed";
 
+// A copy that counted is no more.
+class SpoiltLog : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 std::string describe_spoilt_copy(const std::string& name);
-bool tells_of_spoilt_log(const std::string& cause);
+// Throws SpoiltLog if the file is a log.
+[[noreturn]] void throw_spoilt_copy(const std::string& name);
 std::string describe_lost_file(const std::string& name);
+// What a host tells its coordinator if work on its files throws.
+Trouble trouble_with_disk(const std::exception& error);
 
 }  // namespace simclock::cluster

@@ -25,13 +25,8 @@ void Leader::on_connected(HostId host, uint32_t machine, const Vote& vote) {
   if (const History* own = scene().history; verdict_ || (own != nullptr && !meet(host, vote, own->ledger))) {
     return;
   }
-  if (vote.accepted) {
-    knowing_disks_.insert(vote.disk);
-  }
   if (!election_ && !driver_) {
     votes_at_start_[host] = vote;
-  } else if (keeps_out_stranger(host, vote)) {
-    return;
   } else if (election_ && vote.promised > epoch_) {
     call_election(true);
   } else if (election_) {
@@ -42,8 +37,17 @@ void Leader::on_connected(HostId host, uint32_t machine, const Vote& vote) {
 // A coordinator keeps to the history that it began with. A mere promise to a rival proves nothing: that one may have
 // found no quorum.
 bool Leader::meet(HostId host, const Vote& vote, const Ledger& own) {
-  compare_histories(own, {{host, vote}});
   const std::optional<Instant> saved_apart = saved_apart_from(own, vote);
+  // It could not record that again, but has saved nothing that it would lose.
+  if (!policy_.repeatable && saved_apart && vote.accepted &&
+      !saved_apart_from(vote.ledger(), {.accepted = History{own}})) {
+    io_.warn(fmt::format("the run has two histories, since disks were rolled back, but only that of {} was saved",
+                         host_name(host)));
+    const bool looks_again = policy_.surveyed && !policy_.is_deputy && !adopts_;
+    end(looks_again ? Verdict{Verdict::Kind::kOutdated, kSuperseded.reason, Remedy::kSuccessor} : kSuperseded);
+    return false;
+  }
+  compare_histories(own, {{host, vote}});
   const bool is_outdone =
       vote.accepted && own.version.epoch.coordinator == policy_.coordinator && prevails(vote.accepted->ledger, own);
   const bool is_ahead = saved_apart && *saved_apart > proven_part_of(own).shown_until;
@@ -61,21 +65,6 @@ bool Leader::meet(HostId host, const Vote& vote, const Ledger& own) {
     io_.drop(host, roster_.of(host).refusal, kRestWhileKeptOut);
   }
   return !verdict_ && !is_ahead;
-}
-
-// One disk that breaks a tie may be an old one, and with any empty disk it could save a second history.
-bool Leader::keeps_out_stranger(HostId host, const Vote& vote) {
-  if (!policy_.is_deputy || policy_.repeatable || vote.accepted || knowing_disks_.size() > 1 ||
-      roster_.of(host).was_asked_for) {
-    return false;
-  }
-  const std::string why =
-      "it has no data of the run, and no second host can say that this is the run's last ledger. If no disk was rolled "
-      "back, `simclock hosts DIR add` takes it in";
-  io_.warn(blame(host, why));
-  roster_.disconnect(host, true, now_);
-  io_.drop(host, why, kRestWhileKeptOut);
-  return true;
 }
 
 // If the run goes on, the other history's hosts set it aside, and become members.
@@ -130,7 +119,6 @@ void Leader::resume(std::optional<Instant> reached, std::optional<History> recal
   if (const auto objection = objection_to(newest->ledger)) {
     return end(*objection);
   }
-  std::erase_if(votes_at_start_, [this](const auto& each) { return keeps_out_stranger(each.first, each.second); });
   if (reached && !newest->ledger.outcome) {
     recoveries_.reached(std::max(*reached, newest->ledger.shown_until), now_);
     recoveries_.fault("coordinator", "the run was resumed", now_);
@@ -152,6 +140,7 @@ void Leader::call_election(bool keeps_workers) {
     membership_.reset();
     driver_.reset();
   }
+  stops_ = false;
   cut_search_.reset();
   votes_at_start_.clear();
   // A rehearsal has one chance of being elected. Any other epoch's Prepare ends it.
@@ -280,9 +269,9 @@ void Leader::on_caught_up() {
   advance();
 }
 
-void Leader::lose(HostId host, const std::string& cause) {
+void Leader::lose(HostId host, const std::string& cause, bool has_spoilt_log) {
   if (!verdict_) {
-    leave_out({host, cause}, true);
+    leave_out({.host = host, .cause = cause, .has_spoilt_log = has_spoilt_log}, true);
     advance();
   }
 }
@@ -304,7 +293,7 @@ void Leader::act(const Decision& decision) {
                             driver_->make_room();
                           }
                         },
-                        [this](const Verdict& verdict) { end(verdict); }},
+                        [this](const Verdict& verdict) { give_up(verdict); }},
              decision);
 }
 
@@ -314,7 +303,7 @@ void Leader::note_fault(const std::string& lost, const std::string& cause, WallT
 }
 
 void Leader::leave_out(const LeaveOut& decision, bool was_plain) {
-  const auto& [host, cause, will_recur] = decision;
+  const auto& [host, cause, will_recur, has_spoilt_log] = decision;
   Duration rest = RetryPolicy::kRestAfterLoss;
   if (will_recur) {
     rest = std::max(RetryPolicy::kLeastRestAfterTrouble, roster_.of(host).troubles.strike(rest, 1min, now_));
@@ -328,7 +317,7 @@ void Leader::leave_out(const LeaveOut& decision, bool was_plain) {
   if (!roster_.is_connected(host)) {
     return;
   }
-  if (const History* history = scene().history; history != nullptr && tells_of_spoilt_log(cause)) {
+  if (const History* history = scene().history; history != nullptr && has_spoilt_log) {
     note_copies_left(history->ledger.copies() - 1);
   }
   if (const auto verdict = recovery_.on_lost_host(scene(), host, cause)) {
@@ -377,7 +366,7 @@ void Leader::tick(WallTime now) {
   if (gap > time_to_suspect() / 2) {
     next_rehearsal_ = std::max(next_rehearsal_, now_ + time_to_suspect());
   }
-  if (membership_ && !verdict_ && !interrupted_at_) {
+  if (membership_ && !verdict_ && !is_interrupted()) {
     membership_->advance(recoveries_.clock(), now_);
   }
   if (driver_ && !verdict_) {
@@ -424,6 +413,12 @@ void Leader::interrupt() {
   replan();
 }
 
+void Leader::stop_at_checkpoint() {
+  if (!std::exchange(stops_, true)) {
+    replan();
+  }
+}
+
 void Leader::replan() {
   wants_new_plan_ = true;
   if (driver_) {
@@ -435,12 +430,18 @@ void Leader::replan() {
 
 HostAnswer Leader::drain(HostId host) {
   HostAnswer answer = membership_ && !verdict_ ? membership_->drain(host, now_) : HostAnswer{};
-  if (membership_ && answer.kind == HostAnswer::Kind::kDone) {
-    membership_->forget(host);
-    roster_.disconnect(host, true, now_);
-    roster_.of(host) = HostStanding(policy_.host_timeout);
+  if (answer.kind == HostAnswer::Kind::kDone) {
+    forget(host);
   }
   return answer;
+}
+
+void Leader::forget(HostId host) {
+  if (membership_) {
+    membership_->forget(host);
+  }
+  roster_.disconnect(host, true, now_);
+  roster_.of(host) = HostStanding(policy_.host_timeout);
 }
 
 void Leader::keep_back_leavers(const std::string& why) {
@@ -532,10 +533,16 @@ void Leader::await_missing_hosts(const Obstacle& obstacle) {
 }
 
 void Leader::fail_for(const Obstacle& obstacle, const std::string& advice) {
-  const bool some_are_away = roster_.connected().size() < roster_.where(&HostStanding::is_listed).size();
-  end({Verdict::Kind::kFailed, obstacle.reason + roster_.explain_absences(last_cause_) + advice,
-       some_are_away || obstacle.kind == Obstacle::Kind::kNoMajority ? Remedy::kMoreHosts : Remedy::kNone,
-       obstacle.kind == Obstacle::Kind::kLostLog});
+  const Verdict verdict{Verdict::Kind::kFailed, obstacle.reason + roster_.explain_absences(last_cause_) + advice,
+                        Remedy::kMoreHosts, obstacle.kind == Obstacle::Kind::kLostLog};
+  obstacle.kind == Obstacle::Kind::kNoMajority ? end(verdict) : give_up(verdict);
+}
+
+void Leader::give_up(Verdict verdict) {
+  if (verdict.remedy == Remedy::kMoreHosts && roster_.connected() == roster_.where(&HostStanding::is_listed)) {
+    verdict.remedy = Remedy::kNone;
+  }
+  end(std::move(verdict));
 }
 
 void Leader::start_driver(const Election& election, History history) {
@@ -571,7 +578,8 @@ void Leader::start_driver(const Election& election, History history) {
       io_.adopt(team.members, deployment.placed());
     }
   } catch (const InputError& error) {
-    return end({scene().nothing_has_run() ? Verdict::Kind::kUnfit : Verdict::Kind::kFailed, error.what()});
+    return give_up(
+        {scene().nothing_has_run() ? Verdict::Kind::kUnfit : Verdict::Kind::kFailed, error.what(), Remedy::kMoreHosts});
   }
   if (!latest_) {
     recoveries_.inherit(history.ledger.recoveries);
@@ -649,7 +657,7 @@ void Leader::after_checkpoint(EpochDriver& driver) {
       its.keep_back("the disks have no room for the checkpoint by which its guests would move", now_);
     }
   }
-  if (interrupted_at_) {
+  if (is_interrupted()) {
     end({Verdict::Kind::kInterrupted,
          driver.lacked_room() ? "interrupted, and a last checkpoint did not fit on the disk" : "interrupted"});
   } else if (const auto host = driver.lacked_room(); recovery_.room().moves_to_make_room(driver) && host) {

@@ -64,12 +64,18 @@ class Leader {
   void tick(WallTime now);
 
   // The connection broke, or the host is of no use.
-  void lose(HostId host, const std::string& cause);
+  void lose(HostId host, const std::string& cause, bool has_spoilt_log = false);
   // Both take a checkpoint first, so that no work is lost.
   void interrupt();
   void replan();
+  // Ends the run as `interrupt` does, but is not cut short by a fault. It must then be called again in the next epoch.
+  void stop_at_checkpoint();
   // Call it until it is no longer under way. Once it is done, the host counts as neither connected nor listed.
   HostAnswer drain(HostId host);
+  // Ends a drain that is under way. The host becomes a member again.
+  void keep_back(HostId host, const std::string& why) { roster_.of(host).keep_back(why, now_); }
+  // Drains at once a host that the epoch does not depend on.
+  void forget(HostId host);
   // The user wants the host used. Returns why it could not join, if it has been tried.
   const std::string& expect(HostId host) {
     roster_.of(host).was_asked_for = true;
@@ -81,7 +87,7 @@ class Leader {
   [[nodiscard]] const std::vector<Recovery>& recoveries() const { return recoveries_.entries(); }
   [[nodiscard]] const Roster& roster() const { return roster_; }
   [[nodiscard]] const StockBook& stocks() const { return roster_.stocks(); }
-  [[nodiscard]] bool is_interrupted() const { return interrupted_at_.has_value(); }
+  [[nodiscard]] bool is_interrupted() const { return interrupted_at_ || stops_; }
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   [[nodiscard]] uint32_t id() const { return policy_.coordinator; }
   // Whether it has ever won an election, and so knows the run's history.
@@ -111,7 +117,6 @@ class Leader {
   [[nodiscard]] size_t hosts_to_search() const;
   // Returns whether the host may stay.
   bool meet(HostId host, const Vote& vote, const Ledger& own);
-  bool keeps_out_stranger(HostId host, const Vote& vote);
   void compare_histories(const Ledger& ledger, const std::map<HostId, Vote>& votes);
   [[nodiscard]] Duration time_to_suspect() const;
   void consider_rehearsing(const EpochDriver& driver);
@@ -125,6 +130,8 @@ class Leader {
   void advance_election(const Election& election);
   void await_missing_hosts(const Obstacle& obstacle);
   void fail_for(const Obstacle& obstacle, const std::string& advice);
+  // More hosts are a remedy only while some are away.
+  void give_up(Verdict verdict);
   // Why this coordinator must not go on from another's ledger, if so.
   [[nodiscard]] std::optional<Verdict> objection_to(const Ledger& ledger) const;
   void start_driver(const Election& election, History history);
@@ -144,7 +151,6 @@ class Leader {
   std::optional<Verdict> verdict_;
 
   std::map<HostId, Vote> votes_at_start_;
-  std::set<uint64_t> knowing_disks_;  // That had a ledger when they were reached.
   uint32_t highest_epoch_ = policy_.epochs_used;
   Epoch epoch_;
   WallTime epoch_began_;
@@ -167,6 +173,7 @@ class Leader {
   bool adopts_ = false;  // It goes on from another run.
 
   std::optional<WallTime> interrupted_at_;
+  bool stops_ = false;
   bool wants_new_plan_ = false;
 
   std::string last_cause_;

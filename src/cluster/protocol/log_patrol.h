@@ -82,7 +82,7 @@ class LogPatrol {
     }
     is_counted_ = false;
     round_ = {};
-    round_.send(team_, Obtain::Purpose::kReread, shipment, is_last_);
+    round_.send(team_, Obtain::Purpose::kReread, shipment);
   }
 
   // What a later checkpoint does not need may have been pruned during the round.

@@ -61,9 +61,16 @@ void Membership::on_probed(HostId host, const Probed& answer, WallTime now) {
   }
   if (!answer.unreached.empty()) {
     roster_.of(host).welcome_from = now + kRestAfterFailedProbe;
-    roster_.of(host).apart_from = *answer.unreached.begin();
+    // The fault may be the other host's, which is paused or has just been.
+    const HostId other = *answer.unreached.begin();
+    if (roster_.is_quiet(other, now)) {
+      doubted_.erase(host);
+    } else if (!doubted_.insert(host).second) {
+      roster_.of(host).apart_from = other;
+    }
     return;
   }
+  doubted_.erase(host);
   roster_.of(host).apart_from.reset();
   reaching_.insert(host);
   if (!promised_.contains(host)) {
@@ -73,6 +80,7 @@ void Membership::on_probed(HostId host, const Probed& answer, WallTime now) {
 
 void Membership::forget(HostId host) {
   probing_.erase(host);
+  doubted_.erase(host);
   reaching_.erase(host);
   promised_.erase(host);
   newcomers_.erase(host);

@@ -28,6 +28,7 @@ class Membership {
   Roster& roster_;
   // A host that is no member shows that it reaches one, promises the epoch, and is then taken in.
   Hosts probing_;
+  Hosts doubted_;  // Their last probe has failed.
   Hosts reaching_;
   Electorate promised_;
   Hosts newcomers_;  // No plan has been tried with them yet.

@@ -55,8 +55,7 @@ struct Obtain {
   uint64_t id = 0;
   Purpose purpose = Purpose::kKeep;
   std::vector<Wanted> files;
-  bool is_at_end = false;  // For kReread: no guest will run again, so no image is needed.
-  SIMCLOCK_FIELDS(id, purpose, files, is_at_end)
+  SIMCLOCK_FIELDS(id, purpose, files)
 };
 
 struct Start {
@@ -254,6 +253,7 @@ struct Trouble {
     kOtherFile,     // A worker has found the same of some file, and ended.
     kWrongAddress,  // The address of `peer` leads it to another host.
     kCannotReplay,  // No fault: all workers must go back to the checkpoint.
+    kSpoiltLog,     // A copy of a log that it was counted on for is gone or damaged.
   };
   Kind kind = Kind::kWorker;
   std::string reason;

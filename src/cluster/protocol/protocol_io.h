@@ -35,7 +35,7 @@ struct Verdict {
     kFailed,
     kUnfit,       // A host cannot run it, and nothing was started.
     kSuperseded,  // Another coordinator has the run now.
-    kOutdated,    // The run's hosts or settings have changed since they were looked up, and nothing was proposed.
+    kOutdated,    // The run's hosts, settings or history are not as they were looked up. Nothing new was saved.
   };
   Kind kind = Kind::kFailed;
   std::string reason;

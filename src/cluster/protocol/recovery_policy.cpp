@@ -47,7 +47,9 @@ Decision RecoveryPolicy::on_trouble(const Scene& scene, HostId host, const Troub
     case Trouble::Kind::kHost:
       return scene.nothing_has_run() ? unfit : suspend;
     case Trouble::Kind::kDisk:
-      return LeaveOut{host, trouble.reason, true};
+      return suspend;
+    case Trouble::Kind::kSpoiltLog:
+      return LeaveOut{host, trouble.reason, true, true};
     case Trouble::Kind::kOtherFile:
       // The last host that can have guests is tried again, since the file may be back.
       if (scene.driver != nullptr && finds_another_for_guests(scene, scene.driver->team().members, host)) {
@@ -78,7 +80,8 @@ Decision RecoveryPolicy::on_cut(const Scene& scene, HostId host, const Trouble& 
     return Verdict{Verdict::Kind::kFailed,
                    for_last_copy
                        ? fmt::format("both copies of a file are gone or out of reach ({}){}", cause, kResumeAdvice)
-                       : "hosts keep losing each other, last " + cause};
+                       : "hosts keep losing each other, last " + cause,
+                   for_last_copy ? Remedy::kMoreHosts : Remedy::kNone};
   }
   roster_.report_cut(host, trouble.peer, scene.now, kTimeoutsToBelieveCut * policy_.host_timeout);
   // The first cuts of a split must not be forgotten before the last are found, however long a restore takes.
@@ -122,12 +125,14 @@ Decision RecoveryPolicy::bar(HostId host, const std::string& cause) {
 
 Decision RecoveryPolicy::on_lost_file(const Scene& scene, const EpochDriver::Loss& loss) {
   if (loss.owner) {
-    return LeaveOut{*loss.owner, describe_spoilt_copy(loss.file), true};
+    return LeaveOut{*loss.owner, describe_spoilt_copy(loss.file), true, loss.file.starts_with(kLogsFolder)};
   }
   if (fallback_.can_do_without(loss.file, *scene.history, scene.driver->team().voters.size())) {
     return Restart{"", describe_lost_file(loss.file)};
   }
-  return Verdict{.reason = describe_lost_file(loss.file), .lacks_log = loss.file.starts_with(kLogsFolder)};
+  return Verdict{.reason = describe_lost_file(loss.file),
+                 .remedy = Remedy::kMoreHosts,
+                 .lacks_log = loss.file.starts_with(kLogsFolder)};
 }
 
 Decision RecoveryPolicy::review_saving(const Scene& scene) {

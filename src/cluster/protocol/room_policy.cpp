@@ -53,7 +53,8 @@ Decision RoomPolicy::on_shortage(const EpochDriver& driver, const Shortage& shor
       return Verdict{
           Verdict::Kind::kFailed,
           fmt::format("the run does not fit on {} host{} ({}); once there is room, `simclock resume` can go on",
-                      members.size(), members.size() == 1 ? "" : "s", cause)};
+                      members.size(), members.size() == 1 ? "" : "s", cause),
+          Remedy::kMoreHosts};
     }
     fallback_.give_up_for_room();
     shortages_.start_over();

@@ -25,6 +25,8 @@ class Roster {
 
   [[nodiscard]] bool is_connected(HostId host) const { return connected_.contains(host); }
   [[nodiscard]] bool is_silent(HostId host, WallTime now) const { return now - last_heard(host) > host_timeout_; }
+  // It has missed several heartbeats.
+  [[nodiscard]] bool is_quiet(HostId host, WallTime now) const { return now - last_heard(host) > host_timeout_ / 4; }
   [[nodiscard]] const Hosts& connected() const { return connected_; }
   [[nodiscard]] WallTime last_heard(HostId host) const { return of(host).last_heard; }
   // What a connected host says has stood still on it, if anything.

@@ -64,10 +64,10 @@ struct Team {
   }
 
   // Returns the id that the hosts will answer with.
-  uint64_t ship(Obtain::Purpose purpose, const Shipment& shipment, bool is_at_end = false) {
+  uint64_t ship(Obtain::Purpose purpose, const Shipment& shipment) {
     ++last_shipment;
     for (const auto& [host, files] : shipment) {
-      Obtain order{last_shipment, purpose, files, is_at_end};
+      Obtain order{last_shipment, purpose, files};
       if (purpose < Obtain::Purpose::kRestore) {
         receipts.on_ordered(host, order);
         for (const Wanted& wanted : files) {
@@ -90,8 +90,8 @@ struct Team {
 // Files that hosts have been told to obtain, and who has yet to answer.
 class Delivery {
  public:
-  void send(Team& team, Obtain::Purpose purpose, const Shipment& shipment, bool is_at_end = false) {
-    id_ = team.ship(purpose, shipment, is_at_end);
+  void send(Team& team, Obtain::Purpose purpose, const Shipment& shipment) {
+    id_ = team.ship(purpose, shipment);
     for (const auto& [host, files] : shipment) {
       awaited_.insert(host);
     }

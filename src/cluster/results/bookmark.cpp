@@ -1,8 +1,10 @@
 #include "cluster/results/bookmark.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/anchored.h"
+#include "base/parallel.h"
 #include "base/serialize.h"
 #include "cluster/store/disk.h"
 #include "cluster/store/sealed.h"
@@ -14,8 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kKind = "SCBOOKM\n";
-// They take a few milliseconds.
-constexpr uint64_t kMostBytesToCheckAtOnce = 16 << 20;
+constexpr size_t kFilesAtOnce = 8;
 // Each syncs the output of every guest that has printed since the last.
 constexpr int kRestPerBookmark = 10;
 
@@ -38,33 +39,16 @@ std::optional<Bookmark> Bookmarker::load() {
     return std::nullopt;
   }
   auto bookmark = decode<Bookmark>(std::string(opened->payload));
-  records::FileStarts files = bookmark.files();
-  uint64_t bytes = 0;
-  for (const auto& [name, start] : files) {
-    if (stamp_of(results_.path() / name).value_or(FileStamp{}).size < start.length) {
-      return std::nullopt;
+  const records::FileStarts by_name = bookmark.files();
+  const std::vector files(by_name.begin(), by_name.end());
+  std::atomic<bool> is_intact = true;
+  in_parallel(files.size(), kFilesAtOnce, [&](size_t item, size_t) {
+    const auto& [name, start] = files[item];
+    if (is_intact && !start.is_in(results_.path() / name)) {
+      is_intact = false;
     }
-    bytes += start.length;
-  }
-  std::packaged_task check([folder = results_.path(), files = std::move(files)](const std::stop_token& stop) {
-    return std::ranges::all_of(files, [&](const auto& each) { return each.second.is_in(folder / each.first, stop); });
   });
-  is_intact_ = check.get_future();
-  checker_ = std::jthread(std::move(check));
-  if (has_found_damage(bytes <= kMostBytesToCheckAtOnce)) {
-    end_check();
-    return std::nullopt;
-  }
-  return bookmark;
-}
-
-bool Bookmarker::has_found_damage(bool waits) {
-  return is_intact_.valid() && (waits || is_intact_.wait_for(0s) == std::future_status::ready) && !is_intact_.get();
-}
-
-void Bookmarker::end_check() {
-  checker_ = {};
-  is_intact_ = {};
+  return is_intact ? std::optional(std::move(bookmark)) : std::nullopt;
 }
 
 void Bookmarker::note(uint32_t epoch, const LoggedSightings& logged) {

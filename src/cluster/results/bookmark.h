@@ -4,9 +4,7 @@
 // what follows. It is written once a checkpoint has passed all those records, since nothing is ever compared with them
 // after that. It only saves time: one that is missing, damaged or of no use is passed over.
 
-#include <future>
 #include <mutex>
-#include <thread>
 
 #include "cluster/results/folder_logs.h"
 #include "records/store/results_writer.h"
@@ -31,12 +29,8 @@ class Bookmarker {
 
   explicit Bookmarker(const std::filesystem::path& results) : results_(results) {}
 
-  // The folder's bookmark, unless its files are found to differ from it. Large ones are checked in the background.
+  // The folder's bookmark, unless its files are found to differ from it. It reads them all.
   std::optional<Bookmark> load();
-  // Whether that check has failed. With `waits`, whether it will.
-  bool has_found_damage(bool waits);
-  // For once the bookmark is no longer relied on.
-  void end_check();
 
   // Takes all that the logs hold, or that the loaded bookmark does with an epoch of 0.
   void note(uint32_t epoch, const LoggedSightings& logged);
@@ -58,8 +52,6 @@ class Bookmarker {
   std::optional<Bookmark> draft_;
   records::FileStarts synced_;
   WallTime rests_until_;
-  std::shared_future<bool> is_intact_;
-  std::jthread checker_;
 };
 
 }  // namespace simclock::cluster

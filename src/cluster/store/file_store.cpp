@@ -252,7 +252,7 @@ void FileStore::disown(const std::string& name) {
   checked_.erase(name);
   // Unless it has been pruned since it was asked for.
   if (copies_.contains(name)) {
-    throw std::runtime_error(describe_spoilt_copy(name));
+    throw_spoilt_copy(name);
   }
 }
 

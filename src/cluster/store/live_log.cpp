@@ -34,7 +34,7 @@ void LiveLog::reclaim() {
   as_left_.reset();
   const auto detached = stamp_of(path_);
   if (!is_same_file || !store_.holds(written())) {
-    throw std::runtime_error(describe_spoilt_copy(name_));
+    throw_spoilt_copy(name_);
   }
   const DiskWait waiting(path_);
   file_ = FileDescriptor::open(path_, O_WRONLY | O_APPEND);

@@ -29,7 +29,7 @@ struct CaretakerCall {
   SIMCLOCK_FIELDS(coordinator, hints, stops_term)
 };
 
-// A host's own tries to coordinate, since the run last got further.
+// A host's own tries to coordinate, since the run last got further or was left to its hosts.
 struct Setbacks {
   uint32_t failures = 0;
   uint32_t waits = 0;   // For hosts that were away, which is no failure.
@@ -37,6 +37,10 @@ struct Setbacks {
   Instant final_until;
   Version version;  // Of the newest ledger, after the last of them.
   std::string reason;
+
+  [[nodiscard]] bool still_count(const Ledger& newest) const {
+    return final_until >= newest.final_until() && version.epoch.number >= newest.custody.since;
+  }
   SIMCLOCK_FIELDS(failures, waits, deaths, final_until, version, reason)
 };
 
@@ -56,7 +60,8 @@ struct CaretakerNews {
 struct Ballot {
   Epoch epoch;
   std::optional<History> history;
-  SIMCLOCK_FIELDS(epoch, history)
+  bool is_by_caretaker = false;  // A host that serves a command refuses it.
+  SIMCLOCK_FIELDS(epoch, history, is_by_caretaker)
 };
 
 }  // namespace simclock::cluster

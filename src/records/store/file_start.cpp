@@ -21,13 +21,13 @@ namespace simclock::records {
   crc = sum;
 }
 
-bool FileStart::is_in(const std::filesystem::path& file, const std::stop_token& stop) const try {
+bool FileStart::is_in(const std::filesystem::path& file) const try {
   constexpr uint64_t kBytesAtOnce = 256 << 10;
   const auto input = FileDescriptor::open(file, O_RDONLY | O_NOFOLLOW);
   FileStart found;
   for (Bytes chunk; found.length < length; found.add(chunk)) {
     chunk.resize(std::min(kBytesAtOnce, length - found.length));
-    if (stop.stop_requested() || input.read_fully(chunk) < chunk.size()) {
+    if (input.read_fully(chunk) < chunk.size()) {
       return false;
     }
   }

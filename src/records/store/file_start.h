@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
-#include <stop_token>
 #include <string>
 
 #include "base/bytes.h"
@@ -18,8 +17,8 @@ struct FileStart {
   uint32_t crc = 0;
 
   void add(ByteView bytes);
-  // Reads that much of the file. False also if it cannot, or is asked to stop.
-  [[nodiscard]] bool is_in(const std::filesystem::path& file, const std::stop_token& stop) const;
+  // Reads that much of the file. False also if it cannot.
+  [[nodiscard]] bool is_in(const std::filesystem::path& file) const;
 
   bool operator==(const FileStart&) const = default;
   SIMCLOCK_FIELDS(length, crc)

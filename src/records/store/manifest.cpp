@@ -28,6 +28,7 @@ RecordsManifest interpret(const Json& json) {
   require(!has_checksum || json.at("checksum") == checksum_of(json), "its checksum is wrong");
   RecordsManifest manifest{.saved_until = instant_from(json.at("saved_until_ns")),
                            .on_two_hosts_until = instant_from(json.value("on_two_hosts_until_ns", Json(0))),
+                           .tracks_copies = json.value("tracks_copies", false),
                            .run_end = instant_from(json.at("end_ns")),
                            .complete = json.at("complete"),
                            .lag = json.at("lag"),
@@ -118,6 +119,9 @@ void write_manifest(const std::filesystem::path& results, const RecordsManifest&
             {"network_checksum", hex(manifest.network_checksum)},
             {"tapes", std::move(tapes)},
             {"takeovers", std::move(takeovers)}};
+  if (manifest.tracks_copies) {
+    json["tracks_copies"] = true;
+  }
   if (!manifest.complete) {
     json["written_in"] = hex(inode_of_records(results));
   }

@@ -48,6 +48,8 @@ struct RecordsManifest {
   Instant saved_until;  // A multiple of kInterval, or kNever.
   // It may pass what is shown, and is less only while a run has a single host.
   Instant on_two_hosts_until;
+  // If not, a second copy may have been made since, of which only the summary tells. Releases up to 0.10.0 left it so.
+  bool tracks_copies = false;
   Instant run_end = kNever;
   bool complete = false;
   int64_t lag = 0;  // The most intervals from the sending of a packet to its record.

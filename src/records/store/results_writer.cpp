@@ -51,6 +51,13 @@ bool has_entry(const fs::path& root, const std::string& path) try {
   return false;
 }
 
+fs::path write_beside(const fs::path& manifest, ByteView text) {
+  fs::path next = manifest.string() + ".next";
+  unlink(anchored::Path(next).c_str());  // It may be a hard link of another folder's manifest.
+  FileDescriptor::open(next, O_WRONLY | O_CREAT | O_TRUNC).write_all(text);
+  return next;
+}
+
 }  // namespace
 
 template <class Archive>
@@ -228,9 +235,7 @@ struct ResultsWriter::State final : RecordVisitor {
       const Instant until = advance(saved_until);
       const bool durably = manifest.saved_until > kStart;
       write_manifest(folder(), manifest, [&](const fs::path& path, ByteView text) {
-        const fs::path next = path.string() + ".next";
-        unlink(anchored::Path(next).c_str());  // It may be a hard link of another folder's manifest.
-        FileDescriptor::open(next, O_WRONLY | O_CREAT | O_TRUNC).write_all(text);
+        const fs::path next = write_beside(path, text);
         if (durably) {
           unsynced.insert({next, records_folder(folder())});
           sync_all({unsynced.begin(), unsynced.end()});
@@ -251,6 +256,7 @@ struct ResultsWriter::State final : RecordVisitor {
         anchored::rename(next, manifest_path(folder()));
       });
       shown_until = until;
+      has_news_of_copies = false;
       totals = tally.totals(manifest.has_ended());
       if (durably) {
         sync_path(records_folder(folder()));
@@ -328,6 +334,7 @@ struct ResultsWriter::State final : RecordVisitor {
   OutputAppender outputs;
   Tally tally;
   bool is_traced;
+  bool has_news_of_copies = false;
   int64_t first_unread = 0;
   std::map<TapeId, uint64_t> unread_from;
   Instant shown_until;
@@ -365,6 +372,7 @@ ResultsWriter::ResultsWriter(const fs::path& folder, const scenario::Scenario& s
   state_->once_shown_until = found ? before.saved_until : kNever;
   state_->final_end = before.has_ended() ? before.run_end : kNever;
   state_->manifest.on_two_hosts_until = before.on_two_hosts_until;
+  state_->manifest.tracks_copies = before.tracks_copies;
   state_->manifest.takeovers = before.takeovers;
   // The number of an epoch that left no trace may be used again.
   std::erase_if(state_->manifest.takeovers, [&](const auto& takeover) {
@@ -425,7 +433,25 @@ void ResultsWriter::note_takeovers(const std::map<uint64_t, Instant>& takeovers,
 }
 
 void ResultsWriter::note_two_copies_until(Instant until) {
-  state_->manifest.on_two_hosts_until = std::max(state_->manifest.on_two_hosts_until, until);
+  RecordsManifest& manifest = state_->manifest;
+  state_->has_news_of_copies |= until > manifest.on_two_hosts_until;
+  manifest.on_two_hosts_until = std::max(manifest.on_two_hosts_until, until);
+  manifest.tracks_copies = true;
+}
+
+void ResultsWriter::publish_copies() {
+  if (!state_->has_news_of_copies) {
+    return;
+  }
+  RecordsManifest last = read_manifest(state_->folder());
+  last.on_two_hosts_until = state_->manifest.on_two_hosts_until;
+  write_manifest(state_->folder(), last, [](const fs::path& path, ByteView text) {
+    const fs::path next = write_beside(path, text);
+    sync_all({next});
+    anchored::rename(next, path);
+  });
+  sync_path(records_folder(state_->folder()));
+  state_->has_news_of_copies = false;
 }
 
 std::optional<Divergence> ResultsWriter::compare_ending(uint64_t epoch) const {

@@ -52,6 +52,8 @@ class ResultsWriter {
 
   // For the next manifest, so that it is known even if nothing else is written after that.
   void note_two_copies_until(Instant until);
+  // Puts that into the last manifest, if no other has followed. A second copy may come when all is shown already.
+  void publish_copies();
 
   // If all of this epoch's workers have reached the end, and all of an earlier one's had: where its end or its guests'
   // files differ from the first such.

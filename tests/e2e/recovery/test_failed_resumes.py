@@ -7,34 +7,29 @@ from support.disk_faults import DiskFault
 from support.harness import wait_for
 from support.host_folders import folder_of
 from support.lost_copies import spread, stopped_at_a_checkpoint
-from support.open_bugs import on_the_way, open_bug
 
 
-@open_bug("hosts that have nothing of the run are taken for another cluster")
 def test_a_resume_that_finds_every_host_empty_claims_no_second_copy(make_rig):
-    with on_the_way():
-        rig = make_rig(2)
-        run = stopped_at_a_checkpoint(rig, spread())
-        assert run.summary["copies"] == 2
-        for host in rig.hosts:
-            shutil.rmtree(folder_of(rig, host, run))
-            rig.start_agent(host)
-        assert "no majority" in rig.resume(run.dir).wait(1).said
+    rig = make_rig(2)
+    run = stopped_at_a_checkpoint(rig, spread())
+    assert run.summary["copies"] == 2
+    for host in rig.hosts:
+        shutil.rmtree(folder_of(rig, host, run))
+        rig.start_agent(host)
+    assert "no majority" in rig.resume(run.dir).wait(1).said
     assert run.summary["copies"] == 1
 
 
-@open_bug("only the command that tried knows the new run's id")
 def test_a_try_at_a_new_run_that_is_killed_leaves_nothing_on_the_hosts(simclock, make_rig):
-    with on_the_way():
-        rig = make_rig(2)
-        run = stopped_at_a_checkpoint(rig, spread())
-        rig.start_agent(0)
-        fault = DiskFault(simclock).begin("sync", "*/vote.partial")
-        rig.start_agent(1, fault.wrapper)
-        trying = rig.resume(run.dir, as_new_run=True, host_timeout="1h")
-        wait_for(lambda: fault.has_struck, "the new run's election")
-        trying.process.kill()
-        trying.wait(None)
-        fault.end()
-        rig.resume(run.dir).wait()
+    rig = make_rig(2)
+    run = stopped_at_a_checkpoint(rig, spread())
+    rig.start_agent(0)
+    fault = DiskFault(simclock).begin("sync", "*/vote.partial")
+    rig.start_agent(1, fault.wrapper)
+    trying = rig.resume(run.dir, as_new_run=True, host_timeout="1h")
+    wait_for(lambda: fault.has_struck, "the new run's election")
+    trying.process.kill()
+    trying.wait(None)
+    fault.end()
+    rig.resume(run.dir).wait()
     assert os.listdir(rig.data(0) / "runs") == [run.summary["run"]]

@@ -50,10 +50,6 @@ TESTS_OF = {
         "a_run_that_does_not_repeat_goes_on_however_much_is_damaged",
         "a_last_large_file_is_collected_however_much_of_it_is_damaged",
     ],
-    "Leftovers": [
-        "a_try_at_a_new_run_that_is_killed_leaves_nothing_on_the_hosts",
-        "a_resume_that_finds_every_host_empty_claims_no_second_copy",
-    ],
     "Hidden keys": ["a_key_is_known_deep_in_an_archive"],
     "Runs of 0.4.0 and earlier": [
         "a_table_shows_no_noise_of_a_sum_that_0_4_0_took_although_its_scenario_is_gone",

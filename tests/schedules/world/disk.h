@@ -26,6 +26,7 @@ struct Inode {
   Entries synced_entries;
   std::vector<Entries> unsynced_changes;  // Each happens whole or not at all. A null entry is a removal.
   std::optional<timespec> given_time;     // In place of the time of its last change.
+  Duration time_to_remove{};
   std::weak_ptr<Inode> parent;
   std::map<off_t, std::weak_ptr<void>> locks;  // Who holds each byte.
 

@@ -351,6 +351,9 @@ SIMCLOCK_FAKE(linkat, int from, const char* path, int new_from, const char* new_
 SIMCLOCK_FAKE(link, const char* path, const char* new_path) { return fake_linkat(AT_FDCWD, path, AT_FDCWD, new_path); }
 
 SIMCLOCK_FAKE(unlinkat, int from, const char* path, int flags) {
+  if (const Disk::File file = Place(from, path).inode(); file && file->time_to_remove > 0s) {
+    world().scheduler.sleep(file->time_to_remove);
+  }
   return with_path(from, path, Use::kWriting, [&](const Place& place, const Inode& inode) {
     if (inode.is_folder() != ((flags & AT_REMOVEDIR) != 0)) {
       return inode.is_folder() ? -EISDIR : -ENOTDIR;

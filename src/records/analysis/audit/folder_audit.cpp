@@ -29,6 +29,9 @@ namespace {
 namespace fs = std::filesystem;
 using guest::OutputStream;
 
+// A double does not hold every nanosecond of a long run.
+constexpr Duration kErrorOfSeconds = 1us;
+
 // While a run goes on, or if its coordinator was killed, a file may be ahead of the manifest.
 bool holds(const fs::path& path, const OutputDigest& recorded, bool may_be_longer) {
   if (!fs::is_regular_file(path) ||
@@ -165,6 +168,13 @@ void check_summary(const SavedRun& run, const Totals& recorded, Findings& findin
         fmt::format("saved_until_ns is {}, but this copy's records go only up to {}; `simclock collect` adds the rest",
                     to_ns(summary.saved_until), to_ns(run.manifest.limit())));
   }
+  // A run on one host calls nothing saved.
+  if (run.is_live_copy && summary.shown_until > run.manifest.limit() + kErrorOfSeconds) {
+    return findings.fail(
+        Check::kSummary,
+        fmt::format("virtual_seconds is {}, but this copy's records go only up to {}; `simclock collect` adds the rest",
+                    seconds_text(summary.shown_until), seconds_text(run.manifest.limit())));
+  }
   const RecordsManifest now = read_manifest(run.folder);
   const bool went_on = now.saved_until != run.manifest.saved_until || now.complete != run.manifest.complete;
   if (summary.status == "running" || went_on) {
@@ -178,9 +188,8 @@ void check_summary(const SavedRun& run, const Totals& recorded, Findings& findin
     findings.fail(Check::kSummary, fmt::format("saved_until_ns is {}, but the records go up to {}",
                                                to_ns(summary.saved_until), to_ns(run.manifest.limit())));
   }
-  // With more hosts, a second copy may be made after the last manifest, and only the summary then tells of it.
-  if (summary.hosts == 1 && summary.copies > 1 && summary.saved_until > run.manifest.on_two_hosts_until &&
-      run.manifest.had_checksum) {
+  const bool knows_copies = run.manifest.tracks_copies || (summary.hosts == 1 && run.manifest.had_checksum);
+  if (knows_copies && summary.copies > 1 && summary.saved_until > run.manifest.on_two_hosts_until) {
     findings.fail(Check::kSummary, fmt::format("saved_until_ns is {}, but the records were on two hosts up to {}",
                                                to_ns(summary.saved_until), to_ns(run.manifest.on_two_hosts_until)));
   }
@@ -188,8 +197,7 @@ void check_summary(const SavedRun& run, const Totals& recorded, Findings& findin
     findings.fail(Check::kSummary, "status is completed, but ended is not true");
   }
   if (summary.ended) {
-    // A double does not hold every nanosecond of a long run.
-    if (abs(summary.shown_until - run.manifest.limit()) > 1us) {
+    if (abs(summary.shown_until - run.manifest.limit()) > kErrorOfSeconds) {
       findings.fail(Check::kSummary,
                     fmt::format("virtual_seconds is {}, but the records go up to {}", seconds_text(summary.shown_until),
                                 seconds_text(run.manifest.limit())));

@@ -1,0 +1,15 @@
+# A snapshot of one of two hosts elected itself
+
+**Showed as:** a run began on two hosts, grew, and was stopped. `host0` was then restored from an early snapshot, and ran the run again by itself.
+
+**Found by:** a tester of the cluster (model-run).
+
+**Cause:** the tie rule makes `host0` a quorum of two hosts, and a disk cannot know that it is old.
+
+**Fix:** the agent can know that it has restarted. A caretaker breaks a tie of two only once its host has accepted a ledger since then. The rule that kept empty disks out of a measured run is gone, since it guarded only this case.
+
+**Test:** `OldDisks.OneFromWhenTheRunHadTwoHostsStartsNothingByItself`, and `OneOfTwoBreaksTheTieOnceItHasCaughtUpOrIfItsUserSaysSo`.
+
+**Failed tries and cost:** if `host0` restarts while `host1` is lost, the run now waits for `host1` or a `resume`. That is two faults, and `attach` says why it waits.
+One case is left, and no rule can close it. A `resume` whose cluster file leads only to that snapshot sees just what it would if `host1` had died, and must then go on. So must a run that was detached on one host, after a restart.
+Its history is set aside once it meets the other.

@@ -1,0 +1,44 @@
+"""Agents that have been upgraded, with an unfinished run on their disks."""
+
+import json
+import shutil
+
+import pytest
+
+from support.releases import RELEASED
+
+OF_0_9_0, OF_0_10_0 = "format-1-agents-6-segments-7", "format-1-agents-7"
+
+
+def upgraded(make_rig, release):
+    """The run began on three hosts. host3 was added, host1 drained, and the run stopped."""
+    sample = RELEASED / release / "stopped"
+    summary = json.loads((sample / "summary.json").read_text())
+    rig = make_rig(4)
+    for host in rig.hosts:
+        rig.kill_agent(host)
+        shutil.copytree(sample / f"host{host}" / summary["run"], rig.data(host) / "runs" / summary["run"])
+        rig.start_agent(host)
+    return rig, summary
+
+
+@pytest.mark.parametrize("verb, status", [("collect", 0), ("attach", 1)])
+def test_a_detached_run_that_0_10_0_had_stopped_opens_whole(simclock, make_rig, verb, status):
+    rig, before = upgraded(make_rig, OF_0_10_0)
+    rig.kill_agent(0)
+    folder = simclock.fresh_path("results")
+    run = rig.command(verb, folder, folder, cluster=rig.cluster_file([0, 1, 2]), run=before["run"]).wait(status)
+    for key in ["status", "digest", "saved_until_ns", "packets"]:
+        assert run.summary[key] == before[key], key
+    run.verify()
+
+
+@pytest.mark.parametrize("release", [OF_0_9_0, OF_0_10_0])
+def test_attach_advises_no_resume_and_sigterm_waits_for_none(simclock, make_rig, release):
+    rig, before = upgraded(make_rig, release)
+    folder = simclock.fresh_path("results")
+    said = rig.command("attach", folder, folder, run=before["run"]).wait(1).said
+    for agent in rig.agents.values():
+        agent.terminate()
+    assert [agent.wait(120) for agent in rig.agents.values()] == [0] * 4
+    assert "only that build can go on" in said and "goes on from" not in said

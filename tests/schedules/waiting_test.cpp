@@ -1,0 +1,119 @@
+// Runs that lack a host for a while, and must not end for that.
+
+#include "schedules/operating.h"
+
+namespace simclock::schedules {
+namespace {
+
+// Returns the two hosts that have the last log, once every agent is down.
+std::pair<HostId, HostId> save_and_switch_off(Schedule& schedule) {
+  schedule.guests.count = 1;
+  schedule.guests.intervals = 100;
+  schedule.guests.gate = records::start_of(50);
+  detach(schedule);
+  schedule.run_for(30s);
+  schedule.guests.gate = kNever;
+  const Hosts keepers = schedule.audit.holders_of(schedule.ledger().logs().back());
+  for (HostId host = 0; host < schedule.hosts.size(); ++host) {
+    schedule.kill_agent(host);
+    schedule.remove(host, "coordinator");
+  }
+  return {*keepers.begin(), *keepers.rbegin()};
+}
+
+void start_all_but(Schedule& schedule, const Hosts& late) {
+  for (HostId host = 0; host < schedule.hosts.size(); ++host) {
+    if (!late.contains(host)) {
+      schedule.start_agent(host);
+    }
+  }
+}
+
+TEST(Waiting, ForTheSoundTwinOfADamagedCopyIsNoFailure) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(5, 5);
+    const auto [damaged, late] = save_and_switch_off(schedule);
+    const StoredFile log = schedule.ledger().logs().back();
+    schedule.remove(damaged, "parity");
+    schedule.remove(damaged, log.name);
+    schedule.hosts[damaged]->disk.put(Audit::run_folder() + "/" + log.name, std::string(log.length, 'x'));
+    start_all_but(schedule, {late});
+    schedule.run_for(3min);
+    schedule.start_agent(late);
+    schedule.expect_saved_to_the_end(attach(schedule));
+  });
+}
+
+TEST(Waiting, ForTheOnlyHostWithRoomIsNoFailure) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    save_and_switch_off(schedule);
+    start_all_but(schedule, {0});
+    for (int step = 0; step < 6000; ++step) {
+      for (const HostId small : {1, 2}) {
+        schedule.guests.faults[schedule.hosts[small]].breakdown = {engine::Broken::Cause::kGuestsFillDisk,
+                                                                   "it is full"};
+      }
+      schedule.run_for(10ms);
+    }
+    schedule.guests.faults.clear();
+    schedule.start_agent(0);
+    schedule.expect_saved_to_the_end(attach(schedule));
+  });
+}
+
+TEST(Waiting, IsNotEndedByTheTriesOfOneHostWithAFullDisk) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    const auto [full, late] = save_and_switch_off(schedule);
+    schedule.leave_free(full, 0);
+    start_all_but(schedule, {late});
+    schedule.run_for(2min);
+    schedule.start_agent(late);
+    schedule.expect_saved_to_the_end(attach(schedule));
+  });
+}
+
+TEST(Waiting, KeepsNoRequestWaitingWithoutEnd) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(5, 5);
+    const auto [one, other] = save_and_switch_off(schedule);
+    start_all_but(schedule, {one, other});
+    EXPECT_THAT(schedule.finish(drain(schedule, one)).reason, testing::HasSubstr("both copies"));
+    EXPECT_FALSE(
+        retire(schedule, std::ranges::find(schedule.agents, true, &Process::is_alive) - schedule.agents.begin()));
+  });
+}
+
+TEST(Waiting, ForHostsThatCannotCallEachOtherIsNoSuccessOfDetaching) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.gate = records::start_of(10);
+    schedule.run();
+    schedule.heal();
+    for (const HostId host : {0, 1, 2}) {
+      schedule.cut(*schedule.hosts[host], *schedule.hosts[(host + 1) % 3]);
+    }
+    EXPECT_THAT(schedule.finish(resume_detached(schedule)).reason, testing::HasSubstr("may not reach each other"));
+  });
+}
+
+TEST(SavedStates, AreMadeThoughAHostIsLostInTheirCheckpoint) {
+  for_each_seed(6, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.repeat = true;
+    schedule.guests.gate = schedule.settings.stop_at = records::start_of(10);
+    schedule.settings.checkpoint_every = 1h;
+    Command& run = schedule.begin_run();
+    ASSERT_TRUE(schedule.run_until_next<EndHold>());
+    HostId runner = 0;
+    while (!schedule.has_workers(runner)) {
+      ++runner;
+    }
+    schedule.crash(runner);
+    EXPECT_TRUE(schedule.finish(run).holds_state) << run.summary.reason;
+  });
+}
+
+}  // namespace
+}  // namespace simclock::schedules
