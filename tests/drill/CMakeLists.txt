@@ -1,0 +1,2 @@
+add_executable(drill_client client.c)
+target_compile_definitions(drill_client PRIVATE _GNU_SOURCE)
