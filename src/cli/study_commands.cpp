@@ -349,8 +349,7 @@ PlannedStudy plan_study(const CLI::App& run_command, const ScenarioOptions& opti
               .needs_whole_cluster = hosts.placement() == engine::Placement::kSpread};
   note_arguments(study, run_command);
   const scenario::InputLog log = input_log_for(folder);
-  const ScenarioOptions first = at_first_point(options, axes);
-  const scenario::Scenario first_scenario = first.load(hosts);
+  const scenario::Scenario first_scenario = at_first_point(options, axes).load(hosts);
   note_scenario(study, first_scenario);
   study.epoch_seconds = first_scenario.epoch_seconds;
   for (const Axis& axis : axes) {
@@ -360,7 +359,11 @@ PlannedStudy plan_study(const CLI::App& run_command, const ScenarioOptions& opti
     }
     for (size_t index = 1; index < axis.values.size() && axis.key != study::kSeedKey; ++index) {
       if (index < kMostValuesChecked || index + 1 == axis.values.size()) {
-        note_scenario(study, with_value(first, axis, axis.values[index]).load(hosts));
+        ScenarioOptions varied = options;
+        for (const Axis& each : axes) {
+          varied = with_value(std::move(varied), each, each.values[&each == &axis ? index : 0]);
+        }
+        note_scenario(study, varied.load(hosts));
       }
     }
   }

@@ -72,6 +72,11 @@ void escape_dollars(DocumentNode& node) {
   std::ranges::for_each(node.children, escape_dollars);
 }
 
+Schedule audits_in(Schedule events) {
+  std::erase_if(events, [](const DocumentNode& event) { return event.find("exec") == nullptr; });
+  return events;
+}
+
 // What must stay wrong. A check that fails only because the run has broken down in another way does not count.
 class Failure {
  public:
@@ -138,6 +143,7 @@ class Shrinker {
                trials_.most_at_once());
     warm_up();
     confirm();
+    keeps_audits_ = needs_audits();
     for (size_t next = 0, idle = 0; idle < kSimplifications.size() && shrinking_.interrupts() == 0; ++next) {
       const Simplification& way = kSimplifications[next % kSimplifications.size()];
       for (++idle; try_first(way.doing, way.propose(schedule_, scenario_)); idle = 1) {
@@ -195,6 +201,19 @@ class Shrinker {
     write();
   }
 
+  // A check may want what an `exec` prints. Without that it fails too, and in the same way, but for no fault.
+  bool needs_audits() {
+    const auto fails_with = [&](const Schedule& events) {
+      ++runs_;
+      return trials_
+          .find_first({1, [&](size_t) { return text_with(events); },
+                       [&](size_t, const Summary& summary) { return failure_.is_in(summary); }})
+          .has_value();
+    };
+    const Schedule audits = audits_in(schedule_);
+    return !audits.empty() && audits.size() < schedule_.size() && fails_with({}) && !fails_with(audits);
+  }
+
   // Takes the first that keeps the failure, and returns whether there was one.
   bool try_first(std::string_view doing, const Edits& edits) {
     const auto edited = [&](size_t edit) {
@@ -204,6 +223,9 @@ class Shrinker {
     };
     std::set<uint64_t> begun;
     const auto text_of = [&](size_t edit) -> std::optional<std::string> {
+      if (keeps_audits_ && text_with(audits_in(edited(edit))) != text_with(audits_in(schedule_))) {
+        return std::nullopt;
+      }
       std::string text = text_with(edited(edit));
       if (const uint64_t hash = hash64(as_view(text)); harmless_.contains(hash) || !begun.insert(hash).second) {
         return std::nullopt;
@@ -249,6 +271,7 @@ class Shrinker {
   std::vector<Instant> cues_;
   Trials trials_;
   std::set<uint64_t> harmless_;  // The scenarios that have been run and did not fail so.
+  bool keeps_audits_ = false;
   size_t runs_ = 0;
   WallTime began_ = WallClock::now();
   WallTime reported_at_ = began_;

@@ -2,7 +2,7 @@
 // guests' ordinary state, which checkpoints and replays already hold. See journal/handing-volumes-on.md.
 //
 //   simclock-carrier give FOLDER...
-//   simclock-carrier take [GUEST ADDRESS FOLDER OWN_FOLDER]...
+//   simclock-carrier take [GUEST ADDRESS FOLDER over|for OWN_FOLDER]...
 
 #include <arpa/inet.h>
 #include <netinet/tcp.h>
@@ -87,7 +87,7 @@ in_addr present_address(const std::string& guest, in_addr known) {
   return known;
 }
 
-bool has_taken(in_addr address, const std::string& from, const std::string& to) try {
+bool has_taken(in_addr address, const std::string& from, const std::string& to, const Names& spared) try {
   const FileDescriptor giver = new_socket();
   set_option(giver, IPPROTO_TCP, TCP_SYNCNT, 2);  // An old address is silent, so give up after 7 s.
   const sockaddr_in place{AF_INET, htons(kPort), address};
@@ -98,16 +98,17 @@ bool has_taken(in_addr address, const std::string& from, const std::string& to) 
   out.write_text(from);
   out.flush();
   Stream in(giver.get(), "r");
-  receive_tree(in, to);
+  receive_tree(in, to, spared);
   return true;
 } catch (const ConnectionLost&) {
   return false;
 }
 
 void take(const Words& words) {
-  for (size_t next = 0; next + 4 <= words.size(); next += 4) {
+  for (size_t next = 0; next + 5 <= words.size(); next += 5) {
     in_addr address{inet_addr(words[next + 1].c_str())};
-    while (!has_taken(address, words[next + 2], words[next + 3])) {
+    const Names spared = words[next + 3] == "over" ? names_in(words[next + 4]) : Names{};
+    while (!has_taken(address, words[next + 2], words[next + 4], spared)) {
       std::this_thread::sleep_for(100ms);
       address = present_address(words[next], address);
     }

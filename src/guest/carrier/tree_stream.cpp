@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -40,8 +41,35 @@ bool is_in_another_mount(const fs::path& top, const std::string& name) {
   });
 }
 
+// Of each entry below `top`, with its name there. It enters a folder if `visit` returns true.
+void walk(const fs::path& top, const auto& visit) {
+  for (fs::recursive_directory_iterator entry(top); entry != fs::end(entry); ++entry) {
+    if (!visit(entry->path().lexically_relative(top).string())) {
+      entry.disable_recursion_pending();
+    }
+  }
+}
+
+void remove_others(const fs::path& top, const Names& kept, const Names& unseen) {
+  Names others;
+  walk(top, [&](const std::string& name) {
+    const bool is_hidden = unseen.contains(name) || is_in_another_mount(top, name);
+    if (!is_hidden && !kept.contains(name)) {
+      others.insert(name);
+    }
+    return !is_hidden;
+  });
+  for (const std::string& name : std::vector(others.rbegin(), others.rend())) {
+    // A folder stays if it leads to a mount.
+    if (!fs::is_directory(fs::symlink_status(top / name)) || fs::is_empty(top / name)) {
+      fs::remove(top / name);
+    }
+  }
+}
+
 // An entry is its name, its status, and its earlier name if it has one. Otherwise there follows a link's target, or a
-// file's pieces, each with its offset. An empty piece ends those, and an empty name the tree.
+// file's pieces, each with its offset. An empty piece ends those, and an empty name the entries. The names of the
+// mounts follow, and end likewise.
 void send_entry(const fs::path& top, const std::string& name,
                 std::map<std::pair<dev_t, ino_t>, std::string>& first_names, Stream& out) {
   const fs::path path = top / name;
@@ -123,23 +151,31 @@ void send_tree(const fs::path& folder, Stream& out) {
   const fs::path top = fs::canonical(folder);
   std::map<std::pair<dev_t, ino_t>, std::string> first_names;
   send_entry(top, ".", first_names, out);
-  for (fs::recursive_directory_iterator entry(top); entry != fs::end(entry); ++entry) {
-    if (const std::string name = entry->path().lexically_relative(top); is_in_another_mount(top, name)) {
-      entry.disable_recursion_pending();
-    } else {
-      send_entry(top, name, first_names, out);
-    }
-  }
+  Names mounts;
+  walk(top, [&](const std::string& name) {
+    is_in_another_mount(top, name) ? void(mounts.insert(name)) : send_entry(top, name, first_names, out);
+    return !mounts.contains(name);
+  });
+  out.write_text("");
+  std::ranges::for_each(mounts, std::bind_front(&Stream::write_text, &out));
   out.write_text("");
   out.flush();
 }
 
-void receive_tree(Stream& in, const fs::path& folder) {
+Names names_in(const fs::path& folder) {
+  const fs::path top = fs::canonical(folder);
+  Names names;
+  walk(top, [&](const std::string& name) { return !is_in_another_mount(top, *names.insert(name).first); });
+  return names;
+}
+
+void receive_tree(Stream& in, const fs::path& folder, Names spared) {
   const fs::path top = fs::canonical(folder);
   std::vector<std::pair<fs::path, Status>> folders;  // Filling one changes its times.
   for (std::string name; !(name = in.read_text()).empty();) {
     const auto status = in.read<Status>();
     const std::string first = in.read_text();
+    spared.insert(name);
     // What a mount hides is unpacked to nowhere.
     const bool is_hidden = is_in_another_mount(top, name);
     const fs::path path = top / (is_hidden ? ".simclock-hidden" : name);
@@ -170,6 +206,11 @@ void receive_tree(Stream& in, const fs::path& folder) {
       fs::remove(path);
     }
   }
+  Names unseen;
+  for (std::string name; !(name = in.read_text()).empty();) {
+    unseen.insert(name);
+  }
+  remove_others(top, spared, unseen);
   for (const auto& [path, status] : folders) {
     give_status(path, status);
   }

@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <filesystem>
 #include <memory>
+#include <set>
 #include <stdexcept>
 #include <string>
 
@@ -40,6 +41,9 @@ class Stream {
 };
 
 void send_tree(const std::filesystem::path& folder, Stream& out);
-void receive_tree(Stream& in, const std::filesystem::path& folder);
+using Names = std::set<std::string>;
+Names names_in(const std::filesystem::path& folder);
+// It removes all else from the folder, but for `spared` and what a mount hides from the sender.
+void receive_tree(Stream& in, const std::filesystem::path& folder, Names spared);
 
 }  // namespace simclock::carrier

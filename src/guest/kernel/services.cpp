@@ -204,14 +204,14 @@ void Services::on_signal_survived(size_t process, int signal) {
 
 bool Services::crash(bool keeps_down) {
   // What an earlier crash has killed may not have gone yet, as in a pause.
-  const bool has_hit =
-      std::ranges::any_of(services_, &Service::runs)
-          ? std::ranges::any_of(services_, [](const Service& each) { return each.runs && !each.is_crashed; })
-          : init_.has_any_process();
+  const bool hits_a_daemon = std::ranges::none_of(services_, &Service::runs) && init_.has_any_process();
+  const bool has_hit = hits_a_daemon || std::ranges::any_of(services_, [](const Service& each) {
+                         return each.runs && !each.is_crashed;
+                       });
   for (size_t process = 0; process < services_.size(); ++process) {
     Service& service = services_[process];
     const bool is_due = service.start != kNever && is_run(process);
-    if (service.runs || is_due) {
+    if (service.runs || is_due || (hits_a_daemon && is_run(process) && !init_.spec().container)) {
       service.is_crashed = true;
       service.is_kept_down |= keeps_down;
       service.is_recalled = false;
@@ -263,6 +263,9 @@ void Services::act() {
     }
     if (service.sweep <= now) {
       sweep(process);
+    }
+    if (service.start <= now && process == check_ && init_.timeline().is_kept_down()) {
+      service.start = now + init_.spec().readiness.every;
     }
     if (service.start <= now) {
       service.start = init_.turn_of(process);

@@ -83,7 +83,12 @@ class EnvReader {
         rest_.remove_prefix(at + 1);
         return quote == '"' ? variables_.interpolate(value, values_) : value;
       }
-      if (rest_[at] == '\\' && at + 1 < rest_.size()) {
+      static const RE2 kOctal(R"(\\0([01][0-7]{2}))");
+      re2::StringPiece ahead = rest_.substr(at);
+      if (unsigned code = 0; quote == '"' && RE2::Consume(&ahead, kOctal, RE2::Octal(&code))) {
+        value += static_cast<char>(code);
+        at = ahead.data() - rest_.data() - 1;
+      } else if (rest_[at] == '\\' && at + 1 < rest_.size()) {
         value += escaped(rest_[++at], quote);
       } else {
         value += rest_[at];

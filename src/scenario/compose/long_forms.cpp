@@ -9,6 +9,7 @@
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/erase.hpp>
 #include <boost/algorithm/string/split.hpp>
+#include <charconv>
 #include <cmath>
 #include <cstdlib>
 #include <span>
@@ -110,11 +111,17 @@ void respell_as_compose_does(DocumentNode& value) {
     boost::to_lower(value.text);
   } else if (RE2::FullMatch(digits, kWhole)) {
     value.text = std::to_string(std::strtoll(boost::ierase_first_copy(digits, "o").c_str(), nullptr, 0));
+  } else if (RE2::FullMatch(digits, "[-+]?0[bB][01]{1,63}")) {
+    value.text = std::to_string(std::stoll(boost::ierase_first_copy(digits, "b"), nullptr, 2));
   } else if (RE2::FullMatch(digits, R"([-+]?[1-9]\d{0,17})")) {
     value.text = std::to_string(std::stoll(digits));
   } else if (const double number = std::strtod(digits.c_str(), nullptr);
              RE2::FullMatch(digits, kDecimal) && std::abs(number) < 1e6) {
     value.text = fmt::format("{}", number);
+  } else if (RE2::FullMatch(digits, kDecimal) && std::isfinite(number) &&
+             (!RE2::FullMatch(digits, R"([-+]?[1-9]\d*)") || number > 0x1p64 || number < -0x1p63)) {
+    std::array<char, 32> text{};
+    value.text.assign(text.begin(), std::to_chars(text.begin(), text.end(), number, std::chars_format::scientific).ptr);
   }
 }
 

@@ -30,7 +30,8 @@ std::vector<Copy> read_copies(const Field& guest, GuestId id) {
       if (colon == std::string::npos) {
         copy->fail("write a guest and its folder, such as setup:/data");
       }
-      copies.push_back({text.substr(0, colon), text.substr(colon + 1), id, mount.expanded_key(), *copy});
+      const bool replaces = mount.find("from") || mount.find("from_image") || mount.boolean_or("empty", false);
+      copies.push_back({text.substr(0, colon), text.substr(colon + 1), id, mount.expanded_key(), replaces, *copy});
     }
   }
   return copies;
@@ -48,7 +49,7 @@ void add_carriers(const std::vector<Copy>& copies, const GuestList& guest_list, 
       offered.push_back(copy.from);
     }
     auto& wanted = arguments_of_carrier(guests[copy.taker], Process::Role::kTake);
-    wanted.insert(wanted.end(), {giver.name, giver.address.text(), copy.from, copy.to});
+    wanted.insert(wanted.end(), {giver.name, giver.address.text(), copy.from, copy.replaces ? "for" : "over", copy.to});
   }
 }
 

@@ -15,6 +15,7 @@ struct Copy {
   std::string from;
   GuestId taker;
   std::string to;
+  bool replaces;  // What the mount begins with. Otherwise it is laid over what is there.
   Field written;  // For messages only: its scope is gone.
 };
 

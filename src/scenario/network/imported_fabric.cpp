@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/trim.hpp>
+#include <boost/graph/adjacency_list.hpp>
+#include <boost/graph/strong_components.hpp>
 #include <charconv>
 #include <cmath>
 #include <numbers>
@@ -148,6 +150,34 @@ void keep_given(std::set<std::string_view>& keys, const LinkPatch& patch) {
   });
 }
 
+// Routes take every link both ways. That is harmless only where the graph has no other way back, as when an editor has
+// made each line of a drawing an arrow.
+void admit_one_way_edges(const Graph& graph, std::vector<EdgePair> links, std::vector<std::string>& warnings) {
+  std::erase_if(links, [&](EdgePair link) { return link.forward != link.back || !graph.edges[link.forward].directed; });
+  if (links.empty()) {
+    return;
+  }
+  boost::adjacency_list<> ways(graph.node_ids.size());
+  for (const auto [source, target, directed] : graph.edges) {
+    boost::add_edge(source, target, ways);
+    if (!directed) {
+      boost::add_edge(target, source, ways);
+    }
+  }
+  std::vector<size_t> component(graph.node_ids.size());
+  boost::strong_components(ways, component.data());
+  for (const EdgePair link : links) {
+    if (component[graph.edges[link.forward].source] == component[graph.edges[link.forward].target]) {
+      throw InputError(fmt::format(
+          "{} is one way, and a fabric's links carry packets both ways; add its reverse, or make the graph undirected",
+          describe_edge(graph, link.forward)));
+    }
+  }
+  warnings.push_back(fmt::format(
+      "a graph's links carry packets in both directions, even where a directed edge has no reverse ({} edges)",
+      links.size()));
+}
+
 }  // namespace
 
 LinkPatch read_edge(const Graph& graph, size_t edge, const ImportSettings& settings) try {
@@ -170,34 +200,23 @@ LinkPatch read_edge(const Graph& graph, size_t edge, const ImportSettings& setti
   throw InputError(fmt::format("{}: {}", describe_edge(graph, edge), error.what()));
 }
 
-std::vector<size_t> link_edges(const Graph& graph, const ImportSettings& settings, std::vector<std::string>& warnings) {
-  std::vector<size_t> kept;
+std::vector<EdgePair> link_edges(const Graph& graph) {
+  std::vector<EdgePair> links;
   std::multimap<std::pair<uint32_t, uint32_t>, size_t> awaiting_reverse;
-  size_t unequal = 0;
   for (size_t edge = 0; edge < graph.edges.size(); ++edge) {
     const auto [source, target, directed] = graph.edges[edge];
-    if (const auto forward = awaiting_reverse.find({target, source}); directed && forward != awaiting_reverse.end()) {
-      unequal += read_edge(graph, forward->second, settings) == read_edge(graph, edge, settings) ? 0 : 1;
-      awaiting_reverse.erase(forward);
+    if (const auto link = awaiting_reverse.lower_bound({target, source});
+        directed && awaiting_reverse.contains({target, source})) {
+      links[link->second].back = edge;
+      awaiting_reverse.erase(link);
     } else if (source != target) {
-      kept.push_back(edge);
       if (directed) {
-        awaiting_reverse.emplace(std::pair(source, target), edge);
+        awaiting_reverse.emplace(std::pair(source, target), links.size());
       }
+      links.push_back({edge, edge});
     }
   }
-  if (unequal > 0) {
-    warnings.push_back(
-        fmt::format("a graph's links are the same in both directions, so where an edge and its reverse differ "
-                    "({} pairs) the first one is used",
-                    unequal));
-  }
-  if (!awaiting_reverse.empty()) {
-    warnings.push_back(fmt::format(
-        "a graph's links carry packets in both directions, even where a directed edge has no reverse ({} edges)",
-        awaiting_reverse.size()));
-  }
-  return kept;
+  return links;
 }
 
 ImportReport add_imported_fabric(Topology& topology, const std::string& name, const Graph& graph,
@@ -206,19 +225,26 @@ ImportReport add_imported_fabric(Topology& topology, const std::string& name, co
   const std::vector<RouterId> routers = add_nodes(topology, name + ".", graph);
   ImportReport report{.before_fabrics = {"latency", "bandwidth", "jitter", "loss"}};
   report.before_defaults = report.before_fabrics;
-  const std::vector<size_t> edges = link_edges(graph, settings, report.warnings);
+  const std::vector<EdgePair> edges = link_edges(graph);
+  admit_one_way_edges(graph, edges, report.warnings);
   const std::optional<size_t> off_the_globe = node_off_the_globe(graph);
-  size_t without_latency = 0;
-  for (const size_t edge : edges) {
+  const auto settings_of = [&](size_t edge) {
     const LinkPatch own = read_edge(graph, edge, settings);
     keep_given(report.before_fabrics, own);
     LinkPatch known = settings.link.overridden_by(own);
     known.latency = known.latency ? known.latency : latency_by_distance(graph, edge, off_the_globe);
     known.bandwidth = known.bandwidth ? known.bandwidth : raw_link_speed(graph, edge);
     keep_given(report.before_defaults, known);
-    without_latency += known.latency ? 0 : 1;
-    const uint32_t spec = topology.add_spec(settings.defaults.overridden_by(known).applied_to({}));
-    topology.add_link(routers[graph.edges[edge].source], routers[graph.edges[edge].target], spec);
+    return known;
+  };
+  size_t without_latency = 0;
+  for (const EdgePair link : edges) {
+    const LinkPatch forward = settings_of(link.forward);
+    const LinkPatch back = link.back == link.forward ? forward : settings_of(link.back);
+    without_latency += forward.latency && back.latency ? 0 : 1;
+    topology.add_link(routers[graph.edges[link.forward].source], routers[graph.edges[link.forward].target],
+                      topology.add_spec(settings.defaults.overridden_by(forward).applied_to({}),
+                                        settings.defaults.overridden_by(back).applied_to({})));
   }
   topology.add_fabric(name, {.edge = routers});
   if (without_latency > 0 && !settings.defaults.latency) {

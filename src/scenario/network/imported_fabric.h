@@ -28,8 +28,13 @@ struct ImportReport {
 ImportReport add_imported_fabric(Topology& topology, const std::string& name, const Graph& graph,
                                  const ImportSettings& settings);
 
-// The edges that become links. A loop carries nothing, and a directed graph's edge and its reverse are one link.
-std::vector<size_t> link_edges(const Graph& graph, const ImportSettings& settings, std::vector<std::string>& warnings);
+// The edges that give a link's two directions. They are one, unless a directed edge has a reverse.
+struct EdgePair {
+  size_t forward;
+  size_t back;
+};
+// A loop carries nothing, and is left out.
+std::vector<EdgePair> link_edges(const Graph& graph);
 
 // What one edge says of itself. Throws InputError.
 LinkPatch read_edge(const Graph& graph, size_t edge, const ImportSettings& settings);

@@ -202,7 +202,7 @@ class ConfigReader {
     std::ranges::transform(hosts, std::back_inserter(nodes), &ShadowHost::node);
     Topology topology(scenario_.network);
     const std::vector<Attachment> attachments =
-        graph.blame([&] { return model_shadow_graph(graph_, nodes, direct_, topology, scenario_.warnings); });
+        graph.blame([&] { return model_shadow_graph(graph_, nodes, direct_, topology); });
     const std::vector<Ipv4Address> addresses = assign_addresses(hosts);
 
     Bundle bundle(file_, scenario_.bundle);

@@ -83,7 +83,7 @@ class GraphModel {
     }
   }
 
-  void build(std::vector<std::string>& warnings) {
+  void build() {
     DirectedPaths paths(nodes_.size());
     for (size_t edge = 0; edge < graph_.edges.size(); ++edge) {
       if (const Graph::Edge& ends = graph_.edges[edge]; ends.directed) {
@@ -94,7 +94,8 @@ class GraphModel {
     if (!paths.is_symmetric()) {
       return join_each_pair(paths);
     }
-    std::vector<size_t> edges = link_edges(graph_, settings_, warnings);
+    std::vector<size_t> edges;
+    std::ranges::transform(link_edges(graph_), std::back_inserter(edges), &EdgePair::forward);
     std::erase_if(edges, [&](size_t edge) {
       return direct_ && (nodes_[graph_.edges[edge].source].hosts == 0 || nodes_[graph_.edges[edge].target].hosts == 0);
     });
@@ -228,9 +229,9 @@ class GraphModel {
 }  // namespace
 
 std::vector<Attachment> model_shadow_graph(const Graph& graph, const std::vector<size_t>& node_of_host, bool direct,
-                                           Topology& topology, std::vector<std::string>& warnings) {
+                                           Topology& topology) {
   GraphModel model(graph, node_of_host, direct, topology);
-  model.build(warnings);
+  model.build();
   std::vector<Attachment> attachments;
   std::ranges::transform(node_of_host, std::back_inserter(attachments),
                          [&](size_t node) { return model.attach_host(node); });

@@ -17,6 +17,6 @@ struct Attachment {
 // shortest path between their nodes, or with `direct` of the edge between them, or of the node's self-loop if they
 // share one. Returns an attachment for each entry of `node_of_host`. Throws InputError.
 std::vector<Attachment> model_shadow_graph(const Graph& graph, const std::vector<size_t>& node_of_host, bool direct,
-                                           Topology& topology, std::vector<std::string>& warnings);
+                                           Topology& topology);
 
 }  // namespace simclock::scenario

@@ -39,6 +39,7 @@ TESTS_OF = {
     "TCP": ["a_single_path_on_which_half_a_microsecond_decides"],
     "An early end": ["an_event_after_an_early_end_drops_nothing"],
     "Compose": ["a_read_only_second_place_shows_writes_beside_a_further_mount"],
+    "Daemons": ["a_server_that_detached_itself_comes_back"],
     "An excused death": ["a_process_that_has_computed_since_its_handler_has_survived_the_signal"],
     "VMs": [
         "a_hosts_file_keeps_its_permission_bits",

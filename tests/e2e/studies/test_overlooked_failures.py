@@ -3,6 +3,7 @@
 import signal
 
 import pytest
+import yaml
 
 from checker.evidence import read_progress
 from support.asserting import OUTPUT, report
@@ -102,3 +103,25 @@ def test_a_checkers_log_is_no_input(simclock):
     checks = {"all": {"command": ["sh", "-c", "echo $1 >>$0", "log"]}}
     study = simclock.run({"duration": "1s", "guests": {"c": shell("true")}, "checks": checks}, seeds="1..2")
     simclock("resume", study.dir)
+
+
+def test_shrink_keeps_the_audit_that_a_check_needs(simclock):
+    audit = {"at": "5s", "exec": "db", "command": ["sh", "-c", "cat data; true"]}
+    scenario = {
+        "duration": "9s",
+        "guests": {"db": shell("test -e data || { touch data; sync; echo intact >data; }; sleep 99", expect="running")},
+        "events": [{"at": "1s", "pause": "db", "for": "1s"}, {"at": "3s", "kill": "db", "for": "1s"}, audit],
+        "metrics": {"sound": {"match": "intact", "reduce": "count"}},
+        "checks": {"whole": {"metric": "sound", "at_least": 1}},
+    }
+    simclock("shrink", simclock.run(scenario, status=1).dir, out="small.yaml")
+    events = yaml.safe_load((simclock.folder / "small.yaml").read_text())["events"]
+    assert [event.keys() & {"pause", "kill", "exec"} for event in events] == [{"kill"}, {"exec"}]
+
+
+def test_a_key_inside_a_varied_key_may_vary(simclock):
+    file = simclock.scenario_file({"duration": "9s", "guests": {"db": shell("sleep 99", expect="running")}})
+    simclock(
+        "run", file, "--vary=events=[{at: 1s, kill: db}],[{at: 1s, pause: db}]", "--vary=events.0.for=1s,2s", out="s"
+    )
+    assert (simclock.folder / "s/runs.csv").read_text().count(",completed,") == 4
