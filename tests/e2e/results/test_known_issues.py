@@ -42,7 +42,6 @@ TESTS_OF = {
     "Daemons": ["a_server_that_detached_itself_comes_back"],
     "An excused death": ["a_process_that_has_computed_since_its_handler_has_survived_the_signal"],
     "VMs": [
-        "a_hosts_file_keeps_its_permission_bits",
         "a_guests_name_resolves_with_a_final_dot",
         "a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck",
     ],
