@@ -10,7 +10,7 @@ A crash was never `CLD_DUMPED`.
 **Fix.** `mmap`, `mremap`, `brk`, `shmat` and `mprotect` ask `size_limits`, which counts as Linux does. `VmData` is that count, and no longer the resident size. A timer watches a process whose CPU time is limited.
 POSIX queues are summed by user. A status has the core flag if the process is dumpable and its limit allows a page. `SIGXCPU` and `SIGXFSZ` leave cores.
 
-The starting soft `RLIMIT_AS` is only advice to programs that size themselves by it, so that value is not enforced: a mapped file of 1 TiB must go on working. `exec` and a growing stack do not look at that limit.
+`exec` and a growing stack do not look at `RLIMIT_AS`.
 
 **Test.** The conformance programs `memory/limits_on_size` and `process/limits_on_time_and_cores`, which also run on Linux, and `memory/test_further_limits.py`.
 

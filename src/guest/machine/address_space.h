@@ -125,6 +125,7 @@ class AddressSpace {
 
   // A space that roams has a host process of its own, and may also use low memory and its slot's surroundings.
   [[nodiscard]] bool must_roam_for(const MapRequest& request) const;
+  [[nodiscard]] bool must_roam_for(const RemapRequest& request) const;
   // It may lack the turn after either of these.
   void roam();
   void leave_worker_if_crowded() { hosts_.move_out_if_crowded(*this); }

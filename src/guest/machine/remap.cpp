@@ -23,6 +23,17 @@ bool is_well_formed(const RemapRequest& request) {
 
 }  // namespace
 
+bool AddressSpace::must_roam_for(const RemapRequest& request) const {
+  const Range added{page_ceil(request.address + request.old_length), page_ceil(request.address + request.new_length)};
+  const bool stays = (request.flags & kChoosesPlace) == 0 &&
+                     (added.empty() || (owns(request.address, request.new_length) && regions_.is_free(added)));
+  const bool is_fixed = (request.flags & MREMAP_FIXED) != 0;
+  return (request.flags & MREMAP_MAYMOVE) != 0 && !stays &&
+         must_roam_for(MapRequest{.address = is_fixed ? request.new_address : 0,
+                                  .length = request.new_length,
+                                  .flags = is_fixed ? MAP_FIXED : 0});
+}
+
 Result<uint64_t> AddressSpace::remap(const RemapRequest& unrounded) {
   RemapRequest request = unrounded;
   request.old_length = page_ceil(request.old_length);

@@ -18,13 +18,13 @@ static void check_out_of_reach(char* address) {
   CHECK_ERRNO(mprotect(address, PAGE, PROT_NONE), ENOMEM);
   CHECK_ERRNO(madvise(address, PAGE, MADV_DONTNEED), ENOMEM);
   CHECK_ERRNO(mremap(address, PAGE, 2 * PAGE, MREMAP_MAYMOVE), EFAULT);
-  CHECK_ERRNO(mremap(map_pages(1), PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, address), ENOMEM);
   CHECK_EQ(munmap(address, PAGE), 0);
 }
 
 static void check_refused(char* address) {
   CHECK_ERRNO(mmap(address, PAGE, READ_WRITE, ANONYMOUS | MAP_FIXED, -1, 0), ENOMEM);
   CHECK(mmap(address, PAGE, READ_WRITE, ANONYMOUS, -1, 0) != address);
+  CHECK_ERRNO(mremap(map_pages(1), PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, address), ENOMEM);
   check_out_of_reach(address);
 }
 
@@ -44,9 +44,10 @@ int main(void) {
   check_refused(past_vdso + TO_ARENA);
   check_refused((char*)0x160600000);
   check_refused((char*)0x60200000);
-  // One of the guests gets there by a hint.
+  // One of the guests gets there by a hint, and one by a move.
   const int fixed = number == 1 ? 0 : MAP_FIXED;
-  char* in_next = mmap((char*)mine + TO_NEXT_GUEST, PAGE, READ_WRITE, ANONYMOUS | fixed, -1, 0);
+  char* in_next = number == 2 ? mremap(map_pages(1), PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, mine + TO_NEXT_GUEST)
+                              : mmap((char*)mine + TO_NEXT_GUEST, PAGE, READ_WRITE, ANONYMOUS | fixed, -1, 0);
   CHECK(in_next == mine + TO_NEXT_GUEST && in_next[0] == 0);
   in_next[0] = 2;
   check_refused(past_vdso);

@@ -16,6 +16,7 @@
 #include "guest/kernel/memory/pinned_pages.h"
 #include "guest/kernel/memory/populating.h"
 #include "guest/kernel/memory/residency.h"
+#include "guest/kernel/memory/roaming.h"
 #include "guest/kernel/memory/size_limits.h"
 #include "guest/kernel/syscall_groups.h"
 #include "guest/machine/address_space.h"
@@ -31,7 +32,7 @@ using machine::Range;
 
 constexpr int kMadviseDontNeedLocked = 24;
 constexpr int kMadviseCollapse = 25;
-constexpr uint64_t kLargestSharedMemory = 64 * machine::kGiB;
+constexpr uint64_t kSharedMemoryAlwaysAllowed = 64 * machine::kGiB;
 
 AddressSpace& memory_of(Thread& thread) { return *thread.process().memory; }
 
@@ -68,7 +69,9 @@ Status choose_backing(Thread& thread, int descriptor, machine::MapRequest& reque
         (file->status_flags & O_ACCMODE) == O_RDWR && (regular == nullptr || !regular->is_sealed_against_writes());
   }
   if (shared && !request.file && request.length > 0) {
-    if (request.length > kLargestSharedMemory) {
+    if (request.length > ((request.flags & MAP_NORESERVE) != 0
+                              ? RegularFile::kLargestSize
+                              : std::max(kSharedMemoryAlwaysAllowed, memory_of(thread).largest_commitment))) {
       return Errno{ENOMEM};
     }
     request.file = TRY(thread.kernel().files().create_shared_memory(machine::page_ceil(request.length), "/dev/zero"));
@@ -131,10 +134,11 @@ SyscallResult sys_mmap(Thread& thread, uint64_t address, uint64_t length, int pr
     return Errno{ENOMEM};
   }
   if (memory_of(thread).must_roam_for(request)) {
-    // The call goes on in the new host process. It is put off even if there is no move, so that no guest can tell.
-    memory_of(thread).roam();
-    thread.call.deadline = thread.kernel().now();
-    return thread.block(OnSignal::kIgnore);
+    return roam_and_try_again(thread);
+  }
+  if ((flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0 &&
+      !Range{address, address + length}.within({machine::kLowMemory.end, machine::kBelowArenas.start}).empty()) {
+    thread.kernel().warn("a process guest cannot have a fixed mapping between 1.5 and 64 GiB");
   }
   TRY(choose_backing(thread, descriptor, request));
   uint64_t start = 0;
@@ -178,6 +182,10 @@ SyscallResult sys_mremap(Thread& thread, uint64_t address, uint64_t old_length, 
   if (locks_more && !may_lock_more(thread.process(), new_length - machine::page_ceil(old_length))) {
     return Errno{EAGAIN};
   }
+  const machine::RemapRequest request{address, old_length, new_length, flags, new_address};
+  if (memory_of(thread).must_roam_for(request)) {
+    return roam_and_try_again(thread);
+  }
   const Range kept{address, address + machine::page_ceil(std::min(old_length, new_length))};
   const Range replaced = (flags & MREMAP_FIXED) != 0 ? Range{new_address, new_address + new_length} : Range{};
   const uint64_t given_up = (flags & MREMAP_DONTUNMAP) != 0 ? 0 : machine::page_ceil(old_length);
@@ -186,7 +194,7 @@ SyscallResult sys_mremap(Thread& thread, uint64_t address, uint64_t old_length, 
   }
   uint64_t start = 0;
   TRY(sparing_pinned_pages(thread.process(), {Range{kept.end, address + old_length}, replaced}, [&]() -> Status {
-    start = TRY(memory_of(thread).remap({address, old_length, new_length, flags, new_address}));
+    start = TRY(memory_of(thread).remap(request));
     return {};
   }));
   note_moved_pages(thread.process(), kept, start);

@@ -63,7 +63,7 @@ uint64_t data_bytes(const Process& process, Range range) {
 bool may_grow(const Process& process, uint64_t bytes, const Region& like, Range replaced) {
   const rlim_t addresses = process.limits[RLIMIT_AS].rlim_cur;
   const rlim_t data = like.kind == RegionKind::kHeap ? process.limits[RLIMIT_DATA].rlim_cur : limit_on_data(process);
-  return (addresses == kAdvisedAddressBytes || fits(process, addresses, bytes, replaced, is_anything)) &&
+  return fits(process, addresses, bytes, replaced, is_anything) &&
          (!is_data(like) || fits(process, data, bytes, replaced, is_data));
 }
 

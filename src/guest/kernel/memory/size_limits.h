@@ -7,10 +7,6 @@
 
 namespace simclock::kernel {
 
-// Programs that reserve addresses by the terabyte, as MariaDB does, ask for less when told how many are at hand. So a
-// process starts with this as its soft limit. It is only advice, and stands for Linux's lack of a limit.
-inline constexpr rlim_t kAdvisedAddressBytes = machine::Slot(0).user().size();
-
 // Linux maps a stack only as far as it has grown, where ours is there up to its limit.
 machine::Range part_that_linux_maps(const machine::AddressSpace& memory, const machine::Region& region);
 

@@ -86,7 +86,6 @@ std::array<rlimit, RLIM_NLIMITS> default_limits() {
   std::array<rlimit, RLIM_NLIMITS> limits{};
   limits.fill({RLIM_INFINITY, RLIM_INFINITY});
   limits[RLIMIT_STACK].rlim_cur = 8 << 20;
-  limits[RLIMIT_AS].rlim_cur = kAdvisedAddressBytes;
   limits[RLIMIT_CORE].rlim_cur = 0;
   limits[RLIMIT_NOFILE] = {kMaxOpenFiles, kMaxOpenFiles};
   limits[RLIMIT_NPROC] = limits[RLIMIT_SIGPENDING] = {kMaxThreads, kMaxThreads};

@@ -12,6 +12,7 @@
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/memory/locking.h"
+#include "guest/kernel/memory/roaming.h"
 #include "guest/kernel/memory/size_limits.h"
 #include "guest/kernel/sysv/system_v.h"
 #include "guest/machine/address_space.h"
@@ -54,7 +55,8 @@ Result<int> create_segment(Thread& thread, key_t key, uint64_t size, int flags) 
   if (size == 0) {
     return Errno{EINVAL};
   }
-  if (size > machine::kGuestRamBytes || (flags & SHM_HUGETLB) != 0) {
+  if (size > ((flags & SHM_NORESERVE) != 0 ? RegularFile::kLargestSize : thread.process().memory->largest_commitment) ||
+      (flags & SHM_HUGETLB) != 0) {
     return Errno{ENOMEM};
   }
   if (segments.by_id.size() >= kMostSegments) {
@@ -99,13 +101,17 @@ SyscallResult sys_shmat(Thread& thread, int id, uint64_t address, int flags) {
     return Errno{ENOMEM};
   }
   const int placement = address == 0 ? 0 : (flags & SHM_REMAP) != 0 ? MAP_FIXED : MAP_FIXED_NOREPLACE;
-  const Result<uint64_t> mapped = thread.process().memory->map(
-      {.address = (flags & SHM_RND) != 0 ? machine::page_floor(address) : address,
-       .length = segment.status.shm_segsz,
-       .protection = PROT_READ | (writable ? PROT_WRITE : 0) | ((flags & SHM_EXEC) != 0 ? PROT_EXEC : 0),
-       .flags = MAP_SHARED | placement,
-       .file = map_anew(segment),
-       .may_write = writable});
+  machine::MapRequest request{
+      .address = (flags & SHM_RND) != 0 ? machine::page_floor(address) : address,
+      .length = segment.status.shm_segsz,
+      .protection = PROT_READ | (writable ? PROT_WRITE : 0) | ((flags & SHM_EXEC) != 0 ? PROT_EXEC : 0),
+      .flags = MAP_SHARED | placement,
+      .may_write = writable};
+  if (thread.process().memory->must_roam_for(request)) {
+    return roam_and_try_again(thread);
+  }
+  request.file = map_anew(segment);
+  const Result<uint64_t> mapped = thread.process().memory->map(request);
   if (!mapped) {
     return mapped.is(EEXIST) ? Errno{EINVAL} : mapped.error();
   }
