@@ -185,7 +185,7 @@ class Machine {
   // divided by it.
   Stop run_metered(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer = nullptr,
                    Sampler* sampler = nullptr);
-  // The address of the last return that `run_metered` has run, or 0 if that is not known.
+  // The address of the last return that `run_metered` has run, or 0 if it has made an indirect branch since.
   static uint64_t last_return();
   // Runs about that many instructions, or the context's `steps_to_find_spin` if more, in search of a spin. Nothing
   // means that the thread is still computing.

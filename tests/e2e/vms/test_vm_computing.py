@@ -191,10 +191,11 @@ def test_a_vm_that_spins_answers_packets_and_timers_on_time(simclock):
     ("name", "lines", "last"), [("code_changes", 11, "reopened file"), ("faulting_branches", 14, "4 steps")]
 )
 @pytest.mark.parametrize("cpu", ["modelled", "free"])
-def test_a_program_sees_what_it_does_natively(simclock, name, lines, last, cpu):
+@pytest.mark.parametrize("kind", ["vm", "process"])
+def test_a_program_sees_what_it_does_natively(simclock, kind, name, lines, last, cpu):
     """Each prints the name of a case only if it is right."""
     program = compile_c(simclock, (PROGRAMS / f"{name}.c").read_text())
-    right = output_of(simclock, running(program, cpu=cpu)).splitlines()
+    right = output_of(simclock, running(program, cpu=cpu, kind=kind)).splitlines()
     assert len(right) == lines and right[-1] == last, right
 
 
@@ -298,9 +299,10 @@ def test_long_searches_end_as_they_do_in_place(simclock):
     assert output_of(simclock, running(program)) == subprocess.check_output(program, text=True)
 
 
-def test_far_branches_arrive_and_a_loop_of_them_lets_time_pass(simclock):
+@pytest.mark.parametrize("kind", ["vm", "process"])
+def test_far_branches_arrive_and_a_loop_of_them_lets_time_pass(simclock, kind):
     source = c_source("vms/far_branches_arrive_loop_them.c")
-    output_of(simclock, running(compile_c(simclock, source), expect="SIGALRM"))
+    output_of(simclock, running(compile_c(simclock, source), kind=kind, expect="SIGALRM"))
 
 
 NARROW_STRING = """
@@ -330,6 +332,7 @@ int main(void) {
 
 
 @pytest.mark.parametrize("string, ending", [("rep stosb", "7 0 10"), ("repne scasb", "1 6 00")])
-def test_a_long_string_with_32_bit_addresses_lets_signals_in(simclock, string, ending):
+@pytest.mark.parametrize("kind", ["vm", "process"])
+def test_a_long_string_with_32_bit_addresses_lets_signals_in(simclock, kind, string, ending):
     program = compile_c(simclock, NARROW_STRING, f'-DSTRING="{string}"')
-    assert output_of(simclock, running(program)) == "1 " + ending
+    assert output_of(simclock, running(program, kind=kind)) == "1 " + ending

@@ -220,7 +220,7 @@ void Emitter::add_exit_for_long_string(const TranslatedBlock& block, const Guest
   const bool shows_addresses = instruction.copied_bytes != 0 && block.mode != Mode::kSingle;
   a.mov(ecx,
         shows_addresses ? Meter::kStreamedBits - std::countr_zero(instruction.copied_bytes) : Meter::kPieceBits + 1);
-  a.shrx(rcx, r10, rcx);
+  instruction.pointer.narrow ? a.shrx(ecx, r10d, ecx) : a.shrx(rcx, r10, rcx);
   a.jecxz(rcx, Imm(a.here() + kShortJumpBytes + kJumpBytes));
   a.jump(exit);
   a.mov(rcx, r10);
@@ -239,9 +239,7 @@ void Emitter::add_string(const TranslatedBlock& block, const GuestInstruction& i
   CodeWriter& a = assembler;
   take_registers();
   begin(given_);
-  if (!instruction.pointer.narrow) {
-    add_exit_for_long_string(block, instruction);
-  }
+  add_exit_for_long_string(block, instruction);
   a.mov(r10, rcx);
   add_plain_copy(block, instruction);
   spill_rcx(a);

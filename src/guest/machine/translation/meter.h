@@ -40,7 +40,7 @@ struct alignas(64) Meter {
   uint32_t x87_module = kNoX87Site;
   int32_t x87_offset;
   uint64_t pauses;
-  uint32_t last_return;                       // Where its translation is, or 0. It is for profiles.
+  uint32_t last_branch;                       // The translation of the last return or indirect branch, or 0.
   uint16_t left_frame;                        // The Frame of the last inlined return that could not go straight on.
   std::array<uint64_t, 2> added_to_pointers;  // To rsi and rdi, by a redirected string.
   std::array<uint64_t, 3> lent_to_check;

@@ -11,6 +11,7 @@
 #include "guest/machine/telltales/telltale.h"
 #include "guest/machine/telltales/vsyscall.h"
 #include "guest/machine/translation/block_log.h"
+#include "guest/machine/translation/memory_use.h"
 #include "guest/machine/translation/served.h"
 #include "guest/machine/translation/translator.h"
 #include "guest/machine/user_memory.h"
@@ -28,7 +29,7 @@ Translations* start_afresh() {
       Translations::existing() != nullptr ? Translations::existing()->renewal.successor() : Renewal{};
   Translations& translations = Translations::start_afresh();
   translations.renewal = renewal;
-  meter.last_return = 0;
+  meter.last_branch = 0;
   Emitter(translations).add_routines();
   return &translations;
 }
@@ -38,6 +39,23 @@ const Fence& fence() { return Translations::lookups().fence; }
 std::optional<CaughtSignal> fault_at_fence(AddressSpace& space, const Context& context) {
   const std::optional<Decoded> decoded = decode_again(space, context.registers.rip);
   return decoded ? fence().fault_of(*decoded, context) : std::nullopt;
+}
+
+bool is_read_only(const AddressSpace& space, uint64_t address) {
+  const Region* region = space.regions().find(address);
+  return region != nullptr && (region->protection & PROT_WRITE) == 0;
+}
+
+// What the branch at that address adds to the stack pointer.
+int64_t bytes_popped_by(const AddressSpace& space, uint64_t address) {
+  BasicBlock block;
+  if (!block.decode(space, address, 1)) {
+    return 0;
+  }
+  const GuestInstruction& branch = block.instructions.front();
+  return branch.kind == GuestInstruction::Kind::kReturn         ? 8 + (branch.distance & 0xffff)
+         : branch.kind == GuestInstruction::Kind::kIndirectCall ? -8
+                                                                : 0;
 }
 
 uint64_t base_of(uint16_t module) { return Translations::tables().bases[module].address; }
@@ -72,7 +90,6 @@ MeteredRun::MeteredRun(AddressSpace& space, Context& context, Work& budget, Inst
   }
   SpaceCode::enter(*translations_, space_).show_displacement();
   Translations::writable_lookups().fence.put_round(space.slot(), space.roams());
-  meter.last_return = 0;
   meter.first_gauge = meter.gauge =
       Gauge::with_budget(std::clamp(budget, -Gauge::kLargestBudget, Gauge::kLargestBudget));
   const int32_t correction = sampler != nullptr ? sampler->factor() : kNoCorrection;
@@ -103,6 +120,7 @@ SIMCLOCK_INLINE_WHEN_LINKED MeteredRun::End MeteredRun::resume() {
 }
 
 MeteredRun::Next MeteredRun::start() {
+  meter.last_branch = 0;
   if (observer_ != nullptr || (registers_.rflags & HostCpu::kTrapFlag) != 0 || !fence().can_trust(registers_))
       [[unlikely]] {
     return arrive();
@@ -140,6 +158,9 @@ MeteredRun::Next MeteredRun::on_departure() {
   meter.add(departure.pending);
   registers_.rip = departure.kind >= Kind::kComputed ? r10 : base_of(departure.module) + departure.target;
   read_log(departure.kind == Kind::kLongString ? registers_.rip : 0);
+  if (!is_canonical(registers_.rip) && meter.last_branch != 0) [[unlikely]] {
+    return fail_at_last_branch();
+  }
   switch (departure.kind) {
     case Kind::kSyscall:
       registers_.rcx = registers_.rip;
@@ -213,6 +234,13 @@ MeteredRun::Next MeteredRun::guess(const Departure& departure, uint32_t number, 
 
 MeteredRun::Next MeteredRun::begin_piece() {
   served_ = decode_again(space_, registers_.rip);
+  if (served_ && served_->instruction.address_width == 32) {
+    // It would clear these top halves itself.
+    for (const MemoryUse& use : MemoryUse::all_of(*served_)) {
+      registers_.*word_of(use.operand.mem.base) &= UINT32_MAX;
+    }
+    registers_.rcx &= UINT32_MAX;
+  }
   const uint64_t elements = registers_.rcx < 2 * kPiece ? registers_.rcx : kPiece;
   const uint64_t rest = std::exchange(registers_.rcx, elements) - elements;
   piece_ = {registers_.rip, elements, rest, registers_.rsi, registers_.rdi, meter.gauge};
@@ -373,7 +401,9 @@ MeteredRun::Next MeteredRun::on_served() {
   stepping_ &= !sets_flags;
   meter.add(price_of_serving_);
   // It is a branch, so a loop may have no other place to stop.
-  if (served_->instruction.mnemonic == ZYDIS_MNEMONIC_IRETQ && !traps && meter.is_used_up()) {
+  if ((served_->instruction.mnemonic == ZYDIS_MNEMONIC_IRETQ ||
+       served_->instruction.meta.branch_type == ZYDIS_BRANCH_TYPE_FAR) &&
+      !traps && meter.is_used_up()) {
     return end(End::kBudgetUsed);
   }
   return traps ? end_step() : start();
@@ -441,7 +471,11 @@ MeteredRun::Next MeteredRun::on_signal() {
     }
     return code;
   }
+  const uint64_t popped = registers_.r10;
   leave_block_at(origin, code);
+  if (origin.pops && code != origin.code && is_read_only(space_, caught.address)) {
+    return finish_return(popped);
+  }
   if (origin.calls && meter.is_used_up(kGraceAtCalls)) {
     return make_overdue_call();
   }
@@ -457,6 +491,26 @@ void MeteredRun::leave_block_at(const FaultOrigin& origin, CodeAddress code) {
   restore_borrowed_registers(origin);
   restore_registers(origin.given);
   meter.add(origin.pending);
+}
+
+// The CPU blames the branch, and so a crash's backtrace begins there.
+MeteredRun::Next MeteredRun::fail_at_last_branch() {
+  const FaultOrigin& origin = translations_->origin_of(meter.last_branch);
+  registers_.rip = base_of(origin.module) + origin.offset;
+  registers_.rsp -= bytes_popped_by(space_, registers_.rip);
+  return fail(protection_fault());
+}
+
+// Only its translation writes to the stack.
+MeteredRun::Next MeteredRun::finish_return(uint64_t target) {
+  read_log(registers_.rip);
+  registers_.rsp -= sizeof target;
+  if (!is_canonical(target)) {
+    return fail(protection_fault());
+  }
+  registers_.rsp += bytes_popped_by(space_, std::exchange(registers_.rip, target));
+  meter.add(price_of_serving_ + kWorkOfAnInstruction);
+  return stepping_ ? end_step() : meter.is_used_up() ? end(End::kBudgetUsed) : arrive();
 }
 
 // Its block has been paid for, so it is run by itself for nothing.

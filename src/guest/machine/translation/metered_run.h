@@ -59,6 +59,10 @@ class MeteredRun {
   // For a fault at a low address, where the space has memory that is displaced.
   Next on_displaced_access(FaultOrigin origin, CodeAddress code);
   Next make_overdue_call();
+  // For one that has popped its target from a stack that cannot be written to.
+  Next finish_return(uint64_t target);
+  // For one whose target is no address.
+  Next fail_at_last_branch();
   Next on_served();
   void note_x87_site();
   Next on_x87_environment();

@@ -24,11 +24,46 @@ bool changes_segments(const Decoded& decoded) {
           (first.reg.value == ZYDIS_REGISTER_FS || first.reg.value == ZYDIS_REGISTER_GS));
 }
 
-std::optional<CaughtSignal> read_stack(MutableByteView to, const Registers& registers) {
-  if (const std::optional<uint64_t> awaited = find_awaited_byte(registers.rsp, to.size(), PageAccess::kLoad)) {
-    return page_fault(*awaited, PageAccess::kLoad);
+std::optional<CaughtSignal> copy(MutableByteView bytes, uint64_t address, PageAccess access) {
+  if (const std::optional<uint64_t> awaited = find_awaited_byte(address, bytes.size(), access)) {
+    return page_fault(*awaited, access);
   }
-  return copy_from_user(to, registers.rsp) ? std::nullopt : std::optional{page_fault(registers.rsp, PageAccess::kLoad)};
+  const Status copied = access == PageAccess::kLoad ? copy_from_user(bytes, address) : copy_to_user(address, bytes);
+  return copied ? std::nullopt : std::optional{page_fault(address, access)};
+}
+
+std::optional<CaughtSignal> read_stack(MutableByteView to, const Registers& registers) {
+  return copy(to, registers.rsp, PageAccess::kLoad);
+}
+
+// Within the one code segment that guests have. As on AMD's CPUs, a pointer in memory has at most 32 bits.
+std::optional<CaughtSignal> branch_far(Registers& registers, const Decoded& decoded) {
+  constexpr uint64_t kCodeSegment = 0x33;
+  const ZydisDecodedInstruction& instruction = decoded.instruction;
+  const bool returns = instruction.mnemonic == ZYDIS_MNEMONIC_RET;
+  const size_t width = std::min(instruction.operand_width / 8, returns ? 8 : 4);
+  std::array<uint8_t, 16> pointer{};
+  const uint64_t place = returns ? registers.rsp : MemoryPlace(instruction, decoded.operands[0]).address(registers);
+  if (const auto fault = copy({pointer.data(), width + sizeof(uint16_t)}, place, PageAccess::kLoad)) {
+    return fault;
+  }
+  const uint64_t target = load<uint64_t>(pointer.data()) & UINT64_MAX >> (64 - 8 * width);
+  if (load<uint16_t>(&pointer[width]) != kCodeSegment || !is_canonical(target)) {
+    return protection_fault();
+  }
+  if (instruction.mnemonic == ZYDIS_MNEMONIC_CALL) {
+    const uint64_t next = registers.rip + instruction.length;
+    std::ranges::copy(bytes_of(next), pointer.begin());
+    std::ranges::copy(bytes_of(kCodeSegment), &pointer[width]);
+    if (const auto fault = copy({pointer.data(), 2 * width}, registers.rsp - 2 * width, PageAccess::kStore)) {
+      return fault;
+    }
+    registers.rsp -= 2 * width;
+  } else if (returns) {
+    registers.rsp += 2 * width + instruction.raw.imm[0].value.u;
+  }
+  registers.rip = target;
+  return std::nullopt;
 }
 
 std::optional<CaughtSignal> pop_flags(Registers& registers, size_t size) {
@@ -126,6 +161,9 @@ std::optional<CaughtSignal> serve(Registers& registers, const Decoded* decoded) 
     return CaughtSignal{SIGILL, ILL_ILLOPN, registers.rip, 0, kOpcodeTrap};
   }
   const ZydisDecodedInstruction& instruction = decoded->instruction;
+  if (instruction.meta.branch_type == ZYDIS_BRANCH_TYPE_FAR) {
+    return branch_far(registers, *decoded);
+  }
   std::optional<CaughtSignal> fault;
   switch (instruction.mnemonic) {
     case ZYDIS_MNEMONIC_INT:
@@ -172,7 +210,7 @@ Range x87_site_in(const ZydisDecodedInstruction& instruction) {
 
 CaughtSignal page_fault(uint64_t address, PageAccess access) {
   constexpr uint64_t kByStore = 0x02, kByUser = 0x04, kByFetch = 0x10;
-  if (static_cast<int64_t>(address << 16) >> 16 != static_cast<int64_t>(address)) {
+  if (!is_canonical(address)) {
     return protection_fault();
   }
   const uint64_t cause = access == PageAccess::kFetch ? kByFetch : access == PageAccess::kStore ? kByStore : 0;

@@ -25,4 +25,8 @@ Range x87_site_in(const ZydisDecodedInstruction& instruction);
 CaughtSignal page_fault(uint64_t address, PageAccess access);
 CaughtSignal protection_fault(uint64_t error = 0);
 
+inline bool is_canonical(uint64_t address) {
+  return static_cast<int64_t>(address << 16) >> 16 == static_cast<int64_t>(address);
+}
+
 }  // namespace simclock::machine::translation

@@ -111,7 +111,7 @@ void Emitter::add_inlined_return(const TranslatedBlock& block, const GuestInstru
     {
       const Elsewhere cold(translations_.cold_end);
       a.mov(at(meter.left_frame), block.frame);
-      a.mov(at(meter.last_return), lane_->origins.back().code);
+      a.mov(at(meter.last_branch), lane_->origins.back().code);
       a.jump(translations_.routines.look_up_or_stop);
     }
     CodeAddress way = 0;
@@ -201,6 +201,8 @@ void Emitter::load_pointer(const TranslatedBlock& block, const GuestInstruction&
   if (into != kR10) {
     a.mov(r10, rcx);
   }
+  note_origin({.offset = static_cast<int32_t>(offset_of(branch.address)), .pending = block.pending});
+  a.mov(at(meter.last_branch), lane_->origins.back().code);
 }
 
 void Emitter::add_stopping_lookup(Mode mode) {
@@ -279,7 +281,7 @@ void Emitter::add_return(const TranslatedBlock& block, const GuestInstruction& i
                .pending = block.pending - pending,
                .pops = true});
   a.pop(r10);
-  a.mov(at(meter.last_return), lane_->origins.back().code);
+  a.mov(at(meter.last_branch), lane_->origins.back().code);
   if (block.mode != Mode::kLinked || popped != 0) {
     a.push(r10);  // A stack that cannot be written faults in every mode alike.
     a.lea(rsp, x86::ptr(rsp, popped + 8));
