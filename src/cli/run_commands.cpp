@@ -200,7 +200,7 @@ void run(const RunOptions& options, const CLI::App& command) {
       };
     }
     cluster::Summary summary = start_run(invocation, id, scenario, settings, options.hosts.hosts);
-    options.state.conclude(summary, out);
+    deliver_state(summary, out);
     return summary;
   });
 }
@@ -304,6 +304,7 @@ void add_resume(CLI::App& app) {
              if (before && before->status == "completed") {
                require_results_of_completed_run(invocation.results);
              }
+             deliver_state(summary, invocation.results);
              return summary;
            });
   });

@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <utility>
 
 #include "base/error.h"
 #include "base/folders.h"
 #include "cluster/coordinator/outline.h"
 #include "cluster/coordinator/warm_up.h"
+#include "cluster/results/results_folder.h"
 #include "records/format/interval.h"
 
 namespace simclock::cli {
@@ -59,15 +61,17 @@ void StateOptions::prepare(scenario::Scenario& scenario, const fs::path& results
 void StateOptions::apply(cluster::Invocation& invocation) const {
   invocation.insists_on_warm_up = !from_.empty();
   invocation.warm_up = from_.empty() ? warm_up_ : from_;
+  if (!save_.empty() && are_apart(save_, invocation.results)) {
+    invocation.state_folder = fs::absolute(save_);
+  }
 }
 
-void StateOptions::conclude(const cluster::Summary& summary, const fs::path& results) const {
-  if (!save_.empty() && summary.status == "completed") {
-    throw std::runtime_error(
-        fmt::format("the run ended at {:g} s, before --until, so no state is saved", summary.virtual_seconds));
-  }
-  if (!save_.empty() && summary.holds_state && are_apart(save_, results)) {
-    cluster::link_warm_up(results, save_);
+void deliver_state(cluster::Summary summary, const fs::path& results) {
+  if (summary.holds_state && !summary.state_folder.empty()) {
+    cluster::ResultsFolder folder(results);
+    folder.lock();
+    cluster::link_warm_up(results, std::exchange(summary.state_folder, {}));
+    folder.write(summary);
   }
 }
 

@@ -21,14 +21,14 @@ class StateOptions {
   [[nodiscard]] Instant stop_at() const;
   void apply(cluster::Invocation& invocation) const;
 
-  // Once the run has stopped. Throws std::runtime_error if it completed before it could save its state.
-  void conclude(const cluster::Summary& summary, const std::filesystem::path& results) const;
-
  private:
   Duration until_{};
   std::filesystem::path save_;
   std::filesystem::path from_;
   std::filesystem::path warm_up_;  // As `from_`, but a study has chosen it, and may have been wrong.
 };
+
+// Once a run holds its state, this puts that where --save said, if that is another folder.
+void deliver_state(cluster::Summary summary, const std::filesystem::path& results);
 
 }  // namespace simclock::cli

@@ -90,7 +90,9 @@ Summary start_in(ResultsFolder& folder, const Invocation& invocation, const std:
                         .value_or(WarmStart{founding_history(setup.hosts)});
   RecordGatherer gatherer(folder.path(), scenario, with_library_names(invocation.other_runs, setup));
   return coordinate(invocation, folder, site, SetupFile(std::move(setup), site.address_book()), plan_source, gatherer,
-                    {.run = id, .cluster_file = cluster_file.empty() ? "" : fs::absolute(cluster_file)},
+                    {.run = id,
+                     .state_folder = invocation.state_folder,
+                     .cluster_file = cluster_file.empty() ? "" : fs::absolute(cluster_file)},
                     {.contacts = std::move(contacts),
                      .seed = std::move(start.history),
                      .is_new_run = true,

@@ -20,8 +20,9 @@ struct Invocation {
   RunObserver observer;
   std::function<int()> interrupts;  // How often the user has asked to stop.
   WallTime began;
-  std::filesystem::path warm_up;    // If not empty, a new run goes on from that saved state if it can.
-  bool insists_on_warm_up = false;  // The user has named it, so it must be of the same experiment.
+  std::filesystem::path warm_up;       // If not empty, a new run goes on from that saved state if it can.
+  bool insists_on_warm_up = false;     // The user has named it, so it must be of the same experiment.
+  std::filesystem::path state_folder;  // For a new run's summary.
   // Sees what a new run is to be made of, before any host does. It may throw InputError.
   std::function<void(const Setup&)> approve = [](const Setup&) {};
   OtherRuns other_runs;              // Of its study.

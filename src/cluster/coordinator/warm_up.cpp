@@ -304,7 +304,12 @@ std::optional<WarmStart> adopt_warm_up(const Invocation& invocation, const fs::p
 void link_warm_up(const fs::path& state, const fs::path& folder) {
   ResultsFolder copy(folder);
   copy.lock();
-  const Summary summary = ResultsFolder(state).summary().value();
+  Summary summary = ResultsFolder(state).summary().value();
+  summary.state_folder.clear();
+  if (const auto other = copy.summary(); other && other->run != summary.run) {
+    throw std::runtime_error(
+        fmt::format("{} now holds another run, so the state is only in {}", folder.string(), state.string()));
+  }
   for (HostId host = 0; summary.cluster_file.empty() && host < summary.hosts; ++host) {
     const fs::path from = host_folder(state, host, summary.run);
     const fs::path to = host_folder(copy.path(), host, summary.run);
@@ -312,7 +317,7 @@ void link_warm_up(const fs::path& state, const fs::path& folder) {
     FileStore(to).adopt(from);
     for (const fs::directory_entry& entry : fs::directory_iterator(from)) {
       if (entry.is_regular_file()) {
-        fs::copy_file(entry, to / entry.path().filename());
+        fs::copy_file(entry, to / entry.path().filename(), fs::copy_options::overwrite_existing);
       }
     }
   }

@@ -83,7 +83,7 @@ SIMCLOCK_JSON_KEYS(Summary, run, status, reason, digest, virtual_seconds, wall_s
                    hosts, packets, lateness_ns, tcp, messages_between_hosts, saved_until_ns, copies,
                    machines_with_copies, recoveries, warnings, metrics, events, corrupted, missed_events,
                    events_after_end, ended, duration_ns, checkpoint_ns, epoch, build, cluster_file, detached,
-                   coordinator, verdict, checks, holds_state)
+                   coordinator, verdict, checks, holds_state, state_folder)
 SIMCLOCK_JSON_KEYS(HostEntry, name, address, data_dir, guests, workers, state, pid, rack, added)
 SIMCLOCK_JSON_KEYS(WallTimeUse, by_cause, by_guest)
 SIMCLOCK_JSON_KEYS(ProgressLine, wall_seconds, virtual_ns, saved_until_ns, packets, checkpoint_ns, epoch, activity,
@@ -106,6 +106,9 @@ std::string to_json_text(const Document& document, int indent) {
   if constexpr (std::is_same_v<Document, Summary>) {
     if (document.missed_events < 0) {
       json.erase("missed_events");
+    }
+    if (document.state_folder.empty()) {
+      json.erase("state_folder");
     }
     if (!document.holds_state) {
       json.erase("holds_state");

@@ -99,6 +99,7 @@ struct Summary {
   int64_t missed_events = -1;     // Left out until they have been counted.
   uint64_t events_after_end = 0;  // Those of them that were still to come.
   bool ended = false;             // The experiment reached its end, so there is nothing to resume.
+  std::string state_folder;       // Where --save wants the state, until it is there. Else left out.
   bool holds_state = false;       // It has stopped where --until said, for other runs to go on from. Else left out.
   int64_t duration_ns = 0;
   int64_t checkpoint_ns = 0;

@@ -125,3 +125,10 @@ def test_a_key_inside_a_varied_key_may_vary(simclock):
         "run", file, "--vary=events=[{at: 1s, kill: db}],[{at: 1s, pause: db}]", "--vary=events.0.for=1s,2s", out="s"
     )
     assert (simclock.folder / "s/runs.csv").read_text().count(",completed,") == 4
+
+
+def test_a_resumed_save_makes_its_folder(simclock):
+    run = interrupted_save(simclock, "3s")
+    simclock("resume", run.dir)
+    later = simclock.run({"duration": "9s", "guests": {"c": shell("sleep 4")}}, **{"from": "state"})
+    assert "time 0" not in later.said and "state_folder" not in run.summary
