@@ -91,6 +91,24 @@ class BookedLane final : public StudyLane {
     return !is_whole();
   }
 
+  bool has_stranded(const fs::path& results) override try {
+    const cluster::ResultsFolder folder(results);
+    const std::optional<cluster::Summary> summary = folder.summary();
+    if (!summary || summary->status != "failed" || summary->ended) {
+      return false;
+    }
+    book();
+    const std::vector<cluster::HostEntry> own = folder.hosts();
+    const auto is_lost = [&](const cluster::HostEntry& host) {
+      const auto place = std::ranges::find(addresses_, host.address, &scenario::HostAddress::text);
+      return host.state != "drained" && place != addresses_.end() && !hosts_[place - addresses_.begin()].is_up;
+    };
+    return std::ranges::count(own, "drained", &cluster::HostEntry::state) > 0 && std::ranges::any_of(own, is_lost) &&
+           hosts_.count_up() >= own.size();
+  } catch (const std::runtime_error&) {
+    return false;  // The table says what is wrong with its folder.
+  }
+
  private:
   StudyHosts& hosts_;
   std::vector<scenario::HostAddress> addresses_;

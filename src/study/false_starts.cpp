@@ -41,6 +41,8 @@ bool may_hold_records(const fs::path& results) try {
   return true;
 }
 
+}  // namespace
+
 void set_aside(const fs::path& results) {
   fs::path aside;
   for (size_t number = 1; aside.empty() || fs::exists(fs::symlink_status(aside)); ++number) {
@@ -53,8 +55,6 @@ void set_aside(const fs::path& results) {
   fmt::print(stderr, "simclock: {} cannot be resumed, so it begins again. What it held is in {}\n", results.string(),
              aside.string());
 }
-
-}  // namespace
 
 void clear_false_start(const fs::path& results, bool is_warm_up) {
   // It must judge the very folder that it clears.

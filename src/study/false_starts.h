@@ -9,4 +9,7 @@ namespace simclock::study {
 // Nothing of a warm-up is set aside.
 void clear_false_start(const std::filesystem::path& results, bool is_warm_up = false);
 
+// Frees a run's folder for a new start, and keeps what it held.
+void set_aside(const std::filesystem::path& results);
+
 }  // namespace simclock::study

@@ -21,6 +21,8 @@ class StudyLane {
   // Whether a run that was refused with these words, after so many earlier refusals, may fare better if it is tried
   // again.
   virtual bool is_worth_another_try(std::string_view refusal, size_t earlier_refusals) = 0;
+  // Whether its run has broken off for want of a host that a drain took from it, although the study has others.
+  virtual bool has_stranded(const std::filesystem::path& /*results*/) { return false; }
 
   std::optional<cpu_set_t> cpus;       // Of this machine.
   std::vector<std::string> arguments;  // For a new run.

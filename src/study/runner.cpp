@@ -372,6 +372,11 @@ class StudyRunner {
       waiting_.push_front(&point);
       return true;
     }
+    if (!was_refused && !is_stopping_ && launch.lane->has_stranded(results_of(point))) {
+      set_aside(results_of(point));
+      waiting_.push_front(&point);
+      return true;
+    }
     if (SharedPast* past = past_of(&point); past != nullptr && !is_stopping_ && --past->runs_left == 0) {
       remove_warm_up(past->results);
     } else if (past != nullptr && past->state == SharedPast::State::kUntimed &&
