@@ -50,3 +50,10 @@ def test_a_vms_handler_is_told_which_unit_trapped_when_both_have_flags(simclock,
     program = compile_c(simclock, source.replace("LAST", last), "-no-pie")
     check_natively([simclock.folder / program], trap)
     assert output_of(simclock, {"kind": "vm", "run": program}) == trap
+
+
+def test_a_loop_of_iretq_lets_time_pass(simclock):
+    program = compile_c(simclock, c_source("machine/loop_iretq_stopped_alarm.c"))
+    simclock.run(
+        {"duration": "1s", "guests": {"box": {"kind": "vm", "cpu": "modelled", "run": program}}}, stuck_timeout="1h"
+    )

@@ -108,6 +108,7 @@ Timing timing_by_name(const ZydisDecodedInstruction& instruction, const ZydisDec
       return kMicrocoded;
     case ZYDIS_MNEMONIC_PAUSE:
     case ZYDIS_MNEMONIC_CPUID:
+    case ZYDIS_MNEMONIC_IRETQ:
     case ZYDIS_MNEMONIC_FXSAVE:
     case ZYDIS_MNEMONIC_FXSAVE64:
     case ZYDIS_MNEMONIC_FXRSTOR:

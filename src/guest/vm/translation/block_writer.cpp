@@ -447,6 +447,7 @@ class Batch {
     if (machine::translation::is_absent(decoded.instruction)) {
       a.ud2();
     } else if (decoded.instruction.mnemonic == ZYDIS_MNEMONIC_IRETQ) {
+      a.note(instruction.address, 0);  // The kernel carries it out, so it stays paid for. It may be a whole loop.
       a.hlt();
     } else if (decoded.instruction.meta.branch_type == ZYDIS_BRANCH_TYPE_FAR) {
       a.trap(SIMCLOCK_SITE_FAR, instruction.address);
