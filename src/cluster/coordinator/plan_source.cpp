@@ -134,8 +134,7 @@ bool PlanSource::can_make_room_for_checkpoints(const Situation& situation, const
 bool PlanSource::is_filling_unevenly(const Situation& situation, const engine::Plan& present) const {
   const engine::PlanRequest afresh = request(situation);
   const double fill = engine::Room(afresh, present.workers).checkpoint_fill();
-  return fill > engine::kComfortableFill && fill <= engine::kFullHost &&
-         can_make_room_for_checkpoints(situation, present);
+  return fill > engine::kComfortableFill && fill < 1 && can_make_room_for_checkpoints(situation, present);
 }
 
 // Commands that start together choose the same hosts. Each host goes to the one that books it first, and the others

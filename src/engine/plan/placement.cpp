@@ -25,6 +25,15 @@ constexpr double kUnevenLoad = 1.25;
 using Seating = std::vector<uint32_t>;
 constexpr uint32_t kFree = ~uint32_t{0};
 
+// Guests move by a checkpoint, so no speed is worth a disk that will soon have no room for one.
+void keep_room_for_checkpoints(std::vector<GuestPlacement>& placements) {
+  constexpr double kTightFill = 0.7;
+  const double least = std::ranges::min_element(placements, {}, &GuestPlacement::checkpoint_fill)->checkpoint_fill;
+  std::erase_if(placements, [&](const GuestPlacement& placement) {
+    return least <= kFullHost && placement.checkpoint_fill > std::max(kTightFill, least * kAboutAsFull);
+  });
+}
+
 class GuestPlacer {
  public:
   GuestPlacer(const scenario::Scenario& scenario, const network::GuestOrder& order, const Workload& workload,
@@ -60,6 +69,7 @@ class GuestPlacer {
           placement.fill <= kFullHost && placement.slowdown * kWorthATightFit < least_slowdown;
       return placement.fill > limit && !is_worth_the_risk;
     });
+    keep_room_for_checkpoints(placements);
     std::ranges::stable_sort(placements, {}, &GuestPlacement::rating);
     return placements;
   }
@@ -135,6 +145,7 @@ class GuestPlacer {
     if (!request_.guest_sizes.empty() || !request_.packs.empty()) {
       const Room room(request_, placement.workers);
       placement.fill = room.fill();
+      placement.checkpoint_fill = room.checkpoint_fill();
       placement.surcharge = room.surcharge();
     }
     return placement;

@@ -34,6 +34,7 @@ struct GuestPlacement {
   Duration host_round_trip{};
   double slowdown = 0;  // If the ports divide as well as the guests do.
   double fill = 0;
+  double checkpoint_fill = 0;
   double surcharge = 1;  // As for Room.
 
   [[nodiscard]] double rating_at(double its_slowdown) const {
