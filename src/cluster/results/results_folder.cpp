@@ -280,7 +280,10 @@ void ResultsFolder::write(Summary summary) const {
 }
 
 void ResultsFolder::write(const std::vector<HostEntry>& hosts) const {
-  replace_file(path() / kHosts, as_view(to_json_text(hosts)));
+  const std::string text = to_json_text(hosts);
+  // No cluster file need list an added host, so this may be the only way to the run.
+  std::ranges::any_of(hosts, &HostEntry::added) ? write_file_durably(path() / kHosts, as_view(text))
+                                                : replace_file(path() / kHosts, as_view(text));
 }
 
 void ResultsFolder::write(const Usage& usage) const { replace_file(path() / kUsage, as_view(to_json_text(usage))); }
