@@ -161,9 +161,15 @@ def test_resume_takes_its_spares_from_its_own_cluster_file(simclock, make_rig, h
     with checkpointed(rig, cluster=rig.cluster_file([0, 1], spares=[2])) as run:
         run.process.kill()
         run.wait(status=None)
-    run = rig.resume(run.dir, cluster=rig.cluster_file(hosts, spares))
+    with simclock.held_at(2.1):
+        run = rig.resume(run.dir, cluster=rig.cluster_file(hosts, spares))
+        wait_for(lambda: any(line["saved_until_ns"] > 2e9 for line in run.progress), "the run to go on")
+        assert [host["guests"] > 0 for host in run.hosts] == has_guests
     check_result(simclock, run)
-    assert [host["guests"] > 0 for host in run.hosts] == has_guests
+    # On a crowded machine guests rightly leave a slow host, but never for an idle spare.
+    has_moved = "promises to be faster" in run.said
+    for host, is_used in zip(run.hosts, has_guests, strict=True):
+        assert (host["guests"] > 0) == is_used or (is_used and has_moved)
 
 
 @pytest.fixture
