@@ -38,7 +38,8 @@ class Audit {
   [[nodiscard]] Instant saved_until() const { return saved_until_; }            // The most that was announced.
   [[nodiscard]] const cluster::History& proposal() const { return proposal_; }  // The newest.
 
-  bool may_fork = false;  // Enough disks are rolled back for the run to forget what it has committed.
+  bool follows_hosts = true;  // It knows their folders only under the first id of the run.
+  bool may_fork = false;      // Enough disks are rolled back for the run to forget what it has committed.
 
  private:
   void on_proposed(const cluster::Ledger& ledger);

@@ -148,7 +148,9 @@ Command& Schedule::collect(Machine* machine) {
 
 void Schedule::on_sent(const Order& order) {
   ++counts_[type_of(order)];
-  audit.on_sent(order);
+  if (audit.follows_hosts) {
+    audit.on_sent(order);
+  }
   on_order(order);
   world.scheduler.wake(this);
 }
@@ -162,7 +164,9 @@ void Schedule::on_sent(const Notice& notice) {
   ++counts_[type_of(notice)];
   if (!std::holds_alternative<Heartbeat>(notice.body)) {
     narrate([&] { return "sends " + describe(notice); });
-    audit.on_sent(notice);
+    if (audit.follows_hosts) {
+      audit.on_sent(notice);
+    }
     on_notice(notice);
     world.scheduler.wake(this);
   }

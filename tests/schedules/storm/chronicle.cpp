@@ -116,6 +116,9 @@ void Chronicle::on_proposed(const Ledger& ledger) {
     copies_promised = std::max<size_t>(copies, 2);
     racks_promised = racks_at_hand;
     check_copies(ledger);
+    if (count_racks(voters()) == 1) {
+      in_one_rack_.insert(&world().scheduler.process());
+    }
   }
   if (schedule_.audit.may_fork) {
     return;

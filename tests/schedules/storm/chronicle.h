@@ -17,6 +17,7 @@ class Chronicle {
   [[nodiscard]] Instant saved_until() const { return std::max(saved_until_, schedule_.audit.saved_until()); }
   [[nodiscard]] bool has_end() const { return schedule_.ledger().outcome.has_value(); }
   [[nodiscard]] bool has_proposed(const Process& process) const { return proposers_.contains(&process); }
+  [[nodiscard]] bool has_saved_in_one_rack(const Process& process) const { return in_one_rack_.contains(&process); }
   // Of the newest proposal.
   [[nodiscard]] Hosts members() const;
   [[nodiscard]] Hosts voters() const;
@@ -54,6 +55,7 @@ class Chronicle {
   std::set<uint64_t> drained_disks_;
   std::map<Epoch, uint32_t> copies_by_epoch_;
   std::set<const Process*> proposers_;
+  std::set<const Process*> in_one_rack_;
   Ledger last_;
   Ledger stopped_;
   Instant saved_until_;

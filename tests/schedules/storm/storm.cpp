@@ -46,6 +46,8 @@ void Storm::draw_cluster() {
       chronicle_.racks[host] = fmt::format("r{}", random_.below(racks));
     }
   }
+  has_a_spare_ = random_.chance(0.15);
+  schedule_.settings.spares.assign(has_a_spare_ ? 1 : 0, hosts_.size() - 1);
   home_ = &world_.add_machine("home");
   write_cluster_file();
   stays_at_home_ = random_.chance(0.3);
@@ -57,31 +59,15 @@ void Storm::draw_cluster() {
 
 // Each seed has only some kinds, so that those meet each other often.
 void Storm::draw_deeds() {
-  constexpr std::array kAll{&Storm::strike_host,
-                            &Storm::strike_host,
-                            &Storm::crash_host,
-                            &Storm::crash_host,
-                            &Storm::strike_rack,
-                            &Storm::split_hosts,
-                            &Storm::black_out,
-                            &Storm::fail_syncs,
-                            &Storm::slow_disk,
-                            &Storm::harm_disk,
-                            &Storm::roll_back,
-                            &Storm::strike_command,
-                            &Storm::strike_results_disk,
-                            &Storm::change_addresses,
-                            &Storm::resume,
-                            &Storm::resume_in_vain,
-                            &Storm::interrupt,
-                            &Storm::attach,
-                            &Storm::stop,
-                            &Storm::collect,
-                            &Storm::add,
-                            &Storm::drain,
-                            &Storm::drain,
-                            &Storm::terminate,
-                            &Storm::terminate};
+  constexpr std::array kAll{
+      &Storm::strike_host,      &Storm::strike_host, &Storm::crash_host,     &Storm::crash_host,
+      &Storm::cut_hosts,        &Storm::hang_host,   &Storm::kill_workers,   &Storm::strike_rack,
+      &Storm::split_hosts,      &Storm::black_out,   &Storm::fail_syncs,     &Storm::slow_disk,
+      &Storm::harm_disk,        &Storm::roll_back,   &Storm::strike_command, &Storm::strike_results_disk,
+      &Storm::change_addresses, &Storm::resume,      &Storm::resume_in_vain, &Storm::interrupt,
+      &Storm::attach,           &Storm::stop,        &Storm::collect,        &Storm::add,
+      &Storm::replace_hosts,    &Storm::drain,       &Storm::drain,          &Storm::terminate,
+      &Storm::terminate};
   for (uint64_t left = 2 + random_.below(random_.chance(0.7) ? 4 : 20); left > 0; --left) {
     deeds_.push_back(any_of(kAll));
   }
@@ -101,7 +87,7 @@ bool Storm::blow() {
     ++disturbances_;
     may_be_halted_ = true;
   }
-  for (uint64_t left = 1 + random_.below(3); left > 0 && !is_lost_ && !has_failed(); --left) {
+  for (uint64_t left = 1 + random_.below(random_.chance(0.8) ? 3 : 6); left > 0 && !is_lost_ && !has_failed(); --left) {
     if (left == 1 && random_.chance(0.25)) {
       hurry_to_the_end();
     }
@@ -151,6 +137,8 @@ void Storm::lull() {
     if (random_.chance(0.4)) {
       return;
     }
+  } else if (random_.chance(0.3)) {
+    await_errands();
   }
   mend();
   keep_going();
@@ -351,6 +339,9 @@ bool Storm::conclude() {
   }
   if (!has_failed()) {
     perhaps_try_collecting(is_lost_ || audit_.may_fork ? 1 : 0.3);
+  }
+  if (is_lost_ && !has_failed()) {
+    go_on_as_new_run();
   }
   return !is_lost_;
 }

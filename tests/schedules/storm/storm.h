@@ -11,7 +11,7 @@ class Storm {
  public:
   Storm();
 
-  // Returns whether the run has completed. If not, it has named a loss that is beyond the promises.
+  // Returns whether the run has completed under its own id, which only a loss beyond the promises may prevent.
   bool blow();
 
  private:
@@ -59,6 +59,10 @@ class Storm {
   bool may_harm(HostId host);
   void strike_host();
   void crash_host();
+  void cut_off(const Hosts& side, Duration lasting);
+  void cut_hosts();
+  void hang_host();
+  void kill_workers();
   void strike_rack();
   void split_hosts();
   void black_out();
@@ -89,10 +93,14 @@ class Storm {
   void attach();
   void stop();
   void collect();
-  Command& collect_all(bool must_succeed);
+  Command& collect_at(Machine* desk, bool must_succeed);
   void add();
   void add_host(HostId host);
+  HostId buy_host(HostId like);
   void drain();
+  void drain_host(HostId host);
+  void replace_hosts();
+  void go_on_as_new_run();
   void ask(const HostRequest& request, HostId host, std::function<void(const Summary&)> judge);
   void terminate();
   void on_exit(HostId host, bool with_0);
@@ -122,7 +130,8 @@ class Storm {
 
   // What the operator has and knows.
   std::map<HostId, Role> roles_;
-  Hosts listed_;  // In its cluster file.
+  Hosts listed_;              // In its cluster file.
+  bool has_a_spare_ = false;  // The last of those.
   uint32_t copies_ = 2;
   Machine* home_ = nullptr;     // Has the first results folder.
   bool stays_at_home_ = false;  // It then never edits its cluster file's hosts, and relies on that folder.

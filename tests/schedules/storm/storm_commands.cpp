@@ -60,6 +60,7 @@ std::string Storm::cluster_file_for(const Hosts& hosts) const {
   std::string file = fmt::format("key_file: key\ncopies: {}\nhosts:\n", std::clamp<size_t>(hosts.size(), 2, copies_));
   for (const HostId host : hosts) {
     const auto rack = chronicle_.racks.find(host);
+    file += has_a_spare_ && host == *hosts.rbegin() && hosts.size() > 1 ? "spares:\n" : "";
     file += fmt::format("  - {{address: '{}:7400'{}}}\n", hosts_[host]->name,
                         rack == chronicle_.racks.end() ? "" : ", rack: " + rack->second);
   }
@@ -75,8 +76,9 @@ void Storm::write_cluster_file() {
 
 // A folder serves one such command at a time.
 Machine* Storm::pick_desk() {
-  const bool is_free = std::ranges::none_of(running({Verb::kCoordinate, Verb::kDetach, Verb::kAttach, Verb::kRefused}),
-                                            [this](const Command* command) { return &command->machine == home_; });
+  const bool is_free =
+      std::ranges::none_of(running({Verb::kCoordinate, Verb::kDetach, Verb::kAttach, Verb::kCollect, Verb::kRefused}),
+                           [this](const Command* command) { return &command->machine == home_; });
   return is_free && (stays_at_home_ || random_.chance(0.5)) ? home_ : nullptr;
 }
 
@@ -85,7 +87,7 @@ Command& Storm::give(Verb verb, Machine* desk, Schedule::Body body, std::functio
   // The first folder learns of new hosts only from the commands that are given there.
   stays_at_home_ &= desk == home_ || (verb != Verb::kCoordinate && verb != Verb::kDetach);
   write_cluster_file();
-  if (verb == Verb::kCollect || (stays_at_home_ && desk != home_)) {
+  if (stays_at_home_ && desk != home_) {
     schedule_.cluster_file = cluster_file_for(hosts_that_are_not({}));
   }
   Command& command = schedule_.start_command(
@@ -102,6 +104,7 @@ Command& Storm::give(Verb verb, Machine* desk, Schedule::Body body, std::functio
   });
   command.on_end = [&command, judge = std::move(judge)] {
     if (command.summary.status == "completed") {
+      EXPECT_FALSE(command.summary.detached);
       command.machine.disk.shows_only_synced = true;
       Audit::check_results(command.machine, command.summary);
       command.machine.disk.shows_only_synced = false;
@@ -116,6 +119,9 @@ Command& Storm::coordinate(bool detaches, Machine* desk, const Schedule::Body& b
     return detaches ? detach_run(invocation, body) : body(invocation);
   };
   const auto judge = [this, term = chronicle_.ledger_on_disks().custody.term](const Summary& summary) {
+    if (summary.ended && chronicle_.has_saved_in_one_rack(world_.scheduler.process())) {
+      EXPECT_THAT(summary.warnings, testing::Contains(testing::HasSubstr("all copies may be lost together")));
+    }
     if (summary.detached && !audit_.may_fork && !harmed_) {
       EXPECT_TRUE(chronicle_.has_proposed(world_.scheduler.process())) << "`--detach` has reached no host";
       EXPECT_GE(chronicle_.ledger_on_disks().custody.term, std::max<uint64_t>(term, 1)) << "it is not detached";
@@ -146,6 +152,18 @@ void Storm::resume() {
   };
 }
 
+// The run has lost its majority, or both copies of a checkpoint's piece.
+void Storm::go_on_as_new_run() {
+  audit_.follows_hosts = false;
+  audit_.may_fork = true;
+  schedule_.on_order = [](const Order&) {};
+  const auto body = [](const Invocation& invocation) {
+    return resume_run(invocation, {.run = kRun, .as_new_run = true});
+  };
+  const Summary& summary = schedule_.finish(give(Verb::kCoordinate, nullptr, body, [](const Summary&) {}));
+  EXPECT_TRUE(summary.status == "completed") << "`--as-new-run` fails: " << summary.reason;
+}
+
 // It has a bad flag, or reaches too few hosts.
 void Storm::resume_in_vain() {
   const bool is_cut_off = disturbances_ == 0 && whole_.size() > 2 && random_.chance(0.5);
@@ -154,18 +172,19 @@ void Storm::resume_in_vain() {
     const auto resume = [&](const Invocation& given) { return resume_run(given, {.run = kRun, .adjust = refuse}); };
     return detaches ? detach_run(invocation, resume) : resume(invocation);
   };
-  Command& command = give(Verb::kRefused, is_cut_off ? nullptr : pick_desk(), body, [this](const Summary& summary) {
+  Command& command = give(Verb::kRefused, pick_desk(), body, [this](const Summary& summary) {
     EXPECT_TRUE(summary.status == "error" || summary.status == "failed" || summary.ended) << summary.status;
     EXPECT_FALSE(summary.detached && summary.status != "error");
     EXPECT_FALSE(chronicle_.has_proposed(world_.scheduler.process()));
   });
   if (is_cut_off) {
-    const Machine* reached = hosts_[pick_host()];
+    const Machine* reached = random_.chance(0.5) ? hosts_[pick_host()] : nullptr;
     for (Machine* host : hosts_) {
       host == reached ? void() : schedule_.cut(command.machine, *host);
     }
     // Drains could make that one host a majority.
     schedule_.finish(command);
+    world_.network.cut_until.clear();
   }
 }
 
@@ -212,11 +231,16 @@ void Storm::stop() {
   });
 }
 
-void Storm::collect() { collect_all(false); }
+void Storm::collect() {
+  Command& command = collect_at(pick_desk(), false);
+  if (&command.machine != home_ && random_.chance(0.5)) {
+    schedule_.cut(command.machine, *hosts_[pick_host()], schedule_.up_to(2s));
+  }
+}
 
-Command& Storm::collect_all(bool must_succeed) {
+Command& Storm::collect_at(Machine* desk, bool must_succeed) {
   const auto body = [](const Invocation& invocation) { return collect_run(invocation, kRun); };
-  return give(Verb::kCollect, nullptr, body, [=, this, saved = chronicle_.saved_until()](const Summary& summary) {
+  return give(Verb::kCollect, desk, body, [=, this, saved = chronicle_.saved_until()](const Summary& summary) {
     if (saved == kStart || (!must_succeed && (!is_bearable() || struck_desks_.contains(&world_.machine())))) {
       return;
     }
@@ -224,19 +248,43 @@ Command& Storm::collect_all(bool must_succeed) {
     EXPECT_GE(ResultsFolder(kResults).summary().value_or(Summary{}).saved_until_ns, to_ns(saved))
         << "`collect` lacks what was saved: " << summary.reason;
     if (!audit_.may_fork && !(harmed_ && !is_bearable())) {
-      EXPECT_THAT(summary.status, testing::AnyOf("completed", "interrupted")) << "`collect` says: " << summary.reason;
+      // A folder keeps the reason why its last coordinator failed.
+      EXPECT_TRUE(summary.status != "error" && !summary.reason.starts_with("records were saved"))
+          << "`collect` says: " << summary.reason;
     }
   });
+}
+
+HostId Storm::buy_host(HostId like) {
+  const HostId host = schedule_.add_host();
+  roles_[host] = Role::kInDoubt;
+  if (chronicle_.racks.contains(like)) {
+    chronicle_.racks[host] = chronicle_.racks[like];
+  }
+  return host;
+}
+
+// One at a time, and in a small cluster perhaps all.
+void Storm::replace_hosts() {
+  for (const HostId old : hosts_that_are(Role::kMember)) {
+    if (hosts_.size() >= kMostHosts || random_.chance(hosts_.size() > 5 ? 0.5 : 0.1)) {
+      return;
+    }
+    add_host(buy_host(old));
+    schedule_.run_until([this] { return running({Verb::kAdd}).empty(); }, 2s);
+    drain_host(old);
+    if (!schedule_.run_until([this] { return running({Verb::kDrain}).empty(); }, 3s)) {
+      return;
+    }
+  }
 }
 
 void Storm::add() {
   HostId host = pick_host();
   if (roles_[host] == Role::kMember && hosts_.size() < kMostHosts && random_.chance(0.8)) {
-    const HostId like = host;
-    host = last_picked_ = schedule_.add_host();
-    roles_[host] = Role::kInDoubt;
-    if (chronicle_.racks.contains(like)) {
-      chronicle_.racks[host] = chronicle_.racks[like];
+    host = last_picked_ = buy_host(host);
+    if (random_.chance(0.15)) {
+      cut_off({host}, 1h);
     }
   }
   if (!is_being_changed(host)) {
@@ -270,8 +318,9 @@ void Storm::add_host(HostId host) {
   });
 }
 
-void Storm::drain() {
-  const HostId host = pick_host();
+void Storm::drain() { drain_host(pick_host()); }
+
+void Storm::drain_host(HostId host) {
   if (is_being_changed(host)) {
     return;
   }

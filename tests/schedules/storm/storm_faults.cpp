@@ -11,7 +11,7 @@ HostId Storm::pick_host() {
   const auto coordinator = std::ranges::find(hosts_, chronicle_.coordinator);
   if (coordinator != hosts_.end() && random_.chance(0.25)) {
     last_picked_ = coordinator - hosts_.begin();
-  } else if (random_.chance(0.7)) {
+  } else if (random_.chance(0.55)) {
     last_picked_ = schedule_.any_host();
   }
   return last_picked_;
@@ -37,9 +37,6 @@ void Storm::strike_host() {
   const HostId host = pick_host();
   const Fault fault = schedule_.any_fault_before(kFirstLossOfData);
   trouble(host);
-  if (fault == Fault::kCutFromOnePeer) {
-    trouble((host + 1) % hosts_.size());
-  }
   chronicle_.may_lack_room |= fault == Fault::kDiskFull || fault == Fault::kCheckpointsDoNotFit;
   schedule_.inflict(fault, host);
 }
@@ -48,6 +45,41 @@ void Storm::crash_host() {
   const HostId host = pick_host();
   trouble(host);
   schedule_.inflict(any_of(std::array{Fault::kCrash, Fault::kRestart, Fault::kPause}), host);
+}
+
+void Storm::cut_off(const Hosts& side, Duration lasting) {
+  for (const HostId host : side) {
+    trouble(host);
+    for (HostId other = 0; other < hosts_.size(); ++other) {
+      side.contains(other) ? void() : schedule_.cut(*hosts_[host], *hosts_[other], lasting);
+    }
+  }
+}
+
+void Storm::cut_hosts() {
+  const HostId host = pick_host();
+  trouble(host);
+  schedule_.inflict(random_.chance(0.5) ? Fault::kCutFromOnePeer : Fault::kCutFromAllPeers, host);
+}
+
+// For longer than any coordinator waits.
+void Storm::hang_host() {
+  const HostId host = pick_host();
+  trouble(host);
+  schedule_.pause(*schedule_.agents[host], random_.chance(0.5) ? 1h : 1s + schedule_.up_to(4s));
+}
+
+// Four deaths without progress fail a run.
+void Storm::kill_workers() {
+  for (uint64_t left = 1 + random_.below(4); left > 0; --left) {
+    const auto has_workers = [this](HostId host) { return schedule_.has_workers(host); };
+    Hosts runners = hosts_that_are_not({});
+    std::erase_if(runners, std::not_fn(has_workers));
+    const HostId host = runners.empty() ? pick_host() : any_of(runners);
+    trouble(host);
+    schedule_.inflict(Fault::kWorkerDies, host);
+    schedule_.run_until([&] { return left == 1 || !guests_.faults[hosts_[host]].breakdown; }, 1s);
+  }
 }
 
 void Storm::strike_rack() {
@@ -141,10 +173,15 @@ void Storm::roll_back() {
     audit_.may_fork |= other != host && vote.promised > Epoch{} &&
                        (vote.version().epoch < committed.epoch || !chronicle_.voters().contains(other));
   }
-  if (random_.chance(0.5)) {
-    schedule_.inflict(Fault::kCutFromAllPeers, host);
-  }
   schedule_.start_agent(host);
+  if (random_.chance(0.6)) {
+    Hosts backward = hosts_that_are_not(Role::kRetired);
+    std::erase_if(backward,
+                  [&, host = host](HostId each) { return each != host && chronicle_.voters().contains(each); });
+    cut_off(backward, 1s + schedule_.up_to(5s));
+    std::ranges::for_each(backward, [this](HostId each) { schedule_.start_agent(each); });
+    schedule_.run_up_to(5s);
+  }
 }
 
 void Storm::strike_command() {
@@ -181,7 +218,7 @@ void Storm::strike_results_disk() {
   }
 }
 
-// The cluster is switched off, and two hosts come back with each other's addresses, or one with a new one.
+// The cluster is switched off, and two hosts come back with each other's addresses, or some with new ones.
 void Storm::change_addresses() {
   const Hosts drained = hosts_that_are(Role::kDrained);
   const HostId one = pick_host();
@@ -193,7 +230,10 @@ void Storm::change_addresses() {
     world_.cut_power(*hosts_[host]);
   }
   narrate([&] { return fmt::format("{} and {} change addresses", hosts_[one]->name, hosts_[other]->name); });
-  one == other ? void(hosts_[one]->name += "x") : std::swap(hosts_[one]->name, hosts_[other]->name);
+  std::swap(hosts_[one]->name, hosts_[other]->name);
+  for (const double chance = one == other ? 0.7 : 0; Machine * host : hosts_) {
+    host->name += random_.chance(chance) ? "x" : "";
+  }
   stays_at_home_ = false;
   schedule_.start_agent(roles_[other] == Role::kDrained ? other : *hosts_that_are_not(Role::kRetired).begin());
   mend();
@@ -238,7 +278,7 @@ void Storm::perhaps_try_collecting(double chance) {
       }
     }
     schedule_.run_for(500ms);
-    schedule_.finish(collect_all(true));
+    schedule_.finish(collect_at(audit_.may_fork || random_.chance(0.7) ? nullptr : home_, true));
     narrate([] { return "the trial ends"; });
   };
   world_.scheduler.at_once([&] { if_all_lost_power(trial); });
