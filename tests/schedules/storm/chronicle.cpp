@@ -53,6 +53,18 @@ bool Chronicle::has_copies(size_t copies) const {
   });
 }
 
+void Chronicle::note_leaving(HostId host) {
+  const uint64_t disk = Audit::vote_of(*schedule_.hosts[host]).disk;
+  unreleased_.erase(host);
+  if (std::ranges::count(last_.electorates.back(), disk, &Electorate::value_type::second) > 0) {
+    unreleased_.insert(host);
+  }
+}
+
+void Chronicle::expect_released(HostId host) const {
+  EXPECT_TRUE(!unreleased_.contains(host) || schedule_.audit.may_fork) << host_name(host) << " is let go, and still votes";
+}
+
 void Chronicle::note_drained(HostId host) {
   for (const auto& [disk, its_host] : hosts_by_disk_) {
     if (its_host == host) {
@@ -68,6 +80,9 @@ void Chronicle::allow_back(HostId host) {
 void Chronicle::note_stopped(const Ledger& ledger) { stopped_ = ledger; }
 
 void Chronicle::on_sent(const Notice& notice) {
+  if (const auto* trouble = std::get_if<Trouble>(&notice.body)) {
+    deaths_of_workers += trouble->kind == Trouble::Kind::kWorker ? 1 : 0;
+  }
   if (const auto* promise = std::get_if<Promised>(&notice.body)) {
     const std::vector<Machine*>& hosts = schedule_.hosts;
     hosts_by_disk_[promise->vote.disk] = std::ranges::find(hosts, &world().machine()) - hosts.begin();
@@ -100,8 +115,10 @@ void Chronicle::check_settings(const Ledger& ledger) {
 
 void Chronicle::on_proposed(const Ledger& ledger) {
   const Ledger before = std::exchange(last_, ledger);
+  has_shown_unsaved |= members().size() < 2;
   coordinator = &world().machine();
   members_since_asked.merge(members());
+  unreleased_ = common(unreleased_, voters());
   const size_t copies = std::min<size_t>(voters().size(), ledger.wanted_copies);
   const size_t racks_at_hand = may_lack_room ? 1 : std::min(copies, count_racks(members()));
   copies_promised = std::min(copies_promised, copies);

@@ -29,13 +29,16 @@ class Chronicle {
   [[nodiscard]] bool has_copies(size_t copies) const;
 
   // What commands have reported.
+  void expect_released(HostId host) const;
   void note_drained(HostId host);
   void note_stopped(const Ledger& ledger);
+  void note_leaving(HostId host);
   void allow_back(HostId host);
 
   std::map<HostId, std::string> racks;              // A host without one is alone in its own.
   std::map<const Process*, uint32_t> copies_asked;  // By each command that may coordinate.
   bool may_lack_room = false;
+  bool has_shown_unsaved = false;  // As a lone host does.
   Machine* coordinator = nullptr;  // Of the newest proposal.
   Hosts members_since_asked;       // The storm takes out a host that it asks to add.
   // The fewest that the ledgers have promised, from the last that saved more.
@@ -44,6 +47,7 @@ class Chronicle {
   // The same, since the storm last set them.
   size_t fewest_copies = 0;
   size_t fewest_racks = 0;
+  size_t deaths_of_workers = 0;
 
  private:
   void on_proposed(const Ledger& ledger);
@@ -56,6 +60,7 @@ class Chronicle {
   std::map<Epoch, uint32_t> copies_by_epoch_;
   std::set<const Process*> proposers_;
   std::set<const Process*> in_one_rack_;
+  Hosts unreleased_;  // They have voted without a break since they were asked to leave.
   Ledger last_;
   Ledger stopped_;
   Instant saved_until_;

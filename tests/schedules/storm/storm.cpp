@@ -279,7 +279,7 @@ void Storm::judge_failure(const Summary& summary) {
 }
 
 void Storm::make_whole() {
-  for (const HostId host : hosts_that_are(Role::kInDoubt)) {
+  for (const HostId host : is_ending() ? Hosts{} : hosts_that_are(Role::kInDoubt)) {
     add_host(host);
     await_errands();
   }
@@ -310,6 +310,7 @@ void Storm::note_whole() {
   whole_ = chronicle_.members();
   chronicle_.fewest_copies = chronicle_.copies_promised;
   chronicle_.fewest_racks = chronicle_.racks_promised;
+  chronicle_.deaths_of_workers = 0;
   troubled_.clear();
   harmed_.reset();
   audit_.end_excuses();

@@ -142,7 +142,7 @@ Command& Storm::resume_at(Machine* desk) {
 void Storm::resume() {
   ++disturbances_;
   may_be_halted_ = true;
-  copies_ = random_.chance(0.3) ? 2 + random_.below(2) : copies_;
+  copies_ = 2 + random_.below(2);
   Command& command = resume_at(pick_desk());
   command.on_end = [this, &command, judge = command.on_end] {
     judge();
@@ -247,7 +247,8 @@ Command& Storm::collect_at(Machine* desk, bool must_succeed) {
     // It leaves its summary even if it fails.
     EXPECT_GE(ResultsFolder(kResults).summary().value_or(Summary{}).saved_until_ns, to_ns(saved))
         << "`collect` lacks what was saved: " << summary.reason;
-    if (!audit_.may_fork && !(harmed_ && !is_bearable())) {
+    const bool may_be_ahead = desk != nullptr && chronicle_.has_shown_unsaved;
+    if (!audit_.may_fork && !may_be_ahead && !(harmed_ && !is_bearable())) {
       // A folder keeps the reason why its last coordinator failed.
       EXPECT_TRUE(summary.status != "error" && !summary.reason.starts_with("records were saved"))
           << "`collect` says: " << summary.reason;
@@ -325,6 +326,7 @@ void Storm::drain_host(HostId host) {
     return;
   }
   ++disturbances_;
+  chronicle_.note_leaving(host);
   const bool can_be_spared = whole_.contains(host) && whole_.size() > schedule_.ledger().wanted_copies;
   const Role before = std::exchange(roles_[host], roles_[host] == Role::kMember ? Role::kInDoubt : roles_[host]);
   ask({HostRequest::Kind::kDrain, hosts_[host]->name + ":7400"}, host, [=, this](const Summary& summary) {
@@ -357,6 +359,7 @@ void Storm::terminate() {
   ++disturbances_;
   whole_.erase(host);
   leaving_[host] = agent;
+  chronicle_.note_leaving(host);
   schedule_.terminate(host);
   // A second signal ends it at once, and so does one that comes as it starts.
   if (!agent->is_alive) {

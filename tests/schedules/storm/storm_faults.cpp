@@ -30,7 +30,7 @@ bool Storm::is_bearable() const {
   });
   const bool has_a_copy = troubled_.size() < std::max<size_t>(2, chronicle_.fewest_copies) ||
                           (chronicle_.fewest_racks > 1 && chronicle_.count_racks(troubled_) == 1);
-  return !audit_.may_fork && (troubled_.empty() || (has_a_copy && sound.size() > troubled_.size()));
+  return !audit_.may_fork && chronicle_.deaths_of_workers < 3 && (troubled_.empty() || (has_a_copy && sound.size() > troubled_.size()));
 }
 
 void Storm::strike_host() {
@@ -108,15 +108,17 @@ void Storm::split_hosts() {
 // The hosts come back one by one, and some of them late.
 void Storm::black_out() {
   narrate([] { return "all hosts lose power"; });
+  const std::vector<StoredFile> files = audit_.proposal().files();
+  const Hosts late = files.empty() || random_.chance(0.5) ? Hosts{pick_host()} : audit_.holders_of(any_of(files));
   for (const auto& [host, role] : roles_) {
     trouble(host);
     world_.cut_power(*hosts_[host]);
-    if (role != Role::kRetired && random_.chance(0.7)) {
+    if (role != Role::kRetired && !late.contains(host)) {
       schedule_.after(schedule_.up_to(1s), [this, host = host] { schedule_.start_agent(host); });
     }
   }
-  if (random_.chance(0.15)) {
-    schedule_.run_up_to(20s);
+  if (random_.chance(0.3)) {
+    schedule_.run_up_to(15s);
   }
 }
 
@@ -244,6 +246,9 @@ void Storm::change_addresses() {
 
 // The run has said that it needs nothing of this host.
 void Storm::destroy_released(HostId host) {
+  if (harmed_ != host) {
+    chronicle_.expect_released(host);
+  }
   if (!audit_.may_fork && random_.chance(0.5)) {
     world_.cut_power(*hosts_[host]);
     schedule_.wipe(host);
