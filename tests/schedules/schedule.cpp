@@ -62,6 +62,7 @@ void Schedule::start_agent(HostId host) {
   if (agents[host] != nullptr && agents[host]->is_alive) {
     return;
   }
+  on_start(host);
   agents[host] = &world.start(*hosts[host], [this, host] {
     try {
       Agent agent(kDataFolder, Key(""), [](const std::string& line) { narrate([&] { return line; }); });

@@ -149,7 +149,8 @@ class Schedule final : private Wiretap {
   std::function<void(const Order&)> on_order = [](const Order&) {};
   std::function<void(const Notice&)> on_notice = [](const Notice&) {};
   using Wiretap::delay_of;
-  // Likewise, when an agent has exited after SIGTERM.
+  // Likewise, when an agent is started, and when one has exited after SIGTERM.
+  std::function<void(HostId)> on_start = [](HostId) {};
   std::function<void(HostId, bool with_0)> on_exit = [](HostId, bool) {};
   double chance_of_a_trial = 0.04;  // Of `collect` without some host, whenever more is announced as saved.
 

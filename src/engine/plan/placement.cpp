@@ -25,12 +25,19 @@ constexpr double kUnevenLoad = 1.25;
 using Seating = std::vector<uint32_t>;
 constexpr uint32_t kFree = ~uint32_t{0};
 
-// Guests move by a checkpoint, so no speed is worth a disk that will soon have no room for one.
+// Guests move by a checkpoint, so a disk that has no room for one can only go on filling.
 void keep_room_for_checkpoints(std::vector<GuestPlacement>& placements) {
   constexpr double kTightFill = 0.7;
+  // More than uneven loads can explain: it is the price of parting guests that belong together.
+  constexpr double kFarSlower = 30;
   const double least = std::ranges::min_element(placements, {}, &GuestPlacement::checkpoint_fill)->checkpoint_fill;
+  const double limit = least <= kFullHost ? std::max(kTightFill, least * kAboutAsFull) : kInfinite;
+  double with_room = kInfinite;
+  for (const GuestPlacement& placement : placements) {
+    with_room = placement.checkpoint_fill <= limit ? std::min(with_room, placement.slowdown) : with_room;
+  }
   std::erase_if(placements, [&](const GuestPlacement& placement) {
-    return least <= kFullHost && placement.checkpoint_fill > std::max(kTightFill, least * kAboutAsFull);
+    return placement.checkpoint_fill > limit && (least <= kTightFill || placement.slowdown * kFarSlower > with_room);
   });
 }
 

@@ -26,6 +26,9 @@ Storm::Storm() : schedule_(schedule_of(draw_host_count())) {
     chronicle_.on_sent(order);
   };
   schedule_.on_notice = [this](const Notice& notice) { chronicle_.on_sent(notice); };
+  schedule_.on_start = [this](HostId host) {
+    roles_[host] = roles_[host] == Role::kRetired ? Role::kMember : roles_[host];
+  };
   schedule_.on_exit = std::bind_front(&Storm::on_exit, this);
   draw_cluster();
   draw_deeds();
@@ -300,7 +303,7 @@ void Storm::make_whole() {
     ASSERT_LT(world_.scheduler.now - began, kLongEnough)
         << "only these are members: " << host_names(chronicle_.members());
   }
-  if (chronicle_.has_copies(chronicle_.copies_promised) && !may_be_halted()) {
+  if (chronicle_.has_copies(chronicle_.copies_promised) && !may_be_halted() && !has_rot_) {
     note_whole();
   }
 }
@@ -311,6 +314,7 @@ void Storm::note_whole() {
   chronicle_.fewest_copies = chronicle_.copies_promised;
   chronicle_.fewest_racks = chronicle_.racks_promised;
   chronicle_.deaths_of_workers = 0;
+  may_suspect_any_ = false;
   troubled_.clear();
   harmed_.reset();
   audit_.end_excuses();

@@ -146,6 +146,8 @@ class Storm {
   Hosts troubled_;
   std::optional<HostId> harmed_;
   uint64_t disturbances_ = 0;
+  bool may_suspect_any_ = false;
+  bool has_rot_ = false;  // It may be noticed at any later time.
   // Since it last went on.
   bool may_be_halted_ = false;
   bool is_mended_ = true;

@@ -30,7 +30,7 @@ bool Storm::is_bearable() const {
   });
   const bool has_a_copy = troubled_.size() < std::max<size_t>(2, chronicle_.fewest_copies) ||
                           (chronicle_.fewest_racks > 1 && chronicle_.count_racks(troubled_) == 1);
-  return !audit_.may_fork && chronicle_.deaths_of_workers < 3 && (troubled_.empty() || (has_a_copy && sound.size() > troubled_.size()));
+  return !audit_.may_fork && chronicle_.deaths_of_workers < 3 && (troubled_.empty() || (has_a_copy && !may_suspect_any_ && sound.size() > troubled_.size()));
 }
 
 void Storm::strike_host() {
@@ -148,7 +148,9 @@ bool Storm::may_harm(HostId host) {
 
 void Storm::harm_disk() {
   if (const HostId host = pick_host(); may_harm(host)) {
-    schedule_.inflict(random_.chance(0.6) ? Fault::kWipe : Fault::kRot, host);
+    const Fault fault = random_.chance(0.6) ? Fault::kWipe : Fault::kRot;
+    has_rot_ |= fault == Fault::kRot;
+    schedule_.inflict(fault, host);
   }
 }
 
@@ -199,6 +201,8 @@ void Storm::strike_command() {
   if (random_.chance(0.5)) {
     schedule_.crash(command);
   } else {
+    // A coordinator that wakes may take sound hosts for silent, before its connections have recovered.
+    may_suspect_any_ = true;
     schedule_.pause(*command.process, schedule_.up_to(4s));
   }
 }
