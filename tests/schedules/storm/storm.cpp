@@ -24,6 +24,10 @@ Storm::Storm() : schedule_(schedule_of(draw_host_count())) {
   schedule_.on_order = [this](const Order& order) {
     orders_seen_.insert(order.body.index());
     chronicle_.on_sent(order);
+    // With a new disk and a new address, a drained host is any other that a cluster file lists.
+    for (const HostId host : std::holds_alternative<Commit>(order.body) ? chronicle_.voters() : Hosts{}) {
+      roles_[host] = roles_[host] == Role::kDrained ? Role::kInDoubt : roles_[host];
+    }
   };
   schedule_.on_notice = [this](const Notice& notice) { chronicle_.on_sent(notice); };
   schedule_.on_start = [this](HostId host) {
