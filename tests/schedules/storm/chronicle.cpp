@@ -62,7 +62,8 @@ void Chronicle::note_leaving(HostId host) {
 }
 
 void Chronicle::expect_released(HostId host) const {
-  EXPECT_TRUE(!unreleased_.contains(host) || schedule_.audit.may_fork) << host_name(host) << " is let go, and still votes";
+  EXPECT_TRUE(!unreleased_.contains(host) || schedule_.audit.may_fork)
+      << host_name(host) << " is let go, and still votes";
 }
 
 void Chronicle::note_drained(HostId host) {

@@ -30,7 +30,8 @@ bool Storm::is_bearable() const {
   });
   const bool has_a_copy = troubled_.size() < std::max<size_t>(2, chronicle_.fewest_copies) ||
                           (chronicle_.fewest_racks > 1 && chronicle_.count_racks(troubled_) == 1);
-  return !audit_.may_fork && chronicle_.deaths_of_workers < 3 && (troubled_.empty() || (has_a_copy && !may_suspect_any_ && sound.size() > troubled_.size()));
+  return !audit_.may_fork && chronicle_.deaths_of_workers < 3 &&
+         (troubled_.empty() || (has_a_copy && !may_suspect_any_ && sound.size() > troubled_.size()));
 }
 
 void Storm::strike_host() {
