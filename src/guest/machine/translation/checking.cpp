@@ -47,10 +47,9 @@ void look_up_elements(CodeWriter& a, const x86::Gp& address, const MemoryUse& us
     a.mov(at(meter.lent_to_check[each]), lent[each]);
   }
   const uint32_t index = id_of(use.operand.mem.index), bytes = use.elements * use.index_bytes;
-  a.lea(rax, at(meter.indices[0]));
-  a.vmovups(x86::ptr(rax), bytes > 32   ? x86::zmm(index)
-                           : bytes > 16 ? x86::ymm(index)
-                                        : x86::xmm(index).as<x86::Vec>());
+  a.vmovups(at(meter.indices[0]).cloneResized(0), bytes > 32   ? x86::zmm(index)
+                                                  : bytes > 16 ? x86::ymm(index)
+                                                               : x86::xmm(index).as<x86::Vec>());
   a.mov(ecx, use.elements);
   a.mov(x86::edx, 0);
   const CodeAddress next = a.here();
@@ -87,6 +86,10 @@ void Emitter::add_fence(const GuestInstruction& instruction, FaultOrigin origin,
   if (is_saved) {
     a.mov(at(meter.spare), scratch);
     origin.spare = number;
+  }
+  // On a host with no AVX-512, it is the check of a scatter that raises SIGILL.
+  if (instruction.is_wide) {
+    note_origin(origin);
   }
   a.rorx(scratch, load_address(scratch), Fence::kStepBits);
   origin.is_fence = true;

@@ -20,7 +20,8 @@ ZydisDecodedOperand memory_at(ZydisRegister base, int64_t displacement) {
 bool is_hint(const ZydisDecodedInstruction& instruction) {
   constexpr std::array kHints{ZYDIS_CATEGORY_NOP,         ZYDIS_CATEGORY_WIDENOP,  ZYDIS_CATEGORY_PREFETCH,
                               ZYDIS_CATEGORY_PREFETCHWT1, ZYDIS_CATEGORY_CLDEMOTE, ZYDIS_CATEGORY_MPX};
-  return std::ranges::count(kHints, instruction.meta.category) > 0;
+  return std::ranges::count(kHints, instruction.meta.category) > 0 ||
+         instruction.meta.isa_set == ZYDIS_ISA_SET_AVX512PF_512;
 }
 
 bool repeats(const ZydisDecodedInstruction& instruction) {
