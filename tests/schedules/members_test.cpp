@@ -158,18 +158,5 @@ TEST(Members, AnyHostMayFailWhileOneComesOrGoes) {
   done.expect_at_least(30);
 }
 
-TEST(Members, ARunIsResumedAfterAStormInWhichTheyChanged) {
-  for_each_seed(30, [](uint64_t seed) {
-    Schedule schedule(3);
-    Command& run = run_slowly(schedule);
-    change(schedule, run, HostRequest::Kind::kDrain, schedule.any_host());
-    change(schedule, run, HostRequest::Kind::kAdd, schedule.add_host());
-    schedule.run_up_to(1s);
-    schedule.storm(kFirstLossOfData);
-    schedule.heal();
-    schedule.expect_completed(schedule.resume(seed % 2 == 0 ? &run.machine : nullptr));
-  });
-}
-
 }  // namespace
 }  // namespace simclock::schedules

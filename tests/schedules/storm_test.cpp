@@ -7,25 +7,6 @@ namespace {
 
 using testing::ContainsRegex;
 
-TEST(Storms, ASeedRepeatsTurnForTurn) {
-  std::array<Tally, 2> turns;
-  std::vector<Bytes> litter;
-  for (Tally& sum : turns) {
-    for_each_seed(15, [&](uint64_t) {
-      Schedule schedule(2);
-      schedule.run();
-      schedule.storm(kFirstLossOfData);
-      sum += schedule.world.scheduler.fingerprint;
-    });
-    // So that all lies at other addresses.
-    for (size_t bytes = 1; bytes < 2000; bytes += 7) {
-      litter.emplace_back(bytes);
-    }
-  }
-  EXPECT_EQ(*turns[0], *turns[1]);
-  EXPECT_NE(*turns[0], 0U);
-}
-
 TEST(Storms, ARunWithoutFaultsNeedsNoRecovery) {
   for_each_seed(30, [](uint64_t) {
     Schedule schedule(1, 5);

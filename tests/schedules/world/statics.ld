@@ -2,7 +2,8 @@
 SECTIONS {
   .process_statics : {
     process_statics_begin = .;
-    *libsimclock_base.a:*(.bss .bss.*)
+    /* Its one large table never changes. */
+    *libsimclock_base.a:*(EXCLUDE_FILE(*:secrets.cpp.o) .bss .bss.*)
     *libsimclock_cluster.a:*(.bss .bss.*)
     process_statics_end = .;
   }
