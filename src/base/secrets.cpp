@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <bitset>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.h"
@@ -165,6 +166,24 @@ bool holds_key(std::string_view bytes) {
   KeyFinder finder;
   finder.add(bytes);
   return finder.has_found();
+}
+
+bool has_key_packed_anywhere(std::string_view file) {
+  // A few kilobytes can unpack to terabytes.
+  constexpr size_t kMostGrowth = 1000;
+  size_t allowance = (size_t{1} << 30) + kMostGrowth * file.size();
+  KeyFinder finder;
+  bool is_found = false;
+  const auto search = [&](std::string_view part) {
+    finder.add(part);
+    allowance -= std::min(allowance, part.size());
+    return allowance > 0;
+  };
+  for_each_packed_stream(is_packed(file) ? file : "", search, [&] {
+    is_found = std::exchange(finder, {}).has_found();
+    return is_found || allowance == 0;
+  });
+  return is_found;
 }
 
 bool holds_agents_runs(const std::string& folder, unsigned mode,

@@ -25,6 +25,7 @@ class KeyFinder {
   void add(std::string_view bytes);
   // Call it once all are given.
   [[nodiscard]] bool has_found() const;
+  [[nodiscard]] bool is_of_archive() const { return packed_.has_value(); }
 
  private:
   std::string tail_;  // Where a key that the last bytes cut off would begin.
@@ -35,6 +36,8 @@ class KeyFinder {
 };
 
 [[nodiscard]] bool holds_key(std::string_view bytes);
+// Unpacks all of an archive, which is too slow for every worker to do.
+[[nodiscard]] bool has_key_packed_anywhere(std::string_view file);
 
 // The folder of an agent's runs has this name, and lies beside a file with the second.
 inline constexpr std::string_view kRunsFolder = "runs";

@@ -14,7 +14,7 @@ import zlib
 import pytest
 
 from support.local_cluster import start_cluster
-from support.open_bugs import open_bug
+from support.open_bugs import open_bug, output_of
 
 KEY = "simclock-key-" + "0123456789abcdef0" * 3
 
@@ -89,9 +89,25 @@ def test_a_key_is_known_in_its_usual_forms(simclock, form):
     assert not is_refused(simclock, FORMS[form](text_with(KEY[:-1])))
 
 
-@open_bug("only the start of an archive is unpacked")
 def test_a_key_is_known_deep_in_an_archive(simclock):
     assert is_refused(simclock, gzip.compress(bytes(17 << 20) + KEY.encode() * 9))
+
+
+def test_a_key_is_known_in_a_late_member_of_a_large_archive(simclock):
+    def zipped(last):
+        with zipfile.ZipFile(file := io.BytesIO(), "w", zipfile.ZIP_DEFLATED) as archive:
+            archive.writestr("noise", os.urandom(9 << 20))
+            archive.writestr("last.xz", lzma.compress(last.encode() * 9))
+        return file.getvalue()
+
+    assert is_refused(simclock, zipped(KEY + "\n")) and not is_refused(simclock, zipped(KEY[:-1] + "\n"))
+
+
+@open_bug("a worker unpacks only the start of an archive")
+def test_a_key_is_known_deep_in_an_archive_of_the_hosts(simclock, shared):
+    (shared / "archive").write_bytes(gzip.compress(bytes(17 << 20) + KEY.encode() * 9))
+    script = f"cat {shared}/archive >/dev/null && echo open || echo closed"
+    assert output_of(simclock, {"run": ["sh", "-c", script]}) == "closed"
 
 
 def test_an_agents_runs_are_not_sent(simclock):

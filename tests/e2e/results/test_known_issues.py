@@ -50,7 +50,8 @@ TESTS_OF = {
         "a_run_that_does_not_repeat_goes_on_however_much_is_damaged",
         "a_last_large_file_is_collected_however_much_of_it_is_damaged",
     ],
-    "Hidden keys": ["a_key_is_known_deep_in_an_archive"],
+    "An old disk of a small run": ["resume_does_not_go_on_from_a_snapshot_of_when_the_run_had_two_hosts"],
+    "Hidden keys": ["a_key_is_known_deep_in_an_archive_of_the_hosts"],
     "Runs of 0.4.0 and earlier": [
         "a_table_shows_no_noise_of_a_sum_that_0_4_0_took_although_its_scenario_is_gone",
         "old_logs_of_a_run_that_does_not_repeat_outlive_every_vote_and_the_summary",
