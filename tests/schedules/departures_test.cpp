@@ -165,6 +165,44 @@ TEST(Departures, NorOneThatBeganJustBeforeOthersFellSilent) {
   });
 }
 
+TEST(Departures, OfAllAtOnceLeaveTheRunItsVoters) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(5, 7);
+    make_long(schedule);
+    schedule.guests.gate = records::start_of(30);
+    detach(schedule);
+    await_saving(schedule, schedule.hosts.size());
+    for (HostId host = 0; host < schedule.hosts.size(); ++host) {
+      schedule.terminate(host);
+    }
+    schedule.run_for(30s);
+    EXPECT_EQ(undrained_hosts(schedule.ledger().charter).size(), schedule.hosts.size());
+    EXPECT_EQ(schedule.ledger().members().size(), schedule.hosts.size());
+  });
+}
+
+TEST(Departures, NeedAReleaseFromARunThatATryAtANewOneHasNotReplaced) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(2, 2);
+    make_long(schedule);
+    Machine& desk = schedule.run().machine;
+    await_saving(schedule, 2);
+    schedule.heal();
+    schedule.on_order = [&](const Order& order) {
+      if (std::holds_alternative<Prune>(order.body)) {
+        desk.disk.hangs_until = schedule.world.scheduler.now + 1h;
+      }
+    };
+    schedule.audit.may_fork = true;
+    schedule.start_command(
+        &desk, [](const Invocation& invocation) { return resume_run(invocation, {.run = kRun, .as_new_run = true}); });
+    ASSERT_TRUE(schedule.run_until_next<Prune>());
+    schedule.run_for(5s);
+    EXPECT_EQ(schedule.hosts[0]->disk.find(Audit::run_folder() + "/released"), nullptr);
+    schedule.on_order = [](const Order&) {};
+  });
+}
+
 TEST(ChangedHosts, EveryCommandFindsARunWhoseFirstHostsAreAllGone) {
   for_each_seed(6, [](uint64_t) {
     Schedule schedule(2, 2);
@@ -233,6 +271,28 @@ TEST(ChangedHosts, ADrainedOneKeepsNoCheckpointAndIsRememberedThoughNoFileListsI
     schedule.cluster_file = cluster_file_of({0, 1, added});
     schedule.expect_saved_to_the_end(schedule.resume(&run.machine));
     EXPECT_EQ(schedule.ledger().members(), (Hosts{0, 1}));
+  });
+}
+
+TEST(ChangedHosts, ADrainedOneStaysOutThoughItIsDownWhenAFileListsItAgain) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    make_long(schedule);
+    Machine* desk = &schedule.run().machine;
+    ASSERT_EQ(schedule.finish(drain(schedule, 2)).reason, "");
+    for (const Hosts& listed : {Hosts{0, 1}, Hosts{0, 1, 2}}) {
+      schedule.heal();
+      schedule.kill_agent(2);
+      schedule.cluster_file = cluster_file_of(listed);
+      schedule.resume(desk);
+      schedule.run_until_next<Prune>();
+    }
+    schedule.start_agent(2);
+    schedule.expect_saved_to_the_end(schedule.commands.back());
+    EXPECT_EQ(schedule.ledger().members(), (Hosts{0, 1}));
+    const WallTime asked = schedule.world.scheduler.now;
+    EXPECT_THAT(schedule.finish(add(schedule, 2)).reason, testing::HasSubstr("no longer running"));
+    EXPECT_LT(schedule.world.scheduler.now - asked, 10s);
   });
 }
 

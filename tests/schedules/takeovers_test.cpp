@@ -112,6 +112,7 @@ TEST(Takeovers, EndOnceTooManyHaveKilledTheirAgents) {
     const Summary& attached = schedule.finish(attach(schedule));
     EXPECT_EQ(attached.status, "failed");
     EXPECT_THAT(attached.reason, HasSubstr("as soon as they coordinate"));
+    EXPECT_EQ(schedule.finish(schedule.collect()).reason, attached.reason);
     schedule.on_order = [](const Order&) {};
     schedule.expect_saved_to_the_end(schedule.resume());
   });

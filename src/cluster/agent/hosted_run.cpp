@@ -223,11 +223,16 @@ void HostedRun::handle(const std::shared_ptr<const Session>& session, Order orde
   const std::scoped_lock lock(mutex_);
   const Assignment assignment{session, order.epoch};
   try {
-    if (order.epoch < vote_file_.vote().promised) {
+    const auto* release = std::get_if<Release>(&order.body);
+    if (release != nullptr && release->is_from_adopted_run) {
+      if (const DiskWait waiting(store_.folder()); !replaced_run_.empty() && inode_of(replaced_run_)) {
+        VoteFile(replaced_run_).release();
+      }
+    } else if (order.epoch < vote_file_.vote().promised) {
       session->tell(vote_file_.vote().promised, Outbid{});
     } else if (const auto* request = std::get_if<Prepare>(&order.body)) {
       take_turn(*session) ? prepare(assignment, *request) : session->link->close();
-    } else if (std::holds_alternative<Release>(order.body)) {
+    } else if (release != nullptr) {
       const DiskWait waiting(store_.folder());
       vote_file_.release();
       stop_work();
@@ -321,9 +326,6 @@ void HostedRun::prune(Epoch epoch, const Prune& order) {
   if (const auto& accepted = vote_file_.vote().accepted; accepted && accepted->ledger.version.epoch == epoch) {
     for (const auto& [share, runner] : runners()) {
       runner->note_committed(order.keep);
-    }
-    if (const fs::path replaced = std::exchange(replaced_run_, {}); !replaced.empty() && inode_of(replaced)) {
-      VoteFile(replaced).release();
     }
     // Otherwise a later one has been proposed or will be, and its order will follow.
     if (const CheckpointManifest& own = accepted->manifest; own.id <= order.keep && may_remove_checkpoints()) {

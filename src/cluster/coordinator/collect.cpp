@@ -61,6 +61,15 @@ bool lack_last_ledger(const AddressBook& hosts, std::vector<Contact>& contacts) 
   return lack_it();
 }
 
+// Why a detached run has failed, if it has.
+std::optional<std::string> failure_in(const Custody& custody) {
+  if (custody.last_word.summary.empty()) {
+    return std::nullopt;
+  }
+  const auto told = from_json_text<Summary>(custody.last_word.summary, "the coordinator's summary");
+  return told.status == "failed" && !told.ended ? std::optional(told.reason) : std::nullopt;
+}
+
 void describe_collected(Summary& summary, const Ledger& ledger, const scenario::Scenario& scenario, bool whole) {
   describe_scenario(summary, scenario);
   if (summary.recoveries.empty()) {
@@ -70,6 +79,9 @@ void describe_collected(Summary& summary, const Ledger& ledger, const scenario::
     describe_outcome(summary, *ledger.outcome, scenario);
     summary.detached = false;
     summary.coordinator.clear();
+  } else if (const auto failure = failure_in(ledger.custody); failure && summary.status == "running") {
+    summary.status = "failed";
+    summary.reason = *failure;
   } else if (summary.status == "running") {
     summary.status = "interrupted";
     summary.reason = "the run had not ended when its records were collected";

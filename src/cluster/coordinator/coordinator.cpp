@@ -431,6 +431,7 @@ void Coordinator::catch_up(const Ledger& ledger) {
       mailbox_.post([this] {
         if (adopts_) {
           reporter_.on_new_id(address_book_.run);
+          send_to_all(leader_.roster().connected(), {leader_.epoch(), Release{.is_from_adopted_run = true}});
         }
         caught_up_ = true;
         publish(Ledger(*committed_));
@@ -465,6 +466,9 @@ void Coordinator::publish(const Ledger& ledger) {
 void Coordinator::on_joined(HostId host, const Contact& contact) {
   asked_to_join_.insert(host);
   desk_.on_joined(host, contact.joined.vote.disk);
+  if (adopts_ && caught_up_) {
+    send(host, {leader_.epoch(), Release{.is_from_adopted_run = true}});
+  }
   plan_source_.note_host(host, contact.facts);
   reporter_.on_joined(host, contact.facts);
   const auto difference = compare_traits(contact.facts.traits, setup_.setup.traits);

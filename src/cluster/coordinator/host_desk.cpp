@@ -20,6 +20,11 @@ using enum HostAnswer::Kind;
 void HostDesk::open(HostList list, Join join, std::vector<Contact> contacts) {
   charter_ = {std::move(list.hosts), setup_.setup.settings.changeable(), 1};
   join_ = std::move(join);
+  for (HostId host = 0; host < charter_.hosts.size(); ++host) {
+    if (const ListedHost& its = charter_.hosts[host]; its.is_drained && its.disk) {
+      numbers_.reserve(host, *its.disk);
+    }
+  }
   for (Contact& contact : contacts) {
     add_link(std::move(contact));
   }
@@ -43,16 +48,21 @@ void HostDesk::send(HostId host, ByteView order) {
 void HostDesk::on_joined(HostId host, uint64_t disk) {
   uninformed_.insert(host);
   releasing_.erase(host);
+  terminated_.erase(host);
   // Until a new host has a vote it cannot help to make a majority, so it must not raise one either.
-  if ((charter_.hosts[host].disk && !entered_.contains(host)) || !leader_.has_led()) {
+  if (counts(host) || !leader_.has_led()) {
     note_disk(host, disk);
   }
+}
+
+bool HostDesk::counts(HostId host) const {
+  return charter_.hosts[host].disk && !charter_.hosts[host].has_left && !entered_.contains(host);
 }
 
 void HostDesk::on_committed(const Ledger& ledger) {
   committed_revision_ = ledger.charter.revision;
   for (const auto& [host, disk] : ledger.electorates.back()) {
-    if ((entered_.contains(host) || !charter_.hosts[host].disk) && leader_.roster().is_connected(host)) {
+    if (!counts(host) && leader_.roster().is_connected(host)) {
       entered_.erase(host);
       note_disk(host, disk);
     }
@@ -122,6 +132,9 @@ void HostDesk::on_request(HostId sender, const HostRequest& request) {
   if (!leader_.has_led()) {
     return;
   }
+  if (request.kind == HostRequest::Kind::kLeave) {
+    terminated_.insert(sender);
+  }
   HostAnswer answer;
   try {
     if (leader_.driver() != nullptr) {
@@ -150,6 +163,10 @@ HostAnswer HostDesk::drain(const std::string& name) {
 // This coordinator could go on without the host, but no other could take over.
 std::optional<std::string> HostDesk::why_needed_for_majority(HostId host) const {
   const Roster& roster = leader_.roster();
+  // The last few would be its only voters when the cluster starts again.
+  if (roster.connected().size() > charter_.settings.copies && std::ranges::includes(terminated_, roster.connected())) {
+    return "every host of the run is being shut down";
+  }
   Electorate all = undrained_hosts(charter_);
   std::erase_if(all, [&](const auto& each) { return each.first == host || draining_.contains(each.first); });
   Electorate present = all;
@@ -234,7 +251,7 @@ HostAnswer HostDesk::add(const HostRequest& request) {
     if (!driver.team().members.contains(host) && leader_.roster().of(host).apart_from) {
       return turn_away(host, address, refuse("it does not reach the other hosts"));
     }
-    const bool is_in = driver.team().members.contains(host) && charter_.hosts[host].disk;
+    const bool is_in = driver.team().members.contains(host) && counts(host);
     return {is_in && is_committed() && driver.is_settled() ? kDone : kUnderWay, host_name(host)};
   }
   std::future<Contact>& checking = checks_[address.text()];

@@ -50,6 +50,7 @@ class HostDesk {
   void enter(HostId host, const HostAddress& address, const std::string& rack);
   // Takes back what `enter` did, unless the host has had a vote since.
   HostAnswer turn_away(HostId host, const HostAddress& address, HostAnswer refusal);
+  [[nodiscard]] bool counts(HostId host) const;
   void note_disk(HostId host, uint64_t disk);
   void publish_list();
   [[nodiscard]] bool is_committed() const { return committed_revision_ == charter_.revision; }
@@ -67,6 +68,7 @@ class HostDesk {
   uint64_t committed_revision_ = 0;
   Join join_;
   Hosts uninformed_;
+  Hosts terminated_;                                    // Their agents have had SIGTERM.
   std::map<HostId, bool> draining_;                     // And whether for good.
   std::map<std::string, std::future<Contact>> checks_;  // Of the hosts to add, by address.
   std::map<HostId, ListedHost>

@@ -30,6 +30,11 @@ class HostNumbers {
     return its == host ? std::nullopt : std::optional("its agent is " + host_name(its) + " of this run");
   }
 
+  void reserve(HostId host, uint64_t disk) {
+    const std::scoped_lock lock(mutex_);
+    disks_[host] = disk;
+  }
+
   void free(HostId host) {
     const std::scoped_lock lock(mutex_);
     std::erase_if(by_instance_, [&](const auto& each) { return each.second == host; });

@@ -196,6 +196,7 @@ std::vector<Contact> Site::survey_all(Reach reach) {
 }
 
 // A host that the ledger does not know gets the number that it once had, else its position, else the first free one.
+// A drained host's number is not free, since its entry is what keeps its disk out.
 std::vector<Contact> Site::arrange(std::vector<Contact> contacts, const std::vector<std::optional<HostId>>& known,
                                    const std::function<bool(size_t position)>& keeps) {
   std::vector<size_t> kept = newest_first(contacts);
@@ -203,6 +204,11 @@ std::vector<Contact> Site::arrange(std::vector<Contact> contacts, const std::vec
   Numbering numbering{std::vector<std::optional<HostId>>(contacts.size())};
   std::ranges::for_each(kept, [&](size_t position) { numbering.offer(position, known[position]); });
   std::ranges::for_each(kept, [&](size_t position) { numbering.offer(position, contacts[position].facts.host); });
+  for (HostId number = 0; number < ledger_.charter.hosts.size(); ++number) {
+    if (ledger_.charter.hosts[number].is_drained) {
+      numbering.taken.insert(number);
+    }
+  }
   std::ranges::sort(kept);
   std::ranges::for_each(kept, [&](size_t position) { numbering.offer(position, position); });
   std::vector<Contact> by_number;

@@ -122,7 +122,7 @@ std::string change_hosts(const fs::path& results, const fs::path& cluster_file, 
     const Ledger& ledger = found.ledger();
     const bool is_running = ledger.custody.is_with_hosts() || found.is_at_work() ||
                             (ledger.custody.holder == Custody::Holder::kCommand && summary().status == "running");
-    if (!is_running) {
+    if (!is_running || ledger.outcome) {
       throw std::runtime_error(fmt::format("run {} is no longer running", first.run));
     }
     const Duration timeout =

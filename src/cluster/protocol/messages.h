@@ -145,7 +145,8 @@ struct Probe {
 
 // A committed ledger says that the host is drained. It notes that on its disk, removes its checkpoint, and hangs up.
 struct Release {
-  SIMCLOCK_NO_FIELDS
+  bool is_from_adopted_run = false;  // It only notes that, for the run whose place this one has taken.
+  SIMCLOCK_FIELDS(is_from_adopted_run)
 };
 
 struct Order {
