@@ -6,8 +6,8 @@
 
 **Cause:** only processes that still ran were marked as crashed, and the command's timer knew nothing of crashes.
 
-**Fix:** a crash that hits only what processes have left behind starts them all again. The command waits for the crash to end.
+**Fix:** a crash that hits only what processes have left behind starts the guest's process again, if it has just one. The command waits for the crash to end.
 
 **Test:** tests/e2e/events/test_crashes_of_daemons.py.
 
-**Failed tries and cost:** a daemon beside a process that still runs stays down, and has an expected failure. Starting every ended process again would repeat a finished set-up, and a VM's init does not say whose descendants remain.
+**Failed tries and cost:** a daemon of a guest with several processes stays down, and has an expected failure. We first started every ended one again. A tester showed that a repeated set-up then put back what the crash had lost. A VM's init does not say whose descendants remain.

@@ -6,8 +6,8 @@
 
 **Cause:** any entry in the guest's folder was taken as a report by all its processes.
 
-**Fix:** only data outside the guest's `files` counts, and not for an `exec`.
+**Fix:** only data in a file that was not sent counts, and not for an `exec`.
 
 **Test:** `test_a_sent_or_empty_file_is_no_report` and `test_a_servers_files_do_not_speak_for_its_audit`.
 
-**Failed tries and cost:** a killed client that wrote only inside a folder that was sent now fails the check. The results do not keep large sent files to compare with.
+**Failed tries and cost:** we first left out whole sent folders, and a tester's client wrote its history in one. A killed client that only adds to a sent file fails the check. The results do not keep large sent files to compare with.

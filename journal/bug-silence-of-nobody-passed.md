@@ -13,4 +13,4 @@ if a client with `warn`, as in Compose, failed at once, or if a guest waited for
 
 **Failed tries and cost:** three stricter rules were weighed and dropped, since each fails an ordinary experiment. Any silent failure with `expect: any` would fail a `ping` that must get no reply.
 Any group that events have ended would fail a Compose file whose `db1` of three is killed for good. Any failed `warn` would fail a check that has heard its client, for an application that lost its database.
-A check that names a silent server with only `warn` beside a client that finished still fails: it looks just like a client that hangs, and `expect: running` says which it is.
+A guest with `any` that the check does not name stays a helper beside a server, as the manual has always said. A check that names a silent server with only `warn` beside a client that finished still fails: it looks just like a client that hangs, and `expect: running` says which it is.

@@ -57,9 +57,12 @@ void note_scenario(Study& study, const scenario::Scenario& scenario) {
   for (const scenario::Check& check : scenario.checks) {
     for (const std::string& word : check.command) {
       std::error_code absent;
-      const fs::path file = without_dots(fs::path(check.folder) / word);
-      study.checker_folders.insert(
-          {check.folder, fs::is_regular_file(file, absent) ? file.parent_path().string() : check.folder});
+      const fs::path named =
+          without_dots(fs::path(check.folder) / word.substr(word.starts_with('-') ? word.find('=') + 1 : 0));
+      study.checker_folders.insert(check.folder);
+      if (fs::exists(named, absent)) {
+        study.checker_folders.insert(fs::is_directory(named, absent) ? named : named.parent_path());
+      }
     }
   }
   for (const scenario::Metric& metric : scenario.metrics) {

@@ -242,10 +242,12 @@ class Shrinker {
       if (WallClock::now() > reported_at_ + 5s) {
         report(doing);
       }
-      if (!failure_.is_in(summary)) {
+      const bool is_kept =
+          failure_.is_in(summary) && (!keeps_audits_ || summary.missed_events <= summary_.missed_events);
+      if (!is_kept) {
         harmless_.insert(hash64(as_view(text_with(edited(edit)))));
       }
-      return failure_.is_in(summary);
+      return is_kept;
     };
     const auto found = trials_.find_first({edits.size(), text_of, keeps_failure});
     if (found) {

@@ -19,19 +19,20 @@ constexpr const char* kUnfinished = "the run did not reach its end";
 constexpr const char* kBeforeBound = ", and must be at ";
 constexpr const char* kUnreadable = "the assertions are unknown: ";
 constexpr const char* kLacksFigure = " has no figure";
+constexpr const char* kWithLaterMatches = ", with the later matches in its lines,";
 constexpr const char* kNeverFinished = ", and never finished";
 
 // Beyond what the scenario has sent it. An empty file may have had a whole history in its buffer.
-bool has_own_data(const fs::path& files, const scenario::Guest& guest) {
-  std::set<fs::path> sent;
-  for (const scenario::GuestFile& file : guest.files) {
-    sent.insert((files / file.name).lexically_normal());
-  }
+bool has_own_data(const fs::path& files, const scenario::Guest& guest, const std::set<fs::path>& bundle) {
   std::error_code absent;
   for (fs::recursive_directory_iterator entry(files, absent), end; entry != end; entry.increment(absent)) {
-    if (sent.contains(entry->path().lexically_normal())) {
-      entry.disable_recursion_pending();
-    } else if (!entry->is_symlink(absent) && entry->is_regular_file(absent) && entry->file_size(absent) > 0) {
+    const fs::path name = entry->path().lexically_relative(files);
+    const auto has_sent_it = [&](const scenario::GuestFile& file) {
+      const fs::path below = name.lexically_relative(file.name);
+      return below == "." || (!below.empty() && *below.begin() != ".." && bundle.contains(file.bundled / below));
+    };
+    if (!entry->is_symlink(absent) && entry->is_regular_file(absent) && entry->file_size(absent) > 0 &&
+        std::ranges::none_of(guest.files, has_sent_it)) {
       return true;
     }
   }
@@ -93,15 +94,18 @@ class Judge {
       return outcome;
     }
     const records::Basis& basis = measured_.bases.at(name);
+    std::vector<std::pair<std::string, long double>> unshown;
     for (const auto& [guest, own] : basis.own_figures) {
-      if (auto hidden = hold_to_bounds(check, name + " of " + run_.name_of(guest), own); !hidden.passed) {
-        return hidden;
-      }
+      unshown.emplace_back(name + " of " + run_.name_of(guest), own);
     }
     if (basis.with_later_numbers) {
-      if (auto hidden =
-              hold_to_bounds(check, name + ", with the later matches in its lines,", *basis.with_later_numbers);
-          !hidden.passed) {
+      unshown.emplace_back(name + kWithLaterMatches, *basis.with_later_numbers);
+    }
+    for (const auto& [guest, own] : basis.own_later_figures) {
+      unshown.emplace_back(name + " of " + run_.name_of(guest) + kWithLaterMatches, own);
+    }
+    for (const auto& [subject, value] : unshown) {
+      if (auto hidden = hold_to_bounds(check, subject, value); !hidden.passed) {
         return hidden;
       }
     }
@@ -136,8 +140,13 @@ class Judge {
 
   [[nodiscard]] records::Heard all_that_left_anything() const {
     records::Heard heard = witnesses_.all_that_printed();
+    std::set<fs::path> bundle;
+    for (const scenario::BundledFile& file : scenario_.bundle) {
+      bundle.insert(file.name);
+    }
     for (GuestId guest = 0; guest < run_.guest_count(); ++guest) {
-      if (has_own_data(records::guest_folder(run_.folder, run_.name_of(guest)) / "files", scenario_.guests[guest])) {
+      if (has_own_data(records::guest_folder(run_.folder, run_.name_of(guest)) / "files", scenario_.guests[guest],
+                       bundle)) {
         heard[guest][events::kUnknownProcess] = kNever;
       }
     }

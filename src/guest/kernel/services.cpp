@@ -22,8 +22,8 @@ using Stage = events::StageNote::Stage;
 
 // Guests that start together must not read the same clock: Raft members seed their timers from it.
 constexpr Duration kStartJitter = 100us;
-// No run waits for a server, so one may end while that is still obeying its `stop`.
-constexpr Duration kTimeToLeave = 1s;
+// No run waits for a server, so one may end while that is still obeying its `stop`. This is Docker's grace.
+constexpr Duration kTimeToLeave = 10s;
 // These ask a process to leave, which may take it any time.
 constexpr std::array kRequestsToLeave{SIGTERM, SIGINT, SIGQUIT};
 
@@ -205,13 +205,16 @@ void Services::on_signal_survived(size_t process, int signal) {
 bool Services::crash(bool keeps_down) {
   // What an earlier crash has killed may not have gone yet, as in a pause.
   const bool hits_a_daemon = std::ranges::none_of(services_, &Service::runs) && init_.has_any_process();
+  // Of several, one may be a set-up that must not be repeated.
+  const bool is_owner_known = hits_a_daemon && !init_.spec().container &&
+                              std::ranges::count(init_.spec().processes, Role::kRun, &scenario::Process::role) == 1;
   const bool has_hit = hits_a_daemon || std::ranges::any_of(services_, [](const Service& each) {
                          return each.runs && !each.is_crashed;
                        });
   for (size_t process = 0; process < services_.size(); ++process) {
     Service& service = services_[process];
     const bool is_due = service.start != kNever && is_run(process);
-    if (service.runs || is_due || (hits_a_daemon && is_run(process) && !init_.spec().container)) {
+    if (service.runs || is_due || (is_owner_known && is_run(process))) {
       service.is_crashed = true;
       service.is_kept_down |= keeps_down;
       service.is_recalled = false;

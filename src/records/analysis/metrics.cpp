@@ -71,7 +71,7 @@ class Gauge {
                                seconds_text(lines.at));
       }
       if (!counts) {
-        take_later_numbers(line, group);
+        take_later_numbers(lines.guest, guest, line, group);
       }
     });
   }
@@ -148,15 +148,21 @@ class Gauge {
   }
 
   // Two commands may print their answers with no newline between, and a progress line has only carriage returns.
-  void take_later_numbers(re2::StringPiece line, re2::StringPiece first) {
+  void take_later_numbers(GuestId guest, const std::string& name, re2::StringPiece line, re2::StringPiece first) {
     if (metric_->reduction == Metric::Reduction::kLast) {
       later_numbers_.clear();
+      basis_.own_later_figures.erase(guest);
     }
     for (std::array<re2::StringPiece, 2> match{first, first};
          !match[1].empty() && pattern_->Match(line, match[0].end() - line.begin(), line.size(), RE2::UNANCHORED,
                                               match.data(), match.size());) {
       if (const long double number = number_in(match[1]); !std::isnan(number)) {
         later_numbers_.push_back(number);
+        if (metric_->reduction == Metric::Reduction::kLast) {
+          basis_.own_later_figures[guest] = number;
+        }
+      } else if (!match[1].empty() && metric_->reduction != Metric::Reduction::kFirst) {
+        basis_.omission = fmt::format("the metric {} matches a line of {} again, with no number", metric_->name, name);
       }
     }
   }

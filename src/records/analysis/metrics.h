@@ -16,9 +16,10 @@ struct SavedRun;
 // What a metric's figure does not show, and a check must know.
 struct Basis {
   Heard heard;
-  std::map<GuestId, long double> own_figures;     // If the figure is the first or last of several guests'.
-  std::optional<long double> with_later_numbers;  // If any line matches more than once.
-  std::string omission;                           // For people: output that had to be left out, if any.
+  std::map<GuestId, long double> own_figures;        // If the figure is the first or last of several guests'.
+  std::map<GuestId, long double> own_later_figures;  // For `last`, of guests whose last line matches again.
+  std::optional<long double> with_later_numbers;     // If any line matches more than once.
+  std::string omission;                              // For people: output that had to be left out, if any.
 };
 
 struct Measurements {

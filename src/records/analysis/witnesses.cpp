@@ -72,9 +72,13 @@ struct Witnesses::Question {
   bool names_them = false;
   bool takes_silence = false;
   std::set<Job> finished_jobs{};
-  std::set<Job> answered_jobs{};     // A process has reported, and has then come to its end.
+  std::set<Job> answered_jobs{};                           // A process has reported, and has then come to its end.
+  std::set<std::vector<std::string>> finished_commands{};  // Of `exec` events.
+  std::set<std::vector<std::string>> heard_commands{};
   bool has_answered_client = false;  // One of a `run` has reported and finished.
-  bool has_spared_client = false;    // Events have not ended all the guests that are no servers.
+  bool has_begun = false;
+  bool has_server = false;         // That has begun.
+  bool has_spared_client = false;  // Events have not ended all the guests that are no servers.
 };
 
 Witnesses::Witnesses(const SavedRun& run, const scenario::Scenario& scenario) : run_(run), scenario_(scenario) {
@@ -99,8 +103,9 @@ bool Witnesses::has_reported(const Heard& heard, GuestId guest, uint32_t process
   }
   // What it said before a power loss does not tell what it would have found afterwards.
   const auto last = reports->second.find(process);
+  const auto life = lives_.find({guest, process});
   return last != reports->second.end() &&
-         (last_stage(guest, process) != Stage::kCut || last->second >= lives_.at({guest, process}).begun_at);
+         (life == lives_.end() || life->second.stage == Stage::kStopped || last->second >= life->second.begun_at);
 }
 
 Witnesses::Question Witnesses::describe(const std::vector<GuestId>& guests, const Heard& heard, Silence silence) const {
@@ -122,7 +127,12 @@ Witnesses::Question Witnesses::describe(const std::vector<GuestId>& guests, cons
       if (has_spoken && (has_finished || was_stopped)) {
         question.answered_jobs.insert(job_of(guest, process));
       }
-      if (spec.role == Role::kRun) {
+      if (spec.role == Role::kExec && (has_spoken || has_finished)) {
+        (has_spoken ? question.heard_commands : question.finished_commands).insert(spec.arguments);
+      } else if (spec.role == Role::kRun) {
+        const bool has_begun = lives_.contains({id, process}) && lives_.at({id, process}).begun_at;
+        question.has_begun |= has_begun;
+        question.has_server |= has_begun && is_server(guest);
         question.has_answered_client |= has_spoken && has_finished;
         question.has_spared_client |= !is_server(guest) && last_stage(id, process).value_or(Stage::kCut) != Stage::kCut;
       }
@@ -147,7 +157,10 @@ bool Witnesses::is_audit_due(GuestId guest, uint32_t process) const {
 bool Witnesses::is_needed(const Question& question, GuestId guest, uint32_t process) const {
   const scenario::Process& spec = scenario_.guests[guest].processes[process];
   if (spec.role == Role::kExec) {
-    const bool must_succeed = spec.expect.awaited() || spec.expect.kind == Expected::kWarn;
+    const bool is_known_chore = question.finished_commands.contains(spec.arguments) && !question.heard.empty() &&
+                                !question.heard_commands.contains(spec.arguments);
+    const bool must_succeed =
+        (spec.expect.awaited() || spec.expect.kind == Expected::kWarn) && (question.takes_silence || !is_known_chore);
     return (must_succeed || lags_behind_a_peer(question, guest, process)) && is_audit_due(guest, process);
   }
   return spec.role == Role::kRun &&
@@ -185,11 +198,11 @@ bool Witnesses::has_not_looked(const Question& question, GuestId guest, uint32_t
   }
   const std::optional<Stage> last = last_stage(guest, process);
   if (is_server(spec)) {
-    return expect.kind == Expected::kRunning && !last;
+    return expect.kind == Expected::kRunning && (!last || !question.has_begun);
   }
   const bool is_helper = expect.kind == Expected::kAny && !question.names_them;
   if (last.value_or(Stage::kCut) == Stage::kCut && question.heard.empty() && !question.has_spared_client) {
-    return true;
+    return !is_helper || !question.has_server;
   }
   return !is_helper &&
          (!last ||

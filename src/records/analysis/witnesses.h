@@ -41,7 +41,7 @@ class Witnesses {
   // A process's last.
   struct Life {
     Stage stage;
-    Instant begun_at = kStart;
+    std::optional<Instant> begun_at{};
   };
 
   [[nodiscard]] bool has_reported(const Heard& heard, GuestId guest, uint32_t process) const;

@@ -30,7 +30,7 @@ std::vector<Copy> read_copies(const Field& guest, GuestId id) {
       if (colon == std::string::npos) {
         copy->fail("write a guest and its folder, such as setup:/data");
       }
-      const bool replaces = mount.find("from") || mount.find("from_image") || mount.boolean_or("empty", false);
+      const bool replaces = mount.find("from") || mount.find("from_image");
       copies.push_back({text.substr(0, colon), text.substr(colon + 1), id, mount.expanded_key(), replaces, *copy});
     }
   }

@@ -238,15 +238,21 @@ ImportReport add_imported_fabric(Topology& topology, const std::string& name, co
     return known;
   };
   size_t without_latency = 0;
+  size_t uneven = 0;
   for (const EdgePair link : edges) {
     const LinkPatch forward = settings_of(link.forward);
     const LinkPatch back = link.back == link.forward ? forward : settings_of(link.back);
+    uneven += forward.latency == back.latency ? 0 : 1;
     without_latency += forward.latency && back.latency ? 0 : 1;
     topology.add_link(routers[graph.edges[link.forward].source], routers[graph.edges[link.forward].target],
                       topology.add_spec(settings.defaults.overridden_by(forward).applied_to({}),
                                         settings.defaults.overridden_by(back).applied_to({})));
   }
   topology.add_fabric(name, {.edge = routers});
+  if (uneven > 0) {
+    report.warnings.push_back(
+        fmt::format("routes go by the mean latency of an edge and its reverse, which differ in {} pairs", uneven));
+  }
   if (without_latency > 0 && !settings.defaults.latency) {
     report.warnings.push_back(
         fmt::format("{} of {} edges have neither a latency, a dist nor coordinates at both ends, and take {}; "

@@ -33,11 +33,11 @@ def test_a_later_number_in_a_line_is_held_to_the_bounds(simclock, reduce, line):
 def test_a_server_must_obey_its_stop(simclock, vm_kernel, kind):
     def scenario(handler, stop="2s"):
         server = shell(f"trap '{handler}' TERM; sleep 99 & wait", expect="running", stop=stop, kind=kind)
-        return {"duration": "9s", "guests": {"db": server}}
+        return {"duration": "15s", "guests": {"db": server}}
 
     assert "had not obeyed its `stop`" in simclock.run(scenario("sleep 99"), status=1).summary["reason"]
     assert not simclock.run(scenario("sleep 5; exit 0")).summary["warnings"]
-    assert "had not obeyed its `stop`" in simclock.run(scenario("sleep 5; exit 0", stop="8500ms")).said
+    assert "had not obeyed its `stop`" in simclock.run(scenario("sleep 5; exit 0", stop="12s")).said
 
 
 def test_a_report_without_a_newline_keeps_its_time(simclock):

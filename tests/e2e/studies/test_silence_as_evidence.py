@@ -43,8 +43,11 @@ def test_an_audit_that_never_began_fails_the_check(simclock, vm_kernel, kind, so
     simclock.run(complaints(guests, audit | missed | {"expect": "any"}))
 
 
-@pytest.mark.parametrize("expect", ["any", "warn"])
-@pytest.mark.parametrize("metric", [{}, {"from": "c"}, {"from": ["c", "db"]}], ids=str)
+@pytest.mark.parametrize(
+    "expect, metric",
+    [("warn", {}), ("warn", {"from": "c"}), ("any", {"from": "c"}), ("any", {"from": ["c", "db"]})],
+    ids=str,
+)
 def test_events_may_not_end_every_client(simclock, expect, metric):
     def scenario(event):
         guests = {"db": SERVER, "c": shell("sleep 99", count=2, expect=expect)}
@@ -135,3 +138,43 @@ def test_a_finished_clients_helper_need_not_finish(simclock, metric):
     run = [["sh", "-c", "test {{index}} = 1 || echo stale"], {"command": "sleep 99", "expect": "any"}]
     scenario = complaints({"c": {"count": 2, "run": run}}, **metric)
     simclock.run(scenario | {"checks": {"few": {"metric": "stale", "at_most": 1}}})
+
+
+def test_a_helper_may_be_ended_only_beside_a_server(simclock):
+    load, kill = {"load": shell("sleep 99", expect="any")}, {"at": "1s", "kill": "load"}
+    simclock.run(complaints(load | {"db": SERVER}, kill))
+    assert missing_in(simclock, complaints(load, kill)) == "sh on load"
+
+
+def test_some_server_must_have_run(simclock):
+    guests = {"db": SERVER | {"count": 2, "start": "2s"}, "c": shell("true")}
+    assert missing_in(simclock, complaints(guests, {"at": "1s", "kill": "db"}, **{"from": "db"})) == "sleep on db0"
+    simclock.run(complaints(guests, {"at": "1s", "kill": "db1"}, **{"from": "db"}))
+
+
+def test_a_new_file_in_a_sent_folder_is_a_report(simclock):
+    (simclock.folder / "work").mkdir()
+    (simclock.folder / "work/client.sh").write_text("echo ok >work/history; sync; sleep 5")
+    scenario = complaints({"c": {"files": ["work"], "run": "sh work/client.sh"}}, {"at": "1s", "kill": "c"})
+    simclock.run(scenario | {"checks": {"fresh": {"command": "true"}}})
+
+
+def test_a_command_that_is_seen_to_give_no_number_is_no_audit(simclock):
+    def scenario(command):
+        chores = {"when": {"started": "db"}, "every": "8950ms", "count": 2, "exec": "db", "command": command}
+        return complaints({"db": SERVER, "c": shell("echo stale=0")}, chores, match="stale=(.*)", reduce="max")
+
+    simclock.run(scenario("true"))
+    assert missing_in(simclock, scenario("echo stale=0")) == "echo on db"
+
+
+def test_a_client_that_hangs_after_its_boot_has_not_reported(simclock):
+    client = shell("test ! -e ran || sleep 99; touch ran; sync; echo stale=0; sleep 2", count=2, expect="warn")
+    scenario = complaints({"c": client}, {"at": "1s", "kill": "c1", "for": "1s"}, match="stale=(.*)", reduce="max")
+    assert missing_in(simclock, scenario) == "sh on c1"
+
+
+@pytest.mark.parametrize("reduce, later", [("last", "7"), ("max", "1,250")])
+def test_no_other_line_hides_a_later_match(simclock, reduce, later):
+    guests = {"a": shell(f"echo stale=0 stale={later}"), "b": shell("sleep 1; echo stale=0")}
+    assert " of a" in missing_in(simclock, complaints(guests, match="stale=(\\S+)", reduce=reduce))
