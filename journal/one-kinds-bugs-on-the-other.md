@@ -21,5 +21,5 @@ Most failures use what the other kind refuses by name, such as `sysctl`, `ptrace
 
 - **Process guests** had five of the VMs' old bugs: changed code, faulting branches, far branches, long strings with 32-bit addresses, and a fixed mapping at 4 GiB that failed in silence.
 - **VMs** had [the loop of `iretq`](bug-loop-of-iretq-held-a-vm.md).
-- **VMs underprice more.** Short spells of cache misses between calls got from a hundredth to a third of their time. Faults on mapped files and freeing shared memory are cheap too. These are open. Telling the sampler of each of a VM's calls, as a process guest does, still failed five of the nine tests of misses that were to pass, and was taken out.
+- **VMs underprice more.** Short spells of cache misses between calls got from a hundredth to a third of their time. Faults on mapped files and freeing shared memory are cheap too. These are open. Telling the sampler of each of a VM's calls, as a process guest does, still failed five tests of misses, and was taken out.
 - Under `cpu: free`, a VM's loop that makes no call still fails the run by name, as its manual says.

@@ -12,6 +12,7 @@ TESTS_OF = {
     "Cache misses": [
         "short_spells_of_misses_in_a_long_loop_take_time",
         "a_short_pipeline_takes_the_same_work_at_any_speed",
+        "every_short_spell_of_misses_takes_time_in_a_vm",
     ],
     "Locks": [
         "a_briefly_held_lock_limits_measured_threads",
