@@ -310,7 +310,7 @@ void Storm::add_host(HostId host) {
   ask(request, host, [this, host](const Summary& summary) {
     if (summary.status == "done") {
       // A `resume` whose cluster file is older leaves it out again.
-      const bool is_rivalled = running({Verb::kCoordinate, Verb::kDetach}).size() > 0 && !is_undisturbed();
+      const bool is_rivalled = !running({Verb::kCoordinate, Verb::kDetach}).empty() && !is_undisturbed();
       roles_[host] = is_rivalled || roles_[host] == Role::kRetired ? roles_[host] : Role::kMember;
       EXPECT_TRUE(chronicle_.members_since_asked.contains(host) || !is_undisturbed()) << "`add` has added nothing";
     } else {
