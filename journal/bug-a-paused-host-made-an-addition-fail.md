@@ -8,6 +8,6 @@
 
 **Fix:** it takes two in a row, while the coordinator hears the target.
 
-**Test:** `Additions.AreNotRefusedBecauseAnotherHostIsPaused`.
+**Test:** `Additions.AreNotRefusedBecauseAnotherHostIsSilent`.
 
 **Failed tries and cost:** a true refusal takes one host timeout and a second, where it took half a timeout.

@@ -10,4 +10,4 @@
 
 **Test:** `Waiting.*`, and `Setbacks.OfAnEarlierTermNoLongerCount`.
 
-**Failed tries and cost:** such a try commits, so trying every 2 s would lengthen the ledger without end. A host then rests until another answers.
+**Failed tries and cost:** such a try commits, so trying every 2 s would lengthen the ledger without end. A first rest of five minutes stalled a sound run after two failed syncs, as the storm found, so the rest now doubles from 2 s.

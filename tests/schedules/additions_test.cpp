@@ -37,19 +37,22 @@ TEST(Additions, ThatAreRefusedDoNotCountInTheMajority) {
   });
 }
 
-TEST(Additions, AreNotRefusedBecauseAnotherHostIsPaused) {
+TEST(Additions, AreNotRefusedBecauseAnotherHostIsSilent) {
   for_each_seed(6, [](uint64_t seed) {
     Schedule schedule(3, 3);
     make_long(schedule);
     schedule.settings.host_timeout = 10s;
-    schedule.run();
+    Command& run = schedule.run();
     await_saving(schedule, 3);
     const HostId added = start_new_host(schedule);
+    schedule.cluster_file = cluster_file_of({2, 1, 0});  // The command asks the first, which must answer.
     std::optional<HostId> probed;
     schedule.on_order = [&](const Order& order) {
       if (const auto* probe = std::get_if<Probe>(&order.body); probe != nullptr && !probed) {
         probed = *probe->hosts.begin();
-        schedule.agents[*probed]->paused_until = schedule.world.scheduler.now + (seed % 2 == 0 ? 8s : 20s);
+        for (Machine* other : {schedule.hosts[added], &run.machine}) {
+          schedule.cut(*schedule.hosts[*probed], *other, seed % 2 == 0 ? 8s : 20s);
+        }
       }
     };
     EXPECT_EQ(schedule.finish(add(schedule, added)).reason, "");

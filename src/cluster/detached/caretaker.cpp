@@ -17,7 +17,7 @@ constexpr int kMostLooksAtBallot = 5;
 constexpr Duration kLongestRest = 500ms;
 constexpr Duration kOverseeEvery = 20ms;
 constexpr Duration kRestAfterWaiting = 2s;
-constexpr Duration kRestAfterLeading = 5min;  // Or until the hosts or the run change.
+constexpr uint32_t kMostDoublingsOfRest = 7;
 // Between a coordinator's calls to all hosts, by which it learns whether it has been cut off or drained.
 constexpr int kTimeoutsBetweenCalls = 2;
 
@@ -306,9 +306,11 @@ void Caretaker::note_setback(const Summary& summary, const Ledger& newest) {
   setbacks_.reason = summary.reason;
   if (summary.remedy == Remedy::kMoreHosts) {
     ++setbacks_.waits;
-    // A try that gets as far as a commit lengthens the ledger, and may run guests for long.
+    // A try that gets as far as a commit lengthens the ledger, and may run guests for long. The rest ends early if the
+    // hosts or the run change.
     const bool has_led = newest.version.epoch.coordinator == summary.coordinator_id;
-    stands_from_ = WallClock::now() + (has_led ? kRestAfterLeading : kRestAfterWaiting);
+    stands_from_ = WallClock::now() +
+                   kRestAfterWaiting * (1 << (has_led ? std::min(setbacks_.waits - 1, kMostDoublingsOfRest) : 0));
     return;
   }
   if (++setbacks_.failures >= Canvass::kMostFailedTries) {

@@ -25,14 +25,14 @@ def test_an_image_is_read_again_before_the_end_is_saved(simclock, make_rig):
 
 
 def test_resume_starts_no_guest_until_it_has_read_what_lies_before_its_bookmark(simclock):
-    ticker = {"run": ["sh", "-c", "for tick in $(seq 45); do sleep 0.1; done"]}
+    ticker = {"run": ["sh", "-c", "for tick in $(seq 45); do sleep 0.1; echo; done"]}
     scenario = {"duration": "5s", "guests": {"bulk": {"run": "head -c 20M /dev/zero", "cpu": "free"}, "a": ticker}}
     with simclock.held_at(2) as gate:
         run = run_to(run_to(simclock.start(scenario, hosts=2, checkpoint_every="100ms"), gate, 2), gate, 3)
         wait_for((run.dir / "records/bookmark").exists, "a bookmark")
         run.process.kill()
         run.wait(None)
-    fault = DiskFault(simclock).begin("read", "*/guests/bulk/stdout")
+    fault = DiskFault(simclock).begin("open", "*/guests/a/stdout", times=1)
     resumed = Run(simclock, run.dir, ["resume", run.dir], fault.wrapper)
     wait_for(lambda: fault.has_struck, "the reading")
     time.sleep(3)
