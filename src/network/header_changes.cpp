@@ -2,7 +2,6 @@
 
 #include <netinet/ip.h>
 
-#include <algorithm>
 #include <cstddef>
 
 #include "base/checksum.h"
@@ -10,13 +9,12 @@
 namespace simclock::network {
 namespace {
 
-// It reads the header before it changes it, since reading back a word that has been written in part stalls the core.
+// As in RFC 1624. To sum the header again would make a damaged one look sound.
 void replace_byte(MutableByteView packet, size_t at, uint8_t value) {
   uint8_t* const checksum = &packet[offsetof(iphdr, check)];
-  const size_t header_bytes = std::min<size_t>(load<iphdr>(packet.data()).ihl * 4, packet.size());
   const auto word_of = [at](uint8_t byte) { return static_cast<uint16_t>(byte << at % 2 * 8); };
   const uint32_t change = word_of(value) + (0xffff - word_of(packet[at])) + (0xffff - load<uint16_t>(checksum));
-  copy_bytes(bytes_of(checksum_finish(checksum_add(packet.first(header_bytes), change))), checksum);
+  copy_bytes(bytes_of(checksum_finish(change)), checksum);
   packet[at] = value;
 }
 

@@ -32,6 +32,8 @@ class PortTest : public ::testing::Test {
     packet_.assign(kOneMicrosecond, 0);
     packet_[0] = 0x45;
     packet_[1] = tos;
+    const uint16_t checksum = checksum_finish(checksum_add(ByteView(packet_).first(kIpHeaderBytes)));
+    copy_bytes(bytes_of(checksum), &packet_[offsetof(iphdr, check)]);
     Port& sender = port();
     EXPECT_FALSE(sender.release(at_ns(at)));
     return sender.send(at_ns(at), packet_, 1, *history_, 0);

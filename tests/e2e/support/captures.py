@@ -1,5 +1,6 @@
-"""Captures, as tshark reads them."""
+"""Captures: their packets, and what tshark reads in them."""
 
+import struct
 import subprocess
 
 
@@ -8,6 +9,13 @@ def pcap_of(simclock, run, *options):
     with file.open("wb") as out:
         assert simclock.spawn(["trace", run.dir, "--format", "pcap", *options], stdout=out).wait() == 0
     return file
+
+
+def packets_in(file):
+    with file.open("rb") as capture:
+        capture.seek(24)
+        while record := capture.read(16):
+            yield capture.read(struct.unpack("<4I", record)[2])
 
 
 def tshark(file, *fields):

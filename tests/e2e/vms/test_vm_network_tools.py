@@ -1,10 +1,12 @@
 """Root in a VM can filter, delay and tunnel packets with the usual tools."""
 
 import re
+import socket
+import struct
 
 import pytest
 
-from support.captures import pcap_of, tshark
+from support.captures import packets_in, pcap_of
 from support.harness import BUILD
 from support.vm_harness import python, vm
 
@@ -94,7 +96,7 @@ import subprocess
 time.sleep(0.5)
 connection = socket.create_connection(("sink", 7))
 subprocess.run("tc qdisc replace dev eth0 root netem corrupt 5%".split(), check=True)
-connection.sendall(bytes(3_000_000))
+connection.sendall(bytes({size}))
 """
 # netem damages only the first packet of a batch, and chance decides how long batches get.
 NO_BATCHES = """
@@ -102,18 +104,56 @@ assert os.system("ip link set eth0 gso_max_segs 1") == 0
 """
 COUNT_ZEROS = """
 got = socket.create_server(("", 7)).accept()[0].makefile("rb").read()
+time.sleep(300)  # Damaged packets may still come as the connection closes.
 names, values = (line.split() for line in open("/proc/net/snmp") if line.startswith("Tcp:"))
 print(got.count(0), values[names.index("InCsumErrors")])
 """
 
 
-@pytest.mark.parametrize("setup, more_than", [(NO_BATCHES, 50), ("", 0)], ids=["single packets", "batches"])
-def test_a_process_guest_refuses_what_netem_has_damaged(simclock, setup, more_than):
-    guests = {"box": python(setup + SEND_ZEROS, **AS_ROOT), "sink": python(COUNT_ZEROS, "process")}
+def adds_up(data):
+    """The Internet checksum of RFC 1071."""
+    return int.from_bytes(data + bytes(len(data) % 2), "big") % 0xFFFF == 0
+
+
+def has_only_a_wrong_tcp_checksum(packet):
+    header, segment = packet[:20], packet[20:]
+    pseudo_header = header[12:20] + struct.pack("!HH", socket.IPPROTO_TCP, len(segment))
+    return adds_up(header) and not adds_up(pseudo_header + segment)
+
+
+@pytest.mark.parametrize(
+    "setup, size, more_than", [(NO_BATCHES, 3_000_000, 50), ("", 20_000_000, 20)], ids=["single packets", "batches"]
+)
+def test_a_process_guest_refuses_what_netem_has_damaged(simclock, setup, size, more_than):
+    guests = {"box": python(setup + SEND_ZEROS.format(size=size), **AS_ROOT), "sink": python(COUNT_ZEROS, "process")}
     run = simclock.run({"duration": "600s", "trace": "full", "guests": guests})
     zeros, refused = map(int, run.stdout("sink").split())
-    assert zeros == 3_000_000 and refused > more_than
-    checksums = tshark(pcap_of(simclock, run), "ip.checksum.status", "tcp.checksum.status")
-    # The two need not class a packet with a damaged header alike.
-    assert refused == pytest.approx(checksums.count({"ip.checksum.status": "1", "tcp.checksum.status": "0"}), abs=3)
+    assert zeros == size and refused > more_than
+    assert refused == sum(map(has_only_a_wrong_tcp_checksum, packets_in(pcap_of(simclock, run, "--guest", "sink"))))
+    run.verify()
+
+
+SEND_DATAGRAMS = """
+assert os.system("tc qdisc replace dev eth0 root netem corrupt 100%") == 0
+udp = socket.socket(type=socket.SOCK_DGRAM)
+udp.connect(("sink", 7))
+time.sleep(0.5)
+for _ in range(300):
+    udp.send(b"x")
+    time.sleep(0.001)
+"""
+PRINT_DATAGRAMS = """
+udp = socket.socket(type=socket.SOCK_DGRAM)
+udp.bind(("", 7))
+while True:
+    print(udp.recv(9))
+"""
+
+
+@pytest.mark.parametrize("kind", ["process", "vm"])
+def test_routers_make_no_damaged_header_look_sound(simclock, kind):
+    guests = {"box": python(SEND_DATAGRAMS, **AS_ROOT), "sink": python(PRINT_DATAGRAMS, kind, expect="running")}
+    run = simclock.run({"duration": "10s", "trace": "full", "guests": guests})
+    assert run.stdout("sink") == ""
+    assert sum(not adds_up(packet[:20]) for packet in packets_in(pcap_of(simclock, run, "--guest", "sink"))) > 50
     run.verify()
