@@ -81,8 +81,8 @@ std::multimap<std::string, records::ComputedMetric> sums_of(const Study& study, 
   std::multimap<std::string, records::ComputedMetric> sums;
   if (records::may_lack_sums_as_decimals(results)) {
     for (const records::Measurements& again : measure_again(study, point, results)) {
-      for (const auto& [name, as_decimals] : again.computed) {
-        sums.insert({name, {again.figures.at(name), as_decimals}});
+      for (const auto& [name, sum] : again.sums) {
+        sums.insert({name, {sum.in_binary, sum.as_decimals}});
       }
     }
   }

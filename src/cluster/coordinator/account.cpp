@@ -146,7 +146,13 @@ void describe_metrics(Summary& summary, const scenario::Scenario& scenario, cons
   if (!summary.finished_guests) {
     return;
   }
-  const records::Measurements measurements = records::measure(scenario.metrics, results, *summary.finished_guests);
+  records::Measurements measurements = records::measure(scenario.metrics, results, *summary.finished_guests);
+  // A figure that an earlier release has shown is not changed for the sake of its last digits.
+  for (const auto& [name, sum] : measurements.sums) {
+    if (summary.metrics.contains(name) && summary.metrics.at(name).value == sum.in_binary) {
+      measurements.figures.at(name) = sum.in_binary;
+    }
+  }
   const bool is_only_copy =
       !measurements.figures.empty() && records::has_figures_of_old_release(records::SavedRun(results));
   std::erase_if(summary.metrics, [&](const auto& metric) { return !measurements.figures.contains(metric.first); });

@@ -86,8 +86,7 @@ class Judge {
           records::measure(scenario_.metrics, run_.folder, summary_.finished_guests.value_or(std::set<GuestId>{}));
     }
     const std::string& name = check.metric;
-    // As decimals, 0.1 and 0.2 are at most 0.3.
-    const double figure = (measured_.computed.contains(name) ? measured_.computed : measured_.figures).at(name);
+    const double figure = measured_.figures.at(name);
     Summary::Check outcome =
         hold_to_bounds(check, name, measured_.wholes.contains(name) ? measured_.wholes.at(name) : figure);
     if (!outcome.passed) {

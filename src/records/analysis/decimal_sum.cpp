@@ -31,7 +31,7 @@ Decimal decimal_of(double value) {
 
 }  // namespace
 
-double decimal_sum(std::span<const double> values) {
+double decimal_sum(std::span<const double> values, size_t divisor) {
   using Whole = boost::multiprecision::number<boost::multiprecision::cpp_int_backend<>, boost::multiprecision::et_off>;
   std::map<int, Whole, std::greater<>> by_exponent;
   for (const double value : values) {
@@ -46,7 +46,9 @@ double decimal_sum(std::span<const double> values) {
     }
     sum += digits;
   }
-  return std::strtod((sum.str() + 'e' + std::to_string(unit)).c_str(), nullptr);
+  constexpr int kDigitsOfQuotient = 60;
+  sum = sum * pow(Whole(10), kDigitsOfQuotient) / divisor;
+  return std::strtod((sum.str() + 'e' + std::to_string(unit - kDigitsOfQuotient)).c_str(), nullptr);
 }
 
 }  // namespace simclock::records

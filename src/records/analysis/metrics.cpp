@@ -87,15 +87,12 @@ class Gauge {
   void report(Measurements& measurements) {
     const long double exact = reduce();
     const double figure = measurements.figures[metric_->name] = static_cast<double>(exact);
-    const bool is_mean = metric_->reduction == Metric::Reduction::kMean;
-    const bool is_computed = is_mean || metric_->reduction == Metric::Reduction::kSum;
+    const bool is_computed =
+        metric_->reduction == Metric::Reduction::kMean || metric_->reduction == Metric::Reduction::kSum;
     if (is_large_whole(exact) && (!is_computed || whole_sum())) {
       measurements.wholes[metric_->name] = exact;
     } else if (is_computed) {
-      measurements.computed[metric_->name] = std::isfinite(figure) && !whole_sum()
-                                                 ? decimal_sum(std::vector<double>(values_.begin(), values_.end())) /
-                                                       static_cast<double>(is_mean ? values_.size() : 1)
-                                                 : figure;
+      measurements.sums[metric_->name] = {figure, whole_sum() ? figure : binary_sum() / static_cast<double>(divisor())};
       if (std::abs(figure) >= 0x1p53) {
         measurements.warnings.push_back(fmt::format("the metric {} is so large that it is rounded", metric_->name));
       }
@@ -179,6 +176,22 @@ class Gauge {
     return static_cast<long double>(sum);
   }
 
+  [[nodiscard]] double binary_sum() const {
+    return std::accumulate(values_.begin(), values_.end(), 0.0,
+                           [](double so_far, long double value) { return so_far + static_cast<double>(value); });
+  }
+
+  [[nodiscard]] size_t divisor() const { return metric_->reduction == Metric::Reduction::kMean ? values_.size() : 1; }
+
+  [[nodiscard]] long double sum_or_mean() const {
+    const double sum = binary_sum();
+    const auto count = static_cast<double>(divisor());
+    if (const auto whole = whole_sum()) {
+      return *whole == sum ? sum / count : *whole / count;
+    }
+    return std::isfinite(sum) ? decimal_sum(std::vector<double>(values_.begin(), values_.end()), divisor()) : sum;
+  }
+
   // Given what follows a number until its line breaks off.
   static bool may_go_on(std::string_view rest) {
     return rest.find_first_not_of("0123456789.,eE+-") == std::string_view::npos;
@@ -191,9 +204,6 @@ class Gauge {
     if ((values_.empty() && metric_->reduction != kCount) || (takes_all && !misread_.empty())) {
       return kNoNumber;
     }
-    const double sum = std::accumulate(values_.begin(), values_.end(), 0.0, [](double so_far, long double value) {
-      return so_far + static_cast<double>(value);
-    });
     switch (metric_->reduction) {
       case kLast:
         return values_.back();
@@ -204,9 +214,8 @@ class Gauge {
       case kMax:
         return percentile(100);
       case kSum:
-        return whole_sum().value_or(sum);
       case kMean:
-        return whole_sum().value_or(sum) == sum ? sum / count : whole_sum().value_or(sum) / count;
+        return sum_or_mean();
       case kMedian:
         return percentile(50);
       case kP90:

@@ -22,10 +22,15 @@ struct Basis {
   std::string omission;                              // For people: output that had to be left out, if any.
 };
 
+// A sum or a mean, whose last digits no guest printed.
+struct Sum {
+  double as_decimals = 0;
+  double in_binary = 0;  // What releases up to 0.10.0 put in the summary.
+};
+
 struct Measurements {
   std::map<std::string, double> figures;  // NaN for one that cannot be had.
-  // Sums and means, whose last digits no guest printed, as they come out if the numbers are added as decimals.
-  std::map<std::string, double> computed;
+  std::map<std::string, Sum> sums;
   std::map<std::string, long double> wholes;  // Whole numbers of 54 to 64 bits, with all their digits.
   std::map<std::string, Basis> bases;
   std::vector<std::string> warnings;

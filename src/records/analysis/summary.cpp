@@ -69,12 +69,13 @@ void keep_metrics(const std::filesystem::path& results, const Measurements& meas
     figures[name] = whole < 0 ? Json(static_cast<int64_t>(whole)) : Json(static_cast<uint64_t>(whole));
   }
   Json names = Json::array();
-  for (const auto& [name, value] : measurements.computed) {
+  Json as_decimals = Json::object();
+  for (const auto& [name, sum] : measurements.sums) {
     names.push_back(name);
+    as_decimals[name] = sum.as_decimals;
   }
   if (!figures.empty()) {
-    write_json_file(metrics_path(results),
-                    {{"metrics", figures}, {"computed", names}, {"as_decimals", measurements.computed}},
+    write_json_file(metrics_path(results), {{"metrics", figures}, {"computed", names}, {"as_decimals", as_decimals}},
                     write_file_durably);
   }
 }

@@ -152,14 +152,23 @@ def test_a_studys_table_has_every_digit_of_a_metric(simclock):
 def test_a_studys_table_rounds_only_sums_and_means(simclock):
     script = "echo a=0.1; echo a=0.2; echo b=0.30000000000000004; echo c=1893456001.001362; echo d=9007199254740991"
     kinds = {"mean": "a mean", "sum": "a sum", "exact": "b max", "time": "c mean", "bytes": "d sum", "none": "e mean"}
+    script, kinds["third"] = script + "; echo f=1; echo f=0; echo f=0", "f mean"
     metrics = {name: {"match": kind[0] + "=(.*)", "reduce": kind[2:]} for name, kind in kinds.items()}
     study = simclock.run({"duration": "1s", "guests": {"g": shell(script)}, "metrics": metrics}, seeds="1")
     cells = [rows_of(study)[0][name] for name in kinds]
-    assert cells == ["0.15", "0.3", "0.30000000000000004", "1893456001.001362", "9007199254740991", ""]
-    assert json.loads((study.dir / "seed-1/summary.json").read_text())["metrics"]["sum"] == 0.1 + 0.2
+    assert cells == [
+        "0.15",
+        "0.3",
+        "0.30000000000000004",
+        "1893456001.001362",
+        "9007199254740991",
+        "",
+        "0.333333333333",
+    ]
+    assert json.loads((study.dir / "seed-1/summary.json").read_text())["metrics"]["sum"] == 0.3
     (study.dir / "seed-1/records/metrics.json").write_text("{")
     simclock("report", study.dir)
-    assert rows_of(study)[0]["sum"] == "0.30000000000000004"
+    assert rows_of(study)[0]["third"] == "0.3333333333333333"
 
 
 def test_the_summary_keeps_up_with_a_manifest_whose_last_sync_fails(simclock):

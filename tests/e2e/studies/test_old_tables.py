@@ -27,7 +27,10 @@ def cell_of_a_sum_that_0_4_0_took(simclock, lost=None, edit=lambda file: None):
     scenario = {"duration": "1s", "guests": {"g": shell("printf 'v=%s\\n' 0.1 0.2 -0.3")}, "metrics": metrics}
     study = simclock.run(scenario, seeds="1")
     file = study.dir / "seed-1/records/metrics.json"
-    file.write_text(json.dumps({key: json.loads(file.read_text())[key] for key in ("format", "metrics", "computed")}))
+    in_binary = {"metrics": {"v": 0.1 + 0.2 - 0.3}}
+    file.write_text(json.dumps({key: json.loads(file.read_text())[key] for key in ("format", "computed")} | in_binary))
+    summary = study.dir / "seed-1/summary.json"
+    summary.write_text(json.dumps(json.loads(summary.read_text()) | in_binary))
     if lost:
         shutil.rmtree(study.dir / "seed-1" / lost)
     edit(Path(json.loads((study.dir / "study.json").read_text())["scenario_file"]))
