@@ -17,6 +17,7 @@ guests' files, every run of a study is promised a whole results folder, and the 
   not run the code of a failover. The share of a branch's wall time that goes on translating fell from 0.15 s to 0.05 s.
 - With one host nothing counts as saved, so such a branch syncs nothing for 30 s. The study syncs the folders of those that have ended, each second and all at
   once, and lists the rest under the machine's boot id. One `syncfs` would be simpler, but waits for everyone else's writes too.
+  This was [later undone](bug-a-studys-run-completed-before-its-sync.md), but for the trials of `shrink`.
 
 ## Numbers
 On eight cores of a machine whose other 24 were overloaded, and without link-time optimisation, which 0.6.0 had. The parts were not timed apart, other than above.

@@ -9,10 +9,10 @@
 #include <cerrno>
 
 #include "base/anchored.h"
-#include "base/deferred_syncs.h"
 #include "base/disk_wait.h"
 #include "base/error.h"
 #include "base/on_exit.h"
+#include "base/throwaway_run.h"
 
 namespace simclock {
 namespace {
@@ -23,7 +23,7 @@ void write_then_rename(const std::filesystem::path& path, ByteView contents, boo
   unlink(anchored::Path(partial).c_str());
   const auto file = FileDescriptor::open(partial, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW, mode);
   file.write_all(contents);
-  if (sync && !are_syncs_deferred() && fsync(file.get()) != 0) {
+  if (sync && !is_throwaway_run() && fsync(file.get()) != 0) {
     throw_errno("cannot sync " + path.string());
   }
   anchored::rename(partial, path);
@@ -130,7 +130,7 @@ void detach_from_hard_links(const std::filesystem::path& path) {
 
 void sync_path(const std::filesystem::path& path) {
   const DiskWait waiting(path);
-  if (const auto file = FileDescriptor::open(path, O_RDONLY); !are_syncs_deferred() && fsync(file.get()) != 0) {
+  if (const auto file = FileDescriptor::open(path, O_RDONLY); !is_throwaway_run() && fsync(file.get()) != 0) {
     throw_errno("cannot sync " + path.string());
   }
 }

@@ -23,9 +23,9 @@
 #include "cluster/store/disk.h"
 #include "records/analysis/text.h"
 #include "scenario/document/input_log.h"
-#include "study/branches.h"
 #include "study/runner.h"
 #include "study/table.h"
+#include "study/unsynced_runs.h"
 #include "study/warm_ups.h"
 
 namespace simclock::cli {
@@ -416,7 +416,7 @@ void start_study(PlannedStudy planned, const fs::path& folder, const std::functi
   const std::vector<Point> points = study.points;
   Earlier earlier{Study::read(folder)};
   if (earlier.study) {
-    study::LateSyncs::recover(*earlier.study, folder);
+    study::recover_unsynced_runs(*earlier.study, folder);
   }
   study.join(folder);
   earlier.inputs = cluster::read_if_there(folder / study::kInputsFile);
@@ -462,7 +462,7 @@ void resume_study(const fs::path& folder, const std::function<int()>& interrupts
   if (const auto changed = study::InputBook(folder, study.scenario_file).find_changed(study.cluster_file.empty())) {
     throw InputError(fmt::format("{} has changed since the study began", changed->string()));
   }
-  study::LateSyncs::recover(study, folder);
+  study::recover_unsynced_runs(study, folder);
   std::vector<Point> points = study.points;
   std::erase_if(points, [&](const Point& point) { return study::is_done(folder / study.name_of(point)); });
   run_and_tabulate(study, points, folder, old_scenario_file, interrupts);

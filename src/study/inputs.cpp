@@ -7,13 +7,11 @@
 #include <nlohmann/json.hpp>
 
 #include "base/content_id.h"
-#include "base/deferred_syncs.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/folder_lock.h"
 #include "base/folders.h"
 #include "base/hash.h"
-#include "base/on_exit.h"
 #include "cluster/agent/traits.h"
 #include "cluster/coordinator/changed_files.h"
 #include "cluster/coordinator/commands.h"
@@ -150,8 +148,6 @@ std::optional<fs::path> InputBook::enter(const Inputs& inputs) const {
   Inputs known = read();
   bool has_grown = known.traits.empty() && !inputs.traits.empty();
   if (has_grown) {
-    insists_on_syncs = true;
-    const OnExit relent([] { insists_on_syncs = false; });
     known.traits = inputs.traits;
   } else if (const auto difference = cluster::compare_traits(inputs.traits, known.traits);
              difference && !inputs.traits.empty()) {

@@ -111,7 +111,6 @@ class StudyRunner {
     }
     remove_shared_code(folder_.path());
     find_shared_pasts();
-    late_syncs_.emplace(folder_.path(), short_branches());
   }
 
   void run(const std::function<int()>& interrupts) {
@@ -131,10 +130,8 @@ class StudyRunner {
       if (const auto why = waiting_.empty() || !launches_.empty() ? std::nullopt : lanes_->dead_end()) {
         start_no_more(*why);
       }
-      late_syncs_->tick();
       std::this_thread::sleep_for(2ms);
     }
-    late_syncs_->finish();
     remove_shared_code(folder_.path());
     if (!is_stopping_) {
       give_up_warm_ups();
@@ -183,18 +180,6 @@ class StudyRunner {
         std::ranges::for_each(runs, [this](const Point* point) { past_by_run_[point] = &pasts_.back(); });
       }
     }
-  }
-
-  // With one host nothing counts as saved, so nothing need be on disk until the study says that it is done.
-  [[nodiscard]] std::vector<std::string> short_branches() const {
-    std::vector<std::string> names;
-    for (const Point* point : waiting_) {
-      if (study_.cluster_file.empty() && study_.local_hosts == 1 &&
-          (past_of(point) != nullptr || (study_.goes_on_from_a_state() && !fs::exists(results_of(*point))))) {
-        names.push_back(study_.name_of(*point));
-      }
-    }
-    return names;
   }
 
   static void remove_warm_up(const fs::path& results) {
@@ -313,8 +298,7 @@ class StudyRunner {
                      .descriptors = {STDIN_FILENO, log.get(), log.get(), folder_.descriptor()},
                      .cpus = lane->cpus,
                      .folder = working_folder(),
-                     .environment = environment_of_branch(folder_.path(), warms != nullptr,
-                                                          late_syncs_->begin(results.filename()))});
+                     .environment = environment_of_branch(folder_.path(), warms != nullptr)});
     launches_.push_back({&point, std::move(lane), pid, warms, log_begins});
     return true;
   }
@@ -357,7 +341,6 @@ class StudyRunner {
       return true;
     }
     const Point& point = *launch.point;
-    late_syncs_->end(study_.name_of(point));
     const bool was_refused = WIFEXITED(status) && WEXITSTATUS(status) == kExitOfARefusal;
     if (was_refused && !take_refusal(launch)) {
       return true;
@@ -407,7 +390,6 @@ class StudyRunner {
   std::deque<const Point*> waiting_;
   std::list<SharedPast> pasts_;
   std::map<const Point*, SharedPast*> past_by_run_;
-  std::optional<LateSyncs> late_syncs_;
   std::list<Launch> launches_;
   bool is_stopping_ = false;
   bool needs_room_of_warm_ups_ = false;

@@ -70,7 +70,7 @@ void Trials::start(size_t number, const std::string& scenario, std::optional<Ins
   trial.pid = start_child({.arguments = command,
                            .descriptors = {nothing.get(), log.get(), log.get()},
                            .cpus = until ? std::nullopt : trial.lane->cpus,
-                           .environment = environment_of_branch(folder_, until.has_value(), WallTime::max())});
+                           .environment = environment_of_trial(folder_, until.has_value())});
   running_.push_back(std::move(trial));
 }
 

@@ -11,13 +11,13 @@
 
 #include <sstream>
 
-#include "base/deferred_syncs.h"
 #include "base/disk_reserve.h"
 #include "base/disk_wait.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/on_exit.h"
 #include "base/stream_hash.h"
+#include "base/throwaway_run.h"
 
 namespace simclock::cluster {
 
@@ -209,7 +209,7 @@ void drop_from_cache(const fs::path& file) { posix_fadvise(open_if_there(file).g
 void sync_or_forget(const fs::path& path) {
   const DiskWait waiting(path);
   const auto file = FileDescriptor::open(path, O_RDONLY);
-  if (!are_syncs_deferred() && fdatasync(file.get()) != 0) {
+  if (!is_throwaway_run() && fdatasync(file.get()) != 0) {
     const int error = errno;
     posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
     throw std::system_error(error, std::generic_category(), "cannot sync " + path.string());

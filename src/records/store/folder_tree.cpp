@@ -9,9 +9,9 @@
 
 #include "base/anchored.h"
 #include "base/content_id.h"
-#include "base/deferred_syncs.h"
 #include "base/error.h"
 #include "base/parallel.h"
+#include "base/throwaway_run.h"
 
 namespace simclock::records {
 namespace {
@@ -176,7 +176,7 @@ namespace {
 void sync_each(const std::vector<fs::path>& paths, bool may_have_gone) {
   // Syncs that wait together share one flush of the disk.
   constexpr size_t kSyncsAtOnce = 32;
-  if (are_syncs_deferred()) {
+  if (is_throwaway_run()) {
     return;
   }
   if (paths.size() > kSyncsAtOnce) {

@@ -168,14 +168,10 @@ def test_a_warm_up_that_looked_further_ahead_than_was_planned_is_not_adopted(sim
     assert run.digest == simclock.run(scenario("3KB", "1%")).digest
 
 
-def test_runs_that_a_power_loss_may_have_spoilt_are_made_again(simclock):
+def test_runs_that_an_earlier_release_left_unsynced_and_spoilt_are_made_again(simclock):
     scenario = scenario_with(simclock, EVENTS["kill"])
-    with simclock.held_at(1.4):
-        study = start_study(simclock, scenario, seeds=2)
-        wait_for((study.dir / "fault_seed-1/hosts.json").exists, "a run")
-        boot, *listed = (study.dir / ".unsynced").read_text().splitlines()
-    study.wait()
-    assert "fault_seed-2" in listed and not list(study.dir.glob(".*"))
+    study = start_study(simclock, scenario, seeds=2).wait()
+    assert not list(study.dir.glob(".*"))
     (study.dir / "fault_seed-2/guests/db0/stdout").write_text("")
     (study.dir / ".unsynced").write_text("another boot\nfault_seed-2\n")
     check_against_single_runs(simclock, simclock.start_resume(study.dir).wait(), scenario)
@@ -197,10 +193,8 @@ def test_a_branch_inherits_translations_and_is_on_disk_once_the_study_ends(simcl
     assert sum("records/scenario.yaml" in path for path in synced) >= 1
 
 
-def test_a_run_whose_syncs_are_deferred_makes_none(simclock):
+def test_a_throwaway_run_makes_no_syncs(simclock):
     fault, out = DiskFault(simclock).begin("sync", "*", times=0), simclock.fresh_path("results")
     scenario = simclock.scenario_file("{duration: 2s, guests: {g: {run: echo hello}}}")
-    Run(
-        simclock, out, ["run", scenario, "--out", out], [*fault.wrapper, f"SIMCLOCK_SYNCS_DEFERRED_UNTIL={2**62}"]
-    ).wait()
+    Run(simclock, out, ["run", scenario, "--out", out], [*fault.wrapper, "SIMCLOCK_THROWAWAY_RUN=1"]).wait()
     assert fault.calls == []
