@@ -3,13 +3,13 @@
 #include <fmt/format.h>
 
 #include "cli/run_display.h"
+#include "cluster/results/results_folder.h"
 #include "records/analysis/audit/audit.h"
 #include "records/analysis/text.h"
 
 namespace simclock::cli {
 
 void require_results_of_completed_run(const std::filesystem::path& results) {
-  using records::Check;
   const auto describe = [&](std::string_view problem) {
     return fmt::format(
         "the run has completed, but {0} does not hold its results: {1}\n"
@@ -23,13 +23,15 @@ void require_results_of_completed_run(const std::filesystem::path& results) {
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(describe(error.what()));
   }
-  for (const Check check : {Check::kWhole, Check::kSummary}) {
-    if (audit[check].problems > 0) {
-      throw std::runtime_error(describe(*audit[check].examples.begin()));
+  // A check whose command has yet to run fails for a change to guests/, and says so in the summary.
+  const std::optional<cluster::Summary> summary = cluster::ResultsFolder(results).summary();
+  const bool fails_anyway = summary && !cluster::has_passed(*summary);
+  for (const records::Finding& finding : audit.findings) {
+    if (finding.problems > 0 && fails_anyway && &finding == &audit[records::Check::kGuestFolders]) {
+      print_warning(describe(*finding.examples.begin()));
+    } else if (finding.problems > 0) {
+      throw std::runtime_error(describe(*finding.examples.begin()));
     }
-  }
-  if (audit[Check::kGuestFolders].problems > 0) {
-    print_warning(describe(*audit[Check::kGuestFolders].examples.begin()));
   }
 }
 

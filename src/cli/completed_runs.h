@@ -7,7 +7,7 @@
 namespace simclock::cli {
 
 // A copy that is made while a run ends may have its last summary beside earlier records and output. Throws if the
-// records do not bear the summary out. Of guests/ it only warns, since people may edit or remove what is there.
+// folder fails its audit.
 void require_results_of_completed_run(const std::filesystem::path& results);
 
 // The first thing that the records or guests/ lack, or that has changed there.

@@ -70,6 +70,12 @@ void check_flag_names(const CLI::App& command, std::span<char*> words) {
   }
 }
 
+void finish_answer() {
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+    throw_errno("cannot write to standard output");
+  }
+}
+
 int run_command(int argc, char** argv) {
   CLI::App app("Runs real Linux programs on a simulated network, in the simulator's time.", "simclock");
   app.set_version_flag("--version", "simclock " SIMCLOCK_VERSION, "Print the version and exit");
@@ -97,6 +103,7 @@ int run_command(int argc, char** argv) {
   if (std::string_view(argv[1]) == "help") {
     check_command_name(app, argc > 2 ? argv[2] : "--help");
     fmt::print("{}", argc > 2 && *argv[2] != '-' ? app.get_subcommand(argv[2])->help("simclock") : app.help());
+    finish_answer();
     return 0;
   }
   check_command_name(app, argv[1]);
@@ -111,13 +118,17 @@ int run_command(int argc, char** argv) {
     if (error.get_exit_code() != 0 && !app.get_subcommands().empty()) {
       check_flag_names(*app.get_subcommands().front(), {argv + 2, argv + argc});
     }
-    return app.exit(error) == 0 ? 0 : kExitBadInput;
+    if (app.exit(error) != 0) {
+      return kExitBadInput;
+    }
+    finish_answer();
+    return 0;
   }
   // What these print is only about their results, which are safe whether or not anyone reads it.
   const bool prints_its_answer = !app.got_subcommand("run") && !app.got_subcommand("resume") &&
                                  !app.got_subcommand("attach") && !app.got_subcommand("collect");
-  if (prints_its_answer && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)) {
-    throw_errno("cannot write to standard output");
+  if (prints_its_answer) {
+    finish_answer();
   }
   return 0;
 }

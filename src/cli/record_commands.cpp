@@ -90,7 +90,8 @@ void check_kept_inputs(const std::filesystem::path& results, records::Finding& w
 
 void add_verify(CLI::App& app) {
   const auto folder = std::make_shared<std::filesystem::path>();
-  CLI::App* command = app.add_subcommand("verify", "Audit a run's records against every promise");
+  CLI::App* command =
+      app.add_subcommand("verify", "Audit a results folder: its records, packets' times, summary and files");
   add_folder(*command, *folder);
   command->callback([folder] {
     if (records::is_starting(*folder) && !study::Study::read(*folder)) {

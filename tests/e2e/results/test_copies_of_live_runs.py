@@ -27,10 +27,10 @@ def copy_with_early(simclock, part):
     return run, copy
 
 
-@pytest.mark.parametrize("part, status", [("records/manifest.json", 1), ("records/*.tape", 1), ("guests/a/stdout", 0)])
-def test_resume_does_not_pass_off_part_of_the_results_as_all(simclock, part, status):
+@pytest.mark.parametrize("part", ["records/manifest.json", "records/*.tape", "guests/a/stdout"])
+def test_resume_does_not_pass_off_part_of_the_results_as_all(simclock, part):
     run, copy = copy_with_early(simclock, part)
-    assert "does not hold its results" in simclock("resume", copy, status=status).stderr
+    assert "does not hold its results" in simclock("resume", copy, status=1).stderr
     assert (copy / "summary.json").read_text() == (run.dir / "summary.json").read_text()
     simclock("collect", copy)
     assert "does not hold" not in simclock("resume", copy).stderr

@@ -35,7 +35,8 @@ def test_an_unfinished_run_whose_manifest_has_no_checksum_is_held_to_its_summary
 def test_a_command_whose_answer_cannot_be_written_fails(simclock):
     scenario = simclock.scenario_file("{duration: 1s, guests: {g: {run: echo hello}}}")
     folder = simclock.run(scenario).dir
-    for words in ["verify", folder], ["diff", folder, folder], ["status", folder], ["check", scenario]:
+    helps = ["help"], ["help", "run"], ["--help"], ["run", "--help"], ["--version"]
+    for words in ["verify", folder], ["diff", folder, folder], ["status", folder], ["check", scenario], *helps:
         with open("/dev/full", "w") as full:
             command = simclock.spawn(words, stdout=full, stderr=subprocess.PIPE)
         assert b"No space left" in command.communicate()[1] and command.returncode == 1
