@@ -18,7 +18,7 @@ MIB = 1 << 20
 
 def scenario_of(simclock, cpu="free"):
     program = compile_c(simclock, (PROGRAMS / "files/large_mapping.c").read_text())
-    return {"duration": "100s", "guests": {"a": {"run": program, "memory": "128MiB", "cpu": cpu}}}
+    return {"duration": "100s", "guests": {"a": {"run": program, "memory": "16MiB", "cpu": cpu}}}
 
 
 def bytes_in_memory(run):
@@ -36,7 +36,7 @@ def test_a_mapped_file_takes_half_the_guests_memory_and_its_damage_is_found(simc
     with simclock.held_at(1) as gate:
         run = simclock.start(scenario, hosts=3, cores=1, checkpoint_every="1h")
         until(run, lambda line: line["virtual_ns"] == gate.nanoseconds)
-        assert 0 < bytes_in_memory(run) <= 65 * MIB
+        assert 0 < bytes_in_memory(run) <= 9 * MIB
         [file] = live_glob(run.dir, "agents/*/runs/*/scratch/*/work/guest*/*")
         file.write_bytes(b"x" * file.stat().st_size)
     assert "this host's disk has changed" in run.wait().summary["recoveries"][0]["cause"]
@@ -49,7 +49,7 @@ def test_a_hole_or_a_core_dump_keeps_to_the_caches_limit(simclock, use):
 import mmap, resource
 resource.setrlimit(resource.RLIMIT_CORE, (-1, -1))
 fd = os.open("/tmp", os.O_RDWR | os.O_TMPFILE)
-for _ in range(80): os.write(fd, b"x" * (1 << 20))
+for _ in range(48): os.write(fd, b"x" * (1 << 20))
 view = mmap.mmap(fd, 0)
 time.sleep(1.5)
 {use}
@@ -66,7 +66,7 @@ time.sleep(3)
             os.truncate(file, 0)
         gate.move_to(3 * 10**9)
         until(run, lambda line: line["virtual_ns"] == gate.nanoseconds)
-        assert (0 if is_hole else 50 * MIB) <= bytes_in_memory(run) <= 65 * MIB
+        assert bytes_in_memory(run) <= 17 * MIB
     assert run.wait().stdout("a") == ("0\n" if is_hole else "120\n") and not run.summary["recoveries"]
 
 

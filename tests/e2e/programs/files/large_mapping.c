@@ -1,4 +1,4 @@
-// Two processes take turns to change a mapped file of 160 MiB, by stores and by calls. Each second both check all of
+// Two processes take turns to change a mapped file of 48 MiB, by stores and by calls. Each second both check all of
 // it, through a shared mapping and a private one that has a page of its own.
 #include <fcntl.h>
 #include <stdint.h>
@@ -9,7 +9,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { kPage = 4096, kPages = 40960, kBytes = kPages * kPage, kOwnPage = 77, kReadWrite = PROT_READ | PROT_WRITE };
+enum { kPage = 4096, kPages = 12288, kBytes = kPages * kPage, kOwnPage = 77, kReadWrite = PROT_READ | PROT_WRITE };
 typedef struct {
   uint64_t mark;
   char rest[kPage - sizeof(uint64_t)];

@@ -16,8 +16,8 @@ constexpr uint64_t kEvictionsForAllOfACache = 16;
 }  // namespace
 
 // This worker may have held the guest before.
-ScratchFolder::ScratchFolder(GuestId guest, uint64_t cache_bytes, Mappings mappings)
-    : guest_(guest), memory_files_(guest), share_(cache_bytes), mappings_(std::move(mappings)) {
+ScratchFolder::ScratchFolder(GuestId guest, uint64_t memory_bytes, Mappings mappings)
+    : guest_(guest), memory_files_(guest), share_(memory_bytes / 2), mappings_(std::move(mappings)) {
   descriptor_cache::forget_all_of(guest_);
 }
 

@@ -16,8 +16,8 @@ class ScratchFolder {
     std::function<size_t()> count_processes;
   };
 
-  // The caches take no more than so many bytes, unless that is 0.
-  ScratchFolder(GuestId guest, uint64_t cache_bytes, Mappings mappings);
+  // The caches take no more than half the guest's memory, unless that is 0.
+  ScratchFolder(GuestId guest, uint64_t memory_bytes, Mappings mappings);
 
   // The contents of every file, for a checkpoint.
   void save(ByteSink& image);

@@ -16,17 +16,11 @@ namespace {
 // Linux takes a file's times from a clock that moves this seldom, and journals them only if they differ.
 constexpr Duration kTick = 1ms;
 
-// Less would spare the host little memory, and have a small store read again and again.
-uint64_t most_cached_bytes(uint64_t memory_bytes) {
-  constexpr uint64_t kLeastBytes = 64 << 20;
-  return memory_bytes == 0 ? 0 : std::max(memory_bytes / 2, kLeastBytes);
-}
-
 }  // namespace
 
 Volume::Volume(Kernel& kernel)
     : kernel_(kernel),
-      scratch_(kernel.id(), most_cached_bytes(kernel.spec().memory_bytes),
+      scratch_(kernel.id(), kernel.spec().memory_bytes,
                {.close =
                     [&kernel](std::optional<Pages> blocks) {
                       kernel.machine().watch_loads_again(
