@@ -189,6 +189,9 @@ TEST_F(ComposeFiles, NoKeyIsDroppedInSilence) {
       ElementsAre(testing::EndsWith("no effect: cap_add, deploy.resources.limits.pids, ports")));
   for (const auto& [keys, cause] :
        Values{{"devices: [/dev/kvm]", "services.s.devices: a guest has none"},
+              {"blkio_config: {device_write_bps: [{path: /dev/sda, rate: 1mb}]}",
+               "device_write_bps: a guest has a disk of its own"},
+              {"umask: '077'", "services.s.umask: a service starts with"},
               {"network_mode: host", "services.s.network_mode: each service is a machine"},
               {"pid: 'service:t'", "services.s.pid: each service is a machine"},
               {"platform: linux/arm64", "services.s.platform: only images for linux/amd64"},

@@ -78,12 +78,13 @@ void sort_keys_of_service(const Field& service, KeyRules& rules) {
       "hooks are not run; put the command into the service's own, or into an `exec` event";
   rules.sort(
       service,
-      {.read = {"image",        "build",       "platform",    "command",     "entrypoint", "environment",    "env_file",
-                "user",         "group_add",   "working_dir", "stop_signal", "cpus",       "cpu_count",      "cpuset",
-                "cpu_quota",    "cpu_period",  "mem_limit",   "sysctls",     "deploy",     "scale",          "profiles",
-                "healthcheck",  "restart",     "depends_on",  "links",       "hostname",   "container_name", "networks",
-                "network_mode", "extra_hosts", "volumes",     "tmpfs",       "shm_size",   "read_only",      "configs",
-                "secrets",      "pid",         "ipc",         "x-simclock"},
+      {.read = {"image",       "build",   "platform",  "command",        "entrypoint",  "environment",
+                "env_file",    "user",    "group_add", "working_dir",    "stop_signal", "cpus",
+                "cpu_count",   "cpuset",  "cpu_quota", "cpu_period",     "mem_limit",   "blkio_config",
+                "sysctls",     "deploy",  "scale",     "profiles",       "healthcheck", "restart",
+                "depends_on",  "links",   "hostname",  "container_name", "networks",    "network_mode",
+                "extra_hosts", "volumes", "tmpfs",     "shm_size",       "read_only",   "configs",
+                "secrets",     "pid",     "ipc",       "x-simclock"},
        .inert = {"init", "expose", "labels", "label_file", "annotations", "logging", "attach", "develop", "pull_policy",
                  "pull_refresh_after", "isolation", "credential_spec"},
        .ignored = {"ports",
@@ -97,7 +98,6 @@ void sort_keys_of_service(const Field& service, KeyRules& rules) {
                    "cgroup_parent",
                    "runtime",
                    "ulimits",
-                   "umask",
                    "pids_limit",
                    "tty",
                    "stdin_open",
@@ -117,7 +117,6 @@ void sort_keys_of_service(const Field& service, KeyRules& rules) {
                    "memswap_limit",
                    "oom_kill_disable",
                    "oom_score_adj",
-                   "blkio_config",
                    "storage_opt",
                    "device_cgroup_rules"},
        .refused = {{"devices", kNoDevices},
@@ -126,6 +125,7 @@ void sort_keys_of_service(const Field& service, KeyRules& rules) {
                    {"models", kNoDaemon},
                    {"use_api_socket", kNoDaemon},
                    {"external_links", kNoDaemon},
+                   {"umask", "a service starts with the umask 022; set another in its command"},
                    {"pre_start", kNoHooks},
                    {"post_start", kNoHooks},
                    {"volumes_from", "each service is a machine with a disk of its own, and cannot see another's"}}});
@@ -135,6 +135,14 @@ void sort_keys_of_service(const Field& service, KeyRules& rules) {
     } else if (mode) {
       rules.ignore(*mode);
     }
+  }
+  if (const auto disk = service.find("blkio_config")) {
+    constexpr std::string_view kOwnDisk = "a guest has a disk of its own; give its speed under `x-simclock.disk`";
+    rules.sort(*disk, {.ignored = {"weight", "weight_device"},
+                       .refused = {{"device_read_bps", kOwnDisk},
+                                   {"device_write_bps", kOwnDisk},
+                                   {"device_read_iops", kOwnDisk},
+                                   {"device_write_iops", kOwnDisk}}});
   }
   if (const auto deploy = service.find("deploy")) {
     rules.sort(*deploy, {.read = {"replicas", "resources", "restart_policy"},
