@@ -98,6 +98,9 @@ TEST(Guests, VirtualMachinesRefuseWhatTheyCannotHonour) {
     return kHeader + top + "\nguests: {g: {run: sleep 1, kind: vm, " + keys + "}}";
   };
   EXPECT_EQ(Folder().load(vm("cpu: modelled")).guests.at(0).cpu.model, Cpu::Model::kModelled);
+  EXPECT_EQ(Folder().load(vm("cpu: free")).guests.at(0).memory_bytes, 512U << 20);
+  EXPECT_EQ(Folder().load(vm("cpu: free")).guests.at(0).disk.size, uint64_t{16} << 30);
+  EXPECT_THAT(Folder().error(vm("disk: {failed_sync: dirty}")), HasSubstr("failed_sync"));
   EXPECT_THAT(Folder().error(vm("disk: {writeback: 100ms}")), HasSubstr("vm.dirty_expire_centisecs"));
   EXPECT_THAT(
       Folder().error(vm("disk: {writeback: 30s}", "events: [{at: 1s, guest: g, set: {disk: {writeback: 1s}}}]")),

@@ -12,6 +12,10 @@ constexpr size_t kMostConnections = 24;
 // In a flat network, each share on a host has a link to every other share. Only those are left out of the count.
 void expect_few_in_a_recovery(size_t hosts, bool is_flat, bool is_resumed) {
   Schedule schedule(hosts, hosts);
+  // A live coordinator has measured the guests, and may then do without a host that has fewer cores than the others.
+  for (Machine* host : schedule.hosts) {
+    host->cores = is_flat && !is_resumed ? 2 : host->cores;
+  }
   schedule.guests.count = 4 * hosts;
   schedule.guests.routers_in_a_ring = is_flat ? 0 : schedule.guests.count;
   schedule.guests.repeat = true;
@@ -42,8 +46,8 @@ void expect_few_in_a_recovery(size_t hosts, bool is_flat, bool is_resumed) {
   schedule.on_order = [](const Order&) {};
   EXPECT_FALSE(last_start.replay);
   EXPECT_GE(schedule.guests.restores, last_start.plan.neighbours.size());
-  // A plan may do without a host that has fewer cores than the others.
-  EXPECT_GE(last_start.plan.neighbours.size(), hosts * 3 / 4);
+  EXPECT_GE(schedule.guests.restores, hosts - 1);
+  EXPECT_EQ(last_start.plan.neighbours.size(), hosts - 1);
   size_t threads = 0;
   size_t connections = 0;
   for (HostId host = 0; host < hosts; ++host) {

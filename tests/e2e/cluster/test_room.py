@@ -131,6 +131,13 @@ def test_guests_leave_hosts_whose_memory_is_taken_in_mid_run(simclock, make_rig,
     assert states(run) == ["member"] * 3
 
 
+def test_guests_that_cannot_fit_in_the_hosts_memory_are_refused(make_rig):
+    rig = make_rig(1)
+    mock_memory(rig, 0)(150_000)
+    said = rig.start({"duration": "1s", "guests": {"g": {"count": 1000, "run": "true"}}}).wait(2).said
+    assert "1000 guests need at least" in said
+
+
 def test_a_checkpoint_gives_way_to_files(simclock, make_rig, hoarders):
     scenario = hoarders(1, files=60, later=60)
     with checkpointed(simclock, small_disks(make_rig, 1, "170m"), scenario) as run:

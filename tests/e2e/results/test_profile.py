@@ -50,7 +50,7 @@ def test_functions_weigh_what_the_programs_own_clock_says(simclock):
     assert weight(stacks) == sum(row["cpu_ns"] for row in run.trace("box", "usage"))
     for name, took in zip(["light", "heavy"], map(int, run.stdout("box").split())):
         through_libc = rf";main;raise;.*;on_signal;qsort.*;compare;{name}"
-        assert weight(stacks, through_libc) == pytest.approx(took, abs=0.04 * weight(stacks))
+        assert weight(stacks, through_libc) == pytest.approx(took, rel=0.08)
     assert weight(stacks, ";heavy;count_up$") > 0.9 * weight(stacks, ";heavy")
     assert weight(stacks, r";compare;getppid;\[getppid\]$") > 0
     titles = [title.text for title in ElementTree.parse("flame.svg").iterfind(".//{*}title")]
@@ -82,7 +82,10 @@ def test_each_cause_of_slow_requests_is_told_from_the_others(simclock, cause):
 
     waits = profile(simclock, run, "server", *span, off_cpu=True)
     shares = {name: weight(waits, ";handle_request.*" + pattern) / 400e6 for name, (_, pattern) in CAUSES.items()}
-    assert shares.pop(cause) > (0.5 if cause == "hog" else 0.7) and max(shares.values()) < 0.1, waits
+    assert shares[cause] > 0.5, waits
+    # The server also waits for the core as it wakes between two requests.
+    shares["hog"] += weight(waits, ";main;usleep;.*" + CAUSES["hog"][1]) / 400e6
+    assert shares.pop(cause) > 0.7 and max(shares.values()) < 0.1, waits
 
     running = profile(simclock, run, "server", *span, hosts=2)
     in_main = r";main;(?!compact)"
