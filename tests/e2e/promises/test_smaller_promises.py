@@ -105,3 +105,23 @@ def test_a_state_that_could_not_be_kept_is_refused_by_name(simclock, vm_kernel, 
     [(key, value)] = keys.items()
     assert f"`{key}: {value}`" in simclock("run", scenario, until="500ms", save="state", status=2).stderr
     assert not (simclock.folder / "state").exists()
+
+
+SEND_A_BURST = """
+udp = socket.socket(type=socket.SOCK_DGRAM)
+udp.connect(("box", 9))
+for _ in range(2500):
+    udp.send(b"x")
+"""
+COUNT_PACKETS = """
+udp = socket.socket(type=socket.SOCK_DGRAM)
+udp.bind(("", 9))
+time.sleep(3)
+names, values = (line.split() for line in open("/proc/net/snmp") if line.startswith("Ip:"))
+print(values[names.index("InReceives")])
+"""
+
+
+def test_a_vms_card_loses_nothing_of_a_burst_that_outruns_its_core(simclock, vm_kernel):
+    guests = {"box": python(COUNT_PACKETS), "sender": python(SEND_A_BURST, "process", count=8, cpu="free", start="1s")}
+    assert simclock.run({"duration": "9s", "guests": guests}).stdout("box") == "20000\n"
