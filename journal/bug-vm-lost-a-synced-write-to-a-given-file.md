@@ -10,4 +10,4 @@
 
 **Test:** `files/test_drawn_power_losses.py`.
 
-**Failed tries and cost:** a second commit for each file that is copied. Leaving the commit to the file's next `fdatasync` was weighed, but a direct write needs only another file's flush. Copying whole mounts at boot would take `disk.size` for unchanged files.
+**Failed tries and cost:** the first version committed after the copy could be opened, and a second opener's `fdatasync` overtook that. The cost is a second commit for each file that is copied. Leaving the commit to the file's next `fdatasync` was weighed, but a direct write needs only another file's flush. Copying whole mounts at boot would take `disk.size` for unchanged files.

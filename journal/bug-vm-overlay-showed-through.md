@@ -10,4 +10,4 @@
 
 **Test:** `vms/test_vm_mounts.py`, and `test_a_hosts_file_keeps_its_permission_bits`.
 
-**Failed tries and cost:** none.
+**Failed tries and cost:** the first version had three faults, which a second tester found. With redirects, a mount's parent could be renamed, and took the mount's files from where the next boot looks; that gives `EXDEV` again. A restart went back into a working folder that it had just unmounted. And a second place whose first was gone failed the boot for the results.

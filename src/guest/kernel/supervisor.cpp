@@ -17,6 +17,7 @@
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/process/lifecycle.h"
 #include "guest/kernel/signals/signals.h"
+#include "guest/kernel/sysv/system_v.h"
 #include "guest/world.h"
 #include "scenario/guest_paths.h"
 
@@ -159,6 +160,10 @@ void Supervisor::start(size_t process) {
   const scenario::Process& wanted = spec().processes[process];
   if (scenario::starts_as_container(spec(), process) && last_pids_[process] != 0) {
     kernel_.files().renew_memory_mounts();
+    kernel_.hostname = spec().host_name();
+    if (kernel_.processes().thread_count() == 0) {
+      kernel_.system_v() = {};
+    }
   }
   // The carrier fills read-only mounts too, before the guest's own programs start.
   if (wanted.role == Role::kTake || wanted.role == Role::kRun) {

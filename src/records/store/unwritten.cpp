@@ -17,11 +17,21 @@ namespace fs = std::filesystem;
 // Linux drops only whole folios, which may be huge pages.
 constexpr uint64_t kBytesAtOnce = 8 << 20;
 
-void write_again(const EntryAt& entry, uint64_t from, uint64_t size) {
-  const auto open = [&](int flags) {
-    return FileDescriptor(openat(entry.folder, entry.name.c_str(), flags | O_NOFOLLOW | O_CLOEXEC));
-  };
-  const FileDescriptor input = open(O_RDONLY);
+// A guest's file keeps its mode, which may shut its owner out.
+FileDescriptor open_despite_mode(const EntryAt& entry, mode_t mode, int flags) {
+  const auto open = [&] { return openat(entry.folder, entry.name.c_str(), flags | O_NOFOLLOW | O_CLOEXEC); };
+  const std::string failure = "cannot open " + entry.name;
+  if ((mode & (flags == O_RDONLY ? S_IRUSR : S_IWUSR)) != 0) {
+    return FileDescriptor(check_call(open(), failure));
+  }
+  check_call(fchmodat(entry.folder, entry.name.c_str(), mode | S_IRUSR | S_IWUSR, 0), failure);
+  FileDescriptor file(check_call(open(), failure));
+  check_call(fchmod(file.get(), mode), failure);
+  return file;
+}
+
+void write_again(const EntryAt& entry, mode_t mode, uint64_t from, uint64_t size) {
+  const FileDescriptor input = open_despite_mode(entry, mode, O_RDONLY);
   FileDescriptor output;
   // Only clean pages are dropped. This also takes an old error, which would else fail the next sync.
   sync_file_range(input.get(), 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
@@ -41,7 +51,10 @@ void write_again(const EntryAt& entry, uint64_t from, uint64_t size) {
     posix_fadvise(input.get(), static_cast<off_t>(at), kBytesAtOnce, POSIX_FADV_DONTNEED);
     read(on_disk);  // What was never written gives zeros on XFS, and an error on ext4.
     const ByteView lacking(std::ranges::mismatch(shown, on_disk).in1, shown.end());
-    if (!lacking.empty() && (output || (output = open(O_WRONLY)))) {
+    if (!lacking.empty()) {
+      if (!output) {
+        output = open_despite_mode(entry, mode, O_WRONLY);
+      }
       output.seek(at + shown.size() - lacking.size());
       output.write_all(lacking);
     }
@@ -77,7 +90,7 @@ void write_again_what_is_unwritten(const fs::path& results, const std::vector<st
       if (const uint64_t from = known == synced.end() ? 0 : known->second;
           S_ISREG(status.st_mode) && !is_draft && std::cmp_less(from, status.st_size)) {
         is_writing = true;
-        write_again(entry, from, status.st_size);
+        write_again(entry, status.st_mode, from, status.st_size);
         is_writing = false;
       }
     };
@@ -88,8 +101,8 @@ void write_again_what_is_unwritten(const fs::path& results, const std::vector<st
       } else if (status) {
         walk_tree(results / name, visit);
       }
-    } catch (const std::system_error&) {
-      if (is_writing) {
+    } catch (const std::system_error& error) {
+      if (is_writing && error.code() != std::errc::no_such_file_or_directory) {
         throw;
       }
     }

@@ -9,8 +9,8 @@
 namespace simclock::records {
 
 // Compares these files and folders of a results folder with what the disk has, and writes again what that lacks. Call
-// it before taking any of them as found. It passes over what it cannot open, and throws std::system_error if
-// the disk fails again.
+// it before taking any of them as found. It throws std::system_error if it cannot open a file, or if the disk fails
+// again.
 void write_again_what_is_unwritten(const std::filesystem::path& results, const std::vector<std::string>& names);
 
 }  // namespace simclock::records

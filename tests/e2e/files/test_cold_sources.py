@@ -8,7 +8,7 @@ import textwrap
 import pytest
 
 from support.disk_figures import scenario_of
-from support.open_bugs import beside_linux, on_the_way
+from support.open_bugs import on_the_way
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 both_kinds = pytest.mark.parametrize("kind", ["vm", "process"])
@@ -160,7 +160,7 @@ def test_a_restore_in_the_middle_changes_nothing(simclock):
     simclock.check_crash_changes_nothing(scenario, simclock.start(scenario), after=2.5)
 
 
-@beside_linux("only half the cache's size is read beforehand")
+@both_kinds
 def test_a_write_larger_than_the_cache_waits_for_its_last_page(simclock, kind):
     script = """
         view, copy = mmap.mmap(new("data", 48), 0), new("copy")

@@ -21,11 +21,8 @@ TESTS_OF = {
         "the_first_use_of_a_programs_own_pages_takes_time",
         "a_clock_read_costs_about_its_price",
     ],
-    "Cold pages": [
-        "a_write_larger_than_the_cache_waits_for_its_last_page",
-    ],
     "Files": [
-        "an_overwrite_shows_in_pages_that_sendfile_has_queued",
+        "an_overwrite_shows_in_pages_that_sendfile_has_queued_for_a_socket",
         "a_commit_saves_a_page_that_was_zeroed_in_part",
         "the_hosts_hard_links_are_one_file",
     ],
@@ -34,7 +31,6 @@ TESTS_OF = {
         "mincore_shows_anonymous_memory_that_has_only_been_read",
         "mincore_shows_very_many_scattered_shared_pages_of_zeros",
         "these_uses_of_a_hole_in_memory_take_room",
-        "a_child_writes_from_the_private_buffer_that_its_parent_registered",
     ],
     "TTLs": ["the_usual_ttl_runs_out", "a_router_says_that_a_ttl_ran_out"],
     "TCP": ["a_single_path_on_which_half_a_microsecond_decides"],

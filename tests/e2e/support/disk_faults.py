@@ -13,6 +13,7 @@ class DiskFault:
         self._log = tool.fresh_path("calls")
         self._log.touch()
         library = BUILD / "tests/checker/libdisk_faults.so"
+        assert library.exists(), f"{library} is not built, and the loader would go on without it"
         self.wrapper = ["env", f"LD_PRELOAD={library}", f"DISK_FAULT={self._file}", f"DISK_FAULT_LOG={self._log}"]
 
     def restart_agent(self, rig, host):

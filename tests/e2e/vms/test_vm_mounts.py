@@ -58,12 +58,81 @@ def test_a_mount_leaves_the_guest_its_own_folders(simclock, kind, mounts):
     assert run.stdout("a") == "1000 755\n0 1777\n"
 
 
+def restarted(simclock, kind, script, **keys):
+    process = {"command": ["sh", "-c", f"{script}; sleep 1; exit 1"], "restart": "always"}
+    guest = {"kind": kind, "run": [process], "expect": "any", "container": {}, "image": busybox_image(simclock), **keys}
+    return simclock.run({"duration": "4s", "guests": {"a": guest}}).stdout("a").split()
+
+
 def test_a_container_that_starts_again_has_the_new_file_in_its_second_place(simclock, kind):
     (simclock.folder / "conf").mkdir()
     (simclock.folder / "conf/port").write_text("1\n")
     mounts = {"/conf": "conf", "/port": {"same_as": "/conf/port", "read_only": True}}
-    script = "cat /port; ! echo 9 > /port || exit; sed -i s/1/2/ /conf/port; cat /port; sleep 1; exit 1"
-    process = {"command": ["sh", "-c", script], "restart": "always"}
-    guest = {"kind": kind, "run": [process], "expect": "any", "container": {}}
-    guest |= {"image": busybox_image(simclock), "mounts": mounts}
-    assert simclock.run({"duration": "4s", "guests": {"a": guest}}).stdout("a").split()[:4] == list("1122")
+    script = "cat /port; ! echo 9 > /port || exit; sed -i s/1/2/ /conf/port; cat /port"
+    assert restarted(simclock, kind, script, mounts=mounts)[:4] == list("1122")
+
+
+def test_a_container_starts_again_although_a_file_has_replaced_its_volume(simclock, kind):
+    (simclock.folder / "app/data").mkdir(parents=True)
+    mounts = {"/app": "app", "/data": {"same_as": "/app/data", "volume": "data"}}
+    assert (
+        restarted(simclock, kind, "ls -d /data/; rm -r /app/data; touch /app/data", mounts=mounts)[:2] == ["/data/"] * 2
+    )
+
+
+def test_a_container_starts_again_with_a_secret_in_its_working_folder(simclock, kind):
+    mounts = {"/run": {"tmpfs": True}, "/run/secret": {"text": "word\n", "read_only": True}}
+    assert restarted(simclock, kind, "cat secret", mounts=mounts, workdir="/run")[:2] == ["word"] * 2
+
+
+def test_a_container_starts_again_with_its_name_and_no_ipc_objects(simclock, kind):
+    source = """int main() {
+        return shmget(5, 1, IPC_CREAT | IPC_EXCL) < 0 || semget(5, 1, IPC_CREAT | IPC_EXCL) < 0 ||
+               msgget(5, IPC_CREAT | IPC_EXCL) < 0 || mq_open("/queue", O_CREAT | O_EXCL, 0, 0L) < 0; }"""
+    mounts = {"/make": compile_c(simclock, source, "-static", "-w", "-includefcntl.h", "-includesys/ipc.h")}
+    assert restarted(simclock, kind, "/make && hostname; hostname other", mounts=mounts)[:2] == ["a"] * 2
+
+
+def test_corruption_reaches_a_read_only_mount(simclock, kind):
+    events = [{"at": "0.5s", "corrupt": "a", "files": "/table", "bits": 1}]
+    mounts = {"/table": {"text": "rows", "read_only": True}}
+    assert run_of(simclock, kind, "sleep 1; grep -c rows /table || :", events, mounts=mounts).stdout("a") == "0\n"
+
+
+def test_a_mapping_of_a_mounted_file_shows_later_writes(simclock, kind):
+    source = """import mmap, os
+view = mmap.mmap(os.open("/table", os.O_RDONLY), 0, prot=mmap.PROT_READ)
+before = view[:]
+os.system("printf new 1<> /table")
+print((before + view[:]).decode())"""
+    assert (
+        run_of(simclock, kind, f"/usr/bin/python3 -c '{source}'", mounts={"/table": {"text": "old"}}).stdout("a")
+        == "oldnew\n"
+    )
+
+
+def test_a_volume_outlasts_a_try_to_rename_its_parent(simclock, kind):
+    mounts = {
+        "/app/data": {"volume": "data"},
+        "/move": compile_c(simclock, 'int main() { rename("/app", "/old"); }', "-static", "-w"),
+    }
+    keys = {"image": busybox_image(simclock), "workdir": "/work", "mounts": mounts}
+    run = run_of(simclock, kind, "echo rows > /app/data/table; /move; sync", **keys)
+    assert results_of(run) == {"simclock-volume.data/table": "rows\n"}
+
+
+def test_a_container_starts_again_in_a_second_place(simclock, kind):
+    mounts = {"/app": {"empty": True}, "/data": {"same_as": "/app/data"}}
+    assert restarted(simclock, kind, "/bin/pwd -P", mounts=mounts, workdir="/data")[:2] == ["/data"] * 2
+
+
+def test_the_results_outlast_the_first_place_of_a_file(simclock, kind):
+    (simclock.folder / "app").mkdir()
+    (simclock.folder / "app/conf").touch()
+    keys = {
+        "image": busybox_image(simclock),
+        "workdir": "/work",
+        "mounts": {"/app": "app", "/conf": {"same_as": "/app/conf"}},
+    }
+    run = run_of(simclock, kind, "echo rows > table; rm /app/conf; sync", [{"at": "1s", "kill": "a"}], **keys)
+    assert results_of(run) == {"table": "rows\n"}

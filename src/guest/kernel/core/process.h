@@ -60,6 +60,8 @@ struct ProcessSettings {
   int io_priority = 0;
   uint32_t personality = 0;
   uint64_t timer_slack_ns = 50'000;
+  uint64_t default_timer_slack_ns = timer_slack_ns;  // Its parent's, at the fork.
+  int registered_barriers = 0;                       // Commands of membarrier.
   bool dumpable = true;
   bool keeps_capabilities = false;
   bool no_new_privileges = false;

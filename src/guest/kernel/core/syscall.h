@@ -125,4 +125,18 @@ class SyscallTable {
   std::array<SyscallSignature, 512> signatures_{};
 };
 
+// For a structure that a later Linux may have made longer than the `known` bytes.
+inline Status check_rest_is_zero(uint64_t address, size_t known, size_t size) {
+  constexpr size_t kLargest = 4096;
+  if (size > kLargest) {
+    return Errno{E2BIG};
+  }
+  for (; known < size; ++known) {
+    if (TRY(UserPtr<uint8_t>{address + known}.read()) != 0) {
+      return Errno{E2BIG};
+    }
+  }
+  return {};
+}
+
 }  // namespace simclock::kernel

@@ -30,6 +30,8 @@ class DescriptorTable;
 class File;
 struct GuestDiskWait;
 struct Handover;
+struct PositionTurn;
+struct UnsettledWrites;
 struct WriteTurn;
 
 // What a signal with a handler does to a blocked call.
@@ -68,6 +70,8 @@ struct CallState {
   size_t readable_source = 0;
   std::optional<uint8_t> unreadable_inputs;  // A bit for each argument, once they have been asked for.
   std::shared_ptr<WriteTurn> write_turn;
+  std::shared_ptr<PositionTurn> position_turn;
+  std::shared_ptr<UnsettledWrites> written_pieces;  // While a write waits for the source of its next one.
   std::shared_ptr<Handover> handover;
   std::vector<std::pair<int, std::shared_ptr<File>>> held_files;  // See Thread::file.
   // For a ring's request, whose files may have no descriptors: the one that it uses, and a place for one that it opens.

@@ -3,6 +3,7 @@
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/core/process.h"
 #include "guest/kernel/crash/core_dumps.h"
+#include "guest/kernel/files/async_io.h"
 #include "guest/kernel/files/corruption.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/export.h"
@@ -24,6 +25,10 @@ FileSystem::~FileSystem() = default;
 void FileSystem::set_up_process(Process& process) {
   process.paths = std::make_shared<PathContext>(
       PathContext{volume_->root(), layout_->folder_to_start_in(), volume_->second_places.ways});
+  open_standard_streams(process);
+}
+
+void FileSystem::open_standard_streams(Process& process) {
   process.descriptors = std::make_shared<DescriptorTable>();
   DescriptorTable& table = *process.descriptors;
   table.replace(process, STDIN_FILENO, layout_->open_null_device(process, O_RDONLY), false);
@@ -100,7 +105,17 @@ Result<uint64_t> FileSystem::find_socket_node(Process& process, std::string_view
   return node->inode();
 }
 
+void FileSystem::finish_async_io_of(Process& process) {
+  if (process.async_io) {
+    orphaned_io_.push_back(std::move(process.async_io));
+  }
+  std::erase_if(orphaned_io_, [](const auto& contexts) {
+    return std::ranges::none_of(contexts->by_id, [](const auto& entry) { return entry.second.is_at_disk(); });
+  });
+}
+
 void FileSystem::lose_power() {
+  orphaned_io_.clear();
   volume_->lose_unsynced_changes();
   layout_->renew_memory_mounts();
 }

@@ -15,6 +15,7 @@ struct Corruption;
 
 namespace simclock::kernel {
 
+struct AsyncIoContexts;
 class CoreDumps;
 class File;
 class Kernel;
@@ -31,6 +32,7 @@ class FileSystem {
 
   // Gives one of the scenario's processes its working folder, its umask and descriptors 0 to 2.
   void set_up_process(Process& process);
+  void open_standard_streams(Process& process);
   void discard_output(Process& process);
   // Gives a forked child a copy of its parent's working folder and umask.
   static void copy_paths(const Process& parent, Process& child);
@@ -55,6 +57,9 @@ class FileSystem {
   Result<uint64_t> create_socket_node(Process& process, std::string_view path, uint32_t mode);
   Result<uint64_t> find_socket_node(Process& process, std::string_view path);
 
+  // For an exit or an exec. What the disk has goes on without the process.
+  void finish_async_io_of(Process& process);
+
   // Power loss, once every process is gone: what was not synced is lost.
   void lose_power();
   void renew_memory_mounts();
@@ -74,6 +79,7 @@ class FileSystem {
   std::unique_ptr<Volume> volume_;
   std::unique_ptr<TreeLayout> layout_;
   std::unique_ptr<CoreDumps> core_dumps_;
+  std::vector<std::shared_ptr<AsyncIoContexts>> orphaned_io_;
 };
 
 }  // namespace simclock::kernel

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "guest/kernel/core/process_table.h"
+#include "guest/kernel/files/tree/regular_file.h"
 #include "guest/machine/address_space.h"
 
 namespace simclock::kernel {
@@ -84,6 +85,10 @@ Result<Futex> Futex::at(Thread& thread, UserPtr<uint32_t> word, bool is_private)
     const machine::Region* region = space.regions().find(word.address);
     if (region == nullptr || region->protection == PROT_NONE ||
         (!region->file && (region->protection & PROT_WRITE) == 0)) {
+      return Errno{EFAULT};
+    }
+    if (const RegularFile* file = region->file ? RegularFile::behind(*region->file) : nullptr;
+        file != nullptr && file->bytes_within(region->offsets_of({word.address, word.address + 1}).start, 1) == 0) {
       return Errno{EFAULT};
     }
     if (const std::optional<machine::SharedWord> shared = space.shared_word(word.address)) {

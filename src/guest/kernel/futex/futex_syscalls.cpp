@@ -216,7 +216,7 @@ SyscallResult sys_set_robust_list(Thread& thread, UserPtr<robust_list_head> head
 SyscallResult sys_get_robust_list(Thread& thread, int tid, UserPtr<uint64_t> head, UserPtr<size_t> size) {
   const Thread* target = tid == 0 ? &thread : thread.kernel().processes().find_thread(tid);
   if (target == nullptr) {
-    return Errno{ESRCH};
+    return Errno{tid == kInitPid ? EPERM : ESRCH};
   }
   TRY(size.write(sizeof(robust_list_head)));
   return head.write(target->robust_list);

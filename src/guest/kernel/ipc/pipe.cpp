@@ -8,6 +8,7 @@
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/signal_owner.h"
+#include "guest/kernel/files/tree/open_regular_file.h"
 #include "guest/kernel/files/tree/special_nodes.h"
 #include "guest/kernel/poll/events.h"
 
@@ -21,6 +22,20 @@ constexpr size_t kPagesPastTheLimit = 2;
 constexpr int kKeptFlags = O_ACCMODE | O_NONBLOCK | O_APPEND;
 
 }  // namespace
+
+ByteView Pipe::Page::unread() const { return (lent ? lent->view() : bytes.view()).last(unread_size()); }
+
+void Pipe::note_source(File& file, uint64_t end, size_t count) {
+  auto* open = dynamic_cast<OpenRegularFile*>(&file);
+  if (open == nullptr || (file.status_flags & O_DIRECT) != 0) {
+    return;
+  }
+  for (auto page = pages_.rbegin(); count > 0; ++page) {
+    count -= page->bytes.size();
+    end -= page->bytes.size();
+    page->lent = open->file().loans().add(open->file().contents(), end, page->bytes.size());
+  }
+}
 
 void Pipe::open(Process& creator) {
   memory_ = &creator.kernel().buffers();
@@ -125,7 +140,8 @@ Result<size_t> Pipe::copy_from(const Pipe& source, size_t limit) {
     const ByteView part = page->unread().first(std::min(page->unread_size(), limit - total));
     total += part.size();
     pages_.push_back({.bytes = {*memory_, Bytes(part.begin(), part.end()), kPageBytes},
-                      .kind = page->kind == PageKind::kPacket ? PageKind::kPacket : PageKind::kSpliced});
+                      .kind = page->kind == PageKind::kPacket ? PageKind::kPacket : PageKind::kSpliced,
+                      .lent = part.size() == page->unread_size() ? page->lent : nullptr});
   }
   notify(kReadable);
   signal(POLL_IN);

@@ -15,6 +15,7 @@
 namespace simclock::kernel {
 
 class Fifo;
+class LentBytes;
 class PipeEnd;
 class Process;
 
@@ -32,6 +33,8 @@ class Pipe {
 
   Result<size_t> read(UserBuffer& to, Packets packets);
   Result<size_t> write(UserBuffer& from, PageKind kind);
+  // For the `count` bytes that have just been spliced in, which end at that offset of their file.
+  void note_source(File& file, uint64_t end, size_t count);
   // Page for page, so that packets stay packets.
   Result<size_t> copy_from(const Pipe& source, size_t limit);
   [[nodiscard]] Bytes peek(size_t limit) const;
@@ -58,8 +61,9 @@ class Pipe {
     HeldBytes bytes;
     size_t consumed = 0;
     PageKind kind = PageKind::kWritten;
+    std::shared_ptr<LentBytes> lent;  // If there is one, the last of its bytes take the place of these.
 
-    [[nodiscard]] ByteView unread() const { return bytes.view().subspan(consumed); }
+    [[nodiscard]] ByteView unread() const;
     [[nodiscard]] size_t unread_size() const { return bytes.size() - consumed; }
   };
 

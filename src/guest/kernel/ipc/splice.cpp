@@ -118,8 +118,9 @@ SyscallResult into_pipe(Thread& thread, const Side& in, const Side& out, size_t 
   if (!out.pipe->has_readers() || out.pipe->full()) {
     return before > 0 ? SyscallResult(before) : out.fail(thread, {out.pipe->has_readers() ? EAGAIN : EPIPE}, flags);
   }
-  const size_t size = std::min(wanted - before, out.pipe->room());
-  if (waits_to_fetch(thread, *in.file, in.offset ? TRY(in.offset.read()) : OpenRegularFile::kAtPosition, size)) {
+  size_t size = std::min(wanted - before, out.pipe->room());
+  const int64_t offset = in.offset ? TRY(in.offset.read()) : OpenRegularFile::kAtPosition;
+  if (TRY(waits_to_fetch(thread, *in.file, offset, size))) {
     return block_or_fail(thread);
   }
   Bytes bytes(size);
@@ -128,6 +129,9 @@ SyscallResult into_pipe(Thread& thread, const Side& in, const Side& out, size_t 
     return in.fail(thread, got.error(), flags);
   }
   const size_t total = before + TRY(out.transfer(thread, MutableByteView(bytes).first(*got)));
+  if (const Result<int64_t> end = in.offset ? in.offset.read() : in.file->seek(0, SEEK_CUR)) {
+    out.pipe->note_source(*in.file, *end, *got);
+  }
   Socket* socket = in.file->as_socket();
   if (socket == nullptr || *got == 0 || *got == size || total >= socket->least_to_read() ||
       (flags & SPLICE_F_NONBLOCK) != 0 || (socket->poll() & (EPOLLIN | kEndsAnyWait)) != 0) {

@@ -105,10 +105,16 @@ bool reads_file_at_once(int protection, int flags) {
 SyscallResult sys_mmap(Thread& thread, uint64_t address, uint64_t length, int protection, int flags, int descriptor,
                        uint64_t offset) {
   const int type = flags & MAP_TYPE;
-  if (type != MAP_PRIVATE && type != MAP_SHARED && type != MAP_SHARED_VALIDATE) {
+  if ((flags & MAP_ANONYMOUS) == 0) {
+    TRY(thread.file(descriptor));
+  }
+  if (length == 0 || (type != MAP_PRIVATE && type != MAP_SHARED && type != MAP_SHARED_VALIDATE)) {
     return Errno{EINVAL};
   }
-  if (type == MAP_SHARED_VALIDATE && (flags & MAP_SYNC) != 0) {
+  constexpr int kValidFlags = MAP_TYPE | MAP_FIXED | MAP_ANONYMOUS | MAP_32BIT | MAP_GROWSDOWN | MAP_DENYWRITE |
+                              MAP_EXECUTABLE | MAP_LOCKED | MAP_NORESERVE | MAP_POPULATE | MAP_NONBLOCK | MAP_STACK |
+                              MAP_HUGETLB;
+  if (type == MAP_SHARED_VALIDATE && (flags & ~kValidFlags) != 0) {
     return Errno{EOPNOTSUPP};
   }
   if ((flags & MAP_HUGETLB) != 0) {

@@ -8,6 +8,7 @@
 #include <boost/range/adaptor/reversed.hpp>
 
 #include "guest/kernel/core/process.h"
+#include "guest/machine/other_memory.h"
 
 namespace simclock::kernel {
 namespace {
@@ -143,6 +144,28 @@ bool Pin::is_in_reach_of(const AddressSpace& space) const {
     before += place.size();
   }
   return true;
+}
+
+Result<Bytes> Pin::read(Range part) const {
+  const std::shared_ptr<AddressSpace> space = space_.lock();
+  Bytes bytes;
+  for (const Range place : space ? places_of(part) : std::vector<Range>{}) {
+    append(bytes, machine::read_memory_of(*space, place.start, place.size(), machine::Protection::kOverridden));
+  }
+  return bytes.size() == part.size() ? Result<Bytes>(std::move(bytes)) : Errno{EFAULT};
+}
+
+Status Pin::write(uint64_t address, ByteView bytes) const {
+  const std::shared_ptr<AddressSpace> space = space_.lock();
+  for (const Range place : places_of({address, address + bytes.size()})) {
+    const ByteView part = bytes.first(place.size());
+    if (!space || machine::write_memory_of(*space, place.start, Bytes(part.begin(), part.end()),
+                                           machine::Protection::kOverridden) < part.size()) {
+      return Errno{EFAULT};
+    }
+    bytes = bytes.subspan(part.size());
+  }
+  return {};
 }
 
 void Pin::follow(Range moved, uint64_t to) {

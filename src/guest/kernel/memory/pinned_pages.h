@@ -24,6 +24,10 @@ class Pin {
   [[nodiscard]] std::vector<machine::Range> places_of(machine::Range part) const;
   // Another space has them only if they are shared memory, which it maps at the same addresses.
   [[nodiscard]] bool is_in_reach_of(const machine::AddressSpace& space) const;
+  // For a process that does not have them in reach. These fail once their own space has gone.
+  [[nodiscard]] bool has_space() const { return !space_.expired(); }
+  [[nodiscard]] Result<Bytes> read(machine::Range part) const;
+  [[nodiscard]] Status write(uint64_t address, ByteView bytes) const;
   void follow(machine::Range moved, uint64_t to);
 
  private:

@@ -82,6 +82,9 @@ NewSocket make_socket(Kernel& kernel, int family, int type_and_flags, int protoc
       return TRY(make_unix_socket(kernel, type, protocol));
     case AF_NETLINK:
       return make_netlink_socket(kernel, type, protocol);
+    case AF_PACKET:
+      kernel.warn("packet sockets are not supported");
+      [[fallthrough]];
     default:
       return Errno{EAFNOSUPPORT};
   }

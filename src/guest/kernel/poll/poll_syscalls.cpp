@@ -42,6 +42,10 @@ Blocked wait_for_any(Thread& thread, const Watches& watches) {
   for (const pollfd& watch : watches) {
     if (const Result<File*> file = thread.descriptors().current(watch.fd)) {
       thread.wait_on((*file)->waiters, static_cast<uint16_t>(watch.events) | kAlwaysPolled);
+      if (!thread.call.retried) {
+        // So that another thread's close does not end it meanwhile.
+        thread.call.held_files.emplace_back(watch.fd, *thread.descriptors().share_any(watch.fd));
+      }
     }
   }
   return thread.block(OnSignal::kInterrupt);

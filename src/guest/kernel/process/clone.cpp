@@ -63,6 +63,9 @@ Status check(Thread& parent, const CloneRequest& request) {
   if (parent.kernel().processes().thread_count() >= parent.process().limits[RLIMIT_NPROC].rlim_cur) {
     return Errno{EAGAIN};
   }
+  if (request.has(CLONE_PIDFD)) {
+    TRY(request.pidfd.write(TRY(request.pidfd.read())));
+  }
   return request.has(CLONE_PIDFD) && !parent.descriptors().next_free(parent.process()) ? Errno{EMFILE} : Status{};
 }
 
@@ -74,6 +77,7 @@ void inherit_identity(const Process& parent, Process& child) {
   child.executable = parent.executable;
   child.credentials = parent.credentials;
   child.settings = parent.settings;
+  child.settings.default_timer_slack_ns = parent.settings.timer_slack_ns;
   child.limits = parent.limits;
   watch_cpu_limits(child);
 }
@@ -184,6 +188,7 @@ SyscallResult sys_clone3(Thread& thread, UserPtr<clone_args> pointer, size_t siz
     return Errno{EINVAL};
   }
   clone_args given{};
+  TRY(check_rest_is_zero(pointer.address, sizeof given, size));
   TRY(machine::copy_from_user(mutable_bytes_of(given).first(std::min(size, sizeof given)), pointer.address));
   if (given.set_tid_size != 0 || given.exit_signal > kSignalCount || (given.stack == 0) != (given.stack_size == 0)) {
     return Errno{EINVAL};

@@ -3,6 +3,7 @@
 #include <asm/prctl.h>
 #include <linux/capability.h>
 #include <linux/seccomp.h>
+#include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
@@ -65,7 +66,7 @@ SyscallResult use_setting(ProcessSettings& settings, int option, uint64_t value)
     case PR_GET_TIMERSLACK:
       return static_cast<int64_t>(settings.timer_slack_ns);
     case PR_SET_TIMERSLACK:
-      settings.timer_slack_ns = value != 0 ? value : ProcessSettings{}.timer_slack_ns;
+      settings.timer_slack_ns = value != 0 ? value : settings.default_timer_slack_ns;
       return 0;
     default:
       // What Linux says of an option that it was built without.
@@ -73,8 +74,13 @@ SyscallResult use_setting(ProcessSettings& settings, int option, uint64_t value)
   }
 }
 
-SyscallResult sys_prctl(Thread& thread, int option, uint64_t value, uint64_t more) {
+SyscallResult sys_prctl(Thread& thread, int option, uint64_t value, uint64_t more, uint64_t fourth, uint64_t fifth) {
   Process& process = thread.process();
+  const bool takes_none = option == PR_GET_NO_NEW_PRIVS || option == PR_GET_THP_DISABLE;
+  const bool takes_one = option == PR_SET_NO_NEW_PRIVS || option == PR_SET_THP_DISABLE;
+  if ((takes_none && value != 0) || ((takes_none || takes_one) && (more | fourth | fifth) != 0)) {
+    return Errno{EINVAL};
+  }
   switch (option) {
     case PR_SET_NAME:
       return set_name(thread, {value});
@@ -136,6 +142,9 @@ SyscallResult sys_arch_prctl(Thread& thread, int option, uint64_t address) {
 
 SyscallResult sys_personality(Thread& thread, uint32_t wanted) {
   uint32_t& personality = thread.process().settings.personality;
+  if (wanted != UINT32_MAX && (wanted & ~ADDR_NO_RANDOMIZE) != PER_LINUX) {
+    thread.kernel().warn("personality: another personality is stored, but has no effect");
+  }
   return wanted == UINT32_MAX ? personality : std::exchange(personality, wanted);
 }
 

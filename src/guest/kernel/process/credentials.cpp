@@ -171,6 +171,9 @@ SyscallResult sys_capget(Thread& thread, UserPtr<__user_cap_header_struct> heade
     return !result && !words.is(EFAULT) ? SyscallResult{0} : words.error();
   }
   const int pid = TRY(header.read()).pid;
+  if (pid < 0) {
+    return Errno{EINVAL};
+  }
   const Process& target = *TRY(find_process(thread, pid));
   for (size_t word = 0; word < *words; ++word) {
     TRY((result + word).write(capabilities_of(target.credentials, word)));
@@ -182,6 +185,9 @@ SyscallResult sys_capget(Thread& thread, UserPtr<__user_cap_header_struct> heade
 SyscallResult sys_capset(Thread& thread, UserPtr<__user_cap_header_struct> header,
                          UserPtr<__user_cap_data_struct> wanted) {
   const size_t words = TRY(capability_words(header));
+  if (const int pid = TRY(header.read()).pid; pid != 0 && pid != thread.tid()) {
+    return Errno{EPERM};
+  }
   Credentials& own = thread.credentials_to_change();
   for (size_t word = 0; word < words; ++word) {
     const __user_cap_data_struct sets = TRY((wanted + word).read());

@@ -157,6 +157,7 @@ void take_identity(Thread& thread, const Image& image) {
   process.credentials.keeps_permitted = process.credentials.raised_to_set_ids = false;
   process.settings.keeps_capabilities = false;
   process.settings.dumpable = true;
+  process.settings.registered_barriers = 0;
   process.exit_signal = SIGCHLD;
   process.has_execed = true;
 }
@@ -214,7 +215,7 @@ Status begin_exec(Thread& thread, ExecRequest request) {
   Image image = TRY(find_image(process, std::move(request)));
   shed_old_program(thread);
   take_identity(thread, image);
-  process.async_io.reset();
+  process.kernel().files().finish_async_io_of(process);
   process.ring_work.reset();
   process.pinned_pages.reset();
   note_leaving(process);

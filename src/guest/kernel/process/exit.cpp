@@ -22,7 +22,7 @@ namespace {
 
 void release_resources(Process& process) {
   process.timers.reset();
-  process.async_io.reset();
+  process.kernel().files().finish_async_io_of(process);
   process.ring_work.reset();
   process.pinned_pages.reset();
   if (process.terminal) {

@@ -1,5 +1,7 @@
 // What a thread may ask of the scheduler. As on Linux, these are settings of threads, not of processes.
 
+#include <linux/ioprio.h>
+#include <linux/membarrier.h>
 #include <sched.h>
 #include <sys/syscall.h>
 
@@ -157,6 +159,9 @@ SyscallResult sys_sched_setattr(Thread& thread, int pid, UserPtr<SchedulingAttri
   if (asked.size != 0 && asked.size < sizeof asked) {
     return Errno{E2BIG};
   }
+  if (asked.policy == SCHED_DEADLINE) {
+    thread.kernel().warn("SCHED_DEADLINE is not supported");
+  }
   if ((asked.flags & ~SchedulingAttributes::kResetOnFork) != 0) {
     return Errno{EINVAL};
   }
@@ -167,7 +172,7 @@ SyscallResult sys_sched_setattr(Thread& thread, int pid, UserPtr<SchedulingAttri
 
 template <int RealtimeBound>
 SyscallResult sys_sched_priority_bound(Thread&, int policy) {
-  if (!is_policy(policy)) {
+  if (!is_policy(policy) && policy != SCHED_DEADLINE) {
     return Errno{EINVAL};
   }
   return is_realtime(policy) ? RealtimeBound : 0;
@@ -230,15 +235,30 @@ SyscallResult sys_ioprio_get(Thread& thread, int /*kind*/, int id) {
 }
 
 SyscallResult sys_ioprio_set(Thread& thread, int /*kind*/, int id, int priority) {
+  const auto rank = IOPRIO_PRIO_CLASS(priority);
+  if (rank == IOPRIO_CLASS_RT && !thread.process().credentials.privileged()) {
+    return Errno{EPERM};
+  }
+  if (rank > IOPRIO_CLASS_IDLE ||
+      (rank != IOPRIO_CLASS_IDLE && IOPRIO_PRIO_DATA(priority) >= (rank == IOPRIO_CLASS_NONE ? 1 : IOPRIO_NR_LEVELS))) {
+    return Errno{EINVAL};
+  }
   TRY(find_target_of_policy(thread, id)).process->settings.io_priority = priority;
   return 0;
 }
 
 // Threads run one at a time, so every barrier has happened already. Command 0 asks which commands there are.
-SyscallResult sys_membarrier(Thread&, int command) {
+SyscallResult sys_membarrier(Thread& thread, int command, uint32_t flags) {
   constexpr int kCommands = 0x7f;
-  if ((command & ~kCommands) != 0) {
+  constexpr int kPrivate = MEMBARRIER_CMD_PRIVATE_EXPEDITED | MEMBARRIER_CMD_PRIVATE_EXPEDITED_SYNC_CORE;
+  if ((command & ~kCommands) != 0 || (command & (command - 1)) != 0 || flags != 0) {
     return Errno{EINVAL};
+  }
+  // The command that registers for one of those is the next bit.
+  int& registered = thread.process().settings.registered_barriers;
+  registered |= command >> 1 & kPrivate;
+  if ((command & kPrivate & ~registered) != 0) {
+    return Errno{EPERM};
   }
   return command == 0 ? kCommands : 0;
 }

@@ -83,13 +83,13 @@ void add_system_syscalls(SyscallTable& table) {
   table.add<sys_sysinfo>(SYS_sysinfo);
   table.add<sys_getrandom>(SYS_getrandom);
   // Many kernels are built without these, so programs try them and do without. They deserve no warning.
-  for (const int number : {SYS_rseq, SYS_futex_waitv, SYS_landlock_create_ruleset, SYS_perf_event_open, SYS_userfaultfd,
-                           SYS_kcmp, SYS_keyctl, SYS_io_pgetevents}) {
+  for (const int number :
+       {SYS_rseq, SYS_landlock_create_ruleset, SYS_perf_event_open, SYS_userfaultfd, SYS_kcmp, SYS_keyctl}) {
     table.add<sys_fail<ENOSYS>>(number);
   }
   // A guest is like a container with no privilege over its machine.
   for (const int number : {SYS_syslog, SYS_reboot, SYS_swapon, SYS_swapoff, SYS_acct, SYS_init_module, SYS_finit_module,
-                           SYS_delete_module, SYS_iopl, SYS_ioperm, SYS_bpf, SYS_setdomainname}) {
+                           SYS_delete_module, SYS_iopl, SYS_ioperm, SYS_bpf}) {
     table.add<sys_fail<EPERM>>(number);
   }
 }

@@ -91,7 +91,7 @@ std::shared_ptr<machine::Mappable> map_anew(const SharedSegment& segment) {
 SyscallResult sys_shmat(Thread& thread, int id, uint64_t address, int flags) {
   const bool writable = (flags & SHM_RDONLY) == 0;
   SharedSegment& segment = *TRY(live_segments(thread.kernel()).find(thread, id, kIpcRead | (writable ? kIpcWrite : 0)));
-  if (address == 0 && (flags & SHM_REMAP) != 0) {
+  if (address < machine::kPageSize && (flags & SHM_REMAP) != 0) {
     return Errno{EINVAL};
   }
   if (!may_map_more(thread.process(), segment.status.shm_segsz)) {

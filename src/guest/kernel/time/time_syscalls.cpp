@@ -34,12 +34,17 @@ SyscallResult sys_time(Thread& thread, UserPtr<time_t> result) {
 }
 
 // The scenario alone sets a guest's clock, so even root lacks CAP_SYS_TIME, as in a container.
-SyscallResult sys_set_clock(Thread&) { return Errno{EPERM}; }
+SyscallResult sys_set_clock(Thread& thread) {
+  if (thread.process().credentials.privileged()) {
+    thread.kernel().warn("setting the clock is not supported; use clock.offset and clock.drift");
+  }
+  return Errno{EPERM};
+}
 
 SyscallResult sys_adjtimex(Thread& thread, UserPtr<timex> state) {
   const unsigned modes = TRY(state.as<unsigned>().read());
   if (modes != 0 && modes != ADJ_OFFSET_SS_READ) {
-    return Errno{EPERM};
+    return sys_set_clock(thread);
   }
   timex answer;
   std::memset(&answer, 0, sizeof answer);
@@ -57,7 +62,7 @@ SyscallResult sys_clock_adjtime(Thread& thread, int clock, UserPtr<timex> state)
 SyscallResult sys_clock_nanosleep(Thread& thread, int clock_id, int flags, UserPtr<timespec> request,
                                   UserPtr<timespec> remaining) {
   if (clock_id == CLOCK_THREAD_CPUTIME_ID) {
-    return Errno{EINVAL};
+    return Errno{EOPNOTSUPP};
   }
   const bool absolute = (flags & TIMER_ABSTIME) != 0;
   const int clock = clock_to_count_on(TRY(resolve_clock_for_waiting(thread, clock_id)), absolute);

@@ -107,6 +107,9 @@ SyscallResult sys_timer_create(Thread& thread, int clock_id, UserPtr<sigevent> w
 
 SyscallResult sys_timer_settime(Thread& thread, int id, int flags, UserPtr<itimerspec> wanted,
                                 UserPtr<itimerspec> old) {
+  if (!wanted) {
+    return Errno{EINVAL};
+  }
   SignalTimer* timer = TRY(find_timer(thread, id));
   const SignalTimer::Setting previous = timer->setting();
   const SignalTimer::Setting setting = TRY(read_setting(wanted));

@@ -19,10 +19,10 @@ SyscallResult poll(Thread& thread, RingRequest& request) {
   if (!file.pollable() || (ready != 0 && !repeats)) {
     return ready != 0 ? SyscallResult(ready) : Errno{EINVAL};
   }
+  thread.wait_on(file.waiters, awaited);
   if (ready != 0) {
     request.ring.post(request.entry.user_data, static_cast<int32_t>(ready), IORING_CQE_F_MORE);
   }
-  thread.wait_on(file.waiters, awaited);
   return thread.block();
 }
 

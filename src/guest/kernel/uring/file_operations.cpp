@@ -108,23 +108,24 @@ SyscallResult close(Thread& thread, RingRequest& request) {
 }  // namespace
 
 void add_file_operations(Operations& table) {
-  constexpr uint8_t kNeedsFile = Operation::kNeedsFile;
+  constexpr uint8_t kInWorker = Operation::kTakesWorker;
+  constexpr uint8_t kOnFileInWorker = Operation::kNeedsFile | kInWorker;
   table[IORING_OP_OPENAT] = {open_path, keep_path_to_open, Operation::kOpensFile};
   table[IORING_OP_OPENAT2] = {open_path, keep_path_and_how, Operation::kOpensFile};
   table[IORING_OP_SOCKET] = {make_socket, check_socket, Operation::kOpensFile};
   table[IORING_OP_CLOSE] = {close};
-  table[IORING_OP_SHUTDOWN] = {call<SYS_shutdown, to_shut_down>, nullptr, kNeedsFile};
-  table[IORING_OP_FSYNC] = {sync, nullptr, kNeedsFile};
-  table[IORING_OP_SYNC_FILE_RANGE] = {call<SYS_sync_file_range, to_sync_range>, nullptr, kNeedsFile};
-  table[IORING_OP_FALLOCATE] = {call<SYS_fallocate, to_allocate>, nullptr, kNeedsFile};
-  table[IORING_OP_FADVISE] = {call<SYS_fadvise64, to_advise_file>, nullptr, kNeedsFile};
-  table[IORING_OP_MADVISE] = {call<SYS_madvise, to_advise_memory>};
-  table[IORING_OP_STATX] = {call<SYS_statx, to_stat>, keep_one_path};
-  table[IORING_OP_RENAMEAT] = {call<SYS_renameat2, to_move>, keep_two_paths};
-  table[IORING_OP_LINKAT] = {call<SYS_linkat, to_move>, keep_two_paths};
-  table[IORING_OP_SYMLINKAT] = {call<SYS_symlinkat, to_make_symlink>, keep_two_paths};
-  table[IORING_OP_UNLINKAT] = {call<SYS_unlinkat, to_unlink>, keep_one_path};
-  table[IORING_OP_MKDIRAT] = {call<SYS_mkdirat, to_make_folder>, keep_one_path};
+  table[IORING_OP_SHUTDOWN] = {call<SYS_shutdown, to_shut_down>, nullptr, kOnFileInWorker};
+  table[IORING_OP_FSYNC] = {sync, nullptr, kOnFileInWorker};
+  table[IORING_OP_SYNC_FILE_RANGE] = {call<SYS_sync_file_range, to_sync_range>, nullptr, kOnFileInWorker};
+  table[IORING_OP_FALLOCATE] = {call<SYS_fallocate, to_allocate>, nullptr, kOnFileInWorker};
+  table[IORING_OP_FADVISE] = {call<SYS_fadvise64, to_advise_file>, nullptr, kOnFileInWorker};
+  table[IORING_OP_MADVISE] = {call<SYS_madvise, to_advise_memory>, nullptr, kInWorker};
+  table[IORING_OP_STATX] = {call<SYS_statx, to_stat>, keep_one_path, kInWorker};
+  table[IORING_OP_RENAMEAT] = {call<SYS_renameat2, to_move>, keep_two_paths, kInWorker};
+  table[IORING_OP_LINKAT] = {call<SYS_linkat, to_move>, keep_two_paths, kInWorker};
+  table[IORING_OP_SYMLINKAT] = {call<SYS_symlinkat, to_make_symlink>, keep_two_paths, kInWorker};
+  table[IORING_OP_UNLINKAT] = {call<SYS_unlinkat, to_unlink>, keep_one_path, kInWorker};
+  table[IORING_OP_MKDIRAT] = {call<SYS_mkdirat, to_make_folder>, keep_one_path, kInWorker};
   table[IORING_OP_EPOLL_CTL] = {call<SYS_epoll_ctl, to_control_epoll>, keep_epoll_event};
 }
 

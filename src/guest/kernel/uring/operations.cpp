@@ -23,6 +23,11 @@ const Operation* find_operation(uint8_t opcode) {
   return opcode < operations.size() && operations[opcode].attempt != nullptr ? &operations[opcode] : nullptr;
 }
 
+Errno refuse_on_ring(Thread& thread, const std::string& what) {
+  thread.kernel().warn("io_uring: " + what + " is not supported");
+  return Errno{EINVAL};
+}
+
 SyscallResult make_call(Thread& thread, int number, const SyscallArguments& arguments) {
   // Its submission has paid what entering the kernel would have.
   if (Kernel& kernel = thread.kernel(); !thread.call.retried) {

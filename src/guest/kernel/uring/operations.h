@@ -9,7 +9,7 @@
 namespace simclock::kernel {
 
 struct Operation {
-  enum Trait : uint8_t { kNeedsFile = 1, kSelectsBuffers = 2, kReadsPriority = 4, kOpensFile = 8 };
+  enum Trait : uint8_t { kNeedsFile = 1, kSelectsBuffers = 2, kReadsPriority = 4, kOpensFile = 8, kTakesWorker = 16 };
 
   // Like a system call's handler, it may block, and is then called again.
   SyscallResult (*attempt)(Thread&, RingRequest&) = nullptr;
@@ -24,6 +24,9 @@ using Operations = std::array<Operation, IORING_OP_LAST>;
 void set_up_operations(const SyscallTable& calls);
 // Null if it is not supported.
 const Operation* find_operation(uint8_t opcode);
+
+// For what Linux 6.1 has and we lack.
+Errno refuse_on_ring(Thread& thread, const std::string& what);
 
 // For the files that define them.
 void add_file_operations(Operations& table);

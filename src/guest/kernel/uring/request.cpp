@@ -38,6 +38,9 @@ Result<uint64_t> RingRequest::keep(uint64_t address, size_t size) {
 
 void RingRequest::Wait::on_events(Events happened) {
   if ((happened & events) != 0) {
+    if (request.ring.is_posting && request.entry.opcode == IORING_OP_POLL_ADD) {
+      request.entry.len &= ~IORING_POLL_ADD_MULTI;  // Or its own completions would keep it going.
+    }
     request.make_ready();
   }
 }
@@ -48,6 +51,21 @@ void RingRequest::make_ready() {
   if (!std::exchange(is_ready_, true)) {
     work->add(ring, id, submitter_tid_);
   }
+}
+
+bool RingRequest::would_take_worker() const {
+  if (operation == nullptr || refusal.code != 0) {
+    return false;
+  }
+  if (operation->has(Operation::kTakesWorker)) {
+    return true;
+  }
+  const bool is_on_disk = file && on_disk(*file) != nullptr;
+  const bool writes =
+      entry.opcode == IORING_OP_WRITE || entry.opcode == IORING_OP_WRITEV || entry.opcode == IORING_OP_WRITE_FIXED;
+  // A direct transfer, and whatever has waited to be ready, ends in the submitter's own thread.
+  return is_on_disk ? (file->status_flags & O_DIRECT) == 0 && (writes || has_flag(IOSQE_ASYNC))
+                    : has_flag(IOSQE_ASYNC) && !call_.retried;
 }
 
 int64_t RingRequest::result_if_cancelled() const {

@@ -31,6 +31,8 @@ class RingRequest final : private Timer, private WaitTaker {
   void make_ready();
   // The disk has it.
   [[nodiscard]] bool is_past_cancelling() const { return is_uninterruptible_; }
+  // Whether one of Linux's own threads would complete it.
+  [[nodiscard]] bool would_take_worker() const;
   // The bytes that it has moved, if there are any.
   [[nodiscard]] int64_t result_if_cancelled() const;
   // If it has had its effect and only waits for the disk's answer, it goes on with no process, and gives true.

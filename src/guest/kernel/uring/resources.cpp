@@ -35,7 +35,10 @@ Status RegisteredFiles::set_up(Thread& thread, UserPtr<int> descriptors, uint32_
   }
   slots_.resize(count);
   for (uint32_t slot = 0; descriptors && slot < count; ++slot) {
-    if (const Status done = put(thread, slot, descriptors + slot); !done) {
+    const Result<int> number = (descriptors + slot).read();
+    if (const Status done =
+            number && *number == IORING_REGISTER_FILES_SKIP ? Errno{EBADF} : put(thread, slot, descriptors + slot);
+        !done) {
       clear();
       return done;
     }
@@ -177,7 +180,7 @@ Status ProvidedBuffers::remove_ring(uint16_t group) {
   return {};
 }
 
-Result<io_uring_buf> ProvidedBuffers::next(uint16_t group) const {
+Result<io_uring_buf> ProvidedBuffers::next(const Thread& thread, uint16_t group) const {
   const auto found = groups_.find(group);
   if (found == groups_.end()) {
     return Errno{ENOBUFS};
@@ -186,8 +189,11 @@ Result<io_uring_buf> ProvidedBuffers::next(uint16_t group) const {
   if (!buffers.ring) {
     return buffers.listed.empty() ? Errno{ENOBUFS} : Result<io_uring_buf>(buffers.listed.front());
   }
-  const auto entry = [&ring = *buffers.ring](size_t index) {
+  const auto entry = [&, &ring = *buffers.ring](size_t index) -> Result<io_uring_buf> {
     const uint64_t address = ring.range().start + index * sizeof(io_uring_buf);
+    if (!ring.is_in_reach_of(*thread.process().memory)) {
+      return load<io_uring_buf>(TRY(ring.read({address, address + sizeof(io_uring_buf)})).data());
+    }
     return UserPtr<io_uring_buf>{ring.places_of({address, address + 1}).front().start}.read();
   };
   // A ring's tail lies in the spare field of its first entry.

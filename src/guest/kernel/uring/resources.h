@@ -60,7 +60,7 @@ class ProvidedBuffers {
   Status add_ring(Thread& thread, const io_uring_buf_reg& ring);
   Status remove_ring(uint16_t group);
 
-  [[nodiscard]] Result<io_uring_buf> next(uint16_t group) const;
+  [[nodiscard]] Result<io_uring_buf> next(const Thread& thread, uint16_t group) const;
   void take_next(uint16_t group);
 
  private:

@@ -14,7 +14,7 @@ constexpr uint8_t kKnownFlags = 2 * IOSQE_CQE_SKIP_SUCCESS - 1;
 Status check_and_prepare(Thread& thread, RingRequest& request, const RingRequest* before) {
   const io_uring_sqe& entry = request.entry;
   if (request.operation == nullptr && entry.opcode < IORING_OP_LAST) {
-    thread.kernel().warn("io_uring: operation " + std::to_string(entry.opcode) + " is not supported");
+    return refuse_on_ring(thread, "operation " + std::to_string(entry.opcode));
   }
   const bool watches_nothing =
       entry.opcode == IORING_OP_LINK_TIMEOUT && (before == nullptr || before->entry.opcode == IORING_OP_LINK_TIMEOUT);
@@ -202,17 +202,19 @@ void Ring::complete(const RingRequest& request, int64_t result, bool may_skip) {
   may_skip |= request.watched_id != 0;
   if (!may_skip || !request.has_flag(IOSQE_CQE_SKIP_SUCCESS)) {
     timeouts += request.entry.opcode == IORING_OP_TIMEOUT || request.watched_id != 0 ? 1 : 0;
-    post(request.entry.user_data, static_cast<int32_t>(result), request.completion_flags);
+    post(request.entry.user_data, static_cast<int32_t>(result), request.completion_flags, request.would_take_worker());
   }
 }
 
-void Ring::post(uint64_t user_data, int32_t result, uint32_t completion_flags) {
+void Ring::post(uint64_t user_data, int32_t result, uint32_t completion_flags, bool is_by_worker) {
   queues.post({user_data, result, completion_flags});
   ++completions;
+  is_posting = true;
   waiters.notify(EPOLLIN | EPOLLRDNORM);
-  if (doorbell && queues.wants_doorbell()) {
+  if (doorbell && queues.wants_doorbell() && (is_by_worker || !rings_only_for_workers)) {
     doorbell->ring();
   }
+  is_posting = false;
 }
 
 std::vector<uint64_t> Ring::find(const std::function<bool(const RingRequest&)>& matches) const {

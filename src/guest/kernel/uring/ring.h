@@ -29,7 +29,7 @@ class Ring final : public File, public std::enable_shared_from_this<Ring> {
   uint32_t submit(Thread& thread, uint32_t most);
   // Nothing happens if the request has gone.
   void attempt(Thread& thread, uint64_t id);
-  void post(uint64_t user_data, int32_t result, uint32_t completion_flags = 0);
+  void post(uint64_t user_data, int32_t result, uint32_t completion_flags = 0, bool is_by_worker = false);
 
   // Those that have begun, oldest first.
   [[nodiscard]] std::vector<uint64_t> find(const std::function<bool(const RingRequest&)>& matches) const;
@@ -47,6 +47,9 @@ class Ring final : public File, public std::enable_shared_from_this<Ring> {
   RegisteredBuffers buffers;
   ProvidedBuffers provided;
   std::shared_ptr<EventFd> doorbell;
+  bool rings_only_for_workers = false;
+  std::optional<int> issuer;  // The one thread that may use it.
+  bool is_posting = false;
   uint64_t completions = 0;
   uint64_t timeouts = 0;  // Among those.
 

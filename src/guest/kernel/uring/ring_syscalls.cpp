@@ -33,10 +33,41 @@ Result<uint32_t> queue_size(uint32_t asked, uint32_t most, uint32_t flags) {
   return std::bit_ceil(std::min(asked, most));
 }
 
+Status check_setup(Thread& thread, const io_uring_params& parameters) {
+  const auto has = [&](uint32_t any) { return (parameters.flags & any) != 0; };
+  if (has(IORING_SETUP_SQE128 | IORING_SETUP_CQE32)) {
+    return refuse_on_ring(thread, "IORING_SETUP_SQE128 or IORING_SETUP_CQE32");
+  }
+  TRY(check_flags(parameters.flags, kSetupFlags));
+  const bool puts_work_off = has(IORING_SETUP_COOP_TASKRUN | IORING_SETUP_DEFER_TASKRUN);
+  const bool has_core =
+      parameters.sq_thread_cpu < 64 && (thread.kernel().scheduler().all_cores() >> parameters.sq_thread_cpu & 1) != 0;
+  if ((has(IORING_SETUP_SQ_AFF) && !(has(IORING_SETUP_SQPOLL) && has_core)) ||
+      has(puts_work_off ? IORING_SETUP_SQPOLL : IORING_SETUP_TASKRUN_FLAG) ||
+      (has(IORING_SETUP_DEFER_TASKRUN) && !has(IORING_SETUP_SINGLE_ISSUER))) {
+    return Errno{EINVAL};
+  }
+  if (File* other = thread.descriptors().find(static_cast<int>(parameters.wq_fd));
+      has(IORING_SETUP_ATTACH_WQ) && dynamic_cast<Ring*>(other) == nullptr) {
+    return Errno{other == nullptr ? ENXIO : EINVAL};
+  }
+  return {};
+}
+
+void note_issuer(Ring& ring, const Thread& thread) {
+  if ((ring.flags & (IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_R_DISABLED)) == IORING_SETUP_SINGLE_ISSUER) {
+    ring.issuer = thread.tid();
+  }
+}
+
+Status check_issuer(const Ring& ring, const Thread& thread) {
+  return ring.issuer.value_or(thread.tid()) == thread.tid() ? Status{} : Errno{EEXIST};
+}
+
 SyscallResult sys_io_uring_setup(Thread& thread, uint32_t entries, UserPtr<io_uring_params> place) {
   io_uring_params parameters = TRY(place.read());
   const uint32_t flags = parameters.flags;
-  TRY(check_flags(flags, kSetupFlags));
+  TRY(check_setup(thread, parameters));
   const uint32_t submissions = TRY(queue_size(entries, kMostSubmissions, flags));
   const uint32_t completions = TRY(queue_size(
       (flags & IORING_SETUP_CQSIZE) != 0 ? parameters.cq_entries : 2 * submissions, 2 * kMostSubmissions, flags));
@@ -47,6 +78,7 @@ SyscallResult sys_io_uring_setup(Thread& thread, uint32_t entries, UserPtr<io_ur
   auto memory = thread.kernel().files().volume().new_memory_file("[io_uring]", who.file_uid, who.file_gid);
   auto ring = std::make_shared<Ring>(
       RingQueues(std::move(memory), submissions, completions, (flags & IORING_SETUP_SQPOLL) != 0), flags);
+  note_issuer(*ring, thread);
   ring->queues.describe(parameters);
   parameters.features = kFeatures;
   TRY(place.write(parameters));
@@ -86,6 +118,10 @@ SyscallResult sys_io_uring_enter(Thread& thread, int fd, uint32_t to_submit, uin
     call.stage = ring.timeouts;
     ring.queues.flush_overflow();
     const bool has_poller = (ring.flags & IORING_SETUP_SQPOLL) != 0;
+    if ((to_submit > 0 && !has_poller) ||
+        ((flags & IORING_ENTER_GETEVENTS) != 0 && (ring.flags & IORING_SETUP_DEFER_TASKRUN) != 0)) {
+      TRY(check_issuer(ring, thread));
+    }
     const uint32_t submitted = ring.submit(thread, has_poller ? UINT32_MAX : to_submit);
     call.progress = has_poller ? to_submit : submitted;
     work.run(thread);
@@ -123,10 +159,11 @@ Status probe(UserPtr<io_uring_probe> place, uint32_t room) {
   return {};
 }
 
-Status add_doorbell(Thread& thread, Ring& ring, UserPtr<int> descriptor) {
+Status add_doorbell(Thread& thread, Ring& ring, UserPtr<int> descriptor, bool only_for_workers) {
   if (ring.doorbell) {
     return Errno{EBUSY};
   }
+  ring.rings_only_for_workers = only_for_workers;
   ring.doorbell = std::dynamic_pointer_cast<EventFd>(TRY(thread.share_file(TRY(descriptor.read()))));
   return ring.doorbell ? Status{} : Errno{EINVAL};
 }
@@ -142,6 +179,7 @@ Status unregister(Registered& registered) {
 
 SyscallResult sys_io_uring_register(Thread& thread, int fd, uint32_t opcode, UserBytes argument, uint32_t count) {
   Ring& ring = *TRY(hold_ring(thread, fd));
+  TRY(check_issuer(ring, thread));
   const uint64_t address = argument.address;
   switch (opcode) {
     case IORING_REGISTER_BUFFERS:
@@ -152,7 +190,8 @@ SyscallResult sys_io_uring_register(Thread& thread, int fd, uint32_t opcode, Use
       return address != 0 ? ring.files.set_up(thread, {address}, count) : Errno{EFAULT};
     case IORING_REGISTER_FILES2: {
       const auto files = TRY(UserPtr<io_uring_rsrc_register>{address}.read());
-      return files.tags == 0 ? ring.files.set_up(thread, {files.data}, files.nr) : Errno{EINVAL};
+      return files.tags == 0 ? ring.files.set_up(thread, {files.data}, files.nr)
+                             : refuse_on_ring(thread, "tagging files");
     }
     case IORING_UNREGISTER_FILES:
       return unregister(ring.files);
@@ -162,13 +201,14 @@ SyscallResult sys_io_uring_register(Thread& thread, int fd, uint32_t opcode, Use
     }
     case IORING_REGISTER_EVENTFD:
     case IORING_REGISTER_EVENTFD_ASYNC:
-      return add_doorbell(thread, ring, {address});
+      return add_doorbell(thread, ring, {address}, opcode == IORING_REGISTER_EVENTFD_ASYNC);
     case IORING_UNREGISTER_EVENTFD:
       return std::exchange(ring.doorbell, nullptr) ? Status{} : Errno{ENXIO};
     case IORING_REGISTER_PROBE:
       return probe({address}, count);
     case IORING_REGISTER_ENABLE_RINGS: {
       const uint32_t before = std::exchange(ring.flags, ring.flags & ~IORING_SETUP_R_DISABLED);
+      note_issuer(ring, thread);
       return before != ring.flags ? Status{} : Errno{EBADFD};
     }
     case IORING_REGISTER_PBUF_RING:
@@ -176,10 +216,10 @@ SyscallResult sys_io_uring_register(Thread& thread, int fd, uint32_t opcode, Use
     case IORING_UNREGISTER_PBUF_RING:
       return ring.provided.remove_ring(TRY(UserPtr<io_uring_buf_reg>{address}.read()).bgid);
     default:
-      if (opcode <= IORING_REGISTER_FILE_ALLOC_RANGE) {
-        thread.kernel().warn("io_uring: registration " + std::to_string(opcode) + " is not supported");
-      }
-      return Errno{EINVAL};  // As from an older Linux.
+      // A later one fails as it does on an older Linux.
+      return opcode <= IORING_REGISTER_FILE_ALLOC_RANGE
+                 ? refuse_on_ring(thread, "registration " + std::to_string(opcode))
+                 : Errno{EINVAL};
   }
 }
 

@@ -1,10 +1,12 @@
 // Requests that move bytes or make connections. Whether they wait is up to them, and never to the file's O_NONBLOCK.
 
 #include <linux/ioprio.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
 #include "guest/kernel/files/calls/waiting.h"
+#include "guest/kernel/net/socket/socket.h"
 #include "guest/kernel/uring/operations.h"
 #include "guest/kernel/uring/ring.h"
 #include "guest/kernel/uring/ring_work.h"
@@ -61,10 +63,8 @@ Status hold_registered_buffer(Thread& thread, RingRequest& request) {
   TRY(check_priority(entry));
   request.registered_buffer = TRY(request.ring.buffers.find(entry.buf_index, entry.addr, entry.len));
   request.wanted_bytes = entry.len;
-  if (!request.registered_buffer->is_in_reach_of(*thread.process().memory)) {
-    thread.kernel().warn(
-        "io_uring: a request for a buffer that another process registered failed, where Linux's would not; if it "
-        "matters, use kind: vm");
+  if (!request.registered_buffer->has_space() && !request.registered_buffer->is_in_reach_of(*thread.process().memory)) {
+    thread.kernel().warn("io_uring: using a private buffer of a process that has ended is not supported");
     return Errno{EFAULT};
   }
   return {};
@@ -104,8 +104,11 @@ Status keep_plain_message(Thread&, RingRequest& request) {
   return check_message_flags(request);
 }
 
-Status keep_message(Thread&, RingRequest& request) {
+Status keep_message(Thread& thread, RingRequest& request) {
   io_uring_sqe& entry = request.entry;
+  if (entry.opcode == IORING_OP_RECVMSG && (entry.ioprio & IORING_RECV_MULTISHOT) != 0) {
+    return refuse_on_ring(thread, "a multishot recvmsg");
+  }
   msghdr header = TRY(UserPtr<msghdr>{entry.addr}.read());
   if (header.msg_iovlen > (request.has_flag(IOSQE_BUFFER_SELECT) ? 1 : kMostParts)) {
     return Errno{request.has_flag(IOSQE_BUFFER_SELECT) ? EINVAL : EMSGSIZE};
@@ -140,7 +143,8 @@ SyscallResult into_buffer(Thread& thread, RingRequest& request) {
   const size_t asked = TRY(part.read()).iov_len;
   const bool repeats = request.entry.opcode == IORING_OP_RECV && (request.entry.ioprio & IORING_RECV_MULTISHOT) != 0;
   while (true) {
-    const io_uring_buf buffer = request.own_buffer ? *request.own_buffer : TRY(provided.next(request.entry.buf_group));
+    const io_uring_buf buffer =
+        request.own_buffer ? *request.own_buffer : TRY(provided.next(thread, request.entry.buf_group));
     const size_t size = asked != 0 ? std::min<size_t>(asked, buffer.len) : buffer.len;
     TRY(part.write({reinterpret_cast<void*>(buffer.addr), size}));
     request.wanted_bytes = std::min(request.wanted_bytes, size);
@@ -179,7 +183,33 @@ SyscallResult move_bytes(Thread& thread, RingRequest& request) {
 }
 
 template <int kCall, Events kDirection>
+SyscallResult move_through_copy(Thread& thread, RingRequest& request, uint64_t copy) {
+  const io_uring_sqe& entry = request.entry;
+  if (kDirection == EPOLLOUT) {
+    TRY(machine::copy_to_user(copy, TRY(request.registered_buffer->read({entry.addr, entry.addr + entry.len}))));
+  }
+  const UserPtr<iovec> part{TRY(request.work->stage())};
+  TRY(part.write({reinterpret_cast<void*>(copy), entry.len}));
+  const SyscallResult result = move_parts<kCall, kDirection>(thread, request, part.address, 1);
+  if (kDirection == EPOLLIN && !result.blocked() && result.value() > 0) {
+    Bytes bytes(result.value());
+    TRY(machine::copy_from_user(bytes, copy));
+    TRY(request.registered_buffer->write(entry.addr, bytes));
+  }
+  return result;
+}
+
+template <int kCall, Events kDirection>
 SyscallResult move_registered_bytes(Thread& thread, RingRequest& request) {
+  // A call reaches only its own process's memory.
+  if (machine::AddressSpace& memory = *thread.process().memory; !request.registered_buffer->is_in_reach_of(memory)) {
+    const uint64_t length = std::max<uint64_t>(request.entry.len, 1);
+    const uint64_t copy =
+        TRY(memory.map({.length = length, .protection = PROT_READ | PROT_WRITE, .flags = MAP_PRIVATE | MAP_ANONYMOUS}));
+    const SyscallResult result = move_through_copy<kCall, kDirection>(thread, request, copy);
+    std::ignore = memory.unmap(copy, length);
+    return result;
+  }
   const io_uring_sqe& entry = request.entry;
   std::vector<machine::Range> places = request.registered_buffer->places_of({entry.addr, entry.addr + entry.len});
   places.resize(std::min(places.size(), kMostParts));
@@ -250,7 +280,10 @@ Status keep_address(Thread&, RingRequest& request) {
 }
 
 SyscallResult connect(Thread& thread, RingRequest& request) {
-  return call_on_file(thread, *request.file, true, SYS_connect, {0, request.entry.addr, request.entry.off});
+  // A full Unix listener gives nothing to poll for.
+  const Socket* socket = request.file->as_socket();
+  const bool waits = socket == nullptr || socket->kind().family != AF_UNIX || !request.file->nonblocking();
+  return call_on_file(thread, *request.file, waits, SYS_connect, {0, request.entry.addr, request.entry.off});
 }
 
 }  // namespace

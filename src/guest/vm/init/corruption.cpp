@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/ioctl.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -66,7 +67,13 @@ class OwnFiles final : public guest::CorruptibleFiles {
     }
   }
 
-  static bool copy_up(const std::string& path) { return fsync(try_to_open(path, O_RDWR).get()) == 0; }
+  // Through a mount of its own, since the guest's may be read-only.
+  static bool copy_up(const std::string& path) {
+    const FileDescriptor own(open_tree(AT_FDCWD, path.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+    mount_attr writable{.attr_clr = MOUNT_ATTR_RDONLY};
+    return mount_setattr(own.get(), "", AT_EMPTY_PATH, &writable, sizeof writable) == 0 &&
+           fsync(try_to_open("/proc/self/fd/" + std::to_string(own.get()), O_RDWR).get()) == 0;
+  }
 };
 
 }  // namespace

@@ -149,8 +149,17 @@ void copy_scenario_files(const scenario::Guest& guest) {
       throw std::system_error(error, "copy " + file.name);
     }
   }
-  for (const fs::path& path : fs::recursive_directory_iterator(guest.working_folder)) {
-    check_call(lchown(path.c_str(), guest.user.uid, guest.user.gid), "chown " + path.string());
+  for (fs::recursive_directory_iterator entry(guest.working_folder); entry != end(entry); ++entry) {
+    const std::string path = entry->path();
+    const auto is_inside = [&](const scenario::GuestFile& file) {
+      return scenario::is_within(guest.working_folder + "/" + file.name, path);
+    };
+    if (std::ranges::count(guest.mounts, path, &scenario::GuestMount::path) > 0 &&
+        std::ranges::none_of(guest.files, is_inside)) {
+      entry.disable_recursion_pending();
+    } else {
+      check_call(lchown(path.c_str(), guest.user.uid, guest.user.gid), "chown " + path);
+    }
   }
 }
 
@@ -166,17 +175,28 @@ void enter_working_folder(const scenario::Guest& guest) {
   fs::current_path(guest.working_folder);
 }
 
+// The guest may have removed a file there, or replaced it by a folder, or the other way round.
+bool fits_its_first_place(const fs::path& target, const scenario::GuestMount& second, const scenario::Guest& guest) {
+  std::error_code missing;
+  const fs::file_status first = fs::status(kTree + scenario::first_place_of(guest, second.path), missing);
+  const bool can_be_folder = fs::is_directory(first) || missing == std::errc::no_such_file_or_directory;
+  return fs::is_regular_file(target, missing) ? fs::is_regular_file(first) : can_be_folder;
+}
+
 // As in Docker, a second place shows what is at the first as the container starts, which may be another file by now.
 void bind_second_places_again(const FileDescriptor& staging, const scenario::Guest& guest) {
   const FileDescriptor here = FileDescriptor::open(".", O_PATH);
   check_call(fchdir(staging.get()), "leave the programs' root");
   for (const scenario::GuestMount& each : guest.mounts) {
-    if (each.kind == scenario::GuestMount::Kind::kSecondPlace && umount2(each.path.c_str(), MNT_DETACH) == 0) {
+    if (each.kind == scenario::GuestMount::Kind::kSecondPlace && fits_its_first_place(each.path, each, guest) &&
+        umount2(each.path.c_str(), MNT_DETACH) == 0) {
       mount_one_of_scenario(each, guest);
       protect_if_read_only(each);
     }
   }
-  check_call(fchdir(here.get()), "enter the working folder");
+  if (chdir(guest.working_folder.c_str()) != 0) {
+    check_call(fchdir(here.get()), "enter the working folder");
+  }
 }
 
 }  // namespace
@@ -198,6 +218,10 @@ void renew_mounts(const FileDescriptor& staging, const scenario::Guest& guest) {
     nftw(folder.c_str(), remove_below_top, kOpenFolders, FTW_DEPTH | FTW_MOUNT | FTW_PHYS);
   };
   empty("/dev/shm");
+  const std::string queues = fmt::format("/proc/self/fd/{}/queues", staging.get());
+  mount_on(queues, "mqueue", "queues");
+  empty(queues);
+  check_call(umount(queues.c_str()), "unmount the message queues");
   for (const scenario::GuestMount& each : guest.mounts) {
     if (each.in_memory() && is_in_memory(each.path)) {
       empty(each.path);
@@ -234,7 +258,10 @@ FileDescriptor build_root(const BootPlan& plan) {
   mount_host(std::string("root") + scenario::kBundleMount, kHostBundleFolder);
   mount_kernel_folders();
   for (const scenario::GuestMount& each : guest.mounts) {
-    mount_one_of_scenario(each, guest);
+    if (plan.purpose != BootPurpose::kExport || each.kind != scenario::GuestMount::Kind::kSecondPlace ||
+        fits_its_first_place(kRoot + each.path, each, guest)) {
+      mount_one_of_scenario(each, guest);
+    }
   }
   check_call(chroot(kRoot), "chroot");
   return staging;

@@ -3,14 +3,18 @@
 #include <grp.h>
 #include <sched.h>
 #include <sys/mount.h>
+#include <sys/msg.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/sem.h>
+#include <sys/shm.h>
 #include <sys/timex.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 #include <map>
 #include <utility>
 
@@ -57,6 +61,18 @@ void lift_read_only(const scenario::Guest& guest) {
       mount(nullptr, each.path.c_str(), nullptr, MS_REMOUNT | MS_BIND, nullptr);
     }
   }
+}
+
+void remove_system_v_objects() {
+  const auto remove_all = [](const char* table, auto remove) {
+    std::ifstream rows(table);
+    for (int64_t key = 0, id = 0; rows.ignore(INT_MAX, '\n') >> key >> id;) {
+      remove(static_cast<int>(id));
+    }
+  };
+  remove_all("/proc/sysvipc/msg", [](int id) { msgctl(id, IPC_RMID, nullptr); });
+  remove_all("/proc/sysvipc/sem", [](int id) { semctl(id, 0, IPC_RMID); });
+  remove_all("/proc/sysvipc/shm", [](int id) { shmctl(id, IPC_RMID, nullptr); });
 }
 
 class Supervisor {
@@ -148,6 +164,8 @@ class Supervisor {
   void start(uint32_t process) {
     if (scenario::starts_as_container(guest_, process) && last_pids_[process] != 0) {
       renew_mounts(staging_, guest_);
+      remove_system_v_objects();
+      check_call(sethostname(guest_.host_name().data(), guest_.host_name().size()), "set the host name");
     }
     const pid_t pid = last_pids_[process] = check_call(fork(), "fork");
     if (pid == 0) {

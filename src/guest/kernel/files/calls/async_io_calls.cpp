@@ -14,6 +14,7 @@ namespace {
 using Request = AsyncIoContext::Request;
 
 constexpr uint32_t kMostEvents = 65536;
+constexpr size_t kLargestRing = 256 << 20;
 // Linux gives a context more room than was asked for, and programs have come to count on it.
 constexpr uint32_t kLeastCapacity = 128;
 
@@ -27,7 +28,7 @@ Result<AsyncIoContext*> find_context(Thread& thread, aio_context_t id) {
 
 // The id is the address of a ring of events. Ours stays blank, which tells libaio to ask the kernel for them.
 SyscallResult sys_io_setup(Thread& thread, uint32_t events, UserPtr<aio_context_t> result) {
-  if (TRY(result.read()) != 0 || events == 0) {
+  if (TRY(result.read()) != 0 || events == 0 || events > kLargestRing / sizeof(io_event) / 2) {
     return Errno{EINVAL};
   }
   if (events > kMostEvents) {
@@ -57,6 +58,10 @@ Result<GuestDiskWait> start_transfer(Thread& thread, File& file, const iocb& blo
   const bool vectored = block.aio_lio_opcode == IOCB_CMD_PREADV || block.aio_lio_opcode == IOCB_CMD_PWRITEV;
   if (!(writes ? file.open_for_writing() : file.open_for_reading())) {
     return Errno{EBADF};
+  }
+  if (!file.has_offsets()) {
+    thread.kernel().warn("io_submit: pipes, sockets and terminals are not supported");
+    return Errno{EINVAL};
   }
   if (block.aio_offset < 0) {
     return Errno{EINVAL};

@@ -8,6 +8,7 @@
 #include "guest/kernel/files/calls/waiting.h"
 #include "guest/kernel/files/storage/host_io.h"
 #include "guest/kernel/files/tree/regular_file.h"
+#include "guest/kernel/ipc/pipe.h"
 
 namespace simclock::kernel {
 namespace {
@@ -74,12 +75,15 @@ Result<bool> copy_in_pieces(Thread& thread, File& source, const Cursor& cursor, 
   }
   for (;;) {
     const int64_t offset = TRY(cursor.get());
-    const size_t piece = std::min(count - thread.call.progress, kPieceBytes);
-    if (waits_to_fetch(thread, source, offset, piece)) {
+    size_t piece = std::min(count - thread.call.progress, kPieceBytes);
+    if (TRY(waits_to_fetch(thread, source, offset, piece))) {
       return true;
     }
     int64_t copied = 0;
     const Status ended = pump(thread, source, offset, piece, copied, write);
+    if (const auto* end = dynamic_cast<PipeEnd*>(&target)) {
+      end->pipe()->note_source(source, offset + copied, copied);
+    }
     TRY(cursor.set(offset + copied));
     thread.call.progress += copied;
     const auto take_back = [cursor, target_cursor, copied](CallState& failed) {

@@ -1,6 +1,7 @@
 // close, dup, fcntl and ioctl.
 
 #include <linux/close_range.h>
+#include <linux/fs.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -208,6 +209,9 @@ SyscallResult sys_ioctl(Thread& thread, int fd, uint32_t request, uint64_t argum
       set_async(thread, fd, file, on);
       return on == ((file.status_flags & O_ASYNC) != 0) ? Status{} : Errno{ENOTTY};
     }
+    case FICLONE:
+    case FICLONERANGE:
+      return Errno{EOPNOTSUPP};
     case FIOSETOWN:
     case SIOCSPGRP:
       return file.as_socket() != nullptr ? set_signal_target(thread, file, TRY(number.read())) : Errno{ENOTTY};

@@ -92,9 +92,10 @@ bool go_on_at_disk(Thread& thread) {
   if (thread.deadline_passed()) {
     call.deadline = call.disk_wait->advance(thread.kernel());
   }
-  if (!thread.deadline_passed() || call.disk_wait->work.failed) {
+  if (!thread.deadline_passed() || (call.disk_wait->work.failed && !call.disk_wait->may_end_short)) {
     return true;
   }
+  call.stage = call.disk_wait->work.failed ? kFetchedInPart : call.stage;
   call.deadline = thread.kernel().true_instant(std::exchange(call.disk_wait, nullptr)->call_deadline);
   call.deadline_base = TimeBase::kMonotonic;
   return false;
@@ -112,10 +113,17 @@ SyscallResult block_or_fail(Thread& thread) {
   return (call.stage == kFetched || is_of_writes) && call.progress > 0 ? SyscallResult(call.progress) : Errno{EIO};
 }
 
-bool waits_to_fetch(Thread& thread, File& file, int64_t offset, size_t count) {
+Result<bool> waits_to_fetch(Thread& thread, File& file, int64_t offset, size_t& count) {
   OpenRegularFile* open = on_disk(file);
-  return std::exchange(thread.call.stage, kNotAtDisk) != kFetched && open != nullptr &&
-         waits_for_disk(thread, {open->begin_cached_read(offset, count)}, kFetched);
+  const uint32_t stage = std::exchange(thread.call.stage, kNotAtDisk);
+  if (open == nullptr || stage == kFetched) {
+    return false;
+  }
+  if (stage == kFetchedInPart) {
+    count = TRY(open->cached_part_of(offset, count));
+    return false;
+  }
+  return waits_for_disk(thread, {.work = open->begin_cached_read(offset, count), .may_end_short = true}, kFetched);
 }
 
 // Meanwhile the call's progress is the number of runs that it has begun.

@@ -12,13 +12,14 @@
 
 namespace simclock::kernel {
 
-enum DiskStage : uint32_t { kNotAtDisk, kAtBuffer, kFetched, kStored };
+enum DiskStage : uint32_t { kNotAtDisk, kAtBuffer, kFetched, kFetchedInPart, kStored };
 
 struct GuestDiskWait {
   DiskWork work;
   std::shared_ptr<PendingSync> sync;  // Nothing of it is safe until the work is done.
   Instant call_deadline = kNever;     // In the guest's own time, whose drift may change meanwhile.
   std::function<void(CallState&)> on_failure;
+  bool may_end_short = false;  // It reads through the cache, so after a failure its call takes what is there.
 
   // The work of fsync or fdatasync, or of a sync of some whole pages. `through` is the open file that asks, if any.
   enum class Synced : uint8_t { kAll, kData };
@@ -46,7 +47,8 @@ SyscallResult block_or_fail(Thread& thread);
 
 // For sendfile and its like, which go through the cache. Once the wait is over it does not look again, so the call
 // makes progress even if the pages have gone already.
-bool waits_to_fetch(Thread& thread, File& file, int64_t offset, size_t count);
+// After a failure it cuts `count` to what is cached, or gives EIO.
+Result<bool> waits_to_fetch(Thread& thread, File& file, int64_t offset, size_t& count);
 // If the disk fails them, the file's position goes back. So must the call's progress, and whatever else the writes have
 // moved: `take_back` does that.
 template <class TakeBack>
@@ -65,7 +67,7 @@ bool waits_after_write(Thread& thread, File& file, int flags, TakeBack take_back
   };
   return true;
 }
-// A copy would submit the reads of all its mapped pages at once, and one to or from a file may be of any length. So
+// A copy would submit the reads of all its mapped pages at once, and one from a file may be of any length. So
 // they are read in turns beforehand. The call blocks while this is true, and a failure is left for the copy to meet.
 bool waits_for_buffer(Thread& thread, const UserBuffer& buffer, size_t count);
 // For an mmap that reads all its pages at once.

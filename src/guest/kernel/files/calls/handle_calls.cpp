@@ -25,6 +25,9 @@ SyscallResult sys_name_to_handle_at(Thread& thread, int folder, UserString path,
   }
   const Handle handle{.inode = node->inode()};
   const uint32_t room = TRY(answer.as<uint32_t>().read());
+  if (room > MAX_HANDLE_SZ) {
+    return Errno{EINVAL};
+  }
   TRY(mount.write(static_cast<int>(node->mount()) + 1));  // As in /proc/self/mountinfo.
   if (room < handle.size) {
     TRY(answer.as<uint32_t>().write(handle.size));
@@ -35,18 +38,17 @@ SyscallResult sys_name_to_handle_at(Thread& thread, int folder, UserString path,
 }
 
 SyscallResult sys_open_by_handle_at(Thread& thread, int mount, UserPtr<Handle> pointer, int flags) {
-  if (mount != AT_FDCWD) {
-    TRY(thread.file(mount));
-  }
+  const Node* on = mount != AT_FDCWD ? TRY(thread.file(mount))->node() : thread.process().paths->working.get();
   if (!thread.process().credentials.privileged()) {
     return Errno{EPERM};
   }
   const Handle handle = TRY(pointer.read());
   if (handle.size != Handle{}.size || handle.type != Handle{}.type) {
-    return Errno{ESTALE};
+    return Errno{handle.size == 0 || handle.size > MAX_HANDLE_SZ ? EINVAL : ESTALE};
   }
   TRY(thread.check_room_for_file());
-  return open_node(thread, TRY(thread.kernel().files().volume().handles().find(handle.inode)), flags);
+  const std::shared_ptr<Node> node = TRY(thread.kernel().files().volume().handles().find(handle.inode));
+  return on != nullptr && on->mount() == node->mount() ? open_node(thread, node, flags) : Errno{ESTALE};
 }
 
 }  // namespace

@@ -107,8 +107,16 @@ SyscallResult sys_openat2(Thread& thread, int folder, UserString path, UserPtr<o
   if (size < sizeof(open_how)) {
     return Errno{EINVAL};
   }
+  TRY(check_rest_is_zero(pointer.address, sizeof(open_how), size));
   const open_how how = TRY(pointer.read());
+  constexpr uint64_t kAllFlags = kKeptFlags | kLargeFile | O_CREAT | O_EXCL | O_NOCTTY | O_TRUNC | O_CLOEXEC | O_PATH;
+  const bool creates = (how.flags & O_CREAT) != 0 || (how.flags & O_TMPFILE) == O_TMPFILE;
+  if (std::cmp_not_equal(heeded(static_cast<int>(how.flags & kAllFlags)), how.flags) ||
+      how.mode > (creates ? ALLPERMS : 0) || how.resolve >= uint64_t{2} * RESOLVE_CACHED) {
+    return Errno{EINVAL};
+  }
   if (how.resolve != 0) {
+    thread.kernel().warn("openat2: the RESOLVE_ flags are not supported");
     return Errno{ENOSYS};  // As on kernels before 5.6, for which every caller has a way of its own.
   }
   return sys_openat(thread, folder, path, static_cast<int>(how.flags), how.mode);
@@ -167,6 +175,8 @@ SyscallResult sys_getcwd(Thread& thread, UserBytes buffer, size_t size) {
   std::string path = paths.reach_working()->path();
   if (const std::string root = paths.root->path(); (path + "/").starts_with(root + "/")) {
     path = path == root ? "/" : path.substr(root.size());
+  } else if (root != "/") {
+    path.insert(0, "(unreachable)");
   }
   path.push_back('\0');
   if (path.size() > std::min<size_t>(size, PATH_MAX)) {

@@ -18,7 +18,6 @@ namespace {
 using machine::Range;
 
 constexpr size_t kPieceOfStream = 64 * machine::kKiB;
-// A larger write to a file reads its source in turns beforehand: see waits_for_buffer.
 constexpr size_t kLargestWhole = Pages::kPerGroup * Pages::kBytesEach;
 
 Range pages_around(Range range) { return {machine::page_floor(range.start), machine::page_ceil(range.end)}; }
@@ -58,7 +57,7 @@ bool has_cold_source(Thread& thread, File& file, const UserBuffer& buffer) {
     return false;
   }
   const bool ignores_bytes = has_type(file, S_IFCHR) && dynamic_cast<TerminalFile*>(&file) == nullptr;
-  if (ignores_bytes || (has_type(file, S_IFREG) && buffer.remaining() > kLargestWhole)) {
+  if (ignores_bytes) {
     return false;
   }
   for (const Range part : buffer.ranges(buffer.remaining())) {
@@ -81,7 +80,7 @@ Result<size_t> take_cold_source(Thread& thread, File& file, UserBuffer& buffer,
   const bool is_stream = file.as_socket() != nullptr ? file.as_socket()->is_stream() : !has_type(file, S_IFREG);
   for (size_t taken = 0;;) {
     UserBuffer piece = buffer;
-    piece.limit(is_stream ? kPieceOfStream : SIZE_MAX);
+    piece.limit(is_stream ? kPieceOfStream : has_type(file, S_IFREG) ? kLargestWhole : SIZE_MAX);
     const size_t size = piece.remaining();
     if (!awaits_source(thread)) {
       const auto [readable, due] = fetch(*thread.process().memory, piece, std::min(size, kLargestWhole));

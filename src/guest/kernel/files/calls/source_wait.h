@@ -18,8 +18,8 @@ bool has_cold_source(Thread& thread, File& file, const UserBuffer& buffer);
 Result<size_t> take_cold_source(Thread& thread, File& file, UserBuffer& buffer,
                                 const std::function<Result<size_t>(UserBuffer&)>& take);
 
-// Hands `take` the buffer, or for a stream one piece after another as they come. If it has to wait, it gives what has
-// been taken so far, or EAGAIN, and awaits_source holds.
+// Hands `take` the buffer, or for a stream or a file one piece after another as they come. If it has to wait, it gives
+// what has been taken so far, or EAGAIN, and awaits_source holds.
 template <class Take>
 Result<size_t> take_source(Thread& thread, File& file, UserBuffer& buffer, Take take) {
   if (awaits_source(thread) || has_cold_source(thread, file, buffer)) [[unlikely]] {

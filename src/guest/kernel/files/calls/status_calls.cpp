@@ -47,8 +47,9 @@ SyscallResult sys_fstat(Thread& thread, int fd, UserPtr<struct stat> answer) {
   return answer.write(TRY(status_of_descriptor(thread, fd)));
 }
 
-SyscallResult sys_statx(Thread& thread, int folder, UserString path, int flags, uint32_t /*mask*/,
+SyscallResult sys_statx(Thread& thread, int folder, UserString path, int flags, uint32_t mask,
                         UserPtr<struct statx> answer) {
+  TRY(check_flags(mask, ~STATX__RESERVED));
   const struct stat status = TRY(status_at(thread, folder, path, flags));
   const auto stamp = [](timespec time) { return statx_timestamp{time.tv_sec, static_cast<uint32_t>(time.tv_nsec)}; };
   struct statx extended {};

@@ -50,6 +50,9 @@ SyscallResult sys_fallocate(Thread& thread, int fd, int mode, int64_t offset, in
     return Errno{EINVAL};
   }
   const int action = mode & ~FALLOC_FL_KEEP_SIZE;
+  if (mode == FALLOC_FL_COLLAPSE_RANGE || mode == FALLOC_FL_INSERT_RANGE) {
+    thread.kernel().warn("fallocate: collapsing and inserting ranges are not supported");
+  }
   if (action != 0 && action != FALLOC_FL_ZERO_RANGE && mode != (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE)) {
     return Errno{EOPNOTSUPP};
   }
@@ -151,8 +154,11 @@ SyscallResult sys_sync_file_range(Thread& thread, int fd, int64_t offset, int64_
   }
   File& file = *TRY(thread.file(fd));
   TRY(check_flags(flags, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER));
-  if (offset < 0 || length < 0 || file.node() == nullptr) {
-    return Errno{file.node() == nullptr ? ESPIPE : EINVAL};
+  if (offset < 0 || length < 0) {
+    return Errno{EINVAL};
+  }
+  if (file.node() == nullptr || (file.node()->type() != S_IFREG && !file.node()->is_folder())) {
+    return Errno{ESPIPE};
   }
   OpenRegularFile* open = on_disk(file);
   if (open == nullptr) {

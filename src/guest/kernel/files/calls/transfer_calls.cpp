@@ -16,20 +16,6 @@ struct Transfer {
   int flags = 0;  // Those of preadv2.
 };
 
-// Null once the bytes are at hand.
-std::optional<SyscallResult> wait_before_read(Thread& thread, const Transfer& transfer, OpenRegularFile& file,
-                                              size_t count) {
-  const DiskWork work = file.begin_read(transfer.offset, count);
-  if ((transfer.flags & RWF_NOWAIT) != 0 && (file.status_flags & O_DIRECT) == 0 &&
-      (work.has_transfers() || work.answered > thread.kernel().now())) {
-    return Errno{EAGAIN};
-  }
-  if (!waits_for_disk(thread, {work}, kFetched)) {
-    return std::nullopt;
-  }
-  return block_or_fail(thread);
-}
-
 Status check_ranges(const Transfer& transfer, const UserBuffer& buffer) {
   if (buffer.out_of_range()) [[unlikely]] {
     return Errno{EFAULT};
@@ -45,7 +31,7 @@ OpenRegularFile* as_regular(File& file) {
 // A write that has begun to wait for its source is past this, even if a stop has since cost it its turn.
 bool waits_for_turn(Thread& thread, const RegularFile& file) {
   const std::shared_ptr<WriteTurn> turn = file.write_turn.lock();
-  if (!turn || thread.call.stage == kAtBuffer || awaits_source(thread)) {
+  if (!turn || awaits_source(thread)) {
     return false;
   }
   thread.wait_on(turn->next);
@@ -58,6 +44,50 @@ void keep_turn(Thread& thread, RegularFile& file) {
   }
 }
 
+// A ring's request takes no turn, as on Linux.
+void keep_position(Thread& thread, const Transfer& transfer, OpenRegularFile& file) {
+  if (CallState& call = thread.call; transfer.offset == kAtPosition && !call.submitted_file && !call.position_turn) {
+    call.position_turn = std::make_shared<PositionTurn>();
+    file.position_turns.push_back(*call.position_turn);
+  }
+}
+
+bool waits_for_position(Thread& thread, const Transfer& transfer, OpenRegularFile* file) {
+  if (file == nullptr || file->position_turns.empty()) [[likely]] {
+    return false;
+  }
+  keep_position(thread, transfer, *file);
+  if (!thread.call.position_turn) {
+    return false;
+  }
+  const auto own = file->position_turns.iterator_to(*thread.call.position_turn);
+  if (own == file->position_turns.begin()) {
+    return false;
+  }
+  thread.wait_on(std::prev(own)->next);
+  return true;
+}
+
+// Null once the bytes are at hand.
+std::optional<SyscallResult> wait_before_read(Thread& thread, const Transfer& transfer, OpenRegularFile& file,
+                                              UserBuffer& buffer) {
+  const DiskWork work = file.begin_read(transfer.offset, buffer.remaining());
+  if ((transfer.flags & RWF_NOWAIT) != 0 && (file.status_flags & O_DIRECT) == 0 &&
+      (work.has_transfers() || work.answered > thread.kernel().now())) {
+    const Result<size_t> cached = file.cached_part_of(transfer.offset, buffer.remaining());
+    if (!cached) {
+      return Errno{EAGAIN};
+    }
+    buffer.limit(*cached);
+    return std::nullopt;
+  }
+  if (!waits_for_disk(thread, {.work = work, .may_end_short = (file.status_flags & O_DIRECT) == 0}, kFetched)) {
+    return std::nullopt;
+  }
+  keep_position(thread, transfer, file);
+  return block_or_fail(thread);
+}
+
 SyscallResult read_into(Thread& thread, const Transfer& transfer, UserBuffer& buffer) {
   if (thread.call.stage == kFetched && still_waits_for_disk(thread)) [[unlikely]] {
     return block_or_fail(thread);
@@ -68,13 +98,19 @@ SyscallResult read_into(Thread& thread, const Transfer& transfer, UserBuffer& bu
   }
   TRY(check_ranges(transfer, buffer));
   count_io(thread, kReadCalls, thread.call.retried ? 0 : 1);
-  if (OpenRegularFile* open = as_regular(file);
-      open != nullptr &&
-      waits_for_buffer(thread, buffer, open->span_of_read(transfer.offset, buffer.remaining()).second)) [[unlikely]] {
+  OpenRegularFile* const regular = as_regular(file);
+  if (waits_for_position(thread, transfer, regular)) [[unlikely]] {
     return thread.block(OnSignal::kIgnore);
   }
-  if (OpenRegularFile* open = on_disk(file); open != nullptr && thread.call.stage != kFetched) {
-    if (const auto ended = wait_before_read(thread, transfer, *open, buffer.remaining())) {
+  if (regular != nullptr &&
+      waits_for_buffer(thread, buffer, regular->span_of_read(transfer.offset, buffer.remaining()).second))
+      [[unlikely]] {
+    return thread.block(OnSignal::kIgnore);
+  }
+  if (OpenRegularFile* open = on_disk(file); open != nullptr && thread.call.stage == kFetchedInPart) {
+    buffer.limit(TRY(open->cached_part_of(transfer.offset, buffer.remaining())));
+  } else if (open != nullptr && thread.call.stage != kFetched) {
+    if (const auto ended = wait_before_read(thread, transfer, *open, buffer)) {
       return *ended;
     }
   }
@@ -101,23 +137,29 @@ SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& b
   TRY(check_ranges(transfer, buffer));
   count_io(thread, kWriteCalls, call.retried ? 0 : 1);
   OpenRegularFile* const open = as_regular(file);
-  if (open != nullptr && waits_for_turn(thread, open->file())) [[unlikely]] {
-    return thread.block(OnSignal::kIgnore);
-  }
-  if (open != nullptr && waits_for_buffer(thread, buffer, buffer.remaining())) [[unlikely]] {
-    keep_turn(thread, open->file());
+  if (waits_for_position(thread, transfer, open) || (open != nullptr && waits_for_turn(thread, open->file())))
+      [[unlikely]] {
     return thread.block(OnSignal::kIgnore);
   }
   if (call.progress > 0) {
     buffer.skip(call.progress);
   }
+  if (open != nullptr && call.written_pieces) [[unlikely]] {
+    open->writes = *std::exchange(call.written_pieces, nullptr);
+  }
   const size_t wanted = buffer.remaining();
   file.user_footprint.note_write(thread.context.registers);
-  const Result<size_t> count = take_source(thread, file, buffer, [&](UserBuffer& source) {
-    return write_with_flags(thread, file, source, transfer.offset, transfer.flags);
+  int64_t done = call.progress;
+  const Result<size_t> count = take_source(thread, file, buffer, [&](UserBuffer& source) -> Result<size_t> {
+    const int64_t offset = transfer.offset == kAtPosition ? kAtPosition : transfer.offset + done;
+    const size_t written = TRY(write_with_flags(thread, file, source, offset, transfer.flags));
+    done += static_cast<int64_t>(written);
+    return written;
   });
   if (open != nullptr && awaits_source(thread)) [[unlikely]] {
     keep_turn(thread, open->file());
+    call.written_pieces = std::make_shared<UnsettledWrites>(std::exchange(open->writes, {}));
+    keep_position(thread, transfer, *open);
   } else {
     call.write_turn.reset();
   }
@@ -133,6 +175,7 @@ SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& b
     return wait_until_ready(thread, transfer.fd, file, EPOLLOUT, (transfer.flags & RWF_NOWAIT) == 0);
   }
   if (waits_after_write(thread, file, transfer.flags, [](CallState& failed) { failed.progress = 0; })) {
+    keep_position(thread, transfer, *on_disk(file));
     return block_or_fail(thread);
   }
   return call.progress;
@@ -188,6 +231,9 @@ SyscallResult sys_vector_at_offset(Thread& thread, int fd, UserPtr<iovec> parts,
 
 SyscallResult sys_lseek(Thread& thread, int fd, int64_t offset, int whence) {
   File& file = *TRY(thread.file(fd));
+  if (waits_for_position(thread, {fd}, as_regular(file))) [[unlikely]] {
+    return thread.block(OnSignal::kIgnore);
+  }
   return whence < SEEK_SET || whence > SEEK_HOLE ? Errno{EINVAL} : file.seek(offset, whence);
 }
 

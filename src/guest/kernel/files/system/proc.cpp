@@ -5,6 +5,7 @@
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/descriptor_table.h"
+#include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/system/process_nodes.h"
 #include "guest/kernel/files/system/tables.h"
 #include "guest/kernel/files/tree/special_nodes.h"
@@ -94,9 +95,12 @@ ProcDirectory::ProcDirectory(const NodeInfo& info) : TableDirectory(info, proc_t
 Result<std::shared_ptr<Node>> ProcDirectory::find(const Process& asker, std::string_view name) {
   ProcessTable& processes = volume().kernel().processes();
   const int number = number_in(name);
-  const Process* process = processes.find_by_any_id(number);
+  Process* process = processes.find_by_any_id(number);
   if (process == nullptr) {
     return TableDirectory::find(asker, name);
+  }
+  if (process->pid == kInitPid && !process->descriptors) {
+    volume().kernel().files().open_standard_streams(*process);  // Containers log through these.
   }
   NodeInfo info = child_info(name, kFolderMode);
   info.attributes.uid = process->credentials.effective_uid;

@@ -105,6 +105,7 @@ constexpr TableEntry kTable[] = {
     {"sys/kernel/overflowgid", "65534\n"},
     {"sys/kernel/overflowuid", "65534\n"},
     {"sys/kernel/pid_max", "4194304\n"},
+    {"sys/kernel/tainted", "0\n"},
     {"sys/kernel/random/boot_id", boot_id},
     {"sys/kernel/random/entropy_avail", "256\n"},
     {"sys/kernel/random/poolsize", "256\n"},

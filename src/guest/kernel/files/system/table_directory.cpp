@@ -69,8 +69,9 @@ class TableFile final : public Node {
   TableFile(const NodeInfo& info, const TableEntry& entry, SubjectId subject)
       : Node(info), entry_(entry), subject_(subject) {}
 
-  Result<std::shared_ptr<File>> open(Process& /*process*/, int flags) override {
+  Result<std::shared_ptr<File>> open(Process& process, int flags) override {
     if ((flags & O_ACCMODE) != O_RDONLY && entry_.kind != Kind::kSetting) {
+      process.kernel().warn("writing to " + path() + " is not supported");
       return Errno{EROFS};  // As in a container.
     }
     return std::make_shared<OpenTableFile>(shared_from_this(), flags, entry_, subject_);

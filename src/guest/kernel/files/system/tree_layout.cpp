@@ -263,7 +263,9 @@ void TreeLayout::join_second_places() {
       continue;
     }
     const auto found = find_stored_node({volume_.root(), volume_.root()}, mounts[index].source);
-    if (const std::shared_ptr<Node> node = found ? found : reach_folder(volume_, mounts[index].source, true)) {
+    if (found && !mounts[index].volume.empty() && !found->is_folder()) {
+      volume_.kernel().warn("the guest has put something that is not a folder at " + mounts[index].source);
+    } else if (const std::shared_ptr<Node> node = found ? found : reach_folder(volume_, mounts[index].source, true)) {
       mounted_[index]->restore_attributes({.mode = node->attributes().mode, .changed = host_file_time()});
       volume_.second_places.join(*mounted_[index], node);
     }

@@ -92,6 +92,13 @@ SyscallResult TerminalFile::control_session(Process& process, uint32_t request, 
       return may_ask ? UserPtr<int>{argument}.write(terminal_->foreground_group()) : Errno{ENOTTY};
     case TIOCGSID:
       return may_ask && terminal_->session() != 0 ? UserPtr<int>{argument}.write(terminal_->session()) : Errno{ENOTTY};
+    case TCGETA:
+    case TCSETA:
+    case TCSETAW:
+    case TCSETAF:
+    case TIOCSTI:
+      process.kernel().warn("ioctl: TIOCSTI and the old TCGETA calls are not supported");
+      [[fallthrough]];
     default:
       return Errno{ENOTTY};
   }

@@ -40,7 +40,7 @@ Result<size_t> OpenRegularFile::write(Thread& thread, UserBuffer& buffer) {
   if ((status_flags & O_APPEND) != 0 && written > 0) {
     position_ = file().size();
   }
-  moved_by_writes_ += position_ - before;
+  writes.moved_by += position_ - before;
   return written;
 }
 
@@ -78,6 +78,8 @@ Result<size_t> OpenRegularFile::write_at(Thread& thread, UserBuffer& buffer, uin
   const uint64_t old_end = machine::page_ceil(std::max(file().size(), machine::page_floor(offset)));
   if (!is_direct()) {
     file().before_cached_change(offset, buffer.remaining());
+  } else if (file().pages() != nullptr) {
+    file().loans().end(Pages::touched_by(offset, buffer.remaining()));
   }
   const size_t written = TRY(file().write(offset, buffer));
   const uint64_t added = machine::page_ceil(file().size()) - old_end;
@@ -89,14 +91,14 @@ Result<size_t> OpenRegularFile::write_at(Thread& thread, UserBuffer& buffer, uin
 }
 
 bool OpenRegularFile::ask_disk(const FilePages& pages, UserBuffer& buffer, uint64_t offset) {
-  bool& is_doomed = work_of_writes_.is_doomed;
+  bool& is_doomed = writes.work.is_doomed;
   if (is_doomed) {
     return false;
   }
   if (is_direct()) {
     pages.drop_failed(offset, buffer.remaining());
     is_doomed = pages.disk().will_fail_direct_write(buffer.remaining());
-  } else if (const uint64_t writable = pages.fetch_edges(offset, buffer.remaining(), work_of_writes_); writable > 0) {
+  } else if (const uint64_t writable = pages.fetch_edges(offset, buffer.remaining(), writes.work); writable > 0) {
     buffer.limit(writable);
   } else {
     is_doomed = true;
@@ -108,19 +110,19 @@ void OpenRegularFile::note_write(FilePages& pages, uint64_t offset, size_t count
   OrderedData& data = *file().ordered_data();
   data.before_data(offset, count, is_direct());
   if (is_direct()) {
-    pages.note_direct_write(offset, count, work_of_writes_);
+    pages.note_direct_write(offset, count, writes.work);
     data.note_direct_write(offset, count);
     count_io(file().volume().kernel(), kBytesToDisk, count);
   } else {
-    pages.note_write(offset, count, work_of_writes_);
+    pages.note_write(offset, count, writes.work);
   }
   const Pages written = pages.touched_by(offset, count);
-  Pages& all = work_of_writes_.to_write;
+  Pages& all = writes.work.to_write;
   all = {all.empty() ? written.first : all.first, written.end};
 }
 
 DiskWork OpenRegularFile::take_work_of_writes(bool syncs) {
-  DiskWork work = std::exchange(work_of_writes_, {});
+  DiskWork work = std::exchange(writes.work, {});
   work.flush = syncs && !work.to_write.empty();
   work.to_write = syncs ? work.to_write : Pages{};
   return work;
@@ -162,6 +164,18 @@ DiskWork OpenRegularFile::begin_read(int64_t offset, size_t count) {
   return work;
 }
 
+Result<size_t> OpenRegularFile::cached_part_of(int64_t offset, size_t count) {
+  const auto [start, length] = span_of_read(offset, count);
+  const FilePages& pages = *file().pages();
+  for (uint64_t at = start; at < start + length; at = machine::page_floor(at) + kBlockBytes) {
+    if (const Pages page = pages.touched_by(at, 1);
+        pages.disk().with_data.contains(page) && !pages.disk().has_in_memory(page)) {
+      return at > start ? Result<size_t>(at - start) : Errno{EIO};
+    }
+  }
+  return count;
+}
+
 Result<int64_t> OpenRegularFile::seek(int64_t offset, int whence) {
   if ((whence != SEEK_DATA && whence != SEEK_HOLE) || static_cast<uint64_t>(offset) >= file().size()) {
     return SeekableFile::seek(offset, whence);
@@ -170,13 +184,13 @@ Result<int64_t> OpenRegularFile::seek(int64_t offset, int whence) {
                              : SeekableFile::seek(static_cast<int64_t>(file().next_hole(offset)), SEEK_SET);
 }
 
-SyscallResult OpenRegularFile::ioctl(Thread& /*thread*/, uint32_t request, uint64_t argument) {
+SyscallResult OpenRegularFile::ioctl(Thread& thread, uint32_t request, uint64_t argument) {
   switch (request) {
     case FIONREAD:
       return UserPtr<int>{argument}.write(static_cast<int>(file().size() - position_));
-    case FICLONE:
-    case FICLONERANGE:
-      return Errno{EOPNOTSUPP};
+    case FS_IOC_SETFLAGS:
+      thread.kernel().warn("ioctl: the flags of chattr are not supported");
+      [[fallthrough]];
     default:
       return Errno{ENOTTY};
   }

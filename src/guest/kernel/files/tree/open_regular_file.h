@@ -2,9 +2,16 @@
 
 #include "guest/kernel/files/disk/read_ahead.h"
 #include "guest/kernel/files/tree/node_file.h"
+#include "guest/kernel/files/tree/position_turn.h"
 #include "guest/kernel/files/tree/regular_file.h"
 
 namespace simclock::kernel {
+
+// What the writes of one call have left for it to wait for, or to take back.
+struct UnsettledWrites {
+  DiskWork work;
+  uint64_t moved_by = 0;
+};
 
 class OpenRegularFile final : public SeekableFile {
  public:
@@ -30,15 +37,19 @@ class OpenRegularFile final : public SeekableFile {
   // What to wait for before a read; its first part has been submitted. The second goes by O_DIRECT.
   DiskWork begin_cached_read(int64_t offset, size_t count);
   DiskWork begin_read(int64_t offset, size_t count);
+  // How much of a read comes before the first page that the cache lacks. EIO if that is nothing.
+  Result<size_t> cached_part_of(int64_t offset, size_t count);
   // What to wait for after the writes since it was last asked.
   DiskWork take_work_of_writes(bool syncs);
-  // What those writes did to the position. If they fail it goes back, unless another thread has gone on from there.
+  // What those writes did to the position. If they fail it goes back, unless a copy or a ring has gone on from there.
   struct Move {
     uint64_t from, to;
   };
-  Move take_move() { return {position_ - std::exchange(moved_by_writes_, 0), position_}; }
+  Move take_move() { return {position_ - std::exchange(writes.moved_by, 0), position_}; }
   void go_back(Move move) { position_ = position_ == move.to ? move.from : position_; }
 
+  PositionTurns position_turns;  // Empty unless a call waits for the disk.
+  UnsettledWrites writes;        // No call may leave any here while it waits.
   ReadAhead read_ahead;
   // Gives the offset and the length, within the file.
   std::pair<uint64_t, uint64_t> span_of_read(int64_t offset, size_t count);
@@ -51,8 +62,6 @@ class OpenRegularFile final : public SeekableFile {
   Status check_alignment(const UserBuffer& buffer, uint64_t offset);
 
   FileClaims::Claim claim_;
-  uint64_t moved_by_writes_ = 0;
-  DiskWork work_of_writes_;
   uint64_t end_of_last_read_ = 0;
 };
 

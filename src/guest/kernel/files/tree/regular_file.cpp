@@ -337,6 +337,12 @@ Status RegularFile::resize(uint64_t size) {
     contents_.resize(size);
     // Growing leaves what is reserved past the new end.
     note_step({UndoLog::Kind::kResize, size, size < old_size ? kLargestSize : size});
+  } else if (const uint64_t rest = kLargestSize - size;
+             memory_pages_ || (pages_ && volume().disk().allocated.count_in(pages_->covered_by(size, rest)) > 0)) {
+    // That is how a log gives back the room that it has reserved.
+    before_change(size, size);
+    discard(size, rest);
+    note_step({UndoLog::Kind::kHole, size, kLargestSize});
   }
   mark_modified();
   if (mount() == Mount::kDisk) {
@@ -380,7 +386,7 @@ void RegularFile::reserve(uint64_t offset, uint64_t length) {
     preserve_room(offset, length);
     own->allocate(offset, length);
     note_step({UndoLog::Kind::kReservation, offset, offset + length});
-    mark_changed();
+    mark_modified();
   } else if (!takes_room) {
     filled_.add(Pages::touched_by(offset, length));
   }
@@ -549,6 +555,7 @@ void RegularFile::after_change(Change change) {
 
 void RegularFile::discard(uint64_t offset, uint64_t length) {
   const uint64_t in_memory = pages_to_free();
+  loans_.end(Pages::covered_by(offset, length));
   presumed_.remove(Pages::covered_by(offset, length));
   filled_.remove(Pages::covered_by(offset, length));
   if (MemoryPages* held = memory_pages()) {

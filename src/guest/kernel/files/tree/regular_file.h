@@ -15,6 +15,7 @@
 #include "guest/kernel/files/tree/change_ages.h"
 #include "guest/kernel/files/tree/file_claims.h"
 #include "guest/kernel/files/tree/file_sync.h"
+#include "guest/kernel/files/tree/lent_bytes.h"
 #include "guest/kernel/files/tree/node.h"
 #include "guest/kernel/files/tree/ordered_data.h"
 #include "guest/kernel/files/tree/sync_losses.h"
@@ -48,6 +49,7 @@ class RegularFile final
 
   Result<size_t> read(uint64_t offset, UserBuffer& buffer) const;
   Result<size_t> write(uint64_t offset, UserBuffer& buffer);
+  Loans& loans() { return loans_; }
   // Comes before a write that is not direct.
   void before_cached_change(uint64_t offset, uint64_t length);
   Status resize(uint64_t size);
@@ -169,6 +171,7 @@ class RegularFile final
   MemoryPages* memory_pages();
 
   Contents contents_;
+  Loans loans_;
   bool was_given_;  // It began with bytes. In memory those take no room, and would be taken for holes.
   Transaction made_in_ = 0;
   std::unique_ptr<UndoLog> undo_;  // Only in a guest that may yet need it.

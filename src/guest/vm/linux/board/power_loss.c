@@ -84,7 +84,8 @@ static void tell_unwritten_pages(struct inode* inode) {
 
   xa_for_each(&inode->i_mapping->i_pages, index, folio) {
     if (!xa_is_value(folio) && folio_test_uptodate(folio) && (folio_test_dirty(folio) || folio_test_writeback(folio)) &&
-        !is_removed(inode, index, index)) {
+        !is_removed(inode, folio_pos(folio) >> inode->i_blkbits,
+                    (folio_pos(folio) + PAGE_SIZE - 1) >> inode->i_blkbits)) {
       simclock_tell(SIMCLOCK_LAST_PAGE, folio_pos(folio) >> SECTOR_SHIFT, folio_address(folio), PAGE_SIZE);
     }
   }
