@@ -6,20 +6,32 @@ from support.open_bugs import output_of
 from support.python_guests import python
 
 
-@pytest.mark.parametrize("used_mib, said", [(16, ["0", "used"]), (96, ["0"])])
-def test_pages_that_are_locked_as_they_are_used_count_against_memory(simclock, used_mib, said):
+@pytest.mark.parametrize(
+    "steps, fits",
+    [
+        ("lock(), use(0, 96)", False),
+        ("lock(), use(0, 16)", True),
+        ("use(0, 96), lock(), use(0, 1)", True),
+        ("lock(), [(use(at, 8), view.madvise(MADV_DONTNEED_LOCKED)) for at in range(0, 96, 8)]", True),
+        ("[(lock(), use(at, 8), libc.munlockall()) for at in range(0, 96, 8)]", True),
+        ("view = mmap.mmap(file, 40 << 20, mmap.MAP_PRIVATE); lock(); view[::4096] = bytes(10240)", True),
+    ],
+    ids=["all", "some", "used before", "dropped", "unlocked", "copied"],
+)
+def test_pages_that_are_locked_as_they_are_used_count_against_memory(simclock, steps, fits):
     script = f"""
-MLOCK_ONFAULT = 1
+MLOCK_ONFAULT, MADV_DONTNEED_LOCKED = 1, 24
 file = os.open("data", os.O_RDWR | os.O_CREAT)
 for _ in range(96):
     os.write(file, b"x" * (1 << 20))
 view = mmap.mmap(file, 0)
-print(libc.mlock2(ctypes.byref(ctypes.c_char.from_buffer(view)), len(view), MLOCK_ONFAULT), flush=True)
-view[: {used_mib} << 20 : 4096]
-print("used")
+def lock():
+    assert libc.mlock2(ctypes.byref(ctypes.c_char.from_buffer(view)), len(view), MLOCK_ONFAULT) == 0
+def use(first_mib, count):
+    view[first_mib << 20 : first_mib + count << 20 : 4096]
+{steps}
 """
-    guest = {"cpu": "free", "memory": "64MiB", "expect": "any", "run": python(script)}
-    assert output_of(simclock, guest).split() == said
+    output_of(simclock, {"cpu": "free", "memory": "64MiB", "expect": 0 if fits else "SIGKILL", "run": python(script)})
 
 
 @pytest.mark.parametrize("rest, said", [("None", "warned"), ("time.sleep(0.001)", "spared")])

@@ -42,8 +42,8 @@ uint64_t file_bytes_locked_by(const std::vector<Process*>& holders) {
   PageSet locked;
   for (const Process* process : holders) {
     for (const machine::Region& region : process->memory->regions().all()) {
-      if (region.lock != machine::MemoryLock::kWhole || !region.may_have_own_pages()) {
-        for_each_locked_run(region, [&](Pages run) { locked.add(run); });
+      if (!region.may_have_own_pages()) {
+        add_pages_charged_for(region, locked);
       }
     }
   }

@@ -30,6 +30,22 @@ uint64_t limit_of(const Process& process) {
   return process.credentials.privileged() ? RLIM_INFINITY : process.limits[RLIMIT_MEMLOCK].rlim_cur;
 }
 
+MappedReads* locked_reads_of(const Region& region) {
+  return region.lock != MemoryLock::kNone && region.file ? RegularFile::reads_of(*region.file) : nullptr;
+}
+
+// All of its file's pages if it is locked whole, and otherwise those that are among the `used`.
+template <class Visit>
+void for_each_locked_run(const Region& region, const PageSet& used, Visit visit) {
+  const uint64_t length = RegularFile::behind(*region.file)->bytes_within(region.offset, region.range.size());
+  const Pages pages = locked_reads_of(region)->pages().touched_by(region.offset, length);
+  if (region.lock == MemoryLock::kWhole && region.protection != PROT_NONE) {
+    visit(pages);
+  } else {
+    used.for_each_in(pages, visit);
+  }
+}
+
 }  // namespace
 
 uint64_t locked_bytes(const Process& process, Range range) {
@@ -75,23 +91,27 @@ void populate_locked(Thread& thread, Range range) {
   }
 }
 
-void for_each_locked_run(const Region& region, const std::function<void(Pages)>& visit) {
-  const MappedReads* reads =
-      region.lock != MemoryLock::kNone && region.file ? RegularFile::reads_of(*region.file) : nullptr;
-  if (reads == nullptr) {
-    return;
+void add_pages_charged_for(const Region& region, PageSet& pages) {
+  if (const MappedReads* reads = locked_reads_of(region)) {
+    for_each_locked_run(region, reads->locked_by_faults, [&](Pages run) { pages.add(run); });
   }
-  const uint64_t length = RegularFile::behind(*region.file)->bytes_within(region.offset, region.range.size());
-  const Pages pages = reads->pages().touched_by(region.offset, length);
-  if (region.lock == MemoryLock::kWhole && region.protection != PROT_NONE) {
-    visit(pages);
-  } else {
-    reads->mapped_in().for_each_in(pages, visit);
+}
+
+void release_locked_pages(const Process& process, Range range) {
+  for (const Region& region : process.memory->regions().overlapping(range)) {
+    if (MappedReads* reads = locked_reads_of(region)) {
+      const Range part = region.offsets_of(region.range.within(range));
+      reads->locked_by_faults.remove(reads->pages().touched_by(part.start, part.size()));
+    }
   }
 }
 
 void show_locks(Kernel& kernel, PageCache& cache) {
-  const auto show = [&](const Region& region) { for_each_locked_run(region, [&](Pages run) { cache.lock(run); }); };
+  const auto show = [&](const Region& region) {
+    if (const MappedReads* reads = locked_reads_of(region)) {
+      for_each_locked_run(region, reads->mapped_in(), [&](Pages run) { cache.lock(run); });
+    }
+  };
   for (const Process* process : kernel.processes().all()) {
     if (process->memory) {
       std::ranges::for_each(process->memory->regions().all(), show);

@@ -2,10 +2,8 @@
 
 // What a lock on memory means: it counts against RLIMIT_MEMLOCK, its pages are populated, and they stay in the cache.
 
-#include <functional>
-
 #include "guest/kernel/core/thread.h"
-#include "guest/kernel/files/disk/pages.h"
+#include "guest/kernel/files/disk/page_set.h"
 #include "guest/machine/memory/region_table.h"
 
 namespace simclock::kernel {
@@ -27,8 +25,10 @@ bool may_map_more(const Process& process, uint64_t bytes);
 // Those of its pages that are locked whole. It waits for none, and passes over any that cannot be had.
 void populate_locked(Thread& thread, machine::Range range);
 
-// Of a file's pages in the cache.
-void for_each_locked_run(const machine::Region& region, const std::function<void(Pages)>& visit);
+// Those of its file that count against the guest's memory. A lock on fault is not charged for what was cached before.
+void add_pages_charged_for(const machine::Region& region, PageSet& pages);
+// Before they are unlocked or dropped.
+void release_locked_pages(const Process& process, machine::Range range);
 // Tells the cache of every locked page of a file.
 void show_locks(Kernel& kernel, PageCache& cache);
 

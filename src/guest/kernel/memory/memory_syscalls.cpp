@@ -258,6 +258,7 @@ Status up_to_a_lock(Thread& thread, Range range, Status (*follow)(Thread&, Range
 Status discard(Thread& thread, Range range) {
   Status discarded;  // It fails for a hole, but only once it has dropped the pages around that.
   TRY(sparing_pinned_pages(thread.process(), {range}, [&] {
+    release_locked_pages(thread.process(), range);
     discarded = memory_of(thread).discard(range);
     return Status{};
   }));
@@ -414,6 +415,9 @@ SyscallResult sys_lock(Thread& thread, uint64_t address, uint64_t length) {
     const bool is_limited = kLock != MemoryLock::kNone && !thread.process().credentials.privileged();
     return range.end == start ? Status{} : Errno{is_limited ? ENOMEM : EINVAL};
   }
+  if (kLock == MemoryLock::kNone) {
+    release_locked_pages(thread.process(), range);
+  }
   TRY(memory_of(thread).set_lock(range, kLock));
   return kLock == MemoryLock::kWhole ? wait_and_populate(thread, range, Populating::kToKeep, ENOMEM) : 0;
 }
@@ -460,6 +464,7 @@ SyscallResult sys_mlockall(Thread& thread, int flags) {
 }
 
 SyscallResult sys_munlockall(Thread& thread) {
+  release_locked_pages(thread.process(), machine::kAllAddresses);
   memory_of(thread).lock_of_new_mappings = MemoryLock::kNone;
   memory_of(thread).lock_all(MemoryLock::kNone);
   return 0;

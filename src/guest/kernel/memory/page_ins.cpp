@@ -92,6 +92,7 @@ Duration map_in(Thread& thread, Range range, machine::PageAccess access) {
     if (MappedReads* reads = RegularFile::reads_of(*region.file);
         reads != nullptr && region.lock != machine::MemoryLock::kNone) {
       reads->pages().disk().may_have_locked_pages = has_locked = true;
+      reads->locked_by_faults.add(reads->pages().touched_by(part.start, part.size()));
       reads->pages().disk().cache.lock(reads->pages().touched_by(part.start, part.size()));
     }
     // A private mapping's stores are charged with the process's other pages.

@@ -31,6 +31,8 @@ class MappedReads {
   [[nodiscard]] const PageSet& mapped_in() const { return mapped_in_; }
 
   bool is_random = false;  // MADV_RANDOM: nothing is fetched that is not wanted.
+  // Those that faults have brought in under a lock that still holds. `mapped_in` also has pages that have gone since.
+  PageSet locked_by_faults;
 
  private:
   // Gives the instant of the answer, and cuts `wanted` short at a page that fails.
