@@ -14,3 +14,5 @@ and the test that Go servers pass no turn counted 423,062 passes. `mmap` promise
 
 **A wrong first fix,** found by a tester of the fixes. A lock on fault was charged for every page that its mapping had ever used, though many had gone, and twice for a private copy. So programs that fitted were killed.
 Now pages that were cached before the lock are not charged at all, since our cache does not shrink as processes grow. A guest can therefore still lock up to one cacheful more than Linux allows.
+
+The same tester found that SBCL still did not start: it gives its hint with `MAP_32BIT`, which dropped it. We had not run it. It now compiles and collects under `modelled` and `measured`.

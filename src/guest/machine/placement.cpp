@@ -71,7 +71,8 @@ Result<uint64_t> AddressSpace::place(uint64_t hint, uint64_t length, int flags) 
     return hint;
   }
   hint = page_floor(hint);
-  if ((flags & MAP_32BIT) == 0 && owns(hint, length) && regions_.is_free({hint, hint + length})) {
+  if (((flags & MAP_32BIT) == 0 || kLowMemory.contains(hint)) && owns(hint, length) &&
+      regions_.is_free({hint, hint + length})) {
     return hint;
   }
   const std::optional<uint64_t> room = find_room(length, flags);

@@ -25,3 +25,12 @@ def test_a_private_mapping_goes_to_the_free_address_that_it_hints_at(simclock, h
     program = program_of(simclock, source.replace("HINT", hint).replace("PROTECTION", protection))
     check_natively(program, hint)
     assert output_of(simclock, {"run": program}) == hint
+
+
+def test_a_low_hint_is_followed_with_map_32bit_too(simclock):
+    source = """int main(void) {
+      printf("%p", mmap((void*)0x50000000, 8192, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_32BIT, -1, 0));
+    }"""
+    program = program_of(simclock, source)
+    check_natively(program, "0x50000000")
+    assert output_of(simclock, {"run": program}) == "0x50000000"
