@@ -49,6 +49,12 @@ inline Duration time_to_fall(const scenario::Scenario& scenario) {
   return scenario::kNewsDelay + (scenario.window > 0ns ? 1ns : 0ns);
 }
 
+// How far past its own clock a worker knows which cues have fallen. Without that, a link that a cue changes could not
+// run ahead of the guests, and the latency before it would give no lookahead. It is taken from the time that news has.
+inline Duration foresight_of(const scenario::Scenario& scenario) {
+  return scenario.network.cued_links.links.empty() ? 0ns : (scenario::kNewsDelay - scenario.window) / 2;
+}
+
 // What the run decides: when each cue falls, and whom each `last_printed` picks. Workers learn that from the news as
 // they go, and readers of the records from the saved output. Threads may share it once every pick has been asked about.
 class Decisions {

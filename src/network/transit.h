@@ -22,7 +22,7 @@ constexpr uint8_t mark_of(CheckpointNumber checkpoint) { return 1 + checkpoint %
 struct Transit {
   Instant at;  // When it reaches `port`.
   Instant sent;
-  Duration waited{};  // In all queues so far.
+  Duration waited{};  // In all queues so far. Once it is dropped, the time from `sent` to that.
   uint32_t turn = 0;  // Among those that its guest sent at that instant. With `source` and `sent`, this names it.
   uint16_t ttl = 0;   // It is put in the bytes only on arrival, since a hop does not fetch them.
   uint8_t may_expire = 0;
@@ -42,6 +42,11 @@ struct Transit {
   uint8_t checkpoint_mark = 0;
 
   [[nodiscard]] bool dropped() const { return fate != Fate::kDelivered; }
+  void drop(Fate as, Instant when) {
+    fate = as;
+    waited = when - sent;
+  }
+  [[nodiscard]] Instant instant_of_drop() const { return sent + waited; }
   // It has crossed its port, and waits until the cues that bear on its arrival at the far end are known.
   [[nodiscard]] bool is_landing() const { return came_from == port; }
   // Of these two, only the headers may be used unless it is whole.

@@ -19,7 +19,7 @@ struct PacketRecord {
   Fate fate = Fate::kDelivered;
   Instant sent;
   Instant arrival;          // If not dropped.
-  Instant delivered;        // If not dropped. The packet was in flight at the end if this is not before the end.
+  Instant delivered;        // Or dropped. The packet was in flight at the end if this is not before the end.
   uint32_t dropped_at = 0;  // If dropped by a port: its number (network/port_id.h).
   ByteView bytes;
   uint32_t turn = 0;  // Among the packets that its source sent at that instant.

@@ -23,7 +23,7 @@ DROPS = dict(enumerate(FATES.split(), 2))
 Packet = namedtuple("Packet", "sent source destination protocol ends size arrival delivered drop")
 Directory = namedtuple("Directory", "guests window payloads sections")
 # `counts` are of packet runs, outputs and grants. Each block is its guest, what it adds to the digest from version 5,
-# and the delivery times that may lie past the end.
+# and the times of deliveries and drops that may lie past the end.
 Section = namedtuple("Section", "interval counts blocks kept")
 # What a paused guest's NIC keeps after an interval, less what it kept before; and how many a kill destroyed in it.
 Kept = namedtuple("Kept", "more lost")
@@ -111,6 +111,11 @@ def read_guests(cursor):
     return list(accumulate(cursor.signed() for _ in range(cursor.number())))
 
 
+def read_times(cursor, interval):
+    steps = [cursor.signed() for _ in range(cursor.number())]
+    return [(interval + 1) * INTERVAL + later for later in accumulate(steps)]
+
+
 def read_blocks(cursor, hashes, interval, guests, version):
     position, blocks, kept = 0, [], {}
     for _ in range(cursor.number()):
@@ -121,10 +126,12 @@ def read_blocks(cursor, hashes, interval, guests, version):
         if stream == 0 and version >= 3:
             kept[guests[position]] = Kept(cursor.signed(), cursor.number())
         withheld, dues = cursor.number() if stream == 0 and version >= 5 else 0, []
-        if stream == 0 and cursor.number() < count:
+        dropped = cursor.number() if stream == 0 else 0
+        if dropped and version >= 9:
+            dues += read_times(cursor, interval)
+        if stream == 0 and dropped < count:
             cursor.signed(), cursor.signed()
-            steps = [cursor.signed() for _ in range(cursor.number())]
-            dues = [(interval + 1) * INTERVAL + later for later in accumulate(steps)]
+            dues += read_times(cursor, interval)
         words = struct.pack("<5Q", interval, stream, count, block_hash, bytes_hash)
         word = packet_sum if packet_sum is not None else xxhash.xxh3_64_intdigest(words) if count else 0
         blocks.append((guests[position], word + withheld, dues))
@@ -161,6 +168,8 @@ def read_packets(segment, window, histories):
             if outcome in DROPS:
                 mishaps.number()
                 packets.append(Packet(arrival + mishaps.signed(), *flow, size, None, None, DROPS[outcome]))
+                if segment.version >= 9:
+                    mishaps.signed()
                 continue
             arrival = (arrival + gap0.byte() + (gap1.byte() << 8) + (gap2.number() << 16)) % 2**64
             latency = latencies.signed() + (large if size > 60 else small)

@@ -133,8 +133,8 @@ TEST(Segment, AnyChangedBitOrLengthIsFound) {
 
 TEST(Segment, ALaterFormatIsNamed) {
   Bytes file = record(make_story("", 10)).front().segment.file;
-  file[offsetof(SegmentHeader, version)] = 9;
-  EXPECT_THAT([&] { check_segment(file); }, ThrowsMessage<DamagedRecords>(HasSubstr("format 9")));
+  file[offsetof(SegmentHeader, version)] = 10;
+  EXPECT_THAT([&] { check_segment(file); }, ThrowsMessage<DamagedRecords>(HasSubstr("format 10")));
 }
 
 }  // namespace

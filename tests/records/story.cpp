@@ -30,6 +30,7 @@ void add_traffic(Story& story, int count) {
     packet.delivered =
         window == 0ns ? packet.arrival : kStart + (packet.arrival - kStart + window - 1ns) / window * window;
     packet.fate = random.chance(0.02) ? Fate::kQueueFull : Fate::kDelivered;
+    packet.delivered = packet.fate == Fate::kDelivered ? packet.delivered : packet.sent;
 
     Bytes payload(random.chance(0.4) ? 0 : random.below(1400));
     random.fill(payload);

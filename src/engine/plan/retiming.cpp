@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "engine/plan/shared_ports.h"
+#include "events/decisions.h"
 
 namespace simclock::engine {
 namespace {
@@ -84,7 +85,8 @@ Lookaheads find_lookaheads(const PlanBasis& basis, const std::vector<PortPlace>&
   const size_t worker_count = basis.guests.workers.size();
   // News of an exit must reach every worker before the end that it brings, even where no packet goes. The worker that
   // hears it may have let its own guests run a window ahead.
-  const Lookahead news{.from_guests = scenario::kEndDelay - basis.scenario.window};
+  const Lookahead news{.from_guests =
+                           scenario::kEndDelay - basis.scenario.window - events::foresight_of(basis.scenario)};
   std::vector<std::vector<PortId>> ports_of(worker_count);
   for (const PortId port : turns.used_ports()) {
     ports_of[ports[port].worker].push_back(port);

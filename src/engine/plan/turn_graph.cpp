@@ -138,7 +138,7 @@ TurnGraph::TurnGraph(const scenario::Scenario& scenario, const network::GuestOrd
   sort_used_ports(scenario);
   const network::LinkHistory history(scenario);
   measure_distances(history);
-  limit_leads(history, states.has_cues() ? scenario.network.routing_lag() : kForever);
+  limit_leads(history, events::foresight_of(scenario), states.has_cues() ? scenario.network.routing_lag() : kForever);
 }
 
 void TurnGraph::find_turns(const scenario::Scenario& scenario, const network::GuestOrder& order,
@@ -210,14 +210,14 @@ void TurnGraph::measure_distances(const network::LinkHistory& history) {
       [&](PortId port, PortId next) { return lower(to_guests_[port], slack_free_delay_[port] + to_guests_[next]); });
 }
 
-// A worker knows the cues up to its own clock. A port needs those up to its instant if they change it, and those up to
-// `routing_lag` before a packet's arrival to find its way on.
-void TurnGraph::limit_leads(const network::LinkHistory& history, Duration routing_lag) {
+// A worker knows the cues up to `foresight` past its own clock. A port needs those up to its instant if they change it,
+// and those up to `routing_lag` before a packet's arrival to find its way on.
+void TurnGraph::limit_leads(const network::LinkHistory& history, Duration foresight, Duration routing_lag) {
   longest_lead_ = from_guests_;
   bool is_limited = false;
   for (const PortId port : used_) {
-    is_limited |= history.hears_cues(port) && lower(longest_lead_[port], 0ns);
-    is_limited |= lower(longest_lead_[port], routing_lag - least_delay(port));
+    is_limited |= history.hears_cues(port) && lower(longest_lead_[port], foresight);
+    is_limited |= lower(longest_lead_[port], foresight + routing_lag - least_delay(port));
   }
   if (is_limited) {
     flow_downstream([&](PortId port, PortId next) {

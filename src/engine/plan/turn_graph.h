@@ -60,7 +60,7 @@ class TurnGraph {
                   const network::RouteTable& routes);
   void sort_used_ports(const scenario::Scenario& scenario);
   void measure_distances(const network::LinkHistory& history);
-  void limit_leads(const network::LinkHistory& history, Duration routing_lag);
+  void limit_leads(const network::LinkHistory& history, Duration foresight, Duration routing_lag);
 
   std::vector<std::vector<PortId>> turns_;  // Of each group of routers.
   std::vector<std::span<const PortId>> after_;

@@ -4,15 +4,13 @@
 #include <utility>
 
 #include "engine/sync/grid.h"
-#include "scenario/scenario.h"
 
 namespace simclock::engine {
 namespace {
 
-// A clock is passed on whenever it reaches another mark. Marks, unlike strides, add no lag at each hop.
+// A clock is passed on whenever it reaches another mark. Marks, unlike strides, add no lag at each hop. They are never
+// further apart than a lookahead, since a worker must be able to reach the next.
 constexpr Duration kMostBetweenMarks = records::kInterval / 2;
-static_assert(kMostBetweenMarks <= scenario::kNewsDelay - scenario::kMaxWindow,
-              "a worker must be able to reach the next mark");
 
 Instant last_mark(Instant clock, Duration between_marks) {
   const Instant start = interval_start(clock);
@@ -32,10 +30,10 @@ std::set<uint32_t> HostTree::branches_of(const Plan& plan, uint32_t host) {
   return branches;
 }
 
-HostTree::HostTree(Exchange& exchange, const Plan& plan, uint32_t host)
+HostTree::HostTree(Exchange& exchange, const Plan& plan, uint32_t host, Duration of_news)
     : exchange_(exchange),
       shape_(plan, host),
-      between_marks_(std::clamp(plan.tree.least_lookahead / 2, 1ns, kMostBetweenMarks)),
+      between_marks_(std::clamp(plan.tree.least_lookahead / 2, 1ns, std::min(kMostBetweenMarks, of_news))),
       worth_skipping_(std::min(plan.lookahead_between_hosts, kMostBetweenMarks) * kRoundsWorthSkipping) {
   for (const WorkerId worker : exchange.watched_workers()) {
     const uint32_t other = plan.workers[worker].host;

@@ -35,7 +35,8 @@ class HostTree {
   // The hosts next to `host` in the tree.
   static std::set<uint32_t> branches_of(const Plan& plan, uint32_t host);
 
-  HostTree(Exchange& exchange, const Plan& plan, uint32_t host);
+  // `of_news` is the lookahead between workers that no route joins.
+  HostTree(Exchange& exchange, const Plan& plan, uint32_t host, Duration of_news);
 
   [[nodiscard]] const TreeShape& shape() const { return shape_; }
   [[nodiscard]] bool is_branch(uint32_t host) const { return branches_.contains(host); }

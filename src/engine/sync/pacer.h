@@ -14,7 +14,8 @@ namespace simclock::engine {
 // One worker's dealings with the others' clocks: how far it may go, telling them how far it has gone, and waiting.
 class Pacer {
  public:
-  Pacer(Exchange& exchange, const PlanLayout& layout, WorkerId worker, Grid grid);
+  // News may wake a port `foresight` before it takes effect.
+  Pacer(Exchange& exchange, const PlanLayout& layout, WorkerId worker, Grid grid, Duration foresight = 0ns);
 
   // No packet that is not yet in this worker's rings is due before the result. Read the rings after this.
   Instant horizon(Instant own_clock, Instant next_event);
@@ -88,6 +89,7 @@ class Pacer {
   Desk& desk_;
   CoreScheduler core_scheduler_;
   Grid grid_;
+  Duration foresight_;
   std::vector<Peer> peers_;
   std::optional<QuietHorizon> quiet_;  // Relays carry only clocks, and a window's grid promises more than it could.
   Duration least_inbound_ = kForever;

@@ -61,7 +61,7 @@ Relay::Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const Plan
       layout_(layout),
       grid_(grid),
       while_stuck_(std::move(while_stuck)),
-      host_tree_(exchange, plan, own_host),
+      host_tree_(exchange, plan, own_host, layout.lookahead.of_news.least()),
       peer_by_worker_(plan.workers.size()),
       local_(exchange.local_workers().size()),
       own_host_(own_host),

@@ -32,7 +32,7 @@ class SentPackets {
     }
   }
 
-  // A cue may fall at `due`, and wake guests anywhere. Their workers may not have heard of that yet.
+  // A cue may wake guests or ports anywhere from `due` on. Their workers may not have heard of that yet.
   void add_news(Instant due) { distant_.emplace(due, due); }
 
   Outlook outlook(Instant clock, Instant next_event) {

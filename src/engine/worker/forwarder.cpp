@@ -25,7 +25,7 @@ void lower_ttl(Transit& packet) {
   if (packet.ttl > 1) [[likely]] {
     --packet.ttl;
   } else if (packet.may_expire != 0) {
-    packet.fate = Fate::kTtlExpired;
+    packet.drop(Fate::kTtlExpired, packet.at);
     packet.dropped_at = packet.port;
   }
 }
@@ -99,7 +99,7 @@ void Forwarder::choose_routes(scenario::RouterId router, Transit& packet) {
         layout_.link_states.connects(packet.link_state, router, scenario_.guests[destination].router)) {
       return;
     }
-    packet.fate = Fate::kNoRoute;
+    packet.drop(Fate::kNoRoute, packet.at);
     foreseen_until_ = std::max(foreseen_until_, packet.at);
   }
   packet.link_state = network::kAllLinksUp;
@@ -143,10 +143,10 @@ void Forwarder::set_off() {
                                                           const network::Port::Outcome& outcome) {
   if (!scenario_.network.partitions.empty() && outcome.fate != Fate::kSenderOff &&
       partitions_.separate(packet->source, layout_.order.guests[packet->destination], outcome.left)) {
-    packet->fate = Fate::kPartition;
+    packet->drop(Fate::kPartition, outcome.left);
   }
   const Instant now = packet->at;
-  apply(outcome, uplink, *packet);
+  apply(outcome, uplink, *packet, packet->sent);
   if (const auto local = pass_on(uplink, now, packet)) {
     wait_at(*local, std::move(packet));
   }
@@ -183,7 +183,6 @@ void Forwarder::hear_cues() {
   }
 }
 
-// In the port's figures, a held packet counts when it is let go.
 void Forwarder::wake(uint32_t local) {
   LocalPort& port = ports_[local];
   const Instant now = port.port.next_release();
@@ -192,13 +191,13 @@ void Forwarder::wake(uint32_t local) {
   foreseen_until_ = std::max(foreseen_until_, now);
   while (const auto outcome = port.port.release(now, end_)) {
     OwnedTransit packet = held_in(port.table_entry.stage).take_first(local);
-    packet->waited += outcome->left - packet->at;
-    packet->at = now;
+    const Instant joined = std::exchange(packet->at, now);
+    packet->waited += outcome->left - joined;
     if (numbering_.is_uplink(port.id)) {
       leave_guest(local, std::move(packet), *outcome);
       continue;
     }
-    apply(*outcome, local, *packet);
+    apply(*outcome, local, *packet, joined);
     if (const auto next = pass_on(local, now, packet)) {
       wait_at(*next, std::move(packet));
     }
@@ -244,7 +243,7 @@ void Forwarder::hand_over(OwnedTransit packet) {
     // Only the guests' own ports wait for the news of partitions, so all the waits on the way are judged here.
     if (packet->waited > 0ns && partitions_.separate(packet->source, layout_.order.guests[packet->destination],
                                                      packet->sent + packet->waited)) {
-      packet->fate = Fate::kPartition;
+      packet->drop(Fate::kPartition, packet->at);
     }
   }
   network::set_ttl(packet->bytes(), packet->ttl);
@@ -419,49 +418,46 @@ void Forwarder::travel(const Event& event, Instant until) {
   note_joining(local, packet.at);
   // Apart, or the compiler builds each outcome in memory, and stalls on reading it back.
   if (network::Port& port = ports_[local].port; port.is_clear_at(packet.at)) [[likely]] {
-    apply({port.send_at_once(packet.at, packet.size)}, local, packet);
+    apply({.arrival = port.send_at_once(packet.at, packet.size), .left = packet.at}, local, packet, packet.at);
     foreseen_until_ = std::max(foreseen_until_, port.busy_until());
     return true;
   }
   const network::Port::Outcome outcome = send_slowly(local, owned);
   if (!outcome.is_held()) {
-    apply(outcome, local, packet);
+    apply(outcome, local, packet, packet.at);
   }
   return !outcome.is_held();
 }
 
 [[gnu::always_inline]] inline void Forwarder::apply(const network::Port::Outcome& outcome, uint32_t local,
-                                                    Transit& packet) {
+                                                    Transit& packet, Instant joined) {
   LocalPort& port = ports_[local];
   if (!port.is_touched) [[unlikely]] {
     touch(port);
   }
-  if (outcome.queued_bytes > 0 || outcome.fate != Fate::kDelivered) [[unlikely]] {
-    note_trouble(outcome, local, packet);
+  if (outcome.fate != Fate::kDelivered || outcome.left != joined || packet.at != joined) [[unlikely]] {
+    return apply_slowly(outcome, local, packet, joined);
   }
-  if (outcome.fate == Fate::kDelivered) [[likely]] {
-    packet.at = outcome.arrival;
-    if (outcome.arrives_twice) [[unlikely]] {
-      packet.arrives_twice = 1;
-    }
-    ++port.packets;
-    port.bytes += packet.size;
+  packet.at = outcome.arrival;
+  if (outcome.arrives_twice) [[unlikely]] {
+    packet.arrives_twice = 1;
   }
+  ++port.packets;
+  port.bytes += packet.size;
 }
 
-void Forwarder::note_trouble(network::Port::Outcome outcome, uint32_t local, Transit& packet) {
-  if (outcome.queued_bytes > 0) {
-    troubles_[local].peak_queue_bytes = std::max(troubles_[local].peak_queue_bytes, outcome.queued_bytes);
+void Forwarder::apply_slowly(const network::Port::Outcome& outcome, uint32_t local, Transit& packet, Instant joined) {
+  troubles_[local].peak_queue_bytes = std::max(troubles_[local].peak_queue_bytes, outcome.queued_bytes);
+  // Having no way to go counts before being lost on the uplink, in the link's figures as in the trace.
+  const bool is_dropped_here = outcome.fate != Fate::kDelivered && !packet.dropped();
+  count(local, packet.size, joined, outcome.left, is_dropped_here);
+  if (is_dropped_here) {
+    packet.drop(outcome.fate, outcome.left);
   }
-  if (outcome.fate != Fate::kDelivered) {
-    // Having no way to go counts before being lost on the uplink, in the link's figures as in the trace.
-    if (packet.dropped()) {
-      ++ports_[local].packets;
-      ports_[local].bytes += packet.size;
-    } else {
-      ++troubles_[local].drops;
-      packet.fate = outcome.fate;
-    }
+  if (outcome.fate == Fate::kDelivered) {
+    packet.at = outcome.arrival;
+    packet.arrives_twice |= outcome.arrives_twice ? 1 : 0;
+  } else {
     packet.dropped_at = packet.port;
     packet.at += history_.least_delay(packet.port);
   }

@@ -100,7 +100,6 @@ class Forwarder {
   };
   static_assert(sizeof(LocalPort) == kCacheLine);
   struct Trouble {
-    uint32_t drops = 0;
     uint32_t peak_queue_bytes = 0;
     bool is_sampled = false;  // Or due to be, in the interval of its last packet.
   };
@@ -134,8 +133,11 @@ class Forwarder {
   // Brings the port up to its next release, and passes on the packets that it need hold no longer.
   void wake(uint32_t local);
   void set_alarm(uint32_t local);
-  void apply(const network::Port::Outcome& outcome, uint32_t local, network::Transit& packet);
-  void note_trouble(network::Port::Outcome outcome, uint32_t local, network::Transit& packet);
+  // For a packet that `joined` the port's queue then.
+  void apply(const network::Port::Outcome& outcome, uint32_t local, network::Transit& packet, Instant joined);
+  void apply_slowly(const network::Port::Outcome& outcome, uint32_t local, network::Transit& packet, Instant joined);
+  // A packet counts when it leaves the queue, however much sooner or later the port gives its outcome.
+  void count(uint32_t local, uint32_t size, Instant joined, Instant left, bool is_dropped);
   void touch(LocalPort& port);
   void note_joining(uint32_t local, Instant at);
   void leave_interval(uint32_t local);

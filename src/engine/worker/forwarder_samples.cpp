@@ -20,9 +20,32 @@ void Forwarder::touch(LocalPort& port) {
 }
 
 records::PortSample Forwarder::sample_of(uint32_t local) const {
-  return {ports_[local].id,       ports_[local].packets,
-          troubles_[local].drops, troubles_[local].peak_queue_bytes,
-          ports_[local].bytes,    records::interval_of(last_joined_[local])};
+  return {ports_[local].id,
+          ports_[local].packets,
+          0,
+          troubles_[local].peak_queue_bytes,
+          ports_[local].bytes,
+          records::interval_of(last_joined_[local])};
+}
+
+void Forwarder::count(uint32_t local, uint32_t size, Instant joined, Instant left, bool is_dropped) {
+  LocalPort& port = ports_[local];
+  const int64_t interval = records::interval_of(left);
+  const int64_t waited = interval - records::interval_of(joined);
+  const bool is_present = interval == records::interval_of(last_joined_[local]);
+  if (is_present && waited == 0 && !is_dropped) {
+    ++port.packets;
+    port.bytes += size;
+    return;
+  }
+  troubles_[local].is_sampled = true;  // Or what it has carried so far might be shown after this packet.
+  samples_.push_back({.port = port.id,
+                      .packets = is_dropped ? 0U : 1U,
+                      .drops = is_dropped ? 1U : 0U,
+                      .bytes = size,
+                      .shift = interval,
+                      .intervals_waited = waited,
+                      .drop_time = is_dropped ? left - records::start_of(interval) : -1ns});
 }
 
 void Forwarder::take_sample(uint32_t local) {
@@ -47,8 +70,8 @@ bool Forwarder::has_figures(uint32_t local) const {
 // rest: then the sums for an interval are the same under any plan.
 void Forwarder::sample_if_busy(uint32_t local) {
   const Trouble& trouble = troubles_[local];
-  if (trouble.drops > 0 || (has_figures(local) && (trouble.is_sampled || has_carried_enough(local) ||
-                                                   trouble.peak_queue_bytes >= kQueueWorthASample))) {
+  if (has_figures(local) &&
+      (trouble.is_sampled || has_carried_enough(local) || trouble.peak_queue_bytes >= kQueueWorthASample)) {
     take_sample(local);
   }
 }
@@ -79,7 +102,16 @@ void Forwarder::sample_busy_ports() {
 
 void Forwarder::record_samples(records::Recorder& recorder, Instant interval) {
   std::ranges::stable_sort(samples_, {}, &records::PortSample::port);
-  for (records::PortSample& sample : samples_) {
+  const auto kind_of = [](const records::PortSample& sample) {
+    return std::tie(sample.port, sample.shift, sample.intervals_waited, sample.drops);
+  };
+  for (auto next = samples_.begin(); next != samples_.end();) {
+    records::PortSample sample = *next++;
+    for (; sample.drops == 0 && next != samples_.end() && kind_of(*next) == kind_of(sample); ++next) {
+      sample.packets += next->packets;
+      sample.bytes += next->bytes;
+      sample.peak_queue_bytes = std::max(sample.peak_queue_bytes, next->peak_queue_bytes);
+    }
     sample.shift -= records::interval_of(interval);
     recorder.port(sample);
   }

@@ -91,8 +91,9 @@ class Collector final : public RecordVisitor {
 
   // False if it is not to be shown.
   bool collect(ShownPacket packet) {
+    const bool never_arrives = packet.dropped();
     packet.fate = fates_.of(packet, packet.destination, packet.recorded_in);
-    if (packet.dropped()) {
+    if (never_arrives || packet.dropped()) {
       packet.arrival = packet.delivered = kNever;
     }
     if (!chooses(query_.filter, packet)) {

@@ -25,12 +25,13 @@ class ShownFates {
   explicit ShownFates(const SavedRun& run);
 
   [[nodiscard]] Fate of(const TracedPacket& packet, GuestId destination, int64_t recorded_in) const {
+    if (packet.delivered >= manifest_.limit()) {
+      return Fate::kInFlight;
+    }
     if (packet.dropped()) {
       return recorded_in >= manifest_.end_interval() ? Fate::kInFlight : packet.fate;
     }
-    return packet.delivered >= manifest_.limit() ? Fate::kInFlight
-           : pauses_.empty()                     ? packet.fate
-                                                 : beside_pauses(packet.delivered, destination);
+    return pauses_.empty() ? packet.fate : beside_pauses(packet.delivered, destination);
   }
 
  private:

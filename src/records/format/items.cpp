@@ -48,18 +48,25 @@ void ItemCoder::write(const PortSample& sample, ColumnWriters& columns) {
   columns[kPortBytes].number(sample.bytes);
   columns[kPortQueues].number(sample.peak_queue_bytes);
   columns[kPortDrops].number(sample.drops);
+  columns[kPortQueues].number(sample.intervals_waited);
+  columns[kPortDrops].signed_number(sample.drop_time.count());
 }
 
 PortSample ItemCoder::read_port_sample(uint32_t version, ColumnReaders& columns) {
   last_port_ += static_cast<uint32_t>(columns[kPortNumbers].signed_number());
   const int64_t shift = version >= kVersionWithTurns ? columns[kPortNumbers].signed_number() : 0;
   require(-kNoInterval < shift && shift < kNoInterval, "a sample is of an impossible time");
-  return {.port = last_port_,
-          .packets = static_cast<uint32_t>(columns[kPortPackets].number()),
-          .drops = static_cast<uint32_t>(columns[kPortDrops].number()),
-          .peak_queue_bytes = static_cast<uint32_t>(columns[kPortQueues].number()),
-          .bytes = columns[kPortBytes].number(),
-          .shift = shift};
+  PortSample sample{.port = last_port_,
+                    .packets = static_cast<uint32_t>(columns[kPortPackets].number()),
+                    .drops = static_cast<uint32_t>(columns[kPortDrops].number()),
+                    .peak_queue_bytes = static_cast<uint32_t>(columns[kPortQueues].number()),
+                    .bytes = columns[kPortBytes].number(),
+                    .shift = shift};
+  if (version >= kVersionWithTimedDrops) {
+    sample.intervals_waited = static_cast<int64_t>(columns[kPortQueues].number_below(kNoInterval));
+    sample.drop_time = Duration{columns[kPortDrops].signed_number()};
+  }
+  return sample;
 }
 
 void ItemCoder::write(const UsageSample& sample, ColumnWriters& columns) {

@@ -32,7 +32,10 @@ struct PortSample {
   uint32_t drops = 0;
   uint32_t peak_queue_bytes = 0;
   uint64_t bytes = 0;
-  int64_t shift = 0;  // From the interval in which it is recorded to that which it is of.
+  int64_t shift = 0;             // From the interval in which it is recorded to that which it is of.
+  int64_t intervals_waited = 0;  // Its packets joined the queue so many before that.
+  // If not negative, it is of one packet alone, which was dropped this long into the interval.
+  Duration drop_time{-1};
 };
 
 // What one guest used in an interval, with its levels at the end.

@@ -8,6 +8,7 @@ namespace simclock::records {
 PacketDecoder::PacketDecoder(const SegmentDirectory& directory, size_t guests_in_run, bool with_bytes)
     : window_(directory.window),
       payloads_(directory.payloads),
+      has_timed_drops_(directory.version >= kVersionWithTimedDrops),
       with_bytes_(with_bytes),
       guests_in_run_(guests_in_run),
       guests_(directory.guests.size()) {}
@@ -58,7 +59,8 @@ void PacketDecoder::read_times(PacketEvent& event, GuestHistory& guest, Flow& fl
     require(event.dropped() && event.fate <= kLastFate, "a packet has an unknown fate");
     event.dropped_at = columns[kMishaps].number();
     event.sent = checked_instant(guest.last_arrival, columns[kMishaps].signed_number());
-    event.arrival = event.delivered = kNever;
+    event.arrival = kNever;
+    event.delivered = checked_instant(event.sent, has_timed_drops_ ? columns[kMishaps].signed_number() : 0);
     return;
   }
   event.fate = Fate::kDelivered;

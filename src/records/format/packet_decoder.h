@@ -52,6 +52,7 @@ class PacketDecoder {
 
   Duration window_;
   bool payloads_;
+  bool has_timed_drops_;
   bool with_bytes_;
   size_t guests_in_run_;
   std::vector<GuestHistory> guests_;

@@ -104,6 +104,7 @@ void PacketEncoder::write_times(const PacketEvent& event, GuestHistory& guest, F
     write_outcome(static_cast<uint8_t>(event.fate));
     columns[kMishaps].number(event.dropped_at);
     columns[kMishaps].signed_number((event.sent - guest.last_arrival).count());
+    columns[kMishaps].signed_number((event.delivered - event.sent).count());
     return;
   }
   const uint64_t gap = (event.arrival - std::exchange(guest.last_arrival, event.arrival)).count();

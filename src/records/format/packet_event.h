@@ -11,7 +11,7 @@ namespace simclock::records {
 struct PacketEvent {
   Instant sent;
   Instant arrival;    // If not dropped.
-  Instant delivered;  // If not dropped.
+  Instant delivered;  // Or dropped.
   GuestId source = 0;
   uint32_t dropped_at = 0;
   uint32_t turn = 0;  // How many packets its source had sent before it at the same instant.

@@ -7,32 +7,48 @@
 namespace simclock::records {
 namespace {
 
+void write_instants(const std::vector<Instant>& instants, int64_t interval, ColumnWriter& out) {
+  out.number(instants.size());
+  Instant previous = start_of(interval + 1);
+  for (const Instant instant : instants) {
+    out.signed_number((instant - std::exchange(previous, instant)).count());
+  }
+}
+
+std::vector<Instant> read_instants(uint64_t most, int64_t interval, ColumnReader& in) {
+  std::vector<Instant> instants;
+  Instant previous = start_of(interval + 1);
+  for (uint64_t left = in.number_below(most + 1); left > 0; --left) {
+    previous = instants.emplace_back(checked_instant(previous, in.signed_number()));
+  }
+  return instants;
+}
+
 void write_packet_figures(const Block& block, int64_t interval, ColumnWriter& out) {
   out.number(block.dropped);
+  if (block.dropped > 0) {
+    write_instants(block.late_drops, interval, out);
+  }
   if (block.dropped == block.count) {
     return;
   }
   out.signed_number(block.least_lateness.count());
   out.signed_number(block.most_lateness.count());
-  out.number(block.overhang.size());
-  Instant previous = start_of(interval + 1);
-  for (const Instant delivered : block.overhang) {
-    out.signed_number((delivered - std::exchange(previous, delivered)).count());
-  }
+  write_instants(block.overhang, interval, out);
 }
 
 void read_packet_figures(Block& block, int64_t interval, ColumnReader& in) {
   block.dropped = in.number();
   require(block.dropped <= block.count, "a block drops more packets than it has");
+  if (block.dropped > 0 && block.version >= kVersionWithTimedDrops) {
+    block.late_drops = read_instants(block.dropped, interval, in);
+  }
   if (block.dropped == block.count) {
     return;
   }
   block.least_lateness = Duration{in.signed_number()};
   block.most_lateness = Duration{in.signed_number()};
-  Instant previous = start_of(interval + 1);
-  for (uint64_t left = in.number_below(block.count - block.dropped + 1); left > 0; --left) {
-    previous = block.overhang.emplace_back(checked_instant(previous, in.signed_number()));
-  }
+  block.overhang = read_instants(block.count - block.dropped, interval, in);
 }
 
 void write_section(const Section& section, ColumnWriter& out, ColumnWriter& hashes) {
@@ -125,7 +141,7 @@ void write_directory(const SegmentDirectory& directory, ColumnWriters& columns) 
 SegmentDirectory read_directory(SegmentFile& file) {
   ColumnReader in = file.unpack(kDirectory);
   ColumnReader hashes = file.unpack(kHashes);
-  SegmentDirectory directory;
+  SegmentDirectory directory{.version = file.header().version};
   GuestId guest = 0;
   for (uint64_t left = in.number(); left > 0; --left) {
     guest += static_cast<GuestId>(in.signed_number());

@@ -35,6 +35,7 @@ struct Block {
   // The delivery times that fall after the interval, or after the end of the run. They show which packets were in
   // flight at the end, even with no trace.
   std::vector<Instant> overhang;
+  std::vector<Instant> late_drops;  // Likewise, of the dropped packets.
   // A packet that a paused guest's NIC keeps is recorded as delivered, though the guest may never get it. These are how
   // many more it keeps after the interval than before, and how many of them a kill has destroyed in it.
   int64_t more_kept = 0;
@@ -69,6 +70,7 @@ struct SegmentDirectory {
   bool payloads = false;
   std::map<int64_t, int64_t> unresolved;
   std::vector<Section> sections;
+  uint32_t version = kSegmentVersion;  // Its segment's.
 };
 
 void write_directory(const SegmentDirectory& directory, ColumnWriters& columns);

@@ -26,7 +26,9 @@ inline constexpr uint32_t kVersionWithUsage = 6;
 inline constexpr uint32_t kVersionWithPacketSums = 7;
 // The layout is the same, but events reach packets that are under way, and there is the fate `sender_off`.
 inline constexpr uint32_t kVersionWithHeldPackets = 8;
-inline constexpr uint32_t kSegmentVersion = kVersionWithHeldPackets;
+// A drop has an instant, so that one after the end is not shown. An older one counts as of the sending.
+inline constexpr uint32_t kVersionWithTimedDrops = 9;
+inline constexpr uint32_t kSegmentVersion = kVersionWithTimedDrops;
 
 struct SegmentHeader {
   static constexpr std::array<char, 8> kMagic = {'S', 'I', 'M', 'C', 'L', 'O', 'C', 'K'};

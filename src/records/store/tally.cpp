@@ -40,9 +40,11 @@ void Tally::add(GuestId guest, int64_t interval, const Block& block, Instant lim
     }
     least_lateness_ = std::min(least_lateness_, block.least_lateness);
     most_lateness_ = std::max(most_lateness_, block.most_lateness);
-    for (const Instant due : block.overhang) {
-      if (due >= limit) {
-        in_flight_.push_back({due, guest, has_final_fates});
+    for (const std::vector<Instant>* instants : {&block.overhang, &block.late_drops}) {
+      for (const Instant due : *instants) {
+        if (due >= limit) {
+          in_flight_.push_back({due, guest, has_final_fates, instants == &block.late_drops});
+        }
       }
     }
   }
@@ -74,10 +76,11 @@ Totals Tally::totals(bool has_ended) const {
     words[packet.guest] += has_ended && packet.is_in_digest ? in_flight_hash(packet.due) : 0;
   }
   const XXH128_hash_t digest = XXH3_128bits(words.data(), words.size() * sizeof(uint64_t));
+  const uint64_t to_be_dropped = std::ranges::count_if(in_flight_, &InFlight::is_to_be_dropped);
   return {.digest = fmt::format("{:016x}{:016x}", digest.high64, digest.low64),
           .sent = sent_,
-          .delivered = not_dropped_ - in_flight_.size() - kept_ - kept_and_lost_,
-          .dropped = dropped_ + kept_and_lost_ + (has_ended ? kept_ : 0),
+          .delivered = not_dropped_ - (in_flight_.size() - to_be_dropped) - kept_ - kept_and_lost_,
+          .dropped = dropped_ - to_be_dropped + kept_and_lost_ + (has_ended ? kept_ : 0),
           .least_lateness = not_dropped_ > 0 ? least_lateness_ : 0ns,
           .most_lateness = not_dropped_ > 0 ? most_lateness_ : 0ns};
 }

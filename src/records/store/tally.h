@@ -32,7 +32,8 @@ class Tally {
     Instant due;
     GuestId guest = 0;
     bool is_in_digest = false;
-    SIMCLOCK_FIELDS(due, guest, is_in_digest)
+    bool is_to_be_dropped = false;
+    SIMCLOCK_FIELDS(due, guest, is_in_digest, is_to_be_dropped)
   };
 
   std::vector<uint64_t> guest_digests_;

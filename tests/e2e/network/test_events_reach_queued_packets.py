@@ -2,7 +2,6 @@
 
 import pytest
 
-from support.open_bugs import on_the_way, open_bug
 from support.python_guests import BOTH_KINDS
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
@@ -100,17 +99,11 @@ def test_a_blocked_sender_goes_on_once_its_link_is_fast(simclock, kind, moment, 
     assert heard(run)[20:] == pytest.approx([goes_on_at] * 80, abs=0.002)
 
 
-RUNS_AHEAD = open_bug("ports apply it before anyone knows of the end, and a drop's record has no instant")
-
-
-@pytest.mark.parametrize(
-    "event", [{"kill": "sender"}, pytest.param({"partition": ["sender", "peer"]}, marks=RUNS_AHEAD)], ids=str
-)
+@pytest.mark.parametrize("event", [{"kill": "sender"}, {"partition": ["sender", "peer"]}], ids=str)
 def test_an_event_after_an_early_end_drops_nothing(simclock, event):
-    with on_the_way():
-        script = f"{BURST}; raise SystemExit"
-        run = simclock.run(two_guests([{"at": "1.5s", **event}], script, access=SLOW, expect=0))
-        assert run.summary["virtual_seconds"] < 1.5
+    script = f"{BURST}; raise SystemExit"
+    run = simclock.run(two_guests([{"at": "1.5s", **event}], script, access=SLOW, expect=0))
+    assert run.summary["virtual_seconds"] < 1.5
     assert set(fates(run)) == {"delivered", "in_flight"}
 
 

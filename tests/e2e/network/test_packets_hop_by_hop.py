@@ -10,7 +10,7 @@ from operator import itemgetter
 
 import pytest
 
-from support.drawn_networks import DrawnNetwork
+from support.drawn_networks import DURATION, DrawnNetwork
 from support.hop_model import Packet
 from support.small_programs import c_source, compile_c
 
@@ -36,9 +36,17 @@ def check_against_the_model(simclock, drawn, run):
     traced = Counter(map(itemgetter("sent_ns", "src", "dst", "bytes", "fate", "arrival_ns"), trace))
     assert (sorted(traced - foretold)[:3], sorted(foretold - traced)[:3]) == ([], [])
     assert all(hop["matches_trace"] for hop in hops)
-    drops = Counter()
+    drops, carried = Counter(), Counter()
     for link in run.trace(format="links"):
         drops[f"{link['from']}>{link['to']}"] += link["drops"]
+        carried[link["from"], link["to"], link["start_ns"]] += link["bytes"] * (link["start_ns"] < DURATION)
+    # A row has all since the one before.
+    for near, far, start in carried:
+        shown, true = (
+            sum(size for key, size in sizes.items() if key[:2] == (near, far) and key[2] <= start)
+            for sizes in (carried, drawn.network.carried)
+        )
+        assert shown == true or start >= DURATION, (near, far, start)
     assert +drops == Counter(row["dropped_on"] for row in trace if row["dropped_on"])
     run.verify()
 

@@ -153,7 +153,8 @@ class DrawnNetwork:
     def foretell(self, packets, lines):
         """Gives each packet the fate that the trace must have. They are in the order in which they were written."""
         happenings = list(self.happenings(lines))
-        self.model(happenings).run(packets)
+        self.network = self.model(happenings)
+        self.network.run(packets)
         spans = defaultdict(list)
         for event, start, guest in happenings:
             spans[event["action"], guest].append((start, start + event["for"]))

@@ -6,11 +6,12 @@ It knows no chance, so `loss` is 0 or 1, and no two paths may be equally long.
 
 import heapq
 import itertools
-from collections import deque
+from collections import Counter, deque
 from dataclasses import dataclass, field
 
 # The order of what happens at one instant.
 LAST_BIT, EVENT, NEXT_IN_QUEUE, ARRIVAL = range(4)
+INTERVAL = 10**8
 
 
 @dataclass
@@ -35,6 +36,7 @@ class Port:
     queue: deque = field(default_factory=deque)
     sending: Packet = None
     begun_under: dict = None
+    begun_at: int = 0
     done_at: int = 0
     last_arrival: int = 0
 
@@ -52,6 +54,7 @@ class Network:
         self.reconverge, self.duration = max(reconverge, 1), duration
         self.now, self.agenda, self.order = 0, [], itertools.count()
         self.ports, self.router_of, self.partitions, self.next_hop = {}, {}, [], {}
+        self.carried = Counter()  # Bytes, by link and by the start of an interval.
 
     def add_link(self, a, b, forth, back):
         for near, far, settings in ((a, b, forth), (b, a, back)):
@@ -117,22 +120,26 @@ class Network:
     def lose_power(self, port):
         self.empty(port, "sender_off")
         if port.sending:
-            port.sending.fate, port.sending = "sender_off", None
+            self.drop(port.sending, "sender_off")
+            port.sending = None
+
+    def drop(self, packet, fate, instant=None):
+        packet.fate = fate if (self.now if instant is None else instant) < self.duration else "in_flight"
 
     def empty(self, port, fate):
         while port.queue:
-            port.queue.pop().fate = fate
+            self.drop(port.queue.pop(), fate)
 
     def join(self, port, packet):
         packet.joined = self.now
         limit, unit = port.settings["queue"]
         wanted = sum(1 if unit == "packets" else each.size for each in (*port.queue, packet))
         if port.near not in self.router_of and port.settings["down"]:
-            packet.fate = "link_down"
+            self.drop(packet, "link_down")
         elif not port.sending:
             self.begin(port, packet)
         elif port.near not in self.router_of and wanted > limit:
-            packet.fate = "queue_full"
+            self.drop(packet, "queue_full")
         else:
             port.queue.append(packet)
 
@@ -142,7 +149,7 @@ class Network:
 
     def begin(self, port, packet):
         packet.waited += self.now - packet.joined
-        port.sending, port.begun_under = packet, port.settings
+        port.sending, port.begun_under, port.begun_at = packet, port.settings, self.now
         self.finish_at(port, self.now + rounded_up((packet.size + 38) * 8 * 10**9, port.settings["bandwidth"]))
 
     def finish_at(self, port, instant):
@@ -155,21 +162,26 @@ class Network:
         port.sending = None
         self.at(self.now, NEXT_IN_QUEUE, lambda: port.queue and self.begin(port, port.queue.popleft()))
         if port.begun_under["down"] or port.begun_under["loss"]:
-            packet.fate = "link_down" if port.begun_under["down"] else "loss"
+            self.drop(packet, "link_down" if port.begun_under["down"] else "loss", port.begun_at)
         else:
             port.last_arrival = max(self.now + port.begun_under["latency"], port.last_arrival + 1)
-        if self.is_parted(packet) and port.near == packet.source:
-            packet.fate = "partition"
+        is_cut_off = self.is_parted(packet) and port.near == packet.source
+        if port.begun_at < self.duration and (is_cut_off or not packet.fate):
+            self.carried[port.near, port.far, port.begun_at - port.begun_at % INTERVAL] += packet.size
+        if is_cut_off:
+            self.drop(packet, "partition", port.begun_at)
         elif not packet.fate:
             self.at(port.last_arrival, ARRIVAL, self.arrive, port.far, packet, link=port.number)
 
     def arrive(self, place, packet):
         last_router = self.router_of[packet.destination]
-        if place == packet.destination:
-            packet.fate, packet.arrival = "partition" if self.is_parted(packet) else "arrived", self.now
+        if place == packet.destination and self.is_parted(packet):
+            self.drop(packet, "partition")
+        elif place == packet.destination:
+            packet.fate, packet.arrival = "arrived", self.now
         elif place == last_router:
             self.join(self.ports[place, packet.destination], packet)
         elif (place, last_router) in self.next_hop:
             self.join(self.ports[place, self.next_hop[place, last_router]], packet)
         else:
-            packet.fate = "no_route"
+            self.drop(packet, "no_route")

@@ -76,9 +76,9 @@ void StreamAudit::packets(GuestId destination, int64_t interval, std::span<const
     }
     if (!packet.dropped()) {
       check_delivery(destination, packet);
-      if (packet.delivered >= latest) {
-        open.overhang.push_back(packet.delivered);
-      }
+    }
+    if (packet.delivered >= latest) {
+      (packet.dropped() ? open.late_drops : open.overhang).push_back(packet.delivered);
     }
   }
   packets_read += packets.size();
@@ -145,7 +145,8 @@ void StreamAudit::grant(GuestId guest, const Grant& grant) {
 
 bool StreamAudit::matches(const Block& stored, const Block& rebuilt) const {
   const auto figures = [](const Block& block) {
-    return std::tie(block.count, block.hash, block.dropped, block.least_lateness, block.most_lateness, block.overhang);
+    return std::tie(block.count, block.hash, block.dropped, block.least_lateness, block.most_lateness, block.overhang,
+                    block.late_drops);
   };
   const TraceLevel level = run_.scenario.trace;
   const bool has_same_bytes = stored.bytes_hash == rebuilt.bytes_hash &&
