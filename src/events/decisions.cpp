@@ -74,4 +74,23 @@ std::optional<GuestId> Decisions::guest_of(PickId pick) const {
   return last == Sighting{} ? std::nullopt : std::optional(static_cast<GuestId>(last.guest_plus_one - 1));
 }
 
+bool Decisions::is_called_off(PickId pick) const {
+  const PickId first = picks_[pick].first_of_event;
+  for (PickId each = first; each < picks_.size() && picks_[each].first_of_event == first; ++each) {
+    if (!guest_of(each)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool Decisions::hits(PickId pick, GuestId guest) const {
+  for (PickId earlier = picks_[pick].first_of_event; earlier < pick; ++earlier) {
+    if (guest_of(earlier) == guest) {
+      return false;
+    }
+  }
+  return (guest_of(pick) == guest || std::ranges::binary_search(picks_[pick].named, guest)) && !is_called_off(pick);
+}
+
 }  // namespace simclock::events

@@ -81,6 +81,10 @@ class Decisions {
 
   // Ask only about a pick whose instant has come. Empty if no guest had printed a matching line.
   [[nodiscard]] std::optional<GuestId> guest_of(PickId pick) const;
+  // Whether its event does nothing, because it or another of that event's picks has found nobody.
+  [[nodiscard]] bool is_called_off(PickId pick) const;
+  // Whether the guest's events that hang on the pick happen. No event hits a guest twice.
+  [[nodiscard]] bool hits(PickId pick, GuestId guest) const;
 
  private:
   struct CueState {

@@ -17,6 +17,10 @@ class DiskForecast {
 
   // `starts` never decreases. Only `bandwidth` and `iops` are kept up.
   const scenario::Disk& at(const scenario::Scenario& scenario, Instant starts);
+  // The speed stays as at() last gave it until then, at least.
+  [[nodiscard]] Instant next_event(const scenario::Scenario& scenario) const {
+    return ahead_.next_at(scenario.guests[guest_]);
+  }
 
  private:
   Timeline ahead_;

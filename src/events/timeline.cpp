@@ -175,8 +175,7 @@ std::optional<GuestEvent> Timeline::take(const scenario::Guest& guest) {
 std::optional<GuestEvent> Timeline::take(const scenario::Scenario& scenario, GuestId guest, const Decisions& decisions,
                                          Instant known_until) {
   const PickId pick = owes_pause_ ? scenario::kNoPick : peek(scenario.guests[guest]).pick;
-  if (pick != scenario::kNoPick && decisions.instant_of_pick(pick) <= known_until &&
-      decisions.guest_of(pick) == guest) {
+  if (pick != scenario::kNoPick && decisions.instant_of_pick(pick) <= known_until && decisions.hits(pick, guest)) {
     note_picked(pick);
   }
   return take(scenario.guests[guest]);
@@ -207,6 +206,8 @@ Outcome Timeline::follow(const GuestEvent& event) {
       owes_pause_ = is_last && event.kind == Kind::kStart && holds_.is_paused();
       return applied_if(is_last, Outcome::kNothingToUndo);
     }
+    case Kind::kMove:
+      return applied_if(!void_moves_.contains({event.value, event.at}), Outcome::kNothingToUndo);
     default:
       return Outcome::kApplied;
   }
@@ -222,6 +223,7 @@ GuestSettings Timeline::settings(const scenario::Scenario& scenario, GuestId gue
     // Cues may fall in any order, and a clock never goes back.
     settings.clock.offset = std::max(settings.clock.offset, offset);
   }
+  settings.disk.is_spread_a_fault = settings.disk.spread != scenario.guests[guest].disk.spread;
   return settings;
 }
 
@@ -236,6 +238,21 @@ std::vector<GuestEvent> events_that_happen(const scenario::Scenario& scenario, G
     }
   }
   return events;
+}
+
+bool is_void(const GuestEvent& move, const scenario::Scenario& scenario, GuestId owner, const Decisions& decisions) {
+  const scenario::Occurrence& occurrence = scenario.occurrences[move.occurrence];
+  const Instant begun = decisions.instant_of(occurrence.at, occurrence.cued);
+  const Instant now = decisions.instant_of(move.at, move.cued);
+  Instant back = kNever;
+  for (const GuestEvent& event : events_that_happen(scenario, owner, decisions, now)) {
+    if (event.kind == Kind::kStart && event.at >= begun) {
+      back = std::min(back, event.at);
+    } else if (event.kind == Kind::kKill && event.at == begun && occurrence.action == "kill") {
+      back = kNever;
+    }
+  }
+  return occurrence.action == "kill" ? back < now : back != now;
 }
 
 void ForeseenOutages::foresee(Instant now, const scenario::Scenario& scenario, GuestId guest,

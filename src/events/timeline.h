@@ -28,6 +28,8 @@ class Timeline {
   // Call them before their instants are taken.
   void note_picked(PickId pick) { picked_by_.insert(pick); }
   void note_cue(const scenario::Guest& guest, CueId cue, Instant at);
+  void note_void_move(uint32_t address, Instant at) { void_moves_.emplace(address, at); }
+  [[nodiscard]] const std::set<std::pair<uint32_t, Instant>>& void_moves() const { return void_moves_; }
   [[nodiscard]] const std::set<PickId>& picked_by() const { return picked_by_; }
   [[nodiscard]] const std::map<CueId, Instant>& cues() const { return cues_; }
   // A checkpoint may be restored under other events to come than it was taken under.
@@ -78,6 +80,7 @@ class Timeline {
   bool owes_pause_ = false;  // A guest starts unpaused, so a pause that still holds is given again.
   std::set<PickId> picked_by_;
   std::map<CueId, Instant> cues_;
+  std::set<std::pair<uint32_t, Instant>> void_moves_;
   std::set<Coming> coming_;
   std::vector<uint32_t> changes_;  // In Scenario::changes, oldest first.
 };
@@ -106,6 +109,11 @@ bool starts_programs(const scenario::GuestEvent& event);
 // The events that happen to a guest, as far as the decisions up to `known_until` tell.
 std::vector<scenario::GuestEvent> events_that_happen(const scenario::Scenario& scenario, GuestId guest,
                                                      const Decisions& decisions, Instant known_until);
+
+// For a kMove whose instant has come. It is void if its `start` boots nothing, or if `owner`, whose address it gives,
+// has come back from its kill before.
+bool is_void(const scenario::GuestEvent& move, const scenario::Scenario& scenario, GuestId owner,
+             const Decisions& decisions);
 
 // A guest's kills, starts, pauses and resumes, up to the next pick or cue that bears on them. How far that is may
 // depend on the placement, but it is always past the present.

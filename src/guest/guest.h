@@ -112,8 +112,10 @@ class Guest {
   // even one in its past, just to learn its next wake-up.
   virtual GrantResult run(Instant horizon, Sink& sink) = 0;
 
-  // A `last_printed` has picked this guest. Told before any grant past that pick's instant, and maybe again.
+  // A `last_printed` hits this guest. Told before any grant past that pick's instant, and maybe again.
   virtual void note_picked(uint32_t /*pick*/) {}
+  // Its event that tells of this new address at `at` does not happen. Told in the same way.
+  virtual void note_void_move(uint32_t /*address*/, Instant /*at*/) {}
   // A cue of some of its events falls at `at`. Told in the same way, and followed by a grant of no time.
   virtual void note_cue(uint32_t /*cue*/, Instant /*at*/) {}
 

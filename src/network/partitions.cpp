@@ -47,6 +47,9 @@ std::pair<Instant, Instant> Partitions::span_of(const scenario::Partition& parti
 }
 
 std::optional<uint32_t> Partitions::side_of(GuestId guest, const scenario::Partition& partition) const {
+  if (!partition.picked.empty() && decisions_.is_called_off(partition.picked.front().first)) {
+    return std::nullopt;
+  }
   for (const Membership& each : by_guest_[guest]) {
     if (each.partition == &partition && (each.pick == scenario::kNoPick || decisions_.guest_of(each.pick) == guest)) {
       return each.side;

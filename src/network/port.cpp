@@ -111,14 +111,23 @@ bool Port::strikes(const scenario::LinkSpec& link, double scenario::LinkSpec::*c
   if (holding == nullptr || holding->fault_salt == 0 || link.*chance == holding->first_spec->*chance) {
     return extras_->random.chance(link.*chance);
   }
-  return Random(holding->fault_salt, as_text(bytes_of(extras_->random.next()))).chance(link.*chance);
+  return dice_of_fault().chance(link.*chance);
 }
+
+Duration Port::draw_delay(const scenario::LinkSpec& link, Duration scenario::LinkSpec::*longest) {
+  const Holding* holding = extras_->holding.get();
+  const uint64_t choices = (link.*longest).count() + 1;
+  const bool is_fault = holding != nullptr && holding->fault_salt != 0 && holding->salts_delays &&
+                        link.*longest != holding->first_spec->*longest;
+  return Duration{is_fault ? dice_of_fault().below(choices) : extras_->random.below(choices)};
+}
+
+Random Port::dice_of_fault() { return Random(extras_->holding->fault_salt, as_text(bytes_of(extras_->random.next()))); }
 
 Port::Outcome Port::propagate(const scenario::LinkSpec& link, Instant started, Instant departed, size_t size) {
   if (is_plain()) {
     return {.arrival = departed + plain_latency(), .left = started};
   }
-  Random& random = extras_->random;
   if (link.down) {
     return {.fate = Fate::kLinkDown, .left = started};
   }
@@ -129,12 +138,12 @@ Port::Outcome Port::propagate(const scenario::LinkSpec& link, Instant started, I
   if (link.jitter > 0ns) {
     // Jitter brings packets no closer than the link can send them.
     const Duration behind_the_last = extras_->last_arrival + link_time(link.bandwidth, size) - arrival;
-    arrival += std::clamp(behind_the_last, Duration{random.below(link.jitter.count() + 1)}, link.jitter);
+    arrival += std::clamp(behind_the_last, draw_delay(link, &scenario::LinkSpec::jitter), link.jitter);
   }
   // A link never reorders, whatever its jitter or a drop in its latency.
   arrival = extras_->last_arrival = std::max(arrival, extras_->last_arrival + 1ns);
   if (!extras_->is_uplink && link.reorder > 0 && strikes(link, &scenario::LinkSpec::reorder)) {
-    arrival += Duration{random.below(link.reorder_delay.count() + 1)};
+    arrival += draw_delay(link, &scenario::LinkSpec::reorder_delay);
   }
   return {.arrival = arrival,
           .arrives_twice = !extras_->is_uplink && link.duplicate > 0 && strikes(link, &scenario::LinkSpec::duplicate),

@@ -83,6 +83,13 @@ class Port {
     return extras_ ? spec() : history.first_spec(id);
   }
 
+  // To follow the packets of 0.10.0, in which `fault_seed` moved no delay.
+  void draw_delays_from_seed() {
+    if (extras_ && extras_->holding) {
+      extras_->holding->salts_delays = false;
+    }
+  }
+
   // 0 unless the port is plain.
   [[nodiscard]] Duration plain_latency() const { return Duration{latency_ns_}; }
 
@@ -99,6 +106,7 @@ class Port {
     scenario::LinkSpec spec;
     const scenario::LinkSpec* first_spec = nullptr;
     uint64_t fault_salt = 0;  // 0 while `fault_seed` is `seed`.
+    bool salts_delays = true;
     Instant reached = Instant::min();
     bool holds_all_that_wait = false;
     std::deque<HeldPacket> packets;
@@ -126,8 +134,10 @@ class Port {
   Fate join(Instant now, size_t size, uint64_t& backlog);
   [[nodiscard]] bool must_hold_last(bool waits) const;
   void draw_background(Instant until, const std::optional<Background::Newcomer>& newcomer);
-  // A chance that an event has set is a fault, so `fault_seed` moves where it strikes.
+  // A setting that an event has changed is a fault, so `fault_seed` moves what is drawn for it.
   bool strikes(const scenario::LinkSpec& link, double scenario::LinkSpec::*chance);
+  Duration draw_delay(const scenario::LinkSpec& link, Duration scenario::LinkSpec::*longest);
+  Random dice_of_fault();
   // For a packet that started under `link`.
   Outcome propagate(const scenario::LinkSpec& link, Instant started, Instant departed, size_t size);
   std::optional<Outcome> release_slowly(Instant now, Instant end, Holding& holding);

@@ -236,7 +236,7 @@ struct GuestEvent {
   Instant at;
   Kind kind = Kind::kKill;
   bool ends_one = false;  // It is the end of one `for`, so other kills or pauses still hold the guest.
-  PickId pick = kNoPick;  // If there is one, the event happens only to the guest that it picks.
+  PickId pick = kNoPick;  // If there is one, the event happens only to the guests that it hits.
   // The signal or address; the place in Scenario::changes, Scenario::corruptions or Guest::processes; or what a `for`
   // shares with its end.
   uint32_t value = 0;
@@ -285,7 +285,8 @@ struct Disk {
   Duration latency = 80us;
   int64_t iops = 100'000;
   uint64_t size = uint64_t{1} << 40;
-  double errors = 0;  // The chance that a request fails.
+  double errors = 0;               // The chance that a request fails.
+  bool is_spread_a_fault = false;  // In a run: an event has changed it, so `fault_seed` moves its draws.
   // Torn writes find the stores that lack checksums. They are off because programs that count on ext4's own order, as
   // many do, then fail for no fault that their users meet. Turn them on to test recovery. See journal/disk-faults.md.
   Crash crash = Crash::kExt4;

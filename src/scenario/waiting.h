@@ -65,7 +65,11 @@ struct Pick {
   Instant at;
   uint32_t watch = 0;
   Cued cued;
-  SIMCLOCK_FIELDS(at, watch, SinceFormat(5, cued))
+  // An event's picks follow each other, and it happens only if each finds a guest. Up to 0.10.0 each acted alone, and
+  // these two are then empty.
+  PickId first_of_event = kNoPick;
+  std::vector<GuestId> named;  // Of the first: the guests that the event itself names, in order. They hang on it too.
+  SIMCLOCK_FIELDS(at, watch, SinceFormat(5, cued), SinceFormat(8, first_of_event), SinceFormat(8, named))
 };
 
 inline constexpr uint32_t kNoOccurrence = ~uint32_t{0};

@@ -61,7 +61,8 @@ bool draws_faults(const DocumentNode& node, bool is_in_an_event = false) {
   const auto has = [&](const char* key) { return node.find(key) != nullptr; };
   return (node.key == "disk" && (has("crash") || has("errors"))) ||
          (node.key == "dns" && (has("errors") || has("loss"))) ||
-         (is_in_an_event && (has("loss") || has("reorder") || has("duplicate"))) ||
+         (is_in_an_event && (has("loss") || has("reorder") || has("duplicate") || has("jitter") ||
+                             has("reorder_delay") || has("spread"))) ||
          std::ranges::any_of(node.children, [&](const DocumentNode& child) {
            return draws_faults(child, is_in_an_event || node.key == "events");
          });

@@ -64,8 +64,11 @@ GuestEvent without_occurrence(GuestEvent event) {
 // Of a link that was as `first` before any event.
 bool strikes_by_chance(const scenario::LinkSpec& link, const scenario::LinkSpec& first = {}) {
   using scenario::LinkSpec;
-  return std::ranges::any_of(std::array{&LinkSpec::loss, &LinkSpec::reorder, &LinkSpec::duplicate},
-                             [&](auto chance) { return link.*chance > 0 && link.*chance != first.*chance; });
+  const auto is_set = [&]<class Value>(Value LinkSpec::*setting) {
+    return link.*setting > Value{} && link.*setting != first.*setting;
+  };
+  return is_set(&LinkSpec::loss) || is_set(&LinkSpec::reorder) || is_set(&LinkSpec::duplicate) ||
+         is_set(&LinkSpec::jitter);
 }
 
 bool fails_by_chance(const scenario::GuestSettings& settings) {
@@ -166,7 +169,8 @@ class Outliner {
       case Kind::kUnset: {
         const scenario::SettingsChange& change = scenario_.changes[event.value];
         return hash_of(change.keys, change.values,
-                       fault_seed_if(fails_by_chance(change.values) || strikes_by_chance(change.values.downlink)));
+                       fault_seed_if(fails_by_chance(change.values) || change.sets("disk.spread") ||
+                                     change.sets("access.reorder_delay") || strikes_by_chance(change.values.downlink)));
       }
       case Kind::kCorrupt:
         return hash_of(scenario_.corruptions[event.value]);
@@ -210,7 +214,8 @@ class Outliner {
       add_to_envelope(pick_or_none(0));
       for (size_t index = 0; index < picks.size(); ++index) {
         const scenario::Pick& pick = scenario_.picks[picks[index]];
-        happenings_.push_back({pick.at, pick.cued, hash_of(scenario_.watches[pick.watch]),
+        happenings_.push_back({pick.at, pick.cued,
+                               hash_of(scenario_.watches[pick.watch], pick.named, picks[index] - pick.first_of_event),
                                hash_of(picks[index], pick_or_none(index + 1))});
       }
     }

@@ -107,7 +107,7 @@ void Forwarder::choose_routes(scenario::RouterId router, Transit& packet) {
 
 [[gnu::always_inline]] inline void Forwarder::note_joining(uint32_t local, Instant at) {
   if (records::interval_of(at) != records::interval_of(last_joined_[local])) [[unlikely]] {
-    leave_interval(local);
+    leave_interval(local, records::interval_of(at));
   } else if (ports_[local].port.plain_latency() == 0ns && ports_[local].is_touched) {
     // This packet may bring another bandwidth, and a worker's interval may or may not have ended just before it.
     troubles_[local].is_sampled |= has_carried_enough(local);

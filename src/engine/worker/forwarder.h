@@ -140,7 +140,7 @@ class Forwarder {
   void count(uint32_t local, uint32_t size, Instant joined, Instant left, bool is_dropped);
   void touch(LocalPort& port);
   void note_joining(uint32_t local, Instant at);
-  void leave_interval(uint32_t local);
+  void leave_interval(uint32_t local, int64_t next);
   [[nodiscard]] bool has_carried_enough(uint32_t local) const;
   [[nodiscard]] bool has_figures(uint32_t local) const;
   void sample_if_busy(uint32_t local);

@@ -76,11 +76,15 @@ void Forwarder::sample_if_busy(uint32_t local) {
   }
 }
 
-void Forwarder::leave_interval(uint32_t local) {
-  if (ports_[local].is_touched) {
+// A queue that lasts from one interval into another may give both of them samples of its own.
+void Forwarder::leave_interval(uint32_t local, int64_t next) {
+  const int64_t busy_in = records::interval_of(ports_[local].port.busy_until());
+  if (busy_in > records::interval_of(last_joined_[local]) && has_figures(local)) {
+    take_sample(local);
+  } else if (ports_[local].is_touched) {
     sample_if_busy(local);
   }
-  troubles_[local].is_sampled = false;
+  troubles_[local].is_sampled = busy_in >= next;
 }
 
 void Forwarder::sample_all_ports(Instant end) {

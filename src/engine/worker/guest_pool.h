@@ -105,18 +105,21 @@ class GuestPool final : private guest::Sink {
 
   // One that some of the guests may have to be told of.
   struct Decision {
+    enum class Kind : uint8_t { kCue, kPick, kMove };
     Instant at;
-    bool is_pick;
+    Kind kind;
     uint32_t id;
 
     auto operator<=>(const Decision&) const = default;  // NOLINT(modernize-use-nullptr): clang 14 errs.
   };
 
   uint32_t& local_of(network::Rank rank) { return local_by_slot_[rank % guest::kSlotCount]; }
+  void await(Decision decision, scenario::Cued cued);
   void expect(Decision decision);
   void tell_decisions(Instant horizon);
   void tell_cue(scenario::CueId cue);
   void tell_pick(scenario::PickId pick);
+  void tell_move(const scenario::GuestEvent& move);
   void deliver_and_grant(Instant horizon);
   void deliver(uint32_t local, network::Transit& packet);
   void launch(Instant sent, ByteView packet, const HeldBytes* rest);
@@ -157,7 +160,7 @@ class GuestPool final : private guest::Sink {
   std::vector<events::ForeseenOutages> outages_;
   events::OutputWatcher watcher_;
   std::map<scenario::CueId, std::set<uint32_t>> waiting_for_;  // Those who have yet to be told of it.
-  std::multimap<scenario::CueId, scenario::PickId> cued_picks_;
+  std::multimap<scenario::CueId, std::pair<Decision, scenario::Cued>> after_cues_;
   std::set<Decision> to_tell_;
   Instant next_decision_at_ = kNever;
   Instant told_until_ = Instant::min();

@@ -22,6 +22,7 @@ class Supervisor final : private InitProcess, private Services::Init {
   Supervisor(Kernel& kernel, Cpu& cpu);
 
   void note_picked(scenario::PickId pick) { timeline_.note_picked(pick); }
+  void note_void_move(uint32_t address, Instant at) { timeline_.note_void_move(address, at); }
   void note_cue(scenario::CueId cue, Instant at);
 
   // When it next has something to do.

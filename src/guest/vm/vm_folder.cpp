@@ -32,8 +32,14 @@ std::string lines_of_guests(GuestId asker) {
     const guest::NameBook::Entry& entry = book.entries()[id];
     std::set<std::string> written{id == asker ? own.host_name() : ""};  // That has a line already.
     const auto add_line = [&](std::vector<std::string> names) {
+      std::erase_if(names,
+                    [&](const std::string& name) { return !std::ranges::binary_search(book.find(name, asker), id); });
+      // C libraries compare these names as they are, even with a final dot.
+      for (size_t place = 0, plain = names.size(); place < plain; ++place) {
+        names.push_back(names[place] + ".");
+      }
       std::erase_if(names, [&](const std::string& name) {
-        return !written.insert(name).second || !std::ranges::binary_search(book.find(name, asker), id) ||
+        return !written.insert(name).second ||
                std::ranges::count(own.own_names, name, [](const auto& line) { return line.first; }) > 0;
       });
       lines += names.empty() ? "" : fmt::format("{}\t{}\n", entry.addresses.front().text(), fmt::join(names, " "));

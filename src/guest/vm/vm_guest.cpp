@@ -74,6 +74,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   }
 
   void note_picked(uint32_t pick) override { timeline_.note_picked(pick); }
+  void note_void_move(uint32_t address, Instant at) override { timeline_.note_void_move(address, at); }
   void note_cue(uint32_t cue, Instant at) override { timeline_.note_cue(spec_, cue, at); }
 
   void read_usage(Instant at, guest::Usage& usage) override {
@@ -92,11 +93,15 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     for (const scenario::PickId pick : timeline_.picked_by()) {
       image.write(bytes_of(pick));
     }
-    image.write(bytes_of(timeline_.cues().size()));
-    for (const auto& [cue, at] : timeline_.cues()) {
-      image.write(bytes_of(cue));
-      image.write(bytes_of(at));
-    }
+    const auto write_all = [&](const auto& notes) {
+      image.write(bytes_of(notes.size()));
+      for (const auto& [subject, at] : notes) {
+        image.write(bytes_of(subject));
+        image.write(bytes_of(at));
+      }
+    };
+    write_all(timeline_.cues());
+    write_all(timeline_.void_moves());
     log_.save(image);
   }
 
@@ -109,13 +114,15 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
       image.read(mutable_bytes_of(pick));
       note_picked(pick);
     }
-    size_t cues = 0;
-    image.read(mutable_bytes_of(cues));
-    for (scenario::CueId cue = 0; cues > 0; --cues) {
-      Instant at;
-      image.read(mutable_bytes_of(cue));
-      image.read(mutable_bytes_of(at));
-      note_cue(cue, at);
+    for (const auto note : {&Guest::note_cue, &Guest::note_void_move}) {
+      size_t left = 0;
+      image.read(mutable_bytes_of(left));
+      for (uint32_t subject = 0; left > 0; --left) {
+        Instant at;
+        image.read(mutable_bytes_of(subject));
+        image.read(mutable_bytes_of(at));
+        (this->*note)(subject, at);
+      }
     }
     InputLog::read(image, [&](Instant due, ByteView packet) {
       run(std::min(due, saved.horizon), no_sink_);

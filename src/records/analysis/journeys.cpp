@@ -56,6 +56,7 @@ class Replay {
         end_(run.manifest.run_end),
         lacks_turns_(version < kVersionWithTurns),
         settles_at_once_(version < kVersionWithHeldPackets),
+        draws_delays_from_seed_(version < kVersionWithTimedDrops),
         filter_(filter),
         take_(std::move(take)),
         decisions_(decisions_of(run)),
@@ -136,6 +137,9 @@ class Replay {
   network::Port& port(PortId id) {
     if (!ports_[id]) {
       ports_[id].emplace(scenario_, history_, decisions_, id);
+      if (draws_delays_from_seed_) {
+        ports_[id]->draw_delays_from_seed();
+      }
     }
     return *ports_[id];
   }
@@ -252,6 +256,7 @@ class Replay {
   Instant end_;
   bool lacks_turns_;      // 0.3.0 or an earlier release made the run.
   bool settles_at_once_;  // 0.9.0 or an earlier one did, which fixed a packet's routes and partitions as it was sent.
+  bool draws_delays_from_seed_;
   const Filter& filter_;
   std::function<void(const Journey&)> take_;
   events::Decisions decisions_;

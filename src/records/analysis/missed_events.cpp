@@ -40,7 +40,11 @@ class Tally {
       : run_(run), scenario_(run.scenario), decisions_(history.decisions), targets_(history.occurrences.size()) {
     expect_outcomes();
     for (const PastOutcome& past : history.outcomes) {
-      if (past.event.occurrence != scenario::kNoOccurrence) {
+      if (past.event.kind == Kind::kMove) {
+        if (past.outcome != Outcome::kApplied && is_own_move(scenario_, past)) {
+          unmoved_[past.event.occurrence].push_back(past.guest);
+        }
+      } else if (past.event.occurrence != scenario::kNoOccurrence) {
         // A guest may be named twice, and a `start` may end a kill or a crash.
         const PastOutcome*& best = targets_[past.event.occurrence][past.guest];
         best = best != nullptr && best->outcome == Outcome::kApplied ? best : &past;
@@ -50,7 +54,8 @@ class Tally {
     size_t partition = 0;
     for (size_t number = 0; number < history.occurrences.size(); ++number) {
       const Occurrence& occurrence = history.occurrences[number];
-      add(occurrence, targets_[number], occurrence.action == "partition" ? &partitions.at(partition++) : nullptr);
+      add(occurrence, targets_[number], unmoved_[number],
+          occurrence.action == "partition" ? &partitions.at(partition++) : nullptr);
     }
   }
 
@@ -70,15 +75,16 @@ class Tally {
   void expect_outcomes() {
     for (GuestId guest = 0; guest < scenario_.guests.size(); ++guest) {
       for (const GuestEvent& event : scenario_.guests[guest].events) {
-        if (event.occurrence != scenario::kNoOccurrence &&
-            (event.pick == scenario::kNoPick || decisions_.guest_of(event.pick) == guest)) {
+        if (event.occurrence != scenario::kNoOccurrence && event.kind != Kind::kMove &&
+            (event.pick == scenario::kNoPick || decisions_.hits(event.pick, guest))) {
           targets_[event.occurrence][guest] = nullptr;
         }
       }
     }
   }
 
-  void add(const Occurrence& occurrence, const Targets& targets, const Sides* sides) {
+  void add(const Occurrence& occurrence, const Targets& targets, const std::vector<GuestId>& unmoved,
+           const Sides* sides) {
     const Instant at = decisions_.instant_of(occurrence.at, occurrence.cued);
     if (at == kNever) {
       ++waiting_[occurrence.cued.cue];
@@ -96,6 +102,9 @@ class Tally {
     Fate fate{.did_something = occurrence.action == "link"};
     add_picks(occurrence, fate);
     sides != nullptr ? add_sides(*sides, fate) : add_guests(occurrence, targets, fate);
+    if (occurrence.action == "start" && fate.did_something && !unmoved.empty()) {
+      fate.causes.push_back(names(unmoved) + " had not been off, and so got no new address");
+    }
     if (fate.causes.empty() && !fate.did_something) {
       fate.causes.emplace_back("it names no guest");
     }
@@ -245,6 +254,7 @@ class Tally {
   std::multimap<Instant, std::string> misses_;
   std::vector<Instant> late_;
   std::map<scenario::CueId, uint64_t> waiting_;
+  std::map<size_t, std::vector<GuestId>> unmoved_;  // By occurrence.
   MissedEvents missed_;
 };
 

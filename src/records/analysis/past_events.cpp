@@ -49,7 +49,13 @@ std::pair<std::string, std::string> describe(const Scenario& scenario, GuestId g
 
 void add_guest_events(const Scenario& scenario, const std::vector<PastOutcome>& outcomes,
                       std::vector<PastEvent>& past) {
-  std::map<std::tuple<Instant, Kind, uint32_t, std::pair<std::string, std::string>>, std::vector<GuestId>> together;
+  // The events of one instant come by kind, with ends first. A guest that met them otherwise begins another round.
+  using Order = std::tuple<Instant, size_t, size_t, uint32_t, std::pair<std::string, std::string>>;
+  static constexpr std::array kKinds = {Kind::kMove,    Kind::kStart, Kind::kResume, Kind::kUnset,
+                                        Kind::kRelease, Kind::kKill,  Kind::kPause,  Kind::kSignal,
+                                        Kind::kSet,     Kind::kCrash, Kind::kExec,   Kind::kCorrupt};
+  std::map<Order, std::vector<GuestId>> together;
+  std::map<GuestId, Order> last;
   for (const PastOutcome& outcome : outcomes) {
     if (!has_changed_its_guest(scenario, outcome)) {
       continue;
@@ -58,15 +64,20 @@ void add_guest_events(const Scenario& scenario, const std::vector<PastOutcome>& 
     event.kind = event.kind == Kind::kRecover ? Kind::kStart : event.kind;
     auto words = describe(scenario, outcome.guest, event);
     words.second += outcome.outcome == events::Outcome::kClockWasAhead ? ", all but clock.offset" : "";
-    std::vector<GuestId>& guests = together[{event.at, event.kind, event.kind == Kind::kExec ? 0 : event.value, words}];
-    // One `start` may end both a kill and a crash.
-    if (event.kind != Kind::kStart || guests.empty() || guests.back() != outcome.guest) {
+    Order& before = last[outcome.guest];
+    Order order{event.at, std::get<Instant>(before) == event.at ? std::get<1>(before) : 0,
+                std::ranges::find(kKinds, event.kind) - kKinds.begin(), event.kind == Kind::kExec ? 0 : event.value,
+                words};
+    std::get<1>(order) += order < before ? 1 : 0;
+    std::vector<GuestId>& guests = together[before = order];
+    // One `start` may end both a kill and a crash, or come just as a `for` ends.
+    if ((event.kind != Kind::kStart && event.kind != Kind::kMove) || guests.empty() || guests.back() != outcome.guest) {
       guests.push_back(outcome.guest);
     }
   }
   for (const auto& [event, guests] : together) {
-    const auto& [at, kind, value, words] = event;
-    past.push_back({at, kGuestEventNames.at(static_cast<size_t>(kind)), guests,
+    const auto& [at, round, kind, value, words] = event;
+    past.push_back({at, kGuestEventNames.at(static_cast<size_t>(kKinds.at(kind))), guests,
                     fmt::format("{} {}{}", words.first, list_of(scenario, guests), words.second)});
   }
 }
@@ -147,12 +158,15 @@ bool parts_any_guests(const Sides& sides) {
   return std::ranges::count_if(sides, [](const std::vector<GuestId>& side) { return !side.empty(); }) > 1;
 }
 
+bool is_own_move(const Scenario& scenario, const PastOutcome& past) {
+  const scenario::Guest& guest = scenario.guests[past.guest];
+  const Ipv4Address address{past.event.value};
+  return guest.address == address || std::ranges::count(guest.later_addresses, address) > 0;
+}
+
 bool has_changed_its_guest(const Scenario& scenario, const PastOutcome& past) {
-  if (past.event.kind == Kind::kMove) {
-    // Every guest hears of a move.
-    const scenario::Guest& guest = scenario.guests[past.guest];
-    const Ipv4Address address{past.event.value};
-    return guest.address == address || std::ranges::count(guest.later_addresses, address) > 0;
+  if (past.event.kind == Kind::kMove && !is_own_move(scenario, past)) {
+    return false;
   }
   return past.outcome == events::Outcome::kApplied ||
          (past.outcome == events::Outcome::kClockWasAhead && scenario.changes.at(past.event.value).keys.size() > 1);

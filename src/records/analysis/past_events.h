@@ -17,4 +17,7 @@ bool has_changed_its_guest(const scenario::Scenario& scenario, const PastOutcome
 // What was applied, in time order. `run` must have its network.
 std::vector<PastEvent> past_events(const SavedRun& run, const History& history);
 
+// Every guest hears of a kMove. This tells whether the address is its own.
+bool is_own_move(const scenario::Scenario& scenario, const PastOutcome& past);
+
 }  // namespace simclock::records

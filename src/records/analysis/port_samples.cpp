@@ -34,9 +34,7 @@ class Joiner final : public RecordVisitor {
 
   void port(int64_t interval, const PortSample& recorded) override {
     require(recorded.port < ports_, "a sample is of a port that the network does not have");
-    // All that the links did after the end shares one row.
-    const int64_t first_after_end = interval_of(run_end_ + kInterval - 1ns);
-    const int64_t own = std::clamp<int64_t>(interval + recorded.shift, 0, first_after_end);
+    const int64_t own = std::clamp<int64_t>(interval + recorded.shift, 0, first_after_end());
     if (const int64_t joined = interval + recorded.shift - recorded.intervals_waited; joined < own) {
       backlog_changes_[{joined + 1, recorded.port}] += recorded.bytes;
       backlog_changes_[{own + 1, recorded.port}] -= recorded.bytes;
@@ -55,6 +53,9 @@ class Joiner final : public RecordVisitor {
              std::max(sum.peak_queue_bytes, sample.peak_queue_bytes), sum.bytes + sample.bytes};
     }
   }
+
+  // All that the links did after the end shares one row.
+  [[nodiscard]] int64_t first_after_end() const { return interval_of(run_end_ + kInterval - 1ns); }
 
   template <class Take>
   void pass_on_before(int64_t interval, const Take& take) {
@@ -97,9 +98,10 @@ void for_each_port_sample_batch(const SavedRun& run, const Filter& filter,
                 run.manifest.saved_until < kNever ? std::optional(run.manifest.end_interval() - 1) : std::nullopt,
                 run.segment_version() >= kVersionWithTimedDrops ? run.manifest.run_end : kNever);
   const TapeDeck deck = run.open_tapes({.ports = true});
-  for (int64_t next = next_interval(deck); next < std::min(end + delay, run.manifest.end_interval());
+  const int64_t read_until = end > joiner.first_after_end() ? kNoInterval : end + delay;
+  for (int64_t next = next_interval(deck); next < std::min(read_until, run.manifest.end_interval());
        next = next_interval(deck)) {
-    joiner.pass_on_before(next - delay, take);
+    joiner.pass_on_before(std::min(next - delay, joiner.first_after_end()), take);
     for (TapeReader* tape : deck.tapes()) {
       tape->read(0, next + 1, joiner);
     }

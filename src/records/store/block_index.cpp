@@ -61,9 +61,11 @@ BlockIndex::BlockIndex(const scenario::Scenario& scenario) {
     }
   }
   for (const scenario::Pick& pick : measured_.empty() ? std::vector<scenario::Pick>{} : scenario.picks) {
-    for (const GuestId guest : scenario.watches.at(pick.watch).among) {
-      Instant& first = picked_from_.try_emplace(guest, kNever).first->second;
-      first = std::min(first, start_of(interval_of(pick.at)));
+    for (const std::vector<GuestId>* guests : {&scenario.watches.at(pick.watch).among, &pick.named}) {
+      for (const GuestId guest : *guests) {
+        Instant& first = picked_from_.try_emplace(guest, kNever).first->second;
+        first = std::min(first, start_of(interval_of(pick.at)));
+      }
     }
   }
 }

@@ -341,6 +341,9 @@ void add_picks_and_changes(const Scenario& scenario, Json& json) {
   for (const scenario::Pick& pick : scenario.picks) {
     json["picks"].push_back({{"at_ns", to_ns(pick.at)}, {"watch", pick.watch}});
     add_cue(pick.cued, json["picks"].back());
+    if (pick.first_of_event != scenario::kNoPick) {
+      json["picks"].back().update({{"first_of_event", pick.first_of_event}, {"named", pick.named}});
+    }
   }
   for (const scenario::Sign& sign : scenario.signs) {
     json["signs"].push_back({{"kind", kSignNames.at(static_cast<size_t>(sign.kind))}, {"guest", sign.guest}});
@@ -388,6 +391,10 @@ void read_picks_and_changes(const Json& json, size_t guests, Scenario& run) {
   for (const Json& pick : json.value("picks", Json::array())) {
     run.picks.push_back(
         {instant_from(pick.at("at_ns")), index_from(pick.at("watch"), run.watches.size()), cued_from(pick, run)});
+    if (pick.contains("first_of_event")) {
+      run.picks.back().first_of_event = index_from(pick.at("first_of_event"), run.picks.size());
+      run.picks.back().named = pick.at("named").get<std::vector<GuestId>>();
+    }
   }
   for (const Json& occurrence : json.value("occurrences", Json::array())) {
     run.occurrences.push_back({instant_from(occurrence.at("at_ns")), cued_from(occurrence, run),

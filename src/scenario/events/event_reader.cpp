@@ -92,6 +92,7 @@ class EventReader {
   }
 
   std::optional<std::string> finish() {
+    add_early_moves();
     apply_guest_actions(std::move(guest_actions_), scenario_);
     const auto apply = [&] { apply_link_faults(link_faults_, topology_); };
     last_cued_link_ ? last_cued_link_->blame(apply) : apply();
@@ -156,6 +157,9 @@ class EventReader {
     }
     Occurrence occurrence{from.fixed(), from.cued(), verb, std::vector<PickId>(scenario_.picks.size() - first_pick)};
     std::iota(occurrence.picks.begin(), occurrence.picks.end(), first_pick);
+    for (const PickId pick : occurrence.picks) {
+      scenario_.picks[pick].first_of_event = first_pick;
+    }
     scenario_.occurrences.push_back(std::move(occurrence));
     for (const char* key : {"one_way", "with", "expect", "files", "bits", "address"}) {
       if (const auto given = event.find(key)) {
@@ -227,6 +231,9 @@ class EventReader {
 
   void add_guest_action(const Field& action, Span span, Kind kind, Kind undoing, uint32_t value = 0) {
     const Targets targets = read_victims(action, span.from, kind);
+    if (!targets.picks.empty()) {
+      scenario_.picks[targets.picks.front()].named = targets.guests;
+    }
     const auto add = [&](Moment at, Kind what, bool ends_one) {
       guest_actions_.push_back(
           {{.at = at.fixed(), .kind = what, .ends_one = ends_one, .value = value, .cued = at.cued()}, targets, action});
@@ -276,11 +283,40 @@ class EventReader {
                                  .kind = Kind::kMove,
                                  .value = given.value,
                                  .cued = start.event.cued,
-                                 .occurrence = start.event.occurrence},
+                                 .occurrence = static_cast<uint32_t>(scenario_.occurrences.size())},
                                 everyone,
                                 address});
+      if (start.event.ends_one) {
+        moves_after_kills_.emplace(guest, guest_actions_.size() - 1);
+      }
     }
     guest_actions_.push_back(start);
+  }
+
+  // A `start` may bring a guest back before the `for` of its kill is over. The run tells which of the moves counts.
+  void add_early_moves() {
+    std::vector<GuestAction> early;
+    for (const GuestAction& action : guest_actions_) {
+      const GuestEvent& start = action.event;
+      if (start.kind != Kind::kStart || start.ends_one) {
+        continue;
+      }
+      action.targets.for_each_candidate(scenario_, [&](GuestId guest, PickId /*pick*/) {
+        for (auto [each, end] = moves_after_kills_.equal_range(guest); each != end; ++each) {
+          const GuestAction& move = guest_actions_[each->second];
+          const Occurrence& kill = scenario_.occurrences[move.event.occurrence];
+          const auto order_of = [](const auto& event) { return std::pair(event.at, event.cued); };
+          if (start.cued.cue != kill.cued.cue ||
+              (order_of(kill) <= order_of(start) && order_of(start) <= order_of(move.event))) {
+            count_touched(move.written, std::ssize(move.targets.guests));
+            early.push_back(move);
+            early.back().event.at = start.at;
+            early.back().event.cued = start.cued;
+          }
+        }
+      });
+    }
+    guest_actions_.insert(guest_actions_.begin(), early.begin(), early.end());
   }
 
   void read_corruption(const Field& event) {
@@ -514,6 +550,7 @@ class EventReader {
   uint32_t temporary_holds_ = 0;
   int64_t touched_ = 0;
   std::vector<GuestAction> guest_actions_;
+  std::multimap<GuestId, size_t> moves_after_kills_;  // In `guest_actions_`.
   std::vector<LinkFault> link_faults_;
   std::optional<Field> last_cued_link_;
 };

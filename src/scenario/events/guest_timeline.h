@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <vector>
 
@@ -17,11 +18,13 @@ struct Targets {
   template <class Visit>
   void for_each_candidate(const Scenario& scenario, Visit visit) const {
     for (const GuestId guest : guests) {
-      visit(guest, kNoPick);
+      visit(guest, picks.empty() ? kNoPick : picks.front());
     }
     for (const PickId pick : picks) {
       for (const GuestId guest : scenario.watches[scenario.picks[pick].watch].among) {
-        visit(guest, pick);
+        if (!std::ranges::binary_search(guests, guest)) {
+          visit(guest, pick);
+        }
       }
     }
   }

@@ -159,7 +159,9 @@ def check_cut(seen, event, slot, listed):
     if "link" in event:
         side_of, is_whole = ROUTERS if listed else {}, True
     else:
-        sides = [set(seen.resolve(side, slot)) - {None} for side in event["partition"]]
+        sides = [set(seen.resolve(side, slot)) for side in event["partition"]]
+        if None in sides[0]:
+            sides = [set() for _ in sides]
         sides[1] -= sides[0]
         is_whole = all(sides)
         assert [list(map(set, each["sides"])) for each in listed] == [sides] * (sum(map(bool, sides)) > 1)
@@ -173,7 +175,7 @@ def check_cut(seen, event, slot, listed):
 def check_guests(seen, event, action, slot, listed):
     named = seen.resolve(event[action], slot)
     hit = {name for each in listed for name in each["guests"]}
-    assert hit <= set(named)
+    assert hit <= (set() if None in named else set(named))
     for name in NAMES:
         assert seen.was_hit(name, action, slot) in (None, name in hit), (slot, name, event)
     return hit == set(named), bool(hit)

@@ -80,14 +80,16 @@ def test_the_end_of_a_fault_is_not_missed(simclock):
 def test_a_partition_with_an_empty_side_says_what_it_cut(simclock):
     leader = {"last_printed": "leads", "among": "a"}
     events = [{"at": "1s", "partition": [leader, "a"]}, {"at": "2s", "partition": [NOBODY, "a", "b"]}]
+    events.append({"at": "2.5s", "partition": [leader, "a", "b"]})
     guests = {"a": shell("echo leads; ping -qi 0.3 b", expect="running"), "b": IDLE}
     run = simclock.run({"duration": "3s", "guests": guests, "events": events})
     assert run.warnings == [
         "the `partition` event at 1 s did nothing: a side was left with no guest",
-        "the `partition` event at 2 s happened only in part: none of a had printed 'never'",
+        "the `partition` event at 2 s did nothing: none of a had printed 'never'",
+        "the `partition` event at 2.5 s happened only in part: a side was left with no guest",
     ]
-    assert (run.summary["missed_events"], happened(run, "partition")) == (2, [(2, "a", "b")])
-    assert {(row["sent_ns"] > 2e9, row["fate"]) for row in run.trace()} == {(False, "delivered"), (True, "partition")}
+    assert (run.summary["missed_events"], happened(run, "partition")) == (3, [(2.5, "a", "b")])
+    assert {(row["sent_ns"] > 2.5e9, row["fate"]) for row in run.trace()} == {(False, "delivered"), (True, "partition")}
 
 
 def test_a_study_tells_of_a_corruption_that_found_no_data(simclock):

@@ -8,7 +8,7 @@ import subprocess
 import pytest
 
 from support.harness import PROGRAMS
-from support.open_bugs import open_bug, output_of
+from support.open_bugs import output_of
 from support.small_programs import c_source, compile_c
 from support.vm_harness import compile_into, one_vm, python, vm
 
@@ -346,7 +346,7 @@ def test_standard_output_may_be_opened_to_read_as_well(simclock, kind):
     assert (run.stdout("box"), run.stderr("box")) == ("a\n", "b\n")
 
 
-@pytest.mark.parametrize("kind", ["process", pytest.param("vm", marks=open_bug("a VM has no name server"))])
+@pytest.mark.parametrize("kind", ["process", "vm"])
 def test_a_guests_name_resolves_with_a_final_dot(simclock, kind):
     guest = vm("for name in a a.; do getent ahostsv4 $name | grep -c '^10.0.0.1 .*STREAM'; done; true", kind=kind)
     assert output_of(simclock, guest).split() == ["1", "1"]

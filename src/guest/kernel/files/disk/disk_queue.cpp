@@ -1,6 +1,7 @@
 #include "guest/kernel/files/disk/disk_queue.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/exponential.h"
 #include "guest/world.h"
@@ -30,7 +31,14 @@ Instant DiskQueue::transfer(Instant now, uint64_t bytes) {
   const Instant start = std::max(now, next_start_);
   next_start_ = start + Duration{1s} / settings_at(&Forecasts::of_starts, start).iops;
   const Instant moves = std::max(start, drained_at_);
-  drained_at_ = moves + settings_at(&Forecasts::of_bytes, moves).bandwidth.time_for(bytes);
+  Bandwidth rate = settings_at(&Forecasts::of_bytes, moves).bandwidth;
+  drained_at_ = moves + rate.time_for(bytes);
+  while (forecasts_ && forecasts_->of_bytes.next_event(guest::world().scenario()) < drained_at_) {
+    const Instant change = std::max(moves, forecasts_->of_bytes.next_event(guest::world().scenario()));
+    const Bandwidth before = std::exchange(rate, forecasts_->of_bytes.at(guest::world().scenario(), change).bandwidth);
+    const __int128 left = __int128{(drained_at_ - change).count()} * before.bits_per_second / rate.bits_per_second;
+    drained_at_ = change + Duration{static_cast<int64_t>(left)};
+  }
   return drained_at_ + settings_.latency;
 }
 
@@ -43,8 +51,11 @@ Instant DiskQueue::flush(Instant now) {
 }
 
 Duration DiskQueue::draw_flush_time() {
-  const double change =
-      static_cast<double>(settings_.fsync.count()) * settings_.spread * (draw_exponential(random_) - 1);
+  Random of_fault = settings_.is_spread_a_fault
+                        ? Random(guest::world().scenario().fault_seed, as_text(bytes_of(random_.next())))
+                        : Random();
+  const double change = static_cast<double>(settings_.fsync.count()) * settings_.spread *
+                        (draw_exponential(settings_.is_spread_a_fault ? of_fault : random_) - 1);
   return settings_.fsync + Duration{static_cast<int64_t>(change)};
 }
 

@@ -1,0 +1,99 @@
+"""An event does all that it says at one instant, or none of it."""
+
+import csv
+
+import pytest
+import yaml
+
+from support.eventful import KINDS, happened, python, shell
+
+NOBODY = {"last_printed": "never", "among": "a"}
+LEADER = {"last_printed": "boot", "among": "a"}
+BOOTS = "echo boot $(hostname -i); trap 'echo signal' HUP; while :; do sleep 0.1; done"
+AT_2S = {"at": {"at": "2s"}, "when": {"when": {"started": "b"}, "delay": "1.9s"}}
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_pick_that_finds_nobody_calls_its_event_off(simclock, kind):
+    events = [
+        {"at": "1s", "kill": [NOBODY, "b"], "for": "0.2s"},
+        {"at": "1.5s", "kill": [LEADER, NOBODY], "for": "0.2s"},
+        {"at": "2s", "exec": [LEADER, "a", LEADER, "b"], "command": "echo once"},
+    ]
+    guests = {name: shell("echo boot; sleep 9", kind, expect="any") for name in "ab"}
+    run = simclock.run({"duration": "3s", "guests": guests, "events": events}, hosts=2)
+    assert [run.stdout(name) for name in "ab"] == ["boot\nonce\n"] * 2
+    assert ["did nothing" in warning for warning in run.warnings] == [True, True]
+    run.verify()
+
+
+def scenario_of_moves(events, kind="process"):
+    asking = (
+        "for try in 1 2 3 4; do sleep 1; ping -c1 -W0.01 a >/dev/null && echo $(getent ahostsv4 a | head -c 8); done"
+    )
+    guests = {"a": shell("echo boot; sleep 9", kind, expect="any"), "b": shell("sleep 0.5; " + asking, expect="any")}
+    return {"duration": "5s", "guests": guests, "events": events}
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize(
+    "start", [AT_2S["at"] | {"start": "a"}, AT_2S["when"] | {"start": "a"}, {"at": "2s", "start": LEADER}]
+)
+def test_a_start_that_cuts_a_kill_short_gives_its_address(simclock, kind, start):
+    scenario = scenario_of_moves([{"at": "1s", "kill": "a", "for": "2s", "address": "10.0.9.9"}, start], kind)
+    run = simclock.run(scenario, hosts=2)
+    assert run.stdout("b").split() == ["10.0.9.9"] * 3
+    assert happened(run, "move") == happened(run, "start") and not run.warnings
+    if "when" in start:
+        simclock.check_crash_changes_nothing(scenario, run, after=4)
+
+
+@pytest.mark.parametrize("fault", [{"crash": "a"}, {"kill": "a", "for": "0.1s"}], ids=["crash", "kill"])
+def test_a_start_that_boots_nothing_moves_no_name(simclock, fault):
+    run = simclock.run(
+        scenario_of_moves([{"at": "1s", **fault}, AT_2S["when"] | {"start": "a", "address": "10.0.9.9"}])
+    )
+    assert run.stdout("b").split() == ["10.0.0.1"] * 4
+    assert (happened(run, "move"), run.summary["missed_events"]) == ([], 1)
+
+
+def test_the_events_of_one_instant_are_listed_as_each_guest_met_them(simclock):
+    events = [{"at": "1s", "every": "1s", "count": 2, "kill": "a", "for": "1s"}]
+    events += [{"at": "2s", "kill": "b"}, {"at": "2s", "start": "b"}]
+    listed = simclock.run(scenario_of_moves(events)).summary["events"]
+    actions = [[each["action"] for each in listed if name in each["guests"]] for name in "ab"]
+    assert actions == [["kill", "start"] * 2, ["kill", "start"]]
+
+
+TIMED = """
+    file = os.open("file", os.O_CREAT | os.O_WRONLY)
+    until(1.5)
+    os.write(file, bytes(256 << 10))
+    os.fsync(file)
+    try:
+        socket.create_connection(("b", 9))
+    except OSError:
+        print(time.monotonic() - 100)
+"""
+
+
+def scenario_under(settings, **keys):
+    guests = {"a": python(TIMED, **keys), "b": shell("sleep 999", expect="any")}
+    return {"duration": "400s", "guests": guests, "events": [{"at": "1s", "guest": "a", "set": settings, "for": "1s"}]}
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_slow_disk_ends_with_its_for(simclock, kind):
+    assert 2 < float(simclock.run(scenario_under({"disk": {"bandwidth": "1KBps"}}, kind=kind)).stdout("a")) < 2.05
+
+
+@pytest.mark.parametrize(
+    "settings", [{"access": {"jitter": "5ms"}}, {"disk": {"spread": "90%"}}], ids=["jitter", "spread"]
+)
+def test_fault_seed_moves_the_delays_that_an_event_sets(simclock, settings):
+    scenario = scenario_under(settings)
+    study = simclock.run(scenario, vary="fault_seed=1..3")
+    rows = list(csv.DictReader((study.dir / "runs.csv").open()))
+    assert len({(study.dir / row["folder"] / "guests/a/stdout").read_text() for row in rows}) == 3
+    again = simclock.run(scenario | yaml.safe_load(simclock("events", study.dir / rows[2]["folder"]).stdout))
+    assert again.digest == rows[2]["digest"] and all(hop["matches_trace"] for hop in again.trace(format="hops"))
