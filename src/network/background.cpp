@@ -30,15 +30,25 @@ double packets_remembered(double load, const scenario::QueueSize& queue, size_t 
 Background::Background(const BackgroundInflows& inflows, size_t mtu, const Random& random, const LinkHistory& history,
                        const events::Decisions& decisions)
     : mtu_(mtu), random_(random) {
-  for (const auto& [came_from, rates] : inflows) {
+  for (const auto& [way, rates] : inflows) {
     Inflow& inflow = inflows_.emplace_back();
-    inflow.came_from = came_from;
+    inflow.way = way;
     inflow.rates = &rates;
-    if (came_from != scenario::BackgroundLoad::kStartsHere) {
-      inflow.link = history.first_spec(came_from);
-      inflow.events = history.events(came_from, decisions);
+    for (const PortId port : {way.first, way.second}) {
+      if (port != scenario::BackgroundLoad::kStartsHere) {
+        inflow.feeders.push_back({history.first_spec(port), history.events(port, decisions),
+                                  port == way.first ? uint16_t{0} : history.mark_of_spacer(port)});
+      }
     }
   }
+}
+
+const Background::Feeder& Background::Inflow::slowest() const {
+  return *std::ranges::min_element(feeders, {}, [](const Feeder& each) { return each.link.bandwidth.bits_per_second; });
+}
+
+bool Background::Inflow::has_queued_with(const Newcomer& newcomer) const {
+  return !feeders.empty() && newcomer.came_from == way.first && (slowest().mark & ~newcomer.spacers) == 0;
 }
 
 void Background::begin_stretch(Instant latest, const std::optional<Newcomer>& newcomer) {
@@ -48,21 +58,23 @@ void Background::begin_stretch(Instant latest, const std::optional<Newcomer>& ne
     stretch_end_ = std::min(stretch_end_, later == inflow.rates->end() ? kNever : later->first);
     inflow.rate = later == inflow.rates->begin() ? 0 : std::prev(later)->second;
     inflow.is_drawn_out = false;
-    if (!inflow.link || inflow.rate == 0) {
+    if (inflow.feeders.empty() || inflow.rate == 0) {
       continue;
     }
-    if (inflow.events) {
-      inflow.events->hear(latest);
-      inflow.events->pass(drawn_until_, *inflow.link);
-      stretch_end_ = std::min(stretch_end_, inflow.events->next_at());
+    for (Feeder& feeder : inflow.feeders) {
+      if (feeder.events) {
+        feeder.events->hear(latest);
+        feeder.events->pass(drawn_until_, feeder.link);
+        stretch_end_ = std::min(stretch_end_, feeder.events->next_at());
+      }
     }
-    inflow.spacing = link_time(inflow.link->bandwidth, mtu_);
+    const scenario::LinkSpec& link = inflow.slowest().link;
+    inflow.spacing = link_time(link.bandwidth, mtu_);
     inflow.free_at = std::min(inflow.free_at, drawn_until_ + inflow.spacing);  // The link may have become faster.
     inflow.longest_wait = std::chrono::ceil<Duration>(std::min<std::chrono::duration<double, std::nano>>(
-        inflow.spacing * std::max(length_of(inflow.link->queue, mtu_), kLeastQueueBefore), kForever));
-    inflow.taken_from = newcomer && newcomer->came_from == inflow.came_from
-                            ? latest - link_time(inflow.link->bandwidth, newcomer->size)
-                            : kNever;
+        inflow.spacing * std::max(length_of(link.queue, mtu_), kLeastQueueBefore), kForever));
+    inflow.taken_from =
+        newcomer && inflow.has_queued_with(*newcomer) ? latest - link_time(link.bandwidth, newcomer->size) : kNever;
   }
 }
 
@@ -124,11 +136,16 @@ std::optional<Instant> Background::draw() {
 
 void Background::make_way(Instant now, const Newcomer& newcomer) {
   for (Inflow& inflow : inflows_) {
-    if (inflow.came_from == newcomer.came_from && inflow.link) {
-      if (inflow.events) {
-        inflow.events->pass(now, *inflow.link);
+    if (inflow.way.first != newcomer.came_from) {
+      continue;
+    }
+    for (Feeder& feeder : inflow.feeders) {
+      if (feeder.events) {
+        feeder.events->pass(now, feeder.link);
       }
-      inflow.free_at = now + link_time(inflow.link->bandwidth, mtu_);
+    }
+    if (inflow.has_queued_with(newcomer)) {
+      inflow.free_at = now + link_time(inflow.slowest().link.bandwidth, mtu_);
     }
   }
 }
@@ -136,7 +153,7 @@ void Background::make_way(Instant now, const Newcomer& newcomer) {
 Background::State Background::save() const {
   State state{drawn_until_, std::bit_cast<decltype(State::random)>(random_)};
   for (const Inflow& inflow : inflows_) {
-    state.inflows[inflow.came_from] = static_cast<const Progress&>(inflow);
+    state.inflows[inflow.way] = static_cast<const Progress&>(inflow);
   }
   return state;
 }
@@ -145,7 +162,7 @@ void Background::restore(const State& state) {
   drawn_until_ = state.drawn_until;
   random_ = std::bit_cast<Random>(state.random);
   for (Inflow& inflow : inflows_) {
-    static_cast<Progress&>(inflow) = state.inflows.at(inflow.came_from);
+    static_cast<Progress&>(inflow) = state.inflows.at(inflow.way);
   }
 }
 

@@ -15,7 +15,8 @@ namespace simclock::network {
 // changes, and only as far back as the queue could remember.
 //
 // Those that start at the port's router come at random instants. Those that come by a link have been through its queue:
-// they come no faster than it sends, and not while it carries a guest's packet to this port.
+// they come no faster than it sends, and not while it carries a guest's packet to this port. A faster link keeps
+// the spacing that a slower one before it gave them.
 class Background {
  public:
   // How far the packets that come by one link have been drawn.
@@ -28,13 +29,14 @@ class Background {
   struct State {
     Instant drawn_until;
     std::array<uint8_t, sizeof(Random)> random{};
-    std::map<PortId, Progress> inflows;
+    std::map<BackgroundWay, Progress> inflows;
     SIMCLOCK_FIELDS(drawn_until, random, inflows)
   };
   // A guest's packet.
   struct Newcomer {
     PortId came_from;
     size_t size;
+    uint16_t spacers;  // As in Transit.
   };
 
   Background(const BackgroundInflows& inflows, size_t mtu, const Random& random, const LinkHistory& history,
@@ -73,11 +75,19 @@ class Background {
   void restore(const State& state);
 
  private:
+  struct Feeder {
+    scenario::LinkSpec link;
+    std::unique_ptr<LinkEvents> events;
+    uint16_t mark = 0;  // That a guest's packet must have, besides coming the same last way.
+  };
   struct Inflow : Progress {
-    PortId came_from = 0;
+    // It must have one.
+    [[nodiscard]] const Feeder& slowest() const;
+    [[nodiscard]] bool has_queued_with(const Newcomer& newcomer) const;
+
+    BackgroundWay way;
     const BackgroundRates* rates = nullptr;
-    std::optional<scenario::LinkSpec> link;  // None for packets that start here.
-    std::unique_ptr<LinkEvents> events;      // Of that link.
+    std::vector<Feeder> feeders;  // The links of that way. None for packets that start here.
     // In this stretch.
     int64_t rate = 0;
     Duration spacing{};

@@ -24,12 +24,13 @@ LinkHistory::LinkHistory(const scenario::Scenario& scenario)
     changes_[change.link].push_back(change);
   }
   for (const scenario::BackgroundLoad& load : scenario.network.background) {
-    BackgroundRates& steps = background_[load.port][load.came_from];
+    BackgroundRates& steps = background_[load.port][{load.came_from, load.spaced_by}];
+    spacers_.insert(load.spaced_by);
     steps[load.from] += static_cast<int64_t>(load.rate.bits_per_second);
     steps[load.until] -= static_cast<int64_t>(load.rate.bits_per_second);
   }
   for (auto& [port, inflows] : background_) {
-    for (auto& [came_from, rates] : inflows) {
+    for (auto& [way, rates] : inflows) {
       for (int64_t sum = 0; auto& [from, rate] : rates) {
         rate = sum += rate;
       }
@@ -77,7 +78,9 @@ std::unique_ptr<LinkEvents> LinkHistory::events(PortId port, const events::Decis
 }
 
 bool LinkHistory::hears_cues(PortId port) const {
-  const auto comes_by_cued_link = [&](const auto& inflow) { return is_cued(scenario_.network, inflow.first / 2); };
+  const auto comes_by_cued_link = [&](const auto& inflow) {
+    return is_cued(scenario_.network, inflow.first.first / 2) || is_cued(scenario_.network, inflow.first.second / 2);
+  };
   const BackgroundInflows* inflows = background(port);
   return is_cued(scenario_.network, port / 2) ||
          (inflows != nullptr && std::ranges::any_of(*inflows, comes_by_cued_link));

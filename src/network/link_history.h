@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <unordered_map>
 #include <vector>
@@ -13,8 +14,10 @@ namespace simclock::network {
 
 // Bits a second of link time, from each instant on.
 using BackgroundRates = std::map<Instant, int64_t>;
-// Those at one port, by BackgroundLoad::came_from.
-using BackgroundInflows = std::map<PortId, BackgroundRates>;
+// BackgroundLoad's `came_from` and `spaced_by`.
+using BackgroundWay = std::pair<PortId, PortId>;
+// Those at one port.
+using BackgroundInflows = std::map<BackgroundWay, BackgroundRates>;
 
 // Every state that the scenario's events will ever give each link.
 class LinkHistory {
@@ -28,6 +31,11 @@ class LinkHistory {
   [[nodiscard]] std::span<const scenario::LinkChange> changes(PortId port) const;
   // Null if it has none.
   [[nodiscard]] const BackgroundInflows* background(PortId port) const;
+  // A bit, if the port spaces background traffic for a distant one, and otherwise 0. A packet gathers these, so that
+  // the distant port can tell that it has queued with that traffic already. Links that are 16 apart share one.
+  [[nodiscard]] uint16_t mark_of_spacer(PortId port) const {
+    return spacers_.contains(port) ? 1U << (port / 2 % 16) : 0;
+  }
   // Whether an event can reach packets that are in its queue.
   [[nodiscard]] bool has_events(PortId port) const { return first_event(port) != kNever; }
   // The instant of the first such event, or the start if only the run can tell.
@@ -53,6 +61,7 @@ class LinkHistory {
   std::vector<const scenario::LinkSpec*> access_specs_;
   std::unordered_map<scenario::LinkId, std::vector<scenario::LinkChange>> changes_;
   std::unordered_map<PortId, BackgroundInflows> background_;
+  std::set<PortId> spacers_;
   std::vector<bool> has_open_partition_;  // By guest.
   std::vector<Instant> first_access_events_;
 };

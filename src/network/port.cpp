@@ -82,9 +82,10 @@ bool Port::must_hold_last(bool waits) const {
          holding.events->next_at() < busy_until_;
 }
 
-Port::Outcome Port::send_slowly(Instant now, MutableByteView packet, PortId came_from, Extras& queue) {
+Port::Outcome Port::send_slowly(Instant now, MutableByteView packet, const Background::Newcomer& newcomer,
+                                Extras& queue) {
   if (!is_plain() && queue.background) {
-    draw_background(now, Background::Newcomer{came_from, packet.size()});
+    draw_background(now, newcomer);
   }
   const Instant starts = std::max(now, busy_until_);
   uint64_t backlog = 0;

@@ -63,11 +63,12 @@ class Port {
   // Call it only once release(now) has nothing to give. Marks the packet if the queue is past its ECN threshold. The
   // port has no room to remember `history` and `id`, which are those that it was made with.
   // A guest limits and marks its own queue, and does not know if its link is down, so an uplink takes every packet.
-  Outcome send(Instant now, MutableByteView packet, PortId came_from, const LinkHistory& history, PortId id) {
+  Outcome send(Instant now, MutableByteView packet, PortId came_from, const LinkHistory& history, PortId id,
+               uint16_t spacers = 0) {
     if (is_clear_at(now)) [[likely]] {
       return {.arrival = send_at_once(now, packet.size()), .left = now};
     }
-    return send_slowly(now, packet, came_from, extras(history, id));
+    return send_slowly(now, packet, {came_from, packet.size(), spacers}, extras(history, id));
   }
   // The usual case of that, in which nothing can befall the packet. Gives its arrival.
   [[nodiscard]] bool is_clear_at(Instant now) const { return now >= busy_until_ && is_plain(); }
@@ -129,7 +130,7 @@ class Port {
   // a packet which need not queue reads nothing else.
   [[nodiscard]] bool is_plain() const { return kilobits_a_second_ != 0; }
   [[nodiscard]] const scenario::LinkSpec& spec() const { return *extras_->spec; }
-  Outcome send_slowly(Instant now, MutableByteView packet, PortId came_from, Extras& queue);
+  Outcome send_slowly(Instant now, MutableByteView packet, const Background::Newcomer& newcomer, Extras& queue);
   // Takes the packet in, unless it gives a fate. `backlog` is then what the ECN threshold counts of those ahead.
   Fate join(Instant now, size_t size, uint64_t& backlog);
   [[nodiscard]] bool must_hold_last(bool waits) const;

@@ -22,10 +22,10 @@ constexpr uint8_t mark_of(CheckpointNumber checkpoint) { return 1 + checkpoint %
 struct Transit {
   Instant at;  // When it reaches `port`.
   Instant sent;
-  Duration waited{};  // In all queues so far. Once it is dropped, the time from `sent` to that.
-  uint32_t turn = 0;  // Among those that its guest sent at that instant. With `source` and `sent`, this names it.
-  uint16_t ttl = 0;   // It is put in the bytes only on arrival, since a hop does not fetch them.
-  uint8_t may_expire = 0;
+  Duration waited{};      // In all queues so far. Once it is dropped, the time from `sent` to that.
+  uint32_t turn = 0;      // Among those that its guest sent at that instant. With `source` and `sent`, this names it.
+  uint16_t spacers = 0;   // LinkHistory::mark_of_spacer of the ports that it has joined.
+  uint8_t ttl = 0;        // It is put in the bytes only on arrival, since a hop does not fetch them.
   uint8_t held_from = 0;  // If not 0, HeldBytes stand there for the rest of its bytes.
   PortId port = 0;
   PortId came_from = 0;

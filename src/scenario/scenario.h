@@ -112,7 +112,9 @@ struct BackgroundLoad {
   Instant until = kNever;
   Bandwidth rate;
   uint32_t came_from = kStartsHere;  // The port before.
-  SIMCLOCK_FIELDS(port, from, until, rate, SinceFormat(7, came_from))
+  // If that is faster than this one: the slowest on the way so far, if that is yet another.
+  uint32_t spaced_by = kStartsHere;
+  SIMCLOCK_FIELDS(port, from, until, rate, SinceFormat(7, came_from), SinceFormat(8, spaced_by))
 };
 
 struct Network {
@@ -132,6 +134,10 @@ struct Network {
   // No guest acts on a packet sooner than this after its NIC has got it, whatever its CPU and its events. So nothing
   // that a packet causes leaves sooner. See journal/bug-answers-left-before-their-work.md.
   Duration receive_delay = 1800ns;
+  // With this, a TTL of 64 or more stops at 1. That gains paths of any length, which is no gain to measure. It is off
+  // because real routers drop such packets; turn it on for a path of 64 routers or more. See
+  // journal/bug-the-usual-ttl-never-ran-out.md.
+  bool long_paths = false;
 
   // Not even with a `reconverge` of 0 does a router know of a change in the same nanosecond.
   [[nodiscard]] Duration routing_lag() const { return std::max<Duration>(reconverge, 1ns); }
@@ -141,7 +147,7 @@ struct Network {
   }
   SIMCLOCK_FIELDS(routers, specs, links, changes, partitions, reconverge, SinceFormat(3, directions),
                   SinceFormat(3, background), SinceFormat(5, cued_links), SinceFormat(5, mtu),
-                  SinceFormat(5, receive_delay))
+                  SinceFormat(5, receive_delay), SinceFormat(8, long_paths))
 };
 
 struct Expectation {

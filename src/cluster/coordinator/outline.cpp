@@ -265,9 +265,9 @@ class Outliner {
 
   // An event on one link changes the background traffic that gets through to the next.
   void add_background() {
-    std::set<uint32_t> ports;
+    std::set<std::pair<uint32_t, uint32_t>> ports;
     for (const scenario::BackgroundLoad& load : scenario_.network.background) {
-      ports.insert(load.port);
+      ports.emplace(load.port, load.spaced_by);
       happenings_.push_back({load.from, {}, hash_of(load.port, load.rate, true)});
       if (load.until != kNever) {
         happenings_.push_back({load.until, {}, hash_of(load.port, load.rate, false)});

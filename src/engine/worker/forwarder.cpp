@@ -21,10 +21,10 @@ constexpr uint32_t kHeadBytes = sizeof(Transit) + kCacheLine;
 constexpr Duration kSoon = 200ns;
 
 // At the router that is about to send it by `port`.
-void lower_ttl(Transit& packet) {
+void lower_ttl(Transit& packet, const scenario::Network& network) {
   if (packet.ttl > 1) [[likely]] {
     --packet.ttl;
-  } else if (packet.may_expire != 0) {
+  } else if (!network.long_paths || network::ttl_of(packet.bytes()) < network::kLeastLastingTtl) {
     packet.drop(Fate::kTtlExpired, packet.at);
     packet.dropped_at = packet.port;
   }
@@ -76,7 +76,6 @@ void Forwarder::launch(GuestId source, GuestId destination, Instant sent, uint32
                        .sent = sent,
                        .turn = turn,
                        .ttl = network::ttl_of(bytes),
-                       .may_expire = network::ttl_of(bytes) < network::kLeastLastingTtl,
                        .port = uplink,
                        .source = source,
                        .destination = layout_.order.ranks[destination],
@@ -156,7 +155,8 @@ network::Port::Outcome Forwarder::send_slowly(uint32_t local, OwnedTransit& pack
   network::Port& port = ports_[local].port;
   ensure(!port.release(packet->at, end_), "a port held a packet for too long");
   const network::Port::Outcome outcome =
-      port.send(packet->at, packet->bytes(), packet->came_from, history_, ports_[local].id);
+      port.send(packet->at, packet->bytes(), packet->came_from, history_, ports_[local].id, packet->spacers);
+  packet->spacers |= history_.mark_of_spacer(ports_[local].id);
   foreseen_until_ = std::max(foreseen_until_, packet->at);
   if (outcome.is_held()) [[unlikely]] {
     touch(ports_[local]);
@@ -408,7 +408,7 @@ void Forwarder::travel(const Event& event, Instant until) {
   Transit& packet = *owned;
   if (!packet.dropped()) [[likely]] {
     foreseen_until_ = std::max(foreseen_until_, packet.at);
-    lower_ttl(packet);
+    lower_ttl(packet, scenario_.network);
   }
   if (packet.dropped()) [[unlikely]] {
     packet.at += history_.least_delay(packet.port);

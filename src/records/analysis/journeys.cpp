@@ -127,6 +127,7 @@ class Replay {
     Followed* followed;
     std::optional<PortId> expires_at;
     Fate expires_as = Fate::kTtlExpired;
+    uint16_t spacers = 0;
 
     // As network::Transit::tie_order.
     bool operator>(const Moving& other) const {
@@ -182,7 +183,7 @@ class Replay {
     id == packet.expires_at ? go_on(packet, id, {.fate = packet.expires_as, .left = packet.at}) : join(packet, id);
   }
 
-  void join(const Moving& packet, PortId id) {
+  void join(Moving packet, PortId id) {
     if (settles_at_once_) {
       if (!earlier_ports_[id]) {
         earlier_ports_[id] = std::make_unique<earlier::Port>(scenario_, history_, decisions_, id, lacks_turns_);
@@ -191,7 +192,8 @@ class Replay {
     }
     release(id, packet.at);
     const network::Port::Outcome outcome =
-        port(id).send(packet.at, std::span(blank_).first(packet.size), packet.came_from, history_, id);
+        port(id).send(packet.at, std::span(blank_).first(packet.size), packet.came_from, history_, id, packet.spacers);
+    packet.spacers |= history_.mark_of_spacer(id);
     if (outcome.is_held()) {
       held_[id].push_back(packet);
       alarms_.emplace(port(id).next_release(), id);

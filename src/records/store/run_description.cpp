@@ -277,6 +277,9 @@ Json network_json(const Network& network) {
     if (load.came_from != scenario::BackgroundLoad::kStartsHere) {
       json["background"].back()["came_from"] = load.came_from;
     }
+    if (load.spaced_by != scenario::BackgroundLoad::kStartsHere) {
+      json["background"].back()["spaced_by"] = load.spaced_by;
+    }
   }
   return json;
 }
@@ -300,6 +303,9 @@ Network network_from(const Json& json, const Scenario& run) {
                                   instant_from(load.at("from_ns")),
                                   instant_from(load.at("until_ns")),
                                   {load.at("bits_per_second")}});
+    if (load.contains("spaced_by")) {
+      network.background.back().spaced_by = index_from(load.at("spaced_by"), json.at("links").size() / 3 * 2);
+    }
     if (load.contains("came_from")) {
       network.background.back().came_from = index_from(load.at("came_from"), json.at("links").size() / 3 * 2);
     }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <cmath>
 #include <map>
 #include <set>
@@ -17,8 +18,8 @@ using Step = BackgroundFlow::Step;
 
 // Bits a second, or shares of them, by port.
 using ByPort = std::map<uint32_t, double>;
-// A port, and the one before it.
-using Turn = std::pair<uint32_t, uint32_t>;
+// BackgroundLoad's `port`, `came_from` and `spaced_by`.
+using Turn = std::array<uint32_t, 3>;
 using ByTurn = std::map<Turn, int64_t>;
 
 class Spreader {
@@ -98,7 +99,7 @@ class Spreader {
       for (auto each = changes.begin(); each != changes.end(); ++each) {
         rate += each->second;
         const Instant until = std::next(each) == changes.end() ? kNever : std::next(each)->first;
-        network_.background.push_back({turn.first, each->first, until, {static_cast<uint64_t>(rate)}, turn.second});
+        network_.background.push_back({turn[0], each->first, until, {static_cast<uint64_t>(rate)}, turn[1], turn[2]});
       }
     }
   }
@@ -140,15 +141,23 @@ class Spreader {
     }
   }
 
-  // The same in whole bits, and by the link that brings them.
+  // The same in whole bits, and by the links that bring them.
   void trace(const BackgroundFlow& flow, const ByPort& through, ByTurn& rates) {
-    std::map<RouterId, ByPort> brought;
-    brought[flow.steps.front().from][BackgroundLoad::kStartsHere] = static_cast<double>(flow.rate.bits_per_second);
+    constexpr uint32_t kNone = BackgroundLoad::kStartsHere;
+    const auto speed_of = [&](uint32_t port) {
+      return port == kNone ? UINT64_MAX
+                           : network_.spec_towards(network_.links[port / 2].spec, port).bandwidth.bits_per_second;
+    };
+    std::map<RouterId, std::map<std::pair<uint32_t, uint32_t>, double>> brought;  // By the last port and the slowest.
+    brought[flow.steps.front().from][{kNone, kNone}] = static_cast<double>(flow.rate.bits_per_second);
     for (const Step& step : flow.steps) {
       count_steps(brought[step.from].size());
-      for (const auto& [came_from, rate] : brought[step.from]) {
-        rates[{step.port, came_from}] += std::llround(rate * step.share);
-        brought[step.to][step.port] += rate * step.share * share_in(through, step.port);
+      for (const auto& [way, rate] : brought[step.from]) {
+        const auto [last, slowest] = way;
+        const bool is_spaced = slowest != last && speed_of(last) > speed_of(step.port);
+        rates[{step.port, last, is_spaced ? slowest : kNone}] += std::llround(rate * step.share);
+        brought[step.to][{step.port, speed_of(step.port) <= speed_of(slowest) ? step.port : slowest}] +=
+            rate * step.share * share_in(through, step.port);
       }
       check_background_size(std::ssize(rates));
     }

@@ -23,8 +23,14 @@ def test_a_packet_passes_one_router_fewer_than_its_ttl(simclock, kind):
     run.verify()
 
 
-def test_the_usual_ttl_lasts_for_any_path(simclock):
-    run = simclock.run(scenario_of("ping -c1 -W1 -t 63 b; ping -c1 -W1 b", 300))
+@pytest.mark.parametrize("kind", ["vm", "process"])
+def test_a_long_ttl_runs_out_too(simclock, kind):
+    run = simclock.run(scenario_of("ping -c1 -W1 -t 100 b; ping -c1 -W1 -t 101 b", 100, kind))
+    assert [row["fate"] for row in run.trace()] == ["ttl_expired", "delivered", "ttl_expired"]
+
+
+def test_with_long_paths_the_usual_ttl_lasts_for_any_path(simclock):
+    run = simclock.run(scenario_of("ping -c1 -W1 -t 63 b; ping -c1 -W1 b", 300), set="network.long_paths=true")
     assert [row["fate"] for row in run.trace()] == ["ttl_expired", "delivered", "delivered"]
     assert "ttl=1 " in run.stdout("a")
 

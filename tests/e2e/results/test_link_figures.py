@@ -51,20 +51,20 @@ def test_quiet_links_are_sampled_as_the_guests_end_however_far_a_worker_gets(sim
 
 
 @pytest.mark.parametrize("hosts", [1, 3])
-def test_a_busy_links_rows_are_dated_by_when_packets_joined_it(simclock, hosts):
+def test_a_busy_links_rows_are_dated_by_when_packets_left_its_queue(simclock, hosts):
     """Workers shift each port's clock by up to a path's latency."""
     line = {**LINE, "links": [LINE["links"][0] | {"latency": "330ms", "bandwidth": "1Mbps"}]}
     pingers = PINGERS | {"run": "ping -q -i 0.07 -c 9 -s 1000 n{{(index + 1) % 3}}", "expect": "any"}
     scenario = {"duration": "3s", "network": line, "guests": {"n": pingers}}
     run = simclock.run(scenario, hosts=hosts, cores=1, placement="spread")
-    joined = Counter()
+    left = Counter()
     for hop in run.trace(format="hops"):
         if hop["from"][0] == hop["to"][0] == "r":
-            joined[hop["joined_ns"] // 10**8 * 10**8, hop["from"], hop["to"]] += 1
+            left[(hop["joined_ns"] + hop["queued_ns"]) // 10**8 * 10**8, hop["from"], hop["to"]] += 1
     rows = [row for row in run.trace(format="links") if row["from"][0] == row["to"][0] == "r"]
-    assert joined.total() == 72
-    assert {(row["start_ns"], row["from"], row["to"]): row["packets"] for row in rows} == joined
-    assert [row["start_ns"] for row in rows] == sorted(start for start, _, _ in joined)
+    assert left.total() == 72
+    assert {(row["start_ns"], row["from"], row["to"]): row["packets"] for row in rows} == left
+    assert [row["start_ns"] for row in rows] == sorted(start for start, _, _ in left)
     part = simclock("trace", run.dir, "--from", "500ms", "--until", "1s", format="links").stdout
     assert sum(int(row["packets"]) for row in csv.DictReader(part.splitlines())) == sum(
         count for (start, _, _), count in joined.items() if 5 * 10**8 <= start < 10**9

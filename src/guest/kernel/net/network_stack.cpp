@@ -54,17 +54,19 @@ void NetworkStack::receive(ByteView packet, uint8_t device) {
     return;
   }
   std::optional<IpPacket> parsed = parse_ip_packet(packet);
-  if (!parsed || !parts_->ip.is_local(parsed->header.destination)) {
+  if (!parsed || !parts_->ip.is_local(parsed->header.source)) {
+    parts_->ip.received.count(packet.size());
+  }
+  if (!parsed || (parts_->meets_damage &&
+                  checksum_finish(checksum_add(packet.first(kIpHeaderBytes + parsed->options.size()), 0)) != 0)) {
+    ++parts_->ip.counters.wrong_headers;
     return;
   }
-  if (parts_->meets_damage &&
-      checksum_finish(checksum_add(packet.first(kIpHeaderBytes + parsed->options.size()), 0)) != 0) {
+  if (!parts_->ip.is_local(parsed->header.destination)) {
+    ++parts_->ip.counters.wrong_addresses;
     return;
   }
   parsed->header.device = device;
-  if (!parts_->ip.is_local(parsed->header.source)) {
-    parts_->ip.received.count(packet.size());
-  }
   Bytes options;
   if (!parsed->options.empty()) [[unlikely]] {
     parsed->options = options = record_arrival(parsed->options, parsed->header.destination, parts_->kernel.realtime());
@@ -109,11 +111,17 @@ void NetworkStack::dispatch(const IpPacket& packet) {
     case IPPROTO_ICMP:
       return icmp().receive(packet);
     default:
+      ++ip().counters.unknown_protocols;
       return icmp().send_unreachable(packet, Unreachable::kProtocol);
   }
 }
 
 void NetworkStack::set_powered(bool powered) {
+  if (powered && !ip().powered()) {
+    ip().looped = ip().received = ip().sent = {};
+    ip().counters = {.earlier_tcp_retransmits = tcp_retransmits(), .earlier_tcp_timeouts = tcp_timeouts()};
+    icmp().received = icmp().sent = {};
+  }
   parts_->ip.set_powered(powered);
   if (!powered) {
     tcp().drop_connections();
@@ -126,6 +134,7 @@ void NetworkStack::set_powered(bool powered) {
 uint64_t NetworkStack::tcp_retransmits() const { return parts_->tcp.retransmits(); }
 uint64_t NetworkStack::tcp_timeouts() const { return parts_->tcp.timeouts(); }
 
+Reassembler& NetworkStack::reassembler() { return parts_->reassembler; }
 IpLayer& NetworkStack::ip() { return parts_->ip; }
 TcpProtocol& NetworkStack::tcp() { return parts_->tcp; }
 UdpProtocol& NetworkStack::udp() { return parts_->udp; }

@@ -12,6 +12,7 @@ namespace simclock::kernel {
 class IcmpProtocol;
 class IpLayer;
 class Kernel;
+class Reassembler;
 class TcpProtocol;
 class UdpProtocol;
 class UnixNames;
@@ -40,6 +41,7 @@ class NetworkStack {
   [[nodiscard]] uint64_t tcp_retransmits() const;
   [[nodiscard]] uint64_t tcp_timeouts() const;
 
+  Reassembler& reassembler();
   IpLayer& ip();
   TcpProtocol& tcp();
   UdpProtocol& udp();

@@ -13,6 +13,7 @@
 #include "guest/kernel/files/system/text.h"
 #include "guest/kernel/net/inet/icmp.h"
 #include "guest/kernel/net/ip/ip_layer.h"
+#include "guest/kernel/net/ip/reassembler.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/net/socket_list.h"
 #include "guest/kernel/net/unix/unix_names.h"
@@ -61,7 +62,7 @@ std::string socket_table(const Subject& about, sa_family_t family, int protocol)
   return text;
 }
 
-// A line of names, and a line of their values. What nothing counts is 0.
+// A line of names, and a line of their values. What cannot happen here is 0.
 std::string counter_lines(const std::string& heading, std::string_view names,
                           const std::map<std::string, int64_t>& values) {
   std::string numbers;
@@ -73,10 +74,16 @@ std::string counter_lines(const std::string& heading, std::string_view names,
   return heading + ": " + std::string(names) + "\n" + heading + ":" + numbers + "\n";
 }
 
-std::map<std::string, int64_t> icmp_counters(const IcmpProtocol& icmp) {
+std::map<std::string, int64_t> icmp_counters(const IcmpProtocol& icmp, const ProtocolCounters& counted) {
   const std::map<uint8_t, std::string> names = {{ICMP_DEST_UNREACH, "DestUnreachs"},
                                                 {ICMP_TIME_EXCEEDED, "TimeExcds"},
                                                 {ICMP_PARAMETERPROB, "ParmProbs"},
+                                                {ICMP_SOURCE_QUENCH, "SrcQuenchs"},
+                                                {ICMP_REDIRECT, "Redirects"},
+                                                {ICMP_TIMESTAMP, "Timestamps"},
+                                                {ICMP_TIMESTAMPREPLY, "TimestampReps"},
+                                                {ICMP_ADDRESS, "AddrMasks"},
+                                                {ICMP_ADDRESSREPLY, "AddrMaskReps"},
                                                 {ICMP_ECHO, "Echos"},
                                                 {ICMP_ECHOREPLY, "EchoReps"}};
   std::map<std::string, int64_t> values;
@@ -90,6 +97,9 @@ std::map<std::string, int64_t> icmp_counters(const IcmpProtocol& icmp) {
   };
   add("In", icmp.received);
   add("Out", icmp.sent);
+  values["InCsumErrors"] += counted.icmp_wrong_checksums;
+  values["InErrors"] += counted.icmp_wrong_checksums + counted.icmp_cut_short;
+  values["InMsgs"] += values["InErrors"];
   return values;
 }
 
@@ -133,6 +143,9 @@ std::string proc_net_snmp(const Subject& about) {
   });
   const ProtocolCounters& counted = ip.counters;
   const uint64_t received = ip.received.packets + ip.looped.packets;
+  const uint64_t refused = counted.wrong_headers + counted.wrong_addresses + counted.unknown_protocols;
+  const uint64_t retransmits = network.tcp_retransmits() - counted.earlier_tcp_retransmits;
+  const Reassembler::Figures fragments = network.reassembler().figures(about.kernel.own_now());
   constexpr std::string_view kUdpNames =
       "InDatagrams NoPorts InErrors OutDatagrams RcvbufErrors SndbufErrors InCsumErrors IgnoredMulti MemErrors";
   return counter_lines(
@@ -143,7 +156,13 @@ std::string proc_net_snmp(const Subject& about) {
              {{"Forwarding", 2},
               {"DefaultTTL", kDefaultTtl},
               {"InReceives", received},
-              {"InDelivers", received - counted.fragments_received + counted.datagrams_joined},
+              {"InHdrErrors", counted.wrong_headers},
+              {"InAddrErrors", counted.wrong_addresses},
+              {"InUnknownProtos", counted.unknown_protocols},
+              {"OutNoRoutes", counted.no_routes},
+              {"ReasmTimeout", fragments.timeouts},
+              {"ReasmFails", fragments.failures},
+              {"InDelivers", received - refused - counted.fragments_received + counted.datagrams_joined},
               {"ReasmReqds", counted.fragments_received},
               {"ReasmOKs", counted.datagrams_joined},
               {"FragOKs", counted.datagrams_cut},
@@ -154,7 +173,7 @@ std::string proc_net_snmp(const Subject& about) {
                        "InEchos InEchoReps InTimestamps InTimestampReps InAddrMasks InAddrMaskReps OutMsgs OutErrors "
                        "OutDestUnreachs OutTimeExcds OutParmProbs OutSrcQuenchs OutRedirects OutEchos OutEchoReps "
                        "OutTimestamps OutTimestampReps OutAddrMasks OutAddrMaskReps",
-                       icmp_counters(network.icmp())) +
+                       icmp_counters(network.icmp(), counted)) +
          counter_lines("Tcp",
                        "RtoAlgorithm RtoMin RtoMax MaxConn ActiveOpens PassiveOpens AttemptFails EstabResets CurrEstab "
                        "InSegs OutSegs RetransSegs InErrs OutRsts InCsumErrors",
@@ -168,8 +187,8 @@ std::string proc_net_snmp(const Subject& about) {
                         {"EstabResets", counted.tcp_connections_reset},
                         {"CurrEstab", established},
                         {"InSegs", counted.tcp_received},
-                        {"OutSegs", counted.tcp_sent - std::min(counted.tcp_sent, network.tcp_retransmits())},
-                        {"RetransSegs", network.tcp_retransmits()},
+                        {"OutSegs", counted.tcp_sent - std::min(counted.tcp_sent, retransmits)},
+                        {"RetransSegs", retransmits},
                         {"InErrs", counted.tcp_wrong_checksums},
                         {"InCsumErrors", counted.tcp_wrong_checksums},
                         {"OutRsts", counted.tcp_resets_sent}}) +
@@ -192,7 +211,7 @@ std::string proc_net_netstat(const Subject& about) {
                        "SyncookiesSent SyncookiesRecv SyncookiesFailed ListenOverflows ListenDrops TCPTimeouts",
                        {{"ListenOverflows", ip.counters.tcp_listen_overflows},
                         {"ListenDrops", ip.counters.tcp_listen_overflows},
-                        {"TCPTimeouts", network.tcp_timeouts()}}) +
+                        {"TCPTimeouts", network.tcp_timeouts() - ip.counters.earlier_tcp_timeouts}}) +
          counter_lines("IpExt", "InNoRoutes InTruncatedPkts InOctets OutOctets",
                        {{"InOctets", ip_bytes(ip.received)}, {"OutOctets", ip_bytes(ip.sent)}});
 }
@@ -208,11 +227,13 @@ std::string proc_net_sockstat(const Subject& about) {
       });
   const ptrdiff_t used = open - orphans + std::ssize(list_sockets(network, IPPROTO_UDP)) +
                          std::ranges::distance(network.unix_names().all_sockets());
+  const Reassembler::Figures fragments = network.reassembler().figures(about.kernel.own_now());
   return format(
       "sockets: used %td\nTCP: inuse %td orphan %td tw %td alloc %td mem 0\nUDP: inuse %td mem 0\nUDPLITE: inuse "
-      "0\nRAW: inuse %td\nFRAG: inuse 0 memory 0\n",
+      "0\nRAW: inuse %td\nFRAG: inuse %zu memory %zu\n",
       used, count_sockets(about, AF_INET, IPPROTO_TCP), orphans, waiting, open,
-      count_sockets(about, AF_INET, IPPROTO_UDP), count_sockets(about, AF_INET, IPPROTO_RAW));
+      count_sockets(about, AF_INET, IPPROTO_UDP), count_sockets(about, AF_INET, IPPROTO_RAW), fragments.waiting,
+      fragments.held_bytes);
 }
 
 std::string proc_net_sockstat6(const Subject& about) {

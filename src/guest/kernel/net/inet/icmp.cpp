@@ -28,10 +28,12 @@ PingSocket* find_pinger(const PortTable& sockets, const icmphdr& echo, Ipv4Addre
 
 void IcmpProtocol::receive(const IpPacket& packet) {
   if (packet.payload.size() < sizeof(icmphdr)) {
+    ++kernel_.network().ip().counters.icmp_cut_short;
     return;
   }
   copy_to_raw_sockets(packet);
   if (checksum_finish(checksum_add(packet.payload)) != 0) {
+    ++kernel_.network().ip().counters.icmp_wrong_checksums;
     return;
   }
   const auto header = load<icmphdr>(packet.payload.data());

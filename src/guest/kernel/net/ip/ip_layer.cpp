@@ -39,11 +39,15 @@ bool IpLayer::is_anothers(Ipv4Address destination) const {
   return guest::world().find(destination).value_or(kernel_.id()) != kernel_.id();
 }
 
-Status IpLayer::check_reachable(Ipv4Address destination) const {
+Status IpLayer::check_reachable(Ipv4Address destination) {
   if (is_local(destination) || is_anothers(destination)) {
     return {};
   }
-  return Errno{network_of(destination) == network_of(address_) ? EHOSTUNREACH : ENETUNREACH};
+  if (network_of(destination) == network_of(address_)) {
+    return Errno{EHOSTUNREACH};
+  }
+  ++counters.no_routes;
+  return Errno{ENETUNREACH};
 }
 
 void IpLayer::wait_for_room(Waiter& waiter) {

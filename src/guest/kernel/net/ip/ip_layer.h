@@ -47,6 +47,15 @@ struct ProtocolCounters {
   uint64_t fragments_sent = 0;
   uint64_t datagrams_joined = 0;
   uint64_t fragments_received = 0;
+  uint64_t wrong_headers = 0;
+  uint64_t wrong_addresses = 0;
+  uint64_t unknown_protocols = 0;
+  uint64_t no_routes = 0;
+  uint64_t icmp_cut_short = 0;
+  uint64_t icmp_wrong_checksums = 0;
+  // The run's totals of these two outlast a boot.
+  uint64_t earlier_tcp_retransmits = 0;
+  uint64_t earlier_tcp_timeouts = 0;
 };
 
 // The sending half of IPv4, with the two interfaces under it.
@@ -73,7 +82,7 @@ class IpLayer {
   // Not an address that this guest has had, or will have.
   [[nodiscard]] bool is_anothers(Ipv4Address destination) const;
   // Only guests can be reached.
-  [[nodiscard]] Status check_reachable(Ipv4Address destination) const;
+  [[nodiscard]] Status check_reachable(Ipv4Address destination);
 
   // A sender that can wait asks first, and joins the line if there is no room or others wait. Sending never fails.
   bool has_room(Ipv4Address destination, size_t payload_size) {

@@ -10,10 +10,21 @@ constexpr uint64_t kMaxDistance = 64;
 
 }  // namespace
 
-std::optional<Reassembler::Whole> Reassembler::add(Instant now, const IpPacket& fragment) {
+void Reassembler::expire(Instant now) {
   while (!partials_.empty() && (partials_.front().expires <= now || held_bytes_ > kMaxHeldBytes)) {
+    timeouts_ += partials_.front().expires <= now ? 1 : 0;
+    ++failures_;
     forget(partials_.begin());
   }
+}
+
+Reassembler::Figures Reassembler::figures(Instant now) {
+  expire(now);
+  return {timeouts_, failures_, partials_.size(), held_bytes_};
+}
+
+std::optional<Reassembler::Whole> Reassembler::add(Instant now, const IpPacket& fragment) {
+  expire(now);
   const auto partial = partial_for(now, fragment.header);
   const uint16_t offset = fragment.header.fragment_offset;
   if (partial->pieces.try_emplace(offset, fragment.payload.begin(), fragment.payload.end()).second) {
@@ -39,6 +50,7 @@ std::optional<Reassembler::Whole> Reassembler::add(Instant now, const IpPacket& 
   }
   forget(partial);
   if (!contiguous || whole.payload.size() + kIpHeaderBytes > kMaxIpPacketBytes) {
+    ++failures_;
     return std::nullopt;
   }
   return whole;
@@ -53,6 +65,7 @@ Reassembler::Partials::iterator Reassembler::partial_for(Instant now, const IpHe
       partial->last_serial = serial;
       return partial;
     }
+    ++failures_;
     forget(partial);
   }
   return by_key_[key] = partials_.insert(partials_.end(), {key, now + kLifetime, serial});

@@ -51,7 +51,10 @@ bool simclock_begin_system_call(void) {
   if (simclock_is_charged(current)) {
     simclock_owe_for_call(&current->thread.regs.regs);
   } else {
-    time_travel_ndelay(FLAT_CALL_NS);
+    // Interrupts come meanwhile, as on a real CPU. Half a microsecond can decide which packet a queue drops.
+    for (const u64 end = time_travel_now() + FLAT_CALL_NS; time_travel_now() < end;) {
+      time_travel_compute(end - time_travel_now(), false);
+    }
   }
   simclock_settle();
   has_missed_one = current->thread.arch.interventions_seen != simclock_interventions;
