@@ -8,6 +8,7 @@
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <sys/epoll.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -82,7 +83,9 @@ void transfer(const sockaddr_in& sink, size_t bytes) {
 
 void send(const char* host, size_t bytes, int count, Duration period) {
   const sockaddr_in sink = address_of(host);
-  // Senders that start within a millisecond of each other keep in step.
+  // Senders that start within a millisecond of each other keep in step. Linux would wake 50 µs late, and
+  // where in a tick a transfer begins can change its time by a third.
+  check_call(prctl(PR_SET_TIMERSLACK, 1), "ask for exact sleeps");
   WallTime due = std::chrono::ceil<std::chrono::milliseconds>(WallClock::now());
   for (int round = 0; round < count; ++round, due += period) {
     std::this_thread::sleep_until(due);

@@ -111,8 +111,8 @@ struct BackgroundLoad {
   Instant from;
   Instant until = kNever;
   Bandwidth rate;
-  uint32_t came_from = kStartsHere;  // The port before.
-  // If that is faster than this one: the slowest on the way so far, if that is yet another.
+  uint32_t came_from = kStartsHere;  // The port before, unless `spaced_by` stands for several.
+  // An earlier port, whose spacing of the packets still holds.
   uint32_t spaced_by = kStartsHere;
   SIMCLOCK_FIELDS(port, from, until, rate, SinceFormat(7, came_from), SinceFormat(8, spaced_by))
 };

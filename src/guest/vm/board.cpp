@@ -33,6 +33,11 @@ void Board::change_disk(const scenario::Disk& settings) {
   writeback_ = settings.writeback;
 }
 
+void Board::follow_disk(const scenario::Disk& settings, const events::DiskForecast& forecast) {
+  disk_queue_.follow(settings, forecast);
+  writeback_ = settings.writeback;
+}
+
 void Board::note_uplink_change(Instant at) {
   if (room_at_ > at) {
     const Instant room = uplink_.room_at(at, guest::world().scenario().network.mtu);

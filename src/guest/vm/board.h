@@ -57,6 +57,8 @@ class Board {
   // An order for init: see init/protocol.h.
   void order(Instant at, Instant limit, int64_t order) { resume(SIMCLOCK_ORDER, at, limit, bytes_of(order)); }
   void change_disk(const scenario::Disk& settings);
+  // The same, for an event.
+  void follow_disk(const scenario::Disk& settings, const events::DiskForecast& forecast);
   void note_uplink_change(Instant at);
   // Until this is called, programs run in place, where the host's CPU answers them.
   void count_programs(const scenario::Profile& profile, bool is_charged) {

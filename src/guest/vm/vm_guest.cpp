@@ -336,6 +336,8 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     corruptions_.pop_front();
   }
 
+  void follow_disk() { board_->follow_disk(settings_.disk, {guest::world().scenario(), id_, timeline_}); }
+
   void follow_settings() {
     const Duration offset_before = settings_.clock.offset;
     settings_ = timeline_.settings(guest::world().scenario(), id_);
@@ -347,7 +349,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
       order(Order::Kind::kNamesLoss, std::lround(settings_.dns.loss * Order::kCertain));
     }
     if (board_) {
-      board_->change_disk(settings_.disk);
+      follow_disk();
       board_->note_uplink_change(now_);
     }
     if (board_ && settings_.clock.offset > offset_before) {
@@ -365,7 +367,8 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     if (!is_ready_) {
       throw VmFailure("it could not boot and copy its `files` in the time that it has before the run");
     }
-    board_->change_disk(settings_.disk);
+    board_->change_disk(spec_.disk);
+    follow_disk();
     board_->count_programs(guest::world().scenario().profiles.at(spec_.cpu.profile), is_charged_for_computing());
     computed_ = board_->computed();
     usage_at_boot_ = board_->usage(now_).figures;

@@ -70,7 +70,7 @@ class EventReader {
     event.allow_keys({"at",     "when",      "delay",   "for",     "count", "every", "kill",    "start", "pause",
                       "resume", "partition", "one_way", "link",    "set",   "guest", "signal",  "with",  "crash",
                       "exec",   "command",   "expect",  "corrupt", "files", "bits",  "address", "seed"});
-    random_ = random;
+    random_ = undrawn_ = random;
     if (const auto every = event.find("every"); every && !event.find("count")) {
       every->fail("'every' needs a 'count' of occurrences");
     }
@@ -216,6 +216,11 @@ class EventReader {
   // for all that could have been drawn.
   Targets read_victims(const Field& action, Moment at, Kind kind) {
     Targets targets = read_targets(action, at);
+    // A step that was drawn may come too late, and must still be known for one when it is written out.
+    if (kind == Kind::kSet && scenario_.changes.back().sets("clock.offset") && candidates_.empty() &&
+        Random(random_).next() != Random(undrawn_).next()) {
+      targets.for_each_candidate(scenario_, [&](GuestId guest, PickId /*pick*/) { candidates_.push_back(guest); });
+    }
     if (const GuestEvent event{.kind = kind};
         at.cue == kNoCue || candidates_.empty() || !(event.is_outage() || event.changes_settings())) {
       transcript_.add(transcript_.node_for(action.key(), targets));
@@ -239,6 +244,7 @@ class EventReader {
           {{.at = at.fixed(), .kind = what, .ends_one = ends_one, .value = value, .cued = at.cued()}, targets, action});
     };
     add(span.from, kind, false);
+    guest_actions_.back().is_drawn = !candidates_.empty();
     guest_actions_.back().event.occurrence = scenario_.occurrences.size();
     if (span.length != kForever) {
       add(span.from + span.length, undoing, true);
@@ -547,6 +553,7 @@ class EventReader {
   DocumentNode when_;                // Of the present occurrence, as it was drawn.
   std::vector<GuestId> candidates_;  // Of its draws.
   Random random_;
+  Random undrawn_;  // As that was when the present event began.
   uint32_t temporary_holds_ = 0;
   int64_t touched_ = 0;
   std::vector<GuestAction> guest_actions_;

@@ -93,6 +93,7 @@ void apply_guest_actions(std::vector<GuestAction> actions, Scenario& scenario) {
   std::ranges::stable_sort(actions, {}, [](const GuestAction& action) { return order_of(action.event); });
   renumber_holds(actions);
   std::vector<EventList> lists(scenario.guests.size());
+  std::vector<bool> has_drawn_step(scenario.guests.size());
   for (const GuestAction& action : actions) {
     for_each_event(action, scenario, [&](GuestId guest, const GuestEvent& event) { lists[guest].expect(event); });
   }
@@ -102,7 +103,10 @@ void apply_guest_actions(std::vector<GuestAction> actions, Scenario& scenario) {
     for_each_event(action, scenario, [&](GuestId id, const GuestEvent& event) {
       Guest& guest = scenario.guests[id];
       if (event.kind == Kind::kSet) {
-        action.written.blame([&] { admit_change(event, scenario, guest); });
+        if (action.is_drawn && scenario.changes[event.value].sets("clock.offset")) {
+          has_drawn_step[id] = true;
+        }
+        action.written.blame([&] { admit_change(event, scenario, guest, has_drawn_step[id]); });
       }
       named_any = true;
       if (lists[id].add(event, guest.events)) {

@@ -35,6 +35,7 @@ struct GuestAction {
   Targets targets;
   Field written;                       // For messages only: its scope is gone.
   std::map<GuestId, uint32_t> values;  // If the event's differs from guest to guest.
+  bool is_drawn = false;               // Its guests are; or anything of it, if it steps a clock.
 };
 
 // Adds to each guest's events. Where the run cannot change it, kills or pauses that overlap are merged already.

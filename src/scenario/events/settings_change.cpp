@@ -75,7 +75,7 @@ SettingsChange read_settings_change(const Field& set, bool is_temporary) {
   return change;
 }
 
-void admit_change(const GuestEvent& event, const Scenario& scenario, Guest& guest) {
+void admit_change(const GuestEvent& event, const Scenario& scenario, Guest& guest, bool is_left_to_chance) {
   const SettingsChange& change = scenario.changes[event.value];
   for (const char* key : {"disk.size", "clock.drift", "cpu.speed"}) {
     if (guest.kind == GuestKind::kVm && change.sets(key)) {
@@ -86,7 +86,9 @@ void admit_change(const GuestEvent& event, const Scenario& scenario, Guest& gues
   if (guest.kind == GuestKind::kVm && change.sets("disk.writeback") && values.disk.writeback < kWritebackOfVm) {
     throw InputError(fmt::format("{}: {}", guest.name, kWritebackOfVmIsFixed));
   }
-  if (change.sets("clock.offset") && values.clock.offset < furthest_clock_offset(scenario, guest, event.cued.cue)) {
+  // What was drawn is no mistake of the user's, so the run only counts it as missed.
+  if (!is_left_to_chance && change.sets("clock.offset") &&
+      values.clock.offset < furthest_clock_offset(scenario, guest, event.cued.cue)) {
     throw InputError(fmt::format("this would move {}'s clock back; an offset may only grow", guest.name));
   }
   if (std::ranges::any_of(change.keys, [](const std::string& key) { return key.starts_with("access."); })) {

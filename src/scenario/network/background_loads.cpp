@@ -20,7 +20,65 @@ using Step = BackgroundFlow::Step;
 using ByPort = std::map<uint32_t, double>;
 // BackgroundLoad's `port`, `came_from` and `spaced_by`.
 using Turn = std::array<uint32_t, 3>;
-using ByTurn = std::map<Turn, int64_t>;
+// With the time that a change of the rate takes to get there.
+using ByTurn = std::map<std::pair<Turn, Duration>, int64_t>;
+
+constexpr uint32_t kNone = BackgroundLoad::kStartsHere;
+
+// What a flow has been through on its ways to each router.
+class Ways {
+ public:
+  explicit Ways(const Network& network) : network_(network) {}
+
+  // In the flow's order.
+  void take(const Step& step) {
+    const Router from = routers_[step.from];
+    const Passage before = passages_[from.last_common];
+    passages_[step.port] = {from.last_common, before.depth + 1,
+                            speed_of(step.port) <= speed_of(before.slowest) ? step.port : before.slowest};
+    Router& to = routers_.try_emplace(step.to, Router{step.port, from.time + spec_of(step.port).latency}).first->second;
+    for (uint32_t other = step.port; other != to.last_common;) {
+      uint32_t& deeper = passages_[other].depth > passages_[to.last_common].depth ? other : to.last_common;
+      deeper = passages_[deeper].common_before;
+    }
+  }
+
+  Duration time_to(RouterId router) { return routers_[router].time; }
+
+  // Packets that one link has spaced stay so, over faster links and over several side by side.
+  Turn turn(const Step& step, uint32_t came_from) {
+    const uint32_t common = routers_[step.from].last_common;
+    if (const uint32_t of_all = passages_[common].slowest;
+        common != came_from && speed_of(of_all) <= speed_of(step.port)) {
+      return {step.port, kNone, of_all};
+    }
+    const uint32_t slowest = passages_[came_from].slowest;
+    return {step.port, came_from, slowest != came_from && speed_of(came_from) > speed_of(step.port) ? slowest : kNone};
+  }
+
+ private:
+  struct Router {
+    uint32_t last_common = kNone;  // The last port that lies on all the ways to it.
+    Duration time{};
+  };
+  // Of a port, and of those that lie on all the ways to it.
+  struct Passage {
+    uint32_t common_before = kNone;
+    uint32_t depth = 0;
+    uint32_t slowest = kNone;
+  };
+
+  [[nodiscard]] const LinkSpec& spec_of(uint32_t port) const {
+    return network_.spec_towards(network_.links[port / 2].spec, port);
+  }
+  [[nodiscard]] uint64_t speed_of(uint32_t port) const {
+    return port == kNone ? UINT64_MAX : spec_of(port).bandwidth.bits_per_second;
+  }
+
+  const Network& network_;
+  std::map<RouterId, Router> routers_;
+  std::map<uint32_t, Passage> passages_;
+};
 
 class Spreader {
  public:
@@ -143,22 +201,16 @@ class Spreader {
 
   // The same in whole bits, and by the links that bring them.
   void trace(const BackgroundFlow& flow, const ByPort& through, ByTurn& rates) {
-    constexpr uint32_t kNone = BackgroundLoad::kStartsHere;
-    const auto speed_of = [&](uint32_t port) {
-      return port == kNone ? UINT64_MAX
-                           : network_.spec_towards(network_.links[port / 2].spec, port).bandwidth.bits_per_second;
-    };
-    std::map<RouterId, std::map<std::pair<uint32_t, uint32_t>, double>> brought;  // By the last port and the slowest.
-    brought[flow.steps.front().from][{kNone, kNone}] = static_cast<double>(flow.rate.bits_per_second);
+    std::map<RouterId, ByPort> brought;
+    brought[flow.steps.front().from][kNone] = static_cast<double>(flow.rate.bits_per_second);
+    Ways ways(network_);
     for (const Step& step : flow.steps) {
       count_steps(brought[step.from].size());
-      for (const auto& [way, rate] : brought[step.from]) {
-        const auto [last, slowest] = way;
-        const bool is_spaced = slowest != last && speed_of(last) > speed_of(step.port);
-        rates[{step.port, last, is_spaced ? slowest : kNone}] += std::llround(rate * step.share);
-        brought[step.to][{step.port, speed_of(step.port) <= speed_of(slowest) ? step.port : slowest}] +=
-            rate * step.share * share_in(through, step.port);
+      for (const auto& [came_from, rate] : brought[step.from]) {
+        rates[{ways.turn(step, came_from), ways.time_to(step.from)}] += std::llround(rate * step.share);
+        brought[step.to][step.port] += rate * step.share * share_in(through, step.port);
       }
+      ways.take(step);
       check_background_size(std::ssize(rates));
     }
   }
@@ -192,11 +244,14 @@ class Spreader {
   }
 
   void change(Instant at, const ByTurn& rates, int sign) {
-    for (const auto& [turn, rate] : at == kNever ? ByTurn{} : rates) {
+    for (const auto& [where, rate] : at == kNever ? ByTurn{} : rates) {
+      const auto& [turn, delay] = where;
+      // What flows from the start has always flowed.
+      const Instant there = at == kStart ? at : at + delay;
       std::map<Instant, int64_t>& changes = changes_[turn];
       loads_ -= std::ssize(changes);
-      if ((changes[at] += sign * rate) == 0) {
-        changes.erase(at);
+      if ((changes[there] += sign * rate) == 0) {
+        changes.erase(there);
       }
       check_background_size(loads_ += std::ssize(changes));
     }

@@ -9,7 +9,6 @@ from support.eventful import KINDS, happened, python, shell
 
 NOBODY = {"last_printed": "never", "among": "a"}
 LEADER = {"last_printed": "boot", "among": "a"}
-BOOTS = "echo boot $(hostname -i); trap 'echo signal' HUP; while :; do sleep 0.1; done"
 AT_2S = {"at": {"at": "2s"}, "when": {"when": {"started": "b"}, "delay": "1.9s"}}
 
 
@@ -97,3 +96,12 @@ def test_fault_seed_moves_the_delays_that_an_event_sets(simclock, settings):
     assert len({(study.dir / row["folder"] / "guests/a/stdout").read_text() for row in rows}) == 3
     again = simclock.run(scenario | yaml.safe_load(simclock("events", study.dir / rows[2]["folder"]).stdout))
     assert again.digest == rows[2]["digest"] and all(hop["matches_trace"] for hop in again.trace(format="hops"))
+
+
+@pytest.mark.parametrize("who, offset", [("a", "1s..2s"), ({"any": "a"}, "1s")])
+def test_a_drawn_step_back_of_a_clock_is_missed_and_not_refused(simclock, who, offset):
+    steps = ("1s", "a", "5s"), ("2s", who, offset)
+    scenario = scenario_of_moves([{"at": at, "guest": of, "set": {"clock": {"offset": to}}} for at, of, to in steps])
+    run = simclock.run(scenario)
+    assert run.summary["missed_events"] == 1
+    assert simclock.run(scenario | yaml.safe_load(simclock("events", run.dir).stdout)).digest == run.digest

@@ -67,7 +67,7 @@ def test_a_busy_links_rows_are_dated_by_when_packets_left_its_queue(simclock, ho
     assert [row["start_ns"] for row in rows] == sorted(start for start, _, _ in left)
     part = simclock("trace", run.dir, "--from", "500ms", "--until", "1s", format="links").stdout
     assert sum(int(row["packets"]) for row in csv.DictReader(part.splitlines())) == sum(
-        count for (start, _, _), count in joined.items() if 5 * 10**8 <= start < 10**9
+        count for (start, _, _), count in left.items() if 5 * 10**8 <= start < 10**9
     )
 
 

@@ -12,7 +12,7 @@ void DiskQueue::follow(const scenario::Disk& settings, const events::DiskForecas
   if (forecasts_ || settings.bandwidth != settings_.bandwidth || settings.iops != settings_.iops) {
     forecasts_ = Forecasts{forecast};
   }
-  change(settings);
+  settings_ = settings;
 }
 
 bool DiskQueue::fails() { return dice_.strikes(settings_.errors, guest::world().scenario().fault_seed); }

@@ -20,7 +20,10 @@ class DiskQueue {
 
   [[nodiscard]] const scenario::Disk& settings() const { return settings_; }
   // Requests that are queued already keep their times.
-  void change(const scenario::Disk& settings) { settings_ = settings; }
+  void change(const scenario::Disk& settings) {
+    settings_ = settings;
+    forecasts_.reset();
+  }
   // The same, but once its speed has changed, each byte gets the speed that there will be when its turn comes. Until
   // then it looks at no event, so that the runs of a study can share that time.
   void follow(const scenario::Disk& settings, const events::DiskForecast& forecast);
