@@ -1,0 +1,17 @@
+# Background traffic queued again after a faster link, and outran its links
+
+**Showed as:** over links of 10, 100 and 10 Mbit/s, a flow beside 8 Mbit/s of background took 121 ms and lost 45%, where an exact simulation gave 62
+ms and 29%. A burst also filled a far queue at once, 300 ms before it could get there.
+
+**Found by:** a tester of verdicts and events.
+
+**Cause:** a port knew only the link before it, and every port's rate changed at one instant.
+
+**Fix:** a port also knows the slowest link that all of that traffic has crossed, and a guest's packet carries a mark of such links. A change of rate
+reaches each port after the path's latency.
+
+**Test:** `test_what_one_link_has_spaced_does_not_queue_again`, beside the same load from a guest, and
+`test_a_burst_takes_its_time_to_reach_a_far_link`.
+
+**Failed tries and cost:** the slowest link and the latency are those at the start of the run. Over parallel links a small packet waits about 0.4 of a
+full packet's time too long, since it overtakes no drawn packet. Such runs have new digests.
