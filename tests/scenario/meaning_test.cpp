@@ -229,11 +229,12 @@ TEST(BackgroundTraffic, PassesALinkNoFasterThanItLetsAllOfItThrough) {
   EXPECT_THAT(megabits_at_second_link("[{count: 2, between: [a, c], rate: 1Gbps}]"), ElementsAre(Pair(0s, 1000)));
   EXPECT_THAT(megabits_at_second_link(
                   "[{between: [a, c], rate: 1Gbps}, {between: [a, side], rate: 3Gbps, start: 2s, stop: 3s}]"),
-              ElementsAre(Pair(0s, 1000), Pair(2s, 250), Pair(3s, 1000)));
-  EXPECT_THAT(megabits_at_second_link("[{between: [a, c], rate: 800Mbps}]", R"([
+              ElementsAre(Pair(0s, 1000), Pair(2s + 1us, 250), Pair(3s + 1us, 1000)));
+  EXPECT_THAT(
+      megabits_at_second_link("[{between: [a, c], rate: 800Mbps}]", R"([
                 {at: 1s, link: [a, b], set: {bandwidth: 100Mbps}, for: 1s},
                 {at: 3s, link: [a, b], set: {loss: 50%}}, {at: 4s, link: [a, b], set: {down: true}}])"),
-              ElementsAre(Pair(0s, 800), Pair(1s, 100), Pair(2s, 800), Pair(3s, 400), Pair(4s, 0)));
+      ElementsAre(Pair(0s, 800), Pair(1s + 1us, 100), Pair(2s + 1us, 800), Pair(3s + 1us, 400), Pair(4s + 1us, 0)));
 }
 
 TEST(BackgroundTraffic, IsDividedEvenlyAmongTheShortestPaths) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <numeric>
 #include <set>
@@ -56,6 +57,13 @@ void refuse_key(const Field& event, std::string_view key, const Field& action) {
   }
 }
 
+bool has_range_in_step(const Field& event) {
+  const std::array fields = {event.find("at"), event.find("delay"), event.find("every"),
+                             event.require("set").require("clock").find("offset")};
+  return std::ranges::any_of(fields,
+                             [](const auto& field) { return field && field->text().find("..") != std::string::npos; });
+}
+
 class EventReader {
  public:
   EventReader(GuestList& guest_list, Topology& topology, CueReader& cues, Programs& programs, Scenario& scenario)
@@ -70,7 +78,7 @@ class EventReader {
     event.allow_keys({"at",     "when",      "delay",   "for",     "count", "every", "kill",    "start", "pause",
                       "resume", "partition", "one_way", "link",    "set",   "guest", "signal",  "with",  "crash",
                       "exec",   "command",   "expect",  "corrupt", "files", "bits",  "address", "seed"});
-    random_ = undrawn_ = random;
+    random_ = random;
     if (const auto every = event.find("every"); every && !event.find("count")) {
       every->fail("'every' needs a 'count' of occurrences");
     }
@@ -122,6 +130,7 @@ class EventReader {
 
   void read_occurrence(const Field& event, Moment from) {
     candidates_.clear();
+    is_drawn_step_ = false;
     const Field action = action_of(event);
     const std::string& verb = action.key();
     const auto only_for = [&](std::string_view key, std::initializer_list<std::string_view> verbs) {
@@ -181,6 +190,7 @@ class EventReader {
       DocumentNode set = read_set(event.require("set"), [&](const Field& drawn) {
         scenario_.changes.back() = read_settings_change(drawn, is_temporary);
       });
+      is_drawn_step_ = scenario_.changes.back().sets("clock.offset") && has_range_in_step(event);
       add_guest_action(action, span, Kind::kSet, Kind::kUnset, scenario_.changes.size() - 1);
       transcript_.add(std::move(set));
     } else if (verb == "kill") {
@@ -217,8 +227,7 @@ class EventReader {
   Targets read_victims(const Field& action, Moment at, Kind kind) {
     Targets targets = read_targets(action, at);
     // A step that was drawn may come too late, and must still be known for one when it is written out.
-    if (kind == Kind::kSet && scenario_.changes.back().sets("clock.offset") && candidates_.empty() &&
-        Random(random_).next() != Random(undrawn_).next()) {
+    if (is_drawn_step_ && candidates_.empty()) {
       targets.for_each_candidate(scenario_, [&](GuestId guest, PickId /*pick*/) { candidates_.push_back(guest); });
     }
     if (const GuestEvent event{.kind = kind};
@@ -553,7 +562,7 @@ class EventReader {
   DocumentNode when_;                // Of the present occurrence, as it was drawn.
   std::vector<GuestId> candidates_;  // Of its draws.
   Random random_;
-  Random undrawn_;  // As that was when the present event began.
+  bool is_drawn_step_ = false;  // The present occurrence steps a clock, at a drawn time or by a drawn amount.
   uint32_t temporary_holds_ = 0;
   int64_t touched_ = 0;
   std::vector<GuestAction> guest_actions_;

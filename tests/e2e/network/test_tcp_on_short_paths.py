@@ -73,9 +73,17 @@ def test_single_paths_with_no_jitter_before_a_reader_that_wakes_late(simclock, v
     assert ratios == pytest.approx([1, 1], abs=0.1)
 
 
-@open_bug("a VM takes packets only between its reader's calls, so another segment meets the full queue")
-def test_a_single_path_on_which_half_a_microsecond_decides(simclock, vm_kernel):
+@pytest.mark.parametrize("latency", ["91.12us", "91.3us", "101.3us"])
+def test_a_single_path_on_which_half_a_microsecond_decides(simclock, vm_kernel, latency):
+    link = {"bandwidth": "5Gbps", "queue": "20KB", "latency": latency}
+    ratio = time_over_linuxs(simclock, 190, link, 3, transfers=3, reader=[compile_c(simclock, LATE_READER)])
+    assert ratio == pytest.approx(1, abs=0.01)
+
+
+@open_bug("the two receive buffers differ by a few kilobytes, so other segments meet the full queue")
+def test_a_transfer_whose_window_meets_the_edge_of_its_buffer(simclock, vm_kernel):
     with on_the_way():
-        link = {"bandwidth": "5Gbps", "queue": "20KB", "latency": "91.3us"}
-        ratio = time_over_linuxs(simclock, 190, link, 3, transfers=3, reader=[compile_c(simclock, LATE_READER)])
+        link = {"bandwidth": "5Gbps", "queue": "20KB", "latency": "101us"}
+        reader = [compile_c(simclock, LATE_READER)]
+        ratio = time_over_linuxs(simclock, 210, link, 3, transfers=3, reader=reader, typical=min)
     assert ratio == pytest.approx(1, abs=0.1)
