@@ -230,13 +230,15 @@ class EventReader {
     if (is_drawn_step_ && candidates_.empty()) {
       targets.for_each_candidate(scenario_, [&](GuestId guest, PickId /*pick*/) { candidates_.push_back(guest); });
     }
-    if (const GuestEvent event{.kind = kind};
-        at.cue == kNoCue || candidates_.empty() || !(event.is_outage() || event.changes_settings())) {
+    const GuestEvent event{.kind = kind};
+    const bool holds_packets = at.cue != kNoCue && (event.is_outage() || event.changes_settings());
+    const bool is_step = kind == Kind::kSet && scenario_.changes.back().sets("clock.offset");
+    if (candidates_.empty() || !(holds_packets || is_step)) {
       transcript_.add(transcript_.node_for(action.key(), targets));
       return targets;
     }
     for (const GuestId guest : candidates_) {
-      scenario_.guests[guest].is_drawn_from = true;
+      scenario_.guests[guest].is_drawn_from |= holds_packets;
     }
     transcript_.add(map_of_nodes(action.key(), {transcript_.node_for("drawn", targets),
                                                 transcript_.node_for("from", {sorted_set(candidates_)})}));
