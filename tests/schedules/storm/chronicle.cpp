@@ -53,6 +53,10 @@ bool Chronicle::has_copies(size_t copies) const {
   });
 }
 
+void Chronicle::expect_nothing_forgotten() const {
+  EXPECT_GE(ledger_on_disks().shown_until, saved_until()) << "the ledger that prevails lacks what was saved";
+}
+
 void Chronicle::note_leaving(HostId host) {
   const uint64_t disk = Audit::vote_of(*schedule_.hosts[host]).disk;
   unreleased_.erase(host);

@@ -28,6 +28,8 @@ class Chronicle {
   // Whether each file of the newest proposal lies on so many voters.
   [[nodiscard]] bool has_copies(size_t copies) const;
 
+  void expect_nothing_forgotten() const;
+
   // What commands have reported.
   void expect_released(HostId host) const;
   void note_drained(HostId host);

@@ -9,17 +9,32 @@ using testing::ContainsRegex;
 
 constexpr Duration kLongEnough = 3min;
 
-// More than seven have voters that are no clerks.
-size_t draw_host_count() {
-  constexpr std::array kCounts{2, 2, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 4, 5, 5, 5, 6, 9};
-  return kCounts[world().random.below(kCounts.size())];
-}
-
 Schedule schedule_of(size_t hosts) { return Schedule(hosts, hosts); }
 
 }  // namespace
 
-Storm::Storm() : schedule_(schedule_of(draw_host_count())) {
+// Drawn evenly, deeds that bear on the same state would meet in one seed of thousands.
+Storm::Climate Storm::draw_climate() {
+  // More than seven hosts have voters that are no clerks.
+  const Climate plain{.host_counts = {2, 2, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 4, 5, 5, 5, 6, 9}};
+  const std::vector<Climate> others{
+      {.deeds = {&Storm::roll_back, &Storm::crash_host}, .host_counts = {2, 3, 3, 3}, .least_bouts = 3},
+      {.deeds = {&Storm::strike_rack, &Storm::crash_host},
+       .host_counts = {4, 5, 5},
+       .least_bouts = 2,
+       .racks = 1,
+       .one_guest = 0.8},
+      {.deeds = {&Storm::drain, &Storm::terminate, &Storm::hang_host, &Storm::slow_disk}, .host_counts = {3, 4, 4, 5}},
+      {.deeds = {&Storm::strike_results_disk, &Storm::crash_host},
+       .host_counts = {3},
+       .measured = 0.7,
+       .detached = 0.1},
+      {.deeds = {&Storm::black_out, &Storm::resume, &Storm::collect}, .host_counts = {3, 5}},
+      {.deeds = {&Storm::replace_hosts, &Storm::attach, &Storm::stop}, .host_counts = {2, 2, 3}, .at_home = 0.8}};
+  return world().random.chance(0.4) ? plain : any_of(others);
+}
+
+Storm::Storm() : schedule_(schedule_of(any_of(climate_.host_counts))) {
   schedule_.chance_of_a_trial = 0;
   schedule_.on_order = [this](const Order& order) {
     orders_seen_.insert(order.body.index());
@@ -39,13 +54,14 @@ Storm::Storm() : schedule_(schedule_of(draw_host_count())) {
 }
 
 void Storm::draw_cluster() {
-  guests_.count = any_of(std::array{1, 1, 2, 3, 5});
+  guests_.count = random_.chance(climate_.one_guest) ? 1 : 2 + random_.below(4);
+  guests_.repeat = !random_.chance(climate_.measured);
   guests_.intervals = 40;
   guests_.time_for_interval = 200ms + schedule_.up_to(600ms);
   schedule_.settings.checkpoint_every = 1ms + schedule_.up_to(guests_.repeat ? 3s : 1s);
   copies_ = hosts_.size() > 2 && random_.chance(0.25) ? 3 : 2;
   schedule_.settings.copies = copies_;
-  const uint64_t racks = random_.chance(0.4) ? 2 + random_.below(2) : 0;
+  const uint64_t racks = random_.chance(climate_.racks) ? any_of(std::array{2, 2, 3}) : 0;
   for (HostId host = 0; host < hosts_.size(); ++host) {
     roles_[host] = Role::kMember;
     whole_.insert(host);
@@ -57,7 +73,7 @@ void Storm::draw_cluster() {
   schedule_.settings.spares.assign(has_a_spare_ ? 1 : 0, hosts_.size() - 1);
   home_ = &world_.add_machine("home");
   write_cluster_file();
-  stays_at_home_ = random_.chance(0.3);
+  stays_at_home_ = random_.chance(climate_.at_home);
   narrate([&] {
     return fmt::format("{} guests, {}, {}\n{}", guests_.count, guests_.repeat ? "repeatable" : "measured",
                        stays_at_home_ ? "one desk" : "many desks", schedule_.cluster_file);
@@ -75,13 +91,15 @@ void Storm::draw_deeds() {
       &Storm::attach,           &Storm::stop,        &Storm::collect,        &Storm::add,
       &Storm::replace_hosts,    &Storm::drain,       &Storm::drain,          &Storm::terminate,
       &Storm::terminate};
-  for (uint64_t left = 2 + random_.below(random_.chance(0.7) ? 4 : 20); left > 0; --left) {
+  deeds_ = climate_.deeds;
+  for (uint64_t left = deeds_.empty() ? 2 + random_.below(random_.chance(0.5) ? 4 : 20) : random_.below(2); left > 0;
+       --left) {
     deeds_.push_back(any_of(kAll));
   }
 }
 
 bool Storm::blow() {
-  const Command& first = coordinate(random_.chance(0.6), home_, [this](const Invocation& invocation) {
+  const Command& first = coordinate(random_.chance(climate_.detached), home_, [this](const Invocation& invocation) {
     chronicle_.copies_asked[&world_.scheduler.process()] = copies_;
     return start_run(invocation, kRun, guests_.scenario(), schedule_.settings, 0);
   });
@@ -94,7 +112,8 @@ bool Storm::blow() {
     ++disturbances_;
     may_be_halted_ = true;
   }
-  for (uint64_t left = 1 + random_.below(random_.chance(0.8) ? 3 : 6); left > 0 && !is_lost_ && !has_failed(); --left) {
+  for (uint64_t left = climate_.least_bouts + random_.below(random_.chance(0.8) ? 3 : 6);
+       left > 0 && !is_lost_ && !has_failed(); --left) {
     if (left == 1 && random_.chance(0.25)) {
       hurry_to_the_end();
     }
@@ -111,6 +130,7 @@ void Storm::bout() {
     take_snapshots();
     await_any_instant();
     (this->*any_of(deeds_))();
+    chronicle_.expect_nothing_forgotten();
   }
   await_any_instant();
   perhaps_try_collecting(0.3);
@@ -242,6 +262,7 @@ bool Storm::await_saving() {
   // Hosts wait without end for a majority, even if that has lost its disks.
   const bool may_wait = (harmed_ && !is_bearable()) || audit_.may_fork;
   for (const WallTime began = world_.scheduler.now; is_kept();) {
+    chronicle_.expect_nothing_forgotten();
     if (schedule_.run_until(has_gone_on, 300ms)) {
       return true;
     }

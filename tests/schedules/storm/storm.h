@@ -34,8 +34,21 @@ class Storm {
     Duration taken_at;
   };
   using Deed = void (Storm::*)();
+  // What a seed dwells on.
+  struct Climate {
+    std::vector<Deed> deeds;
+    std::vector<size_t> host_counts;
+    uint64_t least_bouts = 1;
+    // The rest are chances.
+    double racks = 0.3;
+    double one_guest = 0.4;
+    double measured = 0.2;
+    double detached = 0.6;
+    double at_home = 0.3;
+  };
 
   // storm.cpp: the course of the storm.
+  static Climate draw_climate();
   void draw_cluster();
   void draw_deeds();
   void bout();
@@ -114,10 +127,11 @@ class Storm {
   [[nodiscard]] bool may_be_halted() const;
 
   template <class Range>
-  auto any_of(const Range& range) {
-    return *std::next(std::begin(range), random_.below(std::size(range)));
+  static std::ranges::range_value_t<Range> any_of(const Range& range) {
+    return *std::next(std::begin(range), world().random.below(std::size(range)));
   }
 
+  Climate climate_ = draw_climate();
   Schedule schedule_;
   World& world_ = schedule_.world;
   Random& random_ = schedule_.random;
@@ -137,7 +151,7 @@ class Storm {
   bool stays_at_home_ = false;  // It then never edits its cluster file's hosts, and relies on that folder.
   std::list<Errand> errands_;
   std::map<HostId, const Process*> leaving_;  // Agents that have had SIGTERM.
-  std::vector<Snapshot> snapshots_;
+  std::map<Hosts, Snapshot> snapshots_;       // By the voters of their time, so that brief ones are drawn as often.
   std::set<Machine*> struck_desks_;
   HostId last_picked_ = 0;
 

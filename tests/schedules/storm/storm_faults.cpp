@@ -156,15 +156,16 @@ void Storm::harm_disk() {
 }
 
 void Storm::take_snapshots() {
-  if (std::ranges::count(deeds_, &Storm::roll_back) > 0) {
-    const HostId host = random_.chance(0.3) ? 0 : schedule_.any_host();
+  if (std::ranges::count(deeds_, &Storm::roll_back) > 0 &&
+      (!snapshots_.contains(chronicle_.voters()) || random_.chance(0.2))) {
+    const HostId host = random_.chance(0.6) ? *chronicle_.voters().begin() : schedule_.any_host();
     narrate([&] { return "a snapshot is taken of " + host_name(host); });
-    snapshots_.push_back({host, hosts_[host]->disk.back_up(), world_.age()});
+    snapshots_[chronicle_.voters()] = {host, hosts_[host]->disk.back_up(), world_.age()};
   }
 }
 
 void Storm::roll_back() {
-  const auto [host, files, taken_at] = any_of(snapshots_);
+  const auto [host, files, taken_at] = any_of(snapshots_).second;
   if (!may_harm(host)) {
     return;
   }
@@ -218,7 +219,7 @@ void Storm::strike_results_disk() {
   disturbances_ += 2;
   struck_desks_.insert(&desk);
   may_be_halted_ |= !running({Verb::kCoordinate}).empty();
-  if (random_.chance(0.6)) {
+  if (random_.chance(0.5)) {
     desk.disk.syncs_to_fail = 1 + random_.below(12);
   } else {
     desk.disk.added_sync_time = schedule_.up_to(5s);
