@@ -10,4 +10,5 @@
 
 **Test:** `test_a_run_whose_sync_failed_has_not_completed_until_it_is_mended`.
 
-**Failed tries and cost:** about 230 syncs for each run. Sixteen tiny runs on four cores took 2.3 and 3.5 s, against 2.7 and 1.7 s before, at a load of 150. That cannot show the cost; a slow disk will.
+**Failed tries and cost:** at first, a failing disk left a set-aside folder for each run from a state, which held only the state's records. A run with one host that has shown nothing now just begins again.
+The cost is about 230 syncs for each run. Sixteen tiny runs on four cores took 2.3 and 3.5 s, against 2.7 and 1.7 s before, at a load of 150. That cannot show the cost; a slow disk will.

@@ -22,6 +22,13 @@ bool can_be_resumed(const cluster::ResultsFolder& folder) try {
   return false;
 }
 
+bool could_save_nothing(const cluster::ResultsFolder& folder) try {
+  const auto summary = folder.summary();
+  return summary && summary->hosts == 1;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 // Also if it has Shadow's layout, which would bar a new run, or cannot be looked through.
 bool may_hold_records(const fs::path& results) try {
   for (const char* part : {"records", "guests", "agents"}) {
@@ -56,14 +63,15 @@ void set_aside(const fs::path& results) {
              aside.string());
 }
 
-void clear_false_start(const fs::path& results, bool is_warm_up) {
+void clear_false_start(const fs::path& results, RunKind kind) {
   // It must judge the very folder that it clears.
   const anchored::Path place(results);
   cluster::ResultsFolder folder(place.get());
   if (!fs::exists(place.get()) || is_locked(results) || can_be_resumed(folder)) {
     return;
   }
-  if (!is_warm_up && may_hold_records(place.get())) {
+  const bool is_worthless = kind == RunKind::kWarmUp || (kind == RunKind::kFromAState && could_save_nothing(folder));
+  if (!is_worthless && may_hold_records(place.get())) {
     return set_aside(results);
   }
   folder.remove_run();

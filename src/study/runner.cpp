@@ -156,12 +156,15 @@ class StudyRunner {
 
   [[nodiscard]] fs::path results_of(const Point& point) const { return folder_.path() / study_.name_of(point); }
   [[nodiscard]] fs::path results_of(const WarmUp& warm_up) const { return folder_.path() / study_.name_of(warm_up); }
+  [[nodiscard]] RunKind kind_of_runs() const {
+    return study_.goes_on_from_a_state() ? RunKind::kFromAState : RunKind::kPlain;
+  }
 
   // A new warm-up gains nothing for a single run, or if all runs go at once anyway.
   void find_shared_pasts() {
     std::map<Point, const Point*> unbegun;
     for (const Point* point : waiting_) {
-      clear_false_start(results_of(*point));
+      clear_false_start(results_of(*point), kind_of_runs());
       if (!fs::exists(results_of(*point))) {
         unbegun[*point] = point;
       }
@@ -266,7 +269,7 @@ class StudyRunner {
     SharedPast* const past = past_of(&point);
     SharedPast* const warms = past != nullptr && past->state == SharedPast::State::kWanted ? past : nullptr;
     const fs::path results = warms != nullptr ? warms->results : results_of(point);
-    clear_false_start(results, warms != nullptr);
+    clear_false_start(results, warms != nullptr ? RunKind::kWarmUp : kind_of_runs());
     std::unique_ptr<StudyLane> lane = lanes_->open(results, waiting_.size());
     if (!lane) {
       return false;
@@ -346,7 +349,7 @@ class StudyRunner {
       return true;
     }
     if (is_stopping_ && !fs::exists(results_of(point) / "summary.json")) {
-      clear_false_start(results_of(point));  // The interrupt came before it had begun.
+      clear_false_start(results_of(point), kind_of_runs());  // The interrupt came before it had begun.
       return true;
     }
     if (!was_refused && !is_stopping_ && may_fit_without_warm_ups(point)) {

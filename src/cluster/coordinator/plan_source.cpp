@@ -16,7 +16,7 @@
 namespace simclock::cluster {
 namespace {
 
-// No program runs in less, so a run that is refused for this could not have worked.
+// No program with a C library runs in less, so a run that is refused for this could not have worked.
 constexpr uint64_t kLeastBytesPerGuest = 160'000;
 
 void apply(const Measurements& measured, uint32_t core_limit, uint32_t busy_at_first, engine::PlanRequest& request) {

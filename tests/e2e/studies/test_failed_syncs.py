@@ -47,7 +47,7 @@ def test_a_run_whose_sync_failed_has_not_completed_until_it_is_mended(simclock, 
     simclock("resume", study.dir)
     assert summary_of(sound) == before and summary_of(spoilt)["status"] == "completed"
     simclock("verify", spoilt)
-    assert [file.read_text() for file in study.dir.glob("**/notes")] == ["mine"]
+    assert (spoilt / "notes").read_text() == "mine" and not list(study.dir.glob("*set-aside*"))
 
 
 @pytest.mark.parametrize("unwritten", ["records/*.tape", "agents/*/runs/*/records/*-host0.log"])
