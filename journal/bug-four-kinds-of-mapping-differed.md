@@ -16,3 +16,5 @@ and the test that Go servers pass no turn counted 423,062 passes. `mmap` promise
 Now pages that were cached before the lock are not charged at all, since our cache does not shrink as processes grow. A guest can therefore still lock up to one cacheful more than Linux allows.
 
 The same tester found that SBCL still did not start: it gives its hint with `MAP_32BIT`, which dropped it. We had not run it. It now compiles and collects under `modelled` and `measured`.
+
+That first fix also counted all locked pages again at each fault, so 40,000 scattered faults took over 90 s. A running bound is kept now, and they are counted only when that passes the limit.

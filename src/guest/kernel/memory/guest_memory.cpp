@@ -51,10 +51,8 @@ uint64_t file_bytes_locked_by(const std::vector<Process*>& holders) {
 }
 
 uint64_t locked_file_bytes(Kernel& kernel) {
-  bool& may_have_any = kernel.files().volume().disk().may_have_locked_pages;
-  const uint64_t bytes = may_have_any ? file_bytes_locked_by(holders_of_memory(kernel)) : 0;
-  may_have_any = bytes > 0;
-  return bytes;
+  uint64_t& most = kernel.files().volume().disk().most_locked_bytes;
+  return most = most > 0 ? file_bytes_locked_by(holders_of_memory(kernel)) : 0;
 }
 
 uint64_t bytes_held_by(const std::vector<Process*>& holders) {
@@ -77,8 +75,9 @@ uint64_t bytes_held_by(const std::vector<Process*>& holders) {
 
 // It seldom looks at a process, since it is asked at every count of pages.
 bool may_exceed_limit(Kernel& kernel) {
-  return has_memory_limit(kernel) &&
-         kernel.machine().touched_bytes() + kernel.buffers().bytes() + locked_file_bytes(kernel) > limit_of(kernel);
+  return has_memory_limit(kernel) && kernel.machine().touched_bytes() + kernel.buffers().bytes() +
+                                             kernel.files().volume().disk().most_locked_bytes >
+                                         limit_of(kernel);
 }
 
 // Any of them may be about to go with a process that is bound to exit.

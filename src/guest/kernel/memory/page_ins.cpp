@@ -91,8 +91,9 @@ Duration map_in(Thread& thread, Range range, machine::PageAccess access) {
         region.file->is_in_memory() ? std::max<uint64_t>(pages, 1) : used.size() / machine::kPageSize;
     if (MappedReads* reads = RegularFile::reads_of(*region.file);
         reads != nullptr && region.lock != machine::MemoryLock::kNone) {
-      reads->pages().disk().may_have_locked_pages = has_locked = true;
-      reads->locked_by_faults.add(reads->pages().touched_by(part.start, part.size()));
+      has_locked = true;
+      reads->pages().disk().most_locked_bytes +=
+          reads->locked_by_faults.add(reads->pages().touched_by(part.start, part.size())) * machine::kPageSize;
       reads->pages().disk().cache.lock(reads->pages().touched_by(part.start, part.size()));
     }
     // A private mapping's stores are charged with the process's other pages.

@@ -67,8 +67,8 @@ class Disk final : private Timer {
   [[nodiscard]] uint32_t power_losses() const { return power_losses_; }
 
   PageCache cache;
-  DiskStatistics statistics;  // Since the last boot.
-  bool may_have_locked_pages = false;
+  DiskStatistics statistics;       // Since the last boot.
+  uint64_t most_locked_bytes = 0;  // What was last counted, and all that may have been locked since.
   uint64_t major_faults = 0;
   PageSet with_data;  // The rest of a file is holes, which take no time to read.
   PageSet allocated;
