@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from support.images import busybox_image, file, folder, hard_link
 from support.open_bugs import beside_linux, check_natively, open_bug, output_of
 from support.python_guests import BOTH_KINDS, answer_to, python
 
@@ -227,3 +228,10 @@ assert view[0] == 0 and libc.mincore(ctypes.byref(ctypes.c_char.from_buffer(view
 print(*resident.raw)
 """
     assert answer_to(simclock, kind, script) == "1 0"
+
+
+@pytest.mark.parametrize("kind", ["process", pytest.param("vm", marks=open_bug("the overlay copies one name alone"))])
+def test_the_hard_links_of_a_volume_stay_one_file(simclock, kind):
+    image = busybox_image(simclock, folder("data"), file("data/one", "old"), hard_link("data/other", "data/one"))
+    guest = {"kind": kind, "image": image, "mounts": {"/data": {"volume": "data"}}}
+    assert output_of(simclock, {**guest, "run": ["sh", "-c", "echo new > /data/one; cat /data/other"]}) == "new"

@@ -101,13 +101,14 @@ def test_corruption_reaches_a_read_only_mount(simclock, kind):
 
 def test_a_mapping_of_a_mounted_file_shows_later_writes(simclock, kind):
     source = """import mmap, os
-view = mmap.mmap(os.open("/table", os.O_RDONLY), 0, prot=mmap.PROT_READ)
+table = os.open("/table", os.O_RDONLY)
+view = mmap.mmap(table, 0, prot=mmap.PROT_READ)
 before = view[:]
 os.system("printf new 1<> /table")
-print((before + view[:]).decode())"""
+print((before + view[:] + mmap.mmap(table, 0, prot=mmap.PROT_READ)[:]).decode())"""
     assert (
         run_of(simclock, kind, f"/usr/bin/python3 -c '{source}'", mounts={"/table": {"text": "old"}}).stdout("a")
-        == "oldnew\n"
+        == "oldnewnew\n"
     )
 
 
@@ -135,4 +136,10 @@ def test_the_results_outlast_the_first_place_of_a_file(simclock, kind):
         "mounts": {"/app": "app", "/conf": {"same_as": "/app/conf"}},
     }
     run = run_of(simclock, kind, "echo rows > table; rm /app/conf; sync", [{"at": "1s", "kill": "a"}], **keys)
+    assert results_of(run) == {"table": "rows\n"}
+
+
+def test_the_results_have_a_working_folder_in_memory_but_no_secret_in_it(simclock, kind):
+    mounts = {"/work": {"tmpfs": True}, "/work/secret": {"text": "word"}}
+    run = run_of(simclock, kind, "echo rows > table", image=busybox_image(simclock), workdir="/work", mounts=mounts)
     assert results_of(run) == {"table": "rows\n"}

@@ -15,6 +15,11 @@ constexpr uint32_t kMostRegisteredBuffers = 1 << 14;
 constexpr uint64_t kLargestRegisteredBuffer = 1 << 30;
 constexpr uint32_t kBufferIds = 1 << 16;
 
+// Linux does not pin such pages for long, since it could not see stores to them.
+bool writes_to_disk(const machine::Region& region) {
+  return region.shared && region.file && !region.file->is_in_memory();
+}
+
 Result<std::shared_ptr<File>> file_to_register(Thread& thread, int descriptor) {
   std::shared_ptr<File> file = TRY(thread.descriptors().share_current(descriptor));
   // A ring that held a ring might never be closed.
@@ -117,6 +122,9 @@ Status RegisteredBuffers::set_up(Thread& thread, UserPtr<iovec> buffers, uint32_
     }
     if (const auto start = reinterpret_cast<uint64_t>(buffer.iov_base); start != 0 || buffer.iov_len != 0) {
       pins[index] = TRY(pin_pages(thread.process(), {start, start + buffer.iov_len}));
+      if (std::ranges::any_of(thread.process().memory->regions().overlapping(pins[index]->range()), writes_to_disk)) {
+        return Errno{EFAULT};
+      }
     }
   }
   buffers_ = std::move(pins);

@@ -75,7 +75,7 @@ std::deque<std::string> changed_names_in(const FileDescriptor& folder) {
 
 class TreeExport {
  public:
-  // A folder that is not the working folder's, though it may lie in that.
+  // A mount that is not the working folder's, though it may lie in that.
   void leave_out(const std::string& path) {
     if (struct stat status{}; lstat(path.c_str(), &status) == 0) {
       left_out_.emplace(status.st_dev, status.st_ino);
@@ -154,12 +154,15 @@ class TreeExport {
   void export_entry(const Level& level, const std::string& name) {
     struct stat status {};
     check_call(lstat(name.c_str(), &status), "stat");
+    if (left_out_.contains({status.st_dev, status.st_ino})) {
+      return;
+    }
     const size_t path_size = level.prefix_size + name.size();
     if (S_ISREG(status.st_mode)) {
       export_file(level.depth, name, status);
     } else if (S_ISLNK(status.st_mode)) {
       export_name(level.depth, name, status.st_mode, fs::read_symlink(name));
-    } else if (!S_ISDIR(status.st_mode) || left_out_.contains({status.st_dev, status.st_ino})) {
+    } else if (!S_ISDIR(status.st_mode)) {
       return;
     } else if (levels_.size() > kernel::kMostExportedLevels || path_size > kernel::kLongestExportedPath) {
       later_.push_back({unused_name(), status.st_mode, FileDescriptor::open(name, O_PATH)});
@@ -208,11 +211,16 @@ void export_files(const FileDescriptor& staging, const scenario::Guest& guest) {
     if (!mount.volume.empty() || mount.in_memory()) {
       tree.leave_out(root + mount.path);
     }
+    if (is_in_memory(guest.working_folder)) {
+      tree.leave_out(kRoot + mount.path);
+    }
   }
   // It goes by its path, through any links that the guest has put there.
   if (std::error_code missing; fs::is_directory(guest.working_folder, missing)) {
     const std::string path = scenario::first_place_of(guest, fs::canonical(guest.working_folder));
-    if (fs::is_directory(root + path)) {
+    if (is_in_memory(guest.working_folder)) {
+      tree.add_working_folder(kRoot, path, false);
+    } else if (fs::is_directory(root + path)) {
       tree.add_working_folder(root, path, has_image);
     }
   }

@@ -163,11 +163,6 @@ void copy_scenario_files(const scenario::Guest& guest) {
   }
 }
 
-bool is_in_memory(const std::string& path) {
-  struct statfs status {};
-  return statfs(path.c_str(), &status) == 0 && status.f_type == TMPFS_MAGIC;
-}
-
 void enter_working_folder(const scenario::Guest& guest) {
   if (fs::create_directories(guest.working_folder)) {
     check_call(chown(guest.working_folder.c_str(), guest.user.uid, guest.user.gid), "chown the working folder");
@@ -200,6 +195,11 @@ void bind_second_places_again(const FileDescriptor& staging, const scenario::Gue
 }
 
 }  // namespace
+
+bool is_in_memory(const std::string& path) {
+  struct statfs status {};
+  return statfs(path.c_str(), &status) == 0 && status.f_type == TMPFS_MAGIC;
+}
 
 FileDescriptor mount_bare_disk() {
   enter_staging_folder();

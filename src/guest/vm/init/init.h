@@ -14,6 +14,7 @@ inline constexpr const char* kRoot = "root";
 inline constexpr const char* kTree = "tree";           // The overlay, with nothing mounted on it.
 inline constexpr const char* kChanges = "disk/upper";  // Its upper layer.
 
+bool is_in_memory(const std::string& path);
 void format_disk(const char* device);
 // Leaves this process in the root that programs see, and gives the staging folder.
 FileDescriptor build_root(const BootPlan& plan);
