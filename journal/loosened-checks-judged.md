@@ -6,7 +6,7 @@ Up to 0.10.0, some checks were loosened after they had failed. A model that had 
 | --- | --- | --- |
 | The cache of mapped files (69057df2) | Limits of 9 and 17 MiB became 65 MiB. | **Restored, and [the system mended](bug-a-small-guest-took-64-mib-of-cache.md).** |
 | netem's damaged packets | With batches, one refusal was enough in place of 21, and the count could be 3 off. | **Restored, and [the system mended](bug-routers-healed-damaged-headers.md):** the tolerance hid a bug. The count must equal what RFC 1071 gives for the capture. With 3 MB in batches, 21 was luck, so the test sends 20 MB: 8 seeds gave 143 to 226. |
-| `profile`'s weights (05460ede) | 8% of a function's time became 4% of the whole. | **Restored.** It passes. |
+| `profile`'s weights (05460ede) | 8% of a function's time became 4% of the whole. | **Restored.** The program's own figure had included one clock read, so other inputs gave the light function 0.88 to 0.96 of it. It now subtracts that, and 12 inputs give 0.94 to 1.07. Denser and more even samples were tried, and dropped: they gave 0.91 to 0.98. |
 | `profile`'s hog (bc13c91e) | Its share had to pass 0.5, not 0.7. | **Replaced.** The first form was wrong: it gets 0.63, because the server spends another 0.29 in the run queue as it wakes between requests. Both together must pass 0.7, and stay under 0.1 for other causes. |
 | `AgentCounts` (1441f683) | Restores on three quarters of the hosts were enough. | **Restored:** all but one, in all three tests. The first form's `resume` passes as it was. The live fault in a flat network got 6 of 7 with hosts of 1 to 3 cores, so its hosts now have equal cores. |
 | Agents' memory in a burst (d2e90c30) | The sender may hold one copy of each packet, beside 200 MB. | **Stands.** A replay needs that copy. The first bound is still demanded of a run that cannot be replayed, and a second copy would fail either. |

@@ -27,12 +27,14 @@ APART static void heavy(void) { count_up(3000); }
 
 APART static int compare(const void* one, const void* other) {
   for (int round = 0; round < 5000; ++round) {
+    const long before = now();
     const long began = now();
     light();
     const long between = now();
     heavy();
-    took[1] += now() - between;
-    took[0] += between - began;
+    const long of_a_clock_read = began - before;
+    took[1] += now() - between - of_a_clock_read;
+    took[0] += between - began - of_a_clock_read;
     sum += getppid();
   }
   return one < other;
