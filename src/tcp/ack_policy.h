@@ -20,6 +20,7 @@ class AckPolicy {
   void on_ack_sent();
   // As on Linux, this makes their number odd. So the first 16 are not used up while the window is opening.
   void on_window_growth() { quick_acks_ |= 1; }
+  void on_buffer_half_full() { quick_acks_ = 0; }
   // The program has read everything that has come.
   void on_drained();
   void on_timer(Duration timeout);

@@ -27,8 +27,10 @@ bool HyStart::has_found_capacity(const Feedback& feedback, uint32_t window) {
   if (found_ || feedback.sample == Duration::zero()) {
     return false;
   }
+  least_ = std::min(least_, feedback.sample);
   if (!round_end_ || feedback.outstanding.begin > *round_end_) {
-    *this = {};
+    least_this_round_ = kForever;
+    samples_ = 0;
     round_end_ = feedback.outstanding.end;
     round_start_ = train_end_ = feedback.now;
   }
@@ -44,15 +46,14 @@ bool HyStart::is_long_train(const Feedback& feedback) {
   // Linux allows for the time that four of its largest batches take.
   const Duration bursts = std::chrono::microseconds(4'000'000 * kLargestBatchBytes / feedback.pace);
   // Pacing itself spreads a window over half a round trip.
-  const Duration round = feedback.round_trip.minimum() + std::min<Duration>(bursts, 1ms);
-  return feedback.now - round_start_ > (feedback.is_paced ? round : round / 2);
+  const Duration round = least_ + std::min<Duration>(bursts, 1ms);
+  return microseconds_between(round_start_, feedback.now) > (feedback.is_paced ? round : round / 2);
 }
 
 bool HyStart::is_delayed(const Feedback& feedback) {
   constexpr uint32_t kSamplesNeeded = 8;
-  const Duration least = feedback.round_trip.minimum();
   least_this_round_ = std::min(least_this_round_, feedback.sample);
-  return ++samples_ > kSamplesNeeded && least_this_round_ > least + std::clamp<Duration>(least / 8, 4ms, 16ms);
+  return ++samples_ > kSamplesNeeded && least_this_round_ > least_ + std::clamp<Duration>(least_ / 8, 4ms, 16ms);
 }
 
 bool Cubic::ends_slow_start(const Feedback& feedback, uint32_t window) {

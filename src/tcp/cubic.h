@@ -18,6 +18,7 @@ class HyStart {
   std::optional<Sequence> round_end_;
   Instant round_start_;
   Instant train_end_;
+  Duration least_ = kForever;  // Of data. The handshake's round trip is shorter, since its segments are.
   Duration least_this_round_ = kForever;
   uint32_t samples_ = 0;
   bool found_ = false;

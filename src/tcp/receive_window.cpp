@@ -97,7 +97,7 @@ void ReceiveWindow::time_window(Instant now, Sequence next, uint32_t offered) {
     if (next < timed_end_) {
       return;
     }
-    const Microseconds sample = to_microseconds(now - timed_since_);
+    const Microseconds sample = to_microseconds(microseconds_between(timed_since_, now));
     round_trip_ = round_trip_ == Duration::zero() ? sample : std::min(round_trip_, sample);
   }
   timed_since_ = now;
@@ -107,7 +107,7 @@ void ReceiveWindow::time_window(Instant now, Sequence next, uint32_t offered) {
 void ReceiveWindow::on_read(Instant now, uint32_t count, uint32_t unread, const Options& options) {
   constexpr uint32_t kMostCounted = 1 << 30;
   read_this_round_ = std::min(read_this_round_ + count, kMostCounted);
-  if (round_trip_ == Duration::zero() || now - round_start_ < round_trip_) {
+  if (round_trip_ == Duration::zero() || microseconds_between(round_start_, now) < round_trip_) {
     return;
   }
   // A reader that leaves data waiting has no need of more.
@@ -123,9 +123,8 @@ void ReceiveWindow::on_read(Instant now, uint32_t count, uint32_t unread, const 
 
 uint32_t ReceiveWindow::available(uint32_t held, uint32_t full_size) const {
   const uint32_t unit = 1U << scale_;
-  const bool is_filling = free_beside(held) < limit_ / 2;
-  const uint32_t free = is_filling ? free_beside(held) & -unit : free_beside(held);
-  if (is_filling && (free < capacity_ / 16 || free < full_size)) {
+  const uint32_t free = is_filling(held) ? free_beside(held) & -unit : free_beside(held);
+  if (is_filling(held) && (free < capacity_ / 16 || free < full_size)) {
     return 0;
   }
   return (std::min(free, ramp_) + unit - 1) & -unit;

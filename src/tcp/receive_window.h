@@ -30,6 +30,7 @@ class ReceiveWindow {
 
   // What there is room for, in whole units of the scale. It stays zero until it is worth a segment.
   [[nodiscard]] uint32_t available(uint32_t held, uint32_t full_size) const;
+  [[nodiscard]] bool is_filling(uint32_t held) const { return free_beside(held) < limit_ / 2; }
   [[nodiscard]] uint32_t buffer_size() const { return buffer_size_; }
   [[nodiscard]] uint32_t limit() const { return limit_; }
   [[nodiscard]] uint32_t ramp() const { return ramp_; }

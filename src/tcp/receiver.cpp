@@ -180,6 +180,9 @@ void Receiver::fill(Segment& segment, const Terms& terms, uint32_t option_room) 
 
 void Receiver::on_sent(const Segment& segment, const Terms& terms) {
   acknowledged_ = next_;
+  if (window_.is_filling(held())) {
+    acks_.on_buffer_half_full();
+  }
   // The peer's acknowledgements may lie anywhere in a window that was taken back.
   window_end_ = lacks_memory_ ? window_end_ : next_ + (segment.window << terms.receive_scale);
   if (reassembly_) {

@@ -18,6 +18,12 @@ constexpr Microseconds to_microseconds(Duration duration) {
   return std::chrono::duration_cast<Microseconds>(std::clamp<Duration>(duration, 1us, 5min));
 }
 
+// As on Linux. Rounding both ends, and not their difference, leaves the mean of many samples true.
+constexpr Duration microseconds_between(Instant from, Instant to) {
+  using std::chrono::floor, std::chrono::microseconds;
+  return std::max<Duration>(floor<microseconds>(to) - floor<microseconds>(from), 1us);
+}
+
 // Rounds an instant or a duration down to what timestamps can tell.
 constexpr auto to_timestamp_tick(auto time) { return std::chrono::floor<std::chrono::milliseconds>(time); }
 

@@ -13,12 +13,6 @@ bool starts_with_duplicate(const Segment& segment) {
   return first.begin < segment.acknowledgement || (segment.sack_count > 1 && segment.sacks[1].contains(first));
 }
 
-// Rounding both ends, and not their difference, leaves the mean of many samples true.
-Duration microseconds_between(Instant from, Instant to) {
-  using std::chrono::floor, std::chrono::microseconds;
-  return std::max<Duration>(floor<microseconds>(to) - floor<microseconds>(from), 1us);
-}
-
 }  // namespace
 
 void Sender::on_ack(Instant now, const Segment& segment, Instant echoed_at, const Terms& terms) {
