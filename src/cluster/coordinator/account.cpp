@@ -114,7 +114,16 @@ void describe_wall_time(Summary& summary, double wall_seconds) {
   summary.slowdown = summary.virtual_seconds > 0 ? wall_seconds / summary.virtual_seconds : 0;
 }
 
+void describe_end(Summary& summary, Instant end) {
+  summary.checkpoint_ns = std::min(summary.checkpoint_ns, to_ns(end));
+  for (auto& recovery : summary.recoveries) {
+    recovery.at_ns = std::min(recovery.at_ns, to_ns(end));
+    recovery.resumed_from_ns = std::min(recovery.resumed_from_ns, to_ns(end));
+  }
+}
+
 void describe_outcome(Summary& summary, const Outcome& outcome, const scenario::Scenario& scenario) {
+  describe_end(summary, outcome.end);
   std::vector<std::string> failures = outcome.failures;
   std::ranges::sort(failures);
   failures.insert(failures.end(), summary.missing_files.begin(), summary.missing_files.end());

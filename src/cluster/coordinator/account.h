@@ -20,6 +20,9 @@ void describe_copies(Summary& summary, const Ledger& ledger, const std::optional
 // The hosts have been found to lack some of what was saved.
 void describe_lack_of_copies(Summary& summary);
 void describe_recoveries(Summary& summary, const std::vector<Recovery>& recoveries);
+// A checkpoint that is taken while the queues drain lies past the run's end. This shows it, and a recovery from it,
+// there.
+void describe_end(Summary& summary, Instant end);
 void describe_wall_time(Summary& summary, double wall_seconds);
 // Sets the status too. For when the outcome is committed and all its records are shown.
 void describe_outcome(Summary& summary, const Outcome& outcome, const scenario::Scenario& scenario);

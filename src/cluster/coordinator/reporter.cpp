@@ -187,9 +187,9 @@ void Reporter::on_shown(const Ledger& ledger, const Shown& shown) {
     folder_.write(hosts_);
   }
   shown_ledger_ = ledger;
-  // One that is taken while the queues drain lies past the run's end.
-  const Instant checkpoint = std::min({ledger.checkpoint.at, shown.run_end, kStart + scenario_.duration});
-  summary_.checkpoint_ns = ledger.outcome ? summary_.checkpoint_ns : to_ns(checkpoint);
+  summary_.checkpoint_ns = ledger.outcome ? summary_.checkpoint_ns : to_ns(ledger.checkpoint.at);
+  shown_end_ = shown.run_end;
+  describe_end(summary_, known_end());
   outcome_ = ledger.outcome;
   summary_is_stale_ = !outcome_;
   observer_.on_commit();
@@ -308,6 +308,7 @@ void Reporter::refresh_summary(const Leader& leader) {
   }
   if (leader.has_led()) {
     describe_recoveries(summary_, leader.recoveries());
+    describe_end(summary_, known_end());
   }
   describe_wall_time(summary_, wall_seconds());
   summary_is_stale_ = false;

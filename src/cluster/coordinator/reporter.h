@@ -51,6 +51,7 @@ class Reporter {
   Summary conclude(const Leader& leader, Verdict verdict, const Shown& shown);
 
  private:
+  [[nodiscard]] Instant known_end() const { return std::min(shown_end_, kStart + scenario_.duration); }
   [[nodiscard]] ProgressLine describe_now(const Leader& leader) const;
   void blame(ProgressLine& line, const Leader& leader) const;
   [[nodiscard]] double wall_seconds() const { return earlier_.wall_seconds + in_seconds(WallClock::now() - began_); }
@@ -76,6 +77,7 @@ class Reporter {
   WallTimeUse untold_wall_time_;  // The part of that which is in no line yet.
   bool summary_is_stale_ = true;
   std::optional<Ledger> shown_ledger_;
+  Instant shown_end_ = kNever;
   std::optional<Outcome> outcome_;
   std::map<std::string, Usage::Host> usage_;
   Hosts rejected_;

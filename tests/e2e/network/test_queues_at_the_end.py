@@ -1,8 +1,12 @@
 """Queues go on draining after a run's end, and nothing that the run reports may show it."""
 
+import os
 import re
+import signal
 
 import pytest
+
+from support.harness import wait_for
 
 SEND = """
 import socket, time
@@ -49,6 +53,23 @@ def test_only_packets_that_started_before_the_end_are_lost(simclock, trace):
     run = simclock.run(burst_and_exit(link=SLOW | {"loss": "100%"}) | {"trace": trace})
     assert run.summary["packets"] == {"sent": 100, "delivered": 0, "dropped": 11}
     run.verify()
+
+
+@pytest.mark.parametrize("ends_early", [False, True])
+def test_no_time_after_the_end_is_reported(simclock, ends_early):
+    """The queue takes an hour to drain, with a packet in every other interval, so the run is sure to be caught at it."""
+    scenario = burst_and_exit(link={"bandwidth": "50Kbps", "queue": "1GB", "via": 40}) | {"end_early": ends_early}
+    scenario["guests"]["sender"]["run"][-1] = SEND.replace("100)", "20_000)")
+    run = simclock.start(scenario, hosts=3, cores=1, checkpoint_every="10ms")
+    wait_for(lambda: any(line["checkpoint_ns"] >= (1.101e9 if ends_early else 4e9) for line in run.progress), "the end")
+    os.kill(run.hosts[1]["pid"], signal.SIGKILL)
+    wait_for(lambda: run.summary["recoveries"], "a recovery")
+    run.process.terminate()
+    summary = run.wait(None).summary
+    recovery = summary["recoveries"][0]
+    times = [recovery["at_ns"], recovery["resumed_from_ns"], summary["checkpoint_ns"], summary["saved_until_ns"]]
+    times += [line[key] for line in run.progress for key in ("virtual_ns", "saved_until_ns", "checkpoint_ns")]
+    assert max(times) <= (1.2e9 if ends_early else 4e9)
 
 
 @pytest.mark.parametrize("reconverge", ["0s", "50ms"])
