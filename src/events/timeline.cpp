@@ -252,7 +252,12 @@ bool is_void(const GuestEvent& move, const scenario::Scenario& scenario, GuestId
       back = kNever;
     }
   }
-  return occurrence.action == "kill" ? back < now : back != now;
+  for (const GuestEvent& event : scenario.guests[owner].events) {
+    if (event.kind == Kind::kMove && event.ends_one && event.occurrence == move.occurrence) {
+      back = std::min(back, decisions.instant_of(event.at, event.cued));
+    }
+  }
+  return back != now;
 }
 
 void ForeseenOutages::foresee(Instant now, const scenario::Scenario& scenario, GuestId guest,

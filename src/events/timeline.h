@@ -110,8 +110,8 @@ bool starts_programs(const scenario::GuestEvent& event);
 std::vector<scenario::GuestEvent> events_that_happen(const scenario::Scenario& scenario, GuestId guest,
                                                      const Decisions& decisions, Instant known_until);
 
-// For a kMove whose instant has come. It is void if its `start` boots nothing, or if `owner`, whose address it gives,
-// has come back from its kill before.
+// For a kMove whose instant has come. It counts only if that is when `owner`, whose address it gives, first boots after
+// its event, or when that event's `for` ends before any boot.
 bool is_void(const scenario::GuestEvent& move, const scenario::Scenario& scenario, GuestId owner,
              const Decisions& decisions);
 

@@ -40,7 +40,7 @@ class Tally {
       : run_(run), scenario_(run.scenario), decisions_(history.decisions), targets_(history.occurrences.size()) {
     expect_outcomes();
     for (const PastOutcome& past : history.outcomes) {
-      if (past.event.kind == Kind::kMove) {
+      if (is_only_news(past.event)) {
         if (past.outcome != Outcome::kApplied && is_own_move(scenario_, past)) {
           unmoved_[past.event.occurrence].push_back(past.guest);
         }
@@ -72,10 +72,13 @@ class Tally {
  private:
   using Targets = std::map<GuestId, const PastOutcome*>;  // Null for a guest that has noted nothing.
 
+  // The summaries of earlier releases count a move as something that its `start` did.
+  [[nodiscard]] bool is_only_news(const GuestEvent& event) const { return event.kind == Kind::kMove && !is_earlier_; }
+
   void expect_outcomes() {
     for (GuestId guest = 0; guest < scenario_.guests.size(); ++guest) {
       for (const GuestEvent& event : scenario_.guests[guest].events) {
-        if (event.occurrence != scenario::kNoOccurrence && event.kind != Kind::kMove &&
+        if (event.occurrence != scenario::kNoOccurrence && !is_only_news(event) &&
             (event.pick == scenario::kNoPick || decisions_.hits(event.pick, guest))) {
           targets_[event.occurrence][guest] = nullptr;
         }
@@ -255,6 +258,7 @@ class Tally {
   std::vector<Instant> late_;
   std::map<scenario::CueId, uint64_t> waiting_;
   std::map<size_t, std::vector<GuestId>> unmoved_;  // By occurrence.
+  bool is_earlier_ = run_.segment_version() < kVersionWithTimedDrops;
   MissedEvents missed_;
 };
 

@@ -47,13 +47,15 @@ std::pair<std::string, std::string> describe(const Scenario& scenario, GuestId g
   }
 }
 
-void add_guest_events(const Scenario& scenario, const std::vector<PastOutcome>& outcomes,
+void add_guest_events(const Scenario& scenario, const std::vector<PastOutcome>& outcomes, bool is_by_kind_alone,
                       std::vector<PastEvent>& past) {
   // The events of one instant come by kind, with ends first. A guest that met them otherwise begins another round.
   using Order = std::tuple<Instant, size_t, size_t, uint32_t, std::pair<std::string, std::string>>;
-  static constexpr std::array kKinds = {Kind::kMove,    Kind::kStart, Kind::kResume, Kind::kUnset,
-                                        Kind::kRelease, Kind::kKill,  Kind::kPause,  Kind::kSignal,
-                                        Kind::kSet,     Kind::kCrash, Kind::kExec,   Kind::kCorrupt};
+  std::array kinds = {Kind::kMove,  Kind::kStart,  Kind::kResume, Kind::kUnset, Kind::kRelease, Kind::kKill,
+                      Kind::kPause, Kind::kSignal, Kind::kSet,    Kind::kCrash, Kind::kExec,    Kind::kCorrupt};
+  if (is_by_kind_alone) {
+    std::ranges::sort(kinds);
+  }
   std::map<Order, std::vector<GuestId>> together;
   std::map<GuestId, Order> last;
   for (const PastOutcome& outcome : outcomes) {
@@ -66,9 +68,9 @@ void add_guest_events(const Scenario& scenario, const std::vector<PastOutcome>& 
     words.second += outcome.outcome == events::Outcome::kClockWasAhead ? ", all but clock.offset" : "";
     Order& before = last[outcome.guest];
     Order order{event.at, std::get<Instant>(before) == event.at ? std::get<1>(before) : 0,
-                std::ranges::find(kKinds, event.kind) - kKinds.begin(), event.kind == Kind::kExec ? 0 : event.value,
+                std::ranges::find(kinds, event.kind) - kinds.begin(), event.kind == Kind::kExec ? 0 : event.value,
                 words};
-    std::get<1>(order) += order < before ? 1 : 0;
+    std::get<1>(order) += order < before && !is_by_kind_alone ? 1 : 0;
     std::vector<GuestId>& guests = together[before = order];
     // One `start` may end both a kill and a crash, or come just as a `for` ends.
     if ((event.kind != Kind::kStart && event.kind != Kind::kMove) || guests.empty() || guests.back() != outcome.guest) {
@@ -77,7 +79,7 @@ void add_guest_events(const Scenario& scenario, const std::vector<PastOutcome>& 
   }
   for (const auto& [event, guests] : together) {
     const auto& [at, round, kind, value, words] = event;
-    past.push_back({at, kGuestEventNames.at(static_cast<size_t>(kKinds.at(kind))), guests,
+    past.push_back({at, kGuestEventNames.at(static_cast<size_t>(kinds.at(kind))), guests,
                     fmt::format("{} {}{}", words.first, list_of(scenario, guests), words.second)});
   }
 }
@@ -176,7 +178,8 @@ std::vector<PastEvent> past_events(const SavedRun& run, const History& history) 
   const Scenario& scenario = run.scenario;
   const events::Decisions& decisions = history.decisions;
   std::vector<PastEvent> past;
-  add_guest_events(scenario, history.outcomes, past);
+  // The summaries of earlier releases have that order, and are audited against this list.
+  add_guest_events(scenario, history.outcomes, run.segment_version() < kVersionWithTimedDrops, past);
   add_partitions(scenario, decisions, past);
   add_link_changes(scenario.network, decisions, past);
   add_empty_picks(scenario, decisions, past);

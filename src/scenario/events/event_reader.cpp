@@ -298,6 +298,7 @@ class EventReader {
       guest_list_.add_address(guest, given, address);
       guest_actions_.push_back({{.at = start.event.at,
                                  .kind = Kind::kMove,
+                                 .ends_one = start.event.ends_one,
                                  .value = given.value,
                                  .cued = start.event.cued,
                                  .occurrence = static_cast<uint32_t>(scenario_.occurrences.size())},

@@ -56,6 +56,21 @@ def test_a_start_that_boots_nothing_moves_no_name(simclock, fault):
     assert (happened(run, "move"), run.summary["missed_events"]) == ([], 1)
 
 
+@pytest.mark.parametrize("when", [{"started": "b"}, {"printed": "never", "by": "b"}], ids=["later", "never"])
+def test_an_earlier_start_gives_no_later_kills_address(simclock, when):
+    events = [{"at": "0.7s", "kill": "a"}, {"at": "1s", "start": "a"}]
+    events.append({"when": when, "delay": "2.7s", "kill": "a", "for": "0.2s", "address": "10.0.9.9"})
+    last = "10.0.9.9" if "started" in when else "10.0.0.1"
+    assert simclock.run(scenario_of_moves(events)).stdout("b").split() == ["10.0.0.1"] * 2 + [last] * 2
+
+
+def test_a_start_for_nobody_leaves_the_move_to_the_end_of_the_for(simclock):
+    events = [{"at": "1s", "kill": "a", "for": "2s", "address": "10.0.9.9"}]
+    events += [{"at": at, "start": NOBODY} for at in ("2s", "3s")]
+    run = simclock.run(scenario_of_moves(events))
+    assert (happened(run, "move"), run.stdout("b").split()) == ([(3, "a")], ["10.0.9.9"] * 2)
+
+
 def test_the_events_of_one_instant_are_listed_as_each_guest_met_them(simclock):
     events = [{"at": "1s", "every": "1s", "count": 2, "kill": "a", "for": "1s"}]
     events += [{"at": "2s", "kill": "b"}, {"at": "2s", "start": "b"}]
