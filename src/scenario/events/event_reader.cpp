@@ -328,6 +328,7 @@ class EventReader {
               (order_of(kill) <= order_of(start) && order_of(start) <= order_of(move.event))) {
             count_touched(move.written, std::ssize(move.targets.guests));
             early.push_back(move);
+            early.back().event.ends_one = false;
             early.back().event.at = start.at;
             early.back().event.cued = start.cued;
           }

@@ -71,6 +71,13 @@ def test_a_start_for_nobody_leaves_the_move_to_the_end_of_the_for(simclock):
     assert (happened(run, "move"), run.stdout("b").split()) == ([(3, "a")], ["10.0.9.9"] * 2)
 
 
+def test_a_guest_may_go_back_to_an_earlier_address(simclock):
+    events = [{"at": f"0.{at}s", "kill": "a", "for": "0.1s", "address": f"10.0.9.{at}"} for at in (2, 4)]
+    events += [{"at": "1s", "kill": "a"}, AT_2S["when"] | {"start": "a", "address": "10.0.9.2"}]
+    run = simclock.run(scenario_of_moves(events))
+    assert (run.stdout("b").split(), run.warnings) == (["10.0.9.2"] * 3, [])
+
+
 def test_the_events_of_one_instant_are_listed_as_each_guest_met_them(simclock):
     events = [{"at": "1s", "every": "1s", "count": 2, "kill": "a", "for": "1s"}]
     events += [{"at": "2s", "kill": "b"}, {"at": "2s", "start": "b"}]
