@@ -10,4 +10,4 @@
 
 **Test:** `Pruning.ThatComesLateTakesNothingThatARepairHasSinceBrought`.
 
-**Failed tries and cost:** sending every voter the whole manifest would make each checkpoint's orders grow with the square of the hosts.
+**Failed tries and cost:** a slow removal now delays that host's next copies. Sending every voter the whole manifest would make each checkpoint's orders grow with the square of the hosts.

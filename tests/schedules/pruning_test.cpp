@@ -13,25 +13,43 @@ TEST(Pruning, ThatComesLateTakesNothingThatARepairHasSinceBrought) {
     schedule.guests.time_for_interval = 300ms;
     schedule.guests.gate = records::start_of(30);
     schedule.settings.checkpoint_every = 100ms;
+    Command& run = schedule.run();
+    schedule.run_until([&] { return schedule.ledger().checkpoint.at >= records::start_of(15); });
     for (Machine* host : schedule.hosts) {
-      const std::string leftover = Audit::run_folder() + "/" + kCheckpointsFolder + "/0";
+      const std::string leftover = Audit::run_folder() + "/" + kCheckpointsFolder + "/0-leftover";
       host->disk.put(leftover, "");
       host->disk.find(leftover)->time_to_remove = 1min;
     }
-    Command& run = schedule.run();
-    schedule.run_for(30s);
+    schedule.run_until([&] { return schedule.ledger().checkpoint.at == schedule.guests.gate; });
+    schedule.run_for(1s);
     const CheckpointManifest manifest = schedule.audit.proposal().manifest;
-    const StoredFile oldest = std::ranges::min(manifest.pieces, {}, &StoredFile::name);
-    const HostId keeper = *schedule.audit.holders_of(oldest).rbegin();
-    repairs += oldest.name.starts_with(manifest.id.folder()) ? 0 : 1;
-    schedule.wipe(keeper);
-    schedule.run_for(20s);
-    for (int step = 0; step < 300; ++step) {
-      schedule.run_for(100ms);
-      for (const StoredFile& piece : schedule.audit.proposal().manifest.pieces) {
-        ASSERT_GE(schedule.audit.holders_of(piece).size(), 2U) << piece.name;
+    Hosts clerks;
+    // Copies go to hosts without guests, so these must all be no clerks.
+    for (HostId host = 0; host < hosts; ++host) {
+      if (!schedule.has_workers(host) && Audit::vote_of(*schedule.hosts[host]).ledger().checkpoint == manifest.id) {
+        clerks.insert(host);
       }
     }
+    for (const HostId clerk : clerks) {
+      schedule.wipe(clerk);
+      repairs += 1;
+      schedule.run_for(1s);
+    }
+    std::set<std::string> repaired;
+    for (int step = 0; step < 700; ++step) {
+      schedule.run_for(100ms);
+      for (const StoredFile& piece : manifest.pieces) {
+        const auto has_it = [&](Machine* host) {
+          return host->disk.find(Audit::run_folder() + "/" + piece.name) != nullptr;
+        };
+        if (std::ranges::count_if(schedule.hosts, has_it) >= 2) {
+          repaired.insert(piece.name);
+        } else {
+          ASSERT_FALSE(repaired.contains(piece.name)) << piece.name << " has lost a copy at step " << step;
+        }
+      }
+    }
+    EXPECT_EQ(repaired.size(), manifest.pieces.size());
     schedule.guests.gate = kNever;
     schedule.expect_saved_to_the_end(run);
   });
