@@ -44,3 +44,15 @@ The hosts' data is of format 7. A vote is about 50 bytes longer for each host. A
   another change had shifted its seeds. `Commands.AStopThatIsOutbidAfterItsPromisesIsNotCommitted` now forces that order.
 - A host began its watch as soon as it had accepted the custody, so one with a quicker disk could take over before the last host had. It now waits a little for those who have promised.
 - A deputy heeded a `stop` only for the term in which it had set out, though it can be elected in a later one. A tester's `stop` then hung (`Commands.StopEndsADeputyThatSetOutInAnEarlierTerm`).
+
+## What was held against the rules afterwards, and stays
+
+| Case | Why it stays |
+| --- | --- |
+| Only clerks sync the ledger that calls something saved. | The other voters sync its version and instant. To lose all seven clerks is to lose every copy of a log too, so a ledger on each member would bring no record back. `Clerks.EveryQuorumThatCouldGoOnHasOne` and `AnyOtherVoterShowsThatAllWereRolledBack` show both halves. |
+| `collect`, `attach` and `stop` call added hosts that `--cluster` lacks. | A file of drained hosts would otherwise give old results with status 0. |
+| Damage beyond parity to a last copy | The tests zero 200,000 bytes, or the whole, of the only copies of random data. Parity that mends any damage is another copy, and that can be damaged too. |
+| A measured run from before 0.4.0, with no vote and no summary | Its logs hold no ledger. An abandoned epoch whose successor's logs are gone looks just like a last one, so a guess could show a history that never counted. |
+| Several rolled-back disks under `cpu: measured` | They can take both copies of the checkpoint, and the run cannot be repeated. |
+
+One trial of `shrink` once got "Connection reset by peer" from its new agent. A program that is replaced under its command gives nearly that, but also prints "cannot start", which that trial did not. It is still unexplained.

@@ -203,6 +203,20 @@ TEST(Departures, NeedAReleaseFromARunThatATryAtANewOneHasNotReplaced) {
   });
 }
 
+TEST(Departures, NeedNoReleaseFromARunThatWasRefused) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.gate = kStart;
+    Command& run = schedule.begin_run();
+    schedule.run_until_next<Accepted>();
+    for (Machine* host : schedule.hosts) {
+      schedule.guests.faults[host].breakdown = {engine::Broken::Cause::kHostUnfit, "it lacks a feature"};
+    }
+    ASSERT_EQ(schedule.finish(run).status, "error");
+    EXPECT_TRUE(retire(schedule, 0) && retire(schedule, 1) && retire(schedule, 2));
+  });
+}
+
 TEST(ChangedHosts, EveryCommandFindsARunWhoseFirstHostsAreAllGone) {
   for_each_seed(6, [](uint64_t) {
     Schedule schedule(2, 2);

@@ -229,6 +229,22 @@ TEST(OldDisks, ResumeGoesOnFromTheHistoryThatWasSavedFurthest) {
   });
 }
 
+TEST(OldDisks, CollectTakesAWholeHistoryRatherThanLittleOfALongerOne) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.repeat = true;
+    Command* second = begin_second_history(schedule).second;
+    schedule.crash(*second);
+    schedule.remove(0, kLogsFolder);
+    schedule.heal();
+    const Summary& collected = schedule.finish(schedule.collect());
+    EXPECT_THAT(collected.reason, HasSubstr("more was saved than this, but the run has two histories"));
+    const Disk& disk = schedule.commands.back().machine.disk;
+    const auto kept = from_json_text<Summary>(disk.find(std::string(kResults) + "/summary.json")->bytes, "it");
+    EXPECT_GE(kept.saved_until_ns, second->summary.saved_until_ns);
+  });
+}
+
 TEST(OldDisks, TwoMeasuredHistoriesThatHaveBothSavedAreBothKept) {
   for_each_seed(6, [](uint64_t) {
     Schedule schedule(3, 3);

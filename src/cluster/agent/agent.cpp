@@ -280,7 +280,7 @@ Facts Agent::gather_facts(HostedRun& run, const fs::path& folder, const Inquiry&
     run.remove_checkpoints();
   }
   if (inquiry.run_is_abandoned) {
-    run.remove_unless_voted();
+    run.remove_unless_begun();
   }
   run.describe(facts);
   if (!facts.vote.accepted) {

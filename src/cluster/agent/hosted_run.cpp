@@ -98,9 +98,11 @@ void HostedRun::discard_all_pieces() {
   }
 }
 
-void HostedRun::remove_unless_voted() {
+void HostedRun::remove_unless_begun() {
   const std::scoped_lock lock(mutex_);
-  if (vote_file_.vote().accepted || vote_file_.lost_ledger()) {
+  const Ledger& ledger = vote_file_.vote().ledger();
+  if (ledger.version.epoch.number > 1 || ledger.final_until() > kStart ||
+      (!vote_file_.vote().accepted && vote_file_.lost_ledger())) {
     return;
   }
   stop_work();

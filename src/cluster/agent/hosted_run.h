@@ -27,8 +27,8 @@ class HostedRun {
   Vote cast(const Ballot& ballot);
   // Of a run that ended while this host was left out. The manifest stays, as part of the vote.
   void remove_checkpoints();
-  // All of the run, unless this host has ever accepted a ledger of it.
-  void remove_unless_voted();
+  // All of the run, unless this host has a ledger of it that shows anything or follows another epoch.
+  void remove_unless_begun();
 
   // Numbers a connection that is about to join. Call hang_up when it has ended. Nothing if it must give way.
   std::optional<uint64_t> pick_up(bool is_deputy, Duration host_timeout);

@@ -61,6 +61,27 @@ bool lack_last_ledger(const AddressBook& hosts, std::vector<Contact>& contacts) 
   return lack_it();
 }
 
+// If the history that prevails lacks a log, another may reach further. Then this leaves only the other's votes, and
+// returns that log.
+std::optional<std::string> pass_over_broken_history(std::map<HostId, Vote>& votes,
+                                                    const std::vector<Contact>& contacts) {
+  const Ledger first = newest_history(votes).value_or(History{}).ledger;
+  std::map<HostId, Vote> others = votes;
+  std::erase_if(others, [&](const auto& each) { return !is_of_other_history(each.second, first); });
+  const Instant saved = proven_part_of(newest_history(others).value_or(History{}).ledger).saved_until;
+  Holdings holdings;
+  for (const HostId host : answering_hosts(contacts)) {
+    holdings.claim(host, contacts[host].facts.inventory);
+  }
+  for (const EpochLogs& epoch : first.logs_by_epoch) {
+    if (const std::vector<StoredFile> lost = holdings.unclaimed(epoch.logs); !lost.empty() && epoch.from < saved) {
+      votes = std::move(others);
+      return lost.front().name;
+    }
+  }
+  return std::nullopt;
+}
+
 // Why a detached run has failed, if it has.
 std::optional<std::string> failure_in(const Custody& custody) {
   if (custody.last_word.summary.empty()) {
@@ -203,7 +224,10 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
       std::ranges::all_of(undrained_hosts(site.ledger().charter), is_listed)) {
     summary.cluster_file = cluster_file_for(invocation, summary);
   }
-  const std::map<HostId, Vote> votes = testimonies_of(contacts);
+  std::map<HostId, Vote> votes = testimonies_of(contacts);
+  // A folder keeps to the history that it has.
+  const auto log_of_other_history =
+      summary.virtual_seconds == 0 ? pass_over_broken_history(votes, contacts) : std::nullopt;
   const Summary before = summary;
   const std::optional<Ledger> guessed =
       newest_history(votes) ? std::nullopt : ledger_from_summary(summary, setup, contacts, site.address_book());
@@ -275,9 +299,11 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
   if (survey && survey->shortage) {
     add_warning(summary, *survey->shortage);
   }
-  if (!failure && is_last_ledger_lost) {
-    failure =
-        std::string(kMoreWasSaved) + with_absent_hosts(describe_lost_file(kLastLedger), site.address_book(), contacts);
+  if (!failure && (is_last_ledger_lost || log_of_other_history)) {
+    const std::string loss = log_of_other_history ? "the run has two histories, and of the other, " +
+                                                        describe_lost_file(*log_of_other_history)
+                                                  : describe_lost_file(kLastLedger);
+    failure = std::string(kMoreWasSaved) + with_absent_hosts(loss, site.address_book(), contacts);
     add_warning(summary, *failure);
   }
   if (const auto other = find_other_history(ledger, votes, is_repeatable(setup.scenario))) {

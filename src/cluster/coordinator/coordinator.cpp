@@ -91,6 +91,9 @@ Summary Coordinator::run(Beginning beginning, const std::function<int()>& interr
   readers_.clear();
   remove_failed_try();
   if (verdict.kind == Verdict::Kind::kUnfit) {
+    if (beginning.is_new_run) {
+      abandon_run(address_book_, asked_to_join_);
+    }
     throw InputError(verdict.reason);
   }
   if (verdict.kind == Verdict::Kind::kOutdated) {

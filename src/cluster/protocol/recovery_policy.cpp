@@ -47,7 +47,7 @@ Decision RecoveryPolicy::on_trouble(const Scene& scene, HostId host, const Troub
     case Trouble::Kind::kHost:
       return scene.nothing_has_run() ? unfit : suspend;
     case Trouble::Kind::kDisk:
-      return suspend;
+      return LeaveOut{host, trouble.reason, true};
     case Trouble::Kind::kSpoiltLog:
       return LeaveOut{host, trouble.reason, true, true};
     case Trouble::Kind::kOtherFile:

@@ -12,6 +12,7 @@
 #include "cluster/store/earlier_charter.h"
 #include "cluster/store/logged_ledger.h"
 #include "cluster/store/sealed.h"
+#include "cluster/store/sent_store.h"
 #include "cluster/store/setup.h"
 #include "cluster/transport/key.h"
 
@@ -152,7 +153,11 @@ void VoteFile::set_history_aside(const Ledger& next) const {
       names.push_back(kLogsFolder / log.filename());
     }
   }
+  for (const fs::path& sent : list_folder(folder_ / kSentFolder)) {
+    names.push_back(kSentFolder / sent.filename());
+  }
   make_folders_for(folder_, aside / log_name({}, 0));
+  fs::create_directory(folder_ / aside / kSentFolder);
   for (const fs::path& name : names) {
     if (const fs::path kept = folder_ / aside / name; stamp_of(folder_ / name)) {
       // A try that was cut short may have left part of a copy.
@@ -161,6 +166,7 @@ void VoteFile::set_history_aside(const Ledger& next) const {
       sync_or_forget(kept);
     }
   }
+  sync_path(folder_ / aside / kSentFolder);
   for (fs::path folder = aside / kLogsFolder; !folder.empty(); folder = folder.parent_path()) {
     sync_path(folder_ / folder);
   }
