@@ -509,6 +509,10 @@ void HostedRun::leave(const Session& session) {
     const std::scoped_lock lock(mutex_);
     if (work_ && work_->assignment.session.get() == &session) {
       stop_work();
+      // The last Prune is not answered, so it may have been lost with the connection.
+      if (const Ledger& ledger = vote_file_.vote().ledger(); ledger.outcome && ledger.proves_its_standing()) {
+        discard_all_pieces();
+      }
     }
   }
   janitor_.drain();
