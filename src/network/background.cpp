@@ -48,7 +48,7 @@ const Background::Feeder& Background::Inflow::slowest() const {
 }
 
 bool Background::Inflow::has_queued_with(const Newcomer& newcomer) const {
-  return !feeders.empty() && may_bring(newcomer) && (slowest().mark & ~newcomer.spacers) == 0;
+  return !feeders.empty() && newcomer.came_from == way.first && (slowest().mark & ~newcomer.spacers) == 0;
 }
 
 void Background::begin_stretch(Instant latest, const std::optional<Newcomer>& newcomer) {
@@ -136,7 +136,7 @@ std::optional<Instant> Background::draw() {
 
 void Background::make_way(Instant now, const Newcomer& newcomer) {
   for (Inflow& inflow : inflows_) {
-    if (!inflow.may_bring(newcomer)) {
+    if (inflow.way.first != newcomer.came_from) {
       continue;
     }
     for (Feeder& feeder : inflow.feeders) {

@@ -83,9 +83,6 @@ class Background {
   struct Inflow : Progress {
     // It must have one.
     [[nodiscard]] const Feeder& slowest() const;
-    [[nodiscard]] bool may_bring(const Newcomer& newcomer) const {
-      return way.first == newcomer.came_from || way.first == scenario::BackgroundLoad::kStartsHere;
-    }
     [[nodiscard]] bool has_queued_with(const Newcomer& newcomer) const;
 
     BackgroundWay way;

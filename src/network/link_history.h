@@ -32,9 +32,9 @@ class LinkHistory {
   // Null if it has none.
   [[nodiscard]] const BackgroundInflows* background(PortId port) const;
   // A bit, if the port spaces background traffic for a distant one, and otherwise 0. A packet gathers these, so that
-  // the distant port can tell that it has queued with that traffic already. Links that are 16 apart share one.
+  // the distant port can tell that it has queued with that traffic already.
   [[nodiscard]] uint16_t mark_of_spacer(PortId port) const {
-    return spacers_.contains(port) ? 1U << (port / 2 % 16) : 0;
+    return spacers_.contains(port) ? 1U << (std::distance(spacers_.begin(), spacers_.find(port)) % 16) : 0;
   }
   // Whether an event can reach packets that are in its queue.
   [[nodiscard]] bool has_events(PortId port) const { return first_event(port) != kNever; }

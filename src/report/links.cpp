@@ -32,7 +32,7 @@ constexpr size_t kPortsInChart = 5;
 // `capacity` is in bits.
 double use_of(double capacity, uint64_t packets, uint64_t bytes) {
   const auto bits = static_cast<double>(8 * (bytes + packets * kLinkOverheadBytes));
-  // A packet counts in the interval in which it joins the queue, so the sum can pass what the link could send.
+  // A packet counts in the interval in which it starts, so the sum can pass what the link could send.
   return std::min(bits / capacity, 1.0);
 }
 
@@ -100,13 +100,13 @@ class Samples {
     const auto use_since = [&](Instant from) {
       return use_of(capacity(sample.port, from, end), sample.packets, sample.bytes);
     };
-    const Instant from = use_since(start) < kUseOfASampleThatGathered ? previous : start;
-    take_({sample.port,
-           from,
-           start,
-           {sample.packets, sample.bytes, sample.drops, sample.peak_queue_bytes, use_since(from)}});
+    const bool has_gathered = use_since(start) < kUseOfASampleThatGathered;
+    const Instant from = has_gathered ? previous : start;
+    // What was in flight at the end took none of the run's time.
+    const double use = has_gathered || start < limit_ ? use_since(from) : 0;
+    take_({sample.port, from, start, {sample.packets, sample.bytes, sample.drops, sample.peak_queue_bytes, use}});
     if (background_.ports().contains(sample.port)) {
-      add_background(sample.port, start, start, use_since(from));
+      add_background(sample.port, start, start, use);
     }
   }
 

@@ -28,15 +28,18 @@ std::string lines_of_guests(GuestId asker) {
   const scenario::Guest& own = guest::world().scenario().guests[asker];
   const guest::NameBook& book = guest::world().names();
   std::string lines;
+  std::string with_final_dots;
   for (GuestId id = 0; id < book.entries().size(); ++id) {
     const guest::NameBook::Entry& entry = book.entries()[id];
     std::set<std::string> written{id == asker ? own.host_name() : ""};  // That has a line already.
     const auto add_line = [&](std::vector<std::string> names) {
       std::erase_if(names,
                     [&](const std::string& name) { return !std::ranges::binary_search(book.find(name, asker), id); });
-      // C libraries compare these names as they are, even with a final dot.
-      for (size_t place = 0, plain = names.size(); place < plain; ++place) {
-        names.push_back(names[place] + ".");
+      // C libraries compare names as they are. On a line of its own, such a name is not taken for the guest's full one.
+      for (const std::string& name : names) {
+        if (written.insert(name + ".").second) {
+          with_final_dots += fmt::format("{}\t{}.\n", entry.addresses.front().text(), name);
+        }
       }
       std::erase_if(names, [&](const std::string& name) {
         return !written.insert(name).second ||
@@ -54,7 +57,7 @@ std::string lines_of_guests(GuestId asker) {
       add_line({link});
     }
   }
-  return lines;
+  return lines + with_final_dots;
 }
 
 std::map<std::string, std::string> etc_files(GuestId id, const scenario::Guest& own) {

@@ -24,6 +24,8 @@ using Turn = std::array<uint32_t, 3>;
 using ByTurn = std::map<std::pair<Turn, Duration>, int64_t>;
 
 constexpr uint32_t kNone = BackgroundLoad::kStartsHere;
+// A guest's packet has a bit for each.
+constexpr size_t kMaxBackgroundSpacers = 16;
 
 // What a flow has been through on its ways to each router.
 class Ways {
@@ -45,13 +47,8 @@ class Ways {
 
   Duration time_to(RouterId router) { return routers_[router].time; }
 
-  // Packets that one link has spaced stay so, over faster links and over several side by side.
+  // Packets that one link has spaced stay so over faster links.
   Turn turn(const Step& step, uint32_t came_from) {
-    const uint32_t common = routers_[step.from].last_common;
-    if (const uint32_t of_all = passages_[common].slowest;
-        common != came_from && speed_of(of_all) <= speed_of(step.port)) {
-      return {step.port, kNone, of_all};
-    }
     const uint32_t slowest = passages_[came_from].slowest;
     return {step.port, came_from, slowest != came_from && speed_of(came_from) > speed_of(step.port) ? slowest : kNone};
   }
@@ -110,6 +107,33 @@ class Spreader {
       consider(2 * change.link + 1, change.spec);
     }
     return narrow;
+  }
+
+  // Traffic that has shared a link must stay one inflow at the next, or each part would have that link to itself.
+  void find_mixed_ports(std::span<const BackgroundFlow> flows) {
+    std::map<uint32_t, std::set<Turn>> by_port;
+    for (const BackgroundFlow& flow : flows) {
+      ByTurn rates;
+      trace(flow, {}, rates);
+      for (const auto& [where, rate] : rates) {
+        by_port[where.first[0]].insert(where.first);
+      }
+    }
+    const auto share_a_link = [](const Turn& one, const Turn& next) { return one[1] == next[1]; };
+    std::set<uint32_t> spacers{kNone};
+    for (const auto& [port, turns] : by_port) {
+      std::set<uint32_t> with_its = spacers;
+      for (const Turn& turn : turns) {
+        with_its.insert(turn[2]);
+      }
+      if (std::ranges::adjacent_find(turns, share_a_link) != turns.end() ||
+          with_its.size() > kMaxBackgroundSpacers + 1) {
+        mixed_ports_.insert(port);
+      } else {
+        spacers = std::move(with_its);
+      }
+    }
+    steps_ = 0;
   }
 
   // For a flow that nothing holds back.
@@ -207,7 +231,9 @@ class Spreader {
     for (const Step& step : flow.steps) {
       count_steps(brought[step.from].size());
       for (const auto& [came_from, rate] : brought[step.from]) {
-        rates[{ways.turn(step, came_from), ways.time_to(step.from)}] += std::llround(rate * step.share);
+        const Turn turn =
+            mixed_ports_.contains(step.port) ? Turn{step.port, came_from, kNone} : ways.turn(step, came_from);
+        rates[{turn, ways.time_to(step.from)}] += std::llround(rate * step.share);
         brought[step.to][step.port] += rate * step.share * share_in(through, step.port);
       }
       ways.take(step);
@@ -261,6 +287,7 @@ class Spreader {
   std::vector<double> at_router_;  // Of one flow.
   std::map<LinkId, uint32_t> changed_specs_;
   std::map<Turn, std::map<Instant, int64_t>> changes_;  // Of the rate.
+  std::set<uint32_t> mixed_ports_;
   int64_t loads_ = 0;
   size_t steps_ = 0;
 };
@@ -269,6 +296,7 @@ class Spreader {
 
 void add_background_loads(std::span<const BackgroundFlow> flows, Network& network) {
   Spreader spreader(network);
+  spreader.find_mixed_ports(flows);
   const std::set<uint32_t> narrow = spreader.find_narrow_ports(flows);
   for (const LinkId link : network.cued_links.links) {
     if (narrow.contains(2 * link) || narrow.contains(2 * link + 1)) {

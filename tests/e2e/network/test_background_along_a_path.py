@@ -4,11 +4,12 @@ import statistics
 
 import pytest
 
+from support.open_bugs import on_the_way, open_bug
 from support.python_guests import python
 
 SEND = """
 import random, socket
-random.seed(1)
+random.seed({seed})
 out, due = socket.socket(type=socket.SOCK_DGRAM), 100.2
 out.bind(("", 9))
 while {rate}:
@@ -19,8 +20,8 @@ time.sleep(100)
 """
 
 
-def sender(rate, size=1472, at="a"):
-    return {"run": python(SEND.format(rate=rate, size=size)), "at": at, "cpu": "free", "expect": "running"}
+def sender(rate, size=1472, at="a", seed=1):
+    return {"run": python(SEND.format(rate=rate, size=size, seed=seed)), "at": at, "cpu": "free", "expect": "running"}
 
 
 def path(background, **guests):
@@ -54,15 +55,38 @@ def beside_background_and_beside_a_guest(simclock, middle, probe):
     return [run.wait() for run in [simclock.start(scenario) for scenario in scenarios]]
 
 
-@pytest.mark.parametrize("middle", [{"bandwidth": "100Mbps"}, {"paths": 2}], ids=["faster", "parallel"])
+@pytest.mark.parametrize("middle", [{"bandwidth": "100Mbps"}, {"bandwidth": "1Gbps", "via": 2}], ids=["one", "three"])
 @pytest.mark.parametrize("rate, size", [(1e5, 100), (6e6, 1472)])
 def test_what_one_link_has_spaced_does_not_queue_again(simclock, middle, rate, size):
     drawn, real = map(
         milliseconds_of_probes, beside_background_and_beside_a_guest(simclock, middle, sender(rate, size))
     )
-    # A small packet overtakes a full one on the link beside it half of the time, but never a drawn one.
-    assert statistics.mean(drawn) == pytest.approx(statistics.mean(real), rel=0.1, abs=0.5 * ("paths" in middle))
+    assert statistics.mean(drawn) == pytest.approx(statistics.mean(real), rel=0.1)
     assert len(drawn) == pytest.approx(len(real), rel=0.1)
+
+
+def mean_beside_four_feeds_over_that_beside_guests(simclock, links):
+    links = [{"between": [feed, "a"], "bandwidth": "5Mbps"} for feed in "pqrs"] + links
+    network = {"routers": sorted({end for link in links for end in link["between"]}), "links": links}
+    network["link"] = {"bandwidth": "10Mbps", "queue": "50 packets"}
+    loads = [{"between": [feed, "b"], "rate": "2.2Mbps", "one_way": True} for feed in "pqrs"]
+    guests = {feed: sender(2.2e6, at=feed, seed=ord(feed)) for feed in "pqrs"}
+    drawn = simclock.start(path(0, probe=sender(5e5)) | {"network": network | {"background": loads}})
+    real = simclock.run(path(0, probe=sender(5e5), **guests) | {"network": network})
+    return statistics.mean(milliseconds_of_probes(drawn.wait())) / statistics.mean(milliseconds_of_probes(real))
+
+
+def test_entries_that_have_shared_a_link_do_not_queue_again_at_the_next(simclock):
+    links = [{"between": ["a", "m"], "bandwidth": "10.1Mbps"}, {"between": ["m", "b"]}]
+    assert mean_beside_four_feeds_over_that_beside_guests(simclock, links) == pytest.approx(1, abs=0.25)
+
+
+@open_bug("each entry remembers only its own slowest link, and not the one that they have shared")
+def test_entries_that_have_shared_a_link_do_not_queue_again_after_a_faster_one(simclock):
+    with on_the_way():
+        links = [{"between": ["a", "m"]}, {"between": ["m", "n"], "bandwidth": "100Mbps"}, {"between": ["n", "b"]}]
+        ratio = mean_beside_four_feeds_over_that_beside_guests(simclock, links)
+    assert ratio == pytest.approx(1, abs=0.25)
 
 
 def test_a_burst_takes_its_time_to_reach_a_far_link(simclock):

@@ -1,5 +1,6 @@
 """Queues go on draining after a run's end, and nothing that the run reports may show it."""
 
+import csv
 import os
 import re
 import signal
@@ -53,6 +54,13 @@ def test_only_packets_that_started_before_the_end_are_lost(simclock, trace):
     run = simclock.run(burst_and_exit(link=SLOW | {"loss": "100%"}) | {"trace": trace})
     assert run.summary["packets"] == {"sent": 100, "delivered": 0, "dropped": 11}
     run.verify()
+
+
+def test_what_was_in_flight_makes_no_link_look_busy(simclock):
+    run = simclock.run(burst_and_exit(access=SLOW, link={"bandwidth": "10Mbps"}))
+    simclock("report", run.dir)
+    uses = {row["from"] + row["to"]: float(row["peak_use"]) for row in csv.DictReader((run.dir / "links.csv").open())}
+    assert uses["ab"] == pytest.approx(0.1, abs=0.02)
 
 
 @pytest.mark.parametrize("ends_early", [False, True])

@@ -33,6 +33,7 @@ TESTS_OF = {
         "mincore_shows_very_many_scattered_shared_pages_of_zeros",
         "these_uses_of_a_hole_in_memory_take_room",
     ],
+    "Background traffic": ["entries_that_have_shared_a_link_do_not_queue_again_after_a_faster_one"],
     "Routers": ["a_router_says_that_a_ttl_ran_out"],
     "TCP": ["a_transfer_whose_window_meets_the_edge_of_its_buffer"],
     "Compose": ["a_read_only_second_place_shows_writes_beside_a_further_mount"],

@@ -350,3 +350,8 @@ def test_standard_output_may_be_opened_to_read_as_well(simclock, kind):
 def test_a_guests_name_resolves_with_a_final_dot(simclock, kind):
     guest = vm("for name in a a.; do getent ahostsv4 $name | grep -c '^10.0.0.1 .*STREAM'; done; true", kind=kind)
     assert output_of(simclock, guest).split() == ["1", "1"]
+
+
+def test_no_final_dot_shows_in_an_addresss_names(simclock):
+    run = simclock.run({"duration": "9s", "guests": {"a": vm("getent hosts 10.0.0.2"), "b": {"run": "true"}}})
+    assert run.stdout("a").split() == ["10.0.0.2", "b"]
