@@ -231,7 +231,7 @@ void Reporter::blame(ProgressLine& line, const Leader& leader) const {
 }
 
 ProgressLine Reporter::describe_now(const Leader& leader) const {
-  const Instant end = outcome_ ? outcome_->end : kStart + scenario_.duration;
+  const Instant end = outcome_ ? outcome_->end : known_end();
   const int64_t reached = outcome_ ? to_ns(end) : to_ns(std::min(board_.high_water(), end));
   ProgressLine line{.wall_seconds = wall_seconds(),
                     .virtual_ns = std::max({reached, summary_.saved_until_ns, last_line_.virtual_ns}),
