@@ -24,6 +24,13 @@ constexpr const char* kNeverFinished = ", and never finished";
 
 // Beyond what the scenario has sent it. An empty file may have had a whole history in its buffer.
 bool has_own_data(const fs::path& files, const scenario::Guest& guest, const std::set<fs::path>& bundle) {
+  std::vector<scenario::GuestFile> sent = guest.files;
+  for (const scenario::GuestMount& mount : guest.mounts) {
+    if (mount.kind == scenario::GuestMount::Kind::kBundled) {
+      sent.push_back({scenario::kVolumeFolderPrefix + mount.volume, mount.source});
+      sent.push_back({fs::path(mount.path).lexically_relative(guest.working_folder), mount.source});
+    }
+  }
   std::error_code absent;
   for (fs::recursive_directory_iterator entry(files, absent), end; entry != end; entry.increment(absent)) {
     const fs::path name = entry->path().lexically_relative(files);
@@ -32,7 +39,7 @@ bool has_own_data(const fs::path& files, const scenario::Guest& guest, const std
       return below == "." || (!below.empty() && *below.begin() != ".." && bundle.contains(file.bundled / below));
     };
     if (!entry->is_symlink(absent) && entry->is_regular_file(absent) && entry->file_size(absent) > 0 &&
-        std::ranges::none_of(guest.files, has_sent_it)) {
+        std::ranges::none_of(sent, has_sent_it)) {
       return true;
     }
   }

@@ -204,7 +204,8 @@ void Services::on_signal_survived(size_t process, int signal) {
 
 bool Services::crash(bool keeps_down) {
   // What an earlier crash has killed may not have gone yet, as in a pause.
-  const bool hits_a_daemon = std::ranges::none_of(services_, &Service::runs) && init_.has_any_process();
+  const int checks = check_ && services_[*check_].runs ? 1 : 0;
+  const bool hits_a_daemon = std::ranges::count_if(services_, &Service::runs) == checks && init_.has_any_process();
   // Of several, one may be a set-up that must not be repeated.
   const bool is_owner_known = hits_a_daemon && !init_.spec().container &&
                               std::ranges::count(init_.spec().processes, Role::kRun, &scenario::Process::role) == 1;

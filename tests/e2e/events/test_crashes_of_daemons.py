@@ -22,3 +22,9 @@ def test_a_crashed_guest_is_not_asked_whether_it_is_ready(simclock):
     guests = {"db": db, "c": shell("echo went", after=["db"])}
     run = simclock.run({"duration": "9s", "guests": guests, "events": [{"at": "100ms", "crash": "db", "for": "5s"}]})
     assert run.stdout("c") == "went\n"
+
+
+def test_a_daemon_comes_back_that_was_being_asked_whether_it_is_ready(simclock):
+    guests = {"db": {"run": [DAEMON], "ready": {"command": "sleep 2"}}}
+    scenario = {"duration": "4s", "end_early": False, "guests": guests}
+    assert simclock.run(scenario | {"events": [{"at": "2s", "crash": "db", "for": "1s"}]}).stdout("db") == "up\nup\n"

@@ -178,3 +178,15 @@ def test_a_client_that_hangs_after_its_boot_has_not_reported(simclock):
 def test_no_other_line_hides_a_later_match(simclock, reduce, later):
     guests = {"a": shell(f"echo stale=0 stale={later}"), "b": shell("sleep 1; echo stale=0")}
     assert " of a" in missing_in(simclock, complaints(guests, match="stale=(\\S+)", reduce=reduce))
+
+
+def test_what_a_volume_began_with_is_no_report(simclock):
+    (simclock.folder / "work").mkdir()
+    (simclock.folder / "work/client.sh").write_text("sleep 2; echo ok >/opt/w/history; sync; sleep 5")
+
+    def scenario(at):
+        client = {"mounts": {"/opt/w": {"from": "work", "volume": "w"}}, "run": "sh /opt/w/client.sh", "user": "root"}
+        return complaints({"c": client}, {"at": at, "kill": "c"}) | {"checks": {"fresh": {"command": "true"}}}
+
+    assert missing_in(simclock, scenario("1s")).startswith("sh on c left no output")
+    simclock.run(scenario("3s"))
