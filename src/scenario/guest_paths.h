@@ -56,7 +56,7 @@ inline std::optional<std::filesystem::path> bundled_at(const Guest& guest, const
 // Whether it lies in a folder that another guest will fill.
 inline bool is_copied(const Guest& guest, const std::filesystem::path& path) {
   return std::ranges::any_of(guest.mounts,
-                             [&](const auto& mount) { return mount.is_copy() && is_within(path, mount.path); });
+                             [&](const auto& mount) { return mount.is_copy && is_within(path, mount.path); });
 }
 
 // Null unless a mount gives the text of that file.

@@ -196,17 +196,18 @@ struct GuestMount {
   enum class Kind : uint8_t { kWhatIsThere, kBundled, kText, kEmpty, kInMemory, kOfImage, kSecondPlace };
   std::string path;  // Absolute, and through none of the image's links.
   Kind kind = Kind::kWhatIsThere;
-  // The file or folder, relative to the bundle; the text; what `copy` says; or a path in `image` or in the guest.
+  // The file or folder, relative to the bundle; the text; or a path in `image` or in the guest.
   std::string source;
   std::string volume;  // The name under which the results get the folder, if they do.
   bool read_only = false;
   uint64_t size = 0;         // Of one in memory. 0 is half of the guest's memory.
   uint32_t permissions = 0;  // Of a text or a new folder.
   std::string image;         // Relative to the bundle.
+  bool is_copy = false;      // Another guest will fill it.
 
   [[nodiscard]] bool in_memory() const { return kind == Kind::kInMemory; }
-  [[nodiscard]] bool is_copy() const { return (kind == Kind::kWhatIsThere || kind == Kind::kEmpty) && !source.empty(); }
-  SIMCLOCK_FIELDS(path, kind, source, volume, read_only, size, permissions, SinceFormat(7, image))
+  SIMCLOCK_FIELDS(path, kind, source, volume, read_only, size, permissions, SinceFormat(7, image),
+                  SinceFormat(8, is_copy))
 };
 
 // Whom a guest's programs start as. It is not root by default, because servers such as PostgreSQL refuse to run as
@@ -372,9 +373,9 @@ struct Guest {
   bool stored_as_root = false;     // What formats up to 4 have in place of `user`. Nothing sets it now.
   std::string image;               // Relative to the bundle. With none, the guest sees the host's tree.
   std::vector<GuestMount> mounts;  // By path, so each comes before those inside it.
-  // Gains a host process for the guest, so that its wild stores cannot reach another guest. It is off because sharing
-  // one is 2.0 to 2.5 times as fast, with the same digest. Turn it on for a program that may corrupt memory. See
-  // journal/one-address-space.md and journal/spacing-slots.md.
+  // Gains a host process for the guest, which guards the others even if the fence fails. It is off because sharing one
+  // is 2.0 to 2.5 times as fast, with the same digest. Turn it on to rule out that guests disturb each other. See
+  // journal/one-address-space.md and journal/fencing-loads.md.
   bool isolate = false;
   // Gains a core file of each of its processes at that instant, with the same digest. It is off because the files are
   // as large as the processes' memory; the cost was not measured. Set it to look into a hang or a wrong state. See

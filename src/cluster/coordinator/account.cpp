@@ -143,8 +143,9 @@ void describe_outcome(Summary& summary, const Outcome& outcome, const scenario::
   for (const auto& [guest, report] : outcome.reports) {
     summary.tcp.retransmits += report.tcp_retransmits;
     summary.tcp.timeouts += report.tcp_timeouts;
-    // Reports of releases up to 0.3.0 do not say.
-    if (report.has_finished || (outcome.failures.empty() && must_finish(scenario.guests.at(guest)))) {
+    // Reports of releases up to 0.3.0 do not say, and their scenarios were not kept as drawn.
+    if (report.has_finished ||
+        (scenario.as_drawn.empty() && outcome.failures.empty() && must_finish(scenario.guests.at(guest)))) {
       finished.insert(guest);
     }
   }

@@ -60,8 +60,9 @@ void remove_others(const fs::path& top, const Names& kept, const Names& unseen) 
     return !is_hidden;
   });
   for (const std::string& name : std::vector(others.rbegin(), others.rend())) {
-    // A folder stays if it leads to a mount.
-    if (!fs::is_directory(fs::symlink_status(top / name)) || fs::is_empty(top / name)) {
+    // A folder stays if it leads to a mount, or to the guest's working folder.
+    if (!fs::is_directory(fs::symlink_status(top / name)) ||
+        (fs::is_empty(top / name) && !fs::equivalent(top / name, "."))) {
       fs::remove(top / name);
     }
   }

@@ -162,6 +162,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     guest::Report report = report_;
     if (!is_over_) {
       services_.add_to(report);
+      report.has_finished &= !output_.is_in_mid_line();
       if (board_) {
         board_->add_counts_to(report);
       }

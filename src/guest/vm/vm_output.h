@@ -15,6 +15,8 @@ class VmOutput final : guest::OpenLines::Outlet {
   void on_text(guest::Sink& sink, Instant at, guest::OutputStream stream, ByteView text);
   void on_writer_ended(guest::Sink& sink, Instant at, int pid, bool is_by_signal);
   void on_kill(guest::Sink& sink, Instant at);
+  // Some process that still runs is.
+  [[nodiscard]] bool is_in_mid_line() const { return !lines_.pids().empty(); }
 
  private:
   Outlet& outlet(guest::Sink& sink, Instant at);

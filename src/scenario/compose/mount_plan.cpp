@@ -162,9 +162,16 @@ void fill_volumes(std::span<Service> services, KeyRules& rules) {
   }
 }
 
-void take_copy(Mount& mount) {
-  // The giver began with the volume's first files, unless x-simclock gave it an image that we have not seen.
-  if (mount.kind != Kind::kVolume || mount.giver->image || !mount.contents.empty()) {
+void take_copy(Mount& mount, const Service& service) {
+  const auto hides_a_part = [&](const fs::path& other) {
+    return other != mount.givers_target && lies_in(other, mount.givers_target, *mount.giver);
+  };
+  // The giver has handed on all of the first files, unless it could not see them, or x-simclock gave it another image.
+  if (std::ranges::any_of(targets_of(*mount.giver), hides_a_part)) {
+    if (mount.contents.empty() && service.image) {
+      mount.contents = {text_node(mount.written, "from_image", mount.target)};
+    }
+  } else if (mount.kind != Kind::kVolume || mount.giver->image || !mount.contents.empty()) {
     mount.contents = {text_node(mount.written, "empty", "true")};
   }
   mount.contents.push_back(text_node(mount.written, "copy", mount.giver->name() + ":" + mount.givers_target));
@@ -277,7 +284,7 @@ void plan_mounts(std::span<Service> services, KeyRules& rules) {
   for (Service& service : services) {
     for (Mount& mount : service.mounts) {
       if (mount.giver != nullptr) {
-        take_copy(mount);
+        take_copy(mount, service);
       }
     }
     join_mounts_of_one_thing(service, rules);

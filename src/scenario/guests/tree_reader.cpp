@@ -193,11 +193,9 @@ GuestMount read_settings_of_mount(const Field& entry, Bundle& bundle, const Gues
   allow_only_if(mount.in_memory(), "size", "this key is only for `tmpfs: true`");
   allow_only_if(mount.permissions != 0, "mode", "this key is only for `text`, `empty` or `tmpfs`");
   allow_only_if(!mount.in_memory(), "volume", "a volume is on the disk, so it cannot be a tmpfs");
-  allow_only_if(mount.kind == Kind::kWhatIsThere || mount.kind == Kind::kEmpty, "copy",
-                "this key does not go with `from`, `text`, `tmpfs`, `from_image` or `same_as`");
-  if (const auto copy = entry.find("copy")) {
-    mount.source = copy->text();
-  }
+  allow_only_if(mount.kind != Kind::kText && !mount.in_memory() && mount.kind != Kind::kSecondPlace, "copy",
+                "this key does not go with `text`, `tmpfs` or `same_as`");
+  mount.is_copy = entry.find("copy").has_value();
   entry.read("size", mount.size, parse_bytes);
   entry.read("mode", mount.permissions, parse_permissions);
   entry.read("volume", mount.volume, parse_volume_name);
@@ -216,12 +214,15 @@ GuestMount read_mount(const Field& entry, Bundle& bundle, const Guest& guest) {
   }
   const std::string written = entry.expanded_key();
   mount.path = entry.blame([&] { return place_for(parse_guest_path(written), is_folder, guest, bundle); });
-  const bool changes_contents = mount.kind != Kind::kWhatIsThere || !mount.volume.empty() || mount.is_copy();
+  const bool changes_contents = mount.kind != Kind::kWhatIsThere || !mount.volume.empty() || mount.is_copy;
   if (!changes_contents && !mount.read_only) {
     entry.fail("give a file or folder, or one of: from, text, empty, tmpfs, copy, volume, read_only");
   }
   if (changes_contents && mount.path == "/") {
     entry.fail("/ can only be made `read_only`; `image` gives a guest another root");
+  }
+  if (!is_folder && mount.is_copy) {
+    entry.fail("a copy goes into a folder, and this is a file");
   }
   if (!is_folder && !mount.volume.empty()) {
     entry.fail("a volume begins from a folder, and this is a file");

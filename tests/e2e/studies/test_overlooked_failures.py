@@ -132,3 +132,14 @@ def test_a_resumed_save_makes_its_folder(simclock):
     simclock("resume", run.dir)
     later = simclock.run({"duration": "9s", "guests": {"c": shell("sleep 4")}}, **{"from": "state"})
     assert "time 0" not in later.said and "state_folder" not in run.summary
+
+
+@pytest.mark.parametrize("kind", ["process", "vm"])
+def test_a_number_that_the_end_cuts_from_a_child_is_left_out(simclock, vm_kernel, kind):
+    scenario = {
+        "duration": "9s",
+        "guests": {"c": shell("(printf lost=1; sleep 3; echo 2) & sleep 1", kind=kind)},
+        "metrics": {"lost": {"match": "lost=([0-9]+)"}},
+    }
+    assert simclock.run(scenario).summary["metrics"] == {"lost": None}
+    assert simclock.run(scenario | {"end_early": False}).summary["metrics"] == {"lost": 12}
