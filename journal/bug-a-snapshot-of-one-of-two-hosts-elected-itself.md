@@ -11,5 +11,6 @@
 **Test:** `OldDisks.OneFromWhenTheRunHadTwoHostsStartsNothingByItself`, and `OneOfTwoBreaksTheTieOnceItHasCaughtUpOrIfItsUserSaysSo`.
 
 **Failed tries and cost:** if `host0` restarts while `host1` is lost, the run now waits for `host1` or a `resume`. That is two faults, and `attach` says why it waits.
+At first the rule also stranded a run whose hosts had been shut down in turn, as a tester found. So a host that had left and is back now vouches for the disk, wrongly if it was away for all of the run's later life.
 One case is left, and no rule can close it. A `resume` whose cluster file leads only to that snapshot sees just what it would if `host1` had died, and must then go on. So must a run that was detached on one host, after a restart.
 Its history is set aside once it meets the other.

@@ -181,6 +181,22 @@ TEST(Departures, OfAllAtOnceLeaveTheRunItsVoters) {
   });
 }
 
+TEST(Departures, InTurnLeaveARunThatItsFirstHostRestartsWithThoseThatLeft) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    make_long(schedule);
+    detach(schedule);
+    await_saving(schedule, 3);
+    ASSERT_TRUE(retire(schedule, 1));
+    schedule.crash(0);
+    schedule.crash(2);
+    schedule.start_agent(0);
+    schedule.start_agent(1);
+    schedule.run_for(1s);
+    schedule.expect_saved_to_the_end(attach(schedule));
+  });
+}
+
 TEST(Departures, NeedAReleaseFromARunThatATryAtANewOneHasNotReplaced) {
   for_each_seed(2, [](uint64_t) {
     Schedule schedule(2, 2);
@@ -193,7 +209,7 @@ TEST(Departures, NeedAReleaseFromARunThatATryAtANewOneHasNotReplaced) {
         desk.disk.hangs_until = schedule.world.scheduler.now + 1h;
       }
     };
-    schedule.audit.may_fork = true;
+    schedule.audit.follows_hosts = false;
     schedule.start_command(
         &desk, [](const Invocation& invocation) { return resume_run(invocation, {.run = kRun, .as_new_run = true}); });
     ASSERT_TRUE(schedule.run_until_next<Prune>());

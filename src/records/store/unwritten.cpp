@@ -90,7 +90,16 @@ void write_again_what_is_unwritten(const fs::path& results, const std::vector<st
       if (const uint64_t from = known == synced.end() ? 0 : known->second;
           S_ISREG(status.st_mode) && !is_draft && std::cmp_less(from, status.st_size)) {
         is_writing = true;
-        write_again(entry, status.st_mode, from, status.st_size);
+        try {
+          write_again(entry, status.st_mode, from, status.st_size);
+        } catch (const std::system_error& error) {
+          // Another user may have put a file there.
+          const bool is_closed =
+              error.code() == std::errc::permission_denied || error.code() == std::errc::operation_not_permitted;
+          if (!is_closed || status.st_uid == geteuid()) {
+            throw;
+          }
+        }
         is_writing = false;
       }
     };
