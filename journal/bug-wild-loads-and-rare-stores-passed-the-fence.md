@@ -13,3 +13,5 @@ A gather or scatter spills its indices and looks each up. [Fencing loads](fencin
 **Test.** `machine/test_wild_stores.py` has some 60 ways, and sweeps the worker's addresses and those at each power of two from its own.
 
 **Failed tries and cost.** See the design.
+
+Five cases of the recovery tests had used such a load to make a guest repeat differently, and so failed. A preloaded library now stands for a faulty host there.

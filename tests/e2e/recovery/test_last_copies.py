@@ -52,9 +52,9 @@ def test_a_run_whose_last_pieces_have_rotted_goes_on_from_its_start(simclock, ma
     run.verify()
 
 
-def test_what_is_repeated_from_the_start_is_compared_with_what_was_shown(simclock, make_rig):
+def test_what_is_repeated_from_the_start_is_compared_with_what_was_shown(simclock, make_rig, monkeypatch):
+    reader = unrepeatable(simclock, monkeypatch)
     rig = make_rig(3)
-    reader = unrepeatable(simclock)
     # It differs only before the checkpoint.
     reader["run"] = [{"command": [str(reader["run"])], "stop": "1500ms"}]
     scenario = spread()
@@ -157,10 +157,11 @@ def test_a_new_run_records_again_what_no_log_has(simclock, make_rig, damage, has
 
 
 @pytest.mark.parametrize("is_refilled", [False, True])
-def test_what_a_new_run_records_again_is_compared_with_the_folder(simclock, make_rig, is_refilled):
+def test_what_a_new_run_records_again_is_compared_with_the_folder(simclock, make_rig, is_refilled, monkeypatch):
+    reader = unrepeatable(simclock, monkeypatch)
     rig = make_rig(2)
     with simclock.held_at(2):
-        run = rig.start({"duration": "3s", "guests": {"reader": unrepeatable(simclock)}}, checkpoint_every="1h")
+        run = rig.start({"duration": "3s", "guests": {"reader": reader}}, checkpoint_every="1h")
         wait_for(lambda: any(line["saved_until_ns"] == 2e9 for line in run.progress), "the gate")
         run.process.send_signal(signal.SIGINT)
         run.wait(1)

@@ -257,8 +257,8 @@ def test_a_host_that_fails_when_it_is_sent_the_scenario_is_left_out(simclock, ma
     assert ["host0" in warning for warning in run.warnings] == [True]
 
 
-def test_a_guest_that_repeats_differently_fails_the_run_and_is_named(simclock):
-    reader = unrepeatable(simclock)
+def test_a_guest_that_repeats_differently_fails_the_run_and_is_named(simclock, monkeypatch):
+    reader = unrepeatable(simclock, monkeypatch)
     scenario = {"duration": "1000h", "guests": {"reader": reader, "idle": {"count": 2, "run": "sleep 1000h"}}}
     run = until(simclock.start(scenario, hosts=3, checkpoint_every="1h"), lambda line: line["saved_until_ns"] > 2e9)
     before = run.stdout("reader").split()[0]
@@ -269,8 +269,8 @@ def test_a_guest_that_repeats_differently_fails_the_run_and_is_named(simclock):
     run.verify()
 
 
-def test_a_measured_guest_excuses_no_other_from_repeating(simclock):
-    reader = unrepeatable(simclock)
+def test_a_measured_guest_excuses_no_other_from_repeating(simclock, monkeypatch):
+    reader = unrepeatable(simclock, monkeypatch)
     scenario = {"duration": "1000h", "guests": {"reader": reader, "timed": {"run": "sleep 1000h", "cpu": "measured"}}}
     run = simclock.start(scenario, hosts=3, checkpoint_every="1h")
     until(run, lambda line: line["virtual_ns"] > 1000e9 and line["wall_seconds"] > 2)

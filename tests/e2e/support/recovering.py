@@ -2,7 +2,7 @@
 
 
 from support.harness import SCENARIOS, wait_for
-from support.small_programs import address_in_worker, compile_c
+from support.small_programs import c_source, compile_c
 
 BUSY = SCENARIOS / "busy.yaml"
 OFTEN = dict(checkpoint_every="100ms")
@@ -24,17 +24,21 @@ def run_to(run, gate, seconds):
     return until(run, lambda line: line["checkpoint_ns"] == line["saved_until_ns"] == gate.nanoseconds)
 
 
-# It loads the id of its worker's process from the worker's own data, so it prints another number in each epoch.
+# It finds the id of its worker's process in a new mapping, so it prints another number in each epoch.
 UNREPEATABLE = r"""
 #include <stdio.h>
+#include <sys/mman.h>
 #include <unistd.h>
 int main(void) {
-  const int worker = *(volatile int*)ADDRESS;
+  const int worker = *(int*)mmap(0, DIRTY_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   while (sleep(1) == 0) dprintf(1, "%d\n", worker);
 }
 """
 
 
-def unrepeatable(simclock):
-    address = address_in_worker("simclock::machine::spawning::(anonymous namespace)::worker")
-    return {"run": compile_c(simclock, UNREPEATABLE, f"-DADDRESS={address}"), "cpu": "free"}
+def unrepeatable(simclock, monkeypatch):
+    """Call it before any agent starts."""
+    size = f"-DDIRTY_BYTES={1237 * 4096}"
+    library = compile_c(simclock, c_source("machine/dirty_pages.c"), size, "-shared", "-fPIC")
+    monkeypatch.setenv("LD_PRELOAD", str(simclock.folder / library))
+    return {"run": compile_c(simclock, UNREPEATABLE, size), "cpu": "free"}
