@@ -18,7 +18,7 @@ Testers found the bugs by reading, and 0.10.0 gave each one more script.
 | Option | Result |
 | --- | --- |
 | Each seed has a few kinds of deed, drawn evenly | In 3,800 seeds it found neither the old disk nor the copies in one rack. |
-| Three seeds in five take their kinds from one of six *climates*, such as racks with crashes | It found both within 500 seeds. We chose the climates with the known bugs in view, so that flatters the figures below. |
+| Three seeds in five take their kinds from one of eight *climates*, such as racks with crashes | It found both within 500 seeds. We chose the climates with the known bugs in view, so that flatters the figures below. |
 | Judging a false release only by the loss that follows | It missed SIGTERM's bug in 500 seeds, since the loss needs a second fault on just the right host. |
 | Holding each release against the ledgers | It found that bug at seed 29. |
 

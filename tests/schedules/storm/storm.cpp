@@ -30,6 +30,9 @@ Storm::Climate Storm::draw_climate() {
        .measured = 0.7,
        .detached = 0.1},
       {.deeds = {&Storm::black_out, &Storm::resume, &Storm::collect}, .host_counts = {3, 5}},
+      {.deeds = {&Storm::move_host, &Storm::change_addresses, &Storm::drain, &Storm::resume}, .host_counts = {3, 4, 5}},
+      {.deeds = {&Storm::resume, &Storm::stop, &Storm::strike_command, &Storm::terminate, &Storm::add},
+       .host_counts = {2, 3, 4}},
       {.deeds = {&Storm::replace_hosts, &Storm::attach, &Storm::stop}, .host_counts = {2, 2, 3}, .at_home = 0.8}};
   return world().random.chance(0.4) ? plain : any_of(others);
 }
@@ -82,15 +85,36 @@ void Storm::draw_cluster() {
 
 // Each seed has only some kinds, so that those meet each other often.
 void Storm::draw_deeds() {
-  constexpr std::array kAll{
-      &Storm::strike_host,      &Storm::strike_host, &Storm::crash_host,     &Storm::crash_host,
-      &Storm::cut_hosts,        &Storm::hang_host,   &Storm::kill_workers,   &Storm::strike_rack,
-      &Storm::split_hosts,      &Storm::black_out,   &Storm::fail_syncs,     &Storm::slow_disk,
-      &Storm::harm_disk,        &Storm::roll_back,   &Storm::strike_command, &Storm::strike_results_disk,
-      &Storm::change_addresses, &Storm::resume,      &Storm::resume_in_vain, &Storm::interrupt,
-      &Storm::attach,           &Storm::stop,        &Storm::collect,        &Storm::add,
-      &Storm::replace_hosts,    &Storm::drain,       &Storm::drain,          &Storm::terminate,
-      &Storm::terminate};
+  constexpr std::array kAll{&Storm::strike_host,
+                            &Storm::strike_host,
+                            &Storm::crash_host,
+                            &Storm::crash_host,
+                            &Storm::cut_hosts,
+                            &Storm::hang_host,
+                            &Storm::kill_workers,
+                            &Storm::strike_rack,
+                            &Storm::split_hosts,
+                            &Storm::black_out,
+                            &Storm::fail_syncs,
+                            &Storm::slow_disk,
+                            &Storm::harm_disk,
+                            &Storm::roll_back,
+                            &Storm::strike_command,
+                            &Storm::strike_results_disk,
+                            &Storm::change_addresses,
+                            &Storm::move_host,
+                            &Storm::resume,
+                            &Storm::resume_in_vain,
+                            &Storm::interrupt,
+                            &Storm::attach,
+                            &Storm::stop,
+                            &Storm::collect,
+                            &Storm::add,
+                            &Storm::replace_hosts,
+                            &Storm::drain,
+                            &Storm::drain,
+                            &Storm::terminate,
+                            &Storm::terminate};
   deeds_ = climate_.deeds;
   for (uint64_t left = deeds_.empty() ? 2 + random_.below(random_.chance(0.5) ? 4 : 20) : random_.below(2); left > 0;
        --left) {

@@ -87,6 +87,7 @@ class Storm {
   void strike_command();
   void strike_results_disk();
   void change_addresses();
+  void move_host();
   void destroy_released(HostId host);
   // Whether the run is promised to go on by itself through all the faults since it was last whole.
   [[nodiscard]] bool is_bearable() const;

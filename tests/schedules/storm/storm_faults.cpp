@@ -200,8 +200,14 @@ void Storm::strike_command() {
   disturbances_ += 2;
   struck_desks_.insert(&command.machine);
   may_be_halted_ |= !running({kCoordinate, kDetach}).empty();
-  if (random_.chance(0.5)) {
+  if (random_.chance(0.4)) {
     schedule_.crash(command);
+  } else if (random_.chance(0.5)) {
+    const Duration lasting = schedule_.up_to(6s);
+    for (uint64_t left = 1 + random_.below(3); left > 0; --left) {
+      trouble(pick_host());
+      schedule_.cut(command.machine, *hosts_[last_picked_], lasting, true);
+    }
   } else {
     // A coordinator that wakes may take sound hosts for silent, before its connections have recovered.
     may_suspect_any_ = true;
@@ -230,7 +236,9 @@ void Storm::strike_results_disk() {
 void Storm::change_addresses() {
   const Hosts drained = hosts_that_are(Role::kDrained);
   const HostId one = pick_host();
-  const HostId other = drained.empty() ? schedule_.any_host() : any_of(drained);
+  HostId other = drained.empty() ? schedule_.any_host() : any_of(drained);
+  // An empty disk is known only by its address, and so is its rack.
+  other = chronicle_.racks.empty() || chronicle_.count_racks({one, other}) == 1 ? other : one;
   may_be_halted_ |= !running({Verb::kCoordinate, Verb::kDetach}).empty();
   std::ranges::for_each(errands_, [this](Errand& each) { world_.kill(*each.command.process); });
   for (const auto& [host, role] : roles_) {
@@ -248,6 +256,31 @@ void Storm::change_addresses() {
   // Only a command can tell the hosts.
   chronicle_.ledger_on_disks().custody.is_with_hosts() && random_.chance(0.5) ? attach() : resume();
   schedule_.run_for(1s);
+}
+
+// One host comes back at another address, perhaps a drained host's, while the run goes on.
+void Storm::move_host() {
+  const HostId host = pick_host();
+  if (!troubled_.empty() || whole_.size() < 3 || !is_bearable() || is_being_changed(host) || leaving_.contains(host)) {
+    return;
+  }
+  trouble(host);
+  world_.cut_power(*hosts_[host]);
+  Hosts drained = hosts_that_are(Role::kDrained);
+  std::erase_if(drained, [&](HostId each) { return each == host || is_being_changed(each); });
+  if (drained.empty()) {
+    hosts_[host]->name += "x";
+  } else {
+    Machine& other = *hosts_[any_of(drained)];
+    world_.cut_power(other);
+    hosts_[host]->name = std::exchange(other.name, other.name + "y");
+  }
+  narrate([&] { return fmt::format("host{} moves to {}", host, hosts_[host]->name); });
+  stays_at_home_ = false;
+  roles_[host] = Role::kInDoubt;
+  schedule_.start_agent(host);
+  schedule_.run_up_to(2s);
+  add_host(host);
 }
 
 // The run has said that it needs nothing of this host.
