@@ -22,6 +22,56 @@ Testers found the bugs by reading, and 0.10.0 gave each one more script.
 | Judging a false release only by the loss that follows | It missed SIGTERM's bug in 500 seeds, since the loss needs a second fault on just the right host. |
 | Holding each release against the ledgers | It found that bug at seed 29. |
 
+## It finds 0.9.0's bugs
+We put each bug back into today's code, behind a switch. Where 0.9.0's mechanism is gone, we imitated its effect (°). A seed counts if it fails with that bug alone. The storm changed meanwhile, so the numbers
+only show how rare a find is. Those marked † came with the climates, and the rest before.
+
+| Bug | First seed | Showed as |
+| --- | --- | --- |
+| One old disk elects itself | 280† | A committed log was lost. |
+| The newer epoch wins over what was saved further | 718† | The ledger lacked what was saved. |
+| SIGTERM between coordinators exits with 0° | 277 | The host still voted. |
+| A drained host wakes and joins | 1,941 | `resume` had no majority. |
+| A member at a drained address is ignored° | 2,703 | The same |
+| Both copies fall back into one rack | 433† | A log was in one rack. |
+| One rack is left, with no warning | 198 | The warning was missing. |
+| A takeover forgets the third copy | 2,994 | A ledger had the old setting. |
+| Three voters save on two | 231 | A log had two copies. |
+| `resume` trusts a failed sync | 443 | The synced results failed their audit. |
+| A host that is lost in its drain ends all saving | 1,341† | A command hung. |
+| A refused `resume` stops a detached run° | 54 | The run stopped. |
+| A deposed deputy ends its successor's run | 249 | `resume` failed. |
+| Commands lose a run whose hosts were replaced° | 97† | `resume` had no majority. |
+| `attach` hangs after new addresses | 522 | The run stood still. |
+| `resume --detach` succeeds without hosts | 909 | It said `detached`. |
+| `stop` calls a running run not running | 130 | It said so. |
+| A drain beside `attach` reports a dead run° | 2,220 | `drain` failed. |
+| A collected run is still called detached | 164 | It said so. |
+| A second `collect` keeps a false loss | 2,996† | It reported one. |
+
+Six were put back, and **not found** in 4,500 seeds with climates:
+
+- A slow results disk drops measured records.
+- A staggered restart ends a detached run.
+- `hosts add` of a cut-off host never returns.
+- SIGTERM waits for a deposed coordinator°.
+- `stop` waits for the next term.
+- `collect` takes a late answer for a loss.
+
+An interrupt that waits for a replay was not found in 500, and needs a longer run. All of these keep their scripted tests.
+
+Some were not put back. The drain in the last interval was a real worker's bug. The slash after an id, studies, backups, keys and local hosts are outside the storm. Nothing is left of the code behind the coordinator that
+drained itself for ever, and we did not imitate SIGTERM in a takeover or the dead added host.
+
+## What it found in today's code
+- [A power cut made a folder forget the added hosts](bug-a-power-cut-lost-the-added-hosts.md).
+- [A left-out host was taken for a second history](bug-a-left-out-host-was-called-a-second-history.md).
+- A drained disk voted again, once a silent address had taken its number.
+- A caretaker that ended a run outbid a `resume`.
+- A deputy failed on its own torn `hosts.json`.
+- `hosts` waited 15 s for a run that had ended.
+- A rest that was never released stalled a sound detached run for five minutes.
+
 ## What it costs
 A seed takes 0.22 CPU seconds, in which no function has over 4% but the copying of each process's variables. We left one table of 16 KB out of those.
 TBB's allocator was no faster, and jemalloc hung among the world's threads. The script that the storm replaces took 0.6 s a seed.

@@ -28,6 +28,26 @@ TEST(ResultsDisk, WhatAFailedSyncLeftIsWrittenAgain) {
   failures.expect_at_least(20);
 }
 
+TEST(Collect, AHostThatWasLeftOutIsNoSecondHistory) {
+  for_each_seed(3, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.repeat = false;
+    schedule.guests.time_for_interval = 300ms;
+    Command& run = schedule.run();
+    schedule.run_until([&] { return run.summary.saved_until_ns > 0; });
+    schedule.kill_agent(2);
+    schedule.expect_saved_to_the_end(run);
+    schedule.heal();
+    schedule.kill_agent(0);
+    schedule.kill_agent(1);
+    EXPECT_THAT(schedule.finish(schedule.collect(&run.machine)).reason, testing::HasSubstr("they were left out"));
+    schedule.heal();
+    Command& again = schedule.collect(&run.machine);
+    schedule.expect_completed(again);
+    EXPECT_EQ(again.summary.warnings, run.summary.warnings);
+  });
+}
+
 TEST(Collect, ALateAnswerInARunThatGoesOnIsNoLoss) {
   for_each_seed(3, [](uint64_t) {
     Schedule schedule(9, 9);

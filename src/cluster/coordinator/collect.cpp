@@ -10,6 +10,7 @@
 #include "cluster/coordinator/existing_run.h"
 #include "cluster/coordinator/history_choice.h"
 #include "cluster/coordinator/summary_ledger.h"
+#include "cluster/protocol/election.h"
 #include "cluster/protocol/lineage.h"
 #include "records/analysis/kept_outcome.h"
 #include "records/analysis/shadow_layout.h"
@@ -24,6 +25,8 @@ namespace fs = std::filesystem;
 
 // How each of this command's own findings begins. They hold only until the next `collect` has looked again.
 constexpr std::string_view kMoreWasSaved = "more was saved than this, but ";
+constexpr const char* kHostsWereLeftOut =
+    "the folder has more than the hosts that answer, which were left out of the run";
 constexpr std::string_view kNoEventsOrMetrics = "the events and metrics could not be taken: ";
 
 void take_back_findings(Summary& summary) {
@@ -32,7 +35,7 @@ void take_back_findings(Summary& summary) {
   }
   std::erase_if(summary.warnings, [](const std::string& warning) {
     return warning.starts_with(kRecordsWereSavedUntil) || warning.starts_with(kMoreWasSaved) ||
-           warning.starts_with(kNoEventsOrMetrics);
+           warning.starts_with(kNoEventsOrMetrics) || warning == kHostsWereLeftOut;
   });
 }
 
@@ -258,14 +261,16 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
     take_back_findings(summary);
   } else {
     // The folder has all that these hosts do, and more.
-    add_warning(summary, conflict.value_or(forgotten.value_or("")));
+    const bool were_left_out = lacking_quorum(ledger, votes) && gatherer.has_each_epoch_of(ledger);
+    const std::string finding = conflict && !were_left_out ? *conflict : forgotten.value_or(kHostsWereLeftOut);
+    add_warning(summary, finding);
     // Two hosts that were not asked may have it all.
     if (answering_hosts(contacts).size() + 2 > summary.hosts) {
       describe_lack_of_copies(summary);
     }
     if (conflict || gatherer.shown().until >= at_ns(summary.saved_until_ns)) {
       folder.write(summary);
-      throw std::runtime_error(conflict.value_or(forgotten.value_or("")));
+      throw std::runtime_error(finding);
     }
   }
   summary.build = build_text(setup.build);

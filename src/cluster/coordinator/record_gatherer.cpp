@@ -170,6 +170,14 @@ std::optional<std::string> RecordGatherer::conflict_with(const Ledger& ledger) c
   return std::nullopt;
 }
 
+bool RecordGatherer::has_each_epoch_of(const Ledger& ledger) const {
+  return std::ranges::all_of(ledger.logs_by_epoch, [&](const EpochLogs& each) {
+    const auto is_its_tape = [&](const auto& tape) { return tape.first.epoch == each.epoch; };
+    return each.logs.empty() || std::min(final_before(ledger, each), ledger.shown_until) <= each.from ||
+           (origins_.agree_with(each.epoch, each.logs.front()) && std::ranges::any_of(found_.tapes, is_its_tape));
+  });
+}
+
 void RecordGatherer::fail_if(const std::optional<records::Divergence>& difference) const {
   if (difference) {
     throw RepeatedDifferently(fmt::format(

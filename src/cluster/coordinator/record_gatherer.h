@@ -59,6 +59,8 @@ class RecordGatherer {
 
   // Why the folder cannot take the records of this history, if it cannot: they would not go on from those that it has.
   [[nodiscard]] std::optional<std::string> conflict_with(const Ledger& ledger) const;
+  // Of those whose records it shows. If so, the folder can only be ahead of that ledger or behind it.
+  [[nodiscard]] bool has_each_epoch_of(const Ledger& ledger) const;
   // The highest that the folder had records of when it was opened.
   [[nodiscard]] uint32_t last_epoch() const { return found_.tapes.empty() ? 0 : found_.tapes.rbegin()->first.epoch; }
 
