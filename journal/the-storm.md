@@ -74,7 +74,7 @@ drained itself for ever, and we did not imitate SIGTERM in a takeover or the dea
 
 ## What it costs
 A seed takes 0.22 CPU seconds, in which no function has over 4% but the copying of each process's variables. We left one table of 16 KB out of those.
-TBB's allocator was no faster, and jemalloc hung among the world's threads. The script that the storm replaces took 0.6 s a seed.
+TBB's allocator was no faster, and jemalloc hung among the world's threads. An older mix of commands and faults takes 0.6 s a seed. It stays, since it demands more of `attach` after a blackout.
 
 ## What it leaves out
 Workers are fakes, and there are no local agents, studies, keys or backups of results. Runs are 40 intervals long, so no replay takes long. Two hosts never lose their data at once.

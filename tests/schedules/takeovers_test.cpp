@@ -263,5 +263,38 @@ TEST(Commands, StopEndsADeputyThatSetOutInAnEarlierTerm) {
   });
 }
 
+TEST(Commands, AnyMixWithFaultsEndsAndLosesNothing) {
+  for_each_seed(20, [](uint64_t) {
+    Schedule schedule(3, 5);
+    schedule.guests.intervals = 30;
+    schedule.guests.time_for_interval = 400ms;
+    detach(schedule);
+    const std::vector<std::function<void()>> deeds{
+        [&] { schedule.inflict(schedule.any_fault_before(kFirstLossOfData), schedule.any_host()); },
+        [&] { schedule.terminate(schedule.any_host()); },
+        [&] { schedule.start_agent(schedule.any_host()); },
+        [&] { drain(schedule, schedule.any_host()); },
+        [&] { add(schedule, schedule.any_host()); },
+        [&] { stop(schedule); },
+        [&] { attach(schedule); },
+        [&] { schedule.resume(); },
+        [&] { resume_detached(schedule); },
+        [&] { schedule.crash(schedule.commands.back()); }};
+    for (uint64_t left = 3 + schedule.random.below(10); left > 0; --left) {
+      schedule.run_up_to(schedule.random.chance(0.5) ? 100ms : 2s);
+      deeds[schedule.random.below(deeds.size())]();
+    }
+    schedule.world.heal();
+    std::ranges::for_each(schedule.commands, [&](Command& command) { schedule.finish(command); });
+    schedule.cut_all_power();
+    schedule.heal();
+    const Instant saved = schedule.audit.saved_until();
+    const Summary& attached = schedule.finish(attach(schedule));
+    EXPECT_GE(attached.saved_until_ns, to_ns(saved)) << attached.reason;
+    EXPECT_THAT(attached.status, testing::AnyOf("completed", "interrupted")) << attached.reason;
+    schedule.expect_saved_to_the_end(schedule.resume());
+  });
+}
+
 }  // namespace
 }  // namespace simclock::schedules
