@@ -64,6 +64,8 @@ Some were not put back. The drain in the last interval was a real worker's bug. 
 drained itself for ever, and we did not imitate SIGTERM in a takeover or the dead added host.
 
 ## What it found in today's code
+About 24,000 seeds ran on a crowded machine, while both the storm and the code were changing.
+
 - [A power cut made a folder forget the added hosts](bug-a-power-cut-lost-the-added-hosts.md).
 - [A left-out host was taken for a second history](bug-a-left-out-host-was-called-a-second-history.md).
 - A drained disk voted again, once a silent address had taken its number.
