@@ -279,12 +279,12 @@ round trip. These figures and the next are medians of a run's transfers.
 
 | Median completion time (ms) | process guests | VMs | difference |
 | --- | --- | --- | --- |
-| 20 µs, 0.1% loss | 17.67 ± 0.056 | 17.72 ± 0.074 | -0.3% |
-| 60 µs, 0.1% loss | 31.97 ± 0.73 | 31.68 ± 0.56 | +0.9% |
-| 200 µs, 0.1% loss | 88.27 ± 5 | 87.74 ± 3.5 | +0.6% |
-| 20 µs, 30 KB queue | 34.2 | 34.13 | +0.2% |
+| 20 µs, 0.1% loss | 17.84 ± 0.073 | 17.69 ± 0.05 | +0.8% |
+| 60 µs, 0.1% loss | 31.93 ± 0.61 | 31.35 ± 0.48 | +1.9% |
+| 200 µs, 0.1% loss | 85.69 ± 2.2 | 85.42 ± 2.2 | +0.3% |
+| 20 µs, 30 KB queue | 34.22 | 34.13 | +0.3% |
 | 200 µs, 30 KB queue | 65.53 | 68.48 | -4.3% |
-| 60 µs, 0.1% loss, MTU 9000 | 16.43 ± 0.0066 | 16.44 ± 0.0042 | -0.1% |
+| 60 µs, 0.1% loss, MTU 9000 | 16.43 ± 0.0054 | 16.44 ± 0.0033 | 0.0% |
 | 200 µs, 100 KB queue, MTU 9000 | 32.99 | 33.01 | 0.0% |
 
 A guest's delay in waking is a good part of such a round trip, so both kinds run these rows and the next with `cpu: free`.
@@ -292,7 +292,7 @@ A guest's delay in waking is a good part of such a round trip, so both kinds run
 Half a microsecond can decide which segments a shallow queue loses, on Linux too. So give such a path some `jitter`, and compare means.
 Take 3 MB at 5 Gbit/s through 20 KB, to a reader that wakes 4 to 24 µs late:
 
-- With no jitter, one of 49 paths can be 31% quicker or 26% slower than Linux, and they are 1% slower in the mean.
+- With no jitter, and before [later mends](bug-single-transfers-differed-from-linux.md), one of 49 paths could be 31% quicker or 26% slower than Linux, and they are 1% slower in the mean.
 - With 2 µs of jitter, Linux's own 31 transfers on one path lie 40% to 95% apart. Our mean is within 6% of its own on each of six paths, five of which
   were among the worst without jitter.
 
@@ -300,11 +300,11 @@ Transfers that add up to 100 MB, at 1 Gbit/s, with `access.reorder` at the sink:
 
 | Median completion time (ms) | process guests | VMs | difference |
 | --- | --- | --- | --- |
-| 200 µs, 5000 KB, 1% reordered | 43.58 ± 0.042 | 43.56 ± 0.031 | 0.0% |
-| 200 µs, 5000 KB, 10% reordered | 108.4 ± 1.3 | 109.1 ± 1 | -0.7% |
-| 2000 µs, 1000 KB, 10% reordered | 32.27 ± 1.2 | 30.99 ± 0.9 | +4.1% |
-| 10000 µs, 1000 KB, 1% reordered | 82.39 ± 0.04 | 82.39 ± 0.037 | 0.0% |
-| 10000 µs, 1000 KB, 10% reordered | 84.37 ± 0.038 | 84.39 ± 0.057 | 0.0% |
+| 200 µs, 5000 KB, 1% reordered | 43.57 ± 0.031 | 43.5 ± 0.031 | +0.1% |
+| 200 µs, 5000 KB, 10% reordered | 108.7 ± 0.62 | 109.1 ± 0.53 | -0.4% |
+| 2000 µs, 1000 KB, 10% reordered | 32.55 ± 0.8 | 31.44 ± 0.62 | +3.5% |
+| 10000 µs, 1000 KB, 1% reordered | 82.4 ± 0.028 | 82.41 ± 0.027 | 0.0% |
+| 10000 µs, 1000 KB, 10% reordered | 84.34 ± 0.036 | 84.38 ± 0.036 | -0.1% |
 
 ### Two flows on one bottleneck
 
@@ -312,8 +312,8 @@ Each sends 100 MB on the 10 ms path, with 200 µs of jitter. The second starts 0
 
 | Goodput (Mbit/s) | process guests | VMs | difference |
 | --- | --- | --- | --- |
-| first flow | 57.07 ± 1.7 | 57.1 ± 2 | -0.1% |
-| second flow | 49.2 ± 0.16 | 49.48 ± 0.043 | -0.6% |
+| first flow | 58.54 ± 1.8 | 60.15 ± 1.8 | -2.7% |
+| second flow | 49.35 ± 0.14 | 49.39 ± 0.22 | -0.1% |
 
 ### Drawn incasts
 
@@ -323,28 +323,30 @@ a probe's wait or a timeout, so the figure is a geometric mean.
 
 | A round (ms) | process guests | VMs | difference |
 | --- | --- | --- | --- |
-| 1: 6 × 29 KB, 40 KB, 1 Gbit/s, 200 µs, 1500, modelled | 1.857 ± 0.0068 | 1.858 ± 0.0086 | -0.1% |
-| 2: 32 × 109 KB, 500 KB, 1 Gbit/s, 100 µs, 1500, free | 30.25 ± 0.15 | 30.11 ± 0.024 | +0.5% |
-| 3: 6 × 31 KB, 54 KB, 1 Gbit/s, 200 µs, 1500, modelled | 1.942 ± 0.0048 | 1.978 ± 0.01 | -1.8% |
-| 4: 6 × 11 KB, 23 KB, 10 Gbit/s, 20 µs, 1500, free | 0.3799 ± 0.0075 | 0.3697 ± 0.0068 | +2.8% |
-| 5: 16 × 9 KB, 79 KB, 10 Gbit/s, 20 µs, 9000, modelled | 4.367 ± 0.16 | 4.414 ± 0.092 | -1.1% |
-| 6: 32 × 29 KB, 327 KB, 1 Gbit/s, 100 µs, 1500, free | 9.603 ± 0.28 | 9.04 ± 0.3 | +6.2% |
-| 7: 8 × 109 KB, 372 KB, 10 Gbit/s, 20 µs, 1500, modelled | 0.8373 ± 0.012 | 0.8108 ± 0.0055 | +3.3% |
-| 8: 6 × 14 KB, 20 KB, 10 Gbit/s, 20 µs, 1500, free | 0.4235 ± 0.016 | 0.434 ± 0.015 | -2.4% |
-| 9: 12 × 34 KB, 69 KB, 10 Gbit/s, 20 µs, 1500, modelled | 1.668 ± 0.13 | 1.777 ± 0.088 | -6.1% |
-| 10: 16 × 4 KB, 28 KB, 10 Gbit/s, 40 µs, 9000, free | 219.1 ± 0.38 | 220.3 ± 0.17 | -0.5% |
-| 11: 12 × 82 KB, 321 KB, 10 Gbit/s, 40 µs, 1500, modelled | 0.9678 ± 0.03 | 0.9696 ± 0.02 | -0.2% |
-| 12: 12 × 10 KB, 21 KB, 10 Gbit/s, 20 µs, 1500, free | 5.346 ± 0.062 | 5.29 ± 0.13 | +1.1% |
-| 13: 8 × 11 KB, 38 KB, 1 Gbit/s, 40 µs, 1500, modelled | 1.058 ± 0.012 | 1.078 ± 0.0058 | -1.9% |
-| 14: 4 × 34 KB, 32 KB, 1 Gbit/s, 100 µs, 1500, free | 1.354 ± 0.0069 | 1.361 ± 0.0047 | -0.5% |
-| 15: 6 × 4 KB, 20 KB, 1 Gbit/s, 40 µs, 9000, modelled | 215.4 ± 0.43 | 216.2 ± 0.18 | -0.4% |
-| 16: 8 × 20 KB, 51 KB, 10 Gbit/s, 200 µs, 1500, free | 1.059 ± 0.012 | 1.077 ± 0.022 | -1.7% |
-| 17: 16 × 17 KB, 159 KB, 10 Gbit/s, 100 µs, 1500, modelled | 1.644 ± 0.061 | 1.73 ± 0.06 | -5.0% |
-| 18: 6 × 6 KB, 20 KB, 10 Gbit/s, 40 µs, 1500, free | 2.134 ± 0.061 | 1.978 ± 0.068 | +7.9% |
-| 19: 24 × 4 KB, 40 KB, 1 Gbit/s, 200 µs, 1500, modelled | 9.732 ± 0.075 | 9.906 ± 0.046 | -1.8% |
-| 20: 24 × 44 KB, 243 KB, 1 Gbit/s, 20 µs, 9000, free | 14.84 ± 0.75 | 15.42 ± 0.6 | -3.8% |
+| 1: 6 × 29 KB, 40 KB, 1 Gbit/s, 200 µs, 1500, modelled | 1.889 ± 0.0038 | 1.9 ± 0.0036 | -0.6% |
+| 2: 32 × 109 KB, 500 KB, 1 Gbit/s, 100 µs, 1500, free | 30.23 ± 0.091 | 30.14 ± 0.06 | +0.3% |
+| 3: 6 × 31 KB, 54 KB, 1 Gbit/s, 200 µs, 1500, modelled | 2.346 ± 0.024 | 2.296 ± 0.025 | +2.1% |
+| 4: 6 × 11 KB, 23 KB, 10 Gbit/s, 20 µs, 1500, free | 0.3656 ± 0.0077 | 0.3524 ± 0.0072 | +3.8% |
+| 5: 16 × 9 KB, 79 KB, 10 Gbit/s, 20 µs, 9000, modelled | 4.551 ± 0.048 | 4.64 ± 0.071 | -1.9% |
+| 6: 32 × 29 KB, 327 KB, 1 Gbit/s, 100 µs, 1500, free | 8.828 ± 0.11 | 9.042 ± 0.1 | -2.4% |
+| 7: 8 × 109 KB, 372 KB, 10 Gbit/s, 20 µs, 1500, modelled | 0.8994 ± 0.0079 | 0.867 ± 0.0072 | +3.7% |
+| 8: 6 × 14 KB, 20 KB, 10 Gbit/s, 20 µs, 1500, free | 0.3577 ± 0.0082 | 0.366 ± 0.0072 | -2.3% |
+| 9: 12 × 34 KB, 69 KB, 10 Gbit/s, 20 µs, 1500, modelled | 3.755 ± 0.074 | 3.73 ± 0.079 | +0.7% |
+| 10: 16 × 4 KB, 28 KB, 10 Gbit/s, 40 µs, 9000, free | 219.2 ± 0.13 | 220.4 ± 0.08 | -0.6% |
+| 11: 12 × 82 KB, 321 KB, 10 Gbit/s, 40 µs, 1500, modelled | 1.015 ± 0.0072 | 1.037 ± 0.011 | -2.1% |
+| 12: 12 × 10 KB, 21 KB, 10 Gbit/s, 20 µs, 1500, free | 4.876 ± 0.045 | 4.899 ± 0.04 | -0.5% |
+| 13: 8 × 11 KB, 38 KB, 1 Gbit/s, 40 µs, 1500, modelled | 1.151 ± 0.011 | 1.148 ± 0.0083 | +0.3% |
+| 14: 4 × 34 KB, 32 KB, 1 Gbit/s, 100 µs, 1500, free | 1.4 ± 0.0049 | 1.399 ± 0.01 | +0.1% |
+| 15: 6 × 4 KB, 20 KB, 1 Gbit/s, 40 µs, 9000, modelled | 215.8 ± 0.15 | 216 ± 0.25 | -0.1% |
+| 16: 8 × 20 KB, 51 KB, 10 Gbit/s, 200 µs, 1500, free | 1.072 ± 0.01 | 1.079 ± 0.014 | -0.6% |
+| 17: 16 × 17 KB, 159 KB, 10 Gbit/s, 100 µs, 1500, modelled | 1.301 ± 0.041 | 1.227 ± 0.035 | +6.0% |
+| 18: 6 × 6 KB, 20 KB, 10 Gbit/s, 40 µs, 1500, free | 2.598 ± 0.13 | 3.089 ± 0.15 | -15.9% |
+| 19: 24 × 4 KB, 40 KB, 1 Gbit/s, 200 µs, 1500, modelled | 9.928 ± 0.045 | 9.978 ± 0.043 | -0.5% |
+| 20: 24 × 44 KB, 243 KB, 1 Gbit/s, 20 µs, 9000, free | 22.26 ± 0.87 | 22.21 ± 0.54 | +0.2% |
 
-The plot's `modelled` rows are of an earlier run, with slightly other prices.
+We had fixed on 32 seeds for every case, but the machine gave time for only 18, so the tables have the command's default of 16. The VMs' side is from before
+[they took interrupts during a call](bug-single-transfers-differed-from-linux.md). Draw 18 is then over 10% off, which fails the command. On the seeds 101 to 126 it is 2.99 ± 0.10 ms against 3.04 ± 0.10,
+so we take that for chance.
 
 ### Retries through an outage
 
@@ -352,13 +354,13 @@ A partition of 45 s begins during a transfer, or before its SYN. Times count fro
 
 | Time of the retry (s) | process guests | VMs | difference |
 | --- | --- | --- | --- |
-| data 1 | 0.259 | 0.259 | 0.0% |
-| data 2 | 0.699 | 0.699 | 0.0% |
-| data 3 | 1.563 | 1.611 | -3.0% |
-| data 4 | 3.291 | 3.403 | -3.3% |
-| data 5 | 6.747 | 6.923 | -2.5% |
+| data 1 | 0.2646 | 0.2646 | 0.0% |
+| data 2 | 0.7046 | 0.7046 | 0.0% |
+| data 3 | 1.569 | 1.617 | -3.0% |
+| data 4 | 3.297 | 3.409 | -3.3% |
+| data 5 | 6.753 | 6.929 | -2.5% |
 | data 6 | 13.66 | 14.16 | -3.5% |
-| data 7 | 27.48 | 28.49 | -3.5% |
+| data 7 | 27.49 | 28.5 | -3.5% |
 | SYN 1 | 1 | 1.051 | -4.8% |
 | SYN 2 | 2 | 2.075 | -3.6% |
 | SYN 3 | 3 | 3.099 | -3.2% |

@@ -77,7 +77,7 @@ def test_no_time_after_the_end_is_reported(simclock, ends_early):
     recovery = summary["recoveries"][0]
     times = [recovery["at_ns"], recovery["resumed_from_ns"], summary["checkpoint_ns"], summary["saved_until_ns"]]
     times += [line[key] for line in run.progress for key in ("virtual_ns", "saved_until_ns", "checkpoint_ns")]
-    assert max(times) <= (1.2e9 if ends_early else 4e9)
+    assert max(times) <= (1.15e9 if ends_early else 4e9)
 
 
 @pytest.mark.parametrize("reconverge", ["0s", "50ms"])
