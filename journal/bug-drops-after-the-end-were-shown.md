@@ -16,3 +16,6 @@ end.
 **Failed tries and cost:** we first planned to keep every port with an event within reach of the news of the end. That would have held many more
 packets, and left steady losses wrong. Segments have version 9, and a drop takes several more bytes. A run that would have dropped a packet after its
 end has a new digest.
+
+**Checked after:** the plain model agreed with every packet's fate and arrival, and with every link's rows, on 1,007 drawn networks with three VMs each. Of those, 407 ran
+before the last mends of addresses and background traffic, and 600 after. All 552 GML and GraphML files of the Topology Zoo load in 0.10.0 with the right numbers of routers and links.

@@ -83,9 +83,7 @@ void transfer(const sockaddr_in& sink, size_t bytes) {
 
 void send(const char* host, size_t bytes, int count, Duration period) {
   const sockaddr_in sink = address_of(host);
-  // Senders that start within a millisecond of each other keep in step. Linux would wake 50 µs late, and
-  // where in a tick a transfer begins can change its time by a third.
-  check_call(prctl(PR_SET_TIMERSLACK, 1), "ask for exact sleeps");
+  // Senders that start within a millisecond of each other keep in step.
   WallTime due = std::chrono::ceil<std::chrono::milliseconds>(WallClock::now());
   for (int round = 0; round < count; ++round, due += period) {
     std::this_thread::sleep_until(due);
@@ -133,7 +131,11 @@ int main(int count, char** arguments) {
   const std::string_view role = count > 1 ? arguments[1] : "";
   if (role == "sink" && count == 2) {
     simclock::sink();
-  } else if (role == "send" && count == 6) {
+  } else if ((role == "send" || role == "send-with-slack") && count == 6) {
+    // Linux would wake 50 µs late, and where in a tick a transfer begins can change its time by a third.
+    if (role == "send") {
+      simclock::check_call(prctl(PR_SET_TIMERSLACK, 1), "ask for exact sleeps");
+    }
     simclock::send(arguments[2], std::stoull(arguments[3]), std::stoi(arguments[4]),
                    std::chrono::milliseconds(std::stoi(arguments[5])));
   } else if (role == "answer" && count == 3) {

@@ -13,14 +13,22 @@ DEEP = {"bandwidth": "1Gbps", "queue": "4MB"}
 
 
 def time_over_linuxs(
-    simclock, round_trip_us, link, megabytes, transfers=15, reorder=0, reader=(FLOW, "sink"), typical=statistics.median
+    simclock,
+    round_trip_us,
+    link,
+    megabytes,
+    transfers=15,
+    reorder=0,
+    reader=(FLOW, "sink"),
+    typical=statistics.median,
+    role="send",
 ):
     def scenario(kind):
         # With free computing, no price decides which packets are lost.
         access = {"latency": "2us"}
         common = {"kind": kind, "cpu": "free", "access": access}
         sink = {"at": "far", "run": list(reader), "expect": "running", "access": access | {"reorder": reorder}}
-        command = [FLOW, "send", "sink", str(megabytes * 10**6), str(transfers), "0"]
+        command = [FLOW, role, "sink", str(megabytes * 10**6), str(transfers), "0"]
         sender = {"at": "near", "run": [{"command": command, "start": "100ms"}]}
         path = {"between": ["near", "far"], "bandwidth": "10Gbps", "latency": f"{round_trip_us // 2 - 4}us", **link}
         network = {"routers": ["near", "far"], "links": [path]}
@@ -77,6 +85,15 @@ def test_single_paths_with_no_jitter_before_a_reader_that_wakes_late(simclock, v
 def test_a_single_path_on_which_half_a_microsecond_decides(simclock, vm_kernel, latency):
     link = {"bandwidth": "5Gbps", "queue": "20KB", "latency": latency}
     ratio = time_over_linuxs(simclock, 190, link, 3, transfers=3, reader=[compile_c(simclock, LATE_READER)])
+    assert ratio == pytest.approx(1, abs=0.1)
+
+
+@open_bug("a process guest's sleep has no timer slack, so its transfer begins 50 µs sooner in a tick")
+def test_a_single_path_from_a_sender_with_the_usual_timer_slack(simclock, vm_kernel):
+    with on_the_way():
+        link = {"bandwidth": "5Gbps", "queue": "20KB", "latency": "91.3us"}
+        reader = [compile_c(simclock, LATE_READER)]
+        ratio = time_over_linuxs(simclock, 190, link, 3, transfers=3, reader=reader, role="send-with-slack")
     assert ratio == pytest.approx(1, abs=0.1)
 
 

@@ -35,7 +35,10 @@ TESTS_OF = {
     ],
     "Background traffic": ["entries_that_have_shared_a_link_do_not_queue_again_after_a_faster_one"],
     "Routers": ["a_router_says_that_a_ttl_ran_out"],
-    "TCP": ["a_transfer_whose_window_meets_the_edge_of_its_buffer"],
+    "TCP": [
+        "a_single_path_from_a_sender_with_the_usual_timer_slack",
+        "a_transfer_whose_window_meets_the_edge_of_its_buffer",
+    ],
     "Compose": ["a_read_only_second_place_shows_writes_beside_a_further_mount"],
     "Daemons": ["a_server_that_detached_itself_comes_back"],
     "An excused death": ["a_process_that_has_computed_since_its_handler_has_survived_the_signal"],
