@@ -6,8 +6,10 @@
 
 **Cause:** [it was left so on purpose](bug-routers-did-not-lower-a-ttl.md), for scenarios with such paths.
 
-**Fix:** every TTL runs out. A scenario that needs longer paths says `long_paths: true`, which keeps the old rule. The `irregular` benchmark does.
+**Fix:** none. It is still open.
 
-**Test:** `test_the_usual_ttl_runs_out` and `test_a_long_ttl_runs_out_too`.
+**Test:** `test_the_usual_ttl_runs_out`, which is expected to fail.
 
-**Failed tries and cost:** a larger default TTL would not have served paths of over 255 routers. Routers still send no errors.
+**Failed tries and cost:** cdf02b8b let every TTL run out, with a new key for scenarios that need longer paths, and 5efa269c warned of those. It was undone.
+Our own ten cells, the irregular benchmark and a test's 8,000 routers all lost their packets, and the warning missed a detour after a link went down. That was worse than the bug.
+A larger default TTL would not serve paths of over 255 routers.

@@ -13,7 +13,6 @@
 #include "scenario/guests/guest_reader.h"
 #include "scenario/metric_reader.h"
 #include "scenario/network/background_reader.h"
-#include "scenario/network/long_paths.h"
 #include "scenario/network/network_reader.h"
 #include "scenario/units.h"
 
@@ -162,7 +161,6 @@ Scenario read_native_scenario(const Document& document, const std::filesystem::p
   if (const auto background = network ? network->find("background") : std::nullopt) {
     read_background(*background, topology);
   }
-  warn_of_long_paths(scenario);
   scenario.metrics = read_metrics(root.entries_of("metrics"), guest_list);
   read_checks(root.entries_of("checks"), file, guest_list, scenario);
   scenario.duration = overrides.duration.value_or(scenario.duration);

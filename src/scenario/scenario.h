@@ -137,7 +137,6 @@ struct Network {
   // With this, a TTL of 64 or more stops at 1. That gains paths of any length, which is no gain to measure. It is off
   // because real routers drop such packets; turn it on for a path of 64 routers or more. See
   // journal/bug-the-usual-ttl-never-ran-out.md.
-  bool long_paths = false;
 
   // Not even with a `reconverge` of 0 does a router know of a change in the same nanosecond.
   [[nodiscard]] Duration routing_lag() const { return std::max<Duration>(reconverge, 1ns); }
@@ -147,7 +146,7 @@ struct Network {
   }
   SIMCLOCK_FIELDS(routers, specs, links, changes, partitions, reconverge, SinceFormat(3, directions),
                   SinceFormat(3, background), SinceFormat(5, cued_links), SinceFormat(5, mtu),
-                  SinceFormat(5, receive_delay), SinceFormat(8, long_paths))
+                  SinceFormat(5, receive_delay))
 };
 
 struct Expectation {

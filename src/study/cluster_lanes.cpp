@@ -104,7 +104,7 @@ class BookedLane final : public StudyLane {
       return host.state != "drained" && place != addresses_.end() && !hosts_[place - addresses_.begin()].is_up;
     };
     return std::ranges::count(own, "drained", &cluster::HostEntry::state) > 0 && std::ranges::any_of(own, is_lost) &&
-           hosts_.count_up() >= own.size();
+           hosts_.count_up() > own.size() / 2;
   } catch (const std::runtime_error&) {
     return false;  // The table says what is wrong with its folder.
   }

@@ -406,8 +406,11 @@ TEST(Schedules, AHostThatKnowsBetterExposesRolledBackDisks) {
     const Verdict verdict = schedule.finish(informed);
     EXPECT_TRUE(Schedule::reports_two_histories(informed)) << verdict.reason;
     // A coordinator that has saved nothing makes way for one that goes on from the witness's history.
-    if (must_fail && verdict.kind == Verdict::Kind::kSuperseded) {
-      EXPECT_FALSE(has_saved(0));
+    if (must_fail && seed % 2 == 1 && !has_saved(0)) {
+      EXPECT_EQ(verdict.kind, Verdict::Kind::kSuperseded) << verdict.reason;
+      const Verdict next = schedule.finish(schedule.add_coordinator());
+      EXPECT_EQ(next.kind, lacks_files ? Verdict::Kind::kFailed : Verdict::Kind::kEnded) << next.reason;
+      EXPECT_THAT(next.reason, testing::StartsWith(lacks_files ? "both copies" : ""));
       return;
     }
     EXPECT_EQ(verdict.kind, must_fail || lacks_files ? Verdict::Kind::kFailed : Verdict::Kind::kEnded)

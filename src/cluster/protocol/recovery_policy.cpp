@@ -31,7 +31,6 @@ void RecoveryPolicy::begin_epoch(const engine::Plan& plan) {
 Decision RecoveryPolicy::on_trouble(const Scene& scene, HostId host, const Trouble& trouble) {
   const std::string cause = blame(host, trouble.reason);
   const Decision unfit = Verdict{Verdict::Kind::kUnfit, cause};
-  const Decision suspend = LeaveOut{host, trouble.reason, true};
   const auto short_of = [&](Shortage::Of what) {
     return scene.driver != nullptr ? room_.on_shortage(*scene.driver, {host, what, trouble.reason}) : GoOn{};
   };
@@ -45,7 +44,7 @@ Decision RecoveryPolicy::on_trouble(const Scene& scene, HostId host, const Troub
     case Trouble::Kind::kOtherProgram:
       return scene.nothing_has_run() ? unfit : bar(host, cause);
     case Trouble::Kind::kHost:
-      return scene.nothing_has_run() ? unfit : suspend;
+      return scene.nothing_has_run() ? unfit : Decision(LeaveOut{host, trouble.reason, true});
     case Trouble::Kind::kDisk:
       return LeaveOut{host, trouble.reason, true};
     case Trouble::Kind::kSpoiltLog:

@@ -21,10 +21,10 @@ constexpr uint32_t kHeadBytes = sizeof(Transit) + kCacheLine;
 constexpr Duration kSoon = 200ns;
 
 // At the router that is about to send it by `port`.
-void lower_ttl(Transit& packet, const scenario::Network& network) {
+void lower_ttl(Transit& packet) {
   if (packet.ttl > 1) [[likely]] {
     --packet.ttl;
-  } else if (!network.long_paths || network::ttl_of(packet.bytes()) < network::kLeastLastingTtl) {
+  } else if (network::ttl_of(packet.bytes()) < network::kLeastLastingTtl) {
     packet.drop(Fate::kTtlExpired, packet.at);
     packet.dropped_at = packet.port;
   }
@@ -408,7 +408,7 @@ void Forwarder::travel(const Event& event, Instant until) {
   Transit& packet = *owned;
   if (!packet.dropped()) [[likely]] {
     foreseen_until_ = std::max(foreseen_until_, packet.at);
-    lower_ttl(packet, scenario_.network);
+    lower_ttl(packet);
   }
   if (packet.dropped()) [[unlikely]] {
     packet.at += history_.least_delay(packet.port);

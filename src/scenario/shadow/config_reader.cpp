@@ -134,7 +134,6 @@ class ConfigReader {
     });
     general.read("seed", scenario_.seed, parse_seed);
     scenario_.ends_early = false;
-    scenario_.network.long_paths = true;  // Shadow's graph lowers no TTL.
     scenario_.epoch_seconds =
         std::chrono::sys_seconds(std::chrono::sys_days(std::chrono::January / 1 / 2000)).time_since_epoch().count();
     scenario_.shadow_folder = "shadow.data";

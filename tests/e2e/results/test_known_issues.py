@@ -34,7 +34,7 @@ TESTS_OF = {
         "these_uses_of_a_hole_in_memory_take_room",
     ],
     "Background traffic": ["entries_that_have_shared_a_link_do_not_queue_again_after_a_faster_one"],
-    "Routers": ["a_router_says_that_a_ttl_ran_out"],
+    "TTLs": ["the_usual_ttl_runs_out", "a_router_says_that_a_ttl_ran_out"],
     "TCP": [
         "a_single_path_from_a_sender_with_the_usual_timer_slack",
         "a_transfer_whose_window_meets_the_edge_of_its_buffer",

@@ -323,13 +323,14 @@ def test_a_moved_study_starts_its_other_runs_only_from_the_same_files(simclock):
     assert json.loads((moved / "study/seed-2/summary.json").read_text())["virtual_seconds"] == 3
 
 
-def test_a_run_that_a_drain_has_left_short_outlives_a_crash(simclock, make_rig):
-    rig = one_core_hosts(make_rig, 5)
+@pytest.mark.parametrize("hosts", [4, 5])
+def test_a_run_that_a_drain_has_left_short_outlives_a_crash(simclock, make_rig, hosts):
+    rig = one_core_hosts(make_rig, hosts)
     with simclock.held_at(0.5):
         study = start_study(rig, "1", cluster=one_at_a_time(rig))
         await_saving(study, 1)
         rig.agents[2].terminate()
         assert rig.agents[2].wait(timeout=120) == 0
         rig.kill_agent(0)
-    assert_all_have(study.wait(), [1], hosts=3)
+    assert_all_have(study.wait(), [1], hosts=hosts - 2)
     assert (study.dir / "seed-1.set-aside-1/summary.json").exists()
