@@ -155,6 +155,15 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [services-as-containers](services-as-containers.md): what a Compose service needs beyond a guest.
 - [tests-changed-in-0.10.0](tests-changed-in-0.10.0.md): each test that changed, and whether it is as strict.
 
+## The work of 0.11.0
+
+- [the-storm](the-storm.md) and [the-drill](the-drill.md): every fault with every command, in a model and on real processes.
+- [fencing-loads](fencing-loads.md): stopping wild pointers, and what that costs.
+- [suites-beside-a-vm](suites-beside-a-vm.md) and [one-kinds-bugs-on-the-other](one-kinds-bugs-on-the-other.md): each kind of guest as the other's referee.
+- [three-prices-that-stay-wrong](three-prices-that-stay-wrong.md) and [three-old-doubts](three-old-doubts.md): attempts that mended nothing.
+- [dropped-promises-and-contradictions](dropped-promises-and-contradictions.md), [loosened-checks-judged](loosened-checks-judged.md) and [warnings-that-excuse](warnings-that-excuse.md): undoing what was weakened.
+- [tests-changed-in-0.11.0](tests-changed-in-0.11.0.md): each test that changed, and whether it is as strict.
+
 ## Shelved work on top of 0.3.0
 
 - [cost-of-a-packet](cost-of-a-packet.md): twenty tries at a cheaper packet, and a way of measuring that lied.
@@ -174,28 +183,26 @@ The design rests on seven decisions. The first entry under each explains it, and
 
 [Performance](../docs/performance.md) says which targets are missed.
 
-Of the fixes in 0.10.0, worst first:
+Of the fixes in 0.10.0 and 0.11.0, worst first. These have no expected failure, unless the README lists them too.
 
-- **The one storm** that draws every fault with every command was not built; each fix has seeded tests of its own. The outside check of detached runs is not committed.
-- **A snapshot of host0 from when its run had two hosts** still elects itself by the tie rule, and runs alone, even a stopped run, until it meets a later host. It takes nothing back.
-  An added host that `--cluster` omits is still used if it answers and the file is unchanged. `tells_of_spoilt_log` still reads an error's text. A late prune on a voter that is no clerk was only read.
-- **Two histories under `cpu: measured`** fail a sitting coordinator even if only the returning host had saved, in 4 of 303 modelled seeds. Nothing is lost.
-- **`test_resume_takes_its_spares_from_its_own_cluster_file`** takes no move for speed into account, and can fail if one of its hosts gets under a tenth of its time.
-- **One trial of `shrink`** once got "Connection reset by peer" from its own new agent, under load. It did not come again in 833 runs, and is unexplained.
-- **Verdicts:** an `exec` audit past the end, or behind an unmet `when`, is counted as missed but fails no check. A checker's file outside the scenario's folder that changes in mid-study is seen only by the next `resume`.
-  A study does not print its runs' other warnings, and does not go on once a host's folder that its guests listed has a new name. A check whose `from` names a silent server
-  fails if that has only `expect: warn` or `any`. `verify` passes a mid-run copy of a one-host run with a short tape, with a warning, and checks `saved_until_ns` against the second copy only for one host.
-- **Events:** if a pick finds nobody, the rest of the event happens, and it is reported as done in part. A link's steady loss and all jitter follow `seed`, not `fault_seed`.
-- **Guests, with no expected failure:** AVX-512 scatters and wild loads pass the fence; `MLOCK_ONFAULT` can exceed `memory`; a half-cached `read` under errors gives only `EIO`; a process's exit drops its AIO syncs;
-  `EVENTFD_ASYNC`, the core-dump bit, writes to code through `/proc/self/mem`, and `wrgsbase` under `measured` differ from Linux. Under `crash: torn`, an unsynced truncation and rewrite may mix old and new sectors.
-  LTP passes 797 of 1,185 and liburing 158 of 276, mostly for missing features, and not every difference was looked into. `db_stress` was not run. The drawn comparison with ext4 lacks failing syncs, mounts and images.
-- **Most of the README's older known issues** had no new attempt. One expected failure is not strict, `test_a_briefly_held_lock_limits_measured_threads`, since it passes on a loaded host.
-- **CPUs:** nothing has run on Intel, and AMX was only imitated. The journal's bugs of one kind of guest were not all tried on the other. corvid-wan was not run through a killed host.
-- **A `when` on a link** can make a run on five or more hosts far slower while long queues drain: one took 209 s on a loaded machine, where 0.9.0 took 0.7 s. Its digest was right.
-- **The network's model** ran on 1,000 networks of process guests, but 300 with VMs. The tables of TCP's accuracy were not measured again, and four rows still have more seeds than the rest.
-- **Compose and Shadow** were judged by their source, not run. The 258 public Compose files were not read again. A fabric's directed edge with no reverse is still a two-way link, with a warning.
-- **Promises:** those that the manual's rewrite dropped are stated again only where the system keeps them. The manual's contradictions, the checks that 0.9.0 loosened, and the list of warnings that excuse a wrong result are left.
-- **Tests:** most new ones were looped 20 times under load and not idle, and those with VMs and of the network less often. The last fixes of the cluster, and the testers' own fixes, had no further tester.
+- **Verdicts:** a count with no `from` passes if events end all its `warn` clients but a set-up has finished. What a volume has from its image counts as a killed client's report. A client that reports once and is then killed has been heard.
+  Three sound runs fail a check: a named silent server with only `warn`, a silent client that outlives a `SIGQUIT`, and assertions whose details hold `Infinity`.
+  `shrink` still drops the audit if the fault is an `exec` too. `status` of a study names no verdict, and adding seeds gives status 0 while earlier runs are unjudged.
+- **Two regressions of 0.11.0.** A detached run that fits on no disk retries for minutes while any host is lost, and says only `recovering`; 0.10.0 failed in 12 s. `hosts add` may fail meanwhile.
+  `resume --cluster` keeps an omitted host if the file also lists a new one that is down.
+- **The cluster:** a shutdown host by host ends on two votes, and waits if the lower of those stays down. A host that moved away and back makes an unchanged cluster file look changed.
+  A study's run that was set aside is never released from its hosts. A coordinator stops for a longer history that has lost a log. The study's runner and `collect` still read a reason's text.
+  An unchanged cluster file keeps its added hosts. Several small fixes have no test, and no release's sample has segments 9 or a guest that moved.
+- **The storm** found 20 of the 27 bugs of 0.9.0 that were put back. STORM
+- **One trial of `shrink`** once got "Connection reset by peer" from its own new agent, under load. It is unexplained.
+- **Warnings that still excuse a difference:** Compose's networks part nobody; `ulimits`, `pids_limit`, `cap_drop` and `tty` are ignored; a shared writable file is copied. [The list](warnings-that-excuse.md) has the rest.
+- **Guests:** under `cpu: measured`, a wild store into the guest's own kernel does not fail the run, and `rdrand` is the host's. Root keeps capabilities that it drops, a restart keeps additions to /etc/hosts,
+  and the structures of `ioctl`, AIO and rings wait for no cold page. VMs underprice faults on mapped files. `sendfile` to a socket and a VM's hard links had no attempt.
+  [The suites' entry](suites-beside-a-vm.md) has smaller ones. LTP's second run stopped at 799 of 1,185. Btrfs, and Java's and OpenSSL's suites, were not tried.
+- **The network:** 9 of 112 drawn networks with events have under a fifth of 0.9.0's lookahead. A name moves at the end of a `for` even if a second kill still holds its guest.
+  A slow disk that a `when` or a pick heals stays stalled. TCP's tables have 16 seeds for each case, with 0.10.0's VMs, and one draw is 16% ± 7% off.
+- **CPUs:** nothing has run on Intel, and AMX was only imitated.
+- **Tests:** the last fixes of the cluster, the network and the verdicts had no further tester. LOOPS
 
 Of large state and faults:
 
@@ -212,9 +219,7 @@ Of scale:
 
 - **Ten cells** wait for whichever host is slowest at the moment. **Voters** must answer for each 100 ms of virtual time; a tree for the roll call is left to try.
 - Records still pass through the coordinator before a commit, every host still gets the whole scenario, and every pair of near hosts keeps a connection.
-- The coordinator's memory doubles over 100 recoveries. A run beside 39 voters may have become slower.
-- **Some checks are weaker than in 0.7.0.** Tests of the mapped files' cache follow its new floor of 64 MiB, and `AgentCounts` demands restores on only three quarters of the hosts.
-  The backlog test allows for the copy that a sender keeps, checkpoints may take a sixteenth of the time and not a twentieth, and `profile`'s weights have more tolerance.
+- The coordinator grows by 50 KB with each recovery, and the logs with the square of their number. A run beside 39 voters may have become slower.
 
 Of answers:
 
@@ -240,8 +245,7 @@ Of speed, these designs are left to try:
 Of 0.7.0's work:
 
 - **The README's known issues.** Short spells of misses, and locks whose waiters count, had attempts that failed. A slow, finite walk in a free VM is a regression.
-- **Parity stays,** so the cluster's code grew. A plain `resume` on rolled-back disks repeats, and does not refill. A `resume` that finds every host empty leaves `copies` as it
-  was. A `resume --as-new-run` that is killed leaves its folder on the hosts. From a host's fifth self-reported fault in a row, a run may need a `resume`.
+- **Parity stays,** so the cluster's code grew. A plain `resume` on rolled-back disks repeats, and does not refill.
   `seed_choice.cpp` has two checks that overlap.
 - **ext4** keeps the unsynced bytes of a page at which a file was truncated or extended, and a process guest does not: following it broke the promise that
   unsynced bytes are lost, and was taken out. Writes beside syncs take 0.3 to 1.7 times a VM's.
@@ -260,36 +264,55 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 0.3.0, by [a check of the promises](promise-checks.md), or by whoever was mending or trying to break the code around it.
 
 - [A `cp -al` backup went on changing with its run](bug-a-backup-of-hard-links-went-on-changing.md)
+- [A caretaker outbid a `resume`](bug-a-caretaker-outbid-a-resume.md)
 - [A checkpoint that was still being written took the room that guests needed](bug-a-checkpoint-being-written-took-guests-room.md)
+- [A checkpoint outlived its run](bug-a-checkpoint-outlived-its-run.md)
+- [A forked child had no faults of its own on mapped files](bug-a-childs-file-faults-were-free.md)
 - [A copy that was made in mid-run did not read](bug-a-copy-made-in-mid-run-did-not-read.md)
+- [A `when` on a link made a run on five hosts up to 300 times slower](bug-a-cued-link-took-the-lookahead.md)
 - [A damaged last copy lost the run](bug-a-damaged-last-copy-lost-the-run.md)
 - [A deposed coordinator ended its successor's run](bug-a-deposed-coordinator-ended-its-successors-run.md)
 - [A deputy's results filled its host's disk](bug-a-deputys-results-filled-its-disk.md)
 - [A detached run that saves a state never ended](bug-a-detached-save-never-ended.md)
+- [A drain that overlapped the loss of a rack took the majority](bug-a-drain-beside-a-silent-rack-took-the-majority.md)
 - [A drain of the coordinator called the run over](bug-a-drain-of-the-coordinator-called-the-run-over.md)
 - [A drain of the coordinating host returned before the hand-over](bug-a-drain-returned-before-the-hand-over.md)
+- [A drained disk was forgotten, and voted again](bug-a-drained-disk-was-forgotten.md)
 - [A drained host was forgotten, and kept its checkpoint](bug-a-drained-host-was-forgotten-and-kept-its-checkpoint.md)
 - [A host that was drained while it hung woke as a member](bug-a-drained-host-woke-as-a-member.md)
+- [A failed `resume --as-new-run` released its hosts from the old run](bug-a-failed-new-run-released-the-old-one.md)
 - [While no checkpoint fitted, a host that kept failing kept the run at its start](bug-a-failing-host-kept-the-run-at-its-start.md)
+- [A fast plan kept guests on a disk that was filling](bug-a-fast-plan-kept-a-disk-full.md)
 - [A coordinator that one host still heard held up the run](bug-a-half-cut-coordinator-held-the-run.md)
 - [A drain or Ctrl-C in the last 100 ms hung the run](bug-a-held-worker-finished.md)
 - [A host could not be added again at a new address](bug-a-host-could-not-be-added-at-a-new-address.md)
 - [A host that was lost in its drain ended all saving](bug-a-host-lost-in-its-drain-ended-saving.md)
 - [While checkpoints did not fit, a host that had restarted was never taken back](bug-a-host-was-not-taken-back-without-a-checkpoint.md)
 - [A hung mount under a large file held a run's ending for good](bug-a-hung-mount-held-the-ending.md)
+- [A key deep in an archive was sent to the guests](bug-a-key-deep-in-a-sent-archive-passed.md)
+- [A late prune removed a pack that a repair had just brought](bug-a-late-prune-took-a-repaired-pack.md)
+- [`collect` took a host that had been left out for a second history](bug-a-left-out-host-was-called-a-second-history.md)
 - [A local host that was added again stayed drained](bug-a-local-host-that-was-added-again-stayed-drained.md)
 - [A copy with another log's frames was collected as the run's](bug-a-log-was-read-without-its-checksum.md)
 - [A relay's message of over 1 GiB killed its agent](bug-a-long-relay-message-killed-an-agent.md)
 - [A lost host that had been added could not be left out](bug-a-lost-added-host-could-not-be-left-out.md)
+- [`--save` did not outlast a lost host](bug-a-lost-host-interrupted-a-save.md)
+- [A measured run failed for two histories, though only one had saved](bug-a-measured-run-failed-for-a-history-that-had-saved-nothing.md)
 - [A member at a drained host's address was ignored](bug-a-member-at-a-drained-address-was-ignored.md)
 - [A move could take a test's fault away](bug-a-move-took-a-tests-fault-away.md)
+- [A host that had moved kept its old rack, or could not come back](bug-a-moved-host-kept-its-old-rack.md)
+- [A name moved to an address that its guest did not have](bug-a-name-moved-without-its-guest.md)
 - [A run failed at a needed host's fifth fault](bug-a-needed-host-was-not-awaited.md)
 - [A new run from time 0 forgot the logs that were left](bug-a-new-run-from-time-0-forgot-the-logs.md)
+- [`hosts add` was refused because another host was paused](bug-a-paused-host-made-an-addition-fail.md)
 - [With `cpu: measured` and `last_printed`, a crash failed the run](bug-a-pick-was-called-a-different-repeat.md)
 - [A power cut forgot a drain](bug-a-power-cut-forgot-a-drain.md)
+- [A power cut made a results folder forget the added hosts](bug-a-power-cut-lost-the-added-hosts.md)
 - [A rack that was cut off stopped a run for minutes](bug-a-rack-that-is-cut-off-stops-a-run-for-minutes.md)
+- [A host that `hosts add` had refused counted in the majority](bug-a-refused-host-counted-in-the-majority.md)
 - [A resume without a majority changed the folder's cluster file](bug-a-refused-resume-changed-the-cluster-file.md)
 - [A refused resume stopped a detached run](bug-a-refused-resume-stopped-a-detached-run.md)
+- [A run that was refused stayed on its hosts](bug-a-refused-run-stayed-on-its-hosts.md)
 - [A replay that was rehearsed gave two checkpoints one number](bug-a-rehearsed-replay-reused-a-checkpoints-number.md)
 - [A relay held any backlog in memory](bug-a-relay-held-any-backlog.md)
 - [A repair copied part of a growing log, and its keeper was left out](bug-a-repair-copied-a-growing-log.md)
@@ -299,16 +322,24 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A whole `collect` kept the failure of an earlier one](bug-a-second-collect-kept-a-false-loss.md)
 - [After two replays in a row, a run could stand still for ever](bug-a-second-stand-in-held-back-its-clocks.md)
 - [A Shadow host's processes with one `start_time` raced](bug-a-shadow-hosts-processes-raced.md)
+- [Shutting a whole cluster down left its run on two votes](bug-a-shutdown-left-a-run-on-two-votes.md)
 - [`--run ID/` wrecked a live run](bug-a-slash-after-an-id-wrecked-the-run.md)
+- [A slow disk outlasted its `for`](bug-a-slow-disk-outlasted-its-for.md)
 - [With `cpu: measured`, a slow results disk dropped records](bug-a-slow-results-disk-dropped-records.md)
+- [A small guest's mapped files took more of its host than half its memory](bug-a-small-guest-took-64-mib-of-cache.md)
+- [A snapshot of one of two hosts elected itself](bug-a-snapshot-of-one-of-two-hosts-elected-itself.md)
 - [A staggered restart ended a detached run](bug-a-staggered-restart-ended-a-detached-run.md)
 - [A study kept runs whose sync had failed, and removed sound ones](bug-a-study-kept-runs-whose-sync-failed.md)
 - [A study that was moved with its scenario was refused](bug-a-study-that-moved-with-its-scenario-was-refused.md)
 - [A study's logs showed guests' output to every user](bug-a-studys-logs-were-public.md)
+- [A study's run was called completed before it was synced](bug-a-studys-run-completed-before-its-sync.md)
+- [The summary had the noise of a sum, and a check that of a mean](bug-a-summary-had-the-noise-of-a-sum.md)
 - [A takeover forgot the settings, and the hosts' names and roles](bug-a-takeover-forgot-the-settings.md)
 - [The host's timer cleared a guest's ID flag](bug-a-tick-cleared-the-id-flag.md)
 - [A VM could not open its output to read as well](bug-a-vm-could-not-open-its-output-to-read.md)
+- [A VM did not resolve a name with a final dot](bug-a-vm-knew-no-final-dot.md)
 - [A VM's seccomp filter was told an address in the kernel](bug-a-vms-filter-gets-a-kernel-address.md)
+- [A detached run that only had to wait was ended](bug-a-waiting-run-was-ended.md)
 - [Records that were never saved bound the epochs after them](bug-abandoned-ending-becomes-the-result.md)
 - [`hosts add` of a host behind a firewall never returned](bug-adding-a-cut-off-host-never-returned.md)
 - [An addition to a study changed the hosts of its waiting runs](bug-addition-changed-the-hosts-of-waiting-runs.md)
@@ -317,16 +348,21 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A local agent made a moved results folder again](bug-agent-made-a-moved-folder-again.md)
 - [AIO ignored `RWF_APPEND`, so records overwrote each other](bug-aio-ignored-rwf-append.md)
 - [A name reached the wrong service, or none](bug-alias-reached-wrong-service.md)
+- [An event whose pick found nobody still did the rest](bug-an-empty-pick-left-the-rest-of-its-event.md)
 - [Ctrl-C waited for a whole replay](bug-an-interrupt-waited-for-a-replay.md)
 - [An old disk and an empty one saved a second history](bug-an-old-disk-and-an-empty-one-saved-a-second-history.md)
+- [An unfinished run of an older build made every SIGTERM fail](bug-an-older-builds-run-made-sigterm-fail.md)
+- [`resume` called an added host that its cluster file left out](bug-an-omitted-host-was-still-called.md)
 - [An unfinished run showed parts of rows, no events, or too late an end](bug-an-unfinished-run-showed-parts-of-rows.md)
 - [What a kernel answered by itself left before the work on it had passed](bug-answers-left-before-their-work.md)
 - [Any sync saved other files' names](bug-any-sync-saved-all-names.md)
 - [Gigabytes of messages of one size, and then of another, failed the run](bug-arena-kept-freed-blocks-for-one-size.md)
+- [An assertion was dated by a later report](bug-assertion-had-a-later-time.md)
 - [Attach gave no backtrace](bug-attach-gave-no-backtrace.md)
 - [Attach hung after the hosts got new addresses](bug-attach-hung-after-hosts-got-new-addresses.md)
 - [AVX-512's registers were lost or ignored](bug-avx512-state-was-lost.md)
 - [Background traffic on a link that an event had changed differed after a restore](bug-background-after-a-restore.md)
+- [Background traffic queued again after a faster link, and outran its links](bug-background-queued-again-after-a-fast-link.md)
 - [Background traffic queued again at each hop](bug-background-queued-again-at-each-hop.md)
 - [Background traffic gave wrong queues and losses](bug-background-queues-and-losses.md)
 - [Background traffic was not divided evenly among its paths](bug-background-was-divided-by-router.md)
@@ -344,6 +380,8 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Cache misses were free at first, and a few scattered lines were priced as memory](bug-cache-model-misprices-new-and-scattered-data.md)
 - [After a pause, a process made one more call before a signal that had come during it](bug-call-came-before-a-signal-in-a-pause.md)
 - [After a pause, a process made one more call before the signal of its own timer](bug-call-came-before-a-timer-in-a-pause.md)
+- [A call acted before the disk had read its structure](bug-calls-acted-before-their-structures-were-read.md)
+- [Calls that waited for the disk did not hold their file's position](bug-calls-did-not-hold-their-position.md)
 - [A call read mapped holes for which `/dev/shm` had no room](bug-calls-read-holes-that-had-no-room.md)
 - [A call got the bytes of a mapped page that the disk failed to read](bug-calls-read-pages-that-the-disk-cannot.md)
 - [A write that was reported as cancelled had landed](bug-cancelled-write-had-landed.md)
@@ -360,11 +398,13 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A window that was closed for lack of memory stayed closed when there was memory again](bug-closed-window-outlasted-the-lack-of-memory.md)
 - [Code that patched its own block ran the old bytes](bug-code-ran-its-old-bytes.md)
 - [A call on a cold mapping stayed slow after the disk had recovered](bug-cold-mapping-outlasted-a-slow-disk.md)
+- [`collect` called a detached run that had failed "interrupted"](bug-collect-called-a-failed-run-interrupted.md)
 - [`collect` changed a metric that an earlier release had saved](bug-collect-changed-an-earlier-releases-metric.md)
 - [`collect` counted copies that had rotted](bug-collect-counted-rotten-copies.md)
 - [`collect` called records gone that lay on hosts with another key](bug-collect-did-not-name-refusing-hosts.md)
 - [A `collect` that failed midway left a guest with part of its files](bug-collect-leaves-half-the-files.md)
 - [`collect` of a live run reported a lost ledger](bug-collect-of-a-live-run-reported-a-loss.md)
+- [`collect` preferred a broken history to a whole one](bug-collect-preferred-a-broken-history.md)
 - [`collect` removed what a user had put beside a guest's files](bug-collect-removed-a-users-files.md)
 - [Each `collect` set a guest's folder aside once more](bug-collect-set-a-folder-aside-again.md)
 - [`collect` called a ledger saved that only one host had](bug-collect-shows-an-uncommitted-ledger.md)
@@ -374,22 +414,28 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Commands lost a run whose hosts had changed](bug-commands-lost-a-run-whose-hosts-had-changed.md)
 - [Env files gave other values than in Compose](bug-compose-env-files-differed.md)
 - [The events of a Compose file lost their dollar signs](bug-compose-events-lost-their-dollars.md)
+- [Compose's limits on a disk, and its `umask`, were ignored with a warning](bug-compose-ignored-a-disks-limits.md)
 - [Five Compose keys differed from Docker in silence](bug-compose-keys-misread.md)
+- [Large unquoted numbers differed from Compose's](bug-compose-respelled-other-numbers.md)
 - [One recovery left both copies of a pack on neighbours](bug-copies-on-neighbours.md)
 - [`core_at` changed the run](bug-core-at-changed-the-run.md)
 - [A core file made the host supply all of a program's shared memory](bug-core-file-fills-host.md)
 - [A corked TCP sender crawled once its guest's buffers were used up](bug-corked-sender-crawled-without-memory.md)
+- [A lock whose waiters count their rounds limited little](bug-counting-waiters-were-not-seen.md)
 - [The C++ SDK's assertions were never heard](bug-cpp-sdk-was-never-heard.md)
+- [A `crash` with a `for` never brought back a daemon](bug-crashed-daemon-never-came-back.md)
 - [A host that was cut off from one peer lost its vote](bug-cut-off-host-loses-its-vote.md)
 - [Damage late in a tape hid the start of a log](bug-damage-hid-the-start-of-a-log.md)
 - [An agent's data was open to every user, and it took a folder that another user owned](bug-data-folder-open-to-others.md)
 - [A data folder without hard links failed on large files, and a full one did not name the file](bug-data-folder-without-hard-links.md)
 - [A loop whose data grew again was charged late](bug-data-that-grows-again-is-charged-late.md)
 - [A blocked Unix datagram sender missed its wake-up](bug-datagram-sender-not-woken.md)
+- [Decisions read the text of errors](bug-decisions-read-the-text-of-errors.md)
 - [With a kill to come, deleted files filled the host's disk](bug-deleted-files-filled-the-host.md)
 - [Deputies that killed their agents were tried for ever](bug-deputies-that-killed-their-agents-were-tried-for-ever.md)
 - [Descriptors in flight outlived a kill](bug-descriptors-in-flight-never-close.md)
 - [Detaching lost the run's id in silence](bug-detach-lost-the-id-in-silence.md)
+- [`--detach` succeeded though the hosts could not call each other](bug-detach-succeeded-though-the-hosts-could-not-meet.md)
 - [What root did in `/dev` outlived a `kill`](bug-dev-outlived-a-kill.md)
 - [`/dev/shm` had no size](bug-dev-shm-had-no-size.md)
 - [`diff` and the digest called two runs the same, although one had lost packets](bug-diff-missed-packets-that-a-guest-never-got.md)
@@ -401,9 +447,12 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A host that was told twice to hold wrote its checkpoint twice](bug-doubled-hold-rewrote-a-checkpoint.md)
 - [Code that could not be rewritten got the host's answers](bug-doubtful-code-saw-the-host.md)
 - [A change of `clock.drift` bent the waits for the disk and the uplink](bug-drift-bent-the-disk.md)
+- [Packets were shown as dropped after the run had ended](bug-drops-after-the-end-were-shown.md)
+- [An earlier boot spoke for one that was killed](bug-earlier-boot-spoke-for-a-later-one.md)
 - [Early write-back flooded the disk, and waiting for it returned at once](bug-early-write-back-flooded-the-disk.md)
 - [A changed verdict in the summary was believed](bug-edited-verdict-was-believed.md)
 - [Emptying old scratch files followed a link](bug-emptying-scratch-followed-a-link.md)
+- [The run's end cut a child's number](bug-end-cut-a-childs-number.md)
 - [A run was `ended` before its results were whole](bug-ended-before-the-results-were-whole.md)
 - [An endless walk over scattered pages is called stuck late](bug-endless-scattered-walk-is-called-stuck-late.md)
 - [Hosts whose disks were all equally slow were left out in turn](bug-equally-slow-disks-were-left-out-in-turn.md)
@@ -413,9 +462,14 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A throttled link and a slowed CPU outlasted their events](bug-events-outlasted-their-ends.md)
 - [Every host called one survivor at once](bug-every-host-called-one-at-once.md)
 - [Every waiter paid for one wake-up](bug-every-waiter-pays-for-a-wake-up.md)
+- [An exit dropped an asynchronous sync](bug-exit-dropped-an-asynchronous-sync.md)
+- [A VM's ext4 confirmed writes that it had not saved](bug-ext4-confirmed-writes-after-errors.md)
+- [A fabric's directed edges had the wrong times](bug-fabrics-edges-had-one-direction.md)
 - [A fork that failed for lack of memory panicked a VM](bug-failed-fork-panicked-a-vm.md)
+- [A failed write took an earlier one along, or was saved after all](bug-failed-page-took-its-earlier-write-along.md)
 - [One failed read deleted a host's vote and ledger](bug-failed-read-deleted-votes.md)
 - [A `resume` that failed could say that less was saved than its folder showed](bug-failed-resume-shows-more-than-is-saved.md)
+- [A failed `resume` left a false `copies`, and a killed one its folders](bug-failed-resumes-left-claims-and-folders.md)
 - [Failed runs did not come first in a study without checks](bug-failed-runs-were-not-first.md)
 - [A write that the disk had failed was in the file](bug-failed-writes-landed.md)
 - [A write that failed had moved its position, or emptied its pipe](bug-failed-writes-moved-positions.md)
@@ -423,6 +477,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A plain partition was reported as disks rolled back](bug-false-two-histories.md)
 - [A fault past `duration` was not counted as missed](bug-fault-past-duration-was-not-missed.md)
 - [`fault_seed` did not move failed syncs or look-ups](bug-fault-seed-did-not-move-errors.md)
+- [`fault_seed` did not move the jitter that an event sets](bug-fault-seed-moved-no-delay.md)
 - [Faults on mapped files were nearly free](bug-faults-on-mapped-files-were-nearly-free.md)
 - [A wild store through a segment's base passed the fence](bug-fence-missed-segment-stores.md)
 - [The fence trapped each store of an ordinary loop](bug-fence-trapped-good-stores.md)
@@ -434,6 +489,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A flag could set a default that no process took](bug-flag-set-an-unused-default.md)
 - [A folder that a service bound twice became two](bug-folder-bound-twice-split.md)
 - [A folder that a failed try had made was never synced into its parent](bug-folder-of-a-failed-try-was-never-synced.md)
+- [Growing stacks, hints, locks on fault and `/proc/PID/mem` differed from Linux](bug-four-kinds-of-mapping-differed.md)
 - [A guest received datagrams that nobody had sent](bug-fragments-of-two-datagrams-were-joined.md)
 - [Deleting or truncating a large cached file took no time](bug-freeing-cached-pages-was-free.md)
 - [Freeing a file in memory, or dropping one from the cache, took no time](bug-freeing-pages-in-memory-was-free.md)
@@ -447,9 +503,12 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Data called `id` renamed a GraphML node](bug-graphml-data-renamed-nodes.md)
 - [Guests were moved for speed as their run ended](bug-guests-moved-for-speed-as-the-run-ended.md)
 - [Guests stayed on the spares](bug-guests-stayed-on-spares.md)
+- [A half-cached read gave only an error](bug-half-cached-read-gave-only-an-error.md)
 - [A crash while a host was replaced could cost a majority](bug-half-replaced-host-costs-a-majority.md)
+- [A folder that was handed on lost files, or kept stale ones](bug-handed-on-folder-lost-covered-files.md)
 - [`resume` and `collect` changed files that were hard links of results](bug-hard-links-changed-with-results.md)
 - [A write that was held up landed in the folder that had replaced its own](bug-held-up-write-reached-the-next-folder.md)
+- [`help` and `--version` gave status 0 when they could not print](bug-help-ignored-a-failed-write.md)
 - [A hole made by `MADV_REMOVE` kept its room, and a `kill` undid it](bug-hole-through-a-mapping-kept-its-room.md)
 - [Holes in `/dev/shm` and `/run` did not show, and some stores to them took no room](bug-holes-in-memory-did-not-show.md)
 - [`hops` replayed a guest's packets in the wrong order](bug-hops-in-the-wrong-order.md)
@@ -471,6 +530,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Idle connections without the key shut out those with it](bug-idle-connections-shut-out-the-key.md)
 - [Under a parent that ignored SIGCHLD, every command failed](bug-ignored-sigchld-failed-checks.md)
 - [An image with another name ran](bug-image-of-another-name-ran.md)
+- [Images, and records before a bookmark, were trusted before they were read](bug-images-and-old-records-were-trusted-unread.md)
 - [The comparison with Linux failed on an incast, and the idle round trip's test was loose](bug-incast-compared-at-unequal-computing-time.md)
 - [A command that went on in an indented line was refused](bug-indented-line-was-refused.md)
 - [Ordinary input was refused, or read as something else](bug-input-was-misread.md)
@@ -481,6 +541,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [`io_destroy` dropped a sync in flight](bug-io-destroy-dropped-a-sync.md)
 - [Jitter brought packets faster than their link](bug-jitter-bunched-packets.md)
 - [A resumed guest answered its kept packets before the instant's other events](bug-kept-packets-beat-an-instants-events.md)
+- [A key inside a varied key could not vary](bug-key-inside-a-varied-key-was-refused.md)
 - [The cluster's key reached the results](bug-key-reached-results.md)
 - [A kill's lost pages delayed the next start](bug-kill-delayed-the-next-start.md)
 - [A kill undid truncations that were saved, and kept attributes and room that were not](bug-kill-mishandled-sizes-attributes-and-room.md)
@@ -489,14 +550,18 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A VM that ended killed lost its mounted files from the results, and a loss only got a warning](bug-killed-vm-lost-mounted-files.md)
 - [A killed VM's kernel ran on, and tearing struck what was synced or never written](bug-killed-vm-ran-on.md)
 - [Going through memory paid for no bandwidth](bug-large-copies-were-cheaper-than-small-ones.md)
+- [A large guest could not use its memory](bug-large-guests-could-not-use-their-memory.md)
 - [A sum of large whole numbers was rounded](bug-large-sum-was-rounded.md)
+- [A large write took effect before the disk had read its source](bug-large-write-ran-ahead-of-its-source.md)
 - [A host that was down as `resume` began was never taken back](bug-late-host-was-refused-for-good.md)
 - [`run` removed a run that had completed](bug-late-input-error-removed-a-run.md)
 - [An order that arrived late on an old connection deafened hosts, or ended the next coordinator](bug-late-orders-from-old-connections.md)
 - [After a restore, packets for a worker's own guests were handled late](bug-late-packets-after-a-restore.md)
 - [A later hint lost pages that had been written](bug-later-hint-lost-written-pages.md)
+- [A second number in a line was dropped in silence](bug-later-number-in-a-line-was-dropped.md)
 - [Layers did not add up as the OCI specification says](bug-layers-unpacked-wrongly.md)
 - [A link that a cue had cut went on carrying](bug-link-cut-by-a-cue-went-on-carrying.md)
+- [A link's rows depended on events that never happened](bug-link-rows-depended-on-holding.md)
 - [Whether a link had a row could depend on the plan, if an event made it faster](bug-link-rows-depended-on-the-plan.md)
 - [Links' samples were up to a path's latency late](bug-link-samples-were-dated-wrongly.md)
 - [Links' totals were wrong after a recovery or a move](bug-link-totals-after-a-recovery.md)
@@ -519,6 +584,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A long line was several for a metric, a wildcard dropped groups, and a study held on to old paths](bug-long-lines-wildcards-and-moved-studies.md)
 - [A loop of `fnsave` is called stuck](bug-loop-of-fnsave-is-called-stuck.md)
 - [A loop of `fnstenv` was not seen to spin](bug-loop-of-fnstenv-was-not-seen-to-spin.md)
+- [A loop of `iretq` stopped a VM's clock](bug-loop-of-iretq-held-a-vm.md)
 - [A loop of `iretq` was never stopped](bug-loop-of-iretq-was-never-stopped.md)
 - [A loop of stubs or of returns was never stopped](bug-loops-with-no-stopping-point.md)
 - [Losses that a host reported itself counted against no limit](bug-losses-without-limit.md)
@@ -535,6 +601,8 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A mapping of a cold file paid for all its pages at once, or never](bug-mapping-pays-for-the-wrong-pages.md)
 - [`cpu: measured` charged twice for a first touch](bug-measured-charged-first-touches-twice.md)
 - [`cpu: measured` charged for the simulator's own traps](bug-measured-charged-for-traps.md)
+- [Under `cpu: measured`, a wild store changed another guest](bug-measured-stores-changed-other-guests.md)
+- [Under `cpu: measured`, `wrgsbase` and `wrfsbase` did not last](bug-measured-thread-lost-its-bases.md)
 - [Memory calls that cost the square of their size](bug-memory-calls-cost-the-square-of-their-size.md)
 - [A message missed the receiver that waited for it](bug-messages-missed-waiting-receivers.md)
 - [A metric read a number that a signal had cut short](bug-metric-cut-by-a-signal.md)
@@ -552,6 +620,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Over 2 GiB of output between two cuts aborted the worker](bug-much-output-in-one-round.md)
 - [An `Always` hid a `Sometimes` with the same message](bug-namesake-hid-a-sometimes.md)
 - [A guest lost its nested task flag at instants of real time](bug-nested-task-flag-was-lost.md)
+- [Some network counters stayed at 0, and all outlived a boot](bug-network-counters-did-not-count.md)
 - [`resume --as-new-run` did not find the old run's large files](bug-new-run-lost-the-sent-files.md)
 - [The new verdicts misjudged three cases](bug-new-verdicts-misjudged-three-cases.md)
 - [nice starved threads on several cores](bug-nice-starves-on-several-cores.md)
@@ -571,6 +640,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A dependency with `required: false` held up its service](bug-optional-dependency-blocked-start.md)
 - [A missing file was also called an internal error](bug-other-version-was-called-an-internal-error.md)
 - [`collect` and `resume` cut sound output before they could replace it](bug-output-cut-before-replaced.md)
+- [A fault at the end changed a run's status](bug-overlapping-faults-changed-the-status.md)
 - [An instruction of over 15 bytes raised `SIGILL` under `cpu: modelled`](bug-overlong-instruction-raises-sigill.md)
 - [Damage between a worker's write and the agent's checksum was committed as sound](bug-pack-damaged-before-its-checksum.md)
 - [Packets kept during a pause panicked a VM's kernel](bug-packets-after-a-pause-panicked-a-vm.md)
@@ -594,6 +664,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [/proc said that the disk was idle](bug-proc-said-the-disk-was-idle.md)
 - [`/proc` gave a process the state of any of its threads](bug-process-state-was-any-threads.md)
 - [An off-CPU profile lacked most of the run queue's time](bug-profile-lacked-wake-ups.md)
+- [`profile` counted a function as its caller](bug-profile-missed-callbacks.md)
 - [A profiler's signals all went to the main thread](bug-profiler-sampled-the-main-thread.md)
 - [A program behind a link was run as changed, if it changed before its first start](bug-program-behind-a-link-run-as-changed.md)
 - [A running program took the name of another of its links](bug-program-took-another-links-name.md)
@@ -623,25 +694,32 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [`report` hung when it could not write](bug-report-hung-when-it-could-not-write.md)
 - [`report` succeeded on damaged records](bug-report-passed-damaged-records.md)
 - [The report's peak wait ignored a change of bandwidth](bug-report-wait-ignored-events.md)
+- [`hosts` and SIGTERM never ended while a detached run waited for a file](bug-requests-waited-for-deputies-that-waited.md)
 - [A reset during a blocked write read as an orderly end](bug-reset-read-as-a-clean-end.md)
+- [Five resource limits were not enforced, and no status told of a core](bug-resource-limits-were-not-enforced.md)
 - [A restart killed an `exec` and excused its death](bug-restart-excused-an-audit.md)
+- [A container's restart kept too much, or failed](bug-restart-kept-or-broke-too-much.md)
 - [The results' own files were not synced, and a `collect` that was cut short barred the next](bug-results-not-synced.md)
 - [Results were open to every user of the machine](bug-results-were-open-to-other-users.md)
 - [`resume` began a run again on hosts that had never voted in it](bug-resume-began-a-run-again-without-a-majority.md)
 - [A detached run's folder said so for too long](bug-resume-detach-succeeded-without-hosts.md)
 - [`resume` ignored the spares of its cluster file](bug-resume-ignored-its-spares.md)
 - [`resume` kept to the wrong hosts](bug-resume-kept-the-wrong-hosts.md)
+- [`resume` gave status 0 for a folder that fails its audit](bug-resume-passed-a-folder-that-fails-its-audit.md)
 - [`resume` called a copy completed that had only part of the results](bug-resume-passed-off-a-torn-copy.md)
 - [`resume` trusted what a failed sync had left](bug-resume-trusted-a-failed-sync.md)
+- [`resume` of a `--save` gave status 0 with no state](bug-resumed-save-gave-status-0.md)
 - [A retired block led back to itself](bug-retired-block-led-to-itself.md)
 - [`tcp.retransmits` was a few more than the trace's retransmissions](bug-retransmits-and-the-trace-disagreed.md)
 - [A host that returned to a lone one gave up its checkpoint before it had the newer one](bug-returning-host-pruned-before-copying.md)
 - [Rewritten code missed later writes to its file](bug-rewritten-code-missed-later-writes.md)
+- [A ring could not use another process's private buffer](bug-ring-could-not-reach-another-process.md)
 - [Three requests of a ring answered unlike Linux's](bug-rings-followed-the-plain-calls-too-closely.md)
 - [Rings took what Linux refuses](bug-rings-took-what-linux-refuses.md)
 - [After a rollback of the disks, a summary showed more than it called saved](bug-rolled-back-disks-lowered-the-saved-point.md)
 - [A rotten pack failed a run on two hosts, though the other copy was sound](bug-rotten-pack-of-two-hosts.md)
 - [Routers did not lower a packet's TTL](bug-routers-did-not-lower-a-ttl.md)
+- [Routers made a damaged IP header look sound](bug-routers-healed-damaged-headers.md)
 - [Routers used a dead link after they had reconverged](bug-routes-used-a-dead-link.md)
 - [A running program's file could be opened for writing](bug-running-program-could-be-written.md)
 - [A profiler's samples after a clock read fell on the same few instructions](bug-samples-fell-on-whole-nanoseconds.md)
@@ -653,6 +731,9 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A second command became arguments of the first](bug-second-command-became-arguments.md)
 - [A second link to a given file undid its synced changes](bug-second-link-undid-a-write.md)
 - [Each seek counted its file's blocks](bug-seeks-counted-a-files-blocks.md)
+- [`sendfile` and `splice` copied at once](bug-sendfile-copied-at-once.md)
+- [A file that the scenario sent counted as a client's report](bug-sent-file-counted-as-a-report.md)
+- [A server that hung in its shutdown passed](bug-server-ignored-its-stop.md)
 - [A service kept its tmpfs over a restart, and its children after its end](bug-service-outlived-its-container.md)
 - [Ordinary settings of a host failed a run, or went unseen](bug-settings-of-a-host-failed-a-run.md)
 - [A comment in Shadow's `args` reached the program](bug-shadow-comment-became-arguments.md)
@@ -666,14 +747,18 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Guests' files got other names in the results, by placement](bug-short-names-clashed-between-guests.md)
 - [Short spells of misses were charged in part or not at all](bug-short-spells-of-misses-were-free.md)
 - [A short transfer through a shallow queue was 15% quicker or 17% slower than Linux's](bug-short-transfers-through-shallow-queues.md)
+- [`shrink` removed the audit, and said that no fault mattered](bug-shrink-removed-the-audit.md)
 - [A signal cut a ring's `MSG_WAITALL` short](bug-signal-cut-a-rings-request.md)
 - [SIGTERM between two coordinators skipped the drain](bug-sigterm-between-coordinators-skipped-the-drain.md)
 - [SIGTERM in a takeover never ended the agent](bug-sigterm-in-a-takeover-never-ended-the-agent.md)
 - [SIGTERM waited for a deposed coordinator](bug-sigterm-waited-for-a-deposed-coordinator.md)
+- [A count of complaints passed although nobody had looked](bug-silence-of-nobody-passed.md)
 - [A silent host slowed `resume`, and a cut failed it](bug-silent-host-slowed-or-failed-resume.md)
 - [The clock ran on past a silent host without guests](bug-silent-host-without-guests.md)
+- [Single transfers through a shallow queue were up to 24% from Linux's](bug-single-transfers-differed-from-linux.md)
 - [Alarms that were slow to arrive overflowed the worker's signal stack](bug-slow-alarms-overflowed-the-signal-stack.md)
 - [A slow packet between workers stopped the skipping of time](bug-slow-packets-stop-the-skipping-of-time.md)
+- [Events of one instant were listed out of order, and drawn clock steps were refused](bug-small-faults-of-listed-and-drawn-events.md)
 - [`mincore`, `madvise`, `mremap` and `fxsave` differed from Linux](bug-small-faults-of-memory-calls.md)
 - [Four small faults of studies, `diff` and `run`](bug-small-faults-of-studies-and-diff.md)
 - [Six small faults of the commands](bug-small-faults-of-the-commands.md)
@@ -701,6 +786,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A stop did not interrupt calls](bug-stop-did-not-interrupt-calls.md)
 - [A `stop` excused any death of a server](bug-stop-excused-a-crash.md)
 - [Stop waited for a run that had been resumed](bug-stop-waited-for-the-next-term.md)
+- [A stuck client with a `stop` was overlooked, and a helper was not](bug-stopped-client-was-overlooked.md)
 - [A stopped orphan was never hung up](bug-stopped-orphan-was-never-hung-up.md)
 - [A stopped process took wake-ups that were meant for others](bug-stopped-process-takes-wake-ups.md)
 - [Stores through a mapping left the file's times alone](bug-stores-left-the-files-times-alone.md)
@@ -711,31 +797,39 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A study gave runs one copy, or stopped, when hosts came and went](bug-study-and-its-hosts.md)
 - [A study deleted a run that had lost its summary, and replaced the user's own files](bug-study-deletes-files.md)
 - [A study passed without the assertions that it needed](bug-study-excused-missing-assertions.md)
+- [A study hid its runs' warnings](bug-study-hid-its-runs-warnings.md)
+- [A study missed a file that its checker gained, and stopped for its log](bug-study-missed-an-added-rule.md)
 - [A study kept the verdicts of a checker that had been corrected](bug-study-mixed-two-checkers.md)
 - [One study's table mixed experiments](bug-study-mixes-experiments.md)
 - [A study's runs could read different versions of a host's file](bug-study-mixes-host-files.md)
 - [A study's runs could start different programs of one name](bug-study-name-means-another-program.md)
 - [One study's runs could be on hosts that give different results](bug-study-on-hosts-of-two-kinds.md)
 - [A study's run committed another version of a host's file](bug-study-run-committed-another-version.md)
+- [After a drain, a study's run died of one crash](bug-study-run-died-after-a-drain.md)
 - [A study's table took runs with other inputs, if those had new paths](bug-study-took-inputs-at-new-paths.md)
 - [A signal that was survived excused a later death](bug-survived-signal-excused-a-death.md)
 - [`sync_file_range` reported no failed write](bug-sync-file-range-hid-failures.md)
 - [A guest's sync saved changes that it never wrote](bug-sync-saved-what-it-never-wrote.md)
 - [A sync chased other threads' writes, and stores to a mapping took no time to sync](bug-sync-took-the-wrong-time.md)
+- [An image's file with synced changes was missing from the results](bug-synced-file-was-missing-from-the-results.md)
 - [Syncs that overlapped or failed lost what ext4 keeps](bug-syncs-forgot-what-they-had-not-saved.md)
 - [A study's table showed the noise of a mean](bug-table-showed-the-noise-of-a-mean.md)
 - [TCP was slower than Linux's on short paths with loss, and under reordering](bug-tcp-slow-on-short-or-reordering-paths.md)
 - [TCP's timers ignored `clock.drift`](bug-tcp-timers-ignored-drift.md)
+- [A test waited 300 s for a library that was not built](bug-test-waited-for-a-library-that-was-not-built.md)
 - [Tests shared the folder that pytest was started in](bug-tests-shared-the-folder-they-were-started-in.md)
 - [Tests failed, or passed without their fault, when a run ended before it](bug-tests-whose-runs-end-before-the-fault.md)
 - [The cluster's key reached guests through variables, and in encoded forms](bug-the-key-reached-guests-by-other-routes.md)
+- [A TTL of 64 or more never ran out](bug-the-usual-ttl-never-ran-out.md)
 - [A given file vanished, a populated mapping was no copy, and a failed bind lost data](bug-three-silent-differences.md)
 - [Three small errors in `logs` and studies](bug-three-small-errors-in-logs-and-studies.md)
 - [With `copies: 3`, three voters saved on two disks after a cut](bug-three-voters-saved-on-two.md)
 - [Tight disks cost more speed and checkpoints than they needed](bug-tight-disks-cost-speed-and-checkpoints.md)
 - [A peek that timed out hid its bytes](bug-timed-out-peek-hid-its-bytes.md)
 - [A deleted timer's signal killed the program after an exec](bug-timer-signal-outlives-exec.md)
+- [A run of 150 ms was said to go on from 21.2 s](bug-times-past-the-end-were-reported.md)
 - [A tiny bandwidth held a link long after its event](bug-tiny-bandwidth-outlasted-its-event.md)
+- [Torn sectors landed in blocks whose freeing was lost](bug-torn-sectors-landed-in-freed-blocks.md)
 - [Translated code changed a program's flags, and the word that `ret N` pops](bug-translated-code-changed-flags.md)
 - [A program can tell that it was translated](bug-translation-shows.md)
 - [A link that was turned before its program's first start ran the new program](bug-turned-link-runs-another-program.md)
@@ -744,6 +838,8 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [An assertion's report without its newline was dropped](bug-unfinished-report-was-dropped.md)
 - [A host that could not run a guest was found only when its workers died](bug-unfit-hosts-failed-in-the-run.md)
 - [`--until` could lie before the state of `--from`](bug-until-before-the-state.md)
+- [Four unusual instructions differed in process guests](bug-unusual-branches-differed.md)
+- [A read-only file that the disk lacked was skipped](bug-unwritten-read-only-file-was-skipped.md)
 - [An uplink's figures counted drops that the trace gave to a partition](bug-uplink-counted-a-partitions-drops.md)
 - [A VM's urgent data was read in line, and three other options misled](bug-urgent-data-was-read-in-line.md)
 - [`--vary` changed or ignored its values](bug-vary-changed-its-values.md)
@@ -752,6 +848,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A `resume` that reached no host made `verify` fail](bug-verify-fails-after-a-resume-without-hosts.md)
 - [`verify` failed sound runs that had not ended](bug-verify-fails-unfinished-runs.md)
 - [`verify` passed a summary that its records belie](bug-verify-passed-a-changed-summary.md)
+- [`verify` passed a summary that claimed too many records or copies](bug-verify-passed-claims-of-records-and-copies.md)
 - [Views of a run misled, though its records were right](bug-views-of-a-run-misled.md)
 - [A VM could not reach some addresses, and was not told of others](bug-vm-addresses-differed.md)
 - [Each boot of a VM reset the mode and owner of its own folders](bug-vm-boot-undid-a-synced-mode.md)
@@ -775,6 +872,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A VM's kernel worked for free](bug-vm-kernel-worked-for-free.md)
 - [A VM that ran out of memory could kill all its programs and panic](bug-vm-killed-too-many-for-memory.md)
 - [A VM's long `rep` string held off signals](bug-vm-long-string-held-off-signals.md)
+- [A VM lost a synced overwrite of a file from a mount or an image](bug-vm-lost-a-synced-write-to-a-given-file.md)
 - [A VM lost an `O_DSYNC` write that lay below an unsynced one](bug-vm-lost-a-synchronous-write.md)
 - [A VM with no memory free lost an order, and its programs never ran again](bug-vm-lost-an-order-for-lack-of-memory.md)
 - [A VM lost signals that had waited through a pause](bug-vm-lost-signals-kept-through-a-pause.md)
@@ -784,6 +882,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A VM's cache misses and its kernel's copies were free](bug-vm-misses-and-copies-were-free.md)
 - [A guest's name with a final dot does not resolve in a VM](bug-vm-names-with-a-final-dot.md)
 - [A VM that ran out of memory stopped the clock](bug-vm-out-of-memory-stopped-the-clock.md)
+- [A VM's overlay showed through its mounts and results](bug-vm-overlay-showed-through.md)
 - [A VM paid for a string again after each signal](bug-vm-paid-for-a-string-again.md)
 - [A VM's programs began with the host's vector registers](bug-vm-programs-began-with-host-registers.md)
 - [A VM's programs ran on the host when its kernel died](bug-vm-programs-ran-on-the-host.md)
@@ -798,6 +897,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Sockets' buffers stopped at 208 KiB in a VM](bug-vm-socket-buffers-were-small.md)
 - [A VM that died in its replay stayed dead](bug-vm-stayed-dead-after-replay.md)
 - [A VM's program left its translations at `iret`](bug-vm-stopped-its-clock-after-iret.md)
+- [A VM gave an MMX instruction's x87 exception the number of SSE's](bug-vm-took-mmx-for-sse.md)
 - [A VM's large transfer stayed slow after the disk had recovered](bug-vm-transfer-outlasted-a-slow-disk.md)
 - [A VM's watchpoint that was off could end the run](bug-vm-watchpoint-that-was-off-ended-the-run.md)
 - [A VM's hardware watchpoints never fired](bug-vm-watchpoints-never-fired.md)
@@ -814,6 +914,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A warm-up kept the room that its runs' files needed](bug-warm-up-keeps-the-room-of-files.md)
 - [The way to the results was misread, and not all of it was synced](bug-way-to-the-results.md)
 - [An event with `when`, and the same with `at`, gave two digests](bug-when-and-at-gave-two-digests.md)
+- [Wild loads, scatters and rare stores passed the fence](bug-wild-loads-and-rare-stores-passed-the-fence.md)
 - [A wild store changed another guest in silence](bug-wild-stores-changed-other-guests.md)
 - [A woken thread waited beside idle cores](bug-woken-thread-waits-beside-idle-cores.md)
 - [Faults on forked and shared pages were free](bug-work-on-many-pages-is-free.md)

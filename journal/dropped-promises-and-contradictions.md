@@ -11,7 +11,7 @@ A model that had changed none of them judged each. The stronger reading wins, un
 | --- | --- | --- | --- |
 | W1 | Every member syncs the ledger | Stands, as a [sound design](../docs/internals/commits.md#why-seven-clerks-are-enough): any hosts that could go on have a clerk among them. | `schedules/clerks_test.cpp` |
 | W2 | An idle round trip, under every CPU model | Holds, with `receive_delay` as part of the topology. | `network/test_idle_round_trips.py` |
-| W3 | TCP's means within 7% | Open: the means are within 8%, and single paths with a shallow queue are a known issue. The promise of 10% keeps its words. | `vms/test_vm.py` |
+| W3 | TCP's means within 7% | Open: over 16 seeds each, the means are within 7% but for one of −16% ± 7%, and single paths with a shallow queue are a known issue. The promise of 10% keeps its words. | `vms/test_vm.py` |
 | W4 | CPU prices within 1.5 times, and a fifth for sampling | Open. The known issues name the misses, locks and prices. | Expected failures in `cpu/` |
 | W5 | `rdrand` is seeded under `measured` | Stands weakened. Only a hypervisor can trap it, and such a run does not repeat anyway. | None |
 | W6 | A VM that is short of mappings is not called stuck | Open, and a known issue. | An expected failure in `vms/` |
