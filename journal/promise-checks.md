@@ -453,3 +453,15 @@ After the last fix of 0.8.0, on 8d3dd788 and beside a whole test run, seeds from
 
 After the last fix of 0.9.0, on 5d06fb3e and beside a whole test run, seeds 27001 to 27083 and that probe gave 88 trials, 370 faults and no breach.
 Full-size corvid-wan, from the package, kept a clone's digest through a killed host and a resumed coordinator.
+
+## 0.11.0
+
+A tester who wrote none of the code checked 9e8c656e, after the last change to the source, at a load of 90 to 170.
+
+| Check | Seeds | Judged | Breaches |
+| --- | --- | --- | --- |
+| The outside check, as it was adapted for 0.10.0 | 31001 to 31100 | 99 | 0 |
+| [The drill](the-drill.md), without real disks | 31001 to 31030 | 30 | 0 |
+
+Seed 31073 was stopped for want of time while it still made progress. Seed 31053, a measured run with several disks rolled back, failed by name as promised. The check found all 29 planted violations.
+corvid-wan at full size had every reply right, and one digest on one host and on three with a host killed.
