@@ -194,7 +194,7 @@ Of the fixes in 0.10.0 and 0.11.0, worst first. These have no expected failure, 
   A study's run that was set aside is never released from its hosts. A coordinator stops for a longer history that has lost a log. The study's runner and `collect` still read a reason's text.
   An unchanged cluster file keeps its added hosts. Several small fixes have no test, and no release's sample has segments 9 or a guest that moved.
 - **The storm** found 20 of the 27 bugs of 0.9.0 that were put back. The last code passed seeds 0 to 23,399, and not 100,000. It swaps addresses only within a rack.
-  Without that limit, a drained and wiped host took a member's place in another rack, and both copies lay in one. In another seed nobody took over for three minutes. Both are leads from the model only.
+  Without that limit, a drained and wiped host took a member's place in another rack, and both copies lay in one, so that `collect` without it lacked saved records. In another seed nobody took over for three minutes. Both are leads from the model only.
 - **One trial of `shrink`** once got "Connection reset by peer" from its own new agent, under load. It is unexplained.
 - **Warnings that still excuse a difference:** Compose's networks part nobody; `ulimits`, `pids_limit`, `cap_drop` and `tty` are ignored; a shared writable file is copied. [The list](warnings-that-excuse.md) has the rest.
 - **Guests:** under `cpu: measured`, a wild store into the guest's own kernel does not fail the run, and `rdrand` is the host's. Root keeps capabilities that it drops, a restart keeps additions to /etc/hosts,
