@@ -185,6 +185,8 @@ The design rests on seven decisions. The first entry under each explains it, and
 
 Of the fixes in 0.10.0 and 0.11.0, worst first. These have no expected failure, unless the README lists them too.
 
+- **14 of the storm's first 92,800 seeds fail,** and none has been looked into, so some may be the storm's own mistakes. In 47180 and 71777, `collect` lacks what was saved, and in 75814 a log has no copy.
+  In 26230 and 67478 both copies lie in one rack. In 25842, 34600 and 60805 a drained host votes again. In 26200, 29617, 38160, 58864, 71780 and 73374 the run does not go on.
 - **Verdicts:** a count with no `from` passes if events end all its `warn` clients but a set-up has finished. What a volume has from its image counts as a killed client's report. A client that reports once and is then killed has been heard.
   Three sound runs fail a check: a named silent server with only `warn`, a silent client that outlives a `SIGQUIT`, and assertions whose details hold `Infinity`.
   `shrink` still drops the audit if the fault is an `exec` too. `status` of a study names no verdict, and adding seeds gives status 0 while earlier runs are unjudged.
@@ -193,7 +195,7 @@ Of the fixes in 0.10.0 and 0.11.0, worst first. These have no expected failure, 
 - **The cluster:** a shutdown host by host ends on two votes, and waits if the lower of those stays down. A host that moved away and back makes an unchanged cluster file look changed.
   A study's run that was set aside is never released from its hosts. A coordinator stops for a longer history that has lost a log. The study's runner and `collect` still read a reason's text.
   An unchanged cluster file keeps its added hosts. Several small fixes have no test, and no release's sample has segments 9 or a guest that moved.
-- **The storm** found 20 of the 27 bugs of 0.9.0 that were put back. The last code passed seeds 0 to 23,399, and not 100,000. It swaps addresses only within a rack.
+- **The storm** found 20 of the 27 bugs of 0.9.0 that were put back. It swaps addresses only within a rack.
   Without that limit, a drained and wiped host took a member's place in another rack, and both copies lay in one, so that `collect` without it lacked saved records. In another seed nobody took over for three minutes. Both are leads from the model only.
 - **One trial of `shrink`** once got "Connection reset by peer" from its own new agent, under load. It is unexplained.
 - **Warnings that still excuse a difference:** Compose's networks part nobody; `ulimits`, `pids_limit`, `cap_drop` and `tty` are ignored; a shared writable file is copied. [The list](warnings-that-excuse.md) has the rest.
