@@ -64,6 +64,11 @@ class NameBook {
     const auto found = find_in(by_name_, folded);
     return found.empty() && own.networks.empty() ? find_in(on_any_network_, folded) : found;
   }
+  // If so, neither is told of the other, whatever `find` gives.
+  [[nodiscard]] bool are_apart(GuestId one, GuestId other) const {
+    return scenario::are_apart(entries_[one].scoped.networks, entries_[other].scoped.networks,
+                               [](const auto& network) -> const std::string& { return network.first; });
+  }
   [[nodiscard]] std::optional<GuestId> find(Ipv4Address address) const {
     const auto found = by_address_.find(address.value);
     return found == by_address_.end() ? std::nullopt : std::optional(found->second);

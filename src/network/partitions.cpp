@@ -4,7 +4,8 @@
 
 namespace simclock::network {
 
-PartitionSides::PartitionSides(const scenario::Scenario& scenario) : end(kStart + scenario.duration) {
+PartitionSides::PartitionSides(const scenario::Scenario& scenario)
+    : container_networks(scenario.network.container_networks), end(kStart + scenario.duration) {
   if (!scenario.network.partitions.empty()) {
     by_guest.resize(scenario.guests.size());
   }
@@ -59,6 +60,10 @@ std::optional<uint32_t> Partitions::side_of(GuestId guest, const scenario::Parti
 }
 
 bool Partitions::separate(GuestId source, GuestId destination, Instant at) const {
+  if (!container_networks_.empty() &&
+      scenario::are_apart(container_networks_[source], container_networks_[destination])) {
+    return true;
+  }
   if (by_guest_.empty() || at >= end_) {
     return false;
   }

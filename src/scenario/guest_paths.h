@@ -23,6 +23,15 @@ inline bool starts_as_container(const Guest& guest, size_t process) {
          std::ranges::count(guest.processes, Process::Role::kRun, &Process::role) == 1;
 }
 
+// The carrier is ours, and is not bound by them.
+inline std::span<const ResourceLimit> limits_of(const Guest& guest, const Process& process) {
+  return guest.container && !process.is_carrier() ? guest.container->limits : std::span<const ResourceLimit>{};
+}
+
+inline bool has_open_input(const Guest& guest, const Process& process) {
+  return guest.container && guest.container->has_open_input && process.role == Process::Role::kRun;
+}
+
 // The path itself, unless it lies in a mount with `same_as`.
 inline std::string first_place_of(const Guest& guest, const std::string& path) {
   for (const GuestMount& mount : guest.mounts) {

@@ -10,6 +10,7 @@
 #include "scenario/document/input_file.h"
 #include "scenario/document/yaml_writer.h"
 #include "scenario/events/event_reader.h"
+#include "scenario/guests/container_reader.h"
 #include "scenario/guests/guest_reader.h"
 #include "scenario/metric_reader.h"
 #include "scenario/network/background_reader.h"
@@ -151,6 +152,7 @@ Scenario read_native_scenario(const Document& document, const std::filesystem::p
   read_guests(guests, topology, link_defaults, bundle, profiles, scenario.seed, scenario.epoch_seconds, programs, cues,
               guest_list);
   guest_list.check_connected(topology);
+  topology.network().container_networks = number_container_networks(scenario.guests);
   if (overrides.hosts) {
     guest_list.check_hosts(*overrides.hosts);
   }

@@ -134,9 +134,8 @@ struct Network {
   // No guest acts on a packet sooner than this after its NIC has got it, whatever its CPU and its events. So nothing
   // that a packet causes leaves sooner. See journal/bug-answers-left-before-their-work.md.
   Duration receive_delay = 1800ns;
-  // With this, a TTL of 64 or more stops at 1. That gains paths of any length, which is no gain to measure. It is off
-  // because real routers drop such packets; turn it on for a path of 64 routers or more. See
-  // journal/bug-the-usual-ttl-never-ran-out.md.
+  // By guest: its container's networks, numbered. Empty if those keep no two guests apart.
+  std::vector<std::vector<uint32_t>> container_networks;
 
   // Not even with a `reconverge` of 0 does a router know of a change in the same nanosecond.
   [[nodiscard]] Duration routing_lag() const { return std::max<Duration>(reconverge, 1ns); }
@@ -146,7 +145,7 @@ struct Network {
   }
   SIMCLOCK_FIELDS(routers, specs, links, changes, partitions, reconverge, SinceFormat(3, directions),
                   SinceFormat(3, background), SinceFormat(5, cued_links), SinceFormat(5, mtu),
-                  SinceFormat(5, receive_delay))
+                  SinceFormat(5, receive_delay), SinceFormat(9, container_networks))
 };
 
 struct Expectation {

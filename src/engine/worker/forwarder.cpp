@@ -140,7 +140,7 @@ void Forwarder::set_off() {
 
 [[gnu::always_inline]] inline void Forwarder::leave_guest(uint32_t uplink, OwnedTransit packet,
                                                           const network::Port::Outcome& outcome) {
-  if (!scenario_.network.partitions.empty() && outcome.fate != Fate::kSenderOff &&
+  if (!partitions_.empty() && outcome.fate != Fate::kSenderOff &&
       partitions_.separate(packet->source, layout_.order.guests[packet->destination], outcome.left)) {
     packet->drop(Fate::kPartition, outcome.left);
   }

@@ -12,6 +12,7 @@
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/output_file.h"
 #include "guest/kernel/files/tree/volume.h"
+#include "guest/kernel/ipc/unnamed_pipes.h"
 #include "guest/kernel/net/inet/udp.h"
 #include "guest/kernel/net/ip/ip_layer.h"
 #include "guest/kernel/net/network_stack.h"
@@ -170,8 +171,9 @@ void Supervisor::start(size_t process) {
     kernel_.files().volume().has_read_only_mount =
         wanted.role == Role::kRun && std::ranges::any_of(spec().mounts, &scenario::GuestMount::read_only);
   }
-  const Result<int> pid = spawn_process(kernel_, {AT_FDCWD, wanted.program, 0, wanted.arguments, wanted.environment},
-                                        wanted.is_carrier() ? scenario::User::root() : spec().user);
+  const Result<int> pid =
+      spawn_process(kernel_, {AT_FDCWD, wanted.program, 0, wanted.arguments, wanted.environment},
+                    wanted.is_carrier() ? scenario::User::root() : spec().user, scenario::limits_of(spec(), wanted));
   last_pids_[process] = pid ? *pid : 0;
   if (!pid) {
     services_.on_cannot_start(process, pid.error().code);
@@ -182,6 +184,8 @@ void Supervisor::start(size_t process) {
   kernel_.open_lines().note_start(process);
   if (wanted.role == Role::kCheck) {
     kernel_.files().discard_output(*kernel_.processes().find(*pid));
+  } else if (scenario::has_open_input(spec(), wanted)) {
+    give_silent_input(*kernel_.processes().find(*pid));
   }
 }
 

@@ -30,6 +30,9 @@ std::string lines_of_guests(GuestId asker) {
   std::string lines;
   std::string with_final_dots;
   for (GuestId id = 0; id < book.entries().size(); ++id) {
+    if (book.are_apart(asker, id)) {
+      continue;
+    }
     const guest::NameBook::Entry& entry = book.entries()[id];
     std::set<std::string> written{id == asker ? own.host_name() : ""};  // That has a line already.
     const auto add_line = [&](std::vector<std::string> names) {
@@ -106,6 +109,10 @@ scenario::Guest what_init_needs(const scenario::Guest& guest) {
   for (scenario::GuestMount& mount : mounts) {
     mount.image.clear();
   }
+  std::optional<scenario::Container> container;
+  if (guest.container) {
+    container = {.limits = guest.container->limits, .has_open_input = guest.container->has_open_input};
+  }
   return {.name = guest.name,
           .address = guest.address,
           .processes = guest.processes,
@@ -118,7 +125,7 @@ scenario::Guest what_init_needs(const scenario::Guest& guest) {
           .sysctl = guest.sysctl,
           .readiness = guest.readiness,
           .hostname = guest.hostname,
-          .container = guest.container ? std::optional(scenario::Container{}) : std::nullopt};
+          .container = container};
 }
 
 }  // namespace

@@ -257,6 +257,9 @@ Json network_json(const Network& network) {
   json["links"] = links;
   json["changes"] = std::move(changes);
   json["partitions"] = std::move(partitions);
+  if (!network.container_networks.empty()) {
+    json["container_networks"] = network.container_networks;
+  }
   if (network.mtu != kEthernetMtu) {
     json["mtu"] = network.mtu;
   }
@@ -332,6 +335,10 @@ Network network_from(const Json& json, const Scenario& run) {
     for (const Json& pick : partition.value("picked", Json::array())) {
       added.picked.emplace_back(index_from(pick.at(0), run.picks.size()), index_from(pick.at(1), added.sides.size()));
     }
+  }
+  if (json.contains("container_networks")) {
+    json.at("container_networks").get_to(network.container_networks);
+    require(network.container_networks.size() == run.guests.size(), "containers' networks are not those of its guests");
   }
   if (json.contains("cued_links")) {
     network.cued_links = cued_links_from(json.at("cued_links"), network, run);

@@ -274,8 +274,7 @@ void warn_of_separation(std::span<const Service> services, KeyRules& rules) {
     for (const auto& [networks, other] : kinds) {
       if (std::ranges::find_first_of(own, networks) == own.end()) {
         rules.warn(service.field.find("networks").value_or(service.field),
-                   fmt::format("{} and {} share no network, but here all services reach each other; a `partition` "
-                               "event keeps them apart",
+                   fmt::format("{} and {} share no network, so as in Docker they cannot reach each other",
                                other->name(), service.name()));
         return;
       }

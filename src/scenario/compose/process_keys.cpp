@@ -145,6 +145,38 @@ void translate_cpus(Service& service, const std::optional<Field>& limits) {
   service.add(std::move(cpu));
 }
 
+void translate_pids(Service& service, const std::optional<Field>& limits) {
+  const auto plain = service.field.find("pids_limit");
+  if (const auto pids = limits && limits->find("pids") ? limits->find("pids") : plain) {
+    if (plain && plain->text() != pids->text()) {
+      plain->fail("deploy.resources.limits.pids gives another limit");
+    }
+    service.add_to_container(renamed(*pids, "pids_limit"));
+  }
+}
+
+void translate_ulimits(Service& service, KeyRules& rules) {
+  DocumentNode all = map_node(service.field, "ulimits");
+  for (const Field& limit : service.field.given_entries_of("ulimits")) {
+    if (limit.is_map()) {
+      rules.sort(limit, {.read = {"soft", "hard"}});
+      all.children.push_back(map_node(
+          limit, limit.key(), {renamed(limit.require("soft"), "soft"), renamed(limit.require("hard"), "hard")}));
+    } else {
+      all.children.push_back(renamed(limit, limit.key()));
+    }
+  }
+  service.add_to_container(std::move(all));
+}
+
+void translate_input(Service& service) {
+  for (const char* key : {"stdin_open", "tty"}) {
+    if (service.field.boolean_or(key, false)) {
+      return service.add_to_container(text_node(service.field.require(key), "stdin_open", "true"));
+    }
+  }
+}
+
 void translate_limits(Service& service, KeyRules& rules) {
   const auto deploy = service.field.find("deploy");
   const auto resources = deploy ? deploy->find("resources") : std::nullopt;
@@ -157,9 +189,11 @@ void translate_limits(Service& service, KeyRules& rules) {
                            .refused = {{"devices", "a guest has none of the host's devices"}}});
   }
   if (limits) {
-    rules.sort(*limits, {.read = {"cpus", "memory"}, .ignored = {"pids"}});
+    rules.sort(*limits, {.read = {"cpus", "memory", "pids"}});
   }
   translate_cpus(service, limits);
+  translate_pids(service, limits);
+  translate_ulimits(service, rules);
   const auto memory = limits && limits->find("memory") ? limits->find("memory") : service.field.find("mem_limit");
   const uint64_t bytes = memory && memory->text() != "-1" ? memory->as(parse_size) : 0;
   if (const auto other = service.field.find("mem_limit"); other && bytes > 0 && other->as(parse_size) != bytes) {
@@ -205,6 +239,7 @@ void translate_process(Service& service, const fs::path& file, const Variables& 
     }
     service.add(std::move(list));
   }
+  translate_input(service);
   translate_limits(service, rules);
   translate_sysctls(service, rules);
 }

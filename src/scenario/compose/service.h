@@ -23,7 +23,7 @@ struct Service {
   [[nodiscard]] bool may_be_several() const { return count.value_or(2) > 1; }
   void add(DocumentNode key) { guest.children.push_back(std::move(key)); }
   void add_to_container(DocumentNode key) {
-    if (!key.children.empty()) {
+    if (key.kind == DocumentNode::Kind::kScalar || !key.children.empty()) {
       guest.find("container")->children.push_back(std::move(key));
     }
   }

@@ -1,7 +1,12 @@
 #include "scenario/guests/container_reader.h"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 
+#include <map>
+#include <set>
+
+#include "base/ascii.h"
 #include "scenario/document/budget.h"
 
 namespace simclock::scenario {
@@ -16,6 +21,32 @@ std::string parse_name(std::string name) {
   return name;
 }
 
+ResourceLimit read_limit(const Field& field) {
+  static const std::map<std::string, int> kResources{
+      {"as", RLIMIT_AS},           {"core", RLIMIT_CORE},         {"cpu", RLIMIT_CPU},
+      {"data", RLIMIT_DATA},       {"fsize", RLIMIT_FSIZE},       {"locks", RLIMIT_LOCKS},
+      {"memlock", RLIMIT_MEMLOCK}, {"msgqueue", RLIMIT_MSGQUEUE}, {"nice", RLIMIT_NICE},
+      {"nofile", RLIMIT_NOFILE},   {"nproc", RLIMIT_NPROC},       {"rss", RLIMIT_RSS},
+      {"rtprio", RLIMIT_RTPRIO},   {"rttime", RLIMIT_RTTIME},     {"sigpending", RLIMIT_SIGPENDING},
+      {"stack", RLIMIT_STACK}};
+  const auto found = kResources.find(lower_case(field.key()));
+  if (found == kResources.end()) {
+    field.fail(unknown_name("limit", field.key(), keys_of(kResources)));
+  }
+  if (field.is_map()) {
+    field.allow_keys({"soft", "hard"});
+  }
+  const auto value_of = [&](const char* key) {
+    // -1 becomes RLIM_INFINITY.
+    return static_cast<uint64_t>((field.is_map() ? field.require(key) : field).integer(-1, INT64_MAX));
+  };
+  if (value_of("soft") > value_of("hard")) {
+    field.fail("the soft limit is above the hard one");
+  }
+  const uint64_t most = found->second == RLIMIT_NOFILE ? ResourceLimit::kMostOpenFiles : RLIM_INFINITY;
+  return {found->second, std::min(value_of("soft"), most), std::min(value_of("hard"), most)};
+}
+
 }  // namespace
 
 void read_container(const Field& field, Guest& guest) {
@@ -23,7 +54,7 @@ void read_container(const Field& field, Guest& guest) {
   if (!given) {
     return;
   }
-  given->allow_keys({"networks", "links", "unset"});
+  given->allow_keys({"networks", "links", "unset", "ulimits", "pids_limit", "stdin_open"});
   Container& container = guest.container.emplace();
   const auto key_of = [](const Field& entry) { return entry.blame([&] { return parse_name(entry.expanded_key()); }); };
   for (const Field& network : given->entries_of("networks")) {
@@ -38,6 +69,33 @@ void read_container(const Field& field, Guest& guest) {
   for (const Field& name : given->items_of("unset")) {
     container.unset.push_back(name.text());
   }
+  for (const Field& limit : given->entries_of("ulimits")) {
+    container.limits.push_back(read_limit(limit));
+  }
+  container.most_tasks = std::max<int64_t>(0, given->integer_or("pids_limit", 0, -1, INT32_MAX));
+  if (const auto kind = field.find("kind"); container.most_tasks > 0 && kind && kind->text() == "vm") {
+    given->require("pids_limit")
+        .fail("a VM has no control groups; leave this out, or give a user other than root `ulimits.nproc`");
+  }
+  container.has_open_input = given->boolean_or("stdin_open", false);
+}
+
+std::vector<std::vector<uint32_t>> number_container_networks(std::span<const Guest> guests) {
+  std::map<std::string, uint32_t> numbers;
+  std::vector<std::vector<uint32_t>> by_guest;
+  for (const Guest& guest : guests) {
+    std::vector<uint32_t>& own = by_guest.emplace_back();
+    for (const auto& [network, names] : guest.scoped_names().networks) {
+      own.push_back(numbers.emplace(network, numbers.size()).first->second);
+    }
+  }
+  const std::set<std::vector<uint32_t>> kinds(by_guest.begin(), by_guest.end());
+  for (const auto& kind : kinds) {
+    if (std::ranges::any_of(kinds, [&](const auto& other) { return are_apart(kind, other); })) {
+      return by_guest;
+    }
+  }
+  return {};
 }
 
 }  // namespace simclock::scenario

@@ -15,25 +15,17 @@
 #include "guest/kernel/ipc/pipe.h"
 #include "guest/kernel/ipc/splice.h"
 #include "guest/kernel/ipc/timer_fd.h"
+#include "guest/kernel/ipc/unnamed_pipes.h"
 #include "guest/kernel/syscall_groups.h"
 
 namespace simclock::kernel {
 namespace {
 
-std::shared_ptr<Fifo> new_pipe_node(Thread& thread) {
-  const Credentials& who = thread.process().credentials;
-  Volume& volume = thread.kernel().files().volume();
-  auto node = std::make_shared<Fifo>(volume.new_node(Mount::kPipes, S_IFIFO | 0600, who.file_uid, who.file_gid));
-  node->place(nullptr, "pipe:[" + std::to_string(node->inode()) + "]");
-  node->count_link(1);
-  return node;
-}
-
 SyscallResult sys_pipe2(Thread& thread, UserPtr<DescriptorPair> result, int flags) {
   if ((flags & ~(O_CLOEXEC | O_NONBLOCK | O_DIRECT)) != 0) {
     return Errno{EINVAL};
   }
-  const std::shared_ptr<Fifo> node = new_pipe_node(thread);
+  const std::shared_ptr<Fifo> node = new_pipe_node(thread.process());
   auto reader = std::make_shared<PipeEnd>(thread.process(), node, O_RDONLY | (flags & O_NONBLOCK));
   auto writer = std::make_shared<PipeEnd>(thread.process(), node, O_WRONLY | (flags & ~O_CLOEXEC));
   return add_descriptor_pair(thread, std::move(reader), std::move(writer), (flags & O_CLOEXEC) != 0, result);

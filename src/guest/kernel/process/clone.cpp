@@ -49,6 +49,29 @@ Status check_guests_limits(Thread& parent, const CloneRequest& request) {
   return Errno{EAGAIN};
 }
 
+// As Linux counts them: a zombie is one.
+size_t count_tasks(Kernel& kernel, std::optional<uint32_t> of_user) {
+  size_t tasks = 0;
+  for (const Process* process : kernel.processes().all()) {
+    if (!of_user || process->credentials.uid == *of_user) {
+      tasks += process->zombie() ? 1 : process->threads().size();
+    }
+  }
+  return tasks;
+}
+
+bool is_at_its_users_limit(Process& process) {
+  const rlim_t limit = process.limits[RLIMIT_NPROC].rlim_cur;
+  const Credentials& who = process.credentials;
+  return limit < kMostThreadsAndZombies && who.uid != 0 && !who.privileged() &&
+         count_tasks(process.kernel(), who.uid) >= limit;
+}
+
+bool is_at_its_containers_limit(Kernel& kernel) {
+  const auto& container = kernel.spec().container;
+  return container && container->most_tasks > 0 && count_tasks(kernel, std::nullopt) >= container->most_tasks;
+}
+
 Status check(Thread& parent, const CloneRequest& request) {
   if ((request.has(CLONE_THREAD) && (!request.has(CLONE_SIGHAND) || request.has(CLONE_PIDFD))) ||
       (request.has(CLONE_SIGHAND) && (!request.has(CLONE_VM) || request.has(CLONE_CLEAR_SIGHAND))) ||
@@ -60,7 +83,7 @@ Status check(Thread& parent, const CloneRequest& request) {
     return Errno{EINVAL};  // As from a Linux that was built without them.
   }
   TRY(check_guests_limits(parent, request));
-  if (parent.kernel().processes().thread_count() >= parent.process().limits[RLIMIT_NPROC].rlim_cur) {
+  if (is_at_its_users_limit(parent.process()) || is_at_its_containers_limit(parent.kernel())) {
     return Errno{EAGAIN};
   }
   if (request.has(CLONE_PIDFD)) {

@@ -14,6 +14,7 @@
 #include "guest/kernel/process/lifecycle.h"
 #include "guest/kernel/process/process_syscalls.h"
 #include "guest/kernel/signals/signals.h"
+#include "guest/kernel/time/cpu_limits.h"
 #include "guest/kernel/time/process_timers.h"
 #include "guest/machine/machine.h"
 
@@ -249,7 +250,8 @@ void finish_exec(Thread& thread) {
   thread.step = Step::kRun;
 }
 
-Result<int> spawn_process(Kernel& kernel, ExecRequest request, const scenario::User& user) {
+Result<int> spawn_process(Kernel& kernel, ExecRequest request, const scenario::User& user,
+                          std::span<const scenario::ResourceLimit> limits) {
   Thread& thread = kernel.processes().add_process();
   Process& process = thread.process();
   // As though a shell with job control had started it.
@@ -260,6 +262,10 @@ Result<int> spawn_process(Kernel& kernel, ExecRequest request, const scenario::U
   process.credentials = {uid, uid, uid, gid, gid, gid, uid, gid, groups};
   process.limits = default_limits();
   kernel.files().set_up_process(process);
+  for (const auto& [resource, soft, hard] : limits) {
+    process.limits[resource] = {soft, hard};
+  }
+  watch_cpu_limits(process);
   if (const Status begun = begin_exec(thread, std::move(request)); !begun) {
     drop_process(thread);
     return begun.error();

@@ -13,7 +13,7 @@
 namespace simclock::kernel {
 namespace {
 
-constexpr rlim_t kMaxOpenFiles = 1 << 20;
+constexpr rlim_t kMaxOpenFiles = scenario::ResourceLimit::kMostOpenFiles;
 constexpr rlim_t kMaxThreads = 32768;
 
 Status set_limit(const Process& caller, Process& target, uint32_t resource, const rlimit& wanted) {

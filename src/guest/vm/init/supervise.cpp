@@ -30,12 +30,26 @@
 namespace simclock::vm {
 namespace {
 
-constexpr rlim_t kOpenFiles = 1 << 20;
+constexpr rlim_t kOpenFiles = scenario::ResourceLimit::kMostOpenFiles;
 constexpr unsigned long kUsualTimerSlackNs = 50'000;
 
 Instant now() { return kStart + WallClock::now().time_since_epoch() - guest::kUptimeAtStart; }
 
-[[noreturn]] void become(const scenario::Process& process, uint32_t index, const scenario::User& user) {
+// One end of a pipe that both reads and writes never finds it closed.
+bool open_input(const scenario::User& user) {
+  std::array<int, 2> ends{};
+  return pipe2(ends.data(), O_CLOEXEC) == 0 && fchown(ends[0], user.uid, user.gid) == 0 &&
+         dup2(open(("/proc/self/fd/" + std::to_string(ends[0])).c_str(), O_RDWR | O_CLOEXEC), STDIN_FILENO) == 0;
+}
+
+bool set_limit(const scenario::ResourceLimit& wanted) {
+  const rlimit limit{wanted.soft, wanted.hard};
+  return setrlimit(wanted.resource, &limit) == 0;
+}
+
+[[noreturn]] void become(const scenario::Guest& guest, uint32_t index) {
+  const scenario::Process& process = guest.processes[index];
+  const scenario::User user = process.is_carrier() ? scenario::User::root() : guest.user;
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
@@ -47,7 +61,9 @@ Instant now() { return kStart + WallClock::now().time_since_epoch() - guest::kUp
   }
   setpriority(PRIO_PROCESS, 0, 0);
   prctl(PR_SET_TIMERSLACK, kUsualTimerSlackNs);
-  if (setgroups(user.groups.size(), user.groups.data()) == 0 && setgid(user.gid) == 0 && setuid(user.uid) == 0) {
+  if ((!scenario::has_open_input(guest, process) || open_input(user)) &&
+      std::ranges::all_of(scenario::limits_of(guest, process), set_limit) &&
+      setgroups(user.groups.size(), user.groups.data()) == 0 && setgid(user.gid) == 0 && setuid(user.uid) == 0) {
     execve(process.program.c_str(), pointers_to(process.arguments).data(), pointers_to(process.environment).data());
   }
   notify({InitNotice::Kind::kCannotStart, index, static_cast<uint64_t>(errno)});
@@ -169,11 +185,10 @@ class Supervisor {
     }
     const pid_t pid = last_pids_[process] = check_call(fork(), "fork");
     if (pid == 0) {
-      const scenario::Process& wanted = guest_.processes[process];
-      if (wanted.role == scenario::Process::Role::kTake) {
+      if (guest_.processes[process].role == scenario::Process::Role::kTake) {
         lift_read_only(guest_);
       }
-      become(wanted, process, wanted.is_carrier() ? scenario::User::root() : guest_.user);
+      become(guest_, process);
     }
     running_[pid] = process;
     next_look_ = last_start_ = now();

@@ -66,14 +66,15 @@ Record name_record(std::string_view name) {
   return record;
 }
 
-std::vector<Record> look_up_reversed(const guest::NameBook& book, const NameServer::State& state,
+std::vector<Record> look_up_reversed(const guest::NameBook& book, const NameServer::State& state, GuestId asker,
                                      const std::string& reversed_address) {
   in_addr reversed{};
   if (inet_pton(AF_INET, reversed_address.c_str(), &reversed) != 1) {
     return {};
   }
   const Ipv4Address address{le32toh(reversed.s_addr)};
-  if (const std::optional<GuestId> id = book.find(address); id && state.address_of(book, *id) == address) {
+  if (const std::optional<GuestId> id = book.find(address);
+      id && state.address_of(book, *id) == address && !book.are_apart(asker, *id)) {
     return {name_record(book.entries()[*id].names.front())};
   }
   return address == kLoopbackAddress ? std::vector{name_record(kLocalName)} : std::vector<Record>{};
@@ -84,11 +85,13 @@ std::vector<Record> look_up(const guest::NameBook& book, const NameServer::State
                             const std::string& name) {
   const std::string folded = lower_case(name);
   if (folded.ends_with(kReverseZone)) {
-    return look_up_reversed(book, state, folded.substr(0, folded.size() - kReverseZone.size()));
+    return look_up_reversed(book, state, asker, folded.substr(0, folded.size() - kReverseZone.size()));
   }
   std::vector<Record> records;
   for (const GuestId guest : book.find(name, asker)) {
-    records.push_back(address_record(state.address_of(book, guest)));
+    if (!book.are_apart(asker, guest)) {
+      records.push_back(address_record(state.address_of(book, guest)));
+    }
   }
   return folded == kLocalName ? std::vector{address_record(kLoopbackAddress)} : records;
 }

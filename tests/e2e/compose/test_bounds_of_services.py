@@ -1,0 +1,76 @@
+"""The keys that bound a service or keep it from others act as in Docker. In a VM, Linux itself enforces the limits."""
+
+import pytest
+
+from support.projects import add_image, both_kinds, project, service, words_of
+
+pytestmark = pytest.mark.usefixtures("vm_kernel")
+
+
+@both_kinds
+def test_ulimits_bind_the_program_and_its_execs(simclock, kind):
+    add_image(simclock, "box")
+    limits = {"nofile": {"soft": 20, "hard": 30}, "fsize": 1024, "memlock": -1, "stack": "67108864"}
+    script = """
+        ulimit -Sn; ulimit -Hn; ulimit -l; ulimit -s; ulimit -Sn 31 || echo refused
+        (trap '' XFSZ; head -c 5000 /dev/zero >/tmp/f); stat -c %s /tmp/f; sleep 3
+    """
+    services = {
+        "s": service(script, ulimits=limits, user="1000"),
+        "wide": service("ulimit -n; ulimit -s", ulimits={"nofile": 1 << 30, "stack": -1}),
+    }
+    said = words_of(simclock, project(services, kind, [{"at": "2s", "exec": "s", "run": "sh -c 'ulimit -n'"}]))
+    assert said == {"s": "20 30 unlimited 65536 refused 1024 20".split(), "wide": ["1048576", "unlimited"]}
+
+
+# The shell ends at the first fork that fails.
+COUNTING_FORKS = "for n in 1 2 3 4 5 6; do sleep 9 & echo $n; done"
+
+
+@both_kinds
+def test_nproc_binds_any_user_but_root(simclock, kind):
+    add_image(simclock, "box")
+    services = {f"u{user}": service(COUNTING_FORKS, ulimits={"nproc": 4}, user=user) for user in ["0", "7"]}
+    assert words_of(simclock, project(services, kind)) == {"u0": list("123456"), "u7": list("123")}
+
+
+def test_a_limit_on_pids_binds_root_too(simclock):
+    add_image(simclock, "box")
+    services = {
+        "a": service(COUNTING_FORKS, pids_limit=3),
+        "b": service(COUNTING_FORKS, deploy={"resources": {"limits": {"pids": 5}}}),
+        "c": service(COUNTING_FORKS, pids_limit=-1),
+    }
+    assert words_of(simclock, project(services)) == {"a": list("12"), "b": list("1234"), "c": list("123456")}
+
+
+@both_kinds
+def test_open_input_never_ends(simclock, kind):
+    add_image(simclock, "box")
+    script = "(sleep 2; echo waiting) & cat /dev/stdin; cat; echo ended"
+    services = {
+        "plain": service(script),
+        "open": service(script, stdin_open=True, user="7"),
+        "terminal": service(script, tty=True),
+    }
+    said = words_of(simclock, project(services, kind))
+    assert said == {"plain": ["ended"], "open": ["waiting"], "terminal": ["waiting"]}
+
+
+@both_kinds
+def test_services_that_share_no_network_do_not_reach_each_other(simclock, kind):
+    add_image(simclock, "box")
+    asking = "sleep 2; for to in db 10.9.0.9; do sleep 0.01 | timeout 3 nc $to 80 2>&1 | grep -Eo 'hello|bad' || echo silence; done"
+    services = {
+        "db": service("nc -ll -p 80 -e echo hello", networks={"back": {"ipv4_address": "10.9.0.9"}}),
+        "app": service(asking, networks=["front", "back"]),
+        "proxy": service(asking, networks=["front"]),
+    }
+    networks = {"front": None, "back": {"ipam": {"config": [{"subnet": "10.9.0.0/24"}]}}}
+    events = [{"at": "0.5s", "partition": ["db", "proxy"], "for": "0.5s"}]
+    scenario = project(services, kind, events, networks=networks)
+    probe = {"image": "images/box", "run": [{"command": services["app"]["command"]}], "expect": "any"}
+    scenario["x-simclock"]["guests"]["probe"] = probe
+    run = simclock.run(scenario, images="images")
+    said = {name: run.stdout(name).split() for name in ["app", "probe", "proxy"]}
+    assert said == {"app": ["hello"] * 2, "probe": ["hello"] * 2, "proxy": ["bad", "silence"]}
