@@ -14,7 +14,7 @@ No Docker engine was at hand. The rules come from the source of Compose and of t
 | Keep global aliases, and list the exceptions for each service | The lists grow with the square of the services, and `NAME.NETWORK` passes the 63 letters of a host name. |
 | **Give the book of names networks and links, and tell it who asks** | It is Docker's own algorithm, and as large as the file. A VM's hosts file is made by asking it. |
 
-Only the last was built. Guests' own names still resolve everywhere, since all services reach each other, and a warning already says so.
+Only the last was built. Guests' own names resolve wherever they [can be reached](bug-compose-keys-that-bound-a-service-did-nothing.md).
 
 ## Volumes
 

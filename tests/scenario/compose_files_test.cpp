@@ -184,9 +184,9 @@ events: [{at: 1s, kill: s}])");
 TEST_F(ComposeFiles, NoKeyIsDroppedInSilence) {
   EXPECT_THAT(
       load(service("ports: [80], cap_add: [ALL], privileged: false, init: true, labels: [a], x-mine: 1, deploy: "
-                   "{resources: {limits: {pids: 5}}}"))
+                   "{resources: {reservations: {cpus: 5}}}"))
           .warnings,
-      ElementsAre(testing::EndsWith("no effect: cap_add, deploy.resources.limits.pids, ports")));
+      ElementsAre(testing::EndsWith("no effect: cap_add, deploy.resources.reservations.cpus, ports")));
   for (const auto& [keys, cause] :
        Values{{"devices: [/dev/kvm]", "services.s.devices: a guest has none"},
               {"blkio_config: {device_write_bps: [{path: /dev/sda, rate: 1mb}]}",

@@ -2,6 +2,7 @@
 
 import pytest
 
+from support.open_bugs import on_the_way, open_bug
 from support.projects import add_image, both_kinds, project, service, words_of
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
@@ -19,7 +20,7 @@ def test_ulimits_bind_the_program_and_its_execs(simclock, kind):
         "s": service(script, ulimits=limits, user="1000"),
         "wide": service("ulimit -n; ulimit -s", ulimits={"nofile": 1 << 30, "stack": -1}),
     }
-    said = words_of(simclock, project(services, kind, [{"at": "2s", "exec": "s", "run": "sh -c 'ulimit -n'"}]))
+    said = words_of(simclock, project(services, kind, [{"at": "2s", "exec": "s", "command": "sh -c 'ulimit -n'"}]))
     assert said == {"s": "20 30 unlimited 65536 refused 1024 20".split(), "wide": ["1048576", "unlimited"]}
 
 
@@ -60,7 +61,8 @@ def test_open_input_never_ends(simclock, kind):
 @both_kinds
 def test_services_that_share_no_network_do_not_reach_each_other(simclock, kind):
     add_image(simclock, "box")
-    asking = "sleep 2; for to in db 10.9.0.9; do sleep 0.01 | timeout 3 nc $to 80 2>&1 | grep -Eo 'hello|bad' || echo silence; done"
+    ask = "sleep 0.01 | timeout 3 nc $to 80 2>&1 | grep -Eo 'hello|bad' || echo silence"
+    asking = f"sleep 2; for to in db 10.9.0.9; do {ask}; done"
     services = {
         "db": service("nc -ll -p 80 -e echo hello", networks={"back": {"ipv4_address": "10.9.0.9"}}),
         "app": service(asking, networks=["front", "back"]),
@@ -74,3 +76,11 @@ def test_services_that_share_no_network_do_not_reach_each_other(simclock, kind):
     run = simclock.run(scenario, images="images")
     said = {name: run.stdout(name).split() for name in ["app", "probe", "proxy"]}
     assert said == {"app": ["hello"] * 2, "probe": ["hello"] * 2, "proxy": ["bad", "silence"]}
+
+
+@open_bug("`tty` gives a service no terminal")
+def test_a_service_with_tty_writes_to_a_terminal(simclock):
+    add_image(simclock, "box")
+    with on_the_way():
+        said = words_of(simclock, project({"s": service("test -t 1; echo $?", tty=True)}))
+    assert said == {"s": ["0"]}

@@ -39,7 +39,10 @@ TESTS_OF = {
         "a_single_path_from_a_sender_with_the_usual_timer_slack",
         "a_transfer_whose_window_meets_the_edge_of_its_buffer",
     ],
-    "Compose": ["a_read_only_second_place_shows_writes_beside_a_further_mount"],
+    "Compose": [
+        "a_read_only_second_place_shows_writes_beside_a_further_mount",
+        "a_service_with_tty_writes_to_a_terminal",
+    ],
     "Killed clients": ["a_finished_set_up_does_not_vouch_for_killed_clients"],
     "Daemons": ["a_server_that_detached_itself_comes_back"],
     "An excused death": ["a_process_that_has_computed_since_its_handler_has_survived_the_signal"],
