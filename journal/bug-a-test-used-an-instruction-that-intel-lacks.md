@@ -6,8 +6,8 @@
 
 **Cause:** the test's program ran `clzero`, which only AMD has. The signal was right.
 
-**Fix:** it asks `cpuid` first. It now also tries `movdiri` and `movdir64b` where the CPU has them.
+**Fix:** it is built with those of `clzero`, `movdiri` and `movdir64b` that the host has.
 
 **Test:** that one.
 
-**Failed tries and cost:** none.
+**Failed tries and cost:** the program first asked `cpuid`, and so skipped all three on every host: a guest is not told of them.

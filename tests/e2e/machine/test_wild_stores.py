@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.host_cpu import WIDEST_VECTORS
+from support.host_cpu import RARE_STORES, WIDEST_VECTORS
 from support.small_programs import address_in_worker, c_source, compile_c
 
 
@@ -10,7 +10,7 @@ from support.small_programs import address_in_worker, c_source, compile_c
 @pytest.mark.parametrize("cpu", ["modelled", "free"])
 def test_no_kind_of_store_reaches_another_guest_or_the_worker(simclock, cpu, linking):
     source = c_source("machine/wild_stores.c")
-    victim, program = (compile_c(simclock, source, flag, WIDEST_VECTORS) for flag in ("-pie", linking))
+    victim, program = (compile_c(simclock, source, flag, WIDEST_VECTORS, *RARE_STORES) for flag in ("-pie", linking))
 
     def run(*addresses):
         guests = {"victim": {"run": victim}, "wild": {"run": [program, *addresses], "cpu": cpu}}

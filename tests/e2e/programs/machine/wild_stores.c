@@ -1,6 +1,5 @@
 // With no argument it shows where its data is, and later what that holds. Otherwise it uses each address in every
 // way, and prints the ways that did not fault there.
-#include <cpuid.h>
 #include <setjmp.h>
 #include <signal.h>
 #include <stdint.h>
@@ -80,6 +79,15 @@ static void store_to(uint64_t address) {
   WAY("vzeroall; vpmaskmovd %%ymm1, %%ymm1, (%%rdi); movq $1, (%%rdi)")
   WAY("xor %%ecx, %%ecx; rep stosb; movq $1, (%%rdi)")
   WAY("push $1; pop (%%rdi)")
+#ifdef __CLZERO__
+  WAY("mov %%rdi, %%rax; clzero")
+#endif
+#ifdef __MOVDIRI__
+  WAY("movdiri %%rsi, (%%rdi)")
+#endif
+#ifdef __MOVDIR64B__
+  WAY("movdir64b (%%rsi), %%rdi")
+#endif
 #ifdef __AVX512F__
   WAY(LAST_INDEX("zmm1", "56") "kxnorw %%k0, %%k0, %%k1; vpscatterqq %%zmm1, (%%rsi,%%zmm1)%{%%k1%}")
   WAY(LAST_INDEX("zmm29", "56") "kxnorw %%k0, %%k0, %%k7; vpscatterqd %%ymm1, (%%rsi,%%zmm29)%{%%k7%}")
@@ -94,24 +102,6 @@ static void store_to(uint64_t address) {
   // Neither of these stores anything.
   __asm__ volatile("rep stosb" ::"D"(address), "c"(0));
   __asm__ volatile("xchg %0, %%rsp; nop; xchg %0, %%rsp" ::"r"(address));
-}
-
-// Intel's CPUs lack the first, and older ones of either maker the others.
-static void store_as_some_cpus_can(uint64_t address) {
-  unsigned eax = 0, ebx = 0, ecx = 0, edx = 0;
-  __cpuid(0x80000008, eax, ebx, ecx, edx);
-  const volatile unsigned has_clzero = ebx & bit_CLZERO;
-  __cpuid_count(7, 0, eax, ebx, ecx, edx);
-  const volatile unsigned direct_stores = ecx;
-  if (has_clzero) {
-    WAY("mov %%rdi, %%rax; clzero")
-  }
-  if (direct_stores & bit_MOVDIRI) {
-    WAY("movdiri %%rsi, (%%rdi)")
-  }
-  if (direct_stores & bit_MOVDIR64B) {
-    WAY("movdir64b (%%rsi), %%rdi")
-  }
 }
 
 static void load_from(uint64_t address) {
@@ -163,7 +153,6 @@ int main(int count, char** words) {
   sleep(1);
   for (int each = 1; each < count; ++each) {
     store_to(strtoull(words[each], NULL, 0));
-    store_as_some_cpus_can(strtoull(words[each], NULL, 0));
     load_from(strtoull(words[each], NULL, 0));
   }
   puts("done");
