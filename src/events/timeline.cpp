@@ -240,24 +240,46 @@ std::vector<GuestEvent> events_that_happen(const scenario::Scenario& scenario, G
   return events;
 }
 
-bool is_void(const GuestEvent& move, const scenario::Scenario& scenario, GuestId owner, const Decisions& decisions) {
-  const scenario::Occurrence& occurrence = scenario.occurrences[move.occurrence];
-  const Instant begun = decisions.instant_of(occurrence.at, occurrence.cued);
-  const Instant now = decisions.instant_of(move.at, move.cued);
-  Instant back = kNever;
-  for (const GuestEvent& event : events_that_happen(scenario, owner, decisions, now)) {
-    if (event.kind == Kind::kStart && event.at >= begun) {
-      back = std::min(back, event.at);
-    } else if (event.kind == Kind::kKill && event.at == begun && occurrence.action == "kill") {
-      back = kNever;
+bool is_own_move(const scenario::Guest& guest, const GuestEvent& move) {
+  const Ipv4Address address{move.value};
+  return guest.address == address || std::ranges::count(guest.later_addresses, address) > 0;
+}
+
+std::optional<uint32_t> address_given_at(Instant now, const scenario::Scenario& scenario, GuestId guest,
+                                         const Decisions& decisions) {
+  const scenario::Guest& spec = scenario.guests[guest];
+  std::vector<GuestEvent> moves;
+  size_t moves_before_boot = 0;
+  Instant off_since = Instant::min();
+  bool is_off = false;
+  for (const GuestEvent& event : events_that_happen(scenario, guest, decisions, now)) {
+    if (event.at > now) {
+      break;
+    }
+    if (event.kind == Kind::kMove && event.at == now && is_own_move(spec, event)) {
+      moves.push_back(event);
+    } else if (event.kind == Kind::kStart) {
+      moves_before_boot = moves.size();
+      is_off = false;
+    } else if (event.kind == Kind::kKill) {
+      off_since = moves_before_boot == 0 ? event.at : off_since;
+      is_off = true;
     }
   }
-  for (const GuestEvent& event : scenario.guests[owner].events) {
-    if (event.kind == Kind::kMove && event.ends_one && event.occurrence == move.occurrence) {
-      back = std::min(back, decisions.instant_of(event.at, event.cued));
-    }
-  }
-  return back != now;
+  moves.resize(moves_before_boot);
+  std::erase_if(moves, [&](const GuestEvent& move) {
+    const scenario::Occurrence& occurrence = scenario.occurrences[move.occurrence];
+    const Instant begun = decisions.instant_of(occurrence.at, occurrence.cued);
+    return begun < off_since || begun > now || (begun == now && is_off && occurrence.action == "kill");
+  });
+  const auto rank_of = [&](const GuestEvent& move) {
+    const auto end_of_for = std::ranges::find_if(spec.events, [&](const GuestEvent& event) {
+      return event.kind == Kind::kMove && event.ends_one && event.occurrence == move.occurrence;
+    });
+    return std::pair(end_of_for == spec.events.end() ? kNever : decisions.instant_of(end_of_for->at, end_of_for->cued),
+                     move.occurrence);
+  };
+  return moves.empty() ? std::nullopt : std::optional(std::ranges::max(moves, {}, rank_of).value);
 }
 
 void ForeseenOutages::foresee(Instant now, const scenario::Scenario& scenario, GuestId guest,

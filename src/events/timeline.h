@@ -110,10 +110,13 @@ bool starts_programs(const scenario::GuestEvent& event);
 std::vector<scenario::GuestEvent> events_that_happen(const scenario::Scenario& scenario, GuestId guest,
                                                      const Decisions& decisions, Instant known_until);
 
-// For a kMove whose instant has come. It counts only if that is when `owner`, whose address it gives, first boots after
-// its event, or when that event's `for` ends before any boot.
-bool is_void(const scenario::GuestEvent& move, const scenario::Scenario& scenario, GuestId owner,
-             const Decisions& decisions);
+// Every guest hears of a kMove. This tells whether the address is its own.
+bool is_own_move(const scenario::Guest& guest, const scenario::GuestEvent& move);
+
+// The new address with which a guest boots at `now`, if any. An event gives its own at the first boot after it. Of
+// several, a `start`'s counts, or else that of the kill whose `for` ends last.
+std::optional<uint32_t> address_given_at(Instant now, const scenario::Scenario& scenario, GuestId guest,
+                                         const Decisions& decisions);
 
 // A guest's kills, starts, pauses and resumes, up to the next pick or cue that bears on them. How far that is may
 // depend on the placement, but it is always past the present.

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "network/cued_links.h"
+#include "events/timeline.h"
 #include "network/partitions.h"
 #include "records/store/run_description.h"
 #include "scenario/name_list.h"
@@ -161,9 +162,7 @@ bool parts_any_guests(const Sides& sides) {
 }
 
 bool is_own_move(const Scenario& scenario, const PastOutcome& past) {
-  const scenario::Guest& guest = scenario.guests[past.guest];
-  const Ipv4Address address{past.event.value};
-  return guest.address == address || std::ranges::count(guest.later_addresses, address) > 0;
+  return events::is_own_move(scenario.guests[past.guest], past.event);
 }
 
 bool has_changed_its_guest(const Scenario& scenario, const PastOutcome& past) {

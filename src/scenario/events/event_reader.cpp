@@ -14,6 +14,7 @@
 #include "scenario/events/guest_timeline.h"
 #include "scenario/events/link_timeline.h"
 #include "scenario/events/ranges.h"
+#include "scenario/events/returns.h"
 #include "scenario/events/settings_change.h"
 #include "scenario/events/transcript.h"
 #include "scenario/guests/name_reader.h"
@@ -100,7 +101,7 @@ class EventReader {
   }
 
   std::optional<std::string> finish() {
-    add_early_moves();
+    add_moves_at_other_returns();
     apply_guest_actions(std::move(guest_actions_), scenario_);
     const auto apply = [&] { apply_link_faults(link_faults_, topology_); };
     last_cued_link_ ? last_cued_link_->blame(apply) : apply();
@@ -311,31 +312,31 @@ class EventReader {
     guest_actions_.push_back(start);
   }
 
-  // A `start` may bring a guest back before the `for` of its kill is over. The run tells which of the moves counts.
-  void add_early_moves() {
-    std::vector<GuestAction> early;
+  // A `start` may bring a guest back before the `for` of its kill is over, and another kill may keep it off for longer.
+  // The run tells which of the moves counts.
+  void add_moves_at_other_returns() {
+    std::map<GuestId, Returns> returns;
     for (const GuestAction& action : guest_actions_) {
-      const GuestEvent& start = action.event;
-      if (start.kind != Kind::kStart || start.ends_one) {
-        continue;
-      }
-      action.targets.for_each_candidate(scenario_, [&](GuestId guest, PickId /*pick*/) {
-        for (auto [each, end] = moves_after_kills_.equal_range(guest); each != end; ++each) {
-          const GuestAction& move = guest_actions_[each->second];
-          const Occurrence& kill = scenario_.occurrences[move.event.occurrence];
-          const auto order_of = [](const auto& event) { return std::pair(event.at, event.cued); };
-          if (start.cued.cue != kill.cued.cue ||
-              (order_of(kill) <= order_of(start) && order_of(start) <= order_of(move.event))) {
-            count_touched(move.written, std::ssize(move.targets.guests));
-            early.push_back(move);
-            early.back().event.ends_one = false;
-            early.back().event.at = start.at;
-            early.back().event.cued = start.cued;
+      if (action.event.kind == Kind::kKill || action.event.kind == Kind::kStart) {
+        action.targets.for_each_candidate(scenario_, [&](GuestId guest, PickId pick) {
+          if (moves_after_kills_.contains(guest)) {
+            returns[guest].add(action.event, pick == kNoPick);
           }
-        }
-      });
+        });
+      }
     }
-    guest_actions_.insert(guest_actions_.begin(), early.begin(), early.end());
+    std::vector<GuestAction> others;
+    for (const auto& [guest, place] : moves_after_kills_) {
+      const GuestAction& move = guest_actions_[place];
+      for (const GuestEvent& start : returns.at(guest).others_after(scenario_.occurrences[move.event.occurrence], move.event)) {
+        count_touched(move.written, std::ssize(move.targets.guests));
+        others.push_back(move);
+        others.back().event.ends_one = false;
+        others.back().event.at = start.at;
+        others.back().event.cued = start.cued;
+      }
+    }
+    guest_actions_.insert(guest_actions_.begin(), others.begin(), others.end());
   }
 
   void read_corruption(const Field& event) {

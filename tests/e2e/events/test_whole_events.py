@@ -71,6 +71,43 @@ def test_a_start_for_nobody_leaves_the_move_to_the_end_of_the_for(simclock):
     assert (happened(run, "move"), run.stdout("b").split()) == ([(3, "a")], ["10.0.9.9"] * 2)
 
 
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize(
+    "others",
+    [
+        [{"at": "2s", "kill": "a", "for": "1s"}],
+        [{"at": "0.8s", "kill": "a", "for": "2.2s"}],
+        [{"at": "2s", "kill": "a", "for": "0.7s"}, {"at": "2.6s", "kill": LEADER, "for": "0.4s"}],
+        [AT_2S["when"] | {"kill": "a", "for": "1s"}],
+        [AT_2S["when"] | {"kill": "a", "for": "0.7s"}, {"at": "2.6s", "kill": "a", "for": "0.4s"}],
+        [{"at": "2s", "kill": "a"}, {"at": "3s", "start": "a"}],
+    ],
+    ids=["later", "earlier", "chain", "when", "bridge", "start"],
+)
+def test_a_name_moves_only_when_the_last_kill_lets_its_guest_go(simclock, kind, others):
+    scenario = scenario_of_moves([*others, {"at": "1s", "kill": "a", "for": "1.2s", "address": "10.0.9.9"}], kind)
+    scenario["guests"]["c"] = shell("sleep 2.5; getent ahostsv4 a | head -c 8; sleep 9", expect="any")
+    run = simclock.run(scenario, hosts=2)
+    assert (run.stdout("c"), run.stdout("b").split()) == ("10.0.0.1", ["10.0.9.9"] * 2)
+    assert happened(run, "move") == happened(run, "start")
+
+
+@pytest.mark.parametrize("first_lasts, given", [("2s", "10.0.9.1"), ("1.2s", "10.0.9.2")])
+def test_of_two_kills_with_addresses_the_last_to_end_gives_its_own(simclock, first_lasts, given):
+    events = [{"at": "1s", "kill": "a", "for": first_lasts, "address": "10.0.9.1"}]
+    events.append(AT_2S["when"] | {"kill": "a", "for": "0.7s", "address": "10.0.9.2"})
+    run = simclock.run(scenario_of_moves(events))
+    assert run.stdout("b").split() == [given] * 2
+    assert happened(run, "move") == happened(run, "start")
+
+
+def test_a_start_just_after_a_boot_of_the_same_instant_moves_no_name(simclock):
+    kill = {"when": {"started": "b"}, "delay": "1.8s", "kill": "a", "for": "0.1s"}
+    run = simclock.run(scenario_of_moves([kill, AT_2S["when"] | {"start": "a", "address": "10.0.9.9"}]))
+    assert run.stdout("b").split() == ["10.0.0.1"] * 4
+    assert (happened(run, "move"), run.summary["missed_events"]) == ([], 1)
+
+
 def test_a_guest_may_go_back_to_an_earlier_address(simclock):
     events = [{"at": f"0.{at}s", "kill": "a", "for": "0.1s", "address": f"10.0.9.{at}"} for at in (2, 4)]
     events += [{"at": "1s", "kill": "a"}, AT_2S["when"] | {"start": "a", "address": "10.0.9.2"}]
