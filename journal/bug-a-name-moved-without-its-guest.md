@@ -12,5 +12,5 @@ are void. A `start` that cannot give its address is missed.
 
 **Test:** `test_a_start_that_cuts_a_kill_short_gives_its_address` and `test_a_start_that_boots_nothing_moves_no_name`.
 
-**Failed tries and cost:** refusing every case that only the run decides would have refused an ordinary `start` behind a `when`. If a second kill
-outlasts the `for`, the name still moves at the end of that `for`, while the guest is off.
+**Failed tries and cost:** refusing every case that only the run decides would have refused an ordinary `start` behind a `when`. A second kill
+that outlasts the `for` [was mended later](bug-a-name-moved-while-another-kill-held-its-guest.md).

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "events/disk_forecast.h"
-
 namespace simclock::events {
 namespace {
 
@@ -72,8 +70,7 @@ bool must_land_on_time(const scenario::Scenario& scenario, const scenario::Guest
 }
 
 bool is_forecast(const scenario::Scenario& scenario, const GuestEvent& event) {
-  return event.changes_settings() && (DiskForecast::is_changed_by(scenario.changes[event.value]) ||
-                                      scenario.changes[event.value].sets(scenario::SettingsChange::kQueuedToo));
+  return event.changes_settings() && scenario.changes[event.value].sets(scenario::SettingsChange::kQueuedToo);
 }
 
 bool ends_when_settled(const scenario::Scenario& scenario) {

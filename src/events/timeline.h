@@ -97,7 +97,7 @@ inline bool is_left_open(const scenario::GuestEvent& event) {
 // overtake it. It must then wait at the guest's downlink until it arrives.
 bool must_land_on_time(const scenario::Scenario& scenario, const scenario::Guest& guest);
 
-// Whether it changes the speed of packets or disk requests that are queued already.
+// Whether it changes the speed of packets that are queued already.
 bool is_forecast(const scenario::Scenario& scenario, const scenario::GuestEvent& event);
 
 // Whether the run ends once all its guests have settled.

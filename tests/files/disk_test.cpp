@@ -31,6 +31,55 @@ TEST(DiskQueue, SyncsThatComeDuringAFlushShareTheNext) {
   EXPECT_EQ(queue.flush(kStart + 199us), kStart + 600us);
 }
 
+// The model moves bytes a microsecond at a time, at the speed of that microsecond.
+TEST(DiskQueue, AChangeOfSpeedGivesWhatAPlainModelDoes) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    Random random(seed, "changes");
+    DiskQueue queue({}, {});
+    std::vector<Instant> given, modelled;
+    std::vector<double> bytes_left;
+    size_t started = 0;
+    double until_next_start = 0;  // As a share of the time between two.
+    for (Instant now = kStart; modelled.size() < 30; now += 1us) {
+      if (random.below(3000) == 0) {
+        scenario::Disk settings = queue.settings();
+        settings.bandwidth = {uint64_t{80'000'000} << random.below(5)};
+        settings.iops = 250 << random.below(5);
+        const Retiming retiming = queue.change(now, settings);
+        std::ranges::transform(given, given.begin(), std::cref(retiming));
+      }
+      if (random.below(500) == 0) {
+        const uint64_t bytes = 4096 * (1 + random.below(16));
+        bytes_left.push_back(static_cast<double>(bytes));
+        given.push_back(queue.transfer(now, bytes));
+      }
+      if (started < given.size() && until_next_start < 1e-9) {
+        ++started;
+        until_next_start = 1;
+      }
+      until_next_start -= static_cast<double>(queue.settings().iops) / 1e6;
+      if (modelled.size() < started &&
+          (bytes_left[modelled.size()] -= static_cast<double>(queue.settings().bandwidth.bits_per_second) / 8e6) <= 0) {
+        modelled.push_back(now + 1us + queue.settings().latency);
+      }
+    }
+    for (size_t each = 0; each < modelled.size(); ++each) {
+      ASSERT_LT(std::chrono::abs(given[each] - modelled[each]), 200us) << "seed " << seed << ", request " << each;
+    }
+  }
+}
+
+TEST(DiskQueue, FlushesThatAHealedDiskBringsTogetherAreOne) {
+  DiskQueue queue({.bandwidth = {8000}, .spread = 0}, {});
+  std::vector<Instant> ends;
+  for (int sync = 0; sync < 3; ++sync) {
+    queue.transfer(kStart, 4000);
+    ends.push_back(queue.flush(kStart));
+  }
+  std::ranges::transform(ends, ends.begin(), queue.change(kStart + 1s, {.spread = 0}));
+  EXPECT_EQ(ends, (std::vector{kStart + 1s + 203us, kStart + 1s + 403us, kStart + 1s + 403us}));
+}
+
 TEST(DiskQueue, FlushesHaveTheirMeanAndALongTail) {
   DiskQueue queue({}, Random(1, "disk"));
   std::vector<Duration> times;

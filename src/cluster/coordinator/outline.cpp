@@ -9,7 +9,6 @@
 
 #include "base/hash.h"
 #include "base/serialize.h"
-#include "events/disk_forecast.h"
 #include "events/timeline.h"
 #include "network/link_history.h"
 #include "network/partitions.h"
@@ -123,16 +122,12 @@ class Outliner {
     // A packet's whole way, and its fate at a guest that is off or paused, may be worked out as soon as it is sent.
     scenario::LongestJourney journey(scenario_);
     ScenarioOutline::Tracks tracks{{kNoCue, {}}};
-    Instant disk_looks_ahead_from = kNever;  // Its queue may be of any length.
     for (const Happening& happening : happenings_) {
-      const Duration foresight = std::max(journey.time(), happening.cued ? 0ns : happening.at - disk_looks_ahead_from);
       tracks[happening.cued.cue].push_back({happening.cued ? happening.cued.delay : happening.at - kStart,
-                                            happening.meaning, happening.numbering, foresight + slack_of(scenario_)});
+                                            happening.meaning, happening.numbering,
+                                            journey.time() + slack_of(scenario_)});
       if (happening.settings != nullptr) {
         journey.add(happening.guest, happening.settings->values);
-        if (events::DiskForecast::is_changed_by(*happening.settings)) {
-          disk_looks_ahead_from = std::min(disk_looks_ahead_from, happening.at);
-        }
       }
       if (happening.link_change != nullptr) {
         journey.add(*happening.link_change);

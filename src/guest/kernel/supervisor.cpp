@@ -100,7 +100,7 @@ void Supervisor::apply(const scenario::GuestEvent& event) {
 void Supervisor::follow_settings() {
   const scenario::GuestSettings settings = timeline_.settings(guest::world().scenario(), kernel_.id());
   kernel_.set_clock_error(settings.clock);
-  kernel_.files().volume().disk().follow(settings.disk, {guest::world().scenario(), kernel_.id(), timeline_});
+  kernel_.files().volume().disk().change(settings.disk);
   kernel_.files().volume().write_back().schedule();
   kernel_.network().ip().change_uplink(settings.uplink);
   cpu_.follow(settings.speed_thousandths);

@@ -25,16 +25,21 @@ Instant from_uptime(uint64_t uptime) {
 Instant Board::now() const { return from_uptime(latest_.now); }
 // An idle kernel might not ask for hours, so it is woken to hear of a new setting.
 Instant Board::wanted() const {
-  return writeback_ != told_writeback_ || has_room_moved_ ? now() : from_uptime(latest_.time);
+  const bool has_news = writeback_ != told_writeback_ || has_room_moved_ || !untold_retimings_.empty();
+  return has_news ? now() : from_uptime(latest_.time);
 }
 
-void Board::change_disk(const scenario::Disk& settings) {
-  disk_queue_.change(settings);
+void Board::give_disk(const scenario::Disk& settings) {
+  disk_queue_.begin_with(settings);
   writeback_ = settings.writeback;
 }
 
-void Board::follow_disk(const scenario::Disk& settings, const events::DiskForecast& forecast) {
-  disk_queue_.follow(settings, forecast);
+void Board::change_disk(Instant at, const scenario::Disk& settings) {
+  if (kernel::Retiming retiming = disk_queue_.change(at, settings); retiming.moves_any()) {
+    disk_statistics_.follow(at, retiming);
+    disk_faults_.follow(retiming);
+    untold_retimings_.push_back(std::move(retiming));
+  }
   writeback_ = settings.writeback;
 }
 
@@ -98,8 +103,8 @@ std::string Board::tear_writes(Instant at, const guest::Tear& tear) {
 void Board::order_unseen(Instant at, int64_t order, const std::function<bool()>& is_done) {
   constexpr Duration kPatience = 3h;
   is_unseen_ = holds_programs_ = true;
-  change_disk({});
   at = std::max(at, now());
+  give_disk({});
   this->order(at, at, order);
   while (!is_done() && wanted() < at + kPatience) {
     advance(wanted(), kNever);
@@ -116,12 +121,14 @@ void Board::resume(simclock_reply_kind kind, Instant at, Instant limit, ByteView
                   .counts_programs = prices_ ? 1U : 0U,
                   .writeback = writeback_ == kForever ? 0 : static_cast<uint64_t>(writeback_.count()),
                   .room_at = std::exchange(has_room_moved_, false) ? to_uptime(std::max(room_at_, at)) : 0,
+                  .has_disk_changed = untold_retimings_.empty() ? 0U : 1U,
                   .price = kind == SIMCLOCK_PACKET ? price_of(&scenario::Profile::packet_received, payload) : 0,
                   .acts_at = to_uptime(last_packet_due_ + guest::world().scenario().network.receive_delay),
                   .is_in_train = is_in_train ? 1U : 0U,
                   .prices = kernel_prices_ ? kernel_prices_->fixed() : simclock_prices{}},
                  payload);
   serve();
+  untold_retimings_.clear();
 }
 
 void Board::serve() {
@@ -174,6 +181,9 @@ void Board::serve() {
         break;
       case SIMCLOCK_DISK_FLUSH:
         flush();
+        break;
+      case SIMCLOCK_DISK_RETIME:
+        retime(from_uptime(request.time));
         break;
       case SIMCLOCK_DISK_FLIP:
         disk_faults_.flip(request.time);
@@ -236,6 +246,13 @@ void Board::flush() {
     disk_faults_.note_flush(now(), answered);
   }
   kernel_->reply({.kind = outcome, .time = to_uptime(answered)});
+}
+
+void Board::retime(Instant given) {
+  for (const kernel::Retiming& retiming : untold_retimings_) {
+    retiming.apply_to(given);
+  }
+  kernel_->reply({.time = to_uptime(given)});
 }
 
 void Board::send(ByteView packet) {

@@ -56,9 +56,9 @@ class Board {
   }
   // An order for init: see init/protocol.h.
   void order(Instant at, Instant limit, int64_t order) { resume(SIMCLOCK_ORDER, at, limit, bytes_of(order)); }
-  void change_disk(const scenario::Disk& settings);
-  // The same, for an event.
-  void follow_disk(const scenario::Disk& settings, const events::DiskForecast& forecast);
+  // At the end of its boot.
+  void give_disk(const scenario::Disk& settings);
+  void change_disk(Instant at, const scenario::Disk& settings);
   void note_uplink_change(Instant at);
   // Until this is called, programs run in place, where the host's CPU answers them.
   void count_programs(const scenario::Profile& profile, bool is_charged) {
@@ -103,6 +103,7 @@ class Board {
   simclock_reply_kind disk_outcome() { return disk_queue_.fails() ? SIMCLOCK_IO_ERROR : SIMCLOCK_GO; }
   void transfer(uint64_t bytes, ByteView written);
   void flush();
+  void retime(Instant given);
   void send(ByteView packet);
   simclock_reply_kind outcome_for_nobody(Ipv4Address source, Ipv4Address destination);
   uint64_t price_of(scenario::Price price, ByteView packet) {
@@ -117,6 +118,7 @@ class Board {
   DiskFaults& disk_faults_;
   kernel::DiskQueue disk_queue_;
   kernel::DiskStatistics disk_statistics_;
+  std::vector<kernel::Retiming> untold_retimings_;
   GuestId id_;
   kernel::Uplink& uplink_;
   Listener& listener_;

@@ -51,6 +51,12 @@ void DiskFaults::note_flush(Instant now, Instant answered) {
   }
 }
 
+void DiskFaults::follow(const kernel::Retiming& retiming) {
+  for (Write& write : writes_) {
+    retiming.apply_to(write.answered, write.saved_at);
+  }
+}
+
 kernel::FileRanges DiskFaults::tear(const guest::Tear& tear, Instant at) {
   static constexpr std::array<uint8_t, kSector> kBlank{};
   kernel::FileRanges saved, kept;

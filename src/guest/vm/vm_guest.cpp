@@ -145,7 +145,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     FileIntake& intake = intake_.emplace(files);
     if (board_) {
       attempt_export(intake, [&] {
-        board_->change_disk({});
+        board_->change_disk(now_, {});
         board_->finish(now_);
       });
     }
@@ -337,8 +337,6 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     corruptions_.pop_front();
   }
 
-  void follow_disk() { board_->follow_disk(settings_.disk, {guest::world().scenario(), id_, timeline_}); }
-
   void follow_settings() {
     const Duration offset_before = settings_.clock.offset;
     settings_ = timeline_.settings(guest::world().scenario(), id_);
@@ -350,7 +348,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
       order(Order::Kind::kNamesLoss, std::lround(settings_.dns.loss * Order::kCertain));
     }
     if (board_) {
-      follow_disk();
+      board_->change_disk(now_, settings_.disk);
       board_->note_uplink_change(now_);
     }
     if (board_ && settings_.clock.offset > offset_before) {
@@ -368,8 +366,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     if (!is_ready_) {
       throw VmFailure("it could not boot and copy its `files` in the time that it has before the run");
     }
-    board_->change_disk(spec_.disk);
-    follow_disk();
+    board_->give_disk(settings_.disk);
     board_->count_programs(guest::world().scenario().profiles.at(spec_.cpu.profile), is_charged_for_computing());
     computed_ = board_->computed();
     usage_at_boot_ = board_->usage(now_).figures;

@@ -6,8 +6,8 @@
 #include <cstring>
 #include <map>
 
-#include "network/cued_links.h"
 #include "events/timeline.h"
+#include "network/cued_links.h"
 #include "network/partitions.h"
 #include "records/store/run_description.h"
 #include "scenario/name_list.h"

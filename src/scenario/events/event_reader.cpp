@@ -328,7 +328,8 @@ class EventReader {
     std::vector<GuestAction> others;
     for (const auto& [guest, place] : moves_after_kills_) {
       const GuestAction& move = guest_actions_[place];
-      for (const GuestEvent& start : returns.at(guest).others_after(scenario_.occurrences[move.event.occurrence], move.event)) {
+      for (const GuestEvent& start :
+           returns.at(guest).others_after(scenario_.occurrences[move.event.occurrence], move.event)) {
         count_touched(move.written, std::ssize(move.targets.guests));
         others.push_back(move);
         others.back().event.ends_one = false;

@@ -58,19 +58,23 @@ void Kernel::set_clock_error(const scenario::ClockError& error) {
     return;
   }
   const auto moved = [&](Instant deadline, TimeBase base) {
-    if (base == TimeBase::kTrue || deadline <= now_ || deadline >= kNever) {
+    if (base == TimeBase::kTrue || base == TimeBase::kDisk || deadline <= now_ || deadline >= kNever) {
       return deadline;
     }
     return std::max(now_, clocks_.when_elapsed(before.elapsed(deadline) - (base == TimeBase::kRealtime ? step : 0ns)));
   };
+  retime(moved);
+  if (step != 0ns) {
+    realtime_steps.notify();
+  }
+}
+
+void Kernel::retime(const DeadlineMover& moved) {
   timers_.retime(moved);
   for (Process* process : processes_->all()) {
     for (Thread* thread : process->threads()) {
-      thread->call.deadline = moved(thread->call.deadline, thread->call.deadline_base);
+      thread->call.retime(moved);
     }
-  }
-  if (step != 0ns) {
-    realtime_steps.notify();
   }
 }
 

@@ -74,6 +74,8 @@ class Kernel {
   [[nodiscard]] const Clocks& clocks() const { return clocks_; }
   // A step moves CLOCK_REALTIME alone. Every wait still ends at the reading that it is for.
   void set_clock_error(const scenario::ClockError& error);
+  // Gives every timer and every wait a new deadline.
+  void retime(const DeadlineMover& moved);
 
   TimerQueue& timers() { return timers_; }
   Random& random() { return random_; }

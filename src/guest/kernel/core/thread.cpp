@@ -98,10 +98,16 @@ void Thread::trace_footprint(Footprint& footprint) const {
 
 void CallState::set_alarm(Timer& alarm) const {
   const bool awaits_source = source_due != kNever;
-  alarm.follow(awaits_source ? TimeBase::kTrue : deadline_base);
+  alarm.follow(awaits_source ? TimeBase::kDisk : deadline_base);
   if (const Instant due = awaits_source ? source_due : deadline; alarm.deadline() != due) {
     alarm.set(due);
   }
+}
+
+void CallState::retime(const DeadlineMover& moved) {
+  deadline = moved(deadline, deadline_base);
+  source_due = moved(source_due, TimeBase::kDisk);
+  held_until = moved(held_until, TimeBase::kDisk);
 }
 
 void Thread::sleep() {

@@ -81,6 +81,7 @@ struct CallState {
 
   // For the next attempt that time alone makes due.
   void set_alarm(Timer& alarm) const;
+  void retime(const DeadlineMover& moved);
 };
 
 // Takes the reasons to wake of a call that is not a thread's own.

@@ -34,11 +34,12 @@ void TimerQueue::fire_next() {
   timer.on_expiry();
 }
 
-void TimerQueue::retime(const std::function<Instant(Instant, TimeBase)>& moved) {
+void TimerQueue::retime(const DeadlineMover& moved) {
   std::vector<Entry> entries = heap_;
   std::sort(entries.begin(), entries.end());
   for (const Entry& entry : entries) {
     entry.timer->set(moved(entry.deadline, entry.timer->base_));
+    entry.timer->on_retime(moved);
   }
 }
 

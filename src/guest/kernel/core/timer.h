@@ -12,8 +12,10 @@ namespace simclock::kernel {
 class TimerQueue;
 
 // What a deadline stands for. A change of drift moves those that are readings of the guest's clocks, and a step of
-// CLOCK_REALTIME brings that clock's nearer. The disk and the links keep true time.
-enum class TimeBase : uint8_t { kMonotonic, kRealtime, kTrue };
+// CLOCK_REALTIME brings that clock's nearer. The links keep true time. So does the disk, but a change of its speed
+// moves its answers.
+enum class TimeBase : uint8_t { kMonotonic, kRealtime, kTrue, kDisk };
+using DeadlineMover = std::function<Instant(Instant deadline, TimeBase base)>;
 
 // Fires at its own instant of true virtual time. Timers due together fire in the order in which they were set.
 // Destroying one cancels it.
@@ -37,6 +39,8 @@ class Timer {
  private:
   friend class TimerQueue;
   virtual void on_expiry() = 0;
+  // For one that keeps a copy of its deadline.
+  virtual void on_retime(const DeadlineMover& /*moved*/) {}
   void remove();
 
   TimerQueue& queue_;
@@ -50,7 +54,7 @@ class TimerQueue {
   [[nodiscard]] Instant next_deadline() const { return next_deadline_; }
   void fire_next();
   // Gives each timer a new deadline.
-  void retime(const std::function<Instant(Instant deadline, TimeBase base)>& moved);
+  void retime(const DeadlineMover& moved);
   void trace_footprint(Footprint& footprint) const;
 
  private:

@@ -60,7 +60,7 @@ void sleep_until(Thread& thread, Instant answered) {
   if (answered > thread.kernel().now()) {
     thread.step = Step::kPagedIn;
     thread.call.deadline = answered;
-    thread.call.deadline_base = TimeBase::kTrue;
+    thread.call.deadline_base = TimeBase::kDisk;
     thread.sleep();
   }
 }

@@ -72,6 +72,7 @@ class RingRequest final : private Timer, private WaitTaker {
 
   void take_wait(WaitQueue& queue, Events events) override;
   void on_expiry() override;
+  void on_retime(const DeadlineMover& moved) override { call_.retime(moved); }
   SyscallResult call_operation(Thread& thread);
 
   Kernel& kernel_;

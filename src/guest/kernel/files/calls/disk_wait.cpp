@@ -81,7 +81,7 @@ bool waits_for_disk(Thread& thread, GuestDiskWait wait, DiskStage stage) {
   CallState& call = thread.call;
   const Instant put_aside = std::exchange(call.deadline, next);
   wait.call_deadline = put_aside == kNever ? kNever : Instant{thread.kernel().clocks().elapsed(put_aside)};
-  call.deadline_base = TimeBase::kTrue;
+  call.deadline_base = TimeBase::kDisk;
   call.disk_wait = std::make_shared<GuestDiskWait>(std::move(wait));
   call.stage = stage;
   return true;

@@ -29,7 +29,7 @@ uint64_t cache_capacity(uint64_t memory, uint64_t held_by_processes) {
   return std::max(memory - std::max(held_by_processes, memory / 8), memory / 32) / Pages::kBytesEach;
 }
 
-void fail(DiskWork& work) { work = {.failed = true, .answered = work.answered}; }
+void fail(DiskWork& work) { work = {.failed = true, .answered = work.answered, .retimings_seen = work.retimings_seen}; }
 
 // A sweep goes over all files and starts again, so that pages have time to be joined by their neighbours.
 Pages next_in_sweep(const PageSet& pages, uint64_t& cursor) {
@@ -60,6 +60,12 @@ void Disk::InFlight::forget_answered(Instant now) {
   requests_.remove_if([&](const auto& request) { return request.second <= now; });
 }
 
+void Disk::InFlight::follow(const Retiming& retiming) {
+  for (auto& [pages, answered] : requests_) {
+    retiming.apply_to(answered);
+  }
+}
+
 Instant Disk::InFlight::last_answer_for(Pages pages) const {
   Instant last = Instant::min();
   for (const auto& [requested, answered] : requests_) {
@@ -69,7 +75,7 @@ Instant Disk::InFlight::last_answer_for(Pages pages) const {
 }
 
 Disk::Disk(Kernel& kernel)
-    : Timer(kernel.timers(), TimeBase::kTrue),
+    : Timer(kernel.timers(), TimeBase::kDisk),
       cache(cache_capacity(total_memory(kernel), 0)),
       kernel_(kernel),
       queue_(kernel.spec().disk, Random(guest::world().scenario().seed, "disk " + kernel.spec().name),
@@ -98,7 +104,28 @@ void Disk::make_way_for_processes() {
   }
 }
 
+void Disk::change(const scenario::Disk& settings) {
+  Retiming retiming = queue_.change(kernel_.now(), settings);
+  if (!retiming.moves_any()) {
+    return;
+  }
+  reads_.follow(retiming);
+  writes_.follow(retiming);
+  journal_writes_.follow(retiming);
+  statistics.follow(kernel_.now(), retiming);
+  kernel_.retime(
+      [&](Instant deadline, TimeBase base) { return base == TimeBase::kDisk ? retiming(deadline) : deadline; });
+  retimings_.push_back(std::move(retiming));
+}
+
+void Disk::catch_up(DiskWork& work) const {
+  for (size_t next = std::exchange(work.retimings_seen, retimings_.size()); next < retimings_.size(); ++next) {
+    retimings_[next].apply_to(work.answered, work.flushed);
+  }
+}
+
 Instant Disk::advance(DiskWork& work) {
+  catch_up(work);
   make_way_for_processes();
   if (work.reader == 0 && !kernel_.scheduler().idle()) {
     work.reader = kernel_.scheduler().current().tid();
@@ -121,19 +148,19 @@ Instant Disk::advance(DiskWork& work) {
     return work.answered;
   }
   if (std::exchange(work.flush, false)) {
-    const Instant flushed = queue_.flush(kernel_.now());
-    statistics.add(DiskStatistics::kFlush, kernel_.now(), flushed, 0);
+    work.flushed = queue_.flush(kernel_.now());
+    statistics.add(DiskStatistics::kFlush, kernel_.now(), work.flushed, 0);
     if (work.commits) {
-      journal_writes_.add(kernel_.now(), queue_.drained_at(), settings().latency, flushed);
+      journal_writes_.add(kernel_.now(), queue_.drained_at(), settings().latency, work.flushed);
     }
-    work.answered = std::max(work.answered, flushed);
     work.failed = queue_.fails();
   }
+  const Instant done = std::max(work.answered, work.flushed);
   // Only at the end, as in ext4, since another's write of the same page may fail during the flush.
-  if (work.answered <= kernel_.now() && (work.asks.whole_disk || !work.asks.file.empty())) {
+  if (done <= kernel_.now() && (work.asks.whole_disk || !work.asks.file.empty())) {
     work.failed |= failures_to_tell.tell(std::exchange(work.asks, {}));
   }
-  return work.answered;
+  return done;
 }
 
 void Disk::submit_one(DiskWork& work) {

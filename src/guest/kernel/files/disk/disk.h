@@ -5,6 +5,7 @@
 #include <list>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "guest/kernel/core/timer.h"
 #include "guest/kernel/files/disk/disk_queue.h"
@@ -23,10 +24,8 @@ class Disk final : private Timer {
   explicit Disk(Kernel& kernel);
 
   [[nodiscard]] const scenario::Disk& settings() const { return queue_.settings(); }
-  [[nodiscard]] Instant foreseen_until() const { return queue_.foreseen_until(); }
-  void follow(const scenario::Disk& settings, const events::DiskForecast& forecast) {
-    queue_.follow(settings, forecast);
-  }
+  // Every wait for the disk then ends as its new speed has it.
+  void change(const scenario::Disk& settings);
 
   // Submits the next part. Call it again at the instant that it gives; once that is not ahead, the work is done.
   // Long work goes in parts so that others get their turns.
@@ -86,6 +85,7 @@ class Disk final : private Timer {
    public:
     void add(Instant now, Pages pages, Instant answered);
     void forget_answered(Instant now);
+    void follow(const Retiming& retiming);
     [[nodiscard]] Instant last_answer_for(Pages pages) const;
 
    private:
@@ -94,6 +94,7 @@ class Disk final : private Timer {
 
   void on_expiry() override;
   void make_way_for_processes();
+  void catch_up(DiskWork& work) const;
   void start_background();
   void submit_one(DiskWork& work);
   // Gives the instant of the answer, unless the request fails.
@@ -109,7 +110,8 @@ class Disk final : private Timer {
 
   Kernel& kernel_;
   DiskQueue queue_;
-  InFlight reads_;  // Their pages are in the cache already.
+  std::vector<Retiming> retimings_;  // Work is kept by whoever waits for it, and hears of these at its next turn.
+  InFlight reads_;                   // Their pages are in the cache already.
   InFlight writes_;
   JournalWrites journal_writes_;
   std::list<DiskWork> background_;

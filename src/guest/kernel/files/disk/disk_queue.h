@@ -1,12 +1,12 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
+#include <list>
 
 #include "base/random.h"
 #include "base/time.h"
-#include "events/disk_forecast.h"
 #include "guest/fault_dice.h"
+#include "guest/kernel/files/disk/retiming.h"
 #include "scenario/scenario.h"
 
 namespace simclock::kernel {
@@ -19,14 +19,11 @@ class DiskQueue {
       : settings_(settings), random_(random), dice_(dice) {}
 
   [[nodiscard]] const scenario::Disk& settings() const { return settings_; }
-  // Requests that are queued already keep their times.
-  void change(const scenario::Disk& settings) {
-    settings_ = settings;
-    forecasts_.reset();
-  }
-  // The same, but once its speed has changed, each byte gets the speed that there will be when its turn comes. Until
-  // then it looks at no event, so that the runs of a study can share that time.
-  void follow(const scenario::Disk& settings, const events::DiskForecast& forecast);
+  // For a disk that no program has used yet. Requests that are queued already keep their times.
+  void begin_with(const scenario::Disk& settings) { settings_ = settings; }
+  // What is left of each request goes at the new `bandwidth` and `iops`. Whoever keeps an instant that this queue has
+  // given must pass it through the result.
+  [[nodiscard]] Retiming change(Instant now, const scenario::Disk& settings);
   // Ask once for each request.
   bool fails();
 
@@ -35,28 +32,41 @@ class DiskQueue {
   Instant flush(Instant now);
   // When the bytes of all the requests so far will have moved.
   [[nodiscard]] Instant drained_at() const { return drained_at_; }
-  // It has looked at no later event.
-  [[nodiscard]] Instant foreseen_until() const { return forecasts_ ? drained_at_ : kStart; }
 
   void lose_power();
 
  private:
-  struct Forecasts {
-    events::DiskForecast as_made;
-    events::DiskForecast of_starts = as_made;
-    events::DiskForecast of_bytes = as_made;
+  struct Transfer {
+    uint64_t bytes = 0;
+    Instant starts;
+    Instant moves;
+    Instant drained;
+    Duration latency{};
+
+    [[nodiscard]] Instant answered() const { return drained + latency; }
+  };
+  struct Flush {
+    Instant ready;  // The bytes of all the syncs that it serves have moved.
+    Instant starts;
+    Instant ends;
   };
 
+  // Puts it behind all that have been given their times.
+  void schedule(Transfer& transfer, Instant now);
+  void reschedule_transfers(Instant now, const scenario::Disk& before);
+  void reschedule_flushes(Instant now, const Retiming& of_bytes, Retiming& of_answers);
+  bool share_last_flush(Instant ready);
+  void add_flush(Instant ready, Duration length);
   Duration draw_flush_time();
 
   scenario::Disk settings_;
-  std::optional<Forecasts> forecasts_;
   Random random_;
   guest::FaultDice dice_;
   Instant next_start_ = Instant::min();
   Instant drained_at_ = Instant::min();
-  Instant flush_start_ = Instant::min();
-  Instant flush_end_ = Instant::min();
+  // They include all that have not been answered.
+  std::list<Transfer> transfers_;
+  std::list<Flush> flushes_;
 };
 
 }  // namespace simclock::kernel

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 namespace simclock::kernel {
 
@@ -19,6 +20,19 @@ void DiskStatistics::add(Kind kind, Instant now, Instant answered, uint64_t byte
   const Instant idle_from = std::max(now, busy_until_);
   busy_until_ = std::max(idle_from, answered);
   busy_ += busy_until_ - idle_from;
+}
+
+void DiskStatistics::follow(Instant now, const Retiming& retiming) {
+  busy_ = busy(now);
+  busy_until_ = now;
+  for (const Kind kind : {kRead, kWrite, kFlush}) {
+    for (Request& request : latest_[kind]) {
+      const Instant before = std::exchange(request.answered, retiming(request.answered));
+      submitted_[kind].time += request.answered - before;
+      busy_until_ = std::max(busy_until_, request.answered);
+    }
+  }
+  busy_ += busy_until_ - now;
 }
 
 DiskStatistics::Totals DiskStatistics::answered(Kind kind, Instant now) const {

@@ -5,6 +5,7 @@
 #include <list>
 
 #include "base/time.h"
+#include "guest/kernel/files/disk/retiming.h"
 #include "guest/usage.h"
 
 namespace simclock::kernel {
@@ -20,6 +21,7 @@ class DiskStatistics {
   };
 
   void add(Kind kind, Instant now, Instant answered, uint64_t bytes);
+  void follow(Instant now, const Retiming& retiming);
 
   [[nodiscard]] Totals answered(Kind kind, Instant now) const;
   // Their time is what they have taken so far.

@@ -26,7 +26,9 @@ struct DiskWork {
   bool commits = false;               // The journal is written before the flush.
   bool is_behind_others = false;      // Then that takes a turn of its own in the queue.
   bool failed = false;                // Then nothing else is left to do.
-  Instant answered = Instant::min();  // The last answer to what has been submitted.
+  Instant answered = Instant::min();  // The last answer to the transfers that have been submitted.
+  Instant flushed = Instant::min();
+  size_t retimings_seen = SIZE_MAX;  // By those two. Work is first advanced at the instant when it is made.
 
   [[nodiscard]] bool has_transfers() const {
     return !to_write.empty() || !runs_to_write.empty() || backlog_pages > 0 || awaits_room || direct_bytes > 0 ||

@@ -86,8 +86,10 @@ void FilePages::note_data(Pages pages) {
 uint64_t FilePages::fetch_edges(uint64_t offset, uint64_t length, DiskWork& work) const {
   for (const uint64_t edge : {offset, offset + length}) {
     if (edge % kPage != 0) {
-      DiskWork fetch{.to_read = touched_by(edge, 1)};
-      work.answered = std::max(work.answered, disk_.advance(fetch));
+      DiskWork fetch{.to_read = touched_by(edge, 1), .answered = work.answered, .retimings_seen = work.retimings_seen};
+      disk_.advance(fetch);
+      work.answered = fetch.answered;
+      work.retimings_seen = fetch.retimings_seen;
       if (fetch.failed) {
         return std::max(edge / kPage * kPage, offset) - offset;
       }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/time.h"
+#include "guest/kernel/files/disk/retiming.h"
 
 namespace simclock::kernel {
 
@@ -18,24 +19,30 @@ class JournalWrites {
       return;
     }
     const Instant begins = std::max(now, latest_.flushed);
-    earlier_ = std::exchange(
-        latest_, {latest_.begins, begins, std::min(std::max(begins, drained_at) + latency, flushed), flushed});
+    earlier_ = std::exchange(latest_, {latest_.begins, begins, drained_at, latency, flushed});
   }
 
-  [[nodiscard]] Instant last_began() const { return latest_.begins; }
+  void follow(const Retiming& retiming) {
+    for (Commit* commit : {&earlier_, &latest_}) {
+      retiming.apply_to(commit->previous_began, commit->begins, commit->drained, commit->flushed);
+    }
+  }
 
   // When an inode that was last changed at that instant can be changed again.
   [[nodiscard]] Instant written_at(Instant now, Instant changed_at) const {
     const Commit& commit = latest_.begins <= now ? latest_ : earlier_;
-    return changed_at > commit.previous_began && changed_at <= commit.begins ? commit.written : now;
+    return changed_at > commit.previous_began && changed_at <= commit.begins ? commit.written() : now;
   }
 
  private:
   struct Commit {
     Instant previous_began = Instant::min();
     Instant begins = Instant::min();
-    Instant written = Instant::min();
+    Instant drained = Instant::min();
+    Duration latency{};
     Instant flushed = Instant::min();
+
+    [[nodiscard]] Instant written() const { return std::min(std::max(begins, drained) + latency, flushed); }
   };
 
   Commit earlier_;

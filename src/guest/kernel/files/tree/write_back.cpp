@@ -10,7 +10,7 @@
 namespace simclock::kernel {
 
 // A sync keeps the disk's time. The wait before it is scheduled again at every change of settings.
-WriteBack::WriteBack(Volume& volume) : Timer(volume.kernel().timers(), TimeBase::kTrue), volume_(volume) {}
+WriteBack::WriteBack(Volume& volume) : Timer(volume.kernel().timers(), TimeBase::kDisk), volume_(volume) {}
 
 WriteBack::~WriteBack() = default;
 

@@ -36,6 +36,7 @@ bool simclock_is_report_due(s64* reported_at);
 void simclock_wait_for_orders(void);
 void simclock_take_overdue_interrupts(void);
 void simclock_set_writeback(u64 now, u64 delay);
+void simclock_retime_disk(u64 now);
 void __noreturn simclock_lose_power(void);
 long simclock_take_corruption(void __user* into);
 long simclock_flip_bit(const struct simclock_flip __user* from);

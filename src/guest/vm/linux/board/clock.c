@@ -84,6 +84,7 @@ bool simclock_is_report_due(s64* reported_at) {
 static u64 ask_to_advance(u64 target) {
   static s64 reported_at;
   const struct simclock_answer* answer;
+  u64 reached;
 
   if (target < free_until && !simclock_is_report_due(&reported_at)) {
     return target;
@@ -116,7 +117,11 @@ static u64 ask_to_advance(u64 target) {
   } else if (answer->reply.kind == SIMCLOCK_FINISH) {
     time_travel_add_event_rel(&finish, answer->reply.time - time_travel_now());
   }
-  return answer->reply.time;
+  reached = answer->reply.time;
+  if (answer->reply.has_disk_changed) {
+    simclock_retime_disk(reached);  // Its questions overwrite the answer.
+  }
+  return reached;
 }
 
 u64 simclock_advance(u64 target) {

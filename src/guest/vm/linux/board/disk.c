@@ -6,6 +6,7 @@
 #include <linux/moduleparam.h>
 #include <linux/sizes.h>
 #include <linux/slab.h>
+#include <linux/time-internal.h>
 #include <linux/xxhash.h>
 #include <os.h>
 
@@ -16,29 +17,89 @@ core_param(disk_bytes, disk_bytes, ulong, 0);
 
 // A writer, or a reader with more to submit, waits while the queue is longer than this, to leave room for others.
 #define LONGEST_QUEUE_NS (2 * NSEC_PER_MSEC)
-// A bio may hold many megabytes, and what has joined the queue keeps its time whatever befalls the disk.
+// A bio may hold many megabytes, and others must get their turns meanwhile.
 #define LARGEST_REQUEST SZ_256K
 
 struct request_in_flight {
+  struct list_head list;
   struct hrtimer timer;
   struct bio* bio;
+  struct task_struct* submitter;  // Until all of it has joined the queue.
+  ktime_t flushed;
+  ktime_t drained;
+  ktime_t transferred;
 };
+
+static LIST_HEAD(in_flight);
+
+static ktime_t time_of_answer(const struct request_in_flight* request) {
+  return max(request->flushed, request->transferred);
+}
 
 static enum hrtimer_restart answer(struct hrtimer* timer) {
   struct request_in_flight* request = container_of(timer, struct request_in_flight, timer);
 
+  // The disk has just been slowed, or was in a pause.
+  if (time_of_answer(request) > hrtimer_get_expires(timer)) {
+    hrtimer_set_expires(timer, time_of_answer(request));
+    return HRTIMER_RESTART;
+  }
+  list_del(&request->list);
   bio_endio(request->bio);
   kfree(request);
   return HRTIMER_NORESTART;
 }
 
-static void answer_at(struct bio* bio, ktime_t time) {
-  struct request_in_flight* request = kmalloc(sizeof(*request), GFP_NOIO | __GFP_NOFAIL);
+static struct request_in_flight* begin_request(struct bio* bio) {
+  struct request_in_flight* request = kzalloc(sizeof(*request), GFP_NOIO | __GFP_NOFAIL);
+  unsigned long flags;
 
   request->bio = bio;
+  request->submitter = current;
   hrtimer_init(&request->timer, CLOCK_MONOTONIC, HRTIMER_MODE_ABS);
   request->timer.function = answer;
-  hrtimer_start(&request->timer, time, HRTIMER_MODE_ABS);
+  local_irq_save(flags);
+  list_add_tail(&request->list, &in_flight);
+  local_irq_restore(flags);
+  return request;
+}
+
+static void await_answer(struct request_in_flight* request) {
+  unsigned long flags;
+
+  local_irq_save(flags);
+  request->submitter = NULL;
+  hrtimer_start(&request->timer, time_of_answer(request), HRTIMER_MODE_ABS);
+  local_irq_restore(flags);
+}
+
+static void wait_anew(struct time_travel_event* event) {
+  struct request_in_flight* request;
+
+  list_for_each_entry(request, &in_flight, list) {
+    if (request->submitter) {
+      wake_up_process(request->submitter);
+    } else {
+      await_answer(request);
+    }
+  }
+}
+
+static struct time_travel_event retimed = {.fn = wait_anew};
+
+// The clock may move under any lock, so the timers are left to an interrupt.
+void simclock_retime_disk(u64 now) {
+  struct request_in_flight* request;
+
+  list_for_each_entry(request, &in_flight, list) {
+    ktime_t* const instants[] = {&request->flushed, &request->drained, &request->transferred};
+
+    for (size_t each = 0; each < ARRAY_SIZE(instants); ++each) {
+      *instants[each] = simclock_ask(SIMCLOCK_DISK_RETIME, *instants[each], NULL, 0)->reply.time;
+    }
+  }
+  time_travel_del_event(&retimed);
+  time_travel_add_event_rel(&retimed, now - time_travel_now());
 }
 
 static struct simclock_reply ask(struct bio* bio, enum simclock_request_kind kind, unsigned int done,
@@ -55,29 +116,39 @@ static struct simclock_reply ask(struct bio* bio, enum simclock_request_kind kin
   return reply;
 }
 
-static void sleep_until(ktime_t time) {
-  while (ktime_get() < time) {
+static void wait_for_room(const struct request_in_flight* request) {
+  while (true) {
+    const ktime_t now = ktime_get();
+    ktime_t time;
+
     set_current_state(TASK_UNINTERRUPTIBLE);
+    time = max_t(ktime_t, request->flushed, request->drained - LONGEST_QUEUE_NS);
+    if (now >= time) {
+      __set_current_state(TASK_RUNNING);
+      return;
+    }
     schedule_hrtimeout(&time, HRTIMER_MODE_ABS);
   }
 }
 
-// Gives the time of the answer.
-static ktime_t join_queue(struct bio* bio) {
-  const ktime_t flushed = bio->bi_opf & REQ_PREFLUSH ? ask(bio, SIMCLOCK_DISK_FLUSH, 0, 0).time : 0;
-  ktime_t answered = flushed;
+static struct request_in_flight* join_queue(struct bio* bio) {
+  struct request_in_flight* request = begin_request(bio);
 
+  if (bio->bi_opf & REQ_PREFLUSH) {
+    request->flushed = ask(bio, SIMCLOCK_DISK_FLUSH, 0, 0).time;
+  }
   for (unsigned int left = bio->bi_iter.bi_size; left > 0;) {
     const unsigned int bytes = min_t(unsigned int, left, LARGEST_REQUEST);
     const struct simclock_reply reply = ask(bio, SIMCLOCK_DISK_TRANSFER, bio->bi_iter.bi_size - left, bytes);
 
     left -= bytes;
-    answered = max_t(ktime_t, answered, reply.time);
+    request->drained = reply.free_until;
+    request->transferred = max_t(ktime_t, request->transferred, reply.time);
     if (left > 0 || op_is_write(bio_op(bio))) {
-      sleep_until(max_t(ktime_t, flushed, reply.free_until - LONGEST_QUEUE_NS));
+      wait_for_room(request);
     }
   }
-  return answered;
+  return request;
 }
 
 // The worker hears of what was read before it hears of anything that the guest makes of it.
@@ -85,14 +156,14 @@ static void submit(struct bio* bio) {
   static u64 sums[SIMCLOCK_MAX_PAYLOAD / sizeof(u64)];
   const bool is_write = op_is_write(bio_op(bio));
   const enum simclock_request_kind kind = is_write ? SIMCLOCK_DISK_WROTE : SIMCLOCK_DISK_READ;
-  const ktime_t answered = join_queue(bio);
+  struct request_in_flight* const request = join_queue(bio);
   sector_t first = bio->bi_iter.bi_sector;
   size_t count = 0;
   struct bvec_iter position;
   struct bio_vec part;
 
   if (bio->bi_status != BLK_STS_OK) {
-    answer_at(bio, answered);
+    await_answer(request);
     return;
   }
   bio_for_each_segment(part, bio, position) {
@@ -114,7 +185,7 @@ static void submit(struct bio* bio) {
   if (count > 0) {
     simclock_tell(kind, first, sums, count * sizeof(u64));
   }
-  answer_at(bio, answered);
+  await_answer(request);
 }
 
 void simclock_note_allocation(u64 offset, u64 bytes, bool are_contents) {

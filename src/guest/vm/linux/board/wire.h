@@ -48,6 +48,7 @@ enum simclock_request_kind {
   // For `time` bytes. The reply's `time` is when the disk answers, and its `free_until` when the queue will be empty.
   SIMCLOCK_DISK_TRANSFER,  // A write's payload is a simclock_sectors.
   SIMCLOCK_DISK_FLUSH,
+  SIMCLOCK_DISK_RETIME,      // The reply's `time` stands for `time`, which one of those two gave before a change.
   SIMCLOCK_DISK_FLIP,        // The disk's bit number `time` has been flipped when the reply comes.
   SIMCLOCK_DISK_ALLOCATED,   // The payload is a simclock_sectors. There is no reply.
   SIMCLOCK_NEXT_CORRUPTION,  // The reply's payload is for init.
@@ -162,6 +163,7 @@ struct simclock_reply {
   __u64 counts_programs;          // They run as translations, and not in place.
   __u64 writeback;                // Everything is synced this long after the oldest unsynced write. 0 for never.
   __u64 room_at;                  // If not 0, the full uplink has changed, and will have room at this instant instead.
+  __u64 has_disk_changed;         // Ask DISK_RETIME at once about each instant that the disk has given.
   __u64 price;                    // In picoseconds, also of a packet that leaves or arrives.
   __u64 acts_at;                  // The stack may not have the packet that arrives before this.
   __u64 is_in_train;              // It does not wait for a core to wake, and is paid for afterwards.
