@@ -19,8 +19,8 @@ Init notes each end, and `Witnesses` reads them. The evidence is by process, sin
 that adds up a segment's text found 44 bytes too many. They are now noted only if there are checks, or if the state is saved. Earlier releases' records have none, and miss nobody.
 
 ## Who is a client
-An awaited process is. With `expect: any` or `warn`, or after a `stop`, the scenario does not say, and every Compose service has `warn`. Such a guest counts as a client if a peer both reported and
-finished, which servers do not.
+[A later entry](who-is-a-witness.md) has the rule. At first, a guest with `any` or `warn` counted as a client only if a peer both reported and
+finished.
 
 ## `first` and `last`
 Failing whenever guests' figures differ would fail most checks of a latency. Each guest's own figure is held to the bounds instead, so the check fails only if the order of printing would have mattered.

@@ -26,6 +26,7 @@
 #include "study/runner.h"
 #include "study/table.h"
 #include "study/unsynced_runs.h"
+#include "study/verdicts.h"
 #include "study/warm_ups.h"
 
 namespace simclock::cli {
@@ -197,6 +198,30 @@ void take_back(const Study& study, const std::vector<Point>& asked, const Earlie
   }
 }
 
+constexpr const char* kNoVerdictYet = "No verdict yet, since not all runs have ended.";
+
+// The study's status speaks for the runs that this command has not made, too.
+void require_results_of_others(const Study& study, const std::vector<Point>& made, const fs::path& folder) {
+  const std::set<Point> own(made.begin(), made.end());
+  for (const Point& point : study.points) {
+    if (!own.contains(point)) {
+      require_results_of_completed_run(folder / study.name_of(point));
+    }
+  }
+}
+
+void print_verdict(const Study& study, const fs::path& folder) {
+  const study::Verdicts verdicts(study, study.points, folder);
+  if (const auto failures = verdicts.failures(); !failures.empty()) {
+    fmt::print("Verdict: failed\n");
+    for (const report::StudyFailure& failure : failures) {
+      fmt::print("  {}\n", records::harmless(failure.title));
+    }
+  } else if (verdicts.has_checks()) {
+    fmt::print("{}\n", verdicts.unjudged() > 0 ? kNoVerdictYet : "Verdict: passed");
+  }
+}
+
 void print_failures(const report::StudyTable& table, const fs::path& folder) {
   constexpr size_t kMostRunsShown = 10;
   for (const report::StudyFailure& failure : table.failures) {
@@ -272,12 +297,11 @@ void run_and_tabulate(const Study& study, const std::vector<Point>& points, cons
     fmt::print("{} goes on with the study.\n", resume_command(folder));
   }
   if (!table.open_shortfall.empty()) {
-    fmt::print("No verdict yet, since not all runs have ended. So far:\n  {}\n",
-               records::indented(table.open_shortfall, "  "));
+    fmt::print("{} So far:\n  {}\n", kNoVerdictYet, records::indented(table.open_shortfall, "  "));
+  } else if (table.failures.empty() && table.unjudged > 0) {
+    fmt::print("{}\n", kNoVerdictYet);
   }
-  if (!table.failures.empty() || !table.open_shortfall.empty() || !std::ranges::all_of(points, [&](const Point& point) {
-        return study::status_of(folder / study.name_of(point)) == "completed";
-      })) {
+  if (!table.failures.empty() || table.unjudged > 0) {
     throw CommandFailed{};
   }
   // A new run notices only a change to what it reads itself.
@@ -440,6 +464,7 @@ void start_study(PlannedStudy planned, const fs::path& folder, const std::functi
     take_back(study, points, earlier, held.path());
     throw;
   }
+  require_results_of_others(study, points, folder);
 }
 
 void resume_study(const fs::path& folder, const std::function<int()>& interrupts) {
@@ -466,11 +491,7 @@ void resume_study(const fs::path& folder, const std::function<int()>& interrupts
   std::vector<Point> points = study.points;
   std::erase_if(points, [&](const Point& point) { return study::is_done(folder / study.name_of(point)); });
   run_and_tabulate(study, points, folder, old_scenario_file, interrupts);
-  for (const Point& point : study.points) {
-    if (std::ranges::count(points, point) == 0) {
-      require_results_of_completed_run(folder / study.name_of(point));
-    }
-  }
+  require_results_of_others(study, points, folder);
 }
 
 void keep_out_of_studies(const fs::path& results) try {
@@ -512,10 +533,12 @@ cluster::OtherRuns other_runs_of(const fs::path& results, bool is_of_study) {
 void print_study_status(const Study& study, const fs::path& folder) {
   std::map<std::string, size_t> runs_by_status;
   std::string running;
+  size_t unchecked = 0;
   for (const Point& point : study.points) {
     const fs::path results = folder / study.name_of(point);
     const std::string status = study::status_of(results);
     ++runs_by_status[status.empty() ? "waiting" : status];
+    unchecked += status == "completed" && !study::is_done(results) ? 1 : 0;
     const cluster::ResultsFolder run(results);
     if (const auto summary = status == "running" ? run.summary() : std::nullopt) {
       const cluster::ProgressLine line = run.last_progress();
@@ -529,7 +552,12 @@ void print_study_status(const Study& study, const fs::path& folder) {
   }
   fmt::print("Study of {} over {}: {}.\n{}", counted(study.points.size(), "run"), fmt::join(study.keys, " and "),
              fmt::join(counts, ", "), running);
-  if (!is_locked(folder) && runs_by_status["completed"] < study.points.size()) {
+  if (unchecked > 0) {
+    fmt::print("No verdict yet, since the checks' commands have not been run for {}.\n", counted(unchecked, "run"));
+  } else {
+    print_verdict(study, folder);
+  }
+  if (!is_locked(folder) && (runs_by_status["completed"] < study.points.size() || unchecked > 0)) {
     fmt::print("No command is running it. {} goes on with it.\n", resume_command(folder));
   }
 }

@@ -35,6 +35,9 @@ struct StageNote {
   static std::optional<StageNote> parse(std::string_view note);
 };
 
+// That the guest has answered another as a server does, for the first time. Releases up to 0.11.0 did not note it.
+inline constexpr std::string_view kServingNote = "serving";
+
 // Whose the output that follows on a stream is. At first it is that of process 0, in strand 0.
 struct WriterNote {
   bool is_error_stream = false;

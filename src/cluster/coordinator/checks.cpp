@@ -4,9 +4,9 @@
 
 #include <cmath>
 
+#include "cluster/coordinator/own_files.h"
 #include "records/analysis/kept_verdict.h"
 #include "records/analysis/summary.h"
-#include "records/store/guest_output.h"
 
 namespace simclock::cluster {
 namespace {
@@ -21,30 +21,6 @@ constexpr const char* kUnreadable = "the assertions are unknown: ";
 constexpr const char* kLacksFigure = " has no figure";
 constexpr const char* kWithLaterMatches = ", with the later matches in its lines,";
 constexpr const char* kNeverFinished = ", and never finished";
-
-// Beyond what the scenario has sent it. An empty file may have had a whole history in its buffer.
-bool has_own_data(const fs::path& files, const scenario::Guest& guest, const std::set<fs::path>& bundle) {
-  std::vector<scenario::GuestFile> sent = guest.files;
-  for (const scenario::GuestMount& mount : guest.mounts) {
-    if (mount.kind == scenario::GuestMount::Kind::kBundled) {
-      sent.push_back({scenario::kVolumeFolderPrefix + mount.volume, mount.source});
-      sent.push_back({fs::path(mount.path).lexically_relative(guest.working_folder), mount.source});
-    }
-  }
-  std::error_code absent;
-  for (fs::recursive_directory_iterator entry(files, absent), end; entry != end; entry.increment(absent)) {
-    const fs::path name = entry->path().lexically_relative(files);
-    const auto has_sent_it = [&](const scenario::GuestFile& file) {
-      const fs::path below = name.lexically_relative(file.name);
-      return below == "." || (!below.empty() && *below.begin() != ".." && bundle.contains(file.bundled / below));
-    };
-    if (!entry->is_symlink(absent) && entry->is_regular_file(absent) && entry->file_size(absent) > 0 &&
-        std::ranges::none_of(sent, has_sent_it)) {
-      return true;
-    }
-  }
-  return false;
-}
 
 // Makes the checks that the records decide. A check passes only if it has heard everybody, and understood everything.
 class Judge {
@@ -146,15 +122,8 @@ class Judge {
 
   [[nodiscard]] records::Heard all_that_left_anything() const {
     records::Heard heard = witnesses_.all_that_printed();
-    std::set<fs::path> bundle;
-    for (const scenario::BundledFile& file : scenario_.bundle) {
-      bundle.insert(file.name);
-    }
-    for (GuestId guest = 0; guest < run_.guest_count(); ++guest) {
-      if (has_own_data(records::guest_folder(run_.folder, run_.name_of(guest)) / "files", scenario_.guests[guest],
-                       bundle)) {
-        heard[guest][events::kUnknownProcess] = kNever;
-      }
+    for (const GuestId guest : guests_with_own_files(scenario_, run_.folder)) {
+      heard[guest][events::kUnknownProcess] = kNever;
     }
     return heard;
   }

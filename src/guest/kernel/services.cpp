@@ -351,18 +351,24 @@ bool Services::is_excused(const Service& service, int status) const {
 }
 
 // A run that goes on from this one's state may add checks.
-void Services::note_stage(size_t process, Stage stage) {
+void Services::note_for_checks(std::string_view text) {
   if (const scenario::Scenario& scenario = guest::world().scenario(); !scenario.checks.empty() || scenario.may_branch) {
-    init_.note(events::StageNote{static_cast<uint32_t>(process), stage}.text());
+    init_.note(text);
   }
+}
+
+void Services::note_stage(size_t process, Stage stage) {
+  note_for_checks(events::StageNote{static_cast<uint32_t>(process), stage}.text());
 }
 
 void Services::note_exit(size_t process, int status, bool is_own_doing) {
   const scenario::Process& spec = spec_of(process);
   const bool is_as_expected = spec.expect.awaited() ? meets_expectation(spec, status, false) : status == 0;
-  if (is_as_expected && (is_own_doing || status != 0)) {
+  // As after a pause.
+  const bool had_no_time = services_[process].started_at >= spec.stop.value_or(kNever);
+  if (is_as_expected && (is_own_doing || status != 0) && !had_no_time) {
     note_stage(process, Stage::kFinished);
-  } else if (!is_own_doing) {
+  } else if (!is_own_doing || had_no_time) {
     note_stage(process, Stage::kCut);
   } else if (services_[process].told_to_stop && fatal_signal(status) == spec.stop_signal) {
     note_stage(process, Stage::kStopped);
@@ -497,6 +503,13 @@ void Services::on_check_end(int status) {
 void Services::on_listening(uint16_t port) {
   if (port == init_.spec().readiness.port) {
     give(Sign::kReady);
+  }
+}
+
+void Services::on_serving() {
+  if (!has_served_ && !(giver_ && services_[*giver_].runs)) {
+    has_served_ = true;
+    note_for_checks(events::kServingNote);
   }
 }
 

@@ -74,6 +74,8 @@ class Services {
   void on_exit(size_t process, int status);
   // On an address that other guests can reach.
   void on_listening(uint16_t port);
+  // As InitProcess has it.
+  void on_serving();
 
   [[nodiscard]] bool is_due_to_start(size_t process) const { return services_[process].start != kNever; }
   // No awaited process runs and nothing waits to start, unless by an event to come.
@@ -122,6 +124,7 @@ class Services {
   void stop(size_t process);
   void sweep(size_t process);
   [[nodiscard]] bool is_excused(const Service& service, int status) const;
+  void note_for_checks(std::string_view text);
   void note_stage(size_t process, events::StageNote::Stage stage);
   void note_exit(size_t process, int status, bool is_own_doing);
   bool restart_by_policy(size_t process, int status, bool is_own_doing);
@@ -146,6 +149,7 @@ class Services {
   bool is_powered_ = false;
   bool is_held_ = false;  // By its `after`.
   bool has_settled_ = false;
+  bool has_served_ = false;
   bool has_one_died_ = false;  // Of a signal, since the power came on.
   std::array<bool, events::kSignNotes.size()> signs_given_{};
 };

@@ -45,6 +45,7 @@ class Supervisor final : private InitProcess, private Services::Init {
  private:
   void on_child_exit(int pid, int status) override;
   void on_listening(uint16_t port) override { services_.on_listening(port); }
+  void on_serving() override { services_.on_serving(); }
   [[nodiscard]] bool may_interrupt() const override;
 
   [[nodiscard]] const scenario::Guest& spec() const override { return kernel_.spec(); }

@@ -1,5 +1,7 @@
 #include "guest/vm/vm_guest.h"
 
+#include <netinet/tcp.h>
+#include <netinet/udp.h>
 #include <array>
 #include <cmath>
 #include <deque>
@@ -11,6 +13,8 @@
 #include "guest/corruption_notes.h"
 #include "guest/guest.h"
 #include "guest/kernel/cpu/hidden_load.h"
+#include "guest/kernel/net/inet/port_table.h"
+#include "guest/kernel/net/ip/ip_header.h"
 #include "guest/kernel/services.h"
 #include "guest/vm/board.h"
 #include "guest/vm/file_intake.h"
@@ -21,6 +25,20 @@
 
 namespace simclock::vm {
 namespace {
+
+// A SYN-ACK, or a datagram from a port that is not ephemeral.
+bool is_of_a_server(ByteView bytes) {
+  const auto packet = kernel::parse_ip_packet(bytes);
+  if (!packet || packet->header.fragment_offset != 0) {
+    return false;
+  }
+  if (packet->header.protocol == IPPROTO_TCP && packet->payload.size() >= sizeof(tcphdr)) {
+    const auto header = load<tcphdr>(packet->payload.data());
+    return header.syn != 0 && header.ack != 0;
+  }
+  return packet->header.protocol == IPPROTO_UDP && packet->payload.size() >= sizeof(udphdr) &&
+         ntohs(load<udphdr>(packet->payload.data()).source) < kernel::kFirstEphemeralPort;
+}
 
 using guest::OutputStream;
 using EventKind = scenario::GuestEvent::Kind;
@@ -449,6 +467,9 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   void on_packet(Instant sent, Instant departed, ByteView packet) override {
     progress_.digest = hash64(packet, progress_.digest + to_ns(sent));
     sink_->transmit(sent, departed, packet);
+    if (is_of_a_server(packet)) {
+      services_.on_serving();
+    }
   }
 
   void on_output(Instant at, OutputStream stream, ByteView text) override {

@@ -1,7 +1,10 @@
 #include "records/analysis/assertions.h"
 
 #include <fmt/format.h>
+#include <re2/re2.h>
 
+#include <array>
+#include <cmath>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <sstream>
@@ -20,6 +23,28 @@ struct Line {
   uint32_t process = 0;
   std::string text;
 };
+
+// Python writes NaN and Infinity, which are not JSON, and lone surrogates and numbers of any size, which the parser
+// refuses. They become strings that show them.
+std::string as_strict_json(const std::string& text) {
+  static const RE2 kToken(R"(("(?:[^"\\]|\\.)*")|(NaN|-?Infinity|-?[0-9][0-9.eE+-]*))", RE2::Latin1);
+  static const RE2 kEscape(R"((\\u[dD][89abAB]..\\u[dD][c-fC-F]..)|(\\)(u[dD][89a-fA-F]..)|(\\.))", RE2::Latin1);
+  std::string strict;
+  size_t done = 0;
+  for (std::array<re2::StringPiece, 2> match;
+       kToken.Match(text, done, text.size(), RE2::UNANCHORED, match.data(), match.size());
+       done = match[0].end() - text.data()) {
+    strict.append(text.data() + done, match[0].begin());
+    std::string token(match[0]);
+    if (!match[1].empty()) {
+      RE2::GlobalReplace(&token, kEscape, R"(\1\2\2\3\4)");
+    } else if (!std::isfinite(std::strtod(token.c_str(), nullptr))) {
+      token = fmt::format("\"{}\"", token);
+    }
+    strict += token;
+  }
+  return strict.append(text, done);
+}
 
 // Joins each writer's pieces.
 class LineCollector final : public RecordVisitor {
@@ -41,7 +66,7 @@ class LineCollector final : public RecordVisitor {
       Line& line = open_[{guest, piece->pid}];
       line = {at, guest, piece->process, std::move(line.text.append(piece->bytes))};
       if (line.text.ends_with('\n') || piece->process == events::kUnknownProcess ||
-          (line.text.ends_with('}') && Json::accept(line.text))) {
+          (line.text.ends_with('}') && Json::accept(as_strict_json(line.text)))) {
         lines_.push_back(std::move(line));
         open_.erase({guest, piece->pid});
       }
@@ -56,7 +81,7 @@ class LineCollector final : public RecordVisitor {
 // Some SDKs put nothing between their reports.
 std::vector<Json> reports_in(const std::string& text) {
   std::vector<Json> reports;
-  for (std::istringstream stream(valid_utf8(text)); !(stream >> std::ws).eof();) {
+  for (std::istringstream stream(as_strict_json(valid_utf8(text))); !(stream >> std::ws).eof();) {
     stream >> reports.emplace_back();
     if (!reports.back().is_object()) {
       throw std::invalid_argument("it is not a JSON object");

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <numeric>
-#include <set>
 
 #include "records/analysis/history.h"
 #include "records/analysis/saved_run.h"
@@ -14,26 +13,48 @@ namespace {
 using Expected = scenario::Expectation::Kind;
 using Role = scenario::Process::Role;
 
-// Servers never finish, and need not have anything to say.
-bool is_server(const scenario::Guest& guest) {
-  return std::ranges::any_of(guest.processes, [](const scenario::Process& process) {
-    return process.role == Role::kRun && process.expect.kind == Expected::kRunning;
-  });
+bool runs_any(const scenario::Guest& guest, bool (*is_so)(const scenario::Expectation&)) {
+  return std::ranges::any_of(
+      guest.processes, [&](const scenario::Process& each) { return each.role == Role::kRun && is_so(each.expect); });
 }
 
-const scenario::GuestEvent* event_of(const scenario::Guest& guest, uint32_t process) {
-  const auto event = std::ranges::find_if(guest.events, [&](const scenario::GuestEvent& each) {
-    return each.kind == scenario::GuestEvent::Kind::kExec && each.value == process;
-  });
-  return event == guest.events.end() ? nullptr : &*event;
+bool keeps_running(const scenario::Guest& guest) {
+  return runs_any(guest, [](const scenario::Expectation& expect) { return expect.kind == Expected::kRunning; });
+}
+
+// The guests that a possible client starts after, while they still run.
+std::set<GuestId> depended_on(const scenario::Scenario& scenario) {
+  std::set<scenario::CueId> cues;
+  for (const scenario::Guest& guest : scenario.guests) {
+    const auto release =
+        std::ranges::find(guest.events, scenario::GuestEvent::Kind::kRelease, &scenario::GuestEvent::kind);
+    if (release != guest.events.end() && release->cued && !keeps_running(guest)) {
+      cues.insert(release->cued.cue);
+    }
+  }
+  std::set<GuestId> guests;
+  for (const scenario::CueId cue : cues) {
+    for (const scenario::SignId id : scenario.cues[cue].signs) {
+      using enum scenario::Sign::Kind;
+      if (const scenario::Sign& sign = scenario.signs[id];
+          sign.kind == kStarted || sign.kind == kReady || sign.kind == kChecked) {
+        guests.insert(sign.guest);
+      }
+    }
+  }
+  return guests;
+}
+
+bool starts(const scenario::GuestEvent& event, uint32_t process) {
+  return event.kind == scenario::GuestEvent::Kind::kExec && event.value == process;
 }
 
 // Peers have one job: the same place in the `run` of one group, or the same `exec` event.
 using Job = std::pair<std::string_view, uint32_t>;
 
 Job job_of(const scenario::Guest& guest, uint32_t process) {
-  const scenario::GuestEvent* event = guest.processes[process].role == Role::kExec ? event_of(guest, process) : nullptr;
-  return event == nullptr ? Job{guest.group, process} : Job{"", event->occurrence};
+  const auto event = std::ranges::find_if(guest.events, [&](const auto& each) { return starts(each, process); });
+  return event == guest.events.end() ? Job{guest.group, process} : Job{"", event->occurrence};
 }
 
 }  // namespace
@@ -52,6 +73,8 @@ class Witnesses::Reader final : public RecordVisitor {
       life.begun_at = step->stage == Stage::kBegun ? at : life.begun_at;
     } else if (const auto writer = events::WriterNote::parse(text)) {
       writers_[{guest, writer->is_error_stream}] = writer->process;
+    } else if (text == events::kServingNote) {
+      witnesses_.serving_.insert(guest);
     }
   }
 
@@ -65,20 +88,177 @@ class Witnesses::Reader final : public RecordVisitor {
   std::map<std::pair<GuestId, bool>, uint32_t> writers_;
 };
 
-// What is known of one check's guests as a whole.
-struct Witnesses::Question {
-  const Heard& heard;
-  std::vector<GuestId> guests;
-  bool names_them = false;
-  bool takes_silence = false;
-  std::set<Job> finished_jobs{};
-  std::set<Job> answered_jobs{};                           // A process has reported, and has then come to its end.
-  std::set<std::vector<std::string>> finished_commands{};  // Of `exec` events.
-  std::set<std::vector<std::string>> heard_commands{};
-  bool has_answered_client = false;  // One of a `run` has reported and finished.
-  bool has_begun = false;
-  bool has_server = false;         // That has begun.
-  bool has_spared_client = false;  // Events have not ended all the guests that are no servers.
+// The processes of one check's guests.
+class Witnesses::Hearing {
+ public:
+  Hearing(const Witnesses& all, std::vector<GuestId> guests, const Heard& heard, Silence silence)
+      : all_(all), heard_(heard), names_guests_(!guests.empty()), takes_silence_(silence == Silence::kIsAnAnswer) {
+    if (!names_guests_) {
+      guests.resize(all.scenario_.guests.size());
+      std::iota(guests.begin(), guests.end(), 0);
+    }
+    for (const GuestId guest : guests) {
+      for (uint32_t process = 0; process < all.scenario_.guests[guest].processes.size(); ++process) {
+        if (all.is_due(guest, process)) {
+          take(witnesses_.emplace_back(witness_for(guest, process)));
+        }
+      }
+    }
+  }
+
+  [[nodiscard]] std::optional<std::string> find_missing() const {
+    const auto missing = std::ranges::find_if(witnesses_, [this](const Witness& each) { return is_missing(each); });
+    if (missing == witnesses_.end()) {
+      return std::nullopt;
+    }
+    return fmt::format("{} on {}", events::name_of(*missing->spec), all_.scenario_.guests[missing->guest].name);
+  }
+
+ private:
+  enum class Part : uint8_t { kClient, kServer, kHelper };
+
+  struct Witness {
+    GuestId guest = 0;
+    const scenario::Process* spec = nullptr;
+    Job job;
+    Part part = Part::kClient;
+    bool has_spoken = false;      // In any life.
+    bool has_reported = false;    // In its last.
+    std::optional<Stage> last{};  // Nothing if it has neither begun nor been kept from that.
+    bool has_begun = false;
+  };
+
+  // What some process of one job has done.
+  struct Peers {
+    bool has_answered = false;  // It has reported, and has then come to its end.
+    bool has_finished = false;
+    bool has_lasted = false;  // Until its `stop` or the end of the run.
+  };
+
+  [[nodiscard]] Witness witness_for(GuestId id, uint32_t process) const {
+    const scenario::Guest& guest = all_.scenario_.guests[id];
+    Witness witness{.guest = id,
+                    .spec = &guest.processes[process],
+                    .job = job_of(guest, process),
+                    .part = part_of(id, guest.processes[process]),
+                    .has_spoken = heard_.contains(id) && heard_.at(id).contains(process),
+                    .has_reported = all_.has_reported(heard_, id, process)};
+    if (const auto life = all_.lives_.find({id, process}); life != all_.lives_.end()) {
+      witness.last = life->second.stage;
+      witness.has_begun = life->second.begun_at.has_value();
+    }
+    return witness;
+  }
+
+  [[nodiscard]] Part part_of(GuestId id, const scenario::Process& spec) const {
+    const scenario::Guest& guest = all_.scenario_.guests[id];
+    const Expected expected = spec.expect.kind;
+    if (spec.expect.awaited()) {
+      return Part::kClient;
+    }
+    // Release 0.10.0 noted too little of the others.
+    if (!all_.notes_beginnings_) {
+      return Part::kHelper;
+    }
+    if (spec.role == Role::kExec) {
+      return expected == Expected::kWarn ? Part::kClient : Part::kHelper;
+    }
+    if (expected == Expected::kAny &&
+        (!names_guests_ || runs_any(guest, [](const scenario::Expectation& other) { return other.judged(); }))) {
+      return Part::kHelper;
+    }
+    return keeps_running(guest) || all_.serving_.contains(id) || depended_on_.contains(id) ? Part::kServer
+                                                                                           : Part::kClient;
+  }
+
+  void take(const Witness& witness) {
+    const scenario::Process& spec = *witness.spec;
+    const bool has_finished = witness.last == Stage::kFinished;
+    const bool was_stopped = witness.last == Stage::kStopped;
+    Peers& peers = peers_[witness.job];
+    peers.has_answered |= witness.has_spoken && (has_finished || was_stopped) && spec.expect.kind != Expected::kRunning;
+    peers.has_finished |= has_finished;
+    peers.has_lasted |= was_stopped || witness.last == Stage::kBegun;
+    has_any_run_ |= witness.has_begun && (witness.part == Part::kServer || witness.last != Stage::kCut);
+    if (spec.role == Role::kExec && (witness.has_spoken || has_finished)) {
+      is_audit_[spec.arguments] |= witness.has_spoken;
+    } else if (spec.role == Role::kRun && witness.has_spoken) {
+      has_heard_unawaited_client_ |= !spec.expect.awaited() && (witness.part != Part::kServer || has_finished);
+      has_answer_ |= has_finished;
+      has_answer_of_a_server_ |= has_finished && witness.part == Part::kServer;
+    }
+  }
+
+  [[nodiscard]] bool is_missing(const Witness& witness) const {
+    if (witness.has_reported || witness.last == Stage::kFinished) {
+      return false;
+    }
+    if (lags_behind_a_peer(witness) || (all_.notes_beginnings_ && heard_.empty() && !has_any_run_)) {
+      return true;
+    }
+    switch (witness.part) {
+      case Part::kClient:
+        return !has_looked(witness) && !has_no_number_to_give(witness);
+      case Part::kServer:
+        return (names_guests_ ? !heard_.contains(witness.guest) : heard_.empty()) &&
+               (!witness.last || (witness.last == Stage::kFailed && witness.spec->expect.kind == Expected::kWarn));
+      case Part::kHelper:
+        break;
+    }
+    return false;
+  }
+
+  // As the scenario allows, though not by finishing.
+  static bool has_ended_well(const Witness& witness) {
+    return witness.last == Stage::kStopped ||
+           (witness.last == Stage::kFailed && witness.spec->expect.kind == Expected::kAny);
+  }
+
+  // A peer's answer shows that its job has one, whatever its part.
+  [[nodiscard]] bool lags_behind_a_peer(const Witness& witness) const {
+    if (witness.spec->expect.kind == Expected::kRunning || (takes_silence_ && has_ended_well(witness))) {
+      return false;
+    }
+    // Compose's services are each a group, so any two guests that a check names may be peers.
+    const bool has_named_peer =
+        names_guests_ && witness.spec->role == Role::kRun && !heard_.contains(witness.guest) &&
+        (witness.part == Part::kClient ? has_answer_ : witness.part == Part::kServer && has_answer_of_a_server_);
+    return has_named_peer || peers_.at(witness.job).has_answered;
+  }
+
+  // Of a client that has not finished. If nothing awaits it and no peer has finished, its job has no end, and one that
+  // has lasted does that job for all.
+  [[nodiscard]] bool has_looked(const Witness& client) const {
+    const Peers& peers = peers_.at(client.job);
+    const bool is_endless = client.spec->role == Role::kRun && !client.spec->expect.awaited() && !peers.has_finished;
+    return has_ended_well(client) ||
+           (is_endless && peers.has_lasted && (client.last == Stage::kBegun || client.last == Stage::kCut));
+  }
+
+  // The numbers that a metric has got show that it takes none from this kind of client.
+  [[nodiscard]] bool has_no_number_to_give(const Witness& client) const {
+    if (takes_silence_) {
+      return false;
+    }
+    if (client.spec->role == Role::kExec) {
+      const auto known = is_audit_.find(client.spec->arguments);
+      return known != is_audit_.end() && !known->second;
+    }
+    return !names_guests_ && !client.spec->expect.awaited() && !has_heard_unawaited_client_;
+  }
+
+  const Witnesses& all_;
+  const Heard& heard_;
+  bool names_guests_;
+  bool takes_silence_;
+  std::set<GuestId> depended_on_ = names_guests_ ? std::set<GuestId>{} : depended_on(all_.scenario_);
+  std::vector<Witness> witnesses_;
+  std::map<Job, Peers> peers_;
+  std::map<std::vector<std::string>, bool> is_audit_;  // By the command of an `exec`, if it has shown that.
+  bool has_any_run_ = false;
+  bool has_heard_unawaited_client_ = false;
+  bool has_answer_ = false;  // One of a `run` has reported and finished.
+  bool has_answer_of_a_server_ = false;
 };
 
 Witnesses::Witnesses(const SavedRun& run, const scenario::Scenario& scenario) : run_(run), scenario_(scenario) {
@@ -86,14 +266,10 @@ Witnesses::Witnesses(const SavedRun& run, const scenario::Scenario& scenario) : 
   read_outputs(run, reader);
 }
 
-std::optional<Witnesses::Stage> Witnesses::last_stage(GuestId guest, uint32_t process) const {
-  const auto life = lives_.find({guest, process});
-  return life == lives_.end() ? std::nullopt : std::optional(life->second.stage);
-}
-
 bool Witnesses::has_reported(const Heard& heard, GuestId guest, uint32_t process) const {
   const auto reports = heard.find(guest);
-  if (reports == heard.end()) {
+  const auto life = lives_.find({guest, process});
+  if (reports == heard.end() || (notes_beginnings_ && (life == lives_.end() || !life->second.begun_at))) {
     return false;
   }
   // What is of no known process, such as a file, does not speak for an audit.
@@ -103,130 +279,31 @@ bool Witnesses::has_reported(const Heard& heard, GuestId guest, uint32_t process
   }
   // What it said before a power loss does not tell what it would have found afterwards.
   const auto last = reports->second.find(process);
-  const auto life = lives_.find({guest, process});
   return last != reports->second.end() &&
          (life == lives_.end() || life->second.stage == Stage::kStopped || last->second >= life->second.begun_at);
 }
 
-Witnesses::Question Witnesses::describe(const std::vector<GuestId>& guests, const Heard& heard, Silence silence) const {
-  Question question{heard, guests, !guests.empty(), silence == Silence::kIsAnAnswer};
-  if (guests.empty()) {
-    question.guests.resize(scenario_.guests.size());
-    std::iota(question.guests.begin(), question.guests.end(), 0);
+// Each guest that a `last_printed` may pick has the process of its `exec`, which is due unless another was picked.
+bool Witnesses::is_due(GuestId guest, uint32_t process) const {
+  if (const Role role = scenario_.guests[guest].processes[process].role; role != Role::kExec) {
+    return role == Role::kRun;
   }
-  for (const GuestId id : question.guests) {
-    const scenario::Guest& guest = scenario_.guests[id];
-    for (uint32_t process = 0; process < guest.processes.size(); ++process) {
-      const scenario::Process& spec = guest.processes[process];
-      const bool has_finished = last_stage(id, process) == Stage::kFinished;
-      const bool has_spoken = heard.contains(id) && heard.at(id).contains(process);
-      const bool was_stopped = spec.expect.kind != Expected::kRunning && last_stage(id, process) == Stage::kStopped;
-      if (has_finished) {
-        question.finished_jobs.insert(job_of(guest, process));
-      }
-      if (has_spoken && (has_finished || was_stopped)) {
-        question.answered_jobs.insert(job_of(guest, process));
-      }
-      if (spec.role == Role::kExec && (has_spoken || has_finished)) {
-        (has_spoken ? question.heard_commands : question.finished_commands).insert(spec.arguments);
-      } else if (spec.role == Role::kRun) {
-        const bool has_begun = lives_.contains({id, process}) && lives_.at({id, process}).begun_at;
-        question.has_begun |= has_begun;
-        question.has_server |= has_begun && is_server(guest);
-        question.has_answered_client |= has_spoken && has_finished;
-        question.has_spared_client |= !is_server(guest) && last_stage(id, process).value_or(Stage::kCut) != Stage::kCut;
-      }
+  if (lives_.contains({guest, process}) || !notes_beginnings_) {
+    return lives_.contains({guest, process});
+  }
+  return std::ranges::any_of(scenario_.guests[guest].events, [&](const scenario::GuestEvent& event) {
+    if (!starts(event, process) || event.pick == scenario::kNoPick) {
+      return starts(event, process);
     }
-  }
-  return question;
-}
-
-// Each guest that a `last_printed` may pick has the process, and it is due unless another was picked.
-bool Witnesses::is_audit_due(GuestId guest, uint32_t process) const {
-  const scenario::GuestEvent* event = event_of(scenario_.guests[guest], process);
-  if (!notes_beginnings_ || event == nullptr) {
-    return last_stage(guest, process) == Stage::kCut;
-  }
-  if (event->pick != scenario::kNoPick && !decisions_) {
-    decisions_.emplace(decisions_of(run_));
-  }
-  return event->pick == scenario::kNoPick || decisions_->guest_of(event->pick).value_or(guest) == guest;
-}
-
-// Of a process that has neither reported nor finished.
-bool Witnesses::is_needed(const Question& question, GuestId guest, uint32_t process) const {
-  const scenario::Process& spec = scenario_.guests[guest].processes[process];
-  if (spec.role == Role::kExec) {
-    const bool is_known_chore = question.finished_commands.contains(spec.arguments) && !question.heard.empty() &&
-                                !question.heard_commands.contains(spec.arguments);
-    const bool must_succeed =
-        (spec.expect.awaited() || spec.expect.kind == Expected::kWarn) && (question.takes_silence || !is_known_chore);
-    return (must_succeed || lags_behind_a_peer(question, guest, process)) && is_audit_due(guest, process);
-  }
-  return spec.role == Role::kRun &&
-         ((spec.expect.awaited() && last_stage(guest, process) != Stage::kStopped) ||
-          lags_behind_a_peer(question, guest, process) || has_not_looked(question, guest, process));
-}
-
-bool Witnesses::lags_behind_a_peer(const Question& question, GuestId guest, uint32_t process) const {
-  const scenario::Guest& spec = scenario_.guests[guest];
-  const Expected expected = spec.processes[process].expect.kind;
-  const bool has_ended_well = last_stage(guest, process) == Stage::kStopped ||
-                              (expected == Expected::kAny && last_stage(guest, process) == Stage::kFailed);
-  if (expected == Expected::kRunning || (has_ended_well && question.takes_silence)) {
-    return false;
-  }
-  if (question.answered_jobs.contains(job_of(spec, process))) {
-    return true;
-  }
-  // Compose's clients are each a group, so any two guests that a check names may be peers.
-  bool has_answered = question.heard.contains(guest);
-  for (uint32_t other = 0; other < spec.processes.size(); ++other) {
-    has_answered |= spec.processes[other].role == Role::kRun && spec.processes[other].expect.awaited() &&
-                    last_stage(guest, other) == Stage::kFinished;
-  }
-  return question.names_them && question.has_answered_client && spec.processes[process].role == Role::kRun &&
-         !is_server(spec) && !has_answered;
-}
-
-bool Witnesses::has_not_looked(const Question& question, GuestId guest, uint32_t process) const {
-  const scenario::Guest& spec = scenario_.guests[guest];
-  const scenario::Expectation& expect = spec.processes[process].expect;
-  // A check that reads all guests and has heard some does not rest on the others' silence.
-  if (!notes_beginnings_ || (question.names_them ? question.heard.contains(guest) : !question.heard.empty())) {
-    return false;
-  }
-  const std::optional<Stage> last = last_stage(guest, process);
-  if (is_server(spec)) {
-    return expect.kind == Expected::kRunning && (!last || !question.has_begun);
-  }
-  const bool is_helper = expect.kind == Expected::kAny && !question.names_them;
-  if (last.value_or(Stage::kCut) == Stage::kCut && question.heard.empty() && !question.has_spared_client) {
-    return !is_helper || !question.has_server;
-  }
-  return !is_helper &&
-         (!last ||
-          ((last == Stage::kCut || last == Stage::kBegun) && question.finished_jobs.contains(job_of(spec, process))) ||
-          (last == Stage::kFailed && expect.kind == Expected::kWarn));
+    const events::Decisions& decisions = decisions_ ? *decisions_ : decisions_.emplace(decisions_of(run_));
+    return !decisions.guest_of(event.pick) || decisions.is_called_off(event.pick) || decisions.hits(event.pick, guest);
+  });
 }
 
 std::optional<std::string> Witnesses::find_missing(const std::vector<GuestId>& guests, const Heard& heard,
                                                    Silence silence) const {
   // Releases up to 0.9.0 noted no stages.
-  if (lives_.empty()) {
-    return std::nullopt;
-  }
-  const Question question = describe(guests, heard, silence);
-  for (const GuestId id : question.guests) {
-    const scenario::Guest& guest = scenario_.guests[id];
-    for (uint32_t process = 0; process < guest.processes.size(); ++process) {
-      if (!has_reported(heard, id, process) && last_stage(id, process) != Stage::kFinished &&
-          is_needed(question, id, process)) {
-        return fmt::format("{} on {}", events::name_of(guest.processes[process]), guest.name);
-      }
-    }
-  }
-  return std::nullopt;
+  return lives_.empty() ? std::nullopt : Hearing(*this, guests, heard, silence).find_missing();
 }
 
 }  // namespace simclock::records

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,7 +21,8 @@ struct SavedRun;
 // The scenario's processes that have given a check something to judge, by guest, and when each last did.
 using Heard = std::map<GuestId, std::map<uint32_t, Instant>>;
 
-// A process's silence tells a check something only if it ran to its end. This knows which did.
+// A check must have heard from its clients, or have seen them run to their end. This knows who they are, and how each
+// ended. See journal/who-is-a-witness.md.
 class Witnesses {
  public:
   Witnesses(const SavedRun& run, const scenario::Scenario& scenario);
@@ -37,7 +39,7 @@ class Witnesses {
  private:
   using Stage = events::StageNote::Stage;
   class Reader;
-  struct Question;
+  class Hearing;
   // A process's last.
   struct Life {
     Stage stage;
@@ -45,18 +47,13 @@ class Witnesses {
   };
 
   [[nodiscard]] bool has_reported(const Heard& heard, GuestId guest, uint32_t process) const;
-  // Nothing if it has neither begun nor been kept from that.
-  [[nodiscard]] std::optional<Stage> last_stage(GuestId guest, uint32_t process) const;
-  [[nodiscard]] Question describe(const std::vector<GuestId>& guests, const Heard& heard, Silence silence) const;
-  [[nodiscard]] bool is_needed(const Question& question, GuestId guest, uint32_t process) const;
-  [[nodiscard]] bool lags_behind_a_peer(const Question& question, GuestId guest, uint32_t process) const;
-  [[nodiscard]] bool has_not_looked(const Question& question, GuestId guest, uint32_t process) const;
-  [[nodiscard]] bool is_audit_due(GuestId guest, uint32_t process) const;
+  [[nodiscard]] bool is_due(GuestId guest, uint32_t process) const;
 
   const SavedRun& run_;
   const scenario::Scenario& scenario_;
-  std::map<std::pair<GuestId, uint32_t>, Life> lives_;
+  std::map<std::pair<GuestId, uint32_t>, Life> lives_;  // Of those that have begun, or were kept from that.
   bool notes_beginnings_ = false;
+  std::set<GuestId> serving_;
   Heard printed_;
   mutable std::optional<events::Decisions> decisions_;  // They take another pass over the output.
 };

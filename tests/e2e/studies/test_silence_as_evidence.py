@@ -2,7 +2,6 @@
 
 import pytest
 
-from support.open_bugs import on_the_way, open_bug
 from support.printing import shell
 
 SERVER = {"run": "sleep 99", "expect": "running"}
@@ -193,10 +192,6 @@ def test_what_a_volume_began_with_is_no_report(simclock):
     simclock.run(scenario("3s"))
 
 
-@open_bug("a set-up that has finished looks like a client that had no complaint")
 def test_a_finished_set_up_does_not_vouch_for_killed_clients(simclock):
     guests = {"db": SERVER, "setup": shell("true"), "c": shell("sleep 99", expect="warn", after=["setup"])}
-    with on_the_way():
-        summary = simclock.run(complaints(guests, {"at": "1s", "kill": "c"}), status=None).summary
-        assert summary["status"] == "completed"
-    assert summary["verdict"] == "failed"
+    assert missing_in(simclock, complaints(guests, {"at": "1s", "kill": "c"})) == "sh on c"

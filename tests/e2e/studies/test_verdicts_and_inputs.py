@@ -165,3 +165,33 @@ def test_a_run_that_is_interrupted_as_it_starts_has_not_failed(simclock):
         study.process.send_signal(signal.SIGINT)
         study.wait(status=1)
     assert 'failures="0" skipped="1"' in (study.dir / "junit.xml").read_text()
+
+
+def napping(bound):
+    return {
+        "duration": "9s",
+        "guests": {"c": shell("sleep {{seed}}; echo slept={{seed}}")},
+        "metrics": {"slept": {"match": "slept=(.*)"}},
+        "checks": {"short": {"metric": "slept", "at_most": bound}},
+    }
+
+
+def test_added_runs_do_not_speak_for_earlier_ones_that_have_not_ended(simclock):
+    scenario = simclock.scenario_file(napping(2))
+    with simclock.held_at(1):
+        study = simclock.start(scenario, seeds="3")
+        wait_for((study.dir / "seed-3/progress.jsonl").exists, "the run")
+        study.process.send_signal(signal.SIGINT)
+        study.wait(status=1)
+    assert "No verdict yet" in simclock("run", scenario, seeds="1", out=study.dir, status=1).stdout
+    assert "No verdict yet" in simclock("status", study.dir).stdout
+    simclock("resume", study.dir, status=1)
+    assert "Verdict: failed\n  short failed in 1 of 2 runs" in simclock("status", study.dir).stdout
+
+
+def test_added_runs_do_not_speak_for_earlier_ones_that_are_damaged(simclock):
+    scenario = simclock.scenario_file(napping(2))
+    study = simclock.run(scenario, seeds="1")
+    assert "Verdict: passed" in simclock("status", study.dir).stdout
+    (study.dir / "seed-1/guests/c/stdout").unlink()
+    assert "does not hold its results" in simclock("run", scenario, seeds="2", out=study.dir, status=1).stderr

@@ -16,6 +16,8 @@ class InitProcess {
   virtual void on_child_exit(int pid, int status) = 0;
   // On a TCP port that other guests can reach.
   virtual void on_listening(uint16_t port) = 0;
+  // It takes another guest's TCP connection, or sends one a datagram from a port that is not ephemeral.
+  virtual void on_serving() = 0;
   // Whether the scenario, or the run's end, is yet to do anything to the guest.
   [[nodiscard]] virtual bool may_interrupt() const = 0;
 

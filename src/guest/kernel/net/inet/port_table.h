@@ -40,10 +40,12 @@ class PortTable {
   std::multimap<uint16_t, InetSocket*> sockets_;
 };
 
+inline constexpr uint16_t kFirstEphemeralPort = 32768;
+
 // The first port in ip_local_port_range, from a random start, that `is_usable`.
 template <class Predicate>
 std::optional<uint16_t> pick_ephemeral_port(Random& random, Predicate is_usable) {
-  constexpr uint32_t kFirst = 32768, kCount = 61000 - kFirst;
+  constexpr uint32_t kFirst = kFirstEphemeralPort, kCount = 61000 - kFirst;
   const uint32_t start = random.below(kCount);
   for (uint32_t step = 0; step < kCount; ++step) {
     if (const uint16_t port = kFirst + (start + step) % kCount; is_usable(port)) {

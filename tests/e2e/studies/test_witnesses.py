@@ -1,0 +1,182 @@
+"""A check must have heard each of its clients, or have seen it run to its end."""
+
+import pytest
+
+from support.asserting import report, says
+from support.images import file
+from support.printing import shell
+from support.projects import COMPLETED, add_image, both_kinds, project, service
+from support.small_programs import compile_c
+
+ENDINGS = {
+    "finishes": ("exit 0", {}),
+    "fails": ("exit 3", {}),
+    "lasts": ("sleep 99", {}),
+    "is stopped": ("exec sleep 99", {"stop": "1s"}),
+    "is killed": ("sleep 99", {}),
+    "never starts": ("true", {"after": {"db": "completed"}}),
+}
+CHECKS = {
+    "count-of-all": {"match": "stale", "reduce": "count"},
+    "count-of-it": {"match": "stale", "reduce": "count", "from": "c"},
+    "number-of-all": {"match": "n=(.*)", "reduce": "max"},
+    "number-of-both": {"match": "n=(.*)", "reduce": "max", "from": ["c", "other"]},
+}
+# The checks that a silent process fails. What is not here goes against its `expect`, and fails the run itself.
+MISSED_BY = {
+    0: {"finishes": [], "is stopped": ["number-of-both"], "is killed": list(CHECKS)},
+    "running": {"lasts": [], "is stopped": [], "is killed": []}
+    | {"never starts": ["count-of-all", "count-of-it", "number-of-both"]},
+    "warn": {"finishes": [], "lasts": ["number-of-both"], "is stopped": ["number-of-both"]}
+    | dict.fromkeys(["fails", "is killed", "never starts"], ["count-of-all", "count-of-it", "number-of-both"]),
+    "any": {"finishes": []}
+    | dict.fromkeys(["fails", "lasts", "is stopped"], ["number-of-both"])
+    | dict.fromkeys(["is killed", "never starts"], ["count-of-it", "number-of-both"]),
+}
+
+
+def judged_by(**metrics):
+    return {"metrics": metrics, "checks": {name: {"metric": name, "at_most": 1} for name in metrics}}
+
+
+def failed_checks(simclock, scenario, **flags):
+    run = simclock.run(scenario, status=None, **flags)
+    failed = [name for name, check in run.summary["checks"].items() if not check["passed"]]
+    assert (run.summary["status"], run.status) == ("completed", 1 if failed else 0), run.said
+    return failed
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+@pytest.mark.parametrize("expect", MISSED_BY)
+def test_each_ending_is_judged_by_its_expect(simclock, expect, ending):
+    def scenario(words):
+        script, keys = ENDINGS[ending]
+        guests = {"db": shell("sleep 99", expect="running"), "other": shell("echo n=0")}
+        guests["c"] = shell(f"echo {words}; {script}", expect=expect, **keys)
+        events = [{"at": "1s", "kill": "c"}] if ending == "is killed" else []
+        return {"duration": "3s", "end_early": False, "guests": guests, "events": events} | judged_by(**CHECKS)
+
+    if ending not in MISSED_BY[expect]:
+        assert simclock.run(scenario("stale n=0"), status=1).summary["verdict"] == "failed"
+        return
+    assert failed_checks(simclock, scenario("hello")) == MISSED_BY[expect][ending]
+    if ending != "never starts":
+        assert failed_checks(simclock, scenario("stale n=0")) == []
+
+
+@pytest.mark.parametrize("script, events", [("exit 3", []), ("sleep 2", [{"at": "1s", "kill": "two"}])])
+def test_one_service_does_not_speak_for_another(simclock, script, events):
+    guests = {"one": shell("echo stale n=0", expect="warn"), "two": shell(script, expect="warn")}
+    scenario = {"duration": "3s", "guests": guests, "events": events}
+    names = ["count-of-all", "number-of-all"]
+    assert failed_checks(simclock, scenario | judged_by(**{name: CHECKS[name] for name in names})) == names
+
+
+ECHO = """
+#include <arpa/inet.h>
+#include <netdb.h>
+#include <stdlib.h>
+#include <unistd.h>
+int main(int count, char** words) {
+  struct addrinfo wanted = {.ai_flags = AI_PASSIVE, .ai_family = AF_INET, .ai_socktype = atoi(words[1])}, *at;
+  getaddrinfo(words[2], "7000", &wanted, &at);
+  int end = socket(AF_INET, wanted.ai_socktype, 0);
+  char byte = 0;
+  if (count > 2) return connect(end, at->ai_addr, at->ai_addrlen) || write(end, &byte, 1) != 1;
+  bind(end, at->ai_addr, at->ai_addrlen);
+  if (listen(end, 1) != 0 && recvfrom(end, &byte, 1, 0, at->ai_addr, &at->ai_addrlen) == 1)
+    sendto(end, &byte, 1, 0, at->ai_addr, at->ai_addrlen);
+  pause();
+}
+"""
+
+
+@both_kinds
+@pytest.mark.parametrize("socket_type", ["1", "2"], ids=["tcp", "udp"])
+def test_a_guest_that_answers_others_is_a_server(simclock, vm_kernel, kind, socket_type):
+    echo = compile_c(simclock, ECHO)
+
+    def scenario(request, *events):
+        db = {"run": [echo, socket_type], "expect": "warn", "kind": kind}
+        guests = {"c": db, "other": shell(f"sleep 0.5; {request}; echo n=0", files=[echo])}
+        return {"duration": "3s", "end_early": False, "guests": guests, "events": list(events)} | judged_by(**CHECKS)
+
+    kill = {"at": "1s", "kill": "c"}
+    assert failed_checks(simclock, scenario(f"{echo} {socket_type} c")) == []
+    assert failed_checks(simclock, scenario(f"{echo} {socket_type} c", kill)) == []
+    assert failed_checks(simclock, scenario("true", kill)) == MISSED_BY["warn"]["is killed"]
+
+
+def composed(services, kind, event, **keys):
+    whole = project(services, kind, [event], volumes={"v": None})
+    whole["x-simclock"] |= {"duration": "5s"} | keys
+    return whole
+
+
+def test_a_service_that_a_client_depends_on_may_be_killed(simclock):
+    add_image(simclock, "box")
+    services = {"worker": service("sleep 99"), "test": service("sleep 2", depends_on=["worker"])}
+    for victim, failed in ("worker", []), ("test", ["stale"]):
+        scenario = composed(
+            services, "process", {"at": "1s", "kill": victim}, **judged_by(stale=CHECKS["count-of-all"])
+        )
+        assert failed_checks(simclock, scenario, images="images") == failed
+
+
+@both_kinds
+@pytest.mark.parametrize("source", ["own image", "another image", "a copy"])
+def test_what_a_volume_was_given_is_no_report(simclock, vm_kernel, kind, source):
+    add_image(simclock, "box")
+    add_image(simclock, "full", file("data/seed", "given\n"))
+    script = "sleep 2; echo ok >/data/history; sync; sleep 9"
+    services = {"c": service(script, "v:/data", image="full")}
+    if source != "own image":
+        first = (
+            service("echo given >/data/seed", "v:/data")
+            if source == "a copy"
+            else service("true", "v:/data:ro", image="full")
+        )
+        services = {"first": first, "c": service(script, "v:/data", depends_on={"first": COMPLETED})}
+    for at, failed in ("1s", ["all"]), ("4s", []):
+        scenario = composed(services, kind, {"at": at, "kill": "c"}, checks={"all": {"command": "true"}})
+        assert failed_checks(simclock, scenario, images="images") == failed
+
+
+def test_a_mounted_text_is_no_report(simclock):
+    guests = {"c": shell("sleep 2", mounts={"/home/guest/settings": {"text": "given"}})}
+    scenario = {"duration": "3s", "guests": guests, "events": [{"at": "1s", "kill": "c"}]}
+    assert failed_checks(simclock, scenario | {"checks": {"all": {"command": "true"}}}) == ["all"]
+
+
+@pytest.mark.parametrize(
+    "detail", ["Infinity", "[-Infinity,NaN]", "9" * 400, r'"\udc80 \\ud800 \ud83d\ude00 \" NaN"'], ids=len
+)
+def test_details_may_hold_whatever_python_writes(simclock, detail):
+    def scenario(holds):
+        words = report(holds).replace('"hit"', f'"details":{detail},"hit"')
+        return {"duration": "1s", "guests": {"c": shell(says(words))}, "checks": {"all": {"antithesis": "c"}}}
+
+    simclock.run(scenario(True))
+    assert "was false" in simclock.run(scenario(False), status=1).summary["checks"]["all"]["detail"]
+
+
+@pytest.mark.parametrize("other", ["db0", {"last_printed": "I am db0", "among": "db"}], ids=["named", "picked"])
+def test_an_audit_beside_a_pick_must_finish(simclock, other):
+    def scenario(at):
+        audit = {"at": "1s", "exec": [{"last_printed": "I am db1", "among": "db"}, other], "command": "sleep 2"}
+        guests = {"db": shell("echo I am {{name}}; sleep 99", expect="running", count=3)}
+        events = [audit, {"at": at, "kill": "db0", "for": "1s"}]
+        return {"duration": "6s", "guests": guests, "events": events} | judged_by(stale=CHECKS["count-of-all"])
+
+    assert failed_checks(simclock, scenario("2s")) == ["stale"]
+    assert failed_checks(simclock, scenario("4s")) == []
+
+
+def test_a_client_that_a_pause_holds_until_its_stop_has_not_run(simclock):
+    def scenario(length):
+        guests = {"c": {"run": "sleep 99", "start": "2s", "stop": "4s"}}
+        events = [{"at": "1s", "pause": "c", "for": length}]
+        return {"duration": "9s", "guests": guests, "events": events} | judged_by(stale=CHECKS["count-of-it"])
+
+    assert failed_checks(simclock, scenario("5s")) == ["stale"]
+    assert failed_checks(simclock, scenario("2s")) == []
