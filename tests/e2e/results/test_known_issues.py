@@ -43,7 +43,6 @@ TESTS_OF = {
         "a_read_only_second_place_shows_writes_beside_a_further_mount",
         "a_service_with_tty_writes_to_a_terminal",
     ],
-    "Killed clients": ["a_finished_set_up_does_not_vouch_for_killed_clients"],
     "Daemons": ["a_server_that_detached_itself_comes_back"],
     "An excused death": ["a_process_that_has_computed_since_its_handler_has_survived_the_signal"],
     "A VM": ["a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck"],
