@@ -95,6 +95,29 @@ def test_a_child_has_faults_of_its_own_on_shared_memory(simclock, mapping):
     assert 1 / 1.7 < (first - again) * 1e9 / 500 / 520 < 1.7
 
 
+@pytest.mark.usefixtures("vm_kernel")
+@pytest.mark.parametrize(
+    "file, work",
+    [
+        ('open("data", O_RDWR | O_CREAT, 0600)', "for (int each = 0; each < 2000; ++each) mapped[each * 4096]"),
+        ('memfd_create("", 0)', "for (int each = 0; each < 2000; ++each) mapped[each * 4096]"),
+        ('memfd_create("", 0)', "ftruncate(file, 0)"),
+    ],
+    ids=["file", "memory", "freeing"],
+)
+def test_a_vm_pays_for_mapped_pages_about_what_a_process_guest_does(simclock, file, work):
+    source = f"""{START} int main(void) {{
+      static char page[4096] = {{1}};
+      const int file = {file};
+      for (int each = 0; each < 2000; ++each) write(file, page, sizeof page);
+      volatile char* mapped = mmap(0, 2000 * 4096, PROT_READ, MAP_PRIVATE, file, 0);
+      TIME({work});
+    }}"""
+    program = compile_c(simclock, source, "-w")
+    vm, process = (float(output_of(simclock, {"kind": kind, "run": program})) for kind in ("vm", "process"))
+    assert 1 / 1.3 < vm / process < 1.3
+
+
 def test_stores_all_over_vast_shared_memory_cost_about_their_faults_and_only_once(simclock):
     """Past 4,096 runs of pages, the faults are estimated."""
     source = f"""{START} int main(void) {{

@@ -230,7 +230,7 @@ print(*resident.raw)
     assert answer_to(simclock, kind, script) == "1 0"
 
 
-@pytest.mark.parametrize("kind", ["process", pytest.param("vm", marks=open_bug("the overlay copies one name alone"))])
+@BOTH_KINDS
 def test_the_hard_links_of_a_volume_stay_one_file(simclock, kind):
     image = busybox_image(simclock, folder("data"), file("data/one", "old"), hard_link("data/other", "data/one"))
     guest = {"kind": kind, "image": image, "mounts": {"/data": {"volume": "data"}}}

@@ -25,7 +25,6 @@ TESTS_OF = {
         "an_overwrite_shows_in_pages_that_sendfile_has_queued_for_a_socket",
         "a_commit_saves_a_page_that_was_zeroed_in_part",
         "the_hosts_hard_links_are_one_file",
-        "the_hard_links_of_a_volume_stay_one_file",
     ],
     "Mappings": [
         "a_private_mapping_goes_to_the_free_address_that_it_hints_at",

@@ -61,9 +61,9 @@ void mount_overlay(bool is_of_image) {
   fs::create_directories("disk/work");
   FileDescriptor::open("sys/module/overlay/parameters/share_host", O_WRONLY)
       .write_all(as_view(is_of_image ? "0" : "1"));
-  // Without redirects, no folder of a mount could be renamed.
+  // Without redirects, no folder of a mount could be renamed. Without the index, a write would part hard links.
   mount_on(kTree, "overlay", "root",
-           std::string("redirect_dir=on,lowerdir=host,workdir=disk/work,upperdir=") + kChanges,
+           std::string("redirect_dir=on,index=on,lowerdir=host,workdir=disk/work,upperdir=") + kChanges,
            is_of_image ? 0 : MS_NOSUID);
   mkdir("disk/spare", S_IRWXU);
   for (int number = 0; number < kSpareInodes; ++number) {

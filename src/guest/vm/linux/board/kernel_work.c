@@ -6,6 +6,7 @@
 #include <linux/ip.h>
 #include <linux/ipv6.h>
 #include <linux/mm.h>
+#include <linux/pagemap.h>
 #include <linux/sched/signal.h>
 #include <linux/skbuff.h>
 
@@ -104,6 +105,24 @@ void simclock_owe_for_looped(const struct sk_buff* packet) {
   if (simclock_prices.cycle != 0) {
     skb_copy_bits(packet, place, &protocol, sizeof(protocol));
     simclock_owe(simclock_ask(SIMCLOCK_LOOPED, packet->len, &protocol, sizeof(protocol))->reply.price);
+  }
+}
+
+static bool is_program(struct address_space* file) {
+  struct folio* first = filemap_get_folio(file, 0);
+  bool is = false;
+
+  if (!IS_ERR(first)) {
+    is = folio_test_uptodate(first) && memcmp(folio_address(first), ELFMAG, SELFMAG) == 0;
+    folio_put(first);
+  }
+  return is;
+}
+
+// The price of `exec` stands for the pages of programs and libraries.
+void simclock_owe_for_mapping_in(const struct vm_area_struct* area, unsigned long pages) {
+  if ((area->vm_flags & VM_MAYSHARE) || !is_program(area->vm_file->f_mapping)) {
+    simclock_owe(pages * simclock_prices.page_freed);
   }
 }
 
