@@ -16,7 +16,8 @@ namespace {
 
 constexpr uint64_t kStackGap = kMiB;
 constexpr uint64_t kLeastRoomForStack = 127 * kMiB;
-constexpr uint64_t kSmallestSignalStack = 2048;
+// With room for AVX-512's registers on any host, since a guest can read it.
+constexpr uint64_t kSmallestSignalStack = 2048 + cpu::kWideBytes;
 constexpr uint64_t kClockTicksPerSecond = 100;
 
 // Fills a new stack from the top down.

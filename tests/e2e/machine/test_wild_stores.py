@@ -1,5 +1,8 @@
 """A load or store at an address that is not the guest's own faults, as on Linux, whatever the worker has there."""
 
+import subprocess
+from pathlib import Path
+
 import pytest
 
 from support.host_cpu import RARE_STORES, WIDEST_VECTORS
@@ -28,3 +31,17 @@ def test_a_guest_can_read_just_what_its_maps_show(simclock, linking):
     program = compile_c(simclock, c_source("machine/wild_loads.c"), linking)
     run = simclock.run({"duration": "60s", "guests": {name: {"run": program} for name in "abc"}}, cores=1, hosts=1)
     assert [run.stdout(name) for name in "abc"] == ["done"] * 3
+
+
+@pytest.mark.parametrize("isolate", [False, True])
+@pytest.mark.parametrize("through_register", "01")
+def test_an_instruction_on_a_global_reaches_just_where_it_does_natively(simclock, isolate, through_register):
+    has_movdir64b = "movdir64b" in Path("/proc/cpuinfo").read_text().split()
+    command = [
+        compile_c(simclock, c_source("machine/far_operands.c"), "-no-pie"),
+        through_register,
+        f"{has_movdir64b:d}",
+    ]
+    native = subprocess.check_output(command, cwd=simclock.folder, text=True)
+    run = simclock.run({"duration": "5s", "guests": {"a": {"run": command, "isolate": isolate}}})
+    assert run.stdout("a") == native == "fault fault 8 4 copied"

@@ -110,12 +110,13 @@ void Emitter::add_plain_copy(const TranslatedBlock& block, const GuestInstructio
   }
 }
 
-// With 32-bit addressing, a distance from translated code wraps round to low memory.
+// With 32-bit addressing, a distance from translated code wraps round to low memory. That would also cut short
+// a bit offset, or the second address of a `movdir64b`.
 bool Emitter::add_copy_in_reach(const TranslatedBlock& block, const GuestInstruction& instruction) {
   constexpr uint8_t kNarrowAddresses = 0x67;
   const size_t size = instruction.size + 1;
   if (!module_->fixed_base || !kLowMemory.contains(instruction.target()) || is_low(instruction) ||
-      size > kLongestInstruction) {
+      instruction.reach != GuestInstruction::Reach::kNone || size > kLongestInstruction) {
     return false;
   }
   std::array<uint8_t, kLongestInstruction> code{kNarrowAddresses};

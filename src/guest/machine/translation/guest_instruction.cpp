@@ -208,6 +208,7 @@ void note_reach(GuestInstruction& result, const Decoded& decoded) {
     }
     result.reach = is_usual && result.reach == kNone ? kAtPointer : kOther;
     result.pointer = pointer;
+    result.has_bit_offset |= use.bit_offset != ZYDIS_REGISTER_NONE;
   }
 }
 

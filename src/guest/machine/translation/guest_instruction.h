@@ -105,6 +105,7 @@ struct GuestInstruction {
   Reach reach = Reach::kNone;
   bool loads_stack_pointer = false;  // With more than a constant's difference.
   bool has_displacement = false;
+  bool has_bit_offset = false;  // By which `bts` and its like may reach any distance from their operand.
   uint16_t written_registers = 0;
   Operation operation;
 };

@@ -61,6 +61,11 @@ void load_addend(CodeWriter& a, const x86::Gp& to, const x86::Gp& address) {
   a.mov(to, entry_of(Translations::lookups().addends, to));
 }
 
+// Any other faults if it does lead into low memory, which is then put in place.
+bool can_be_displaced(const GuestInstruction& instruction) {
+  return !instruction.pointer.narrow && !instruction.has_bit_offset;
+}
+
 }  // namespace
 
 void Emitter::load_displacement(uint8_t number) {
@@ -70,13 +75,13 @@ void Emitter::load_displacement(uint8_t number) {
 
 bool Emitter::is_low(const GuestInstruction& instruction) const {
   return module_->is_displaced && !instruction.only_computes_address && module_->fixed_base &&
-         kLowMemory.contains(instruction.target()) && !instruction.pointer.narrow;
+         kLowMemory.contains(instruction.target()) && can_be_displaced(instruction) && instruction.pointer.segment == 0;
 }
 
 // Only a fault shows that an address in a register can be low. But a fixed-address program names its arrays outright.
 bool Emitter::may_be_low(const GuestInstruction& instruction) const {
   const Range program = kLowMemory.within({base_, kLowMemory.end});
-  return module_->is_displaced && !instruction.pointer.narrow &&
+  return module_->is_displaced && can_be_displaced(instruction) &&
          (Translations::low_sites().may_contain(module_->site(offset_of(instruction.address))) ||
           (!program.empty() && program.contains(instruction.distance) &&
            (instruction.operation.loads || instruction.operation.stores)));
