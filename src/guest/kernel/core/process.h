@@ -13,6 +13,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "guest/kernel/core/cpu_time.h"
+#include "guest/kernel/core/credentials.h"
 #include "guest/kernel/core/io_counts.h"
 #include "guest/kernel/core/page_account.h"
 #include "guest/kernel/core/signal_state.h"
@@ -39,22 +40,6 @@ struct PathContext;
 // The parent of the scenario's processes and of orphans. It has no threads, and only look-ups by id find it.
 inline constexpr int kInitPid = 1;
 
-struct Credentials {
-  uint32_t uid = 1000, effective_uid = 1000, saved_uid = 1000;
-  uint32_t gid = 1000, effective_gid = 1000, saved_gid = 1000;
-  // They follow the effective ids, until setfsuid and setfsgid part them.
-  uint32_t file_uid = 1000, file_gid = 1000;
-  std::vector<uint32_t> groups;
-  // Root asked for PR_SET_KEEPCAPS, so it may take up capabilities again after changing its uid. Of those, only the
-  // ones that set ids have an effect.
-  bool keeps_permitted = false;
-  bool raised_to_set_ids = false;
-
-  [[nodiscard]] bool privileged() const { return effective_uid == 0; }
-  [[nodiscard]] bool may_set_ids() const { return privileged() || raised_to_set_ids; }
-  bool operator==(const Credentials&) const = default;
-};
-
 // Settings that a child inherits, and that change nothing but what the process reads back.
 struct ProcessSettings {
   int io_priority = 0;
@@ -63,7 +48,6 @@ struct ProcessSettings {
   uint64_t default_timer_slack_ns = timer_slack_ns;  // Its parent's, at the fork.
   int registered_barriers = 0;                       // Commands of membarrier.
   bool dumpable = true;
-  bool keeps_capabilities = false;
   bool no_new_privileges = false;
   bool huge_pages_disabled = false;
 };

@@ -33,7 +33,7 @@ Process& ProcessTable::init_process() {
     Process& process = *init_process_;
     process.group = process.session = kInitPid;
     process.name = "init";
-    process.credentials = {0, 0, 0, 0, 0, 0, 0, 0};
+    process.credentials = Credentials::of(0, 0);
     process.limits.fill({RLIM_INFINITY, RLIM_INFINITY});
     process.started = kStart;
   }

@@ -42,7 +42,7 @@ void Pipe::open(Process& creator) {
   own_charge_ = {*memory_, BufferMemory::kBytesForAChannel};
   user_ = creator.credentials.uid;
   const bool fits = memory_->pipe_pages_of(user_) + kUsualPages <= kMostPagesOfAUser;
-  set_page_limit(fits || creator.credentials.privileged() ? kUsualPages : kPagesPastTheLimit);
+  set_page_limit(fits || creator.credentials.has(CAP_SYS_RESOURCE) ? kUsualPages : kPagesPastTheLimit);
 }
 
 void Pipe::close() {
@@ -173,8 +173,11 @@ size_t Pipe::unread_bytes() const {
 }
 
 Result<size_t> Pipe::set_capacity(size_t bytes, bool is_privileged) {
-  if (bytes > kMaxCapacity) {
-    return Errno{bytes > size_t{1} << 31 ? EINVAL : EPERM};
+  if (bytes > size_t{1} << 31) {
+    return Errno{EINVAL};
+  }
+  if (bytes > std::max(kMaxCapacity, capacity()) && !is_privileged) {
+    return Errno{EPERM};
   }
   const size_t pages = std::bit_ceil(std::max(bytes, kPageBytes)) / kPageBytes;
   if (pages > page_limit_ && !is_privileged &&
@@ -299,7 +302,7 @@ SyscallResult PipeEnd::fcntl(Thread& thread, int command, uint64_t argument) {
     case F_GETPIPE_SZ:
       return static_cast<int64_t>(pipe_->capacity());
     case F_SETPIPE_SZ:
-      return pipe_->set_capacity(static_cast<uint32_t>(argument), thread.process().credentials.privileged());
+      return pipe_->set_capacity(static_cast<uint32_t>(argument), thread.process().credentials.has(CAP_SYS_RESOURCE));
     default:
       return Errno{EINVAL};
   }

@@ -27,7 +27,7 @@ Range lockable_part(const AddressSpace& memory, const Region& region) {
 uint64_t size_of(Range range) { return range.empty() ? 0 : range.size(); }
 
 uint64_t limit_of(const Process& process) {
-  return process.credentials.privileged() ? RLIM_INFINITY : process.limits[RLIMIT_MEMLOCK].rlim_cur;
+  return process.credentials.has(CAP_IPC_LOCK) ? RLIM_INFINITY : process.limits[RLIMIT_MEMLOCK].rlim_cur;
 }
 
 MappedReads* locked_reads_of(const Region& region) {

@@ -412,7 +412,7 @@ SyscallResult sys_lock(Thread& thread, uint64_t address, uint64_t length) {
   }
   if (range.empty()) {
     // Linux's usual RLIMIT_MEMLOCK would have refused it, but to root.
-    const bool is_limited = kLock != MemoryLock::kNone && !thread.process().credentials.privileged();
+    const bool is_limited = kLock != MemoryLock::kNone && !thread.process().credentials.has(CAP_IPC_LOCK);
     return range.end == start ? Status{} : Errno{is_limited ? ENOMEM : EINVAL};
   }
   if (kLock == MemoryLock::kNone) {

@@ -184,7 +184,7 @@ SyscallResult sys_setsockopt(Thread& thread, int fd, int level, int name, UserBy
   if (value || level != SOL_IPV6) {
     TRY(machine::copy_from_user(bytes, value.address));
   }
-  if (!thread.process().credentials.privileged()) {
+  if (!thread.process().credentials.has(CAP_NET_ADMIN)) {
     TRY(check_unprivileged_setting(socket.options(), level, name, bytes));
   }
   return socket.set_option(level, name, bytes);

@@ -63,7 +63,7 @@ size_t count_tasks(Kernel& kernel, std::optional<uint32_t> of_user) {
 bool is_at_its_users_limit(Process& process) {
   const rlim_t limit = process.limits[RLIMIT_NPROC].rlim_cur;
   const Credentials& who = process.credentials;
-  return limit < kMostThreadsAndZombies && who.uid != 0 && !who.privileged() &&
+  return limit < kMostThreadsAndZombies && who.uid != 0 && !who.has(CAP_SYS_RESOURCE) && !who.has(CAP_SYS_ADMIN) &&
          count_tasks(process.kernel(), who.uid) >= limit;
 }
 

@@ -1,7 +1,6 @@
 // prctl and its relatives.
 
 #include <asm/prctl.h>
-#include <linux/capability.h>
 #include <linux/seccomp.h>
 #include <sys/personality.h>
 #include <sys/prctl.h>
@@ -53,8 +52,6 @@ SyscallResult use_setting(ProcessSettings& settings, int option, uint64_t value)
       return settings.dumpable;
     case PR_SET_DUMPABLE:
       return set_flag(settings.dumpable, value);
-    case PR_GET_KEEPCAPS:
-      return settings.keeps_capabilities;
     case PR_GET_THP_DISABLE:
       return settings.huge_pages_disabled;
     case PR_SET_THP_DISABLE:
@@ -98,20 +95,17 @@ SyscallResult sys_prctl(Thread& thread, int option, uint64_t value, uint64_t mor
       return set_flag(process.subreaper, value != 0);
     case PR_GET_CHILD_SUBREAPER:
       return UserPtr<int>{value}.write(process.subreaper);
-    case PR_SET_KEEPCAPS:
-      if (process.credentials.privileged()) {
-        thread.credentials_to_change().keeps_permitted = value == 1;
-      }
-      return set_flag(process.settings.keeps_capabilities, value);
     case PR_GET_TID_ADDRESS:
       return UserPtr<uint64_t>{value}.write(thread.clear_tid_at.address);
     case PR_CAPBSET_READ:
-      return value <= CAP_LAST_CAP ? SyscallResult{1} : Errno{EINVAL};
     case PR_CAPBSET_DROP:
-    case PR_SET_SECUREBITS:
-      return process.credentials.privileged() ? Status{} : Errno{EPERM};
+    case PR_GET_KEEPCAPS:
+    case PR_SET_KEEPCAPS:
     case PR_GET_SECUREBITS:
-      return 0;
+    case PR_SET_SECUREBITS:
+      return control_capabilities(thread, option, value);
+    case PR_CAP_AMBIENT:
+      return (fourth | fifth) == 0 ? control_ambient_capabilities(thread, value, more) : Errno{EINVAL};
     case PR_GET_SECCOMP:
       return thread.call_filter ? SECCOMP_MODE_FILTER : SECCOMP_MODE_DISABLED;
     case PR_SET_SECCOMP:

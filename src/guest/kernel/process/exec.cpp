@@ -153,10 +153,7 @@ void take_identity(Thread& thread, const Image& image) {
   if (image.program.effective_uid != image.program.uid || image.program.effective_gid != image.program.gid) {
     process.parent_death_signal = 0;
   }
-  process.credentials.saved_uid = process.credentials.file_uid = process.credentials.effective_uid;
-  process.credentials.saved_gid = process.credentials.file_gid = process.credentials.effective_gid;
-  process.credentials.keeps_permitted = process.credentials.raised_to_set_ids = false;
-  process.settings.keeps_capabilities = false;
+  process.credentials.follow_exec(process.settings.no_new_privileges);
   process.settings.dumpable = true;
   process.settings.registered_barriers = 0;
   process.exit_signal = SIGCHLD;
@@ -258,8 +255,7 @@ Result<int> spawn_process(Kernel& kernel, ExecRequest request, const scenario::U
   process.session = kInitPid;
   kernel.processes().set_parent(process, kInitPid);
   kernel.processes().set_group(process, process.pid);
-  const auto& [uid, gid, groups] = user;
-  process.credentials = {uid, uid, uid, gid, gid, gid, uid, gid, groups};
+  process.credentials = Credentials::of(user.uid, user.gid, user.groups);
   process.limits = default_limits();
   kernel.files().set_up_process(process);
   for (const auto& [resource, soft, hard] : limits) {

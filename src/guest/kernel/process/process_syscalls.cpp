@@ -63,7 +63,7 @@ Result<Process*> find_process(Thread& caller, int pid) {
 bool may_inspect(const Process& asker, const Process& target) {
   const Credentials& own = asker.credentials;
   const Credentials& other = target.credentials;
-  return &asker == &target || own.privileged() ||
+  return &asker == &target || own.has(CAP_SYS_PTRACE) ||
          (own.uid == other.uid && own.uid == other.effective_uid && own.uid == other.saved_uid &&
           own.gid == other.gid && own.gid == other.effective_gid && own.gid == other.saved_gid);
 }
@@ -83,6 +83,7 @@ void add_process_syscalls(SyscallTable& table) {
   add_wait_syscalls(table);
   add_pidfd_syscalls(table);
   add_credential_syscalls(table);
+  add_capability_syscalls(table);
   add_resource_syscalls(table);
   add_scheduling_syscalls(table);
   add_control_syscalls(table);

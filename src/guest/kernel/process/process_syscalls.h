@@ -23,10 +23,15 @@ void add_exit_syscalls(SyscallTable& table);
 void add_wait_syscalls(SyscallTable& table);
 void add_pidfd_syscalls(SyscallTable& table);
 void add_credential_syscalls(SyscallTable& table);
+void add_capability_syscalls(SyscallTable& table);
 void add_resource_syscalls(SyscallTable& table);
 void add_scheduling_syscalls(SyscallTable& table);
 void add_control_syscalls(SyscallTable& table);
 void add_seccomp_syscalls(SyscallTable& table);
 void add_system_syscalls(SyscallTable& table);
+
+// For prctl: the bounding set, PR_SET_KEEPCAPS and the secure bits, and then PR_CAP_AMBIENT.
+SyscallResult control_capabilities(Thread& thread, int option, uint64_t value);
+SyscallResult control_ambient_capabilities(Thread& thread, uint64_t action, uint64_t capability);
 
 }  // namespace simclock::kernel

@@ -20,7 +20,7 @@ Status set_limit(const Process& caller, Process& target, uint32_t resource, cons
   if (wanted.rlim_cur > wanted.rlim_max) {
     return Errno{EINVAL};
   }
-  if ((wanted.rlim_max > target.limits[resource].rlim_max && !caller.credentials.privileged()) ||
+  if ((wanted.rlim_max > target.limits[resource].rlim_max && !caller.credentials.has(CAP_SYS_RESOURCE)) ||
       (resource == RLIMIT_NOFILE && wanted.rlim_max > kMaxOpenFiles)) {
     return Errno{EPERM};
   }

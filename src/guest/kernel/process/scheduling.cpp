@@ -54,14 +54,14 @@ Result<Target> find_target_of_policy(Thread& caller, int id) {
 }
 
 bool may_have_nice(const Thread& caller, const Target& target, int nice) {
-  return caller.process().credentials.privileged() ||
+  return caller.process().credentials.has(CAP_SYS_NICE) ||
          static_cast<rlim_t>(kNiceBias - nice) <= target.process->limits[RLIMIT_NICE].rlim_cur;
 }
 
 Status change(const Thread& caller, const Target& target, const SchedulingSettings& settings) {
   const Credentials& ours = caller.process().credentials;
   const Credentials& theirs = target.process->credentials;
-  if (!ours.privileged() && ours.effective_uid != theirs.uid && ours.effective_uid != theirs.effective_uid) {
+  if (!ours.has(CAP_SYS_NICE) && ours.effective_uid != theirs.uid && ours.effective_uid != theirs.effective_uid) {
     return Errno{EPERM};
   }
   if (target.thread != nullptr) {
@@ -107,7 +107,7 @@ Status set_policy(const Thread& caller, const Target& target, int policy, int pr
       priority > old.priority && static_cast<rlim_t>(priority) > target.process->limits[RLIMIT_RTPRIO].rlim_cur;
   const bool gains_weight = nice < old.nice || (old.policy == SCHED_IDLE && policy != SCHED_IDLE);
   if ((gains_weight && !may_have_nice(caller, target, nice)) ||
-      ((gains_priority || (old.reset_on_fork && !reset_on_fork)) && !caller.process().credentials.privileged())) {
+      ((gains_priority || (old.reset_on_fork && !reset_on_fork)) && !caller.process().credentials.has(CAP_SYS_NICE))) {
     return Errno{EPERM};
   }
   return change(caller, target,
@@ -236,7 +236,7 @@ SyscallResult sys_ioprio_get(Thread& thread, int /*kind*/, int id) {
 
 SyscallResult sys_ioprio_set(Thread& thread, int /*kind*/, int id, int priority) {
   const auto rank = IOPRIO_PRIO_CLASS(priority);
-  if (rank == IOPRIO_CLASS_RT && !thread.process().credentials.privileged()) {
+  if (rank == IOPRIO_CLASS_RT && !thread.process().credentials.has(CAP_SYS_NICE)) {
     return Errno{EPERM};
   }
   if (rank > IOPRIO_CLASS_IDLE ||

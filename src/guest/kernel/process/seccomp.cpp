@@ -102,7 +102,7 @@ SyscallResult add_filter(Thread& thread, uint32_t flags, UserPtr<sock_fprog> pla
   if (program.len == 0 || program.len > BPF_MAXINSNS) {
     return Errno{EINVAL};
   }
-  if (!process.settings.no_new_privileges && !process.credentials.privileged()) {
+  if (!process.settings.no_new_privileges && !process.credentials.has(CAP_SYS_ADMIN)) {
     return Errno{EACCES};
   }
   const auto filter = std::make_shared<const CallFilter>(TRY(read_steps(program)), thread.call_filter);

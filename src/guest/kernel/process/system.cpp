@@ -32,7 +32,7 @@ SyscallResult sys_uname(Thread& thread, UserPtr<utsname> result) {
 }
 
 SyscallResult sys_sethostname(Thread& thread, UserBytes text, uint32_t length) {
-  if (!thread.process().credentials.privileged()) {
+  if (!thread.process().credentials.has(CAP_SYS_ADMIN)) {
     return Errno{EPERM};
   }
   if (length > HOST_NAME_MAX) {

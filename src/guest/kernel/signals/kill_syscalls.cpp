@@ -14,7 +14,7 @@ namespace {
 bool may_signal(const Process& sender, const Process& target, int signal) {
   const Credentials& from = sender.credentials;
   const auto is_senders = [&](uint32_t uid) { return uid == from.uid || uid == from.effective_uid; };
-  return from.privileged() || is_senders(target.credentials.uid) || is_senders(target.credentials.saved_uid) ||
+  return from.has(CAP_KILL) || is_senders(target.credentials.uid) || is_senders(target.credentials.saved_uid) ||
          (signal == SIGCONT && sender.session == target.session);
 }
 

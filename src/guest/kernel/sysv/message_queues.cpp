@@ -174,7 +174,7 @@ Status change_queue(Thread& thread, int id, int command, UserPtr<msqid_ds> statu
     return {};
   }
   const msqid_ds wanted = TRY(status.read());
-  if (wanted.msg_qbytes > kQueueBytes && !thread.process().credentials.privileged()) {
+  if (wanted.msg_qbytes > kQueueBytes && !thread.process().credentials.has(CAP_SYS_RESOURCE)) {
     return Errno{EPERM};
   }
   change_permissions(queue.status.msg_perm, wanted.msg_perm);

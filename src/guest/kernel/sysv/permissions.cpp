@@ -31,11 +31,11 @@ Status check_access(const ipc_perm& permissions, const Credentials& who, int wan
     return who.effective_gid == group || std::ranges::count(who.groups, group) > 0;
   };
   const int shift = is_owner(permissions, who) ? 6 : is_in(permissions.gid) || is_in(permissions.cgid) ? 3 : 0;
-  return who.privileged() || (wanted & ~(permissions.mode >> shift)) == 0 ? Status{} : Errno{EACCES};
+  return who.has(CAP_IPC_OWNER) || (wanted & ~(permissions.mode >> shift)) == 0 ? Status{} : Errno{EACCES};
 }
 
 Status check_ownership(const ipc_perm& permissions, const Credentials& who) {
-  return who.privileged() || is_owner(permissions, who) ? Status{} : Errno{EPERM};
+  return who.has(CAP_SYS_ADMIN) || is_owner(permissions, who) ? Status{} : Errno{EPERM};
 }
 
 void change_permissions(ipc_perm& permissions, const ipc_perm& wanted) {

@@ -51,7 +51,8 @@ Result<int> resolve_clock_for_waiting(Thread& caller, int clock) {
   if (clock == CLOCK_MONOTONIC_RAW || clock == CLOCK_REALTIME_COARSE || clock == CLOCK_MONOTONIC_COARSE) {
     return Errno{EOPNOTSUPP};
   }
-  if ((clock == CLOCK_REALTIME_ALARM || clock == CLOCK_BOOTTIME_ALARM) && !caller.process().credentials.privileged()) {
+  if ((clock == CLOCK_REALTIME_ALARM || clock == CLOCK_BOOTTIME_ALARM) &&
+      !caller.process().credentials.has(CAP_WAKE_ALARM)) {
     return Errno{EPERM};
   }
   return resolve_clock(caller, clock);

@@ -35,7 +35,7 @@ SyscallResult sys_time(Thread& thread, UserPtr<time_t> result) {
 
 // The scenario alone sets a guest's clock, so even root lacks CAP_SYS_TIME, as in a container.
 SyscallResult sys_set_clock(Thread& thread) {
-  if (thread.process().credentials.privileged()) {
+  if (thread.process().credentials.has(CAP_SYS_TIME)) {
     thread.kernel().warn("setting the clock is not supported; use clock.offset and clock.drift");
   }
   return Errno{EPERM};

@@ -29,7 +29,7 @@ Status change_mode(const Credentials& who, Node& node, uint32_t mode) {
   }
   Attributes attributes = node.attributes();
   attributes.mode = node.type() | (mode & ALLPERMS);
-  if (who.file_uid != 0 && !is_in_group(who, attributes.gid)) {
+  if (!who.has(CAP_FSETID) && !is_in_group(who, attributes.gid)) {
     attributes.mode &= ~S_ISGID;
   }
   node.set_attributes(attributes);
@@ -52,10 +52,10 @@ Status change_owner(const Credentials& who, Node& node, uint32_t uid, uint32_t g
   TRY(node.check_mount_is_writable());
   Attributes attributes = node.attributes();
   const bool uid_allowed =
-      uid == kUnchangedId || (node.owned_by(who) && (uid == attributes.uid || uid == who.file_uid));
+      uid == kUnchangedId || (node.belongs_to(who) && (uid == attributes.uid || uid == who.file_uid));
   const bool gid_allowed =
-      gid == kUnchangedId || (node.owned_by(who) && (gid == attributes.gid || is_in_group(who, gid)));
-  if (!who.privileged() && !(uid_allowed && gid_allowed)) {
+      gid == kUnchangedId || (node.belongs_to(who) && (gid == attributes.gid || is_in_group(who, gid)));
+  if (!who.has(CAP_CHOWN) && !(uid_allowed && gid_allowed)) {
     return Errno{EPERM};
   }
   attributes.uid = uid == kUnchangedId ? attributes.uid : uid;

@@ -29,7 +29,7 @@ Result<std::string> read_name(UserString pointer) {
   return name.is(ENAMETOOLONG) || (name && name->empty()) ? Errno{ERANGE} : std::move(name);
 }
 
-bool is_privileged(Thread& thread) { return thread.process().credentials.privileged(); }
+bool is_privileged(Thread& thread) { return thread.process().credentials.has(CAP_SYS_ADMIN); }
 
 bool may_see(Thread& thread, const std::string& name) { return !name.starts_with("trusted.") || is_privileged(thread); }
 

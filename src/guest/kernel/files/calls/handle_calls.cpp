@@ -39,7 +39,7 @@ SyscallResult sys_name_to_handle_at(Thread& thread, int folder, UserString path,
 
 SyscallResult sys_open_by_handle_at(Thread& thread, int mount, UserPtr<Handle> pointer, int flags) {
   const Node* on = mount != AT_FDCWD ? TRY(thread.file(mount))->node() : thread.process().paths->working.get();
-  if (!thread.process().credentials.privileged()) {
+  if (!thread.process().credentials.has(CAP_DAC_READ_SEARCH)) {
     return Errno{EPERM};
   }
   const Handle handle = TRY(pointer.read());

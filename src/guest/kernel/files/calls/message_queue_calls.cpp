@@ -76,7 +76,7 @@ Result<Place> locate_queue(Thread& thread, UserString pointer) {
 
 Result<std::shared_ptr<Node>> create_queue(Process& process, const Place& place, uint32_t mode, UserPtr<mq_attr> size) {
   const mq_attr wanted = size ? TRY(size.read()) : kUsualSize;
-  const mq_attr& most = process.credentials.privileged() ? kLargestSize : kUsualSize;
+  const mq_attr& most = process.credentials.has(CAP_SYS_RESOURCE) ? kLargestSize : kUsualSize;
   if (wanted.mq_maxmsg <= 0 || wanted.mq_maxmsg > most.mq_maxmsg || wanted.mq_msgsize <= 0 ||
       wanted.mq_msgsize > most.mq_msgsize) {
     return Errno{EINVAL};

@@ -39,8 +39,8 @@ SyscallResult sys_mknodat(Thread& thread, int folder, UserString path, uint16_t 
       return create_at<Node>(thread, folder, path, mode);
     case S_IFCHR:
     case S_IFBLK:
-      return thread.process().credentials.privileged() ? create_at<Device>(thread, folder, path, mode, device)
-                                                       : Errno{EPERM};
+      return thread.process().credentials.has(CAP_MKNOD) ? create_at<Device>(thread, folder, path, mode, device)
+                                                         : Errno{EPERM};
     default:
       return Errno{S_ISDIR(mode) ? EPERM : EINVAL};
   }

@@ -160,7 +160,7 @@ SyscallResult sys_fchdir(Thread& thread, int fd) {
 
 SyscallResult sys_chroot(Thread& thread, UserString path) {
   std::shared_ptr<Directory> folder = TRY(enter(thread, TRY(find_node(thread, AT_FDCWD, path))));
-  if (!thread.process().credentials.privileged()) {
+  if (!thread.process().credentials.has(CAP_SYS_CHROOT)) {
     return Errno{EPERM};
   }
   thread.process().paths->root = std::move(folder);

@@ -75,12 +75,12 @@ SyscallResult sys_statx(Thread& thread, int folder, UserString path, int flags, 
 SyscallResult sys_faccessat2(Thread& thread, int folder, UserString path, int wanted, int flags) {
   TRY(check_flags(wanted, R_OK | W_OK | X_OK));
   TRY(check_flags(flags, AT_EACCESS | AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH));
-  Credentials who = thread.process().credentials;
-  if ((flags & AT_EACCESS) == 0) {
-    who.file_uid = who.uid;
-    who.file_gid = who.gid;
-  }
-  return TRY(find_node(thread, folder, path, flags))->check_access(who, wanted);
+  Credentials& own = thread.process().credentials;
+  Credentials who = (flags & AT_EACCESS) != 0 ? own : own.as_real_user();
+  std::swap(own, who);  // They hold for the folders on the way too.
+  const Result<std::shared_ptr<Node>> node = find_node(thread, folder, path, flags);
+  std::swap(own, who);
+  return TRY(node)->check_access(who, wanted);
 }
 
 SyscallResult sys_faccessat(Thread& thread, int folder, UserString path, int wanted) {

@@ -187,7 +187,7 @@ std::string status(const Subject& about) {
   const SignalSets signals = signal_sets(about);
   const Switches switches = thread != nullptr ? thread->switches() : about.process.switches();
   const uint64_t cores = scheduling_of(about).affinity & about.kernel.scheduler().all_cores();
-  const uint64_t capabilities = about.process.credentials.privileged() ? 0x1ffffffffff : 0;
+  const Capabilities& sets = about.process.credentials.capabilities;
   return identity_lines(about) + size_line("VmPeak", use.mapped) + size_line("VmSize", use.mapped) +
          size_line("VmLck", locked_bytes(about.process)) + size_line("VmHWM", use.pages.peak_bytes) +
          size_line("VmRSS", use.resident) + size_line("RssAnon", use.resident) + size_line("RssFile", 0) +
@@ -196,7 +196,9 @@ std::string status(const Subject& about) {
                 about.process.signals.pending.set()) +
          format("SigBlk:\t%016lx\nSigIgn:\t%016lx\nSigCgt:\t%016lx\n", signals.blocked, signals.ignored,
                 signals.caught) +
-         format("CapInh:\t%016x\nCapPrm:\t%016lx\nCapEff:\t%016lx\nNoNewPrivs:\t%d\n", 0, capabilities, capabilities,
+         format("CapInh:\t%016lx\nCapPrm:\t%016lx\nCapEff:\t%016lx\n", sets.inheritable, sets.permitted,
+                sets.effective) +
+         format("CapBnd:\t%016lx\nCapAmb:\t%016lx\nNoNewPrivs:\t%d\n", sets.bounding, sets.ambient,
                 about.process.settings.no_new_privileges ? 1 : 0) +
          format("Seccomp:\t%d\nCpus_allowed:\t",
                 thread != nullptr && thread->call_filter ? thread->call_filter->mode() : 0) +

@@ -21,7 +21,7 @@ Status Terminal::take_control(Process& leader, bool steals) {
     return {};
   }
   if (leader.session != leader.pid || controlling_terminal(leader) != nullptr ||
-      (session_ != 0 && !(steals && leader.credentials.privileged()))) {
+      (session_ != 0 && !(steals && leader.credentials.has(CAP_SYS_ADMIN)))) {
     return Errno{EPERM};
   }
   leader.terminal = shared_from_this();

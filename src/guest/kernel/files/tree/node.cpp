@@ -106,22 +106,23 @@ Status Node::check_access(const Credentials& who, int wanted) const {
     TRY(check_mount_is_writable());
   }
   uint32_t granted = attributes_.mode;
-  if (who.file_uid == 0 || open_to_all_) {
+  if (who.has(CAP_DAC_OVERRIDE) || open_to_all_) {
     granted = R_OK | W_OK | (is_folder() || (attributes_.mode & 0111) != 0 ? X_OK : 0);
   } else if (who.file_uid == attributes_.uid) {
     granted >>= 6;
   } else if (is_in_group(who, attributes_.gid)) {
     granted >>= 3;
   }
-  if ((wanted & ~granted) != 0) {
+  const bool only_reads = is_folder() ? (wanted & W_OK) == 0 : wanted == R_OK;
+  if ((wanted & ~granted) != 0 && !(only_reads && who.has(CAP_DAC_READ_SEARCH))) {
     return Errno{EACCES};
   }
   return {};
 }
 
-bool Node::owned_by(const Credentials& who) const {
-  return open_to_all_ || who.file_uid == 0 || who.file_uid == attributes_.uid;
-}
+bool Node::owned_by(const Credentials& who) const { return belongs_to(who) || who.has(CAP_FOWNER); }
+
+bool Node::belongs_to(const Credentials& who) const { return open_to_all_ || who.file_uid == attributes_.uid; }
 
 const Node& Node::as_reached() const { return volume_.second_places.as_reached(*this); }
 
@@ -157,7 +158,7 @@ void Node::set_attributes(const Attributes& attributes, uint32_t event) {
 }
 
 void Node::drop_set_id_bits(const Credentials& who) {
-  if ((attributes_.mode & (S_ISUID | S_ISGID)) == 0 || who.file_uid == 0) [[likely]] {
+  if ((attributes_.mode & (S_ISUID | S_ISGID)) == 0 || who.has(CAP_FSETID)) [[likely]] {
     return;
   }
   Attributes attributes = attributes_;

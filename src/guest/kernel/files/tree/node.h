@@ -95,6 +95,8 @@ class Node : public std::enable_shared_from_this<Node> {
   // `wanted` is a mask of R_OK, W_OK and X_OK.
   [[nodiscard]] virtual Status check_access(const Credentials& who, int wanted) const;
   [[nodiscard]] bool owned_by(const Credentials& who) const;
+  // The same, but no capability stands in.
+  [[nodiscard]] bool belongs_to(const Credentials& who) const;
 
   // For the top of one of the guest's `mounts`.
   void make_mount_point(bool read_only);

@@ -44,10 +44,10 @@ Status check_claim(const Process& sender, const ucred& claim) {
     return Errno{EINVAL};
   }
   const Credentials& own = sender.credentials;
-  const bool honest = claim.pid == sender.pid &&
-                      (claim.uid == own.uid || claim.uid == own.effective_uid || claim.uid == own.saved_uid) &&
-                      (claim.gid == own.gid || claim.gid == own.effective_gid || claim.gid == own.saved_gid);
-  if (!honest && !own.privileged()) {
+  const bool has_uid = claim.uid == own.uid || claim.uid == own.effective_uid || claim.uid == own.saved_uid;
+  const bool has_gid = claim.gid == own.gid || claim.gid == own.effective_gid || claim.gid == own.saved_gid;
+  if ((claim.pid != sender.pid && !own.has(CAP_SYS_ADMIN)) || (!has_uid && !own.has(CAP_SETUID)) ||
+      (!has_gid && !own.has(CAP_SETGID))) {
     return Errno{EPERM};
   }
   return sender.kernel().processes().find_by_any_id(claim.pid) != nullptr ? Status{} : Errno{ESRCH};
