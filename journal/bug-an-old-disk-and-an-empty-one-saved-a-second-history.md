@@ -8,8 +8,9 @@ took host1 in, and saved other output than the run had.
 **Cause:** of two hosts, host0 breaks the tie, and any empty disk gave it a second copy.
 
 **Fix:** such a deputy takes in no empty disk until a second disk with a ledger has answered, or `hosts add` asks for it.
+[A wider rule](bug-a-snapshot-of-one-of-two-hosts-elected-itself.md) has since replaced that one.
 
-**Test:** `OldDisks.OneThatBreaksATieSavesNothingMeasuredWithAnEmptyDiskUntilThatIsAdded`.
+**Test:** `OldDisks.OneFromWhenTheRunHadTwoHostsStartsNothingByItself`.
 
-**Failed tries and cost:** a measured, detached run on two hosts needs `hosts add` after host1 is wiped. The old disk still runs the experiment alone, since it cannot tell this
-from the loss of host1. A run that repeats may save again, which changes no result.
+**Failed tries and cost:** under the first rule, a measured, detached run on two hosts needed `hosts add` after host1 was wiped. The old disk still ran the experiment alone, since it could not tell this
+from the loss of host1.

@@ -141,8 +141,12 @@ void Audit::on_sent(const Order& order) {
 // Any ledger that is proposed may turn out to be committed.
 void Audit::on_proposed(const Ledger& ledger) {
   check_lineage(ledger);
-  // A later coordinator may have removed what it names.
-  if (ledger.version.epoch < proposal_.ledger.version.epoch && !may_fork) {
+  // A later coordinator may have removed what it names. Old disks can commit it all the same, but the next ledger then
+  // proves that, and so is of another history.
+  const Ledger& later = proposal_.ledger;
+  const bool is_deposed =
+      std::ranges::count(later.ancestors, ledger.version.epoch, &Version::epoch) > 0 && !have_parted(ledger, later);
+  if (ledger.version.epoch < later.version.epoch && (!may_fork || is_deposed)) {
     return;
   }
   const bool goes_on = proposal_.ledger.version.epoch == ledger.version.epoch;

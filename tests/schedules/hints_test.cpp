@@ -30,5 +30,29 @@ TEST(Hints, OfAddedHostsOutlastAPowerCutOfTheDesk) {
   });
 }
 
+TEST(Hints, OfAddedHostsOutlastATakeoverThatAttachWatches) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.intervals = 200;
+    schedule.guests.time_for_interval = 600ms;
+    Machine& desk = detach(schedule).machine;
+    attach(schedule, &desk);
+    const HostId added = schedule.add_host();
+    schedule.run_for(500ms);
+    ASSERT_EQ(schedule.finish(add(schedule, added, &desk)).reason, "");
+    const auto knows_it = [&] {
+      return desk.disk.find(std::string(kResults) + "/hosts.json")->bytes.find("host3:7400") != std::string::npos;
+    };
+    ASSERT_TRUE(schedule.run_until(knows_it));
+    // The next deputy reports for a while before it is elected.
+    schedule.delay_of = [](const Notice& notice) {
+      return std::holds_alternative<Promised>(notice.body) ? 600ms : 0ms;
+    };
+    schedule.kill_agent(2);
+    EXPECT_FALSE(schedule.run_until(std::not_fn(knows_it), 10s));
+    EXPECT_EQ(schedule.ledger().members().size(), 3U);
+  });
+}
+
 }  // namespace
 }  // namespace simclock::schedules

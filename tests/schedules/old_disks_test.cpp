@@ -80,9 +80,10 @@ TEST(OldDisks, OneThatAResumeElectsGivesWayToWhatWasSavedFurther) {
 }
 
 TEST(OldDisks, OneFromWhenTheRunHadTwoHostsStartsNothingByItself) {
-  for_each_seed(2, [](uint64_t seed) {
+  for_each_seed(4, [](uint64_t seed) {
     Schedule schedule(2, 2);
     make_long(schedule);
+    schedule.guests.repeat = seed % 4 < 2;
     schedule.guests.gate = records::start_of(100);
     Machine* desk = &detach(schedule).machine;
     await_saving(schedule, 2);

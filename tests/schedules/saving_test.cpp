@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "cluster/detached/host_change.h"
-#include "schedules/schedule.h"
+#include "schedules/operating.h"
 
 namespace simclock::schedules {
 namespace {
@@ -253,6 +253,36 @@ TEST(Requests, AnInterruptDoesNotWaitForAReplay) {
     schedule.run_for(20s);
     EXPECT_FALSE(run.is_alive());
     EXPECT_EQ(run.summary.status, "interrupted");
+  });
+}
+
+TEST(Saving, CollectCountsNoProofThatOnlyOneHostGotBeforeTheOtherWasStopped) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(2, 2);
+    schedule.guests.intervals = 100;
+    schedule.guests.time_for_interval = 500ms;
+    detach(schedule);
+    await_saving(schedule, 2);
+    bool is_cut = false;
+    schedule.on_order = [&](const Order& order) {
+      const auto* commit = std::get_if<Commit>(&order.body);
+      if (commit != nullptr && commit->ledger.committed.saved_until > commit->ledger.announceable_until &&
+          !std::exchange(is_cut, true)) {
+        schedule.cut(*schedule.hosts[0], *schedule.hosts[1]);
+        schedule.kill_agent(0);
+      }
+    };
+    ASSERT_TRUE(schedule.run_until([&] { return is_cut; }));
+    schedule.start_agent(0);
+    schedule.run_for(5s);
+    Command& stopping = stop(schedule);
+    schedule.cut(stopping.machine, *schedule.hosts[1]);
+    ASSERT_EQ(schedule.finish(stopping).reason, "");
+    const int64_t saved = schedule.finish(schedule.collect()).saved_until_ns;
+    EXPECT_GT(saved, 0);
+    schedule.kill_agent(1);
+    EXPECT_GE(schedule.finish(schedule.collect()).saved_until_ns, saved);
+    schedule.on_order = [](const Order&) {};
   });
 }
 

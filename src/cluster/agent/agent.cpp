@@ -257,6 +257,7 @@ Facts Agent::gather_facts(HostedRun& run, const fs::path& folder, const Inquiry&
   };
   Facts facts{.build = build_id(),
               .instance = instance_,
+              .machine_id = machine_id(),
               .data_folder = data_folder_,
               .capacity = measure_capacity(data_folder_),
               .defect = is_draining_ && !is_counted_on() ? "its agent is being drained" : find_defect(),

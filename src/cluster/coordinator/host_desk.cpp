@@ -28,6 +28,7 @@ void HostDesk::open(HostList list, Join join, std::vector<Contact> contacts) {
   for (Contact& contact : contacts) {
     add_link(std::move(contact));
   }
+  numbers_.note_drained_machines(charter_.hosts);
 }
 
 void HostDesk::add_link(Contact contact) {
@@ -45,7 +46,8 @@ void HostDesk::send(HostId host, ByteView order) {
   trunks_.size() > 1 ? links_[host].leave_to_trunk(order) : links_[host].send(order);
 }
 
-void HostDesk::on_joined(HostId host, uint64_t disk) {
+void HostDesk::on_joined(HostId host, uint64_t disk, uint64_t machine_id) {
+  note_machine(host, machine_id, disk);
   uninformed_.insert(host);
   releasing_.erase(host);
   terminated_.erase(host);
@@ -81,6 +83,27 @@ void HostDesk::note_disk(HostId host, uint64_t disk) {
   }
 }
 
+// One that answers late at another's address gets that one's number, but brings its own rack.
+void HostDesk::note_machine(HostId host, uint64_t machine_id, uint64_t disk) {
+  ListedHost& its = charter_.hosts[host];
+  if (its.machine_id == machine_id && its.disk == disk) {
+    return;
+  }
+  if (const auto known = host_on_machine(charter_.hosts, machine_id, disk);
+      known && known != host && its.machine_id != 0 && !leader_.roster().is_connected(*known)) {
+    ListedHost& other = charter_.hosts[*known];
+    std::swap(its.rack, other.rack);
+    std::swap(its.machine_id, other.machine_id);
+    its.overruled_rack = other.overruled_rack = std::nullopt;
+    reporter_.on_rack(host, its.rack);
+    reporter_.on_rack(*known, other.rack);
+  } else if (std::exchange(its.machine_id, machine_id) == machine_id) {
+    return;
+  }
+  ++charter_.revision;
+  numbers_.note_drained_machines(charter_.hosts);
+}
+
 void HostDesk::on_broken(HostId host) { hang_up_on_released(host); }
 
 void HostDesk::hang_up_on_released(HostId host) {
@@ -110,6 +133,7 @@ void HostDesk::inform_hosts() {
 
 void HostDesk::publish_list() {
   ++charter_.revision;
+  numbers_.note_drained_machines(charter_.hosts);
   address_book_.update(HostList{charter_.hosts}.addresses());
   uninformed_ = leader_.roster().connected();
   inform_hosts();
@@ -151,13 +175,39 @@ void HostDesk::on_request(HostId sender, const HostRequest& request) {
 
 HostAnswer HostDesk::drain(const std::string& name) {
   for (HostId host = 0; host < charter_.hosts.size(); ++host) {
-    if (const ListedHost& its = charter_.hosts[host]; name == host_name(host) || name == its.address.text()) {
-      const HostAnswer answer = drain(host, true);
+    if (name == host_name(host) || name == charter_.hosts[host].address.text()) {
+      const auto meant = name != host_name(host) && charter_.hosts[host].is_drained ? host_at_address_of(host) : host;
+      if (!meant) {
+        return {};
+      }
+      const ListedHost& its = charter_.hosts[*meant];
+      const HostAnswer answer = drain(*meant, true);
       // The run needs this coordinator's own host until another has taken over, which will then answer.
       return answer.kind == kDone && its.disk && its.disk == address_book_.coordinators_disk ? HostAnswer{} : answer;
     }
   }
   throw InputError(fmt::format("the run has no host named '{}'; `simclock status` lists its hosts", name));
+}
+
+std::optional<HostId> HostDesk::host_at_address_of(HostId drained) {
+  Electorate lost = undrained_hosts(charter_);
+  std::erase_if(lost, [this](const auto& each) { return leader_.roster().is_connected(each.first); });
+  if (lost.empty()) {
+    return drained;
+  }
+  const HostAddress address = charter_.hosts[drained].address;
+  const std::optional<Contact> contact = check_in_background(address);
+  if (!contact) {
+    return std::nullopt;
+  }
+  const auto found = std::ranges::find(lost, contact->facts.vote.disk, &Electorate::value_type::second);
+  if (!contact->facts.vote.accepted || found == lost.end()) {
+    return drained;
+  }
+  give_address(found->first, address);
+  reporter_.on_absent(found->first, charter_.hosts[found->first]);
+  publish_list();
+  return found->first;
 }
 
 // This coordinator could go on without the host, but no other could take over.
@@ -221,6 +271,14 @@ Contact HostDesk::check(const HostAddress& address) const {
   return contact;
 }
 
+std::optional<Contact> HostDesk::check_in_background(const HostAddress& address) {
+  std::future<Contact>& checking = checks_[address.text()];
+  if (!checking.valid()) {
+    checking = std::async(std::launch::async, [this, address] { return check(address); });
+  }
+  return checking.wait_for(0s) == std::future_status::ready ? std::optional(checking.get()) : std::nullopt;
+}
+
 // A host is checked before it is listed, so that a mistake leaves nothing behind.
 HostAnswer HostDesk::add(const HostRequest& request) {
   const HostAddress address = scenario::parse_host_address(request.host);
@@ -254,14 +312,11 @@ HostAnswer HostDesk::add(const HostRequest& request) {
     const bool is_in = driver.team().members.contains(host) && counts(host);
     return {is_in && is_committed() && driver.is_settled() ? kDone : kUnderWay, host_name(host)};
   }
-  std::future<Contact>& checking = checks_[address.text()];
-  if (!checking.valid()) {
-    checking = std::async(std::launch::async, [this, address] { return check(address); });
-  }
-  if (checking.wait_for(0s) != std::future_status::ready) {
+  const std::optional<Contact> checked = check_in_background(address);
+  if (!checked) {
     return {};
   }
-  const Contact contact = checking.get();
+  const Contact& contact = *checked;
   const auto has_its_disk = [&](const ListedHost& each) {
     return contact.channel && each.disk == contact.facts.vote.disk;
   };
@@ -275,8 +330,8 @@ HostAnswer HostDesk::add(const HostRequest& request) {
     return turn_away(host, address, refuse(*why));
   }
   if (host == charter_.hosts.size() || charter_.hosts[host].is_drained || charter_.hosts[host].address != address ||
-      is_in_other_rack()) {
-    enter(host, address, request.rack);
+      is_in_other_rack() || numbers_.is_drained_and_wiped(contact.facts)) {
+    enter(host, address, request.rack, contact.facts);
   }
   const std::string refusal = leader_.expect(host);
   return refusal.empty() ? HostAnswer{} : turn_away(host, address, refuse(refusal));
@@ -302,7 +357,18 @@ HostAnswer HostDesk::turn_away(HostId host, const HostAddress& address, HostAnsw
   return {};
 }
 
-void HostDesk::enter(HostId host, const HostAddress& address, const std::string& rack) {
+void HostDesk::give_address(HostId host, const HostAddress& address) {
+  for (HostId other = 0; other < charter_.hosts.size(); ++other) {
+    if (ListedHost& former = charter_.hosts[other]; other != host && former.address == address) {
+      former.address = {};
+      reporter_.on_absent(other, former);
+    }
+  }
+  ListedHost& its = charter_.hosts[host];
+  its.was_added |= std::exchange(its.address, address) != address;
+}
+
+void HostDesk::enter(HostId host, const HostAddress& address, const std::string& rack, const Facts& facts) {
   if (host == charter_.hosts.size()) {
     charter_.hosts.emplace_back();
     add_link({});
@@ -310,14 +376,16 @@ void HostDesk::enter(HostId host, const HostAddress& address, const std::string&
   ListedHost& its = charter_.hosts[host];
   entered_.try_emplace(host, its);
   vacant_.erase(host);
-  for (HostId other = 0; other < charter_.hosts.size(); ++other) {
-    if (ListedHost& former = charter_.hosts[other]; other != host && former.address == address) {
-      former.address = {};
-      reporter_.on_absent(other, former);
-    }
+  if (!rack.empty()) {
+    const auto former = std::ranges::find(charter_.hosts, address, &ListedHost::address);
+    const std::string listed = former == charter_.hosts.end() ? rack : former->overruled_rack.value_or(former->rack);
+    its.overruled_rack = listed == rack ? std::nullopt : std::optional(listed);
+    its.rack = rack;
+  } else if (its.is_on_other_machine(facts.machine_id)) {
+    its.rack = rack_of(host_on_machine(charter_.hosts, facts.machine_id, facts.vote.disk).value_or(host));
   }
-  its.was_added |= std::exchange(its.address, address) != address;
-  its.rack = rack.empty() ? its.rack : rack;
+  its.machine_id = facts.machine_id;
+  give_address(host, address);
   its.disk = its.is_released() ? std::nullopt : its.disk;
   leader_.on_refused(host, "");
   its.is_drained = its.has_left = false;

@@ -33,7 +33,7 @@ class HostDesk {
     return host < charter_.hosts.size() && (charter_.hosts[host].is_released() || vacant_.contains(host));
   }
 
-  void on_joined(HostId host, uint64_t disk);
+  void on_joined(HostId host, uint64_t disk, uint64_t machine_id);
   void on_broken(HostId host);
   void on_committed(const Ledger& ledger);
   // Sends the list to those who lack it. Call it only once an election is won.
@@ -47,11 +47,17 @@ class HostDesk {
   HostAnswer drain(const std::string& name);
   HostAnswer drain(HostId host, bool for_good);
   [[nodiscard]] Contact check(const HostAddress& address) const;
-  void enter(HostId host, const HostAddress& address, const std::string& rack);
+  // Call it until it has an answer.
+  std::optional<Contact> check_in_background(const HostAddress& address);
+  // The lost host that has turned up at a drained one's address, or else that one. Call it until it has an answer.
+  std::optional<HostId> host_at_address_of(HostId drained);
+  void give_address(HostId host, const HostAddress& address);
+  void enter(HostId host, const HostAddress& address, const std::string& rack, const Facts& facts);
   // Takes back what `enter` did, unless the host has had a vote since.
   HostAnswer turn_away(HostId host, const HostAddress& address, HostAnswer refusal);
   [[nodiscard]] bool counts(HostId host) const;
   void note_disk(HostId host, uint64_t disk);
+  void note_machine(HostId host, uint64_t machine_id, uint64_t disk);
   void publish_list();
   [[nodiscard]] bool is_committed() const { return committed_revision_ == charter_.revision; }
   [[nodiscard]] std::optional<std::string> why_needed_for_majority(HostId host) const;

@@ -98,7 +98,9 @@ void HostLink::redial(Duration rest, const std::stop_token& stop) {
     if (!contact->channel || address_book_.address_of(host_).host.empty()) {
       continue;
     }
-    if (const auto problem = numbers_.claim(host_, contact->facts)) {
+    if (numbers_.is_drained_and_wiped(contact->facts)) {
+      contact->reject("a drained host now has its address");
+    } else if (const auto problem = numbers_.claim(host_, contact->facts)) {
       contact->reject(*problem);
     }
     enlist(*contact, join, setup_, gives_up, stop);

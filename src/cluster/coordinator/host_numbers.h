@@ -35,6 +35,21 @@ class HostNumbers {
     disks_[host] = disk;
   }
 
+  // A drained host that has been wiped is known only by its machine.
+  void note_drained_machines(const std::vector<ListedHost>& hosts) {
+    const std::scoped_lock lock(mutex_);
+    is_drained_.clear();
+    for (const ListedHost& host : hosts) {
+      is_drained_.try_emplace(host.machine_id, true).first->second &= host.is_drained;
+    }
+  }
+
+  bool is_drained_and_wiped(const Facts& facts) {
+    const std::scoped_lock lock(mutex_);
+    const auto found = is_drained_.find(facts.machine_id);
+    return !facts.vote.accepted && found != is_drained_.end() && found->second;
+  }
+
   void free(HostId host) {
     const std::scoped_lock lock(mutex_);
     std::erase_if(by_instance_, [&](const auto& each) { return each.second == host; });
@@ -54,7 +69,8 @@ class HostNumbers {
 
   std::mutex mutex_;
   std::map<uint64_t, HostId> by_instance_;
-  std::map<HostId, uint64_t> disks_;  // As each host last answered.
+  std::map<HostId, uint64_t> disks_;     // As each host last answered.
+  std::map<uint64_t, bool> is_drained_;  // By machine.
 };
 
 }  // namespace simclock::cluster

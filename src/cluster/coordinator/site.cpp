@@ -49,8 +49,10 @@ struct Numbering {
 };
 
 // Which of the charter's hosts is at each address. Only one that shows no disk of the run is known by its address.
+// Unless a cluster file vouches for that, as it does for the first `listed`, its machine counts for more.
 std::vector<std::optional<HostId>> recognise(const std::vector<Contact>& contacts,
-                                             const std::vector<HostAddress>& addresses, const Charter& charter) {
+                                             const std::vector<HostAddress>& addresses, const Charter& charter,
+                                             size_t listed) {
   const std::vector<ListedHost>& hosts = charter.hosts;
   Numbering known{std::vector<std::optional<HostId>>(contacts.size())};
   const auto offer = [&](size_t position, const auto& is_it) {
@@ -64,6 +66,13 @@ std::vector<std::optional<HostId>> recognise(const std::vector<Contact>& contact
       offer(position, [&](const ListedHost& host) { return host.disk == contact.facts.vote.disk; });
     }
   }
+  for (size_t position = listed; position < contacts.size(); ++position) {
+    const Facts& facts = contacts[position].facts;
+    const auto called = std::ranges::find(hosts, addresses[position], &ListedHost::address);
+    if (contacts[position].channel && called != hosts.end() && called->is_on_other_machine(facts.machine_id)) {
+      known.offer(position, host_on_machine(hosts, facts.machine_id, facts.vote.disk));
+    }
+  }
   for (size_t position = 0; position < contacts.size(); ++position) {
     if (const Facts& facts = contacts[position].facts; !facts.vote.accepted || facts.host < hosts.size()) {
       offer(position, [&](const ListedHost& host) {
@@ -72,6 +81,29 @@ std::vector<std::optional<HostId>> recognise(const std::vector<Contact>& contact
     }
   }
   return std::move(known.numbers);
+}
+
+// Whether some host's disk has not been found, and another answers at its address.
+bool is_any_displaced(const std::vector<Contact>& contacts, const std::vector<HostAddress>& addresses,
+                      const Charter& charter) {
+  const Electorate all = undrained_hosts(charter);
+  const std::map<HostId, HostId> found = seat_voters(all, voters_of(votes_of(contacts)));
+  return std::ranges::any_of(hosts_of(all), [&](HostId host) {
+    const size_t position = std::ranges::find(addresses, charter.hosts[host].address) - addresses.begin();
+    return !found.contains(host) && position < contacts.size() && contacts[position].channel;
+  });
+}
+
+// What a cluster file says of a host. `machine_id` is 0 if nobody has answered there.
+void heed_file(ListedHost& host, const ListedHost& line, uint64_t machine_id) {
+  // A line that `hosts add` has overruled counts again once it changes.
+  if (host.address != line.address || host.overruled_rack != line.rack) {
+    host.machine_id = machine_id == 0 && host.rack == line.rack ? host.machine_id : machine_id;
+    host.rack = line.rack;
+    host.overruled_rack.reset();
+  }
+  host.is_spare = line.is_spare;
+  host.was_added = false;
 }
 
 }  // namespace
@@ -188,10 +220,19 @@ void Site::search(Reach reach, const std::function<std::map<HostId, Vote>(const 
 
 std::vector<Contact> Site::survey_all(Reach reach) {
   std::vector<Contact> contacts;
-  search(reach, [&](const AddressBook& hosts) {
+  const auto ask = [&](const AddressBook& hosts) {
     contacts = survey(hosts, {});
     return testimonies_of(contacts);
-  });
+  };
+  search(reach, ask);
+  // The two may have swapped addresses.
+  if (reach == Reach::kAllHosts && !local_ && is_any_displaced(contacts, address_book_.addresses, ledger_.charter)) {
+    std::vector<HostAddress> all;
+    std::ranges::transform(ledger_.charter.hosts, std::back_inserter(all), &ListedHost::address);
+    if (add_addresses(address_book_.addresses, all)) {
+      search(reach, ask);
+    }
+  }
   return contacts;
 }
 
@@ -222,12 +263,10 @@ std::vector<Contact> Site::arrange(std::vector<Contact> contacts, const std::vec
     list_.hosts.resize(by_number.size());
     ListedHost& host = list_.hosts[number];
     host = known[position] ? ledger_.charter.hosts[number] : ListedHost{};
-    host.address = address_book_.addresses[position];
     if (position < in_file.size()) {
-      host.rack = in_file[position].rack;
-      host.is_spare = in_file[position].is_spare;
-      host.was_added = false;
+      heed_file(host, in_file[position], contacts[position].facts.machine_id);
     }
+    host.address = address_book_.addresses[position];
     by_number[number] = std::move(contacts[position]);
   }
   address_book_.addresses.clear();
@@ -241,7 +280,7 @@ std::vector<Contact> Site::survey_run() {
   if (local_) {
     return contacts;
   }
-  const auto known = recognise(contacts, address_book_.addresses, ledger_.charter);
+  const auto known = recognise(contacts, address_book_.addresses, ledger_.charter, listed_.hosts.size());
   const Hosts answering = answering_hosts(contacts);
   return arrange(std::move(contacts), known, [&](size_t position) {
     const std::optional<HostId> number = known[position];
@@ -276,7 +315,7 @@ std::vector<Contact> Site::survey_to_resume(Lineup lineup) {
       list_.hosts[host].address = address_book_.addresses[host];
     }
   } else {
-    const auto known = recognise(contacts, address_book_.addresses, ledger_.charter);
+    const auto known = recognise(contacts, address_book_.addresses, ledger_.charter, listed_.hosts.size());
     const Hosts answering = answering_hosts(contacts);
     const bool leaves_out_added = lineup == Lineup::kOfNamedFile && !lists_the_ledgers_first_hosts(votes_of(contacts));
     contacts = arrange(std::move(contacts), known, [&](size_t position) {

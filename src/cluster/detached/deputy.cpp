@@ -1,18 +1,10 @@
 #include "cluster/detached/deputy.h"
 
-#include "base/error.h"
 #include "base/on_exit.h"
 #include "cluster/coordinator/commands.h"
 #include "cluster/detached/tries_file.h"
 
 namespace simclock::cluster {
-namespace {
-
-std::vector<HostEntry> hosts_in(const ResultsFolder& folder) try { return folder.hosts(); } catch (const InputError&) {
-  return {};  // A power cut has torn the last deputy's list, and this one has yet to write its own.
-}
-
-}  // namespace
 
 Duration calendar_time() { return std::chrono::system_clock::now().time_since_epoch(); }
 
@@ -26,6 +18,8 @@ Deputy::Deputy(std::filesystem::path folder, AddressBook hosts, const Ledger& ne
 Summary Deputy::coordinate(const AddressBook& hosts, bool is_handed_over, const Setbacks& if_it_dies) try {
   const OnExit returned([this] { strike_try(folder_.parent_path()); });
   note_try(folder_.parent_path(), if_it_dies);
+  // `attach` copies the list, and it may be that folder's only way to the run. An earlier deputy's is out of date.
+  ResultsFolder(folder_).remove_hosts();
   const Invocation invocation{.results = folder_,
                               .cluster_file = folder_,
                               .observer = {std::bind_front(&Deputy::note, this), [](const std::string&) {}},
@@ -54,8 +48,8 @@ void Deputy::note(ProgressLine line, Summary summary) {
   describe_wall_time(summary, line.wall_seconds);
   summary.events.clear();
   summary.corrupted.clear();
-  const std::vector<HostEntry> hosts = hosts_in(ResultsFolder(folder_));
-  Bulletin bulletin{to_json_text(summary, -1), to_json_text(hosts, -1), to_json_text(line, -1)};
+  const std::vector<HostEntry> hosts = ResultsFolder(folder_).hosts();
+  Bulletin bulletin{to_json_text(summary, -1), hosts.empty() ? "" : to_json_text(hosts, -1), to_json_text(line, -1)};
   const std::scoped_lock lock(mutex_);
   bulletin_ = std::move(bulletin);
 }

@@ -20,10 +20,15 @@ struct ListedHost {
   bool is_drained = false;       // It is not called, though the cluster file may list it.
   bool has_left = false;         // It is drained only until its agent starts again.
   std::optional<uint64_t> disk;  // By which it is known. None until it has joined, unless the run began on it.
+  // Tells the rack of an empty disk. Agents on one machine or on clones share it, and 0 is for one that is not known.
+  uint64_t machine_id = 0;
+  std::optional<std::string> overruled_rack;  // That of this address, until `hosts add` named another.
 
   [[nodiscard]] bool is_released() const { return is_drained || has_left; }
+  [[nodiscard]] bool is_on_other_machine(uint64_t id) const { return machine_id != 0 && machine_id != id; }
   bool operator==(const ListedHost&) const = default;
-  SIMCLOCK_FIELDS(address, rack, is_spare, was_added, is_drained, SinceFormat(7, has_left), SinceFormat(7, disk))
+  SIMCLOCK_FIELDS(address, rack, is_spare, was_added, is_drained, SinceFormat(7, has_left), SinceFormat(7, disk),
+                  SinceFormat(9, machine_id), SinceFormat(9, overruled_rack))
 };
 
 // Those that `resume` may change.

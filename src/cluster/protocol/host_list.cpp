@@ -25,6 +25,20 @@ bool add_addresses(std::vector<scenario::HostAddress>& all, const std::vector<sc
   return all.size() > before;
 }
 
+std::optional<HostId> host_on_machine(const std::vector<ListedHost>& hosts, uint64_t machine_id, uint64_t disk) {
+  std::map<std::pair<bool, bool>, Hosts> by_likeness;
+  for (HostId host = 0; host < hosts.size(); ++host) {
+    if (const ListedHost& its = hosts[host]; its.machine_id == machine_id) {
+      by_likeness[{its.disk == disk, !its.is_drained}].insert(host);
+    }
+  }
+  if (by_likeness.empty()) {
+    return std::nullopt;
+  }
+  const Hosts& likeliest = by_likeness.rbegin()->second;
+  return likeliest.size() == 1 ? std::optional(*likeliest.begin()) : std::nullopt;
+}
+
 HostList in_local_racks(HostList list, uint32_t racks) {
   for (size_t host = 0; racks > 0 && host < list.hosts.size(); ++host) {
     list.hosts[host].rack = std::to_string(host * racks / list.hosts.size());

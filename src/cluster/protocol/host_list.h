@@ -45,6 +45,9 @@ struct HostAnswer {
 // Those that it lacks, unless they are empty. Returns whether there were any.
 bool add_addresses(std::vector<scenario::HostAddress>& all, const std::vector<scenario::HostAddress>& more);
 
+// The host whose machine an agent is on, if that shows. It may have been called as another, since addresses change.
+std::optional<HostId> host_on_machine(const std::vector<ListedHost>& hosts, uint64_t machine_id, uint64_t disk);
+
 // Deals the hosts out among so many racks, in order. With none, it changes nothing.
 HostList in_local_racks(HostList list, uint32_t racks);
 

@@ -76,7 +76,9 @@ Ledger saved_part_of(const Ledger& newest, const std::map<HostId, Vote>& votes) 
   if (held.size() < newest.electorates.back().size()) {
     return proven_part_of(newest);
   }
-  std::ranges::sort(held, std::greater{}, &Ledger::version);
+  // An epoch's first ledger proves no more than the one that it went on from, which need not have been the newest.
+  std::ranges::sort(held, std::greater{},
+                    [](const Ledger& each) { return std::pair(last_proven_commit(each), each.version); });
   // A voter that is more than a step behind has been rolled back, and shows nothing.
   std::erase_if(held, [proven = last_proven_commit(newest).value_or(Version{})](const Ledger& each) {
     return each.electorates.empty() || each.version < proven;

@@ -57,7 +57,16 @@ struct Past {
     ledger.seal = 0;
   }
 
-  [[nodiscard]] uint64_t seal() const { return hash64(as_view(encode(*this))) | 1; }
+  // Logs hold sealed ledgers, so seals must not change with the format. What later ones add to a charter changes only
+  // with its revision.
+  [[nodiscard]] uint64_t seal() const {
+    struct EighthFormat : cereal::BinaryOutputArchive, StoredFormat {
+      explicit EighthFormat(std::ostream& stream) : BinaryOutputArchive(stream), StoredFormat{8} {}
+    };
+    std::ostringstream stream;
+    EighthFormat{stream}(*this);
+    return hash64(as_view(stream.view())) | 1;
+  }
 };
 
 }  // namespace

@@ -207,6 +207,8 @@ void ResultsFolder::remove_run() {
   }
 }
 
+void ResultsFolder::remove_hosts() const { anchored::remove_all(path() / kHosts); }
+
 std::optional<Summary> ResultsFolder::summary() const {
   if (!stamp_of(path() / kSummary)) {
     return std::nullopt;

@@ -33,6 +33,7 @@ class ResultsFolder {
   [[nodiscard]] bool holds_false_start() const;
   // Takes back what a run that never started has written.
   void remove_run();
+  void remove_hosts() const;
 
   // Once the folder is locked, this and all else throw std::runtime_error if it has been moved or removed.
   [[nodiscard]] const std::filesystem::path& path() const { return held_ ? held_->path() : path_; }

@@ -107,7 +107,8 @@ using Traits = std::map<std::string, uint64_t>;
 struct Facts {
   uint32_t wire_version = kWireVersion;
   uint64_t build = 0;
-  uint64_t instance = 0;  // Tells one agent from another, whatever names they are reached by.
+  uint64_t instance = 0;    // Tells one agent from another, whatever names they are reached by.
+  uint64_t machine_id = 0;  // See ListedHost.
   std::string data_folder;
   Capacity capacity;
   std::optional<std::string> defect;  // Why it cannot run guests at all.
@@ -126,9 +127,9 @@ struct Facts {
   bool has_lost_vote = false;
   std::optional<Ledger> lost_ledger;
   std::optional<std::string> failure;  // Why it could not find out. Nothing else is then told.
-  SIMCLOCK_FIELDS(wire_version, build, instance, data_folder, capacity, defect, defect_for_vms, fingerprints, traits,
-                  round_trip, core_time, host, founded_as, vote, inventory, setup_checksum, has_lost_vote, lost_ledger,
-                  failure)
+  SIMCLOCK_FIELDS(wire_version, build, instance, machine_id, data_folder, capacity, defect, defect_for_vms,
+                  fingerprints, traits, round_trip, core_time, host, founded_as, vote, inventory, setup_checksum,
+                  has_lost_vote, lost_ledger, failure)
 };
 
 // More than a jumbo frame. It goes each way at a join, so that a host that exchanges only small packets stays out.

@@ -236,9 +236,7 @@ void Storm::strike_results_disk() {
 void Storm::change_addresses() {
   const Hosts drained = hosts_that_are(Role::kDrained);
   const HostId one = pick_host();
-  HostId other = drained.empty() ? schedule_.any_host() : any_of(drained);
-  // An empty disk is known only by its address, and so is its rack.
-  other = chronicle_.racks.empty() || chronicle_.count_racks({one, other}) == 1 ? other : one;
+  const HostId other = drained.empty() ? schedule_.any_host() : any_of(drained);
   may_be_halted_ |= !running({Verb::kCoordinate, Verb::kDetach}).empty();
   std::ranges::for_each(errands_, [this](Errand& each) { world_.kill(*each.command.process); });
   for (const auto& [host, role] : roles_) {
