@@ -6,8 +6,9 @@
 
 **Cause:** it chose by how far each was saved, and the longer had lost a log with those disks.
 
-**Fix:** into a new folder it takes the other, and fails with the name of that log.
+**Fix:** into a new folder it takes the other, and fails with the name of that log. If the run repeats, `resume` goes on from the other too, and records the rest again.
 
-**Test:** `OldDisks.CollectTakesAWholeHistoryRatherThanLittleOfALongerOne`.
+**Test:** `OldDisks.CollectTakesAWholeHistoryRatherThanLittleOfALongerOne`, and `ResumeGoesOnFromAWholeHistoryIfTheLongerHasLostALog`.
 
-**Failed tries and cost:** a coordinator still stops for the longer history, since that log may be on a backup. A cluster file without its hosts lets `resume` go on.
+**Failed tries and cost:** at first every coordinator stopped for the longer history, since that log may be on a backup. But its hosts set it aside, so going on loses nothing.
+A deputy still stops, and names the log. Caretakers and `stop` see only ledgers, and would follow another history than the deputy.

@@ -176,5 +176,48 @@ TEST(Coordinators, AStormAmongManyHostsCanBeResumed) {
   });
 }
 
+TEST(Coordinators, AResumeIsNotOutbidByTheOneWhoseWorkersItsElectionStops) {
+  for_each_seed(6, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.count = 6;
+    schedule.guests.gate = records::start_of(2);
+    Command& first = schedule.run();
+    schedule.run_for(1s);
+    // The first hears of broken links before it hears why, and calls an election of its own.
+    schedule.delay_of = [](const Notice& notice) { return std::holds_alternative<Outbid>(notice.body) ? 50ms : 0ms; };
+    bool is_struck = false;
+    schedule.on_order = [&](const Order& order) {
+      if (std::holds_alternative<Prepare>(order.body) && !std::exchange(is_struck, true)) {
+        schedule.inflict(Fault::kWorkerDies, 0);
+        schedule.hosts[2]->disk.hangs_until = schedule.world.scheduler.now + 600ms;
+      }
+    };
+    Command& second = schedule.resume();
+    schedule.run_for(5s);
+    schedule.guests.gate = kNever;
+    schedule.expect_completed(second);
+    EXPECT_THAT(first.summary.reason, testing::HasSubstr("another coordinator"));
+    schedule.on_order = [](const Order&) {};
+  });
+}
+
+TEST(Coordinators, AResumeWaitsForADiskThatItNeedsAndThatStallsAsItJoins) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(2, 2);
+    schedule.guests.gate = records::start_of(2);
+    schedule.run();
+    schedule.heal();
+    schedule.guests.gate = kNever;
+    // A join leaves its syncs to the background, and the next one waits for those.
+    schedule.hosts[0]->disk.added_sync_time = 3s;
+    Command& killed = schedule.resume();
+    schedule.on_order = [&](const Order&) { schedule.world.kill(*killed.process); };
+    schedule.finish(killed);
+    schedule.hosts[0]->disk.added_sync_time = 0s;
+    schedule.expect_completed(schedule.resume());
+    schedule.on_order = [](const Order&) {};
+  });
+}
+
 }  // namespace
 }  // namespace simclock::schedules

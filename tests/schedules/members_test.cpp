@@ -158,5 +158,20 @@ TEST(Members, AnyHostMayFailWhileOneComesOrGoes) {
   done.expect_at_least(30);
 }
 
+TEST(Members, NoneBecomesAWitnessBecauseADeadWorkersHostIsTheLastToReport) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.count = 6;
+    schedule.guests.repeat = false;
+    schedule.guests.gate = records::start_of(2);
+    schedule.run();
+    schedule.run_for(1s);
+    schedule.inflict(Fault::kWorkerDies, 0);
+    schedule.cut(*schedule.hosts[0], schedule.commands.back().machine, 50ms);
+    ASSERT_TRUE(schedule.run_until_next<Prepare>() && schedule.run_until_next<Prune>());
+    EXPECT_EQ(schedule.ledger().members().size(), 3U);
+  });
+}
+
 }  // namespace
 }  // namespace simclock::schedules

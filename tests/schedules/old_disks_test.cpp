@@ -261,5 +261,38 @@ TEST(OldDisks, TwoMeasuredHistoriesThatHaveBothSavedAreBothKept) {
   });
 }
 
+TEST(OldDisks, ACopyThatJoinsBesideItsOriginalBecomesAnotherDisk) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    make_long(schedule);
+    detach(schedule);
+    await_saving(schedule, 3);
+    ASSERT_EQ(schedule.finish(stop(schedule)).reason, "");
+    schedule.roll_back(schedule.add_host(), schedule.hosts[0]->disk.back_up());
+    schedule.heal();
+    schedule.cluster_file = cluster_file_of({0, 1, 2, 3});
+    ASSERT_EQ(schedule.finish(resume_detached(schedule)).reason, "");
+    await_saving(schedule, 4);
+    EXPECT_EQ(schedule.finish(drain(schedule, 0)).reason, "");
+    EXPECT_EQ(schedule.ledger().members(), (Hosts{1, 2, 3}));
+  });
+}
+
+TEST(OldDisks, ResumeGoesOnFromAWholeHistoryIfTheLongerHasLostALog) {
+  for_each_seed(2, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    schedule.guests.repeat = true;
+    schedule.chance_of_a_trial = 0;  // What the first history saved is gone.
+    Command* second = begin_second_history(schedule).second;
+    schedule.crash(*second);
+    schedule.remove(0, kLogsFolder);
+    schedule.heal();
+    Command& third = schedule.resume(seed % 2 == 0 ? &second->machine : nullptr);
+    schedule.expect_saved_to_the_end(third);
+    EXPECT_TRUE(third.has_said("two histories"));
+    EXPECT_TRUE(has_set_a_history_aside(schedule, 0));
+  });
+}
+
 }  // namespace
 }  // namespace simclock::schedules

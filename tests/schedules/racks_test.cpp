@@ -175,5 +175,23 @@ TEST(Racks, ThatOfAnAdditionOutlastsResumeUntilTheClusterFileChanges) {
   });
 }
 
+TEST(Racks, ADrainedDiskIsRememberedThoughAnotherMachineIsAddedAtItsAddress) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    put_in_racks(schedule, "aba");
+    Command& run = schedule.run();
+    ASSERT_EQ(schedule.finish(drain(schedule, 2)).reason, "");
+    move_to_address_of(schedule, schedule.add_host(), 2);
+    schedule.run_for(500ms);
+    ASSERT_EQ(add_in_rack(schedule, 3, "").reason, "");
+    EXPECT_EQ(racks_in_ledger(schedule), "ab-a");
+    schedule.heal();
+    put_in_racks(schedule, "abaa");
+    schedule.resume(&run.machine);
+    ASSERT_TRUE(schedule.run_until_next<Prepare>() && schedule.run_until_next<Prune>());
+    EXPECT_EQ(racks_in_ledger(schedule), "ab-a");
+  });
+}
+
 }  // namespace
 }  // namespace simclock::schedules

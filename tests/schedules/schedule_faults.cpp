@@ -36,6 +36,8 @@ void Schedule::cut_all_power() {
 void Schedule::pause(Process& process, Duration span) {
   narrate([&] { return fmt::format("{} pauses for {} s", process.machine.name, in_seconds(span)); });
   process.paused_until = world.scheduler.now + span;
+  // This takes the place of any earlier pause, for all of its threads.
+  world.scheduler.wake(&process);
   if (random.chance(0.5)) {
     process.machine.frozen_until = process.paused_until;
   }

@@ -325,14 +325,16 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
   const OnExit hang_up([&, number = *caller] { run->hang_up(number); });
   Joined joined{.ballast = join.ballast};
   try {
-    joined.vote = while_reassuring(*channel, patience, folder, [&](Reassurer&) {
+    {
+      StallWatch watch(folder);
+      const Reassurer reassurer(*channel, patience, [&] { return !tell_of_stall(*channel, watch); });
       claim_data_folder(data_folder_, use_);
       session.setup = run->join(join, setup_file);
       take_loan(join.loan, session.address_book, folder);
       const DiskWait waiting(folder);
       session.ways = keep_ways_to(session.setup->fingerprints, folder, join.adopts, join.disputed_steps);
-      return run->vote();
-    });
+      joined.vote = run->vote();
+    }
     take_in_sent_files(*channel, *session.setup, folder, patience, join.founds);
   } catch (const std::exception& error) {
     return say(*channel, Joined{.refusal = error.what()}, {kTimeToJoin});

@@ -81,6 +81,7 @@ void HostedRun::describe(Facts& facts) {
   facts.inventory = store_.inventory();
   const std::scoped_lock lock(mutex_);
   facts.host = vote_file_.host();
+  facts.is_at_work = work_ != nullptr;
 }
 
 void HostedRun::remove_checkpoints() {
@@ -176,6 +177,11 @@ std::shared_ptr<const Setup> HostedRun::join(const Join& join, const std::string
     sync_path(folder.parent_path());
     sync_path(folder.parent_path().parent_path());
   });
+  if (Vote vote = vote_file_.vote(); join.renames_disk) {
+    const DiskWait waiting(folder);
+    vote.disk = random_id();
+    vote_file_.save(join.host, std::move(vote));
+  }
   if (!join.adopts.empty()) {
     replaced_run_ = path_inside(folder.parent_path(), join.adopts);
     store_.adopt(replaced_run_);

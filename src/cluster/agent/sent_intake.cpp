@@ -5,7 +5,6 @@
 #include <mutex>
 #include <optional>
 
-#include "cluster/agent/stall_watch.h"
 #include "cluster/store/sent_store.h"
 #include "cluster/transport/file_stream.h"
 #include "cluster/transport/reassurer.h"
@@ -49,22 +48,24 @@ void receive_all(Channel& channel, const Setup& setup, const SentStore& store, c
 
 }  // namespace
 
+bool tell_of_stall(Channel& channel, StallWatch& watch) {
+  const auto stall = watch.look_at_disk_waits(WallClock::now());
+  if (stall) {
+    channel.send(as_view(to_wire(Joined{.stalled_for = stall->lasting})));
+  }
+  return stall.has_value();
+}
+
 void take_in_sent_files(Channel& channel, const Setup& setup, const std::filesystem::path& run_folder,
                         Duration callers_patience, bool is_new_run) {
   const std::vector<ContentId> all = sent_apart(setup.bundle);
   if (all.empty()) {
     return;
   }
-  // Other runs' files are read too. Only the coordinator knows whether it can do without a slow disk, so it is told.
+  // Other runs' files are read too.
   StallWatch watch(run_folder.parent_path());
-  const auto tell_of_stall = [&] {
-    const auto stall = watch.look_at_disk_waits(WallClock::now());
-    if (stall) {
-      channel.send(as_view(to_wire(Joined{.stalled_for = stall->lasting})));
-    }
-    return !stall;
-  };
-  std::optional<Reassurer> reassurer(std::in_place, channel, callers_patience, tell_of_stall);
+  const auto is_well = [&] { return !tell_of_stall(channel, watch); };
+  std::optional<Reassurer> reassurer(std::in_place, channel, callers_patience, is_well);
   SentStore store(run_folder, [&] { reassurer->note_progress(); });
   // Guests read little of an image, and each block is checked as they do. The patrol finds any other damage, and the
   // host then joins again.
@@ -82,7 +83,7 @@ void take_in_sent_files(Channel& channel, const Setup& setup, const std::filesys
       reassurer.reset();
       say(channel, Joined{.lacking = lacking}, {kTimeToSend});
       receive_all(channel, setup, store, lacking, {kTimeToSend});
-      reassurer.emplace(channel, callers_patience, tell_of_stall);
+      reassurer.emplace(channel, callers_patience, is_well);
     }
   }
   // Also those that were here, since an earlier sync may have failed or been cut short.

@@ -64,27 +64,6 @@ bool lack_last_ledger(const AddressBook& hosts, std::vector<Contact>& contacts) 
   return lack_it();
 }
 
-// If the history that prevails lacks a log, another may reach further. Then this leaves only the other's votes, and
-// returns that log.
-std::optional<std::string> pass_over_broken_history(std::map<HostId, Vote>& votes,
-                                                    const std::vector<Contact>& contacts) {
-  const Ledger first = newest_history(votes).value_or(History{}).ledger;
-  std::map<HostId, Vote> others = votes;
-  std::erase_if(others, [&](const auto& each) { return !is_of_other_history(each.second, first); });
-  const Instant saved = proven_part_of(newest_history(others).value_or(History{}).ledger).saved_until;
-  Holdings holdings;
-  for (const HostId host : answering_hosts(contacts)) {
-    holdings.claim(host, contacts[host].facts.inventory);
-  }
-  for (const EpochLogs& epoch : first.logs_by_epoch) {
-    if (const std::vector<StoredFile> lost = holdings.unclaimed(epoch.logs); !lost.empty() && epoch.from < saved) {
-      votes = std::move(others);
-      return lost.front().name;
-    }
-  }
-  return std::nullopt;
-}
-
 // Why a detached run has failed, if it has.
 std::optional<std::string> failure_in(const Custody& custody) {
   if (custody.last_word.summary.empty()) {

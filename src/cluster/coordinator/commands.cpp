@@ -11,6 +11,7 @@
 #include "cluster/agent/machine.h"
 #include "cluster/coordinator/coordinator.h"
 #include "cluster/coordinator/existing_run.h"
+#include "cluster/coordinator/history_choice.h"
 #include "cluster/coordinator/kept_images.h"
 #include "cluster/coordinator/killed_tries.h"
 #include "cluster/coordinator/library_names.h"
@@ -122,6 +123,29 @@ bool is_false_start(const ResultsFolder& folder, const fs::path& cluster_file) t
   return false;
 }
 
+// A run that repeats records again what a longer history has lost. That one's hosts are called later, and keep what
+// they have until the run has come as far.
+std::map<HostId, std::string> hosts_of_broken_history(const std::vector<Contact>& contacts,
+                                                      const RecordGatherer& gatherer) {
+  std::map<HostId, Vote> votes = votes_of(contacts);
+  const std::optional<std::string> log = pass_over_broken_history(votes, contacts);
+  const Ledger whole = newest_history(votes).value_or(History{}).ledger;
+  // A folder keeps to the history that it has, and may have that log.
+  if (!log || gatherer.conflict_with(whole)) {
+    return {};
+  }
+  votes.clear();
+  std::map<HostId, std::string> problems;
+  for (const auto& [host, vote] : votes_of(contacts)) {
+    if (is_of_other_history(vote, whole)) {
+      problems[host] = "it has another history, in which " + describe_lost_file(*log);
+    } else {
+      votes[host] = vote;
+    }
+  }
+  return lacking_quorum(whole, votes) ? decltype(problems){} : problems;
+}
+
 // Leaves in `summary` what it has learnt, if it throws.
 Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Resumption& resumption, Summary& summary) {
   Site site = site_of(folder, invocation, summary);
@@ -165,6 +189,11 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
                           !resumption.as_new_run);
   if (resumption.is_by_deputy) {
     gatherer.keep_only_spare_copy();
+  } else if (!resumption.as_new_run && is_repeatable(setup.setup.scenario)) {
+    for (const auto& [host, problem] : hosts_of_broken_history(surveyed, gatherer)) {
+      surveyed[host] = {.problem = problem};
+      beginning.contacts[host].reject(problem);
+    }
   }
   try {
     const Remains remains{setup.setup, as_found, surveyed, gatherer};

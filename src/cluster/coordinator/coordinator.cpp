@@ -33,10 +33,37 @@ Duration longest_sleep(Duration age, Duration host_timeout) {
   return std::max(kTickEvery, std::min(age / kTicksInTheAge, host_timeout / kTicksInATimeout));
 }
 
+// A coordinator that is still there may see its workers stop before it hears why, and then calls an election too. A
+// user's command must win against that one.
+uint32_t epochs_used(const RecordGatherer& gatherer, const Coordinator::Beginning& beginning) {
+  uint32_t used = gatherer.last_epoch();
+  for (const Contact& contact : beginning.contacts) {
+    if (contact.facts.is_at_work && !beginning.is_by_deputy) {
+      used = std::max(used, contact.facts.vote.promised.number + 1);
+    }
+  }
+  return used;
+}
+
+// Those whose data folders are copies of another's. Hosts are known by their disks' ids, so only one may keep that.
+Hosts find_copied_disks(const Coordinator::Beginning& beginning) {
+  std::map<uint64_t, HostId> originals;
+  Hosts copies;
+  for (HostId host = 0; host < beginning.contacts.size(); ++host) {
+    if (const Contact& contact = beginning.contacts[host]; contact.channel) {
+      const uint64_t disk = contact.facts.vote.disk;
+      if (HostId& original = originals.try_emplace(disk, host).first->second; original != host) {
+        copies.insert(beginning.hosts.hosts[original].disk == disk ? host : std::exchange(original, host));
+      }
+    }
+  }
+  return copies;
+}
+
 Policy policy_for(const Setup& setup, const RecordGatherer& gatherer, const Coordinator::Beginning& beginning) {
   return {.coordinator = static_cast<uint32_t>(random_id()),
           .repeatable = is_repeatable(setup.scenario),
-          .epochs_used = gatherer.last_epoch(),
+          .epochs_used = epochs_used(gatherer, beginning),
           .checkpoint_every = setup.settings.checkpoint_every,
           .host_timeout = setup.settings.host_timeout,
           .copies = setup.settings.copies,
@@ -162,6 +189,7 @@ void Coordinator::enlist_all(Beginning& beginning, const std::stop_token& stop) 
       asked_to_join_.insert(host);
     }
   }
+  const Hosts copies = find_copied_disks(beginning);
   std::mutex mutex;
   Election joined(Candidate::kNewcomer);
   const auto gives_up = [&](Duration stall) {
@@ -174,6 +202,7 @@ void Coordinator::enlist_all(Beginning& beginning, const std::stop_token& stop) 
     Contact& contact = contacts[host];
     Join join = join_of(host, beginning);
     join.founds = beginning.is_new_run;
+    join.renames_disk = copies.contains(host);
     join.loan = beginning.loans.contains(host) ? beginning.loans.at(host) : Loan{};
     enlist(contact, join, setup_, gives_up, stop);
     if (const std::scoped_lock lock(mutex); contact.channel) {

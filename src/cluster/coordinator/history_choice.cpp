@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/coordinator/copy_survey.h"
+#include "cluster/protocol/holdings.h"
 #include "cluster/protocol/lineage.h"
 #include "scenario/units.h"
 
@@ -27,6 +29,25 @@ Ledger choose_saved_ledger(const std::map<HostId, Vote>& votes, const RecordGath
     }
   }
   return newest;
+}
+
+std::optional<std::string> pass_over_broken_history(std::map<HostId, Vote>& votes,
+                                                    const std::vector<Contact>& contacts) {
+  const Ledger first = newest_history(votes).value_or(History{}).ledger;
+  std::map<HostId, Vote> others = votes;
+  std::erase_if(others, [&](const auto& each) { return !is_of_other_history(each.second, first); });
+  const Instant saved = proven_part_of(newest_history(others).value_or(History{}).ledger).saved_until;
+  Holdings holdings;
+  for (const HostId host : answering_hosts(contacts)) {
+    holdings.claim(host, contacts[host].facts.inventory);
+  }
+  for (const EpochLogs& epoch : first.logs_by_epoch) {
+    if (const std::vector<StoredFile> lost = holdings.unclaimed(epoch.logs); !lost.empty() && epoch.from < saved) {
+      votes = std::move(others);
+      return lost.front().name;
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<std::string> find_forgotten_records(const Ledger& ledger, const Summary& summary) {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "cluster/coordinator/contact.h"
 #include "cluster/coordinator/record_gatherer.h"
 #include "cluster/results/documents.h"
 
@@ -19,6 +20,11 @@ std::optional<History> choose_history(const std::map<HostId, Vote>& votes, const
 
 // The same, for a command that commits nothing itself: it passes over ledgers that were only proposed.
 Ledger choose_saved_ledger(const std::map<HostId, Vote>& votes, const RecordGatherer& gatherer, const Summary& summary);
+
+// If the history that prevails lacks a log, another may reach further. Then this leaves only the other's votes, and
+// returns that log.
+std::optional<std::string> pass_over_broken_history(std::map<HostId, Vote>& votes,
+                                                    const std::vector<Contact>& contacts);
 
 // Says so if the folder was once told of saved records that the ledger lacks.
 std::optional<std::string> find_forgotten_records(const Ledger& ledger, const Summary& summary);

@@ -320,6 +320,12 @@ HostAnswer HostDesk::add(const HostRequest& request) {
   const auto has_its_disk = [&](const ListedHost& each) {
     return contact.channel && each.disk == contact.facts.vote.disk;
   };
+  // A drained host's entry is what keeps its disk out, so another machine at its address gets one of its own.
+  if (host < charter_.hosts.size() && charter_.hosts[host].is_drained && charter_.hosts.size() < scenario::kMaxHosts &&
+      contact.channel && charter_.hosts[host].is_on_other_machine(contact.facts.machine_id) &&
+      !address_book_.is_local) {
+    host = charter_.hosts.size();
+  }
   if (const HostId known = std::ranges::find_if(charter_.hosts, has_its_disk) - charter_.hosts.begin();
       known < charter_.hosts.size() && !leader_.roster().is_connected(known)) {
     host = known;
@@ -376,13 +382,14 @@ void HostDesk::enter(HostId host, const HostAddress& address, const std::string&
   ListedHost& its = charter_.hosts[host];
   entered_.try_emplace(host, its);
   vacant_.erase(host);
+  const auto former = std::ranges::find(charter_.hosts, address, &ListedHost::address);
   if (!rack.empty()) {
-    const auto former = std::ranges::find(charter_.hosts, address, &ListedHost::address);
     const std::string listed = former == charter_.hosts.end() ? rack : former->overruled_rack.value_or(former->rack);
     its.overruled_rack = listed == rack ? std::nullopt : std::optional(listed);
     its.rack = rack;
-  } else if (its.is_on_other_machine(facts.machine_id)) {
-    its.rack = rack_of(host_on_machine(charter_.hosts, facts.machine_id, facts.vote.disk).value_or(host));
+  } else if (its.machine_id != facts.machine_id) {
+    const HostId by_address = former == charter_.hosts.end() ? host : former - charter_.hosts.begin();
+    its.rack = rack_of(host_on_machine(charter_.hosts, facts.machine_id, facts.vote.disk).value_or(by_address));
   }
   its.machine_id = facts.machine_id;
   give_address(host, address);

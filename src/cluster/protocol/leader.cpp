@@ -205,6 +205,11 @@ void Leader::on_notice(HostId host, const Notice& notice) {
     }
   } else if (notice.epoch == epoch_) {
     dispatch(host, notice);
+  } else if (const auto* late = std::get_if<Trouble>(&notice.body);
+             late != nullptr && election_ &&
+             (late->kind == Trouble::Kind::kWorker || late->kind == Trouble::Kind::kCannotReplay)) {
+    // Its links closed with its workers, and another host was quicker to report that.
+    roster_.forget_cuts(host);
   }
   if (!is_for_roll_call(notice)) {
     advance();

@@ -123,13 +123,14 @@ struct Facts {
   Vote vote;
   Inventory inventory;
   uint64_t setup_checksum = 0;  // 0 if it has no sound setup.
+  bool is_at_work = false;      // For some coordinator.
   // Only if its vote has no ledger: see VoteFile.
   bool has_lost_vote = false;
   std::optional<Ledger> lost_ledger;
   std::optional<std::string> failure;  // Why it could not find out. Nothing else is then told.
   SIMCLOCK_FIELDS(wire_version, build, instance, machine_id, data_folder, capacity, defect, defect_for_vms,
                   fingerprints, traits, round_trip, core_time, host, founded_as, vote, inventory, setup_checksum,
-                  has_lost_vote, lost_ledger, failure)
+                  is_at_work, has_lost_vote, lost_ledger, failure)
 };
 
 // More than a jumbo frame. It goes each way at a join, so that a host that exchanges only small packets stays out.
@@ -161,9 +162,10 @@ struct Join {
   std::string ballast;
   Loan loan;
   bool is_by_deputy = false;  // Who then gives way to a user's command.
+  bool renames_disk = false;  // It is a copy of another host's.
 
   SIMCLOCK_FIELDS(host, addresses, host_timeout, setup_bytes, adopts, founds, disputed_steps, ballast, loan,
-                  is_by_deputy)
+                  is_by_deputy, renames_disk)
 };
 
 struct Joined {

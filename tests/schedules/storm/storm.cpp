@@ -285,13 +285,17 @@ bool Storm::await_saving() {
   };
   // Hosts wait without end for a majority, even if that has lost its disks.
   const bool may_wait = (harmed_ && !is_bearable()) || audit_.may_fork;
-  for (const WallTime began = world_.scheduler.now; is_kept();) {
+  WallTime idle_since = world_.scheduler.now;
+  for (const WallTime began = idle_since; is_kept();) {
     chronicle_.expect_nothing_forgotten();
+    const uint64_t logged = schedule_.count<Logged>();
     if (schedule_.run_until(has_gone_on, 300ms)) {
       return true;
     }
     const Duration waited = world_.scheduler.now - began;
-    if (may_wait && waited > 10s && running({Verb::kCoordinate}).empty()) {
+    // Those that repeat lost work are not waiting.
+    idle_since = schedule_.count<Logged>() > logged ? world_.scheduler.now : idle_since;
+    if (may_wait && world_.scheduler.now > idle_since + 10s && running({Verb::kCoordinate}).empty()) {
       return false;
     }
     if (waited > kLongEnough) {

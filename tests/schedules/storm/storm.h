@@ -86,6 +86,7 @@ class Storm {
   void roll_back();
   void strike_command();
   void strike_results_disk();
+  [[nodiscard]] std::string new_address_for(const Machine& host) const;
   void change_addresses();
   void move_host();
   void destroy_released(HostId host);

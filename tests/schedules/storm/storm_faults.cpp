@@ -232,6 +232,14 @@ void Storm::strike_results_disk() {
   }
 }
 
+std::string Storm::new_address_for(const Machine& host) const {
+  std::string name = host.name;
+  while (std::ranges::count(hosts_, name, &Machine::name) > 0) {
+    name += 'x';
+  }
+  return name;
+}
+
 // The cluster is switched off, and two hosts come back with each other's addresses, or some with new ones.
 void Storm::change_addresses() {
   const Hosts drained = hosts_that_are(Role::kDrained);
@@ -246,7 +254,7 @@ void Storm::change_addresses() {
   narrate([&] { return fmt::format("{} and {} change addresses", hosts_[one]->name, hosts_[other]->name); });
   std::swap(hosts_[one]->name, hosts_[other]->name);
   for (const double chance = one == other ? 0.7 : 0; Machine * host : hosts_) {
-    host->name += random_.chance(chance) ? "x" : "";
+    host->name = random_.chance(chance) ? new_address_for(*host) : host->name;
   }
   stays_at_home_ = false;
   schedule_.start_agent(roles_[other] == Role::kDrained ? other : *hosts_that_are_not(Role::kRetired).begin());
@@ -267,11 +275,11 @@ void Storm::move_host() {
   Hosts drained = hosts_that_are(Role::kDrained);
   std::erase_if(drained, [&](HostId each) { return each == host || is_being_changed(each); });
   if (drained.empty()) {
-    hosts_[host]->name += "x";
+    hosts_[host]->name = new_address_for(*hosts_[host]);
   } else {
     Machine& other = *hosts_[any_of(drained)];
     world_.cut_power(other);
-    hosts_[host]->name = std::exchange(other.name, other.name + "y");
+    hosts_[host]->name = std::exchange(other.name, new_address_for(other));
   }
   narrate([&] { return fmt::format("host{} moves to {}", host, hosts_[host]->name); });
   stays_at_home_ = false;
