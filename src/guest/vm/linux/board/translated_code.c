@@ -1,5 +1,6 @@
 // SPDX-License-Identifier: GPL-2.0
 // Which of the worker's translations each page of a process has. Its page tables say when one no longer holds.
+#include <as-layout.h>
 #include <asm/unistd.h>
 #include <linux/mm.h>
 #include <linux/mman.h>
@@ -8,6 +9,7 @@
 #include <linux/shmem_fs.h>
 #include <linux/time-internal.h>
 #include <linux/xarray.h>
+#include <os.h>
 
 #include "board.h"
 
@@ -137,6 +139,14 @@ static void map_on_host(unsigned long at, size_t size, long protection, long fla
   if (syscall(__NR_mmap, at, size, protection, flags | HOST_MAP_FLAGS, descriptor, 0L) != at) {
     simclock_host_failed("map a VM's translated code (see ulimit -v)", 0);
   }
+}
+
+// A program's process is a copy of the kernel's, with the host's stack and the pages that tell the host's time.
+void simclock_unmap_the_hosts(struct mm_id* program) {
+  const unsigned long past_ours = SIMCLOCK_DIRECTORY_AT + SIMCLOCK_DIRECTORY_BYTES, top = (1UL << 47) - PAGE_SIZE;
+
+  unmap(program, 0, STUB_START);
+  unmap(program, past_ours, top - past_ours);
 }
 
 // Programs inherit these from the kernel's process.
