@@ -1,13 +1,13 @@
 # Compose's networks, limits and open input did nothing
 
-**Showed as:** a service reached one with which it shared no network. One with `ulimits: {nofile: 20}` opened a million files, and `pids_limit` stopped no fork.
+**Showed as:** a service reached one with which it shared no network. One with `ulimits: {nofile: 20}` opened a million files, `pids_limit` stopped no fork, and `chown` worked after `cap_drop: [ALL]`.
 A shell that `stdin_open` or `tty` keeps alive in Docker ended at once. Each had only a warning.
 
 **Found by:** [a judge of warnings](warnings-that-excuse.md), a model.
 
 **Cause:** a guest's `container` had no way to say these things.
 
-**Fix:** it has `ulimits`, `pids_limit` and `stdin_open`, which both kinds of guest apply as they start a process. A VM has no control groups, so `pids_limit` is refused there.
+**Fix:** it has `ulimits`, `pids_limit`, `cap_drop` and `stdin_open`, which both kinds of guest apply as they start a process. A VM has no control groups, so `pids_limit` is refused there.
 Guests whose networks have none in common do not resolve each other's names, and their packets have the fate `partition`.
 In a process guest, `RLIMIT_NPROC` bound root and counted all users' threads. It now counts as Linux does.
 

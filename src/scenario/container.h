@@ -35,15 +35,22 @@ struct ResourceLimit {
   SIMCLOCK_FIELDS(resource, soft, hard)
 };
 
+// What each of a container's programs starts with.
+struct Bounds {
+  std::vector<ResourceLimit> limits;
+  uint64_t dropped_capabilities = 0;
+  SIMCLOCK_FIELDS(limits, dropped_capabilities)
+};
+
 // What a Compose service has beyond other guests. All its processes end with its program, and its folders in memory
 // are empty whenever that starts.
 struct Container {
   ScopedNames names;
   std::vector<std::string> unset;  // Variables that its image does not give it.
-  std::vector<ResourceLimit> limits;
+  Bounds bounds;
   uint32_t most_tasks = 0;      // Its threads and zombies together. 0 is no limit.
   bool has_open_input = false;  // Its program's input is then silent for ever, where it would be at its end.
-  SIMCLOCK_FIELDS(names, unset, SinceFormat(9, limits), SinceFormat(9, most_tasks), SinceFormat(9, has_open_input))
+  SIMCLOCK_FIELDS(names, unset, SinceFormat(9, bounds), SinceFormat(9, most_tasks), SinceFormat(9, has_open_input))
 };
 
 }  // namespace simclock::scenario

@@ -24,8 +24,8 @@ inline bool starts_as_container(const Guest& guest, size_t process) {
 }
 
 // The carrier is ours, and is not bound by them.
-inline std::span<const ResourceLimit> limits_of(const Guest& guest, const Process& process) {
-  return guest.container && !process.is_carrier() ? guest.container->limits : std::span<const ResourceLimit>{};
+inline Bounds bounds_of(const Guest& guest, const Process& process) {
+  return guest.container && !process.is_carrier() ? guest.container->bounds : Bounds{};
 }
 
 inline bool has_open_input(const Guest& guest, const Process& process) {

@@ -168,8 +168,10 @@ std::optional<fs::path> InputBook::enter(const Inputs& inputs) const {
   for (const auto part : kPartsWithPaths) {
     for (const auto& [key, hash] : inputs.*part) {
       const auto [entry, is_new] = (known.*part).emplace(key, hash);
-      if (entry->second != hash && part == &Inputs::meanings && key.starts_with('$')) {
-        throw InputError(fmt::format("{} is not what it was in the study's earlier runs", key));
+      if (entry->second != hash && part == &Inputs::meanings &&
+          (key.starts_with('$') || key.find("\nimage for ") != std::string::npos)) {
+        throw InputError(
+            fmt::format("{} is not what it was in the study's earlier runs", key.substr(0, key.find('\n'))));
       }
       if (entry->second != hash && part == &Inputs::meanings) {
         throw InputError(

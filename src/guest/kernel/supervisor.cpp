@@ -173,7 +173,7 @@ void Supervisor::start(size_t process) {
   }
   const Result<int> pid =
       spawn_process(kernel_, {AT_FDCWD, wanted.program, 0, wanted.arguments, wanted.environment},
-                    wanted.is_carrier() ? scenario::User::root() : spec().user, scenario::limits_of(spec(), wanted));
+                    wanted.is_carrier() ? scenario::User::root() : spec().user, scenario::bounds_of(spec(), wanted));
   last_pids_[process] = pid ? *pid : 0;
   if (!pid) {
     services_.on_cannot_start(process, pid.error().code);

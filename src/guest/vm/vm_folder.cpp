@@ -111,7 +111,7 @@ scenario::Guest what_init_needs(const scenario::Guest& guest) {
   }
   std::optional<scenario::Container> container;
   if (guest.container) {
-    container = {.limits = guest.container->limits, .has_open_input = guest.container->has_open_input};
+    container = {.bounds = guest.container->bounds, .has_open_input = guest.container->has_open_input};
   }
   return {.name = guest.name,
           .address = guest.address,

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "scenario/compose/native_nodes.h"
+#include "scenario/document/input_log.h"
 
 namespace simclock::scenario::compose {
 
@@ -31,6 +32,9 @@ void Images::translate(Service& service, KeyRules& rules) {
   }
   const auto& [found, image] = found_.at(wish);
   service.image = image;
+  // Another file may come to hold the name.
+  InputLog::note_meaning(fmt::format("the image {}\nimage for amd64/v{}", wish.first, wish.second),
+                         image->packed().id.name());
   service.add(map_node(source, "image",
                        {text_node(source, "from", found.origin.path), text_node(source, "name", found.origin.name)}));
 }

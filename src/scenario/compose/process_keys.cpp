@@ -169,6 +169,22 @@ void translate_ulimits(Service& service, KeyRules& rules) {
   service.add_to_container(std::move(all));
 }
 
+void translate_capabilities(Service& service, KeyRules& rules) {
+  if (service.field.items_of("cap_drop").empty() || service.field.boolean_or("privileged", false)) {
+    if (const auto added = service.field.find("cap_add")) {
+      rules.ignore(*added);
+    }
+    return;
+  }
+  for (const char* key : {"cap_add", "cap_drop"}) {
+    DocumentNode list = list_node(service.field, key, {});
+    for (const Field& name : service.field.items_of(key)) {
+      list.children.push_back(renamed(name, ""));
+    }
+    service.add_to_container(std::move(list));
+  }
+}
+
 void translate_input(Service& service) {
   for (const char* key : {"stdin_open", "tty"}) {
     if (service.field.boolean_or(key, false)) {
@@ -239,6 +255,7 @@ void translate_process(Service& service, const fs::path& file, const Variables& 
     }
     service.add(std::move(list));
   }
+  translate_capabilities(service, rules);
   translate_input(service);
   translate_limits(service, rules);
   translate_sysctls(service, rules);

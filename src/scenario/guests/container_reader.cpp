@@ -47,6 +47,73 @@ ResourceLimit read_limit(const Field& field) {
   return {found->second, std::min(value_of("soft"), most), std::min(value_of("hard"), most)};
 }
 
+// By their numbers.
+constexpr auto kCapabilities = std::to_array<std::string_view>({"chown",
+                                                                "dac_override",
+                                                                "dac_read_search",
+                                                                "fowner",
+                                                                "fsetid",
+                                                                "kill",
+                                                                "setgid",
+                                                                "setuid",
+                                                                "setpcap",
+                                                                "linux_immutable",
+                                                                "net_bind_service",
+                                                                "net_broadcast",
+                                                                "net_admin",
+                                                                "net_raw",
+                                                                "ipc_lock",
+                                                                "ipc_owner",
+                                                                "sys_module",
+                                                                "sys_rawio",
+                                                                "sys_chroot",
+                                                                "sys_ptrace",
+                                                                "sys_pacct",
+                                                                "sys_admin",
+                                                                "sys_boot",
+                                                                "sys_nice",
+                                                                "sys_resource",
+                                                                "sys_time",
+                                                                "sys_tty_config",
+                                                                "mknod",
+                                                                "lease",
+                                                                "audit_write",
+                                                                "audit_control",
+                                                                "setfcap",
+                                                                "mac_override",
+                                                                "mac_admin",
+                                                                "syslog",
+                                                                "wake_alarm",
+                                                                "block_suspend",
+                                                                "audit_read",
+                                                                "perfmon",
+                                                                "bpf",
+                                                                "checkpoint_restore"});
+constexpr uint64_t kAllCapabilities = (uint64_t{1} << kCapabilities.size()) - 1;
+
+uint64_t read_capabilities(const std::vector<Field>& names) {
+  uint64_t set = 0;
+  for (const Field& field : names) {
+    std::string name = lower_case(field.text());
+    name.erase(0, name.starts_with("cap_") ? name.find('_') + 1 : 0);
+    if (name == "all") {
+      set = kAllCapabilities;
+    } else if (const auto* const found = std::ranges::find(kCapabilities, name); found != kCapabilities.end()) {
+      set |= uint64_t{1} << (found - kCapabilities.begin());
+    } else {
+      field.fail(unknown_name("capability", name, kCapabilities));
+    }
+  }
+  return set;
+}
+
+// As in Docker, `cap_add` wins unless it says ALL. Then `cap_drop` does, unless it says so too.
+uint64_t read_dropped_capabilities(const Field& container) {
+  const uint64_t added = read_capabilities(container.items_of("cap_add"));
+  const uint64_t dropped = read_capabilities(container.items_of("cap_drop"));
+  return added == kAllCapabilities && dropped != kAllCapabilities ? dropped : dropped & ~added;
+}
+
 }  // namespace
 
 void read_container(const Field& field, Guest& guest) {
@@ -54,7 +121,7 @@ void read_container(const Field& field, Guest& guest) {
   if (!given) {
     return;
   }
-  given->allow_keys({"networks", "links", "unset", "ulimits", "pids_limit", "stdin_open"});
+  given->allow_keys({"networks", "links", "unset", "ulimits", "pids_limit", "cap_add", "cap_drop", "stdin_open"});
   Container& container = guest.container.emplace();
   const auto key_of = [](const Field& entry) { return entry.blame([&] { return parse_name(entry.expanded_key()); }); };
   for (const Field& network : given->entries_of("networks")) {
@@ -70,8 +137,9 @@ void read_container(const Field& field, Guest& guest) {
     container.unset.push_back(name.text());
   }
   for (const Field& limit : given->entries_of("ulimits")) {
-    container.limits.push_back(read_limit(limit));
+    container.bounds.limits.push_back(read_limit(limit));
   }
+  container.bounds.dropped_capabilities = read_dropped_capabilities(*given);
   container.most_tasks = std::max<int64_t>(0, given->integer_or("pids_limit", 0, -1, INT32_MAX));
   if (const auto kind = field.find("kind"); container.most_tasks > 0 && kind && kind->text() == "vm") {
     given->require("pids_limit")

@@ -84,3 +84,23 @@ def test_a_service_with_tty_writes_to_a_terminal(simclock):
     with on_the_way():
         said = words_of(simclock, project({"s": service("test -t 1; echo $?", tty=True)}))
     assert said == {"s": ["0"]}
+
+
+@both_kinds
+def test_root_lacks_the_capabilities_that_are_dropped(simclock, kind):
+    add_image(simclock, "box")
+    script = "touch /f; chown 7 /f; echo $?; grep CapEff /proc/self/status | cut -f2"
+    services = {
+        "all": service(script, cap_drop=["ALL"]),
+        "one": service(script, cap_drop=["chown"], cap_add=["ALL"]),
+        "back": service(script, cap_drop=["all"], cap_add=["CAP_CHOWN", "SETUID"]),
+        "both": service(script, cap_drop=["CHOWN", "KILL"], cap_add=["CHOWN"]),
+        "privileged": service(script, cap_drop=["ALL"], privileged=True),
+    }
+    assert words_of(simclock, project(services, kind)) == {
+        "all": ["1", "0000000000000000"],
+        "one": ["1", "000001fffffffffe"],
+        "back": ["0", "0000000000000081"],
+        "both": ["0", "000001ffffffffdf"],
+        "privileged": ["0", "000001ffffffffff"],
+    }

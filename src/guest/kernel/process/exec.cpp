@@ -248,7 +248,7 @@ void finish_exec(Thread& thread) {
 }
 
 Result<int> spawn_process(Kernel& kernel, ExecRequest request, const scenario::User& user,
-                          std::span<const scenario::ResourceLimit> limits) {
+                          const scenario::Bounds& bounds) {
   Thread& thread = kernel.processes().add_process();
   Process& process = thread.process();
   // As though a shell with job control had started it.
@@ -256,9 +256,11 @@ Result<int> spawn_process(Kernel& kernel, ExecRequest request, const scenario::U
   kernel.processes().set_parent(process, kInitPid);
   kernel.processes().set_group(process, process.pid);
   process.credentials = Credentials::of(user.uid, user.gid, user.groups);
+  process.credentials.capabilities.bounding &= ~bounds.dropped_capabilities;
+  process.credentials.follow_exec(/*no_new_privileges=*/false);
   process.limits = default_limits();
   kernel.files().set_up_process(process);
-  for (const auto& [resource, soft, hard] : limits) {
+  for (const auto& [resource, soft, hard] : bounds.limits) {
     process.limits[resource] = {soft, hard};
   }
   watch_cpu_limits(process);

@@ -25,7 +25,7 @@ struct ExecRequest {
 
 // Makes a child of init that runs the program, as the guest's user. Returns its pid.
 Result<int> spawn_process(Kernel& kernel, ExecRequest request, const scenario::User& user,
-                          std::span<const scenario::ResourceLimit> limits);
+                          const scenario::Bounds& bounds);
 
 // On success the old program is gone, and the thread's next step is Step::kLoad.
 Status begin_exec(Thread& thread, ExecRequest request);

@@ -13,6 +13,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 #include <csignal>
 #include <fstream>
 #include <map>
@@ -47,6 +48,15 @@ bool set_limit(const scenario::ResourceLimit& wanted) {
   return setrlimit(wanted.resource, &limit) == 0;
 }
 
+bool take_on(const scenario::Bounds& bounds) {
+  for (uint64_t left = bounds.dropped_capabilities; left != 0; left &= left - 1) {
+    if (prctl(PR_CAPBSET_DROP, long{std::countr_zero(left)}) != 0) {
+      return false;
+    }
+  }
+  return std::ranges::all_of(bounds.limits, set_limit);
+}
+
 [[noreturn]] void become(const scenario::Guest& guest, uint32_t index) {
   const scenario::Process& process = guest.processes[index];
   const scenario::User user = process.is_carrier() ? scenario::User::root() : guest.user;
@@ -61,8 +71,7 @@ bool set_limit(const scenario::ResourceLimit& wanted) {
   }
   setpriority(PRIO_PROCESS, 0, 0);
   prctl(PR_SET_TIMERSLACK, kUsualTimerSlackNs);
-  if ((!scenario::has_open_input(guest, process) || open_input(user)) &&
-      std::ranges::all_of(scenario::limits_of(guest, process), set_limit) &&
+  if ((!scenario::has_open_input(guest, process) || open_input(user)) && take_on(scenario::bounds_of(guest, process)) &&
       setgroups(user.groups.size(), user.groups.data()) == 0 && setgid(user.gid) == 0 && setuid(user.uid) == 0) {
     execve(process.program.c_str(), pointers_to(process.arguments).data(), pointers_to(process.environment).data());
   }
