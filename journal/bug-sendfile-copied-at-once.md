@@ -6,8 +6,8 @@
 
 **Cause:** queues held only copies.
 
-**Fix:** a pipe's page now refers to its file, until a truncation, a hole or a direct write takes the page out of that. **Sockets stay open:** their queues are runs of bytes, and TCP's belong to src/tcp, which knows no files and whose segments cross hosts. On loopback Linux lends a page as far as the receiver's queue, so marks would have to travel with packets.
+**Fix:** a pipe's page now refers to its file, until a truncation, a hole or a direct write takes the page out of that. [Sockets came later](bug-sendfile-gave-a-socket-a-copy.md).
 
-**Test:** `kernel/test_lent_pages_beside_linux.py`. The test for sockets is expected to fail.
+**Test:** `kernel/test_lent_pages_beside_linux.py`.
 
 **Failed tries and cost:** pushing each write into the queued copies was weighed first. It cannot see stores through a mapping, so the reader fetches instead.

@@ -8,6 +8,6 @@
 
 **Fix:** it includes them on every host, since a guest must not learn its host's CPU from it.
 
-**Test:** `machine/test_smallest_signal_stack.py`.
+**Test:** `machine/test_signal_frames.py`.
 
 **Failed tries and cost:** none.

@@ -23,6 +23,15 @@ inline bool starts_as_container(const Guest& guest, size_t process) {
          std::ranges::count(guest.processes, Process::Role::kRun, &Process::role) == 1;
 }
 
+// The files of /etc that Docker writes anew whenever it starts a container.
+inline std::vector<std::string> renewed_in_etc(const Guest& guest) {
+  std::vector<std::string> names{"hostname", "hosts"};
+  std::erase_if(names, [&](const std::string& name) {
+    return std::ranges::any_of(guest.mounts, [&](const auto& mount) { return is_within("/etc/" + name, mount.path); });
+  });
+  return names;
+}
+
 // The carrier is ours, and is not bound by them.
 inline Bounds bounds_of(const Guest& guest, const Process& process) {
   return guest.container && !process.is_carrier() ? guest.container->bounds : Bounds{};

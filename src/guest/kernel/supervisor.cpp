@@ -160,7 +160,7 @@ void Supervisor::start(size_t process) {
   last_started_ = now();
   const scenario::Process& wanted = spec().processes[process];
   if (scenario::starts_as_container(spec(), process) && last_pids_[process] != 0) {
-    kernel_.files().renew_memory_mounts();
+    kernel_.files().renew_for_container();
     kernel_.hostname = spec().host_name();
     if (kernel_.processes().thread_count() == 0) {
       kernel_.system_v() = {};

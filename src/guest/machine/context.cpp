@@ -18,6 +18,7 @@ constexpr uint32_t kFrameEndMagic = 0x46505845;
 constexpr size_t kFrameMagicIndex = 12;
 constexpr size_t kFrameSizeIndex = 13;
 constexpr size_t kNarrowFrameBytes = sizeof(VectorState) + sizeof kFrameEndMagic;
+constexpr size_t kWideFrameBytes = cpu::kWideAt + cpu::kWideBytes + sizeof kFrameEndMagic;
 
 bool x87_is_initial(const VectorState& state) {
   return std::memcmp(&state, &kInitial, offsetof(VectorState, mxcsr)) == 0 && state.x87_stack == kInitial.x87_stack;
@@ -44,17 +45,19 @@ Context::Context() {
   registers.rflags = 0x202;
 }
 
-size_t Context::frame_state_size() const { return kNarrowFrameBytes + (has_wide_state_ ? cpu::kWideBytes : 0); }
+size_t Context::frame_state_size() const { return has_wide_state_ ? kWideFrameBytes : kNarrowFrameBytes; }
 
 void Context::write_frame_state(MutableByteView to) const {
   VectorState state = portable_vector_state();
-  const std::array<uint32_t, 5> marks{kFrameMagic, static_cast<uint32_t>(frame_state_size()), cpu::kAnnouncedComponents,
-                                      0, sizeof(VectorState)};
+  const uint32_t size = frame_state_size(), end = size - sizeof kFrameEndMagic;
+  const uint32_t wide = has_wide_state_ ? cpu::kWideComponents : 0;
+  const std::array<uint32_t, 5> marks{kFrameMagic, size, cpu::kAnnouncedComponents | wide, 0, end};
   std::ranges::copy(marks, &state.reserved[kFrameMagicIndex]);
+  state.components |= wide;
   std::memcpy(to.data(), &state, sizeof state);
-  std::memcpy(to.data() + sizeof state, &kFrameEndMagic, sizeof kFrameEndMagic);
+  std::memcpy(to.data() + end, &kFrameEndMagic, sizeof kFrameEndMagic);
   if (has_wide_state_) {
-    std::ranges::copy(wide_state_, to.data() + kNarrowFrameBytes);
+    std::ranges::copy(wide_state_, to.data() + cpu::kWideAt);
   }
 }
 
@@ -64,8 +67,8 @@ Status Context::read_frame_state(uint64_t address) {
   state.components = is_xsave_area ? state.components : VectorState::kX87 | VectorState::kSse;
   reset_vector_state();
   set_vector_state(state);
-  if (is_xsave_area && state.reserved[kFrameSizeIndex] == kNarrowFrameBytes + cpu::kWideBytes) {
-    set_wide_state(TRY(UserPtr<WideState>{address + kNarrowFrameBytes}.read()));
+  if (is_xsave_area && state.reserved[kFrameSizeIndex] == kWideFrameBytes) {
+    set_wide_state(TRY(UserPtr<WideState>{address + cpu::kWideAt}.read()));
   }
   return {};
 }

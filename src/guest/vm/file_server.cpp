@@ -46,10 +46,21 @@ Bytes entries_from(uint64_t first, std::vector<kernel::NameAndType> names) {
   return entries;
 }
 
+uint32_t marks_of_data(const BootPlan& plan) {
+  if (plan.purpose != BootPurpose::kRun) {
+    return 0;
+  }
+  return plan.is_disk_blank ? SIMCLOCK_FILE_IS_ON_DISK : SIMCLOCK_FILE_IS_ON_DISK | SIMCLOCK_FILE_BEGINS_COLD;
+}
+
 }  // namespace
 
 FileServer::FileServer(const BootPlan& plan, LowerTree tree, std::string kept_sectors)
-    : plan_(encode(plan)), kept_sectors_(std::move(kept_sectors)), user_(plan.guest.user), tree_(std::move(tree)) {}
+    : plan_(encode(plan)),
+      kept_sectors_(std::move(kept_sectors)),
+      user_(plan.guest.user),
+      marks_of_data_(marks_of_data(plan)),
+      tree_(std::move(tree)) {}
 
 Result<Place> FileServer::find(std::string_view mount, const std::string& path) const {
   if (mount == kLowerTree) {
@@ -121,11 +132,11 @@ Result<FileServer::Answer> FileServer::open(std::string_view path, const Place& 
   if (is_new) {
     opened_.push_back(place);
   }
-  return Answer{entry->second};
+  return Answer{entry->second | (place.source && !place.source->is_installed() ? marks_of_data_ : 0)};
 }
 
 FileServer::Answer FileServer::read(uint32_t handle, uint64_t offset) const {
-  const Place& place = opened_.at(handle);
+  const Place& place = opened_.at(handle & ~marks_of_data_);
   const uint64_t size = place.facts.size;
   offset = std::min(offset, size);
   Bytes bytes(std::min<uint64_t>(size - offset, SIMCLOCK_MAX_PAYLOAD));

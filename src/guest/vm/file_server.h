@@ -35,6 +35,7 @@ class FileServer {
   std::string plan_;
   std::string kept_sectors_;
   scenario::User user_;
+  uint32_t marks_of_data_;
   LowerTree tree_;
   std::vector<Place> opened_;
   std::map<std::string, uint32_t, std::less<>> handles_;

@@ -296,3 +296,66 @@ def test_a_call_waits_for_the_disk_to_read_its_structure(simclock, kind):
         report(os.stat("file").st_mtime != before)
     """
     assert figures_of(simclock, script, kind) == [False]
+
+
+AIO = """
+        import struct, threading
+        context = ctypes.c_long()
+        libc.syscall(206, 1, ctypes.byref(context))
+        def submit_write(file, source):
+            block = ctypes.create_string_buffer(struct.pack("16xH2xiQQ24x", 1, file, ctypes.addressof(source), 1))
+            assert libc.syscall(209, context, 1, ctypes.byref(ctypes.pointer(block))) == 1
+"""
+
+
+@both_kinds
+@pytest.mark.parametrize(
+    "call, effect",
+    [
+        ("libc.ioctl(file, 0x5421, text_at(0))", "not os.get_blocking(file)"),
+        ("submit_write(file, text_at(0)._obj)", "os.fstat(file).st_size > 0"),
+        ("make_folder_by_ring(text_at(2 * MB)._obj)", "os.path.exists('folder')"),
+    ],
+    ids=["ioctl", "aio", "ring"],
+)
+def test_a_request_waits_for_the_disk_to_read_what_it_points_at(simclock, call, effect, kind):
+    script = f"""{LIBC}{AIO}
+        def make_folder_by_ring(path):
+            words = (ctypes.c_uint * 30)()
+            ring = libc.syscall(425, 1, words)
+            entry = struct.pack("B3xi8xQI", 37, -100, ctypes.addressof(path), 0o700)
+            mmap.mmap(ring, 64, offset=0x10000000)[: len(entry)] = entry
+            mmap.mmap(ring, 256)[words[11]] = 1  # Its tail.
+            assert libc.syscall(426, ring, 1, 1, 1, None, None) == 1
+        file = os.open("file", os.O_RDWR | os.O_CREAT)
+        at(2)
+        threading.Thread(target=lambda: {call}).start()
+        report(*(at(instant) or {effect} for instant in (2.5, 3.5)))
+    """
+    assert figures_of(simclock, script, kind) == [False, True]
+
+
+@both_kinds
+@pytest.mark.parametrize(
+    "change",
+    [
+        "os.ftruncate(log, 0)",
+        "os.open('log', os.O_WRONLY | os.O_TRUNC)",
+        "os.posix_fallocate(log, 0, 1)",
+        "os.sendfile(log, other, 0, 1)",
+        "os.copy_file_range(other, log, 1, 0)",
+        "os.splice(pipe[0], log, 1)",
+        "submit_write(log, ctypes.c_char())",
+    ],
+)
+def test_any_change_to_a_file_comes_after_a_write_that_waits_for_its_source(simclock, change, kind):
+    script = f"""{LIBC}{AIO}
+        (log, other), pipe = (os.open(name, os.O_RDWR | os.O_CREAT) for name in ("log", "other")), os.pipe()
+        os.write(other, b"x"), os.write(pipe[1], b"x")
+        at(2)
+        in_child(lambda: os.write(os.open("log", os.O_WRONLY), view[:4096]))
+        at(2.5)
+        {change}
+        report(round(now(), 1))
+    """
+    assert figures_of(simclock, script, kind) == [3]

@@ -22,7 +22,6 @@ TESTS_OF = {
         "a_clock_read_costs_about_its_price",
     ],
     "Files": [
-        "an_overwrite_shows_in_pages_that_sendfile_has_queued_for_a_socket",
         "a_commit_saves_a_page_that_was_zeroed_in_part",
         "the_hosts_hard_links_are_one_file",
     ],

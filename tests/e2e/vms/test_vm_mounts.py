@@ -143,3 +143,53 @@ def test_the_results_have_a_working_folder_in_memory_but_no_secret_in_it(simcloc
     mounts = {"/work": {"tmpfs": True}, "/work/secret": {"text": "word"}}
     run = run_of(simclock, kind, "echo rows > table", image=busybox_image(simclock), workdir="/work", mounts=mounts)
     assert results_of(run) == {"table": "rows\n"}
+
+
+def test_a_private_mapping_of_a_mounted_file_shows_later_writes_where_it_has_not_stored(simclock, kind):
+    source = """import mmap, os
+view = mmap.mmap(os.open("/table", os.O_RDONLY), 0, mmap.MAP_PRIVATE)
+view[4096:4099] = b"own"
+before = view[:3]
+os.write(os.open("/table", os.O_WRONLY), b"new" * 2000)
+print((before + view[:3] + view[4096:4099]).decode())"""
+    run = run_of(simclock, kind, f"/usr/bin/python3 -c '{source}'", mounts={"/table": {"text": "old" * 2000}})
+    assert run.stdout("a") == "oldnewown\n"
+
+
+def after_a_kill(simclock, kind, before, after, events=(), **keys):
+    """What the second boot prints. Its folder is a mount, with a file `table`."""
+    (simclock.folder / "data").mkdir()
+    (simclock.folder / "data/table").write_text("old\n" * 500_000)
+    script = f"cd /data; if [ -e began ]; then {after}; exit; fi; touch began; sync; {before}; sleep 99"
+    guest = {"kind": kind, "cpu": "free", "run": ["bash", "-ec", script], "mounts": {"/data": "data"}, **keys}
+    events = [*events, {"at": "3s", "kill": "a", "for": "1s"}]
+    return simclock.run({"duration": "30s", "guests": {"a": guest}, "events": events}).stdout("a").split()
+
+
+@pytest.mark.parametrize("replace", ["echo new > next; mv next table", "echo new > table"])
+def test_a_mounted_file_that_is_replaced_is_saved_by_the_next_commit(simclock, kind, replace):
+    # ext4 leaves zeros if the commit comes while the page is being written.
+    assert after_a_kill(simclock, kind, f"{replace}; sleep 0.1; sync .", "head -2 table") == ["new"]
+
+
+def test_a_sync_of_a_whole_mount_tells_of_a_failed_write(simclock, kind):
+    write = "printf new 1<> table; dd if=table iflag=nocache count=0 status=none"
+    before = f"echo >> table; sync; sleep 1; {write}; sleep 1; sync -f . && echo confirmed || echo failed"
+    events = [{"at": "0.9s", "guest": "a", "set": {"disk": {"errors": "100%"}}, "for": "0.5s"}]
+    assert after_a_kill(simclock, kind, before, "head -1 table", events, disk={"failed_sync": "clean"}) == [
+        "failed",
+        "old",
+    ]
+
+
+def test_a_mounted_file_is_read_at_the_disks_speed_after_a_kill(simclock, kind):
+    reads = "; ".join(f"time dd if=table of=/dev/null bs=1M status=none {how}" for how in ("", "", "iflag=direct"))
+    after = f"exec 2>&1; TIMEFORMAT=%R; {reads}"
+    took = after_a_kill(simclock, kind, ":", after, disk={"bandwidth": "10MBps"})
+    assert list(map(float, took)) == pytest.approx([0.2, 0, 0.2], abs=0.02)
+
+
+@pytest.mark.parametrize("mounts, counts", [({}, "11"), ({"/etc/hosts": {"text": "::1 own\n"}}, "12")])
+def test_a_container_starts_again_with_its_first_hosts_file_unless_that_is_mounted(simclock, kind, mounts, counts):
+    script = "echo 10.9.9.9 added >> /etc/hosts; grep -c added /etc/hosts"
+    assert restarted(simclock, kind, script, mounts=mounts)[:2] == list(counts)

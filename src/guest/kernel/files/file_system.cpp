@@ -8,10 +8,12 @@
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/export.h"
 #include "guest/kernel/files/output_file.h"
+#include "guest/kernel/files/system/etc.h"
 #include "guest/kernel/files/system/tree_layout.h"
 #include "guest/kernel/files/tree/names.h"
 #include "guest/kernel/files/tree/node_file.h"
 #include "guest/kernel/files/tree/volume.h"
+#include "scenario/guest_paths.h"
 
 namespace simclock::kernel {
 
@@ -120,7 +122,15 @@ void FileSystem::lose_power() {
   layout_->renew_memory_mounts();
 }
 
-void FileSystem::renew_memory_mounts() { layout_->renew_memory_mounts(); }
+void FileSystem::renew_for_container() {
+  layout_->renew_memory_mounts();
+  const auto found = volume_->root()->entry("etc");
+  if (auto* etc = found ? dynamic_cast<EtcDirectory*>(found->get()) : nullptr) {
+    for (const std::string& name : scenario::renewed_in_etc(volume_->kernel().spec())) {
+      etc->renew(name);
+    }
+  }
+}
 
 void FileSystem::corrupt(const scenario::Corruption& corruption) {
   Kernel& kernel = volume_->kernel();

@@ -62,7 +62,7 @@ class FileSystem {
 
   // Power loss, once every process is gone: what was not synced is lost.
   void lose_power();
-  void renew_memory_mounts();
+  void renew_for_container();
   // A `corrupt` event. What it hits is noted in the records.
   void corrupt(const scenario::Corruption& corruption);
 

@@ -1,4 +1,5 @@
 #include "guest/kernel/files/user_buffer.h"
+#include "guest/kernel/files/tree/lent_bytes.h"
 #include "guest/machine/layout.h"
 
 #include <climits>
@@ -44,10 +45,17 @@ Result<UserBuffer> UserBuffer::from_iovec(machine::UserPtr<iovec> parts, size_t 
   return buffer;
 }
 
-UserBuffer UserBuffer::from_kernel(MutableByteView bytes) {
+UserBuffer UserBuffer::from_kernel(MutableByteView bytes, const LentBytes* lent) {
   UserBuffer buffer({reinterpret_cast<uint64_t>(bytes.data())}, bytes.size());
   buffer.in_kernel_ = true;
+  buffer.lent_ = lent;
   return buffer;
+}
+
+void UserBuffer::pass_on_loans(size_t count, LentBytes& to, uint64_t place) const {
+  if (may_be_lent()) {
+    to.pass_on(place, *lent_, parts_.front().address - count, count);
+  }
 }
 
 template <class Move>

@@ -14,12 +14,14 @@
 
 namespace simclock::kernel {
 
+class LentBytes;
+
 // A cursor over the bytes that a read fills or a write takes: one stretch of guest memory, an iovec, or our own memory.
 class UserBuffer {
  public:
   UserBuffer(machine::UserBytes start, size_t size);
   static Result<UserBuffer> from_iovec(machine::UserPtr<iovec> parts, size_t count);
-  static UserBuffer from_kernel(MutableByteView bytes);
+  static UserBuffer from_kernel(MutableByteView bytes, const LentBytes* lent = nullptr);
 
   [[nodiscard]] size_t remaining() const { return remaining_; }
   // Whether it reaches past the addresses that any program can have, which fails a call before it moves a byte.
@@ -37,6 +39,9 @@ class UserBuffer {
   // These stop at the first byte that cannot be reached, and give the number before it.
   size_t copy_in_until_fault(MutableByteView to);
   size_t copy_out_until_fault(ByteView from);
+  [[nodiscard]] bool may_be_lent() const { return lent_ != nullptr; }
+  // For the last `count` bytes that were taken from it, which are now at that place.
+  void pass_on_loans(size_t count, LentBytes& to, uint64_t place) const;
   // Where its next `count` bytes lie.
   [[nodiscard]] std::vector<machine::Range> ranges(size_t count) const;
 
@@ -56,6 +61,7 @@ class UserBuffer {
   boost::container::small_vector<Part, 4> parts_;
   size_t current_ = 0;
   size_t remaining_ = 0;
+  const LentBytes* lent_ = nullptr;
   bool in_kernel_ = false;
   bool out_of_range_ = false;
 };

@@ -8,7 +8,6 @@
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/signal_owner.h"
-#include "guest/kernel/files/tree/open_regular_file.h"
 #include "guest/kernel/files/tree/special_nodes.h"
 #include "guest/kernel/poll/events.h"
 
@@ -22,20 +21,6 @@ constexpr size_t kPagesPastTheLimit = 2;
 constexpr int kKeptFlags = O_ACCMODE | O_NONBLOCK | O_APPEND;
 
 }  // namespace
-
-ByteView Pipe::Page::unread() const { return (lent ? lent->view() : bytes.view()).last(unread_size()); }
-
-void Pipe::note_source(File& file, uint64_t end, size_t count) {
-  auto* open = dynamic_cast<OpenRegularFile*>(&file);
-  if (open == nullptr || (file.status_flags & O_DIRECT) != 0) {
-    return;
-  }
-  for (auto page = pages_.rbegin(); count > 0; ++page) {
-    count -= page->bytes.size();
-    end -= page->bytes.size();
-    page->lent = open->file().loans().add(open->file().contents(), end, page->bytes.size());
-  }
-}
 
 void Pipe::open(Process& creator) {
   memory_ = &creator.kernel().buffers();
@@ -58,7 +43,8 @@ Result<size_t> Pipe::read(UserBuffer& to, Packets packets) {
   }
   size_t total = 0;
   while (!empty() && to.remaining() > 0) {
-    const ByteView unread = pages_.front().unread();
+    Bytes room;
+    const ByteView unread = pages_.front().unread(room);
     const bool is_packet = pages_.front().kind == PageKind::kPacket && packets == Packets::kHeeded;
     const size_t count = std::min(unread.size(), to.remaining());
     if (const Status copied = to.copy_out(unread.first(count)); !copied) {
@@ -73,10 +59,14 @@ Result<size_t> Pipe::read(UserBuffer& to, Packets packets) {
   return total;
 }
 
-Bytes Pipe::peek(size_t limit) const {
-  Bytes bytes;
-  for (auto page = pages_.begin(); page != pages_.end() && bytes.size() < limit; ++page) {
-    append(bytes, page->unread().first(std::min(page->unread_size(), limit - bytes.size())));
+Bytes Pipe::peek(size_t limit, LentBytes& lent) const {
+  Bytes bytes(std::min(limit, unread_bytes())), room;
+  MutableByteView rest = bytes;
+  for (auto page = pages_.begin(); !rest.empty(); ++page) {
+    const size_t count = std::min(page->unread_size(), rest.size());
+    copy_bytes(page->unread(room).first(count), rest.data());
+    lent.pass_on(place_of(rest), page->lent, page->consumed, count);
+    rest = rest.subspan(count);
   }
   return bytes;
 }
@@ -122,6 +112,7 @@ Result<size_t> Pipe::write(UserBuffer& from, PageKind kind) {
     }
     total += bytes.size();
     pages_.push_back({.bytes = {*memory_, std::move(bytes), kPageBytes}, .kind = kind});
+    from.pass_on_loans(pages_.back().bytes.size(), pages_.back().lent, 0);
   }
   if (total == 0) {
     return failure;
@@ -137,11 +128,12 @@ Result<size_t> Pipe::copy_from(const Pipe& source, size_t limit) {
   }
   size_t total = 0;
   for (auto page = source.pages_.begin(); page != source.pages_.end() && total < limit && !full(); ++page) {
-    const ByteView part = page->unread().first(std::min(page->unread_size(), limit - total));
+    Bytes room;
+    const ByteView part = page->unread(room).first(std::min(page->unread_size(), limit - total));
     total += part.size();
     pages_.push_back({.bytes = {*memory_, Bytes(part.begin(), part.end()), kPageBytes},
-                      .kind = page->kind == PageKind::kPacket ? PageKind::kPacket : PageKind::kSpliced,
-                      .lent = part.size() == page->unread_size() ? page->lent : nullptr});
+                      .kind = page->kind == PageKind::kPacket ? PageKind::kPacket : PageKind::kSpliced});
+    pages_.back().lent.pass_on(0, page->lent, page->consumed, part.size());
   }
   notify(kReadable);
   signal(POLL_IN);

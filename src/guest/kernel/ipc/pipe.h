@@ -10,12 +10,12 @@
 
 #include "base/bytes.h"
 #include "guest/kernel/files/file.h"
+#include "guest/kernel/files/tree/lent_bytes.h"
 #include "guest/kernel/memory/held_bytes.h"
 
 namespace simclock::kernel {
 
 class Fifo;
-class LentBytes;
 class PipeEnd;
 class Process;
 
@@ -33,11 +33,9 @@ class Pipe {
 
   Result<size_t> read(UserBuffer& to, Packets packets);
   Result<size_t> write(UserBuffer& from, PageKind kind);
-  // For the `count` bytes that have just been spliced in, which end at that offset of their file.
-  void note_source(File& file, uint64_t end, size_t count);
   // Page for page, so that packets stay packets.
   Result<size_t> copy_from(const Pipe& source, size_t limit);
-  [[nodiscard]] Bytes peek(size_t limit) const;
+  [[nodiscard]] Bytes peek(size_t limit, LentBytes& lent) const;
   void discard(size_t count);
   // Undoes that, even if the pipe has filled up since.
   void put_back(ByteView bytes);
@@ -61,9 +59,11 @@ class Pipe {
     HeldBytes bytes;
     size_t consumed = 0;
     PageKind kind = PageKind::kWritten;
-    std::shared_ptr<LentBytes> lent;  // If there is one, the last of its bytes take the place of these.
+    LentBytes lent;
 
-    [[nodiscard]] ByteView unread() const;
+    [[nodiscard]] ByteView unread(Bytes& room) const {
+      return lent.current(consumed, bytes.view().subspan(consumed), room);
+    }
     [[nodiscard]] size_t unread_size() const { return bytes.size() - consumed; }
   };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "guest/kernel/files/calls/disk_wait.h"
+#include "guest/kernel/files/calls/source_wait.h"
 #include "guest/kernel/files/calls/waiting.h"
 #include "guest/kernel/ipc/pipe.h"
 
@@ -36,8 +37,9 @@ struct Side {
     return Side{fd, file, end != nullptr ? end->pipe().get() : nullptr, direction, offset};
   }
 
-  Result<size_t> transfer(Thread& thread, MutableByteView bytes, bool more = false) const {
-    UserBuffer buffer = UserBuffer::from_kernel(bytes);
+  Result<size_t> transfer(Thread& thread, MutableByteView bytes, const LentBytes* lent = nullptr,
+                          bool more = false) const {
+    UserBuffer buffer = UserBuffer::from_kernel(bytes, lent);
     if (Socket* socket = file->as_socket(); socket != nullptr && direction == EPOLLIN) {
       Incoming message{.can_wait = socket->can_wait(thread, 0)};
       return socket->receive(buffer, message);  // A read might keep bytes in this buffer while it waits for more.
@@ -91,8 +93,12 @@ SyscallResult from_pipe(Thread& thread, const Side& in, const Side& out, size_t 
   if (in.pipe->empty()) {
     return in.pipe->has_writers() ? in.fail(thread, {EAGAIN}, flags) : 0;
   }
-  Bytes bytes = in.pipe->peek(size);
-  const Result<size_t> written = out.transfer(thread, bytes, (flags & SPLICE_F_MORE) != 0);
+  if (waits_for_turn(thread, out.file->node())) {
+    return thread.block(OnSignal::kIgnore);
+  }
+  LentBytes lent;
+  Bytes bytes = in.pipe->peek(size, lent);
+  const Result<size_t> written = out.transfer(thread, bytes, &lent, (flags & SPLICE_F_MORE) != 0);
   if (!written) {
     return out.fail(thread, written.error(), flags);
   }
@@ -128,10 +134,11 @@ SyscallResult into_pipe(Thread& thread, const Side& in, const Side& out, size_t 
   if (!got) {
     return in.fail(thread, got.error(), flags);
   }
-  const size_t total = before + TRY(out.transfer(thread, MutableByteView(bytes).first(*got)));
+  LentBytes lent;
   if (const Result<int64_t> end = in.offset ? in.offset.read() : in.file->seek(0, SEEK_CUR)) {
-    out.pipe->note_source(*in.file, *end, *got);
+    lent.borrow(place_of(bytes), *in.file, *end - *got, *got);
   }
+  const size_t total = before + TRY(out.transfer(thread, MutableByteView(bytes).first(*got), &lent));
   Socket* socket = in.file->as_socket();
   if (socket == nullptr || *got == 0 || *got == size || total >= socket->least_to_read() ||
       (flags & SPLICE_F_NONBLOCK) != 0 || (socket->poll() & (EPOLLIN | kEndsAnyWait)) != 0) {

@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <limits.h>
+#include <linux/aio_abi.h>
 #include <linux/futex.h>
 #include <mqueue.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/poll.h>
 #include <sys/sem.h>
 #include <sys/socket.h>
@@ -46,6 +48,14 @@ bool waits_on_futex(const SyscallArguments& arguments) {
 
 bool creates_queue(const SyscallArguments& arguments) { return (arguments[1] & O_CREAT) != 0; }
 
+// The older requests do not say in their numbers whether they read.
+bool reads_argument(const SyscallArguments& arguments) {
+  constexpr std::array<uint32_t, 9> kOld{FIONBIO,    FIOASYNC,  TCSETS,    TCSETSW,  TCSETSF,
+                                         TIOCSWINSZ, TIOCSPGRP, FIOSETOWN, SIOCSPGRP};
+  const auto request = static_cast<uint32_t>(arguments[1]);
+  return (_IOC_DIR(request) & _IOC_WRITE) != 0 || std::ranges::count(kOld, request) > 0;
+}
+
 constexpr auto kInputs = std::to_array<Input>({
     {SYS_utime, 1, sizeof(utimbuf)},
     {SYS_utimes, 1, 2 * sizeof(timeval)},
@@ -56,6 +66,7 @@ constexpr auto kInputs = std::to_array<Input>({
     {SYS_fsetxattr, 2, 1, 3},
     {SYS_openat2, 2, 1, 3},
     {SYS_fcntl, 2, sizeof(flock), Input::kJustOne, takes_lock},
+    {SYS_ioctl, 2, sizeof(int), Input::kJustOne, reads_argument},
     {SYS_readv, 1, sizeof(iovec), 2},
     {SYS_preadv, 1, sizeof(iovec), 2},
     {SYS_preadv2, 1, sizeof(iovec), 2},
@@ -116,7 +127,6 @@ class Asker {
   explicit Asker(const machine::AddressSpace& memory) : memory_(memory) {}
 
   [[nodiscard]] bool for_bytes(uint64_t address, uint64_t size) const {
-    constexpr uint64_t kMostBytes = 64 * machine::kKiB;
     Bytes bytes(is_on_disk(address) ? std::min(size, kMostBytes) : 0);
     return static_cast<bool>(machine::copy_from_user(bytes, address));
   }
@@ -141,8 +151,31 @@ class Asker {
            (part(header->msg_name, header->msg_namelen) && part(header->msg_control, header->msg_controllen) &&
             part(header->msg_iov, header->msg_iovlen * sizeof(iovec)));
   }
+  // AIO's requests, and the bytes that they write. The call itself finds which of them cannot be read.
+  void for_requests(UserPtr<UserPtr<iocb>> list, int64_t count) const {
+    for (; count > 0; --count, list = list + 1) {
+      const Result<UserPtr<iocb>> pointer = list.read();
+      const Result<iocb> block = pointer ? pointer->read() : pointer.error();
+      if (!block) {
+        return;
+      }
+      const int kind = block->aio_lio_opcode;
+      const Result<UserBuffer> buffer = kind == IOCB_CMD_PREADV || kind == IOCB_CMD_PWRITEV
+                                            ? UserBuffer::from_iovec({block->aio_buf}, block->aio_nbytes)
+                                            : UserBuffer({block->aio_buf}, block->aio_nbytes);
+      if (buffer && (kind == IOCB_CMD_PWRITE || kind == IOCB_CMD_PWRITEV)) {
+        for (machine::Range rest : buffer->ranges(buffer->remaining())) {
+          while (!rest.empty() && for_bytes(rest.start, rest.size())) {
+            rest.start += kMostBytes;
+          }
+        }
+      }
+    }
+  }
 
  private:
+  static constexpr uint64_t kMostBytes = 64 * machine::kKiB;
+
   [[nodiscard]] bool is_on_disk(uint64_t address) const {
     const machine::Region* region = memory_.regions().find(address);
     return region != nullptr && region->file && region->protection != PROT_NONE &&
@@ -177,13 +210,21 @@ void ask_for_inputs(Thread& thread, const SyscallSignature& kinds, const Syscall
       std::ignore = ask.for_bytes(address, count * input.bytes);
     }
   }
-  thread.call.source_due = Instant::min();
-  for (const auto& loan : memory.borrowed) {
-    thread.call.source_due = std::max(thread.call.source_due, loan.fetched);
+  if (number == SYS_io_submit && unreadable == 0) {
+    ask.for_requests({arguments[2]}, static_cast<int64_t>(arguments[1]));
   }
+  thread.call.source_due = inputs_read_by(thread);
 }
 
 }  // namespace
+
+Instant inputs_read_by(const Thread& thread) {
+  Instant due = Instant::min();
+  for (const auto& loan : thread.process().memory->borrowed) {
+    due = std::max(due, loan.fetched);
+  }
+  return due;
+}
 
 bool waits_for_inputs(Thread& thread, const SyscallSignature& kinds, SyscallArguments& arguments) {
   CallState& call = thread.call;

@@ -11,4 +11,7 @@ namespace simclock::kernel {
 // by a bad address, so that the call does not ask for it again.
 bool waits_for_inputs(Thread& thread, const SyscallSignature& kinds, SyscallArguments& arguments);
 
+// When the disk will have read all the pages that this attempt at a call has used so far.
+Instant inputs_read_by(const Thread& thread);
+
 }  // namespace simclock::kernel

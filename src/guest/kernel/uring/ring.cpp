@@ -71,6 +71,7 @@ Ring::Chain Ring::prepare(Thread& thread, const io_uring_sqe& entry, const RingR
   auto request = std::make_unique<RingRequest>(*this, thread, ++last_id_, entry);
   request->operation = find_operation(entry.opcode);
   request->refusal = check_and_prepare(thread, *request, before).error();
+  request->wait_for_inputs(thread);
   return request;
 }
 

@@ -237,6 +237,22 @@ void renew_mounts(const FileDescriptor& staging, const scenario::Guest& guest) {
   }
 }
 
+void renew_etc(const FileDescriptor& staging, const scenario::Guest& guest) {
+  for (const std::string& name : scenario::renewed_in_etc(guest)) {
+    // One that has not changed stays off the disk. If the disk fails, the container starts with what it has.
+    const std::string path = "/etc/" + name;
+    if (std::error_code unwritten;
+        faccessat(staging.get(), (kChanges + path).c_str(), F_OK, AT_SYMLINK_NOFOLLOW) == 0) {
+      const std::string fresh = path + ".simclock";
+      if (fs::copy_file(fmt::format("/proc/self/fd/{}/host{}", staging.get(), path), fresh,
+                        fs::copy_options::overwrite_existing, unwritten)) {
+        fs::rename(fresh, path, unwritten);
+      }
+      fs::remove(fresh, unwritten);
+    }
+  }
+}
+
 FileDescriptor build_root(const BootPlan& plan) {
   const scenario::Guest& guest = plan.guest;
   const bool has_image = !guest.image.empty();

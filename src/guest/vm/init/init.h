@@ -22,6 +22,7 @@ FileDescriptor build_root(const BootPlan& plan);
 void set_up_files(const BootPlan& plan);
 // For a container that starts again.
 void renew_mounts(const FileDescriptor& staging, const scenario::Guest& guest);
+void renew_etc(const FileDescriptor& staging, const scenario::Guest& guest);
 void set_up_network(const scenario::Guest& guest);
 // Asks the worker for the next `corrupt` event, and carries it out.
 void corrupt_files(const std::string& guest);

@@ -187,6 +187,9 @@ class Supervisor {
   }
 
   void start(uint32_t process) {
+    if (scenario::starts_as_container(guest_, process)) {
+      renew_etc(staging_, guest_);
+    }
     if (scenario::starts_as_container(guest_, process) && last_pids_[process] != 0) {
       renew_mounts(staging_, guest_);
       remove_system_v_objects();

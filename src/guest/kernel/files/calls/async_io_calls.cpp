@@ -5,6 +5,7 @@
 
 #include "guest/kernel/files/async_io.h"
 #include "guest/kernel/files/calls/calls.h"
+#include "guest/kernel/files/calls/source_wait.h"
 #include "guest/kernel/ipc/event_fd.h"
 #include "guest/machine/address_space.h"
 
@@ -53,8 +54,12 @@ SyscallResult sys_io_destroy(Thread& thread, aio_context_t id) {
   return thread.process().memory->unmap(id, machine::kPageSize);
 }
 
+bool is_write(const iocb& block) {
+  return block.aio_lio_opcode == IOCB_CMD_PWRITE || block.aio_lio_opcode == IOCB_CMD_PWRITEV;
+}
+
 Result<GuestDiskWait> start_transfer(Thread& thread, File& file, const iocb& block, io_event& event) {
-  const bool writes = block.aio_lio_opcode == IOCB_CMD_PWRITE || block.aio_lio_opcode == IOCB_CMD_PWRITEV;
+  const bool writes = is_write(block);
   const bool vectored = block.aio_lio_opcode == IOCB_CMD_PREADV || block.aio_lio_opcode == IOCB_CMD_PWRITEV;
   if (!(writes ? file.open_for_writing() : file.open_for_reading())) {
     return Errno{EBADF};
@@ -105,7 +110,7 @@ Result<GuestDiskWait> start(Thread& thread, File& file, const iocb& block, io_ev
   }
 }
 
-Status submit(Thread& thread, AsyncIoContext& context, UserPtr<UserPtr<iocb>> entry) {
+SyscallResult submit(Thread& thread, AsyncIoContext& context, UserPtr<UserPtr<iocb>> entry) {
   const UserPtr<iocb> pointer = TRY(entry.read());
   const iocb block = TRY(pointer.read());
   if (context.full()) {
@@ -120,9 +125,12 @@ Status submit(Thread& thread, AsyncIoContext& context, UserPtr<UserPtr<iocb>> en
       return Errno{EINVAL};
     }
   }
+  if (is_write(block) && waits_for_turn(thread, file->node())) {
+    return thread.block(OnSignal::kIgnore);
+  }
   request.wait = TRY(start(thread, *file, block, request.event));
   context.start(std::move(request));
-  return {};
+  return 0;
 }
 
 SyscallResult sys_io_submit(Thread& thread, aio_context_t id, int64_t count, UserPtr<UserPtr<iocb>> list) {
@@ -130,8 +138,10 @@ SyscallResult sys_io_submit(Thread& thread, aio_context_t id, int64_t count, Use
   if (count < 0) {
     return Errno{EINVAL};
   }
-  for (int64_t index = 0; index < count; ++index) {
-    if (const Status submitted = submit(thread, context, list + index); !submitted) {
+  for (int64_t& index = thread.call.progress; index < count; ++index) {
+    if (const SyscallResult submitted = submit(thread, context, list + index); submitted.blocked()) {
+      return submitted;
+    } else if (submitted.value() < 0) {
       return index > 0 ? SyscallResult(index) : submitted;
     }
   }

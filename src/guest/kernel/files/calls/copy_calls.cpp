@@ -5,10 +5,10 @@
 #include <array>
 
 #include "guest/kernel/files/calls/disk_wait.h"
+#include "guest/kernel/files/calls/source_wait.h"
 #include "guest/kernel/files/calls/waiting.h"
 #include "guest/kernel/files/storage/host_io.h"
 #include "guest/kernel/files/tree/regular_file.h"
-#include "guest/kernel/ipc/pipe.h"
 
 namespace simclock::kernel {
 namespace {
@@ -47,7 +47,9 @@ Status pump(Thread& thread, File& source, int64_t offset, size_t count, int64_t&
     if (got == 0) {
       break;
     }
-    for (UserBuffer from = UserBuffer::from_kernel(std::span(chunk).first(got)); from.remaining() > 0;) {
+    LentBytes lent;
+    lent.borrow(place_of(chunk), source, offset, got);
+    for (UserBuffer from = UserBuffer::from_kernel(std::span(chunk).first(got), &lent); from.remaining() > 0;) {
       const size_t left = from.remaining();
       const size_t taken = TRY(write(from));
       from.skip(taken - (left - from.remaining()));
@@ -81,9 +83,6 @@ Result<bool> copy_in_pieces(Thread& thread, File& source, const Cursor& cursor, 
     }
     int64_t copied = 0;
     const Status ended = pump(thread, source, offset, piece, copied, write);
-    if (const auto* end = dynamic_cast<PipeEnd*>(&target)) {
-      end->pipe()->note_source(source, offset + copied, copied);
-    }
     TRY(cursor.set(offset + copied));
     thread.call.progress += copied;
     const auto take_back = [cursor, target_cursor, copied](CallState& failed) {
@@ -119,6 +118,9 @@ SyscallResult sys_sendfile(Thread& thread, int out_fd, int in_fd, UserPtr<int64_
       (target.status_flags & O_APPEND) != 0) {
     return Errno{EINVAL};
   }
+  if (waits_for_turn(thread, target.node())) {
+    return thread.block(OnSignal::kIgnore);
+  }
   const Result<bool> waits =
       copy_in_pieces(thread, source, Cursor(source, offset_variable), target, std::nullopt, count,
                      [&](UserBuffer& bytes) { return target.take_spliced(thread, bytes, /*more=*/false); });
@@ -151,6 +153,9 @@ SyscallResult sys_copy_file_range(Thread& thread, int in_fd, UserPtr<int64_t> in
   const RegularFile& to = *TRY(regular_file_of(target));
   if (!source.open_for_reading() || !target.open_for_writing() || (target.status_flags & O_APPEND) != 0) {
     return Errno{EBADF};
+  }
+  if (waits_for_turn(thread, &to)) {
+    return thread.block(OnSignal::kIgnore);
   }
   const Cursor in_cursor(source, in_variable);
   const Cursor out_cursor(target, out_variable);

@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 
 #include "guest/kernel/files/calls/calls.h"
+#include "guest/kernel/files/calls/source_wait.h"
 #include "guest/kernel/files/tree/names.h"
 #include "guest/kernel/files/tree/open_regular_file.h"
 #include "guest/kernel/files/tree/volume.h"
@@ -210,6 +211,9 @@ SyscallResult open_node(Thread& thread, const std::shared_ptr<Node>& node, int f
   const bool truncates = regular != nullptr && (flags & O_TRUNC) != 0 && !is_new;
   if (truncates) {
     TRY(regular->claims.to_write());
+    if (waits_for_turn(thread, regular)) {
+      return thread.block(OnSignal::kIgnore);
+    }
   }
   std::shared_ptr<File> file = TRY(node->open(process, (flags & (kKeptFlags | O_NOCTTY)) | kLargeFile));
   file->status_flags &= ~O_NOCTTY;

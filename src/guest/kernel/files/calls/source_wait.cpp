@@ -51,6 +51,17 @@ machine::Mappable::Fetched fetch(const machine::AddressSpace& memory, const User
 
 }  // namespace
 
+// A write that has begun to wait for its source is past this, even if a stop has since cost it its turn.
+bool waits_for_turn(Thread& thread, const Node* node) {
+  const auto* file = dynamic_cast<const RegularFile*>(node);
+  const std::shared_ptr<WriteTurn> turn = file != nullptr ? file->write_turn.lock() : nullptr;
+  if (!turn || awaits_source(thread)) {
+    return false;
+  }
+  thread.wait_on(turn->next);
+  return true;
+}
+
 bool has_cold_source(Thread& thread, File& file, const UserBuffer& buffer) {
   const Disk& disk = thread.kernel().files().volume().disk();
   if (disk.mapped.count() == 0 || buffer.out_of_range()) {

@@ -37,4 +37,7 @@ struct WriteTurn {
   WaitQueue next;
 };
 
+// For every call that changes a file's bytes or size. If so, it has to block. The node may be of any kind, or null.
+bool waits_for_turn(Thread& thread, const Node* node);
+
 }  // namespace simclock::kernel

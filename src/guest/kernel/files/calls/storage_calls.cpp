@@ -4,6 +4,7 @@
 
 #include "guest/kernel/files/calls/calls.h"
 #include "guest/kernel/files/calls/disk_wait.h"
+#include "guest/kernel/files/calls/source_wait.h"
 #include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/system/assertion_output.h"
 #include "guest/kernel/files/tree/volume.h"
@@ -11,16 +12,19 @@
 namespace simclock::kernel {
 namespace {
 
-Status resize(Thread& thread, RegularFile& file, int64_t size) {
+SyscallResult resize(Thread& thread, RegularFile& file, int64_t size) {
   if (size < 0) {
     return Errno{EINVAL};
+  }
+  if (waits_for_turn(thread, &file)) {
+    return thread.block(OnSignal::kIgnore);
   }
   if (static_cast<uint64_t>(size) > file.size()) {
     TRY(check_size_limit(thread, size));
   }
   TRY(file.resize(size));
   file.drop_set_id_bits(thread.process().credentials);
-  return {};
+  return 0;
 }
 
 SyscallResult sys_truncate(Thread& thread, UserString path, int64_t size) {
@@ -67,6 +71,9 @@ SyscallResult sys_fallocate(Thread& thread, int fd, int mode, int64_t offset, in
   if (end > RegularFile::kLargestSize) {
     return Errno{EFBIG};
   }
+  if (waits_for_turn(thread, file)) {
+    return thread.block(OnSignal::kIgnore);
+  }
   const bool reserves = (mode & FALLOC_FL_PUNCH_HOLE) == 0;
   // Whatever can refuse it comes before any change. In memory, Linux also counts room past the end as growth.
   const bool is_in_memory = file->mount() != Mount::kDisk;
@@ -85,6 +92,9 @@ SyscallResult sys_fallocate(Thread& thread, int fd, int mode, int64_t offset, in
   }
   if (!reserves && !is_in_memory && std::cmp_greater_equal(offset, file->size())) {
     return 0;  // ext4 makes no hole there, even in room that is reserved.
+  }
+  if (!reserves && !is_in_memory && end > file->size()) {
+    length = static_cast<int64_t>(std::max(end, machine::page_ceil(file->size()))) - offset;  // It takes the last page.
   }
   if (action != 0) {
     TRY(file->fill_with_zeros(offset, length, reserves ? UndoLog::Kind::kWipe : UndoLog::Kind::kHole));

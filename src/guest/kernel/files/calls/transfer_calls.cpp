@@ -28,16 +28,6 @@ OpenRegularFile* as_regular(File& file) {
   return node != nullptr && node->type() == S_IFREG ? dynamic_cast<OpenRegularFile*>(&file) : nullptr;
 }
 
-// A write that has begun to wait for its source is past this, even if a stop has since cost it its turn.
-bool waits_for_turn(Thread& thread, const RegularFile& file) {
-  const std::shared_ptr<WriteTurn> turn = file.write_turn.lock();
-  if (!turn || awaits_source(thread)) {
-    return false;
-  }
-  thread.wait_on(turn->next);
-  return true;
-}
-
 void keep_turn(Thread& thread, RegularFile& file) {
   if (file.write_turn.expired()) {
     file.write_turn = thread.call.write_turn = std::make_shared<WriteTurn>();
@@ -137,7 +127,7 @@ SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& b
   TRY(check_ranges(transfer, buffer));
   count_io(thread, kWriteCalls, call.retried ? 0 : 1);
   OpenRegularFile* const open = as_regular(file);
-  if (waits_for_position(thread, transfer, open) || (open != nullptr && waits_for_turn(thread, open->file())))
+  if (waits_for_position(thread, transfer, open) || (open != nullptr && waits_for_turn(thread, &open->file())))
       [[unlikely]] {
     return thread.block(OnSignal::kIgnore);
   }

@@ -45,6 +45,11 @@ HostPath HostPath::mounted_from_image(GuestId guest, size_t mount) {
   return place;
 }
 
+bool HostPath::is_installed() const {
+  constexpr std::array kFolders{"/usr/", "/bin/", "/sbin/", "/lib/", "/lib64/", "/etc/"};
+  return !bundled() && std::ranges::any_of(kFolders, [&](const char* folder) { return path_.starts_with(folder); });
+}
+
 const std::string& HostPath::image() const {
   const scenario::Guest& guest = guest::world().scenario().guests[guest_];
   return mount_ == 0 ? guest.image : guest.mounts[mount_ - 1].image;

@@ -39,6 +39,8 @@ class HostPath {
   [[nodiscard]] bool on_host() const { return source_ == Source::kHost; }
   [[nodiscard]] bool bundled() const { return source_ == Source::kBundle; }
   [[nodiscard]] bool in_image() const { return source_ == Source::kImage; }
+  // Whether it belongs to the host's or the image's packages, rather than being data.
+  [[nodiscard]] bool is_installed() const;
   // Within the host's tree, the bundle or the image.
   [[nodiscard]] const std::string& text() const { return path_; }
 

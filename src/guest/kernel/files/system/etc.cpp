@@ -88,6 +88,12 @@ Result<std::shared_ptr<Node>> EtcDirectory::load(std::string_view name) {
   return std::make_shared<RegularFile>(info, as_view(text));
 }
 
+void EtcDirectory::renew(std::string_view name) {
+  if (loaded_entries().contains(name)) {
+    set_entry(name, *load(name));
+  }
+}
+
 Result<std::vector<NameAndType>> EtcDirectory::lower_names() {
   std::vector<NameAndType> names = TRY(HostDirectory::lower_names());
   std::erase_if(names,

@@ -9,6 +9,9 @@ class EtcDirectory final : public HostDirectory {
  public:
   using HostDirectory::HostDirectory;
 
+  // Puts one of those back as it was at the start.
+  void renew(std::string_view name);
+
  private:
   Result<std::shared_ptr<Node>> load(std::string_view name) override;
   Result<std::vector<NameAndType>> lower_names() override;

@@ -20,7 +20,6 @@
 namespace simclock::kernel {
 namespace {
 
-constexpr std::array kInstalledFolders{"/usr/", "/bin/", "/sbin/", "/lib/", "/lib64/", "/etc/"};
 constexpr int kWriteSeals = F_SEAL_WRITE | F_SEAL_FUTURE_WRITE;
 
 Result<size_t> count_or(size_t count, Errno error) { return count > 0 ? Result<size_t>(count) : error; }
@@ -425,6 +424,7 @@ void RegularFile::leave_original() {
 
 void RegularFile::before_new_bytes(uint64_t start, uint64_t end) {
   pages();  // While it is still known what came from the host.
+  loans_.note_change();
   if (mappings_ > 0 && contents_.original() != nullptr) [[unlikely]] {
     leave_original();
   }
@@ -739,9 +739,7 @@ FilePages* RegularFile::pages_to_read() {
 
 bool RegularFile::is_installed() const {
   const HostPath* original = contents_.original();
-  return original != nullptr && !original->bundled() && std::ranges::any_of(kInstalledFolders, [&](const char* folder) {
-           return original->text().starts_with(folder);
-         });
+  return original != nullptr && original->is_installed();
 }
 
 FileSync RegularFile::begin_sync(uint64_t offset, uint64_t length) {

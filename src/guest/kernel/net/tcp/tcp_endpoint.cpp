@@ -13,6 +13,12 @@ namespace {
 
 constexpr Duration kNearFuture = 2s;
 
+struct BufferSource final : tcp::Source {
+  explicit BufferSource(UserBuffer& from) : buffer(from) {}
+  Status copy_in(MutableByteView to) override { return buffer.copy_in(to); }
+  UserBuffer& buffer;
+};
+
 tcp::Options to_connection_options(const OptionStore& options, const TcpProtocol& protocol) {
   tcp::Options result;
   result.no_delay = options.has(option::kNoDelay);
@@ -45,7 +51,8 @@ Events to_poll_events(uint8_t events) {
 
 TcpEndpoint::TcpEndpoint(TcpProtocol& protocol, const Flow& flow, const tcp::Identity& identity,
                          const OptionStore& options)
-    : protocol_(protocol),
+    : first_byte_(identity.initial_sequence + 1),
+      protocol_(protocol),
       flow_(flow),
       memory_(protocol.memory()),
       near_alarm_(protocol.kernel().timers(), *this),
@@ -115,6 +122,24 @@ void TcpEndpoint::take_near_urgent_data(const tcp::Segment& segment, bool has_me
   }
 }
 
+TcpEndpoint::LentStreams& TcpEndpoint::loans() {
+  if (!loans_) {
+    loans_ = std::make_unique<LentStreams>();
+  }
+  return *loans_;
+}
+
+Result<size_t> TcpEndpoint::send(UserBuffer& buffer, size_t size, bool more) {
+  BufferSource source(buffer);
+  const size_t sent = TRY(connection_.send(protocol_.now(), source, size, more));
+  if (buffer.may_be_lent()) {
+    TcpEndpoint* peer = protocol_.local_peer_of(flow_);
+    buffer.pass_on_loans(sent, peer != nullptr ? peer->loans().received : loans().sent, bytes_written_);
+  }
+  bytes_written_ += sent;
+  return sent;
+}
+
 uint64_t TcpEndpoint::memory_to_send() const {
   // One that is over has an error to give.
   return tcp::is_over(connection_.state()) ? UINT64_MAX : memory_.room_to_send(connection_.unacknowledged_bytes());
@@ -126,6 +151,10 @@ bool TcpEndpoint::has_memory_to_receive() const {
 }
 
 void TcpEndpoint::settle() {
+  if (loans_) [[unlikely]] {
+    loans_->sent.forget_before(bytes_written_ - connection_.unacknowledged_bytes());
+    loans_->received.forget_before(connection_.bytes_read());
+  }
   memory_.set(connection_.unacknowledged_bytes() + connection_.unread_bytes());
   // A sender without memory may need the acknowledgement to go on, and no read will prompt one below the mark.
   if (connection_.awaits_low_water() && memory_.is_used_up()) [[unlikely]] {
@@ -192,9 +221,21 @@ bool TcpEndpoint::transmit(const tcp::Segment& segment) {
     protocol_.ip().wait_for_room(*this);
     return false;
   }
-  protocol_.emit(flow_, segment, marks_);
+  if (loans_) [[unlikely]] {
+    emit_with_lent_pages(segment);
+  } else {
+    protocol_.emit(flow_, segment, marks_);
+  }
   ++marks_.id;
   return true;
+}
+
+void TcpEndpoint::emit_with_lent_pages(tcp::Segment segment) {
+  const uint64_t place = bytes_written_ + static_cast<int32_t>(segment.sequence - (first_byte_ + bytes_written_));
+  Bytes first, rest;
+  segment.payload = loans_->sent.current(place, segment.payload, first);
+  segment.payload_rest = loans_->sent.current(place + segment.payload.size(), segment.payload_rest, rest);
+  protocol_.emit(flow_, segment, marks_);
 }
 
 void TcpEndpoint::count(tcp::Incident incident) { protocol_.count(incident); }

@@ -6,6 +6,7 @@
 
 #include "guest/kernel/core/timer.h"
 #include "guest/kernel/core/wait_queue.h"
+#include "guest/kernel/files/tree/lent_bytes.h"
 #include "guest/kernel/net/inet/inet_address.h"
 #include "guest/kernel/net/ip/ip_header.h"
 #include "guest/kernel/net/tcp/arrival_times.h"
@@ -18,6 +19,7 @@ namespace simclock::kernel {
 class OptionStore;
 class Socket;
 class TcpProtocol;
+class UserBuffer;
 
 // What a connection chooses of its packets' IP headers.
 struct IpMarks {
@@ -42,6 +44,11 @@ class TcpEndpoint final : private tcp::Output,
   void set_options(const OptionStore& options);
   // Stops it without a word to the peer.
   void cut_off();
+
+  // As the connection's, but it keeps track of lent pages.
+  Result<size_t> send(UserBuffer& buffer, size_t size, bool more);
+  // By their places in the stream. Null if it has had none.
+  [[nodiscard]] const LentBytes* borrowed() const { return loans_ ? &loans_->received : nullptr; }
 
   // How much the guest's limit on all buffers lets it send.
   [[nodiscard]] uint64_t memory_to_send() const;
@@ -78,6 +85,14 @@ class TcpEndpoint final : private tcp::Output,
     TcpEndpoint& endpoint;
   };
 
+  // A page is read whenever the card sends it, or on the loopback only when its receiver does.
+  struct LentStreams {
+    LentBytes sent;
+    LentBytes received;
+  };
+
+  LentStreams& loans();
+  void emit_with_lent_pages(tcp::Segment segment);
   bool transmit(const tcp::Segment& segment) override;
   void count(tcp::Incident incident) override;
   void on_events(Events) override;
@@ -92,6 +107,9 @@ class TcpEndpoint final : private tcp::Output,
   bool awaits_memory_ = false;
   uint8_t least_ttl_ = 0;
   IpMarks marks_;
+  tcp::Sequence first_byte_;
+  uint64_t bytes_written_ = 0;
+  std::unique_ptr<LentStreams> loans_;
   std::unique_ptr<ArrivalTimes> arrivals_;
   TcpProtocol& protocol_;
   const void* last_waiter_ = nullptr;  // Only to prefetch: it is usually an epoll entry, and may be gone.

@@ -44,6 +44,7 @@ class TcpProtocol final : public PortTable {
   [[nodiscard]] tcp::Congestion congestion_for(const OptionStore& options) const;
   void emit(const Flow& flow, const tcp::Segment& segment, IpMarks marks = {});
   void count(tcp::Incident incident) { ++(incident == tcp::Incident::kTimeout ? timeouts_ : retransmits_); }
+  TcpEndpoint* local_peer_of(const Flow& flow) { return endpoints_.find(reversed(flow)); }
   void forget(Flow flow) { endpoints_.remove(flow); }
 
  private:

@@ -9,22 +9,23 @@
 namespace simclock::kernel {
 namespace {
 
-struct BufferSource final : tcp::Source {
-  explicit BufferSource(UserBuffer& from) : buffer(from) {}
-  Status copy_in(MutableByteView to) override { return buffer.copy_in(to); }
-  UserBuffer& buffer;
-};
-
 struct BufferSink final : tcp::Sink {
-  BufferSink(UserBuffer& to, bool discard) : buffer(to), discards(discard) {}
+  BufferSink(TcpEndpoint& from, UserBuffer& to, bool discard)
+      : buffer(to), lent(from.borrowed()), place(from.connection().bytes_read()), discards(discard) {}
   Status copy_out(ByteView from) override {
     if (discards) {
       buffer.skip(from.size());
       return {};
     }
-    return buffer.copy_out(from);
+    if (lent == nullptr) [[likely]] {
+      return buffer.copy_out(from);
+    }
+    Bytes room;
+    return buffer.copy_out(lent->current(std::exchange(place, place + from.size()), from, room));
   }
   UserBuffer& buffer;
+  const LentBytes* lent;
+  uint64_t place;
   bool discards;
 };
 
@@ -244,14 +245,13 @@ Result<size_t> TcpSocket::send(Thread& thread, UserBuffer& buffer, const Outgoin
     return Errno{EPIPE};  // The error stays for the next call.
   }
   prefetch(*endpoint_);
-  BufferSource source(buffer);
   const bool more = (message.flags & MSG_MORE) != 0;
   const size_t size = std::min<uint64_t>(buffer.remaining(), endpoint_->memory_to_send());
   const bool lacks_memory = size < buffer.remaining();
   if (lacks_memory) [[unlikely]] {
     endpoint_->await_memory();
   }
-  const Result<size_t> sent = connection().send(protocol().now(), source, size, more);
+  const Result<size_t> sent = endpoint_->send(buffer, size, more);
   // The rest of a short segment cannot be written until that has been acknowledged.
   if (sent && endpoint_->memory_to_send() == 0) [[unlikely]] {
     connection().push(protocol().now());
@@ -276,7 +276,7 @@ Result<size_t> TcpSocket::receive(UserBuffer& buffer, Incoming& message) {
   if (awaits_low_water(buffer, message)) [[unlikely]] {
     return Errno{EAGAIN};
   }
-  BufferSink sink(buffer, message.has(MSG_TRUNC));
+  BufferSink sink(*endpoint_, buffer, message.has(MSG_TRUNC));
   const uint64_t begin = connection().bytes_read();
   const Result<size_t> received =
       endpoint_->urgent.is_ahead(connection()) ? receive_before_mark(sink, buffer.remaining(), message)
@@ -290,7 +290,7 @@ Result<size_t> TcpSocket::receive(UserBuffer& buffer, Incoming& message) {
 }
 
 Result<size_t> TcpSocket::receive_urgent(UserBuffer& buffer, Incoming& message) {
-  BufferSink sink(buffer, message.has(MSG_TRUNC));
+  BufferSink sink(*endpoint_, buffer, message.has(MSG_TRUNC));
   const size_t count =
       TRY(endpoint_->urgent.read_urgent(connection(), sink, buffer.remaining(), message.has(MSG_PEEK)));
   if (endpoint_->urgent.has_come(connection())) {

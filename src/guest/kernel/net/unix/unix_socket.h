@@ -6,6 +6,7 @@
 #include <string>
 #include <variant>
 
+#include "guest/kernel/files/tree/lent_bytes.h"
 #include "guest/kernel/memory/held_bytes.h"
 #include "guest/kernel/net/socket/socket.h"
 
@@ -43,6 +44,7 @@ class UnixSocket : public Socket,
     ucred sender{};
     std::string sender_name;
     Duration realtime{};
+    LentBytes lent;  // Only in a stream.
 
     [[nodiscard]] ByteView unread() const { return bytes.view().subspan(consumed); }
     [[nodiscard]] size_t unread_size() const { return bytes.size() - consumed; }

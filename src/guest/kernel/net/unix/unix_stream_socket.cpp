@@ -147,6 +147,7 @@ Result<size_t> UnixStreamSocket::send_stream(Thread& thread, UserBuffer& buffer,
     if (!piece) {
       return sent > 0 ? Result<size_t>(sent) : piece.error();
     }
+    buffer.pass_on_loans(size, piece->lent, 0);
     peer_->enqueue(std::move(*piece));
     sent += size;
   }
@@ -178,7 +179,8 @@ Result<size_t> UnixStreamSocket::receive_stream(UserBuffer& buffer, Incoming& in
     }
     const ByteView unread = piece->unread().subspan(std::exchange(skipped, 0));
     const ByteView part = unread.first(std::min(unread.size(), buffer.remaining()));
-    if (!buffer.copy_out(part)) {
+    Bytes room;
+    if (!buffer.copy_out(piece->lent.current(piece->bytes.size() - unread.size(), part, room))) {
       if (total == 0) {
         return Errno{EFAULT};
       }

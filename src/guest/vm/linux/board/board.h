@@ -84,3 +84,6 @@ extern u64 simclock_work;
 extern struct simclock_usage simclock_usage;
 extern bool simclock_is_in_user_code;
 extern bool simclock_counts_programs;
+
+// The disk's ext4, once it is mounted.
+extern struct super_block* simclock_file_system;

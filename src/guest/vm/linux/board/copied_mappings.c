@@ -8,8 +8,7 @@
 #include "board.h"
 
 static bool is_stale(struct vm_area_struct* area, const struct inode* file, const struct inode* lower) {
-  return area && (area->vm_flags & VM_MAYSHARE) && area->vm_file && file_inode(area->vm_file) == lower &&
-         file_user_inode(area->vm_file) == file;
+  return area && area->vm_file && file_inode(area->vm_file) == lower && file_user_inode(area->vm_file) == file;
 }
 
 static struct mm_struct* hold_stale_space(const struct inode* file, struct inode* lower, unsigned long* address) {
@@ -34,7 +33,8 @@ static int move_mapping(struct vm_area_struct* area, const struct path* upper) {
   if (IS_ERR(copy)) {
     return PTR_ERR(copy);
   }
-  zap_vma_pages(area);
+  // A private mapping keeps the pages that it has stored to.
+  zap_page_range_single(area, area->vm_start, area->vm_end - area->vm_start, &(struct zap_details){.even_cows = false});
   unlink_file_vma(area);
   vma_set_file(area, copy);
   vma_link_file(area);

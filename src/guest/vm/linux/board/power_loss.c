@@ -7,7 +7,7 @@
 #include "../../../../fs/ext4/ext4.h"
 #include "board.h"
 
-static struct super_block* file_system;
+struct super_block* simclock_file_system;
 
 // Blocks of a file that a transaction has freed or moved. Until it commits, the disk's copy of the file has the old
 // ones, which no later write can reach.
@@ -18,16 +18,16 @@ struct removal {
 };
 static DEFINE_XARRAY(removals);  // By inode.
 
-void simclock_note_file_system(struct super_block* mounted) { file_system = mounted; }
+void simclock_note_file_system(struct super_block* mounted) { simclock_file_system = mounted; }
 
 static bool is_committed(tid_t transaction) {
-  return tid_geq(EXT4_SB(file_system)->s_journal->j_commit_sequence, transaction);
+  return tid_geq(EXT4_SB(simclock_file_system)->s_journal->j_commit_sequence, transaction);
 }
 
 void simclock_note_removal(const struct inode* inode, u32 transaction, u32 first, u32 last) {
   struct removal* each;
 
-  if (inode->i_sb != file_system || !S_ISREG(inode->i_mode) || (inode->i_state & I_FREEING)) {
+  if (inode->i_sb != simclock_file_system || !S_ISREG(inode->i_mode) || (inode->i_state & I_FREEING)) {
     return;
   }
   each = kmalloc(sizeof(*each), GFP_NOFS | __GFP_NOFAIL);
@@ -94,7 +94,7 @@ static void tell_unwritten_pages(struct inode* inode) {
 void simclock_lose_power(void) {
   struct inode* inode;
 
-  list_for_each_entry(inode, &file_system->s_inodes, i_sb_list) {
+  list_for_each_entry(inode, &simclock_file_system->s_inodes, i_sb_list) {
     const struct simclock_last_file file = {.inode = inode->i_ino,
                                             .generation = inode->i_generation,
                                             .size = inode->i_size,

@@ -97,6 +97,9 @@ struct simclock_flip {
   __u64 bit;
 };
 
+// Marks in a handle.
+enum { SIMCLOCK_FILE_IS_ON_DISK = 1 << 29, SIMCLOCK_FILE_BEGINS_COLD = 1 << 30 };
+
 struct simclock_file_status {
   __u64 mode;
   __u64 size;
