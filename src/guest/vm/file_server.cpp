@@ -46,6 +46,11 @@ Bytes entries_from(uint64_t first, std::vector<kernel::NameAndType> names) {
   return entries;
 }
 
+bool is_data(const Place& place) {
+  return place.source && !place.source->is_installed() &&
+         place.source->text() != (HostPath::bundle() / scenario::kBundledLoaderCache).text();
+}
+
 uint32_t marks_of_data(const BootPlan& plan) {
   if (plan.purpose != BootPurpose::kRun) {
     return 0;
@@ -132,7 +137,7 @@ Result<FileServer::Answer> FileServer::open(std::string_view path, const Place& 
   if (is_new) {
     opened_.push_back(place);
   }
-  return Answer{entry->second | (place.source && !place.source->is_installed() ? marks_of_data_ : 0)};
+  return Answer{entry->second | (is_data(place) ? marks_of_data_ : 0)};
 }
 
 FileServer::Answer FileServer::read(uint32_t handle, uint64_t offset) const {

@@ -359,3 +359,37 @@ def test_any_change_to_a_file_comes_after_a_write_that_waits_for_its_source(simc
         report(round(now(), 1))
     """
     assert figures_of(simclock, script, kind) == [3]
+
+
+@both_kinds
+def test_a_synchronous_write_that_ends_short_has_saved_what_it_confirms(simclock, kind):
+    script = """
+        import resource
+        if os.path.exists("copy"):
+            exit(print(open("copy", "rb").read().count(b"x")))
+        source, copy = new("source"), os.open("copy", os.O_WRONLY | os.O_CREAT | os.O_DSYNC)
+        os.write(source, b"x" * 2 * MB), os.sync(), os.posix_fadvise(source, 0, 0, os.POSIX_FADV_DONTNEED)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (MB, MB))
+        print(os.write(copy, mmap.mmap(source, 0, prot=mmap.PROT_READ)), flush=True)
+        time.sleep(9)
+    """
+    scenario = {**scenario_of(textwrap.dedent(script), kind=kind), "events": [{"at": "2s", "kill": "a", "for": "1s"}]}
+    assert simclock.run(scenario).stdout("a").split() == [str(1 << 20)] * 2
+
+
+@both_kinds
+@pytest.mark.parametrize("flags, source", [("os.O_DSYNC", "DATA"), ("0", "view[:MB]")])
+def test_a_stop_comes_after_a_write_that_others_wait_for(simclock, flags, source, kind):
+    script = f"""
+        import threading
+        log = os.open("log", os.O_RDWR | os.O_CREAT | os.O_APPEND | {flags})
+        at(2)
+        child = in_child(lambda: (threading.Thread(target=os.write, args=(log, {source})).start(), time.sleep(99)))
+        at(2.5)
+        os.kill(child, signal.SIGSTOP), os.waitpid(child, os.WUNTRACED)
+        size = os.fstat(log).st_size
+        os.write(log, b"last")
+        report(size, os.pread(log, 9, MB).decode("latin1"))
+        os.kill(child, signal.SIGKILL)
+    """
+    assert figures_of(simclock, script, kind) == [1 << 20, "last"]

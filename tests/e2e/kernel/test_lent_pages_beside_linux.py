@@ -142,3 +142,14 @@ os.pwrite(file, b"new", 0)
     guests = {name: {"kind": kind, "cpu": "free", "run": python(text)} for name, text in zip("ab", (receiver, sender))}
     events = [{"at": "1.9s", "partition": [["a"], ["b"]], "for": "0.5s"}] * is_lost
     assert simclock.run({"duration": "9s", "guests": guests, "events": events}).stdout("a") == f"<{got}\n"
+
+
+@BOTH_KINDS
+def test_lent_pages_outlive_their_file_in_a_guest_that_will_be_killed(simclock, kind):
+    script = """
+file, (out, into) = os.open("file", os.O_RDWR | os.O_CREAT), os.pipe()
+os.write(file, b"x" * 20000), os.sendfile(into, file, 0, 20000), os.pwrite(file, b"y", 0)
+os.unlink("file"), os.close(file)
+print(os.read(out, 20000).count(b"x"))
+"""
+    assert answer_to(simclock, kind, script, events=[{"at": "5s", "kill": "a"}]) == "19999"

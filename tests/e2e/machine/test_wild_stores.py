@@ -45,3 +45,28 @@ def test_an_instruction_on_a_global_reaches_just_where_it_does_natively(simclock
     native = subprocess.check_output(command, cwd=simclock.folder, text=True)
     run = simclock.run({"duration": "5s", "guests": {"a": {"run": command, "isolate": isolate}}})
     assert run.stdout("a") == native == "fault fault 8 4 copied"
+
+
+@pytest.mark.parametrize(
+    "mask, instruction",
+    [
+        (0, "vpermd (%0), %%zmm1, %%zmm2"),
+        (0, "vpaddd (%0), %%zmm1, %%zmm2"),
+        (16, "vpcmpeqd (%0), %%xmm1, %%k2"),
+        (16, "vpcmpeqd (%0)%{1to16%}, %%zmm1, %%k2"),
+        (16, "vpbroadcastd (%0), %%zmm2"),
+    ],
+)
+def test_a_masked_load_from_the_workers_data_faults_as_it_would_from_nothing(simclock, mask, instruction):
+    source = f"""#include <signal.h>
+      #include <unistd.h>
+      static void on_fault(int number) {{ _exit(write(1, "fault", 5) != 5); }}
+      int main(void) {{
+        signal(SIGSEGV, on_fault);
+        #ifdef __AVX512F__
+        asm volatile("kmovw %1, %%k1; {instruction}%{{%%k1%}}" : : "r"({address_in_worker("__data_start")}L), "r"({mask}));
+        #endif
+      }}"""
+    program = compile_c(simclock, source, WIDEST_VECTORS)
+    native = subprocess.check_output(program, cwd=simclock.folder, text=True)
+    assert simclock.run({"duration": "5s", "guests": {"a": {"run": program}}}).stdout("a") == native

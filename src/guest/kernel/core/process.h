@@ -96,6 +96,7 @@ class Process {
   // Statuses are as wait gives them.
   std::optional<int> exit_status;        // Set once it is bound to exit.
   std::optional<int> unreported_change;  // A stop or continuation that its parent has not waited for.
+  int stopping_by = 0;                   // The signal, until each thread has stopped.
   int signalled_tid = 0;                 // The thread that took the signal that it dies of.
   int exit_signal = SIGCHLD;
   int parent_death_signal = 0;

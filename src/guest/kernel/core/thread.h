@@ -80,6 +80,8 @@ struct CallState {
   std::optional<SignalSet> saved_mask;  // See use_signal_mask_for_call.
 
   // For the next attempt that time alone makes due.
+  // Others wait for it, so it goes on to its end even if its process is stopped.
+  [[nodiscard]] bool holds_a_turn() const { return write_turn || position_turn; }
   void set_alarm(Timer& alarm) const;
   void retime(const DeadlineMover& moved);
 };

@@ -130,8 +130,8 @@ SIMCLOCK_INLINE_WHEN_LINKED machine::AddressSpace* Cpu::step(Instant limit) {
   Thread& thread = *next;
   const Process& process = thread.process();
   thread.spin.unlink();
-  if (process.stopped) [[unlikely]] {
-    thread.call.write_turn.reset();  // Linux would finish the write first, so nobody waits for a stopped one.
+  if (process.stopped && !thread.call.holds_a_turn()) [[unlikely]] {
+    report_stop_if_whole(thread.process());
     thread.park();
     return nullptr;
   }
@@ -152,7 +152,7 @@ SIMCLOCK_INLINE_WHEN_LINKED machine::AddressSpace* Cpu::step(Instant limit) {
   if ((kernel_.scheduler().pay_for_switch() || refills_caches) && thread.step != Step::kCall) {
     return nullptr;
   }
-  if (process.has_ring_work && !process.exit_status) [[unlikely]] {
+  if (process.has_ring_work && !process.exit_status && !process.stopped) [[unlikely]] {
     process.ring_work->run(thread);
   }
   switch (thread.step) {

@@ -73,10 +73,20 @@ void stop_process(Process& process, int signal) {
     // Each thread leaves the core when it next gets it.
     process.stopped = true;
     for (Thread* thread : process.threads()) {
-      leave_waits(*thread);
-      stop_call(*thread);
+      if (!thread->call.holds_a_turn()) {
+        leave_waits(*thread);
+        stop_call(*thread);
+      }
     }
-    report_change(process, W_STOPCODE(signal));
+    process.stopping_by = signal;
+    report_stop_if_whole(process);
+  }
+}
+
+void report_stop_if_whole(Process& process) {
+  if (process.stopping_by != 0 &&
+      std::ranges::none_of(process.threads(), [](const Thread* thread) { return thread->call.holds_a_turn(); })) {
+    report_change(process, W_STOPCODE(std::exchange(process.stopping_by, 0)));
   }
 }
 

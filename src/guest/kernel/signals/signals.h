@@ -55,6 +55,8 @@ void put_signals_before_calls(Process& process);
 // Job control.
 void stop_process(Process& process, int signal);
 void continue_process(Process& process);
+// Whenever a thread of a stopped process comes to rest.
+void report_stop_if_whole(Process& process);
 // For a blocked call that a stop has woken, or a signal that runs no handler.
 void disturb_call(Thread& thread);
 // Whether no member has a parent elsewhere in its session, which could continue it.

@@ -39,6 +39,13 @@ ZydisRegister mask_of(const Decoded& decoded) {
   if (std::ranges::count(kMaskedMoves, instruction.mnemonic) > 0) {
     return decoded.operands[1].reg.value;
   }
+  // These use all of their operand, whatever the mask is.
+  constexpr std::array kUnsuppressed{ZYDIS_EXCEPTION_CLASS_E1NF, ZYDIS_EXCEPTION_CLASS_E2NF, ZYDIS_EXCEPTION_CLASS_E3NF,
+                                     ZYDIS_EXCEPTION_CLASS_E4NF, ZYDIS_EXCEPTION_CLASS_E5NF, ZYDIS_EXCEPTION_CLASS_E6NF,
+                                     ZYDIS_EXCEPTION_CLASS_E9NF, ZYDIS_EXCEPTION_CLASS_E10NF};
+  if (std::ranges::count(kUnsuppressed, instruction.meta.exception_class) > 0) {
+    return ZYDIS_REGISTER_NONE;
+  }
   return instruction.avx.mask.reg != ZYDIS_REGISTER_K0 ? instruction.avx.mask.reg : ZYDIS_REGISTER_NONE;
 }
 
@@ -115,7 +122,12 @@ uint64_t wanted_elements(const Decoded& decoded, const ZydisDecodedOperand& oper
   }
   const Vector value = value_of(mask, context);
   if (ZydisRegisterGetClass(mask) == ZYDIS_REGCLASS_MASK) {
-    const int count = std::clamp<int>(std::max(operand.element_count, decoded.operands[0].element_count), 1, 64);
+    const auto& avx = decoded.instruction.avx;
+    const int count = std::clamp<int>(
+        avx.broadcast.mode == ZYDIS_BROADCAST_MODE_INVALID
+            ? operand.element_count
+            : std::min<int>(avx.vector_length / operand.element_size, decoded.operands[0].element_count),
+        1, 64);
     return load<uint64_t>(value.data()) & UINT64_MAX >> (operand.mem.type == ZYDIS_MEMOP_TYPE_VSIB ? 0 : 64 - count);
   }
   const size_t bytes = operand.element_size / 8;

@@ -140,7 +140,7 @@ SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& b
   const size_t wanted = buffer.remaining();
   file.user_footprint.note_write(thread.context.registers);
   int64_t done = call.progress;
-  const Result<size_t> count = take_source(thread, file, buffer, [&](UserBuffer& source) -> Result<size_t> {
+  Result<size_t> count = take_source(thread, file, buffer, [&](UserBuffer& source) -> Result<size_t> {
     const int64_t offset = transfer.offset == kAtPosition ? kAtPosition : transfer.offset + done;
     const size_t written = TRY(write_with_flags(thread, file, source, offset, transfer.flags));
     done += static_cast<int64_t>(written);
@@ -152,6 +152,9 @@ SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& b
     keep_position(thread, transfer, *open);
   } else {
     call.write_turn.reset();
+  }
+  if (open != nullptr && !count && call.progress > 0) {
+    count = size_t{0};  // The pieces that it has written may still need their sync.
   }
   if (count) {
     thread.kernel().charge_for_copy(*count);

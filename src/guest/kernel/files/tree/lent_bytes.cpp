@@ -32,10 +32,12 @@ void Loan::keep(Pages pages) {
   }
 }
 
-Loans::~Loans() {
+void Loans::end_all() {
   for (Loan& loan : stale_) {
     loan.keep(loan.pages_);
   }
+  stale_.clear();
+  fresh_.clear();
 }
 
 std::shared_ptr<Loan> Loans::add(const Contents& file, Pages pages) {

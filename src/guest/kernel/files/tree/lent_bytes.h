@@ -39,13 +39,14 @@ class Loans {
  public:
   Loans() = default;
   Loans(const Loans&) = delete;
-  ~Loans();
+  ~Loans() { end_all(); }
 
   std::shared_ptr<Loan> add(const Contents& file, Pages pages);
   // Also whenever a store to a mapping might change it unseen.
   void note_change();
   // Comes before those pages leave the file.
   void end(Pages pages);
+  void end_all();
 
  private:
   boost::intrusive::list<Loan, boost::intrusive::constant_time_size<false>> fresh_, stale_;

@@ -608,6 +608,7 @@ void RegularFile::on_gone() {
 
 void RegularFile::drop_bytes_if_gone() {
   if (undo_ && is_gone() && mappings_ == 0) {
+    loans_.end_all();
     undo_->drop_unsynced_bytes(contents_);
   }
 }
