@@ -88,7 +88,7 @@ TEST(Additions, PutADrainedHostIntoTheRackThatTheyName) {
   });
 }
 
-TEST(Additions, FindAHostThatHasMovedAndSoDoesResumeWithTheSameFile) {
+TEST(Additions, FindAHostThatHasMovedAndSoDoesResume) {
   for_each_seed(4, [](uint64_t seed) {
     Schedule schedule(4, 4);
     make_long(schedule);
@@ -103,7 +103,7 @@ TEST(Additions, FindAHostThatHasMovedAndSoDoesResumeWithTheSameFile) {
     schedule.run_for(500ms);
     ASSERT_EQ(schedule.finish(add(schedule, machine)).reason, "");
     schedule.crash(run);
-    schedule.resume(&run.machine);
+    resume_by_folder(schedule, run.machine);
     ASSERT_TRUE(schedule.run_until_next<Prepare>() && schedule.run_until_next<Prune>());
     EXPECT_EQ(schedule.ledger().members(), (Hosts{0, 1, 2}));
   });
@@ -124,6 +124,23 @@ TEST(Additions, ThatAChangedClusterFileLacksAreNotEvenCalled) {
     schedule.resume(&run.machine);
     ASSERT_TRUE(schedule.run_until_next<Prepare>());
     EXPECT_LT(schedule.world.scheduler.now - began, 5s) << "it waited for that host";
+  });
+}
+
+TEST(Additions, ThatANamedClusterFileLacksAreLeftOutByName) {
+  for_each_seed(4, [](uint64_t seed) {
+    Schedule schedule(4, 4);
+    make_long(schedule);
+    Command& run = schedule.run();
+    const HostId added = start_new_host(schedule);
+    ASSERT_EQ(schedule.finish(add(schedule, added)).reason, "");
+    schedule.heal();
+    // The run's own file, or that and a new host which is down.
+    schedule.cluster_file = seed % 2 == 0 ? cluster_file_of({0, 1, 2, 3}) : cluster_file_of({0, 1, 2, 3, 9});
+    const Command& resumed = schedule.resume(seed % 4 < 2 ? &run.machine : nullptr);
+    ASSERT_TRUE(schedule.run_until_next<Prepare>() && schedule.run_until_next<Prune>());
+    EXPECT_EQ(schedule.ledger().members(), (Hosts{0, 1, 2, 3}));
+    EXPECT_TRUE(resumed.has_said("the cluster file lacks host4:7400"));
   });
 }
 

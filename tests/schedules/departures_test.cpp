@@ -247,7 +247,10 @@ TEST(ChangedHosts, EveryCommandFindsARunWhoseFirstHostsAreAllGone) {
     }
     EXPECT_EQ(schedule.finish(stop(schedule, desk)).reason, "");
     EXPECT_EQ(schedule.finish(attach(schedule, desk)).status, "interrupted");
-    schedule.expect_saved_to_the_end(schedule.resume(desk));
+    Command& with_first_file = schedule.resume(desk);
+    EXPECT_EQ(schedule.finish(with_first_file).status, "failed");
+    EXPECT_TRUE(with_first_file.has_said("the cluster file lacks host3:7400"));
+    schedule.expect_saved_to_the_end(resume_by_folder(schedule, *desk));
   });
 }
 

@@ -37,6 +37,13 @@ Command& resume_detached(Schedule& schedule, const Resumption& resumption) {
   });
 }
 
+Command& resume_by_folder(Schedule& schedule, Machine& machine) {
+  return schedule.start_command(&machine, [](Invocation invocation) {
+    invocation.cluster_file.clear();
+    return resume_run(invocation, {});
+  });
+}
+
 Command& stop(Schedule& schedule, Machine* machine) {
   return schedule.start_command(machine, [](const Invocation& invocation) {
     stop_run(invocation.cluster_file, kRun, invocation.results);

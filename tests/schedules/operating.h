@@ -13,6 +13,7 @@ Command& detach(Schedule& schedule);
 // These return at once. The last three end with the status "done", unless they throw.
 Command& attach(Schedule& schedule, Machine* machine = nullptr);
 Command& resume_detached(Schedule& schedule, const Resumption& resumption = {.run = kRun});
+Command& resume_by_folder(Schedule& schedule, Machine& machine);  // With no --cluster.
 Command& stop(Schedule& schedule, Machine* machine = nullptr);
 Command& add(Schedule& schedule, HostId host, Machine* machine = nullptr);
 Command& drain(Schedule& schedule, HostId host, Machine* machine = nullptr);

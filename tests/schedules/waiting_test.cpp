@@ -1,5 +1,6 @@
 // Runs that lack a host for a while, and must not end for that.
 
+#include "cluster/detached/detaching.h"
 #include "schedules/operating.h"
 
 namespace simclock::schedules {
@@ -59,6 +60,88 @@ TEST(Waiting, ForTheOnlyHostWithRoomIsNoFailure) {
     schedule.guests.faults.clear();
     schedule.start_agent(0);
     schedule.expect_saved_to_the_end(attach(schedule));
+  });
+}
+
+// host0 is away, and guests find no room on the other two.
+bool run_short_of_room(Schedule& schedule, const std::function<bool()>& is_done, Duration patience) {
+  for (const WallTime end = schedule.world.scheduler.now + patience;
+       !is_done() && schedule.world.scheduler.now < end;) {
+    for (const HostId small : {1, 2}) {
+      schedule.guests.faults[schedule.hosts[small]].breakdown = {engine::Broken::Cause::kGuestsFillDisk, "it is full"};
+    }
+    schedule.run_for(10ms);
+  }
+  return is_done();
+}
+
+TEST(Waiting, ForRoomIsNamedByAttachThoughTheHostsKeepTrying) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.settings.host_timeout = 5s;
+    save_and_switch_off(schedule);
+    start_all_but(schedule, {0});
+    run_short_of_room(
+        schedule, [] { return false; }, 1s);
+    std::set<std::string> notes;
+    Command& attached = schedule.start_command(nullptr, [&](Invocation invocation) {
+      invocation.observer.on_progress = [&](const ProgressLine& line, const Summary&) { notes.insert(line.note); };
+      return attach_run(invocation, kRun);
+    });
+    EXPECT_TRUE(run_short_of_room(
+        schedule, [&] { return !attached.is_alive(); }, 90s));
+    EXPECT_THAT(attached.summary.reason, testing::ContainsRegex("does not fit.*host0.*still left to its hosts"));
+    EXPECT_THAT(notes, testing::Contains(testing::ContainsRegex("waiting.*does not fit")));
+  });
+}
+
+TEST(Waiting, ForRoomIsEndedByAnAdditionHoweverLongTheHostsRest) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    save_and_switch_off(schedule);
+    start_all_but(schedule, {0});
+    const HostId large = schedule.add_host();
+    // Until they have begun a rest that is longer than any command's patience.
+    run_short_of_room(
+        schedule, [] { return false; }, 3min);
+    const uint64_t tries = schedule.count<Prepare>();
+    ASSERT_TRUE(run_short_of_room(
+        schedule, [&] { return schedule.count<Prepare>() > tries; }, 5min));
+    run_short_of_room(
+        schedule, [] { return false; }, 30s);
+    Command& adding = add(schedule, large);
+    ASSERT_TRUE(run_short_of_room(
+        schedule, [&] { return schedule.ledger().members().contains(large); }, 1min));
+    schedule.guests.faults[schedule.hosts[1]] = schedule.guests.faults[schedule.hosts[2]] = {};
+    EXPECT_EQ(schedule.finish(adding).reason, "");
+  });
+}
+
+TEST(Waiting, ForRoomKeepsNoDrainWaitingWithoutEnd) {
+  for_each_seed(3, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    save_and_switch_off(schedule);
+    start_all_but(schedule, {0});
+    run_short_of_room(
+        schedule, [] { return false; }, 20s);
+    const Command& draining = drain(schedule, seed % 3);
+    EXPECT_TRUE(run_short_of_room(
+        schedule, [&] { return !draining.is_alive(); }, 2min));
+  });
+}
+
+TEST(Waiting, ForAMajorityIsNotCalledChoosingACoordinator) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    save_and_switch_off(schedule);
+    start_all_but(schedule, {0, 1});
+    schedule.run_for(1s);
+    std::set<std::string> notes;
+    schedule.finish(schedule.start_command(nullptr, [&](Invocation invocation) {
+      invocation.observer.on_progress = [&](const ProgressLine& line, const Summary&) { notes.insert(line.note); };
+      return attach_run(invocation, kRun);
+    }));
+    EXPECT_THAT(notes, testing::ElementsAre(testing::HasSubstr("no majority")));
   });
 }
 

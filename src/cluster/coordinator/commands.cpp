@@ -153,6 +153,11 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
       site.survey_to_resume(resumption.is_by_deputy           ? Site::Lineup::kOfLedger
                             : invocation.cluster_file.empty() ? Site::Lineup::kOfRememberedFile
                                                               : Site::Lineup::kOfNamedFile);
+  for (const HostAddress& address : site.left_out()) {
+    invocation.observer.on_news(
+        fmt::format("the cluster file lacks {}, which was added to the run, so it is left out; list it to keep it",
+                    address.text()));
+  }
   Setup stored = fetch_known_setup(folder, site, surveyed, summary);
   if (summary.cluster_file.empty() || resumption.as_new_run || !lacking_quorum(site.ledger(), votes_of(surveyed))) {
     summary.cluster_file = cluster_file_for(invocation, summary);

@@ -196,8 +196,7 @@ void Site::search(Reach reach, const std::function<std::map<HostId, Vote>(const 
   } catch (const std::runtime_error&) {
     // A damaged hosts.json is written anew.
   }
-  const bool heeds_file = reach == Reach::kAddedHostsUnlessFileDiffers;
-  if (!heeds_file) {
+  if (reach != Reach::kNone) {
     add_addresses(address_book_.addresses, more);
   }
   do {
@@ -206,16 +205,18 @@ void Site::search(Reach reach, const std::function<std::map<HostId, Vote>(const 
     if (ledger_.electorates.empty()) {
       continue;
     }
-    if (heeds_file && !lists_the_ledgers_first_hosts(votes)) {
-      return;
-    }
+    more.clear();
     for (const ListedHost& host : ledger_.charter.hosts) {
       const bool is_found = std::ranges::any_of(votes, [&](const auto& each) { return each.second.disk == host.disk; });
       if (!local_ && !is_found && !host.is_drained && (host.was_added || reach == Reach::kAllHosts)) {
         more.push_back(host.address);
       }
     }
-  } while (add_addresses(address_book_.addresses, more));
+  } while (reach != Reach::kNone && add_addresses(address_book_.addresses, more));
+  std::erase_if(more, [this](const HostAddress& address) {
+    return address.host.empty() || std::ranges::count(address_book_.addresses, address) > 0;
+  });
+  left_out_ = std::move(more);
 }
 
 std::vector<Contact> Site::survey_all(Reach reach) {
@@ -288,25 +289,9 @@ std::vector<Contact> Site::survey_run() {
   });
 }
 
-// An address that the ledger lacks, and at which nobody answers, may be the old one of a host that has moved.
-bool Site::lists_the_ledgers_first_hosts(const std::map<HostId, Vote>& by_position) const {
-  std::vector<HostAddress> first;
-  for (const ListedHost& host : ledger_.charter.hosts) {
-    if (!host.was_added && !host.address.host.empty()) {
-      first.push_back(host.address);
-    }
-  }
-  for (HostId position = 0; position < listed_.hosts.size(); ++position) {
-    if (std::erase(first, listed_.hosts[position]) == 0 && by_position.contains(position)) {
-      return false;
-    }
-  }
-  return first.empty();
-}
-
 std::vector<Contact> Site::survey_to_resume(Lineup lineup) {
   std::vector<Contact> contacts = survey_all(lineup == Lineup::kOfLedger      ? Reach::kAllHosts
-                                             : lineup == Lineup::kOfNamedFile ? Reach::kAddedHostsUnlessFileDiffers
+                                             : lineup == Lineup::kOfNamedFile ? Reach::kNone
                                                                               : Reach::kAddedHosts);
   const std::vector<ListedHost>& chartered = ledger_.charter.hosts;
   if (local_) {
@@ -316,15 +301,12 @@ std::vector<Contact> Site::survey_to_resume(Lineup lineup) {
     }
   } else {
     const auto known = recognise(contacts, address_book_.addresses, ledger_.charter, listed_.hosts.size());
-    const Hosts answering = answering_hosts(contacts);
-    const bool leaves_out_added = lineup == Lineup::kOfNamedFile && !lists_the_ledgers_first_hosts(votes_of(contacts));
     contacts = arrange(std::move(contacts), known, [&](size_t position) {
       const std::optional<HostId> number = known[position];
       if (position < listed_.hosts.size() || !number) {
         return position < listed_.hosts.size();
       }
-      return lineup == Lineup::kOfLedger || (chartered[*number].was_added && !leaves_out_added &&
-                                             (lineup == Lineup::kOfRememberedFile || answering.contains(position)));
+      return lineup == Lineup::kOfLedger || chartered[*number].was_added;
     });
     // A drained disk is remembered, so that it stays out wherever it turns up. Only a user leaves any other host out.
     for (HostId number = 0; number < chartered.size(); ++number) {

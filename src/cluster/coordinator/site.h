@@ -34,7 +34,7 @@ class Site {
  public:
   // Which of the hosts that the ledger names are called, beside those that the site began with.
   enum class Reach : uint8_t {
-    kAddedHostsUnlessFileDiffers,  // From the run's last cluster file. That one leaves no host out.
+    kNone,
     kAddedHosts,
     kAllHosts,
   };
@@ -42,7 +42,7 @@ class Site {
   enum class Lineup : uint8_t {
     kOfLedger,
     kOfRememberedFile,  // And those that were added in mid-run.
-    kOfNamedFile,       // And those of the added ones that answer, if the file lists just the hosts that the run's did.
+    kOfNamedFile,       // And no others.
   };
 
   // With an empty `cluster_file`, starts `local_hosts` agents whose data folders are in `results`.
@@ -70,6 +70,8 @@ class Site {
   void search(Reach reach, const std::function<std::map<HostId, Vote>(const AddressBook&)>& ask);
   // That ledger. It is empty if there is none.
   [[nodiscard]] const Ledger& ledger() const { return ledger_; }
+  // The hosts that were added in mid-run, and that the search did not call.
+  [[nodiscard]] const std::vector<HostAddress>& left_out() const { return left_out_; }
   // Both search. Hosts keep their numbers whatever their addresses and their order in the cluster file now, so these
   // may reorder the address book, and leave gaps in it. The first is for reading, and has all that answer, even drained
   // ones.
@@ -89,7 +91,6 @@ class Site {
   // ledger.
   std::vector<Contact> arrange(std::vector<Contact> contacts, const std::vector<std::optional<HostId>>& known,
                                const std::function<bool(size_t position)>& keeps);
-  [[nodiscard]] bool lists_the_ledgers_first_hosts(const std::map<HostId, Vote>& by_position) const;
   // A small file of the run's folder there. Empty if the host does not give it.
   [[nodiscard]] std::string fetch_file(HostId host, const Facts& facts, const std::string& name) const;
 
@@ -99,6 +100,7 @@ class Site {
   AddressBook address_book_;
   HostList list_;
   Ledger ledger_;
+  std::vector<HostAddress> left_out_;
 };
 
 std::map<HostId, Vote> votes_of(const std::vector<Contact>& contacts);

@@ -1,6 +1,7 @@
 #include "cluster/detached/canvass.h"
 
 #include <mutex>
+#include <numeric>
 
 #include "base/parallel.h"
 #include "cluster/protocol/lineage.h"
@@ -8,6 +9,20 @@
 #include "scenario/limits.h"
 
 namespace simclock::cluster {
+namespace {
+
+std::vector<HostAddress> new_addresses(const Canvass& found, const AddressBook& hosts) {
+  std::vector<HostAddress> addresses;
+  for (const ListedHost& host : found.ledger().charter.hosts) {
+    const auto position = host.disk && !host.is_drained ? found.position_of_disk(*host.disk) : std::nullopt;
+    if (position && hosts.addresses[*position] != host.address) {
+      addresses.push_back(hosts.addresses[*position]);
+    }
+  }
+  return addresses;
+}
+
+}  // namespace
 
 Canvass::Canvass(std::map<size_t, CaretakerNews> answers) : answers_(std::move(answers)) {
   std::multimap<Version, size_t, std::greater<>> newest_first;
@@ -136,6 +151,17 @@ std::optional<std::string> Canvass::lasting_failure() const {
   return std::nullopt;
 }
 
+Duration HindranceWatch::note(const Canvass& found) {
+  if (!found.hindrance()) {
+    return {};
+  }
+  if (const std::pair point(found.ledger().final_until(), found.ledger().custody.term);
+      std::exchange(point_, point) != point) {
+    since_ = WallClock::now();
+  }
+  return WallClock::now() - since_;
+}
+
 std::optional<CaretakerNews> call_caretaker(const AddressBook& hosts, size_t position, const CaretakerCall& call,
                                             const std::stop_token& stop) try {
   return hear<CaretakerNews>(*hosts.call(position, call, stop), {hosts.host_timeout, stop});
@@ -146,19 +172,29 @@ std::optional<CaretakerNews> call_caretaker(const AddressBook& hosts, size_t pos
 Canvass canvass_run(Site& site, const CaretakerCall& call, const std::stop_token& stop) {
   std::map<size_t, CaretakerNews> answers;
   std::mutex mutex;
+  const auto ask = [&](const std::vector<size_t>& positions, const CaretakerCall& what) {
+    in_parallel(positions.size(), kCallsAtOnce, [&](size_t item, size_t) {
+      if (auto news = call_caretaker(site.address_book(), positions[item], what, stop)) {
+        const std::scoped_lock lock(mutex);
+        answers[positions[item]] = std::move(*news);
+      }
+    });
+  };
   size_t asked = 0;
   Canvass found;
   site.search(Site::Reach::kAllHosts, [&](const AddressBook& hosts) {
-    const size_t first = std::exchange(asked, hosts.addresses.size());
-    in_parallel(asked - first, kCallsAtOnce, [&](size_t item, size_t) {
-      if (auto news = call_caretaker(hosts, first + item, call, stop)) {
-        const std::scoped_lock lock(mutex);
-        answers[first + item] = std::move(*news);
-      }
-    });
+    std::vector<size_t> unasked(hosts.addresses.size() - asked);
+    std::iota(unasked.begin(), unasked.end(), std::exchange(asked, hosts.addresses.size()));
+    ask(unasked, call);
     found = Canvass(answers);
     return found.votes();
   });
+  if (CaretakerCall hinting = call; add_addresses(hinting.hints, new_addresses(found, site.address_book()))) {
+    std::vector<size_t> answering;
+    std::ranges::transform(answers, std::back_inserter(answering), [](const auto& each) { return each.first; });
+    ask(answering, hinting);
+    found = Canvass(answers);
+  }
   return found;
 }
 

@@ -54,10 +54,22 @@ class Canvass {
   Ledger ledger_;
 };
 
+// Hosts that wait for others keep trying meanwhile. Each try looks like a run that goes on, until it comes to nothing.
+class HindranceWatch {
+ public:
+  // Returns how long ago the run was first hindered at the point where it is now, or 0 if nothing hinders it.
+  Duration note(const Canvass& found);
+
+ private:
+  std::optional<std::pair<Instant, uint64_t>> point_;  // With the term.
+  WallTime since_;
+};
+
 // Nothing if the host does not answer.
 std::optional<CaretakerNews> call_caretaker(const AddressBook& hosts, size_t position, const CaretakerCall& call,
                                             const std::stop_token& stop = {});
-// By positions in the site's address book, to which it adds the hosts that the ledger names.
+// By positions in the site's address book, to which it adds the hosts that the ledger names. If any answer
+// elsewhere than the ledger says, they may be unable to find each other, so it tells them all.
 Canvass canvass_run(Site& site, const CaretakerCall& call, const std::stop_token& stop = {});
 
 // Each silent host holds a thread for the whole patience.

@@ -86,6 +86,9 @@ CaretakerNews Caretaker::answer(const CaretakerCall& call) {
     coordinator_ = call.coordinator;
     heard_at_ = WallClock::now();
   }
+  if (call.wants_coordinator) {
+    stands_from_ = std::min(stands_from_, WallClock::now() + kRestAfterWaiting);
+  }
   stops_term_ = deputy_ && call.stops_term == term_ ? call.stops_term : stops_term_;
   CaretakerNews news{.hears_coordinator = coordinator_ && WallClock::now() < heard_at_ + timeout / 2,
                      .can_stand = has_quorum_ && (deputy_ || (is_on_duty() && WallClock::now() >= stands_from_)),
@@ -147,7 +150,8 @@ Canvass Caretaker::ask_all(const std::stop_token& stop) {
   hosts_ = site.address_book();
   asked_at_ = WallClock::now();
   const std::scoped_lock lock(mutex_);
-  if (const auto own = found.position_of_disk(seat_.vote.disk)) {
+  const std::optional<size_t> own = found.position_of_disk(seat_.vote.disk);
+  if (own) {
     own_address_ = hosts_.addresses[*own];
   }
   const Hosts answering = hosts_of(voters_of(found.votes()));
@@ -157,7 +161,8 @@ Canvass Caretaker::ask_all(const std::stop_token& stop) {
   }
   // The disk may be a snapshot, of a run that has since grown or been stopped.
   const bool may_be_old = seat_.vote.version() == found_on_disk_ && found.rests_on_one_of_two();
-  has_quorum_ = found.has_quorum(deputy_ ? Candidate::kIncumbent : Candidate::kNewcomer) && !may_be_old;
+  // One that does not find itself would never see that the others have chosen it.
+  has_quorum_ = (deputy_ ? found.has_quorum(Candidate::kIncumbent) : own && found.has_quorum()) && !may_be_old;
   const Ledger& newest = found.ledger();
   term_ = std::max(term_, newest.custody.term);
   const bool is_over = newest.custody.term > 0 && !newest.custody.is_with_hosts() && found.is_custody_settled();

@@ -56,7 +56,8 @@ class Mirror {
     folder_.write(summary_);
   }
 
-  void show(const Bulletin& bulletin, const std::string& coordinator) {
+  // `note` serves if the bulletin has no progress.
+  void show(const Bulletin& bulletin, const std::string& coordinator, const std::string& note) {
     take_over_account(summary_, bulletin.summary, coordinator.empty());
     if (std::exchange(summary_.coordinator, coordinator) != coordinator && !coordinator.empty()) {
       invocation_.observer.on_news(coordinator + " coordinates the run");
@@ -67,7 +68,7 @@ class Mirror {
     }
     ProgressLine line = last_line_;
     line.activity = "recovering";
-    line.note = "the hosts are choosing a coordinator";
+    line.note = note;
     line.wall_seconds += in_seconds(WallClock::now() - std::exchange(shown_at_, WallClock::now()));
     if (!bulletin.progress.empty()) {
       line = from_json_text<ProgressLine>(bulletin.progress, "the coordinator's progress");
@@ -199,7 +200,7 @@ Summary attach_run(const Invocation& invocation, const std::string& run) {
   onlooker.require_detached();
   Mirror mirror(folder, summary, invocation);
   while (!onlooker.is_over() && !onlooker.has_given_up() && invocation.interrupts() == 0) {
-    mirror.show(onlooker.bulletin(), onlooker.coordinator());
+    mirror.show(onlooker.bulletin(), onlooker.coordinator(), onlooker.describe_wait());
     mirror.keep_gathering(onlooker.hosts());
     std::this_thread::sleep_for(kLookEvery);
     onlooker.look();
@@ -211,7 +212,7 @@ Summary attach_run(const Invocation& invocation, const std::string& run) {
     }
     return summary;
   }
-  mirror.show(onlooker.custody().last_word, "");
+  mirror.show(onlooker.custody().last_word, "", "");
   summary = mirror.finish();
   summary.detached = false;
   Invocation collecting = invocation;

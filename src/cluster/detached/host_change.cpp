@@ -100,6 +100,7 @@ std::string change_hosts(const fs::path& results, const fs::path& cluster_file, 
   const fs::path file = cluster_file.empty() ? fs::path(first.cluster_file) : cluster_file;
   Site site = file.empty() ? Site(local_hosts(folder.hosts(), first.run)) : Site(file, results, 0, first.run);
   std::deque<size_t> positions{0};
+  HindranceWatch hindrances;
   for (WallTime heard = WallClock::now();; std::this_thread::sleep_for(kAskEvery)) {
     const WallTime asked = WallClock::now();
     const HostAnswer answer = ask_any(site.address_book(), positions, request);
@@ -117,7 +118,7 @@ std::string change_hosts(const fs::path& results, const fs::path& cluster_file, 
       heard = WallClock::now();
       continue;
     }
-    const Canvass found = canvass_run(site, {});
+    const Canvass found = canvass_run(site, {.wants_coordinator = true});
     positions = some_at_work(found);
     const Ledger& ledger = found.ledger();
     const bool is_running = ledger.custody.is_with_hosts() || found.is_at_work() ||
@@ -125,9 +126,13 @@ std::string change_hosts(const fs::path& results, const fs::path& cluster_file, 
     if (!is_running || ledger.outcome) {
       throw std::runtime_error(fmt::format("run {} is no longer running", first.run));
     }
+    // It may be a host that has moved, and that the others are waiting for.
+    if (request.kind == HostRequest::Kind::kAdd && ledger.custody.is_with_hosts() && !found.is_at_work()) {
+      add_addresses(site.address_book().addresses, {scenario::parse_host_address(request.host)});
+    }
     const Duration timeout =
         ledger.custody.is_with_hosts() || found.is_at_work() ? ledger.charter.settings.host_timeout : 0s;
-    if (asked > heard + time_to_await_coordinator(timeout)) {
+    if (std::max<Duration>(asked - heard, hindrances.note(found)) > time_to_await_coordinator(timeout)) {
       throw std::runtime_error(found.hindrance().value_or(
           fmt::format("run {} is no longer running, or its coordinator cannot be reached", first.run)));
     }

@@ -15,18 +15,6 @@ Site site_in(const std::filesystem::path& cluster_file, const std::filesystem::p
   return {cluster_file, results, 0, run};
 }
 
-// Of the hosts that answer elsewhere than the ledger says, and so may be unable to find each other.
-std::vector<HostAddress> new_addresses(const Canvass& found, const AddressBook& hosts) {
-  std::vector<HostAddress> addresses;
-  for (const ListedHost& host : found.ledger().charter.hosts) {
-    const auto position = host.disk && !host.is_drained ? found.position_of_disk(*host.disk) : std::nullopt;
-    if (position && hosts.addresses[*position] != host.address) {
-      addresses.push_back(hosts.addresses[*position]);
-    }
-  }
-  return addresses;
-}
-
 }  // namespace
 
 Onlooker::Onlooker(const std::filesystem::path& cluster_file, const std::filesystem::path& results,
@@ -36,7 +24,8 @@ Onlooker::Onlooker(const std::filesystem::path& cluster_file, const std::filesys
 }
 
 void Onlooker::look_at_all() {
-  found_ = canvass_run(site_, {.hints = new_addresses(found_, hosts())});
+  found_ = canvass_run(site_, {});
+  hindered_for_ = hindrances_.note(found_);
   if (const Duration timeout = found_.ledger().charter.settings.host_timeout; timeout > 0s) {
     host_timeout_ = timeout;
   }
@@ -103,7 +92,24 @@ bool Onlooker::is_over() const {
 
 bool Onlooker::has_given_up() const {
   const Duration patience = time_to_await_coordinator(host_timeout_);
-  return stands_still_since_ && WallClock::now() > *stands_still_since_ + patience;
+  return hindered_for_ > patience || (stands_still_since_ && WallClock::now() > *stands_still_since_ + patience);
+}
+
+std::string Onlooker::describe_wait() const {
+  if (found_.is_with_command()) {
+    return "a command is taking the run over";
+  }
+  if (!has_quorum() || found_.hindrance()) {
+    const std::string why = describe_standstill();
+    return "waiting for hosts: " + why.substr(0, why.find('\n'));
+  }
+  if (found_.coordinator()) {
+    return coordinator() + " is taking the run over";
+  }
+  const bool can_any_stand =
+      std::ranges::any_of(found_.answers(), [](const auto& each) { return each.second.can_stand; });
+  return can_any_stand ? "no coordinator answers; the hosts choose another if they have lost theirs"
+                       : describe_standstill();
 }
 
 std::string Onlooker::describe_standstill() const {

@@ -39,6 +39,8 @@ class Onlooker {
   [[nodiscard]] bool is_over() const;
   // It has waited as long for a coordinator that can go on as one would wait for hosts.
   [[nodiscard]] bool has_given_up() const;
+  // The first is for as long as no coordinator reports progress, and the second for once it has given up.
+  [[nodiscard]] std::string describe_wait() const;
   [[nodiscard]] std::string describe_standstill() const;
 
  private:
@@ -46,6 +48,8 @@ class Onlooker {
   Canvass found_;
   Duration host_timeout_{};  // As the last ledger had it.
   std::optional<WallTime> stands_still_since_;
+  HindranceWatch hindrances_;
+  Duration hindered_for_{};
 };
 
 }  // namespace simclock::cluster

@@ -21,7 +21,7 @@ Decision RoomPolicy::on_shortage(const EpochDriver& driver, const Shortage& shor
     return GoOn{};
   }
   const bool of_memory = shortage.of == Shortage::Of::kMemory;
-  const bool is_of_guests = of_memory || shortage.of == Shortage::Of::kDisk;
+  const bool is_of_guests = shortage.is_of_guests();
   if (is_of_guests) {
     roster_.stocks().note_lack_of_room_for_guests();
   } else if (shortage.of == Shortage::Of::kRecords) {
@@ -50,16 +50,36 @@ Decision RoomPolicy::on_shortage(const EpochDriver& driver, const Shortage& shor
       if (shortage.of == Shortage::Of::kRecords && !roster_.stocks().roomy_among(members).contains(shortage.host)) {
         return LeaveOut{shortage.host, shortage.reason, true};
       }
-      return Verdict{
-          Verdict::Kind::kFailed,
-          fmt::format("the run does not fit on {} host{} ({}); once there is room, `simclock resume` can go on",
-                      members.size(), members.size() == 1 ? "" : "s", cause),
-          Remedy::kMoreHosts};
+      return failure_for(driver, shortage);
     }
     fallback_.give_up_for_room();
     shortages_.start_over();
   }
   return of_memory ? Decision(Restart{host_name(shortage.host), cause}) : MakeRoom{shortage.host, cause};
+}
+
+Verdict RoomPolicy::failure_for(const EpochDriver& driver, const Shortage& shortage) const {
+  const size_t members = driver.team().members.size();
+  Hosts away = roster_.where(&HostStanding::is_listed);
+  std::erase_if(away, [this](HostId host) { return roster_.is_connected(host); });
+  return {Verdict::Kind::kFailed,
+          fmt::format("the run does not fit on {} host{} ({}){}; once there is room, `simclock resume` can go on",
+                      members, members == 1 ? "" : "s", blame(shortage.host, shortage.reason),
+                      away.empty() ? "" : ", and has lost " + host_names(away)),
+          shortage.is_of_guests() && !may_have_room(away, driver) ? Remedy::kNone : Remedy::kMoreHosts};
+}
+
+// By what they last said. One that this coordinator has never heard from may have any amount.
+bool RoomPolicy::may_have_room(const Hosts& away, const EpochDriver& driver) const {
+  constexpr double kEmptier = 0.9;
+  if (away.empty() || std::ranges::any_of(away, [this](HostId host) {
+        return roster_.stocks().of(host) == nullptr || roster_.stocks().is_filled_by_others(host);
+      })) {
+    return !away.empty();
+  }
+  Hosts all = driver.team().members;
+  all.insert(away.begin(), away.end());
+  return io_.least_fill(all, {}) <= std::max(engine::kFullHost, kEmptier * io_.least_fill(driver.team().members, {}));
 }
 
 // What was saved of a run that does not repeat rests on its checkpoint.

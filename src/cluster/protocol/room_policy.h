@@ -18,6 +18,8 @@ class RoomPolicy {
   bool moves_to_make_room(const EpochDriver& driver);
 
  private:
+  [[nodiscard]] Verdict failure_for(const EpochDriver& driver, const Shortage& shortage) const;
+  [[nodiscard]] bool may_have_room(const Hosts& away, const EpochDriver& driver) const;
   [[nodiscard]] bool would_fit_without_checkpoint(const EpochDriver& driver, const Shortage& shortage) const;
 
   const Policy& policy_;

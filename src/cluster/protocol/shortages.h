@@ -20,6 +20,8 @@ struct Shortage {
   HostId host = 0;
   Of of = Of::kDisk;
   std::string reason;
+
+  [[nodiscard]] bool is_of_guests() const { return of == Of::kMemory || of == Of::kDisk; }
 };
 
 // Whether another plan is worth trying after a shortage. Sizes are estimates, so only a real shortage ends a run.
@@ -34,10 +36,9 @@ class Shortages {
   bool is_hopeless(const Shortage& shortage, Instant shown_until) {
     count_ = shown_until > std::exchange(counted_since_, shown_until) ? 1 : count_ + 1;
     in_this_epoch_ = shortage;
-    const bool is_of_guests = shortage.of == Shortage::Of::kMemory || shortage.of == Shortage::Of::kDisk;
     const auto& last = before_this_epoch_;
     return count_ >= kMostWithoutProgress ||
-           (last && (is_of_guests ? is_overfull_ : last->of == shortage.of && last->host == shortage.host));
+           (last && (shortage.is_of_guests() ? is_overfull_ : last->of == shortage.of && last->host == shortage.host));
   }
 
   // The epoch has got as far as a checkpoint, so the last shortage was overcome.

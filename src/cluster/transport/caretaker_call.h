@@ -26,7 +26,8 @@ struct CaretakerCall {
   std::optional<HostAddress> coordinator;  // The caller, if it coordinates.
   std::vector<HostAddress> hints;          // Where the caller has found hosts that the ledger has elsewhere.
   std::optional<uint64_t> stops_term;      // For the host that coordinates.
-  SIMCLOCK_FIELDS(coordinator, hints, stops_term)
+  bool wants_coordinator = false;          // To change the run's hosts, which may be what it is waiting for.
+  SIMCLOCK_FIELDS(coordinator, hints, stops_term, wants_coordinator)
 };
 
 // A host's own tries to coordinate, since the run last got further or was left to its hosts.

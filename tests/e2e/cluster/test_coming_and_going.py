@@ -56,7 +56,9 @@ def test_resume_knows_of_added_and_drained_hosts(simclock, make_rig, has_folder)
         kill(run)
     rig.kill_agent(2)
     folder = run.dir if has_folder else simclock.fresh_path("results")
-    resumed = rig.resume(folder, cluster=listed, run=run.summary["run"])
+    refused = rig.resume(folder, cluster=listed, run=run.summary["run"]).wait(status=1)
+    assert "no majority" in refused.said and f"the cluster file lacks {run.hosts[3]['address']}" in refused.said
+    resumed = rig.resume(folder, cluster=None)
     check_result(simclock, resumed)
     assert states(resumed) == ["member", "drained", "lost", "member"]
 

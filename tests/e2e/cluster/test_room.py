@@ -13,6 +13,7 @@ import pytest
 from support.disk_faults import DiskFault
 from support.harness import PROGRAMS, Run, flags, live_glob, wait_for
 from support.recovering import run_to, until
+from support.rig import DESKS, PORT
 
 
 @pytest.fixture
@@ -192,6 +193,33 @@ def test_survivors_that_cannot_hold_the_run_say_so_and_keep_it_for_resume(simclo
     resumed = rig.resume(run.dir).wait()
     assert resumed.digest == simclock.run(scenario).digest
     assert resumed.summary["recoveries"][-1]["resumed_from_ns"] > 0
+
+
+def test_a_detached_run_does_not_wait_for_a_lost_host_whose_disk_is_too_small_too(simclock, make_rig, hoarders):
+    rig = small_disks(make_rig, 4, "100m")
+    with simclock.held_at(5):
+        started = rig.start(hoarders(1, later=200), detach=True, checkpoint_every="300ms", host_timeout="20s").wait()
+        attached = until(rig.command("attach", started.dir, started.dir), lambda line: line["checkpoint_ns"] > 2e9)
+        rig.kill_agent(1)
+    summary = attached.wait(status=1).summary
+    assert summary["status"] == "failed" and not summary["detached"]
+    assert "does not fit on 3 hosts" in summary["reason"] and "has lost host1" in summary["reason"]
+
+
+def test_a_detached_run_that_waits_for_room_says_so_and_takes_a_larger_host(simclock, make_rig, hoarders):
+    scenario = hoarders(1, later=120)
+    rig = make_rig(4)
+    for host in range(3):
+        rig.resize_disk(host, "100m")
+    with simclock.held_at(5):
+        options = {"cluster": rig.cluster_file([0, 1, 2]), "checkpoint_every": "300ms", "host_timeout": "20s"}
+        started = rig.start(scenario, detach=True, **options).wait()
+        attached = until(rig.command("attach", started.dir, started.dir), lambda line: line["checkpoint_ns"] > 2e9)
+        rig.kill_agent(2)  # Its successors know nothing of its disk.
+    until(attached, lambda line: "waiting for hosts: the run does not fit" in line["note"])
+    words = ["hosts", started.dir, "add", f"{rig.address(3)}:{PORT}"]
+    Run(simclock, simclock.fresh_path("change"), words, rig._inside(DESKS[1])).wait()
+    assert attached.wait().digest == simclock.run(scenario).digest
 
 
 @pytest.mark.parametrize("leftover", ["checkpoints/*/", "scratch/"])
