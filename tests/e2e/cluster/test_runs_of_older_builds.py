@@ -7,7 +7,7 @@ import pytest
 
 from support.releases import RELEASED
 
-OF_0_9_0, OF_0_10_0 = "format-1-agents-6-segments-7", "format-1-agents-7"
+OF_0_9_0, OF_0_10_0, OF_0_11_0 = "format-1-agents-6-segments-7", "format-1-agents-7", "format-1-agents-8"
 
 
 def upgraded(make_rig, release):
@@ -23,8 +23,9 @@ def upgraded(make_rig, release):
 
 
 @pytest.mark.parametrize("verb, status", [("collect", 0), ("attach", 1)])
-def test_a_detached_run_that_0_10_0_had_stopped_opens_whole(simclock, make_rig, verb, status):
-    rig, before = upgraded(make_rig, OF_0_10_0)
+@pytest.mark.parametrize("release", [OF_0_10_0, OF_0_11_0])
+def test_a_detached_run_that_they_had_stopped_opens_whole(simclock, make_rig, release, verb, status):
+    rig, before = upgraded(make_rig, release)
     rig.kill_agent(0)
     folder = simclock.fresh_path("results")
     run = rig.command(verb, folder, folder, cluster=rig.cluster_file([0, 1, 2]), run=before["run"]).wait(status)
@@ -33,7 +34,7 @@ def test_a_detached_run_that_0_10_0_had_stopped_opens_whole(simclock, make_rig, 
     run.verify()
 
 
-@pytest.mark.parametrize("release", [OF_0_9_0, OF_0_10_0])
+@pytest.mark.parametrize("release", [OF_0_9_0, OF_0_10_0, OF_0_11_0])
 def test_attach_advises_no_resume_and_sigterm_waits_for_none(simclock, make_rig, release):
     rig, before = upgraded(make_rig, release)
     folder = simclock.fresh_path("results")

@@ -117,6 +117,21 @@ def test_a_host_from_another_history_is_named(simclock):
     run.verify()
 
 
+def test_a_history_that_was_set_aside_is_collected_as_the_manual_says(simclock):
+    shorter, backup = with_a_backup(simclock, "modelled")
+    saved = shorter.summary["saved_until_ns"]
+    interrupted(until(simclock.start_resume(backup), lambda line: line["saved_until_ns"] > saved))
+    folder = simclock.fresh_path("results")
+    for host in 1, 2:
+        take_disks(backup, shorter.dir, [host])
+        assert "two histories" in interrupted(saves_more(simclock.start_resume(backup))).said
+        [aside] = backup.glob(f"agents/host{host}/runs/*/set-aside/*")
+        shutil.copytree(aside, folder / f"agents/host{host}/runs/other")
+    simclock("collect", folder, run="other")
+    assert json.loads((folder / "summary.json").read_text())["saved_until_ns"] == saved
+    assert shorter.digest in simclock("verify", folder).stdout
+
+
 def test_two_measured_runs_under_one_id_stop_once_their_partition_heals(make_rig):
     rig = make_rig(3)
     first = interrupted(checkpointed(rig.start(counting("measured"), **OFTEN)))

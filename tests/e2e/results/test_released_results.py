@@ -3,8 +3,9 @@
 Each folder of `released/` has the results of its scenario as one release saved them: `format-1` is from 0.1.0,
 `format-1-agents-2` from 0.2.0 and `format-1-agents-3` from 0.3.0, as is the one that names 0.3.0's commit, from a clean
 build of it. `format-1-agents-4` is from 0.4.0, `format-1-agents-4-parity` from 0.5.0, `format-1-agents-4-segments-4`
-from 0.6.0, `format-1-agents-5` from 0.7.0, `format-1-agents-6` from 0.8.0, `format-1-agents-6-segments-7` from 0.9.0
-and `format-1-agents-7` from 0.10.0. `full` has `trace: full`, and `recovered` has headers only and a host crash.
+from 0.6.0, `format-1-agents-5` from 0.7.0, `format-1-agents-6` from 0.8.0, `format-1-agents-6-segments-7` from 0.9.0,
+`format-1-agents-7` from 0.10.0 and `format-1-agents-8` from 0.11.0.
+`full` has `trace: full`, and `recovered` has headers only and a host crash.
 `expected` is what that release printed from them. `uncollected` has runs as the hosts' disks held them, without the
 guests' checkpoints, and `stopped` has a detached one. Never write them again.
 """
@@ -197,3 +198,15 @@ def test_fates_that_are_now_hashed_otherwise_keep_their_digest_and_names(simcloc
             simclock("trace", folder / "fates", format=format).stdout
             == (folder / f"expected/fates.{format}").read_text()
         )
+
+
+def test_a_guest_that_moved_keeps_its_addresses_and_its_name(simclock):
+    """`moved` has the results of `moved.yaml`."""
+    folder = RELEASED / "format-1-agents-8"
+    digest = json.loads((folder / "moved/summary.json").read_text())["digest"]
+    assert digest in simclock("verify", folder / "moved").stdout
+    for format in "csv", "hops", "pcap":
+        output = simclock.fresh_path("export")
+        with output.open("wb") as out:
+            assert simclock.spawn(["trace", folder / "moved", "--format", format], stdout=out).wait() == 0
+        assert output.read_bytes() == (folder / f"expected/moved.{format}").read_bytes()
