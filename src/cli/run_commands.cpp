@@ -317,8 +317,14 @@ void add_attach(CLI::App& app) {
   command.callback([options] {
     keep_out_of_studies(options->results);
     refuse_links(options->results);
-    follow(options->results, options->cluster_file, false,
-           [&](const cluster::Invocation& invocation) { return attach_run(invocation, options->run); });
+    follow(options->results, options->cluster_file, false, [&](const cluster::Invocation& invocation) {
+      const std::optional<cluster::Summary> before = cluster::ResultsFolder(invocation.results).summary();
+      cluster::Summary summary = attach_run(invocation, options->run);
+      if (before && before->status == "completed") {
+        require_results_of_completed_run(invocation.results);
+      }
+      return summary;
+    });
   });
 }
 

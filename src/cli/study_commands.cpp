@@ -523,7 +523,7 @@ cluster::OtherRuns other_runs_of(const fs::path& results, bool is_of_study) {
   const study::InputBook book(folder, {});
   const auto refuse = [](const std::optional<fs::path>& file) {
     if (file) {
-      throw std::runtime_error(fmt::format("{} {}", file->string(), study::kOtherVersion));
+      throw cluster::UnlikeOtherRuns(fmt::format("{} {}", file->string(), study::kOtherVersion));
     }
   };
   return {.check = [=](const auto& sightings) { refuse(book.find_other_version(sightings)); },

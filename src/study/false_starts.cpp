@@ -4,6 +4,7 @@
 
 #include "base/anchored.h"
 #include "base/folder_lock.h"
+#include "cluster/coordinator/site.h"
 #include "cluster/protocol/ledger.h"
 #include "cluster/results/results_folder.h"
 #include "study/study.h"
@@ -48,12 +49,38 @@ bool may_hold_records(const fs::path& results) try {
   return true;
 }
 
+fs::path aside_of(const fs::path& results, size_t number) {
+  return fmt::format("{}.set-aside-{}", results.string(), number);
+}
+
+// An unfinished run would keep each of its agents from ever exiting with 0.
+void release_hosts(const fs::path& results) try {
+  if (const auto summary = cluster::ResultsFolder(results).summary(); summary && !summary->cluster_file.empty()) {
+    const fs::path own_file = cluster_file_of(results);
+    const cluster::Site site(fs::exists(own_file) ? own_file : fs::path(summary->cluster_file), results, 0,
+                             summary->run);
+    cluster::release_replaced_run(site.address_book());
+  }
+} catch (const std::runtime_error&) {
+  return;  // Its agents will name it when they are drained.
+}
+
 }  // namespace
+
+void release_set_aside(const fs::path& results) try {
+  for (size_t number = 1; fs::exists(aside_of(results, number)); ++number) {
+    if (cluster::ResultsFolder(results).summary().value_or(cluster::Summary{}).ended) {
+      release_hosts(aside_of(results, number));
+    }
+  }
+} catch (const std::runtime_error&) {
+  return;  // The table says what is wrong with its folder.
+}
 
 void set_aside(const fs::path& results) {
   fs::path aside;
   for (size_t number = 1; aside.empty() || fs::exists(fs::symlink_status(aside)); ++number) {
-    aside = fmt::format("{}.set-aside-{}", results.string(), number);
+    aside = aside_of(results, number);
   }
   if (fs::exists(cluster_file_of(results))) {
     anchored::rename(cluster_file_of(results), cluster_file_of(aside));
@@ -74,6 +101,7 @@ void clear_false_start(const fs::path& results, RunKind kind) {
   if (!is_worthless && may_hold_records(place.get())) {
     return set_aside(results);
   }
+  release_hosts(results);
   folder.remove_run();
   if (fs::is_directory(place.get()) && holds_nothing(place.get())) {
     anchored::remove_all(results);

@@ -20,6 +20,7 @@
 #include "base/folders.h"
 #include "cluster/agent/machine.h"
 #include "cluster/coordinator/warm_up.h"
+#include "cluster/results/results_folder.h"
 #include "records/analysis/past_events.h"
 #include "records/analysis/text.h"
 #include "records/format/interval.h"
@@ -82,6 +83,12 @@ std::unique_ptr<Lanes> lanes_for(const Study& study, size_t runs, const fs::path
              : lanes_on_the_cluster(study, runs, study.has_begun_in(folder));
 }
 
+cluster::FailureCause cause_of_failure(const fs::path& results) try {
+  return cluster::ResultsFolder(results).summary().value_or(cluster::Summary{}).cause;
+} catch (const std::runtime_error&) {
+  return cluster::FailureCause::kOther;
+}
+
 // Each run starts simclock afresh, so all would not be of one build if it changed.
 class BuildWatch {
  public:
@@ -135,6 +142,7 @@ class StudyRunner {
     remove_shared_code(folder_.path());
     if (!is_stopping_) {
       give_up_warm_ups();
+      std::ranges::for_each(study_.points, [this](const Point& point) { release_set_aside(results_of(point)); });
     }
     if (!first_refusal_.empty() && !study_.has_begun_in(folder_.path())) {
       throw InputError(first_refusal_);
@@ -201,8 +209,7 @@ class StudyRunner {
 
   // A run that gives up its checkpoint frees nothing while a warm-up has links to the same files.
   [[nodiscard]] bool may_fit_without_warm_ups(const Point& point) const {
-    const std::string reason = reason_of(results_of(point));
-    return reason.starts_with("the run does not fit") && reason.find("disk") != std::string::npos &&
+    return cause_of_failure(results_of(point)) == cluster::FailureCause::kFullDisks &&
            (!pasts_.empty() ||
             std::ranges::any_of(study_.warm_ups, [this](const WarmUp& each) { return fs::exists(results_of(each)); }));
   }
@@ -377,8 +384,8 @@ class StudyRunner {
     const std::string verdict = was_refused ? "" : verdict_of(results_of(point));
     fmt::print(stderr, "{}: {}{}{}\n", study_.describe(point), outcome, verdict.empty() ? "" : ", verdict " + verdict,
                was_refused || outcome == "failed" ? "; see " + log_of(results_of(point)).string() : "");
-    if (const std::string reason = reason_of(results_of(point)); !was_refused && reason.ends_with(kOtherVersion)) {
-      start_no_more(reason);
+    if (!was_refused && cause_of_failure(results_of(point)) == cluster::FailureCause::kUnlikeOtherRuns) {
+      start_no_more(reason_of(results_of(point)));
     }
     if (study_.stops_on_failure && (verdict == "failed" || outcome == "failed")) {
       start_no_more(study_.describe(point) + " has failed");

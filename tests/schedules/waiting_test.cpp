@@ -145,6 +145,23 @@ TEST(Waiting, ForAMajorityIsNotCalledChoosingACoordinator) {
   });
 }
 
+TEST(Waiting, LeavesAFolderThatCallsNoMoreSavedThanItHas) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.repeat = true;
+    schedule.guests.intervals = 400;
+    Machine& desk = detach(schedule).machine;
+    await_saving(schedule, 3);
+    schedule.run_for(1s);
+    schedule.finish(schedule.start_command(&desk, [](Invocation invocation) {
+      invocation.interrupts = [looks = 0]() mutable { return looks++; };
+      const Summary summary = attach_run(invocation, kRun);
+      EXPECT_LE(ResultsFolder(invocation.results).last_progress().saved_until_ns, summary.saved_until_ns);
+      return summary;
+    }));
+  });
+}
+
 TEST(Waiting, IsNotEndedByTheTriesOfOneHostWithAFullDisk) {
   for_each_seed(2, [](uint64_t) {
     Schedule schedule(3, 3);
@@ -178,6 +195,36 @@ TEST(Waiting, ForHostsThatCannotCallEachOtherIsNoSuccessOfDetaching) {
       schedule.cut(*schedule.hosts[host], *schedule.hosts[(host + 1) % 3]);
     }
     EXPECT_THAT(schedule.finish(resume_detached(schedule)).reason, testing::HasSubstr("may not reach each other"));
+  });
+}
+
+TEST(Waiting, ForTheRefillFromTheFolderIsPartOfDetaching) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(5, 5);
+    schedule.guests.count = 1;
+    schedule.guests.repeat = true;
+    schedule.guests.gate = records::start_of(10);
+    schedule.chance_of_a_trial = 0;
+    Machine& desk = schedule.run().machine;
+    schedule.run_for(10s);
+    const Hosts keepers = schedule.audit.holders_of(schedule.ledger().logs().back());
+    schedule.heal();
+    Hosts left{0, 1, 2, 3, 4};
+    for (const HostId host : keepers) {
+      schedule.world.cut_power(*schedule.hosts[host]);
+      schedule.wipe(host);
+      left.erase(host);
+    }
+    schedule.cluster_file = cluster_file_of(left);
+    schedule.delay_of = [](const Notice& notice) {
+      return std::holds_alternative<PartWanted>(notice.body) ? 400ms : 0ms;
+    };
+    const auto resume = [](const Invocation& invocation) { return resume_run(invocation, {}); };
+    Command& detaching =
+        schedule.start_command(&desk, [&](const Invocation& given) { return detach_run(given, resume); });
+    ASSERT_TRUE(schedule.finish(detaching).detached) << detaching.summary.reason;
+    schedule.guests.gate = kNever;
+    schedule.expect_saved_to_the_end(attach(schedule));
   });
 }
 

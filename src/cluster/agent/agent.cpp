@@ -283,6 +283,9 @@ Facts Agent::gather_facts(HostedRun& run, const fs::path& folder, const Inquiry&
   if (inquiry.run_is_abandoned) {
     run.remove_unless_begun();
   }
+  if (inquiry.run_is_replaced) {
+    run.release();
+  }
   run.describe(facts);
   if (!facts.vote.accepted) {
     const VoteFile on_disk(folder);

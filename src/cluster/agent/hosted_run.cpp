@@ -89,6 +89,14 @@ void HostedRun::remove_checkpoints() {
   discard_all_pieces();
 }
 
+void HostedRun::release() {
+  const std::scoped_lock lock(mutex_);
+  if (const DiskWait waiting(store_.folder()); vote_file_.vote().accepted && !work_) {
+    vote_file_.release();
+    discard_all_pieces();
+  }
+}
+
 void HostedRun::discard_all_pieces() {
   if (const auto& accepted = vote_file_.vote().accepted; accepted && !work_) {
     const Pruning pruning({.id = accepted->manifest.id}, {std::numeric_limits<uint32_t>::max()});

@@ -29,6 +29,8 @@ class HostedRun {
   void remove_checkpoints();
   // All of the run, unless this host has a ledger of it that shows anything or follows another epoch.
   void remove_unless_begun();
+  // Its logs stay. This does nothing while a coordinator has the run.
+  void release();
 
   // Numbers a connection that is about to join. Call hang_up when it has ended. Nothing if it must give way.
   std::optional<uint64_t> pick_up(bool is_deputy, Duration host_timeout);

@@ -58,8 +58,9 @@ Verdict failure_by(const std::exception& error) {
   const bool is_of_own_machine = lacks_log || dynamic_cast<const std::bad_alloc*>(&error) != nullptr ||
                                  dynamic_cast<const std::system_error*>(&error) != nullptr ||
                                  dynamic_cast<const records::DamagedRecords*>(&error) != nullptr;
-  return {Verdict::Kind::kFailed, error.what(), is_of_own_machine ? Remedy::kOtherCoordinator : Remedy::kNone,
-          lacks_log};
+  return {
+      Verdict::Kind::kFailed, error.what(), is_of_own_machine ? Remedy::kOtherCoordinator : Remedy::kNone, lacks_log,
+      dynamic_cast<const UnlikeOtherRuns*>(&error) != nullptr ? FailureCause::kUnlikeOtherRuns : FailureCause::kOther};
 }
 
 bool add_warning(Summary& summary, const std::string& warning) {

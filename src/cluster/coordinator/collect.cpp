@@ -30,8 +30,9 @@ constexpr const char* kHostsWereLeftOut =
 constexpr std::string_view kNoEventsOrMetrics = "the events and metrics could not be taken: ";
 
 void take_back_findings(Summary& summary) {
-  if (!summary.ended && summary.reason.starts_with(kRecordsWereSavedUntil)) {
+  if (!summary.ended && summary.cause == FailureCause::kLostRecords) {
     summary.status = "running";
+    summary.cause = FailureCause::kOther;
   }
   std::erase_if(summary.warnings, [](const std::string& warning) {
     return warning.starts_with(kRecordsWereSavedUntil) || warning.starts_with(kMoreWasSaved) ||
@@ -125,6 +126,7 @@ std::optional<std::string> gather_saved(RecordGatherer& gatherer, Ledger ledger,
     return loss.empty() ? std::nullopt : std::optional("the hosts have lost saved records" + loss);
   }
   summary.status = "failed";
+  summary.cause = FailureCause::kLostRecords;
   summary.reason = fmt::format("{}{}, but reach only {} now{}", kRecordsWereSavedUntil,
                                scenario::format_duration(promised.time_since_epoch()),
                                scenario::format_duration(shown.until.time_since_epoch()), loss);
@@ -180,8 +182,15 @@ std::optional<Shown> gather_so_far(const fs::path& results, const AddressBook& h
   const Setup setup = site.fetch_setup(contacts);
   RecordGatherer gatherer(results, setup.scenario);
   const Ledger ledger = choose_saved_ledger(testimonies_of(contacts), gatherer, summary);
+  const auto conflict = gatherer.conflict_with(ledger);
+  const auto finding = conflict ? conflict : find_forgotten_records(ledger, summary);
+  // Fewer hosts may just be those that the run has left out.
+  if (const auto votes = votes_of(contacts);
+      finding && !lacking_quorum(site.ledger(), votes) && !is_behind(site.ledger(), votes)) {
+    throw HostsLackRecords(*finding);
+  }
   // The end is left to collect_in.
-  if (ledger.outcome || gatherer.conflict_with(ledger) || find_forgotten_records(ledger, summary)) {
+  if (ledger.outcome || finding) {
     return std::nullopt;
   }
   LogSources log_sources(answering_hosts(contacts), 0s);
@@ -200,11 +209,11 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
   std::vector<Contact> contacts = site.survey_run();
   const bool is_last_ledger_lost = lack_last_ledger(site.address_book(), contacts);
   const Setup setup = fetch_known_setup(folder, site, contacts, summary);
-  // A later `resume` would leave out the hosts that the file lacks.
+  // A file that lacks some hosts is a worse place to start calling than the one that the folder names.
   const auto is_listed = [&](const auto& each) { return !site.address_book().address_of(each.first).host.empty(); };
   if (summary.cluster_file.empty() || site.ledger().outcome ||
       std::ranges::all_of(undrained_hosts(site.ledger().charter), is_listed)) {
-    summary.cluster_file = cluster_file_for(invocation, summary);
+    remember_file_of_reader(summary, invocation, site);
   }
   std::map<HostId, Vote> votes = testimonies_of(contacts);
   // A folder keeps to the history that it has.

@@ -149,10 +149,14 @@ std::map<HostId, std::string> hosts_of_broken_history(const std::vector<Contact>
 // Leaves in `summary` what it has learnt, if it throws.
 Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Resumption& resumption, Summary& summary) {
   Site site = site_of(folder, invocation, summary);
+  const bool is_hint = invocation.cluster_file.empty() && summary.cluster_file_is_hint;
+  if (is_hint) {
+    site.take_file_as_hint();
+  }
   std::vector<Contact> surveyed =
-      site.survey_to_resume(resumption.is_by_deputy           ? Site::Lineup::kOfLedger
-                            : invocation.cluster_file.empty() ? Site::Lineup::kOfRememberedFile
-                                                              : Site::Lineup::kOfNamedFile);
+      site.survey_to_resume(resumption.is_by_deputy || is_hint ? Site::Lineup::kOfLedger
+                            : invocation.cluster_file.empty()  ? Site::Lineup::kOfRememberedFile
+                                                               : Site::Lineup::kOfNamedFile);
   for (const HostAddress& address : site.left_out()) {
     invocation.observer.on_news(
         fmt::format("the cluster file lacks {}, which was added to the run, so it is left out; list it to keep it",
@@ -161,6 +165,7 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
   Setup stored = fetch_known_setup(folder, site, surveyed, summary);
   if (summary.cluster_file.empty() || resumption.as_new_run || !lacking_quorum(site.ledger(), votes_of(surveyed))) {
     summary.cluster_file = cluster_file_for(invocation, summary);
+    summary.cluster_file_is_hint = is_hint;
   }
   if (stored.build != build_id()) {
     throw InputError("this is a different build of simclock from the one that began the run, and could not repeat it");
@@ -299,6 +304,7 @@ Summary resume_run(const Invocation& invocation, const Resumption& resumption) {
     summary.reason = error.what();
     summary.detached = false;
     summary.remedy = error.remedy;
+    summary.cause = error.cause;
     if (dynamic_cast<const RunNotFound*>(&error) != nullptr && is_false_start(folder, summary.cluster_file)) {
       summary.reason += "\nNothing of it is saved in this folder, so `simclock run` may use that again";
     }

@@ -134,6 +134,16 @@ void release_checkpoints(const AddressBook& address_book, const std::vector<Cont
   });
 }
 
+void release_replaced_run(const AddressBook& address_book) {
+  in_parallel(address_book.addresses.size(), address_book.addresses.size(), [&](size_t host, size_t) {
+    try {
+      hear<Facts>(*address_book.call(host, Inquiry{.run_is_replaced = true}, {}), {address_book.host_timeout});
+    } catch (const NetworkError&) {
+      // Its agent will name the run when it is drained.
+    }
+  });
+}
+
 bool abandon_run(const AddressBook& address_book, const Hosts& hosts) {
   std::atomic<bool> is_gone = true;
   in_parallel(hosts.size(), hosts.size(), [&](size_t item, size_t) {

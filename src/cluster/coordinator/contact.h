@@ -45,6 +45,8 @@ std::vector<Contact> survey(const AddressBook& address_book, const std::vector<s
 
 // Tells the hosts that missed the run's end, and can now be reached, that they may remove their checkpoints.
 void release_checkpoints(const AddressBook& address_book, const std::vector<Contact>& contacts);
+// Tells those that can be reached that a study has put another run in this one's place.
+void release_replaced_run(const AddressBook& address_book);
 
 // Has them remove a run of which no ledger was ever proposed. Returns whether all have.
 bool abandon_run(const AddressBook& address_book, const Hosts& hosts);

@@ -74,6 +74,14 @@ std::string cluster_file_for(const Invocation& invocation, const Summary& summar
   return has_moved ? beside.string() : summary.cluster_file;
 }
 
+void remember_file_of_reader(Summary& summary, const Invocation& invocation, const Site& site) {
+  const std::string file = cluster_file_for(invocation, summary);
+  if (std::error_code gone; !invocation.cluster_file.empty() && !fs::equivalent(file, summary.cluster_file, gone)) {
+    summary.cluster_file_is_hint = !site.file_agrees_with_ledger();
+  }
+  summary.cluster_file = file;
+}
+
 Site site_of(const ResultsFolder& folder, const Invocation& invocation, const Summary& summary) {
   return invocation.hosts ? Site(*invocation.hosts)
                           : Site(cluster_file_for(invocation, summary), folder.path(), summary.hosts, summary.run);

@@ -7,12 +7,20 @@
 
 namespace simclock::cluster {
 
+// From gather_so_far: a majority of the hosts is behind the folder, or of another history.
+class HostsLackRecords : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 // The summary of the run that a command is about, as far as the folder and the flags give it. Locks the folder.
 Summary identify_run(ResultsFolder& folder, const Invocation& invocation, const std::string& run);
 
 // The summary takes the flag's file only once its hosts have shown that they know the run, since no flag undoes that.
 std::string cluster_file_for(const Invocation& invocation, const Summary& summary);
 
+// For a command that changes nothing of the run, and so must not change what a later `resume` does.
+void remember_file_of_reader(Summary& summary, const Invocation& invocation, const Site& site);
 Site site_of(const ResultsFolder& folder, const Invocation& invocation, const Summary& summary);
 
 // A run that neither the hosts nor the folder know of is a mistake in the command. If just its hosts have lost it, the

@@ -307,7 +307,7 @@ HostAnswer HostDesk::add(const HostRequest& request) {
       return refuse(fmt::format("it is listed as {} already, and not in that rack", host_name(host)));
     }
     if (!driver.team().members.contains(host) && leader_.roster().of(host).apart_from) {
-      return turn_away(host, address, refuse("it does not reach the other hosts"));
+      return turn_away(host, address, refuse("it does not reach the other hosts, or they do not reach it there"));
     }
     const bool is_in = driver.team().members.contains(host) && counts(host);
     return {is_in && is_committed() && driver.is_settled() ? kDone : kUnderWay, host_name(host)};

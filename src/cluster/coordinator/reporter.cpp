@@ -259,6 +259,9 @@ Duration Reporter::time_to_next_line() const {
 }
 
 void Reporter::tick(const Leader& leader) {
+  if (shown_ledger_ && leader.driver() != nullptr && leader.driver()->has_committed() && leader.driver()->repaired()) {
+    observer_.on_repaired();
+  }
   const bool new_interval =
       records::interval_of(board_.high_water()) > records::interval_of(at_ns(last_line_.virtual_ns)) &&
       board_.packets() > last_line_.packets;
@@ -355,6 +358,7 @@ Summary Reporter::conclude(const Leader& leader, Verdict verdict, const Shown& s
     summary_.status = verdict.kind == Verdict::Kind::kInterrupted ? "interrupted" : "failed";
     summary_.reason = verdict.reason;
     summary_.remedy = verdict.remedy;
+    summary_.cause = verdict.cause;
   }
   if (!summary_.ended && shown.is_in_folder) {
     describe_checks(summary_, scenario_, folder_.path());

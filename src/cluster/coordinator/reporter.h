@@ -17,6 +17,8 @@ struct RunObserver {
   std::function<void(const ProgressLine&, const Summary&)> on_progress;
   std::function<void(const std::string&)> on_news;  // A host lost or back, say.
   std::function<void()> on_commit = [] {};
+  // After that, for as long as the hosts need nothing more from the folder.
+  std::function<void()> on_repaired = [] {};
 };
 
 // Keeps the JSON files of the results folder, and the user, up to date.

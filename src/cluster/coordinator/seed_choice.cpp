@@ -195,7 +195,8 @@ std::optional<History> choose_seed(const Remains& remains, const std::optional<H
   if (const auto forgotten = find_forgotten_records(chosen.ledger, summary)) {
     describe_lack_of_copies(summary);
     if (!is_repeatable(remains.setup.scenario)) {
-      throw CannotResume(*forgotten + ". With `cpu: measured` they cannot be recorded again");
+      throw CannotResume(*forgotten + ". With `cpu: measured` they cannot be recorded again", Remedy::kOtherCoordinator,
+                         FailureCause::kLostRecords);
     }
     add_warning(summary, *forgotten + ". The run goes back, and records them again");
   }

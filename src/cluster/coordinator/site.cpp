@@ -152,6 +152,29 @@ std::vector<HostEntry> Site::host_entries(const HostList& list) const {
   return entries;
 }
 
+bool Site::file_agrees_with_ledger() const {
+  const Charter& charter = ledger_.charter;
+  std::vector<ListedHost> unlisted = charter.hosts;
+  for (size_t line = 0; line < listed_.hosts.size(); ++line) {
+    const auto is_as_listed = [&](const ListedHost& host) {
+      return host.address == listed_.hosts[line] && host.rack == listed_.racks[line] &&
+             host.is_spare == (line >= listed_.hosts.size() - listed_.spares);
+    };
+    if (std::erase_if(unlisted, is_as_listed) == 0) {
+      return charter.hosts.empty();  // Earlier releases had no charter.
+    }
+  }
+  return listed_.copies.value_or(charter.settings.copies) == charter.settings.copies &&
+         std::ranges::all_of(unlisted, [](const ListedHost& host) {
+           return host.was_added || host.is_drained || host.address.host.empty();
+         });
+}
+
+void Site::take_file_as_hint() {
+  listed_ = {};
+  list_ = {};
+}
+
 void Site::reap() {
   if (local_) {
     local_->reap();

@@ -18,10 +18,12 @@ namespace simclock::cluster {
 // Found out before any host is disturbed.
 class CannotResume : public std::runtime_error {
  public:
-  explicit CannotResume(const std::string& reason, Remedy remedy = Remedy::kOtherCoordinator)
-      : std::runtime_error(reason), remedy(remedy) {}
+  explicit CannotResume(const std::string& reason, Remedy remedy = Remedy::kOtherCoordinator,
+                        FailureCause cause = FailureCause::kOther)
+      : std::runtime_error(reason), remedy(remedy), cause(cause) {}
 
   Remedy remedy;
+  FailureCause cause;
 };
 
 class RunNotFound : public CannotResume {
@@ -58,6 +60,10 @@ class Site {
   [[nodiscard]] std::vector<HostEntry> host_entries(const HostList& list) const;
   // If the cluster file says.
   [[nodiscard]] std::optional<uint32_t> copies() const { return listed_.copies; }
+  // In its hosts, their racks and roles, and the copies. Call it after a search.
+  [[nodiscard]] bool file_agrees_with_ledger() const;
+  // The cluster file then only says where to start calling.
+  void take_file_as_hint();
   void reap();
 
   // Takes the hosts' programs and libraries as those that the run uses.

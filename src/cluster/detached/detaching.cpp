@@ -52,6 +52,7 @@ class Mirror {
       : folder_(folder), summary_(std::move(summary)), invocation_(invocation), last_line_(folder.last_progress()) {
     summary_.status = "running";
     summary_.reason.clear();
+    summary_.cause = FailureCause::kOther;
     summary_.detached = true;
     folder_.write(summary_);
   }
@@ -59,6 +60,9 @@ class Mirror {
   // `note` serves if the bulletin has no progress.
   void show(const Bulletin& bulletin, const std::string& coordinator, const std::string& note) {
     take_over_account(summary_, bulletin.summary, coordinator.empty());
+    if (may_lack_records_) {
+      describe_lack_of_copies(summary_);
+    }
     if (std::exchange(summary_.coordinator, coordinator) != coordinator && !coordinator.empty()) {
       invocation_.observer.on_news(coordinator + " coordinates the run");
       folder_.write(summary_);
@@ -104,10 +108,18 @@ class Mirror {
   }
 
  private:
-  void take_gathered() {
+  void take_gathered() try {
     if (const std::optional<Shown> shown = gathering_.get()) {
       describe_shown(summary_, *shown);
       gathered_at_ns_ = to_ns(shown->until);
+      may_lack_records_ = has_warned_ = false;
+    }
+  } catch (const HostsLackRecords& finding) {
+    may_lack_records_ = true;
+    describe_lack_of_copies(summary_);
+    if (!std::exchange(has_warned_, true)) {
+      add_warning(summary_, finding.what());
+      invocation_.observer.on_news(finding.what());
     }
   }
 
@@ -117,6 +129,9 @@ class Mirror {
   ProgressLine last_line_;
   WallTime shown_at_ = WallClock::now();
   std::string hosts_;
+  // The coordinator counts the copies of its own history, and knows nothing of the folder's.
+  bool may_lack_records_ = summary_.copies == 1;
+  bool has_warned_ = false;
   int64_t gathered_at_ns_ = 0;
   WallTime began_gathering_;
   WallTime next_gathering_;
@@ -167,9 +182,11 @@ void leave_to_hosts(Onlooker& onlooker, const Summary& summary) {
 
 Summary detach_run(Invocation invocation, const std::function<Summary(const Invocation&)>& coordinate) {
   bool has_committed = false;
+  bool may_leave = false;
   const std::function<int()> by_user = invocation.interrupts;
   invocation.observer.on_commit = [&] { has_committed = true; };
-  invocation.interrupts = [&] { return has_committed && by_user() == 0 ? kInterruptsToEndAtOnce : by_user(); };
+  invocation.observer.on_repaired = [&] { may_leave = true; };
+  invocation.interrupts = [&] { return may_leave && by_user() == 0 ? kInterruptsToEndAtOnce : by_user(); };
   Summary summary = coordinate(invocation);
   // One that has ended by now counts as detached too, so that `attach` finds it from anywhere.
   if (!has_committed || (!summary.ended && (summary.status != "interrupted" || by_user() > 0))) {
@@ -195,9 +212,9 @@ Summary attach_run(const Invocation& invocation, const std::string& run) {
   if (summary.ended) {
     return summary;
   }
-  summary.cluster_file = cluster_file_for(invocation, summary);
-  Onlooker onlooker(summary.cluster_file, folder.path(), summary.run);
+  Onlooker onlooker(cluster_file_for(invocation, summary), folder.path(), summary.run);
   onlooker.require_detached();
+  remember_file_of_reader(summary, invocation, onlooker.site());
   Mirror mirror(folder, summary, invocation);
   while (!onlooker.is_over() && !onlooker.has_given_up() && invocation.interrupts() == 0) {
     mirror.show(onlooker.bulletin(), onlooker.coordinator(), onlooker.describe_wait());

@@ -26,6 +26,7 @@ class Onlooker {
   // Returns whether a coordinator has taken the request.
   bool ask_to_stop(uint64_t term);
 
+  [[nodiscard]] const Site& site() const { return site_; }
   [[nodiscard]] const Canvass& found() const { return found_; }
   [[nodiscard]] const Custody& custody() const { return found_.ledger().custody; }
   // With those that have been added to the run.

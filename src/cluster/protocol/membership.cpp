@@ -55,18 +55,30 @@ void set_aside_leavers(Team& team, Roster& roster, WallTime now) {
 Membership::Membership(EpochDriver& driver, Roster& roster)
     : driver_(driver), team_(driver.team()), roster_(roster), promised_(team_.voters) {}
 
-void Membership::on_probed(HostId host, const Probed& answer, WallTime now) {
+void Membership::note_unreached(HostId host, HostId other, WallTime now) {
+  roster_.of(host).welcome_from = now + kRestAfterFailedProbe;
+  // The fault may be the other host's, which is paused or has just been.
+  if (roster_.is_quiet(other, now)) {
+    doubted_.erase(host);
+  } else if (!doubted_.insert(host).second) {
+    roster_.of(host).apart_from = other;
+  }
+}
+
+void Membership::on_probed(HostId sender, const Probed& answer, WallTime now) {
+  const HostId caller = team_.runners.empty() ? sender : *team_.runners.begin();
+  const HostId host = sender == caller ? std::exchange(called_back_, std::nullopt).value_or(sender) : sender;
   if (probing_.erase(host) == 0) {
     return;
   }
   if (!answer.unreached.empty()) {
-    roster_.of(host).welcome_from = now + kRestAfterFailedProbe;
-    // The fault may be the other host's, which is paused or has just been.
-    const HostId other = *answer.unreached.begin();
-    if (roster_.is_quiet(other, now)) {
-      doubted_.erase(host);
-    } else if (!doubted_.insert(host).second) {
-      roster_.of(host).apart_from = other;
+    return note_unreached(host, host == sender ? *answer.unreached.begin() : sender, now);
+  }
+  if (host == sender && roster_.of(host).was_asked_for) {
+    if (!called_back_) {
+      called_back_ = host;
+      probing_.insert(host);
+      team_.send(caller, Probe{{host}});
     }
     return;
   }

@@ -9,7 +9,7 @@ class Membership {
  public:
   Membership(EpochDriver& driver, Roster& roster);
 
-  void on_probed(HostId host, const Probed& answer, WallTime now);
+  void on_probed(HostId sender, const Probed& answer, WallTime now);
   void on_promised(HostId host, const Promised& promise) { promised_[host] = promise.vote.disk; }
   void forget(HostId host);
   // `clock` is the slowest worker's.
@@ -19,6 +19,7 @@ class Membership {
   HostAnswer drain(HostId host, WallTime now);
 
  private:
+  void note_unreached(HostId host, HostId other, WallTime now);
   void invite(HostId host, Instant clock, WallTime now);
   void consider_moving_guests(WallTime now);
   [[nodiscard]] std::optional<std::string> why_needed(HostId host) const;
@@ -28,6 +29,8 @@ class Membership {
   Roster& roster_;
   // A host that is no member shows that it reaches one, promises the epoch, and is then taken in.
   Hosts probing_;
+  // The address of one that a user adds may lead to it only from the coordinator. An agent makes one probe at a time.
+  std::optional<HostId> called_back_;
   Hosts doubted_;  // Their last probe has failed.
   Hosts reaching_;
   Electorate promised_;

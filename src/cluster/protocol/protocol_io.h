@@ -41,6 +41,7 @@ struct Verdict {
   std::string reason;
   Remedy remedy = Remedy::kNone;
   bool lacks_log = false;  // No host that answers has a sound copy of one.
+  FailureCause cause = FailureCause::kOther;
 };
 
 // All that the protocol does to the outside. No call may call back into it.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <stdexcept>
 
 namespace simclock::cluster {
 
@@ -10,6 +11,20 @@ enum class Remedy : uint8_t {
   kMoreHosts,         // Some that are away may have what it lacks.
   kOtherCoordinator,  // This one's own disk, folder or network may be to blame.
   kSuccessor,         // Another has the run already.
+};
+
+// Those that another command acts on.
+enum class FailureCause : uint8_t {
+  kOther,
+  kFullDisks,
+  kLostRecords,  // It holds only until `collect` has looked again.
+  kUnlikeOtherRuns,
+};
+
+// A guest has met another version of a host's file than the study's other runs did.
+class UnlikeOtherRuns : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
 };
 
 }  // namespace simclock::cluster

@@ -62,11 +62,14 @@ Verdict RoomPolicy::failure_for(const EpochDriver& driver, const Shortage& short
   const size_t members = driver.team().members.size();
   Hosts away = roster_.where(&HostStanding::is_listed);
   std::erase_if(away, [this](HostId host) { return roster_.is_connected(host); });
-  return {Verdict::Kind::kFailed,
-          fmt::format("the run does not fit on {} host{} ({}){}; once there is room, `simclock resume` can go on",
-                      members, members == 1 ? "" : "s", blame(shortage.host, shortage.reason),
-                      away.empty() ? "" : ", and has lost " + host_names(away)),
-          shortage.is_of_guests() && !may_have_room(away, driver) ? Remedy::kNone : Remedy::kMoreHosts};
+  Verdict verdict{
+      Verdict::Kind::kFailed,
+      fmt::format("the run does not fit on {} host{} ({}){}; once there is room, `simclock resume` can go on", members,
+                  members == 1 ? "" : "s", blame(shortage.host, shortage.reason),
+                  away.empty() ? "" : ", and has lost " + host_names(away)),
+      shortage.is_of_guests() && !may_have_room(away, driver) ? Remedy::kNone : Remedy::kMoreHosts};
+  verdict.cause = shortage.of == Shortage::Of::kMemory ? FailureCause::kOther : FailureCause::kFullDisks;
+  return verdict;
 }
 
 // By what they last said. One that this coordinator has never heard from may have any amount.

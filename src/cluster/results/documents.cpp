@@ -74,6 +74,10 @@ void from_json(const nlohmann::json& json, Summary::Event& event) {
            json.value("text", event.text), json.value("sides", event.sides)};
 }
 
+NLOHMANN_JSON_SERIALIZE_ENUM(FailureCause, {{FailureCause::kOther, "other"},
+                                            {FailureCause::kFullDisks, "full_disks"},
+                                            {FailureCause::kLostRecords, "lost_records"},
+                                            {FailureCause::kUnlikeOtherRuns, "unlike_other_runs"}})
 SIMCLOCK_JSON_KEYS(Summary::Packets, sent, delivered, dropped)
 SIMCLOCK_JSON_KEYS(Summary::Range, min, max)
 SIMCLOCK_JSON_KEYS(Summary::Tcp, retransmits, timeouts)
@@ -83,7 +87,7 @@ SIMCLOCK_JSON_KEYS(Summary, run, status, reason, digest, virtual_seconds, wall_s
                    hosts, packets, lateness_ns, tcp, messages_between_hosts, saved_until_ns, copies,
                    machines_with_copies, recoveries, warnings, metrics, events, corrupted, missed_events,
                    events_after_end, ended, duration_ns, checkpoint_ns, epoch, build, cluster_file, detached,
-                   coordinator, verdict, checks, holds_state, state_folder)
+                   coordinator, verdict, checks, holds_state, state_folder, cluster_file_is_hint, cause)
 SIMCLOCK_JSON_KEYS(HostEntry, name, address, data_dir, guests, workers, state, pid, rack, added)
 SIMCLOCK_JSON_KEYS(WallTimeUse, by_cause, by_guest)
 SIMCLOCK_JSON_KEYS(ProgressLine, wall_seconds, virtual_ns, saved_until_ns, packets, checkpoint_ns, epoch, activity,
@@ -113,6 +117,12 @@ std::string to_json_text(const Document& document, int indent) {
     if (!document.holds_state) {
       json.erase("holds_state");
     }
+    if (!document.cluster_file_is_hint || document.ended) {
+      json.erase("cluster_file_is_hint");
+    }
+    if (document.cause == FailureCause::kOther || document.status != "failed" || document.ended) {
+      json.erase("cause");
+    }
     json["verdict"] = verdict_of(document);
     if (document.checks.empty()) {
       json.erase("verdict");
@@ -131,7 +141,14 @@ std::string to_json_text(const Document& document, int indent) {
 template <class Document>
 Document from_json_text(const std::string& text, const std::string& file) {
   try {
-    return nlohmann::json::parse(text).get<Document>();
+    auto document = nlohmann::json::parse(text).get<Document>();
+    if constexpr (std::is_same_v<Document, Summary>) {
+      // Releases up to 0.11.0 wrote no cause.
+      if (document.cause == FailureCause::kOther && document.reason.starts_with("records were saved until ")) {
+        document.cause = FailureCause::kLostRecords;
+      }
+    }
+    return document;
   } catch (const nlohmann::json::exception& error) {
     throw InputError(file + " is damaged: " + error.what());
   }

@@ -108,6 +108,9 @@ struct Summary {
   std::string cluster_file;  // Empty if the agents are local.
   bool detached = false;     // It was left to its hosts, and the folder has not seen its end.
   std::string coordinator;   // The address of the host that then coordinates it, if known.
+  // No `run` or `resume` was given the file, and it differs from the ledger. Else left out.
+  bool cluster_file_is_hint = false;
+  FailureCause cause = FailureCause::kOther;  // That one is left out.
 
   // These are not written.
   uint32_t coordinator_id = 0;  // As in its epochs.

@@ -27,10 +27,12 @@ struct Inquiry {
   bool time_cores = false;
   bool run_has_ended = false;     // Its end is saved on two hosts, so no checkpoint is needed.
   bool run_is_abandoned = false;  // No ledger of it was ever proposed, so its folder may go.
+  bool run_is_replaced = false;   // Its study begins it again under another id, so it needs this host no more.
   // For guest::hash_of_answer. The answers come among the fingerprints.
   std::vector<std::string> questions;
   int64_t epoch_seconds = 0;
-  SIMCLOCK_FIELDS(files, neighbour, time_cores, run_has_ended, run_is_abandoned, questions, epoch_seconds)
+  SIMCLOCK_FIELDS(files, neighbour, time_cores, run_has_ended, run_is_abandoned, run_is_replaced, questions,
+                  epoch_seconds)
 };
 
 // The connection is then one of the epoch's links between hosts.

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 
 import pytest
 
@@ -9,7 +10,7 @@ from support.harness import Run, wait_for
 from support.recovering import run_to, until
 from support.releases import RELEASED
 from support.rig import DESKS, PORT
-from support.tickers import TICKERS, check_result, checkpointed
+from support.tickers import TICKER, TICKERS, check_result, checkpointed
 
 
 def by_folder(rig, verb, run, *words):
@@ -27,6 +28,81 @@ def detached(rig, scenario=TICKERS, **options):
 
 def attached_at(rig, started, seconds):
     return until(by_folder(rig, "attach", started), lambda line: line["checkpoint_ns"] == seconds * 1e9)
+
+
+def test_attach_audits_a_folder_that_says_completed(simclock, make_rig):
+    rig = make_rig(2)
+    started = detached(rig)
+    for _ in range(2):
+        by_folder(rig, "attach", started).wait()
+    next(started.dir.glob("records/*.tape")).unlink()
+    assert "does not hold its results" in by_folder(rig, "attach", started).wait(status=1).said
+
+
+@pytest.mark.parametrize("verb", ["attach", "collect"])
+@pytest.mark.parametrize("has_folder", [True, False])
+def test_the_file_of_a_command_that_only_reads_changes_no_later_resume(simclock, make_rig, verb, has_folder):
+    rig = make_rig(3)
+    with simclock.held_at(1):
+        started = detached(rig, cluster=rig.cluster_file([0, 1, 2], racks="abc", copies=3))
+        attached = attached_at(rig, started, 1)
+        by_folder(rig, "stop", started).wait()
+        attached.wait(status=1)
+    folder = started.dir if has_folder else simclock.fresh_path("results")
+    plain = rig.cluster_file([0, 1] if verb == "attach" else [0, 1, 2], copies=2)
+    read = rig.command(verb, folder, folder, cluster=plain, run=started.summary["run"]).wait(status=None)
+    resumed = by_folder(rig, "resume", read)
+    check_result(simclock, resumed, copies=3)
+    assert [(host["rack"], host["state"]) for host in resumed.hosts] == [(rack, "member") for rack in "abc"]
+
+
+@pytest.mark.parametrize("cpu", ["modelled", "measured"])
+def test_attach_says_at_once_that_the_hosts_were_rolled_back(simclock, make_rig, cpu):
+    rig = make_rig(2)
+    scenario = {"duration": "4s", "guests": {"a": {**TICKER, "cpu": cpu}}}
+    with simclock.held_at(1) as gate:
+        started = detached(rig, scenario)
+        attached = run_to(by_folder(rig, "attach", started), gate, 1)
+        backups = [simclock.fresh_path("backup") for _ in rig.hosts]
+        for host in rig.hosts:
+            rig.kill_agent(host)
+        for host in rig.hosts:
+            shutil.copytree(rig.data(host), backups[host], ignore=shutil.ignore_patterns("scratch"))
+        for host in rig.hosts:
+            rig.start_agent(host)
+        run_to(attached, gate, 3)
+        wait_for(lambda: attached.summary["saved_until_ns"] == 3e9, "the folder to have it")
+        attached.process.send_signal(signal.SIGINT)
+        attached.wait(status=None)
+        for host in rig.hosts:
+            rig.kill_agent(host)
+        gate.move_to(2 * 10**9)
+        for host in rig.hosts:
+            shutil.rmtree(rig.data(host))
+            shutil.copytree(backups[host], rig.data(host))
+            rig.start_agent(host)
+        attached = by_folder(rig, "attach", started)
+        words = "two histories" if cpu == "measured" else "rolled back"
+        wait_for(lambda: attached.status is not None or words in str(attached.summary["warnings"]), "the warning")
+        assert attached.summary["copies"] == 1 and words in attached.said
+    if attached.wait(status=None).status == 0:
+        assert cpu == "modelled" and attached.digest == simclock.run(scenario).digest
+    else:
+        assert "two histories" in attached.said and attached.summary["copies"] == 1
+
+
+def test_a_host_that_the_others_cannot_call_is_not_added(simclock, make_rig):
+    rig = make_rig(2)
+    address = f"127.0.0.1:{PORT}"
+    words = ["agent", "--listen", address, "--data", simclock.fresh_path("data"), "--key-file", rig.key]
+    agent = Run(simclock, simclock.fresh_path("agent"), words, rig._inside(DESKS[0]))
+    with checkpointed(rig) as run:
+        adding = Run(simclock, simclock.fresh_path("change"), ["hosts", run.dir, "add", address], rig._inside(DESKS[0]))
+        assert "cannot be added" in adding.wait(status=2).said
+    check_result(simclock, run)
+    assert run.summary["recoveries"] == []
+    agent.process.kill()
+    agent.wait(status=None)
 
 
 def test_a_local_host_that_is_added_again_counts_after_a_resume(simclock):

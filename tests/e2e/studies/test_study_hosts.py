@@ -16,7 +16,7 @@ import pytest
 from support.disk_faults import DiskFault
 from support.harness import Run, flags, wait_for
 from support.local_cluster import start_cluster
-from support.rig import PORT
+from support.rig import DESKS, PORT
 from support.shared_hosts import ENDLESS, busy_addresses, one_core_hosts
 from support.tables import rows_of
 
@@ -334,3 +334,32 @@ def test_a_run_that_a_drain_has_left_short_outlives_a_crash(simclock, make_rig, 
         rig.kill_agent(0)
     assert_all_have(study.wait(), [1], hosts=hosts - 2)
     assert (study.dir / "seed-1.set-aside-1/summary.json").exists()
+
+
+def test_a_run_that_was_set_aside_keeps_no_agent_from_leaving(simclock, make_rig):
+    rig = one_core_hosts(make_rig, 5)
+    with simclock.held_at(0.5):
+        study = start_study(rig, "1", cluster=one_at_a_time(rig))
+        await_saving(study, 1)
+        rig.agents[2].terminate()
+        rig.agents[2].wait(timeout=120)
+        rig.kill_agent(0)
+    aside = json.loads((study.wait().dir / "seed-1.set-aside-1/summary.json").read_text())
+    assert (rig.data(1) / "runs" / aside["run"] / "vote").exists()
+    rig.agents[1].terminate()
+    assert rig.agents[1].wait(timeout=120) == 0
+
+
+def test_a_false_start_keeps_no_agent_from_leaving(simclock, make_rig):
+    rig = one_core_hosts(make_rig, 3)
+    with simclock.held_at(0.001):
+        study = start_study(rig, "1")
+        wait_for(lambda: all([*rig.data(host).glob("runs/*/ledger")] for host in rig.hosts), "the first ledger")
+        progress = study.dir / "seed-1/progress.jsonl"
+        wait_for(lambda: progress.exists() and '"running"' in progress.read_text(), "the guests to start")
+        study.process.terminate()
+        study.wait(status=1)
+    Run(simclock, study.dir, ["resume", study.dir], rig._inside(DESKS[0])).wait()
+    assert len([*rig.data(0).glob("runs/*/vote")]) == 2
+    rig.agents[0].terminate()
+    assert rig.agents[0].wait(timeout=120) == 0
