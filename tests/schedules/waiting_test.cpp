@@ -153,12 +153,15 @@ TEST(Waiting, LeavesAFolderThatCallsNoMoreSavedThanItHas) {
     Machine& desk = detach(schedule).machine;
     await_saving(schedule, 3);
     schedule.run_for(1s);
-    schedule.finish(schedule.start_command(&desk, [](Invocation invocation) {
-      invocation.interrupts = [looks = 0]() mutable { return looks++; };
-      const Summary summary = attach_run(invocation, kRun);
-      EXPECT_LE(ResultsFolder(invocation.results).last_progress().saved_until_ns, summary.saved_until_ns);
-      return summary;
+    int64_t saved = 0;
+    schedule.finish(schedule.start_command(&desk, [&](Invocation invocation) {
+      invocation.interrupts = [looks = 0]() mutable { return looks++ / 30; };
+      invocation.observer.on_progress = [&](const ProgressLine& line, const Summary& summary) {
+        EXPECT_LE(saved = line.saved_until_ns, summary.saved_until_ns);
+      };
+      return attach_run(invocation, kRun);
     }));
+    EXPECT_GT(saved, 0);
   });
 }
 

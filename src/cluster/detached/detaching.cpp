@@ -77,6 +77,11 @@ class Mirror {
     if (!bulletin.progress.empty()) {
       line = from_json_text<ProgressLine>(bulletin.progress, "the coordinator's progress");
     }
+    // Later commands take this for what the folder has. All the rest is collected straight after the last word.
+    if (!coordinator.empty()) {
+      line.saved_until_ns = summary_.saved_until_ns;
+      line.virtual_ns = std::max(line.virtual_ns, line.saved_until_ns);
+    }
     line.wall_seconds = std::max(line.wall_seconds, last_line_.wall_seconds);
     line.virtual_ns = std::max(line.virtual_ns, last_line_.virtual_ns);
     line.saved_until_ns = std::max(line.saved_until_ns, last_line_.saved_until_ns);
