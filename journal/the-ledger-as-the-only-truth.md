@@ -50,7 +50,7 @@ The hosts' data is of format 7. A vote is about 50 bytes longer for each host. A
 | Case | Why it stays |
 | --- | --- |
 | Only clerks sync the ledger that calls something saved. | The other voters sync its version and instant. To lose all seven clerks is to lose every copy of a log too, so a ledger on each member would bring no record back. `Clerks.EveryQuorumThatCouldGoOnHasOne` and `AnyOtherVoterShowsThatAllWereRolledBack` show both halves. |
-| `collect`, `attach` and `stop` call added hosts that `--cluster` lacks. | A file of drained hosts would otherwise give old results with status 0. |
+| `collect`, `attach`, `stop` and `hosts` call added hosts that `--cluster` lacks. | A file of drained hosts would otherwise give old results with status 0. |
 | Damage beyond parity to a last copy | The tests zero 200,000 bytes, or the whole, of the only copies of random data. Parity that mends any damage is another copy, and that can be damaged too. |
 | A measured run from before 0.4.0, with no vote and no summary | Its logs hold no ledger. An abandoned epoch whose successor's logs are gone looks just like a last one, so a guess could show a history that never counted. |
 | Several rolled-back disks under `cpu: measured` | They can take both copies of the checkpoint, and the run cannot be repeated. |

@@ -140,6 +140,13 @@ Seat HostedRun::seat() {
   return seat;
 }
 
+bool is_of_other_build(const fs::path& run_folder) try {
+  const auto setup = decode_setup(read_if_there(run_folder / kSetupFile));
+  return setup && setup->build != build_id();
+} catch (const std::system_error&) {
+  return false;  // Its coordinators check that too.
+}
+
 Vote HostedRun::cast(const Ballot& ballot) {
   const std::scoped_lock lock(mutex_);
   vote_file_.void_if_tampered();
@@ -148,7 +155,7 @@ Vote HostedRun::cast(const Ballot& ballot) {
     return vote;
   }
   const std::optional<HostId> host = vote_file_.host();
-  if (!host || !vote.promise(ballot.epoch) ||
+  if (!host || is_of_other_build(store_.folder()) || !vote.promise(ballot.epoch) ||
       (ballot.history && !vote.accept(ballot.history->ledger, ballot.history->manifest))) {
     return vote_file_.vote();
   }

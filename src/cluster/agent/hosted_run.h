@@ -98,4 +98,7 @@ class HostedRun {
   std::unique_ptr<Work> rehearsal_;  // Of an epoch that has not been promised. Only while there is work.
 };
 
+// An agent neither votes nor stands in such a run, since the run's own build might be unable to read what it wrote.
+bool is_of_other_build(const std::filesystem::path& run_folder);
+
 }  // namespace simclock::cluster

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/on_exit.h"
+#include "cluster/agent/hosted_run.h"
 #include "cluster/detached/tries_file.h"
 #include "cluster/protocol/lineage.h"
 #include "cluster/transport/mailbox.h"
@@ -12,6 +13,9 @@ namespace simclock::cluster {
 namespace {
 
 constexpr const char* kDeputysFolder = "coordinator";
+constexpr const char* kOtherBuild =
+    "agents have another build of simclock than the one that began the run, and only that build can go on with it. "
+    "`simclock collect` gathers what is saved";
 constexpr int kLooksInATimeout = 10;
 constexpr int kMostLooksAtBallot = 5;
 constexpr Duration kLongestRest = 500ms;
@@ -358,7 +362,11 @@ Caretaker* Caretakers::inform(const std::string& run, const Seat& seat, Source s
       return nullptr;
     }
     lock.unlock();
-    setbacks = noted_setbacks(run_folder(agent_.data_folder(), run));
+    const std::filesystem::path folder = run_folder(agent_.data_folder(), run);
+    if (is_of_other_build(folder)) {
+      return nullptr;
+    }
+    setbacks = noted_setbacks(folder);
     lock.lock();
   }
   const auto found = source == Source::kDisk ? std::optional(seat.vote.version()) : std::nullopt;
@@ -378,6 +386,9 @@ CaretakerNews Caretakers::answer(const std::string& run, const CaretakerCall& ca
   Seat seat = agent_.seat_in(run);
   Caretaker* caretaker = inform(run, seat, Source::kDisk);
   CaretakerNews news = caretaker != nullptr ? caretaker->answer(call) : CaretakerNews{};
+  if (caretaker == nullptr && seat.vote.ledger().custody.is_with_hosts()) {
+    news.setbacks = {.version = seat.vote.version(), .reason = kOtherBuild};
+  }
   news.seat = std::move(seat);
   return news;
 }

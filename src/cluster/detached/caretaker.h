@@ -86,7 +86,7 @@ class Caretakers final : private Agent::Steward {
   CaretakerNews answer(const std::string& run, const CaretakerCall& call) override;
   void on_new_seat(const std::string& run) override { look_at_seat(run, Source::kCoordinator); }
   void look_at_seat(const std::string& run, Source source);
-  // Null if the run has never been this host's to look after.
+  // Null if the run has never been this host's to look after, or is of another build.
   Caretaker* inform(const std::string& run, const Seat& seat, Source source);
 
   Agent& agent_;

@@ -5,7 +5,10 @@ import shutil
 
 import pytest
 
+from support.harness import SIMCLOCK
+from support.recovering import until
 from support.releases import RELEASED
+from support.tickers import TICKERS, check_result
 
 OF_0_9_0, OF_0_10_0, OF_0_11_0 = "format-1-agents-6-segments-7", "format-1-agents-7", "format-1-agents-8"
 
@@ -43,3 +46,29 @@ def test_attach_advises_no_resume_and_sigterm_waits_for_none(simclock, make_rig,
         agent.terminate()
     assert [agent.wait(120) for agent in rig.agents.values()] == [0] * 4
     assert "only that build can go on" in said and "goes on from" not in said
+
+
+def test_agents_of_another_build_leave_a_detached_run_as_it_is(simclock, make_rig):
+    rig = make_rig(2)
+    other = simclock.fresh_path("bin")
+    other.mkdir()
+    shutil.copy(SIMCLOCK, other)
+    shutil.copy("/bin/true", other / "simclock-worker")
+
+    def restart(program):
+        for host in rig.hosts:
+            rig.kill_agent(host)
+        votes = [vote.read_bytes() for host in rig.hosts for vote in rig.data(host).glob("runs/*/vote")]
+        for host in rig.hosts:
+            rig.start_agent(host, program=program)
+        return votes
+
+    with simclock.held_at(1):
+        folder = rig.start(TICKERS, detach=True, checkpoint_every="100ms", host_timeout="2s").wait().dir
+        attached = until(rig.command("attach", folder, folder), lambda line: line["checkpoint_ns"] == 1e9)
+        votes = restart(other / "simclock")
+        stopping = rig.command("stop", folder, simclock.fresh_path("stop"))
+        for command in attached, stopping:
+            assert "only that build can go on" in command.wait(status=1).said
+        assert restart(SIMCLOCK) == votes
+    check_result(simclock, rig.command("attach", folder, folder))
