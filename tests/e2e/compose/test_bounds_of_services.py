@@ -3,7 +3,7 @@
 import pytest
 
 from support.open_bugs import on_the_way, open_bug
-from support.projects import add_image, both_kinds, project, service, words_of
+from support.projects import COMPLETED, add_image, both_kinds, project, service, words_of
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 
@@ -104,3 +104,21 @@ def test_root_lacks_the_capabilities_that_are_dropped(simclock, kind):
         "both": ["0", "000001ffffffffdf"],
         "privileged": ["0", "000001ffffffffff"],
     }
+
+
+@both_kinds
+def test_a_raw_socket_needs_its_capability(simclock, kind):
+    add_image(simclock, "box")
+    script = "ping -c1 127.0.0.1 >/dev/null; echo $?"
+    services = {"with": service(script), "without": service(script, cap_drop=["NET_RAW"])}
+    assert words_of(simclock, project(services, kind)) == {"with": ["0"], "without": ["1"]}
+
+
+def test_a_limit_on_pids_does_not_bind_the_handing_on_of_a_volume(simclock):
+    add_image(simclock, "box")
+    services = {
+        "seed": service("head -c 1000000 /dev/zero >/v/f", "v:/v", pids_limit=3),
+        "s": service("stat -c %s /v/f", "v:/v:ro", depends_on={"seed": COMPLETED}, scale=5),
+    }
+    said = words_of(simclock, project(services, volumes={"v": None}))
+    assert said == {"seed": []} | {f"s{index}": ["1000000"] for index in range(5)}

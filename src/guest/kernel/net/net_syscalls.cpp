@@ -97,6 +97,11 @@ Result<int> install(Thread& thread, std::shared_ptr<Socket> socket, int flags) {
 }
 
 SyscallResult sys_socket(Thread& thread, int family, int type, int protocol) {
+  // Any user may ping, as though the program's file gave it the capability, which only the bounding set prevents.
+  if (family == AF_INET && (type & ~kCreationFlags) == SOCK_RAW &&
+      (thread.process().credentials.capabilities.bounding >> CAP_NET_RAW & 1) == 0) {
+    return Errno{EPERM};
+  }
   return install(thread, TRY(make_socket(thread.kernel(), family, type, protocol)), type);
 }
 

@@ -67,9 +67,11 @@ bool is_at_its_users_limit(Process& process) {
          count_tasks(process.kernel(), who.uid) >= limit;
 }
 
-bool is_at_its_containers_limit(Kernel& kernel) {
+bool is_at_its_containers_limit(Process& process) {
+  Kernel& kernel = process.kernel();
   const auto& container = kernel.spec().container;
-  return container && container->most_tasks > 0 && count_tasks(kernel, std::nullopt) >= container->most_tasks;
+  return container && container->most_tasks > 0 && !kernel.spec().processes[process.origin].is_carrier() &&
+         count_tasks(kernel, std::nullopt) >= container->most_tasks;
 }
 
 Status check(Thread& parent, const CloneRequest& request) {
@@ -83,7 +85,7 @@ Status check(Thread& parent, const CloneRequest& request) {
     return Errno{EINVAL};  // As from a Linux that was built without them.
   }
   TRY(check_guests_limits(parent, request));
-  if (is_at_its_users_limit(parent.process()) || is_at_its_containers_limit(parent.kernel())) {
+  if (is_at_its_users_limit(parent.process()) || is_at_its_containers_limit(parent.process())) {
     return Errno{EAGAIN};
   }
   if (request.has(CLONE_PIDFD)) {

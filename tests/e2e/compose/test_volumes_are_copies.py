@@ -1,0 +1,15 @@
+"""Docker copies an image's folder into a new volume, so the two share no file."""
+
+import pytest
+
+from support.images import file, hard_link
+from support.projects import add_image, both_kinds, project, service, words_of
+
+
+@both_kinds
+@pytest.mark.parametrize("volume", ["v:/data", "/data"])
+def test_a_write_to_a_volume_misses_the_images_other_names_for_the_file(simclock, vm_kernel, kind, volume):
+    links = [hard_link(name, "seed/db") for name in ["data/db", "data/twin"]]
+    add_image(simclock, "box", file("seed/db", "old\n"), *links)
+    one = service("echo new >/data/db; cat /data/twin /seed/db", volume)
+    assert words_of(simclock, project({"s": one}, kind, volumes={"v": None})) == {"s": ["new", "old"]}
