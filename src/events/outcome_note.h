@@ -44,5 +44,7 @@ struct OutcomeNote {
 
 // The guest has started during a pause.
 inline constexpr std::string_view kStillPausedNote = "still paused";
+// It follows the outcome of an `exec` whose command has had to wait until now, for the end of a pause.
+inline constexpr std::string_view kPutOffNote = "put off";
 
 }  // namespace simclock::events

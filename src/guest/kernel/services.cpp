@@ -111,6 +111,7 @@ void Services::power_off() {
 void Services::set_paused(bool paused) {
   if (paused_at_ != kNever) {
     paused_for_ += init_.now() - paused_at_;
+    resumed_at_ = init_.now();
   }
   paused_at_ = paused ? init_.now() : kNever;
 }
@@ -229,7 +230,13 @@ bool Services::crash(bool keeps_down) {
     }
   }
   init_.kill_all();
-  return has_hit;
+  const bool ends_an_exec = !open_execs_.empty();
+  for (const auto& [process, place] : std::exchange(open_execs_, {})) {
+    services_[process].start = services_[process].stop = kNever;
+    note_stage(process, Stage::kCut);
+    note_outcome(place, Outcome::kNoProcess);
+  }
+  return has_hit || ends_an_exec;
 }
 
 bool Services::recover() {
@@ -293,6 +300,9 @@ void Services::start(size_t process) {
              .restarts = service.restarts};
   if (const auto exec = open_execs_.extract(process)) {
     note_outcome(exec.mapped(), Outcome::kApplied);
+    if (init_.now() == resumed_at_) {
+      init_.note(events::kPutOffNote);
+    }
   }
   if (const auto status = std::exchange(service.restarts.pending, std::nullopt)) {
     init_.note(fmt::format("{}{} {}", events::kRestartNote, name_of(spec_of(process)), describe_exit(*status)));

@@ -138,6 +138,7 @@ class Services {
   Init& init_;
   std::vector<Service> services_;
   std::map<size_t, events::EventPlace> open_execs_;  // Whose commands have yet to start.
+  Instant resumed_at_ = kNever;
   std::optional<size_t> check_;
   std::optional<size_t> taker_;  // Until it has filled the mounts.
   std::optional<size_t> giver_;

@@ -86,6 +86,13 @@ class HistoryReader final : public RecordVisitor {
       } else {
         history_.outcomes.push_back({guest, *event, noted->outcome});
       }
+    } else if (text == events::kPutOffNote) {
+      const auto exec =
+          std::ranges::find(history_.outcomes.rbegin(), history_.outcomes.rend(), guest, &PastOutcome::guest);
+      if (exec != history_.outcomes.rend()) {
+        exec->event.at = at;
+        exec->event.cued = {};
+      }
     } else if (text == events::kStillPausedNote) {
       history_.outcomes.push_back({guest, {.at = at, .kind = GuestEvent::Kind::kPause}});
     } else if (text.starts_with(events::kHitNote)) {

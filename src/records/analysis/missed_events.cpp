@@ -171,7 +171,8 @@ class Tally {
       case Outcome::kWasPaused:
         return each + " was paused already";
       case Outcome::kNoProcess:
-        return each + " had no process for it";
+        return each + (targets.at(guests.front())->event.kind == Kind::kExec ? " crashed before the command started"
+                                                                             : " had no process for it");
       case Outcome::kNoData:
         return fmt::format("no data on {}'s disk matches {}", names(guests),
                            scenario_.corruptions.at(targets.at(guests.front())->event.value).files);

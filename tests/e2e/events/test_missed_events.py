@@ -39,6 +39,20 @@ def test_events_for_a_guest_that_is_off_are_missed(simclock, kind):
 
 
 @pytest.mark.parametrize("kind", KINDS)
+def test_a_command_that_waits_in_a_pause_dies_of_a_crash_or_is_listed_when_it_ran(simclock, kind):
+    events = [
+        {"at": "1s", "pause": "a", "for": "5s"},
+        {"at": "2s", "exec": "a", "command": "echo before"},
+        {"at": "3s", "crash": "a", "for": "1s"},
+        {"when": {"started": "a"}, "delay": "5s", "exec": "a", "command": "echo after"},
+    ]
+    run = simclock.run({"duration": "7s", "guests": {"a": shell("sleep 99", kind, expect="running")}, "events": events})
+    assert (run.stdout("a"), happened(run, "exec")) == ("after\n", [(6, "a")])
+    assert missed(run) == (1, ["the `exec` event at 2 s did nothing: a crashed before the command started"])
+    run.verify()
+
+
+@pytest.mark.parametrize("kind", KINDS)
 def test_a_crash_counts_just_if_it_finds_a_process_even_a_daemon(simclock, kind):
     events = [{"at": at, "crash": "a"} for at in ("0.5s", "2s", "3s")] + [{"at": "1.5s", "signal": "a", "with": "HUP"}]
     guests = {"a": shell("sleep 99 &", kind, start="1s")}
