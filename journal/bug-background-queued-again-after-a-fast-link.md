@@ -16,4 +16,4 @@ reaches each port after the path's latency.
 **Failed tries and cost:** a tester of the fix found three faults in its first form. Entries with different slowest links each had the link that they shared to themselves,
 which gave 167 ms for 125. Marks went by a link's number modulo 16, and where two collided, a link of 10 Mbit/s carried 12.9. Such ports now keep the old rule, as do those past
 the sixteenth slowest link. Spacing across parallel links was right until an event slowed them, and then gave 42 ms for 25, so it was taken out. What is left waits up to twice as long as beside
-guests' traffic, and has an expected failure. The slowest link and the latency are those at the start of the run. Such runs have new digests.
+guests' traffic, and [was mended later](bug-background-queued-again-after-joins-and-events.md). The latency is that at the start of the run. Such runs have new digests.

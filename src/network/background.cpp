@@ -47,8 +47,13 @@ const Background::Feeder& Background::Inflow::slowest() const {
   return *std::ranges::min_element(feeders, {}, [](const Feeder& each) { return each.link.bandwidth.bits_per_second; });
 }
 
+bool Background::Inflow::may_have_brought(const Newcomer& newcomer) const {
+  const bool comes_by_parallel_links = way.first == scenario::BackgroundLoad::kStartsHere;
+  return !feeders.empty() && (newcomer.came_from == way.first || comes_by_parallel_links);
+}
+
 bool Background::Inflow::has_queued_with(const Newcomer& newcomer) const {
-  return !feeders.empty() && newcomer.came_from == way.first && (slowest().mark & ~newcomer.spacers) == 0;
+  return may_have_brought(newcomer) && (slowest().mark & ~newcomer.spacers) == 0;
 }
 
 void Background::begin_stretch(Instant latest, const std::optional<Newcomer>& newcomer) {
@@ -136,7 +141,7 @@ std::optional<Instant> Background::draw() {
 
 void Background::make_way(Instant now, const Newcomer& newcomer) {
   for (Inflow& inflow : inflows_) {
-    if (inflow.way.first != newcomer.came_from) {
+    if (!inflow.may_have_brought(newcomer)) {
       continue;
     }
     for (Feeder& feeder : inflow.feeders) {

@@ -83,6 +83,7 @@ class Background {
   struct Inflow : Progress {
     // It must have one.
     [[nodiscard]] const Feeder& slowest() const;
+    [[nodiscard]] bool may_have_brought(const Newcomer& newcomer) const;
     [[nodiscard]] bool has_queued_with(const Newcomer& newcomer) const;
 
     BackgroundWay way;

@@ -260,15 +260,15 @@ class Outliner {
 
   // An event on one link changes the background traffic that gets through to the next.
   void add_background() {
-    std::set<std::pair<uint32_t, uint32_t>> ports;
+    std::set<uint64_t> inflows;
     for (const scenario::BackgroundLoad& load : scenario_.network.background) {
-      ports.emplace(load.port, load.spaced_by);
-      happenings_.push_back({load.from, {}, hash_of(load.port, load.rate, true)});
+      const uint64_t inflow = *inflows.insert(hash_of(load.port, load.came_from, load.spaced_by)).first;
+      happenings_.push_back({load.from, {}, hash_of(inflow, load.rate, true)});
       if (load.until != kNever) {
-        happenings_.push_back({load.until, {}, hash_of(load.port, load.rate, false)});
+        happenings_.push_back({load.until, {}, hash_of(inflow, load.rate, false)});
       }
     }
-    add_to_envelope(ports);
+    add_to_envelope(inflows);
   }
 
   const Scenario& scenario_;

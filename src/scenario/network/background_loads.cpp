@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <array>
 #include <cmath>
 #include <map>
 #include <set>
@@ -10,6 +9,7 @@
 
 #include "base/error.h"
 #include "scenario/limits.h"
+#include "scenario/network/background_spacing.h"
 
 namespace simclock::scenario {
 namespace {
@@ -18,68 +18,16 @@ using Step = BackgroundFlow::Step;
 
 // Bits a second, or shares of them, by port.
 using ByPort = std::map<uint32_t, double>;
-// BackgroundLoad's `port`, `came_from` and `spaced_by`.
-using Turn = std::array<uint32_t, 3>;
 // With the time that a change of the rate takes to get there.
-using ByTurn = std::map<std::pair<Turn, Duration>, int64_t>;
+using ByApproach = std::map<std::pair<const Spacing::Inflows*, Duration>, int64_t>;
+using RateChanges = std::map<Instant, int64_t>;
 
 constexpr uint32_t kNone = BackgroundLoad::kStartsHere;
-// A guest's packet has a bit for each.
-constexpr size_t kMaxBackgroundSpacers = 16;
-
-// What a flow has been through on its ways to each router.
-class Ways {
- public:
-  explicit Ways(const Network& network) : network_(network) {}
-
-  // In the flow's order.
-  void take(const Step& step) {
-    const Router from = routers_[step.from];
-    const Passage before = passages_[from.last_common];
-    passages_[step.port] = {from.last_common, before.depth + 1,
-                            speed_of(step.port) <= speed_of(before.slowest) ? step.port : before.slowest};
-    Router& to = routers_.try_emplace(step.to, Router{step.port, from.time + spec_of(step.port).latency}).first->second;
-    for (uint32_t other = step.port; other != to.last_common;) {
-      uint32_t& deeper = passages_[other].depth > passages_[to.last_common].depth ? other : to.last_common;
-      deeper = passages_[deeper].common_before;
-    }
-  }
-
-  Duration time_to(RouterId router) { return routers_[router].time; }
-
-  // Packets that one link has spaced stay so over faster links.
-  Turn turn(const Step& step, uint32_t came_from) {
-    const uint32_t slowest = passages_[came_from].slowest;
-    return {step.port, came_from, slowest != came_from && speed_of(came_from) > speed_of(step.port) ? slowest : kNone};
-  }
-
- private:
-  struct Router {
-    uint32_t last_common = kNone;  // The last port that lies on all the ways to it.
-    Duration time{};
-  };
-  // Of a port, and of those that lie on all the ways to it.
-  struct Passage {
-    uint32_t common_before = kNone;
-    uint32_t depth = 0;
-    uint32_t slowest = kNone;
-  };
-
-  [[nodiscard]] const LinkSpec& spec_of(uint32_t port) const {
-    return network_.spec_towards(network_.links[port / 2].spec, port);
-  }
-  [[nodiscard]] uint64_t speed_of(uint32_t port) const {
-    return port == kNone ? UINT64_MAX : spec_of(port).bandwidth.bits_per_second;
-  }
-
-  const Network& network_;
-  std::map<RouterId, Router> routers_;
-  std::map<uint32_t, Passage> passages_;
-};
 
 class Spreader {
  public:
-  explicit Spreader(Network& network) : network_(network), at_router_(network.routers.size()) {}
+  explicit Spreader(Network& network)
+      : network_(network), speeds_(network), spacing_(speeds_), at_router_(network.routers.size()) {}
 
   // The ports that may ever pass on less than they are offered, to a further link.
   std::set<uint32_t> find_narrow_ports(std::span<const BackgroundFlow> flows) {
@@ -109,36 +57,19 @@ class Spreader {
     return narrow;
   }
 
-  // Traffic that has shared a link must stay one inflow at the next, or each part would have that link to itself.
-  void find_mixed_ports(std::span<const BackgroundFlow> flows) {
-    std::map<uint32_t, std::set<Turn>> by_port;
+  void find_spacing(std::span<const BackgroundFlow> flows) {
     for (const BackgroundFlow& flow : flows) {
-      ByTurn rates;
-      trace(flow, {}, rates);
-      for (const auto& [where, rate] : rates) {
-        by_port[where.first[0]].insert(where.first);
-      }
+      for_each_approach(flow, {}, [&](Approach approach, Duration /*delay*/, int64_t /*rate*/) {
+        spacing_.add(std::move(approach));
+      });
     }
-    const auto share_a_link = [](const Turn& one, const Turn& next) { return one[1] == next[1]; };
-    std::set<uint32_t> spacers{kNone};
-    for (const auto& [port, turns] : by_port) {
-      std::set<uint32_t> with_its = spacers;
-      for (const Turn& turn : turns) {
-        with_its.insert(turn[2]);
-      }
-      if (std::ranges::adjacent_find(turns, share_a_link) != turns.end() ||
-          with_its.size() > kMaxBackgroundSpacers + 1) {
-        mixed_ports_.insert(port);
-      } else {
-        spacers = std::move(with_its);
-      }
-    }
+    spacing_.decide();
     steps_ = 0;
   }
 
   // For a flow that nothing holds back.
   void add_whole(const BackgroundFlow& flow) {
-    ByTurn rates;
+    ByApproach rates;
     trace(flow, {}, rates);
     change(flow.from, rates, 1);
     change(flow.until, rates, -1);
@@ -158,7 +89,7 @@ class Spreader {
     }
     moments.erase(kNever);
     std::vector<const BackgroundFlow*> flowing;
-    ByTurn rates;
+    ByApproach rates;
     for (const auto& [now, moment] : moments) {
       std::erase_if(flowing, [until = now](const BackgroundFlow* flow) { return flow->until <= until; });
       flowing.insert(flowing.end(), moment.beginning.begin(), moment.beginning.end());
@@ -176,12 +107,13 @@ class Spreader {
 
   // The loads up to an instant come out the same whatever events follow it, as runs from a saved state need.
   void finish() {
-    for (const auto& [turn, changes] : changes_) {
+    for (const auto& [inflow, changes] : changes_by_inflow()) {
       int64_t rate = 0;
       for (auto each = changes.begin(); each != changes.end(); ++each) {
         rate += each->second;
         const Instant until = std::next(each) == changes.end() ? kNever : std::next(each)->first;
-        network_.background.push_back({turn[0], each->first, until, {static_cast<uint64_t>(rate)}, turn[1], turn[2]});
+        network_.background.push_back(
+            {inflow[0], each->first, until, {static_cast<uint64_t>(rate)}, inflow[1], inflow[2]});
       }
     }
   }
@@ -224,21 +156,27 @@ class Spreader {
   }
 
   // The same in whole bits, and by the links that bring them.
-  void trace(const BackgroundFlow& flow, const ByPort& through, ByTurn& rates) {
+  void for_each_approach(const BackgroundFlow& flow, const ByPort& through, auto visit) {
     std::map<RouterId, ByPort> brought;
     brought[flow.steps.front().from][kNone] = static_cast<double>(flow.rate.bits_per_second);
-    Ways ways(network_);
+    Ways ways(network_, speeds_);
+    int64_t approaches = 0;
     for (const Step& step : flow.steps) {
       count_steps(brought[step.from].size());
       for (const auto& [came_from, rate] : brought[step.from]) {
-        const Turn turn =
-            mixed_ports_.contains(step.port) ? Turn{step.port, came_from, kNone} : ways.turn(step, came_from);
-        rates[{turn, ways.time_to(step.from)}] += std::llround(rate * step.share);
+        visit(ways.approach(step, came_from), ways.time_to(step.from), std::llround(rate * step.share));
         brought[step.to][step.port] += rate * step.share * share_in(through, step.port);
       }
       ways.take(step);
-      check_background_size(std::ssize(rates));
+      check_background_size(approaches += std::ssize(brought[step.from]));
     }
+  }
+
+  void trace(const BackgroundFlow& flow, const ByPort& through, ByApproach& rates) {
+    for_each_approach(flow, through, [&](const Approach& approach, Duration delay, int64_t rate) {
+      rates[{&spacing_.inflows_of(approach), delay}] += rate;
+    });
+    check_background_size(std::ssize(rates));
   }
 
   // Gives the shares that get through.
@@ -269,25 +207,48 @@ class Spreader {
     }
   }
 
-  void change(Instant at, const ByTurn& rates, int sign) {
-    for (const auto& [where, rate] : at == kNever ? ByTurn{} : rates) {
-      const auto& [turn, delay] = where;
+  void change(Instant at, const ByApproach& rates, int sign) {
+    for (const auto& [where, rate] : at == kNever ? ByApproach{} : rates) {
+      const auto& [inflows, delay] = where;
       // What flows from the start has always flowed.
-      const Instant there = at == kStart ? at : at + delay;
-      std::map<Instant, int64_t>& changes = changes_[turn];
-      loads_ -= std::ssize(changes);
-      if ((changes[there] += sign * rate) == 0) {
-        changes.erase(there);
-      }
-      check_background_size(loads_ += std::ssize(changes));
+      add_change(changes_[inflows], at == kStart ? at : at + delay, sign * rate);
     }
   }
 
+  void add_change(RateChanges& changes, Instant at, int64_t by) {
+    loads_ -= std::ssize(changes);
+    if ((changes[at] += by) == 0) {
+      changes.erase(at);
+    }
+    check_background_size(loads_ += std::ssize(changes));
+  }
+
+  std::map<Spacing::Inflow, RateChanges> changes_by_inflow() {
+    std::map<Spacing::Inflow, RateChanges> by_inflow;
+    loads_ = 0;
+    for (const auto& [inflows, changes] : changes_) {
+      int64_t rate = 0;
+      auto next = changes.begin();
+      for (auto each = inflows->begin(); each != inflows->end(); ++each) {
+        const Instant until = std::next(each) == inflows->end() ? kNever : std::next(each)->first;
+        RateChanges& its = by_inflow[each->second];
+        add_change(its, each->first, rate);
+        for (; next != changes.end() && next->first < until; ++next) {
+          add_change(its, next->first, next->second);
+          rate += next->second;
+        }
+        add_change(its, until, until == kNever ? 0 : -rate);
+      }
+    }
+    return by_inflow;
+  }
+
   Network& network_;
+  PortSpeeds speeds_;
+  Spacing spacing_;
   std::vector<double> at_router_;  // Of one flow.
   std::map<LinkId, uint32_t> changed_specs_;
-  std::map<Turn, std::map<Instant, int64_t>> changes_;  // Of the rate.
-  std::set<uint32_t> mixed_ports_;
+  std::map<const Spacing::Inflows*, RateChanges> changes_;
   int64_t loads_ = 0;
   size_t steps_ = 0;
 };
@@ -296,7 +257,7 @@ class Spreader {
 
 void add_background_loads(std::span<const BackgroundFlow> flows, Network& network) {
   Spreader spreader(network);
-  spreader.find_mixed_ports(flows);
+  spreader.find_spacing(flows);
   const std::set<uint32_t> narrow = spreader.find_narrow_ports(flows);
   for (const LinkId link : network.cued_links.links) {
     if (narrow.contains(2 * link) || narrow.contains(2 * link + 1)) {

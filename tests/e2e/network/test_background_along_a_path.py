@@ -46,6 +46,17 @@ def test_packets_wait_as_they_do_beside_a_guests_traffic(simclock, load, rate, s
     assert max(drawn) < (51 + 10) * 1.2304
 
 
+@open_bug(
+    "each port draws afresh whether a full packet is just ahead, though a small one stays behind it once it has caught up"
+)
+def test_small_packets_catch_up_with_the_traffic_on_a_long_path(simclock):
+    with on_the_way():
+        probe = sender(1e5, 100)
+        runs = simclock.start(path(4e6, probe=probe)), simclock.start(path(0, probe=probe, load=sender(4e6)))
+        drawn, real = (statistics.mean(milliseconds_of_probes(run.wait())) for run in runs)
+    assert drawn == pytest.approx(real, rel=0.1)
+
+
 def beside_background_and_beside_a_guest(simclock, middle, probe):
     links = [{"between": ends, "bandwidth": "10Mbps", "queue": "50 packets"} for ends in map(list, ("am", "mn", "nb"))]
     links[1] |= middle
@@ -81,12 +92,49 @@ def test_entries_that_have_shared_a_link_do_not_queue_again_at_the_next(simclock
     assert mean_beside_four_feeds_over_that_beside_guests(simclock, links) == pytest.approx(1, abs=0.25)
 
 
-@open_bug("each entry remembers only its own slowest link, and not the one that they have shared")
 def test_entries_that_have_shared_a_link_do_not_queue_again_after_a_faster_one(simclock):
-    with on_the_way():
-        links = [{"between": ["a", "m"]}, {"between": ["m", "n"], "bandwidth": "100Mbps"}, {"between": ["n", "b"]}]
-        ratio = mean_beside_four_feeds_over_that_beside_guests(simclock, links)
-    assert ratio == pytest.approx(1, abs=0.25)
+    links = [{"between": ["a", "m"]}, {"between": ["m", "n"], "bandwidth": "100Mbps"}, {"between": ["n", "b"]}]
+    assert mean_beside_four_feeds_over_that_beside_guests(simclock, links) == pytest.approx(1, abs=0.25)
+
+
+def scatterer(rate, at):
+    """Its packets go to many ports, and so over all the shortest paths."""
+    script = SEND.format(rate=rate, size=1472, seed=ord(at)).replace('0.1", 9', '0.1", random.randrange(9, 9999)')
+    return sender(rate, at=at) | {"run": python(script)}
+
+
+def mean_over_that_beside_guests(simclock, megabits, loads, events=()):
+    """Links are named by their ends. The probes go from `a`, and everything goes to `b`."""
+    links = [{"between": [*ends], "bandwidth": f"{rate}Mbps", "queue": "50 packets"} for ends, rate in megabits.items()]
+    network = {"routers": sorted({*"".join(megabits)}), "links": links}
+    entries = [{"between": [at, "b"], "rate": f"{rate}Mbps", "one_way": True} for at, rate in loads.items()]
+    guests = {at: scatterer(rate * 1e6, at) for at, rate in loads.items()}
+    common = {"duration": "40s", "events": list(events)}
+    drawn = simclock.start(path(0, probe=sender(1e5, 100)) | common | {"network": network | {"background": entries}})
+    real = simclock.run(path(0, probe=sender(1e5, 100), **guests) | common | {"network": network})
+    return statistics.mean(milliseconds_of_probes(drawn.wait())) / statistics.mean(milliseconds_of_probes(real))
+
+
+def slowing(ends, megabits, **when):
+    return {**(when or {"at": "100ms"}), "link": [*ends], "set": {"bandwidth": f"{megabits}Mbps"}}
+
+
+PARALLEL = dict.fromkeys(["am", "mx", "my", "xn", "yn", "nb"], 10)
+FAST = {"am": 100, "mn": 100, "nb": 10}
+STARTED = {"started": "sink"}
+SPACED = {
+    "parallel links": (PARALLEL, {"a": 8}),
+    "parallel links that are slowed": (PARALLEL, {"a": 6}, [slowing("xn", 4), slowing("yn", 4)]),
+    "two slow links that join a fast one": ({"am": 5, "pm": 5, "mn": 100, "nb": 10}, {"a": 3.5, "p": 4.9}),
+    "a bottleneck by an event": (FAST, {"a": 8}, [slowing("am", 10)]),
+    "a bottleneck by a when": (FAST, {"a": 8}, [slowing("am", 10, when=STARTED)]),
+    "a link that an event makes faster": (FAST | {"am": 10, "mn": 10}, {"a": 8}, [slowing("mn", 100)]),
+}
+
+
+@pytest.mark.parametrize("case", SPACED)
+def test_spacing_lasts_through(simclock, case):
+    assert mean_over_that_beside_guests(simclock, *SPACED[case]) == pytest.approx(1, abs=0.15)
 
 
 def test_a_burst_takes_its_time_to_reach_a_far_link(simclock):
